@@ -1,0 +1,30 @@
+cmake_minimum_required(VERSION 3.25)
+project(metacomm VERSION 0.1.0 LANGUAGES C CXX)
+
+option(METACOMM_BUILD_TESTS "Build the tests and benchmarks" OFF)
+option(METACOMM_RANK_LIBRARY_ONLY "Build only what links into user programs" ${CMAKE_CROSSCOMPILING})
+
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type" FORCE)
+endif()
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
+set(CMAKE_ARCHIVE_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib)
+# Contraction to fused multiply-add would make floating-point results differ between architectures.
+add_compile_options("$<$<COMPILE_LANGUAGE:C,CXX>:-Wall;-Wextra;-Wno-missing-field-initializers;-Wno-psabi>"
+                    -ffp-contract=off -ffunction-sections -fdata-sections)
+add_link_options(-Wl,--gc-sections)
+add_compile_definitions(_FILE_OFFSET_BITS=64 FMT_HEADER_ONLY METACOMM_VERSION="${PROJECT_VERSION}")
+
+if(METACOMM_BUILD_TESTS)
+  enable_testing()
+endif()
+add_subdirectory(src)
+foreach(directory examples benchmarks tests packaging)
+  if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${directory}/CMakeLists.txt)
+    add_subdirectory(${directory})
+  endif()
+endforeach()

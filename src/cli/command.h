@@ -1,0 +1,20 @@
+// Each subcommand is one file that defines a static CommandRegistration.
+#pragma once
+
+#include <CLI/App.hpp>
+#include <CLI/Config.hpp>
+#include <CLI/Formatter.hpp>
+#include <functional>
+
+namespace metacomm {
+
+// Runs a parsed subcommand and returns the exit status. An Error is printed, and gives status 2 if its code
+// is kInvalidArgument and 1 otherwise.
+using CommandAction = std::function<int()>;
+
+struct CommandRegistration {
+  // `define` adds the options to `command` and returns the action.
+  CommandRegistration(const char* name, const char* description, CommandAction (*define)(CLI::App& command));
+};
+
+}  // namespace metacomm

@@ -1,0 +1,54 @@
+// The ensemble runtime in terms of packed values. The C API and table runs are adapters over it.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "datatype/type.h"
+
+namespace metacomm {
+
+// How one execution of a unit ended.
+struct ExecutionOutcome {
+  enum class Kind : uint8_t {
+    kSuccess,
+    kFailure,  // Counts toward max_attempts.
+    kRefusal,  // This site cannot hold the input or result; the unit moves to another site.
+  };
+  Kind kind = Kind::kSuccess;
+  std::string message;  // The first line groups failures; later lines may have details, up to 16 KiB in all.
+};
+
+// A callback that throws stops the master resumably, or ends the worker.
+struct EnsembleDefinition {
+  uint64_t unit_count = 0;
+  // The types in which this process packs inputs, shared input and results. The shared type may be null.
+  TypePtr input_type, shared_input_type, result_type;
+
+  // Master.
+  // Stored with the job. A resume is refused unless `check_attributes` accepts the stored attributes (it
+  // throws kInvalidArgument) or, without that callback, they and unit_count are equal.
+  std::string attributes;
+  std::function<void(const std::string& stored_attributes, uint64_t stored_unit_count)> check_attributes;
+  std::function<void(Bytes& output)> make_shared_input;             // Optional. Appends the packed value.
+  std::function<void(uint64_t unit_id, Bytes& output)> make_input;  // Appends the packed input.
+  // Optional, both or neither. Called once per unit, after its outcome is durable.
+  std::function<void(uint64_t unit_id, const TypePtr& type, ByteView result)> handle_result;
+  std::function<void(uint64_t unit_id, const std::string& message)> handle_failure;
+  // Optional. Called when every unit has been handled; returns the number of units of the next round, or 0.
+  std::function<uint64_t(uint64_t unit_count)> plan_next_round;
+  std::function<uint64_t()> get_conversion_refusal_count;  // Optional; for the summary. Must be thread-safe.
+
+  // Worker.
+  // Optional. Called before the first unit. If it throws kConversion, this site refuses every unit.
+  std::function<void(const TypePtr& type, ByteView shared_input)> accept_shared_input;
+  // Appends the packed result to `output`. `type` is the master's input type.
+  std::function<ExecutionOutcome(uint64_t unit_id, const TypePtr& type, ByteView input, Bytes& output)>
+      compute_result;
+};
+
+// On the master, returns the number of failed units when the ensemble has ended, or throws.
+// On a worker, exits the process.
+uint64_t RunEnsemble(const EnsembleDefinition& ensemble);
+
+}  // namespace metacomm

@@ -1,0 +1,92 @@
+// What every process knows about the job. The launcher derives it from the configuration.
+#pragma once
+
+#include <compare>
+#include <string>
+#include <vector>
+
+#include "base/serialization.h"
+
+namespace metacomm {
+
+using Rank = uint32_t;
+using SiteIndex = uint16_t;
+// Identifies one start of a process. Nonzero, below 2^53, and different for each start.
+using Incarnation = uint64_t;
+
+constexpr Rank kMasterRank = 0;
+
+struct GatewayId {
+  SiteIndex site = 0;
+  uint16_t index = 0;
+  auto operator<=>(const GatewayId&) const = default;
+  METACOMM_FIELDS(site, index)
+};
+
+struct SocketAddress {
+  std::string host;
+  uint16_t port = 0;
+  METACOMM_FIELDS(host, port)
+};
+
+struct GatewayDescription {
+  SocketAddress site_address;  // Where the ranks, agents and gateways of its own site connect.
+  SocketAddress link_address;  // Where it listens for gateways of other sites.
+};
+
+struct SiteDescription {
+  std::string name;
+  Rank first_rank = 0;  // Its workers are first_rank .. first_rank + worker_count - 1.
+  uint32_t worker_count = 0;
+  std::string transport = "tcp";
+  std::string abi;      // Declared ABI of stand-in ranks, in the syntax of ParseAbi; empty for native ranks.
+  std::string address;  // Where its ranks listen; empty for the address from which they reach a gateway.
+  std::vector<GatewayDescription> gateways;
+};
+
+// The gateways of `dialing_site` dial those of `listening_site`.
+struct LinkDescription {
+  SiteIndex dialing_site = 0;
+  SiteIndex listening_site = 0;
+  // The address to dial for each gateway of `listening_site`: its own, a public one or the link emulator's.
+  std::vector<SocketAddress> dial_addresses;
+};
+
+struct JobDescription {
+  uint64_t job_id = 0;  // Random; constant for the life of an output directory.
+  SiteIndex master_site = 0;
+  Duration reissue_timeout = 30s;
+  Duration site_autonomy = 1h;
+  uint32_t max_attempts = 3;
+  uint64_t spool_size_limit = uint64_t{16} << 30;  // Bytes per gateway.
+  bool compression = true;
+  std::vector<SiteDescription> sites;
+  std::vector<LinkDescription> links;
+  std::vector<SocketAddress> replicas;
+
+  // The master and the configured workers. An ensemble worker that joins later has a higher rank.
+  uint32_t GetWorldSize() const;
+  SiteIndex GetSiteOfRank(Rank rank) const;
+};
+
+// The job file is versioned JSON. ParseJobDescription throws kInvalidArgument.
+std::string FormatJobDescription(const JobDescription& job);
+JobDescription ParseJobDescription(std::string_view text);
+
+// The context of one process, which its parent passes in the environment.
+struct ProcessContext {
+  JobDescription job;            // From job.json in job_directory.
+  std::string secret;            // From the file `secret` in job_directory.
+  std::string job_directory;     // METACOMM_JOB_DIRECTORY; for gateways it also has the TLS credentials.
+  SiteIndex site = 0;            // METACOMM_SITE, by name.
+  Rank rank = 0;                 // METACOMM_RANK, or METACOMM_INDEX for a gateway or replica.
+  Incarnation incarnation = 0;   // METACOMM_INCARNATION.
+  std::string host;              // METACOMM_HOST.
+  std::string data_directory;    // METACOMM_DATA_DIRECTORY: the log, spool or scratch space of this process.
+  std::string output_directory;  // METACOMM_OUTPUT_DIRECTORY; master only.
+};
+
+// Throws kInvalidArgument, with advice to use `metacomm run`, if the variables are not set.
+ProcessContext LoadProcessContext();
+
+}  // namespace metacomm

@@ -1,0 +1,68 @@
+#include "wire/result_batch.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/checksum.h"
+
+namespace metacomm {
+namespace {
+
+constexpr size_t kChecksumSize = 8;
+
+bool HasConsistentSizes(const ResultBatch& batch) {
+  const uint64_t payload_size = batch.payload.size();
+  if (batch.units.empty() || batch.units.size() > kMaxBatchPayloadSize) return false;
+  if (const auto& fragment = batch.fragment) {
+    return batch.units.size() == 1 && batch.result_sizes.empty() && fragment->result_size <= kMaxResultSize &&
+           fragment->offset < fragment->result_size && fragment->offset % kMaxBatchPayloadSize == 0 &&
+           payload_size == std::min<uint64_t>(kMaxBatchPayloadSize, fragment->result_size - fragment->offset);
+  }
+  if (batch.result_sizes.empty()) return payload_size % batch.units.size() == 0;
+  return batch.result_sizes.size() == batch.units.size() &&
+         std::accumulate(batch.result_sizes.begin(), batch.result_sizes.end(), uint64_t{0}) == payload_size;
+}
+
+}  // namespace
+
+SharedBytes EncodeResultBatch(const ResultBatch& batch) {
+  ByteWriter writer;
+  writer.bytes().reserve(batch.payload.size() + batch.host.size() + 3 * batch.result_sizes.size() +
+                         8 * batch.units.ranges().size() + 80);
+  WriteValue(writer, batch);
+  writer.WriteFixed(ComputeChecksum(writer.bytes()));
+  return writer.TakeBytes();
+}
+
+ResultBatch ParseResultBatch(const SharedBytes& encoded) {
+  ByteReader reader(encoded);
+  ResultBatch batch;
+  ReadValue(reader, encoded, batch);
+  if (reader.remaining().size() != kChecksumSize || !HasConsistentSizes(batch)) {
+    throw Error(ErrorCode::kProtocol,
+                "malformed result batch: the result sizes do not match the payload size");
+  }
+  return batch;
+}
+
+bool HasValidChecksum(ByteView encoded_batch) {
+  if (encoded_batch.size() < kChecksumSize) return false;
+  const size_t size = encoded_batch.size() - kChecksumSize;
+  return ComputeChecksum(encoded_batch.first(size)) == LoadBigEndian<uint64_t>(&encoded_batch[size]);
+}
+
+ResultBatch SelectResults(const ResultBatch& batch, const RangeSet& units) {
+  ResultBatch selection = batch;
+  selection.units = units;
+  selection.result_sizes.clear();
+  Bytes payload;
+  batch.ForEachResult([&](uint64_t unit_id, ByteView result) {
+    if (!units.Contains(unit_id)) return;
+    payload.insert(payload.end(), result.begin(), result.end());
+    if (!batch.result_sizes.empty()) selection.result_sizes.push_back(result.size());
+  });
+  selection.payload = std::move(payload);
+  return selection;
+}
+
+}  // namespace metacomm
