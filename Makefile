@@ -1,0 +1,45 @@
+# Entry points for a fresh Debian 12 machine. The build itself is defined in CMakeLists.txt.
+
+BUILD_DIRECTORY ?= build
+PREFIX ?= /usr/local
+# Debian's interpreter, because it sees the python3-* packages.
+PYTHON ?= /usr/bin/python3
+JOB_COUNT ?= $(shell nproc)
+# An end-to-end test runs many processes, so each pytest worker gets four cores.
+PYTEST_WORKER_COUNT ?= $(shell echo $$(($(JOB_COUNT) < 8 ? 2 : $(JOB_COUNT) / 4)))
+
+STAGE_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/stage
+CMAKE_OPTIONS += $(if $(wildcard $(BUILD_DIRECTORY)/CMakeCache.txt),,-G Ninja)
+
+.PHONY: build build-tests clean demo dependencies install lint test
+.NOTPARALLEL:
+
+build:
+	scripts/install_dependencies.sh build
+	cmake -S . -B $(BUILD_DIRECTORY) $(CMAKE_OPTIONS)
+	cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT)
+	cmake --install $(BUILD_DIRECTORY) --prefix $(STAGE_DIRECTORY) >/dev/null
+
+dependencies:
+	scripts/install_dependencies.sh build test
+
+build-tests: dependencies
+	$(MAKE) build CMAKE_OPTIONS='$(CMAKE_OPTIONS) -DMETACOMM_BUILD_TESTS=ON'
+
+install: build
+	cmake --install $(BUILD_DIRECTORY) --prefix $(PREFIX)
+
+demo: build
+	$(PYTHON) examples/flood_ensemble/demo.py --build-directory $(BUILD_DIRECTORY)
+
+test: build-tests
+	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --output-on-failure --timeout 900
+	METACOMM_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) METACOMM_PREFIX=$(STAGE_DIRECTORY) \
+	  $(PYTHON) -m pytest --numprocesses $(PYTEST_WORKER_COUNT)
+
+lint: build-tests
+	scripts/install_dependencies.sh lint
+	scripts/lint.sh $(BUILD_DIRECTORY)
+
+clean:
+	rm -rf $(BUILD_DIRECTORY)

@@ -1,0 +1,99 @@
+#!/bin/bash
+# Installs the missing Debian 12 packages of the given groups.
+# Usage: scripts/install_dependencies.sh [build] [test] [lint] [benchmark]    (default: build)
+set -euo pipefail
+
+build_packages=(
+  cmake
+  g++
+  gfortran
+  libcli11-dev
+  libcpp-httplib-dev
+  libfabric-dev
+  libfmt-dev
+  libnetcdf-dev
+  libssl-dev
+  libtomlplusplus-dev
+  libxxhash-dev
+  libzstd-dev
+  make
+  ninja-build
+  nlohmann-json3-dev
+  pkg-config
+  python3
+)
+test_packages=(
+  g++-aarch64-linux-gnu
+  g++-powerpc-linux-gnu
+  libgmock-dev
+  libgtest-dev
+  netcdf-bin
+  python3-matplotlib
+  python3-netcdf4
+  python3-psutil
+  python3-pytest
+  python3-pytest-xdist
+  python3-xarray
+  qemu-user
+)
+lint_packages=(
+  clang-format-19
+  clang-tidy-19
+  git
+  mypy
+  shellcheck
+)
+benchmark_packages=(
+  python3-matplotlib
+  python3-psutil
+)
+
+install_packages() {
+  local missing_packages=() package privilege_prefix=()
+  for package in "$@"; do
+    if ! dpkg-query --show --showformat='${db:Status-Status}\n' "$package" 2>/dev/null | grep -x installed >/dev/null; then
+      missing_packages+=("$package")
+    fi
+  done
+  ((${#missing_packages[@]} > 0)) || return 0
+  echo "Installing ${missing_packages[*]}"
+  ((EUID == 0)) || privilege_prefix=(sudo)
+  local apt_get=("${privilege_prefix[@]}" env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300)
+  "${apt_get[@]}" update
+  "${apt_get[@]}" install -y --no-install-recommends "${missing_packages[@]}"
+}
+
+# Debian 12 does not package ruff. scripts/lint.sh adds tool_prefix to PATH.
+install_ruff() {
+  local tool_prefix=${XDG_CACHE_HOME:-$HOME/.cache}/metacomm/tools
+  if command -v ruff >/dev/null || [[ -x $tool_prefix/bin/ruff ]]; then
+    return 0
+  fi
+  if ! command -v micromamba >/dev/null; then
+    echo "ruff is not on PATH: install it, or install micromamba so that this script can." >&2
+    return 1
+  fi
+  micromamba create --quiet --yes --prefix "$tool_prefix" --channel conda-forge ruff
+}
+
+if ! command -v dpkg-query >/dev/null; then
+  echo "This script needs Debian or a derivative. Install the equivalents of: ${build_packages[*]}" >&2
+  exit 1
+fi
+packages=()
+for group in "${@:-build}"; do
+  case $group in
+    build) packages+=("${build_packages[@]}") ;;
+    test) packages+=("${test_packages[@]}") ;;
+    lint) packages+=("${lint_packages[@]}") ;;
+    benchmark) packages+=("${benchmark_packages[@]}") ;;
+    *)
+      echo "Unknown group '$group'; expected build, test, lint or benchmark." >&2
+      exit 2
+      ;;
+  esac
+done
+install_packages "${packages[@]}"
+if [[ " $* " == *" lint "* ]]; then
+  install_ruff
+fi
