@@ -66,7 +66,10 @@ struct JobDescription {
 
   // The master and the configured workers. An ensemble worker that joins later has a higher rank.
   uint32_t GetWorldSize() const;
+  // `rank` must be below GetWorldSize().
   SiteIndex GetSiteOfRank(Rank rank) const;
+  // Throws kInvalidArgument if no site has this name.
+  SiteIndex GetSiteIndex(std::string_view name) const;
 };
 
 // The job file is versioned JSON. ParseJobDescription throws kInvalidArgument.

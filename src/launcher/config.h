@@ -1,0 +1,79 @@
+// The user's TOML configuration (docs/configuration.md), validated and with defaults applied.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "wire/job_description.h"
+
+namespace metacomm {
+
+using CommandLine = std::vector<std::string>;
+
+enum class LauncherKind : uint8_t { kLocal, kSsh, kSlurm, kManual };
+
+struct SlurmConfig {
+  std::string submit_host;  // Reached with ssh; empty for the host of `metacomm run`.
+  uint32_t node_count = 1;
+  CommandLine options;  // Passed to sbatch.
+};
+
+struct SiteConfig {
+  std::string name;
+  LauncherKind launcher = LauncherKind::kLocal;
+  uint32_t worker_count = 0;
+  uint32_t gateway_count = 2;
+  std::string transport = "tcp";
+  std::string abi;      // In the syntax of ParseAbi; empty for native ranks.
+  CommandLine program;  // Replaces PROGRAM, but not its arguments.
+  CommandLine command_prefix;
+  std::string address;
+
+  std::vector<std::string> hosts;             // Ranges are expanded.
+  std::vector<std::string> gateway_hosts;     // One per gateway; empty for a local site.
+  std::vector<std::string> public_addresses;  // Where other sites dial each gateway; empty for its host.
+  uint16_t first_port = 0;                    // 0 selects free ports.
+  bool is_dial_only = false;                  // Its gateways accept no connections from other sites.
+  std::string directory;                      // For job files, spools and logs on its hosts.
+  std::string working_directory;
+  std::string metacomm_path;
+  CommandLine ssh_command = {"ssh"};
+  SlurmConfig slurm;
+};
+
+// One direction of an emulated link.
+struct EmulationConfig {
+  double bits_per_second = 0;  // 0 is unlimited.
+  Duration delay{};
+  Duration queue = 500ms;
+};
+
+struct LinkConfig {
+  std::array<SiteIndex, 2> sites{};
+  std::optional<EmulationConfig> emulation;
+};
+
+struct Config {
+  SiteIndex master_site = 0;
+  Duration reissue_timeout = 30s;
+  Duration site_autonomy = 1h;
+  uint32_t max_attempts = 3;
+  uint64_t spool_size_limit = uint64_t{16} << 30;
+  bool compression = true;
+  uint32_t replica_count = 0;
+  std::string master_host;                 // Only where the master's site is started manually.
+  std::vector<std::string> replica_hosts;  // One per replica; empty for a local site.
+  std::vector<SiteConfig> sites;
+  std::vector<LinkConfig> links;  // Every pair of sites if the file lists none.
+};
+
+// Throws kInvalidArgument with a message that starts with "<file_name>:<line>: <key>: ".
+Config ParseConfig(std::string_view text, const std::string& file_name);
+Config LoadConfig(const std::string& path);
+
+// The text of the configuration with one local site.
+std::string FormatLocalConfig(uint32_t worker_count);
+
+}  // namespace metacomm

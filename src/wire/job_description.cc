@@ -1,0 +1,148 @@
+#include "wire/job_description.h"
+
+#include <charconv>
+#include <cstdlib>
+#include <fstream>
+#include <iterator>
+#include <nlohmann/json.hpp>
+
+namespace metacomm {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SocketAddress, host, port)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GatewayDescription, site_address, link_address)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SiteDescription, name, first_rank, worker_count, transport, abi, address,
+                                   gateways)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkDescription, dialing_site, listening_site, dial_addresses)
+
+namespace {
+
+constexpr int kJobFileVersion = 1;
+
+[[noreturn]] void ThrowInvalidJob(const std::string& reason) {
+  throw Error(ErrorCode::kInvalidArgument, "invalid job description: " + reason);
+}
+
+void CheckSiteIndexes(const JobDescription& job) {
+  if (job.master_site >= job.sites.size()) ThrowInvalidJob("master_site is not a site index");
+  for (const LinkDescription& link : job.links) {
+    if (link.dialing_site >= job.sites.size() || link.listening_site >= job.sites.size() ||
+        link.dial_addresses.size() != job.sites[link.listening_site].gateways.size()) {
+      ThrowInvalidJob("a link does not match the sites");
+    }
+  }
+}
+
+std::string GetVariable(const char* name) {
+  const char* value = std::getenv(name);
+  return value == nullptr ? "" : value;
+}
+
+std::string GetRequiredVariable(const char* name) {
+  std::string value = GetVariable(name);
+  if (value.empty()) {
+    throw Error(
+        ErrorCode::kInvalidArgument,
+        std::string(name) + " is not set; start this program with `metacomm run --output DIR -- PROGRAM`");
+  }
+  return value;
+}
+
+template <typename Unsigned>
+Unsigned GetIntegerVariable(const char* name) {
+  const std::string text = GetRequiredVariable(name);
+  Unsigned value = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+  if (error != std::errc() || end != text.data() + text.size()) {
+    throw Error(ErrorCode::kInvalidArgument, std::string(name) + " is not a valid integer: " + text);
+  }
+  return value;
+}
+
+std::string ReadJobFile(const std::string& path) {
+  std::ifstream file(path, std::ios::binary);
+  if (!file) ThrowSystemError("cannot read " + path);
+  return {std::istreambuf_iterator<char>(file), {}};
+}
+
+}  // namespace
+
+uint32_t JobDescription::GetWorldSize() const {
+  uint32_t size = 1;
+  for (const SiteDescription& site : sites) size += site.worker_count;
+  return size;
+}
+
+SiteIndex JobDescription::GetSiteOfRank(Rank rank) const {
+  for (size_t index = 0; index < sites.size(); ++index) {
+    const SiteDescription& site = sites[index];
+    if (rank >= site.first_rank && rank - site.first_rank < site.worker_count) return index;
+  }
+  return master_site;
+}
+
+std::string FormatJobDescription(const JobDescription& job) {
+  const nlohmann::json document = {{"version", kJobFileVersion},
+                                   {"job_id", job.job_id},
+                                   {"master_site", job.master_site},
+                                   {"reissue_timeout_ns", job.reissue_timeout.count()},
+                                   {"site_autonomy_ns", job.site_autonomy.count()},
+                                   {"max_attempts", job.max_attempts},
+                                   {"spool_size_limit", job.spool_size_limit},
+                                   {"compression", job.compression},
+                                   {"sites", job.sites},
+                                   {"links", job.links},
+                                   {"replicas", job.replicas}};
+  return document.dump(1) + "\n";
+}
+
+JobDescription ParseJobDescription(std::string_view text) {
+  JobDescription job;
+  try {
+    const auto document = nlohmann::json::parse(text);
+    if (document.at("version") != kJobFileVersion) {
+      ThrowInvalidJob("version is " + document.at("version").dump() + ", expected " +
+                      std::to_string(kJobFileVersion));
+    }
+    document.at("job_id").get_to(job.job_id);
+    document.at("master_site").get_to(job.master_site);
+    job.reissue_timeout = Duration(document.at("reissue_timeout_ns").get<int64_t>());
+    job.site_autonomy = Duration(document.at("site_autonomy_ns").get<int64_t>());
+    document.at("max_attempts").get_to(job.max_attempts);
+    document.at("spool_size_limit").get_to(job.spool_size_limit);
+    document.at("compression").get_to(job.compression);
+    document.at("sites").get_to(job.sites);
+    document.at("links").get_to(job.links);
+    document.at("replicas").get_to(job.replicas);
+  } catch (const nlohmann::json::exception& exception) {
+    ThrowInvalidJob(exception.what());
+  }
+  CheckSiteIndexes(job);
+  return job;
+}
+
+SiteIndex JobDescription::GetSiteIndex(std::string_view name) const {
+  std::string names;
+  for (size_t index = 0; index < sites.size(); ++index) {
+    if (sites[index].name == name) return index;
+    names += (index == 0 ? "" : ", ") + sites[index].name;
+  }
+  throw Error(ErrorCode::kInvalidArgument,
+              "the job has no site \"" + std::string(name) + "\"; its sites are " + names);
+}
+
+ProcessContext LoadProcessContext() {
+  ProcessContext context;
+  context.job_directory = GetRequiredVariable("METACOMM_JOB_DIRECTORY");
+  context.job = ParseJobDescription(ReadJobFile(context.job_directory + "/job.json"));
+  context.secret = ReadJobFile(context.job_directory + "/secret");
+  context.site = context.job.GetSiteIndex(GetRequiredVariable("METACOMM_SITE"));
+  context.rank =
+      GetIntegerVariable<Rank>(GetVariable("METACOMM_INDEX").empty() ? "METACOMM_RANK" : "METACOMM_INDEX");
+  context.incarnation = GetIntegerVariable<Incarnation>("METACOMM_INCARNATION");
+  context.host = GetVariable("METACOMM_HOST");
+  context.data_directory = GetVariable("METACOMM_DATA_DIRECTORY");
+  context.output_directory = GetVariable("METACOMM_OUTPUT_DIRECTORY");
+  return context;
+}
+
+}  // namespace metacomm

@@ -1,0 +1,55 @@
+#include "wire/process_record.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <cstdlib>
+
+#include "base/error.h"
+
+namespace metacomm {
+
+ProcessRecord& ProcessRecord::Attach() {
+  // Never destroyed: other threads may use it while the process exits.
+  static auto* const record = [] {
+    static uint8_t private_page[kSize];
+    const char* text = std::getenv("METACOMM_RECORD_DESCRIPTOR");
+    const int descriptor = text == nullptr ? -1 : static_cast<int>(std::strtol(text, nullptr, 10));
+    // A wrapper script may have closed the descriptor, or reused its number for a file.
+    struct stat status{};
+    if (fstat(descriptor, &status) != 0 || status.st_size != kSize || status.st_nlink != 0) {
+      return new ProcessRecord(private_page);
+    }
+    void* page = mmap(nullptr, kSize, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
+    close(descriptor);
+    return new ProcessRecord(page == MAP_FAILED ? private_page : static_cast<uint8_t*>(page));
+  }();
+  return *record;
+}
+
+ProcessRecord::ProcessRecord(FileDescriptor& descriptor) {
+  descriptor = FileDescriptor(memfd_create("metacomm-process-record", MFD_CLOEXEC));
+  if (!descriptor || ftruncate(descriptor.get(), kSize) != 0) {
+    ThrowSystemError("cannot create a process record");
+  }
+  void* page = mmap(nullptr, kSize, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor.get(), 0);
+  if (page == MAP_FAILED) ThrowSystemError("cannot map a process record");
+  page_ = static_cast<uint8_t*>(page);
+}
+
+ProcessRecord::~ProcessRecord() { munmap(const_cast<uint8_t*>(page_), kSize); }
+
+ProcessMode ProcessRecord::GetMode() const {
+  const auto mode = static_cast<ProcessMode>(page_[kModeOffset]);
+  return mode <= ProcessMode::kEnsemble ? mode : ProcessMode::kUnknown;
+}
+
+std::optional<uint64_t> ProcessRecord::GetRunningUnit() const {
+  if (page_[kRunningOffset] == 0) return std::nullopt;
+  uint64_t unit_id = 0;
+  for (int index = 0; index < 8; ++index) unit_id = unit_id << 8 | page_[kUnitOffset + index];
+  return unit_id;
+}
+
+}  // namespace metacomm
