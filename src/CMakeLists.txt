@@ -32,7 +32,6 @@ find_sources(cli_sources cli)
 add_executable(metacomm_cli ${cli_sources})
 set_target_properties(metacomm_cli PROPERTIES OUTPUT_NAME metacomm)
 target_link_libraries(metacomm_cli PRIVATE metacomm_host)
-install(TARGETS metacomm_cli RUNTIME DESTINATION bin)
 
 if(METACOMM_BUILD_TESTS)
   find_package(GTest REQUIRED)
