@@ -1,0 +1,49 @@
+#pragma once
+
+#include "transport/connection.h"
+
+namespace metacomm {
+
+// The connections of a rank or agent to every gateway of its site. It dials, redials and sends heartbeats
+// for as long as the loop runs, so nothing may hold the loop's mutex for long. A gateway that is silent for
+// min(1 s, reissue_timeout / 3) is disconnected; time during which this process was paused does not count.
+class SiteClient {
+ public:
+  // Any callback may be empty. They are called from the loop only, and must not destroy the client.
+  struct Callbacks {
+    // Each call starts a new connection, which the gateway also sees as a new one.
+    std::function<void(size_t gateway_index)> on_connected;
+    // Once per on_connected. Frames sent since then may have been lost.
+    std::function<void(size_t gateway_index)> on_disconnected;
+    // A kProtocol exception closes the connection.
+    std::function<void(size_t gateway_index, FrameType, SharedBytes)> on_frame;
+    // Every gateway has refused the handshake: wrong secret, other job or other protocol version.
+    std::function<void(const Error&)> on_fatal_error;
+    // The send queue for this gateway has become empty.
+    std::function<void(size_t gateway_index)> on_writable;
+  };
+
+  SiteClient(EventLoop& loop, const ProcessContext& context, ClientRole role, Callbacks callbacks);
+  ~SiteClient();
+
+  size_t GetGatewayCount() const;
+  bool IsConnected(size_t gateway_index) const;
+  // As Connection::Send. The frame is dropped if the gateway is not connected.
+  void Send(size_t gateway_index, FrameType type, ByteView header, SharedBytes payload = {});
+  size_t GetQueuedSize(size_t gateway_index) const;
+  void Flush();
+  // The numeric address from which this process reaches a connected gateway.
+  std::string GetLocalHost(size_t gateway_index) const;
+
+  // For agents. The notice goes to every gateway that is connected, or that connects before or within ten
+  // seconds after the first acknowledgement.
+  void ReportExit(const ExitNotice& notice);
+  // Whether some notice has not been acknowledged by any gateway.
+  bool HasUnacknowledgedExits() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace metacomm

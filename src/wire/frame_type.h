@@ -1,0 +1,23 @@
+// The kinds of frame on a Connection (docs/wire-format.md). Values are part of the wire protocol.
+#pragma once
+
+#include <cstdint>
+
+namespace metacomm {
+
+// Checked in every handshake. Increase it with any incompatible change to a frame or packet.
+constexpr uint16_t kProtocolVersion = 1;
+
+enum class FrameType : uint8_t {
+  kHandshake = 1,            // wire/handshake.h; never passed to a frame handler.
+  kHeartbeat = 2,            // Empty.
+  kPacket = 3,               // wire/packet.h.
+  kExitNotice = 4,           // Agent to gateway: ExitNotice.
+  kExitAcknowledgement = 5,  // Gateway to agent: ProcessId.
+  kMembership = 6,           // Between an MPI rank and a gateway: Membership.
+  kEnsemble = 7,             // Ensemble protocol.
+  kReplication = 8,          // Between the master and a log replica.
+  kLink = 9,                 // Between two gateways.
+};
+
+}  // namespace metacomm
