@@ -1,0 +1,222 @@
+#include "base/file_system.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <climits>
+#include <filesystem>
+
+#include "base/checksum.h"
+#include "base/error.h"
+#include "base/file_descriptor.h"
+#include "base/serialization.h"
+
+namespace metacomm {
+namespace {
+
+class PosixFile : public File {
+ public:
+  PosixFile(FileDescriptor descriptor, std::string path)
+      : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
+
+  size_t Read(uint64_t offset, std::span<uint8_t> buffer) override {
+    size_t size = 0;
+    while (size < buffer.size()) {
+      const ssize_t count = pread(descriptor_.get(), &buffer[size], buffer.size() - size, offset + size);
+      if (count == 0) break;
+      if (count < 0 && errno != EINTR) ThrowSystemError("read " + path_);
+      if (count > 0) size += count;
+    }
+    return size;
+  }
+
+  void WriteParts(uint64_t offset, std::span<const ByteView> parts) override {
+    std::vector<iovec> vectors;
+    vectors.reserve(parts.size());
+    for (const ByteView part : parts) {
+      if (!part.empty()) vectors.push_back({const_cast<uint8_t*>(part.data()), part.size()});
+    }
+    for (size_t index = 0; index < vectors.size();) {
+      const int vector_count = std::min<size_t>(vectors.size() - index, IOV_MAX);
+      const ssize_t count = pwritev(descriptor_.get(), &vectors[index], vector_count, offset);
+      if (count < 0 && errno == EINTR) continue;
+      if (count < 0) ThrowSystemError("write " + path_);
+      offset += count;
+      for (size_t remaining_size = count; remaining_size > 0;) {
+        iovec& vector = vectors[index];
+        const size_t size = std::min(remaining_size, vector.iov_len);
+        vector = {static_cast<uint8_t*>(vector.iov_base) + size, vector.iov_len - size};
+        remaining_size -= size;
+        if (vector.iov_len == 0) ++index;
+      }
+    }
+  }
+
+  void Sync() override {
+    if (fdatasync(descriptor_.get()) != 0) ThrowSystemError("sync " + path_);
+  }
+
+  void Truncate(uint64_t size) override {
+    if (ftruncate(descriptor_.get(), size) != 0) ThrowSystemError("truncate " + path_);
+  }
+
+  uint64_t GetSize() override { return GetStatus().st_size; }
+
+  void StartPrefetch(uint64_t offset, uint64_t size) override {
+    posix_fadvise(descriptor_.get(), offset, size, POSIX_FADV_WILLNEED);
+  }
+
+  // Without a wait flag, sync_file_range does not consume a write error, so Sync still reports it.
+  void StartWriteback(uint64_t offset, uint64_t size) override {
+    sync_file_range(descriptor_.get(), offset, size, SYNC_FILE_RANGE_WRITE);
+  }
+
+  bool TryLock() override {
+    struct flock lock = {.l_type = F_WRLCK, .l_whence = SEEK_SET};
+    if (fcntl(descriptor_.get(), F_OFD_SETLK, &lock) == 0) return true;
+    if (errno != EAGAIN && errno != EACCES) ThrowSystemError("lock " + path_);
+    return false;
+  }
+
+  bool IsLockedByOther() override {
+    struct flock lock = {.l_type = F_RDLCK, .l_whence = SEEK_SET};
+    return fcntl(descriptor_.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+  }
+
+  // Inode numbers are reused, so the creation time is included where the file system records it.
+  uint64_t GetIdentity() override {
+    std::array<uint64_t, 3> values = {GetStatus().st_ino, 0, 0};
+    struct statx status{};
+    if (statx(descriptor_.get(), "", AT_EMPTY_PATH, STATX_BTIME, &status) == 0 &&
+        (status.stx_mask & STATX_BTIME) != 0) {
+      values[1] = status.stx_btime.tv_sec;
+      values[2] = status.stx_btime.tv_nsec;
+    }
+    return ComputeChecksum(Serialize(values)) | 1;
+  }
+
+ private:
+  struct stat GetStatus() const {
+    struct stat status{};
+    if (fstat(descriptor_.get(), &status) != 0) ThrowSystemError("stat " + path_);
+    return status;
+  }
+
+  FileDescriptor descriptor_;
+  std::string path_;
+};
+
+class PosixFileSystem : public FileSystem {
+ public:
+  std::unique_ptr<File> OpenFile(const std::string& path, OpenMode mode) override {
+    const int flags = O_CLOEXEC | (mode == OpenMode::kRead ? O_RDONLY : O_RDWR | O_CREAT);
+    FileDescriptor descriptor(open(path.c_str(), flags, mode == OpenMode::kWritePrivate ? 0600 : 0666));
+    if (descriptor) return std::make_unique<PosixFile>(std::move(descriptor), path);
+    if (mode == OpenMode::kRead && (errno == ENOENT || errno == ENOTDIR)) return nullptr;
+    ThrowSystemError("open " + path);
+  }
+
+  std::vector<std::string> ListDirectory(const std::string& path) override {
+    std::vector<std::string> names;
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end;
+         entry.increment(error)) {
+      names.push_back(entry->path().filename());
+    }
+    if (error && error != std::errc::no_such_file_or_directory && error != std::errc::not_a_directory) {
+      throw Error(ErrorCode::kSystem, "list directory " + path + ": " + error.message());
+    }
+    std::sort(names.begin(), names.end());
+    return names;
+  }
+
+  // Another process may have created an ancestor without syncing it, so every level is synced.
+  void CreateDirectories(const std::string& path) override {
+    std::error_code error;
+    std::filesystem::create_directories(path, error);
+    std::filesystem::path directory;
+    if (!error) directory = std::filesystem::canonical(path, error);
+    if (error) throw Error(ErrorCode::kSystem, "create directory " + path + ": " + error.message());
+    while (directory.has_relative_path()) {
+      directory = directory.parent_path();
+      if (access(directory.c_str(), R_OK | W_OK) != 0) break;
+      SyncDirectory(directory);
+    }
+  }
+
+  void RemoveFile(const std::string& path) override {
+    if (unlink(path.c_str()) != 0 && errno != ENOENT) ThrowSystemError("remove " + path);
+  }
+
+  void RenameFile(const std::string& old_path, const std::string& new_path) override {
+    if (rename(old_path.c_str(), new_path.c_str()) != 0) {
+      ThrowSystemError("rename " + old_path + " to " + new_path);
+    }
+  }
+
+  // EINVAL means that the file system has no directory sync.
+  void SyncDirectory(const std::string& path) override {
+    const FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (!descriptor || (fsync(descriptor.get()) != 0 && errno != EINVAL)) {
+      ThrowSystemError("sync directory " + path);
+    }
+  }
+};
+
+}  // namespace
+
+FileSystem& GetPosixFileSystem() {
+  // Never destroyed, because background threads may use it during exit.
+  static auto* file_system = new PosixFileSystem;
+  return *file_system;
+}
+
+std::optional<std::string> ReadFileIfExists(const std::string& path, FileSystem& file_system) {
+  const auto file = file_system.OpenFile(path, OpenMode::kRead);
+  if (!file) return std::nullopt;
+  // Files in /proc report size 0, so reading continues until a short read.
+  std::string contents(file->GetSize() + 1, '\0');
+  for (size_t size = 0;; contents.resize(2 * size + 4096)) {
+    size += file->Read(size, {reinterpret_cast<uint8_t*>(&contents[size]), contents.size() - size});
+    if (size < contents.size()) {
+      contents.resize(size);
+      return contents;
+    }
+  }
+}
+
+std::string ReadFile(const std::string& path, FileSystem& file_system) {
+  auto contents = ReadFileIfExists(path, file_system);
+  if (!contents) throw Error(ErrorCode::kNotFound, "open " + path + ": No such file or directory");
+  return std::move(*contents);
+}
+
+void ReplaceFile(const std::string& path, std::string_view contents, ReplaceOptions options,
+                 FileSystem& file_system) {
+  // The lock reserves a temporary name, and a file that a crashed writer left behind is reused.
+  std::string temporary_path;
+  std::unique_ptr<File> file;
+  for (int index = 0; !file; ++index) {
+    temporary_path = path + ".tmp" + std::to_string(index);
+    file =
+        file_system.OpenFile(temporary_path, options.is_private ? OpenMode::kWritePrivate : OpenMode::kWrite);
+    const auto named_file = file->TryLock() ? file_system.OpenFile(temporary_path, OpenMode::kRead) : nullptr;
+    if (!named_file || named_file->GetIdentity() != file->GetIdentity()) file.reset();
+  }
+  file->Truncate(0);
+  file->Write(0, AsBytes(contents));
+  if (options.is_durable) file->Sync();
+  file_system.RenameFile(temporary_path, path);
+  if (options.is_durable) file_system.SyncDirectory(GetParentDirectory(path));
+}
+
+std::string GetParentDirectory(const std::string& path) {
+  const std::string parent = std::filesystem::path(path).parent_path();
+  return parent.empty() ? "." : parent;
+}
+
+}  // namespace metacomm

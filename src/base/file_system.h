@@ -1,0 +1,89 @@
+// File access behind an interface, so that tests can lose unsynced writes (base/simulated_file_system.h).
+// Unless stated otherwise, a failure throws kSystem with the path in the message.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace metacomm {
+
+// A random-access sequence of bytes.
+class Storage {
+ public:
+  virtual ~Storage() = default;
+
+  // Returns the number of bytes read, which is below buffer.size() only at the end.
+  virtual size_t Read(uint64_t offset, std::span<uint8_t> buffer) = 0;
+  // Writes the concatenation of `parts`. After a failure, any prefix may have been written.
+  virtual void WriteParts(uint64_t offset, std::span<const ByteView> parts) = 0;
+  void Write(uint64_t offset, ByteView bytes) { WriteParts(offset, {&bytes, 1}); }
+  // Makes contents and size durable. After a failure, the writes since the last success may never become
+  // durable, even if they can be read back and a later Sync succeeds.
+  virtual void Sync() = 0;
+  virtual void Truncate(uint64_t size) = 0;
+  virtual uint64_t GetSize() = 0;
+
+  // Performance hints: start reading a range into the page cache, or writing it from there to the disk.
+  virtual void StartPrefetch(uint64_t /*offset*/, uint64_t /*size*/) {}
+  virtual void StartWriteback(uint64_t /*offset*/, uint64_t /*size*/) {}
+};
+
+class File : public Storage {
+ public:
+  // Takes an exclusive lock until this object is destroyed. Returns false if another File holds it.
+  virtual bool TryLock() = 0;
+  virtual bool IsLockedByOther() = 0;
+  // Returns a nonzero value that survives a rename or a reboot, and differs for a copy of the file.
+  virtual uint64_t GetIdentity() = 0;
+};
+
+enum class OpenMode {
+  kRead,
+  kWrite,         // Also readable. Creates the file if it does not exist, and keeps its contents otherwise.
+  kWritePrivate,  // As kWrite; a new file is accessible only to its owner.
+};
+
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+
+  // With kRead, returns null if the file does not exist.
+  virtual std::unique_ptr<File> OpenFile(const std::string& path, OpenMode mode) = 0;
+  // Returns the entry names in ascending order, or none if the directory does not exist.
+  virtual std::vector<std::string> ListDirectory(const std::string& path) = 0;
+  // Creates the directory and its missing parents, durably.
+  virtual void CreateDirectories(const std::string& path) = 0;
+  // Has no effect if the file does not exist.
+  virtual void RemoveFile(const std::string& path) = 0;
+  virtual void RenameFile(const std::string& old_path, const std::string& new_path) = 0;
+  // Makes the creations, removals and renames in a directory durable.
+  virtual void SyncDirectory(const std::string& path) = 0;
+};
+
+// Thread-safe.
+FileSystem& GetPosixFileSystem();
+
+// Returns the contents of a regular file, or nullopt if it does not exist.
+std::optional<std::string> ReadFileIfExists(const std::string& path,
+                                            FileSystem& file_system = GetPosixFileSystem());
+// Throws kNotFound if the file does not exist.
+std::string ReadFile(const std::string& path, FileSystem& file_system = GetPosixFileSystem());
+
+struct ReplaceOptions {
+  bool is_durable = true;   // If false, nothing is synced; for files that are rewritten often.
+  bool is_private = false;  // Mode 0600.
+};
+
+// Creates or replaces a file atomically: a reader sees the old or the new contents. Of concurrent writers,
+// the last one wins.
+void ReplaceFile(const std::string& path, std::string_view contents, ReplaceOptions options = {},
+                 FileSystem& file_system = GetPosixFileSystem());
+
+// Returns the directory part of `path`, or "." if it has none.
+std::string GetParentDirectory(const std::string& path);
+
+}  // namespace metacomm

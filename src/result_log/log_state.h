@@ -1,0 +1,78 @@
+// The contents of the result log's records, and the state that replaying them gives.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "wire/result_batch.h"
+
+namespace metacomm {
+
+struct JobRecord {
+  uint64_t unit_count = 0;
+  std::string attributes;
+  SharedBytes input_type, result_type;  // Serialized types.
+  std::vector<uint64_t> round_ends;
+  METACOMM_FIELDS(unit_count, attributes, input_type, result_type, round_ends)
+};
+
+struct AttemptCounts {
+  uint32_t failure_count = 0;
+  uint32_t loss_count = 0;
+  bool operator==(const AttemptCounts&) const = default;
+  METACOMM_FIELDS(failure_count, loss_count)
+};
+
+struct UnitFailure {
+  uint64_t unit_id = 0;
+  std::string message;
+  std::string site;  // The site's name.
+  std::string host;
+  uint32_t attempt_count = 0;
+  METACOMM_FIELDS(unit_id, message, site, host, attempt_count)
+};
+
+// One master's tenure. It ends where the next one begins.
+struct EpochStart {
+  uint64_t epoch = 0;
+  uint64_t position = 0;      // Of its epoch record.
+  uint64_t chained_hash = 0;  // After its epoch record.
+  bool operator==(const EpochStart&) const = default;
+  METACOMM_FIELDS(epoch, position, chained_hash)
+};
+
+// The fragments so far of one execution's large result.
+struct PartialResult {
+  Rank rank = 0;
+  Incarnation incarnation = 0;
+  uint64_t execution_id = 0;
+  uint64_t result_size = 0;
+  uint64_t type_id = 0;
+  std::map<uint64_t, uint64_t> positions;  // From offset in the result to position in the log.
+  METACOMM_FIELDS(rank, incarnation, execution_id, result_size, type_id, positions)
+};
+
+struct LogState {
+  uint64_t job_id = 0;
+  uint64_t end_position = 0;  // The size of the log in bytes.
+  uint64_t chained_hash = 0;
+  std::vector<EpochStart> epochs;
+  std::optional<JobRecord> job;
+  std::map<uint64_t, SharedBytes> types;  // Serialized types by id.
+  RangeSet saved_units;
+  RangeSet failed_units;    // Disjoint from saved_units.
+  uint64_t saved_size = 0;  // The total size of the saved results in bytes.
+  // By unit id, for units without an outcome.
+  std::map<uint64_t, AttemptCounts> attempts;
+  std::map<uint64_t, std::vector<PartialResult>> partial_results;
+  METACOMM_FIELDS(job_id, end_position, chained_hash, epochs, job, types, saved_units, failed_units,
+                  saved_size, attempts, partial_results)
+
+  bool HasOutcome(uint64_t unit_id) const {
+    return saved_units.Contains(unit_id) || failed_units.Contains(unit_id);
+  }
+};
+
+}  // namespace metacomm

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <map>
+
+#include "base/file_system.h"
+
+namespace metacomm {
+
+// A gateway's disk buffer for results that the master has not acknowledged (docs/log-format.md). Calls block;
+// use an object on one thread at a time. After a kSystem error, such as a full disk, it remains usable.
+class Spool {
+ public:
+  struct Entry {
+    uint64_t id = 0;
+    size_t size = 0;
+  };
+
+  static constexpr uint64_t kDefaultSegmentSize = uint64_t{16} << 20;
+
+  // Creates and locks `directory`, and recovers its entries. Damaged entries are dropped with a logged
+  // message, because their units are recomputed. Throws kFenced if another Spool has the directory, and
+  // kInvalidArgument if it holds another job's entries or an unknown format version.
+  Spool(FileSystem& file_system, std::string directory, uint64_t job_id,
+        uint64_t segment_size = kDefaultSegmentSize);
+
+  // The entries found by the constructor, in append order. They may include released entries.
+  const std::vector<Entry>& recovered_entries() const { return recovered_entries_; }
+
+  // Returns the id of the new entry. Ids ascend.
+  uint64_t Append(ByteView bytes);
+  // Makes the entries appended since the previous Sync durable. If it throws, they may never be.
+  void Sync();
+  // Throws kCorruption if the entry is damaged, and kNotFound if it was released.
+  SharedBytes Read(uint64_t id);
+  // Deletes the entry's segment if it was the last unreleased one there. Ignores an unknown id.
+  void Release(uint64_t id);
+  // The size of the segment files in bytes.
+  uint64_t GetSize() const { return size_; }
+
+ private:
+  struct Segment {
+    uint64_t size = 0;
+    uint64_t chained_hash = 0;
+    size_t entry_count = 0;
+    std::unique_ptr<File> unsynced_file;  // Set while it is appended to or has unsynced entries.
+  };
+  struct Location {
+    uint64_t segment_number = 0;
+    uint64_t offset = 0;
+  };
+
+  std::string GetSegmentPath(uint64_t number) const;
+  void RecoverSegment(uint64_t number);
+  void StartSegment();
+  uint64_t AddEntry(uint64_t segment_number, uint64_t offset);
+  void RemoveSegmentIfUnused(uint64_t number);
+
+  FileSystem& file_system_;
+  std::string directory_;
+  uint64_t job_id_;
+  uint64_t segment_size_;
+  std::unique_ptr<File> lock_;
+  std::map<uint64_t, Segment> segments_;
+  std::map<uint64_t, Location> locations_;
+  std::vector<Entry> recovered_entries_;
+  std::optional<uint64_t> active_segment_;
+  uint64_t next_segment_number_ = 0;
+  uint64_t next_id_ = 1;
+  uint64_t size_ = 0;
+  bool is_directory_synced_ = true;
+};
+
+}  // namespace metacomm
