@@ -1,0 +1,214 @@
+#include "testbed/fault_injector.h"
+
+#include <fmt/format.h>
+#include <poll.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <fstream>
+#include <list>
+#include <nlohmann/json.hpp>
+#include <random>
+#include <set>
+
+#include "testbed/termination_signal.h"
+
+namespace metacomm {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr int kPollIntervalMilliseconds = 10;
+
+// Returns an empty object if the file is missing or incomplete.
+Json ReadJsonObject(const std::string& path) {
+  const Json document = Json::parse(std::ifstream(path), nullptr, /*allow_exceptions=*/false);
+  return document.is_object() ? document : Json::object();
+}
+
+struct Process {
+  std::string role;
+  std::string site;
+  uint32_t index = 0;
+  pid_t pid = 0;
+  uint64_t incarnation = 0;
+  auto operator<=>(const Process&) const = default;
+
+  // False if `pid` has exited, has been reused, or belongs to another host.
+  bool IsRunning() const {
+    const std::string expected = fmt::format("METACOMM_INCARNATION={}", incarnation);
+    std::ifstream environment(fmt::format("/proc/{}/environ", pid));
+    for (std::string variable; std::getline(environment, variable, '\0');) {
+      if (variable == expected) return true;
+    }
+    return false;
+  }
+};
+
+class FaultInjector {
+ public:
+  FaultInjector(const FaultSchedule& schedule, const std::string& output_directory)
+      : output_directory_(output_directory),
+        pending_faults_(schedule.faults.begin(), schedule.faults.end()),
+        random_(schedule.seed) {
+    if (!std::filesystem::is_directory(output_directory)) {
+      throw Error(ErrorCode::kInvalidArgument, output_directory + " is not an output directory");
+    }
+    std::filesystem::create_directory(output_directory + "/testbed");
+    events_.open(output_directory + "/testbed/events.jsonl", std::ios::app);
+    if (!events_) ThrowSystemError("cannot write " + output_directory + "/testbed/events.jsonl");
+  }
+
+  bool IsFinished() const { return pending_faults_.empty() && undo_actions_.empty(); }
+
+  void ApplyDueFaults() {
+    RunUndoActions(GetMonotonicTime());
+    const Duration elapsed = GetMonotonicTime() - start_time_;
+    const double saved_fraction = ReadSavedFraction();
+    pending_faults_.remove_if([&](const Fault& fault) {
+      if (fault.time > elapsed || fault.saved_fraction > saved_fraction) return false;
+      if (fault.signal != 0) {
+        ApplyProcessFault(fault);
+      } else {
+        ApplyLinkFault(fault);
+      }
+      return true;
+    });
+  }
+
+  void UndoFaults() {
+    RunUndoActions(TimePoint::max());
+    for (const Process& process : std::set(paused_processes_)) SignalProcess("resume", SIGCONT, process);
+  }
+
+ private:
+  double ReadSavedFraction() const {
+    const Json status = ReadJsonObject(output_directory_ + "/master_status.json");
+    return status.value("saved_count", 0.0) / std::max(status.value("unit_count", 0.0), 1.0);
+  }
+
+  void RunUndoActions(TimePoint now) {
+    while (!undo_actions_.empty() && undo_actions_.begin()->first <= now) {
+      undo_actions_.extract(undo_actions_.begin()).mapped()();
+    }
+  }
+
+  std::vector<Process> SelectProcesses(const Fault& fault) {
+    const ProcessSelector& selector = fault.processes;
+    std::vector<Process> candidates;
+    for (const Json& entry :
+         ReadJsonObject(output_directory_ + "/processes.json").value("processes", Json())) {
+      const Process process{entry.value("role", ""), entry.value("site", ""),
+                            entry.value("rank", entry.value("index", 0U)), entry.value("pid", 0),
+                            entry.value("incarnation", uint64_t{0})};
+      if (process.role == selector.role && (selector.site.empty() || process.site == selector.site) &&
+          process.index == selector.index.value_or(process.index)) {
+        candidates.push_back(process);
+      }
+    }
+    std::ranges::sort(candidates);
+    std::ranges::shuffle(candidates, random_);
+    std::vector<Process> selection;
+    for (const Process& process : candidates) {
+      if (selection.size() == selector.count) break;
+      const bool is_paused = paused_processes_.contains(process);
+      if (fault.signal == (is_paused ? SIGSTOP : SIGCONT) || !process.IsRunning()) continue;
+      selection.push_back(process);
+    }
+    return selection;
+  }
+
+  void ApplyProcessFault(const Fault& fault) {
+    const std::vector<Process> selection = SelectProcesses(fault);
+    if (selection.empty()) RecordError(fault.action, fmt::format("no {} matches", fault.processes.role));
+    for (const Process& process : selection) {
+      SignalProcess(fault.action, fault.signal, process);
+      if (fault.duration) {
+        undo_actions_.emplace(GetMonotonicTime() + *fault.duration,
+                              [this, process] { SignalProcess("resume", SIGCONT, process); });
+      }
+    }
+  }
+
+  void SignalProcess(const std::string& action, int signal, const Process& process) {
+    if (signal == SIGSTOP) paused_processes_.insert(process);
+    if (signal == SIGCONT) paused_processes_.erase(process);
+    if (!process.IsRunning()) return;
+    const Json event = {
+        {"action", action},
+        {"time", GetUnixTime()},
+        {"role", process.role},
+        {"site", process.site},
+        {process.role == "worker" || process.role == "master" ? "rank" : "index", process.index},
+        {"pid", process.pid}};
+    if (kill(process.pid, signal) != 0) return;
+    RecordEvent(event,
+                fmt::format("{} {} at {} (pid {})", process.role, process.index, process.site, process.pid));
+  }
+
+  void ApplyLinkFault(const Fault& fault) {
+    SendCommand(fault.action, fault.link_command);
+    if (!fault.duration) return;
+    LinkCommand undo = fault.link_command;
+    const bool is_cut = undo.action == LinkCommand::Action::kCut;
+    if (is_cut) undo.action = LinkCommand::Action::kHeal;
+    undo.bits_per_second.reset();
+    undo.delay.reset();
+    undo_actions_.emplace(GetMonotonicTime() + *fault.duration,
+                          [this, undo, is_cut] { SendCommand(is_cut ? "heal" : "shape", undo); });
+  }
+
+  void SendCommand(const std::string& action, const LinkCommand& command) {
+    try {
+      SendLinkCommand(output_directory_, command);
+    } catch (const Error& error) {
+      RecordError(action, error.what());
+      return;
+    }
+    RecordEvent(
+        {{"action", action}, {"time", GetUnixTime()}, {"site", command.site}, {"peer", command.peer}},
+        command.peer.empty() ? "site " + command.site : "link " + command.site + " - " + command.peer);
+  }
+
+  static double GetUnixTime() { return ToSeconds(std::chrono::system_clock::now().time_since_epoch()); }
+
+  void RecordError(const std::string& action, const std::string& message) {
+    RecordEvent({{"action", action}, {"time", GetUnixTime()}, {"error", message}}, "skipped: " + message);
+  }
+
+  void RecordEvent(Json event, const std::string& description) {
+    const double elapsed_seconds = ToSeconds(GetMonotonicTime() - start_time_);
+    event["version"] = 1;
+    event["elapsed_seconds"] = elapsed_seconds;
+    events_ << event.dump(-1, ' ', false, Json::error_handler_t::replace) << std::endl;
+    // Erases a progress line that another process has left on the terminal.
+    std::printf("%sfault at %.1f s: %s %s\n", isatty(STDOUT_FILENO) != 0 ? "\r\033[K" : "", elapsed_seconds,
+                event["action"].get_ref<const std::string&>().c_str(), description.c_str());
+    std::fflush(stdout);
+  }
+
+  const std::string output_directory_;
+  const TimePoint start_time_ = GetMonotonicTime();
+  std::list<Fault> pending_faults_;
+  std::multimap<TimePoint, std::function<void()>> undo_actions_;
+  std::set<Process> paused_processes_;
+  std::mt19937_64 random_;
+  std::ofstream events_;
+};
+
+}  // namespace
+
+void RunFaultSchedule(const FaultSchedule& schedule, const std::string& output_directory) {
+  const FileDescriptor termination = OpenTerminationSignal();
+  std::signal(SIGPIPE, SIG_IGN);
+  FaultInjector injector(schedule, output_directory);
+  for (injector.ApplyDueFaults(); !injector.IsFinished(); injector.ApplyDueFaults()) {
+    pollfd request{.fd = termination.get(), .events = POLLIN};
+    if (poll(&request, 1, kPollIntervalMilliseconds) > 0) {
+      injector.UndoFaults();
+      return;
+    }
+  }
+}
+
+}  // namespace metacomm
