@@ -1,0 +1,267 @@
+// mc_run_ensemble: adapts the user's callbacks and memory to the packed values of rank/ensemble.h.
+#include <atomic>
+#include <cstdio>
+#include <cstring>
+
+#include "bindings/api_error.h"
+#include "bindings/record_api.h"
+#include "mpi/datatype.h"
+#include "rank/ensemble.h"
+#include "wire/job_description.h"
+
+namespace metacomm {
+namespace {
+
+// What a callback leaves behind through mc_allocate and mc_set_failure_message, from any of its threads.
+class CallbackState {
+ public:
+  void* Allocate(size_t size) {
+    const std::lock_guard lock(mutex_);
+    is_used_.store(true, std::memory_order_relaxed);
+    return arena_.Allocate(size);
+  }
+  void SetMessage(const char* message) {
+    const std::lock_guard lock(mutex_);
+    is_used_.store(true, std::memory_order_relaxed);
+    message_ = message;
+  }
+  // The callback's own message, or else `description`.
+  std::string GetMessage(const std::string& description) {
+    const std::lock_guard lock(mutex_);
+    return message_.empty() ? description : message_;
+  }
+  void Clear() {
+    if (!is_used_.load(std::memory_order_relaxed)) return;
+    const std::lock_guard lock(mutex_);
+    is_used_.store(false, std::memory_order_relaxed);
+    arena_.Clear();
+    message_.clear();
+  }
+
+ private:
+  std::atomic<bool> is_used_ = false;
+  std::mutex mutex_;
+  Arena arena_;
+  std::string message_;
+};
+
+CallbackState callback_state;
+std::atomic<const void*> shared_input_pointer = nullptr;
+
+// A master callback returned nonzero.
+class CallbackError : public Error {
+ public:
+  explicit CallbackError(const std::string& message) : Error(ErrorCode::kSystem, message) {}
+};
+
+// One value in user memory, with its conversions.
+class ValueBuffer {
+ public:
+  explicit ValueBuffer(const MemoryTypePtr& type)
+      : size_(std::max(type->lower_bound() + type->extent(), type->true_lower_bound() + type->true_extent())),
+        storage_(std::calloc(size_ + kAlignment, 1), &std::free),
+        packer_(type, mpi::GetDeclaredAbi()),
+        unpackers_(type, mpi::GetDeclaredAbi()) {
+    if (!storage_) throw std::bad_alloc();
+    data_ =
+        reinterpret_cast<void*>((reinterpret_cast<uintptr_t>(storage_.get()) / kAlignment + 1) * kAlignment);
+  }
+
+  const TypePtr& packed_type() const { return packer_.type(); }
+  void* Clear() { return std::memset(data_, 0, size_); }
+  void Pack(Bytes& output) const { packer_.Pack(data_, 1, output); }
+  // The value is valid until the next call.
+  const void* Unpack(const TypePtr& source_type, ByteView packed) {
+    arena_.Clear();
+    unpackers_.GetUnpacker(source_type).Unpack(packed, data_, 1, arena_);
+    return data_;
+  }
+
+ private:
+  static constexpr size_t kAlignment = 64;
+
+  size_t size_;
+  std::unique_ptr<void, decltype(&std::free)> storage_;
+  void* data_;
+  Packer packer_;
+  UnpackerCache unpackers_;
+  Arena arena_;
+};
+
+MemoryTypePtr GetValueType(MPI_Datatype handle, const char* member) {
+  MemoryTypePtr type = MakeFieldType(handle, 1, member);
+  if (type->lower_bound() < 0 || type->true_lower_bound() < 0) {
+    throw Error(ErrorCode::kInvalidArgument, std::string(member) + " has a negative lower bound");
+  }
+  return type;
+}
+
+// Whether `error` says that this process cannot represent a value.
+bool IsRefusal(const Error& error) {
+  return error.code() == ErrorCode::kConversion || error.code() == ErrorCode::kInvalidArgument;
+}
+
+class EnsembleAdapter {
+ public:
+  explicit EnsembleAdapter(const mc_ensemble& ensemble)
+      : ensemble_(ensemble),
+        input_(ensemble.input_type == MPI_DATATYPE_NULL && ensemble.make_input == nullptr
+                   ? MemoryType::MakeStruct({})
+                   : GetValueType(ensemble.input_type, "input_type")),
+        result_(GetValueType(ensemble.result_type, "result_type")) {
+    CheckNotNull(ensemble.compute_result, "compute_result");
+    if (ensemble.input_type != MPI_DATATYPE_NULL) CheckNotNull(ensemble.make_input, "make_input");
+    if (ensemble.shared_input_type != MPI_DATATYPE_NULL || ensemble.make_shared_input != nullptr) {
+      CheckNotNull(ensemble.make_shared_input, "make_shared_input");
+      shared_input_.emplace(GetValueType(ensemble.shared_input_type, "shared_input_type"));
+    }
+  }
+
+  EnsembleDefinition MakeDefinition() {
+    EnsembleDefinition definition;
+    definition.unit_count = ensemble_.unit_count;
+    definition.input_type = input_.packed_type();
+    definition.result_type = result_.packed_type();
+    definition.make_input = std::bind_front(&EnsembleAdapter::MakeInput, this);
+    definition.compute_result = std::bind_front(&EnsembleAdapter::ComputeResult, this);
+    definition.get_conversion_refusal_count = [this] { return refusal_count_.load(); };
+    if (ensemble_.handle_result != nullptr) {
+      definition.handle_result = std::bind_front(&EnsembleAdapter::HandleResult, this);
+      definition.handle_failure = [this](uint64_t unit_id, const std::string& message) {
+        ReportOutcome(unit_id, SetLastError(MC_ERR_UNIT_FAILED, message), nullptr);
+      };
+    }
+    if (ensemble_.plan_next_round != nullptr) {
+      definition.plan_next_round = std::bind_front(&EnsembleAdapter::PlanNextRound, this);
+    }
+    if (shared_input_) {
+      definition.shared_input_type = shared_input_->packed_type();
+      definition.make_shared_input = std::bind_front(&EnsembleAdapter::MakeSharedInput, this);
+      definition.accept_shared_input = [this](const TypePtr& type, ByteView packed) {
+        shared_input_pointer = shared_input_->Unpack(type, packed);
+      };
+    }
+    return definition;
+  }
+
+ private:
+  static void CheckMasterCallback(int status, const char* name, std::optional<uint64_t> unit_id = {}) {
+    if (status == 0) return;
+    const std::string unit_text = unit_id ? " for unit " + std::to_string(*unit_id) : "";
+    const std::string message = callback_state.GetMessage("");
+    throw CallbackError(std::string(name) + " returned " + std::to_string(status) + unit_text +
+                        (message.empty() ? "" : ": " + message));
+  }
+
+  void MakeSharedInput(Bytes& output) {
+    CheckMasterCallback(ensemble_.make_shared_input(shared_input_->Clear(), ensemble_.context),
+                        "make_shared_input");
+    shared_input_->Pack(output);
+    callback_state.Clear();
+  }
+
+  void MakeInput(uint64_t unit_id, Bytes& output) {
+    if (ensemble_.make_input == nullptr) return;
+    CheckMasterCallback(ensemble_.make_input(unit_id, input_.Clear(), ensemble_.context), "make_input",
+                        unit_id);
+    input_.Pack(output);
+    callback_state.Clear();
+  }
+
+  void HandleResult(uint64_t unit_id, const TypePtr& type, ByteView packed) {
+    const void* result = nullptr;
+    try {
+      result = result_.Unpack(type, packed);
+    } catch (const Error& error) {
+      if (!IsRefusal(error)) throw;
+      SetLastError(MC_ERR_CONVERSION, error.what());
+      ++refusal_count_;
+    }
+    ReportOutcome(unit_id, result != nullptr ? MC_SUCCESS : MC_ERR_CONVERSION, result);
+  }
+
+  void ReportOutcome(uint64_t unit_id, int status, const void* result) const {
+    CheckMasterCallback(ensemble_.handle_result(unit_id, status, result, ensemble_.context), "handle_result",
+                        unit_id);
+    callback_state.Clear();
+  }
+
+  uint64_t PlanNextRound(uint64_t unit_count) const {
+    uint64_t added_unit_count = 0;
+    CheckMasterCallback(ensemble_.plan_next_round(unit_count, &added_unit_count, ensemble_.context),
+                        "plan_next_round");
+    callback_state.Clear();
+    return added_unit_count;
+  }
+
+  ExecutionOutcome ComputeResult(uint64_t unit_id, const TypePtr& type, ByteView packed, Bytes& output) {
+    using Kind = ExecutionOutcome::Kind;
+    const void* input = nullptr;
+    try {
+      input = input_.Unpack(type, packed);
+    } catch (const Error& error) {
+      if (!IsRefusal(error)) throw;
+      return {Kind::kRefusal, std::string("input refused: ") + error.what()};
+    }
+    ExecutionOutcome outcome;
+    if (const int status = ensemble_.compute_result(unit_id, input, result_.Clear(), ensemble_.context)) {
+      outcome = {Kind::kFailure,
+                 callback_state.GetMessage("compute_result returned " + std::to_string(status))};
+    } else {
+      try {
+        result_.Pack(output);
+      } catch (const Error& error) {
+        outcome = {error.code() == ErrorCode::kConversion ? Kind::kRefusal : Kind::kFailure,
+                   std::string("result refused: ") + error.what()};
+      }
+    }
+    callback_state.Clear();
+    return outcome;
+  }
+
+  const mc_ensemble ensemble_;
+  ValueBuffer input_, result_;
+  std::optional<ValueBuffer> shared_input_;
+  std::atomic<uint64_t> refusal_count_ = 0;
+};
+
+}  // namespace
+}  // namespace metacomm
+
+using namespace metacomm;
+
+int mc_run_ensemble(const mc_ensemble* ensemble) {
+  const int status = GuardApiCall([&] {
+    CheckNotNull(ensemble, "ensemble");
+    EnsembleAdapter adapter(*ensemble);
+    try {
+      const uint64_t failed_count = RunEnsemble(adapter.MakeDefinition());
+      if (failed_count == 0) return MC_SUCCESS;
+      return SetLastError(MC_ERR_UNIT_FAILED, std::to_string(failed_count) + " units failed");
+    } catch (const CallbackError& error) {
+      return SetLastError(MC_ERR_STOPPED, error.what());
+    }
+  });
+  // A program that only exits with the status would otherwise hide the reason.
+  if (status == MC_ERR_INVALID_ARGUMENT) std::fprintf(stderr, "mc_run_ensemble: %s\n", mc_get_last_error());
+  return status;
+}
+
+void* mc_allocate(size_t size) {
+  void* memory = nullptr;
+  GuardApiCall([&] {
+    memory = callback_state.Allocate(size);
+    return MC_SUCCESS;
+  });
+  return memory;
+}
+
+const void* mc_get_shared_input() { return shared_input_pointer; }
+
+int mc_set_failure_message(const char* message) {
+  return GuardApiCall([&] {
+    CheckNotNull(message, "message");
+    callback_state.SetMessage(message);
+    return MC_ERR_UNIT_FAILED;
+  });
+}

@@ -1,0 +1,98 @@
+// The reader functions of metacomm.h.
+#include "bindings/api_error.h"
+#include "bindings/record_api.h"
+#include "datatype/packed_value.h"
+#include "mpi/datatype.h"
+#include "result_log/result_reader.h"
+
+using namespace metacomm;
+
+struct mc_results {
+ public:
+  explicit mc_results(const char* output_directory) : reader_(output_directory) {}
+
+  mc_unit_counts GetUnitCounts() const {
+    const LogState& state = reader_.state();
+    return {state.job ? state.job->unit_count : 0, state.saved_units.size(), state.failed_units.size()};
+  }
+
+  int ReadField(uint64_t unit_id, std::string_view path, MPI_Datatype type, size_t count, void* value) {
+    UnpackerCache& unpackers = GetUnpackers(type, count);
+    if (reader_.state().failed_units.Contains(unit_id)) {
+      return SetLastError(MC_ERR_UNIT_FAILED, reader_.ReadFailure(unit_id).message);
+    }
+    const StoredResult result = reader_.ReadResult(unit_id);
+    try {
+      const PackedValue field = LocateField(GetType(result.type_id), result.bytes, path);
+      Arena arena;
+      unpackers.GetUnpacker(field.type).Unpack(field.bytes, value, 1, arena);
+      arena_ = std::move(arena);
+    } catch (const Error& error) {
+      const std::string field_text = path.empty() ? "" : ", field " + std::string(path);
+      throw Error(error.code(), "unit " + std::to_string(unit_id) + field_text + ": " + error.what());
+    }
+    return MC_SUCCESS;
+  }
+
+ private:
+  struct Destination {
+    MemoryTypePtr element;  // Detects a handle that was freed and reused.
+    std::optional<UnpackerCache> unpackers;
+  };
+
+  UnpackerCache& GetUnpackers(MPI_Datatype type, size_t count) {
+    const MemoryTypePtr& element = mpi::GetDatatypeTable().Get(type)->memory_type();
+    Destination& destination = destinations_[{type, count}];
+    if (destination.element != element) {
+      destination.unpackers.emplace(MakeFieldType(type, count, "type"), mpi::GetDeclaredAbi());
+      destination.element = element;
+    }
+    return *destination.unpackers;
+  }
+
+  const TypePtr& GetType(uint64_t type_id) {
+    TypePtr& type = types_[type_id];
+    if (!type) type = ParseType(reader_.state().types.at(type_id));
+    return type;
+  }
+
+  ResultReader reader_;
+  std::map<uint64_t, TypePtr> types_;
+  std::map<std::pair<MPI_Datatype, size_t>, Destination> destinations_;
+  Arena arena_;
+};
+
+int mc_open_results(const char* output_directory, mc_results** results) {
+  return GuardApiCall([&] {
+    CheckNotNull(results, "results");
+    *results = nullptr;
+    CheckNotNull(output_directory, "output_directory");
+    *results = new mc_results(output_directory);
+    return MC_SUCCESS;
+  });
+}
+
+int mc_get_unit_counts(mc_results* results, mc_unit_counts* counts) {
+  return GuardApiCall([&] {
+    CheckNotNull(results, "results");
+    CheckNotNull(counts, "counts");
+    *counts = results->GetUnitCounts();
+    return MC_SUCCESS;
+  });
+}
+
+int mc_read_result(mc_results* results, uint64_t unit_id, MPI_Datatype result_type, void* result) {
+  return mc_read_field(results, unit_id, "", result_type, 1, result);
+}
+
+int mc_read_field(mc_results* results, uint64_t unit_id, const char* field_path, MPI_Datatype type,
+                  size_t count, void* value) {
+  return GuardApiCall([&] {
+    CheckNotNull(results, "results");
+    CheckNotNull(field_path, "field_path");
+    CheckNotNull(value, "the destination");
+    return results->ReadField(unit_id, field_path, type, count, value);
+  });
+}
+
+void mc_close_results(mc_results* results) { delete results; }
