@@ -1,6 +1,7 @@
 // C scalar types, and the formats in which an ABI represents them.
 #pragma once
 
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -13,6 +14,9 @@ namespace metacomm {
 
 // The values of these three enumerations are stored in type descriptions; append only.
 enum class ByteOrder : uint8_t { kBig, kLittle };
+
+constexpr ByteOrder kNativeByteOrder =
+    std::endian::native == std::endian::big ? ByteOrder::kBig : ByteOrder::kLittle;
 
 enum class Encoding : uint8_t {
   kOpaque,  // One uninterpreted byte.
@@ -75,8 +79,17 @@ struct ScalarFormat {
 
   bool is_integer() const { return encoding == Encoding::kSigned || encoding == Encoding::kUnsigned; }
   bool is_float() const { return encoding >= Encoding::kBinary32; }
+  bool is_byte() const { return encoding <= Encoding::kText; }
   bool operator==(const ScalarFormat&) const = default;
 };
+
+// The packed size of a floating-point encoding.
+constexpr uint8_t GetFloatSize(Encoding encoding) {
+  return encoding == Encoding::kBinary32   ? 4
+         : encoding == Encoding::kBinary64 ? 8
+         : encoding == Encoding::kX87      ? 10
+                                           : 16;
+}
 
 struct Abi {
   ByteOrder byte_order = ByteOrder::kLittle;

@@ -17,8 +17,7 @@ size_t MeasureValue(const Type& type, ByteView packed);
 // value). Throws kNotFound for an unknown field or an index out of range.
 PackedValue LocateField(const TypePtr& type, ByteView packed, std::string_view path);
 
-// The inverse: the path and type of the scalar that contains byte `offset`. Reads only bytes before that
-// scalar.
+// The inverse: the path and type of the scalar that contains byte `offset`.
 struct ScalarLocation {
   std::string path;
   const Type* scalar = nullptr;

@@ -5,6 +5,11 @@
 
 namespace metacomm {
 
+// True if every value has the same bits in both formats, apart from the byte order.
+inline bool HaveSameBits(ScalarFormat left, ScalarFormat right) {
+  return left.size == right.size && (left.encoding == right.encoding || left.is_byte() || right.is_byte());
+}
+
 // The conversion rule for one value. Returns false, and writes nothing, if the destination format cannot hold
 // the value exactly. Integers and floats do not convert into each other.
 bool ConvertScalar(ScalarFormat source_format, const uint8_t* source, ScalarFormat destination_format,
