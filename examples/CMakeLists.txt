@@ -1,0 +1,1 @@
+add_subdirectory(flood_ensemble EXCLUDE_FROM_ALL)
