@@ -3,12 +3,10 @@
 #pragma once
 
 #include "base/event_loop.h"
-#include "wire/frame_type.h"
+#include "wire/frame.h"
 #include "wire/handshake.h"
 
 namespace metacomm {
-
-constexpr size_t kMaxFrameSize = size_t{512} << 20;
 
 // Destroying a Connection closes it, discards unsent frames and calls no handler; this is allowed inside
 // its own handlers. Handlers are called from the loop only, never from Dial, Send or Flush.
@@ -16,7 +14,7 @@ class Connection {
  public:
   // Any handler may be empty.
   struct Handlers {
-    // Dial only: the peer is authenticated.
+    // The peer is authenticated.
     std::function<void()> on_connected;
     // `frame` is the sender's header followed by its payload, in storage of its own. A kProtocol exception
     // is logged and closes the connection.
@@ -46,11 +44,17 @@ class Connection {
   // These need an authenticated connection.
   virtual const ClientIdentity& GetPeer() const = 0;
   virtual std::string GetLocalHost() const = 0;  // Numeric.
+  // Takes the socket, for use without framing, inside on_connected or a Listener's handler.
+  virtual FileDescriptor ReleaseSocket() = 0;
 };
 
 // Resolves `address` in the background, connects and authenticates. Every failure, a timeout included, is
 // reported through on_closed; the caller decides when to dial again.
 std::unique_ptr<Connection> Dial(EventLoop& loop, const SocketAddress& address,
                                  const Credentials& credentials, Connection::Handlers handlers);
+
+// The counterpart of Dial for an accepted socket; see Listener.
+std::unique_ptr<Connection> Authenticate(EventLoop& loop, FileDescriptor socket,
+                                         const Credentials& credentials, Connection::Handlers handlers);
 
 }  // namespace metacomm

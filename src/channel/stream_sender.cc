@@ -1,0 +1,121 @@
+#include "channel/stream_sender.h"
+
+namespace metacomm {
+namespace {
+
+using Microseconds = std::chrono::microseconds;
+
+// Covers the 400 kB of a 20 Mb/s link with a 160 ms round trip, without a slow start.
+constexpr uint64_t kInitialCongestionWindow = 1 << 20;
+constexpr uint64_t kMinCongestionWindow = 64 << 10;
+constexpr uint64_t kWindowIncreasePerRoundTrip = 64 << 10;
+constexpr Duration kMinProbeInterval = 25ms;
+constexpr Duration kMaxProbeInterval = 250ms;
+// A packet is lost once one that was sent this much later has arrived.
+constexpr uint64_t kMinReorderingMicroseconds = 20'000;
+constexpr uint64_t kMaxReorderingMicroseconds = 1'000'000;
+
+}  // namespace
+
+StreamSender::StreamSender(uint32_t window_size)
+    : window_size_(window_size),
+      credit_limit_(window_size),
+      congestion_window_(std::min(window_size_, kInitialCongestionWindow)),
+      slow_start_threshold_(window_size),
+      probe_interval_(kMinProbeInterval) {}
+
+uint64_t StreamSender::GetSendLimit() const {
+  return std::min({queue_.end_offset(), credit_limit_, queue_.begin_offset() + congestion_window_});
+}
+
+uint64_t StreamSender::GetNextTimestamp(TimePoint now) {
+  if (!clock_origin_) clock_origin_ = now;
+  const auto elapsed = std::chrono::duration_cast<Microseconds>(now - *clock_origin_);
+  timestamp_ = std::max<int64_t>(timestamp_ + 1, elapsed.count());
+  return timestamp_;
+}
+
+SegmentHeader StreamSender::TakeSegment(TimePoint now, size_t max_size, size_t& size) {
+  SegmentHeader header{next_offset_, GetNextTimestamp(now)};
+  if (!lost_.empty()) {
+    const auto [begin, end] = *lost_.ranges().begin();
+    header.offset = begin;
+    size = std::min<uint64_t>(end - begin, max_size);
+    lost_.Erase(begin, begin + size);
+    retransmitted_size_ += size;
+  } else {
+    size = std::min<uint64_t>(std::max(GetSendLimit(), next_offset_) - next_offset_, max_size);
+    next_offset_ += size;
+  }
+  if (size == 0) {
+    probe_interval_ = std::min(2 * probe_interval_, kMaxProbeInterval);
+  } else {
+    probe_interval_ = std::clamp(round_trip_time_ * 5 / 4, kMinProbeInterval, kMaxProbeInterval);
+    transmissions_.push_back({header.offset, header.offset + size, header.timestamp});
+  }
+  probe_time_ = now + probe_interval_;
+  return header;
+}
+
+void StreamSender::RequestProbe(TimePoint now) {
+  probe_time_ = now;
+  probe_interval_ = kMinProbeInterval;
+}
+
+void StreamSender::HandleAcknowledgement(const Acknowledgement& acknowledgement, TimePoint now) {
+  const uint64_t offset = acknowledgement.received_offset;
+  if (offset > next_offset_ || acknowledgement.latest_timestamp > timestamp_ ||
+      (!acknowledgement.ranges.empty() && acknowledgement.ranges.back() >= next_offset_)) {
+    throw Error(ErrorCode::kProtocol, "malformed packet: it acknowledges data that was not sent");
+  }
+  credit_limit_ = std::max(credit_limit_, offset + std::min(acknowledgement.credit, window_size_));
+  if (offset < queue_.begin_offset() || acknowledgement.latest_timestamp < acknowledged_timestamp_) return;
+
+  if (acknowledgement.latest_timestamp > acknowledged_timestamp_) {
+    acknowledged_timestamp_ = acknowledgement.latest_timestamp;
+    round_trip_time_ = now - (*clock_origin_ + Microseconds(acknowledged_timestamp_));
+  }
+  const uint64_t size = offset - queue_.begin_offset();
+  congestion_window_ += congestion_window_ < slow_start_threshold_
+                            ? size
+                            : size * kWindowIncreasePerRoundTrip / congestion_window_;
+  congestion_window_ = std::min(congestion_window_, window_size_);
+  queue_.DiscardUntil(offset);
+  DetectLosses(acknowledgement);
+  if (!lost_.empty()) {
+    lost_.Erase(0, offset);
+    lost_.Erase(acknowledgement.ranges);
+  }
+}
+
+void StreamSender::DetectLosses(const Acknowledgement& acknowledgement) {
+  const RangeSet& ranges = acknowledgement.ranges;
+  const uint64_t reordering = std::clamp(uint64_t{acknowledgement.reordering} * 3 / 2,
+                                         kMinReorderingMicroseconds, kMaxReorderingMicroseconds);
+  // A full list of ranges says nothing about the bytes past it.
+  const uint64_t described_end =
+      ranges.ranges().size() < Acknowledgement::kMaxRangeCount ? UINT64_MAX : ranges.back() + 1;
+  while (!transmissions_.empty()) {
+    const Transmission transmission = transmissions_.front();
+    const bool is_received = transmission.end <= acknowledgement.received_offset;
+    if (!is_received && transmission.timestamp + reordering > acknowledged_timestamp_) return;
+    transmissions_.pop_front();
+    if (is_received) continue;
+    if (transmission.end > described_end) {
+      transmissions_.push_back({std::max(transmission.begin, described_end), transmission.end, timestamp_});
+    }
+    const uint64_t begin = std::max(transmission.begin, acknowledgement.received_offset);
+    const uint64_t end = std::min(transmission.end, described_end);
+    const RangeSet missing = begin < end ? RangeSet(begin, end).Subtract(ranges) : RangeSet();
+    if (missing.empty()) continue;
+    lost_.Insert(missing);
+    if (transmission.timestamp > recovery_timestamp_) {
+      recovery_timestamp_ = timestamp_;
+      congestion_window_ =
+          std::max(congestion_window_ * 7 / 10, std::min(kMinCongestionWindow, window_size_));
+      slow_start_threshold_ = congestion_window_;
+    }
+  }
+}
+
+}  // namespace metacomm
