@@ -1,5 +1,7 @@
 #include "channel/channel.h"
 
+#include <utility>
+
 #include "channel/stream_receiver.h"
 #include "channel/stream_sender.h"
 
@@ -48,8 +50,7 @@ struct Channel::State {
 };
 
 Channel::Channel(Incarnation local, Incarnation peer, ChannelOptions options)
-    : state_(new State{local, peer, StreamSender(options.window_size), StreamReceiver(options.window_size)}) {
-}
+    : state_(new State{local, peer, StreamSender(options), StreamReceiver(options.window_size)}) {}
 Channel::Channel(Channel&&) noexcept = default;
 Channel& Channel::operator=(Channel&&) noexcept = default;
 Channel::~Channel() = default;
@@ -125,7 +126,7 @@ Bytes Channel::PullAcknowledgement() {
 }
 
 TimePoint Channel::GetDeadline() const { return state_->sender.GetProbeTime(); }
-void Channel::HandlePathChange(TimePoint now) { state_->sender.RequestProbe(now); }
+void Channel::HandlePathChange(TimePoint now) { state_->sender.HandlePathChange(now); }
 uint64_t Channel::GetQueuedSize() const { return state_->sender.GetUnsentSize(); }
 uint64_t Channel::GetUnacknowledgedSize() const { return state_->sender.queue().size(); }
 uint64_t Channel::GetRetransmittedSize() const { return state_->sender.retransmitted_size(); }

@@ -11,17 +11,19 @@ constexpr uint64_t kMinCongestionWindow = 64 << 10;
 constexpr uint64_t kWindowIncreasePerRoundTrip = 64 << 10;
 constexpr Duration kMinProbeInterval = 25ms;
 constexpr Duration kMaxProbeInterval = 250ms;
-// A packet is lost once one that was sent this much later has arrived.
 constexpr uint64_t kMinReorderingMicroseconds = 20'000;
 constexpr uint64_t kMaxReorderingMicroseconds = 1'000'000;
 
 }  // namespace
 
-StreamSender::StreamSender(uint32_t window_size)
-    : window_size_(window_size),
-      credit_limit_(window_size),
-      congestion_window_(std::min(window_size_, kInitialCongestionWindow)),
-      slow_start_threshold_(window_size),
+StreamSender::StreamSender(const ChannelOptions& options)
+    : window_size_(options.window_size),
+      min_congestion_window_(options.has_congestion_control ? std::min(kMinCongestionWindow, window_size_)
+                                                            : window_size_),
+      min_reordering_(std::chrono::duration_cast<Microseconds>(options.min_reordering).count()),
+      credit_limit_(window_size_),
+      congestion_window_(std::clamp(kInitialCongestionWindow, min_congestion_window_, window_size_)),
+      slow_start_threshold_(window_size_),
       probe_interval_(kMinProbeInterval) {}
 
 uint64_t StreamSender::GetSendLimit() const {
@@ -57,7 +59,8 @@ SegmentHeader StreamSender::TakeSegment(TimePoint now, size_t max_size, size_t& 
   return header;
 }
 
-void StreamSender::RequestProbe(TimePoint now) {
+void StreamSender::HandlePathChange(TimePoint now) {
+  path_change_timestamp_ = timestamp_;
   probe_time_ = now;
   probe_interval_ = kMinProbeInterval;
 }
@@ -90,14 +93,17 @@ void StreamSender::HandleAcknowledgement(const Acknowledgement& acknowledgement,
 
 void StreamSender::DetectLosses(const Acknowledgement& acknowledgement) {
   const RangeSet& ranges = acknowledgement.ranges;
-  const uint64_t reordering = std::clamp(uint64_t{acknowledgement.reordering} * 3 / 2,
-                                         kMinReorderingMicroseconds, kMaxReorderingMicroseconds);
+  const uint64_t observed_reordering = std::clamp(uint64_t{acknowledgement.reordering} * 3 / 2,
+                                                  kMinReorderingMicroseconds, kMaxReorderingMicroseconds);
   // A full list of ranges says nothing about the bytes past it.
   const uint64_t described_end =
       ranges.ranges().size() < Acknowledgement::kMaxRangeCount ? UINT64_MAX : ranges.back() + 1;
   while (!transmissions_.empty()) {
     const Transmission transmission = transmissions_.front();
     const bool is_received = transmission.end <= acknowledgement.received_offset;
+    const uint64_t reordering = transmission.timestamp <= path_change_timestamp_
+                                    ? observed_reordering
+                                    : std::max(observed_reordering, min_reordering_);
     if (!is_received && transmission.timestamp + reordering > acknowledged_timestamp_) return;
     transmissions_.pop_front();
     if (is_received) continue;
@@ -111,8 +117,7 @@ void StreamSender::DetectLosses(const Acknowledgement& acknowledgement) {
     lost_.Insert(missing);
     if (transmission.timestamp > recovery_timestamp_) {
       recovery_timestamp_ = timestamp_;
-      congestion_window_ =
-          std::max(congestion_window_ * 7 / 10, std::min(kMinCongestionWindow, window_size_));
+      congestion_window_ = std::max(congestion_window_ * 7 / 10, min_congestion_window_);
       slow_start_threshold_ = congestion_window_;
     }
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "channel/byte_queue.h"
+#include "channel/channel.h"
 #include "channel/channel_packet.h"
 
 namespace metacomm {
@@ -8,7 +9,7 @@ namespace metacomm {
 // The sending half of a Channel: retention, windows, probes and loss detection for one byte stream.
 class StreamSender {
  public:
-  explicit StreamSender(uint32_t window_size);
+  explicit StreamSender(const ChannelOptions& options);
 
   // The stream's unacknowledged bytes. The owner appends to it.
   ByteQueue& queue() { return queue_; }
@@ -22,7 +23,7 @@ class StreamSender {
   TimePoint GetProbeTime() const {
     return queue_.empty() || HasSendableData() ? TimePoint::max() : probe_time_;
   }
-  void RequestProbe(TimePoint now);
+  void HandlePathChange(TimePoint now);
 
   uint64_t GetUnsentSize() const { return queue_.end_offset() - next_offset_; }
   uint64_t retransmitted_size() const { return retransmitted_size_; }
@@ -40,6 +41,8 @@ class StreamSender {
   void DetectLosses(const Acknowledgement& acknowledgement);
 
   const uint64_t window_size_;
+  const uint64_t min_congestion_window_;
+  const uint64_t min_reordering_;  // Microseconds, like the timestamps.
   ByteQueue queue_;
   uint64_t next_offset_ = 0;  // The first byte that was never sent.
   uint64_t credit_limit_;
@@ -50,6 +53,7 @@ class StreamSender {
   RangeSet lost_;
   std::optional<TimePoint> clock_origin_;
   uint64_t timestamp_ = 0;
+  uint64_t path_change_timestamp_ = 0;
   uint64_t acknowledged_timestamp_ = 0;
   TimePoint probe_time_;
   Duration probe_interval_;

@@ -6,15 +6,11 @@ namespace metacomm {
 
 // Where a Messenger delivers. Methods are called with the messenger's mutex held, from a thread inside
 // Progress, WaitUntil or Finalize or from the background thread, never from Send. They may call Send, and
-// must not wait or throw.
+// must not wait or throw. Every message is delivered: the layer above bounds those that nobody asked for.
 class MessageReceiver {
  public:
   virtual ~MessageReceiver() = default;
 
-  // Flow control. While this is false, `source` gets no more credit, so at most a few MiB and one more
-  // message still arrive from it. It must be true whenever a receive or probe could be waiting for a
-  // further message from `source`. It is asked again in every Progress and WaitUntil.
-  virtual bool CanAccept(Rank source) = 0;
   // Starts the next message from `source`, and returns storage for its `payload_size` bytes, which must
   // stay valid until EndMessage or HandlePeerDeath. `header` is valid during the call only. Messages of
   // different sources may overlap.
