@@ -6,6 +6,7 @@
 
 #include "channel/byte_queue.h"
 #include "transport/socket.h"
+#include "transport/timer.h"
 
 namespace metacomm {
 namespace {
@@ -42,7 +43,7 @@ class SocketConnection final : public Connection {
             ConnectToNextAddress(error);
           });
     } catch (const std::runtime_error& error) {
-      SetTimeout(0s, [this, cause = std::string(error.what())] { Close(ErrorCode::kSystem, cause); });
+      timer_.Start(0s, [this, cause = std::string(error.what())] { Close(ErrorCode::kSystem, cause); });
     }
   }
 
@@ -88,14 +89,9 @@ class SocketConnection final : public Connection {
   }
 
  private:
-  void SetTimeout(Duration timeout, EventLoop::Callback callback) {
-    loop_.CancelTimer(timer_);
-    timer_ = loop_.StartTimer(timeout, std::move(callback));
-  }
-
   void Stop() {
     *is_active_ = false;
-    loop_.CancelTimer(timer_);
+    timer_.Cancel();
     if (socket_) loop_.Unwatch(socket_.get());
   }
 
@@ -119,7 +115,7 @@ class SocketConnection final : public Connection {
       }
     }
     if (!socket_) return Close(ErrorCode::kSystem, error);
-    SetTimeout(kConnectTimeout, [this] { ConnectToNextAddress("cannot connect: no answer"); });
+    timer_.Start(kConnectTimeout, [this] { ConnectToNextAddress("cannot connect: no answer"); });
     loop_.Watch(socket_.get(), EPOLLOUT, [this](uint32_t) {
       if (const int code = GetConnectError(socket_.get()); code != 0) {
         return ConnectToNextAddress(std::string("cannot connect: ") + std::strerror(code));
@@ -130,7 +126,7 @@ class SocketConnection final : public Connection {
   }
 
   void StartHandshake() {
-    SetTimeout(kHandshakeTimeout, [this] { Close(ErrorCode::kSystem, "the handshake timed out"); });
+    timer_.Start(kHandshakeTimeout, [this] { Close(ErrorCode::kSystem, "the handshake timed out"); });
     loop_.Watch(socket_.get(), EPOLLIN, [this](uint32_t events) { HandleEvents(events); });
     SendHandshakeMessage();
   }
@@ -206,7 +202,7 @@ class SocketConnection final : public Connection {
     peer_ = handshake_->peer();
     handshake_.reset();
     addresses_ = {};
-    loop_.CancelTimer(timer_);
+    timer_.Cancel();
     if (!queue_.empty()) SetWriteBlocked(true);
     if (handlers->on_connected) handlers->on_connected();
   }
@@ -258,7 +254,7 @@ class SocketConnection final : public Connection {
   std::vector<ResolvedAddress> addresses_;
   size_t next_address_index_ = 0;
   FileDescriptor socket_;
-  EventLoop::TimerId timer_;
+  Timer timer_{loop_};
   std::unique_ptr<Handshake> handshake_;  // Empty once authenticated.
   ClientIdentity peer_;
   FrameParser parser_;

@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "transport/socket.h"
+#include "transport/timer.h"
 
 namespace metacomm {
 namespace {
@@ -35,10 +36,7 @@ class Listener::Implementation {
     loop_.Watch(socket_.get(), EPOLLIN, [this](uint32_t) { AcceptConnections(); });
   }
 
-  ~Implementation() {
-    loop_.CancelTimer(retry_timer_);
-    loop_.Unwatch(socket_.get());
-  }
+  ~Implementation() { loop_.Unwatch(socket_.get()); }
 
   uint16_t GetPort() const { return GetLocalAddress(socket_.get()).port; }
 
@@ -70,7 +68,7 @@ class Listener::Implementation {
   void SuspendAccepting() {
     LogRateLimited(std::string("cannot accept a connection: ") + std::strerror(errno));
     loop_.SetEvents(socket_.get(), 0);
-    retry_timer_ = loop_.StartTimer(kAcceptRetryDelay, [this] { loop_.SetEvents(socket_.get(), EPOLLIN); });
+    retry_timer_.Start(kAcceptRetryDelay, [this] { loop_.SetEvents(socket_.get(), EPOLLIN); });
   }
 
   void LogRateLimited(const std::string& message) {
@@ -87,7 +85,7 @@ class Listener::Implementation {
   const size_t max_pending_count_ = GetMaxPendingCount();
   std::map<uint64_t, std::unique_ptr<Connection>> pending_;
   uint64_t next_id_ = 0;
-  EventLoop::TimerId retry_timer_;
+  Timer retry_timer_{loop_};
   TimePoint next_log_time_ = TimePoint::min();
 };
 
