@@ -1,7 +1,6 @@
 // The user's TOML configuration (docs/configuration.md), validated and with defaults applied.
 #pragma once
 
-#include <array>
 #include <optional>
 #include <string>
 #include <vector>
@@ -11,6 +10,12 @@
 namespace metacomm {
 
 using CommandLine = std::vector<std::string>;
+
+// Offsets from a site's first_port: gateway G listens for other sites on kLinkPortOffset + G, and so on.
+constexpr uint16_t kLinkPortOffset = 0;
+constexpr uint16_t kSitePortOffset = 20;
+constexpr uint16_t kReplicaPortOffset = 40;
+constexpr uint16_t kPortCountPerSite = 50;
 
 enum class LauncherKind : uint8_t { kLocal, kSsh, kSlurm, kManual };
 
@@ -34,9 +39,10 @@ struct SiteConfig {
   std::vector<std::string> hosts;             // Ranges are expanded.
   std::vector<std::string> gateway_hosts;     // One per gateway; empty for a local site.
   std::vector<std::string> public_addresses;  // Where other sites dial each gateway; empty for its host.
-  uint16_t first_port = 0;                    // 0 selects free ports.
-  bool is_dial_only = false;                  // Its gateways accept no connections from other sites.
-  std::string directory;                      // For job files, spools and logs on its hosts.
+  std::string link_listen_address;  // Where its gateways listen for other sites; empty for their host.
+  uint16_t first_port = 0;          // 0 selects free ports.
+  bool is_dial_only = false;        // Its gateways accept no connections from other sites.
+  std::string directory;            // For job files, spools and logs on its hosts.
   std::string working_directory;
   std::string metacomm_path;
   CommandLine ssh_command = {"ssh"};
@@ -51,11 +57,13 @@ struct EmulationConfig {
 };
 
 struct LinkConfig {
-  std::array<SiteIndex, 2> sites{};
+  SiteIndex dialing_site = 0;
+  SiteIndex listening_site = 0;
   std::optional<EmulationConfig> emulation;
 };
 
 struct Config {
+  std::string text;  // The file's content.
   SiteIndex master_site = 0;
   Duration reissue_timeout = 30s;
   Duration site_autonomy = 1h;
@@ -63,7 +71,7 @@ struct Config {
   uint64_t spool_size_limit = uint64_t{16} << 30;
   bool compression = true;
   uint32_t replica_count = 0;
-  std::string master_host;                 // Only where the master's site is started manually.
+  std::string master_host;                 // Only for `metacomm node`.
   std::vector<std::string> replica_hosts;  // One per replica; empty for a local site.
   std::vector<SiteConfig> sites;
   std::vector<LinkConfig> links;  // Every pair of sites if the file lists none.

@@ -1,0 +1,37 @@
+// The daemons that `metacomm run` starts. They are not listed in the help.
+#include "cli/command.h"
+#include "launcher/agent_daemon.h"
+#include "launcher/supervisor.h"
+
+namespace metacomm {
+namespace {
+
+struct AgentArguments {
+  std::string name;
+  std::string directory;
+  bool is_daemon = false;
+};
+
+CommandAction DefineAgent(CLI::App& command) {
+  const auto arguments = std::make_shared<AgentArguments>();
+  command.group("");
+  command.add_option("--name", arguments->name)->required();
+  command.add_option("--directory", arguments->directory)->required();
+  command.add_flag("--daemon", arguments->is_daemon);
+  return [arguments] {
+    return (arguments->is_daemon ? RunAgentDaemon : RunAgentRelay)(arguments->directory, arguments->name);
+  };
+}
+
+CommandAction DefineSupervisor(CLI::App& command) {
+  const auto directory = std::make_shared<std::string>();
+  command.group("");
+  command.add_option("directory", *directory)->required();
+  return [directory] { return RunSupervisor(*directory); };
+}
+
+const CommandRegistration kAgent("agent", "Connect to the node agent of this host", DefineAgent);
+const CommandRegistration kSupervisor("supervisor", "Supervise the agents of a run", DefineSupervisor);
+
+}  // namespace
+}  // namespace metacomm

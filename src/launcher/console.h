@@ -1,0 +1,40 @@
+// The user's terminal during `metacomm run`: the program's output and input, and the progress line.
+#pragma once
+
+#include <array>
+
+#include "base/clock.h"
+#include "launcher/host.h"
+
+namespace metacomm {
+
+class Console {
+ public:
+  Console(Path output_directory, bool shows_progress);
+
+  // Copies new output from the job's log files, and refreshes the progress when it is due.
+  void Update();
+  // Copies the remaining output, and removes the progress line.
+  void Finish();
+  void PrintMessage(const std::string& message);
+
+ private:
+  // Returns whether there was any.
+  bool CopyOutput();
+  void ShowProgress();
+  void ClearProgress();
+
+  Path output_directory_;
+  std::array<FileDescriptor, 2> files_;  // Standard output, then standard error.
+  bool shows_progress_;
+  bool is_terminal_;
+  bool is_progress_visible_ = false;
+  bool is_line_open_ = false;  // The program's last line on standard error or the terminal lacks a newline.
+  TimePoint start_time_ = GetMonotonicTime();
+  TimePoint next_progress_time_;
+};
+
+// Creates the FIFO from which rank 0 reads, and copies standard input to it from a background thread.
+void ForwardStandardInput(const Path& output_directory);
+
+}  // namespace metacomm

@@ -1,0 +1,46 @@
+// Small files, locks and the identity of this host. Failures throw kSystem with the path.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <string>
+
+#include "base/file_descriptor.h"
+#include "base/file_system.h"
+
+namespace metacomm {
+
+using Path = std::filesystem::path;
+using Json = nlohmann::json;
+
+FileDescriptor OpenFile(const Path& path, int flags, mode_t mode = 0666);
+// Returns an empty object if the file is missing or is not a JSON object.
+Json ReadJsonFile(const Path& path);
+// Returns false on an error, with errno set.
+bool WriteAll(int descriptor, std::string_view data);
+
+// Replaces invalid UTF-8, which the error output of a program may contain.
+std::string FormatJson(const Json& document, int indentation = -1);
+// Replaces the file atomically, without a sync.
+void WriteStatusFile(const Path& path, const Json& document);
+// Creates the directory, with mode 0700, and its parents.
+void CreatePrivateDirectory(const Path& path);
+
+// Returns a descriptor that holds an exclusive lock, or an invalid one if another process holds it.
+FileDescriptor TryLockFile(const Path& path);
+// Returns the id of the process that holds the lock. The caller must not be that process.
+std::optional<pid_t> FindLockHolder(const Path& path);
+
+std::string GetHostName();
+// The path of the running metacomm executable.
+std::string GetExecutablePath();
+uint64_t GetUnixMicroseconds();
+// From the system's cryptographic generator.
+uint64_t GenerateRandomNumber();
+// Raises the soft limit to the hard limit, for this process and its children.
+void RaiseDescriptorLimit();
+
+}  // namespace metacomm

@@ -1,0 +1,28 @@
+// Paths below an output directory, or below a site's directory on a remote host (docs/running.md).
+#pragma once
+
+namespace metacomm {
+
+constexpr const char* kResultLogDirectory = "log";
+constexpr const char* kJobDirectory = "job";
+constexpr const char* kLogsDirectory = "logs";
+constexpr const char* kStandardOutputFile = "logs/stdout.log";
+constexpr const char* kStandardErrorFile = "logs/stderr.log";
+constexpr const char* kMasterStatusFile = "master_status.json";
+constexpr const char* kRunStatusFile = "run_status.json";
+constexpr const char* kProcessesFile = "processes.json";
+constexpr const char* kControlFile = "control.json";
+
+// Locks, sockets and other files that only a running job needs. Mode 0700.
+constexpr const char* kRunDirectory = "run";
+constexpr const char* kLaunchPlanFile = "run/launch_plan";
+constexpr const char* kLauncherLockFile = "run/launcher.lock";
+constexpr const char* kSupervisorLockFile = "run/supervisor.lock";
+constexpr const char* kStandardInputFifo = "run/stdin";
+
+// In a job directory.
+constexpr const char* kJobFile = "job.json";
+constexpr const char* kSecretFile = "secret";
+constexpr const char* kConfigFile = "config.toml";
+
+}  // namespace metacomm

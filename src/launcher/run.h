@@ -1,0 +1,28 @@
+// `metacomm run`: prepares an output directory, starts or rejoins its supervisor, and shows the job.
+#pragma once
+
+#include <functional>
+
+#include "launcher/launch_plan.h"
+
+namespace metacomm {
+
+struct RunOptions : LaunchRequest {
+  Path job_directory;  // Optional: a job directory whose id, secret and credentials the run takes over.
+  // Optional. Called with the output directory locked, before a launch but not before a reattachment.
+  std::function<void()> prepare;
+  bool is_quiet = false;    // No progress and no summary of a successful run.
+  bool is_mpiexec = false;  // The ranks need not call the library, and the exit status is a rank's.
+};
+
+// Returns the exit status. Throws kInvalidArgument for invalid usage, before anything is started.
+int RunJob(RunOptions options);
+
+// Creates the output directory and takes the lock that keeps other launchers out of it. Throws
+// kInvalidArgument if it is not writable or is in use.
+FileDescriptor LockOutputDirectory(const Path& output_directory);
+
+// The number of processors that this process may run on.
+uint32_t GetProcessorCount();
+
+}  // namespace metacomm
