@@ -10,8 +10,8 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "base/termination_signal.h"
 #include "testbed/link_proxy.h"
-#include "testbed/termination_signal.h"
 
 namespace metacomm {
 namespace {

@@ -11,7 +11,7 @@
 #include <random>
 #include <set>
 
-#include "testbed/termination_signal.h"
+#include "base/termination_signal.h"
 
 namespace metacomm {
 namespace {

@@ -1,0 +1,28 @@
+#include "gateway/gateway.h"
+
+#include <sys/epoll.h>
+
+#include "base/termination_signal.h"
+#include "gateway/rank_server.h"
+#include "gateway/router.h"
+#include "transport/listener.h"
+
+namespace metacomm {
+
+int RunGateway(const ProcessContext& context) {
+  // Threads that start later inherit the blocked signals.
+  const FileDescriptor termination_signal = OpenTerminationSignal();
+  EventLoop loop;
+  loop.Watch(termination_signal.get(), EPOLLIN, [&loop](uint32_t) { loop.Stop(); });
+  Router router(loop, context);
+  RankServer rank_server(loop, context, router);
+  const Listener listener(loop, context.job.sites[context.site].gateways[context.rank].site_address,
+                          MakeCredentials(context, ClientRole::kGateway),
+                          [&rank_server](std::unique_ptr<Connection> connection) {
+                            rank_server.AddConnection(std::move(connection));
+                          });
+  loop.Run();
+  return 0;
+}
+
+}  // namespace metacomm

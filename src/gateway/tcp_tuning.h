@@ -1,0 +1,15 @@
+// TCP options of the streams between gateways (journal/link-streams.md).
+#pragma once
+
+namespace metacomm {
+
+// False if the kernel refuses BBR to this process, or if the environment has METACOMM_BBR=0. Without BBR a
+// lossy link needs many streams, so set that only where the network's operator forbids BBR.
+bool IsBbrAllowed();
+void SelectBbr(int socket);
+// Selects cubic or, if the kernel refuses it, Reno, and makes the socket fail after 20 s without an answer.
+void ConfigureLinkSocket(int socket);
+// Whether nothing is unsent and the congestion window has room for one more segment.
+bool IsCongestionWindowOpen(int socket);
+
+}  // namespace metacomm
