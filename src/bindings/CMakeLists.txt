@@ -3,10 +3,7 @@
 include(CMakePackageConfigHelpers)
 
 file(GLOB public_headers CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/include/*)
-if(NOT IS_DIRECTORY ${CMAKE_BINARY_DIR}/include)
-  file(REMOVE ${CMAKE_BINARY_DIR}/include)
-  file(MAKE_DIRECTORY ${CMAKE_BINARY_DIR}/include)
-endif()
+file(MAKE_DIRECTORY ${CMAKE_BINARY_DIR}/include)
 foreach(header ${public_headers})
   configure_file(${header} ${CMAKE_BINARY_DIR}/include/ COPYONLY)
 endforeach()

@@ -1,7 +1,9 @@
 #include "mpi/datatype.h"
 
+#include <algorithm>
 #include <cstdlib>
 
+#include "mpi/portable_form.h"
 #include "wire/job_description.h"
 
 namespace metacomm::mpi {
@@ -85,13 +87,45 @@ constexpr PredefinedType kPredefinedTypes[] = {
 
 MemoryTypePtr MakePredefinedLayout(const PredefinedType& type) {
   const MemoryTypePtr value = MemoryType::MakeScalar(type.c_type);
+  // The field name distinguishes MPI_PACKED from MPI_BYTE in a message's type description.
+  if (type.handle == MPI_PACKED) return MemoryType::MakeStruct({{"mpi_packed", 0, value}});
   if (!type.index_type) return value;
   const MemoryTypePtr index = MemoryType::MakeScalar(*type.index_type);
   return MemoryType::MakeStruct(
       {{"value", 0, value}, {"index", std::max(value->extent(), index->extent()), index}});
 }
 
+[[noreturn]] void ThrowTruncation(uint64_t message_count, uint64_t capacity, const char* unit) {
+  throw MpiError(MPI_ERR_TRUNCATE, "the message has " + std::to_string(message_count) + " " + unit +
+                                       ", but the buffer holds " + std::to_string(capacity));
+}
+
+// The type of the first `scalar_count` scalars of consecutive values of `type`.
+TypePtr MakePrefixType(const TypePtr& type, uint64_t scalar_count) {
+  std::vector<Field> parts = {{"", Type::MakeArray(type, {scalar_count / type->scalar_count()})}};
+  uint64_t remaining_count = scalar_count % type->scalar_count();
+  if (remaining_count > 0 && type->kind() == Type::Kind::kArray) {
+    parts.push_back({"", MakePrefixType(type->element(), remaining_count)});
+  }
+  for (const Field& field : type->fields()) {
+    const uint64_t count = std::min(remaining_count, field.type->scalar_count());
+    if (count > 0) parts.push_back({"", MakePrefixType(field.type, count)});
+    remaining_count -= count;
+  }
+  return Type::MakeRecord(std::move(parts));
+}
+
+uint64_t CopyBytes(ByteView bytes, void* destination, uint64_t capacity) {
+  std::copy_n(bytes.data(), std::min<uint64_t>(bytes.size(), capacity), static_cast<uint8_t*>(destination));
+  if (bytes.size() > capacity) ThrowTruncation(bytes.size(), capacity, "bytes");
+  return bytes.size();
+}
+
 }  // namespace
+
+uint64_t GetPortableMessageSize(const Type& type, uint64_t packed_size) {
+  return packed_size == 0 ? 0 : packed_size / type.size() * GetPortableSize(type);
+}
 
 const Abi& GetDeclaredAbi() {
   static const Abi abi = [] {
@@ -103,7 +137,9 @@ const Abi& GetDeclaredAbi() {
 }
 
 Datatype::Datatype(MemoryTypePtr memory_type, MPI_Datatype predefined_handle)
-    : memory_type_(std::move(memory_type)), predefined_handle_(predefined_handle) {}
+    : memory_type_(std::move(memory_type)),
+      predefined_handle_(predefined_handle),
+      portable_size_(GetPortableSize(*memory_type_->packed_type())) {}
 
 void Datatype::SetMemoryType(MemoryTypePtr memory_type) {
   memory_type_ = std::move(memory_type);
@@ -118,7 +154,65 @@ void Datatype::Commit() {
   unpackers_.emplace(memory_type_, GetDeclaredAbi());
   is_identity_ = packer_->is_identity();
   packed_size_ = packer_->type()->size();
-  packed_type_id_ = packer_->type()->id();
+  is_transferable_ = memory_type_->has_fixed_size();
+}
+
+Block Datatype::Pack(const void* source, uint64_t count) const {
+  Bytes bytes;
+  packer_->Pack(source, count, bytes);
+  return {packed_type(), std::move(bytes)};
+}
+
+Block Datatype::PackOrBorrow(const void* source, uint64_t count) const {
+  if (!is_identity_) return Pack(source, count);
+  return {
+      packed_type(),
+      {nullptr, ByteView(static_cast<const uint8_t*>(source), static_cast<size_t>(count * packed_size_))}};
+}
+
+uint64_t Datatype::Unpack(const Block& message, void* destination, uint64_t capacity) {
+  if (!message.type) throw Error(ErrorCode::kConversion, std::string(AsText(message.bytes)));
+  if (message.bytes.empty()) return 0;
+  const Type& type = *message.type;
+  if (predefined_handle_ == MPI_BYTE && HasFormatsOfAbi(type, GetNativeAbi())) {
+    return CopyBytes(message.bytes, destination, capacity);
+  }
+  if (type.id() == GetDatatypeTable().Get(MPI_PACKED)->packed_type()->id()) {
+    return predefined_handle_ == MPI_PACKED ? CopyBytes(message.bytes, destination, capacity)
+                                            : UnpackPortable(message.bytes, destination, capacity);
+  }
+  if (predefined_handle_ == MPI_PACKED) {
+    Bytes portable(GetPortableMessageSize(type, message.bytes.size()));
+    EncodePortable(type, message.bytes, portable.data());
+    return CopyBytes(portable, destination, capacity);
+  }
+  return UnpackValues(message.type, message.bytes, destination, capacity);
+}
+
+uint64_t Datatype::UnpackValues(const TypePtr& source_type, ByteView packed, void* destination,
+                                uint64_t capacity) {
+  const uint64_t scalar_count = packed.size() / source_type->size() * source_type->scalar_count();
+  const uint64_t scalar_capacity = capacity * memory_type_->scalar_count();
+  if (scalar_capacity > 0) {
+    const std::lock_guard lock(unpacker_mutex_);
+    unpackers_->GetUnpacker(source_type).UnpackMessage(packed, destination, capacity);
+  }
+  if (scalar_count > scalar_capacity) ThrowTruncation(scalar_count, scalar_capacity, "elements");
+  return GetPortableSize(*packed_type(), scalar_count);
+}
+
+uint64_t Datatype::UnpackPortable(ByteView portable, void* destination, uint64_t capacity) {
+  if (portable.size() > capacity * portable_size_) {
+    ThrowTruncation(portable.size(), capacity * portable_size_, "packed bytes");
+  }
+  Bytes packed = DecodePortable(*packed_type(), portable);
+  TypePtr type = packed_type();
+  if (portable.size() % portable_size_ != 0) {
+    // The message ends inside a value: describe exactly the scalars that it has.
+    type = MakePrefixType(type, *CountScalars(*type, portable.size()));
+    packed.resize(type->size());
+  }
+  return UnpackValues(type, packed, destination, capacity);
 }
 
 HandleTable<Datatype>& GetDatatypeTable() {
@@ -134,6 +228,16 @@ HandleTable<Datatype>& GetDatatypeTable() {
     return result.release();
   }();
   return table;
+}
+
+const DatatypePtr& GetTransferableDatatype(MPI_Datatype handle) {
+  const DatatypePtr& datatype = GetDatatypeTable().Get(handle);
+  if (!datatype->is_transferable()) {
+    throw MpiError(MPI_ERR_TYPE, datatype->is_committed()
+                                     ? "a datatype with a variable-length field is only for ensembles"
+                                     : "the datatype is not committed; call MPI_Type_commit");
+  }
+  return datatype;
 }
 
 }  // namespace metacomm::mpi

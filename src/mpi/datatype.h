@@ -12,6 +12,16 @@ namespace metacomm::mpi {
 // The ABI that this process's site declares, or the native ABI if there is none or no job.
 const Abi& GetDeclaredAbi();
 
+// Consecutive packed values in their sender's formats. Without a type, `bytes` is the text of a conversion
+// error, which a collective operation passes to every consumer instead of the values.
+struct Block {
+  TypePtr type;
+  SharedBytes bytes;
+};
+
+// The portable size of a message of `packed_size` bytes.
+uint64_t GetPortableMessageSize(const Type& type, uint64_t packed_size);
+
 // Thread-safe, except for the methods that change it.
 class Datatype {
  public:
@@ -21,36 +31,45 @@ class Datatype {
   // MPI_DATATYPE_NULL for a derived type.
   MPI_Datatype predefined_handle() const { return predefined_handle_; }
 
-  // Replaces the layout, and commits it if the type was committed.
+  // Replaces the layout. A committed type stays committed.
   void SetMemoryType(MemoryTypePtr memory_type);
   void Commit();
   bool is_committed() const { return packer_.has_value(); }
 
-  // These need a committed type, and use the declared ABI.
-  const Packer& packer() const { return *packer_; }
-  // Whether `count` values are the count * packed_size() bytes at their address, packed as they are.
-  bool is_identity() const { return is_identity_; }
-  uint64_t packed_size() const { return packed_size_; }
-  uint64_t packed_type_id() const { return packed_type_id_; }
+  // Whether MPI calls accept it: it is committed and has no variable-length array.
+  bool is_transferable() const { return is_transferable_; }
+  // The size of one value in an MPI_PACKED buffer, which is also the unit of an MPI_Status.
+  uint64_t portable_size() const { return portable_size_; }
 
-  // Converts a message of `source_type` values into at most `capacity` values at `destination`. Returns
-  // the size of the scalars written, in this process's memory. Throws kConversion or kInvalidArgument and
-  // writes nothing, or throws MPI_ERR_TRUNCATE.
-  //
-  // MPI_BYTE matches any type if both processes have the same ABI (`is_same_abi`). So do other mismatched
-  // types, which MPI libraries traditionally do not detect.
-  uint64_t UnpackMessage(const TypePtr& source_type, bool is_same_abi, ByteView packed, void* destination,
-                         uint64_t capacity);
+  // The rest needs a transferable type. Values are packed in the declared ABI.
+  const TypePtr& packed_type() const { return packer_->type(); }
+  uint64_t packed_size() const { return packed_size_; }
+  // Whether `count` values are packed as the count * packed_size() bytes at their address.
+  bool is_identity() const { return is_identity_; }
+
+  // Returns a copy. Throws kConversion if the declared ABI cannot hold a value.
+  Block Pack(const void* source, uint64_t count) const;
+  // The same without a copy where possible; `source` must then outlive the block's use.
+  Block PackOrBorrow(const void* source, uint64_t count) const;
+
+  // Converts a message into at most `capacity` values, and returns the portable size of what it wrote. Any
+  // message matches MPI_PACKED, and one that has this host's formats also matches MPI_BYTE. Throws
+  // kConversion or kInvalidArgument (the types do not match) and writes nothing, or MPI_ERR_TRUNCATE.
+  uint64_t Unpack(const Block& message, void* destination, uint64_t capacity);
 
   std::string name;
 
  private:
+  uint64_t UnpackValues(const TypePtr& source_type, ByteView packed, void* destination, uint64_t capacity);
+  uint64_t UnpackPortable(ByteView portable, void* destination, uint64_t capacity);
+
   MemoryTypePtr memory_type_;
   MPI_Datatype predefined_handle_;
+  uint64_t portable_size_;
   std::optional<Packer> packer_;
+  bool is_transferable_ = false;
   bool is_identity_ = false;
   uint64_t packed_size_ = 0;
-  uint64_t packed_type_id_ = 0;
   std::mutex unpacker_mutex_;
   std::optional<UnpackerCache> unpackers_;
 };
@@ -58,5 +77,8 @@ using DatatypePtr = std::shared_ptr<Datatype>;
 
 // Has the predefined types.
 HandleTable<Datatype>& GetDatatypeTable();
+
+// Throws MPI_ERR_TYPE unless the type is transferable.
+const DatatypePtr& GetTransferableDatatype(MPI_Datatype handle);
 
 }  // namespace metacomm::mpi

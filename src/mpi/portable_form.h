@@ -1,0 +1,26 @@
+// The contents of an MPI_PACKED buffer, which are the same on every ABI and hold every value exactly:
+// little-endian scalars without padding, with 8 bytes for long and MPI_Aint. No format contains all long
+// doubles, so each is one byte that names its format and 16 bytes in that format. Types have a fixed size.
+#pragma once
+
+#include "datatype/type.h"
+
+namespace metacomm::mpi {
+
+// The size of one value.
+uint64_t GetPortableSize(const Type& type);
+// The size of the first `scalar_count` scalars of consecutive values.
+uint64_t GetPortableSize(const Type& type, uint64_t scalar_count);
+// The inverse, or nullopt if `portable_size` ends inside a scalar.
+std::optional<uint64_t> CountScalars(const Type& type, uint64_t portable_size);
+
+// Converts whole packed values of `type`, and writes GetPortableSize(type) bytes for each.
+void EncodePortable(const Type& type, ByteView packed, uint8_t* output);
+// Returns consecutive packed values of `type`, the last one completed with zeros if `portable` ends inside
+// it. Throws kConversion, or kInvalidArgument if `portable` cannot be values of `type`.
+Bytes DecodePortable(const Type& type, ByteView portable);
+
+// Whether every scalar has the format that `abi` gives to its C type.
+bool HasFormatsOfAbi(const Type& type, const Abi& abi);
+
+}  // namespace metacomm::mpi
