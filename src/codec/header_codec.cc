@@ -1,0 +1,76 @@
+#include "codec/header_codec.h"
+
+#include <utility>
+
+namespace metacomm {
+namespace {
+
+constexpr size_t kMaxSourceCount = 8192;
+
+// The low bits of the first varint; the source index is above them.
+constexpr uint64_t kHasDetails = 1;  // Several unit ranges, result sizes or a fragment.
+constexpr uint64_t kHasUnitGap = 2;
+constexpr int kFlagBitCount = 2;
+
+// What most batches lack.
+struct Details {
+  RangeSet later_units;
+  std::vector<uint32_t> result_sizes;
+  std::optional<Fragment> fragment;
+  METACOMM_FIELDS(later_units, result_sizes, fragment)
+};
+
+}  // namespace
+
+void HeaderCodec::ClearIfFull() {
+  if (next_units_.size() == kMaxSourceCount) *this = {};
+}
+
+void HeaderCodec::Write(const ResultBatch& batch, ByteWriter& writer) {
+  ClearIfFull();
+  const auto [entry, is_new] = source_indices_.try_emplace(
+      Source{batch.type_id, batch.site, batch.rank, batch.incarnation, batch.host}, next_units_.size());
+  if (is_new) next_units_.push_back(0);
+  const auto [begin, end] = *batch.units.ranges().begin();
+  const uint64_t gap = begin - std::exchange(next_units_[entry->second], batch.units.back() + 1);
+  const bool has_details = batch.units.ranges().size() > 1 || !batch.result_sizes.empty() || batch.fragment;
+  writer.WriteVarint(entry->second << kFlagBitCount | (gap != 0 ? kHasUnitGap : 0) |
+                     (has_details ? kHasDetails : 0));
+  if (is_new) WriteValue(writer, entry->first);
+  if (gap != 0) writer.WriteVarint(gap << 1 ^ -(gap >> 63));
+  writer.WriteVarint(end - begin);
+  if (has_details)
+    WriteValue(writer, Details{batch.units.Subtract({begin, end}), batch.result_sizes, batch.fragment});
+}
+
+ResultBatch HeaderCodec::Read(ByteReader& reader) {
+  ClearIfFull();
+  const uint64_t flags = reader.ReadVarint(((sources_.size() + 1) << kFlagBitCount) - 1);
+  const size_t index = flags >> kFlagBitCount;
+  if (index == sources_.size()) {
+    ReadValue(reader, {}, sources_.emplace_back());
+    next_units_.push_back(0);
+  }
+  const Source& source = sources_[index];
+  const uint64_t folded_gap = (flags & kHasUnitGap) != 0 ? reader.ReadVarint() : 0;
+  const uint64_t begin = next_units_[index] + (folded_gap >> 1 ^ -(folded_gap & 1));
+  const uint64_t length = reader.ReadVarint(kMaxBatchPayloadSize);
+  Details details;
+  if ((flags & kHasDetails) != 0) ReadValue(reader, {}, details);
+  if (length == 0 || begin > (uint64_t{1} << 63) - length ||
+      details.later_units.size() > kMaxBatchPayloadSize || source.host.size() > kMaxHostSize) {
+    throw Error(ErrorCode::kProtocol, "malformed frame: invalid unit range or host");
+  }
+  details.later_units.Insert(begin, begin + length);
+  next_units_[index] = details.later_units.back() + 1;
+  return {source.type_id,
+          source.site,
+          source.rank,
+          source.incarnation,
+          source.host,
+          std::move(details.later_units),
+          std::move(details.result_sizes),
+          details.fragment};
+}
+
+}  // namespace metacomm

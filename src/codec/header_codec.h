@@ -1,0 +1,36 @@
+// Codes the fields of a batch other than its payload, relative to the same worker's previous batch.
+#pragma once
+
+#include "wire/result_batch.h"
+
+namespace metacomm {
+
+// One object either writes or reads.
+class HeaderCodec {
+ public:
+  static constexpr size_t kMaxHostSize = 255;
+
+  // Requires batch.host.size() <= kMaxHostSize.
+  void Write(const ResultBatch& batch, ByteWriter& writer);
+  // Returns the batch without its payload. Throws kProtocol.
+  ResultBatch Read(ByteReader& reader);
+
+ private:
+  struct Source {
+    uint64_t type_id = 0;
+    SiteIndex site = 0;
+    Rank rank = 0;
+    Incarnation incarnation = 0;
+    std::string host;
+    auto operator<=>(const Source&) const = default;
+    METACOMM_FIELDS(type_id, site, rank, incarnation, host)
+  };
+
+  void ClearIfFull();
+
+  std::map<Source, size_t> source_indices_;  // Writer.
+  std::vector<Source> sources_;              // Reader.
+  std::vector<uint64_t> next_units_;         // By source index: the end of its previous batch's units.
+};
+
+}  // namespace metacomm

@@ -1,0 +1,229 @@
+#include "codec/result_codec.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "codec/delta_codec.h"
+#include "codec/header_codec.h"
+#include "datatype/packed_value.h"
+
+namespace metacomm {
+namespace {
+
+constexpr uint8_t kStreamFormatVersion = 1;
+// A worker closes a batch only after it has reached kMaxBatchPayloadSize.
+constexpr size_t kMaxCodedPayloadSize = 2 * kMaxBatchPayloadSize;
+// zstd's block header and tables outweigh any gain on less.
+constexpr size_t kMinZstdPayloadSize = 48;
+constexpr size_t kChecksumSize = 8;
+
+enum class Method : uint8_t { kVerbatim, kStored, kZstd, kDelta, kPrediction };
+
+// A frame carries the end of the batch's checksum.
+size_t GetFrameChecksumSize(size_t payload_size) { return payload_size <= 256 ? 4 : kChecksumSize; }
+
+// Returns nullopt unless the decoder would restore exactly these bytes from the parsed fields.
+std::optional<ResultBatch> ParseRestorableBatch(const SharedBytes& encoded) {
+  try {
+    ResultBatch batch = ParseResultBatch(encoded);
+    const SharedBytes payload = std::exchange(batch.payload, {});
+    ByteWriter header;
+    WriteValue(header, batch);
+    header.bytes().pop_back();
+    header.WriteVarint(payload.size());
+    batch.payload = payload;
+    if (payload.size() <= kMaxCodedPayloadSize && batch.host.size() <= HeaderCodec::kMaxHostSize &&
+        std::ranges::equal(header.bytes(), ByteView(encoded.data(), payload.data()))) {
+      return batch;
+    }
+    return std::nullopt;
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+bool HasValidResults(const Type& type, const ResultBatch& batch) {
+  if (type.has_fixed_size() && batch.result_sizes.empty())
+    return batch.payload.size() / batch.units.size() == type.size();
+  bool is_valid = true;
+  try {
+    batch.ForEachResult(
+        [&](uint64_t, ByteView result) { is_valid &= MeasureValue(type, result) == result.size(); });
+  } catch (const Error&) {
+    return false;
+  }
+  return is_valid;
+}
+
+// Stops compressing input that does not shrink, and samples it at growing intervals.
+class CompressionBackoff {
+ public:
+  // Counts the batch if it is skipped.
+  bool TrySkip(size_t size) {
+    if (remaining_skip_size_ == 0) return false;
+    remaining_skip_size_ -= std::min(remaining_skip_size_, size);
+    return true;
+  }
+
+  void RecordOutcome(size_t size, size_t compressed_size) {
+    sample_size_ += size;
+    compressed_sample_size_ += compressed_size;
+    if (++sample_batch_count_ < kMinSampleBatchCount || sample_size_ < kMinSampleSize) return;
+    const bool is_incompressible = compressed_sample_size_ > sample_size_ - sample_size_ / 100;
+    skip_factor_ = is_incompressible ? std::min(4 * skip_factor_ + 1, kMaxSkipFactor) : 0;
+    remaining_skip_size_ = skip_factor_ * sample_size_;
+    sample_size_ = compressed_sample_size_ = sample_batch_count_ = 0;
+  }
+
+ private:
+  // A sample has several batches, since a batch may be compressible only by reference to the one before.
+  static constexpr size_t kMinSampleBatchCount = 3;
+  static constexpr size_t kMinSampleSize = 32 << 10;
+  static constexpr size_t kMaxSkipFactor = 128;
+
+  size_t sample_size_ = 0, compressed_sample_size_ = 0, sample_batch_count_ = 0;
+  size_t skip_factor_ = 0, remaining_skip_size_ = 0;
+};
+
+}  // namespace
+
+// One end of a stream.
+class StreamState {
+ public:
+  explicit StreamState(size_t history_size) : history_size_(std::min(history_size, kMaxHistorySize)) {}
+
+  void AddType(TypePtr type) {
+    if (types_.contains(type->id())) return;
+    ColumnLayout layout(*type);
+    if (const uint64_t id = type->id(); !layout.columns().empty())
+      types_.emplace(id, TypeState{std::move(type), std::move(layout)});
+  }
+
+  Bytes Encode(const SharedBytes& encoded, CompressionLevel level) {
+    ByteWriter writer;
+    if (!std::exchange(has_started_, true)) {
+      writer.WriteFixed(kStreamFormatVersion);
+      writer.WriteVarint(history_size_);
+    }
+    const auto batch = level == CompressionLevel::kNone ? std::nullopt : ParseRestorableBatch(encoded);
+    const Method method = batch ? SelectMethod(*batch, level) : Method::kVerbatim;
+    writer.WriteFixed(static_cast<uint8_t>(method));
+    if (method == Method::kVerbatim) {
+      writer.WriteRaw(encoded);
+      return writer.TakeBytes();
+    }
+    const size_t payload_size = batch->payload.size();
+    headers_.Write(*batch, writer);
+    writer.WriteVarint(payload_size);
+    writer.WriteRaw(encoded.view().last(GetFrameChecksumSize(payload_size)));
+    const size_t header_size = writer.bytes().size();
+    if (method == Method::kStored) {
+      writer.WriteRaw(batch->payload);
+      return writer.TakeBytes();
+    }
+    if (method == Method::kZstd) {
+      zstd_.Compress(batch->payload, writer.bytes());
+    } else {
+      EncodeDeltas(GetTypeState(batch->type_id).layout, *batch, zstd_, writer);
+    }
+    backoffs_[static_cast<size_t>(method)].RecordOutcome(payload_size, writer.bytes().size() - header_size);
+    return writer.TakeBytes();
+  }
+
+  SharedBytes Decode(ByteView frame) {
+    ByteReader reader(frame);
+    if (!std::exchange(has_started_, true)) {
+      if (const auto version = reader.ReadFixed<uint8_t>(); version != kStreamFormatVersion) {
+        throw Error(ErrorCode::kProtocol, "compressed stream has format version " + std::to_string(version) +
+                                              "; expected " + std::to_string(kStreamFormatVersion));
+      }
+      history_size_ = reader.ReadVarint(kMaxHistorySize);
+    }
+    const auto method = static_cast<Method>(reader.ReadVarint(static_cast<uint8_t>(Method::kDelta)));
+    if (method == Method::kVerbatim) {
+      if (!HasValidChecksum(reader.remaining())) ThrowChecksumMismatch();
+      return SharedBytes::Copy(reader.remaining());
+    }
+    ResultBatch batch = headers_.Read(reader);
+    const size_t payload_size = reader.ReadVarint(kMaxCodedPayloadSize);
+    const ByteView checksum = reader.ReadRaw(GetFrameChecksumSize(payload_size));
+    batch.payload = DecodePayload(method, batch, payload_size, reader);
+    SharedBytes encoded = EncodeResultBatch(batch);
+    if (!std::ranges::equal(encoded.view().last(checksum.size()), checksum)) ThrowChecksumMismatch();
+    return encoded;
+  }
+
+ private:
+  struct TypeState {
+    TypePtr type;
+    ColumnLayout layout;
+  };
+
+  [[noreturn]] static void ThrowChecksumMismatch() {
+    throw Error(ErrorCode::kProtocol, "a decoded result batch does not match its checksum");
+  }
+
+  TypeState& GetTypeState(uint64_t type_id) {
+    const auto found = types_.find(type_id);
+    if (found == types_.end())
+      throw Error(ErrorCode::kProtocol, "a compressed batch has the unknown type " + std::to_string(type_id));
+    return found->second;
+  }
+
+  Method SelectMethod(const ResultBatch& batch, CompressionLevel level) {
+    const auto found = types_.find(batch.type_id);
+    const bool has_layout =
+        found != types_.end() && (batch.fragment || HasValidResults(*found->second.type, batch));
+    const Method method = level >= CompressionLevel::kDelta && has_layout ? Method::kDelta : Method::kZstd;
+    if (batch.payload.size() < kMinZstdPayloadSize) return Method::kStored;
+    return backoffs_[static_cast<size_t>(method)].TrySkip(batch.payload.size()) ? Method::kStored : method;
+  }
+
+  // The result may point into the frame.
+  SharedBytes DecodePayload(Method method, const ResultBatch& batch, size_t payload_size,
+                            ByteReader& reader) {
+    if (method == Method::kStored) return {nullptr, reader.remaining()};
+    if (method == Method::kDelta)
+      return DecodeDeltas(GetTypeState(batch.type_id).layout, batch, payload_size, zstd_, reader);
+    Bytes payload(payload_size);
+    zstd_.Decompress(reader.remaining(), payload);
+    return payload;
+  }
+
+  size_t history_size_;
+  bool has_started_ = false;
+  std::map<uint64_t, TypeState> types_;
+  HeaderCodec headers_;
+  ZstdStream zstd_{1};
+  std::array<CompressionBackoff, static_cast<size_t>(Method::kPrediction) + 1> backoffs_;  // By method.
+};
+
+size_t ChooseHistorySize(size_t stream_count) {
+  constexpr size_t kTotalSize = size_t{336} << 20;
+  constexpr size_t kOtherStateSize = size_t{8} << 20;
+  const size_t share = kTotalSize / std::max<size_t>(stream_count, 1);
+  return std::clamp(share, kOtherStateSize, kMaxHistorySize + kOtherStateSize) - kOtherStateSize;
+}
+
+BatchEncoder::BatchEncoder(size_t history_size) : state_(std::make_unique<StreamState>(history_size)) {}
+BatchEncoder::BatchEncoder(BatchEncoder&&) noexcept = default;
+BatchEncoder& BatchEncoder::operator=(BatchEncoder&&) noexcept = default;
+BatchEncoder::~BatchEncoder() = default;
+
+void BatchEncoder::AddType(TypePtr type) { state_->AddType(std::move(type)); }
+
+Bytes BatchEncoder::Encode(const SharedBytes& encoded_batch, CompressionLevel level) {
+  return state_->Encode(encoded_batch, level);
+}
+
+BatchDecoder::BatchDecoder() : state_(std::make_unique<StreamState>(0)) {}
+BatchDecoder::BatchDecoder(BatchDecoder&&) noexcept = default;
+BatchDecoder& BatchDecoder::operator=(BatchDecoder&&) noexcept = default;
+BatchDecoder::~BatchDecoder() = default;
+
+void BatchDecoder::AddType(TypePtr type) { state_->AddType(std::move(type)); }
+
+SharedBytes BatchDecoder::Decode(ByteView frame) { return state_->Decode(frame); }
+
+}  // namespace metacomm

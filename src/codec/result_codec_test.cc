@@ -1,0 +1,149 @@
+#include "codec/result_codec.h"
+
+#include <gtest/gtest.h>
+
+#include "base/checksum.h"
+#include "codec/test_support.h"
+
+namespace metacomm {
+namespace {
+
+constexpr int kLevelCount = static_cast<int>(CompressionLevel::kPrediction) + 1;
+
+// Both ends of a stream.
+class Stream {
+ public:
+  explicit Stream(const std::vector<TypePtr>& types, size_t history_size = kDefaultHistorySize)
+      : encoder_(history_size) {
+    for (const TypePtr& type : types) {
+      encoder_.AddType(type);
+      decoder_.AddType(type);
+    }
+  }
+
+  // Checks the round trip, and returns the frame's size.
+  size_t Transfer(const SharedBytes& batch, CompressionLevel level = CompressionLevel::kPrediction) {
+    const Bytes frame = encoder_.Encode(batch, level);
+    EXPECT_TRUE(AsText(decoder_.Decode(frame)) == AsText(batch));
+    return frame.size();
+  }
+
+ private:
+  BatchEncoder encoder_;
+  BatchDecoder decoder_;
+};
+
+TypePtr MakeArrayType(CType c_type, uint64_t length, const char* abi_name = "ppc32") {
+  return Type::MakeArray(Type::MakeScalar(c_type, ParseAbi(abi_name)), {length});
+}
+
+TEST(ResultCodecTest, RestoresEveryAbiWhileLevelsAndTypesChange) {
+  std::vector<TypePtr> types;
+  for (const char* name : {"ppc32", "x86_64", "aarch64", "s390x", "i686"})
+    types.push_back(MakeMixedType(ParseAbi(name)));
+  for (const size_t history_size : {size_t{0}, size_t{1} << 20, kDefaultHistorySize}) {
+    Stream stream(types, history_size);
+    ResultGenerator generator(1);
+    std::mt19937_64 random(history_size);
+    for (uint64_t index = 0; index < 300; ++index) {
+      const Type& type = *types[random() % (1 + index / 60)];
+      std::vector<Bytes> results(1 + random() % 3);
+      for (Bytes& result : results) result = generator.MakeResult(type);
+      stream.Transfer(MakeBatch(type, random() % 100000, results),
+                      static_cast<CompressionLevel>(random() % kLevelCount));
+    }
+  }
+}
+
+TEST(ResultCodecTest, RestoresUnusualBatches) {
+  const TypePtr type = MakeArrayType(CType::kFloat, 600000);
+  const TypePtr empty_type = Type::MakeRecord({});
+  ResultGenerator generator(2);
+  const SharedBytes large_result = generator.MakeResult(*type);
+  ResultBatch scattered{.type_id = type->id(),
+                        .units = {5, 7},
+                        .result_sizes = {100, 0, 200},
+                        .payload = generator.MakeNoise(300)};
+  scattered.units.Insert((uint64_t{1} << 63) - 1);
+  std::vector<SharedBytes> batches{EncodeResultBatch(scattered), MakeBatch(*empty_type, 0, {{}, {}}),
+                                   MakeBatch(*MakeArrayType(CType::kInt, 50), 9, {Bytes(200)}),
+                                   EncodeResultBatch({.host = std::string(1000, 'h'), .units = {0, 1}})};
+  for (size_t offset = 0; offset < large_result.size(); offset += kMaxBatchPayloadSize) {
+    batches.push_back(
+        EncodeResultBatch({.type_id = type->id(),
+                           .units = {3, 4},
+                           .fragment = Fragment{1, offset, large_result.size()},
+                           .payload = large_result.Slice(
+                               offset, std::min(kMaxBatchPayloadSize, large_result.size() - offset))}));
+  }
+  // The type id 0 as an overlong varint.
+  const SharedBytes canonical = EncodeResultBatch({.units = {0, 1}});
+  ByteWriter overlong;
+  overlong.WriteFixed(uint8_t{0x80});
+  overlong.WriteRaw(canonical.view().first(canonical.size() - 8));
+  overlong.WriteFixed(ComputeChecksum(overlong.bytes()));
+  batches.emplace_back(overlong.TakeBytes());
+
+  Stream stream({type, empty_type});
+  for (int level = 0; level < kLevelCount; ++level) {
+    for (const SharedBytes& batch : batches) stream.Transfer(batch, static_cast<CompressionLevel>(level));
+  }
+}
+
+TEST(ResultCodecTest, IncompressibleResultsDoNotGrow) {
+  for (const CType c_type : {CType::kByte, CType::kFloat, CType::kUint64}) {
+    const TypePtr type = MakeArrayType(c_type, 5000);
+    Stream stream({type});
+    ResultGenerator generator(3);
+    size_t frame_size = 0;
+    for (uint64_t unit = 0; unit < 500; ++unit)
+      frame_size += stream.Transfer(MakeBatch(*type, unit, {generator.MakeNoise(type->size())}));
+    EXPECT_LT(frame_size, 500 * type->size() * 1005 / 1000);
+  }
+}
+
+TEST(ResultCodecTest, SourceTableIsBounded) {
+  Stream stream({});
+  size_t frame_size = 0;
+  for (Rank rank = 0; rank < 20000; ++rank) {
+    for (uint64_t unit = 0; unit < 2; ++unit) {
+      frame_size = stream.Transfer(EncodeResultBatch({.type_id = UINT64_MAX,
+                                                      .rank = rank,
+                                                      .host = "node",
+                                                      .units = RangeSet::Of(unit),
+                                                      .payload = Bytes(16)}));
+    }
+  }
+  EXPECT_LE(frame_size, 16U + 10);
+}
+
+TEST(ResultCodecTest, DamagedFramesAreRefusedOrHarmless) {
+  const TypePtr type = MakeMixedType(ParseAbi("ppc32"));
+  std::mt19937_64 random(4);
+  int refusal_count = 0;
+  for (int trial = 0; trial < 300; ++trial) {
+    BatchEncoder encoder;
+    BatchDecoder decoder;
+    encoder.AddType(type);
+    decoder.AddType(type);
+    ResultGenerator generator(trial);
+    const auto level = static_cast<CompressionLevel>(trial % kLevelCount);
+    for (int unit = 0; unit < trial % 4; ++unit)
+      decoder.Decode(encoder.Encode(MakeBatch(*type, unit, {generator.MakeResult(*type)}), level));
+    const SharedBytes batch = MakeBatch(*type, 9, {generator.MakeResult(*type)});
+    Bytes frame = encoder.Encode(batch, level);
+    const size_t position = random() % (trial % 2 == 0 ? 80 : frame.size());
+    frame[position] ^= 1 << random() % 8;
+    if (trial % 7 == 0) frame.resize(position);
+    try {
+      EXPECT_TRUE(AsText(decoder.Decode(frame)) == AsText(batch));
+    } catch (const Error& error) {
+      EXPECT_EQ(error.code(), ErrorCode::kProtocol);
+      ++refusal_count;
+    }
+  }
+  EXPECT_GT(refusal_count, 280);
+}
+
+}  // namespace
+}  // namespace metacomm

@@ -1,0 +1,27 @@
+// One direction of an endless zstd stream, so that each part can refer to earlier ones.
+#pragma once
+
+#include <zstd.h>
+
+#include "base/bytes.h"
+
+namespace metacomm {
+
+// The context is allocated at the first use. One object either compresses or decompresses.
+class ZstdStream {
+ public:
+  explicit ZstdStream(int level) : level_(level) {}
+
+  // Appends blocks that end at the end of `input`.
+  void Compress(ByteView input, Bytes& output);
+  // `input` is the output of one or more calls of Compress. Throws kProtocol unless it exactly fills
+  // `output`.
+  void Decompress(ByteView input, std::span<uint8_t> output);
+
+ private:
+  int level_;
+  std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> compressor_{nullptr, ZSTD_freeCCtx};
+  std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> decompressor_{nullptr, ZSTD_freeDCtx};
+};
+
+}  // namespace metacomm
