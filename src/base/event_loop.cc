@@ -90,7 +90,7 @@ void EventLoop::Run() {
   while (!is_stopped_.exchange(false)) RunOnce(lock, 1h);
 }
 
-void EventLoop::RunOnce(std::unique_lock<std::mutex>& lock, Duration timeout) {
+bool EventLoop::RunOnce(std::unique_lock<std::mutex>& lock, Duration timeout) {
   RunDeferred();
   TimePoint now = GetMonotonicTime();
   if (!timers_.empty()) timeout = std::clamp(timers_.begin()->first.first - now, Duration::zero(), timeout);
@@ -113,6 +113,7 @@ void EventLoop::RunOnce(std::unique_lock<std::mutex>& lock, Duration timeout) {
   now = GetMonotonicTime();
   while (!timers_.empty() && timers_.begin()->first.first <= now) timers_.extract(timers_.begin()).mapped()();
   RunDeferred();
+  return event_count > 0;
 }
 
 }  // namespace metacomm

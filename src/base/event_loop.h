@@ -46,8 +46,9 @@ class EventLoop {
 
   // Locks mutex() and dispatches until Stop. An exception from a callback propagates.
   void Run();
-  // Waits at most `timeout` and dispatches one round. `lock` holds mutex().
-  void RunOnce(std::unique_lock<std::mutex>& lock, Duration timeout);
+  // Waits at most `timeout` and dispatches one round. `lock` holds mutex(). Returns whether a descriptor was
+  // ready.
+  bool RunOnce(std::unique_lock<std::mutex>& lock, Duration timeout);
 
   std::mutex& mutex() { return mutex_; }
 

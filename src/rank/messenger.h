@@ -16,7 +16,6 @@ namespace metacomm {
 class Messenger {
  public:
   using Lock = std::unique_lock<std::mutex>;
-  static constexpr size_t kMaxHeaderSize = size_t{16} << 20;
 
   // Blocks until a gateway of the site is connected; throws kProtocol if all of them refuse. `receiver` is
   // not called before Start.
@@ -26,15 +25,15 @@ class Messenger {
   std::mutex& mutex();
   void Start();
 
-  // Queues a message without blocking, also to this rank itself, and returns its sequence number among the
-  // messages to `destination`. `header` is copied. `payload` must stay valid until IsSendComplete.
+  // Queues a message to another rank without blocking, and returns a ticket for IsSendComplete. `header`, of
+  // at most 16 MiB, is copied. `payload` must stay valid until IsSendComplete.
   uint64_t Send(Rank destination, ByteView header, ByteView payload);
   // The same for a payload that the messenger keeps alive. Waiting for IsSendComplete is then optional,
   // and bounds the memory of the queue.
   uint64_t SendShared(Rank destination, ByteView header, SharedBytes payload);
-  // Whether the payload may be reused. This is true at once for a message that fits the send buffer for
-  // `destination`, and for a destination that is dead or finalized. Sends complete in order.
-  bool IsSendComplete(Rank destination, uint64_t sequence) const;
+  // Whether the payload may be reused. This is true at once for up to 64 KiB while less than 8 MiB is queued
+  // for `destination`, and for a destination that is dead or finalized.
+  bool IsSendComplete(Rank destination, uint64_t ticket) const;
 
   // Sends and delivers what it can without waiting.
   void Progress(Lock& lock);
@@ -45,6 +44,8 @@ class Messenger {
   void NotifyWaiters();
 
   bool IsDead(Rank rank) const;
+  // Whether messages to `rank` currently bypass the gateways.
+  bool IsDirect(Rank rank) const;
   // Waits until every message sent has been delivered or its destination has ended, then tells the job
   // that this rank's exit is not a death. It is not a barrier. Only the destructor may follow.
   void Finalize(Lock& lock);

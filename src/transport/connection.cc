@@ -83,6 +83,8 @@ class SocketConnection final : public Connection {
   const ClientIdentity& GetPeer() const override { return peer_; }
   std::string GetLocalHost() const override { return GetLocalAddress(socket_.get()).host; }
 
+  void DisableReadAhead() override { reads_ahead_ = false; }
+
   FileDescriptor ReleaseSocket() override {
     Stop();
     return std::move(socket_);
@@ -162,10 +164,9 @@ class SocketConnection final : public Connection {
   // Returns whether more input may be waiting. `is_active` outlives the connection.
   bool Read(const bool& is_active) {
     const std::span<uint8_t> missing = parser_.GetMissingPart();
-    // Nothing past the handshake is read during it, which ReleaseSocket relies on.
-    const size_t buffer_size = handshake_ ? 0 : kReadBufferSize;
+    const size_t buffer_size = reads_ahead_ && !handshake_ ? kReadBufferSize : 0;
     iovec pieces[] = {{missing.data(), missing.size()},
-                      {handshake_ ? nullptr : GetReadBuffer(), buffer_size}};
+                      {buffer_size == 0 ? nullptr : GetReadBuffer(), buffer_size}};
     msghdr message{.msg_iov = pieces, .msg_iovlen = 2};
     const ssize_t result = recvmsg(socket_.get(), &message, 0);
     if (result <= 0) {
@@ -260,6 +261,7 @@ class SocketConnection final : public Connection {
   FrameParser parser_;
   uint64_t received_size_ = 0;
   ByteQueue queue_;
+  bool reads_ahead_ = true;
   bool is_write_deferred_ = false;
   bool is_write_blocked_ = false;
   bool has_write_failed_ = false;

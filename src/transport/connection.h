@@ -44,7 +44,9 @@ class Connection {
   // These need an authenticated connection.
   virtual const ClientIdentity& GetPeer() const = 0;
   virtual std::string GetLocalHost() const = 0;  // Numeric.
-  // Takes the socket, for use without framing, inside on_connected or a Listener's handler.
+  // Stops reading past the current frame. Call it inside on_connected or a Listener's handler.
+  virtual void DisableReadAhead() = 0;
+  // Takes the socket, for use without framing, inside on_frame. Needs DisableReadAhead.
   virtual FileDescriptor ReleaseSocket() = 0;
 };
 
