@@ -56,8 +56,9 @@ class PosixFile : public File {
     }
   }
 
+  // EINVAL means that the file system has no sync, as is the case for read-only images.
   void Sync() override {
-    if (fdatasync(descriptor_.get()) != 0) ThrowSystemError("sync " + path_);
+    if (fdatasync(descriptor_.get()) != 0 && errno != EINVAL) ThrowSystemError("sync " + path_);
   }
 
   void Truncate(uint64_t size) override {

@@ -27,6 +27,9 @@ class ResultReader {
   // Opens the log in `output_directory`/log. Throws kNotFound if there is none.
   explicit ResultReader(const std::string& output_directory);
   ResultReader(FileSystem& file_system, const std::string& log_directory);
+  // Cheap: the copy shares the snapshot and its index, and may be used on another thread.
+  ResultReader(const ResultReader& other);
+  ResultReader& operator=(const ResultReader&) = delete;
   ~ResultReader();
 
   // Extends the snapshot to what is saved now.

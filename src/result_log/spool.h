@@ -47,12 +47,13 @@ class Spool {
   struct Location {
     uint64_t segment_number = 0;
     uint64_t offset = 0;
+    size_t size = 0;
   };
 
   std::string GetSegmentPath(uint64_t number) const;
   void RecoverSegment(uint64_t number);
-  void StartSegment();
-  uint64_t AddEntry(uint64_t segment_number, uint64_t offset);
+  void CloseActiveSegment();
+  uint64_t AddEntry(uint64_t segment_number, uint64_t offset, size_t size);
   void RemoveSegmentIfUnused(uint64_t number);
 
   FileSystem& file_system_;

@@ -1,0 +1,17 @@
+#include "cli/command.h"
+#include "result_log/replica_server.h"
+
+namespace metacomm {
+namespace {
+
+CommandAction DefineReplica(CLI::App& /*command*/) {
+  return [] {
+    RunReplica(LoadProcessContext());
+    return 0;
+  };
+}
+
+const CommandRegistration kRegistration("replica", "Run one replica of the result log", DefineReplica);
+
+}  // namespace
+}  // namespace metacomm

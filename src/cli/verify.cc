@@ -1,0 +1,68 @@
+#include <fmt/format.h>
+
+#include "cli/command.h"
+#include "result_log/verification.h"
+
+namespace metacomm {
+namespace {
+
+void PrintUnits(const char* label, const RangeSet& units) {
+  if (!units.empty()) fmt::print("{}: {} (unit ids {})\n", label, units.size(), FormatUnitIds(units));
+}
+
+void PrintReport(const VerificationReport& report, const std::string& log_directory) {
+  const LogState& state = report.state;
+  fmt::print("intact records: {}\n", report.record_count);
+  if (state.job) fmt::print("units: {}\n", state.job->unit_count);
+  fmt::print("saved: {} ({} bytes)\n", state.saved_units.size(), state.saved_size);
+  PrintUnits("failed", state.failed_units);
+  PrintUnits("missing", report.missing_units);
+  PrintUnits("saved more than once", report.duplicate_units);
+  PrintUnits("outside the job or of unknown type", report.invalid_units);
+  for (const DamagedRange& range : report.damaged_ranges) fmt::print("error: {}\n", DescribeDamage(range));
+  if (!state.job) fmt::print("error: the log has no ensemble record\n");
+  if (!report.is_checkpoint_consistent) {
+    fmt::print("error: {}/checkpoint does not match the log; delete it to have it rebuilt\n", log_directory);
+  }
+  if (!report.is_index_intact) {
+    fmt::print("note: {0}/index is damaged, which slows readers; delete {0}/checkpoint to have it rebuilt\n",
+               log_directory);
+  }
+  if (report.torn_tail_size > 0) {
+    fmt::print("note: ignored {} bytes of an incomplete write after the saved records\n",
+               report.torn_tail_size);
+  }
+  if (!report.damaged_ranges.empty()) {
+    fmt::print("To repair the log from its replicas, run the job's `metacomm run` command again.\n");
+  }
+  fmt::print("{}\n", report.IsSuccess() ? "OK: every unit has exactly one intact saved result"
+                                        : "NOT OK: see the lines above");
+}
+
+int VerifyOutputDirectory(const std::string& output_directory) {
+  // A replica's data directory is a log directory itself.
+  const bool is_log_directory = ReadFileIfExists(output_directory + "/promise").has_value();
+  const LogDirectory directory(GetPosixFileSystem(), output_directory + (is_log_directory ? "" : "/log"));
+  try {
+    const VerificationReport report = VerifyLog(directory);
+    PrintReport(report, directory.path());
+    return report.IsSuccess() ? 0 : 1;
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kNotFound) throw;
+    throw Error(ErrorCode::kInvalidArgument,
+                fmt::format("{}; expected the --output directory of an ensemble run", error.what()));
+  }
+}
+
+CommandAction DefineVerify(CLI::App& command) {
+  const auto output_directory = std::make_shared<std::string>();
+  command.add_option("DIR", *output_directory, "The run's output directory, or a replica's data directory")
+      ->required();
+  return [output_directory] { return VerifyOutputDirectory(*output_directory); };
+}
+
+const CommandRegistration kRegistration(
+    "verify", "Check every record, and that each unit has exactly one intact saved result", DefineVerify);
+
+}  // namespace
+}  // namespace metacomm
