@@ -73,7 +73,7 @@ class SitePlanner {
   void AddRange(std::string host, ProcessRange range, uint32_t part = 0) {
     if (site_.launcher == LauncherKind::kSlurm && host == GetHostName()) host.clear();
     const std::string name =
-        site_.name + (host.empty() ? "" : "@" + host) + (part == 0 ? "" : "+" + std::to_string(part));
+        XX
     const auto [entry, is_new] = agent_indexes_.emplace(name, agents_.size());
     if (is_new) agents_.push_back(MakeAgent(name, host));
     agents_[entry->second].ranges.push_back(std::move(range));

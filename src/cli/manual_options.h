@@ -1,0 +1,38 @@
+// Options that the single-role commands share.
+#pragma once
+
+#include "cli/command.h"
+#include "launcher/manual_start.h"
+
+namespace metacomm {
+
+// Adds --job, --host and --directory, and returns --job.
+inline CLI::Option* AddManualOptions(CLI::App& command, ManualStartOptions& options,
+                                     const char* directory_name = "--directory",
+                                     const char* directory_help = "Where data is kept; default: below --job") {
+  auto* job = command.add_option("--job", options.job, "Job directory, or the output directory of the job");
+  command.add_option(directory_name, options.directory, directory_help)->type_name("DIR");
+  command.add_option("--host", options.host, "The name of this host in the job; default: its host name");
+  return job->type_name("DIR");
+}
+
+inline void AddProgramOption(CLI::App& command, CommandLine& program) {
+  command.add_option("program", program, "The program and its arguments, after --")->required();
+}
+
+// Defines `gateway` or `replica`. With --job it supervises the same command without options, which its agent
+// gives a ProcessContext and which calls `run`.
+inline CommandAction DefineService(CLI::App& command, ProcessRole role,
+                                   std::function<int(const ProcessContext&)> run) {
+  const auto options = std::make_shared<ManualStartOptions>();
+  const auto index = std::make_shared<uint32_t>(0);
+  auto* job = AddManualOptions(command, *options);
+  if (std::getenv("METACOMM_INDEX") == nullptr) job->required();
+  if (role == ProcessRole::kGateway) command.add_option("--site", options->site, "The name of its site");
+  command.add_option("--index", *index, "Which one it is, from 0");
+  return [options, index, role, run = std::move(run)] {
+    return options->job.empty() ? run(LoadProcessContext()) : StartService(*options, role, *index);
+  };
+}
+
+}  // namespace metacomm

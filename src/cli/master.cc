@@ -1,0 +1,20 @@
+#include "cli/manual_options.h"
+
+namespace metacomm {
+namespace {
+
+CommandAction DefineMaster(CLI::App& command) {
+  const auto options = std::make_shared<ManualStartOptions>();
+  AddManualOptions(command, *options, "--output", "Output directory");
+  command.get_option("--output")->required();
+  AddProgramOption(command, options->program);
+  return [options] {
+    if (options->job.empty()) options->job = options->directory;
+    return StartMaster(*options);
+  };
+}
+
+const CommandRegistration kMaster("master", "Run the master alone, and restart it if it dies", DefineMaster);
+
+}  // namespace
+}  // namespace metacomm

@@ -1,0 +1,18 @@
+#include "cli/manual_options.h"
+
+namespace metacomm {
+namespace {
+
+CommandAction DefineNode(CLI::App& command) {
+  const auto options = std::make_shared<ManualStartOptions>();
+  AddManualOptions(command, *options, "--output", "The output directory on master_host; local data elsewhere")
+      ->required();
+  command.get_option("--output")->required();
+  AddProgramOption(command, options->program);
+  return [options] { return StartNode(*options); };
+}
+
+const CommandRegistration kNode("node", "Run every process that a manual site assigns to this host", DefineNode);
+
+}  // namespace
+}  // namespace metacomm

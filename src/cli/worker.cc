@@ -1,0 +1,25 @@
+#include "cli/manual_options.h"
+
+namespace metacomm {
+namespace {
+
+struct WorkerArguments {
+  ManualStartOptions options;
+  std::optional<Rank> first_rank;
+  uint32_t count = 1;
+};
+
+CommandAction DefineWorker(CLI::App& command) {
+  const auto arguments = std::make_shared<WorkerArguments>();
+  AddManualOptions(command, arguments->options)->required();
+  command.add_option("--site", arguments->options.site, "The name of their site");
+  command.add_option("--count", arguments->count, "Number of workers; default: 1")->check(CLI::Range(1, 8192));
+  command.add_option("--first-rank", arguments->first_rank, "Default: a random rank above the world size");
+  AddProgramOption(command, arguments->options.program);
+  return [arguments] { return StartWorkers(arguments->options, arguments->first_rank, arguments->count); };
+}
+
+const CommandRegistration kWorker("worker", "Add workers to a job, and restart those that die", DefineWorker);
+
+}  // namespace
+}  // namespace metacomm
