@@ -1,16 +1,12 @@
 #include "gateway/gateway.h"
 
-#include "cli/command.h"
-#include "launcher/host.h"
+#include "cli/manual_options.h"
 
 namespace metacomm {
 namespace {
 
-CommandAction DefineGateway(CLI::App&) {
-  return [] {
-    RaiseDescriptorLimit();
-    return RunGateway(LoadProcessContext());
-  };
+CommandAction DefineGateway(CLI::App& command) {
+  return DefineService(command, ProcessRole::kGateway, RunGateway);
 }
 
 const CommandRegistration kGateway("gateway", "Run one gateway of a site", DefineGateway);

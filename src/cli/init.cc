@@ -13,7 +13,9 @@ CommandAction DefineInit(CLI::App& command) {
   const auto arguments = std::make_shared<InitArguments>();
   command.add_option("--config", arguments->config_path, "Written if it is missing; default: metacomm.toml")
       ->type_name("FILE");
-  command.add_option("--job", arguments->job_directory, "Job directory to create or update; default: metacomm-job")
+  command
+      .add_option("--job", arguments->job_directory,
+                  "Job directory to create or update; default: metacomm-job")
       ->type_name("DIR");
   return [arguments] {
     std::fputs(InitializeJob(arguments->config_path, arguments->job_directory).c_str(), stdout);
@@ -21,7 +23,8 @@ CommandAction DefineInit(CLI::App& command) {
   };
 }
 
-const CommandRegistration kInit("init", "Write a commented configuration, and the credentials of a job", DefineInit);
+const CommandRegistration kInit("init", "Write a commented configuration, and the credentials of a job",
+                                DefineInit);
 
 }  // namespace
 }  // namespace metacomm

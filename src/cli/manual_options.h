@@ -7,9 +7,9 @@
 namespace metacomm {
 
 // Adds --job, --host and --directory, and returns --job.
-inline CLI::Option* AddManualOptions(CLI::App& command, ManualStartOptions& options,
-                                     const char* directory_name = "--directory",
-                                     const char* directory_help = "Where data is kept; default: below --job") {
+inline CLI::Option* AddManualOptions(
+    CLI::App& command, ManualStartOptions& options, const char* directory_name = "--directory",
+    const char* directory_help = "Where data is kept; default: below --job") {
   auto* job = command.add_option("--job", options.job, "Job directory, or the output directory of the job");
   command.add_option(directory_name, options.directory, directory_help)->type_name("DIR");
   command.add_option("--host", options.host, "The name of this host in the job; default: its host name");

@@ -12,7 +12,8 @@ CommandAction DefineNode(CLI::App& command) {
   return [options] { return StartNode(*options); };
 }
 
-const CommandRegistration kNode("node", "Run every process that a manual site assigns to this host", DefineNode);
+const CommandRegistration kNode("node", "Run every process that a manual site assigns to this host",
+                                DefineNode);
 
 }  // namespace
 }  // namespace metacomm

@@ -13,7 +13,8 @@ CommandAction DefineWorker(CLI::App& command) {
   const auto arguments = std::make_shared<WorkerArguments>();
   AddManualOptions(command, arguments->options)->required();
   command.add_option("--site", arguments->options.site, "The name of their site");
-  command.add_option("--count", arguments->count, "Number of workers; default: 1")->check(CLI::Range(1, 8192));
+  command.add_option("--count", arguments->count, "Number of workers; default: 1")
+      ->check(CLI::Range(1, 8192));
   command.add_option("--first-rank", arguments->first_rank, "Default: a random rank above the world size");
   AddProgramOption(command, arguments->options.program);
   return [arguments] { return StartWorkers(arguments->options, arguments->first_rank, arguments->count); };

@@ -1,6 +1,7 @@
 #include "launcher/console.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 
@@ -65,7 +66,7 @@ void Console::ShowProgress() {
   if (!is_terminal_) return PrintMessage(line);
   winsize window{};
   ioctl(STDERR_FILENO, TIOCGWINSZ, &window);
-  WriteAll(STDERR_FILENO, "\r" + line.substr(0, window.ws_col > 1 ? window.ws_col - 1 : 79) + "\x1b[K");
+  WriteAll(STDERR_FILENO, fmt::format("\r{:.{}}\x1b[K", line, window.ws_col > 1 ? window.ws_col - 1 : 79));
   is_progress_visible_ = true;
 }
 

@@ -8,7 +8,8 @@
 namespace metacomm {
 
 std::string FormatConfigTemplate(uint32_t worker_count) {
-  return fmt::format(R"(# A metacomm job. Lines that start with '#' and no space are settings that you can enable.
+  return fmt::format(
+      R"(# A metacomm job. Lines that start with '#' and no space are settings that you can enable.
 
 master_site = "local"
 #reissue_timeout = "30s"   # bound from a worker's death, silent or not, to the re-issue of its units
@@ -47,14 +48,15 @@ workers = {}
 #sites = ["local", "legacy"]
 #emulate = {{ bandwidth = "20Mbit/s", delay = "80ms", queue = "500ms" }}
 )",
-                     worker_count);
+      worker_count);
 }
 
 std::string InitializeJob(const Path& config_path, const Path& job_directory) {
   std::string report;
   if (!std::filesystem::exists(config_path)) {
     ReplaceFile(config_path, FormatConfigTemplate(GetProcessorCount()));
-    report = fmt::format("Wrote the configuration {}. After editing it, repeat this command.\n", config_path.string());
+    report = fmt::format("Wrote the configuration {}. After editing it, repeat this command.\n",
+                         config_path.string());
   }
   PortReservation reservation;
   const JobDescription job = PrepareJobDirectory(job_directory, LoadConfig(config_path), reservation).job;
@@ -64,7 +66,8 @@ std::string InitializeJob(const Path& config_path, const Path& job_directory) {
     report += fmt::format("  site {}: {} workers from rank {}, {} gateways\n", site.name, site.worker_count,
                           site.first_rank, site.gateways.size());
   }
-  return report + fmt::format("Start it with: metacomm run --job {} --output DIR -- PROGRAM\n", job_directory.string());
+  return report + fmt::format("Start it with: metacomm run --job {} --output DIR -- PROGRAM\n",
+                              job_directory.string());
 }
 
 }  // namespace metacomm

@@ -72,8 +72,8 @@ class SitePlanner {
 
   void AddRange(std::string host, ProcessRange range, uint32_t part = 0) {
     if (site_.launcher == LauncherKind::kSlurm && host == GetHostName()) host.clear();
-    const std::string name =
-        XX
+    std::string name = host.empty() ? site_.name : fmt::format("{}@{}", site_.name, host);
+    if (part > 0) name += fmt::format("+{}", part);
     const auto [entry, is_new] = agent_indexes_.emplace(name, agents_.size());
     if (is_new) agents_.push_back(MakeAgent(name, host));
     agents_[entry->second].ranges.push_back(std::move(range));

@@ -54,15 +54,17 @@ class ForegroundRun {
     for (size_t index = 0; index < plans_.size(); ++index) {
       agents_.emplace_back(
           loop_, NodeAgentOptions{plans_[index], job_directory_, directory_, STDIN_FILENO, true},
-          NodeAgent::Callbacks{[this, index](const ProcessState& state) { monitor_.UpdateProcess(index, state); },
-                               [](int stream, std::string_view text) { WriteAll(stream, text); }});
+          NodeAgent::Callbacks{
+              [this, index](const ProcessState& state) { monitor_.UpdateProcess(index, state); },
+              [](int stream, std::string_view text) { WriteAll(stream, text); }});
     }
     loop_.StartPeriodicTimer(20ms, [this] { Advance(); });
     loop_.Run();
     KillChildren();
     if (status_writer_) {
       status_writer_->Finish(monitor_);
-      if (monitor_.mode() == ProcessMode::kEnsemble) LogMessage(FormatSummary(GetJobStatus(directory_, false)));
+      if (monitor_.mode() == ProcessMode::kEnsemble)
+        LogMessage(FormatSummary(GetJobStatus(directory_, false)));
     }
     const JobOutcome& outcome = *monitor_.outcome();
     if (!outcome.message.empty()) LogMessage(outcome.message);
@@ -85,7 +87,8 @@ class ForegroundRun {
   void FollowRun(const Path& output_directory) {
     loop_.StartPeriodicTimer(500ms, [this, output_directory] {
       const Json run = ReadJsonFile(output_directory / kRunStatusFile);
-      if (!run.contains("exit_status") || !std::filesystem::exists(output_directory / kLaunchPlanFile)) return;
+      if (!run.contains("exit_status") || !std::filesystem::exists(output_directory / kLaunchPlanFile))
+        return;
       monitor_.End({run["exit_status"] <= kExitFailure ? kExitSuccess : kExitInterrupted,
                     "the run in " + output_directory.string() + " has ended"});
     });
@@ -116,7 +119,8 @@ std::string GetHost(const ManualStartOptions& options) {
 }
 
 int StartRange(const ManualStartOptions& options, const SiteDescription& site, const ProcessRange& range) {
-  return ForegroundRun(options, {{.name = site.name, .site = site.name, .host = GetHost(options), .ranges = {range}}})
+  return ForegroundRun(options,
+                       {{.name = site.name, .site = site.name, .host = GetHost(options), .ranges = {range}}})
       .Run();
 }
 
@@ -131,20 +135,23 @@ const SiteDescription& SelectSite(const JobDescription& job, const std::string& 
 
 int StartMaster(const ManualStartOptions& options) {
   const JobDescription job = ReadJobDescription(FindJobDirectory(options.job));
-  return StartRange(options, job.sites[job.master_site], {ProcessRole::kMaster, kMasterRank, 1, options.program});
+  return StartRange(options, job.sites[job.master_site],
+                    {ProcessRole::kMaster, kMasterRank, 1, options.program});
 }
 
 int StartWorkers(const ManualStartOptions& options, std::optional<Rank> first_rank, uint32_t count) {
   const JobDescription job = ReadJobDescription(FindJobDirectory(options.job));
   const SiteDescription& site = SelectSite(job, options.site);
-  const Rank rank = first_rank.value_or(kFirstLateRank + GenerateRandomNumber() % (INT32_MAX - kFirstLateRank - count));
+  const Rank rank =
+      first_rank.value_or(kFirstLateRank + GenerateRandomNumber() % (INT32_MAX - kFirstLateRank - count));
   const uint64_t end = uint64_t{rank} + count;
   const bool is_in_site = rank >= site.first_rank && end <= site.first_rank + site.worker_count;
   if (!is_in_site && (rank < job.GetWorldSize() || end > INT32_MAX)) {
-    throw Error(ErrorCode::kInvalidArgument,
-                fmt::format("ranks {} to {} are neither among the {} ranks of site {}, which start at {}, nor "
-                            "between the world size {} and 2^31",
-                            rank, end - 1, site.worker_count, site.name, site.first_rank, job.GetWorldSize()));
+    throw Error(
+        ErrorCode::kInvalidArgument,
+        fmt::format("ranks {} to {} are neither among the {} ranks of site {}, which start at {}, nor "
+                    "between the world size {} and 2^31",
+                    rank, end - 1, site.worker_count, site.name, site.first_rank, job.GetWorldSize()));
   }
   return StartRange(options, site, {ProcessRole::kWorker, rank, count, options.program});
 }
@@ -155,8 +162,8 @@ int StartService(const ManualStartOptions& options, ProcessRole role, uint32_t i
   const SiteDescription& site = is_gateway ? SelectSite(job, options.site) : job.sites[job.master_site];
   const size_t count = is_gateway ? site.gateways.size() : job.replicas.size();
   if (index >= count) {
-    throw Error(ErrorCode::kInvalidArgument,
-                fmt::format("--index is {}, but site {} has {} {}s", index, site.name, count, GetRoleName(role)));
+    throw Error(ErrorCode::kInvalidArgument, fmt::format("--index is {}, but site {} has {} {}s", index,
+                                                         site.name, count, GetRoleName(role)));
   }
   return StartRange(options, site, MakeServiceRange(role, index));
 }
@@ -167,14 +174,16 @@ int StartNode(const ManualStartOptions& options) {
   const Config& config = request.config;
   const std::string host = GetHost(options);
   std::vector<AgentPlan> plans = PlanAgents(request, ReadJobDescription(job_directory));
-  std::erase_if(plans, [&](const AgentPlan& agent) { return !agent.relay_command.empty() || agent.host != host; });
+  std::erase_if(plans,
+                [&](const AgentPlan& agent) { return !agent.relay_command.empty() || agent.host != host; });
   if (host == config.master_host) {
     const SiteConfig& site = config.sites[config.master_site];
-    plans.push_back({.name = site.name,
-                     .site = site.name,
-                     .host = host,
-                     .working_directory = site.working_directory,
-                     .ranges = {{ProcessRole::kMaster, kMasterRank, 1, GetRankCommand(site, options.program)}}});
+    plans.push_back(
+        {.name = site.name,
+         .site = site.name,
+         .host = host,
+         .working_directory = site.working_directory,
+         .ranges = {{ProcessRole::kMaster, kMasterRank, 1, GetRankCommand(site, options.program)}}});
   }
   if (plans.empty()) {
     throw Error(ErrorCode::kInvalidArgument,
