@@ -44,6 +44,8 @@ lint_packages=(
   shellcheck
 )
 benchmark_packages=(
+  iproute2
+  libopenmpi-dev
   python3-matplotlib
   python3-psutil
 )

@@ -1,0 +1,1 @@
+"""Ensemble benchmarks of metacomm and its peers. See docs/benchmarks.md."""

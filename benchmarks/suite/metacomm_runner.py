@@ -1,0 +1,229 @@
+"""Runs a job with `metacomm run`, and verifies every result."""
+
+import contextlib
+import itertools
+import json
+import signal
+import subprocess
+import time
+from pathlib import Path
+from typing import Any
+
+from .execution_trace import read_executions
+from .job import Job, Options
+from .packet_network import ADDRESSES, PacketNetwork
+from .record import BenchmarkError, Progress, ResourceUsage, RunRecord
+from .run_directory import create_run_directory, run_verifier
+
+POLL_INTERVAL_SECONDS = 0.1
+USAGE_INTERVAL_SECONDS = 1
+SAMPLED_WORKER_COUNT = 32
+REPORT_INTERVAL_SECONDS = 60
+CLOCK_TICKS_PER_SECOND = 100
+
+
+def format_table(header: str, values: dict[str, Any]) -> str:
+    lines = [f"{key} = {json.dumps(value)}\n" for key, value in values.items() if value not in ("", [])]
+    return header + "\n" + "".join(lines)
+
+
+def format_configuration(job: Job, network: PacketNetwork | None) -> str:
+    tables = [format_table("", {"master_site": job.sites[0].name} | job.settings)]
+    for site in job.sites:
+        prefix = network.get_command_prefix(site.name) if network else []
+        prefix += ["env", f"WORKLOAD_SLOWDOWN={site.slowdown}"] if site.slowdown != 1 else []
+        values = {"name": site.name, "workers": site.worker_count, "gateways": site.gateway_count}
+        values |= {
+            "abi": site.abi,
+            "command_prefix": prefix,
+            "address": ADDRESSES[site.name] if network else "",
+        }
+        tables.append(format_table("[[site]]", values))
+    if job.links is not None and network is None:
+        for first, second in itertools.combinations(job.sites, 2):
+            shape = {
+                "sites": [first.name, second.name],
+                "emulate.bandwidth": f"{job.links.megabits_per_second}Mbit/s",
+                "emulate.delay": f"{job.links.delay_milliseconds}ms",
+                "emulate.queue": f"{job.links.queue_milliseconds}ms",
+            }
+            tables.append(format_table("[[link]]", shape))
+    return "\n".join(tables)
+
+
+def format_program(job: Job, options: Options, trace_path: Path | None) -> list[str]:
+    workload = job.workload
+    if not job.is_flood_example:
+        return [
+            str(options.get_program("ensemble_workload")),
+            workload.format_specification(options, trace_path),
+        ]
+    values: dict[str, object] = {
+        "members": workload.units,
+        "unit-seconds": workload.seconds,
+        "unit-sigma": workload.sigma,
+    }
+    values |= {
+        "seed": options.seed,
+        "rainfall-sigma": options.rainfall_sigma,
+        "forcing": options.forcing_path,
+    }
+    arguments = (values | {"trace": trace_path}).items()
+    program = str(options.get_program("flood_ensemble"))
+    return [program, *(f"--{name}={value}" for name, value in arguments if value is not None)]
+
+
+def read_json(path: Path) -> dict[str, Any]:
+    try:
+        return dict(json.loads(path.read_text()))
+    except (OSError, ValueError):
+        return {}
+
+
+class RunMonitor:
+    """Fills a RunRecord from the files of a running job, and applies the job's cut."""
+
+    def __init__(
+        self, record: RunRecord, options: Options, output: Path, network: PacketNetwork | None
+    ) -> None:
+        self._record = record
+        self._options = options
+        self._output = output
+        self._network = network
+        self._usage: dict[tuple[str, int], ResourceUsage] = {}
+        self._next_usage_time = 0.0
+        self._next_report_time = record.launch_time + REPORT_INTERVAL_SECONDS
+        cut = record.job.cut
+        self._cut_actions = (
+            [
+                ("cut", cut.site, cut.start_seconds),
+                ("heal", cut.site, cut.start_seconds + cut.duration_seconds),
+            ]
+            if cut
+            else []
+        )
+
+    def poll_run(self) -> None:
+        now = time.time()
+        if self._cut_actions and now >= self._record.launch_time + self._cut_actions[0][2]:
+            self._apply_cut_action(*self._cut_actions.pop(0)[:2])
+        self._sample_progress()
+        if now >= self._next_usage_time:
+            self._next_usage_time = now + USAGE_INTERVAL_SECONDS
+            self._sample_usage()
+        if now >= self._next_report_time and self._record.progress:
+            self._next_report_time += REPORT_INTERVAL_SECONDS
+            saved_count = self._record.progress[-1].saved_count
+            print(f"  ... {saved_count:,} saved after {now - self._record.launch_time:.0f} s", flush=True)
+
+    def finish_record(self) -> None:
+        record = self._record
+        self._sample_progress()
+        for (role, _), usage in self._usage.items():
+            total = record.usage.setdefault(role, ResourceUsage())
+            total.cpu_seconds += usage.cpu_seconds
+            total.peak_megabytes = max(total.peak_megabytes, usage.peak_megabytes)
+        if self._network:
+            record.link_bytes = self._network.read_link_bytes()
+        for link in read_json(self._output / "testbed/status.json").get("links", []):
+            record.link_bytes[link["source"], link["destination"]] = link["wire_bytes"]
+        if record.job.faults:
+            record.events += map(json.loads, (self._output / "testbed/events.jsonl").read_text().splitlines())
+
+    def _apply_cut_action(self, action: str, site: str) -> None:
+        if self._network:
+            self._network.run_script(action, site)
+        else:
+            metacomm = self._options.get_program("metacomm")
+            subprocess.run([metacomm, "testbed", action, self._output, site], check=True)
+        self._record.events.append({"action": action, "site": site, "time": time.time()})
+
+    def _sample_progress(self) -> None:
+        record = self._record
+        status = read_json(self._output / "master_status.json")
+        if not status.get("first_saved_at"):
+            return
+        if status["first_saved_at"] not in record.first_saved_times:
+            record.first_saved_times.append(status["first_saved_at"])
+        if not record.progress or record.progress[-1].saved_count != status["saved_count"]:
+            site_counts = {site["name"]: site["saved_count"] for site in status["sites"]}
+            record.progress.append(Progress(status["last_saved_at"], status["saved_count"], site_counts))
+
+    def _sample_usage(self) -> None:
+        processes = read_json(self._output / "processes.json").get("processes", [])
+        workers = [process for process in processes if process["role"] == "worker"]
+        others = [process for process in processes if process["role"] != "worker"]
+        for process in others + workers[:: 1 + len(workers) // SAMPLED_WORKER_COUNT]:
+            with contextlib.suppress(OSError, IndexError):
+                directory = Path(f"/proc/{process['pid']}")
+                ticks = (directory / "stat").read_text().rpartition(")")[2].split()[11:13]
+                kilobytes = (directory / "status").read_text().split("VmHWM:")[1].split()[0]
+                self._usage[process["role"], process["incarnation"]] = ResourceUsage(
+                    sum(map(int, ticks)) / CLOCK_TICKS_PER_SECOND, int(kilobytes) * 1024 / 1e6
+                )
+
+
+def supervise_run(
+    job: Job, options: Options, directory: Path, program: list[str], network: PacketNetwork | None
+) -> RunRecord:
+    output = directory / "output"
+    (directory / "job.toml").write_text(format_configuration(job, network))
+    command = [options.get_program("metacomm"), "run", "--config", directory / "job.toml", "--output", output]
+    if job.faults:
+        tables = [
+            format_table("", {"seed": options.seed}),
+            *(format_table("[[fault]]", fault) for fault in job.faults),
+        ]
+        (directory / "faults.toml").write_text("\n".join(tables))
+        command += ["--faults", directory / "faults.toml"]
+    record = RunRecord(job, launch_time=time.time())
+    monitor = RunMonitor(record, options, output, network)
+    log_path = directory / "launcher.log"
+    with log_path.open("w") as log:
+        launcher = subprocess.Popen(
+            [*map(str, command), "--", *program], stdin=subprocess.DEVNULL, stdout=log, stderr=log
+        )
+    try:
+        while launcher.poll() is None:
+            if time.time() > record.launch_time + job.timeout_seconds:
+                saved_count = record.progress[-1].saved_count if record.progress else 0
+                raise BenchmarkError(
+                    f"{saved_count} of {job.workload.units} saved in {job.timeout_seconds:.0f} s"
+                )
+            monitor.poll_run()
+            time.sleep(POLL_INTERVAL_SECONDS)
+    finally:
+        launcher.send_signal(signal.SIGINT)
+        launcher.wait()
+    if launcher.returncode != 0:
+        raise BenchmarkError(
+            f"metacomm run exited with status {launcher.returncode}:\n{log_path.read_text()[-2000:]}"
+        )
+    monitor.finish_record()
+    return record
+
+
+def run_metacomm(job: Job, options: Options) -> RunRecord:
+    metacomm = options.get_program("metacomm")
+    with contextlib.ExitStack() as stack:
+        directory = stack.enter_context(create_run_directory(options, "metacomm", job.is_output_in_memory))
+        # In memory, so that appends never wait for the syncs of the result log.
+        trace_path = (
+            stack.enter_context(create_run_directory(options, "trace", True)) / "trace"
+            if job.is_traced
+            else None
+        )
+        with contextlib.ExitStack() as network_stack:
+            network = None
+            if job.links and job.links.is_packet_level and not options.should_emulate_links:
+                network = network_stack.enter_context(PacketNetwork(job.links, options))
+            record = supervise_run(job, options, directory, format_program(job, options, trace_path), network)
+        output = directory / "output"
+        record.status = json.loads(subprocess.check_output([metacomm, "status", output, "--json"]))
+        run_verifier([metacomm, "verify", output])
+        run_verifier(
+            [*format_program(job, options, None), f"--verify={output}" if job.is_flood_example else output]
+        )
+        if trace_path:
+            record.executions = read_executions(trace_path)
+    return record

@@ -1,0 +1,109 @@
+"""The lab's full run, and the design target."""
+
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+
+from .common_figures import (
+    Scenario,
+    report_executions,
+    report_rates,
+    report_reissue_delay,
+    report_resources,
+    report_share,
+)
+from .fault_scenarios import get_master_restart
+from .job import LAB_SITES, Fault, Job, Links, Options, Site, Workload
+from .metacomm_runner import run_metacomm
+from .record import BenchmarkError, Figure
+from .roofline import GOODPUT_FRACTION, compute_ideal_makespan, describe_workload
+
+THREADS_PER_WORKER = 2
+RESERVED_PID_COUNT = 8000
+
+
+def make_full_run_faults(cut_seconds: float) -> tuple[Fault, ...]:
+    gateways = [(site.name, index) for index in range(2) for site in LAB_SITES]
+    gateway_kills: list[Fault] = [
+        {"at": f"{7 + 15 * order}%", "action": "kill", "role": "gateway", "site": site, "index": index}
+        for order, (site, index) in enumerate(gateways)
+    ]
+    return (
+        {"at": "2%", "action": "kill", "role": "worker", "repeat": 60, "interval": "1.6%"},
+        {"at": "10%", "action": "cut", "site": "legacy", "duration": f"{cut_seconds}s"},
+        {"at": "45%", "action": "kill", "role": "master", "repeat": 2, "interval": "35%"},
+        *gateway_kills,
+    )
+
+
+def run_lab_ensemble(options: Options) -> Iterator[Figure]:
+    """2 million members of 0.4 s, 40 GB; 60 worker, 6 gateway and 2 master kills, and a 5-minute cut."""
+    cut_seconds = 300 * options.scale
+    workload = Workload("mixed", 2_000_000, 0.4, 0.2)
+    faults = make_full_run_faults(cut_seconds)
+    job = Job(workload, expected_seconds=1500, faults=faults, is_traced=True, is_flood_example=True)
+    job = job.scale_length(options.scale)
+    properties = describe_workload(job, options)
+    required_size = 1.12 * job.workload.units * properties.result_size
+    if shutil.disk_usage(options.scratch_directory).free < required_size:
+        raise BenchmarkError(f"{options.scratch_directory} needs {required_size / 1e9:.0f} GB; lower --scale")
+
+    record = run_metacomm(job, options)
+    remote_count = record.remote_count
+    wire_size = record.inbound_bytes / remote_count
+    yield Figure("results verified", job.workload.units)
+    yield from report_rates(record)
+    yield Figure(
+        "limit of the workers alone",
+        job.workload.units / compute_ideal_makespan(job, properties),
+        "results/s",
+    )
+    yield Figure("result bytes per link byte", properties.result_size / wire_size / GOODPUT_FRACTION, "x")
+    yield from report_share(record, compute_ideal_makespan(job, properties, wire_size, cut_seconds), 95)
+    zstd_seconds = remote_count * properties.zstd_size / GOODPUT_FRACTION / (2 * Links().bytes_per_second)
+    yield Figure("remote results", remote_count)
+    yield Figure("time that both links would need for them with zstd", zstd_seconds, "s")
+    yield Figure("makespan against that time", record.makespan / zstd_seconds, "x", maximum=0.5)
+    for (source, destination), size in record.link_bytes.items():
+        yield Figure(f"IP bytes from {source} to {destination}", size / 1e6, "MB")
+    for role, count in (("worker", 60), ("gateway", 6), ("master", 2)):
+        yield Figure(f"{role}s killed", len(record.find_events("kill", role)), minimum=count)
+    yield from report_reissue_delay(record, "kill")
+    yield from report_executions(record, 1.05)
+    yield from report_resources(record)
+
+
+def run_design_target(options: Options) -> Iterator[Figure]:
+    """8 sites, 20,000 workers or as many as fit, 100 million small units, and a master restart at 90%."""
+    pid_limit = int(Path("/proc/sys/kernel/pid_max").read_text())
+    worker_count = options.worker_limit or min(20_000, (pid_limit - RESERVED_PID_COUNT) // THREADS_PER_WORKER)
+    units_per_second = 100_000  # For both jobs, so that they differ in their numbers of workers and sites.
+    reference_job = Job(Workload("random", 6_000_000, 640 / units_per_second)).scale_length(
+        min(1, 4 * options.scale)
+    )
+    reference = run_metacomm(reference_job, options)
+
+    abis = [site.abi for site in LAB_SITES]
+    sites = tuple(Site(f"site{index}", worker_count // 8, abis[index % 3]) for index in range(8))
+    workload = Workload("random", 100_000_000, worker_count / units_per_second)
+    job = Job(
+        workload, sites, expected_seconds=1000, faults=({"at": "90%", "action": "kill", "role": "master"},)
+    )
+    job = job.scale_length(options.scale)
+    record = run_metacomm(job, options)
+    yield Figure("worker processes", job.worker_count, minimum=20_000)
+    yield Figure("results verified", job.workload.units, minimum=100_000_000)
+    yield from report_rates(record)
+    yield from report_share(record, compute_ideal_makespan(job, describe_workload(job, options)), None)
+    kill_time, saved_time = get_master_restart(record)
+    yield Figure("master kill to the first new saved result", saved_time - kill_time, "s", maximum=10)
+    yield Figure("false deaths", record.status["worker_death_count"], maximum=0)
+    yield from report_resources(record)
+    for role in ("gateway", "master"):
+        reference_seconds = reference.usage[role].cpu_seconds / reference_job.workload.units
+        ratio = record.usage[role].cpu_seconds / job.workload.units / reference_seconds
+        yield Figure(f"{role} CPU per unit with 640 workers", 1e6 * reference_seconds, "us")
+        yield Figure(f"{role} CPU per unit against that", ratio, "x", maximum=1.5)
+
+
+SCALE_SCENARIOS: dict[str, Scenario] = {"lab": run_lab_ensemble, "design-target": run_design_target}

@@ -1,0 +1,51 @@
+/* The work that metacomm and every peer run. A specification is a comma-separated list of KEY=VALUE:
+
+     kind            random (default), noisy, hydrograph32, hydrograph64, depth or mixed
+     units           number of units
+     size            bytes per result of kind random; a multiple of 8
+     seconds, sigma  mean and lognormal sigma of the duration to which a unit is padded
+     tail_fraction, tail_factor   that share of the units takes that many times longer
+     seed, forcing, rainfall_sigma, trace   as the options of flood_ensemble
+
+   The environment variable WORKLOAD_SLOWDOWN multiplies the durations in one process. */
+#ifndef WORKLOAD_H
+#define WORKLOAD_H
+
+#include <stddef.h>
+
+#include "member.h"
+
+typedef enum {
+  KIND_RANDOM,       /* Incompressible. */
+  KIND_NOISY,        /* 5,000 float32 values of one hydrograph with noise: compressible, and cheap to make. */
+  KIND_HYDROGRAPH32, /* 5,000 float32 discharges. */
+  KIND_HYDROGRAPH64, /* 2,500 float64 discharges. */
+  KIND_DEPTH,        /* 100 x 50 float32 depths. */
+  KIND_MIXED,        /* member_result. */
+} result_kind;
+
+typedef struct {
+  result_kind kind;
+  uint64_t unit_count;
+  size_t input_size; /* A uint64_t for KIND_RANDOM and KIND_NOISY; otherwise a member_input. */
+  size_t result_size;
+  double mean_seconds, sigma, tail_fraction, tail_factor, slowdown;
+  basin_model basin;
+  double base_hydrograph[MAXIMUM_DAY_COUNT];
+} workload;
+
+/* Exits with status 2 if `specification` is invalid. The result lives until the process exits. */
+workload* create_workload(const char* specification);
+
+/* Without the slowdown. */
+double get_unit_seconds(const workload* work, uint64_t unit_id);
+
+void make_unit_input(const workload* work, uint64_t unit_id, void* input);
+/* Neither sleeps nor traces. */
+void compute_unit_result(const workload* work, const void* input, void* result);
+void execute_unit(const workload* work, uint64_t unit_id, const void* input, void* result);
+
+/* Returns NULL if `result` is correct, and otherwise the name of a field that is not. */
+const char* check_unit_result(const workload* work, uint64_t unit_id, const void* result);
+
+#endif
