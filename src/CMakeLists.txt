@@ -25,7 +25,7 @@ endif()
 
 find_package(OpenSSL 3 REQUIRED)
 find_sources(host_sources ${host_directories})
-add_library(metacomm_host STATIC ${host_sources} base/error.cc)
+add_library(metacomm_host STATIC ${host_sources})
 target_link_libraries(metacomm_host PUBLIC metacomm OpenSSL::SSL zstd)
 
 find_sources(cli_sources cli)

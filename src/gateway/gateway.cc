@@ -3,6 +3,7 @@
 #include <sys/epoll.h>
 
 #include "base/termination_signal.h"
+#include "gateway/ensemble_service.h"
 #include "gateway/rank_server.h"
 #include "gateway/router.h"
 #include "transport/listener.h"
@@ -16,6 +17,7 @@ int RunGateway(const ProcessContext& context) {
   loop.Watch(termination_signal.get(), EPOLLIN, [&loop](uint32_t) { loop.Stop(); });
   Router router(loop, context);
   RankServer rank_server(loop, context, router);
+  const EnsembleService ensemble_service(loop, context, router, rank_server);
   const Listener listener(loop, context.job.sites[context.site].gateways[context.rank].site_address,
                           MakeCredentials(context, ClientRole::kGateway),
                           [&rank_server](std::unique_ptr<Connection> connection) {

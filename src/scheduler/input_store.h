@@ -1,0 +1,76 @@
+// The packed inputs of leased units.
+#pragma once
+
+#include <map>
+
+#include "base/range_set.h"
+#include "base/serialization.h"
+
+namespace metacomm {
+
+constexpr size_t kMaxInputSize = size_t{256} << 20;
+
+// The inputs of consecutive units.
+struct InputBlock {
+  uint64_t first_unit = 0;
+  uint32_t unit_count = 0;
+  std::vector<uint32_t> end_offsets;  // One per unit, or empty if all inputs have the same size.
+  SharedBytes payload;
+  METACOMM_FIELDS(first_unit, unit_count, end_offsets, payload)
+
+  uint64_t GetEndUnit() const { return first_unit + unit_count; }
+  ByteView GetInput(uint64_t unit_id) const;
+  // Returns the part for the units [begin, end), which shares the payload.
+  InputBlock Slice(uint64_t begin, uint64_t end) const;
+  // Throws kProtocol if the offsets do not match the payload.
+  void Validate() const;
+};
+
+RangeSet GetUnits(const std::vector<InputBlock>& blocks);
+
+// Calls make_input(unit_id, Bytes& output) for each of `units`.
+template <typename Function>
+std::vector<InputBlock> MakeInputBlocks(const RangeSet& units, Function&& make_input) {
+  std::vector<InputBlock> blocks;
+  for (const auto& [begin, end] : units.ranges()) {
+    for (uint64_t unit_id = begin; unit_id < end;) {
+      InputBlock& block = blocks.emplace_back();
+      block.first_unit = unit_id;
+      Bytes payload;
+      bool is_uniform = true;
+      for (; unit_id < end && payload.size() < (size_t{1} << 20); ++unit_id) {
+        const size_t offset = payload.size();
+        make_input(unit_id, payload);
+        const size_t size = payload.size() - offset;
+        if (size > kMaxInputSize) {
+          throw Error(ErrorCode::kInvalidArgument, "the input of unit " + std::to_string(unit_id) + " has " +
+                                                       std::to_string(size) + " bytes; the limit is 256 MiB");
+        }
+        block.end_offsets.push_back(payload.size());
+        is_uniform = is_uniform && size == block.end_offsets.front();
+      }
+      block.unit_count = block.end_offsets.size();
+      if (is_uniform) block.end_offsets = std::vector<uint32_t>();
+      block.payload = std::move(payload);
+    }
+  }
+  return blocks;
+}
+
+class InputStore {
+ public:
+  // Keeps the parts of `block` that the store lacks. A unit's input is the same each time it is made.
+  void Insert(const InputBlock& block);
+  // Returns the stored inputs of `units`, in ascending order.
+  std::vector<InputBlock> Select(const RangeSet& units) const;
+  // Frees the blocks that have none of `live_units`.
+  void Prune(const RangeSet& live_units);
+
+  const RangeSet& units() const { return units_; }
+
+ private:
+  std::map<uint64_t, InputBlock> blocks_;  // By first unit.
+  RangeSet units_;
+};
+
+}  // namespace metacomm
