@@ -1,1 +1,1 @@
-add_subdirectory(flood_ensemble EXCLUDE_FROM_ALL)
+add_subdirectory(flood_ensemble)

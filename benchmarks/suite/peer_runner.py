@@ -142,7 +142,6 @@ class PeerRun:
             "mpi_yield_when_idle": int(self._job.workload.seconds == 0),
             # By default, libevent's poll() backend scans every connection on each progress call.
             "opal_event_include": "epoll",
-            "async_mpi_init": 1,
         }
         command: list[object] = [
             "mpirun.openmpi",
