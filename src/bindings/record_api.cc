@@ -1,6 +1,7 @@
 #include "bindings/record_api.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "bindings/api_error.h"
 #include "mpi/datatype.h"
@@ -28,13 +29,14 @@ int ChangeField(MPI_Datatype record_type, const char* field_name, const Change& 
 
 void ReshapeField(MemoryField& field, std::vector<uint64_t> shape) {
   const bool is_array = field.type->kind() == MemoryType::Kind::kStrided;
+  const uint64_t product = std::accumulate(shape.begin(), shape.end(), uint64_t{1}, std::multiplies());
   MemoryTypePtr reshaped =
       MemoryType::MakeArray(is_array ? field.type->element() : field.type, std::move(shape));
   const uint64_t count = is_array ? field.type->element_count() : 1;
-  if (field.type->kind() == MemoryType::Kind::kVariableArray || reshaped->element_count() != count ||
+  if (field.type->kind() == MemoryType::Kind::kVariableArray || product != count ||
       reshaped->extent() != field.type->extent()) {
     throw Error(ErrorCode::kInvalidArgument, "field " + field.name + ": the product of shape is " +
-                                                 std::to_string(reshaped->element_count()) +
+                                                 std::to_string(product) +
                                                  ", which is not the field's count");
   }
   field.type = std::move(reshaped);
