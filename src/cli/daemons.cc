@@ -1,6 +1,7 @@
 // The daemons that `metacomm run` starts. They are not listed in the help.
 #include "cli/command.h"
 #include "launcher/agent_daemon.h"
+#include "launcher/allocation_task.h"
 #include "launcher/supervisor.h"
 
 namespace metacomm {
@@ -30,6 +31,15 @@ CommandAction DefineSupervisor(CLI::App& command) {
   return [directory] { return RunSupervisor(*directory); };
 }
 
+CommandAction DefineAllocationTask(CLI::App& command) {
+  const auto program = std::make_shared<CommandLine>();
+  command.group("");
+  command.add_option("program", *program)->required();
+  return [program] { return RunAllocationTask(*program); };
+}
+
+const CommandRegistration kAllocationTask("allocation-task", "Run the workers of one Slurm node",
+                                          DefineAllocationTask);
 const CommandRegistration kAgent("agent", "Connect to the node agent of this host", DefineAgent);
 const CommandRegistration kSupervisor("supervisor", "Supervise the agents of a run", DefineSupervisor);
 

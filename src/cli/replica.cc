@@ -1,14 +1,14 @@
-#include "cli/command.h"
+#include "cli/manual_options.h"
 #include "result_log/replica_server.h"
 
 namespace metacomm {
 namespace {
 
-CommandAction DefineReplica(CLI::App& /*command*/) {
-  return [] {
-    RunReplica(LoadProcessContext());
+CommandAction DefineReplica(CLI::App& command) {
+  return DefineService(command, ProcessRole::kReplica, [](const ProcessContext& context) {
+    RunReplica(context);
     return 0;
-  };
+  });
 }
 
 const CommandRegistration kRegistration("replica", "Run one replica of the result log", DefineReplica);

@@ -22,7 +22,7 @@ enum class LauncherKind : uint8_t { kLocal, kSsh, kSlurm, kManual };
 struct SlurmConfig {
   std::string submit_host;  // Reached with ssh; empty for the host of `metacomm run`.
   uint32_t node_count = 1;
-  CommandLine options;  // Passed to sbatch.
+  CommandLine options;  // Passed to srun.
 };
 
 struct SiteConfig {

@@ -87,7 +87,8 @@ TEST(ConfigTest, ErrorsNameFileLineAndKey) {
       {link + "sites = ['a', 'b']\n" + FormatSite("c"), "10: site.name: site \"c\" has no link"},
       {site + "gateways = = 2\n", "4: "},
   };
-  for (const auto& [text, expected] : cases) EXPECT_THAT(GetConfigError(text), StartsWith("job.toml:" + expected));
+  for (const auto& [text, expected] : cases)
+    EXPECT_THAT(GetConfigError(text), StartsWith("job.toml:" + expected));
 }
 
 TEST(ConfigTest, LinksEveryPairThatCanConnect) {
@@ -99,13 +100,15 @@ TEST(ConfigTest, LinksEveryPairThatCanConnect) {
 }
 
 TEST(ConfigTest, SiteOnLoopbackDialsRemoteSites) {
-  const Config config = ParseConfig(FormatSite("a") + FormatSite("b") + "launcher = 'ssh'\nhosts = ['n1']", "f");
+  const Config config =
+      ParseConfig(FormatSite("a") + FormatSite("b") + "launcher = 'ssh'\nhosts = ['n1']", "f");
   EXPECT_EQ(config.links.at(0).dialing_site, 0);
 }
 
 TEST(ConfigTest, ReplicasAreTheDefaultWithTwoHostsBesideTheMaster) {
   const auto parse_hosts = [](const std::string& pattern) {
-    return ParseConfig("master_host = 'n1'\n[[site]]\nname = 'a'\nlauncher = 'ssh'\nhosts = ['" + pattern + "']", "f");
+    return ParseConfig(
+        "master_host = 'n1'\n[[site]]\nname = 'a'\nlauncher = 'ssh'\nhosts = ['" + pattern + "']", "f");
   };
   EXPECT_EQ(parse_hosts("n[1-2]").replica_count, 0);
   const Config config = parse_hosts("n[1-5]");
@@ -125,14 +128,15 @@ TEST(ConfigTest, TemplateIsValidWithAndWithoutItsCommentedSettings) {
 }
 
 TEST(HostListTest, ExpandsRanges) {
-  EXPECT_THAT(ExpandHostPattern("n[008-010,7].lab"), ElementsAre("n008.lab", "n009.lab", "n010.lab", "n7.lab"));
+  EXPECT_THAT(ExpandHostPattern("n[008-010,7].lab"),
+              ElementsAre("n008.lab", "n009.lab", "n010.lab", "n7.lab"));
   EXPECT_THAT(ExpandHostPattern("r[1-2]n[9-10]"), ElementsAre("r1n9", "r1n10", "r2n9", "r2n10"));
   EXPECT_THAT(ExpandHostPattern("::1"), ElementsAre("::1"));
 }
 
 TEST(HostListTest, RefusesMalformedAndExcessivePatterns) {
-  for (const char* pattern : {"", "n[", "n[]", "n[3-1]", "n[a]", "a b", "a;b", "-x", "n[0-999999999]",
-                              "r[0-999]n[0-999]"}) {
+  for (const char* pattern :
+       {"", "n[", "n[]", "n[3-1]", "n[a]", "a b", "a;b", "-x", "n[0-999999999]", "r[0-999]n[0-999]"}) {
     EXPECT_THROW(ExpandHostPattern(pattern), Error) << pattern;
   }
 }

@@ -51,6 +51,17 @@ void CreatePrivateDirectory(const Path& path) {
   std::filesystem::permissions(path, std::filesystem::perms::owner_all);
 }
 
+TemporaryDirectory::TemporaryDirectory() {
+  std::string path = std::filesystem::temp_directory_path() / "metacomm-XXXXXX";
+  if (mkdtemp(path.data()) == nullptr) ThrowSystemError("cannot create " + path);
+  path_ = path;
+}
+
+TemporaryDirectory::~TemporaryDirectory() {
+  std::error_code ignored;
+  std::filesystem::remove_all(path_, ignored);
+}
+
 FileDescriptor TryLockFile(const Path& path) {
   FileDescriptor file = OpenFile(path, O_RDWR | O_CREAT);
   struct flock lock{.l_type = F_WRLCK};

@@ -29,6 +29,19 @@ void WriteStatusFile(const Path& path, const Json& document);
 // Creates the directory, with mode 0700, and its parents.
 void CreatePrivateDirectory(const Path& path);
 
+// A new private directory below $TMPDIR or /tmp, which is removed with its contents on destruction.
+class TemporaryDirectory {
+ public:
+  TemporaryDirectory();
+  TemporaryDirectory(const TemporaryDirectory&) = delete;
+  TemporaryDirectory& operator=(const TemporaryDirectory&) = delete;
+  ~TemporaryDirectory();
+  const Path& path() const { return path_; }
+
+ private:
+  Path path_;
+};
+
 // Returns a descriptor that holds an exclusive lock, or an invalid one if another process holds it.
 FileDescriptor TryLockFile(const Path& path);
 // Returns the id of the process that holds the lock. The caller must not be that process.

@@ -22,7 +22,8 @@ JobMonitor::JobMonitor(const std::vector<AgentPlan>& agents, const JobMonitorOpt
   for (const AgentPlan& agent : agents) {
     for (const ProcessRange& range : agent.ranges) {
       for (uint32_t index = range.first_index; index - range.first_index < range.count; ++index) {
-        groups_[{range.role, agent.site}][index] = {&agent, {.role = range.role, .index = index}};
+        groups_[{range.role, agent.site}][index] = {&agent,
+                                                    {.role = range.role, .index = index, .host = agent.host}};
       }
     }
   }
@@ -42,7 +43,7 @@ std::string JobMonitor::Describe(const Entry& entry) {
   const ProcessState& state = entry.state;
   if (entry.agent->site.empty()) return fmt::format("the {} {}", GetRoleName(state.role), state.failure);
   return fmt::format("{} {} (site {}, host {}) {}", IsRank(state.role) ? "rank" : GetRoleName(state.role),
-                     state.index, entry.agent->site, entry.agent->host, state.failure);
+                     state.index, entry.agent->site, state.host, state.failure);
 }
 
 void JobMonitor::Warn(const Entry& entry) {
@@ -106,8 +107,11 @@ void JobMonitor::RecordAgentFailure(size_t agent_index, uint32_t failure_count, 
     warnings_.push_back(fmt::format("cannot reach the agent of site {} on host {}: {} (retrying)", agent.site,
                                     agent.host, reason));
   }
+  // The processes of an agent that has been reached may well be running.
+  bool has_reported = false;
+  ForEachProcessOf(agent_index, [&](const Entry& entry) { has_reported |= entry.state.incarnation != 0; });
+  if (has_reported) return;
   ForEachProcessOf(agent_index, [&](Entry& entry) {
-    if (entry.state.incarnation != 0) return;  // It may well be running.
     entry.state.failure_count = failure_count;
     entry.state.failure = "could not be started: " + reason;
   });
@@ -200,7 +204,7 @@ Json JobMonitor::FormatProcesses() const {
       Json& process = processes.emplace_back();
       process["role"] = GetRoleName(state.role);
       process["site"] = entry.agent->site;
-      process["host"] = entry.agent->host;
+      process["host"] = state.host;
       process["pid"] = state.pid;
       process["incarnation"] = state.incarnation;
       process[IsRank(state.role) ? "rank" : "index"] = index;

@@ -25,13 +25,19 @@ class JobMonitorTest : public testing::Test {
     }
   }
   void EndMpiRank(uint32_t rank, ExitCode exit, bool is_aborted = false) {
-    Update({.role = rank == 0 ? kMaster : kWorker, .index = rank, .mode = kMpi, .has_ended = true, .exit = exit,
-            .is_aborted = is_aborted, .is_finished = exit.IsSuccess()});
+    Update({.role = rank == 0 ? kMaster : kWorker,
+            .index = rank,
+            .mode = kMpi,
+            .has_ended = true,
+            .exit = exit,
+            .is_aborted = is_aborted,
+            .is_finished = exit.IsSuccess()});
   }
 
-  std::vector<AgentPlan> agents_ = {{.site = "a", .host = "n0", .ranges = {{kMaster, 0, 1}, {kGateway, 0, 1}}},
-                                    {.site = "a", .host = "n1", .ranges = {{kWorker, 1, 1}}},
-                                    {.site = "a", .host = "n2", .ranges = {{kWorker, 2, 1}}}};
+  std::vector<AgentPlan> agents_ = {
+      {.site = "a", .host = "n0", .ranges = {{kMaster, 0, 1}, {kGateway, 0, 1}}},
+      {.site = "a", .host = "n1", .ranges = {{kWorker, 1, 1}}},
+      {.site = "a", .host = "n2", .ranges = {{kWorker, 2, 1}}}};
   JobMonitor monitor_{agents_, {.drain_timeout = 2s}};
   TimePoint now_;
 };

@@ -47,6 +47,8 @@ workers = {}
 #[[link]]
 #sites = ["local", "legacy"]
 #emulate = {{ bandwidth = "20Mbit/s", delay = "80ms", queue = "500ms" }}
+#[[link]]
+#sites = ["local", "arm"]
 )",
       worker_count);
 }

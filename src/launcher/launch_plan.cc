@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "launcher/layout.h"
+#include "launcher/allocation.h"
 
 namespace metacomm {
 namespace {
@@ -15,6 +15,18 @@ constexpr uint32_t kMaximumWorkersPerAgent = 256;
 
 void Append(CommandLine& command, const CommandLine& words) {
   command.insert(command.end(), words.begin(), words.end());
+}
+
+CommandLine MakeRelayCommand(const SiteConfig& site, const std::string& host, const std::string& name,
+                             const Path& directory) {
+  CommandLine command =
+      MakeSiteCommand(site, !host.empty(), {"agent", "--name", name, "--directory", directory});
+  if (host.empty()) return command;
+  // ssh keeps the first value of an option, so those of ssh_command take precedence.
+  CommandLine ssh_command = site.ssh_command;
+  Append(ssh_command, {"-T", "-oBatchMode=yes", "-oConnectTimeout=15", "-oServerAliveInterval=15", host,
+                       "exec " + FormatShellCommand(command)});
+  return ssh_command;
 }
 
 // Plans the agents of one site. An empty host is the host of `metacomm run`.
@@ -50,24 +62,21 @@ class SitePlanner {
   }
 
   void AddWorkers(const std::vector<std::string>& hosts, const CommandLine& command) {
-    Rank rank = job_.sites[index_].first_rank;
     for (size_t index = 0; index < hosts.size(); ++index) {
-      const Rank end = rank + site_.worker_count / hosts.size() + (index < site_.worker_count % hosts.size());
-      for (uint32_t part = 0; rank < end; ++part) {
-        const uint32_t count = std::min(end - rank, kMaximumWorkersPerAgent);
-        AddRange(hosts[index], {ProcessRole::kWorker, rank, count, command}, part);
-        rank += count;
+      const ProcessRange share = DivideWorkers(job_.sites[index_], hosts.size(), index, command);
+      for (uint32_t offset = 0; offset < share.count; offset += kMaximumWorkersPerAgent) {
+        const uint32_t count = std::min(share.count - offset, kMaximumWorkersPerAgent);
+        AddRange(hosts[index], {share.role, share.first_index + offset, count, command},
+                 offset / kMaximumWorkersPerAgent);
       }
     }
   }
 
   void AddAllocation(const CommandLine& rank_command) {
     if (site_.worker_count == 0) return;
-    CommandLine command = {kMetacommCommand, "allocation", "--nodes", std::to_string(site_.slurm.node_count)};
-    for (const std::string& option : site_.slurm.options) command.push_back("--sbatch-option=" + option);
-    command.emplace_back("--");
-    Append(command, rank_command);
-    AddRange(site_.slurm.submit_host, {ProcessRole::kAllocation, 0, 1, command});
+    const std::string& host = site_.slurm.submit_host;
+    AddRange(host, {ProcessRole::kAllocation, 0, 1, MakeAllocationCommand(site_, rank_command)});
+    AddRange(host, DivideWorkers(job_.sites[index_], 1, 0, {}));
   }
 
   void AddRange(std::string host, ProcessRange range, uint32_t part = 0) {
@@ -92,7 +101,7 @@ class SitePlanner {
     const Path directory = !agent.is_remote ? request_.output_directory
                                             : Path(site_.directory.empty() ? ".metacomm" : site_.directory) /
                                                   fmt::format("{}-{:016x}", site_.name, job_.job_id);
-    agent.relay_command = MakeSiteCommand(site_, host, {"agent", "--name", name, "--directory", directory});
+    agent.relay_command = MakeRelayCommand(site_, host, name, directory);
     return agent;
   }
 
@@ -108,9 +117,7 @@ AgentPlan PlanTestbedAgent(const LaunchRequest& request) {
   const std::string name = "+testbed";  // No site has this name.
   const Path& directory = request.output_directory;
   AgentPlan agent{
-      .name = name,
-      .host = GetHostName(),
-      .relay_command = MakeSiteCommand({}, "", {"agent", "--name", name, "--directory", directory})};
+      .name = name, .host = GetHostName(), .relay_command = MakeRelayCommand({}, "", name, directory)};
   if (std::ranges::any_of(request.config.links,
                           [](const auto& link) { return link.emulation.has_value(); })) {
     agent.ranges.push_back(
@@ -144,16 +151,19 @@ ProcessRange MakeServiceRange(ProcessRole role, uint32_t index) {
   return {role, index, 1, {kMetacommCommand, GetRoleName(role)}};
 }
 
-CommandLine MakeSiteCommand(const SiteConfig& site, const std::string& host, const CommandLine& arguments) {
+ProcessRange DivideWorkers(const SiteDescription& site, uint32_t part_count, uint32_t part_index,
+                           const CommandLine& command) {
+  const uint32_t quotient = site.worker_count / part_count;
+  const uint32_t remainder = site.worker_count % part_count;
+  return {ProcessRole::kWorker, site.first_rank + part_index * quotient + std::min(part_index, remainder),
+          quotient + (part_index < remainder), command};
+}
+
+CommandLine MakeSiteCommand(const SiteConfig& site, bool is_remote, const CommandLine& arguments) {
   CommandLine command = site.command_prefix;
-  command.push_back(host.empty() || site.metacomm_path.empty() ? GetExecutablePath() : site.metacomm_path);
+  command.push_back(is_remote && !site.metacomm_path.empty() ? site.metacomm_path : GetExecutablePath());
   Append(command, arguments);
-  if (host.empty()) return command;
-  // ssh keeps the first value of an option, so those of ssh_command take precedence.
-  CommandLine ssh_command = site.ssh_command;
-  Append(ssh_command, {"-T", "-oBatchMode=yes", "-oConnectTimeout=15", "-oServerAliveInterval=15", host,
-                       "exec " + FormatShellCommand(command)});
-  return ssh_command;
+  return command;
 }
 
 std::string FormatShellCommand(const CommandLine& command) {

@@ -30,7 +30,7 @@ struct ProcessRange {
   ProcessRole role = ProcessRole::kWorker;
   uint32_t first_index = 0;
   uint32_t count = 1;
-  CommandLine command;
+  CommandLine command;  // Empty for workers that the allocation of the same agent starts.
   METACOMM_FIELDS(role, first_index, count, command)
 };
 
@@ -56,8 +56,11 @@ struct LaunchRequest {
 CommandLine GetRankCommand(const SiteConfig& site, const CommandLine& program);
 // The range of one gateway or replica.
 ProcessRange MakeServiceRange(ProcessRole role, uint32_t index);
-// Adds the site's command_prefix and, unless `host` is empty, ssh to `metacomm <arguments>`.
-CommandLine MakeSiteCommand(const SiteConfig& site, const std::string& host, const CommandLine& arguments);
+// Returns share `part_index` of the site's workers, divided as evenly as possible.
+ProcessRange DivideWorkers(const SiteDescription& site, uint32_t part_count, uint32_t part_index,
+                           const CommandLine& command);
+// Returns `<command_prefix> metacomm <arguments>`, for another host of the site if `is_remote`.
+CommandLine MakeSiteCommand(const SiteConfig& site, bool is_remote, const CommandLine& arguments);
 // Quotes each word for a POSIX shell.
 std::string FormatShellCommand(const CommandLine& command);
 

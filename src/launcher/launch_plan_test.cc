@@ -32,7 +32,8 @@ TEST(LaunchPlanTest, AssignsEachRankOnceInSiteOrder) {
       } else if (agent.site == "a") {
         EXPECT_EQ(range.first_index, std::exchange(next_rank, next_rank + range.count));
       } else {
-        EXPECT_EQ(range.first_index, (std::map<std::string, Rank>{{"n1", 20001}, {"n2", 20004}, {"n3", 20006}}[agent.host]));
+        EXPECT_EQ(range.first_index,
+                  (std::map<std::string, Rank>{{"n1", 20001}, {"n2", 20004}, {"n3", 20006}}[agent.host]));
       }
     }
   }
@@ -41,8 +42,8 @@ TEST(LaunchPlanTest, AssignsEachRankOnceInSiteOrder) {
 
 TEST(LaunchPlanTest, PutsTheCommandPrefixBeforeTheAgent) {
   const auto agents = PlanConfig(R"(site = [{ name = "a", workers = 1, command_prefix = ["nice", "-1"] }])");
-  EXPECT_THAT(agents.at(0).relay_command,
-              ElementsAre("nice", "-1", GetExecutablePath(), "agent", "--name", "a", "--directory", "/output"));
+  EXPECT_THAT(agents.at(0).relay_command, ElementsAre("nice", "-1", GetExecutablePath(), "agent", "--name",
+                                                      "a", "--directory", "/output"));
 }
 
 TEST(LaunchPlanTest, ShellCommandKeepsEachWordLiteral) {
@@ -54,7 +55,10 @@ TEST(LaunchPlanTest, DialsPublicAddressesOnFixedPorts) {
   PortReservation reservation;
   const JobDescription job = DescribeJob(ParseConfig(R"(site = [
       { name = "a", launcher = "manual", hosts = ["n[1-4]"], first_port = 9000, public_addresses = ["edge"] },
-      { name = "b", launcher = "manual", hosts = ["m1"] }])", "job.toml"), 1, reservation).job;
+      { name = "b", launcher = "manual", hosts = ["m1"] }])",
+                                                     "job.toml"),
+                                         1, reservation)
+                                 .job;
   EXPECT_TRUE(reservation.ports().empty());
   EXPECT_EQ(job.links.at(0).dial_addresses.at(1).host, "edge");
   EXPECT_EQ(job.links.at(0).dial_addresses.at(1).port, 9001);

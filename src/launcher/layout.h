@@ -18,6 +18,7 @@ constexpr const char* kRunDirectory = "run";
 constexpr const char* kLaunchPlanFile = "run/launch_plan";
 constexpr const char* kLauncherLockFile = "run/launcher.lock";
 constexpr const char* kSupervisorLockFile = "run/supervisor.lock";
+constexpr const char* kControlLockFile = "run/control.lock";
 constexpr const char* kStandardInputFifo = "run/stdin";
 
 // In a job directory.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <list>
 
+#include "launcher/control.h"
 #include "launcher/job_directory.h"
 #include "launcher/job_status.h"
 #include "launcher/layout.h"
@@ -17,8 +18,6 @@ namespace {
 
 // Late workers take ranks in [kFirstLateRank, 2^31), which no configured worker has.
 constexpr Rank kFirstLateRank = 1 << 24;
-// Below the 30 s that Slurm allows between SIGTERM and SIGKILL by default.
-constexpr Duration kDrainTimeout = 10s;
 
 bool HasRole(const std::vector<AgentPlan>& agents, ProcessRole role) {
   return std::ranges::any_of(agents, [&](const AgentPlan& agent) {
@@ -31,7 +30,7 @@ class ForegroundRun {
   ForegroundRun(const ManualStartOptions& options, std::vector<AgentPlan> plans)
       : job_directory_(FindJobDirectory(options.job)),
         plans_(std::move(plans)),
-        monitor_(plans_, {.drain_timeout = kDrainTimeout,
+        monitor_(plans_, {.drain_timeout = kBatchDrainTimeout,
                           .linger = HasRole(plans_, ProcessRole::kGateway) ? 1s : 0s}),
         signals_(
             loop_, [this] { monitor_.Interrupt(); },
@@ -80,6 +79,7 @@ class ForegroundRun {
     }
     WriteJobFiles(directory_ / kJobDirectory, ReadJobFiles(job_directory_, true));
     std::filesystem::remove(directory_ / kLaunchPlanFile);
+    ClearControlFlags(directory_, {"cancelled"});
     status_writer_.emplace(directory_);
   }
 

@@ -29,8 +29,6 @@ Path GetDataDirectory(const NodeAgentOptions& options, ProcessRole role, uint32_
       return options.directory / "gateways" / fmt::format("{}-{}", options.plan.site, index);
     case ProcessRole::kReplica:
       return options.directory / "replicas" / std::to_string(index);
-    case ProcessRole::kAllocation:
-      return options.directory / "allocations" / options.plan.site;
     default:
       return {};
   }
@@ -56,20 +54,25 @@ NodeAgent::NodeAgent(EventLoop& loop, NodeAgentOptions options, Callbacks callba
     : loop_(loop),
       options_(std::move(options)),
       callbacks_(std::move(callbacks)),
-      job_(ReadJobDescription(options_.job_directory)) {
+      job_(ReadJobDescription(options_.job_directory)),
+      allocation_(callbacks_) {
   RaiseDescriptorLimit();
   const AgentPlan& plan = options_.plan;
+  bool has_ranks = false;
   for (const ProcessRange& range : plan.ranges) {
+    if (range.command.empty()) continue;
+    has_ranks |= IsRank(range.role);
     for (uint32_t index = range.first_index; index - range.first_index < range.count; ++index) {
       auto& process = *processes_.emplace_back(std::make_unique<Process>());
       process.range = &range;
       process.state = {.role = range.role,
                        .index = index,
+                       .host = plan.host,
                        .data_directory = GetDataDirectory(options_, range.role, index)};
       QueueStart(process);
     }
   }
-  if (std::ranges::any_of(plan.ranges, IsRank, &ProcessRange::role)) {
+  if (has_ranks) {
     const ProcessContext context{.job = job_,
                                  .secret = ReadFile(options_.job_directory / kSecretFile),
                                  .job_directory = options_.job_directory,
@@ -134,13 +137,18 @@ void NodeAgent::StartProcess(Process& process) {
   state = {.role = state.role,
            .index = state.index,
            .incarnation = std::max(state.incarnation + 1, GetUnixMicroseconds()),
+           .host = state.host,
            .data_directory = state.data_directory,
            .has_run = state.has_run,
            .failure_count = state.failure_count};
   try {
     SpawnOptions options = MakeSpawnOptions(process);
     FileDescriptor record_file;
-    if (IsRank(state.role)) {
+    FileDescriptor allocation_input;
+    if (state.role == ProcessRole::kAllocation) {
+      allocation_input = allocation_.Begin(directive_);
+      options.input = allocation_input.get();
+    } else if (IsRank(state.role)) {
       process.record = std::make_unique<ProcessRecord>(record_file);
       options.inherited_descriptor = record_file.get();
       options.variables.push_back(fmt::format("METACOMM_RECORD_DESCRIPTOR={}", record_file.get()));
@@ -199,6 +207,11 @@ void NodeAgent::FinishIncarnation(Process& process, ExitCode exit) {
     summary.was_running_unit = process.record->GetRunningUnit().has_value();
   }
   if (state.role == ProcessRole::kMaster) summary.has_saved_results = ReadMasterStatus(state);
+  if (state.role == ProcessRole::kAllocation) {
+    allocation_.End();
+    summary.has_started_tasks = allocation_.HasStarted();
+    state.is_finished = allocation_.HasFinished();
+  }
   CountFailure(state, summary);
   // The gateways have not seen a rank that never called the library, but MPI ranks wait for it.
   if (state.mode != ProcessMode::kUnknown) ReportExitToGateways(process);
@@ -271,6 +284,7 @@ void NodeAgent::UpdateMode(Process& process) {
 void NodeAgent::SetJobMode(ProcessMode mode) {
   if (mode <= directive_.mode) return;
   directive_.mode = mode;
+  allocation_.SendDirective(directive_);
   for (const auto& process : processes_) {
     for (const auto& pipe : process->pipes) pipe->Flush(false);
     if (process->is_waiting_for_mode) ScheduleRestart(*process);
@@ -281,10 +295,14 @@ void NodeAgent::ApplyDirective(const Directive& directive) {
   SetJobMode(directive.mode);
   if (directive.stop_stage <= directive_.stop_stage) return;
   directive_.stop_stage = directive.stop_stage;
+  allocation_.SendDirective(directive_);
   for (const auto& process : processes_) {
     const ProcessState& state = process->state;
     if (state.pid == 0) {
       if (!state.has_ended) ScheduleRestart(*process);
+    } else if (state.role == ProcessRole::kAllocation && allocation_.HasStarted() &&
+               directive.stop_stage == StopStage::kDraining) {
+      continue;  // A signal would make srun kill the tasks, which drain by themselves.
     } else if (const int signal = GetStopSignal(directive.stop_stage, state.role)) {
       kill(state.pid, signal);
       kill(state.pid, SIGCONT);
@@ -297,6 +315,7 @@ void NodeAgent::ApplyDirective(const Directive& directive) {
 
 void NodeAgent::ReportAllStates() {
   for (const auto& process : processes_) callbacks_.on_state(process->state);
+  allocation_.ReportAllStates();
 }
 
 void NodeAgent::SetOutputPaused(bool is_paused) {
@@ -320,6 +339,10 @@ bool NodeAgent::HaveRanksEnded() const {
 
 bool NodeAgent::RouteOutput(Process& process, int stream, std::string_view text, bool is_forced) {
   const ProcessRole role = process.state.role;
+  if (role == ProcessRole::kAllocation && stream == STDOUT_FILENO) {
+    allocation_.HandleOutput(text);
+    return true;
+  }
   bool is_shown =
       options_.shows_all_output || role == ProcessRole::kMaster || role == ProcessRole::kFaultSchedule;
   if (!is_shown && role == ProcessRole::kWorker) {

@@ -5,8 +5,8 @@
 #include <memory>
 #include <unordered_map>
 
+#include "launcher/allocation.h"
 #include "launcher/output_pipe.h"
-#include "launcher/process_state.h"
 #include "rank/site_client.h"
 
 namespace metacomm {
@@ -23,10 +23,7 @@ struct NodeAgentOptions {
 
 class NodeAgent {
  public:
-  struct Callbacks {
-    std::function<void(const ProcessState&)> on_state;
-    std::function<void(int stream /* STDOUT_FILENO or STDERR_FILENO */, std::string_view text)> on_output;
-  };
+  using Callbacks = AgentCallbacks;
 
   // Starts the processes from the loop, a few in each round.
   NodeAgent(EventLoop& loop, NodeAgentOptions options, Callbacks callbacks);
@@ -69,6 +66,7 @@ class NodeAgent {
   JobDescription job_;
   Directive directive_;
   std::unique_ptr<SiteClient> site_client_;
+  Allocation allocation_;  // Unused unless the plan has one.
   std::vector<std::unique_ptr<Process>> processes_;
   std::unordered_map<pid_t, Process*> running_processes_;
   std::deque<Process*> start_queue_;

@@ -13,6 +13,7 @@ struct ProcessState {
   uint32_t index = 0;
   pid_t pid = 0;  // 0 while it is not running.
   Incarnation incarnation = 0;
+  std::string host;
   std::string data_directory;
   ProcessMode mode = ProcessMode::kUnknown;  // Of this incarnation, as last read.
   bool has_ended = false;                    // It will not be restarted.
@@ -27,8 +28,14 @@ struct ProcessState {
   std::string final_state;    // Master: the `state` in master_status.json, if that ends the run.
   std::string final_message;  // Master: its `message`.
 
-  METACOMM_FIELDS(role, index, pid, incarnation, data_directory, mode, has_ended, has_run, failure_count,
-                  exit, is_aborted, is_finished, failure, final_state, final_message)
+  METACOMM_FIELDS(role, index, pid, incarnation, host, data_directory, mode, has_ended, has_run,
+                  failure_count, exit, is_aborted, is_finished, failure, final_state, final_message)
+};
+
+struct AgentCallbacks {
+  std::function<void(const ProcessState&)> on_state;
+  // `stream` is STDOUT_FILENO or STDERR_FILENO.
+  std::function<void(int stream, std::string_view text)> on_output;
 };
 
 // A job stops in this order, so that workers can still deliver their results.
@@ -38,6 +45,9 @@ enum class StopStage : uint8_t {
   kTerminating,  // Workers get SIGKILL and the rest SIGTERM.
   kKilling,
 };
+
+// For workers that a batch system stops. Slurm allows 30 s between SIGTERM and SIGKILL by default.
+constexpr Duration kBatchDrainTimeout = 10s;
 
 inline bool IsDrainedFirst(ProcessRole role) {
   return role == ProcessRole::kWorker || role == ProcessRole::kAllocation ||

@@ -14,7 +14,7 @@ bool HasFailedToStart(const ProcessState& state, const IncarnationSummary& summa
   if (IsRank(state.role) && state.mode == ProcessMode::kUnknown) return true;
   // A master that crashes in a callback would otherwise restart for ever.
   if (state.role == ProcessRole::kMaster) return !summary.has_saved_results;
-  if (state.role == ProcessRole::kAllocation) return !state.exit.IsSuccess();
+  if (state.role == ProcessRole::kAllocation) return !summary.has_started_tasks;
   return summary.lifetime < kStartPeriod;
 }
 
@@ -35,7 +35,7 @@ RestartDecision DecideRestart(const ProcessState& state, const Directive& direct
   if (directive.stop_stage != StopStage::kRunning || state.role == ProcessRole::kFaultSchedule) {
     return RestartDecision::kEnd;
   }
-  if (!IsRank(state.role)) return RestartDecision::kRestart;
+  if (!IsRank(state.role)) return state.is_finished ? RestartDecision::kEnd : RestartDecision::kRestart;
   const ProcessMode mode = std::max(state.mode, directive.mode);
   if (mode == ProcessMode::kMpi) return RestartDecision::kEnd;
   if (state.role == ProcessRole::kMaster) {

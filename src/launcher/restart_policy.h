@@ -9,6 +9,7 @@ namespace metacomm {
 struct IncarnationSummary {
   Duration lifetime{};
   bool was_running_unit = false;
+  bool has_started_tasks = false;  // Allocation.
   bool has_saved_results = false;  // Master: the saved count changed.
 };
 

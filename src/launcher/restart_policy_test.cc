@@ -17,7 +17,8 @@ Duration GetDelayAfter(ProcessState state, const IncarnationSummary& summary) {
 }
 
 TEST(RestartPolicyTest, BacksOffOnlyForProcessesThatCannotStart) {
-  const ProcessState crashed{.role = kWorker, .mode = kEnsemble, .failure_count = 3, .exit = {.signal = SIGSEGV}};
+  const ProcessState crashed{
+      .role = kWorker, .mode = kEnsemble, .failure_count = 3, .exit = {.signal = SIGSEGV}};
   EXPECT_EQ(GetDelayAfter(crashed, {.lifetime = 1ms}), 800ms);
   EXPECT_EQ(GetDelayAfter(crashed, {.lifetime = 1ms, .was_running_unit = true}), 0s);
   EXPECT_EQ(GetDelayAfter(crashed, {.lifetime = 1min}), 0s);

@@ -1,20 +1,19 @@
 #include "launcher/run.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <sched.h>
 
 #include <algorithm>
-#include <csignal>
 
 #include "base/checksum.h"
 #include "base/quantity.h"
-#include "launcher/agent_daemon.h"
 #include "launcher/console.h"
+#include "launcher/control.h"
 #include "launcher/job_directory.h"
 #include "launcher/job_monitor.h"
 #include "launcher/job_status.h"
 #include "launcher/layout.h"
+#include "launcher/supervisor.h"
 #include "testbed/fault_schedule.h"
 
 namespace metacomm {
@@ -27,22 +26,13 @@ uint64_t ComputeRequestChecksum(const RunOptions& options) {
   return ComputeChecksum(Serialize(options.program), ComputeChecksum(AsBytes(options.config.text)));
 }
 
-// Returns the plan of a launch that still has processes on this host.
-std::optional<LaunchPlan> FindLivePlan(const Path& output_directory) {
-  std::optional<LaunchPlan> plan = ReadLaunchPlan(output_directory);
-  if (!plan || FindLockHolder(output_directory / kSupervisorLockFile)) return plan;
-  const bool has_agents = std::ranges::any_of(plan->agents, [&](const AgentPlan& agent) {
-    return !agent.is_remote && IsAgentRunning(output_directory, agent.name);
-  });
-  return has_agents ? plan : std::nullopt;
-}
-
 LaunchPlan PrepareLaunch(const RunOptions& options, PortReservation& reservation) {
   const Path& directory = options.output_directory;
   if (!options.job_directory.empty()) {
     WriteJobFiles(directory / kJobDirectory, ReadJobFiles(options.job_directory, true));
   }
   if (options.prepare) options.prepare();
+  ClearControlFlags(directory, {"cancelled"});
   for (const char* name : {kRunStatusFile, kProcessesFile}) std::filesystem::remove(directory / name);
   for (const char* name : {kStandardOutputFile, kStandardErrorFile}) {
     std::error_code is_missing;
@@ -90,12 +80,12 @@ class Launcher {
       if (live_plan->request_checksum != ComputeRequestChecksum(options_)) {
         throw Error(ErrorCode::kInvalidArgument,
                     fmt::format("a job with another program or configuration is running in {0}; repeat its "
-                                "command to reattach, or end it with `metacomm stop {0}`",
+                                "command to reattach, or end it with `metacomm cancel {0}`",
                                 directory_.string()));
       }
       console_->PrintMessage("reattached to the job that is running in " + directory_.string());
     }
-    if (!FindLockHolder(directory_ / kSupervisorLockFile)) StartSupervisor();
+    if (!FindLockHolder(directory_ / kSupervisorLockFile)) supervisor_child_ = StartSupervisor(directory_);
     loop_.StartPeriodicTimer(20ms, [this] { Poll(); });
     loop_.Run();
     console_->Finish();
@@ -103,26 +93,14 @@ class Launcher {
   }
 
  private:
-  void StartSupervisor() {
-    const FileDescriptor output = OpenFile(directory_ / kStandardOutputFile, O_WRONLY | O_APPEND);
-    const FileDescriptor error = OpenFile(directory_ / kStandardErrorFile, O_WRONLY | O_APPEND);
-    supervisor_child_ = SpawnProcess({.command = {GetExecutablePath(), "supervisor", directory_},
-                                      .output = output.get(),
-                                      .error = error.get(),
-                                      .is_daemon = true});
-  }
-
   void Poll() {
     if (has_ended_) return;
     console_->Update();
     if (supervisor_child_ != 0 && forwarded_count_ == interruption_count_) return;
     const std::optional<pid_t> supervisor = FindLockHolder(directory_ / kSupervisorLockFile);
     if (supervisor && forwarded_count_ < interruption_count_) {
-      // Until it has written its status, it may not handle signals, or may be on another host.
-      const Json identity = ReadJsonFile(directory_ / kRunStatusFile)["supervisor"];
-      if (identity != Json{{"host", GetHostName()}, {"pid", *supervisor}}) return;
+      if (!InterruptSupervisor(directory_)) return;
       if (forwarded_count_++ == 0) console_->PrintMessage("stopping");
-      kill(*supervisor, SIGTERM);
     }
     if (supervisor || supervisor_child_ != 0) return;
 
@@ -135,7 +113,7 @@ class Launcher {
     }
     console_->PrintMessage("the supervisor has died (restarting it)");
     forwarded_count_ = 0;
-    StartSupervisor();
+    supervisor_child_ = StartSupervisor(directory_);
   }
 
   int ReportOutcome() {

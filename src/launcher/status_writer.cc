@@ -1,5 +1,6 @@
 #include "launcher/status_writer.h"
 
+#include "launcher/control.h"
 #include "launcher/layout.h"
 
 namespace metacomm {
@@ -36,6 +37,7 @@ void StatusWriter::Write(const JobMonitor& monitor, bool has_finished) {
     WriteStatusFile(output_directory_ / kProcessesFile, processes);
     WriteStatusFile(output_directory_ / kRunStatusFile, status);
     written_revision_ = monitor.revision();
+    if (has_finished) ClearControlFlags(output_directory_, {"cancelled", "recover"});
   } catch (const Error&) {
     written_revision_ = 0;  // Tried again later.
   }

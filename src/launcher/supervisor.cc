@@ -1,5 +1,6 @@
 #include "launcher/supervisor.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/socket.h>
 
@@ -7,6 +8,7 @@
 #include <csignal>
 #include <deque>
 
+#include "launcher/agent_daemon.h"
 #include "launcher/agent_protocol.h"
 #include "launcher/layout.h"
 #include "launcher/output_pipe.h"
@@ -58,6 +60,7 @@ class Supervisor {
       if (access((output_directory_ / kSupervisorLockFile).c_str(), F_OK) != 0 && errno == ENOENT) {
         monitor_.End({kExitInterrupted, "the output directory was removed"});
       }
+      if (IsAbandonedByMpiexec()) monitor_.End({kExitInterrupted, "mpiexec has died"});
     });
   }
 
@@ -67,10 +70,16 @@ class Supervisor {
     loop_.Run();
     KillChildren();
     status_writer_.Finish(monitor_);
+    if (IsAbandonedByMpiexec()) std::filesystem::remove_all(output_directory_);
     return monitor_.outcome()->exit_status;
   }
 
  private:
+  // Nobody can reattach to such a job, whose directory is temporary.
+  bool IsAbandonedByMpiexec() const {
+    return plan_.is_mpiexec && !FindLockHolder(output_directory_ / kLauncherLockFile);
+  }
+
   void Advance() {
     const TimePoint now = GetMonotonicTime();
     const Directive directive = monitor_.Advance(now);
@@ -231,6 +240,31 @@ int RunSupervisor(const Path& output_directory) {
                 output_directory.string() + (plan ? " has another supervisor" : " has no launch plan"));
   }
   return Supervisor(output_directory, std::move(*plan)).Run();
+}
+
+pid_t StartSupervisor(const Path& output_directory) {
+  const FileDescriptor output =
+      OpenFile(output_directory / kStandardOutputFile, O_WRONLY | O_CREAT | O_APPEND);
+  const FileDescriptor error = OpenFile(output_directory / kStandardErrorFile, O_WRONLY | O_CREAT | O_APPEND);
+  return SpawnProcess({.command = {GetExecutablePath(), "supervisor", output_directory},
+                       .output = output.get(),
+                       .error = error.get(),
+                       .is_daemon = true});
+}
+
+bool InterruptSupervisor(const Path& output_directory) {
+  const std::optional<pid_t> pid = FindLockHolder(output_directory / kSupervisorLockFile);
+  const Json identity = ReadJsonFile(output_directory / kRunStatusFile)["supervisor"];
+  return pid && identity == Json{{"host", GetHostName()}, {"pid", *pid}} && kill(*pid, SIGTERM) == 0;
+}
+
+std::optional<LaunchPlan> FindLivePlan(const Path& output_directory) {
+  std::optional<LaunchPlan> plan = ReadLaunchPlan(output_directory);
+  if (!plan || FindLockHolder(output_directory / kSupervisorLockFile)) return plan;
+  const bool has_agents = std::ranges::any_of(plan->agents, [&](const AgentPlan& agent) {
+    return !agent.is_remote && IsAgentRunning(output_directory, agent.name);
+  });
+  return has_agents ? plan : std::nullopt;
 }
 
 }  // namespace metacomm
