@@ -32,6 +32,8 @@ find_sources(cli_sources cli)
 add_executable(metacomm_cli ${cli_sources})
 set_target_properties(metacomm_cli PROPERTIES OUTPUT_NAME metacomm)
 target_link_libraries(metacomm_cli PRIVATE metacomm_host)
+configure_file(cli/mpiexec.metacomm ${CMAKE_BINARY_DIR}/bin/ COPYONLY)
+install(PROGRAMS cli/mpiexec.metacomm DESTINATION bin)
 
 if(METACOMM_BUILD_TESTS)
   find_package(GTest REQUIRED)

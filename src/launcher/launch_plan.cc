@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "launcher/allocation.h"
+#include "launcher/layout.h"
 
 namespace metacomm {
 namespace {
