@@ -1,6 +1,7 @@
 #include "gateway/ensemble_service.h"
 
 #include "base/task_thread.h"
+#include "gateway/compression_stage.h"
 #include "scheduler/gateway_node.h"
 #include "scheduler/gateway_storage.h"
 
@@ -9,6 +10,21 @@ namespace {
 
 // The router's queue of results is refilled up to this size.
 constexpr size_t kBulkQueueSize = size_t{256} << 10;
+constexpr size_t kEncoderQueueSize = size_t{3} << 20;
+
+// Whether the message goes from a sender to a receiver on the result path. A credit request follows the
+// batches through the decoder, so that a slow decoder holds back the sender.
+bool IsUpstreamMessage(const Message& message) {
+  return std::holds_alternative<Results>(message) || std::holds_alternative<CompressedResults>(message) ||
+         std::holds_alternative<TypeDefinition>(message) || std::holds_alternative<CommitCheck>(message) ||
+         std::holds_alternative<CreditRequest>(message);
+}
+
+size_t CountRemoteGateways(const JobDescription& job) {
+  size_t count = 0;
+  for (const SiteDescription& site : job.sites) count += site.gateways.size();
+  return count - job.sites[job.master_site].gateways.size();
+}
 
 }  // namespace
 
@@ -40,14 +56,16 @@ class EnsembleService::Implementation : private GatewayEnvironment {
     router.SetHandlers(
         Service::kEnsemble,
         {
-            .on_session = [this](GatewayId gateway) { node_.HandleGatewaySession(gateway, BeginEvent()); },
-            .on_message =
-                [this](GatewayId gateway, TrafficClass, const SharedBytes& bytes) {
-                  node_.HandleGatewayMessage(gateway, DecodeMessage(bytes), BeginEvent());
+            .on_session =
+                [this](GatewayId gateway) {
+                  streams_.erase(gateway);
+                  node_.HandleGatewaySession(gateway, BeginEvent());
                 },
+            .on_message = [this](GatewayId gateway, TrafficClass,
+                                 const SharedBytes& bytes) { Receive(gateway, DecodeMessage(bytes)); },
             .on_reachability_changed =
                 [this](GatewayId gateway) { node_.HandleReachabilityChange(gateway, BeginEvent()); },
-            .on_writable = [this](GatewayId) { BeginEvent(); },
+            .on_writable = [this](GatewayId gateway) { UpdateLinkQueueSize(gateway); },
         });
     loop.StartPeriodicTimer(GatewayNode::kTickInterval, [this] { node_.Tick(BeginEvent()); });
   }
@@ -55,6 +73,13 @@ class EnsembleService::Implementation : private GatewayEnvironment {
   ~Implementation() override { node_.relay().SpoolBatchesBefore(TimePoint::max()); }
 
  private:
+  // The codec's state for one incarnation of a gateway of another site.
+  struct Stream {
+    std::optional<EncoderStage> encoder;
+    std::optional<DecoderStage> decoder;
+    bool has_failed = false;
+  };
+
   // Schedules a flush after the current round of events, and returns the time.
   TimePoint BeginEvent() {
     if (!std::exchange(is_flush_scheduled_, true)) {
@@ -66,21 +91,71 @@ class EnsembleService::Implementation : private GatewayEnvironment {
     return GetMonotonicTime();
   }
 
-  void Send(const Peer& peer, TrafficClass traffic_class, const Message& message) override {
-    EncodedMessage encoded = EncodeMessage(message);
-    if (const auto* gateway = std::get_if<GatewayId>(&peer)) {
-      router_.SendMessage(*gateway, Service::kEnsemble, traffic_class, encoded.header,
-                          std::move(encoded.tail));
-    } else {
-      rank_server_.Send(std::get<ClientId>(peer), FrameType::kEnsemble, encoded.header,
-                        std::move(encoded.tail));
+  void Receive(GatewayId gateway, Message message) {
+    if (std::holds_alternative<CompressionFailure>(message)) {
+      streams_[gateway].encoder.reset();
+      streams_[gateway].has_failed = true;
     }
+    if (gateway.site == context_.site || !context_.job.compression || !IsUpstreamMessage(message)) {
+      return node_.HandleGatewayMessage(gateway, std::move(message), BeginEvent());
+    }
+    std::optional<DecoderStage>& decoder = streams_[gateway].decoder;
+    if (!decoder)
+      decoder.emplace(loop_,
+                      [this, gateway](Message decoded) { ReceiveDecoded(gateway, std::move(decoded)); });
+    decoder->Decode(std::move(message));
+  }
+
+  void ReceiveDecoded(GatewayId gateway, Message message) {
+    if (std::holds_alternative<CompressionFailure>(message))
+      return Transmit(gateway, TrafficClass::kControl, message);
+    try {
+      node_.HandleGatewayMessage(gateway, std::move(message), BeginEvent());
+    } catch (const Error& error) {
+      if (error.code() != ErrorCode::kProtocol) throw;
+      LogMessage(error.what());
+    }
+  }
+
+  void Transmit(GatewayId gateway, TrafficClass traffic_class, const Message& message) {
+    EncodedMessage encoded = EncodeMessage(message);
+    router_.SendMessage(gateway, Service::kEnsemble, traffic_class, encoded.header, std::move(encoded.tail));
+  }
+
+  void UpdateLinkQueueSize(GatewayId gateway) {
+    BeginEvent();
+    std::optional<EncoderStage>& encoder = streams_[gateway].encoder;
+    if (encoder) encoder->SetLinkQueueSize(router_.GetQueuedSize(gateway, TrafficClass::kBulk));
+  }
+
+  void Send(const Peer& peer, TrafficClass traffic_class, const Message& message) override {
+    if (const auto* client = std::get_if<ClientId>(&peer)) {
+      EncodedMessage encoded = EncodeMessage(message);
+      return rank_server_.Send(*client, FrameType::kEnsemble, encoded.header, std::move(encoded.tail));
+    }
+    const GatewayId gateway = std::get<GatewayId>(peer);
+    Stream& stream = streams_[gateway];
+    if (gateway.site == context_.site || !context_.job.compression || stream.has_failed ||
+        traffic_class != TrafficClass::kBulk || !IsUpstreamMessage(message)) {
+      return Transmit(gateway, traffic_class, message);
+    }
+    if (!stream.encoder) {
+      stream.encoder.emplace(loop_, ChooseHistorySize(CountRemoteGateways(context_.job)),
+                             [this, gateway](const Message& encoded) {
+                               Transmit(gateway, TrafficClass::kBulk, encoded);
+                               UpdateLinkQueueSize(gateway);
+                             });
+    }
+    stream.encoder->Encode(message);
   }
 
   // The master's credit alone bounds the queue of its connection.
   bool CanSendBulk(const Peer& peer) override {
     const auto* gateway = std::get_if<GatewayId>(&peer);
-    return gateway == nullptr || router_.GetQueuedSize(*gateway, TrafficClass::kBulk) < kBulkQueueSize;
+    if (gateway == nullptr) return true;
+    const std::optional<EncoderStage>& encoder = streams_[*gateway].encoder;
+    return router_.GetQueuedSize(*gateway, TrafficClass::kBulk) < kBulkQueueSize &&
+           (!encoder || encoder->GetPendingSize() < kEncoderQueueSize);
   }
 
   bool IsReachable(GatewayId gateway) override { return router_.IsReachable(gateway); }
@@ -136,6 +211,7 @@ class EnsembleService::Implementation : private GatewayEnvironment {
   GatewayStorage storage_;  // After construction, used only on storage_thread_.
   GatewayNode node_;
   bool is_flush_scheduled_ = false;
+  std::map<GatewayId, Stream> streams_;
   TaskThread storage_thread_;
 };
 

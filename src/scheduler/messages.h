@@ -31,6 +31,11 @@ struct CompressedResults {
   METACOMM_FIELDS(batch_id)
 };
 
+// The receiver could not decode a CompressedResults: the sender sends all its batches again as Results.
+struct CompressionFailure {
+  METACOMM_FIELDS()
+};
+
 struct CreditRequest {
   uint32_t size = 0;
   METACOMM_FIELDS(size)
@@ -252,7 +257,7 @@ using Message =
     std::variant<TypeDefinition, Results, CompressedResults, CreditRequest, CreditGrant, Acknowledgement,
                  CommitCheck, WorkerAttach, WorkerProgress, Assignment, UnitReturn, EnsembleDescription,
                  SiteHello, SiteReport, UnitClaim, AttemptReport, Lease, Recall, Guidance, SessionRejection,
-                 SiteEnvelope, GatewayState, LeaseMirror, BacklogUpdate, EnsembleEnd>;
+                 SiteEnvelope, GatewayState, LeaseMirror, BacklogUpdate, EnsembleEnd, CompressionFailure>;
 
 // The encoding is `header` followed by `tail`, which is not copied.
 struct EncodedMessage {

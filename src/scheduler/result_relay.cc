@@ -142,6 +142,10 @@ bool ResultRelay::HandleReceiverMessage(const Peer& receiver, const Message& mes
     if (receiver == receiver_) outbox_.AddCredit(grant->size);
     return true;
   }
+  if (std::holds_alternative<CompressionFailure>(message)) {
+    if (receiver == receiver_) SetReceiver(receiver);
+    return true;
+  }
   const auto* acknowledgement = std::get_if<Acknowledgement>(&message);
   if (acknowledgement == nullptr) return false;
   if (receiver == receiver_ && acknowledgement->commit_point &&
