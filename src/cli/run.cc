@@ -1,6 +1,7 @@
 #include "launcher/run.h"
 
 #include "cli/command.h"
+#include "cli/table_options.h"
 #include "launcher/job_directory.h"
 #include "launcher/layout.h"
 
@@ -31,7 +32,7 @@ CommandAction DefineRun(CLI::App& command) {
   command.add_option("--faults", options.fault_schedule, "Fault schedule to inject")->type_name("FILE");
   command.add_flag("--quiet", options.is_quiet, "Show no progress");
   command.add_option("program", options.program, "The program and its arguments, after --")->required();
-  return [arguments] {
+  return [arguments, apply_table_options = AddTableOptions(command)] {
     RunOptions& options = arguments->options;
     std::string config_path = arguments->config_path;
     if (!arguments->job_path.empty()) {
@@ -41,6 +42,7 @@ CommandAction DefineRun(CLI::App& command) {
     options.config = config_path.empty()
                          ? ParseConfig(FormatLocalConfig(arguments->worker_count), "--workers")
                          : LoadConfig(config_path);
+    apply_table_options(options);
     return RunJob(options);
   };
 }

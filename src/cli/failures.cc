@@ -1,0 +1,128 @@
+#include <fmt/format.h>
+
+#include <set>
+
+#include "cli/command.h"
+#include "export/selection.h"
+#include "launcher/host.h"
+#include "table/failure_message.h"
+#include "table/text.h"
+
+namespace metacomm {
+namespace {
+
+constexpr size_t kShownRangeCount = 20;
+constexpr size_t kShownHostCount = 5;
+constexpr size_t kShownGroupCount = 20;
+
+struct FailureOptions {
+  std::string output_directory;
+  UnitFilter filter{.status = "failed"};
+  bool is_json = false;
+  bool shows_all = false;
+};
+
+struct FailureGroup {
+  RangeSet units;
+  std::set<std::string> hosts;
+  UnitFailure example;  // The failure of the lowest unit id.
+};
+
+// The largest group is first.
+std::vector<FailureGroup> GroupFailures(RunResults& results, const RangeSet& units, bool is_separate) {
+  std::vector<FailureGroup> groups;
+  std::map<std::string, size_t> indices;
+  units.ForEach([&](uint64_t unit_id) {
+    const UnitFailure failure = results.reader().ReadFailure(unit_id);
+    const size_t index =
+        is_separate ? groups.size()
+                    : indices.emplace(GetFailureGroupKey(failure.message), groups.size()).first->second;
+    if (index == groups.size()) groups.push_back({.example = failure});
+    groups[index].units.Insert(unit_id);
+    if (!failure.host.empty()) groups[index].hosts.insert(failure.site + "/" + failure.host);
+  });
+  std::ranges::stable_sort(groups, std::greater(),
+                           [](const FailureGroup& group) { return group.units.size(); });
+  return groups;
+}
+
+// Returns pairs of column name and cell; none unless this is a table run.
+std::vector<std::pair<std::string, std::string_view>> ListParameters(const RunResults& results,
+                                                                     uint64_t unit_id) {
+  std::vector<std::pair<std::string, std::string_view>> parameters;
+  if (const TableJob* job = results.table_job()) {
+    for (const std::string& name : job->members.column_names()) {
+      parameters.emplace_back(name, job->members.GetCell(unit_id, parameters.size()));
+    }
+  }
+  return parameters;
+}
+
+void PrintJson(const RunResults& results, const std::vector<FailureGroup>& groups) {
+  Json document = Json::array();
+  for (const auto& [units, hosts, example] : groups) {
+    Json parameters = Json::object();
+    for (const auto& [name, cell] : ListParameters(results, example.unit_id)) parameters[name] = cell;
+    document.push_back({{"count", units.size()},
+                        {"units", FormatUnitList(units)},
+                        {"hosts", hosts},
+                        {"example",
+                         {{"unit_id", example.unit_id},
+                          {"message", example.message},
+                          {"site", example.site},
+                          {"host", example.host},
+                          {"attempt_count", example.attempt_count},
+                          {"parameters", parameters}}}});
+  }
+  fmt::print("{}\n", FormatJson(document, 2));
+}
+
+void PrintGroup(const RunResults& results, const FailureGroup& group) {
+  const auto& [units, hosts, example] = group;
+  const std::string message = EscapeUnprintable(TrimWhitespace(example.message));
+  const std::vector<std::string_view> lines = SplitText(message, '\n');
+  fmt::print("\n{} {}: {}\n", units.size(), units.size() == 1 ? "unit" : "units", lines[0]);
+  fmt::print("  units: {}\n", FormatUnitList(units, kShownRangeCount));
+  if (!hosts.empty()) {
+    const auto end = std::next(hosts.begin(), std::min(hosts.size(), kShownHostCount));
+    fmt::print("  last attempts on: {}{}\n", fmt::join(hosts.begin(), end, ", "),
+               end != hosts.end() ? fmt::format(" and {} more", hosts.size() - kShownHostCount) : "");
+  }
+  std::string parameters;
+  for (const auto& [name, cell] : ListParameters(results, example.unit_id))
+    parameters += fmt::format(" {}={}", name, cell);
+  fmt::print("  unit {}, attempts: {}{}{}\n", example.unit_id, example.attempt_count,
+             parameters.empty() ? "" : ", row:", EscapeUnprintable(parameters));
+  for (const std::string_view line : std::span(lines).subspan(1)) fmt::print("    {}\n", line);
+}
+
+int ListFailures(const FailureOptions& options) {
+  RunResults results(options.output_directory);
+  const RangeSet units = SelectUnits(results, options.filter);
+  const std::vector<FailureGroup> groups = GroupFailures(results, units, options.shows_all);
+  if (options.is_json) {
+    PrintJson(results, groups);
+    return 0;
+  }
+  fmt::print("{} of {} units failed.\n", results.state().failed_units.size(), results.unit_count());
+  const size_t shown_count = options.shows_all ? groups.size() : std::min(groups.size(), kShownGroupCount);
+  for (const FailureGroup& group : std::span(groups).first(shown_count)) PrintGroup(results, group);
+  if (shown_count < groups.size())
+    fmt::print("\n{} more groups; --json lists them.\n", groups.size() - shown_count);
+  return 0;
+}
+
+CommandAction DefineFailures(CLI::App& command) {
+  const auto options = std::make_shared<FailureOptions>();
+  command.add_option("DIR", options->output_directory, "The output directory of the run")->required();
+  command.add_option("--units", options->filter.unit_list, "Only these unit ids, such as 0-99,250")
+      ->type_name("LIST");
+  command.add_flag("--all", options->shows_all, "Show each failure instead of groups");
+  command.add_flag("--json", options->is_json, "Print JSON");
+  return [options] { return ListFailures(*options); };
+}
+
+const CommandRegistration kFailures("failures", "List failed units, grouped by message", DefineFailures);
+
+}  // namespace
+}  // namespace metacomm

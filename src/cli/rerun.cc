@@ -1,0 +1,91 @@
+#include <fmt/ranges.h>
+
+#include "cli/command.h"
+#include "datatype/packed_value.h"
+#include "export/run_results.h"
+#include "table/member_runner.h"
+#include "table/text.h"
+
+namespace metacomm {
+namespace {
+
+struct RerunOptions {
+  std::string output_directory;
+  uint64_t unit_id = 0;
+  std::string scratch_path;
+  std::string site_name;
+};
+
+void ReportDifferences(RunResults& results, uint64_t unit_id, const TypePtr& type, ByteView result) {
+  const StoredResult saved = results.reader().ReadResult(unit_id);
+  const TypePtr& saved_type = results.GetLayout(saved.type_id).type();
+  std::string differences;
+  for (const Field& field : type->fields()) {
+    const PackedValue saved_field = LocateField(saved_type, saved.bytes, field.name);
+    if (std::ranges::equal(saved_field.bytes, LocateField(type, result, field.name).bytes)) continue;
+    differences += (differences.empty() ? "" : ", ") + field.name;
+    if (saved_field.type->id() != field.type->id()) differences += " (saved in another ABI)";
+  }
+  fmt::print(stderr, "metacomm: compared with the result saved from site {}: {}\n",
+             results.GetSiteName(saved.site),
+             differences.empty() ? "identical" : "differences in " + differences);
+}
+
+int RerunMember(const RerunOptions& options) {
+  RunResults results(options.output_directory);
+  const TableJob& job = results.RequireTableJob("rerun");
+  if (options.unit_id >= results.unit_count()) {
+    throw Error(ErrorCode::kInvalidArgument, fmt::format("unit {} does not exist; the ids are 0 to {}",
+                                                         options.unit_id, results.unit_count() - 1));
+  }
+  if (!options.site_name.empty() && !job.definition.site_programs.contains(options.site_name)) {
+    throw Error(ErrorCode::kInvalidArgument,
+                fmt::format("--site: no site {} has its own program", options.site_name));
+  }
+  const std::string scratch_path =
+      options.scratch_path.empty() ? fmt::format("unit-{}", options.unit_id) : options.scratch_path;
+  if (std::filesystem::exists(scratch_path)) {
+    throw Error(ErrorCode::kInvalidArgument,
+                scratch_path + " exists; remove it, or name a new directory with --directory");
+  }
+  const bool has_working_directory = std::filesystem::is_directory(job.working_directory);
+  MemberRunner runner(job.definition,
+                      {.site_name = options.site_name,
+                       .working_directory = has_working_directory ? job.working_directory
+                                                                  : std::filesystem::current_path().string(),
+                       .keeps_scratch_directories = true});
+  Bytes result;
+  const ExecutionOutcome outcome =
+      runner.RunMember(options.unit_id, job.members.GetPackedRow(options.unit_id),
+                       std::filesystem::absolute(scratch_path), result);
+  fmt::print("{}", runner.latest_outcome().standard_output);
+  std::fflush(stdout);
+  fmt::print(stderr, "{}metacomm: ran {} in {}\n", runner.latest_outcome().standard_error,
+             EscapeUnprintable(fmt::format("{}", runner.latest_arguments())), scratch_path);
+  if (outcome.kind != ExecutionOutcome::Kind::kSuccess) {
+    fmt::print(stderr, "metacomm: unit {} failed: {}\n", options.unit_id,
+               SplitText(outcome.message, '\n')[0]);
+    return 1;
+  }
+  if (results.state().saved_units.Contains(options.unit_id)) {
+    ReportDifferences(results, options.unit_id, MakeResultType(job.definition, options.site_name), result);
+  }
+  return 0;
+}
+
+CommandAction DefineRerun(CLI::App& command) {
+  const auto options = std::make_shared<RerunOptions>();
+  command.add_option("DIR", options->output_directory, "The output directory of the run")->required();
+  command.add_option("UNIT", options->unit_id, "The unit id: the row's index, from 0")->required();
+  command.add_option("--directory", options->scratch_path, "The new directory to run in; default: unit-UNIT")
+      ->type_name("DIR");
+  command.add_option("--site", options->site_name, "Use the program of this site")->type_name("NAME");
+  return [options] { return RerunMember(*options); };
+}
+
+const CommandRegistration kRerun("rerun",
+                                 "Run one member of a table here and keep its directory; saves nothing",
+                                 DefineRerun);
+
+}  // namespace
+}  // namespace metacomm

@@ -1,0 +1,162 @@
+#include "cli/table_options.h"
+
+#include <fmt/format.h>
+
+#include "base/quantity.h"
+#include "table/member_runner.h"
+#include "table/table_rank.h"
+#include "table/table_setup.h"
+
+namespace metacomm {
+namespace {
+
+constexpr const char* kRankCommand = "table-rank";
+
+struct TableArguments {
+  TableRequest request;
+  std::string delimiter, decimal_mark, timeout;
+  std::array<std::vector<std::string>, 3> outputs;  // By OutputKind.
+  std::vector<std::string> output_abis;
+  bool may_append = false;
+};
+
+const std::map<std::string, char> kDelimiters = {
+    {"comma", ','}, {"semicolon", ';'}, {"tab", '\t'}, {"space", ' '}, {"bar", '|'}};
+
+[[noreturn]] void RefuseUsage(const std::string& message) {
+  throw Error(ErrorCode::kInvalidArgument, message);
+}
+
+void AssignOutputAbis(const std::vector<std::string>& assignments, const Config& config,
+                      MemberDefinition& definition) {
+  for (const std::string& assignment : assignments) {
+    const size_t equals = assignment.find('=');
+    const std::string site_name = assignment.substr(0, equals);
+    if (equals == std::string::npos || std::ranges::count(config.sites, site_name, &SiteConfig::name) == 0) {
+      RefuseUsage(
+          fmt::format("--output-abi {}: expected SITE=ABI with a site of the configuration", assignment));
+    }
+    definition.output_abis[site_name] = assignment.substr(equals + 1);
+  }
+  if (std::ranges::count(definition.outputs, OutputKind::kArray, &OutputOption::kind) == 0) return;
+  // Such a site may run an emulator or a native program, and the wrong byte order would go unnoticed.
+  for (const SiteConfig& site : config.sites) {
+    if (site.program.empty() || ParseAbi(site.abi) == GetNativeAbi() ||
+        definition.output_abis.contains(site.name))
+      continue;
+    RefuseUsage(
+        fmt::format("site {0} has its own program and the ABI {1}; state the format of its arrays with "
+                    "--output-abi {0}={1} or --output-abi {0}=native",
+                    site.name, site.abi));
+  }
+}
+
+void CheckLocalExecutables(const TableJob& job, const Config& config) {
+  for (const SiteConfig& site : config.sites) {
+    if (site.launcher != LauncherKind::kLocal || !site.command_prefix.empty() || site.worker_count == 0)
+      continue;
+    const std::string& name = site.program.empty() ? job.definition.command[0] : site.program[0];
+    const InputFile* file = job.definition.FindInputFile(name);
+    const auto directory =
+        std::filesystem::absolute(site.working_directory.empty() ? "." : site.working_directory);
+    if (file ? !file->is_executable : !FindExecutable(name, directory)) {
+      RefuseUsage(fmt::format("cannot execute {} at site {}: no such executable file", name, site.name));
+    }
+  }
+}
+
+void ConfigureTableRun(const TableArguments& arguments, RunOptions& options) {
+  TableRequest request = arguments.request;
+  MemberDefinition& definition = request.definition;
+  if (!arguments.delimiter.empty()) request.format.delimiter = kDelimiters.at(arguments.delimiter);
+  if (!arguments.decimal_mark.empty())
+    request.format.decimal_mark = arguments.decimal_mark == "comma" ? ',' : '.';
+  if (!arguments.timeout.empty()) definition.timeout = ParseDuration(arguments.timeout);
+  for (size_t kind = 0; kind < arguments.outputs.size(); ++kind) {
+    for (const std::string& text : arguments.outputs[kind])
+      definition.outputs.push_back({static_cast<OutputKind>(kind), text});
+  }
+  definition.command = options.program;
+  for (const SiteConfig& site : options.config.sites) {
+    if (!site.program.empty()) definition.site_programs[site.name] = site.program;
+  }
+  AssignOutputAbis(arguments.output_abis, options.config, definition);
+  auto job = std::make_shared<const TableJob>(BuildTableJob(request));
+  CheckLocalExecutables(*job, options.config);
+
+  for (SiteConfig& site : options.config.sites) site.program.clear();
+  options.program = {"metacomm", kRankCommand, FormatTableRankArgument(*job)};
+  options.prepare = [job, directory = options.output_directory, may_append = arguments.may_append] {
+    InstallTableJob(*job, directory, may_append);
+  };
+}
+
+CommandAction DefineTableRank(CLI::App& command) {
+  command.group("");
+  const auto argument = std::make_shared<std::string>();
+  command.add_option("argument", *argument)->required();
+  return [argument] { return RunTableRank(*argument); };
+}
+
+const CommandRegistration kTableRank(kRankCommand, "Run the master or a worker of a table run",
+                                     DefineTableRank);
+
+}  // namespace
+
+std::function<void(RunOptions& options)> AddTableOptions(CLI::App& command) {
+  const auto arguments = std::make_shared<TableArguments>();
+  TableRequest& request = arguments->request;
+  MemberDefinition& definition = request.definition;
+  const std::string group = "Table runs";
+  CLI::Option* table = command
+                           .add_option("--table", request.table_path,
+                                       "Run the program once per row; {column} in its arguments is replaced")
+                           ->type_name("FILE")
+                           ->group(group);
+  const auto add_option = [&](const char* name, auto& value, const char* type_name, const char* description) {
+    return command.add_option(name, value, description)
+        ->type_name(type_name)
+        ->allow_extra_args(false)
+        ->needs(table)
+        ->group(group);
+  };
+  const auto add_flag = [&](const char* name, bool& value, const char* description) {
+    command.add_flag(name, value, description)->needs(table)->group(group);
+  };
+  add_option("--template", request.templates, "FILE[:TARGET]",
+             "An input file with {column} placeholders, or a PEST template");
+  add_option("--shared-input", request.shared_inputs, "PATH[:TARGET]",
+             "A file or directory that every member reads");
+  add_option("--output-file", arguments->outputs[0], "[NAME=]FILE[,size=BYTES]", "Save this file as it is");
+  add_option("--output-array", arguments->outputs[1], "[NAME=]FILE,type=TYPE[,...]",
+             "Save binary numbers; more keys: shape, units, offset, trailer");
+  add_option("--output-column", arguments->outputs[2], "[NAME=]FILE[,...]",
+             "Save numbers from text (- is the standard output); keys: column, type, shape, units, skip");
+  add_option("--output-abi", arguments->output_abis, "SITE=ABI",
+             "The ABI of a site's binary arrays; default: native");
+  add_flag("--discard-stdout", definition.discards_standard_output, "Do not save the standard output");
+  add_flag("--require-finite", definition.requires_finite_values,
+           "Fail a member whose numbers include NaN or infinity");
+  add_option("--check", definition.check_command, "SCRIPT",
+             "A shell command that must succeed before a member is saved");
+  add_option("--timeout", arguments->timeout, "DURATION",
+             "Kill an attempt after this time, such as 90s or 2h");
+  add_option("--failure-file", definition.failure_files, "FILE",
+             "Include the end of this file in a failure's message");
+  add_option("--scratch-directory", definition.scratch_directory, "DIR",
+             "Where members run on each host, such as /dev/shm");
+  add_flag("--append", arguments->may_append, "Accept rows that were added to the end of the table");
+  add_option("--delimiter", arguments->delimiter, "", "Of the table; default: detected")
+      ->check(CLI::IsMember(kDelimiters));
+  add_option("--decimal-mark", arguments->decimal_mark, "", "Of the table; default: detected")
+      ->check(CLI::IsMember({"point", "comma"}));
+  add_option("--header-line", request.format.header_line, "NUMBER",
+             "The line with the column names; default: detected")
+      ->check(CLI::Range(1, INT32_MAX).description(""));
+  add_option("--table-encoding", request.format.encoding, "NAME", "Such as windows-1252; default: UTF-8");
+  return [arguments, table](RunOptions& options) {
+    if (!table->empty()) ConfigureTableRun(*arguments, options);
+  };
+}
+
+}  // namespace metacomm

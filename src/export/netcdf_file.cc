@@ -1,0 +1,104 @@
+#include "export/netcdf_file.h"
+
+#include <dlfcn.h>
+#include <fmt/format.h>
+
+#include <cstdlib>
+#include <filesystem>
+#include <utility>
+
+#include "base/error.h"
+
+namespace metacomm {
+namespace {
+
+// The functions used here have had the same signatures in all these versions.
+constexpr int kNewestLibraryVersion = 24;
+constexpr int kOldestLibraryVersion = 7;
+
+void* LoadLibrary() {
+  if (const char* path = std::getenv("METACOMM_NETCDF_LIBRARY")) {
+    if (void* library = dlopen(path, RTLD_NOW)) return library;
+    throw Error(ErrorCode::kSystem, fmt::format("METACOMM_NETCDF_LIBRARY: {}", dlerror()));
+  }
+  for (int version = kNewestLibraryVersion; version >= kOldestLibraryVersion; --version) {
+    if (void* library = dlopen(fmt::format("libnetcdf.so.{}", version).c_str(), RTLD_NOW)) return library;
+  }
+  throw Error(
+      ErrorCode::kSystem,
+      "NetCDF export needs libnetcdf: install it (Debian: libnetcdf19), or set METACOMM_NETCDF_LIBRARY "
+      "to its path");
+}
+
+void* FindSymbol(const char* name) {
+  static void* const library = LoadLibrary();
+  if (void* symbol = dlsym(library, name)) return symbol;
+  throw Error(ErrorCode::kSystem, fmt::format("libnetcdf has no function {}", name));
+}
+
+#define NETCDF_FUNCTION(name) reinterpret_cast<decltype(&(name))>(FindSymbol(#name))
+
+}  // namespace
+
+NetcdfFile::NetcdfFile(std::string path) : path_(std::move(path)) {
+  // An absolute path, because the library interprets some relative ones as URLs.
+  const std::string absolute_path = std::filesystem::absolute(path_);
+  CheckStatus(NETCDF_FUNCTION(nc_create)(absolute_path.c_str(), NC_NETCDF4 | NC_CLOBBER, &file_id_),
+              "create");
+}
+
+NetcdfFile::~NetcdfFile() {
+  if (file_id_ >= 0) NETCDF_FUNCTION(nc_close)(file_id_);
+}
+
+int NetcdfFile::DefineDimension(const std::string& name, size_t length) {
+  int dimension_id = 0;
+  CheckStatus(NETCDF_FUNCTION(nc_def_dim)(file_id_, name.c_str(), length, &dimension_id),
+              "define dimension " + name);
+  return dimension_id;
+}
+
+int NetcdfFile::DefineVariable(const std::string& name, nc_type type, const std::vector<int>& dimension_ids,
+                               const std::vector<size_t>& chunk_shape) {
+  const std::string operation = "define variable " + name;
+  int variable_id = 0;
+  CheckStatus(
+      NETCDF_FUNCTION(nc_def_var)(file_id_, name.c_str(), type, static_cast<int>(dimension_ids.size()),
+                                  dimension_ids.data(), &variable_id),
+      operation);
+  if (!chunk_shape.empty()) {
+    CheckStatus(NETCDF_FUNCTION(nc_def_var_chunking)(file_id_, variable_id, NC_CHUNKED, chunk_shape.data()),
+                operation);
+  } else if (type != NC_STRING) {
+    // Otherwise the library writes the whole variable twice.
+    CheckStatus(NETCDF_FUNCTION(nc_def_var_fill)(file_id_, variable_id, NC_NOFILL, nullptr), operation);
+  }
+  return variable_id;
+}
+
+void NetcdfFile::SetAttribute(int variable_id, const char* name, std::string_view text) {
+  SetAttribute(variable_id, name, NC_CHAR, text.size(), text.data());
+}
+
+void NetcdfFile::SetAttribute(int variable_id, const char* name, nc_type type, size_t count,
+                              const void* values) {
+  CheckStatus(NETCDF_FUNCTION(nc_put_att)(file_id_, variable_id, name, type, count, values),
+              fmt::format("set attribute {}", name));
+}
+
+void NetcdfFile::WriteValues(int variable_id, const std::vector<size_t>& start,
+                             const std::vector<size_t>& shape, const void* values) {
+  CheckStatus(NETCDF_FUNCTION(nc_put_vara)(file_id_, variable_id, start.data(), shape.data(), values),
+              "write");
+}
+
+void NetcdfFile::Close() { CheckStatus(NETCDF_FUNCTION(nc_close)(std::exchange(file_id_, -1)), "close"); }
+
+void NetcdfFile::CheckStatus(int status, const std::string& operation) const {
+  if (status == NC_NOERR) return;
+  throw Error(ErrorCode::kSystem,
+              fmt::format("{}: {}: {}{}", path_, operation, NETCDF_FUNCTION(nc_strerror)(status),
+                          status == NC_EHDFERR ? "; check that the disk has free space" : ""));
+}
+
+}  // namespace metacomm

@@ -1,0 +1,142 @@
+#include "export/result_layout.h"
+
+#include <numeric>
+
+#include "base/byte_stream.h"
+
+namespace metacomm {
+namespace {
+
+void AppendFieldName(ResultVariable& variable, const std::string& field_name) {
+  const std::string suffix = (variable.name.empty() ? "" : ".") + field_name;
+  variable.name += suffix;
+  variable.name_parts.back() += suffix;
+}
+
+void AppendDimensions(ResultVariable& variable, std::span<const uint64_t> shape) {
+  variable.shape.insert(variable.shape.end(), shape.begin(), shape.end());
+  variable.name_parts.resize(variable.shape.size() + 1);
+}
+
+uint64_t MultiplyDimensions(std::span<const uint64_t> shape) {
+  return std::accumulate(shape.begin(), shape.end(), uint64_t{1}, std::multiplies());
+}
+
+ByteView TakeBytes(ByteView& packed, uint64_t size) {
+  ByteReader reader(packed);
+  const ByteView taken = reader.ReadRaw(size);
+  packed = reader.remaining();
+  return taken;
+}
+
+}  // namespace
+
+uint64_t ResultVariable::GetElementCount() const { return MultiplyDimensions(shape); }
+
+std::string ResultVariable::GetElementName(uint64_t element_index) const {
+  std::string element_name = name_parts.front();
+  uint64_t stride = GetElementCount();
+  for (size_t dimension = 0; dimension < shape.size(); ++dimension) {
+    stride /= shape[dimension];
+    element_name += '[' + std::to_string(element_index / stride) + ']' + name_parts[dimension + 1];
+    element_index %= stride;
+  }
+  return element_name;
+}
+
+uint64_t ResultVariable::GetRaggedLength(const std::vector<ByteView>& parts) const {
+  uint64_t size = 0;
+  for (const ByteView part : parts) size += part.size();
+  return size / format.size / std::max<uint64_t>(GetElementCount(), 1);
+}
+
+ResultLayout::ResultLayout(TypePtr type) : type_(std::move(type)) {
+  ResultVariable variable{.name_parts = {""}};
+  if (type_->kind() != Type::Kind::kRecord) AppendFieldName(variable, "value");
+  root_ = BuildNode(*type_, std::move(variable));
+}
+
+size_t ResultLayout::AddVariable(const Type& scalar, ResultVariable variable) {
+  variable.c_type = scalar.c_type();
+  variable.format = scalar.format();
+  if (scalar.component_count() > 1) AppendDimensions(variable, std::array<uint64_t, 1>{2});
+  variables_.push_back(std::move(variable));
+  return variables_.size() - 1;
+}
+
+ResultLayout::Node ResultLayout::BuildNode(const Type& type, ResultVariable variable) {
+  Node node;
+  if (type.kind() == Type::Kind::kRecord) {
+    for (size_t index = 0; index < type.fields().size(); ++index) {
+      const Field& field = type.fields()[index];
+      ResultVariable member = variable;
+      AppendFieldName(member, type.GetFieldName(index));
+      if (!field.units.empty()) member.units = field.units;
+      node.children.push_back(BuildNode(*field.type, std::move(member)));
+    }
+    return node;
+  }
+
+  const bool is_scalar = type.kind() == Type::Kind::kScalar;
+  const Type& element = is_scalar ? type : *type.element();
+  variable.is_text = !is_scalar && !variable.is_ragged && element.kind() == Type::Kind::kScalar &&
+                     element.c_type() == CType::kChar;
+  node.has_variable_count = type.kind() == Type::Kind::kVariableArray;
+  if (type.kind() == Type::Kind::kArray) {
+    node.count = type.element_count();
+    variable.is_nul_padded = variable.is_text;
+    AppendDimensions(variable,
+                     std::span(type.shape()).first(type.shape().size() - (variable.is_text ? 1 : 0)));
+  } else if (node.has_variable_count && !variable.is_text) {
+    if (variable.is_ragged || !variable.shape.empty()) {
+      ResultVariable counts = variable;
+      AppendFieldName(counts, "count");
+      counts.units.clear();
+      const ScalarFormat format{Encoding::kUnsigned, kArrayLengthSize, ByteOrder::kBig};
+      node.count_variable_index = AddVariable(*Type::MakeScalar(CType::kUint32, format), std::move(counts));
+    }
+    variable.is_ragged = true;
+    variable.shape.clear();
+    variable.name_parts = {variable.name};
+  }
+
+  if (element.kind() != Type::Kind::kScalar) {
+    node.children.push_back(BuildNode(element, std::move(variable)));
+    return node;
+  }
+  const uint64_t string_count =
+      variable.is_nul_padded ? node.count / std::max<uint64_t>(type.shape().back(), 1) : 1;
+  node.element_size = element.size();
+  node.variable_index = AddVariable(element, std::move(variable));
+  if (string_count == 1) return node;
+  node.count = type.shape().back();
+  return {.count = string_count, .children = {node}};
+}
+
+void ResultLayout::SplitResult(ByteView packed, VariableParts& parts) const {
+  parts.resize(variables_.size());
+  for (auto& variable_parts : parts) variable_parts.clear();
+  SplitNode(root_, packed, parts);
+}
+
+void ResultLayout::SplitNode(const Node& node, ByteView& packed, VariableParts& parts) const {
+  uint64_t count = node.count;
+  if (node.has_variable_count) {
+    const ByteView prefix = TakeBytes(packed, kArrayLengthSize);
+    count = LoadBigEndian<uint32_t>(prefix.data());
+    if (node.count_variable_index) parts[*node.count_variable_index].push_back(prefix);
+  }
+  if (node.variable_index) {
+    ByteView part = TakeBytes(packed, count * node.element_size);
+    if (variables_[*node.variable_index].is_nul_padded) {
+      while (!part.empty() && part.back() == 0) part = part.first(part.size() - 1);
+    }
+    parts[*node.variable_index].push_back(part);
+    return;
+  }
+  for (; count > 0; --count) {
+    for (const Node& child : node.children) SplitNode(child, packed, parts);
+  }
+}
+
+}  // namespace metacomm

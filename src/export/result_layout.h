@@ -1,0 +1,71 @@
+// Flattens a result type into variables, each an array of one scalar type, as CSV and NetCDF need them.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "datatype/type.h"
+
+namespace metacomm {
+
+// One scalar member of a result type, with the dimensions of all the arrays that enclose it.
+struct ResultVariable {
+  std::string name;  // The field path without indices, such as "reaches.length".
+  // The text around the indices of `shape`, such as {"reaches", ".length"}.
+  std::vector<std::string> name_parts;
+  std::string units;
+  CType c_type = CType::kByte;
+  ScalarFormat format;
+  // If true, a leading dimension of variable length precedes `shape`. It joins all enclosing arrays down to
+  // the innermost one of variable length.
+  bool is_ragged = false;
+  // If true, each element is a string: a char array outside any variable-length array. Never ragged.
+  bool is_text = false;
+  bool is_nul_padded = false;   // The strings have a fixed capacity.
+  std::vector<uint64_t> shape;  // A complex scalar adds a dimension of 2.
+
+  uint64_t GetElementCount() const;  // The product of `shape`.
+  // "reaches[2].length", for an index below GetElementCount().
+  std::string GetElementName(uint64_t element_index) const;
+  // The length of the ragged dimension in one result, given this variable's VariableParts.
+  uint64_t GetRaggedLength(const std::vector<ByteView>& parts) const;
+};
+
+// For each variable, the contiguous parts of one packed result that hold its elements in row-major order.
+// Each part of a text variable is one string.
+using VariableParts = std::vector<std::vector<ByteView>>;
+
+// Immutable. Types with the same signature give the same variables, apart from `format` and `units`.
+class ResultLayout {
+ public:
+  explicit ResultLayout(TypePtr type);
+
+  const TypePtr& type() const { return type_; }
+  // A variable-length array inside another array also has a variable "<name>.count" with its lengths.
+  const std::vector<ResultVariable>& variables() const { return variables_; }
+
+  // Replaces the contents of `parts`. Throws kProtocol if `packed` is too short.
+  void SplitResult(ByteView packed, VariableParts& parts) const;
+
+ private:
+  // Either `count` elements of one variable, or `count` repetitions of `children`.
+  struct Node {
+    bool has_variable_count = false;
+    uint64_t count = 1;
+    std::optional<size_t> count_variable_index;
+    std::optional<size_t> variable_index;
+    size_t element_size = 0;
+    std::vector<Node> children;
+  };
+
+  // `variable` has the name, units and dimensions of the enclosing fields and arrays.
+  Node BuildNode(const Type& type, ResultVariable variable);
+  size_t AddVariable(const Type& scalar, ResultVariable variable);
+  void SplitNode(const Node& node, ByteView& packed, VariableParts& parts) const;
+
+  TypePtr type_;
+  std::vector<ResultVariable> variables_;
+  Node root_;
+};
+
+}  // namespace metacomm

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+
+#include "export/result_layout.h"
+#include "result_log/result_reader.h"
+#include "table/table_job.h"
+
+namespace metacomm {
+
+// A snapshot of an output directory: the log, the table of a table run, and the names of the sites.
+// The const methods are thread-safe.
+class RunResults {
+ public:
+  // Throws kInvalidArgument if the directory has no ensemble.
+  explicit RunResults(const std::string& output_directory);
+
+  ResultReader& reader() { return *reader_; }
+  const LogState& state() const { return reader_->state(); }
+  uint64_t unit_count() const { return state().job->unit_count; }
+  // Null unless this is a table run. Otherwise it has a row for each unit.
+  const TableJob* table_job() const { return table_job_ ? &*table_job_ : nullptr; }
+  // Throws kInvalidArgument, naming `command`, unless this is a table run.
+  const TableJob& RequireTableJob(std::string_view command) const;
+
+  // The layout of the master's result type. Every other layout has the same variables.
+  const ResultLayout& job_layout() const { return *job_layout_; }
+  // By type id; includes job_layout().
+  const std::map<uint64_t, ResultLayout>& layouts() const { return layouts_; }
+  const ResultLayout& GetLayout(uint64_t type_id) const;
+  // Returns the index as text if the job description is not readable.
+  std::string GetSiteName(SiteIndex site) const;
+
+ private:
+  std::string output_directory_;
+  std::unique_ptr<ResultReader> reader_;
+  std::optional<TableJob> table_job_;
+  std::map<uint64_t, ResultLayout> layouts_;
+  const ResultLayout* job_layout_ = nullptr;
+  std::vector<std::string> site_names_;
+};
+
+}  // namespace metacomm

@@ -1,0 +1,194 @@
+#include "export/selection.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "datatype/packed_value.h"
+#include "datatype/scalar.h"
+#include "table/text.h"
+
+namespace metacomm {
+namespace {
+
+[[noreturn]] void RefuseOption(const std::string& message) {
+  throw Error(ErrorCode::kInvalidArgument, message);
+}
+
+RangeSet ParseUnitList(std::string_view text, uint64_t unit_count) {
+  RangeSet units;
+  for (const std::string_view range : SplitText(text, ',')) {
+    const std::vector<std::string_view> bounds = SplitText(range, '-');
+    const auto first = ParseNumber<uint64_t>(TrimWhitespace(bounds.front()));
+    const auto last = ParseNumber<uint64_t>(TrimWhitespace(bounds.back()));
+    if (bounds.size() > 2 || !first || !last || *first > *last || *last >= unit_count) {
+      RefuseOption(
+          fmt::format("--units: '{}' is not a unit id below {} or a range such as 0-99", range, unit_count));
+    }
+    units.Insert(*first, *last + 1);
+  }
+  return units;
+}
+
+// A long double holds both 64-bit integers and doubles exactly.
+std::optional<long double> ParseIntegerOrDouble(std::string_view text) {
+  if (const auto value = ParseNumber<int64_t>(text)) return *value;
+  if (const auto value = ParseNumber<uint64_t>(text)) return *value;
+  return ParseNumber<double>(text);
+}
+
+// Calls visit_value for each saved unit among `units`, with NaN where the result has no element at `path`.
+void ScanField(RunResults& results, const RangeSet& units, const std::string& path,
+               const std::function<void(uint64_t unit_id, long double value)>& visit_value) {
+  const bool is_record = results.job_layout().type()->kind() == Type::Kind::kRecord;
+  const std::string type_path = !is_record && path.starts_with("value") ? path.substr(5) : path;
+  std::optional<std::string> lookup_error;
+  bool is_found = false;
+  results.reader().ScanResults(units, [&](uint64_t unit_id, const StoredResult& result) {
+    PackedValue field;
+    try {
+      field = LocateField(results.GetLayout(result.type_id).type(), result.bytes, type_path);
+    } catch (const Error& error) {
+      if (error.code() != ErrorCode::kNotFound) throw;
+      lookup_error = error.what();
+      return visit_value(unit_id, NAN);
+    }
+    is_found = true;
+    if (field.type->kind() != Type::Kind::kScalar || field.type->component_count() != 1) {
+      RefuseOption(
+          fmt::format("field '{}' has the type {}; expected one number", path, DescribeType(*field.type)));
+    }
+    if (const auto value = ReadDouble(field.type->format(), field.bytes.data()))
+      return visit_value(unit_id, *value);
+    std::string text;
+    AppendScalarText(field.type->format(), field.bytes.data(), text);
+    visit_value(unit_id, ParseNumber<long double>(text).value_or(NAN));
+  });
+  if (lookup_error && !is_found) RefuseOption(*lookup_error);
+}
+
+class Condition {
+ public:
+  explicit Condition(std::string_view text) : text_(text) {
+    const size_t begin = text.find_first_of("<>=!");
+    const size_t end = text.find_first_not_of("<>=!", begin);
+    if (end != std::string_view::npos) operator_ = text.substr(begin, end - begin);
+    constexpr std::string_view kOperators[] = {"<", "<=", ">", ">=", "=", "==", "!="};
+    if (begin == 0 || std::ranges::count(kOperators, operator_) == 0) {
+      RefuseOption(fmt::format("--where: '{}' is not a comparison such as 'nse>=0.6'", text));
+    }
+    name_ = TrimWhitespace(text.substr(0, begin));
+    operand_ = TrimWhitespace(text.substr(end));
+    number_ = ParseIntegerOrDouble(operand_);
+  }
+
+  RangeSet FilterUnits(RunResults& results, const RangeSet& units) const {
+    RangeSet matches;
+    const TableJob* job = results.table_job();
+    const auto& variables = results.job_layout().variables();
+    const bool is_field = std::ranges::count(variables, name_, &ResultVariable::name) > 0;
+    const auto column_index = job && !is_field ? FindName(job->members.column_names(), name_) : std::nullopt;
+    if (!number_ && (!column_index || operator_.find_first_of("<>") == 0)) {
+      RefuseOption(fmt::format("--where '{}': '{}' is not a number", text_, operand_));
+    }
+    if (column_index) {
+      units.ForEach([&](uint64_t unit_id) {
+        const std::string_view cell = job->members.GetCell(unit_id, *column_index);
+        const auto value = number_ ? ParseIntegerOrDouble(cell) : std::nullopt;
+        const auto text_order =
+            cell == operand_ ? std::partial_ordering::equivalent : std::partial_ordering::unordered;
+        if (Accepts(value ? *value <=> *number_ : text_order)) matches.Insert(unit_id);
+      });
+    } else {
+      ScanField(results, units, name_, [&](uint64_t unit_id, long double value) {
+        if (Accepts(value <=> *number_)) matches.Insert(unit_id);
+      });
+    }
+    return matches;
+  }
+
+ private:
+  bool Accepts(std::partial_ordering order) const {
+    if (operator_ == "!=") return !std::is_eq(order);
+    if (std::is_eq(order)) return operator_.back() == '=';
+    return operator_.front() == '<' ? std::is_lt(order) : operator_.front() == '>' && std::is_gt(order);
+  }
+
+  std::string text_, name_, operator_, operand_;
+  std::optional<long double> number_;
+};
+
+// Ties go to the lower unit id. NaN is never selected.
+RangeSet RankUnits(RunResults& results, const RangeSet& units, const UnitFilter& filter) {
+  const uint64_t count = std::max(filter.highest_count, filter.lowest_count);
+  if (count == 0) RefuseOption("--by needs --highest or --lowest");
+  std::vector<std::pair<long double, uint64_t>> heap;
+  ScanField(results, units, filter.ranking_field, [&](uint64_t unit_id, long double value) {
+    if (std::isnan(value)) return;
+    heap.emplace_back(filter.highest_count > 0 ? -value : value, unit_id);
+    std::ranges::push_heap(heap);
+    if (heap.size() <= count) return;
+    std::ranges::pop_heap(heap);
+    heap.pop_back();
+  });
+  RangeSet selected;
+  for (const auto& [value, unit_id] : heap) selected.Insert(unit_id);
+  return selected;
+}
+
+}  // namespace
+
+RangeSet SelectUnits(RunResults& results, const UnitFilter& filter) {
+  RangeSet units;
+  if (filter.status != "failed") units = results.state().saved_units;
+  if (filter.status != "saved") units.Insert(results.state().failed_units);
+  if (!filter.unit_list.empty())
+    units = units.Intersect(ParseUnitList(filter.unit_list, results.unit_count()));
+  for (const std::string& condition : filter.conditions)
+    units = Condition(condition).FilterUnits(results, units);
+  if (!filter.ranking_field.empty()) units = RankUnits(results, units, filter);
+  return units;
+}
+
+std::vector<size_t> SelectVariables(const RunResults& results, const std::vector<std::string>& field_names) {
+  const std::vector<ResultVariable>& variables = results.job_layout().variables();
+  std::vector<size_t> indices;
+  std::vector<std::string> unmatched_names = field_names;
+  std::vector<std::string_view> available_names;
+  for (size_t index = 0; index < variables.size(); ++index) {
+    if (index == FindExecutableDigestVariable(results)) continue;
+    const std::string_view name = available_names.emplace_back(variables[index].name);
+    const auto selects = [&](const std::string& field) {
+      return name == field || name.starts_with(field + '.');
+    };
+    if (field_names.empty() || std::ranges::any_of(field_names, selects)) indices.push_back(index);
+    std::erase_if(unmatched_names, selects);
+  }
+  if (!unmatched_names.empty()) {
+    RefuseOption(fmt::format("--fields: the results have no field '{}'; they have {}",
+                             unmatched_names.front(), fmt::join(available_names, ", ")));
+  }
+  return indices;
+}
+
+std::optional<size_t> FindExecutableDigestVariable(const RunResults& results) {
+  const std::vector<ResultVariable>& variables = results.job_layout().variables();
+  const auto variable = std::ranges::find(variables, kExecutableDigestField, &ResultVariable::name);
+  if (!results.table_job() || variable == variables.end()) return std::nullopt;
+  return variable - variables.begin();
+}
+
+std::string FormatUnitList(const RangeSet& units, size_t maximum_range_count) {
+  std::vector<std::string> ranges;
+  for (const auto& [begin, end] : units.ranges()) {
+    if (ranges.size() == maximum_range_count) {
+      ranges.emplace_back("...");
+      break;
+    }
+    ranges.push_back(end - begin == 1 ? std::to_string(begin) : fmt::format("{}-{}", begin, end - 1));
+  }
+  return fmt::format("{}", fmt::join(ranges, ","));
+}
+
+}  // namespace metacomm

@@ -1,0 +1,31 @@
+// Selects the units and fields of an export (docs/results.md). Invalid options give kInvalidArgument.
+#pragma once
+
+#include "export/run_results.h"
+
+namespace metacomm {
+
+struct UnitFilter {
+  std::string unit_list;                // Such as "0-99,250"; empty for all units.
+  std::string status;                   // "saved", "failed", or empty for both.
+  std::vector<std::string> conditions;  // Such as "nse>=0.6"; a result field or a table column.
+  // Keeps the units with the highest or lowest values of `ranking_field`, if it is not empty.
+  std::string ranking_field;
+  uint64_t highest_count = 0;
+  uint64_t lowest_count = 0;
+};
+
+// Returns units that have an outcome. A condition on a result field excludes failed units.
+RangeSet SelectUnits(RunResults& results, const UnitFilter& filter);
+
+// Returns indices into job_layout().variables(), in ascending order. A name selects the variable of that
+// name and those nested in it. No names select all variables that are not provenance.
+std::vector<size_t> SelectVariables(const RunResults& results, const std::vector<std::string>& field_names);
+
+// The variable with the digest of a table run's executable.
+std::optional<size_t> FindExecutableDigestVariable(const RunResults& results);
+
+// The inverse of UnitFilter::unit_list, with "..." after `maximum_range_count` ranges.
+std::string FormatUnitList(const RangeSet& units, size_t maximum_range_count = SIZE_MAX);
+
+}  // namespace metacomm

@@ -1,0 +1,124 @@
+#include "export/unit_blocks.h"
+
+#include <openssl/evp.h>
+
+#include <deque>
+#include <future>
+#include <thread>
+#include <utility>
+
+#include "table/text.h"
+
+namespace metacomm {
+namespace {
+
+constexpr uint64_t kBlockSize = 4 << 20;
+constexpr size_t kMaxBlockUnitCount = 16384;
+constexpr uint64_t kMaxPendingSize = 256 << 20;
+constexpr unsigned kMaxPendingBlockCount = 16;
+
+class BlockPipeline {
+ public:
+  explicit BlockPipeline(const BlockConverter& convert_block) : convert_block_(convert_block) {}
+
+  // `converted_size` estimates the outcome's share of the converted block.
+  void AppendOutcome(UnitOutcome outcome, uint64_t converted_size) {
+    // A format may pad every row of a block to the size of its largest row.
+    const uint64_t row_size = std::max(largest_row_size_, converted_size);
+    const size_t row_count = block_.outcomes.size();
+    if (row_count == kMaxBlockUnitCount || row_size * (row_count + 1) > kBlockSize) SubmitBlock();
+    largest_row_size_ = std::max(largest_row_size_, converted_size);
+    block_.outcomes.push_back(std::move(outcome));
+  }
+
+  void Finish() {
+    SubmitBlock();
+    while (!pending_blocks_.empty()) WriteOldestBlock();
+  }
+
+ private:
+  struct PendingBlock {
+    std::future<std::function<void()>> write;
+    uint64_t size = 0;
+  };
+
+  void SubmitBlock() {
+    if (block_.outcomes.empty()) return;
+    const uint64_t size = std::exchange(largest_row_size_, 0) * block_.outcomes.size();
+    const uint64_t next_row = block_.first_row + block_.outcomes.size();
+    auto convert = [this, block = std::exchange(block_, {next_row, {}})] { return convert_block_(block); };
+    pending_blocks_.push_back({std::async(std::launch::async, std::move(convert)), size});
+    pending_size_ += size;
+    const unsigned block_limit = std::min(std::thread::hardware_concurrency() + 1, kMaxPendingBlockCount);
+    while (pending_blocks_.size() > block_limit || pending_size_ > kMaxPendingSize) WriteOldestBlock();
+  }
+
+  void WriteOldestBlock() {
+    pending_blocks_.front().write.get()();
+    pending_size_ -= pending_blocks_.front().size;
+    pending_blocks_.pop_front();
+  }
+
+  const BlockConverter& convert_block_;
+  UnitBlock block_;
+  uint64_t largest_row_size_ = 0;
+  uint64_t pending_size_ = 0;
+  std::deque<PendingBlock> pending_blocks_;
+};
+
+}  // namespace
+
+void ProcessUnitBlocks(RunResults& results, const RangeSet& units, const BlockConverter& convert_block) {
+  BlockPipeline pipeline(convert_block);
+  // Failures are read first, because the reader cannot be used during its own scan.
+  std::deque<UnitOutcome> failures;
+  units.Intersect(results.state().failed_units).ForEach([&](uint64_t unit_id) {
+    const UnitFailure failure = results.reader().ReadFailure(unit_id);
+    failures.push_back({.unit_id = unit_id,
+                        .failure_message = EscapeUnprintable(SplitText(failure.message, '\n').front()),
+                        .site = failure.site,
+                        .host = failure.host});
+  });
+  const auto append_failures_before = [&](uint64_t unit_id) {
+    for (; !failures.empty() && failures.front().unit_id < unit_id; failures.pop_front()) {
+      pipeline.AppendOutcome(std::move(failures.front()), results.job_layout().type()->size());
+    }
+  };
+  results.reader().ScanResults(units, [&](uint64_t unit_id, const StoredResult& result) {
+    append_failures_before(unit_id);
+    // A copy, because a small slice would retain the reader's whole buffer.
+    const ByteView bytes = result.bytes;
+    pipeline.AppendOutcome({.unit_id = unit_id,
+                            .layout = &results.GetLayout(result.type_id),
+                            .result = Bytes(bytes.begin(), bytes.end()),
+                            .site = results.GetSiteName(result.site),
+                            .host = result.host,
+                            .rank = result.rank},
+                           bytes.size());
+  });
+  append_failures_before(UINT64_MAX);
+  pipeline.Finish();
+}
+
+std::string NameAllocator::AllocateName(std::string name, const std::string& prefix) {
+  while (!names_.insert(name).second) name.insert(0, prefix);
+  return name;
+}
+
+std::string EncodeAsText(ByteView bytes) {
+  constexpr std::string_view kPrefix = "base64:";
+  if (IsPrintableText(AsText(bytes)) && !AsText(bytes).starts_with(kPrefix))
+    return std::string(AsText(bytes));
+  std::string text(kPrefix);
+  // EVP_EncodeBlock takes an int size, and writes a terminating NUL.
+  constexpr size_t kPartSize = 3 << 20;
+  for (size_t offset = 0; offset < bytes.size(); offset += kPartSize) {
+    const ByteView part = bytes.subspan(offset, std::min(kPartSize, bytes.size() - offset));
+    const size_t text_size = text.size();
+    text.resize(text_size + (part.size() + 2) / 3 * 4);
+    EVP_EncodeBlock(reinterpret_cast<uint8_t*>(&text[text_size]), part.data(), static_cast<int>(part.size()));
+  }
+  return text;
+}
+
+}  // namespace metacomm

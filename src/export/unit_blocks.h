@@ -1,0 +1,50 @@
+// The pipeline of an export: read blocks of units in order, convert them in parallel, write them in order.
+#pragma once
+
+#include <set>
+
+#include "export/run_results.h"
+
+namespace metacomm {
+
+// What an export writes.
+struct ExportContents {
+  RangeSet units;                        // Each has an outcome.
+  std::vector<size_t> variable_indices;  // Into job_layout().variables().
+};
+
+struct UnitOutcome {
+  uint64_t unit_id = 0;
+  const ResultLayout* layout = nullptr;  // Null for a failed unit.
+  Bytes result;
+  std::string failure_message;  // Its first line.
+  std::string site;
+  std::string host;
+  Rank rank = kMasterRank;  // kMasterRank for a failed unit.
+};
+
+struct UnitBlock {
+  uint64_t first_row = 0;  // The position of outcomes[0] in the export.
+  std::vector<UnitOutcome> outcomes;
+};
+
+// Returns a function that writes the converted block. Called on several threads at once.
+using BlockConverter = std::function<std::function<void()>(const UnitBlock& block)>;
+
+// Calls the write functions on the calling thread, in unit order. Memory use is bounded by a few blocks per
+// core, where a block is a few megabytes or one result.
+void ProcessUnitBlocks(RunResults& results, const RangeSet& units, const BlockConverter& convert_block);
+
+// Gives each name once. A repeated name gets `prefix` until it is unique.
+class NameAllocator {
+ public:
+  std::string AllocateName(std::string name, const std::string& prefix);
+
+ private:
+  std::set<std::string> names_;
+};
+
+// Returns `bytes` if it is printable text, otherwise "base64:" and its encoding. Reversible.
+std::string EncodeAsText(ByteView bytes);
+
+}  // namespace metacomm

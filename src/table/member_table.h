@@ -1,0 +1,39 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/byte_stream.h"
+
+namespace metacomm {
+
+// The parameter table of a run: one row of text cells per member. The row index is the unit id.
+class MemberTable {
+ public:
+  MemberTable() = default;
+  explicit MemberTable(std::vector<std::string> column_names) : column_names_(std::move(column_names)) {}
+
+  // `cells` has one element per column. No cell contains a NUL byte.
+  void AppendRow(std::span<const std::string_view> cells);
+
+  const std::vector<std::string>& column_names() const { return column_names_; }
+  uint64_t row_count() const { return row_offsets_.size() - 1; }
+  // A packed row is its cells, each followed by a NUL byte.
+  std::string_view GetPackedRow(uint64_t row_index) const;
+  std::string_view GetCell(uint64_t row_index, size_t column_index) const;
+  // Identifies the first `row_count` rows.
+  uint64_t ComputeRowChecksum(uint64_t row_count) const;
+
+  void Write(ByteWriter& writer) const;
+  static MemberTable Read(ByteReader& reader);
+
+ private:
+  std::vector<std::string> column_names_;
+  std::string packed_rows_;
+  std::vector<uint64_t> row_offsets_ = {0};
+};
+
+// Replaces the contents of `cells` with views into `packed_row`.
+void SplitPackedRow(std::string_view packed_row, std::vector<std::string_view>& cells);
+
+}  // namespace metacomm
