@@ -13,7 +13,12 @@ struct Promise {
   uint64_t epoch = 0;
   Incarnation master_incarnation = 0;
   uint64_t lock_identity = 0;  // File::GetIdentity of the lock file if the directory is trusted, or 0.
-  METACOMM_FIELDS(job_id, epoch, master_incarnation, lock_identity)
+  // On a replica: the lock identity of the master that last started it, or 0 if a master on another disk has
+  // asked for a promise since.
+  uint64_t master_identity = 0;
+  RangeSet repair_positions;  // Saved records that are being overwritten, and may not be synced.
+  bool operator==(const Promise&) const = default;
+  METACOMM_FIELDS(job_id, epoch, master_incarnation, lock_identity, master_identity, repair_positions)
 };
 
 // The saved prefix of the index file.

@@ -31,7 +31,8 @@ struct LogSummary {
   uint64_t promised_epoch = 0;
   // The directory has taken part in this job and is not a copy, so it has not forgotten a promise.
   bool is_trusted = false;
-  METACOMM_FIELDS(history, commit, promised_epoch, is_trusted)
+  uint64_t master_identity = 0;  // See Promise.
+  METACOMM_FIELDS(history, commit, promised_epoch, is_trusted, master_identity)
 };
 
 }  // namespace metacomm

@@ -53,11 +53,17 @@ void LogReplica::HandleFrame(uint64_t connection_id, const SharedBytes& frame) {
               "unexpected replication message of kind " + std::to_string(static_cast<int>(message.kind)));
 }
 
+void LogReplica::HandleTimer() {
+  store_.SyncCommitPoint();
+  if (denied_position_ == scrubber_.GetDamagePosition()) RequestRepair();
+}
+
 void LogReplica::HandlePromiseRequest(uint64_t connection_id, const ReplicationMessage& message) {
   is_started_ = false;
   store_.Drain();
   const LogSummary summary = store_.GetSummary();
-  store_.SetPromise(message.epoch, message.value);
+  store_.SetPromise(message.epoch, message.value, message.position);
+  master_identity_ = message.position;
   master_connection_ = connection_id;
   master_commit_position_ = 0;
   SendToMaster({.kind = Kind::kPromise, .summary = summary});
@@ -72,7 +78,7 @@ void LogReplica::HandleStart(uint64_t position) {
     has_started_scrubber_ = false;
   }
   store_.Truncate(position);
-  store_.SetTrusted(true);
+  store_.SetTrusted(true, master_identity_);
   is_started_ = true;
   if (!std::exchange(has_started_scrubber_, true)) scrubber_.CheckRange(0, store_.unchecked_end_position());
   RequestRepair();
@@ -94,6 +100,7 @@ void LogReplica::HandleRepair(const ReplicationMessage& message) {
   if (!is_started_ || message.position != scrubber_.GetDamagePosition()) return;
   const std::string location = store_.directory().OpenSegments().DescribePosition(message.position);
   if (message.records.empty()) {
+    if (std::exchange(denied_position_, message.position) == message.position) return;
     return LogMessage("the master has no intact copy of the damaged record in " + location);
   }
   store_.Repair(message.position, message.records);

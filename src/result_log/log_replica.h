@@ -19,7 +19,7 @@ class LogReplica {
   // Starts to sync the appended records. Call it after each round of frames.
   void Flush() { store_.Flush(); }
   // Call it about once a second.
-  void HandleTimer() { store_.SyncCommitPoint(); }
+  void HandleTimer();
   // Blocks to write a final checkpoint.
   void Close() { store_.Close(); }
 
@@ -43,6 +43,8 @@ class LogReplica {
   bool is_started_ = false;  // The master of master_connection_ has sent kStart.
   bool has_started_scrubber_ = false;
   bool has_failed_ = false;
+  std::optional<uint64_t> denied_position_;  // The master had no intact copy; it may repair its own first.
+  uint64_t master_identity_ = 0;
   uint64_t master_commit_position_ = 0;
 };
 

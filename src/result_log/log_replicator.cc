@@ -33,7 +33,7 @@ void LogReplicator::Send(size_t index, ReplicationMessage message, ByteView head
 
 void LogReplicator::TakeEpoch(uint64_t epoch) {
   epoch_ = epoch;
-  store_.SetPromise(epoch, options_.incarnation);
+  store_.SetPromise(epoch, options_.incarnation, 0);
   for (size_t index = 0; index < replicas_.size(); ++index) {
     if (replicas_[index].is_connected) HandleConnect(index);
   }
@@ -41,7 +41,7 @@ void LogReplicator::TakeEpoch(uint64_t epoch) {
 
 void LogReplicator::HandleConnect(size_t index) {
   replicas_[index] = {.is_connected = true};
-  Send(index, {.kind = Kind::kPromiseRequest, .value = options_.incarnation});
+  Send(index, {.kind = Kind::kPromiseRequest, .position = store_.identity(), .value = options_.incarnation});
 }
 
 void LogReplicator::HandleDisconnect(size_t index) { replicas_[index] = {}; }

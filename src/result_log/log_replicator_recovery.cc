@@ -33,12 +33,15 @@ bool LogReplicator::HasAllPromises() const {
                      [](const Replica& replica) { return replica.summary.has_value(); });
 }
 
-// Every saved record is on the disk of the master that saved it. If this is that disk, one replica suffices.
+// Every saved record is on the disk of the master that saved it. One replica suffices if it confirms
+// that no master has run on another disk since this one.
 bool LogReplicator::HasRecoveryQuorum() const {
   if (HasAllPromises()) return true;
   return now_ - start_time_ >= options_.quorum_timeout && store_.GetSummary().is_trusted &&
-         std::any_of(replicas_.begin(), replicas_.end(),
-                     [](const Replica& replica) { return replica.summary && replica.summary->is_trusted; });
+         std::any_of(replicas_.begin(), replicas_.end(), [&](const Replica& replica) {
+           return replica.summary && replica.summary->is_trusted &&
+                  replica.summary->master_identity == store_.identity();
+         });
 }
 
 // The first element describes this disk.

@@ -37,7 +37,8 @@ LogStore::LogStore(FileSystem& file_system, Executor& executor, LogOptions optio
       options_(std::move(options)),
       callbacks_(std::move(callbacks)),
       directory_(file_system, options_.directory),
-      lock_(LockDirectory(file_system, options_.directory, role)) {
+      lock_(LockDirectory(file_system, options_.directory, role)),
+      identity_(lock_->GetIdentity()) {
   promise_ = directory_.ReadPromise().value_or(Promise{options_.job_id});
   CheckJobId(promise_.job_id, options_.job_id, "the result log in " + options_.directory);
   commit_point_ = directory_.ReadCommitPoint();
@@ -86,35 +87,57 @@ void LogStore::ReplayTail() {
 // After a failed sync, the page cache may hold records that no later sync would write. So the records that
 // are not known to be durable are written again.
 void LogStore::RewriteTail() {
+  RangeSet positions = promise_.repair_positions;
+  positions.Insert(commit_point_.position, state_.end_position);
+  positions.Erase(segments_->GetSize(), UINT64_MAX);
   Bytes buffer;
-  for (uint64_t position = commit_point_.position; position < state_.end_position;
-       position += buffer.size()) {
-    buffer.resize(std::min<uint64_t>(options_.read_size, state_.end_position - position));
-    if (segments_->Read(position, buffer) != buffer.size()) {
-      throw Error(ErrorCode::kSystem, segments_->DescribePosition(position) + " changed during recovery");
+  for (const auto& [begin, end] : positions.ranges()) {
+    for (uint64_t position = begin; position < end; position += buffer.size()) {
+      buffer.resize(std::min<uint64_t>(options_.read_size, end - position));
+      if (segments_->Read(position, buffer) != buffer.size()) {
+        throw Error(ErrorCode::kSystem, segments_->DescribePosition(position) + " changed during recovery");
+      }
+      segments_->Write(position, buffer);
     }
-    segments_->Write(position, buffer);
   }
   segments_->Sync();
+  SetRepairPositions({});
+}
+
+void LogStore::SetRepairPositions(RangeSet positions) {
+  Promise promise = promise_;
+  promise.repair_positions = std::move(positions);
+  StorePromise(promise);
+}
+
+void LogStore::Overwrite(uint64_t begin, uint64_t end, const std::function<void()>& write) {
+  SetRepairPositions({begin, std::min(end, commit_point_.position)});
+  write();
+  segments_->Sync();
+  SetRepairPositions({});
 }
 
 LogSummary LogStore::GetSummary() const {
   LogHistory history = GetHistory();
   const CommitPoint commit = history.RemoveEmptyEpochs(commit_point_);
-  return {std::move(history), commit, promise_.epoch, promise_.lock_identity == lock_->GetIdentity()};
+  return {std::move(history), commit, promise_.epoch, promise_.lock_identity == identity_,
+          promise_.master_identity};
 }
 
-void LogStore::SetPromise(uint64_t epoch, Incarnation master_incarnation) {
-  if (promise_.epoch == epoch && promise_.master_incarnation == master_incarnation) return;
-  promise_.epoch = epoch;
-  promise_.master_incarnation = master_incarnation;
-  directory_.WritePromise(promise_);
+void LogStore::SetPromise(uint64_t epoch, Incarnation master_incarnation, uint64_t master_identity) {
+  StorePromise({options_.job_id, epoch, master_incarnation, promise_.lock_identity,
+                master_identity == promise_.master_identity ? master_identity : 0});
 }
 
-void LogStore::SetTrusted(bool is_trusted) {
-  const uint64_t lock_identity = is_trusted ? lock_->GetIdentity() : 0;
-  if (std::exchange(promise_.lock_identity, lock_identity) != lock_identity)
-    directory_.WritePromise(promise_);
+void LogStore::SetTrusted(bool is_trusted, uint64_t master_identity) {
+  StorePromise({options_.job_id, promise_.epoch, promise_.master_incarnation, is_trusted ? identity_ : 0,
+                master_identity});
+}
+
+void LogStore::StorePromise(const Promise& promise) {
+  if (promise == promise_) return;
+  directory_.WritePromise(promise);
+  promise_ = promise;
 }
 
 void LogStore::Drain() {
@@ -160,8 +183,8 @@ void LogStore::Repair(uint64_t position, const SharedBytes& records) {
                 "the peer sent invalid records for position " + std::to_string(position));
   }
   const uint64_t max_size = is_at_end ? records.size() : state_.end_position - position;
-  segments_->Write(position, records.view().first(std::min<uint64_t>(records.size(), max_size)));
-  segments_->Sync();
+  const ByteView bytes = records.view().first(std::min<uint64_t>(records.size(), max_size));
+  Overwrite(position, position + bytes.size(), [&] { segments_->Write(position, bytes); });
   if (!is_at_end) return;
   ReplayTail();
   if (state_.end_position > position + records.size()) RewriteTail();
@@ -177,12 +200,13 @@ bool LogStore::DropDamage(uint64_t position) {
     RemoveCheckpoint();
   }
   constexpr uint64_t kGapSize = uint64_t{1} << 20;
-  for (uint64_t chained_hash = kAnyHash; position < scanner.position();) {
-    const uint64_t remaining_size = scanner.position() - position;
-    const Bytes zeros((remaining_size >= 2 * kGapSize ? kGapSize : remaining_size) - kRecordHeaderSize);
-    WriteRecord(*segments_, RecordType::kGap, zeros, position, chained_hash);
-  }
-  segments_->Sync();
+  Overwrite(position, scanner.position(), [&] {
+    for (uint64_t chained_hash = kAnyHash; position < scanner.position();) {
+      const uint64_t remaining_size = scanner.position() - position;
+      const Bytes zeros((remaining_size >= 2 * kGapSize ? kGapSize : remaining_size) - kRecordHeaderSize);
+      WriteRecord(*segments_, RecordType::kGap, zeros, position, chained_hash);
+    }
+  });
   if (is_at_end) {
     ReplayTail();
     RewriteTail();

@@ -43,6 +43,7 @@ class LogStore {
 
   const LogOptions& options() const { return options_; }
   const LogDirectory& directory() const { return directory_; }
+  uint64_t identity() const { return identity_; }  // Differs for a copy of the directory.
   const LogState& state() const { return state_; }
   const Promise& promise() const { return promise_; }
   const CommitPoint& commit_point() const { return commit_point_; }
@@ -55,8 +56,8 @@ class LogStore {
   LogSummary GetSummary() const;
 
   // Blocking.
-  void SetPromise(uint64_t epoch, Incarnation master_incarnation);
-  void SetTrusted(bool is_trusted);
+  void SetPromise(uint64_t epoch, Incarnation master_incarnation, uint64_t master_identity);
+  void SetTrusted(bool is_trusted, uint64_t master_identity = 0);
   // Waits until everything appended is synced.
   void Drain();
   // Discards everything after `position`, a torn tail included. Must precede the first Append.
@@ -95,6 +96,10 @@ class LogStore {
   void Load();
   void ReplayTail();
   void RewriteTail();
+  void SetRepairPositions(RangeSet positions);
+  // Calls `write` and syncs, such that recovery writes [begin, end) again if either fails.
+  void Overwrite(uint64_t begin, uint64_t end, const std::function<void()>& write);
+  void StorePromise(const Promise& promise);
   void RemoveCheckpoint();
   void AddChunk(SharedBytes body);
   void StartWrite();
@@ -108,6 +113,7 @@ class LogStore {
   Callbacks callbacks_;
   LogDirectory directory_;
   std::unique_ptr<File> lock_;
+  uint64_t identity_;
   std::unique_ptr<File> commit_file_;
   // Belongs to the commit queue while is_writing_.
   std::optional<SegmentedStorage> segments_;

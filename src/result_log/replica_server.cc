@@ -36,13 +36,10 @@ ReplicaServer::ReplicaServer(EventLoop& loop, const ProcessContext& context)
   RunTimer();
 }
 
-ReplicaServer::~ReplicaServer() {
-  loop_.CancelTimer(timer_);
-  executor_.Stop();
-}
+ReplicaServer::~ReplicaServer() { executor_.Stop(); }
 
 void ReplicaServer::RunTimer() {
-  timer_ = loop_.StartTimer(1s, [this] { RunTimer(); });
+  timer_.Start(1s, [this] { RunTimer(); });
   replica_.HandleTimer();
 }
 

@@ -3,6 +3,7 @@
 #include "result_log/log_replica.h"
 #include "result_log/thread_executor.h"
 #include "transport/listener.h"
+#include "transport/timer.h"
 
 namespace metacomm {
 
@@ -28,7 +29,7 @@ class ReplicaServer {
   LogReplica replica_;
   Listener listener_;
   uint64_t next_connection_id_ = 0;
-  EventLoop::TimerId timer_;
+  Timer timer_{loop_};
   // Deferred callbacks may outlive this object, and hold it weakly.
   std::shared_ptr<bool> is_flush_deferred_ = std::make_shared<bool>(false);
 };

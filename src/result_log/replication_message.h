@@ -9,7 +9,7 @@ namespace metacomm {
 
 struct ReplicationMessage {
   enum class Kind : uint8_t {
-    kPromiseRequest = 1,   // Master. `value` is its incarnation.
+    kPromiseRequest = 1,   // Master. `value` is its incarnation, and `position` its disk's identity.
     kPromise = 2,          // Replica. `summary` describes its disk before this promise.
     kRejection = 3,        // Replica. `value` is the higher epoch that it has promised.
     kProbe = 4,            // Master. `value` is a serial number.

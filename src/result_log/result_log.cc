@@ -6,6 +6,7 @@
 #include "result_log/log_master.h"
 #include "result_log/thread_executor.h"
 #include "transport/connection.h"
+#include "transport/timer.h"
 
 namespace metacomm {
 namespace {
@@ -47,7 +48,7 @@ class ThreadedLog : private LogResources, public LogMaster {
 
   ~ThreadedLog() override {
     *is_alive = false;
-    loop_.CancelTimer(timer_);
+
     Close();
     for (const Link& link : links_) {
       if (link.connection) link.connection->Flush();
@@ -65,7 +66,7 @@ class ThreadedLog : private LogResources, public LogMaster {
   };
 
   void RunTimer() {
-    timer_ = loop_.StartTimer(kTimerInterval, [this] { RunTimer(); });
+    timer_.Start(kTimerInterval, [this] { RunTimer(); });
     for (size_t index = 0; index < links_.size(); ++index) {
       Link& link = links_[index];
       if (!link.connection) {
@@ -115,7 +116,7 @@ class ThreadedLog : private LogResources, public LogMaster {
   EventLoop& loop_;
   Credentials credentials_;
   std::vector<Link> links_;
-  EventLoop::TimerId timer_;
+  Timer timer_{loop_};
   int64_t wait_timer_count_ = 0;
 };
 

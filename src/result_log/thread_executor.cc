@@ -1,17 +1,12 @@
 #include "result_log/thread_executor.h"
 
-#include <csignal>
+#include "transport/background_thread.h"
 
 namespace metacomm {
 
 ThreadExecutor::ThreadExecutor(EventLoop& loop) : loop_(loop) {
-  // The threads inherit a full signal mask, so that they never run the program's signal handlers.
-  sigset_t all_signals;
-  sigset_t previous_signals;
-  sigfillset(&all_signals);
-  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-  for (Worker& worker : workers_) worker.thread = std::thread([this, &worker] { RunTasks(worker); });
-  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  for (Worker& worker : workers_)
+    worker.thread = StartBackgroundThread([this, &worker] { RunTasks(worker); });
 }
 
 void ThreadExecutor::Submit(Queue queue, std::function<void()> task, Completion completion) {
