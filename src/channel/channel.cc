@@ -50,7 +50,7 @@ struct Channel::State {
 };
 
 Channel::Channel(Incarnation local, Incarnation peer, ChannelOptions options)
-    : state_(new State{local, peer, StreamSender(options), StreamReceiver(options.window_size)}) {}
+    : state_(new State{local, peer, StreamSender(options), StreamReceiver(options)}) {}
 Channel::Channel(Channel&&) noexcept = default;
 Channel& Channel::operator=(Channel&&) noexcept = default;
 Channel::~Channel() = default;

@@ -15,9 +15,9 @@ namespace metacomm {
 
 struct ChannelOptions {
   // Bounds both the unacknowledged bytes and the received bytes that Receive has not yet consumed. Both
-  // ends use the same value.
+  // ends use the same options.
   uint32_t window_size = 16 << 20;
-  // A packet is lost once one that was sent this much later has arrived. The channel raises this, up to a
+  // A packet is lost if it has not arrived this long after a later one. The channel raises this, up to a
   // second, to the reordering that it observes. HandlePathChange waives it for the packets then in flight.
   Duration min_reordering = 20ms;
   // Shrinks the window after a loss. Not needed if the owner pulls packets only when its path has room.

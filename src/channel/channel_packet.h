@@ -8,14 +8,17 @@ namespace metacomm {
 
 // The receiver's state. Each acknowledgement is complete, so any of them may be lost.
 struct Acknowledgement {
-  static constexpr size_t kMaxRangeCount = 20;
+  static constexpr size_t kMaxRangeCount = 40;
 
   uint64_t received_offset = 0;  // Every byte before it has arrived.
   uint64_t credit = 0;           // The sender may send this many bytes past received_offset.
   uint64_t latest_timestamp = 0;
-  uint32_t reordering = 0;  // Microseconds by which a packet has recently trailed a later one.
-  RangeSet ranges;          // The lowest kMaxRangeCount ranges that arrived past received_offset.
-  METACOMM_FIELDS(received_offset, credit, latest_timestamp, reordering, ranges)
+  // A packet with a timestamp before latest_timestamp - overdue_lag would have arrived by now, given the
+  // reordering that the receiver has observed. With tolerant_lag this holds for min_reordering too.
+  uint64_t overdue_lag = 0;
+  uint64_t tolerant_lag = 0;
+  RangeSet ranges;  // The lowest kMaxRangeCount ranges that arrived past received_offset.
+  METACOMM_FIELDS(received_offset, credit, latest_timestamp, overdue_lag, tolerant_lag, ranges)
 };
 
 // A part of the byte stream, which fills the rest of the packet. Without bytes it is a probe.

@@ -7,9 +7,35 @@ namespace {
 
 constexpr Duration kReorderingLifetime = 10s;
 // A later packet comes from a stalled path, not from one in use, and says nothing about those that follow.
-constexpr uint64_t kMaxReorderingMicroseconds = 1'000'000;
+constexpr Duration kMaxReordering = 1s;
+constexpr Duration kMinReordering = 20ms;
+constexpr Duration kArrivalResolution = 4ms;
 
 }  // namespace
+
+void StreamReceiver::RecordArrival(uint64_t timestamp, TimePoint now) {
+  last_arrival_time_ = now;
+  if (now >= reordering_expiry_) reordering_ = {};
+  if (timestamp > latest_timestamp_) {
+    latest_timestamp_ = timestamp;
+    if (arrivals_.empty() || now >= arrivals_.back().time + kArrivalResolution) arrivals_.push_back({now});
+    arrivals_.back().timestamp = timestamp;
+    const TimePoint horizon = now - std::max(kMaxReordering, min_reordering_) - kArrivalResolution;
+    while (arrivals_.size() > 1 && arrivals_[1].time <= horizon) arrivals_.pop_front();
+    return;
+  }
+  const auto overtaker = std::ranges::upper_bound(arrivals_, timestamp, {}, &Arrival::timestamp);
+  const Duration reordering = overtaker == arrivals_.end() ? 0s : now - overtaker->time;
+  if (reordering > reordering_ / 2 && reordering <= kMaxReordering) {
+    reordering_ = std::max(reordering_, reordering);
+    reordering_expiry_ = now + kReorderingLifetime;
+  }
+}
+
+uint64_t StreamReceiver::GetTimestampAt(TimePoint time) const {
+  const auto later = std::ranges::upper_bound(arrivals_, time - kArrivalResolution, {}, &Arrival::time);
+  return later == arrivals_.begin() ? 0 : std::prev(later)->timestamp;
+}
 
 void StreamReceiver::HandleSegment(const SegmentHeader& header, SharedBytes bytes, TimePoint now) {
   const uint64_t limit = consumed_offset_ + window_size_;
@@ -18,13 +44,7 @@ void StreamReceiver::HandleSegment(const SegmentHeader& header, SharedBytes byte
                                           " exceeds the credit limit " + std::to_string(limit));
   }
   has_new_segment_ = true;
-  latest_timestamp_ = std::max(latest_timestamp_, header.timestamp);
-  if (now >= reordering_expiry_) reordering_ = 0;
-  const uint64_t reordering = latest_timestamp_ - header.timestamp;
-  if (reordering > reordering_ / 2 && reordering <= kMaxReorderingMicroseconds) {
-    reordering_ = std::max<uint32_t>(reordering_, reordering);
-    reordering_expiry_ = now + kReorderingLifetime;
-  }
+  RecordArrival(header.timestamp, now);
 
   if (header.offset > received_offset_) {
     const RangeSet new_ranges = RangeSet(header.offset, header.offset + bytes.size()).Subtract(early_ranges_);
@@ -72,8 +92,11 @@ bool StreamReceiver::HasAcknowledgement() const {
 Acknowledgement StreamReceiver::TakeAcknowledgement() {
   has_new_segment_ = false;
   announced_limit_ = consumed_offset_ + window_size_;
-  Acknowledgement result{received_offset_, announced_limit_ - received_offset_, latest_timestamp_,
-                         reordering_};
+  const Duration tolerance = std::clamp(reordering_ * 3 / 2, kMinReordering, kMaxReordering);
+  Acknowledgement result{
+      received_offset_, announced_limit_ - received_offset_, latest_timestamp_,
+      latest_timestamp_ - GetTimestampAt(last_arrival_time_ - tolerance),
+      latest_timestamp_ - GetTimestampAt(last_arrival_time_ - std::max(tolerance, min_reordering_))};
   for (const auto& [begin, end] : early_ranges_.ranges()) {
     if (result.ranges.ranges().size() == Acknowledgement::kMaxRangeCount) break;
     result.ranges.Insert(begin, end);

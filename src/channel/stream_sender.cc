@@ -11,8 +11,6 @@ constexpr uint64_t kMinCongestionWindow = 64 << 10;
 constexpr uint64_t kWindowIncreasePerRoundTrip = 64 << 10;
 constexpr Duration kMinProbeInterval = 25ms;
 constexpr Duration kMaxProbeInterval = 250ms;
-constexpr uint64_t kMinReorderingMicroseconds = 20'000;
-constexpr uint64_t kMaxReorderingMicroseconds = 1'000'000;
 
 }  // namespace
 
@@ -20,14 +18,14 @@ StreamSender::StreamSender(const ChannelOptions& options)
     : window_size_(options.window_size),
       min_congestion_window_(options.has_congestion_control ? std::min(kMinCongestionWindow, window_size_)
                                                             : window_size_),
-      min_reordering_(std::chrono::duration_cast<Microseconds>(options.min_reordering).count()),
       credit_limit_(window_size_),
       congestion_window_(std::clamp(kInitialCongestionWindow, min_congestion_window_, window_size_)),
       slow_start_threshold_(window_size_),
       probe_interval_(kMinProbeInterval) {}
 
 uint64_t StreamSender::GetSendLimit() const {
-  return std::min({queue_.end_offset(), credit_limit_, queue_.begin_offset() + congestion_window_});
+  return std::min(
+      {queue_.end_offset(), credit_limit_, queue_.begin_offset() + early_size_ + congestion_window_});
 }
 
 uint64_t StreamSender::GetNextTimestamp(TimePoint now) {
@@ -68,6 +66,8 @@ void StreamSender::HandlePathChange(TimePoint now) {
 void StreamSender::HandleAcknowledgement(const Acknowledgement& acknowledgement, TimePoint now) {
   const uint64_t offset = acknowledgement.received_offset;
   if (offset > next_offset_ || acknowledgement.latest_timestamp > timestamp_ ||
+      std::max(acknowledgement.overdue_lag, acknowledgement.tolerant_lag) >
+          acknowledgement.latest_timestamp ||
       (!acknowledgement.ranges.empty() && acknowledgement.ranges.back() >= next_offset_)) {
     throw Error(ErrorCode::kProtocol, "malformed packet: it acknowledges data that was not sent");
   }
@@ -84,6 +84,7 @@ void StreamSender::HandleAcknowledgement(const Acknowledgement& acknowledgement,
                             : size * kWindowIncreasePerRoundTrip / congestion_window_;
   congestion_window_ = std::min(congestion_window_, window_size_);
   queue_.DiscardUntil(offset);
+  early_size_ = acknowledgement.ranges.size();
   DetectLosses(acknowledgement);
   if (!lost_.empty()) {
     lost_.Erase(0, offset);
@@ -92,35 +93,29 @@ void StreamSender::HandleAcknowledgement(const Acknowledgement& acknowledgement,
 }
 
 void StreamSender::DetectLosses(const Acknowledgement& acknowledgement) {
-  const RangeSet& ranges = acknowledgement.ranges;
-  const uint64_t observed_reordering = std::clamp(uint64_t{acknowledgement.reordering} * 3 / 2,
-                                                  kMinReorderingMicroseconds, kMaxReorderingMicroseconds);
-  // A full list of ranges says nothing about the bytes past it.
-  const uint64_t described_end =
-      ranges.ranges().size() < Acknowledgement::kMaxRangeCount ? UINT64_MAX : ranges.back() + 1;
-  while (!transmissions_.empty()) {
-    const Transmission transmission = transmissions_.front();
-    const bool is_received = transmission.end <= acknowledgement.received_offset;
-    const uint64_t reordering = transmission.timestamp <= path_change_timestamp_
-                                    ? observed_reordering
-                                    : std::max(observed_reordering, min_reordering_);
-    if (!is_received && transmission.timestamp + reordering > acknowledged_timestamp_) return;
-    transmissions_.pop_front();
-    if (is_received) continue;
-    if (transmission.end > described_end) {
-      transmissions_.push_back({std::max(transmission.begin, described_end), transmission.end, timestamp_});
-    }
-    const uint64_t begin = std::max(transmission.begin, acknowledgement.received_offset);
-    const uint64_t end = std::min(transmission.end, described_end);
-    const RangeSet missing = begin < end ? RangeSet(begin, end).Subtract(ranges) : RangeSet();
-    if (missing.empty()) continue;
-    lost_.Insert(missing);
-    if (transmission.timestamp > recovery_timestamp_) {
-      recovery_timestamp_ = timestamp_;
-      congestion_window_ = std::max(congestion_window_ * 7 / 10, min_congestion_window_);
-      slow_start_threshold_ = congestion_window_;
-    }
+  for (; !transmissions_.empty(); transmissions_.pop_front()) {
+    const Transmission& transmission = transmissions_.front();
+    if (transmission.end <= acknowledgement.received_offset) continue;
+    const uint64_t lag = transmission.timestamp <= path_change_timestamp_ ? acknowledgement.overdue_lag
+                                                                          : acknowledgement.tolerant_lag;
+    if (transmission.timestamp + lag >= acknowledgement.latest_timestamp) break;
+    overdue_.Insert(transmission.begin, transmission.end);
   }
+  if (overdue_.empty()) return;
+
+  // A full list of ranges says nothing about the bytes past it.
+  const RangeSet& ranges = acknowledgement.ranges;
+  const uint64_t described_end =
+      ranges.ranges().size() < Acknowledgement::kMaxRangeCount ? next_offset_ : ranges.back() + 1;
+  const RangeSet missing =
+      overdue_.Intersect({acknowledgement.received_offset, described_end}).Subtract(ranges);
+  overdue_.Erase(0, described_end);
+  if (missing.empty()) return;
+  lost_.Insert(missing);
+  if (missing.back() < recovery_offset_) return;
+  recovery_offset_ = next_offset_;
+  congestion_window_ = std::max(congestion_window_ * 7 / 10, min_congestion_window_);
+  slow_start_threshold_ = congestion_window_;
 }
 
 }  // namespace metacomm

@@ -42,15 +42,16 @@ class StreamSender {
 
   const uint64_t window_size_;
   const uint64_t min_congestion_window_;
-  const uint64_t min_reordering_;  // Microseconds, like the timestamps.
   ByteQueue queue_;
   uint64_t next_offset_ = 0;  // The first byte that was never sent.
   uint64_t credit_limit_;
   uint64_t congestion_window_;
   uint64_t slow_start_threshold_;
-  uint64_t recovery_timestamp_ = 0;         // Losses of earlier packets do not shrink the window again.
-  std::deque<Transmission> transmissions_;  // Neither acknowledged nor lost, in order of timestamp.
+  uint64_t recovery_offset_ = 0;            // Losses of earlier bytes do not shrink the window again.
+  std::deque<Transmission> transmissions_;  // Neither acknowledged nor overdue, in order of timestamp.
+  RangeSet overdue_;                        // Lost unless an acknowledgement lists it.
   RangeSet lost_;
+  uint64_t early_size_ = 0;  // Acknowledged past a gap, and so no longer in flight.
   std::optional<TimePoint> clock_origin_;
   uint64_t timestamp_ = 0;
   uint64_t path_change_timestamp_ = 0;

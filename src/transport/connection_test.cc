@@ -1,0 +1,157 @@
+#include "transport/connection.h"
+
+#include <gmock/gmock.h>
+#include <netinet/in.h>
+
+#include <random>
+
+#include "transport/listener.h"
+#include "transport/run_until_test.h"
+#include "transport/socket.h"
+
+namespace metacomm {
+namespace {
+
+using testing::HasSubstr;
+
+const Credentials kCredentials{7, "secret", {ClientRole::kWorker, 0, 3, 5, "node"}};
+
+class ConnectionTest : public testing::Test {
+ protected:
+  struct End {
+    Connection::Handlers MakeHandlers() {
+      return {.on_frame = [this](FrameType, SharedBytes frame) { frames.push_back(std::move(frame)); },
+              .on_closed = [this](const Error& cause) { error = cause; },
+              .on_writable = [this] { ++writable_count; }};
+    }
+
+    std::unique_ptr<Connection> connection;
+    std::vector<SharedBytes> frames;
+    std::optional<Error> error;
+    int writable_count = 0;
+  };
+
+  void StartDial(const Credentials& credentials = kCredentials, const std::string& host = "127.0.0.1") {
+    client_.connection = Dial(loop_, {host, port_}, credentials, client_.MakeHandlers());
+  }
+
+  void Connect() {
+    StartDial();
+    ASSERT_TRUE(RunUntil(loop_, [&] { return client_.connection->IsOpen(); }));
+  }
+
+  std::unique_ptr<Listener> Listen(uint16_t port) {
+    return std::make_unique<Listener>(loop_, SocketAddress{"127.0.0.1", port}, kCredentials,
+                                      [this](auto connection) {
+                                        connection->SetHandlers(server_.MakeHandlers());
+                                        server_.connection = std::move(connection);
+                                      });
+  }
+
+  EventLoop loop_;
+  End client_;
+  End server_;
+  std::unique_ptr<Listener> listener_ = Listen(0);
+  const uint16_t port_ = listener_->GetPort();
+};
+
+TEST_F(ConnectionTest, CarriesFramesOfEverySizeInOrderFromBeforeTheHandshake) {
+  StartDial(kCredentials, "localhost");
+  std::mt19937 random(1);
+  std::vector<Bytes> expected;
+  for (int count = 0; count < 600; ++count) {
+    Bytes& frame = expected.emplace_back(random() % (1 << random() % 22));
+    for (size_t index = 0; index < frame.size(); index += 31) frame[index] = random();
+    const size_t header_size = std::min<size_t>(frame.size(), random() % 100);
+    client_.connection->Send(FrameType::kEnsemble, ByteView(frame).first(header_size),
+                             SharedBytes::Copy(ByteView(frame).subspan(header_size)));
+  }
+  ASSERT_TRUE(RunUntil(loop_, [&] { return server_.frames.size() == expected.size(); }));
+  for (size_t index = 0; index < expected.size(); ++index) {
+    ASSERT_TRUE(std::ranges::equal(server_.frames[index].view(), expected[index])) << index;
+  }
+  EXPECT_EQ(client_.writable_count, 1);
+  EXPECT_EQ(server_.connection->GetPeer().rank, 3U);
+}
+
+TEST_F(ConnectionTest, DeliversFlushedFramesBeforeTheClose) {
+  Connect();
+  client_.connection->Send(FrameType::kEnsemble, AsBytes("last"));
+  client_.connection->Flush();
+  client_.connection.reset();
+  // Writing to the closed peer must not raise SIGPIPE.
+  for (int count = 0; count < 3; ++count) {
+    server_.connection->Send(FrameType::kHeartbeat, {});
+    server_.connection->Flush();
+  }
+  ASSERT_TRUE(RunUntil(loop_, [&] { return server_.error.has_value(); }));
+  EXPECT_EQ(server_.error->code(), ErrorCode::kSystem);
+  EXPECT_EQ(server_.frames.size(), 1U);
+}
+
+TEST_F(ConnectionTest, ReportsAWrongSecret) {
+  StartDial({7, "other", kCredentials.identity});
+  ASSERT_TRUE(RunUntil(loop_, [&] { return client_.error.has_value(); }));
+  EXPECT_EQ(client_.error->code(), ErrorCode::kProtocol);
+  EXPECT_THAT(client_.error->what(), HasSubstr("wrong job secret"));
+  EXPECT_FALSE(server_.connection);
+}
+
+TEST_F(ConnectionTest, DropsAStrangerAndKeepsServing) {
+  const FileDescriptor stranger(socket(AF_INET, SOCK_STREAM, 0));
+  const sockaddr_in address{AF_INET, htons(port_), {htonl(INADDR_LOOPBACK)}};
+  ASSERT_EQ(connect(stranger.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
+  // A header that announces one byte more than a handshake may have.
+  const FrameHeader header = EncodeFrameHeader(FrameType::kHandshake, kMaxHandshakeSize + 1);
+  ASSERT_EQ(write(stranger.get(), header.data(), header.size()), 5);
+  char byte = 0;
+  EXPECT_TRUE(RunUntil(loop_, [&] { return recv(stranger.get(), &byte, 1, MSG_DONTWAIT) == 0; }, 5s));
+  Connect();
+}
+
+TEST_F(ConnectionTest, ClosesOnAProtocolErrorFromTheHandler) {
+  Connect();
+  Connection::Handlers handlers = server_.MakeHandlers();
+  handlers.on_frame = [](FrameType, const SharedBytes& frame) { Deserialize<ClientIdentity>(frame); };
+  server_.connection->SetHandlers(handlers);
+  client_.connection->Send(FrameType::kEnsemble, {});
+  ASSERT_TRUE(RunUntil(loop_, [&] { return client_.error.has_value(); }));
+  EXPECT_EQ(server_.error->code(), ErrorCode::kProtocol);
+}
+
+TEST_F(ConnectionTest, CanBeDestroyedInsideItsHandler) {
+  Connect();
+  server_.connection->SetHandlers({.on_frame = [this](FrameType, const SharedBytes& frame) {
+    server_.connection->Send(FrameType::kHeartbeat, {});
+    server_.connection.reset();
+    server_.frames.push_back(frame);
+  }});
+  for (int count = 0; count < 3; ++count) client_.connection->Send(FrameType::kHeartbeat, {});
+  ASSERT_TRUE(RunUntil(loop_, [&] { return client_.error.has_value(); }));
+  EXPECT_EQ(server_.frames.size(), 1U);
+}
+
+TEST_F(ConnectionTest, ReportsAPortInUseAndRebindsAfterARestart) {
+  Connect();
+  EXPECT_THAT([&] { Listen(port_); }, testing::ThrowsMessage<Error>(
+                                          HasSubstr("cannot listen on 127.0.0.1:" + std::to_string(port_))));
+  server_.connection.reset();
+  listener_.reset();
+  listener_ = Listen(port_);
+  Connect();
+}
+
+TEST_F(ConnectionTest, ReportsARefusedDial) {
+  listener_.reset();
+  StartDial();
+  ASSERT_TRUE(RunUntil(loop_, [&] { return client_.error.has_value(); }));
+  EXPECT_EQ(client_.error->code(), ErrorCode::kSystem);
+  EXPECT_THAT(client_.error->what(), HasSubstr("Connection refused"));
+}
+
+TEST(FrameTest, RefusesAnOversizedFrame) {
+  EXPECT_THROW(EncodeFrameHeader(FrameType::kEnsemble, kMaxFrameSize + 1), Error);
+}
+
+}  // namespace
+}  // namespace metacomm

@@ -1,0 +1,66 @@
+#include "transport/shm_ring.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "transport/gather.h"
+
+namespace metacomm {
+namespace {
+
+constexpr uint32_t kLineSize = RingMemory::kLineSize;
+constexpr uint32_t kCapacity = RingMemory::kCapacity;
+constexpr uint32_t kPrefixSize = sizeof(uint32_t);
+// A long message is cut into records, so that the reader copies one while the writer copies the next.
+constexpr uint32_t kMaxRecordSize = 32 << 10;
+// The reader publishes its position in steps of at least this size, to keep that cache line quiet.
+constexpr uint32_t kReleaseStep = kCapacity / 16;
+// The two lines past the last record belong to the writer, which clears their size words.
+constexpr uint32_t kReservedSize = 2 * kLineSize;
+
+uint32_t GetPaddedSize(size_t size) { return (kPrefixSize + size + kLineSize - 1) & ~(kLineSize - 1); }
+
+}  // namespace
+
+uint32_t RingWriter::GetFreeSize() const { return kCapacity - kReservedSize - (position_ - read_position_); }
+
+bool RingWriter::HasSpace() {
+  if (GetFreeSize() < kMaxRecordSize) read_position_ = memory_.read_position.load(std::memory_order_acquire);
+  return GetFreeSize() >= kMaxRecordSize;
+}
+
+size_t RingWriter::WriteRecord(std::span<const ByteView> pieces, size_t skipped_size, size_t size) {
+  if (!HasSpace()) return 0;
+  size = std::min<size_t>(size, std::min(kMaxRecordSize, kCapacity - position_ % kCapacity) - kPrefixSize);
+  const uint32_t next_position = position_ + GetPaddedSize(size);
+  // The reader must find no stale size after this record.
+  if (next_position != cleared_position_)
+    memory_.GetRecordSize(next_position).store(0, std::memory_order_relaxed);
+
+  GatherPieces(pieces, skipped_size, {memory_.GetRecordData(position_), size});
+  memory_.GetRecordSize(position_).store(size, std::memory_order_release);
+
+  // Clearing ahead takes that cache miss off the path of the next short message.
+  position_ = next_position;
+  cleared_position_ = position_ + kLineSize;
+  memory_.GetRecordSize(cleared_position_).store(0, std::memory_order_relaxed);
+  return size;
+}
+
+ByteView RingReader::PeekRecord() const {
+  const uint32_t size = memory_.GetRecordSize(position_).load(std::memory_order_relaxed);
+  if (size > kCapacity - position_ % kCapacity - kPrefixSize) {
+    throw Error(ErrorCode::kProtocol, "malformed shared-memory record of " + std::to_string(size) + " bytes");
+  }
+  return {memory_.GetRecordData(position_), size};
+}
+
+bool RingReader::ReleaseRecord(size_t size) {
+  position_ += GetPaddedSize(size);
+  if (position_ - published_position_ < kReleaseStep) return false;
+  published_position_ = position_;
+  memory_.read_position.store(position_, std::memory_order_release);
+  return true;
+}
+
+}  // namespace metacomm
