@@ -63,8 +63,6 @@ def get_remote_rate(record: RunRecord) -> float:
 
 @dataclass(frozen=True)
 class LinkBoundScenario:
-    """Remote workers offer several times what their links carry; the master's site runs 2 s units."""
-
     workload: Workload
     peer_ratio_goal: float | None = None
     share_goal: float | None = None
@@ -74,6 +72,7 @@ class LinkBoundScenario:
         return Job(self.workload, sites, links, expected_seconds=90).scale_length(options.scale)
 
     def run_scenario(self, options: Options) -> Iterator[Figure]:
+        """Remote workers offer several times what their links carry; the master's site runs 2 s units."""
         job = self.make_job(options)
         properties = describe_workload(job, options)
         record = run_metacomm(job, options)
@@ -94,11 +93,11 @@ class LinkBoundScenario:
         yield from report_resources(record)
         level = 0 if not is_compressible else 9 if self.workload.kind in ("depth", "mixed") else 3
         candidates = [
-            PeerSettings("tcp", 2, 2, zstd_level=level),
             PeerSettings("tcp", 1, 1, zstd_level=level),
+            PeerSettings("tcp", 1, 2, zstd_level=level),
             PeerSettings("tcp", 1, 3, zstd_level=level),
-            PeerSettings("mpi", 2, 2, zstd_level=level),
             PeerSettings("mpi", 1, 1, zstd_level=level),
+            PeerSettings("mpi", 1, 2, zstd_level=level),
             PeerSettings("dask", 2, 3, zstd_level=level),
             PeerSettings("dask", 2, 2, 4, level),
             PeerSettings("workqueue", 2, 2, 4, level),
@@ -157,13 +156,13 @@ def run_heavy_tail(options: Options) -> Iterator[Figure]:
 
 def run_dispatch(options: Options) -> Iterator[Figure]:
     """One site, 24 workers, empty units with 8-byte results."""
-    job = Job(Workload("random", 60_000_000), (Site("x86", 24),), None, 30).scale_length(options.scale)
+    job = Job(Workload("random", 200_000_000), (Site("x86", 24),), None, 30).scale_length(options.scale)
     record = run_metacomm(job, options)
     yield from report_rates(record)
     yield Figure("durable units per second", record.rate, "results/s", minimum=2e6)
     yield from report_resources(record)
     if "tcp" in options.peers:
-        unbatched_rate = run_peer(job.scale_length(0.03), PeerSettings("tcp", 4), options).rate
+        unbatched_rate = run_peer(job.scale_length(0.01), PeerSettings("tcp", 4), options).rate
         yield Figure("tcp without batching (prefetch 4)", unbatched_rate, "results/s")
         yield Figure("ratio to tcp without batching", record.rate / unbatched_rate, "x", minimum=10)
     candidates = [PeerSettings(peer, 4, 4, 1024) for peer in ("tcp", "mpi")]
@@ -193,7 +192,10 @@ def run_gateway_throughput(options: Options) -> Iterator[Figure]:
     """300 remote workers behind one gateway, then two; unshaped links, compressible results, no disk."""
     rates = []
     for gateway_count in (1, 2):
-        sites = (Site("x86", 0), Site("legacy", 300, gateway_count=gateway_count))
+        sites = (
+            Site("x86", 0, gateway_count=gateway_count),
+            Site("legacy", 300, gateway_count=gateway_count),
+        )
         job = Job(Workload("noisy", 400_000 * gateway_count), sites, None, 40, is_output_in_memory=True)
         record = run_metacomm(job.scale_length(options.scale), options)
         rates.append(record.rate * 20_000 * 8 / 1e9)
