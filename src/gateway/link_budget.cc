@@ -84,6 +84,7 @@ std::optional<LinkUsage> LinkBudget::TakeUsage(uint16_t detour_user_count, TimeP
   usage_.is_backlogged = is_backlogged;
   usage_.is_saturated = IsSaturated(now);
   usage_.detour_user_count = detour_user_count;
+  usage_.capacity = controller_.is_capacity_measured() ? static_cast<uint64_t>(controller_.capacity()) : 0;
   usage_.episode = episode;
   const LinkUsage report = usage_;
   usage_.sent_size = usage_.spare_size = 0;
@@ -107,6 +108,7 @@ void LinkBudget::HandleUsage(uint16_t gateway_index, const LinkUsage& usage, Tim
   sibling.reported_at = now;
   sibling.meter.AddBytes(usage.sent_size, now);
   regular_meter_.AddBytes(usage.sent_size - usage.spare_size, now);
+  if (usage.capacity > 0) controller_.AdoptCapacity(static_cast<double>(usage.capacity));
   controller_.RecordSent(usage.sent_size, now);
   controller_.AdoptEpisode(usage.episode, now);
   if (usage.is_backlogged || usage.sent_size > 2 * kMinPacketSize) last_use_ = now;

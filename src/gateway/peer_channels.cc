@@ -5,7 +5,7 @@ namespace {
 
 // Covers 1 Gb/s with a round trip of 250 ms.
 constexpr uint32_t kWindowSize = 32 << 20;
-constexpr Duration kBulkAcknowledgementInterval = 20ms;
+constexpr Duration kBulkAcknowledgementInterval = 50ms;
 constexpr size_t kBulkAcknowledgementSize = 256 << 10;
 
 }  // namespace

@@ -1,6 +1,8 @@
 #include "gateway/rate_controller.h"
 
 #include <algorithm>
+#include <cmath>
+#include <utility>
 
 namespace metacomm {
 namespace {
@@ -63,11 +65,12 @@ void RateController::HandleEcho(const ProbeEcho& echo, TimePoint now) {
   Probe sample = pending_probes_.front();
   pending_probes_.pop_front();
   sample.delay = echo.receive_time - echo.send_time;
-  if (round_trip_time_ == 0s) {
+  if (round_trip_time_ == 0s && !is_capacity_measured_) {
     // The first estimate is a window of 256 KB, so that a short link needs no ramp.
     capacity_ = std::max(capacity_, 256e3 / ToSeconds(std::max<Duration>(now - send_time, 5ms)));
-    episode_end_ = std::max(episode_end_, now);
   }
+  // The first base delay may include a queue.
+  if (delay_minima_.empty()) drain_time_ = now + 1s;
   round_trip_time_ = std::max<Duration>(now - send_time, 1us);
   UpdateBaseDelay(sample.delay, now);
 
@@ -116,10 +119,14 @@ void RateController::UpdateCapacity(double queue_delay, TimePoint now) {
     const Duration span = (end.send_time + end.delay) - (begin.send_time + begin.delay);
     if (span >= 100ms) {
       const double rate = static_cast<double>(end.sent_size - begin.sent_size) / ToSeconds(span);
-      // A delay on a link that the site hardly uses is foreign, and says nothing about the capacity.
-      const bool is_in_use = static_cast<double>(end.sent_size - begin.sent_size) >
-                             0.5 * kMinRateFactor * capacity_ * ToSeconds(end.send_time - begin.send_time);
-      if (is_in_use || queue_delay > 4 * kTargetSeconds) capacity_ = std::clamp(rate, kMinCapacity, kMaxRate);
+      // Too high an estimate holds the queue above the target. Below it, a low rate may come from an idle
+      // moment between two probes.
+      if (rate > capacity_ || queue_delay > kTargetSeconds) {
+        // Small differences are mostly noise, which a long round trip would amplify.
+        const double weight = std::abs(rate - capacity_) < 0.05 * capacity_ ? 0.25 : 1;
+        capacity_ = std::clamp(capacity_ + weight * (rate - capacity_), kMinCapacity, kMaxRate);
+        is_capacity_measured_ = true;
+      }
       growth_round_start_ = now;
       return;
     }
@@ -180,7 +187,7 @@ void RateController::ScheduleDrain(double queue_delay, TimePoint now) {
   if (episode_mode_ != RateMode::kTracking && base_delay_ < base_before_episode_ - 5ms) {
     StartEpisode(RateMode::kDraining, std::clamp(2 * episode_duration_, kMinDrainDuration, kMaxDrainDuration),
                  now);
-  } else if (now > episode_end_ + kDrainInterval) {
+  } else if (now > drain_time_) {
     StartEpisode(RateMode::kDraining, kMinDrainDuration, now);
   }
 }
@@ -196,10 +203,18 @@ void RateController::AdoptEpisode(const RateEpisode& episode, TimePoint now) {
   episode_duration_ = std::clamp<Duration>(episode.remaining, 0s, kCompetitionDuration);
   episode_end_ = now + episode_duration_;
   base_before_episode_ = base_delay_;
+  // An episode that is over was only heard of, for example after a restart.
+  if (episode.mode != RateMode::kTracking) drain_time_ = episode_end_ + kDrainInterval;
   if (episode.mode == RateMode::kCompeting) {
     foreign_delay_expiry_ = episode_end_ + 5s + 4 * round_trip_time_;
     if (excess_start_) capacity_ = capacity_before_excess_;
   }
+}
+
+void RateController::AdoptCapacity(double capacity) {
+  if (std::exchange(is_capacity_measured_, true)) return;
+  capacity_ = std::clamp(capacity, kMinCapacity, kMaxRate);
+  growth_gain_ = 0;
 }
 
 RateEpisode RateController::GetEpisode(TimePoint now) const {

@@ -27,11 +27,15 @@ class RateController {
   // Joins an episode that another gateway of the site has started.
   void AdoptEpisode(const RateEpisode& episode, TimePoint now);
 
+  // Takes another gateway's measurement, unless this one has its own.
+  void AdoptCapacity(double capacity);
+
   double GetRate(TimePoint now) const;
   RateMode GetMode(TimePoint now) const { return now < episode_end_ ? episode_mode_ : RateMode::kTracking; }
   // The interval between probes while the link is in use.
   Duration GetProbeInterval() const;
   double capacity() const { return capacity_; }
+  bool is_capacity_measured() const { return is_capacity_measured_; }
 
  private:
   struct Probe {
@@ -61,6 +65,7 @@ class RateController {
   Duration round_trip_time_{};  // Of the latest sample; zero before the first.
 
   double capacity_ = 1.25e6;
+  bool is_capacity_measured_ = false;
   double growth_gain_ = 0.5;
   TimePoint growth_round_start_;
 
@@ -78,6 +83,7 @@ class RateController {
   TimePoint episode_end_;
   Duration episode_duration_{};
   Duration base_before_episode_{};
+  TimePoint drain_time_;
 };
 
 }  // namespace metacomm

@@ -105,7 +105,9 @@ void RouterCore::HandleSessionOpened(GatewayId id, Incarnation incarnation, Dura
   neighbor.monitor.emplace(id.site == own_id_.site, round_trip_time, now);
   neighbor.session_incarnation = incarnation;
   SetLinkState(neighbor, true, now);
-  for (Gateway* peer : neighbor.routed_peers) peer->channels->HandlePathChange(now);
+  ForEachGateway([&](Gateway& peer) {
+    if (peer.route.next_hop == id) peer.channels->HandlePathChange(now);
+  });
 }
 
 void RouterCore::HandleSessionClosed(GatewayId id, TimePoint now) {
@@ -155,10 +157,6 @@ void RouterCore::SelectProbedGateway(Site& site) {
 }
 
 void RouterCore::ApplyRoutes(TimePoint now) {
-  ForEachGateway([](Gateway& gateway) {
-    gateway.routed_peers.clear();
-    gateway.spare_peers.clear();
-  });
   std::vector<GatewayId> new_sessions;
   std::vector<GatewayId> reachability_changes;
   ForEachGateway([&](Gateway& peer) {
@@ -172,11 +170,8 @@ void RouterCore::ApplyRoutes(TimePoint now) {
     if (route.next_hop.has_value() != peer.route.next_hop.has_value())
       reachability_changes.push_back(peer.id);
     peer.route = route;
-    if (route.next_hop) GetGateway(*route.next_hop).routed_peers.push_back(&peer);
-    if (route.next_hop != peer.id || peer.id.site == own_id_.site) return;
-    for (const GatewayId relay : routing_table_.FindDetours(peer.id))
-      GetGateway(relay).spare_peers.push_back(&peer);
   });
+  ListSources();
   for (const GatewayId peer : new_sessions) NotifyServices(&Router::Handlers::on_session, peer);
   for (const GatewayId peer : reachability_changes)
     NotifyServices(&Router::Handlers::on_reachability_changed, peer);

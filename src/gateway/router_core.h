@@ -58,15 +58,19 @@ class RouterCore {
     bool is_up = false;                           // The session answers.
     std::array<PacketQueue, kLevelCount> queues;  // Ranks' and relayed packets whose next hop it is.
     TimePoint spare_served_at;
-    // The peers whose channels have it as next hop, and those that may use it as a spare detour.
-    std::vector<Gateway*> routed_peers;
-    std::vector<Gateway*> spare_peers;
-    std::array<size_t, kLevelCount> next_source_index{};
+
     std::map<SiteIndex, DetourLease> leases;
 
     RoutingTable::Route route;
     std::optional<PeerChannels> channels;
     bool has_transmitted = false;  // on_writable is due.
+  };
+
+  // Packets that wait for `neighbor`: those of the channel to `peer` or, if that is null, its packet queue.
+  struct Source {
+    Gateway* neighbor;
+    Gateway* peer;
+    uint64_t served_size = 0;  // Raised while the source is idle, so that it saves up nothing.
   };
 
   struct Site {
@@ -75,7 +79,7 @@ class RouterCore {
     DetourOfferer offerer;
     Gateway* probed_gateway = nullptr;  // The neighbor whose echoes feed the rate controller.
     Incarnation probed_incarnation = 0;
-    std::array<size_t, kLevelCount> next_gateway_index{};
+    std::array<std::vector<Source>, kLevelCount> sources;  // In ascending order of served_size.
     TimePoint spare_use_expiry;
     uint64_t sent_size = 0;
     uint64_t received_size = 0;
@@ -105,6 +109,7 @@ class RouterCore {
   void CheckLiveness(TimePoint now);
   void SetLinkState(Gateway& neighbor, bool is_up, TimePoint now);
   void ApplyRoutes(TimePoint now);
+  void ListSources();
   void SelectProbedGateway(Site& site);
 
   void SendFrame(Gateway& neighbor, Lane lane, LinkFrameType type, ByteView header, ByteView payload,
@@ -116,9 +121,9 @@ class RouterCore {
   void SendProbes(Gateway& neighbor, TimePoint now);
   void SendAcknowledgements(Gateway& peer, TimePoint now);
   void SendUsage(SiteIndex site, TimePoint now);
-  void TransmitLevel(SiteIndex site, size_t level, TimePoint now);
+  void TransmitLevel(Site& site, size_t level, TimePoint now);
   // These return whether they sent a packet.
-  bool TransmitToNeighbor(Gateway& neighbor, size_t level, TimePoint now);
+
   bool TransmitQueuedPacket(Gateway& neighbor, size_t level, TimePoint now);
   bool TransmitChannelPacket(Gateway& neighbor, Gateway& peer, size_t level, TimePoint now);
   std::optional<Lane> AcquireLane(Gateway& neighbor, size_t level, size_t size, TimePoint now);

@@ -1,5 +1,5 @@
-// The link scheduler of RouterCore: strict priority between levels; within a level, round robin over the
-// neighbors of a site, and for each neighbor over its packet queue and the channels routed through it.
+// The link scheduler of RouterCore: strict priority between levels; within a level, equal bytes for the
+// channels and the packet queues that use one link.
 #include "gateway/router_core.h"
 
 namespace metacomm {
@@ -50,7 +50,7 @@ TimePoint RouterCore::Transmit(TimePoint now) {
     }
     // The order of the sites rotates, so that kMaxRoundSize starves none.
     for (size_t count = 0; count < sites_.size(); ++count)
-      TransmitLevel((round_count_ + count) % sites_.size(), level, now);
+      TransmitLevel(sites_[(round_count_ + count) % sites_.size()], level, now);
   }
   ++round_count_;
   for (size_t site = 0; site < sites_.size(); ++site) SendUsage(site, now);
@@ -123,33 +123,39 @@ void RouterCore::SendUsage(SiteIndex site_index, TimePoint now) {
   }
 }
 
-void RouterCore::TransmitLevel(SiteIndex site_index, size_t level, TimePoint now) {
-  Site& site = sites_[site_index];
-  const size_t gateway_count = site.gateways.size();
-  const size_t first_index = site.next_gateway_index[level];
-  for (size_t index = first_index, idle_count = 0; idle_count < gateway_count && round_size_ < kMaxRoundSize;
-       ++index) {
-    if (TransmitToNeighbor(site.gateways[index % gateway_count], level, now)) {
-      site.next_gateway_index[level] = (index + 1) % gateway_count;
-      idle_count = 0;
-    } else {
-      ++idle_count;
+void RouterCore::ListSources() {
+  for (Site& site : sites_) site.sources = {};
+  ForEachGateway([&](Gateway& gateway) {
+    for (size_t level = 0; level < kLevelCount && gateway.is_up; ++level) {
+      sites_[gateway.id.site].sources[level].push_back({&gateway, nullptr});
     }
-  }
+    const std::optional<GatewayId> next_hop = gateway.route.next_hop;
+    for (size_t level = 0; level < kSpareLevel && next_hop; ++level) {
+      sites_[next_hop->site].sources[level].push_back({&GetGateway(*next_hop), &gateway});
+    }
+    if (next_hop != gateway.id || gateway.id.site == own_id_.site) return;
+    for (const GatewayId relay : routing_table_.FindDetours(gateway.id)) {
+      sites_[relay.site].sources[kSpareLevel].push_back({&GetGateway(relay), &gateway});
+    }
+  });
 }
 
-bool RouterCore::TransmitToNeighbor(Gateway& neighbor, size_t level, TimePoint now) {
-  if (!neighbor.is_up) return false;
-  const std::vector<Gateway*>& peers = level == kSpareLevel ? neighbor.spare_peers : neighbor.routed_peers;
-  for (size_t count = 0; count <= peers.size(); ++count) {
-    const size_t index = (neighbor.next_source_index[level] + count) % (peers.size() + 1);
-    if (index == peers.size() ? TransmitQueuedPacket(neighbor, level, now)
-                              : TransmitChannelPacket(neighbor, *peers[index], level, now)) {
-      neighbor.next_source_index[level] = index + 1;
-      return true;
+void RouterCore::TransmitLevel(Site& site, size_t level, TimePoint now) {
+  std::vector<Source>& sources = site.sources[level];
+  // The sources before `first` have nothing that can be sent in this call.
+  for (auto first = sources.begin(); first != sources.end() && round_size_ < kMaxRoundSize;) {
+    const size_t previous_round_size = round_size_;
+    if (first->peer != nullptr ? !TransmitChannelPacket(*first->neighbor, *first->peer, level, now)
+                               : !TransmitQueuedPacket(*first->neighbor, level, now)) {
+      ++first;
+      continue;
     }
+    for (auto idle = sources.begin(); idle != first; ++idle) idle->served_size = first->served_size;
+    first->served_size += round_size_ - previous_round_size;
+    std::rotate(
+        first, first + 1,
+        std::ranges::upper_bound(first + 1, sources.end(), first->served_size, {}, &Source::served_size));
   }
-  return false;
 }
 
 // Returns the lane for a packet of `size` bytes, or nothing if it must wait for tokens or for room.
