@@ -53,7 +53,7 @@ def run_false_deaths(options: Options) -> Iterator[Figure]:
     pause: Fault = {"at": "6s", "action": "pause", "duration": "20s"}
     shape: Fault = {"at": "6s", "action": "shape", "site": "legacy"}
     # In 24 s the site computes 14 MB, which at 1 Mb/s is 120 s of backlog; the FIFO can hold all of it.
-    backlog = make_fault_job(60, shape | {"bandwidth": "1Mbit/s", "duration": "120s"})
+    backlog = make_fault_job(85, shape | {"bandwidth": "1Mbit/s", "duration": "120s"})
     jobs = {
         "backlog": replace(backlog, links=Links(queue_milliseconds=120_000), expected_seconds=200),
         "tenfold delay": make_fault_job(40, shape | {"delay": "800ms", "duration": "20s"}),

@@ -40,7 +40,8 @@ void WriteEmulatorConfiguration(const std::string& output_directory, const std::
   std::filesystem::create_directories(directory);
   std::filesystem::permissions(directory, std::filesystem::perms::owner_all);
   std::ofstream file(directory + "/links.json");
-  if (!(file << document.dump(2) << std::endl)) ThrowSystemError("cannot write " + directory + "/links.json");
+  if (!(file << document.dump(2) << '\n' << std::flush))
+    ThrowSystemError("cannot write " + directory + "/links.json");
 }
 
 std::vector<EmulatedLink> ReadEmulatorConfiguration(const std::string& output_directory) {

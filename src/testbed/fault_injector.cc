@@ -180,7 +180,7 @@ class FaultInjector {
     const double elapsed_seconds = ToSeconds(GetMonotonicTime() - start_time_);
     event["version"] = 1;
     event["elapsed_seconds"] = elapsed_seconds;
-    events_ << event.dump(-1, ' ', false, Json::error_handler_t::replace) << std::endl;
+    events_ << event.dump(-1, ' ', false, Json::error_handler_t::replace) << '\n' << std::flush;
     // Erases a progress line that another process has left on the terminal.
     std::printf("%sfault at %.1f s: %s %s\n", isatty(STDOUT_FILENO) != 0 ? "\r\033[K" : "", elapsed_seconds,
                 event["action"].get_ref<const std::string&>().c_str(), description.c_str());
