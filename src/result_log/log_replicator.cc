@@ -20,6 +20,8 @@ LogReplicator::LogReplicator(LogStore& store, Executor& executor, const Replicat
       start_time_(now),
       now_(now),
       previous_epoch_(store.promise().epoch) {
+  // Without its commit file, this disk cannot tell whether it has lost saved records.
+  if (!store.had_commit_point()) store.SetTrusted(false);
   TakeEpoch(std::max(previous_epoch_ + 1, options.minimum_epoch));
 }
 

@@ -60,6 +60,14 @@ TEST_F(LogReplicatorTest, RestartsWithOneDeadReplica) {
   EXPECT_TRUE(SaveUnits(100, 110));
 }
 
+TEST_F(LogReplicatorTest, MasterWithoutCommitFileWaitsForBothReplicas) {
+  cluster_.StopProcess(1);
+  GetDisk().RemoveFile("log/commit");
+  StartMaster();
+  RunFor(1h);
+  EXPECT_THAT(GetLog().DescribeWait(), HasSubstr("waiting for replica 1, because"));
+}
+
 TEST_F(LogReplicatorTest, EmptyOrOldMasterWaitsForBothReplicas) {
   const SimulatedFileSystem backups[] = {SimulatedFileSystem(), BackUpDisk(kMaster)};
   uint64_t unit_count = 100;

@@ -260,11 +260,18 @@ class Simulation {
   void LoseDisk(size_t index) {
     SimulatedFileSystem& disk = cluster_.GetNode(index).disk;
     const std::vector<std::string> names = disk.ListDirectory("log");
+    const bool has_current_commit_file = index != Cluster::kMasterNode || GetReadyMaster(index) != nullptr;
     cluster_.StopProcess(index);
     Trace("lose disk", index);
     disk.ClearFailures();
     if (Draw(3) == 0) return disk.CopyFrom(SimulatedFileSystem(), false);
     if (Draw(2) == 0 || names.empty()) return disk.CopyFrom(snapshots_[index], keeps_identities_);
+    if (!keeps_identities_) {
+      // Damage after a stale commit point looks like a torn tail, and so is as invisible as a rollback.
+      if (!has_current_commit_file) return;
+      disk.OpenFile("log/commit", OpenMode::kWrite)->Sync();
+      disk.SyncDirectory("log");
+    }
     for (uint64_t count = 1 + Draw(3); count > 0; --count) {
       const std::string path = "log/" + names[Draw(names.size())];
       const auto file = disk.OpenFile(path, OpenMode::kRead);

@@ -42,6 +42,7 @@ LogStore::LogStore(FileSystem& file_system, Executor& executor, LogOptions optio
   promise_ = directory_.ReadPromise().value_or(Promise{options_.job_id});
   CheckJobId(promise_.job_id, options_.job_id, "the result log in " + options_.directory);
   commit_point_ = directory_.ReadCommitPoint();
+  had_commit_point_ = commit_point_.position > 0;
   Load();
   unchecked_end_position_ = checkpoint_position_;
   if (!state_.epochs.empty()) promise_.epoch = std::max(promise_.epoch, state_.epochs.back().epoch);

@@ -47,6 +47,7 @@ class LogStore {
   const LogState& state() const { return state_; }
   const Promise& promise() const { return promise_; }
   const CommitPoint& commit_point() const { return commit_point_; }
+  bool had_commit_point() const { return had_commit_point_; }  // The constructor found an intact commit file.
   uint64_t synced_position() const { return synced_position_; }
   // The constructor did not read the records before this position.
   uint64_t unchecked_end_position() const { return unchecked_end_position_; }
@@ -134,6 +135,7 @@ class LogStore {
   size_t checkpoint_size_ = 0;
   std::shared_ptr<PendingCheckpoint> pending_checkpoint_;
 
+  bool had_commit_point_ = false;
   bool is_writing_ = false;
   bool is_checkpointing_ = false;
   bool is_commit_file_locked_ = false;

@@ -1,6 +1,7 @@
 #include "result_log/result_reader.h"
 
 #include <fmt/format.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 #include <deque>
@@ -20,9 +21,19 @@ constexpr size_t kCacheEntryOverhead = 512;
 constexpr uint64_t kPrefetchBlockSize = uint64_t{256} << 10;
 constexpr size_t kPrefetchBlockCount = 128;
 constexpr size_t kMaxPrefetchEntryCount = 65536;
+constexpr size_t kPrefetchFragmentCount = 32;
+constexpr size_t kPageSize = 4096;
 
 StoredResult DescribeResult(const ResultBatch& batch) {
   return {batch.type_id, {}, batch.site, batch.rank, batch.incarnation, batch.host};
+}
+
+// Page faults would otherwise take longer than reading the result from the disk.
+std::shared_ptr<uint8_t[]> AllocateLargeBuffer(size_t size) {
+  void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (address == MAP_FAILED) ThrowSystemError(fmt::format("allocate {} bytes for a result", size));
+  madvise(address, size, MADV_HUGEPAGE);
+  return {static_cast<uint8_t*>(address), [size](uint8_t* bytes) { munmap(bytes, size); }};
 }
 
 // A parsed batch record with random access to its results.
@@ -211,14 +222,19 @@ class ResultReader::Implementation {
     StoredResult result;
     std::shared_ptr<uint8_t[]> buffer;
     RangeSet copied_bytes;
-    for (const uint64_t position : positions) {
-      const ResultBatch batch = ParseResultBatch(ReadRecord(position, RecordType::kBatch).body);
+    size_t prefetched_count = 0;
+    for (size_t index = 0; index < positions.size(); ++index) {
+      for (; prefetched_count < std::min(positions.size(), index + kPrefetchFragmentCount);
+           ++prefetched_count) {
+        segments_.StartPrefetch(positions[prefetched_count], kMaxBatchPayloadSize + kPageSize);
+      }
+      const ResultBatch batch = ParseResultBatch(ReadRecord(positions[index], RecordType::kBatch).body);
       if (!batch.fragment || batch.units.front() != unit_id) ThrowIndexError(unit_id);
       const Fragment& fragment = *batch.fragment;
       if (!buffer) {
         if (fragment.result_size > positions.size() * uint64_t{kMaxBatchPayloadSize})
           ThrowIndexError(unit_id);
-        buffer.reset(new uint8_t[fragment.result_size]);
+        buffer = AllocateLargeBuffer(fragment.result_size);
         result = DescribeResult(batch);
         result.bytes = SharedBytes(buffer, {buffer.get(), static_cast<size_t>(fragment.result_size)});
       }
