@@ -1,0 +1,74 @@
+"""Starting MPI programs with `metacomm run` and `mpiexec.metacomm`."""
+
+import subprocess
+
+import pytest
+from harness import wait_until
+
+
+@pytest.fixture
+def program(compile_program):
+    return compile_program("programs/launcher_mpi.c")
+
+
+def test_output_of_every_rank_reaches_the_user(workspace, program):
+    configuration = workspace.write_three_site_configuration(1)
+    completed = workspace.run_metacomm("run", "--config", configuration, "--output", "output", "--", program)
+    assert sorted(completed.stdout.splitlines()) == [
+        "rank 0 of 4 at x86 has 0",
+        "rank 1 of 4 at x86 has 1",
+        "rank 2 of 4 at legacy has 3",
+        "rank 3 of 4 at arm has 6",
+    ]
+    assert sorted(completed.stderr.splitlines()) == [f"diagnostic of rank {rank}" for rank in range(4)]
+
+
+def test_standard_input_reaches_rank_0_only(workspace, program):
+    text = "".join(f"line {number}\n" for number in range(100_000))
+    command = ["mpiexec.metacomm", "-np", "3", program, "echo"]
+    completed = subprocess.run(
+        command, env=workspace.environment, input=text, capture_output=True, text=True, timeout=120, check=True
+    )
+    assert "".join(line for line in completed.stdout.splitlines(True) if not line.startswith("rank")) == text
+
+
+@pytest.mark.parametrize(("action", "rank_status"), [("fail", 5), ("abort", 7)])
+def test_failing_rank_sets_the_exit_status(workspace, program, action, rank_status):
+    job = workspace.run_job(program, action, options=["--workers", 2], expected_status=1)
+    assert "metacomm: rank 2 (site local" in job.read_output()
+    workspace.run_command("mpiexec.metacomm", "-n", 3, program, action, expected_status=rank_status)
+    assert workspace.find_live_processes() == []
+
+
+def test_killed_rank_ends_the_job_and_is_not_restarted(workspace, program):
+    job = workspace.start_job(program, "wait", options=["--workers", 2])
+    wait_until(lambda: "rank 2 of 3" in job.read_output())
+    job.kill_process("worker", rank=1)
+    job.wait_for_exit(1)
+    assert job.read_output().count("rank 1 of 3") == 1
+    assert "was killed by signal 9" in job.read_output()
+
+
+def test_rank_that_exits_before_mpi_init_ends_the_job(workspace, program):
+    script = '[ "$METACOMM_RANK" != 1 ] && exec "$0"'
+    workspace.run_job("sh", "-c", script, program, options=["--workers", 2], expected_status=1)
+
+
+def test_mpiexec_runs_plain_commands_and_checks_its_options(workspace):
+    script = "echo $METACOMM_RANK $LABEL"
+    completed = workspace.run_command("mpiexec.metacomm", "-n", 2, "-genv", "LABEL", "x", "sh", "-c", script)
+    assert sorted(completed.stdout.splitlines()) == ["0 x", "1 x"]
+    for arguments in (["-n", "0", "true"], ["-n", "2"], ["-ppn", "2", "true"]):
+        assert "Usage" in workspace.run_command("mpiexec.metacomm", *arguments, expected_status=2).stderr
+
+
+def test_killed_mpiexec_leaves_no_process_or_directory(workspace, program):
+    directory = workspace.directory / "temporary"
+    directory.mkdir()
+    process = workspace.start_command(
+        "mpiexec.metacomm", "-n", 2, program, "wait", environment={"TMPDIR": str(directory)}
+    )
+    wait_until(lambda: "rank 1 of 2" in process.log_path.read_text())
+    process.kill()
+    wait_until(lambda: not workspace.find_live_processes())
+    assert list(directory.iterdir()) == []
