@@ -1,0 +1,65 @@
+"""The Slurm launcher, against a real Slurm."""
+
+import pytest
+from cluster_services import SlurmCluster
+from harness import wait_until
+from launcher_support import assign_ports, finish_job, hold_unit, wait_for_workers
+
+
+@pytest.fixture
+def program(compile_program):
+    return [compile_program("programs/scheduling_probe.c"), 60, 1, 4]
+
+
+@pytest.fixture
+def cluster(workspace):
+    return SlurmCluster(workspace)
+
+
+def write_configuration(workspace, *options):
+    slurm = {"nodes": 2, "options": ["--time=10", *options]}
+    site = {"name": "batch", "launcher": "slurm", "workers": 3, "address": "127.0.0.1", "slurm": slurm}
+    return workspace.write_configuration(assign_ports([{"name": "home", "workers": 0}, site]))
+
+
+def test_allocation_is_renewed_and_outlives_a_failed_node(workspace, cluster, program):
+    hold_path = hold_unit(workspace)
+    job = workspace.start_job(*program, configuration=write_configuration(workspace))
+    wait_for_workers(job, 3)
+    [first_id] = cluster.list_jobs()
+    first_workers = job.find_processes("worker")
+    assert [entry["host"] for entry in first_workers] == ["node1", "node1", "node2"]
+
+    # Slurm ends a cancelled job as it ends one whose time is up: with SIGTERM, then SIGKILL.
+    workspace.run_command("scancel", first_id)
+    latest_incarnation = max(entry["incarnation"] for entry in first_workers)
+    wait_until(lambda: sum(entry["incarnation"] > latest_incarnation for entry in job.find_processes("worker")) == 3)
+    wait_for_workers(job, 3)
+    [second_id] = cluster.list_jobs()
+    assert second_id != first_id
+
+    failed_node = job.find_processes("worker", rank=1)[0]["host"]
+    workspace.run_command("scontrol", "update", f"NodeName={failed_node}", "State=DOWN", "Reason=test")
+    wait_for_workers(job, 1)
+    assert cluster.list_jobs() == [second_id]
+    finish_job(job, hold_path)
+    assert job.get_status()["failed_count"] == 0
+    wait_until(lambda: not cluster.list_jobs())
+
+
+def test_refused_and_pending_allocations_do_not_hang_the_launcher(workspace, cluster, program):
+    configuration = write_configuration(workspace, "--partition=missing")
+    assert "partition" in workspace.run_job(*program, configuration=configuration, expected_status=2).read_output()
+
+    job = workspace.start_job(*program, configuration=write_configuration(workspace, "--hold"))
+    wait_until(cluster.list_jobs)
+    job.process.terminate()
+    job.wait_for_exit(3)
+    assert cluster.list_jobs() == []
+
+
+def test_mpi_program_runs_in_one_allocation(workspace, cluster, compile_program):
+    program = compile_program("programs/launcher_mpi.c")
+    job = workspace.run_job(program, configuration=write_configuration(workspace))
+    assert job.read_output().count("rank 3 of 4 at batch has 6") == 1
+    wait_until(lambda: not cluster.list_jobs())
