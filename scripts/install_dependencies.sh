@@ -27,7 +27,10 @@ test_packages=(
   g++-powerpc-linux-gnu
   libgmock-dev
   libgtest-dev
+  munge
   netcdf-bin
+  openssh-client
+  openssh-server
   python3-matplotlib
   python3-netcdf4
   python3-psutil
@@ -35,6 +38,9 @@ test_packages=(
   python3-pytest-xdist
   python3-xarray
   qemu-user
+  slurm-client
+  slurmctld
+  slurmd
 )
 lint_packages=(
   clang-format-19

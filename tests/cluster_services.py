@@ -52,7 +52,12 @@ class SshServer:
     def describe_site(self, name, **settings):
         """Returns a [[site]] table that uses this server, with a directory of its own."""
         directory = self.workspace.directory / f"{name} files"
-        return {"name": name, "launcher": "ssh", "ssh_command": self.command, "directory": directory} | settings
+        return {
+            "name": name,
+            "launcher": "ssh",
+            "ssh_command": self.command,
+            "directory": directory,
+        } | settings
 
 
 class SlurmCluster:
@@ -95,14 +100,21 @@ NodeName=DEFAULT CPUs=2
         key_path = workspace.write_file("slurm/munge.key", os.urandom(128), 0o600)
         files = [f"--{name}-file={directory}/munge.{name}" for name in ("pid", "seed")]
         workspace.start_command(
-            "/usr/sbin/munged", "--foreground", "--force", f"--socket={directory}/munge", f"--key-file={key_path}", *files
+            "/usr/sbin/munged",
+            "--foreground",
+            "--force",
+            f"--socket={directory}/munge",
+            f"--key-file={key_path}",
+            *files,
         )
         wait_until((directory / "munge").exists)
         workspace.start_command("/usr/sbin/slurmctld", "-D", "-i")
         for number in (1, 2, 3):
             workspace.start_command("/usr/sbin/slurmd", "-D", "-N", f"node{number}")
         wait_until(
-            lambda: workspace.run_command("sinfo", "-h", "-o%D %t", expected_status=None).stdout == "3 idle\n",
+            lambda: (
+                workspace.run_command("sinfo", "-h", "-o%D %t", expected_status=None).stdout == "3 idle\n"
+            ),
             description="idle Slurm nodes",
         )
 

@@ -23,7 +23,9 @@ def find_free_ports(count):
 def assign_ports(sites):
     """Returns the sites, each with a first_port of its own."""
     first_port = find_free_ports(len(sites) * PORT_COUNT_PER_SITE)
-    return [site | {"first_port": first_port + index * PORT_COUNT_PER_SITE} for index, site in enumerate(sites)]
+    return [
+        site | {"first_port": first_port + index * PORT_COUNT_PER_SITE} for index, site in enumerate(sites)
+    ]
 
 
 def hold_unit(workspace, unit_id=0):
@@ -34,8 +36,10 @@ def hold_unit(workspace, unit_id=0):
 def wait_for_workers(job, worker_count):
     """Waits until the master knows of worker_count workers."""
     return job.wait_for_status(
-        lambda status: status["state"] in ("running", "paused")
-        and sum(site["worker_count"] for site in status["sites"]) == worker_count
+        lambda status: (
+            status["state"] in ("running", "paused")
+            and sum(site["worker_count"] for site in status["sites"]) == worker_count
+        )
     )
 
 

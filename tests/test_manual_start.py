@@ -45,12 +45,20 @@ def test_workers_join_and_leave_a_running_ensemble(workspace, program):
 def test_one_node_command_per_host_runs_the_job_and_ends(workspace, program):
     sites = [
         {"name": "home", "hosts": ["127.0.0.[2-4]"], "workers": 4},
-        {"name": "away", "hosts": ["127.0.0.5"], "gateway_hosts": ["127.0.0.6"], "workers": 2, "abi": "ppc32"},
+        {
+            "name": "away",
+            "hosts": ["127.0.0.5"],
+            "gateway_hosts": ["127.0.0.6"],
+            "workers": 2,
+            "abi": "ppc32",
+        },
     ]
     create_job_directory(workspace, sites, master_host="127.0.0.1")
     hold_path = hold_unit(workspace)
     nodes = [
-        start_role(workspace, "node", "--host", f"127.0.0.{number}", "--output", f"host{number}", "--", *program)
+        start_role(
+            workspace, "node", "--host", f"127.0.0.{number}", "--output", f"host{number}", "--", *program
+        )
         for number in range(1, 7)
     ]
     job = Job(workspace, workspace.directory / "host1", nodes[0])
@@ -60,14 +68,18 @@ def test_one_node_command_per_host_runs_the_job_and_ends(workspace, program):
     assert [node.wait(120) for node in nodes] == [0] * 6
     assert workspace.find_live_processes() == []
     assert (workspace.directory / "host4" / "replicas" / "0").is_dir()
-    completed = workspace.run_metacomm("node", "--job", "job", "--output", "o", "--", *program, expected_status=2)
+    completed = workspace.run_metacomm(
+        "node", "--job", "job", "--output", "o", "--", *program, expected_status=2
+    )
     assert "no process at a manual site" in completed.stderr
 
 
 def test_master_moves_to_an_empty_directory(workspace, program):
     create_job_directory(workspace, [{"name": "home", "address": "127.0.0.1", "workers": 2}], log_replicas=2)
     hold_path = hold_unit(workspace)
-    services = [start_role(workspace, role, "--index", index) for role in ("gateway", "replica") for index in (0, 1)]
+    services = [
+        start_role(workspace, role, "--index", index) for role in ("gateway", "replica") for index in (0, 1)
+    ]
     workers = start_role(workspace, "worker", "--count", 2, "--first-rank", 1, "--", *program)
     first_job = start_master(workspace, program, "first")
     first_job.wait_for_saved_count(30)
@@ -91,7 +103,9 @@ def test_master_moves_to_an_empty_directory(workspace, program):
 def test_wrong_secret_and_invalid_options_get_clear_errors(workspace, program):
     create_job_directory(workspace, [{"name": "home", "address": "127.0.0.1", "workers": 1, "gateways": 1}])
     start_role(workspace, "gateway")
-    shutil.copytree(workspace.directory / "job", workspace.directory / "wrong", ignore=shutil.ignore_patterns("data"))
+    shutil.copytree(
+        workspace.directory / "job", workspace.directory / "wrong", ignore=shutil.ignore_patterns("data")
+    )
     workspace.write_file("wrong/secret", "0" * 64)
     for arguments, message in [
         (["worker", "--job", "wrong", "--", *program], "secret"),

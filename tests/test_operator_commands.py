@@ -40,7 +40,10 @@ def test_init_writes_a_configuration_and_credentials_that_run(workspace, probe):
 
 @pytest.mark.parametrize(
     ("halt", "undo"),
-    [(["pause"], ["resume"]), (["exclude", socket.gethostname()], ["exclude", socket.gethostname(), "--undo"])],
+    [
+        (["pause"], ["resume"]),
+        (["exclude", socket.gethostname()], ["exclude", socket.gethostname(), "--undo"]),
+    ],
 )
 def test_no_unit_starts_until_the_request_is_undone(workspace, probe, halt, undo):
     job = workspace.start_job(probe, 100_000, 20, 1, options=TWO_WORKERS)

@@ -167,7 +167,9 @@ def test_invalid_usage_gets_status_2(workspace, program):
 def test_site_program_and_command_prefix_apply(workspace, program):
     wrapper = ["sh", "-c", 'echo "$LABEL $METACOMM_RANK" >> ranks; exec "$0" "$@"', program[0]]
     away = {"name": "away", "workers": 1, "program": wrapper, "command_prefix": ["env", "LABEL=prefixed"]}
-    workspace.run_job(*program, configuration=workspace.write_configuration([{"name": "a", "workers": 0}, away]))
+    workspace.run_job(
+        *program, configuration=workspace.write_configuration([{"name": "a", "workers": 0}, away])
+    )
     assert (workspace.directory / "ranks").read_text() == "prefixed 1\n"
 
 
@@ -176,7 +178,12 @@ def test_progress_line_on_a_terminal(workspace, program):
     controller, terminal = pty.openpty()
     command = ["metacomm", "run", "--workers", "2", "--output", "output", "--", *map(str, program)]
     process = subprocess.Popen(
-        command, cwd=workspace.directory, env=workspace.environment, stdin=terminal, stdout=terminal, stderr=terminal
+        command,
+        cwd=workspace.directory,
+        env=workspace.environment,
+        stdin=terminal,
+        stdout=terminal,
+        stderr=terminal,
     )
     os.close(terminal)
     text = b""

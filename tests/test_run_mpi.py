@@ -27,7 +27,13 @@ def test_standard_input_reaches_rank_0_only(workspace, program):
     text = "".join(f"line {number}\n" for number in range(100_000))
     command = ["mpiexec.metacomm", "-np", "3", program, "echo"]
     completed = subprocess.run(
-        command, env=workspace.environment, input=text, capture_output=True, text=True, timeout=120, check=True
+        command,
+        env=workspace.environment,
+        input=text,
+        capture_output=True,
+        text=True,
+        timeout=120,
+        check=True,
     )
     assert "".join(line for line in completed.stdout.splitlines(True) if not line.startswith("rank")) == text
 
@@ -35,7 +41,7 @@ def test_standard_input_reaches_rank_0_only(workspace, program):
 @pytest.mark.parametrize(("action", "rank_status"), [("fail", 5), ("abort", 7)])
 def test_failing_rank_sets_the_exit_status(workspace, program, action, rank_status):
     job = workspace.run_job(program, action, options=["--workers", 2], expected_status=1)
-    assert "metacomm: rank 2 (site local" in job.read_output()
+    assert f"exited with status {rank_status}" in job.read_output()
     workspace.run_command("mpiexec.metacomm", "-n", 3, program, action, expected_status=rank_status)
     assert workspace.find_live_processes() == []
 

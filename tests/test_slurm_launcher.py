@@ -3,7 +3,7 @@
 import pytest
 from cluster_services import SlurmCluster
 from harness import wait_until
-from launcher_support import assign_ports, finish_job, hold_unit, wait_for_workers
+from launcher_support import assign_ports, wait_for_workers
 
 
 @pytest.fixture
@@ -23,8 +23,9 @@ def write_configuration(workspace, *options):
 
 
 def test_allocation_is_renewed_and_outlives_a_failed_node(workspace, cluster, program):
-    hold_path = hold_unit(workspace)
-    job = workspace.start_job(*program, configuration=write_configuration(workspace))
+    job = workspace.start_job(program[0], 200, 20, 4, configuration=write_configuration(workspace))
+    job.wait_for_saved_count(1)
+    workspace.run_metacomm("pause", "output")
     wait_for_workers(job, 3)
     [first_id] = cluster.list_jobs()
     first_workers = job.find_processes("worker")
@@ -33,7 +34,9 @@ def test_allocation_is_renewed_and_outlives_a_failed_node(workspace, cluster, pr
     # Slurm ends a cancelled job as it ends one whose time is up: with SIGTERM, then SIGKILL.
     workspace.run_command("scancel", first_id)
     latest_incarnation = max(entry["incarnation"] for entry in first_workers)
-    wait_until(lambda: sum(entry["incarnation"] > latest_incarnation for entry in job.find_processes("worker")) == 3)
+    wait_until(
+        lambda: sum(entry["incarnation"] > latest_incarnation for entry in job.find_processes("worker")) == 3
+    )
     wait_for_workers(job, 3)
     [second_id] = cluster.list_jobs()
     assert second_id != first_id
@@ -42,14 +45,18 @@ def test_allocation_is_renewed_and_outlives_a_failed_node(workspace, cluster, pr
     workspace.run_command("scontrol", "update", f"NodeName={failed_node}", "State=DOWN", "Reason=test")
     wait_for_workers(job, 1)
     assert cluster.list_jobs() == [second_id]
-    finish_job(job, hold_path)
-    assert job.get_status()["failed_count"] == 0
+    workspace.run_metacomm("resume", "output")
+    job.wait_for_exit()
+    job.verify_results()
     wait_until(lambda: not cluster.list_jobs())
 
 
 def test_refused_and_pending_allocations_do_not_hang_the_launcher(workspace, cluster, program):
     configuration = write_configuration(workspace, "--partition=missing")
-    assert "partition" in workspace.run_job(*program, configuration=configuration, expected_status=2).read_output()
+    assert (
+        "partition"
+        in workspace.run_job(*program, configuration=configuration, expected_status=2).read_output()
+    )
 
     job = workspace.start_job(*program, configuration=write_configuration(workspace, "--hold"))
     wait_until(cluster.list_jobs)

@@ -22,7 +22,9 @@ def server(workspace):
 def configuration(workspace, server):
     sites = [
         server.describe_site("home", hosts=["127.0.0.[2-4]"], workers=3),
-        server.describe_site("away", hosts=["127.0.0.5"], gateway_hosts=["127.0.0.6"], workers=2, dial_only=True),
+        server.describe_site(
+            "away", hosts=["127.0.0.5"], gateway_hosts=["127.0.0.6"], workers=2, dial_only=True
+        ),
     ]
     return workspace.write_configuration(assign_ports(sites))
 
@@ -81,5 +83,7 @@ def test_one_unreachable_host_is_tolerated_but_a_whole_site_is_an_error(workspac
 
 def test_mpi_output_and_exit_status_cross_ssh(workspace, configuration, compile_program):
     program = compile_program("programs/launcher_mpi.c")
-    completed = workspace.run_command("mpiexec.metacomm", "--config", configuration, program, "fail", expected_status=5)
+    completed = workspace.run_command(
+        "mpiexec.metacomm", "--config", configuration, program, "fail", expected_status=5
+    )
     assert "rank 5 of 6 at away has 15" in completed.stdout

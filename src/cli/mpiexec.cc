@@ -102,7 +102,7 @@ int RunMpiexec(const CommandLine& command_line) {
   const TemporaryDirectory directory;
   options.output_directory = directory.path();
   options.program = arguments.program;
-  options.is_quiet = options.is_mpiexec = true;
+  options.is_quiet = options.is_temporary = options.is_mpiexec = true;
   return RunJob(options);
 }
 

@@ -1,9 +1,11 @@
 #include "launcher/run.h"
 
+#include "base/quantity.h"
 #include "cli/command.h"
 #include "cli/table_options.h"
 #include "launcher/job_directory.h"
 #include "launcher/layout.h"
+#include "launcher/preflight.h"
 
 namespace metacomm {
 namespace {
@@ -15,13 +17,14 @@ struct RunArguments {
   uint32_t worker_count = GetProcessorCount();
 };
 
-CommandAction DefineRun(CLI::App& command) {
+// Adds the options that run and preflight share, and returns the function that evaluates them.
+std::function<RunOptions()> AddJobOptions(CLI::App& command) {
   const auto arguments = std::make_shared<RunArguments>();
   RunOptions& options = arguments->options;
   auto* config =
       command.add_option("--config", arguments->config_path, "Sites and links; default: one local site")
           ->type_name("FILE");
-  command.add_option("--output", options.output_directory, "Output directory")->type_name("DIR")->required();
+  command.add_option("--output", options.output_directory, "Output directory")->type_name("DIR");
   auto* job =
       command
           .add_option("--job", arguments->job_path, "Take over the id and credentials of this job directory")
@@ -43,10 +46,30 @@ CommandAction DefineRun(CLI::App& command) {
                          ? ParseConfig(FormatLocalConfig(arguments->worker_count), "--workers")
                          : LoadConfig(config_path);
     apply_table_options(options);
-    return RunJob(options);
+    return options;
   };
 }
 
+CommandAction DefineRun(CLI::App& command) {
+  auto get_options = AddJobOptions(command);
+  command.get_option("--output")->required();
+  return [get_options = std::move(get_options)] { return RunJob(get_options()); };
+}
+
+CommandAction DefinePreflight(CLI::App& command) {
+  const auto timeout = std::make_shared<std::string>("10min");
+  command.add_option("--wait", *timeout, "How long each site may take to compute a unit; default: 10min")
+      ->type_name("DURATION");
+  return [timeout, get_options = AddJobOptions(command)] {
+    RunOptions options = get_options();
+    options.job_directory.clear();  // A trial must not take over the hosts of the real job.
+    options.fault_schedule.clear();
+    return RunPreflight(options, ParseDuration(*timeout));
+  };
+}
+
+const CommandRegistration kPreflight("preflight", "Try one unit at each site, and project the whole run",
+                                     DefinePreflight);
 const CommandRegistration kRun("run", "Start, resume or reattach to a job", DefineRun);
 
 }  // namespace

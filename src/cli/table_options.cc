@@ -86,7 +86,7 @@ void ConfigureTableRun(const TableArguments& arguments, RunOptions& options) {
 
   for (SiteConfig& site : options.config.sites) site.program.clear();
   options.program = {"metacomm", kRankCommand, FormatTableRankArgument(*job)};
-  options.prepare = [job, directory = options.output_directory, may_append = arguments.may_append] {
+  options.prepare = [job, may_append = arguments.may_append](const Path& directory) {
     InstallTableJob(*job, directory, may_append);
   };
 }

@@ -4,6 +4,7 @@
 #include "gateway/compression_stage.h"
 #include "scheduler/gateway_node.h"
 #include "scheduler/gateway_storage.h"
+#include "wire/process_record.h"
 
 namespace metacomm {
 namespace {
@@ -67,7 +68,10 @@ class EnsembleService::Implementation : private GatewayEnvironment {
                 [this](GatewayId gateway) { node_.HandleReachabilityChange(gateway, BeginEvent()); },
             .on_writable = [this](GatewayId gateway) { UpdateLinkQueueSize(gateway); },
         });
-    loop.StartPeriodicTimer(GatewayNode::kTickInterval, [this] { node_.Tick(BeginEvent()); });
+    loop.StartPeriodicTimer(GatewayNode::kTickInterval, [this] {
+      node_.Tick(BeginEvent());
+      if (node_.is_finished()) ProcessRecord::Attach().SetFinished();
+    });
   }
 
   ~Implementation() override { node_.relay().SpoolBatchesBefore(TimePoint::max()); }

@@ -85,6 +85,8 @@ class AgentDaemon {
     loop_.Run();
     socket_path_.Remove();
     KillChildren();
+    std::error_code ignored;  // Agents on a shared file system remove the same directory.
+    if (removes_directory_) std::filesystem::remove_all(directory_, ignored);
   }
 
  private:
@@ -137,6 +139,7 @@ class AgentDaemon {
         loop_, NodeAgentOptions{request.plan, directory_ / kJobDirectory, directory_, master_input_.get()},
         std::move(callbacks));
     session_ = request.session;
+    removes_directory_ = request.is_temporary && request.plan.is_remote;
   }
 
   void SendOutput(const ProcessOutput& output) {
@@ -185,6 +188,7 @@ class AgentDaemon {
   bool is_reporting_ = false;  // The supervisor on this connection has this agent's session.
   TimePoint last_attached_time_ = GetMonotonicTime();
   uint64_t session_ = 0;
+  bool removes_directory_ = false;
   FileDescriptor master_input_;
   std::vector<ProcessOutput> held_output_;  // For the next supervisor; the excess goes to the agent's log.
   size_t held_size_ = 0;

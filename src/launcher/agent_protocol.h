@@ -31,7 +31,8 @@ struct StartRequest {
   AgentPlan plan;
   JobFiles files;
   Directive directive;
-  METACOMM_FIELDS(session, plan, files, directive)
+  bool is_temporary = false;  // A remote agent removes its directory when it exits.
+  METACOMM_FIELDS(session, plan, files, directive, is_temporary)
 };
 
 struct ProcessOutput {

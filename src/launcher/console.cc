@@ -15,18 +15,19 @@
 
 namespace metacomm {
 
-Console::Console(Path output_directory, bool shows_progress)
+Console::Console(Path output_directory, ConsoleLevel level)
     : output_directory_(std::move(output_directory)),
       files_{OpenFile(output_directory_ / kStandardOutputFile, O_RDONLY | O_CREAT),
              OpenFile(output_directory_ / kStandardErrorFile, O_RDONLY | O_CREAT)},
-      shows_progress_(shows_progress),
+      level_(level),
       is_terminal_(isatty(STDERR_FILENO) != 0),
       next_progress_time_(start_time_ + (is_terminal_ ? 250ms : 1s)) {}
 
 void Console::Update() {
   const TimePoint deadline = GetMonotonicTime() + 100ms;
   while (CopyOutput() && GetMonotonicTime() < deadline) continue;
-  if (shows_progress_ && !is_line_open_ && GetMonotonicTime() >= next_progress_time_) ShowProgress();
+  if (level_ == ConsoleLevel::kProgress && !is_line_open_ && GetMonotonicTime() >= next_progress_time_)
+    ShowProgress();
 }
 
 void Console::Finish() {
@@ -35,12 +36,14 @@ void Console::Finish() {
 }
 
 void Console::PrintMessage(const std::string& message) {
+  if (level_ == ConsoleLevel::kSilent) return;
   ClearProgress();
   WriteAll(STDERR_FILENO,
            (std::exchange(is_line_open_, false) ? "\nmetacomm: " : "metacomm: ") + message + "\n");
 }
 
 bool Console::CopyOutput() {
+  if (level_ == ConsoleLevel::kSilent) return false;
   bool has_copied = false;
   for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) {
     char buffer[65536];

@@ -8,9 +8,11 @@
 
 namespace metacomm {
 
+enum class ConsoleLevel : uint8_t { kSilent, kOutput, kProgress };
+
 class Console {
  public:
-  Console(Path output_directory, bool shows_progress);
+  Console(Path output_directory, ConsoleLevel level);
 
   // Copies new output from the job's log files, and refreshes the progress when it is due.
   void Update();
@@ -26,7 +28,7 @@ class Console {
 
   Path output_directory_;
   std::array<FileDescriptor, 2> files_;  // Standard output, then standard error.
-  bool shows_progress_;
+  ConsoleLevel level_;
   bool is_terminal_;
   bool is_progress_visible_ = false;
   bool is_line_open_ = false;  // The program's last line on standard error or the terminal lacks a newline.

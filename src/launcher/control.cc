@@ -8,7 +8,7 @@
 namespace metacomm {
 namespace {
 
-// The master gets this long to cancel the job itself, which also ends workers that were started manually.
+// The master gets this long to cancel the job itself, so that its program can clean up.
 constexpr Duration kMasterCancelTimeout = 3s;
 constexpr Duration kStopTimeout = 60s;
 

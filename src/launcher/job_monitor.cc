@@ -9,6 +9,8 @@ namespace {
 
 // Failures in a row after which a process is taken to be unable to start. They span about 1.5 s.
 constexpr uint32_t kMaximumFailureCount = 5;
+// Attempts to reach an agent that span at least a minute.
+constexpr uint32_t kUnreachableFailureCount = 12;
 constexpr uint32_t kMaximumWarningsPerGroup = 5;
 // After the last result, workers have nothing to deliver, and only those inside a duplicate unit are slow.
 constexpr Duration kFinalDrainTimeout = 300ms;
@@ -59,6 +61,7 @@ void JobMonitor::UpdateProcess(size_t agent_index, const ProcessState& state) {
   const bool is_new_exit = state.pid == 0 && state.incarnation != 0 &&
                            (entry.state.pid != 0 || entry.state.incarnation != state.incarnation);
   entry.state = state;
+  entry.is_unreachable = false;
   directive_.mode = std::max(directive_.mode, state.mode);
   ++revision_;
   if (outcome_) return;
@@ -109,7 +112,10 @@ void JobMonitor::RecordAgentFailure(size_t agent_index, uint32_t failure_count, 
   }
   // The processes of an agent that has been reached may well be running.
   bool has_reported = false;
-  ForEachProcessOf(agent_index, [&](const Entry& entry) { has_reported |= entry.state.incarnation != 0; });
+  ForEachProcessOf(agent_index, [&](Entry& entry) {
+    has_reported |= entry.state.incarnation != 0;
+    entry.is_unreachable = failure_count >= kUnreachableFailureCount;
+  });
   if (has_reported) return;
   ForEachProcessOf(agent_index, [&](Entry& entry) {
     entry.state.failure_count = failure_count;
@@ -150,15 +156,31 @@ void JobMonitor::CheckStartFailures(const Group& group) {
 }
 
 void JobMonitor::CheckRanks() {
-  bool has_ranks = false;
+  const bool is_mpi = directive_.mode == ProcessMode::kMpi;
+  bool has_ended_rank = false;
+  bool has_finished_gateway = false;
+  const Entry* lost_rank = nullptr;
   for (const auto& [key, group] : groups_) {
     // Only the master's exit ends an ensemble that has one here.
-    if (key.first == ProcessRole::kMaster && directive_.mode != ProcessMode::kMpi) return;
-    if (!IsRank(key.first)) continue;
-    has_ranks = true;
-    if (!std::ranges::all_of(group, [](const auto& item) { return item.second.state.has_ended; })) return;
+    if (key.first == ProcessRole::kMaster && !is_mpi) return;
+    for (const auto& [index, entry] : group) {
+      has_finished_gateway |= key.first == ProcessRole::kGateway && entry.state.is_finished;
+      if (!IsRank(key.first)) continue;
+      if (entry.state.has_ended) {
+        has_ended_rank = true;
+      } else if (is_mpi && entry.is_unreachable) {
+        lost_rank = &entry;
+      } else {
+        return;
+      }
+    }
   }
-  if (has_ranks) End(first_rank_failure_.value_or(JobOutcome{}));
+  if (lost_rank != nullptr) {
+    End({kExitFailure, fmt::format("the other ranks have ended, and host {} of rank {} cannot be reached",
+                                   lost_rank->state.host, lost_rank->state.index)});
+  } else if (has_ended_rank || has_finished_gateway) {
+    End(first_rank_failure_.value_or(JobOutcome{}));
+  }
 }
 
 void JobMonitor::End(const JobOutcome& outcome) {
@@ -167,7 +189,7 @@ void JobMonitor::End(const JobOutcome& outcome) {
 
 void JobMonitor::Interrupt() {
   if (end_time_) options_.drain_timeout = options_.linger = 0s;
-  End({kExitInterrupted, "interrupted"});
+  End({kExitInterrupted, kInterruptionMessage});
 }
 
 bool JobMonitor::IsDrained() const {

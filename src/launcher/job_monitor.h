@@ -10,6 +10,8 @@ namespace metacomm {
 // The exit statuses of `metacomm run`.
 enum ExitStatus : uint8_t { kExitSuccess, kExitFailure, kExitInvalidUsage, kExitInterrupted };
 
+constexpr const char* kInterruptionMessage = "interrupted";
+
 struct JobOutcome {
   int exit_status = kExitSuccess;
   std::string message;
@@ -56,6 +58,7 @@ class JobMonitor {
   struct Entry {
     const AgentPlan* agent;
     ProcessState state;
+    bool is_unreachable = false;  // Its agent has not answered for a long time.
   };
   // The processes of one role at one site, by index.
   using GroupKey = std::pair<ProcessRole, std::string>;

@@ -92,6 +92,16 @@ TEST_F(JobMonitorTest, MpiJobOutlivesARankButReportsItsDeath) {
   EXPECT_EQ(monitor_.outcome()->rank_exit_status, 128 + SIGKILL);
 }
 
+TEST_F(JobMonitorTest, MpiJobDoesNotWaitForEverForALostHost) {
+  StartRanks(kMpi);
+  monitor_.RecordAgentFailure(2, 100, "no route to host");
+  EndMpiRank(0, {});
+  EXPECT_EQ(Advance(), StopStage::kRunning);
+  EndMpiRank(1, {});
+  EXPECT_NE(Advance(), StopStage::kRunning);
+  EXPECT_EQ(monitor_.outcome()->exit_status, kExitFailure);
+}
+
 TEST_F(JobMonitorTest, MpiAbortEndsTheJobAtOnce) {
   StartRanks(kMpi);
   EndMpiRank(1, {.status = 7}, true);

@@ -7,6 +7,7 @@
 #include "base/quantity.h"
 #include "launcher/job_directory.h"
 #include "launcher/layout.h"
+#include "result_log/result_reader.h"
 
 namespace metacomm {
 namespace {
@@ -40,6 +41,20 @@ std::string GetState(const Json& master, const Json& run, bool is_supervised) {
   if (is_supervised) return run.value("mode", "") == "mpi" ? "running" : is_current ? state : "starting";
   const double age = GetUnixMicroseconds() * 1e-6 - master.value("updated_at", 0.0);
   return is_final || age < kStaleStatusSeconds ? state : "interrupted";
+}
+
+// The last status of a master that was stopped or killed lags behind its log.
+void ReadCountsFromLog(const Path& output_directory, Json& status) {
+  try {
+    const ResultReader reader(output_directory);
+    const LogState& state = reader.state();
+    status.update({{"unit_count", state.job ? state.job->unit_count : 0},
+                   {"saved_count", state.saved_units.size()},
+                   {"failed_count", state.failed_units.size()},
+                   {"saved_bytes", state.saved_size}});
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kNotFound) status["message"] = error.what();
+  }
 }
 
 void AddProcesses(const Path& output_directory, bool is_supervised, Json& status) {
@@ -101,6 +116,7 @@ Json GetJobStatus(const Path& output_directory, bool includes_processes) {
   if (status["state"] != "running" && status["state"] != "paused") {
     status.update({{"rate", 0.0}, {"eta_seconds", nullptr}, {"running_count", 0}});
   }
+  if (status["state"] == "interrupted") ReadCountsFromLog(output_directory, status);
   if (includes_processes) AddProcesses(output_directory, is_supervised, status);
   return status;
 }

@@ -50,6 +50,8 @@ struct LaunchRequest {
   Path output_directory;  // Absolute.
   CommandLine program;
   Path fault_schedule;  // Optional.
+  // Nobody resumes the job, so it ends with its launcher, and its directories are removed.
+  bool is_temporary = false;
 };
 
 // The command of a rank at `site`.
@@ -71,10 +73,12 @@ struct LaunchPlan {
   uint64_t session = 0;  // The Unix time of the launch in microseconds. An agent serves one session.
   uint64_t request_checksum = 0;
   bool is_mpiexec = false;
+  bool is_temporary = false;
   bool has_manual_sites = false;
   std::vector<uint16_t> reserved_ports;
   std::vector<AgentPlan> agents;  // Without those that are started manually.
-  METACOMM_FIELDS(session, request_checksum, is_mpiexec, has_manual_sites, reserved_ports, agents)
+  METACOMM_FIELDS(session, request_checksum, is_mpiexec, is_temporary, has_manual_sites, reserved_ports,
+                  agents)
 };
 
 void WriteLaunchPlan(const Path& output_directory, const LaunchPlan& plan);

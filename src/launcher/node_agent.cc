@@ -80,11 +80,10 @@ NodeAgent::NodeAgent(EventLoop& loop, NodeAgentOptions options, Callbacks callba
                                  .incarnation = GetUnixMicroseconds(),
                                  .host = plan.host};
     site_client_ = std::make_unique<SiteClient>(loop_, context, ClientRole::kAgent, SiteClient::Callbacks{});
-    loop_.StartPeriodicTimer(50ms, [this] {
-      if (directive_.mode == ProcessMode::kEnsemble) return;
-      for (const auto& [pid, process] : running_processes_) UpdateMode(*process);
-    });
   }
+  loop_.StartPeriodicTimer(100ms, [this] {
+    for (const auto& [pid, process] : running_processes_) ReadRecord(*process);
+  });
 }
 
 NodeAgent::~NodeAgent() = default;
@@ -148,11 +147,13 @@ void NodeAgent::StartProcess(Process& process) {
     if (state.role == ProcessRole::kAllocation) {
       allocation_input = allocation_.Begin(directive_);
       options.input = allocation_input.get();
-    } else if (IsRank(state.role)) {
+    }
+    if (IsRank(state.role) || state.role == ProcessRole::kGateway) {
       process.record = std::make_unique<ProcessRecord>(record_file);
       options.inherited_descriptor = record_file.get();
       options.variables.push_back(fmt::format("METACOMM_RECORD_DESCRIPTOR={}", record_file.get()));
-    } else if (!state.data_directory.empty()) {
+    }
+    if (!IsRank(state.role) && !state.data_directory.empty()) {
       GetPosixFileSystem().CreateDirectories(state.data_directory);
     }
     std::array<Pipe, 2> pipes;
@@ -179,7 +180,7 @@ void NodeAgent::HandleChildExit(pid_t pid, ExitCode exit) {
   if (!entry) return;
   kill(-pid, SIGKILL);  // Its descendants.
   Process& process = *entry.mapped();
-  UpdateMode(process);
+  ReadRecord(process);
   for (const auto& pipe : process.pipes) {
     pipe->ReadRemainder();
     pipe->Flush(process.state.role == ProcessRole::kMaster);
@@ -272,8 +273,13 @@ void NodeAgent::ScheduleRestart(Process& process) {
   callbacks_.on_state(state);
 }
 
-void NodeAgent::UpdateMode(Process& process) {
-  if (!process.record || process.record->GetMode() == process.state.mode) return;
+void NodeAgent::ReadRecord(Process& process) {
+  if (!process.record) return;
+  if (process.state.role == ProcessRole::kGateway && !process.state.is_finished &&
+      process.record->IsFinished()) {
+    process.state.is_finished = true;
+    callbacks_.on_state(process.state);
+  }
   process.state.mode = process.record->GetMode();
   if (process.state.mode > directive_.mode) {
     callbacks_.on_state(process.state);

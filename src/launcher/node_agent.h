@@ -55,7 +55,7 @@ class NodeAgent {
   bool ReadMasterStatus(ProcessState& state);
   void ReportExitToGateways(const Process& process);
   void ScheduleRestart(Process& process);
-  void UpdateMode(Process& process);
+  void ReadRecord(Process& process);
   void SetJobMode(ProcessMode mode);
   bool RouteOutput(Process& process, int stream, std::string_view text, bool is_forced);
   void WriteLog(const ProcessState& state, std::string_view text);

@@ -35,7 +35,8 @@ RestartDecision DecideRestart(const ProcessState& state, const Directive& direct
   if (directive.stop_stage != StopStage::kRunning || state.role == ProcessRole::kFaultSchedule) {
     return RestartDecision::kEnd;
   }
-  if (!IsRank(state.role)) return state.is_finished ? RestartDecision::kEnd : RestartDecision::kRestart;
+  if (state.role == ProcessRole::kAllocation && state.is_finished) return RestartDecision::kEnd;
+  if (!IsRank(state.role)) return RestartDecision::kRestart;
   const ProcessMode mode = std::max(state.mode, directive.mode);
   if (mode == ProcessMode::kMpi) return RestartDecision::kEnd;
   if (state.role == ProcessRole::kMaster) {

@@ -31,7 +31,7 @@ LaunchPlan PrepareLaunch(const RunOptions& options, PortReservation& reservation
   if (!options.job_directory.empty()) {
     WriteJobFiles(directory / kJobDirectory, ReadJobFiles(options.job_directory, true));
   }
-  if (options.prepare) options.prepare();
+  if (options.prepare) options.prepare(directory);
   ClearControlFlags(directory, {"cancelled"});
   for (const char* name : {kRunStatusFile, kProcessesFile}) std::filesystem::remove(directory / name);
   for (const char* name : {kStandardOutputFile, kStandardErrorFile}) {
@@ -45,6 +45,7 @@ LaunchPlan PrepareLaunch(const RunOptions& options, PortReservation& reservation
   LaunchPlan plan{.session = std::max(previous_session + 1, GetUnixMicroseconds()),
                   .request_checksum = ComputeRequestChecksum(options),
                   .is_mpiexec = options.is_mpiexec,
+                  .is_temporary = options.is_temporary,
                   .has_manual_sites = std::ranges::count(options.config.sites, LauncherKind::kManual,
                                                          &SiteConfig::launcher) != 0,
                   .reserved_ports = reservation.ports(),
@@ -73,9 +74,11 @@ class Launcher {
     const std::optional<LaunchPlan> live_plan = FindLivePlan(directory_);
     if (!live_plan) {
       PrepareLaunch(options_, reservation_);
-      ForwardStandardInput(directory_);
+      if (!options_.should_stop) ForwardStandardInput(directory_);
     }
-    console_.emplace(directory_, !options_.is_quiet);
+    console_.emplace(directory_, options_.should_stop ? ConsoleLevel::kSilent
+                                 : options_.is_quiet  ? ConsoleLevel::kOutput
+                                                      : ConsoleLevel::kProgress);
     if (live_plan) {
       if (live_plan->request_checksum != ComputeRequestChecksum(options_)) {
         throw Error(ErrorCode::kInvalidArgument,
@@ -87,6 +90,12 @@ class Launcher {
     }
     if (!FindLockHolder(directory_ / kSupervisorLockFile)) supervisor_child_ = StartSupervisor(directory_);
     loop_.StartPeriodicTimer(20ms, [this] { Poll(); });
+    if (options_.should_stop) {
+      loop_.StartPeriodicTimer(100ms, [this] {
+        if (interruption_count_ == 0 && options_.should_stop(GetJobStatus(directory_, false)))
+          ++interruption_count_;
+      });
+    }
     loop_.Run();
     console_->Finish();
     return ReportOutcome();
@@ -132,8 +141,13 @@ class Launcher {
     }
     const std::string message = run_status_["message"];
     if (!message.empty() && !(is_ensemble && message == status["state"])) console_->PrintMessage(message);
-    if (is_ensemble && exit_status == kExitInterrupted && !options_.is_mpiexec) {
+    if (is_ensemble && exit_status == kExitInterrupted && !options_.is_temporary) {
       console_->PrintMessage("the same command resumes the job");
+    }
+    if (status["failed_count"] > 0 && exit_status == kExitFailure && !options_.is_temporary) {
+      console_->PrintMessage(
+          fmt::format("`metacomm failures {0}` shows the causes, and `metacomm retry {0}` clears them",
+                      directory_.string()));
     }
     const int rank_exit_status = run_status_["rank_exit_status"];
     return options_.is_mpiexec && rank_exit_status != 0 ? rank_exit_status : exit_status;

@@ -60,7 +60,7 @@ class Supervisor {
       if (access((output_directory_ / kSupervisorLockFile).c_str(), F_OK) != 0 && errno == ENOENT) {
         monitor_.End({kExitInterrupted, "the output directory was removed"});
       }
-      if (IsAbandonedByMpiexec()) monitor_.End({kExitInterrupted, "mpiexec has died"});
+      if (IsAbandoned()) monitor_.End({kExitInterrupted, "the launcher has died"});
     });
   }
 
@@ -70,14 +70,13 @@ class Supervisor {
     loop_.Run();
     KillChildren();
     status_writer_.Finish(monitor_);
-    if (IsAbandonedByMpiexec()) std::filesystem::remove_all(output_directory_);
+    if (IsAbandoned()) std::filesystem::remove_all(output_directory_);
     return monitor_.outcome()->exit_status;
   }
 
  private:
-  // Nobody can reattach to such a job, whose directory is temporary.
-  bool IsAbandonedByMpiexec() const {
-    return plan_.is_mpiexec && !FindLockHolder(output_directory_ / kLauncherLockFile);
+  bool IsAbandoned() const {
+    return plan_.is_temporary && !FindLockHolder(output_directory_ / kLauncherLockFile);
   }
 
   void Advance() {
@@ -204,7 +203,7 @@ class Supervisor {
     if (link.agent_pid != 0 && hello.session != plan_.session) monitor_.RecordAgentReplacement(link.index);
     link.agent_pid = hello.pid;
     status_writer_.SetAgent(agent, hello.pid);
-    StartRequest request{.session = plan_.session, .plan = agent};
+    StartRequest request{.session = plan_.session, .plan = agent, .is_temporary = plan_.is_temporary};
     request.directive = monitor_.Advance(GetMonotonicTime());
     if (agent.is_remote) {
       const bool has_gateways =

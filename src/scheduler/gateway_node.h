@@ -30,6 +30,7 @@ class GatewayNode {
   void Tick(TimePoint now);
 
   ResultRelay& relay() { return relay_; }
+  bool is_finished() const { return state_.is_finished; }
 
  private:
   struct OtherGateway {

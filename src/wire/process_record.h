@@ -28,7 +28,7 @@ class ProcessRecord {
   }
   void ClearRunningUnit() { page_[kRunningOffset] = 0; }
   // The ensemble has ended or MPI_Finalize has returned, so the rank is not restarted. A worker that only
-  // drains on SIGTERM does not call this.
+  // drains on SIGTERM does not call this. A gateway calls it too, which ends a manual start.
   void SetFinished() { page_[kFinishedOffset] = 1; }
   // MPI_Abort or a fatal MPI error: when this rank exits, the launcher stops every other rank.
   void SetAborted() { page_[kAbortedOffset] = 1; }

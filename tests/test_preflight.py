@@ -1,0 +1,60 @@
+"""`metacomm preflight`."""
+
+import pytest
+from launcher_support import assign_ports
+
+
+@pytest.fixture
+def program(compile_program):
+    return [compile_program("programs/scheduling_probe.c"), 1_000_000, 20, 100]
+
+
+def run_preflight(workspace, configuration, *arguments, expected_status=0):
+    directory = workspace.directory / "temporary"
+    directory.mkdir()
+    completed = workspace.run_metacomm(
+        "preflight",
+        "--config",
+        configuration,
+        *arguments,
+        expected_status=expected_status,
+        environment={"TMPDIR": str(directory)},
+    )
+    assert list(directory.iterdir()) == []
+    assert workspace.find_live_processes() == []
+    return completed.stdout
+
+
+def test_report_has_each_site_and_a_projection(workspace, program):
+    configuration = workspace.write_three_site_configuration(100, {"bandwidth": "20Mbit/s", "delay": "10ms"})
+    report = run_preflight(workspace, configuration, "--", *program)
+    assert all(f"site {name}: ok" in report for name in ("x86", "legacy", "arm"))
+    assert report.count("formats: big-endian") == 1
+    assert report.count("unit 0 has the same values as at site x86") == 2
+    assert "link to x86: round trip" in report
+    assert "projection for 1000000 units" in report
+    assert "disk: 800.0 MB" in report
+
+
+def test_site_with_other_results_and_site_that_fails_are_named(workspace):
+    table = workspace.write_file("members.csv", "depth\n" + "".join(f"{number}\n" for number in range(50)))
+    sites = [
+        {"name": "home", "workers": 1},
+        {"name": "other", "workers": 1, "program": ["echo", "other"]},
+        {"name": "broken", "workers": 1, "program": ["false"]},
+    ]
+    arguments = ["--table", table, "--wait", "5s", "--", "echo", "{depth}"]
+    report = run_preflight(workspace, workspace.write_configuration(sites), *arguments, expected_status=1)
+    assert "unit 0 differs from site home in stdout" in report
+    assert "site broken: FAILED" in report
+
+
+def test_blocked_link_is_named(workspace, program):
+    # No gateway listens on the public address.
+    sites = [
+        {"name": "home", "workers": 0, "public_addresses": ["127.0.0.9"]},
+        {"name": "away", "workers": 1},
+    ]
+    configuration = workspace.write_configuration(assign_ports(sites))
+    report = run_preflight(workspace, configuration, "--wait", "2s", "--", *program, expected_status=1)
+    assert "the gateways of site away have not reached those of site home (ports from" in report
