@@ -165,9 +165,9 @@ Block Datatype::Pack(const void* source, uint64_t count) const {
 
 Block Datatype::PackOrBorrow(const void* source, uint64_t count) const {
   if (!is_identity_) return Pack(source, count);
-  return {
-      packed_type(),
-      {nullptr, ByteView(static_cast<const uint8_t*>(source), static_cast<size_t>(count * packed_size_))}};
+  return {packed_type(),
+          {nullptr, ByteView(static_cast<const uint8_t*>(source), static_cast<size_t>(count * packed_size_))},
+          true};
 }
 
 uint64_t Datatype::Unpack(const Block& message, void* destination, uint64_t capacity) {

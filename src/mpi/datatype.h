@@ -17,7 +17,12 @@ const Abi& GetDeclaredAbi();
 struct Block {
   TypePtr type;
   SharedBytes bytes;
+  bool is_borrowed = false;  // `bytes` does not keep its storage alive.
 };
+
+inline Block MakeErrorBlock(const std::exception& error) {
+  return {nullptr, SharedBytes::Copy(AsBytes(error.what()))};
+}
 
 // The portable size of a message of `packed_size` bytes.
 uint64_t GetPortableMessageSize(const Type& type, uint64_t packed_size);

@@ -217,7 +217,8 @@ void Engine::Finalize() {
   Lock lock = AcquireLock();
   Context& world = GetContext(kWorldContextId);
   lock.unlock();
-  Agree(world, 0);
+  // All bits are set, so that it does not change a flag on which other ranks are agreeing.
+  Agree(world, UINT32_MAX);
   lock.lock();
   is_tolerant_ = true;
   world.agreement.ForwardDecision();

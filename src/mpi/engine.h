@@ -106,7 +106,9 @@ class Engine final : private MessageReceiver {
   Peer& GetPeer(Rank process);
   Context& GetContext(ContextId id);
   std::optional<MpiError> FindError(const Context& context, Lane lane, int rank) const;
-  void SendControl(Rank destination, ByteView header) { messenger_.Send(destination, header, {}); }
+  void SendControl(Rank destination, ByteView header);
+  // Delivers the messages that this process has sent to itself, before the lock is released.
+  void DeliverOwnMessages();
 
   uint32_t AnnounceType(Rank destination, Peer& peer, const TypePtr& type);
   void Transmit(Request& request, ByteView header);
@@ -134,6 +136,8 @@ class Engine final : private MessageReceiver {
   Context* latest_context_ = nullptr;
   uint64_t next_transfer_id_ = 1;
   std::unordered_map<uint64_t, Request*> awaiting_sends_;  // By transfer id.
+
+  std::deque<std::pair<Bytes, ByteView>> own_messages_;  // Headers and payloads.
 
   std::set<Rank> dead_processes_;
   bool is_tolerant_ = false;

@@ -1,5 +1,6 @@
 // A message is sent eagerly while the sender has credit. Otherwise only its envelope is offered, and the
 // payload follows the match. So a receiver's memory is bounded although it never stops reading a channel.
+#include <algorithm>
 #include <climits>
 
 #include "mpi/engine.h"
@@ -60,13 +61,32 @@ void Engine::StartSend(Lock& /*lock*/, Request& request, SendMode mode) {
     awaiting_sends_.emplace(request.transfer_id, &request);
   }
   if (request.is_offered) {
-    return SendControl(destination, MessageHeader(MessageKind::kOffer, address, context.rank, request.tag,
-                                                  type_index, request.transfer_id, size));
+    SendControl(destination, MessageHeader(MessageKind::kOffer, address, context.rank, request.tag,
+                                           type_index, request.transfer_id, size));
+  } else {
+    peer.credit -= cost;
+    Transmit(request, MessageHeader(MessageKind::kEager, address, context.rank, request.tag, type_index,
+                                    request.transfer_id));
+    if (mode == SendMode::kBuffered) request.is_transmitting = false;
   }
-  peer.credit -= cost;
-  Transmit(request, MessageHeader(MessageKind::kEager, address, context.rank, request.tag, type_index,
-                                  request.transfer_id));
-  if (mode == SendMode::kBuffered) request.is_transmitting = false;
+  if (destination == process_.rank) DeliverOwnMessages();
+}
+
+void Engine::SendControl(Rank destination, ByteView header) {
+  if (destination == process_.rank) {
+    own_messages_.emplace_back(Bytes(header.begin(), header.end()), ByteView());
+  } else {
+    messenger_.Send(destination, header, {});
+  }
+}
+
+void Engine::DeliverOwnMessages() {
+  for (; !own_messages_.empty(); own_messages_.pop_front()) {
+    const auto& [header, payload] = own_messages_.front();
+    std::ranges::copy(payload, BeginMessage(process_.rank, header, payload.size()));
+    EndMessage(process_.rank);
+    messenger_.NotifyWaiters();
+  }
 }
 
 uint32_t Engine::AnnounceType(Rank destination, Peer& peer, const TypePtr& type) {
@@ -84,7 +104,11 @@ uint32_t Engine::AnnounceType(Rank destination, Peer& peer, const TypePtr& type)
 }
 
 void Engine::Transmit(Request& request, ByteView header) {
-  request.sequence = request.datatype != nullptr
+  if (GetProcess(request) == process_.rank) {
+    own_messages_.emplace_back(Bytes(header.begin(), header.end()), GetPayload(request));
+    return;
+  }
+  request.sequence = request.datatype != nullptr || request.block.is_borrowed
                          ? messenger_.Send(GetProcess(request), header, GetPayload(request))
                          : messenger_.SendShared(GetProcess(request), header, request.block.bytes);
   request.is_transmitting = true;
@@ -107,7 +131,8 @@ void Engine::HandleSendAnswer(Rank sender, MessageKind kind, uint64_t transfer_i
 void Engine::StartReceive(Lock& /*lock*/, Request& request) {
   MatchQueue& queue = request.context->GetQueue(request.lane);
   if (const Message* message = queue.FindMessage(request.rank, request.tag)) {
-    return DeliverMessage(request, queue.TakeMessage(*message));
+    DeliverMessage(request, queue.TakeMessage(*message));
+    return DeliverOwnMessages();
   }
   request.status.MPI_SOURCE = request.rank;
   if (const auto error = FindError(*request.context, request.lane, request.rank)) return request.Fail(*error);
@@ -118,6 +143,7 @@ void Engine::StartReceive(Lock& /*lock*/, Request& request) {
 
 void Engine::StartMatchedReceive(Lock& /*lock*/, Request& request, Message message) {
   DeliverMessage(request, std::move(message));
+  DeliverOwnMessages();
 }
 
 std::optional<MpiError> Engine::FindProbeError(Lock& /*lock*/, const Context& context, int source) const {
@@ -134,6 +160,7 @@ void Engine::Cancel(Lock& /*lock*/, Request& request) {
   } else if (request.state == State::kAwaitingPeer && request.is_send) {
     SendControl(GetProcess(request),
                 MessageHeader(MessageKind::kCancel, request.context->id, request.transfer_id));
+    DeliverOwnMessages();
   }
 }
 

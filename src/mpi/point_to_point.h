@@ -27,6 +27,14 @@ class Buffer {
   uint64_t count() const { return count_; }
   Datatype& datatype() const { return *datatype_; }
 
+  // The same values, `offset` bytes further.
+  Buffer Displace(int64_t offset) const {
+    Buffer result = *this;
+    result.address_ =
+        reinterpret_cast<void*>(reinterpret_cast<uintptr_t>(address_) + static_cast<uintptr_t>(offset));
+    return result;
+  }
+
   Block Pack() const { return datatype_->Pack(address_, count_); }
   Block PackOrBorrow() const { return datatype_->PackOrBorrow(address_, count_); }
   void Unpack(const Block& block) const { datatype_->Unpack(block, address_, count_); }

@@ -1,0 +1,57 @@
+"""The MPI subset across three sites. The conformance programs also run under MPICH, which validates them."""
+
+import pytest
+
+CONFORMANCE_PROGRAMS = ["point_to_point", "datatypes", "collectives", "communicators"]
+# The master's site comes last, so rank 0 is not adjacent to the other ranks of its site.
+SITES = [
+    {"name": "legacy", "abi": "ppc32", "workers": 3},
+    {"name": "arm", "abi": "aarch64", "workers": 2},
+    {"name": "x86", "abi": "x86_64", "workers": 1},
+]
+SUCCESS_LINE = "passed with 7 ranks"
+
+
+def run_on_three_sites(workspace, *program, expected_status=0):
+    """Returns the job's standard output and error."""
+    configuration = workspace.write_configuration(SITES, master_site="x86")
+    arguments = ["run", "--config", configuration, "--output", "output", "--", *program]
+    completed = workspace.run_metacomm(*arguments, expected_status=expected_status)
+    return completed.stdout + completed.stderr
+
+
+@pytest.mark.parametrize("name", [*CONFORMANCE_PROGRAMS, "extensions"])
+def test_program_passes_across_sites(workspace, compile_program, name):
+    assert SUCCESS_LINE in run_on_three_sites(workspace, compile_program(f"programs/mpi/{name}.c"))
+
+
+@pytest.mark.parametrize("name", CONFORMANCE_PROGRAMS)
+def test_conformance_program_passes_under_mpich(workspace, name):
+    program = workspace.compile_program(f"programs/mpi/{name}.c", compiler="mpicc.mpich")
+    assert "passed with 4 ranks" in workspace.run_command("mpiexec.mpich", "-n", 4, program).stdout
+
+
+@pytest.mark.parametrize("scenario", ["notification", "revocation", "repeated_shrinking", "tolerant_master"])
+def test_survivors_finish_after_a_death(workspace, compile_program, scenario):
+    output = run_on_three_sites(workspace, compile_program("programs/mpi/failures.c"), scenario, expected_status=1)
+    assert SUCCESS_LINE in output
+    assert "check failed" not in output
+
+
+@pytest.mark.parametrize(
+    ("scenario", "expected_text"),
+    [
+        ("abort", "error code 42"),
+        ("fatal_barrier", "fatal error in MPI_Barrier"),
+        ("fatal_idle", "every rank has MPI_ERRORS_ARE_FATAL"),
+    ],
+)
+def test_unhandled_failure_ends_the_job(workspace, compile_program, scenario, expected_text):
+    output = run_on_three_sites(workspace, compile_program("programs/mpi/failures.c"), scenario, expected_status=1)
+    assert expected_text in output
+    assert SUCCESS_LINE not in output
+
+
+def test_call_outside_the_subset_fails_to_build(workspace):
+    source = workspace.write_file("spawn.c", "#include <mpi.h>\nint main(void) { return MPI_Win_fence(0, 0); }\n")
+    assert "MPI_Win_fence" in workspace.run_command("mpicc.metacomm", source, expected_status=1).stderr
