@@ -1,0 +1,3 @@
+if(METACOMM_BUILD_TESTS)
+  add_subdirectory(simulation)
+endif()

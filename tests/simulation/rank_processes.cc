@@ -1,0 +1,239 @@
+#include "world.h"
+
+namespace metacomm::simulation {
+namespace {
+
+constexpr size_t kMasterNode = SimulatedLogCluster::kMasterNode;
+
+SharedBytes GetTypeDescription() { return SharedBytes::Copy(AsBytes("opaque to the scheduler")); }
+
+}  // namespace
+
+RankProcess::RankProcess(World& world, ProcessContext context)
+    : Process(world.events, std::move(context)),
+      world_(world),
+      connections_(world.job.sites[this->context.site].gateways.size()) {}
+
+void RankProcess::StartConnections() {
+  Post(world_.events.DrawDuration(20ms), [this] {
+    MaintainConnections();
+    Repeat(100ms, [this] { MaintainConnections(); });
+  });
+}
+
+void RankProcess::MaintainConnections() {
+  for (size_t index = 0; index < connections_.size(); ++index) {
+    SiteConnection*& connection = connections_[index];
+    if (connection != nullptr && (!connection->is_gateway_open || blocked_gateway == index ||
+                                  connection->gateway->IsLost(world_.GetSilenceTimeout()))) {
+      ResetConnection(index);
+    }
+    GatewayProcess* gateway = world_.gateways.at({context.site, static_cast<uint16_t>(index)});
+    if (connection != nullptr || !gateway->IsRunning() || blocked_gateway == index) continue;
+    connection =
+        &world_.connections.emplace_back(SiteConnection{world_.connections.size() + 1, this, gateway});
+    gateway->Post(10us, [gateway, accepted = connection] { gateway->AcceptConnection(*accepted); });
+    HandleConnected(index);
+  }
+}
+
+void RankProcess::CloseConnection(SiteConnection& connection) {
+  connection.is_rank_open = false;
+  connection.gateway->PostAt(std::max(now(), connection.arrival_times[1]) + 20us,
+                             [&connection] { connection.gateway->CloseConnection(connection); });
+}
+
+void RankProcess::ResetConnection(size_t gateway_index) {
+  SiteConnection* connection = std::exchange(connections_[gateway_index % connections_.size()], nullptr);
+  if (connection == nullptr) return;
+  connection->is_broken = world_.events.Draw(2) == 0;
+  CloseConnection(*connection);
+  HandleDisconnected(gateway_index % connections_.size());
+}
+
+void RankProcess::Kill(bool closes_connections) {
+  Process::Kill(closes_connections);
+  for (SiteConnection* connection : connections_) {
+    if (connection == nullptr) continue;
+    connection->is_broken = !closes_connections;
+    if (closes_connections) CloseConnection(*connection);
+  }
+}
+
+void RankProcess::SendToGateway(uint16_t gateway_index, const Message& message) {
+  if (connections_[gateway_index] != nullptr)
+    world_.SendOnConnection(*connections_[gateway_index], true, message);
+}
+
+WorkerProcess::WorkerProcess(World& world, ProcessContext context)
+    : RankProcess(world, std::move(context)), node_(this->context, GetTypeDescription(), *this) {
+  StartConnections();
+}
+
+void WorkerProcess::Send(uint16_t gateway_index, const Message& message) {
+  if (const auto* results = std::get_if<Results>(&message)) sent_batches_[results->batch_id] = results->tail;
+  SendToGateway(gateway_index, message);
+}
+
+void WorkerProcess::HandleMessage(uint16_t gateway_index, Message message) {
+  if (const auto* acknowledgement = std::get_if<Acknowledgement>(&message)) {
+    acknowledgement->finished_batches.ForEach([&](uint64_t batch_id) {
+      const auto batch = sent_batches_.extract(batch_id);
+      if (!batch || acknowledgement->incomplete_batches.Contains(batch_id)) return;
+      const RangeSet units = ParseResultBatch(batch.mapped()).units;
+      REQUIRE(units.Subtract(world_.history.acknowledged_units).empty(),
+              "a gateway acknowledged unit {} before the master", units.front());
+    });
+    const RangeSet& spooled = acknowledgement->spooled_batches;
+    if (!spooled.empty() && world_.checks_disks && world_.events.Draw(16) == 0 &&
+        sent_batches_.contains(spooled.back())) {
+      const SharedBytes& batch = sent_batches_.at(spooled.back());
+      const ResultBatch parsed = ParseResultBatch(batch);
+      if (!parsed.fragment && parsed.units.Intersect(world_.history.acknowledged_units).empty())
+        world_.CheckSpooled({context.site, gateway_index}, batch);
+    }
+  }
+  node_.HandleMessage(gateway_index, std::move(message));
+}
+
+void WorkerProcess::Flush() {
+  if (const std::optional<WorkerNode::Unit> unit = node_.StartUnit(now())) {
+    running_unit = unit->id;
+    const uint64_t execution_id = world_.history.RecordStart(unit->id, now());
+    Post(world_.workload.GetDuration(unit->id, context.site),
+         [this, unit, execution_id] { EndUnit(unit->id, unit->input, execution_id); });
+  }
+  node_.Flush();
+  if (node_.IsDrained()) world_.EndWorker(*this, ExitNotice{}, 100ms);
+  if (!node_.NeedsTick() || std::exchange(is_tick_scheduled_, true)) return;
+  Post(WorkerNode::kTickInterval, [this] {
+    is_tick_scheduled_ = false;
+    node_.Tick(now());
+  });
+}
+
+void WorkerProcess::EndUnit(uint64_t unit_id, ByteView input, uint64_t execution_id) {
+  using Behaviour = Workload::Behaviour;
+  const Behaviour behaviour = world_.workload.GetBehaviour(unit_id);
+  if (behaviour == Behaviour::kCrashes) return world_.EndWorker(*this, ExitNotice{.signal = 11}, 50ms);
+  running_unit.reset();
+  if (behaviour == Behaviour::kFails ||
+      (behaviour == Behaviour::kFailsOnce && world_.history.GetExecutionCount(unit_id) == 1)) {
+    node_.FailUnit(ReturnReason::kFailure, "the model failed", now());
+  } else if (behaviour == Behaviour::kFitsNoSite ||
+             (behaviour == Behaviour::kFitsOneSite && context.site != world_.workload.widest_site)) {
+    node_.FailUnit(ReturnReason::kRefusal, "the value is too large", now());
+  } else {
+    Bytes result = world_.workload.MakeResult(unit_id, input, execution_id);
+    node_.FinishUnit(result, now());
+  }
+}
+
+MasterProcess::MasterProcess(World& world, ProcessContext context) : RankProcess(world, std::move(context)) {
+  SimulatedLogCluster& cluster = world.log_cluster;
+  cluster.GetNode(kMasterNode).disk.ClearFailures();
+  // The master's clock, from which it derives a lower bound of its epoch, may have stepped either way.
+  cluster.replication_options.minimum_epoch = 1 + world.events.Draw(50);
+  cluster.StartMaster(kMasterNode, [this](uint64_t sequence, CommitPoint point) {
+    if (node_) node_->HandleCommit(sequence, point, now());
+  });
+  Repeat(10ms, [this] {
+    RunLog();
+    if (node_) node_->Tick(now());
+  });
+}
+
+void MasterProcess::Kill(bool closes_connections) {
+  RankProcess::Kill(closes_connections);
+  node_.reset();
+  world_.log_cluster.StopProcess(kMasterNode);
+}
+
+void MasterProcess::RunLog() {
+  SimulatedLogCluster& cluster = world_.log_cluster;
+  if (now() - cluster.now >= 100ms) cluster.AdvanceTime(now() - cluster.now);
+  for (uint64_t count = world_.events.Draw(40); count > 0; --count) {
+    bool has_stepped = false;
+    for (size_t index = 0; index <= kMasterNode; ++index) has_stepped = cluster.RunStep(index) || has_stepped;
+    if (!has_stepped) break;
+  }
+  const SimulatedLogCluster::Node& node = cluster.GetNode(kMasterNode);
+  if (!node.master) {
+    REQUIRE(node.error->code() == ErrorCode::kSystem, "the log failed: {}", node.error->what());
+    Kill(true);
+    world_.events.Schedule(100ms, [&world = world_] { world.StartMaster(); });
+  } else if (!node_ && node.master->IsReady()) {
+    StartNode(*node.master);
+  }
+}
+
+void MasterProcess::StartNode(LogMaster& log) {
+  handled_units_ = log.state().saved_units;
+  handled_units_.Insert(log.state().failed_units);
+  const RangeSet lost_units = world_.history.acknowledged_units.Subtract(handled_units_);
+  REQUIRE(lost_units.empty(), "the acknowledged unit {} was lost", lost_units.front());
+  log.AppendJob({.unit_count = world_.workload.unit_count});
+  // A master on a host with another ABI describes the ensemble differently.
+  const EnsembleDescription ensemble{.hash = world_.checks_disks ? 1 : 1 + world_.events.Draw(2)};
+  node_.emplace(context.job, log, ensemble, static_cast<MasterEnvironment&>(*this), false, now());
+  node_->scheduler().OpenUnits(world_.workload.unit_count);
+  StartConnections();
+}
+
+bool MasterProcess::HasEnded() const { return node_ && node_->HasAllOutcomes(world_.workload.unit_count); }
+
+void MasterProcess::HandleMessage(uint16_t gateway_index, Message message) {
+  if (const auto* results = std::get_if<Results>(&message)) {
+    received_units_[{gateway_index, results->batch_id}] = ParseResultBatch(results->tail).units;
+  }
+  node_->HandleMessage(gateway_index, message, now());
+}
+
+void MasterProcess::HandleDisconnected(uint16_t gateway_index) { node_->HandleDisconnected(gateway_index); }
+
+void MasterProcess::Send(uint16_t gateway_index, const Message& message) {
+  if (const auto* acknowledgement = std::get_if<Acknowledgement>(&message)) {
+    RangeSet units;
+    acknowledgement->finished_batches.ForEach([&](uint64_t batch_id) {
+      const auto batch = received_units_.extract({gateway_index, batch_id});
+      if (batch && !acknowledgement->incomplete_batches.Contains(batch_id)) units.Insert(batch.mapped());
+    });
+    world_.history.acknowledged_units.Insert(units);
+    if (!units.empty() && world_.checks_disks && world_.events.Draw(64) == 0) world_.CheckDurable(units);
+  }
+  SendToGateway(gateway_index, message);
+}
+
+void MasterProcess::MakeInputs(InputRequest request) {
+  Post(200us, [this, request = std::move(request)] {
+    const auto make_input = [&](uint64_t unit_id, Bytes& output) {
+      world_.workload.MakeInput(unit_id, output);
+    };
+    node_->HandleInputs(request, MakeInputBlocks(request.units, make_input), 100ns * request.units.size());
+  });
+}
+
+void MasterProcess::RecordHandled(const RangeSet& units) {
+  REQUIRE(handled_units_.Intersect(units).empty(), "unit {} has two outcomes",
+          handled_units_.Intersect(units).front());
+  handled_units_.Insert(units);
+}
+
+void MasterProcess::HandleSaved(const ResultBatch& batch, const RangeSet& units) {
+  RecordHandled(units);
+  if (batch.fragment) return;
+  batch.ForEachResult([&](uint64_t unit_id, ByteView result) {
+    if (units.Contains(unit_id)) world_.history.RecordResult(unit_id, result);
+  });
+}
+
+void MasterProcess::HandleFailed(const UnitFailure& failure) {
+  RecordHandled(RangeSet::Of(failure.unit_id));
+  world_.history.RecordFailure(failure.unit_id, failure.message);
+}
+
+void MasterProcess::Flush() {
+  if (node_) node_->Flush(now());
+}
+
+}  // namespace metacomm::simulation

@@ -1,0 +1,174 @@
+// Runs seeded simulations of a whole job (docs/fault-tolerance.md).
+#include <CLI/App.hpp>
+#include <CLI/Config.hpp>
+#include <CLI/Formatter.hpp>
+
+#include "fault_injector.h"
+#include "result_log/result_reader.h"
+
+namespace metacomm::simulation {
+namespace {
+
+JobDescription MakeJob(const std::vector<uint32_t>& worker_counts,
+                       const std::function<size_t()>& get_gateway_count) {
+  JobDescription job{.job_id = 77};
+  Rank first_rank = 1;
+  for (const uint32_t worker_count : worker_counts) {
+    job.sites.push_back({fmt::format("site{}", job.sites.size()), first_rank, worker_count});
+    job.sites.back().gateways.resize(get_gateway_count());
+    first_rank += worker_count;
+  }
+  return job;
+}
+
+void ShapeLinks(World& world, uint64_t loss_period) {
+  for (size_t source = 0; source < world.job.sites.size(); ++source) {
+    for (size_t destination = 0; destination < world.job.sites.size(); ++destination) {
+      if (source != destination) world.GetLink(source, destination) = {80ms, 2.4e6, loss_period};
+    }
+  }
+}
+
+// Reads every outcome back from the master's disk.
+void CheckLog(World& world) {
+  ResultReader reader(world.log_cluster.GetNode(SimulatedLogCluster::kMasterNode).disk, "log");
+  uint64_t outcome_count = 0;
+  reader.ScanLog(
+      [&](uint64_t unit_id, const StoredResult& result) {
+        ++outcome_count;
+        world.history.RecordResult(unit_id, result.bytes);
+      },
+      [&](const UnitFailure& failure) {
+        ++outcome_count;
+        world.history.RecordFailure(failure.unit_id, failure.message);
+      });
+  REQUIRE(outcome_count == world.workload.unit_count, "the log has {} outcomes for {} units", outcome_count,
+          world.workload.unit_count);
+}
+
+void RunSeed(uint64_t seed) {
+  EventQueue random(~seed);
+  const bool is_mild = seed % 4 == 0;
+  std::vector<uint32_t> worker_counts(1 + random.Draw(3));
+  for (uint32_t& count : worker_counts) count = 2 + random.Draw(4);
+  if (worker_counts.size() > 1 && random.Draw(4) == 0) worker_counts[0] = 0;
+  JobDescription job = MakeJob(worker_counts, [&] { return random.Draw(4) == 0 ? 1 + random.Draw(3) : 2; });
+  job.reissue_timeout = random.Draw(4) == 0 ? 30s : 2s;
+  job.site_autonomy = random.Draw(4) == 0 && !is_mild ? Duration(5s) : 1h;
+  job.replicas.resize(2 * random.Draw(2));
+
+  Workload workload{.seed = seed, .unit_time = Duration(2s) / (1 << random.Draw(9))};
+  workload.unit_count = std::clamp<uint64_t>((job.GetWorldSize() - 1) * (20s / workload.unit_time), 1,
+                                             random.Draw(20) == 0 ? 5 : 4000);
+  workload.has_variable_sizes = random.Draw(2) == 0;
+  workload.widest_site = job.sites.size() - 1;
+  if (!is_mild) {
+    workload.slow_unit_period = random.Draw(3) == 0 ? 100 : 0;
+    workload.special_unit_period = random.Draw(2) == 0 ? 40 : 0;
+    if (random.Draw(16) == 0) workload.large_unit = random.Draw(workload.unit_count);
+    if (random.Draw(32) == 0) {
+      // These fill the workers' buffers and the spools.
+      workload.result_size = 100'000;
+      workload.unit_count = std::min<uint64_t>(workload.unit_count, 250);
+      job.spool_size_limit = 2 << 20;
+    }
+  }
+
+  World world(seed, job, workload);
+  ShapeLinks(world, random.Draw(2) == 0 ? 50 : 0);
+  for (size_t index = 0; index < job.replicas.size(); ++index) world.log_cluster.StartReplica(index);
+  world.StartAll();
+  FaultInjector injector(world, is_mild);
+  injector.ScheduleFaults(25s, Duration(2s) / (1 + random.Draw(is_mild ? 1 : 6)));
+  // After the faults, the slowest worker alone could redo the remaining work in this time.
+  const Duration work_time = workload.unit_time * workload.unit_count * 4 + 200 * workload.unit_time;
+  while (!world.master->HasEnded()) {
+    world.events.RunNext();
+    REQUIRE(world.events.now() < injector.end_time() + work_time + 3 * job.reissue_timeout + 60s,
+            "the job did not end");
+  }
+  CheckLog(world);
+  for (uint64_t unit_id = 0; unit_id < workload.unit_count; ++unit_id) {
+    const uint64_t count = world.history.GetExecutionCount(unit_id);
+    REQUIRE(count <= (is_mild ? 8 : 25), "unit {} ran {} times", unit_id, count);
+  }
+}
+
+struct ScaleOptions {
+  std::vector<uint32_t> worker_counts;
+  Workload workload;
+  double unit_seconds = 2;
+};
+
+// Runs one job without faults, and prints its efficiency and the real CPU time of the busiest processes.
+void RunAtScale(ScaleOptions options) {
+  Workload& workload = options.workload;
+  workload.unit_time = FromSeconds(options.unit_seconds);
+  World world(workload.seed, MakeJob(options.worker_counts, [] { return 2; }), workload);
+  world.checks_disks = false;
+  world.workers_per_host = 32;
+  world.log_cluster.log_options.checkpoint_interval = 64 << 20;
+  ShapeLinks(world, 0);
+  world.StartAll();
+  const TimePoint start_time = world.events.now();
+  while (!world.master->HasEnded()) world.events.RunNext();
+  const double seconds = ToSeconds(world.events.now() - start_time);
+  double rate = 0;
+  for (size_t site = 0; site < options.worker_counts.size(); ++site) {
+    Duration total_time{};
+    for (uint64_t unit_id = 0; unit_id < workload.unit_count; ++unit_id)
+      total_time += workload.GetDuration(unit_id, site);
+    const double site_rate =
+        options.worker_counts[site] * static_cast<double>(workload.unit_count) / ToSeconds(total_time);
+    rate += site == 0 ? site_rate
+                      : std::min(site_rate, world.GetLink(site, 0).bytes_per_second /
+                                                static_cast<double>(workload.result_size));
+  }
+  Duration gateway_time{};
+  for (const auto& [id, gateway] : world.gateways) gateway_time = std::max(gateway_time, gateway->cpu_time);
+  fmt::print(
+      "{:.2f} s, {:.1f}% of the limit, {:.4f} executions per unit; CPU load: master {:.1f}%, busiest gateway "
+      "{:.1f}%\n",
+      seconds, 100 * static_cast<double>(workload.unit_count) / rate / seconds,
+      static_cast<double>(world.history.execution_count()) / static_cast<double>(workload.unit_count),
+      100 * ToSeconds(world.master->cpu_time) / seconds, 100 * ToSeconds(gateway_time) / seconds);
+}
+
+int RunSeeds(uint64_t first_seed, uint64_t seed_count) {
+  uint64_t failed_count = 0;
+  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    try {
+      RunSeed(seed);
+    } catch (const std::exception& error) {
+      fmt::print("seed {}: {}\n", seed, error.what());
+      std::fflush(stdout);
+      ++failed_count;
+    }
+  }
+  fmt::print("{} of {} seeds failed\n", failed_count, seed_count);
+  return failed_count == 0 ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace metacomm::simulation
+
+int main(int argument_count, char** arguments) {
+  using namespace metacomm::simulation;
+  CLI::App application("Simulates jobs under seeded faults, or one large job without faults.");
+  uint64_t first_seed = 0, seed_count = 400;
+  bool is_verbose = false;
+  ScaleOptions scale;
+  application.add_option("--first-seed", first_seed);
+  application.add_option("--seed-count", seed_count);
+  application.add_flag("--verbose", is_verbose, "Show the processes' log messages");
+  application.add_option("--workers", scale.worker_counts, "Run one job with this many workers at each site");
+  application.add_option("--units", scale.workload.unit_count);
+  application.add_option("--unit-seconds", scale.unit_seconds);
+  application.add_option("--result-size", scale.workload.result_size)->check(CLI::Range(16, 1 << 30));
+  application.add_option("--slow-unit-period", scale.workload.slow_unit_period);
+  CLI11_PARSE(application, argument_count, arguments);
+  if (!is_verbose && std::freopen("/dev/null", "w", stderr) == nullptr) return 2;
+  if (scale.worker_counts.empty()) return RunSeeds(first_seed, seed_count);
+  scale.workload.seed = first_seed;
+  RunAtScale(scale);
+}

@@ -1,0 +1,65 @@
+// The units of a simulated job, and the record against which the promises are checked.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <optional>
+
+#include "base/range_set.h"
+#include "process.h"
+
+namespace metacomm::simulation {
+
+struct Workload {
+  enum class Behaviour { kSucceeds, kFails, kCrashes, kFailsOnce, kFitsOneSite, kFitsNoSite };
+
+  uint64_t seed = 0;
+  uint64_t unit_count = 0;
+  Duration unit_time{};
+  uint64_t slow_unit_period = 0;     // One unit in this many takes 30 times as long; 0 for none.
+  uint64_t special_unit_period = 0;  // One unit in this many has another behaviour than kSucceeds.
+  size_t result_size = 16;
+  bool has_variable_sizes = false;
+  std::optional<uint64_t> large_unit;  // Its result has several fragments.
+  SiteIndex widest_site = 0;           // The one that kFitsOneSite means.
+
+  Behaviour GetBehaviour(uint64_t unit_id) const;
+  Duration GetDuration(uint64_t unit_id, SiteIndex site) const;
+  void MakeInput(uint64_t unit_id, Bytes& output) const;
+  // A result starts with the id of its execution, so that a replaced result can be told from the first.
+  Bytes MakeResult(uint64_t unit_id, ByteView input, uint64_t execution_id) const;
+  bool MustFail(uint64_t unit_id) const;
+};
+
+// What the workers and masters have observed. Methods throw Violation.
+class History {
+ public:
+  explicit History(const Workload& workload) : workload_(workload), execution_counts_(workload.unit_count) {}
+
+  // Returns the execution id.
+  uint64_t RecordStart(uint64_t unit_id, TimePoint now);
+  // A master has reported the outcome as durable, or a reader has found it.
+  void RecordResult(uint64_t unit_id, ByteView result);
+  void RecordFailure(uint64_t unit_id, const std::string& message);
+  // The unit must start again, or have an outcome, by `deadline`.
+  void ExpectReissue(uint64_t unit_id, TimePoint deadline) { reissue_deadlines_.emplace(unit_id, deadline); }
+  void CheckDeadlines(TimePoint now) const;
+
+  uint64_t GetExecutionCount(uint64_t unit_id) const { return execution_counts_[unit_id]; }
+  uint64_t execution_count() const { return executed_units_.size(); }
+
+  RangeSet acknowledged_units;  // The master has acknowledged their batches.
+
+ private:
+  const Workload& workload_;
+  std::vector<uint64_t> executed_units_;  // By execution id.
+  std::vector<uint32_t> execution_counts_;
+  std::map<uint64_t, uint64_t> saved_executions_;
+  std::map<uint64_t, TimePoint> reissue_deadlines_;
+};
+
+// Throws a Violation with the text of `message` unless `condition` holds.
+#define REQUIRE(condition, ...) \
+  ((condition) ? static_cast<void>(0) : throw Violation(fmt::format(__VA_ARGS__)))
+
+}  // namespace metacomm::simulation

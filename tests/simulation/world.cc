@@ -1,0 +1,131 @@
+#include "world.h"
+
+#include "result_log/result_reader.h"
+
+namespace metacomm::simulation {
+namespace {
+
+template <typename Derived, typename... Arguments>
+Derived* AddProcess(World& world, Arguments&&... arguments) {
+  auto process = std::make_unique<Derived>(world, std::forward<Arguments>(arguments)...);
+  Derived* pointer = process.get();
+  world.processes.push_back(std::move(process));
+  return pointer;
+}
+
+bool HasOutcomesAfterPowerLoss(const SimulatedFileSystem& disk, const RangeSet& units) {
+  SimulatedFileSystem copy;
+  copy.CopyFrom(disk, true);
+  copy.LosePower(true);
+  try {
+    const ResultReader reader(copy, "log");
+    return units.Subtract(reader.state().saved_units).Subtract(reader.state().failed_units).empty();
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+}  // namespace
+
+World::World(uint64_t seed, JobDescription job, const Workload& workload)
+    : events(seed), job(std::move(job)), workload(workload), log_cluster(seed) {
+  log_cluster.log_options = {"log", this->job.job_id, 1 << 20, 256 << 10, 64 << 10};
+  log_cluster.replication_options = {.replica_count = this->job.replicas.size()};
+  log_cluster.now = events.now();
+}
+
+ProcessContext World::MakeContext(SiteIndex site, Rank rank) {
+  return {.job = job,
+          .site = site,
+          .rank = rank,
+          .incarnation = processes.size() + 1,
+          .host = fmt::format("host{}", rank / workers_per_host)};
+}
+
+void World::StartAll() {
+  for (size_t site = 0; site < job.sites.size(); ++site) {
+    for (size_t index = 0; index < job.sites[site].gateways.size(); ++index) {
+      const GatewayId id{static_cast<SiteIndex>(site), static_cast<uint16_t>(index)};
+      gateway_disks.emplace(id, events.Draw(UINT64_MAX));
+      StartGateway(id);
+    }
+  }
+  for (Rank rank = 1; rank < job.GetWorldSize(); ++rank) StartWorker(rank);
+  StartMaster();
+}
+
+void World::StartWorker(Rank rank) {
+  workers[rank] = AddProcess<WorkerProcess>(*this, MakeContext(job.GetSiteOfRank(rank), rank));
+}
+
+void World::StartGateway(GatewayId id) {
+  SimulatedFileSystem& disk = gateway_disks.at(id);
+  disk.ClearFailures();
+  gateways[id] = AddProcess<GatewayProcess>(*this, MakeContext(id.site, id.index), disk);
+}
+
+void World::StartMaster() {
+  master = AddProcess<MasterProcess>(*this, MakeContext(job.master_site, kMasterRank));
+}
+
+void World::ReportDeath(const WorkerProcess& worker, const std::optional<ExitNotice>& notice) {
+  for (const auto& [id, gateway] : gateways) {
+    if (id.site != worker.context.site) continue;
+    gateway->Post(1ms, [gateway = gateway, &worker, notice] { gateway->HandleDeath(worker, notice); });
+  }
+}
+
+void World::WatchSilence(WorkerProcess& worker) {
+  const Duration timeout = job.reissue_timeout * 2 / 3;
+  events.Schedule(timeout, [this, &worker, timeout] {
+    if (worker.IsLost(timeout)) ReportDeath(worker, std::nullopt);
+  });
+}
+
+void World::EndWorker(WorkerProcess& worker, std::optional<ExitNotice> notice, Duration restart_delay) {
+  if (!worker.is_alive()) return;
+  worker.Kill(notice.has_value());
+  if (notice) {
+    notice->running_unit = worker.running_unit;
+    ReportDeath(worker, notice);
+  } else {
+    WatchSilence(worker);
+  }
+  events.Schedule(restart_delay, [this, rank = worker.context.rank] { StartWorker(rank); });
+}
+
+void World::SendOnConnection(SiteConnection& connection, bool is_to_gateway, const Message& message) {
+  TimePoint& arrival_time = connection.arrival_times[is_to_gateway];
+  arrival_time = std::max(arrival_time, events.now() + 30us + events.DrawDuration(100us));
+  Process& receiver = is_to_gateway ? static_cast<Process&>(*connection.gateway) : *connection.rank;
+  receiver.PostAt(arrival_time, [&connection, is_to_gateway, bytes = EncodeMessage(message).Join()] {
+    if (connection.is_broken) return;
+    if (is_to_gateway && connection.is_gateway_open)
+      connection.gateway->HandleMessage(connection, DecodeMessage(bytes));
+    if (!is_to_gateway && connection.is_rank_open)
+      connection.rank->HandleMessage(connection.gateway->context.rank, DecodeMessage(bytes));
+  });
+}
+
+void World::CheckDurable(const RangeSet& units) {
+  const auto has_units = [&](size_t index) {
+    return HasOutcomesAfterPowerLoss(log_cluster.GetNode(index).disk, units);
+  };
+  REQUIRE(has_units(SimulatedLogCluster::kMasterNode), "unit {} was acknowledged before the master's sync",
+          units.front());
+  REQUIRE(job.replicas.empty() || has_units(0) || has_units(1),
+          "unit {} was acknowledged before a replica's sync", units.front());
+}
+
+void World::CheckSpooled(GatewayId gateway, ByteView batch) {
+  SimulatedFileSystem copy;
+  copy.CopyFrom(gateway_disks.at(gateway), true);
+  copy.LosePower(true);
+  Spool spool(copy, "gateway/spool", job.job_id);
+  for (const Spool::Entry& entry : spool.recovered_entries()) {
+    if (entry.size == batch.size() && std::ranges::equal(spool.Read(entry.id).view(), batch)) return;
+  }
+  throw Violation("a batch was reported as spooled before its sync");
+}
+
+}  // namespace metacomm::simulation
