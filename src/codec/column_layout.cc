@@ -46,14 +46,15 @@ ColumnLayout::Node ColumnLayout::AddNode(const Type& type, uint64_t repeat_count
   return node;
 }
 
-size_t ColumnLayout::GetDominantSize() const {
+size_t ColumnLayout::FindDominantColumn() const {
   constexpr uint64_t kAssumedVariableCount = 1 << 20;
-  return std::ranges::max(columns_, {},
-                          [&](const Column& column) {
-                            return (column.value_count == 0 ? kAssumedVariableCount : column.value_count) *
-                                   column.format.size;
-                          })
-      .format.size;
+  return std::ranges::max_element(
+             columns_, {},
+             [&](const Column& column) {
+               return (column.value_count == 0 ? kAssumedVariableCount : column.value_count) *
+                      column.format.size;
+             }) -
+         columns_.begin();
 }
 
 template <typename MoveBytes>

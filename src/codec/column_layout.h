@@ -23,8 +23,8 @@ class ColumnLayout {
 
   // Empty if the type has no data or too many columns.
   const std::vector<Column>& columns() const { return columns_; }
-  // The scalar size that probably accounts for most bytes of a large value.
-  size_t GetDominantSize() const;
+  // The index of the column that probably has most of the bytes of a large value.
+  size_t FindDominantColumn() const;
 
   // Appends each column's bytes. Requires that `result` is one valid value of the type.
   void Split(ByteView result, std::vector<Bytes>& columns) const;

@@ -45,7 +45,8 @@ void EncodeDeltas(const ColumnLayout& layout, const ResultBatch& batch, ZstdStre
   Bytes pending;
   if (batch.fragment) {
     // A fragment starts anywhere in a value. Planes do not depend on where the scalars start.
-    AppendPlanes(batch.payload, layout.GetDominantSize(), zstd, pending, writer.bytes());
+    AppendPlanes(batch.payload, layout.columns()[layout.FindDominantColumn()].format.size, zstd, pending,
+                 writer.bytes());
   } else {
     std::vector<Bytes> columns(layout.columns().size());
     batch.ForEachResult([&](uint64_t, ByteView result) { layout.Split(result, columns); });
@@ -64,7 +65,7 @@ Bytes DecodeDeltas(const ColumnLayout& layout, const ResultBatch& batch, size_t 
   Bytes planes(payload_size);
   if (batch.fragment) {
     zstd.Decompress(reader.remaining(), planes);
-    return RestoreColumn(planes, layout.GetDominantSize());
+    return RestoreColumn(planes, layout.columns()[layout.FindDominantColumn()].format.size);
   }
   std::vector<ByteView> column_planes;
   ByteReader plane_reader(planes);

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "codec/numerics.h"
+
 namespace metacomm {
 namespace {
 
@@ -37,7 +39,7 @@ void HeaderCodec::Write(const ResultBatch& batch, ByteWriter& writer) {
   writer.WriteVarint(entry->second << kFlagBitCount | (gap != 0 ? kHasUnitGap : 0) |
                      (has_details ? kHasDetails : 0));
   if (is_new) WriteValue(writer, entry->first);
-  if (gap != 0) writer.WriteVarint(gap << 1 ^ -(gap >> 63));
+  if (gap != 0) writer.WriteVarint(FoldSign(gap));
   writer.WriteVarint(end - begin);
   if (has_details)
     WriteValue(writer, Details{batch.units.Subtract({begin, end}), batch.result_sizes, batch.fragment});
@@ -53,7 +55,7 @@ ResultBatch HeaderCodec::Read(ByteReader& reader) {
   }
   const Source& source = sources_[index];
   const uint64_t folded_gap = (flags & kHasUnitGap) != 0 ? reader.ReadVarint() : 0;
-  const uint64_t begin = next_units_[index] + (folded_gap >> 1 ^ -(folded_gap & 1));
+  const uint64_t begin = next_units_[index] + UnfoldSign(folded_gap);
   const uint64_t length = reader.ReadVarint(kMaxBatchPayloadSize);
   Details details;
   if ((flags & kHasDetails) != 0) ReadValue(reader, {}, details);

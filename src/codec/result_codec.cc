@@ -6,6 +6,8 @@
 
 #include "codec/delta_codec.h"
 #include "codec/header_codec.h"
+#include "codec/method_backoff.h"
+#include "codec/prediction_codec.h"
 #include "datatype/packed_value.h"
 
 namespace metacomm {
@@ -14,8 +16,6 @@ namespace {
 constexpr uint8_t kStreamFormatVersion = 1;
 // A worker closes a batch only after it has reached kMaxBatchPayloadSize.
 constexpr size_t kMaxCodedPayloadSize = 2 * kMaxBatchPayloadSize;
-// zstd's block header and tables outweigh any gain on less.
-constexpr size_t kMinZstdPayloadSize = 48;
 constexpr size_t kChecksumSize = 8;
 
 enum class Method : uint8_t { kVerbatim, kStored, kZstd, kDelta, kPrediction };
@@ -56,42 +56,13 @@ bool HasValidResults(const Type& type, const ResultBatch& batch) {
   return is_valid;
 }
 
-// Stops compressing input that does not shrink, and samples it at growing intervals.
-class CompressionBackoff {
- public:
-  // Counts the batch if it is skipped.
-  bool TrySkip(size_t size) {
-    if (remaining_skip_size_ == 0) return false;
-    remaining_skip_size_ -= std::min(remaining_skip_size_, size);
-    return true;
-  }
-
-  void RecordOutcome(size_t size, size_t compressed_size) {
-    sample_size_ += size;
-    compressed_sample_size_ += compressed_size;
-    if (++sample_batch_count_ < kMinSampleBatchCount || sample_size_ < kMinSampleSize) return;
-    const bool is_incompressible = compressed_sample_size_ > sample_size_ - sample_size_ / 100;
-    skip_factor_ = is_incompressible ? std::min(4 * skip_factor_ + 1, kMaxSkipFactor) : 0;
-    remaining_skip_size_ = skip_factor_ * sample_size_;
-    sample_size_ = compressed_sample_size_ = sample_batch_count_ = 0;
-  }
-
- private:
-  // A sample has several batches, since a batch may be compressible only by reference to the one before.
-  static constexpr size_t kMinSampleBatchCount = 3;
-  static constexpr size_t kMinSampleSize = 32 << 10;
-  static constexpr size_t kMaxSkipFactor = 128;
-
-  size_t sample_size_ = 0, compressed_sample_size_ = 0, sample_batch_count_ = 0;
-  size_t skip_factor_ = 0, remaining_skip_size_ = 0;
-};
-
 }  // namespace
 
 // One end of a stream.
 class StreamState {
  public:
-  explicit StreamState(size_t history_size) : history_size_(std::min(history_size, kMaxHistorySize)) {}
+  explicit StreamState(size_t history_size)
+      : history_size_(std::min(history_size, kMaxHistorySize)), predictor_(history_size_) {}
 
   void AddType(TypePtr type) {
     if (types_.contains(type->id())) return;
@@ -124,10 +95,14 @@ class StreamState {
     }
     if (method == Method::kZstd) {
       zstd_.Compress(batch->payload, writer.bytes());
-    } else {
+    } else if (method == Method::kDelta) {
       EncodeDeltas(GetTypeState(batch->type_id).layout, *batch, zstd_, writer);
+    } else {
+      const auto effort =
+          level == CompressionLevel::kPrediction ? PlanningEffort::kHigh : PlanningEffort::kLow;
+      predictor_.Encode(GetTypeState(batch->type_id).layout, *batch, effort, writer);
     }
-    backoffs_[static_cast<size_t>(method)].RecordOutcome(payload_size, writer.bytes().size() - header_size);
+    backoffs_[static_cast<size_t>(method)].RecordOutcome(batch->payload, writer.bytes().size() - header_size);
     return writer.TakeBytes();
   }
 
@@ -138,9 +113,9 @@ class StreamState {
         throw Error(ErrorCode::kProtocol, "compressed stream has format version " + std::to_string(version) +
                                               "; expected " + std::to_string(kStreamFormatVersion));
       }
-      history_size_ = reader.ReadVarint(kMaxHistorySize);
+      predictor_ = PredictionCodec(reader.ReadVarint(kMaxHistorySize));
     }
-    const auto method = static_cast<Method>(reader.ReadVarint(static_cast<uint8_t>(Method::kDelta)));
+    const auto method = static_cast<Method>(reader.ReadVarint(static_cast<uint8_t>(Method::kPrediction)));
     if (method == Method::kVerbatim) {
       if (!HasValidChecksum(reader.remaining())) ThrowChecksumMismatch();
       return SharedBytes::Copy(reader.remaining());
@@ -175,9 +150,15 @@ class StreamState {
     const auto found = types_.find(batch.type_id);
     const bool has_layout =
         found != types_.end() && (batch.fragment || HasValidResults(*found->second.type, batch));
-    const Method method = level >= CompressionLevel::kDelta && has_layout ? Method::kDelta : Method::kZstd;
-    if (batch.payload.size() < kMinZstdPayloadSize) return Method::kStored;
-    return backoffs_[static_cast<size_t>(method)].TrySkip(batch.payload.size()) ? Method::kStored : method;
+    const auto is_worthwhile = [&](Method method) {
+      return !backoffs_[static_cast<size_t>(method)].TrySkip(batch.payload.size());
+    };
+    if (has_layout && level >= CompressionLevel::kFastPrediction && is_worthwhile(Method::kPrediction))
+      return Method::kPrediction;
+    if (batch.payload.size() < ZstdStream::kMinUsefulSize) return Method::kStored;
+    if (has_layout && level >= CompressionLevel::kDelta && is_worthwhile(Method::kDelta))
+      return Method::kDelta;
+    return is_worthwhile(Method::kZstd) ? Method::kZstd : Method::kStored;
   }
 
   // The result may point into the frame.
@@ -186,17 +167,20 @@ class StreamState {
     if (method == Method::kStored) return {nullptr, reader.remaining()};
     if (method == Method::kDelta)
       return DecodeDeltas(GetTypeState(batch.type_id).layout, batch, payload_size, zstd_, reader);
+    if (method == Method::kPrediction)
+      return predictor_.Decode(GetTypeState(batch.type_id).layout, batch, payload_size, reader);
     Bytes payload(payload_size);
     zstd_.Decompress(reader.remaining(), payload);
     return payload;
   }
 
   size_t history_size_;
+  PredictionCodec predictor_;
   bool has_started_ = false;
   std::map<uint64_t, TypeState> types_;
   HeaderCodec headers_;
   ZstdStream zstd_{1};
-  std::array<CompressionBackoff, static_cast<size_t>(Method::kPrediction) + 1> backoffs_;  // By method.
+  std::array<MethodBackoff, static_cast<size_t>(Method::kPrediction) + 1> backoffs_;  // By method.
 };
 
 size_t ChooseHistorySize(size_t stream_count) {

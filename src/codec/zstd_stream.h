@@ -10,6 +10,9 @@ namespace metacomm {
 // The context is allocated at the first use. One object either compresses or decompresses.
 class ZstdStream {
  public:
+  // A block's header and tables outweigh any gain on less.
+  static constexpr size_t kMinUsefulSize = 24;
+
   explicit ZstdStream(int level) : level_(level) {}
 
   // Appends blocks that end at the end of `input`.

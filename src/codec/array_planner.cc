@@ -1,0 +1,287 @@
+#include "codec/array_planner.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace metacomm {
+namespace {
+
+// The bits that a weight must save to be sent.
+constexpr double kNeighborCost = 28;
+constexpr double kLagCorrectionCost = 40;
+
+// The rows of the array that is being planned.
+struct Rows {
+  std::vector<uint32_t> runs;
+  std::vector<uint8_t> is_active;
+  std::vector<float> log_scales, log_floors;
+
+  FitProblem MakeProblem(double column_cost) const {
+    return {runs, is_active.data(), log_scales.data(), log_floors.data(), column_cost};
+  }
+};
+
+Rows& GetRows() {
+  thread_local Rows rows;
+  return rows;
+}
+
+// Early iterations find the outliers with few columns and rows, which is cheap.
+std::vector<FitIteration> GetIterations(PlanningEffort effort) {
+  if (effort == PlanningEffort::kLow) return {{7, 192}, {11, 256}};
+  return {{15, 256}, {31, 384}, {63, 512}, {63, 512}, {63, 768}};
+}
+
+// Writes the lag filter's output for `numbers` at each run, minus `subtrahend`.
+template <typename Number>
+METACOMM_VECTORIZED void FilterRuns(const Number* numbers, const Number* next_numbers,
+                                    std::span<const uint32_t> runs,
+                                    const std::array<size_t, kLagCount>& lag_array,
+                                    const double* coefficients, const double* subtrahend, double* output) {
+  const std::array<size_t, kLagCount> lags = lag_array;
+  for (const uint32_t run : runs) {
+    __builtin_prefetch(next_numbers + run + kRunLength - 1);
+    __builtin_prefetch(next_numbers + run - lags[1]);
+    __builtin_prefetch(next_numbers + run - lags.back());
+    for (size_t index = run; index < run + kRunLength; index += kLaneCount) {
+      Doubles sum = LoadDoubles(numbers + index) - LoadDoubles(subtrahend);
+#pragma GCC unroll 8
+      for (size_t lag = 0; lag < kLagCount; ++lag)
+        sum -= LoadDoubles(coefficients + lag * kLaneCount) * LoadDoubles(numbers + index - lags[lag]);
+      StoreDoubles(output, sum);
+      coefficients += kLagCount * kLaneCount;
+      subtrahend += kLaneCount;
+      output += kLaneCount;
+    }
+  }
+}
+
+// A residual is 0 wherever the number is, so those lags get the coefficient 0.
+METACOMM_VECTORIZED std::vector<double> GatherCoefficients(const LagFilter& filter, const double* numbers,
+                                                           std::span<const uint32_t> runs) {
+  std::vector<double> coefficients(runs.size() * kRunLength * kLagCount);
+  double* output = coefficients.data();
+  for (const uint32_t run : runs) {
+    for (size_t index = run; index < run + kRunLength; index += kLaneCount) {
+      for (size_t lag = 0; lag < kLagCount; ++lag, output += kLaneCount) {
+        StoreDoubles(output, LoadDoubles(numbers + index - filter.lags()[lag]) != 0
+                                 ? filter.GetCoefficients(index, lag)
+                                 : Doubles{});
+      }
+    }
+  }
+  return coefficients;
+}
+
+METACOMM_VECTORIZED uint32_t ComputeDistance(const int16_t* left, const int16_t* right) {
+  int32_t sum = 0;
+  for (size_t index = 0; index < kSignatureSize; ++index) {
+    const auto difference = static_cast<int16_t>(left[index] - right[index]);
+    sum += difference * difference;
+  }
+  return sum;
+}
+
+}  // namespace
+
+size_t DetectRowLength(std::span<const double> numbers) {
+  constexpr size_t kMaxRowLength = 4096;
+  constexpr size_t kSampleCount = 512;
+  const size_t max_lag = std::min(kMaxRowLength, numbers.size() / 4);
+  std::vector<size_t> indices;
+  for (size_t index = max_lag; index < numbers.size(); ++index) {
+    if (numbers[index] != 0) indices.push_back(index);
+  }
+  if (max_lag < 6 || indices.empty()) return 0;
+  // The mean number of bits in the relative difference at each lag.
+  std::vector<float> costs(max_lag + 1);
+  const size_t sample_count = std::min(kSampleCount, indices.size());
+  for (size_t sample = 0; sample < sample_count; ++sample) {
+    const double* const number = &numbers[indices[sample * indices.size() / sample_count]];
+    const float floor = ApproximateLog2(*number) - 12;
+    for (size_t lag = 1; lag <= max_lag; ++lag)
+      costs[lag] += std::max(ApproximateLog2(*number - *(number - lag)), floor);
+  }
+  // The cost of a series grows with the lag, whereas that of a grid falls again at its row length.
+  const float margin = 0.3F * static_cast<float>(sample_count);
+  size_t best_lag = 0;
+  float highest_cost = costs[1];
+  for (size_t lag = 2; lag <= max_lag; highest_cost = std::max(highest_cost, costs[lag++])) {
+    if (costs[lag] < highest_cost - margin &&
+        (best_lag == 0 || costs[lag] < costs[best_lag] - (lag > best_lag + 4 ? margin / 2 : 0)))
+      best_lag = lag;
+  }
+  return best_lag != 0 && costs[best_lag] < costs[4] + margin ? best_lag : 0;
+}
+
+template <typename Number>
+void ArrayPlanner<Number>::ComputeSignature(std::span<const double> numbers, bool is_grid) {
+  // Until an array has data, there is no basis for choosing the indices and the floor.
+  if (signature_floor_ == 0) {
+    float log_sum = 0;
+    std::vector<uint32_t> nonzero_indices;
+    for (size_t index = 1; index < numbers.size(); ++index) {
+      if (numbers[index] == 0) continue;
+      nonzero_indices.push_back(index);
+      log_sum += ApproximateLog2(numbers[index]);
+    }
+    if (!nonzero_indices.empty())
+      signature_floor_ = ApproximateExp2(log_sum / static_cast<float>(nonzero_indices.size()) - 3);
+    signature_indices_.resize(kSignatureSize);
+    for (size_t sample = 0; sample < kSignatureSize; ++sample) {
+      signature_indices_[sample] = sample % 4 != 0 && !nonzero_indices.empty()
+                                       ? nonzero_indices[sample * nonzero_indices.size() / kSignatureSize]
+                                       : 1 + sample * (numbers.size() - 1) / kSignatureSize;
+    }
+  }
+  const auto get_level = [&](size_t index) {
+    if (index >= numbers.size() || numbers[index] == 0) return 0.0;
+    return std::copysign(std::log2(1 + std::abs(numbers[index]) / signature_floor_), numbers[index]);
+  };
+  for (size_t sample = 0; sample < kSignatureSize; ++sample) {
+    const size_t index = signature_indices_[sample];
+    // For a series, slopes count too: members with similar timing predict each other best.
+    const double feature =
+        is_grid || sample % 4 == 0 ? get_level(index) : 4 * (get_level(index) - get_level(index - 1));
+    // The limit keeps a distance within 31 bits.
+    signature_[sample] = static_cast<int16_t>(ClampNumber(feature * 160, -2040.0, 2040.0));
+  }
+}
+
+template <typename Number>
+std::vector<size_t> ArrayPlanner<Number>::FindNearestMembers(size_t count) const {
+  std::vector<uint64_t> keys;
+  keys.reserve(signatures_.size());
+  for (const Signature& other : signatures_) {
+    // Of equally distant members, the newest comes first.
+    keys.push_back(uint64_t{ComputeDistance(signature_.data(), other.data())} << 32 |
+                   (signatures_.size() - 1 - keys.size()));
+  }
+  std::vector<size_t> indices(std::min(count, keys.size()));
+  std::ranges::partial_sort(keys, keys.begin() + indices.size());
+  for (size_t rank = 0; rank < indices.size(); ++rank)
+    indices[rank] = signatures_.size() - 1 - (keys[rank] & UINT32_MAX);
+  return indices;
+}
+
+template <typename Number>
+void ArrayPlanner<Number>::PrepareRows(const ArrayHistory<Number>& history, const ValueMapping& mapping,
+                                       const ArrayWorkspace& workspace,
+                                       std::span<const Member<Number>* const> members) {
+  Rows& rows = GetRows();
+  const size_t count = workspace.padded_count;
+  rows.is_active.resize(count);
+  rows.log_scales.resize(count);
+  rows.log_floors.resize(count);
+  uint8_t* const __restrict is_active = rows.is_active.data();
+  float* const __restrict log_scales = rows.log_scales.data();
+  float* const __restrict log_floors = rows.log_floors.data();
+  const double* const numbers = workspace.numbers.data();
+  const Number* const reference = members.empty() ? nullptr : members[0]->numbers.data();
+  const float* const mean_log_errors = history.mean_log_errors.data();
+  const uint8_t* const error_counts = history.error_counts.data();
+  for (size_t index = 0; index < count; ++index) {
+    is_active[index] = (numbers[index] != 0) & (reference == nullptr || numbers[index] != reference[index]);
+    log_floors[index] = mapping.GetLogStep(numbers[index]) - 1.5F;
+    log_scales[index] = error_counts[index] != 0 ? mean_log_errors[index] : log_floors[index] + 12;
+  }
+  const size_t near_count = std::min<size_t>(members.size(), 8);
+  const float factor = 0.5F * kExcessUnit / 8;
+  for (const Member<Number>* member : members.first(near_count)) {
+    const int8_t* const excesses = member->excesses.data();
+    for (size_t index = 0; index < count; ++index)
+      log_scales[index] += factor * static_cast<float>(excesses[index]);
+  }
+  rows.runs.clear();
+  for (size_t run = (history.filter.max_lag() + kRunLength - 1) / kRunLength * kRunLength; run < count;
+       run += kRunLength) {
+    if (LoadWord(is_active + run, kRunLength, kNativeByteOrder) != 0) rows.runs.push_back(run);
+  }
+}
+
+template <typename Number>
+ArrayPlan ArrayPlanner<Number>::PlanNeighbors(const ArrayHistory<Number>& history,
+                                              const ValueMapping& mapping, const ArrayWorkspace& workspace,
+                                              PlanningEffort effort) {
+  const LagFilter& filter = history.filter;
+  const double* const numbers = workspace.numbers.data();
+  ComputeSignature({numbers, workspace.count}, filter.max_lag() > kLagCount);
+  std::vector<FitIteration> iterations = GetIterations(effort);
+  // The fit's cost per value grows with the square of the member count when an array is short.
+  const std::vector<size_t> indices =
+      FindNearestMembers(std::min(iterations.back().column_count, workspace.count / 32 + 3));
+  PaddedMembers<Number> padded_members(history.members, workspace.padded_count);
+  std::vector<const Member<Number>*> members;
+  members.reserve(indices.size());
+  for (const size_t index : indices) members.push_back(&padded_members.GetMember(index));
+  PrepareRows(history, mapping, workspace, members);
+  ArrayPlan plan;
+  if (members.empty()) return plan;
+  plan.reference_index = indices[0];
+
+  const Rows& rows = GetRows();
+  FitProblem problem = rows.MakeProblem(kNeighborCost);
+  bool has_chosen_target = false;
+  plan.is_relative = true;
+  problem.fill_rows = [&](std::span<const uint32_t> runs, size_t column_count, double* matrix,
+                          size_t stride) {
+    const std::vector<double> coefficients = GatherCoefficients(filter, numbers, runs);
+    const std::vector<double> zeros(runs.size() * kRunLength);
+    double* const reference = matrix + stride;
+    for (size_t column = 0; column < column_count; ++column) {
+      FilterRuns(members[column]->numbers.data(),
+                 members[std::min(column + 1, column_count - 1)]->numbers.data(), runs, filter.lags(),
+                 coefficients.data(), column == 0 ? zeros.data() : reference, reference + column * stride);
+    }
+    FilterRuns(numbers, numbers, runs, filter.lags(), coefficients.data(), zeros.data(), matrix);
+    // Members with unrelated forcing are better predicted from nothing than from the reference.
+    if (!std::exchange(has_chosen_target, true)) {
+      float gain = 0;
+      for (size_t row = 0; row < zeros.size(); ++row) {
+        const float floor = rows.log_floors[runs[row / kRunLength] + row % kRunLength];
+        gain += std::max(ApproximateLog2(matrix[row]), floor) -
+                std::max(ApproximateLog2(matrix[row] - reference[row]), floor);
+      }
+      plan.is_relative = gain > 0;
+    }
+    for (size_t row = 0; row < zeros.size() && plan.is_relative; ++row) matrix[row] -= reference[row];
+  };
+  for (FitIteration& iteration : iterations)
+    iteration.column_count = std::min(iteration.column_count, members.size());
+  const std::vector<Weight> weights = FitWeights(problem, iterations);
+  if (!weights.empty()) plan.reference_weight = weights[0];
+  for (size_t column = 1; column < weights.size(); ++column) {
+    if (weights[column].mantissa != 0) plan.neighbors.push_back({indices[column], weights[column]});
+  }
+  return plan;
+}
+
+template <typename Number>
+void ArrayPlanner<Number>::PlanLags(const LagFilter& filter, const ArrayWorkspace& workspace,
+                                    ArrayPlan& plan) {
+  constexpr FitIteration kIteration{kLagCount, 512};
+  constexpr std::array kIterations{kIteration, kIteration, kIteration, kIteration};
+  std::vector<double> residuals(workspace.padded_count);
+  for (size_t index = 0; index < residuals.size(); ++index) {
+    residuals[index] = workspace.numbers[index] != 0 ? workspace.numbers[index] - workspace.bases[index] : 0;
+  }
+
+  FitProblem problem = GetRows().MakeProblem(kLagCorrectionCost);
+  problem.fill_rows = [&](std::span<const uint32_t> runs, size_t, double* matrix, size_t stride) {
+    const std::vector<double> zeros(runs.size() * kRunLength);
+    FilterRuns(residuals.data(), residuals.data(), runs, filter.lags(),
+               GatherCoefficients(filter, workspace.numbers.data(), runs).data(), zeros.data(), matrix);
+    for (size_t lag = 0; lag < kLagCount; ++lag) {
+      for (size_t run = 0; run < runs.size(); ++run) {
+        std::copy_n(&residuals[runs[run] - filter.lags()[lag]], kRunLength,
+                    matrix + (lag + 1) * stride + run * kRunLength);
+      }
+    }
+  };
+  std::ranges::copy(FitWeights(problem, kIterations), plan.lag_corrections.begin());
+}
+
+template class ArrayPlanner<float>;
+template class ArrayPlanner<double>;
+
+}  // namespace metacomm

@@ -1,0 +1,89 @@
+// The data of the array predictor: what it keeps between results, what a frame says, and its working arrays.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "codec/lag_filter.h"
+#include "codec/value_mapping.h"
+#include "codec/weight_fit.h"
+
+namespace metacomm {
+
+// Excesses are stored in these fractions of a bit.
+constexpr float kExcessUnit = 0.125F;
+constexpr size_t kSignatureSize = 128;
+constexpr size_t kMaxNeighborCount = 95;
+
+// An earlier array. `Number` is float or double. Both vectors are padded with zeros to a multiple of
+// kRunLength.
+template <typename Number>
+struct Member {
+  std::vector<Number> numbers;
+  // How much larger each log2 error was than is usual at its index and in this member.
+  std::vector<int8_t> excesses;
+};
+
+// What both ends keep.
+template <typename Number>
+struct ArrayHistory {
+  std::deque<Member<Number>> members;  // Oldest first.
+  LagFilter filter;
+  // By index: the mean log2 error, and the number of errors in that mean.
+  std::vector<float> mean_log_errors;
+  std::vector<uint8_t> error_counts;
+};
+
+// The encoder's choices. The base prediction is
+//   (is_relative + reference_weight) * reference + sum(weight * (neighbor - reference)).
+struct ArrayPlan {
+  struct Neighbor {
+    size_t member_index = 0;
+    Weight weight;
+  };
+
+  std::optional<size_t> reference_index;  // The most similar member, if there is any member.
+  bool is_relative = false;
+  Weight reference_weight;
+  std::vector<Neighbor> neighbors;  // The most similar first.
+  std::array<Weight, kLagCount> lag_corrections;
+};
+
+// Gives access to members as if they had at least `size` values.
+template <typename Number>
+class PaddedMembers {
+ public:
+  PaddedMembers(const std::deque<Member<Number>>& members, size_t size) : members_(members), size_(size) {}
+
+  const Member<Number>& GetMember(size_t index) {
+    if (members_[index].numbers.size() >= size_) return members_[index];
+    Member<Number>& copy = copies_.emplace_back(members_[index]);
+    copy.numbers.resize(size_);
+    copy.excesses.resize(size_);
+    return copy;
+  }
+
+ private:
+  const std::deque<Member<Number>>& members_;
+  size_t size_;
+  std::deque<Member<Number>> copies_;
+};
+
+// The arrays for coding one array, padded to `padded_count`.
+struct ArrayWorkspace {
+  size_t count = 0, padded_count = 0;
+  std::vector<uint64_t> codes;
+  std::vector<double> numbers;
+  // From the plan's members.
+  std::vector<double> references, bases;
+  std::vector<double> spreads;                      // The sum of the neighbors' distances from the reference.
+  std::array<std::vector<int16_t>, 3> excess_sums;  // Over the nearest, the near and the other members.
+  std::array<float, 3> excess_factors{};            // Turn those sums into means.
+  // Have the filter's maximum lag in zeros before them.
+  std::vector<double> padded_residuals, padded_errors;
+  std::vector<float> padded_excesses;
+  std::vector<double> inverse_scales;
+  std::vector<float> member_excesses;
+};
+
+}  // namespace metacomm
