@@ -6,7 +6,7 @@ namespace {
 // Makes up for a late wake-up; a burst of this length stays below the target delay.
 constexpr Duration kBucketDepth = 8ms;
 constexpr double kPacketSeconds = 0.006;
-constexpr size_t kMinPacketSize = 1300;
+constexpr size_t kMinPacketSize = 2700;  // Two TCP segments.
 constexpr Duration kBacklogExpiry = 30ms;
 constexpr Duration kSaturationDelay = 300ms;
 constexpr Duration kMinReportInterval = 2ms;
@@ -59,6 +59,7 @@ void LinkBudget::RecordSent(size_t size, bool is_spare, TimePoint now) {
 
 void LinkBudget::RecordBacklog(bool is_spare, TimePoint now) {
   last_backlog_ = last_use_ = now;
+  controller_.RecordBacklog(now);
   if (is_spare) return;
   if (now - last_regular_backlog_ > 2 * kBacklogExpiry) regular_backlog_start_ = now;
   last_regular_backlog_ = now;
@@ -111,6 +112,7 @@ void LinkBudget::HandleUsage(uint16_t gateway_index, const LinkUsage& usage, Tim
   if (usage.capacity > 0) controller_.AdoptCapacity(static_cast<double>(usage.capacity));
   controller_.RecordSent(usage.sent_size, now);
   controller_.AdoptEpisode(usage.episode, now);
+  if (usage.is_backlogged) controller_.RecordBacklog(now);
   if (usage.is_backlogged || usage.sent_size > 2 * kMinPacketSize) last_use_ = now;
 }
 

@@ -11,7 +11,7 @@ constexpr uint8_t kMaxStreamCount = 32;
 enum class LinkFrameType : uint8_t {
   kHello = 1,
   kJoin = 2,
-  kProbe = 3,  // A Duration: the sender's clock.
+  kProbe = 3,
   kEcho = 4,
   kRoutes = 5,  // A RouteList.
   kLinkUsage = 6,
@@ -38,11 +38,18 @@ struct LinkJoin {
   METACOMM_FIELDS(session_number, stream_index)
 };
 
+struct LinkProbe {
+  Duration send_time{};
+  uint32_t sent_size = 0;  // The bodies of the session's earlier frames, modulo 2^32.
+  METACOMM_FIELDS(send_time, sent_size)
+};
+
 struct ProbeEcho {
   Duration send_time{};     // From the probe.
   Duration receive_time{};  // On the clock of the gateway that echoes.
   bool is_delayed = false;  // The probe arrived together with earlier ones, so it may have waited for them.
-  METACOMM_FIELDS(send_time, receive_time, is_delayed)
+  bool has_overtaken_data = false;  // Much of what was sent before the probe had not arrived.
+  METACOMM_FIELDS(send_time, receive_time, is_delayed, has_overtaken_data)
 };
 
 // The gateways to which the sender has a working direct link.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 #include <utility>
 
 namespace metacomm {
@@ -10,11 +11,15 @@ namespace {
 constexpr double kTargetSeconds = std::chrono::duration<double>(RateController::kTargetDelay).count();
 // The time constant with which the predicted queue approaches the target.
 constexpr double kResponseSeconds = 0.05;
-constexpr double kMinRateFactor = 0.25;
+constexpr double kMinRateFactor = 0.1;
 constexpr double kMinCapacity = 16e3;
 // Above this queueing delay the bottleneck counts as busy.
 constexpr Duration kBusyDelay = 2ms;
+constexpr Duration kNoiseWindow = 200ms;
+constexpr Duration kNoiseLifetime = 2s;
+constexpr Duration kCapacityWindow = 250ms;
 constexpr Duration kSampleWindow = 300ms;
+constexpr Duration kPeakLifetime = 10s;
 constexpr size_t kMinSampleCount = 4;
 constexpr size_t kMaxProbeCount = 1024;
 
@@ -47,7 +52,11 @@ void RateController::RecordSent(size_t size, TimePoint now) {
 
 void RateController::RecordProbe(TimePoint now) {
   if (pending_probes_.size() == kMaxProbeCount) pending_probes_.pop_front();
-  pending_probes_.push_back({now, sent_size_});
+  pending_probes_.push_back({now, sent_size_, now - backlogged_at_ < 100ms});
+}
+
+void RateController::RecordUndeliveredData(TimePoint now) {
+  if (excess_start_) excess_start_ = std::max(*excess_start_, now - round_trip_time_);
 }
 
 void RateController::ResetBaseDelay() {
@@ -66,26 +75,27 @@ void RateController::HandleEcho(const ProbeEcho& echo, TimePoint now) {
   pending_probes_.pop_front();
   sample.delay = echo.receive_time - echo.send_time;
   if (round_trip_time_ == 0s && !is_capacity_measured_) {
-    // The first estimate is a window of 256 KB, so that a short link needs no ramp.
-    capacity_ = std::max(capacity_, 256e3 / ToSeconds(std::max<Duration>(now - send_time, 5ms)));
+    // The first estimate is a window of 128 KB, so that a short link needs no ramp.
+    capacity_ = std::max(capacity_, 128e3 / ToSeconds(std::max<Duration>(now - send_time, 5ms)));
   }
   // The first base delay may include a queue.
   if (delay_minima_.empty()) drain_time_ = now + 1s;
   round_trip_time_ = std::max<Duration>(now - send_time, 1us);
   UpdateBaseDelay(sample.delay, now);
 
-  // Scheduling noise only adds delay, so the previous sample bounds this one.
-  double queue_delay = ToSeconds(sample.delay - base_delay_);
-  if (!samples_.empty()) {
-    const Probe& previous = samples_.back();
-    queue_delay =
-        std::min(queue_delay, AdvanceQueueDelay(ToSeconds(previous.delay - base_delay_), previous, sample));
+  // The delay has fallen faster than a queue can drain. Filtering more samples delays the response to a real
+  // queue, so it is done only after such a sign of noise.
+  if (!samples_.empty() &&
+      ToSeconds(sample.delay - base_delay_ + kTargetDelay) <
+          AdvanceQueueDelay(ToSeconds(samples_.back().delay - base_delay_), samples_.back(), sample)) {
+    noise_expiry_ = now + kNoiseLifetime;
   }
   samples_.push_back(sample);
   while (samples_.size() > kMinSampleCount && send_time - samples_.front().send_time > kSampleWindow) {
     samples_.pop_front();
   }
-  DetectForeignDelay(queue_delay, now);
+  DetectForeignDelay(now);
+  double queue_delay = FilterQueueDelay(now < noise_expiry_ ? kNoiseWindow : 0s);
   UpdateCapacity(queue_delay, now);
   ScheduleDrain(queue_delay, now);
 
@@ -107,31 +117,57 @@ void RateController::UpdateBaseDelay(Duration delay, TimePoint now) {
   base_delay_ = std::ranges::min(delay_minima_, {}, &DelayMinimum::delay).delay;
 }
 
+// Returns the queueing delay at the latest sample. Scheduling noise only adds delay, so each recent sample,
+// advanced by the bytes sent since, is an upper bound.
+double RateController::FilterQueueDelay(Duration window) const {
+  double queue_delay = ToSeconds(samples_.back().delay - base_delay_);
+  double bound = HUGE_VAL;
+  for (size_t index = 0; index + 1 < samples_.size(); ++index) {
+    const Probe& sample = samples_[index];
+    if (samples_.back().GetArrivalTime() - sample.GetArrivalTime() > window && index + 2 < samples_.size())
+      continue;
+    bound = AdvanceQueueDelay(std::min(bound, ToSeconds(sample.delay - base_delay_)), sample,
+                              samples_[index + 1]);
+  }
+  return std::max(0.0, std::min(queue_delay, bound));
+}
+
 // While the bottleneck is busy, the bytes between two probes divided by the time between their arrivals are
 // its capacity. TCP retransmissions on the data streams do not disturb this.
 void RateController::UpdateCapacity(double queue_delay, TimePoint now) {
-  size_t first = samples_.size();
-  while (first > 0 && samples_[first - 1].delay - base_delay_ > kBusyDelay) --first;
-  if (queue_delay > kTargetSeconds / 2) growth_gain_ = 0;
-  if (samples_.size() - first >= 3) {
-    const Probe& begin = samples_[first];
-    const Probe& end = samples_.back();
-    const Duration span = (end.send_time + end.delay) - (begin.send_time + begin.delay);
-    if (span >= 100ms) {
-      const double rate = static_cast<double>(end.sent_size - begin.sent_size) / ToSeconds(span);
-      // Too high an estimate holds the queue above the target. Below it, a low rate may come from an idle
-      // moment between two probes.
-      if (rate > capacity_ || queue_delay > kTargetSeconds) {
-        // Small differences are mostly noise, which a long round trip would amplify.
-        const double weight = std::abs(rate - capacity_) < 0.05 * capacity_ ? 0.25 : 1;
-        capacity_ = std::clamp(capacity_ + weight * (rate - capacity_), kMinCapacity, kMaxRate);
-        is_capacity_measured_ = true;
-      }
-      growth_round_start_ = now;
-      return;
-    }
+  if (queue_delay > kTargetSeconds) growth_gain_ = 0;
+  const Probe& end = samples_.back();
+  const Probe* begin = &end;
+  size_t busy_count = 0;
+  Duration minimum_delay = end.delay;
+  for (const Probe& sample : samples_ | std::views::reverse) {
+    if (sample.delay - base_delay_ <= kBusyDelay ||
+        (busy_count >= 3 && end.GetArrivalTime() - begin->GetArrivalTime() >= kCapacityWindow))
+      break;
+    begin = &sample;
+    ++busy_count;
+    minimum_delay = std::min(minimum_delay, sample.delay);
   }
-  GrowCapacity(queue_delay, now);
+  const Duration span = end.GetArrivalTime() - begin->GetArrivalTime();
+  if (busy_count < 3 || span < 100ms) {
+    GrowCapacity(queue_delay, now);
+    return;
+  }
+  growth_round_start_ = now;
+  const double rate = static_cast<double>(end.sent_size - begin->sent_size) / ToSeconds(span);
+  // Too high an estimate holds the queue above the target while the site has a backlog. Otherwise, a low rate
+  // may come from noise or from an idle moment between two probes.
+  const bool is_overestimated =
+      minimum_delay - base_delay_ > kTargetDelay / 2 && queue_delay > kTargetSeconds && begin->is_backlogged;
+  if (rate < capacity_ && !is_overestimated) return;
+  // Small differences are mostly noise, which a long round trip would amplify.
+  const double weight = queue_delay > 4 * kTargetSeconds ? 1 : 0.25;
+  capacity_ = std::clamp(capacity_ + weight * (rate - capacity_), kMinCapacity, kMaxRate);
+  is_capacity_measured_ = true;
+  if (std::min(rate, capacity_) > peak_capacity_ || now - peak_time_ > kPeakLifetime) {
+    peak_capacity_ = std::min(rate, capacity_);
+    peak_time_ = now;
+  }
 }
 
 // The gain doubles with each round trip in which the site sends at the estimated capacity without a queue.
@@ -144,11 +180,14 @@ void RateController::GrowCapacity(double queue_delay, TimePoint now) {
   if (begin == samples_.rend()) return;
   const Duration span = end.send_time - begin->send_time + std::max<Duration>(end.delay - begin->delay, 0s);
   const double rate = static_cast<double>(end.sent_size - begin->sent_size) / ToSeconds(span);
-  if (rate < 0.5 * capacity_ || queue_delay > kTargetSeconds / 2) {
+  if (rate < 0.5 * capacity_ || queue_delay > kTargetSeconds) {
     growth_round_start_ = now;
   } else if (now - growth_round_start_ > round_trip_time_ + 2 * minimum_span &&
              rate > 0.8 * capacity_ / (1 + growth_gain_)) {
-    growth_gain_ = std::clamp(2 * growth_gain_, 0.06, 1.0);
+    // Noise may have lowered the estimate, so the first step goes halfway back to its recent peak.
+    const double peak_gain =
+        is_capacity_measured_ && now - peak_time_ < kPeakLifetime ? (peak_capacity_ / capacity_ - 1) / 2 : 0;
+    growth_gain_ = std::clamp(std::max(2 * growth_gain_, std::min(peak_gain, 0.5)), 0.06, 1.0);
     growth_round_start_ = now;
   }
   capacity_ = std::clamp(rate * (1 + growth_gain_), capacity_, kMaxRate);
@@ -156,19 +195,22 @@ void RateController::GrowCapacity(double queue_delay, TimePoint now) {
 
 // A delay that a lower rate does not remove is a longer path or, if that happens twice, a flow that fills the
 // queue. Yielding to either would take the rate to zero.
-void RateController::DetectForeignDelay(double queue_delay, TimePoint now) {
+void RateController::DetectForeignDelay(TimePoint now) {
   const Duration delay = samples_.back().delay;
-  if (GetMode(now) == RateMode::kCompeting || queue_delay < 1.5 * kTargetSeconds) {
+  if (GetMode(now) == RateMode::kCompeting || delay - base_delay_ < 3 * kTargetDelay / 2) {
     excess_start_.reset();
     return;
   }
   if (!excess_start_) capacity_before_excess_ = capacity_;
-  if (!excess_start_ || delay < excess_peak_ - 100ms) {
+  if (!excess_start_ || delay < excess_peak_ - std::clamp<Duration>((excess_peak_ - base_delay_) / 3,
+                                                                    2 * kTargetDelay, 100ms)) {
     excess_start_ = now;
     excess_peak_ = delay;
   }
   excess_peak_ = std::max(excess_peak_, delay);
-  if (now - *excess_start_ < round_trip_time_ + 600ms) return;
+  const bool has_yielded = !samples_.back().is_backlogged || capacity_ < 0.6 * capacity_before_excess_ ||
+                           capacity_ <= kMinCapacity;
+  if (now - *excess_start_ < round_trip_time_ + 600ms || !has_yielded) return;
 
   const Probe sample = samples_.back();
   samples_ = {sample};

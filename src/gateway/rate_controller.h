@@ -17,6 +17,10 @@ class RateController {
 
   // Counts the bytes of any gateway of the site.
   void RecordSent(size_t size, TimePoint now);
+  // A gateway of the site has more to send than it can.
+  void RecordBacklog(TimePoint now) { backlogged_at_ = now; }
+  // A probe has overtaken data of this site, so a delay that does not fall may still be the site's own queue.
+  void RecordUndeliveredData(TimePoint now);
   void RecordProbe(TimePoint now);
   // Ignores the echo of a probe that RecordProbe has not seen.
   void HandleEcho(const ProbeEcho& echo, TimePoint now);
@@ -41,7 +45,10 @@ class RateController {
   struct Probe {
     TimePoint send_time;
     uint64_t sent_size = 0;  // The site's total before this probe.
-    Duration delay{};        // One way, plus the offset between the clocks.
+    bool is_backlogged = false;
+    Duration delay{};  // One way, plus the offset between the clocks.
+
+    TimePoint GetArrivalTime() const { return send_time + delay; }
   };
   struct DelayMinimum {
     TimePoint start_time;
@@ -50,22 +57,27 @@ class RateController {
 
   double PredictQueueDelay(TimePoint now) const;
   double AdvanceQueueDelay(double queue_delay, const Probe& from, const Probe& to) const;
+  double FilterQueueDelay(Duration window) const;
   void UpdateBaseDelay(Duration delay, TimePoint now);
   void UpdateCapacity(double queue_delay, TimePoint now);
   void GrowCapacity(double queue_delay, TimePoint now);
-  void DetectForeignDelay(double queue_delay, TimePoint now);
+  void DetectForeignDelay(TimePoint now);
   void ScheduleDrain(double queue_delay, TimePoint now);
   void StartEpisode(RateMode mode, Duration duration, TimePoint now);
 
   uint64_t sent_size_ = 0;
+  TimePoint backlogged_at_;
   std::deque<Probe> pending_probes_;
   std::deque<Probe> samples_;
   std::deque<DelayMinimum> delay_minima_;
   Duration base_delay_{};
+  TimePoint noise_expiry_;
   Duration round_trip_time_{};  // Of the latest sample; zero before the first.
 
   double capacity_ = 1.25e6;
   bool is_capacity_measured_ = false;
+  double peak_capacity_ = 0;
+  TimePoint peak_time_;
   double growth_gain_ = 0.5;
   TimePoint growth_round_start_;
 

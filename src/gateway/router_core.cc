@@ -180,9 +180,10 @@ void RouterCore::ApplyRoutes(TimePoint now) {
 void RouterCore::HandleFrame(GatewayId id, LinkFrameType type, const SharedBytes& frame, TimePoint now) {
   Gateway& neighbor = GetGateway(id);
   sites_[id.site].received_size += frame.size();
+  neighbor.monitor->RecordReceived(frame.size());
   switch (type) {
     case LinkFrameType::kProbe:
-      neighbor.monitor->HandleProbe(Deserialize<Duration>(frame), now);
+      neighbor.monitor->HandleProbe(Deserialize<LinkProbe>(frame), now);
       return;
     case LinkFrameType::kEcho:
       HandleEcho(neighbor, Deserialize<ProbeEcho>(frame), now);
@@ -226,6 +227,7 @@ void RouterCore::HandleEcho(Gateway& neighbor, const ProbeEcho& echo, TimePoint 
   }
   neighbor.monitor->HandleEcho(echo, now);
   Site& site = sites_[neighbor.id.site];
+  if (echo.has_overtaken_data) site.budget.controller().RecordUndeliveredData(now);
   if (site.probed_gateway == &neighbor) site.budget.controller().HandleEcho(echo, now);
   if (!neighbor.is_up) SetLinkState(neighbor, true, now);
 }

@@ -186,6 +186,22 @@ TEST(RouterCoreTest, DelayCausedByAnotherFlowDoesNotStarveTheSite) {
   ExpectFullLinkWithShortQueue(workload);
 }
 
+TEST(RouterCoreTest, SchedulingNoiseCostsLittleRate) {
+  Workload workload(2);
+  std::mt19937 random(1);
+  double total_share = 0;
+  for (int step = 0; step < 600; ++step) {
+    // The noise first meets an idle link.
+    if (step == 200) workload.SaturateLink(1);
+    workload.links.GetPath(1, 0).stalled_until =
+        workload.links.now() + std::chrono::milliseconds(random() % 80);
+    workload.links.PauseGateway({0, static_cast<uint16_t>(random() % 2)},
+                                std::chrono::milliseconds(random() % 60));
+    total_share += workload.Measure(100ms).link_share;
+  }
+  EXPECT_GT(total_share / 400, 0.93);
+}
+
 TEST(RouterCoreTest, SurvivorTakesTheShareOfKilledGateway) {
   Workload workload(2);
   workload.SaturateLink(1);

@@ -67,6 +67,7 @@ void RouterCore::SendFrame(Gateway& neighbor, Lane lane, LinkFrameType type, Byt
   links_.Send(neighbor.id, lane, type, header, payload);
   Site& site = sites_[neighbor.id.site];
   const size_t size = header.size() + payload.size();
+  neighbor.monitor->RecordSent(size);
   site.sent_size += size;
   round_size_ += size;
   if (neighbor.id.site != own_id_.site) site.budget.RecordSent(size + kFrameOverhead, is_spare, now);
@@ -93,8 +94,7 @@ void RouterCore::SendProbes(Gateway& neighbor, TimePoint now) {
                        !links_.HasRoom(neighbor.id, Lane::kPriority)))
     return;
   if (is_accurate) controller.RecordProbe(now);
-  monitor.RecordProbe(now);
-  SendValue(neighbor, LinkFrameType::kProbe, now.time_since_epoch(), now);
+  SendValue(neighbor, LinkFrameType::kProbe, monitor.CreateProbe(now), now);
   LowerDeadline(now + interval);
 }
 

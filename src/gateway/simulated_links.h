@@ -15,6 +15,7 @@ class SimulatedLinks {
     Duration delay = 80ms;
     Duration max_data_jitter{};  // Reorders the frames of the data lane.
     bool is_cut = false;         // Silently breaks the sessions that use it.
+    TimePoint stalled_until;     // Nothing arrives before it, as if a process on the path were not scheduled.
     TimePoint busy_until;
     uint64_t carried_size = 0;
   };
@@ -168,7 +169,7 @@ class SimulatedLinks {
     path.carried_size += frame.size();
     path.busy_until = std::max(path.busy_until, now_) +
                       FromSeconds(static_cast<double>(frame.size() + kOverhead) / path.bytes_per_second);
-    TimePoint arrival_time = path.busy_until + path.delay;
+    TimePoint arrival_time = std::max(path.busy_until, path.stalled_until) + path.delay;
     if (lane == Lane::kPriority) {
       TimePoint& previous_time = session->priority_arrival_times[neighbor];
       arrival_time = previous_time = std::max(arrival_time, previous_time);
