@@ -2,6 +2,8 @@
 if(METACOMM_BUILD_TESTS AND NOT METACOMM_RANK_LIBRARY_ONLY)
   add_executable(wan_link wan/wan_link.c)
   add_subdirectory(links)
+  add_executable(site_load transport/site_load.cc)
+  target_link_libraries(site_load PRIVATE metacomm_host)
   add_subdirectory(workload)
   add_subdirectory(peers)
 endif()

@@ -100,7 +100,7 @@ bool FailureDetector::IsIsolated(Connectivity connectivity) {
 
 FailureDetector::TickOutcome FailureDetector::Tick(TimePoint now, Connectivity connectivity) {
   // After a long pause the ranks have left this gateway, and get a full timeout to return.
-  const bool was_paused = clock_.Update(now) > timing_.heartbeat_interval;
+  const bool was_paused = clock_.Update(now) > timing_.gateway_heartbeat_interval;
   const bool restarts_timeouts = IsIsolated(connectivity) || was_paused;
   const Duration time = clock_.elapsed();
   TickOutcome outcome;
@@ -110,7 +110,7 @@ FailureDetector::TickOutcome FailureDetector::Tick(TimePoint now, Connectivity c
     const Duration silence = time - member.evidence_time;
     if (silence >= timing_.rank_timeout) {
       outcome.dead.push_back(process);
-    } else if (silence >= std::max(timing_.rank_timeout / 4, timing_.heartbeat_interval * 3 / 2)) {
+    } else if (silence >= timing_.client_heartbeat_interval * 3 / 2) {
       outcome.report.suspects.push_back(process);
     }
   }

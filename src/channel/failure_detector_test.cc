@@ -38,7 +38,7 @@ class FailureDetectorTest : public testing::Test {
 
   void Tick(Gateway& gateway, Gateway& peer) {
     if (!gateway.is_running) return;
-    if (now_.time_since_epoch() % timing_.heartbeat_interval == 0s) {
+    if (now_.time_since_epoch() % timing_.client_heartbeat_interval == 0s) {
       for (const ProcessId process : gateway.heard) gateway.detector->HandleSignOfLife(process, now_);
     }
     const bool has_peer = peer.is_running && are_gateways_connected_;
@@ -98,7 +98,7 @@ TEST_F(FailureDetectorTest, ConvictsNobodyAfterItsOwnPauses) {
     const auto ranks = std::exchange(gateways_[0].heard, {});
     RunFor(500ms);
     gateways_[0].heard = ranks;
-    RunFor(timing_.heartbeat_interval);
+    RunFor(timing_.client_heartbeat_interval);
   }
   EXPECT_EQ(CountDeaths(), 0U);
 }

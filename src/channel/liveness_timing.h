@@ -10,14 +10,16 @@ namespace metacomm {
 struct LivenessTiming {
   explicit LivenessTiming(Duration reissue_timeout)
       : tick_interval(std::clamp<Duration>(reissue_timeout / 40, 1ms, 100ms)),
-        heartbeat_interval(std::min<Duration>(reissue_timeout / 10, 333ms)),
+        client_heartbeat_interval(reissue_timeout / 10),
+        gateway_heartbeat_interval(std::min<Duration>(client_heartbeat_interval, 333ms)),
         gateway_timeout(std::min<Duration>(reissue_timeout / 3, 1s)),
         rank_timeout(reissue_timeout * 58 / 100) {}
 
-  Duration tick_interval;       // Between a gateway's checks.
-  Duration heartbeat_interval;  // In both directions.
-  Duration gateway_timeout;     // A client leaves a gateway that is silent for this long.
-  Duration rank_timeout;        // With two ticks, it stays below two thirds of reissue_timeout.
+  Duration tick_interval;               // Between a gateway's checks.
+  Duration client_heartbeat_interval;   // From a client to each gateway.
+  Duration gateway_heartbeat_interval;  // From a gateway to each client, and between a client's checks.
+  Duration gateway_timeout;             // A client leaves a gateway that is silent for this long.
+  Duration rank_timeout;                // With two ticks, it stays below two thirds of reissue_timeout.
 };
 
 // Measures the time during which this process ran. If the process is paused or starved, its peers only

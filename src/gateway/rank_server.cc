@@ -294,7 +294,7 @@ class RankServer::Implementation {
       }
       if (time - client.heard_time >= timing_.rank_timeout) {
         silent_clients.push_back(id);
-      } else if (time - client.sent_time + timing_.tick_interval / 2 >= timing_.heartbeat_interval &&
+      } else if (time - client.sent_time + timing_.tick_interval / 2 >= timing_.gateway_heartbeat_interval &&
                  client.connection->GetQueuedSize() == 0) {
         Send(id, FrameType::kHeartbeat, {}, {});
       }

@@ -19,6 +19,8 @@ constexpr Duration kMaxSpinSuspension = 200ms;
 // While memory is being polled, the clock and the loop's descriptors are checked less often.
 constexpr uint32_t kPollsPerClockCheck = 32;
 constexpr uint32_t kPollsPerLoopRound = 256;
+// A caller that calls Progress again this soon has nothing else to do, and can share its processor.
+constexpr Duration kBusyWaitInterval = 2us;
 constexpr Duration kBackgroundCheckInterval = 4ms;
 
 }  // namespace
@@ -69,9 +71,18 @@ bool ProgressEngine::PollOnce(Lock& lock, bool runs_loop) {
 
 void ProgressEngine::Progress(Lock& lock) {
   is_caller_active_.store(true, kRelaxed);
-  if (has_poller_) return;
-  const PollerRole role(*this);
-  PollOnce(lock, true);
+  const bool is_busy_waiting = GetMonotonicTime() - progress_end_time_ < kBusyWaitInterval;
+  bool has_progressed = false;
+  if (!has_poller_) {
+    const PollerRole role(*this);
+    has_progressed = PollOnce(lock, true);
+  }
+  if (is_busy_waiting && !has_progressed) {
+    lock.unlock();
+    sched_yield();
+    lock.lock();
+  }
+  progress_end_time_ = GetMonotonicTime();
 }
 
 // Returns false, and suspends spinning for a growing interval, if the processor is oversubscribed.

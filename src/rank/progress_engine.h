@@ -42,6 +42,7 @@ class ProgressEngine {
   int follower_count_ = 0;
   std::condition_variable round_finished_;
   uint32_t poll_count_ = 0;
+  TimePoint progress_end_time_;
   TimePoint spin_resume_time_;
   Duration spin_suspension_{};
 

@@ -24,14 +24,14 @@ class SiteClient::Implementation {
         credentials_(MakeCredentials(context, role)),
         callbacks_(std::move(callbacks)),
         timing_(context.job.reissue_timeout),
-        clock_(timing_.heartbeat_interval * 3 / 2, GetMonotonicTime()),
+        clock_(timing_.gateway_heartbeat_interval * 3 / 2, GetMonotonicTime()),
         random_(context.incarnation),
-        heartbeat_timer_(loop) {
+        check_timer_(loop) {
     for (const GatewayDescription& gateway : context.job.sites.at(context.site).gateways) {
       gateways_.emplace_back(loop, gateway.site_address);
     }
     for (size_t index = 0; index < gateways_.size(); ++index) DialGateway(index);
-    heartbeat_timer_.Start(timing_.heartbeat_interval, [this] { SendHeartbeats(); });
+    check_timer_.Start(timing_.gateway_heartbeat_interval, [this] { CheckGateways(); });
   }
 
   size_t GetGatewayCount() const { return gateways_.size(); }
@@ -126,10 +126,13 @@ class SiteClient::Implementation {
     }
   }
 
-  void SendHeartbeats() {
-    heartbeat_timer_.Start(timing_.heartbeat_interval, [this] { SendHeartbeats(); });
+  void CheckGateways() {
+    check_timer_.Start(timing_.gateway_heartbeat_interval, [this] { CheckGateways(); });
     clock_.Update(GetMonotonicTime());
     const Duration time = clock_.elapsed();
+    const bool is_heartbeat_due =
+        time - heartbeat_time_ + timing_.gateway_heartbeat_interval / 2 >= timing_.client_heartbeat_interval;
+    if (is_heartbeat_due) heartbeat_time_ = time;
     std::erase_if(exits_, [&](const auto& entry) { return entry.second.expiry.value_or(time) < time; });
     for (size_t index = 0; index < gateways_.size(); ++index) {
       Gateway& gateway = gateways_[index];
@@ -139,9 +142,9 @@ class SiteClient::Implementation {
       const uint64_t received_size = gateway.connection->GetReceivedSize();
       if (std::exchange(gateway.received_size, received_size) != received_size) gateway.heard_time = time;
       // The bytes noticed at heard_time arrived up to one interval earlier.
-      if (time - gateway.heard_time + timing_.heartbeat_interval / 2 >= timing_.gateway_timeout) {
+      if (time - gateway.heard_time + timing_.gateway_heartbeat_interval / 2 >= timing_.gateway_timeout) {
         HandleClosed(index, Error(ErrorCode::kSystem, "the gateway is silent"));
-      } else if (gateway.connection->GetQueuedSize() == 0) {
+      } else if (is_heartbeat_due && gateway.connection->GetQueuedSize() == 0) {
         gateway.connection->Send(FrameType::kHeartbeat, {});
       }
     }
@@ -155,7 +158,8 @@ class SiteClient::Implementation {
   std::minstd_rand random_;
   std::deque<Gateway> gateways_;
   std::map<ProcessId, RetainedExit> exits_;
-  Timer heartbeat_timer_;
+  Timer check_timer_;
+  Duration heartbeat_time_{};
   Duration connected_time_{};
   bool has_reported_outage_ = false;
   bool has_failed_ = false;

@@ -17,8 +17,7 @@ enum class FrameType : uint8_t {
   kMembership = 6,           // Between an MPI rank and a gateway: Membership.
   kEnsemble = 7,             // Ensemble protocol.
   kReplication = 8,          // Between the master and a log replica.
-  kLink = 9,                 // Between two gateways.
-  kStreamOffer = 10,         // Between two ranks: the description of a StreamOffer, or empty.
+  kStreamOffer = 9,          // Between two ranks: the description of a StreamOffer, or empty.
 };
 
 }  // namespace metacomm
