@@ -62,6 +62,15 @@ class SocketPath {
   sockaddr_un address_{AF_UNIX};
 };
 
+FileDescriptor TakeStandardInput(const Path& directory) {
+  const Path path = directory / kStandardInputFifo;
+  // Opened without blocking: if the launcher has gone, the master reads the end of the file.
+  FileDescriptor fifo(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  if (fifo) SetNonBlocking(fifo.get(), false);
+  unlink(path.c_str());
+  return fifo;
+}
+
 class AgentDaemon {
  public:
   AgentDaemon(const Path& directory, const std::string& name)
@@ -125,10 +134,7 @@ class AgentDaemon {
 
   void StartAgent(const StartRequest& request) {
     if (request.plan.is_remote) WriteJobFiles(directory_ / kJobDirectory, request.files);
-    // Opened without blocking: if the launcher has gone, the master reads the end of the file.
-    master_input_ =
-        FileDescriptor(open((directory_ / kStandardInputFifo).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
-    if (master_input_) SetNonBlocking(master_input_.get(), false);
+    if (HasRole(request.plan, ProcessRole::kMaster)) master_input_ = TakeStandardInput(directory_);
     NodeAgent::Callbacks callbacks{
         .on_state =
             [this](const ProcessState& state) {

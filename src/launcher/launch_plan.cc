@@ -141,6 +141,10 @@ const char* GetRoleName(ProcessRole role) {
   return kNames.at(static_cast<size_t>(role));
 }
 
+bool HasRole(const AgentPlan& agent, ProcessRole role) {
+  return std::ranges::count(agent.ranges, role, &ProcessRange::role) != 0;
+}
+
 CommandLine GetRankCommand(const SiteConfig& site, const CommandLine& program) {
   if (site.program.empty()) return program;
   CommandLine command = site.program;

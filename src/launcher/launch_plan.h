@@ -45,6 +45,8 @@ struct AgentPlan {
   METACOMM_FIELDS(name, site, host, is_remote, relay_command, working_directory, ranges)
 };
 
+bool HasRole(const AgentPlan& agent, ProcessRole role);
+
 struct LaunchRequest {
   Config config;
   Path output_directory;  // Absolute.

@@ -19,10 +19,8 @@ namespace {
 // Late workers take ranks in [kFirstLateRank, 2^31), which no configured worker has.
 constexpr Rank kFirstLateRank = 1 << 24;
 
-bool HasRole(const std::vector<AgentPlan>& agents, ProcessRole role) {
-  return std::ranges::any_of(agents, [&](const AgentPlan& agent) {
-    return std::ranges::count(agent.ranges, role, &ProcessRange::role) != 0;
-  });
+bool HaveRole(const std::vector<AgentPlan>& agents, ProcessRole role) {
+  return std::ranges::any_of(agents, [&](const AgentPlan& agent) { return HasRole(agent, role); });
 }
 
 class ForegroundRun {
@@ -31,7 +29,7 @@ class ForegroundRun {
       : job_directory_(FindJobDirectory(options.job)),
         plans_(std::move(plans)),
         monitor_(plans_, {.drain_timeout = kBatchDrainTimeout,
-                          .linger = HasRole(plans_, ProcessRole::kGateway) ? 1s : 0s}),
+                          .linger = HaveRole(plans_, ProcessRole::kGateway) ? 1s : 0s}),
         signals_(
             loop_, [this] { monitor_.Interrupt(); },
             [this](pid_t pid, ExitCode exit) {
@@ -41,7 +39,7 @@ class ForegroundRun {
     directory_ = !options.directory.empty() ? std::filesystem::absolute(options.directory)
                  : is_in_output_directory   ? job_directory_.parent_path()
                                             : job_directory_ / "data";
-    if (HasRole(plans_, ProcessRole::kMaster)) {
+    if (HaveRole(plans_, ProcessRole::kMaster)) {
       TakeOutputDirectory();
     } else if (is_in_output_directory) {
       FollowRun(job_directory_.parent_path());

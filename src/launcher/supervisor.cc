@@ -206,9 +206,7 @@ class Supervisor {
     StartRequest request{.session = plan_.session, .plan = agent, .is_temporary = plan_.is_temporary};
     request.directive = monitor_.Advance(GetMonotonicTime());
     if (agent.is_remote) {
-      const bool has_gateways =
-          std::ranges::count(agent.ranges, ProcessRole::kGateway, &ProcessRange::role) != 0;
-      request.files = ReadJobFiles(output_directory_ / kJobDirectory, has_gateways);
+      request.files = ReadJobFiles(output_directory_ / kJobDirectory, HasRole(agent, ProcessRole::kGateway));
     }
     link.stream->Send(AgentMessageType::kStart, request);
     link.has_hello = true;
