@@ -22,6 +22,8 @@ constexpr double kMaxSiteInputSize = 128 << 20;
 constexpr Duration kInputRequestTime = 10ms;
 constexpr uint64_t kMaxInputRequestCount = 65536;
 constexpr uint32_t kMaxPendingRequestCount = 2;
+// Leases reach this many times the master's uptime ahead, so that the first site heard does not get them all.
+constexpr int kAdvanceRampFactor = 30;
 
 uint64_t SubtractOrZero(uint64_t left, uint64_t right) { return left - std::min(left, right); }
 
@@ -202,8 +204,7 @@ void LeaseScheduler::Requeue(const RangeSet& candidates) {
     refused_everywhere = refused_everywhere ? refused_everywhere->Intersect(refused) : refused;
   }
   refused_everywhere.value_or(RangeSet()).ForEach([&](uint64_t unit_id) {
-    Fail({unit_id, "no site can hold the unit's input or result\n" + latest_refusal_.message,
-          latest_refusal_.site});
+    Fail({unit_id, "every site refused the unit: " + latest_refusal_.message, latest_refusal_.site});
   });
   ForEachEntryIn(attempts_, units, [&](uint64_t unit_id, const UnitAttempts& attempts) {
     const AttemptRecord& record = attempts.record;
@@ -393,11 +394,11 @@ void LeaseScheduler::Balance(TimePoint now) {
   }
   if (is_waiting_for_sites_) return;
 
-  const LeasePlan plan =
-      PlanLeases(loads, unleased_units_.size() + restricted_units_.size(), job_.site_autonomy);
+  const LeasePlan plan = PlanLeases(loads, unleased_units_.size() + restricted_units_.size(),
+                                    std::min(job_.site_autonomy, kAdvanceRampFactor * (now - start_time_)));
   remaining_time_ = plan.remaining_time;
   if (is_paused_) return;
-  bool is_any_starving = false;
+  bool is_any_short = false;
   for (size_t position = 0; position < loads.size(); ++position) {
     Site& site = sites_[reachable_sites[position]];
     const LeaseTarget& target = plan.targets[position];
@@ -414,7 +415,8 @@ void LeaseScheduler::Balance(TimePoint now) {
     if (target.is_starving || deficit >= std::min(capacity, target.desired_load / 16)) {
       units.Insert(unleased_units_.TakeFirst(SubtractOrZero(std::min(capacity, deficit), units.size())));
     }
-    is_any_starving = is_any_starving || (target.is_starving && units.empty());
+    is_any_short =
+        is_any_short || ((target.is_starving || deficit > target.desired_load / 4) && units.empty());
     LeaseUnits(site, std::move(units), false);
   }
 
@@ -423,14 +425,16 @@ void LeaseScheduler::Balance(TimePoint now) {
     const uint64_t excess = std::min(SubtractOrZero(loads[position].load, plan.targets[position].fair_load),
                                      site.report.queued_count);
     const bool is_needed =
-        site.report.worker_count == 0 ? !active_sites.empty() : is_any_starving && unleased_units_.empty();
+        site.report.worker_count == 0 ? !active_sites.empty() : is_any_short && unleased_units_.empty();
     if (!site.session || !is_needed || excess <= plan.targets[position].fair_load / 20 ||
         site.report.recall_count < site.sent_recall_count)
       continue;
     ++site.sent_recall_count;
     Send(site, Recall{excess});
   }
-  if (unleased_units_.empty()) DuplicateOntoIdleWorkers(active_sites, now);
+  if (!unleased_units_.empty()) return;
+  std::ranges::stable_sort(active_sites, {}, [&](SiteIndex index) { return sites_[index].report.unit_time; });
+  DuplicateOntoIdleWorkers(active_sites, now);
 }
 
 }  // namespace metacomm

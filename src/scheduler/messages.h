@@ -80,7 +80,7 @@ struct WorkerProgress {
 };
 
 struct Assignment {
-  bool is_urgent = false;  // Runs ahead of prefetched units.
+  bool is_urgent = false;  // Runs ahead of prefetched units, and is confirmed by a WorkerProgress.
   std::vector<InputBlock> inputs;
   METACOMM_FIELDS(is_urgent, inputs)
 };

@@ -21,6 +21,9 @@ constexpr uint64_t kReadAheadSize = uint64_t{8} << 20;
 constexpr Duration kSpoolDelay = 2s;
 constexpr Duration kSpoolInterval = 200ms;
 constexpr Duration kStateWriteInterval = 1s;
+// A worker needs acknowledgements only to free its buffer, and each one wakes it, so small ones are combined.
+constexpr uint32_t kPromptAcknowledgementSize = uint32_t{128} << 10;
+constexpr Duration kAcknowledgementInterval = 500ms;
 
 }  // namespace
 
@@ -75,6 +78,7 @@ bool ResultRelay::HandleSenderMessage(const Peer& peer, const Message& message, 
 void ResultRelay::RemoveSender(const Peer& peer) {
   if (const auto node = senders_.extract(peer)) worker_credit_ -= node.mapped().credit;
   senders_to_acknowledge_.erase(peer);
+  workers_to_acknowledge_.erase(peer);
 }
 
 uint64_t ResultRelay::InsertBatch(const SharedBytes& encoded, Custody custody) {
@@ -93,10 +97,13 @@ uint64_t ResultRelay::InsertBatch(const SharedBytes& encoded, Custody custody) {
   return batch_id;
 }
 
-Acknowledgement* ResultRelay::FindAcknowledgement(const Custody& custody) {
+Acknowledgement* ResultRelay::FindAcknowledgement(const Custody& custody, uint32_t size) {
   const auto sender = senders_.find(custody.sender);
   if (sender == senders_.end() || sender->second.id != custody.sender_id) return nullptr;
-  senders_to_acknowledge_.insert(custody.sender);
+  sender->second.acknowledged_size += size;
+  const bool may_wait = std::holds_alternative<uint64_t>(custody.sender) &&
+                        sender->second.acknowledged_size < kPromptAcknowledgementSize;
+  (may_wait ? workers_to_acknowledge_ : senders_to_acknowledge_).insert(custody.sender);
   return &sender->second.acknowledgement;
 }
 
@@ -106,7 +113,7 @@ void ResultRelay::RemoveBatch(uint64_t batch_id, bool is_complete) {
   const Custody& custody = node.mapped();
   const ResultOutbox::Entry entry = outbox_.Remove(batch_id).value();
   if (custody.is_spooled || batch_id < next_batch_to_spool_) batches_to_release_.Insert(batch_id);
-  if (Acknowledgement* acknowledgement = FindAcknowledgement(custody)) {
+  if (Acknowledgement* acknowledgement = FindAcknowledgement(custody, entry.size)) {
     acknowledgement->finished_batches.Insert(custody.sender_batch_id);
     if (!is_complete) acknowledgement->incomplete_batches.Insert(custody.sender_batch_id);
   }
@@ -190,7 +197,7 @@ void ResultRelay::HandleSpoolWritten(const RangeSet& batch_ids) {
     const bool is_next_to_send = batch_id >= outbox_.next_batch_to_send() && batch_id < next_batch_to_read_;
     if (!is_next_to_send) outbox_.SetEncoded(batch_id, {});
     if (!std::holds_alternative<uint64_t>(custody.sender)) return;
-    if (Acknowledgement* acknowledgement = FindAcknowledgement(custody)) {
+    if (Acknowledgement* acknowledgement = FindAcknowledgement(custody, kPromptAcknowledgementSize)) {
       acknowledgement->spooled_batches.Insert(custody.sender_batch_id);
     }
   });
@@ -251,6 +258,8 @@ void ResultRelay::GrantCredit() {
 void ResultRelay::Flush() {
   for (const Peer& peer : std::exchange(senders_to_acknowledge_, {})) {
     Sender& sender = senders_.at(peer);
+    sender.acknowledged_size = 0;
+    workers_to_acknowledge_.erase(peer);
     if (std::holds_alternative<GatewayId>(peer)) {
       sender.acknowledgement.commit_point = sender.commit_point = state_.commit_point;
     }
@@ -268,6 +277,10 @@ void ResultRelay::Flush() {
 }
 
 void ResultRelay::Tick(TimePoint now) {
+  if (now >= next_acknowledgement_time_) {
+    next_acknowledgement_time_ = now + kAcknowledgementInterval;
+    senders_to_acknowledge_.merge(std::exchange(workers_to_acknowledge_, {}));
+  }
   if (now < next_spool_time_) return;
   next_spool_time_ = now + kSpoolInterval;
   if (!batches_to_release_.empty()) environment_.ReleaseSpool(std::exchange(batches_to_release_, {}));

@@ -47,6 +47,7 @@ class ResultRelay {
     uint64_t credit = 0;  // Granted to a worker and not yet used.
     std::optional<CommitPoint> commit_point;
     Acknowledgement acknowledgement;
+    uint64_t acknowledged_size = 0;  // Of the batches in `acknowledgement`.
   };
   struct Custody {
     Peer sender;
@@ -59,7 +60,7 @@ class ResultRelay {
   Sender& GetSender(const Peer& peer);
   uint64_t InsertBatch(const SharedBytes& encoded, Custody custody);
   void RemoveBatch(uint64_t batch_id, bool is_complete);
-  Acknowledgement* FindAcknowledgement(const Custody& custody);
+  Acknowledgement* FindAcknowledgement(const Custody& custody, uint32_t size);
   RangeSet SelectRetained(const RangeSet& batch_ids) const;
   void GrantCredit();
   void ReadAhead();
@@ -73,7 +74,9 @@ class ResultRelay {
 
   std::map<Peer, Sender> senders_;
   uint64_t next_sender_id_ = 1;
-  std::set<Peer> senders_to_acknowledge_;
+  std::set<Peer> senders_to_acknowledge_;  // In the next Flush.
+  std::set<Peer> workers_to_acknowledge_;  // At next_acknowledgement_time_.
+  TimePoint next_acknowledgement_time_;
   std::deque<std::pair<Peer, uint32_t>> credit_requests_;
   uint64_t worker_credit_ = 0;
 

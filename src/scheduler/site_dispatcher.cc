@@ -15,10 +15,12 @@ constexpr Duration kSessionRetryDelay = 200ms;
 // The master sends guidance ten times a second.
 constexpr Duration kMasterSilenceTimeout = 2s;
 // A unit is a straggler after the longer of this time and this multiple of the mean.
-constexpr Duration kMinOverdueTime = 3s;
-constexpr int kOverdueFactor = 5;
+constexpr Duration kMinOverdueTime = 1s;
+constexpr int kOverdueFactor = 3;
 constexpr size_t kMaxOverdueCount = 256;
 constexpr size_t kMaxRetryScanCount = 64;
+// A worker may have died silently while it waited. If it does not confirm a re-issue, another also gets it.
+constexpr Duration kConfirmationTimeout = 200ms;
 
 // Whether the process ended by its own doing. These signals come from an operator or the system instead.
 bool IsCrash(const ExitNotice& notice) {
@@ -81,6 +83,7 @@ void SiteDispatcher::HandleWorkerMessage(uint64_t connection, const ClientIdenti
       worker->host->consecutive_failure_count = 0;
     }
     worker->units.Erase(progress->delivered_units);
+    unconfirmed_.erase(worker->id);
     worker->progress_time = now;
     if (progress->is_draining) pool_.SetDraining(*worker);
     if (progress->requested_count > 0) pool_.AddRequest(*worker, progress->requested_count);
@@ -279,8 +282,10 @@ void SiteDispatcher::HandleLease(const Lease& lease) {
 
 void SiteDispatcher::HandleRecall(const Recall& recall) {
   RangeSet units = state_.TakeLastQueued(recall.count);
-  for (RangeSet* queue : {&urgent_units_, &retry_units_})
-    units.Insert(queue->TakeLast(recall.count - units.size()));
+  // A re-issued unit starts sooner here than after a round trip, unless no worker is left.
+  for (RangeSet* queue : {&urgent_units_, &retry_units_}) {
+    if (report_.worker_count == 0) units.Insert(queue->TakeLast(recall.count - units.size()));
+  }
   units.Insert(recall.units.Intersect(state_.queued_units()));
   // The queued copy of a unit that is also running here is dropped, and the lease kept.
   Unqueue(units);
@@ -323,6 +328,7 @@ bool SiteDispatcher::AssignTo(Worker& worker, TimePoint now) {
     worker.requested_count = 0;
     // A worker may get the duplicate of its own unit only in a race; it then runs the unit twice.
     worker.units.Insert(units);
+    if (is_urgent) unconfirmed_[worker.id] = {units, now + kConfirmationTimeout};
     environment_.Send(*worker.connection, TrafficClass::kBulk,
                       Assignment{is_urgent, state_.inputs().Select(units)});
     if (state_.queued_units().empty()) is_report_due_ = true;
@@ -351,7 +357,22 @@ void SiteDispatcher::FindOrphans(TimePoint now) {
   Reissue(confirmed);
 }
 
+void SiteDispatcher::ReissueUnconfirmed(TimePoint now) {
+  std::erase_if(unconfirmed_, [&](const auto& entry) {
+    const auto& [units, deadline] = entry.second;
+    if (now < deadline) return false;
+    if (const Worker* worker = pool_.FindWorker(entry.first)) {
+      const RangeSet open_units =
+          state_.SubtractHeld(units.Intersect(worker->units).Intersect(state_.leased_units()));
+      duplicated_units_.Insert(open_units);
+      Reissue(open_units);
+    }
+    return true;
+  });
+}
+
 void SiteDispatcher::HandlePause(TimePoint now) {
+  unconfirmed_.clear();
   suspected_orphans_ = {};
   next_orphan_check_ = now + orphan_grace_;
 }
@@ -422,6 +443,7 @@ void SiteDispatcher::Flush(TimePoint now) {
 void SiteDispatcher::Tick(TimePoint now) {
   model_.Advance(now, state_.GetBacklogSize(),
                  IsMasterResponsive(now) ? std::optional(guidance_.remaining_time) : std::nullopt);
+  ReissueUnconfirmed(now);
   if (now >= next_orphan_check_) FindOrphans(now);
   // A master that has dropped this session answers a report with a rejection.
   if (has_session_ && now - report_time_ >= kMasterSilenceTimeout) SendReport(now);

@@ -56,6 +56,7 @@ class SiteDispatcher {
   void AssignUnits(TimePoint now);
   std::optional<uint64_t> FindRetryFor(const Worker& worker) const;
   bool AssignTo(Worker& worker, TimePoint now);
+  void ReissueUnconfirmed(TimePoint now);
   void FindOrphans(TimePoint now);
   void SendReport(TimePoint now);
   bool IsMasterResponsive(TimePoint now) const;
@@ -74,6 +75,8 @@ class SiteDispatcher {
   RangeSet duplicated_units_;  // May be at more than one worker.
   RangeSet parked_units_, refused_units_;  // To be returned when the master is reachable.
   std::string refusal_message_;
+  // Re-issued units that a worker has not confirmed, with the deadline.
+  std::map<ProcessId, std::pair<RangeSet, TimePoint>> unconfirmed_;
   RangeSet suspected_orphans_;
   TimePoint next_orphan_check_;
 

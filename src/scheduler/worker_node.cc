@@ -8,7 +8,7 @@ namespace metacomm {
 namespace {
 
 // A worker takes about this much work at a time, and holds back results for no longer.
-constexpr Duration kBatchDuration = 40ms;
+constexpr Duration kBatchDuration = 100ms;
 // A longer unit is requested only when the worker is idle: the round trip inside a site is under 1% of it.
 constexpr Duration kMaxPrefetchedUnitTime = 100ms;
 constexpr size_t kMaxBatchUnitCount = 16384;
@@ -91,6 +91,7 @@ void WorkerNode::HandleMessage(uint16_t gateway_index, Message message) {
                  [&](Assignment& assignment) {
                    if (dispatcher_ != gateway_index) return;
                    is_request_pending_ = false;
+                   must_confirm_ = must_confirm_ || assignment.is_urgent;
                    auto position = assignment.is_urgent ? queue_.begin() : queue_.end();
                    for (InputBlock& block : assignment.inputs) {
                      const uint64_t first_unit = block.first_unit;
@@ -246,7 +247,7 @@ void WorkerNode::Tick(TimePoint now) {
   if (!running_unit_) return;
   if (now - open_time_ >= 2 * kBatchDuration) CloseBatch();
   // Prefetched units must not wait behind an unusually long one.
-  if (now - start_time_ > std::max<Duration>(kMaxPrefetchedUnitTime, FromSeconds(3 * unit_seconds_))) {
+  if (now - start_time_ > std::max<Duration>(kBatchDuration, FromSeconds(3 * unit_seconds_))) {
     is_stalled_ = true;
     ReturnQueuedUnits();
   }
@@ -281,7 +282,8 @@ bool WorkerNode::Flush() {
     }
     progress_.requested_count = GetRequestCount();
     // While more work is queued, the next request also reports the delivered units.
-    const bool has_news = progress_.is_draining || (!progress_.delivered_units.empty() && queued_count_ == 0);
+    const bool has_news = std::exchange(must_confirm_, false) || progress_.is_draining ||
+                          (!progress_.delivered_units.empty() && queued_count_ == 0);
     if (dispatcher_ && (progress_.requested_count > 0 || has_news)) {
       if (progress_.requested_count > 0) {
         is_request_pending_ = true;

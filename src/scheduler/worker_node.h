@@ -42,7 +42,7 @@ class WorkerNode {
   // Must be called about every kTickInterval while NeedsTick.
   void Tick(TimePoint now);
   bool NeedsTick() const { return running_unit_ && (queued_count_ > 0 || !open_units_.empty()); }
-  static constexpr Duration kTickInterval = 50ms;
+  static constexpr Duration kTickInterval = 100ms;
 
   const EnsembleDescription& ensemble() const { return ensemble_; }
   bool is_finished() const { return is_finished_; }
@@ -101,6 +101,7 @@ class WorkerNode {
   size_t input_size_ = 0, result_size_ = 0;  // Of the latest unit.
   uint32_t batch_unit_count_ = 1;
   bool is_request_pending_ = false;
+  bool must_confirm_ = false;  // An urgent assignment has arrived.
   WorkerProgress progress_;
 
   RangeSet open_units_;

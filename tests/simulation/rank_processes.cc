@@ -93,6 +93,8 @@ void WorkerProcess::HandleMessage(uint16_t gateway_index, Message message) {
         world_.CheckSpooled({context.site, gateway_index}, batch);
     }
   }
+  if (const auto* assignment = std::get_if<Assignment>(&message))
+    received_units.Insert(GetUnits(assignment->inputs));
   node_.HandleMessage(gateway_index, std::move(message));
 }
 

@@ -80,6 +80,12 @@ void History::RecordFailure(uint64_t unit_id, const std::string& message) {
   reissue_deadlines_.erase(unit_id);
 }
 
+void History::PostponeReissue(const RangeSet& units, TimePoint deadline) {
+  for (auto& [unit_id, unit_deadline] : reissue_deadlines_) {
+    if (units.Contains(unit_id)) unit_deadline = std::max(unit_deadline, deadline);
+  }
+}
+
 void History::CheckDeadlines(TimePoint now) const {
   for (const auto& [unit_id, deadline] : reissue_deadlines_)
     REQUIRE(now <= deadline, "unit {} was not re-issued within the bound", unit_id);

@@ -43,6 +43,8 @@ class History {
   void RecordFailure(uint64_t unit_id, const std::string& message);
   // The unit must start again, or have an outcome, by `deadline`.
   void ExpectReissue(uint64_t unit_id, TimePoint deadline) { reissue_deadlines_.emplace(unit_id, deadline); }
+  // The bound starts again for those of `units` that are awaited, because their new worker has died too.
+  void PostponeReissue(const RangeSet& units, TimePoint deadline);
   void CheckDeadlines(TimePoint now) const;
 
   uint64_t GetExecutionCount(uint64_t unit_id) const { return execution_counts_[unit_id]; }

@@ -62,6 +62,7 @@ class WorkerProcess : public RankProcess, private WorkerEnvironment {
   }
 
   std::optional<uint64_t> running_unit;
+  RangeSet received_units;
 
  private:
   void Send(uint16_t gateway_index, const Message& message) override;
