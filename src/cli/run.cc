@@ -3,7 +3,7 @@
 #include "base/quantity.h"
 #include "cli/command.h"
 #include "cli/table_options.h"
-#include "launcher/job_directory.h"
+#include "launcher/job_files.h"
 #include "launcher/layout.h"
 #include "launcher/preflight.h"
 

@@ -3,7 +3,7 @@
 // Each message then has a 4-byte big-endian size, a type byte and a serialized struct.
 #pragma once
 
-#include "launcher/job_directory.h"
+#include "launcher/job_files.h"
 #include "launcher/process_state.h"
 
 namespace metacomm {

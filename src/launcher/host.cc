@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sched.h>
 #include <sys/random.h>
 #include <sys/resource.h>
 
@@ -97,6 +98,11 @@ uint64_t GenerateRandomNumber() {
   uint64_t value = 0;
   if (getrandom(&value, sizeof value, 0) != sizeof value) ThrowSystemError("getrandom");
   return value;
+}
+
+uint32_t GetProcessorCount() {
+  cpu_set_t processors;
+  return sched_getaffinity(0, sizeof processors, &processors) == 0 ? CPU_COUNT(&processors) : 1;
 }
 
 void RaiseDescriptorLimit() {

@@ -1,8 +1,6 @@
 #include "launcher/job_directory.h"
 
 #include <fmt/format.h>
-#include <netinet/in.h>
-#include <sys/socket.h>
 
 #include "gateway/credentials.h"
 #include "launcher/layout.h"
@@ -11,16 +9,6 @@ namespace metacomm {
 namespace {
 
 constexpr const char* kLoopbackAddress = "127.0.0.1";
-
-// Returns an invalid descriptor if the port is in use.
-FileDescriptor BindLoopbackPort(uint16_t port) {
-  FileDescriptor descriptor(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  const int enabled = 1;
-  setsockopt(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled);
-  const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
-  if (bind(descriptor.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) return {};
-  return descriptor;
-}
 
 // The address of a gateway or replica, whose host is hosts[index] unless the site is local.
 SocketAddress AssignAddress(const SiteConfig& site, const std::vector<std::string>& hosts, uint32_t index,
@@ -69,22 +57,6 @@ void DescribeLink(const Config& config, const LinkConfig& link, PortReservation&
 
 }  // namespace
 
-uint16_t PortReservation::ReserveFreePort() {
-  FileDescriptor descriptor = BindLoopbackPort(0);
-  sockaddr_in address{};
-  socklen_t size = sizeof address;
-  if (!descriptor || getsockname(descriptor.get(), reinterpret_cast<sockaddr*>(&address), &size) != 0) {
-    ThrowSystemError("cannot reserve a port on the loopback interface");
-  }
-  sockets_.push_back(std::move(descriptor));
-  return ports_.emplace_back(ntohs(address.sin_port));
-}
-
-void PortReservation::ReservePort(uint16_t port) {
-  sockets_.push_back(BindLoopbackPort(port));
-  ports_.push_back(port);
-}
-
 PreparedJob DescribeJob(const Config& config, uint64_t job_id, PortReservation& reservation) {
   PreparedJob prepared{.job = {.job_id = job_id,
                                .master_site = config.master_site,
@@ -120,45 +92,6 @@ PreparedJob PrepareJobDirectory(const Path& job_directory, const Config& config,
   ReplaceFile(job_directory / kConfigFile, config.text, {.is_durable = false, .is_private = true});
   ReplaceFile(job_directory / kJobFile, FormatJobDescription(prepared.job), {.is_private = true});
   return prepared;
-}
-
-Path FindJobDirectory(const Path& path) {
-  for (const Path& candidate : {path, path / kJobDirectory}) {
-    if (access((candidate / kJobFile).c_str(), R_OK) == 0) return std::filesystem::canonical(candidate);
-  }
-  throw Error(ErrorCode::kInvalidArgument,
-              fmt::format("{} has no readable {}: expected the output directory of `metacomm run`, or a job "
-                          "directory from `metacomm init`",
-                          path.string(), kJobFile));
-}
-
-JobDescription ReadJobDescription(const Path& job_directory) {
-  return ParseJobDescription(ReadFile(job_directory / kJobFile));
-}
-
-JobFiles ReadJobFiles(const Path& job_directory, bool is_complete) {
-  std::vector names = {kJobFile, kSecretFile};
-  if (is_complete) {
-    names.insert(names.end(),
-                 {kAuthorityCertificateFile, kGatewayCertificateFile, kGatewayKeyFile, kConfigFile});
-  }
-  JobFiles files;
-  for (const char* name : names) files[name] = ReadFile(job_directory / name);
-  return files;
-}
-
-void WriteJobFiles(const Path& job_directory, const JobFiles& files) {
-  if (std::filesystem::exists(job_directory / kJobFile) &&
-      ReadJobDescription(job_directory).job_id != ParseJobDescription(files.at(kJobFile)).job_id) {
-    throw Error(ErrorCode::kInvalidArgument,
-                job_directory.parent_path().string() + " belongs to another job; use an empty directory");
-  }
-  CreatePrivateDirectory(job_directory);
-  for (const auto& [name, content] : files) {
-    const Path path = job_directory / Path(name).filename();
-    if (!std::filesystem::exists(path) || ReadFile(path) != content)
-      ReplaceFile(path, content, {.is_private = true});
-  }
 }
 
 }  // namespace metacomm

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "launcher/job_directory.h"
-#include "launcher/run.h"
 
 namespace metacomm {
 

@@ -5,8 +5,9 @@
 #include <csignal>
 
 #include "base/quantity.h"
-#include "launcher/job_directory.h"
+#include "launcher/job_files.h"
 #include "launcher/layout.h"
+#include "launcher/supervisor.h"
 #include "result_log/result_reader.h"
 
 namespace metacomm {
@@ -58,7 +59,10 @@ void ReadCountsFromLog(const Path& output_directory, Json& status) {
 }
 
 void AddProcesses(const Path& output_directory, bool is_supervised, Json& status) {
-  Json document = ReadJsonFile(output_directory / kProcessesFile);
+  // After a reboot, the recorded ids belong to other processes.
+  Json document = is_supervised || FindLivePlan(output_directory)
+                      ? ReadJsonFile(output_directory / kProcessesFile)
+                      : Json::object();
   const std::string host = GetHostName();
   for (const char* key : {"processes", "agents"}) {
     status[key] = Json::array();

@@ -6,11 +6,10 @@
 #include <list>
 
 #include "launcher/control.h"
-#include "launcher/job_directory.h"
+#include "launcher/job_files.h"
 #include "launcher/job_status.h"
 #include "launcher/layout.h"
 #include "launcher/node_agent.h"
-#include "launcher/run.h"
 #include "launcher/status_writer.h"
 
 namespace metacomm {

@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <csignal>
 
-#include "launcher/job_directory.h"
+#include "launcher/job_files.h"
 #include "launcher/layout.h"
 #include "launcher/restart_policy.h"
 

@@ -1,7 +1,6 @@
 #include "launcher/run.h"
 
 #include <fmt/format.h>
-#include <sched.h>
 
 #include <algorithm>
 
@@ -170,32 +169,6 @@ class Launcher {
 };
 
 }  // namespace
-
-FileDescriptor LockOutputDirectory(const Path& output_directory) {
-  FileDescriptor lock;
-  try {
-    GetPosixFileSystem().CreateDirectories(output_directory / kLogsDirectory);
-    if (access(output_directory.c_str(), W_OK) != 0) ThrowSystemError("access");
-    CreatePrivateDirectory(output_directory / kRunDirectory);
-    lock = TryLockFile(output_directory / kLauncherLockFile);
-  } catch (const std::exception& error) {
-    throw Error(ErrorCode::kInvalidArgument, fmt::format("cannot write to the output directory {}: {}",
-                                                         output_directory.string(), error.what()));
-  }
-  if (!lock) {
-    throw Error(
-        ErrorCode::kInvalidArgument,
-        fmt::format("the output directory {} is in use by another run (process {}); a log has one master",
-                    output_directory.string(),
-                    FindLockHolder(output_directory / kLauncherLockFile).value_or(0)));
-  }
-  return lock;
-}
-
-uint32_t GetProcessorCount() {
-  cpu_set_t processors;
-  return sched_getaffinity(0, sizeof processors, &processors) == 0 ? CPU_COUNT(&processors) : 1;
-}
 
 int RunJob(RunOptions options) {
   if (!options.fault_schedule.empty()) {

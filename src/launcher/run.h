@@ -21,11 +21,4 @@ struct RunOptions : LaunchRequest {
 // Returns the exit status. Throws kInvalidArgument for invalid usage, before anything is started.
 int RunJob(RunOptions options);
 
-// Creates the output directory and takes the lock that keeps other launchers out of it. Throws
-// kInvalidArgument if it is not writable or is in use.
-FileDescriptor LockOutputDirectory(const Path& output_directory);
-
-// The number of processors that this process may run on.
-uint32_t GetProcessorCount();
-
 }  // namespace metacomm

@@ -12,6 +12,7 @@
 #include "launcher/agent_protocol.h"
 #include "launcher/layout.h"
 #include "launcher/output_pipe.h"
+#include "launcher/port_reservation.h"
 #include "launcher/restart_policy.h"
 #include "launcher/status_writer.h"
 
