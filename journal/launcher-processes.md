@@ -1,0 +1,55 @@
+# Who starts and restarts processes
+
+## Problem
+
+A run lasts two days, and must outlive its terminal, an hour without ssh to a site, and the death of any process of
+the launcher. A killed worker's unit must be re-issued within 100 ms, also while its site is cut off, and only the unit
+that was running may be blamed. One machine must be able to start thousands of workers for tests.
+
+## Options
+
+These were compared by reasoning; only the last was built.
+
+| Option | Why not |
+|---|---|
+| `metacomm run` is the parent of every process | Nothing restarts processes after it is killed, and the exit of a remote rank would reach its gateways only through the link that may be cut. |
+| One agent per host, living inside its ssh session | A cut of the wide-area link also breaks ssh, which would end the site that is meant to keep computing. |
+| Agents as daemons, with no supervisor | Nothing tells a host with only gateways or replicas that an MPI job has ended, and nothing replaces a dead agent. |
+| A supervisor daemon, agent daemons, and a relay between them | Chosen. |
+
+The relay copies between its standard streams and the agent's Unix socket, so the same code serves local sites,
+`command_prefix` and ssh, and no launcher process listens on a TCP port. Agents report the latest state of each process
+rather than events, so reconnecting means sending all states again. The decisions are two pieces without I/O:
+`restart_policy` for one process, and `JobMonitor` for the job.
+
+Three smaller choices:
+
+- **Processes die with their agent** (`PR_SET_PDEATHSIG`). A new agent could watch orphans through pidfds, but could not
+  learn their exit status, and nothing would end them if no agent returned. The cost is that an agent's death restarts
+  an ensemble's processes on that host, and ends an MPI job.
+- **At most 256 workers per agent.** Two pipes per worker then fit a descriptor limit of 1024, `vfork` copies a small
+  descriptor table, and several agents start workers in parallel. An agent starts processes for 5 ms at a time, so an
+  exit is reported promptly during a mass start.
+- **Free ports are held by bound sockets that do not listen.** A listener with `SO_REUSEADDR` can still bind such a port,
+  but the kernel gives it to no other job and no outgoing connection while its gateway restarts.
+
+## Measurements
+
+`benchmarks/launcher/measure_launch.py`, on 32 cores that other jobs kept at a load average of 60 to 140.
+
+| | 640 workers, 4 sites (three runs) | 12,000 `sleep` processes, 8 sites (one run) |
+|---|---|---|
+| Launch to the last worker started | 0.51, 0.56, 0.56 s | 3.3 s |
+| Launch to all workers in the master's status | 0.76, 0.76, 1.75 s | |
+| SIGKILL to the next incarnation, median and maximum of 20 | 2.6 to 3.2 ms; 19.5 ms | 19 ms; 107 ms |
+| Supervisor, relays and agents | 9 processes, 14 MB | 97 processes, 177 MB |
+| SIGINT to exit | 0.30 to 0.35 s | 0.67 s |
+
+20,000 workers were not run: `kernel.pid_max` was 32,768, and a worker has two threads.
+
+## What went wrong
+
+- The FIFO for rank 0's input stayed in the output directory, where it broke programs that copy the directory. The
+  master's agent now unlinks it once it is open.
+- Hosts with only gateways never learned that a manually started ensemble had ended. Gateways now set the same
+  "finished" flag in their process record as ranks do.
