@@ -68,6 +68,16 @@ def test_mpiexec_runs_plain_commands_and_checks_its_options(workspace):
         assert "Usage" in workspace.run_command("mpiexec.metacomm", *arguments, expected_status=2).stderr
 
 
+def test_arguments_reach_the_program_unchanged(workspace):
+    words = ["", "[a,b]", "[]", "{}", "--", "--help", "a b", "$HOME", "++", "status", "\x01["]
+    completed = workspace.run_command("mpiexec.metacomm", "printf", "%s\n", *words)
+    assert completed.stdout.splitlines() == words
+
+
+def test_mpiexec_ends_when_its_output_is_closed(workspace):
+    assert workspace.run_command("sh", "-c", "mpiexec.metacomm -n 2 yes | head -n 1").stdout == "y\n"
+
+
 def test_killed_mpiexec_leaves_no_process_or_directory(workspace, program):
     directory = workspace.directory / "temporary"
     directory.mkdir()

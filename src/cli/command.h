@@ -17,4 +17,7 @@ struct CommandRegistration {
   CommandRegistration(const char* name, const char* description, CommandAction (*define)(CLI::App& command));
 };
 
+// Adds the positional words "PROGRAM ARGUMENT...". Those that follow "--" are stored exactly as given.
+CLI::Option* AddProgramOption(CLI::App& command, std::vector<std::string>& program);
+
 }  // namespace metacomm

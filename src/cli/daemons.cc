@@ -34,7 +34,7 @@ CommandAction DefineSupervisor(CLI::App& command) {
 CommandAction DefineAllocationTask(CLI::App& command) {
   const auto program = std::make_shared<CommandLine>();
   command.group("");
-  command.add_option("program", *program)->required();
+  AddProgramOption(command, *program);
   return [program] { return RunAllocationTask(*program); };
 }
 

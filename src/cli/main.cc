@@ -1,5 +1,6 @@
 #include <cstdio>
 #include <map>
+#include <span>
 
 #include "base/error.h"
 #include "cli/command.h"
@@ -17,6 +18,22 @@ std::map<std::string, Command>& GetCommands() {
   return commands;
 }
 
+// CLI11 would split a word such as "[a,b]" into a list, unless something precedes the bracket.
+constexpr char kLiteralMarker = '\x01';
+
+// Returns the arguments in the reverse order that CLI11 takes.
+std::vector<std::string> MarkLiteralArguments(int argument_count, char** arguments) {
+  std::vector<std::string> words;
+  bool is_literal = false;
+  for (std::string word : std::span(arguments, argument_count).subspan(1)) {
+    if (is_literal && (word.starts_with('[') || word.starts_with(kLiteralMarker)))
+      word.insert(0, 1, kLiteralMarker);
+    is_literal |= word == "--";
+    words.push_back(std::move(word));
+  }
+  return {words.rbegin(), words.rend()};
+}
+
 int RunCommandLine(int argument_count, char** arguments) {
   CLI::App application("Runs one job across unlike clusters.", "metacomm");
   application.set_version_flag("--version", "metacomm " METACOMM_VERSION);
@@ -26,7 +43,7 @@ int RunCommandLine(int argument_count, char** arguments) {
     actions[name] = command.define(*application.add_subcommand(name, command.description));
   }
   try {
-    application.parse(argument_count, arguments);
+    application.parse(MarkLiteralArguments(argument_count, arguments));
   } catch (const CLI::ParseError& error) {
     return application.exit(error) == 0 ? 0 : 2;
   }
@@ -34,6 +51,16 @@ int RunCommandLine(int argument_count, char** arguments) {
 }
 
 }  // namespace
+
+CLI::Option* AddProgramOption(CLI::App& command, std::vector<std::string>& program) {
+  const auto store_words = [&program](const std::vector<std::string>& words) {
+    for (const std::string& word : words) program.push_back(word.substr(word.starts_with(kLiteralMarker)));
+  };
+  return command
+      .add_option_function<std::vector<std::string>>("program", store_words,
+                                                     "The program and its arguments, after --")
+      ->required();
+}
 
 CommandRegistration::CommandRegistration(const char* name, const char* description,
                                          CommandAction (*define)(CLI::App&)) {

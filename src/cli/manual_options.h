@@ -16,10 +16,6 @@ inline CLI::Option* AddManualOptions(
   return job->type_name("DIR");
 }
 
-inline void AddProgramOption(CLI::App& command, CommandLine& program) {
-  command.add_option("program", program, "The program and its arguments, after --")->required();
-}
-
 // Defines `gateway` or `replica`. With --job it supervises the same command without options, which its agent
 // gives a ProcessContext and which calls `run`.
 inline CommandAction DefineService(CLI::App& command, ProcessRole role,

@@ -109,7 +109,7 @@ int RunMpiexec(const CommandLine& command_line) {
 CommandAction DefineMpiexec(CLI::App& command) {
   const auto command_line = std::make_shared<CommandLine>();
   command.group("");
-  command.add_option("arguments", *command_line, "The arguments of mpiexec.metacomm, after --");
+  AddProgramOption(command, *command_line)->required(false);
   return [command_line] { return RunMpiexec(*command_line); };
 }
 

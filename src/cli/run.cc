@@ -34,7 +34,7 @@ std::function<RunOptions()> AddJobOptions(CLI::App& command) {
       ->excludes(config, job);
   command.add_option("--faults", options.fault_schedule, "Fault schedule to inject")->type_name("FILE");
   command.add_flag("--quiet", options.is_quiet, "Show no progress");
-  command.add_option("program", options.program, "The program and its arguments, after --")->required();
+  AddProgramOption(command, options.program);
   return [arguments, apply_table_options = AddTableOptions(command)] {
     RunOptions& options = arguments->options;
     std::string config_path = arguments->config_path;

@@ -50,7 +50,8 @@ bool Console::CopyOutput() {
     const ssize_t size = read(files_[stream - STDOUT_FILENO].get(), buffer, sizeof buffer);
     if (size <= 0) continue;
     ClearProgress();
-    WriteAll(stream, {buffer, static_cast<size_t>(size)});
+    is_output_closed_ |=
+        !WriteAll(stream, {buffer, static_cast<size_t>(size)}) && errno == EPIPE && stream == STDOUT_FILENO;
     if (stream == STDERR_FILENO || isatty(stream) != 0) is_line_open_ = buffer[size - 1] != '\n';
     has_copied = true;
   }

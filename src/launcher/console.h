@@ -19,6 +19,8 @@ class Console {
   // Copies the remaining output, and removes the progress line.
   void Finish();
   void PrintMessage(const std::string& message);
+  // Whether standard output is a pipe whose reader has gone.
+  bool is_output_closed() const { return is_output_closed_; }
 
  private:
   // Returns whether there was any.
@@ -30,6 +32,7 @@ class Console {
   std::array<FileDescriptor, 2> files_;  // Standard output, then standard error.
   ConsoleLevel level_;
   bool is_terminal_;
+  bool is_output_closed_ = false;
   bool is_progress_visible_ = false;
   bool is_line_open_ = false;  // The program's last line on standard error or the terminal lacks a newline.
   TimePoint start_time_ = GetMonotonicTime();

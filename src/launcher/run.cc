@@ -104,6 +104,8 @@ class Launcher {
   void Poll() {
     if (has_ended_) return;
     console_->Update();
+    if (options_.is_mpiexec && console_->is_output_closed())
+      interruption_count_ = std::max(interruption_count_, 1);
     if (supervisor_child_ != 0 && forwarded_count_ == interruption_count_) return;
     const std::optional<pid_t> supervisor = FindLockHolder(directory_ / kSupervisorLockFile);
     if (supervisor && forwarded_count_ < interruption_count_) {
