@@ -164,8 +164,7 @@ class OfiTransport final : public Transport {
         stream->second->HandleSent(has_succeeded);
     };
     endpoint_ = OpenOfiEndpoint(host, std::move(handlers));
-    if (endpoint_->GetWaitDescriptor() >= 0)
-      loop_.Watch(endpoint_->GetWaitDescriptor(), EPOLLIN, [this](uint32_t) { Poll(); });
+    if (endpoint_->GetWaitDescriptor() >= 0) loop_.Watch(endpoint_->GetWaitDescriptor(), 0, [](uint32_t) {});
   }
 
   ~OfiTransport() override { loop_.Unwatch(endpoint_->GetWaitDescriptor()); }
@@ -189,13 +188,23 @@ class OfiTransport final : public Transport {
     if (Poll()) return 0s;
     if (endpoint_->GetWaitDescriptor() < 0) return kBusySleepLimit;
     if (!endpoint_->TryWait()) return 0s;
+    SetWaiting(true);
     const bool is_sending =
         std::ranges::any_of(streams_, [](const auto& entry) { return entry.second->IsSending(); });
     return is_sending ? kBusySleepLimit : kIdleSleepLimit;
   }
 
+  void FinishSleep() override { SetWaiting(false); }
+
  private:
+  // Outside a sleep, the descriptor may stay readable although there is no work.
+  void SetWaiting(bool is_waiting) {
+    if (std::exchange(is_waiting_, is_waiting) == is_waiting) return;
+    loop_.SetEvents(endpoint_->GetWaitDescriptor(), is_waiting ? uint32_t{EPOLLIN} : 0);
+  }
+
   EventLoop& loop_;
+  bool is_waiting_ = false;
   std::unique_ptr<OfiEndpoint> endpoint_;
   StreamTable streams_;
 };
