@@ -57,3 +57,8 @@ def workspace(prefix, tmp_path, request):
     for path in workspace.log_paths + sorted(tmp_path.glob("*/logs/*")):
         if path.is_file() and (text := path.read_text(errors="replace")):
             print(f"--- {path}\n{text[-REPORTED_LOG_SIZE:]}")
+
+
+@pytest.fixture
+def typed_ensemble(compile_program):
+    return compile_program("programs/typed_ensemble.c")

@@ -243,3 +243,13 @@ class Job:
         )
         with path.open(newline="", encoding="utf-8") as file:
             return list(csv.DictReader(file))
+
+    def export_dataset(self, *options):
+        """Returns the NetCDF export as an xarray dataset."""
+        import xarray  # Slow to import, and few tests need it.
+
+        path = self.workspace.directory / "export.nc"
+        self.workspace.run_metacomm(
+            "export", self.output_directory, "--format", "netcdf", "--output", path, *options
+        )
+        return xarray.load_dataset(path)
