@@ -11,7 +11,7 @@ PYTEST_WORKER_COUNT ?= $(shell echo $$(($(JOB_COUNT) < 8 ? 2 : $(JOB_COUNT) / 4)
 STAGE_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/stage
 CMAKE_OPTIONS += $(if $(wildcard $(BUILD_DIRECTORY)/CMakeCache.txt),,-G Ninja)
 
-.PHONY: build build-tests clean demo dependencies install lint test
+.PHONY: build build-tests clean demo dependencies install lint packages test
 .NOTPARALLEL:
 
 build:
@@ -21,13 +21,17 @@ build:
 	cmake --install $(BUILD_DIRECTORY) --prefix $(STAGE_DIRECTORY) >/dev/null
 
 dependencies:
-	scripts/install_dependencies.sh build test
+	scripts/install_dependencies.sh build package test
 
 build-tests: dependencies
 	$(MAKE) build CMAKE_OPTIONS='$(CMAKE_OPTIONS) -DMETACOMM_BUILD_TESTS=ON'
 
 install: build
 	cmake --install $(BUILD_DIRECTORY) --prefix $(PREFIX)
+
+packages: build
+	scripts/install_dependencies.sh package
+	packaging/build_packages.sh $(BUILD_DIRECTORY) $(BUILD_DIRECTORY)/packages
 
 demo: build
 	$(PYTHON) examples/flood_ensemble/demo.py --build-directory $(BUILD_DIRECTORY)

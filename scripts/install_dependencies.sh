@@ -1,6 +1,6 @@
 #!/bin/bash
 # Installs the missing Debian 12 packages of the given groups.
-# Usage: scripts/install_dependencies.sh [build] [test] [lint] [benchmark]    (default: build)
+# Usage: scripts/install_dependencies.sh [build] [package] [test] [lint] [benchmark]    (default: build)
 set -euo pipefail
 
 build_packages=(
@@ -22,9 +22,13 @@ build_packages=(
   pkg-config
   python3
 )
+packaging_packages=(
+  dpkg-dev
+)
 test_packages=(
   g++-aarch64-linux-gnu
   g++-powerpc-linux-gnu
+  groff-base
   libgmock-dev
   libgtest-dev
   munge
@@ -92,11 +96,12 @@ packages=()
 for group in "${@:-build}"; do
   case $group in
     build) packages+=("${build_packages[@]}") ;;
+    package) packages+=("${packaging_packages[@]}") ;;
     test) packages+=("${test_packages[@]}") ;;
     lint) packages+=("${lint_packages[@]}") ;;
     benchmark) packages+=("${benchmark_packages[@]}") ;;
     *)
-      echo "Unknown group '$group'; expected build, test, lint or benchmark." >&2
+      echo "Unknown group '$group'; expected build, package, test, lint or benchmark." >&2
       exit 2
       ;;
   esac

@@ -147,7 +147,7 @@ std::function<void(RunOptions& options)> AddTableOptions(CLI::App& command) {
              "Where members run on each host, such as /dev/shm");
   add_flag("--append", arguments->may_append, "Accept rows that were added to the end of the table");
   add_option("--delimiter", arguments->delimiter, "", "Of the table; default: detected")
-      ->check(CLI::IsMember(kDelimiters));
+      ->check(CLI::IsMember({"comma", "semicolon", "tab", "space", "bar"}));
   add_option("--decimal-mark", arguments->decimal_mark, "", "Of the table; default: detected")
       ->check(CLI::IsMember({"point", "comma"}));
   add_option("--header-line", request.format.header_line, "NUMBER",

@@ -16,6 +16,7 @@ namespace {
 constexpr size_t kMaxColumnCount = 100'000;
 // Linux limits one argument of a command to 128 KiB.
 constexpr size_t kMaxCellSize = 100'000;
+constexpr uint64_t kMinNumbersPerStrayText = 3;
 
 [[noreturn]] void RefuseLine(const std::string& file_name, size_t line_number, const std::string& problem) {
   throw Error(ErrorCode::kInvalidArgument, fmt::format("{}:{}: {}", file_name, line_number, problem));
@@ -46,10 +47,12 @@ std::string DecodeText(std::string_view contents, const std::string& file_name, 
   iconv_close(converter);
   const size_t valid_size = std::min(text.size() - output_size, text.find('\0'));
   if (input_size > 0 || valid_size < text.size() - output_size) {
-    RefuseLine(file_name, 1 + std::count(text.begin(), text.begin() + valid_size, '\n'),
-               fmt::format("the file is not {} text; save it as UTF-8, or give its encoding, for example "
-                           "--table-encoding windows-1252",
-                           encoding));
+    RefuseLine(
+        file_name, 1 + std::count(text.begin(), text.begin() + valid_size, '\n'),
+        fmt::format("the line has {} of {} text; save the file as UTF-8, or give its encoding, for example "
+                    "--table-encoding windows-1252",
+                    valid_size < text.size() - output_size ? "a NUL byte instead" : "a byte that is not part",
+                    encoding));
   }
   text.resize(valid_size);
   if (text.starts_with("\ufeff")) text.erase(0, 3);
@@ -62,8 +65,7 @@ struct ColumnProfile {
   uint64_t number_count = 0;
   uint64_t text_count = 0;
   uint64_t bare_exponent_count = 0;  // Such as "1D2", which may be an identifier.
-  bool is_first_cell_text = false;
-  std::optional<uint64_t> empty_row, missing_value_row;
+  std::optional<uint64_t> empty_row, missing_value_row, text_row;
   std::optional<uint64_t> point_row, comma_row;  // A number with only that decimal mark.
   std::optional<uint64_t> ambiguous_comma_row;   // Such as "1,234".
 
@@ -86,6 +88,7 @@ class TableParser {
     ReadHeader();
     ReadRows(text);
     CheckUnitsRow();
+    CheckTotalsRow();
     CheckUsedColumns();
     NormalizeCells(ChooseDecimalMark());
     return std::move(table_);
@@ -191,8 +194,7 @@ class TableParser {
       if (format_.decimal_mark == ',' && NormalizeNumber(cell, '.', buffer_))
         return record_row(profile.point_row);
       ++profile.text_count;
-      profile.is_first_cell_text |= row == 0;
-      return;
+      return record_row(profile.text_row);
     }
     ++profile.number_count;
     if (!has_point && !has_comma) {
@@ -213,7 +215,7 @@ class TableParser {
     for (size_t column = 0; column < profiles_.size(); ++column) {
       const ColumnProfile& profile = profiles_[column];
       if (profile.number_count == 0) continue;
-      if (profile.is_first_cell_text && profile.text_count == 1) {
+      if (profile.text_row == 0 && profile.text_count == 1) {
         columns.push_back(column);
       } else if (profile.text_count == 0 && profile.empty_row != 0) {
         return;
@@ -226,13 +228,28 @@ class TableParser {
     }
   }
 
-  void CheckUsedColumns() const {
+  void CheckTotalsRow() const {
+    const uint64_t row = table_.members.row_count() - 1;
+    const std::string label = ToLowerCase(table_.members.GetCell(row, 0));
+    if (row > 0 && profiles_.size() > 1 &&
+        (label == "total" || label == "totals" || label == "grand total")) {
+      RefuseValue(row, 0, "marks a row of totals; remove it, or rename the member");
+    }
+  }
+
+  void CheckUsedColumns() {
     for (size_t column = 0; column < profiles_.size(); ++column) {
       const ColumnProfile& profile = profiles_[column];
       if (!is_used_[column]) continue;
       if (profile.empty_row) table_.RefuseCell(*profile.empty_row, column, "the cell is empty");
       if (profile.missing_value_row && (profile.number_count > 0 || profile.text_count == 0)) {
         RefuseValue(*profile.missing_value_row, column, "is not a finite number");
+      }
+      if (profile.text_row && profile.number_count >= kMinNumbersPerStrayText * profile.text_count) {
+        table_.warnings.push_back(
+            table_.DescribeCell(*profile.text_row, column) +
+            QuoteCell(table_.members.GetCell(*profile.text_row, column)) +
+            " is not a number like most of its column, so the column is passed on as written");
       }
     }
   }
@@ -302,12 +319,16 @@ class TableParser {
 
 }  // namespace
 
-void ParsedTable::RefuseCell(uint64_t row_index, size_t column_index, const std::string& problem) const {
+std::string ParsedTable::DescribeCell(uint64_t row_index, size_t column_index) const {
   const std::vector<std::string>& names = members.column_names();
   const std::string name =
       column_index < names.size() ? " (" + EscapeUnprintable(names[column_index]) + ")" : "";
-  RefuseLine(file_name, line_numbers[row_index],
-             fmt::format("row {}, column {}{}: {}", row_index + 1, column_index + 1, name, problem));
+  return fmt::format("{}:{}: row {}, column {}{}: ", file_name, line_numbers[row_index], row_index + 1,
+                     column_index + 1, name);
+}
+
+void ParsedTable::RefuseCell(uint64_t row_index, size_t column_index, const std::string& problem) const {
+  throw Error(ErrorCode::kInvalidArgument, DescribeCell(row_index, column_index) + problem);
 }
 
 ParsedTable ParseTable(std::string_view contents, const std::string& file_name, const TableFormat& format,

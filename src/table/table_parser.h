@@ -19,8 +19,11 @@ struct ParsedTable {
   MemberTable members;
   std::string file_name;
   std::vector<size_t> line_numbers;  // By row index.
+  std::vector<std::string> warnings;
 
-  // Throws kInvalidArgument with the file, line, row and column before `problem`.
+  // Returns "<file>:<line>: row <row>, column <column> (<name>): ".
+  std::string DescribeCell(uint64_t row_index, size_t column_index) const;
+  // Throws kInvalidArgument with DescribeCell and `problem`.
   [[noreturn]] void RefuseCell(uint64_t row_index, size_t column_index, const std::string& problem) const;
 };
 

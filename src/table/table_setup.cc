@@ -171,6 +171,7 @@ TableJob BuildTableJob(const TableRequest& request) {
   ParsedTable table = ParseTable(contents, request.table_path, request.format, ListUsedNames(definition));
   definition.column_names = table.members.column_names();
   CheckRows(definition, request.templates, table);
+  for (const std::string& warning : table.warnings) fmt::print(stderr, "metacomm: warning: {}\n", warning);
   job.members = std::move(table.members);
   return job;
 }

@@ -16,7 +16,7 @@ struct TableRequest {
 };
 
 // Reads the table and the input files, and checks every row against the command and the templates.
-// Throws kInvalidArgument.
+// Prints warnings to standard error. Throws kInvalidArgument.
 TableJob BuildTableJob(const TableRequest& request);
 
 // Stores `job` for the master. Throws kInvalidArgument, and changes nothing, if the log in `output_directory`

@@ -1,0 +1,68 @@
+"""The tarball, the Debian package, the manual page and shell completion, outside the checkout."""
+
+import pytest
+from harness import SOURCE_DIRECTORY, Workspace
+
+
+@pytest.fixture(scope="module")
+def package_directory(prefix, build_directory, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("packages")
+    Workspace(prefix, directory).run_command(
+        SOURCE_DIRECTORY / "packaging/build_packages.sh", build_directory, "."
+    )
+    return directory
+
+
+def test_tarball_runs_the_main_job_from_any_directory(workspace, package_directory):
+    installation = workspace.directory / "moved here"
+    installation.mkdir()
+    tarball = next(package_directory.glob("*.tar.gz"))
+    workspace.run_command("tar", "xf", tarball, "--strip-components=1", "--directory", installation)
+    workspace.environment["PATH"] = f"{installation / 'bin'}:/usr/bin:/bin"
+
+    sources = (installation / "share/doc/metacomm/examples/flood_ensemble").glob("*.c")
+    workspace.run_command("mpicc.metacomm", "-O2", *sources, "-o", "flood_ensemble")
+    program = ["./flood_ensemble", "--members", 60]
+    workspace.run_job(*program, configuration=workspace.write_three_site_configuration(1)).verify_results()
+    workspace.run_command(*program, "--verify", "output")
+
+
+def test_debian_package_has_dependencies_and_valid_links(workspace, package_directory):
+    package = next(package_directory.glob("*.deb"))
+    dependencies = workspace.run_command("dpkg-deb", "--field", package, "Depends").stdout
+    assert "libssl3" in dependencies and "netcdf" not in dependencies
+    workspace.run_command("dpkg-deb", "--extract", package, "root")
+    root = workspace.directory / "root"
+    links = [path for path in (root / "usr").rglob("*") if path.is_symlink()]
+    assert {"metacomm", "mpicc.metacomm", "metacomm.1"} <= {link.name for link in links}
+    assert all((root / link.readlink().relative_to("/")).exists() for link in links)
+    assert not (root / "usr/include").exists()
+
+
+def test_manual_page_describes_the_commands(workspace, prefix):
+    page = workspace.run_command(
+        "groff", "-man", "-ww", "-Tascii", "-P-cbou", prefix / "share/man/man1/metacomm.1"
+    )
+    assert page.stderr == ""
+    for text in ["metacomm export DIR", "--format {csv,netcdf}", "--table FILE", "metacomm testbed cut"]:
+        assert text in page.stdout
+    assert "table-rank" not in page.stdout
+
+
+@pytest.mark.parametrize(
+    ("line", "expected_candidates"),
+    [
+        ("metacomm exp", ["export"]),
+        ("metacomm export results --format ", ["csv", "netcdf"]),
+        ("metacomm run --quiet --output-c", ["--output-column"]),
+        ("metacomm testbed he", ["heal"]),
+        ("metacomm run --table ", []),
+        ("metacomm run -- ./model --", []),
+    ],
+)
+def test_bash_completion(workspace, prefix, line, expected_candidates):
+    script = 'source "$1"; COMP_LINE=$2 COMP_POINT=${#2} _complete_metacomm metacomm; echo "${COMPREPLY[@]}"'
+    path = prefix / "share/bash-completion/completions/metacomm"
+    assert (
+        workspace.run_command("bash", "-c", script, "bash", path, line).stdout.split() == expected_candidates
+    )
