@@ -89,8 +89,10 @@ class Benchmarks:
     def measure_three_sites(self) -> None:
         case = self._create_swmm_case()
         worker_count = self._arguments.workers
-        seconds = case.run_xargs(worker_count)
-        print(f"xargs -P {worker_count} without links: {case.member_count / seconds:.1f} members/s")
+        process_count = min(worker_count, len(os.sched_getaffinity(0)))
+        seconds = case.run_xargs(process_count)
+        print(f"xargs -P {process_count} without links: {case.member_count / seconds:.1f} members/s")
+        case.replay_seconds = self._arguments.replay_seconds
         # The lab's proportions, unless all workers are remote.
         home_count = 0 if self._arguments.remote_only else worker_count * 170 // 640
         arm_count = (worker_count - home_count) * 170 // 470
@@ -204,6 +206,9 @@ def main() -> None:
     parser.add_argument("--members", type=int, default=2000)
     parser.add_argument("--workers", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--remote-only", action="store_true", help="put no worker at the master's site")
+    parser.add_argument(
+        "--replay-seconds", type=float, help="sleep and copy SWMM's output instead of computing it"
+    )
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()

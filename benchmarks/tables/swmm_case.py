@@ -32,6 +32,8 @@ class SwmmCase:
         self.member_count = member_count
         self.executable = directory / "run_swmm"
         self.template = directory / "model.inp.tpl"
+        # If set, a member only sleeps and copies its reference result, so that hundreds fit on one host.
+        self.replay_seconds: float | None = None
         library = next(swmm_prefix.resolve().rglob("libswmm5.so"))
         source = EXAMPLE_DIRECTORY / "run_swmm.c"
         subprocess.run(
@@ -63,6 +65,15 @@ class SwmmCase:
     def get_series_offset(self) -> int:
         return TRAILER.unpack(self.read_reference(0)[-TRAILER.size :])[2]
 
+    def format_command(self, unit_id: object) -> list[str]:
+        if self.replay_seconds is None:
+            return [str(self.executable), "model.inp", "model.rpt", "model.out"]
+        return [
+            "sh",
+            "-c",
+            f"sleep {self.replay_seconds}; cp {self.directory}/reference/{unit_id}.out model.out",
+        ]
+
     def format_run_options(self, is_typed: bool) -> list[object]:
         """The binary output is saved as an array of floats, or as an opaque file."""
         reference = self.read_reference(0)
@@ -71,7 +82,7 @@ class SwmmCase:
         array = f"series=model.out,type=float,offset={offset},trailer={TRAILER.size},shape={shape}"
         output = ["--output-array", array] if is_typed else ["--output-file", "series=model.out"]
         options = ["--table", "members.csv", "--template", self.template.name, "--discard-stdout", *output]
-        return [*options, "--", "./run_swmm", "model.inp", "model.rpt", "model.out"]
+        return [*options, "--", *self.format_command("{unit_id}")]
 
     def verify_export(self, metacomm: Path, output_directory: Path, is_typed: bool) -> None:
         """Compares every bit of the NetCDF export, as xarray reads it, with the reference results."""

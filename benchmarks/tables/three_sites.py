@@ -62,10 +62,10 @@ def format_faults(sites: tuple[Site, ...]) -> str:
 def format_member_commands(case: SwmmCase) -> str:
     """The template and the executable are read in place, so Work Queue transfers no input."""
     lines = []
-    for row in case.rows:
+    for index, row in enumerate(case.rows):
         script = ";".join(f"s/{{{name}}}/{value}/g" for name, value in row.items())
         lines.append(
-            f"sed '{script}' {case.template} > model.inp && {case.executable} model.inp model.rpt model.out "
+            f"sed '{script}' {case.template} > model.inp && {shlex.join(case.format_command(index))} "
             "> /dev/null && zstd -q model.out -o result.zst\n"
         )
     return "".join(lines)

@@ -86,8 +86,11 @@ void ConfigureTableRun(const TableArguments& arguments, RunOptions& options) {
 
   for (SiteConfig& site : options.config.sites) site.program.clear();
   options.program = {"metacomm", kRankCommand, FormatTableRankArgument(*job)};
-  options.prepare = [job, may_append = arguments.may_append](const Path& directory) {
+  options.prepare = [job, program = options.program,
+                     may_append = arguments.may_append](const Path& directory) {
     InstallTableJob(*job, directory, may_append);
+    // For workers that are started by hand.
+    ReplaceFile(directory / "table_program", fmt::format("{}\n", fmt::join(program, " ")));
   };
 }
 
