@@ -14,18 +14,16 @@ class Execution:
     end_time: float | None = None  # None if its process died.
 
 
-def read_executions(path: Path) -> list[Execution]:
+def read_executions(directory: Path) -> list[Execution]:
     """Returns the executions in order of their start."""
     executions = []
-    running: dict[str, Execution] = {}
-    with path.open() as file:
-        for line in file:
+    for path in directory.iterdir():
+        for line in path.read_text().splitlines():
             event, time, unit_id, pid, site = line.split()
             if event == "start":
-                running[pid] = Execution(int(unit_id), int(pid), sys.intern(site), float(time))
-                executions.append(running[pid])
+                executions.append(Execution(int(unit_id), int(pid), sys.intern(site), float(time)))
             else:
-                running.pop(pid).end_time = float(time)
+                executions[-1].end_time = float(time)
     executions.sort(key=lambda execution: execution.start_time)
     return executions
 

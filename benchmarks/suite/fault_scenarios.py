@@ -115,7 +115,14 @@ def run_master_restart(options: Options) -> Iterator[Figure]:
     yield Figure("kill to the first new saved result", saved_time - kill_time, "s", maximum=1)
     duration = saved_time + 1 - kill_time
     busy_seconds = compute_busy_seconds(record.executions, kill_time, kill_time + duration)
-    yield Figure("busy share of the workers meanwhile", 100 * busy_seconds / 640 / duration, "%", minimum=95)
+    earlier_seconds = compute_busy_seconds(record.executions, kill_time - duration, kill_time)
+    yield Figure("busy share of the workers before the kill", 100 * earlier_seconds / 640 / duration, "%")
+    yield Figure(
+        "busy share from the kill to 1 s after that result",
+        100 * busy_seconds / 640 / duration,
+        "%",
+        minimum=95,
+    )
     yield from report_executions(record, 1.01)
 
 

@@ -209,9 +209,7 @@ def run_metacomm(job: Job, options: Options) -> RunRecord:
         directory = stack.enter_context(create_run_directory(options, "metacomm", job.is_output_in_memory))
         # In memory, so that appends never wait for the syncs of the result log.
         trace_path = (
-            stack.enter_context(create_run_directory(options, "trace", True)) / "trace"
-            if job.is_traced
-            else None
+            stack.enter_context(create_run_directory(options, "trace", True)) if job.is_traced else None
         )
         with contextlib.ExitStack() as network_stack:
             network = None

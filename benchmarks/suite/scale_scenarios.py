@@ -20,6 +20,7 @@ from .roofline import GOODPUT_FRACTION, compute_ideal_makespan, describe_workloa
 
 THREADS_PER_WORKER = 2
 RESERVED_PID_COUNT = 8000
+DESIGN_UNITS_PER_SECOND = 150_000
 
 
 def make_full_run_faults(cut_seconds: float) -> tuple[Fault, ...]:
@@ -77,17 +78,16 @@ def run_design_target(options: Options) -> Iterator[Figure]:
     """8 sites, 20,000 workers or as many as fit, 100 million small units, and a master restart at 90%."""
     pid_limit = int(Path("/proc/sys/kernel/pid_max").read_text())
     worker_count = options.worker_limit or min(20_000, (pid_limit - RESERVED_PID_COUNT) // THREADS_PER_WORKER)
-    units_per_second = 100_000  # For both jobs, so that they differ in their numbers of workers and sites.
-    reference_job = Job(Workload("random", 6_000_000, 640 / units_per_second)).scale_length(
-        min(1, 4 * options.scale)
-    )
+    unit_seconds = worker_count / DESIGN_UNITS_PER_SECOND
+    # The same units, on the lab's 640 workers for 40 s.
+    reference_job = Job(Workload("random", round(40 * 640 / unit_seconds), unit_seconds))
     reference = run_metacomm(reference_job, options)
 
     abis = [site.abi for site in LAB_SITES]
     sites = tuple(Site(f"site{index}", worker_count // 8, abis[index % 3]) for index in range(8))
-    workload = Workload("random", 100_000_000, worker_count / units_per_second)
+    workload = Workload("random", 100_000_000, unit_seconds)
     job = Job(
-        workload, sites, expected_seconds=1000, faults=({"at": "90%", "action": "kill", "role": "master"},)
+        workload, sites, expected_seconds=700, faults=({"at": "90%", "action": "kill", "role": "master"},)
     )
     job = job.scale_length(options.scale)
     record = run_metacomm(job, options)

@@ -3,6 +3,7 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <inttypes.h>
+#include <limits.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -24,7 +25,13 @@ double draw_unit_seconds(uint64_t unit_id, double mean_seconds, double sigma) {
 }
 
 int open_execution_trace(const char* path) {
-  trace_descriptor = open(path, O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0644);
+  const int flags = O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC;
+  trace_descriptor = open(path, flags, 0644);
+  if (trace_descriptor < 0 && errno == EISDIR) {
+    char process_path[PATH_MAX];
+    snprintf(process_path, sizeof process_path, "%s/%ld.trace", path, (long)getpid());
+    trace_descriptor = open(process_path, flags, 0644);
+  }
   if (trace_descriptor >= 0) return 0;
   fprintf(stderr, "cannot open %s: %s\n", path, strerror(errno));
   return -1;

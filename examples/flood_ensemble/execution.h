@@ -9,7 +9,8 @@
 double draw_unit_seconds(uint64_t unit_id, double mean_seconds, double sigma);
 
 /* Makes each execution append "start|end UNIX_TIME UNIT_ID PID SITE" to `path`, which all processes may
-   share. Returns 0, or -1 after printing the reason. */
+ * share. If it is a directory, each process has its own file there, and none waits for another's write.
+ * Returns 0, or -1 after printing the reason. */
 int open_execution_trace(const char* path);
 
 /* Returns the start time, for end_execution. */
