@@ -93,8 +93,8 @@ class LinkBoundScenario:
         yield from report_resources(record)
         level = 0 if not is_compressible else 9 if self.workload.kind in ("depth", "mixed") else 3
         candidates = [
-            PeerSettings("tcp", 1, 1, zstd_level=level),
             PeerSettings("tcp", 1, 2, zstd_level=level),
+            PeerSettings("tcp", 1, 1, zstd_level=level),
             PeerSettings("tcp", 1, 3, zstd_level=level),
             PeerSettings("mpi", 1, 1, zstd_level=level),
             PeerSettings("mpi", 1, 2, zstd_level=level),
@@ -149,7 +149,7 @@ def run_heavy_tail(options: Options) -> Iterator[Figure]:
     """1% of the units take 30 times the median of 0.2 s; legacy is 2 and arm 1.4 times slower."""
     workload = Workload("random", 200_000, 0.2, 0.2, size=2000, tail_fraction=0.01, tail_factor=30)
     job = Job(workload, set_slowdowns(1, 2, 1.4), PACKET_LINKS, expected_seconds=120)
-    candidates = [PeerSettings(peer, 1, prefetch) for peer in ("tcp", "mpi") for prefetch in (2, 1, 3)]
+    candidates = [PeerSettings(peer, 1, prefetch) for peer in ("tcp", "mpi") for prefetch in (3, 2, 1)]
     candidates += [PeerSettings("dask", 3, 4), PeerSettings("workqueue", 2, 2, 4)]
     return run_against_compute_limit(job, options, 90, candidates)
 
