@@ -7,7 +7,7 @@ namespace metacomm {
 namespace {
 
 // The bits that a weight must save to be sent.
-constexpr double kNeighborCost = 28;
+constexpr double kNeighborCost = 16;
 constexpr double kLagCorrectionCost = 40;
 
 // The rows of the array that is being planned.
@@ -29,7 +29,7 @@ Rows& GetRows() {
 // Early iterations find the outliers with few columns and rows, which is cheap.
 std::vector<FitIteration> GetIterations(PlanningEffort effort) {
   if (effort == PlanningEffort::kLow) return {{7, 192}, {11, 256}};
-  return {{15, 256}, {31, 384}, {63, 512}, {63, 512}, {63, 768}};
+  return {{15, 192}, {31, 256}, {63, 384}, {63, 640}};
 }
 
 // Writes the lag filter's output for `numbers` at each run, minus `subtrahend`.
@@ -73,13 +73,67 @@ METACOMM_VECTORIZED std::vector<double> GatherCoefficients(const LagFilter& filt
   return coefficients;
 }
 
-METACOMM_VECTORIZED uint32_t ComputeDistance(const int16_t* left, const int16_t* right) {
-  int32_t sum = 0;
-  for (size_t index = 0; index < kSignatureSize; ++index) {
-    const auto difference = static_cast<int16_t>(left[index] - right[index]);
-    sum += difference * difference;
+// Returns the indices of the `count` nearest signatures, nearest first.
+METACOMM_VECTORIZED std::vector<size_t> FindNearestMembers(const std::deque<Signature>& signatures,
+                                                           const Signature& signature, size_t count) {
+  // A max-heap of distance and age, so that of equally distant members the newest comes first.
+  std::vector<uint64_t> keys;
+  uint64_t age = 0;
+  for (auto other = signatures.rbegin(); other != signatures.rend(); ++other, ++age) {
+    int32_t distance = 0;
+    for (size_t index = 0; index < kSignatureSize; ++index) {
+      const auto difference = static_cast<int16_t>(signature[index] - (*other)[index]);
+      distance += difference * difference;
+    }
+    const uint64_t key = static_cast<uint64_t>(distance) << 32 | age;
+    if (keys.size() == count) {
+      if (key > keys.front()) continue;
+      std::ranges::pop_heap(keys);
+      keys.pop_back();
+    }
+    keys.push_back(key);
+    std::ranges::push_heap(keys);
   }
-  return sum;
+  std::ranges::sort(keys);
+  std::vector<size_t> indices(keys.size());
+  std::ranges::transform(keys, indices.begin(),
+                         [&](uint64_t key) { return signatures.size() - 1 - (key & UINT32_MAX); });
+  return indices;
+}
+
+template <typename Number>
+METACOMM_VECTORIZED void PrepareRows(const IndexStatistics& statistics, const ValueMapping mapping,
+                                     const ArrayWorkspace& workspace,
+                                     std::span<const Member<Number>* const> members) {
+  Rows& rows = GetRows();
+  const size_t count = workspace.padded_count;
+  rows.is_active.resize(count);
+  rows.log_scales.resize(count);
+  rows.log_floors.resize(count);
+  uint8_t* const __restrict is_active = rows.is_active.data();
+  float* const __restrict log_scales = rows.log_scales.data();
+  float* const __restrict log_floors = rows.log_floors.data();
+  const double* const numbers = workspace.numbers.data();
+  const Number* const reference = members.empty() ? nullptr : members[0]->numbers.data();
+  const float* const mean_log_errors = statistics.mean_log_errors.data();
+  const float* const error_counts = statistics.error_counts.data();
+  const std::vector<int16_t> excess_sums =
+      SumExcesses(members.first(std::min<size_t>(members.size(), 8)), count);
+  for (size_t index = 0; index < count; ++index) is_active[index] = numbers[index] != 0;
+  for (size_t index = 0; index < count && reference != nullptr; ++index)
+    is_active[index] &= numbers[index] != reference[index];
+  for (size_t index = 0; index < count; ++index)
+    log_floors[index] = mapping.GetLogStep(numbers[index]) - 1.5F;
+  for (size_t index = 0; index < count; ++index) {
+    const auto is_known = static_cast<float>(error_counts[index] != 0);
+    log_scales[index] = is_known * mean_log_errors[index] + (1 - is_known) * (log_floors[index] + 12) +
+                        kExcessUnit / 12 * static_cast<float>(excess_sums[index]);
+  }
+  rows.runs.clear();
+  for (size_t run = (statistics.filter.max_lag() + kRunLength - 1) / kRunLength * kRunLength; run < count;
+       run += kRunLength) {
+    if (LoadWord(is_active + run, kRunLength, kNativeByteOrder) != 0) rows.runs.push_back(run);
+  }
 }
 
 }  // namespace
@@ -149,72 +203,22 @@ void ArrayPlanner<Number>::ComputeSignature(std::span<const double> numbers, boo
 }
 
 template <typename Number>
-std::vector<size_t> ArrayPlanner<Number>::FindNearestMembers(size_t count) const {
-  std::vector<uint64_t> keys;
-  keys.reserve(signatures_.size());
-  for (const Signature& other : signatures_) {
-    // Of equally distant members, the newest comes first.
-    keys.push_back(uint64_t{ComputeDistance(signature_.data(), other.data())} << 32 |
-                   (signatures_.size() - 1 - keys.size()));
-  }
-  std::vector<size_t> indices(std::min(count, keys.size()));
-  std::ranges::partial_sort(keys, keys.begin() + indices.size());
-  for (size_t rank = 0; rank < indices.size(); ++rank)
-    indices[rank] = signatures_.size() - 1 - (keys[rank] & UINT32_MAX);
-  return indices;
-}
-
-template <typename Number>
-void ArrayPlanner<Number>::PrepareRows(const ArrayHistory<Number>& history, const ValueMapping& mapping,
-                                       const ArrayWorkspace& workspace,
-                                       std::span<const Member<Number>* const> members) {
-  Rows& rows = GetRows();
-  const size_t count = workspace.padded_count;
-  rows.is_active.resize(count);
-  rows.log_scales.resize(count);
-  rows.log_floors.resize(count);
-  uint8_t* const __restrict is_active = rows.is_active.data();
-  float* const __restrict log_scales = rows.log_scales.data();
-  float* const __restrict log_floors = rows.log_floors.data();
-  const double* const numbers = workspace.numbers.data();
-  const Number* const reference = members.empty() ? nullptr : members[0]->numbers.data();
-  const float* const mean_log_errors = history.mean_log_errors.data();
-  const uint8_t* const error_counts = history.error_counts.data();
-  for (size_t index = 0; index < count; ++index) {
-    is_active[index] = (numbers[index] != 0) & (reference == nullptr || numbers[index] != reference[index]);
-    log_floors[index] = mapping.GetLogStep(numbers[index]) - 1.5F;
-    log_scales[index] = error_counts[index] != 0 ? mean_log_errors[index] : log_floors[index] + 12;
-  }
-  const size_t near_count = std::min<size_t>(members.size(), 8);
-  const float factor = 0.5F * kExcessUnit / 8;
-  for (const Member<Number>* member : members.first(near_count)) {
-    const int8_t* const excesses = member->excesses.data();
-    for (size_t index = 0; index < count; ++index)
-      log_scales[index] += factor * static_cast<float>(excesses[index]);
-  }
-  rows.runs.clear();
-  for (size_t run = (history.filter.max_lag() + kRunLength - 1) / kRunLength * kRunLength; run < count;
-       run += kRunLength) {
-    if (LoadWord(is_active + run, kRunLength, kNativeByteOrder) != 0) rows.runs.push_back(run);
-  }
-}
-
-template <typename Number>
-ArrayPlan ArrayPlanner<Number>::PlanNeighbors(const ArrayHistory<Number>& history,
-                                              const ValueMapping& mapping, const ArrayWorkspace& workspace,
-                                              PlanningEffort effort) {
-  const LagFilter& filter = history.filter;
+ArrayPlan ArrayPlanner<Number>::PlanNeighbors(const MemberList<Number>& history,
+                                              const IndexStatistics& statistics, const ValueMapping& mapping,
+                                              const ArrayWorkspace& workspace, PlanningEffort effort) {
+  const LagFilter& filter = statistics.filter;
   const double* const numbers = workspace.numbers.data();
   ComputeSignature({numbers, workspace.count}, filter.max_lag() > kLagCount);
   std::vector<FitIteration> iterations = GetIterations(effort);
   // The fit's cost per value grows with the square of the member count when an array is short.
-  const std::vector<size_t> indices =
-      FindNearestMembers(std::min(iterations.back().column_count, workspace.count / 32 + 3));
-  PaddedMembers<Number> padded_members(history.members, workspace.padded_count);
+  const size_t candidate_count = std::min({iterations.back().column_count, workspace.count / 32 + 3,
+                                           static_cast<size_t>(2 * mean_neighbor_count_ + 8) | 3});
+  const std::vector<size_t> indices = FindNearestMembers(signatures_, signature_, candidate_count);
+  PaddedMembers<Number> padded_members(history, workspace.padded_count);
   std::vector<const Member<Number>*> members;
   members.reserve(indices.size());
   for (const size_t index : indices) members.push_back(&padded_members.GetMember(index));
-  PrepareRows(history, mapping, workspace, members);
+  PrepareRows<Number>(statistics, mapping, workspace, members);
   ArrayPlan plan;
   if (members.empty()) return plan;
   plan.reference_index = indices[0];
@@ -253,12 +257,19 @@ ArrayPlan ArrayPlanner<Number>::PlanNeighbors(const ArrayHistory<Number>& histor
   for (size_t column = 1; column < weights.size(); ++column) {
     if (weights[column].mantissa != 0) plan.neighbors.push_back({indices[column], weights[column]});
   }
+  if (members.size() == candidate_count && effort == PlanningEffort::kHigh) {
+    mean_neighbor_count_ += (static_cast<float>(plan.neighbors.size()) - mean_neighbor_count_) / 16;
+  }
   return plan;
 }
 
 template <typename Number>
 void ArrayPlanner<Number>::PlanLags(const LagFilter& filter, const ArrayWorkspace& workspace,
                                     ArrayPlan& plan) {
+  if (lag_skip_count_ > 0) {
+    --lag_skip_count_;
+    return;
+  }
   constexpr FitIteration kIteration{kLagCount, 512};
   constexpr std::array kIterations{kIteration, kIteration, kIteration, kIteration};
   std::vector<double> residuals(workspace.padded_count);
@@ -279,6 +290,9 @@ void ArrayPlanner<Number>::PlanLags(const LagFilter& filter, const ArrayWorkspac
     }
   };
   std::ranges::copy(FitWeights(problem, kIterations), plan.lag_corrections.begin());
+  const bool is_useful = plan.GetLagCorrections() != LagWeights{};
+  lag_skip_count_ = lag_skip_interval_ =
+      is_useful ? lag_skip_interval_ / 2 : std::min<size_t>(lag_skip_interval_ + 1, 32);
 }
 
 template class ArrayPlanner<float>;

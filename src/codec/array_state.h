@@ -1,6 +1,7 @@
 // The data of the array predictor: what it keeps between results, what a frame says, and its working arrays.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <optional>
 
@@ -24,14 +25,15 @@ struct Member {
   std::vector<int8_t> excesses;
 };
 
-// What both ends keep.
+// Oldest first.
 template <typename Number>
-struct ArrayHistory {
-  std::deque<Member<Number>> members;  // Oldest first.
+using MemberList = std::deque<Member<Number>>;
+
+// What is learned about each index of the array.
+struct IndexStatistics {
   LagFilter filter;
-  // By index: the mean log2 error, and the number of errors in that mean.
   std::vector<float> mean_log_errors;
-  std::vector<uint8_t> error_counts;
+  std::vector<float> error_counts;  // The number of errors in each mean.
 };
 
 // The encoder's choices. The base prediction is
@@ -45,15 +47,21 @@ struct ArrayPlan {
   std::optional<size_t> reference_index;  // The most similar member, if there is any member.
   bool is_relative = false;
   Weight reference_weight;
-  std::vector<Neighbor> neighbors;  // The most similar first.
-  std::array<Weight, kLagCount> lag_corrections;
+  std::vector<Neighbor> neighbors;                // The most similar first.
+  std::array<Weight, kLagCount> lag_corrections;  // Added to the lag filter's coefficients at every index.
+
+  LagWeights GetLagCorrections() const {
+    LagWeights corrections;
+    std::ranges::transform(lag_corrections, corrections.begin(), &Weight::GetValue);
+    return corrections;
+  }
 };
 
 // Gives access to members as if they had at least `size` values.
 template <typename Number>
 class PaddedMembers {
  public:
-  PaddedMembers(const std::deque<Member<Number>>& members, size_t size) : members_(members), size_(size) {}
+  PaddedMembers(const MemberList<Number>& members, size_t size) : members_(members), size_(size) {}
 
   const Member<Number>& GetMember(size_t index) {
     if (members_[index].numbers.size() >= size_) return members_[index];
@@ -64,10 +72,19 @@ class PaddedMembers {
   }
 
  private:
-  const std::deque<Member<Number>>& members_;
+  const MemberList<Number>& members_;
   size_t size_;
   std::deque<Member<Number>> copies_;
 };
+
+template <typename Number>
+std::vector<int16_t> SumExcesses(std::span<const Member<Number>* const> members, size_t count) {
+  std::vector<int16_t> sums(count);
+  for (const Member<Number>* member : members) {
+    std::transform(sums.begin(), sums.end(), member->excesses.begin(), sums.begin(), std::plus<int16_t>());
+  }
+  return sums;
+}
 
 // The arrays for coding one array, padded to `padded_count`.
 struct ArrayWorkspace {
@@ -77,13 +94,12 @@ struct ArrayWorkspace {
   // From the plan's members.
   std::vector<double> references, bases;
   std::vector<double> spreads;                      // The sum of the neighbors' distances from the reference.
-  std::array<std::vector<int16_t>, 3> excess_sums;  // Over the nearest, the near and the other members.
-  std::array<float, 3> excess_factors{};            // Turn those sums into means.
-  // Have the filter's maximum lag in zeros before them.
-  std::vector<double> padded_residuals, padded_errors;
+  std::array<std::vector<float>, 3> mean_excesses;  // Of the nearest, the near and the other members.
+  // From coding the values. The first two have the filter's maximum lag in zeros before them.
+  std::vector<double> padded_residuals;
   std::vector<float> padded_excesses;
-  std::vector<double> inverse_scales;
-  std::vector<float> member_excesses;
+  std::vector<double> errors, inverse_scales;
+  std::vector<float> log_scales, log_errors, local_excesses;
 };
 
 }  // namespace metacomm

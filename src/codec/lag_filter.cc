@@ -3,13 +3,13 @@
 namespace metacomm {
 namespace {
 
-constexpr double kInitialVariance = 0.1;
+constexpr double kInitialVariance = 0.3;
 // The covariance grows by this factor per result, until its trace reaches the maximum.
-constexpr double kForgettingFactor = 1.01;
+constexpr double kForgettingFactor = 1.02;
 constexpr double kMaxTrace = 10;
 // An observation's variance, in units of the squared expected error and of its own squared error.
-constexpr double kNoiseVariance = 4;
-constexpr double kOutlierWeight = 0.3;
+constexpr double kNoiseVariance = 2;
+constexpr double kOutlierWeight = 0.5;
 
 constexpr size_t GetTriangleIndex(size_t row, size_t column) {
   return row >= column ? row * (row + 1) / 2 + column : GetTriangleIndex(column, row);

@@ -18,7 +18,7 @@ class ResidualCoder {
     // Near zero, float codes are far from linear. The sign is then coded by itself, and the magnitude around
     // the error.
     if (const float distance = log_scale - ApproximateLog2(estimate);
-        mapping.is_logarithmic() && distance > -2.5F) {
+        mapping.is_logarithmic() && distance > -2.5F) [[unlikely]] {
       const size_t context = 2 * static_cast<size_t>(std::min(distance + 2.5F, 3.0F)) + (estimate < 0);
       sign_mask = -uint64_t{coder.CodeBit(signs_[context], code >> 63 != 0)};
       const double scale = ApproximateExp2(std::min(log_scale, 330.0F));
@@ -26,9 +26,12 @@ class ResidualCoder {
       group = kGroupCount;
     }
     const uint64_t prediction = mapping.ToCode(estimate);
-    const float log_steps = ClampNumber(log_scale - mapping.GetLogStep(estimate), -3.0F, 60.0F);
-    const auto level = static_cast<int>((log_steps + 3) * kLevelsPerBit);
-    const int shift = std::max(level / kLevelsPerBit - 4, 0);
+    // The shift leaves an expected error of 4 to 8, in a folded residual; the level is the remaining
+    // fraction.
+    const auto level = static_cast<unsigned>(
+        std::clamp(static_cast<int>((log_scale + (3 - mapping.GetLogStep(estimate))) * kLevelsPerBit), 0,
+                   63 * kLevelsPerBit));
+    const int shift = std::max(static_cast<int>(level / kLevelsPerBit) - kUnshiftedBits, 0);
     SymbolModel& model = buckets_[group][level - shift * kLevelsPerBit];
     const uint64_t folded = FoldSign((code ^ sign_mask) - prediction);
     const int symbol = coder.CodeSymbol(model, Coder::kIsEncoder ? FindBucket(folded >> shift) : 0);
@@ -41,6 +44,7 @@ class ResidualCoder {
 
  private:
   static constexpr int kLevelsPerBit = 4;
+  static constexpr int kUnshiftedBits = 4;
   static constexpr int kEscapeSymbol = SymbolModel::kSymbolCount - 1;
   static constexpr std::array<uint16_t, 16> kBucketStarts{0,  1,  2,  3,  4,  6,   8,   12,
                                                           16, 24, 32, 48, 64, 128, 256, 512};
@@ -63,7 +67,7 @@ class ResidualCoder {
   }
 
   std::array<BitModel, 8> signs_;
-  std::array<std::array<SymbolModel, 5 * kLevelsPerBit>, kGroupCount + 1> buckets_;
+  std::array<std::array<SymbolModel, (kUnshiftedBits + 1) * kLevelsPerBit>, kGroupCount + 1> buckets_;
   IntegerModel escapes_;
 };
 

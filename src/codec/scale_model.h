@@ -9,7 +9,7 @@ namespace metacomm {
 
 class ScaleModel {
  public:
-  static constexpr size_t kFeatureCount = 15;
+  static constexpr size_t kFeatureCount = 11;
   // The last entry is the regression's target.
   using Features = std::array<float, kFeatureCount + 1>;
 

@@ -11,7 +11,7 @@ namespace {
 constexpr double kOwnErrorShare = 0.3;
 constexpr float kRunErrorShare = 0.6F;
 // The step of a weight, in standard errors of its fit to all rows.
-constexpr double kWeightStep = 1.5;
+constexpr double kWeightStep = 3;
 
 constexpr size_t kTileSize = 4;
 
@@ -142,15 +142,17 @@ METACOMM_VECTORIZED ForwardSelection SelectColumns(const double* gram, size_t si
     if (!(gains[best] > 0)) break;
     double* const factor = &selection.factors[count * size];
     const double inverse = 1 / std::sqrt(norms[best]);
-    std::copy_n(gram + best * size, size, factor);
-    for (const double* earlier = selection.factors.data(); earlier != factor; earlier += size) {
-      const double multiplier = earlier[best];
-      for (size_t column = 0; column < size; column += kLaneCount) {
-        StoreDoubles(factor + column,
-                     LoadDoubles(factor + column) - multiplier * LoadDoubles(earlier + column));
+    for (size_t column = 0; column < size; column += kLaneCount) {
+      // Two sums halve the chain of dependent additions.
+      Doubles sums[2] = {LoadDoubles(gram + best * size + column), {}};
+      const double* earlier = selection.factors.data();
+      for (; earlier + size < factor; earlier += 2 * size) {
+        sums[0] -= earlier[best] * LoadDoubles(earlier + column);
+        sums[1] -= earlier[size + best] * LoadDoubles(earlier + size + column);
       }
+      if (earlier < factor) sums[0] -= earlier[best] * LoadDoubles(earlier + column);
+      StoreDoubles(factor + column, (sums[0] + sums[1]) * inverse);
     }
-    for (size_t column = 0; column < size; ++column) factor[column] *= inverse;
     for (size_t column = 0; column < size; ++column) {
       norms[column] -= factor[column] * factor[column];
       products[column] -= factor[column] * factor[0];
