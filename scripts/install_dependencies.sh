@@ -55,6 +55,8 @@ lint_packages=(
 )
 benchmark_packages=(
   iproute2
+  libhdf5-dev
+  libmpich-dev
   libopenmpi-dev
   python3-matplotlib
   python3-psutil

@@ -165,7 +165,12 @@ size_t DetectRowLength(std::span<const double> numbers) {
         (best_lag == 0 || costs[lag] < costs[best_lag] - (lag > best_lag + 4 ? margin / 2 : 0)))
       best_lag = lag;
   }
-  return best_lag != 0 && costs[best_lag] < costs[4] + margin ? best_lag : 0;
+  const float best_cost = costs[best_lag];
+  if (best_lag == 0 || best_cost > costs[4] + margin) return 0;
+  // A series with a short memory has small dips by chance.
+  const auto median = costs.begin() + std::ssize(costs) / 2;
+  std::ranges::nth_element(costs, median);
+  return best_cost < *median - 2 * margin ? best_lag : 0;
 }
 
 template <typename Number>

@@ -20,7 +20,8 @@ static_assert(FLT_EVAL_METHOD != 2, "the codec needs SSE2 arithmetic: compile wi
 namespace metacomm {
 
 constexpr size_t kLaneCount = 4;
-using Doubles = double __attribute__((vector_size(kLaneCount * sizeof(double)), aligned(8), may_alias));
+// A typedef, because Clang does not let an alias declaration lower the alignment.
+typedef double Doubles __attribute__((vector_size(kLaneCount * sizeof(double)), aligned(8), may_alias));
 
 inline Doubles LoadDoubles(const double* source) { return *reinterpret_cast<const Doubles*>(source); }
 inline Doubles LoadDoubles(const float* source) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/checksum.h"
+#include "codec/prediction_codec.h"
 #include "codec/test_support.h"
 
 namespace metacomm {
@@ -37,6 +38,18 @@ TypePtr MakeArrayType(CType c_type, uint64_t length, const char* abi_name = "ppc
   return Type::MakeArray(Type::MakeScalar(c_type, ParseAbi(abi_name)), {length});
 }
 
+std::vector<SharedBytes> MakeFragments(const Type& type, uint64_t unit, const SharedBytes& result) {
+  std::vector<SharedBytes> batches;
+  for (size_t offset = 0; offset < result.size(); offset += kMaxBatchPayloadSize) {
+    batches.push_back(EncodeResultBatch(
+        {.type_id = type.id(),
+         .units = RangeSet::Of(unit),
+         .fragment = Fragment{1, offset, result.size()},
+         .payload = result.Slice(offset, std::min(kMaxBatchPayloadSize, result.size() - offset))}));
+  }
+  return batches;
+}
+
 TEST(ResultCodecTest, RestoresEveryAbiWhileLevelsAndTypesChange) {
   std::vector<TypePtr> types;
   for (const char* name : {"ppc32", "x86_64", "aarch64", "s390x", "i686"})
@@ -59,7 +72,6 @@ TEST(ResultCodecTest, RestoresUnusualBatches) {
   const TypePtr type = MakeArrayType(CType::kFloat, 600000);
   const TypePtr empty_type = Type::MakeRecord({});
   ResultGenerator generator(2);
-  const SharedBytes large_result = generator.MakeResult(*type);
   ResultBatch scattered{.type_id = type->id(),
                         .units = {5, 7},
                         .result_sizes = {100, 0, 200},
@@ -68,14 +80,8 @@ TEST(ResultCodecTest, RestoresUnusualBatches) {
   std::vector<SharedBytes> batches{EncodeResultBatch(scattered), MakeBatch(*empty_type, 0, {{}, {}}),
                                    MakeBatch(*MakeArrayType(CType::kInt, 50), 9, {Bytes(200)}),
                                    EncodeResultBatch({.host = std::string(1000, 'h'), .units = {0, 1}})};
-  for (size_t offset = 0; offset < large_result.size(); offset += kMaxBatchPayloadSize) {
-    batches.push_back(
-        EncodeResultBatch({.type_id = type->id(),
-                           .units = {3, 4},
-                           .fragment = Fragment{1, offset, large_result.size()},
-                           .payload = large_result.Slice(
-                               offset, std::min(kMaxBatchPayloadSize, large_result.size() - offset))}));
-  }
+  for (const SharedBytes& fragment : MakeFragments(*type, 3, generator.MakeResult(*type)))
+    batches.push_back(fragment);
   // The type id 0 as an overlong varint.
   const SharedBytes canonical = EncodeResultBatch({.units = {0, 1}});
   ByteWriter overlong;
@@ -88,6 +94,65 @@ TEST(ResultCodecTest, RestoresUnusualBatches) {
   for (int level = 0; level < kLevelCount; ++level) {
     for (const SharedBytes& batch : batches) stream.Transfer(batch, static_cast<CompressionLevel>(level));
   }
+}
+
+TEST(ResultCodecTest, EachLevelCompressesBetterThanTheOneBefore) {
+  const TypePtr type = MakeArrayType(CType::kFloat, 3000);
+  size_t previous_size = SIZE_MAX;
+  for (int level = 0; level < kLevelCount; ++level) {
+    Stream stream({type});
+    ResultGenerator generator(5);
+    size_t size = 0;
+    for (uint64_t unit = 0; unit < 100; ++unit) {
+      size += stream.Transfer(MakeBatch(*type, unit, {generator.MakeResult(*type)}),
+                              static_cast<CompressionLevel>(level));
+    }
+    EXPECT_LT(size, std::exchange(previous_size, size)) << level;
+  }
+  EXPECT_LT(previous_size, 100 * type->size() / 4);
+}
+
+TEST(ResultCodecTest, UnalignedFragmentsArePredictedFromEarlierResults) {
+  const TypePtr type = Type::MakeRecord(
+      {{"flag", MakeArrayType(CType::kChar, 1)}, {"flow", MakeArrayType(CType::kFloat, 280000)}});
+  Stream stream({type}, kMaxHistorySize);
+  ResultGenerator generator(6);
+  std::vector<size_t> sizes(6);
+  for (uint64_t unit = 0; unit < sizes.size(); ++unit) {
+    for (const SharedBytes& batch : MakeFragments(*type, unit, generator.MakeResult(*type)))
+      sizes[unit] += stream.Transfer(batch);
+  }
+  EXPECT_LT(sizes.back(), sizes.front() * 3 / 4);
+}
+
+TEST(ResultCodecTest, HistoryStaysWithinItsSize) {
+  const TypePtr type = MakeMixedType(Abi{});
+  const ColumnLayout layout(*type);
+  for (const size_t history_size : {100 << 10, 600 << 10}) {
+    PredictionCodec codec(history_size);
+    ResultGenerator generator(7);
+    for (uint64_t unit = 0; unit < 200; ++unit) {
+      ByteWriter writer;
+      codec.Encode(layout, ParseResultBatch(MakeBatch(*type, unit, {generator.MakeResult(*type)})),
+                   PlanningEffort::kLow, writer);
+      ASSERT_LE(codec.state_size(), history_size);
+    }
+    // The models alone exceed the smaller size, and are discarded.
+    EXPECT_EQ(codec.state_size() > history_size * 9 / 10, history_size > 100 << 10);
+  }
+  EXPECT_LE(14 * (ChooseHistorySize(14) + (8 << 20)), size_t{336} << 20);
+}
+
+TEST(ResultCodecTest, CompressionResumesAfterIncompressibleResults) {
+  const TypePtr type = MakeArrayType(CType::kFloat, 2000);
+  Stream stream({type});
+  ResultGenerator generator(8);
+  size_t size = 0;
+  for (uint64_t unit = 0; unit < 200; ++unit) {
+    size = stream.Transfer(MakeBatch(
+        *type, unit, {unit < 30 ? generator.MakeNoise(type->size()) : generator.MakeResult(*type)}));
+  }
+  EXPECT_LT(size, type->size() / 3);
 }
 
 TEST(ResultCodecTest, IncompressibleResultsDoNotGrow) {
