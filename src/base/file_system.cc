@@ -13,15 +13,48 @@
 #include "base/checksum.h"
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "base/large_buffer.h"
 #include "base/serialization.h"
 
 namespace metacomm {
 namespace {
 
+// Direct writes take a third of the CPU time of buffered ones, and reach the disk's rate
+// (journal/log-speed.md).
+constexpr size_t kMinDirectWriteSize = size_t{512} << 10;
+constexpr size_t kDirectBufferSize = size_t{8} << 20;
+
+// Consumes a sequence of byte ranges from the front.
+class PartCursor {
+ public:
+  explicit PartCursor(std::span<const ByteView> parts) : parts_(parts) {
+    for (const ByteView part : parts) remaining_size_ += part.size();
+  }
+
+  uint64_t remaining_size() const { return remaining_size_; }
+
+  // Returns the next contiguous bytes, at least 1 and at most `max_size`.
+  ByteView TakeBytes(uint64_t max_size) {
+    for (; current_.empty(); parts_ = parts_.subspan(1)) current_ = parts_.front();
+    const ByteView bytes = current_.first(std::min<uint64_t>(current_.size(), max_size));
+    current_ = current_.subspan(bytes.size());
+    remaining_size_ -= bytes.size();
+    return bytes;
+  }
+
+ private:
+  std::span<const ByteView> parts_;
+  ByteView current_;
+  uint64_t remaining_size_ = 0;
+};
+
 class PosixFile : public File {
  public:
-  PosixFile(FileDescriptor descriptor, std::string path)
-      : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
+  PosixFile(FileDescriptor descriptor, std::string path, OpenMode mode)
+      : descriptor_(std::move(descriptor)), path_(std::move(path)) {
+    if (mode == OpenMode::kWriteDirect)
+      direct_descriptor_ = FileDescriptor(open(path_.c_str(), O_WRONLY | O_DIRECT | O_CLOEXEC));
+  }
 
   size_t Read(uint64_t offset, std::span<uint8_t> buffer) override {
     size_t size = 0;
@@ -35,25 +68,9 @@ class PosixFile : public File {
   }
 
   void WriteParts(uint64_t offset, std::span<const ByteView> parts) override {
-    std::vector<iovec> vectors;
-    vectors.reserve(parts.size());
-    for (const ByteView part : parts) {
-      if (!part.empty()) vectors.push_back({const_cast<uint8_t*>(part.data()), part.size()});
-    }
-    for (size_t index = 0; index < vectors.size();) {
-      const int vector_count = std::min<size_t>(vectors.size() - index, IOV_MAX);
-      const ssize_t count = pwritev(descriptor_.get(), &vectors[index], vector_count, offset);
-      if (count < 0 && errno == EINTR) continue;
-      if (count < 0) ThrowSystemError("write " + path_);
-      offset += count;
-      for (size_t remaining_size = count; remaining_size > 0;) {
-        iovec& vector = vectors[index];
-        const size_t size = std::min(remaining_size, vector.iov_len);
-        vector = {static_cast<uint8_t*>(vector.iov_base) + size, vector.iov_len - size};
-        remaining_size -= size;
-        if (vector.iov_len == 0) ++index;
-      }
-    }
+    PartCursor cursor(parts);
+    if (direct_descriptor_ && cursor.remaining_size() >= kMinDirectWriteSize) WriteDirect(offset, cursor);
+    WriteBuffered(offset, cursor, cursor.remaining_size());
   }
 
   // EINVAL means that the file system has no sync, as is the case for read-only images.
@@ -69,11 +86,6 @@ class PosixFile : public File {
 
   void StartPrefetch(uint64_t offset, uint64_t size) override {
     posix_fadvise(descriptor_.get(), offset, size, POSIX_FADV_WILLNEED);
-  }
-
-  // Without a wait flag, sync_file_range does not consume a write error, so Sync still reports it.
-  void StartWriteback(uint64_t offset, uint64_t size) override {
-    sync_file_range(descriptor_.get(), offset, size, SYNC_FILE_RANGE_WRITE);
   }
 
   bool TryLock() override {
@@ -101,6 +113,45 @@ class PosixFile : public File {
   }
 
  private:
+  // Writes the next `size` bytes, and advances `offset` and `cursor`.
+  void WriteBuffered(uint64_t& offset, PartCursor& cursor, uint64_t size) {
+    std::vector<iovec> vectors;
+    for (const uint64_t end_offset = offset + size; offset < end_offset; vectors.clear()) {
+      PartCursor lookahead = cursor;
+      for (uint64_t remaining_size = end_offset - offset; remaining_size > 0 && vectors.size() < IOV_MAX;) {
+        const ByteView bytes = lookahead.TakeBytes(remaining_size);
+        vectors.push_back({const_cast<uint8_t*>(bytes.data()), bytes.size()});
+        remaining_size -= bytes.size();
+      }
+      ssize_t count = pwritev(descriptor_.get(), vectors.data(), vectors.size(), offset);
+      if (count < 0 && errno == EINTR) continue;
+      if (count < 0) ThrowSystemError("write " + path_);
+      for (offset += count; count > 0;) count -= cursor.TakeBytes(count).size();
+    }
+  }
+
+  // Writes up to the last whole page. No page gets both buffered and direct writes. After any failure it
+  // leaves the rest to WriteBuffered, which either succeeds or reports the cause.
+  void WriteDirect(uint64_t& offset, PartCursor& cursor) {
+    static const uint64_t page_size = sysconf(_SC_PAGESIZE);
+    WriteBuffered(offset, cursor, (page_size - offset % page_size) % page_size);
+    thread_local const std::shared_ptr<uint8_t[]> buffer = AllocateLargeBuffer(kDirectBufferSize);
+    while (cursor.remaining_size() >= page_size) {
+      const size_t size =
+          std::min<uint64_t>(kDirectBufferSize, cursor.remaining_size() / page_size * page_size);
+      PartCursor next = cursor;
+      for (uint8_t* end = buffer.get(); end < buffer.get() + size;) {
+        end = std::ranges::copy(next.TakeBytes(buffer.get() + size - end), end).out;
+      }
+      if (pwrite(direct_descriptor_.get(), buffer.get(), size, offset) != static_cast<ssize_t>(size)) {
+        direct_descriptor_ = {};
+        return;
+      }
+      cursor = next;
+      offset += size;
+    }
+  }
+
   struct stat GetStatus() const {
     struct stat status{};
     if (fstat(descriptor_.get(), &status) != 0) ThrowSystemError("stat " + path_);
@@ -108,6 +159,7 @@ class PosixFile : public File {
   }
 
   FileDescriptor descriptor_;
+  FileDescriptor direct_descriptor_;
   std::string path_;
 };
 
@@ -116,7 +168,7 @@ class PosixFileSystem : public FileSystem {
   std::unique_ptr<File> OpenFile(const std::string& path, OpenMode mode) override {
     const int flags = O_CLOEXEC | (mode == OpenMode::kRead ? O_RDONLY : O_RDWR | O_CREAT);
     FileDescriptor descriptor(open(path.c_str(), flags, mode == OpenMode::kWritePrivate ? 0600 : 0666));
-    if (descriptor) return std::make_unique<PosixFile>(std::move(descriptor), path);
+    if (descriptor) return std::make_unique<PosixFile>(std::move(descriptor), path, mode);
     if (mode == OpenMode::kRead && (errno == ENOENT || errno == ENOTDIR)) return nullptr;
     ThrowSystemError("open " + path);
   }

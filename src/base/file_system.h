@@ -27,9 +27,8 @@ class Storage {
   virtual void Truncate(uint64_t size) = 0;
   virtual uint64_t GetSize() = 0;
 
-  // Performance hints: start reading a range into the page cache, or writing it from there to the disk.
+  // A hint to start reading a range into the page cache.
   virtual void StartPrefetch(uint64_t /*offset*/, uint64_t /*size*/) {}
-  virtual void StartWriteback(uint64_t /*offset*/, uint64_t /*size*/) {}
 };
 
 class File : public Storage {
@@ -45,6 +44,7 @@ enum class OpenMode {
   kRead,
   kWrite,         // Also readable. Creates the file if it does not exist, and keeps its contents otherwise.
   kWritePrivate,  // As kWrite; a new file is accessible only to its owner.
+  kWriteDirect,   // As kWrite; large writes bypass the page cache where the file system allows it.
 };
 
 class FileSystem {

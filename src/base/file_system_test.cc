@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <array>
 #include <filesystem>
 #include <set>
 #include <thread>
@@ -81,6 +83,20 @@ TEST_F(PosixFileSystemTest, WritesManyPartsPastFourGibibytes) {
   Bytes buffer(4000);
   buffer.resize(file->Read(kOffset, buffer));
   EXPECT_EQ(buffer, Bytes(3000, 'x'));
+}
+
+TEST_F(PosixFileSystemTest, DirectWritesOfAnyAlignmentReadBack) {
+  const auto file = file_system_.OpenFile(path_, OpenMode::kWriteDirect);
+  std::mt19937 random(1);
+  std::string expected;
+  for (const size_t size : {1 << 20, 5, (9 << 20) + 1, 600000, 4096}) {
+    std::string text(size, ' ');
+    std::ranges::generate(text, std::ref(random));
+    const ByteView bytes = AsBytes(text);
+    file->WriteParts(expected.size(), std::array{bytes.first(3), ByteView(), bytes.subspan(3)});
+    expected += text;
+    ASSERT_TRUE(ReadFile(path_) == expected) << size;
+  }
 }
 
 TEST(SimulatedFileSystemTest, ReplaceFileSurvivesPowerLossAtEveryOperation) {

@@ -11,21 +11,11 @@ constexpr size_t kMaxCopiedBodySize = 4096;
 constexpr size_t kMaxCopiedChunkSize = size_t{256} << 10;
 // Replaying a record takes about as long as reading and checking this many bytes.
 constexpr uint64_t kRecordReplayCost = 2048;
-// The disk starts on one part of a group while the next is copied to the page cache.
-constexpr uint64_t kWritebackSize = uint64_t{1} << 20;
 
 void WriteChunks(Storage& storage, const std::vector<LogChunk>& chunks) {
   std::vector<ByteView> parts;
-  uint64_t position = chunks.front().position;
-  for (const LogChunk& chunk : chunks) {
-    parts.insert(parts.end(), {chunk.head, chunk.body});
-    const bool is_last = &chunk == &chunks.back();
-    if (!is_last && chunk.end_position - position < kWritebackSize) continue;
-    storage.WriteParts(position, parts);
-    if (!is_last) storage.StartWriteback(position, chunk.end_position - position);
-    position = chunk.end_position;
-    parts.clear();
-  }
+  for (const LogChunk& chunk : chunks) parts.insert(parts.end(), {chunk.head, chunk.body});
+  storage.WriteParts(chunks.front().position, parts);
   storage.Sync();
 }
 

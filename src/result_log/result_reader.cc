@@ -1,13 +1,13 @@
 #include "result_log/result_reader.h"
 
 #include <fmt/format.h>
-#include <sys/mman.h>
 
 #include <algorithm>
 #include <deque>
 #include <unordered_map>
 #include <utility>
 
+#include "base/large_buffer.h"
 #include "result_log/log_replay.h"
 #include "result_log/log_snapshot.h"
 
@@ -26,14 +26,6 @@ constexpr size_t kPageSize = 4096;
 
 StoredResult DescribeResult(const ResultBatch& batch) {
   return {batch.type_id, {}, batch.site, batch.rank, batch.incarnation, batch.host};
-}
-
-// Page faults would otherwise take longer than reading the result from the disk.
-std::shared_ptr<uint8_t[]> AllocateLargeBuffer(size_t size) {
-  void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (address == MAP_FAILED) ThrowSystemError(fmt::format("allocate {} bytes for a result", size));
-  madvise(address, size, MADV_HUGEPAGE);
-  return {static_cast<uint8_t*>(address), [size](uint8_t* bytes) { munmap(bytes, size); }};
 }
 
 // A parsed batch record with random access to its results.

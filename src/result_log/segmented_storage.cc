@@ -58,7 +58,7 @@ File* SegmentedStorage::OpenForReading(uint64_t begin) {
 File& SegmentedStorage::OpenForWriting(uint64_t begin) {
   if (const auto entry = write_files_.find(begin); entry != write_files_.end()) return *entry->second;
   if (write_files_.size() >= kMaxOpenFileCount) Sync();
-  auto file = file_system_.OpenFile(GetPath(begin), OpenMode::kWrite);
+  auto file = file_system_.OpenFile(GetPath(begin), OpenMode::kWriteDirect);
   if (segments_.insert(begin).second) is_directory_synced_ = false;
   return *(write_files_[begin] = std::move(file));
 }
@@ -138,13 +138,6 @@ uint64_t SegmentedStorage::GetSize() {
 void SegmentedStorage::StartPrefetch(uint64_t position, uint64_t size) {
   const uint64_t begin = FindExtent(position).begin;
   if (File* file = OpenForReading(begin)) file->StartPrefetch(position - begin, size);
-}
-
-void SegmentedStorage::StartWriteback(uint64_t position, uint64_t size) {
-  const uint64_t begin = FindExtent(position).begin;
-  if (const auto entry = write_files_.find(begin); entry != write_files_.end()) {
-    entry->second->StartWriteback(position - begin, size);
-  }
 }
 
 }  // namespace metacomm

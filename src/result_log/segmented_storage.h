@@ -29,7 +29,6 @@ class SegmentedStorage : public Storage {
   void Truncate(uint64_t size) override;
   uint64_t GetSize() override;
   void StartPrefetch(uint64_t position, uint64_t size) override;
-  void StartWriteback(uint64_t position, uint64_t size) override;
 
   // Syncs the segments from `position` on and the directory, whichever process wrote them.
   void SyncFrom(uint64_t position);
