@@ -13,6 +13,7 @@
 #include <numeric>
 #include <random>
 
+#include "base/allocator_tuning.h"
 #include "result_log/replica_server.h"
 #include "result_log/result_reader.h"
 #include "result_log/test_batches.h"
@@ -222,6 +223,7 @@ void RunAllSteps(const Options& options, bool is_first) {
 }
 
 void RunBenchmark(const Options& options) {
+  RetainFreedBuffers();
   if (options.result_size < kTagSize ||
       (options.batch_unit_count > 1 &&
        options.batch_unit_count * options.result_size > kMaxBatchPayloadSize)) {

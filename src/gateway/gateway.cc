@@ -2,6 +2,7 @@
 
 #include <sys/epoll.h>
 
+#include "base/allocator_tuning.h"
 #include "base/termination_signal.h"
 #include "gateway/ensemble_service.h"
 #include "gateway/rank_server.h"
@@ -11,6 +12,7 @@
 namespace metacomm {
 
 int RunGateway(const ProcessContext& context) {
+  RetainFreedBuffers();
   // Threads that start later inherit the blocked signals.
   const FileDescriptor termination_signal = OpenTerminationSignal();
   EventLoop loop;

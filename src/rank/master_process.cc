@@ -3,6 +3,7 @@
 
 #include <future>
 
+#include "base/allocator_tuning.h"
 #include "base/checksum.h"
 #include "base/task_thread.h"
 #include "rank/ensemble_roles.h"
@@ -299,6 +300,7 @@ class MasterProcess : private MasterEnvironment {
 }  // namespace
 
 uint64_t RunMaster(const ProcessContext& context, const EnsembleDefinition& ensemble) {
+  RetainFreedBuffers();
   return MasterProcess(context, ensemble).Run();
 }
 

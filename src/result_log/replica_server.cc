@@ -2,10 +2,11 @@
 
 #include <fmt/format.h>
 #include <sys/epoll.h>
-#include <sys/signalfd.h>
 
-#include <csignal>
 #include <utility>
+
+#include "base/allocator_tuning.h"
+#include "base/termination_signal.h"
 
 namespace metacomm {
 namespace {
@@ -67,13 +68,8 @@ void ReplicaServer::HandleFrame(uint64_t connection_id, const SharedBytes& frame
 }
 
 void RunReplica(const ProcessContext& context) {
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGTERM);
-  sigaddset(&signals, SIGINT);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  const FileDescriptor signal_descriptor(signalfd(-1, &signals, SFD_CLOEXEC));
-  if (!signal_descriptor) ThrowSystemError("signalfd");
+  RetainFreedBuffers();
+  const FileDescriptor signal_descriptor = OpenTerminationSignal();
   EventLoop loop;
   loop.Watch(signal_descriptor.get(), EPOLLIN, [&](uint32_t) { loop.Stop(); });
   ReplicaServer server(loop, context);
