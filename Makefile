@@ -11,7 +11,7 @@ PYTEST_WORKER_COUNT ?= $(shell echo $$(($(JOB_COUNT) < 8 ? 2 : $(JOB_COUNT) / 4)
 STAGE_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/stage
 CMAKE_OPTIONS += $(if $(wildcard $(BUILD_DIRECTORY)/CMakeCache.txt),,-G Ninja)
 
-.PHONY: build build-tests clean demo dependencies install lint packages test
+.PHONY: build build-cross build-tests clean demo dependencies install lint packages test
 .NOTPARALLEL:
 
 build:
@@ -26,6 +26,13 @@ dependencies:
 build-tests: dependencies
 	$(MAKE) build CMAKE_OPTIONS='$(CMAKE_OPTIONS) -DMETACOMM_BUILD_TESTS=ON'
 
+# The rank library and the examples for other architectures, which the tests run under qemu-user.
+build-cross: dependencies
+	set -e; for abi in ppc32 aarch64; do \
+	  cmake -S . -B $(BUILD_DIRECTORY)/$$abi -G Ninja --toolchain cmake/$$abi.cmake; \
+	  cmake --build $(BUILD_DIRECTORY)/$$abi --parallel $(JOB_COUNT); \
+	done
+
 install: build
 	cmake --install $(BUILD_DIRECTORY) --prefix $(PREFIX)
 
@@ -36,7 +43,7 @@ packages: build
 demo: build
 	$(PYTHON) examples/flood_ensemble/demo.py --build-directory $(BUILD_DIRECTORY)
 
-test: build-tests
+test: build-tests build-cross
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --output-on-failure --timeout 900
 	METACOMM_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) METACOMM_PREFIX=$(STAGE_DIRECTORY) \
 	  $(PYTHON) -m pytest --numprocesses $(PYTEST_WORKER_COUNT)

@@ -29,8 +29,12 @@ test_packages=(
   g++-aarch64-linux-gnu
   g++-powerpc-linux-gnu
   groff-base
+  gfortran-aarch64-linux-gnu
+  gfortran-powerpc-linux-gnu
   libgmock-dev
   libgtest-dev
+  libmpich-dev
+  mpich
   munge
   netcdf-bin
   openssh-client

@@ -6,7 +6,7 @@ set(host_directories codec gateway table export testbed launcher monitor)
 function(find_sources output)
   list(TRANSFORM ARGN APPEND /*.cc)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${ARGN})
-  list(FILTER sources EXCLUDE REGEX "_(test|fuzz)\\.cc$")
+  list(FILTER sources EXCLUDE REGEX "_(test|fuzz)\\.cc$|/bindings/fortran/")
   set(${output} ${sources} PARENT_SCOPE)
 endfunction()
 

@@ -2,7 +2,15 @@
 
 import pytest
 
-CONFORMANCE_PROGRAMS = ["point_to_point", "datatypes", "collectives", "communicators"]
+CONFORMANCE_SOURCES = [
+    "point_to_point.c",
+    "datatypes.c",
+    "collectives.c",
+    "communicators.c",
+    "bindings_include.f",
+    "bindings_module.f90",
+    "bindings_f08.f90",
+]
 # The master's site comes last, so rank 0 is not adjacent to the other ranks of its site.
 SITES = [
     {"name": "legacy", "abi": "ppc32", "workers": 3},
@@ -20,20 +28,27 @@ def run_on_three_sites(workspace, *program, expected_status=0):
     return completed.stdout + completed.stderr
 
 
-@pytest.mark.parametrize("name", [*CONFORMANCE_PROGRAMS, "extensions"])
-def test_program_passes_across_sites(workspace, compile_program, name):
-    assert SUCCESS_LINE in run_on_three_sites(workspace, compile_program(f"programs/mpi/{name}.c"))
+def compile_source(workspace, source, implementation):
+    wrapper = "mpicc" if source.endswith(".c") else "mpifort"
+    return workspace.compile_program(f"programs/mpi/{source}", compiler=f"{wrapper}.{implementation}")
 
 
-@pytest.mark.parametrize("name", CONFORMANCE_PROGRAMS)
-def test_conformance_program_passes_under_mpich(workspace, name):
-    program = workspace.compile_program(f"programs/mpi/{name}.c", compiler="mpicc.mpich")
+@pytest.mark.parametrize("source", [*CONFORMANCE_SOURCES, "extensions.c"])
+def test_program_passes_across_sites(workspace, source):
+    assert SUCCESS_LINE in run_on_three_sites(workspace, compile_source(workspace, source, "metacomm"))
+
+
+@pytest.mark.parametrize("source", CONFORMANCE_SOURCES)
+def test_conformance_program_passes_under_mpich(workspace, source):
+    program = compile_source(workspace, source, "mpich")
     assert "passed with 4 ranks" in workspace.run_command("mpiexec.mpich", "-n", 4, program).stdout
 
 
 @pytest.mark.parametrize("scenario", ["notification", "revocation", "repeated_shrinking", "tolerant_master"])
 def test_survivors_finish_after_a_death(workspace, compile_program, scenario):
-    output = run_on_three_sites(workspace, compile_program("programs/mpi/failures.c"), scenario, expected_status=1)
+    output = run_on_three_sites(
+        workspace, compile_program("programs/mpi/failures.c"), scenario, expected_status=1
+    )
     assert SUCCESS_LINE in output
     assert "check failed" not in output
 
@@ -47,11 +62,15 @@ def test_survivors_finish_after_a_death(workspace, compile_program, scenario):
     ],
 )
 def test_unhandled_failure_ends_the_job(workspace, compile_program, scenario, expected_text):
-    output = run_on_three_sites(workspace, compile_program("programs/mpi/failures.c"), scenario, expected_status=1)
+    output = run_on_three_sites(
+        workspace, compile_program("programs/mpi/failures.c"), scenario, expected_status=1
+    )
     assert expected_text in output
     assert SUCCESS_LINE not in output
 
 
 def test_call_outside_the_subset_fails_to_build(workspace):
-    source = workspace.write_file("spawn.c", "#include <mpi.h>\nint main(void) { return MPI_Win_fence(0, 0); }\n")
+    source = workspace.write_file(
+        "spawn.c", "#include <mpi.h>\nint main(void) { return MPI_Win_fence(0, 0); }\n"
+    )
     assert "MPI_Win_fence" in workspace.run_command("mpicc.metacomm", source, expected_status=1).stderr

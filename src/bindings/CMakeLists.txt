@@ -2,10 +2,9 @@
 # relocatable wrappers and package files work in both.
 include(CMakePackageConfigHelpers)
 
-file(GLOB public_headers CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/include/*)
-file(MAKE_DIRECTORY ${CMAKE_BINARY_DIR}/include)
+file(GLOB_RECURSE public_headers CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR} ${PROJECT_SOURCE_DIR}/include/*)
 foreach(header ${public_headers})
-  configure_file(${header} ${CMAKE_BINARY_DIR}/include/ COPYONLY)
+  configure_file(${PROJECT_SOURCE_DIR}/${header} ${CMAKE_BINARY_DIR}/${header} COPYONLY)
 endforeach()
 
 # A program must be built with the sanitizers that the library was built with.
@@ -18,11 +17,13 @@ string(JOIN " " compile_flags -pthread ${sanitizer_flags})
 string(JOIN " " libraries -lmetacomm ${system_libraries})
 
 function(add_compiler_wrapper name language compiler_variable compiler)
-  configure_file(tools/compiler_wrapper.sh.in ${CMAKE_BINARY_DIR}/bin/${name} @ONLY)
+  configure_file(${CMAKE_CURRENT_FUNCTION_LIST_DIR}/tools/compiler_wrapper.sh.in ${CMAKE_BINARY_DIR}/bin/${name}
+                 @ONLY)
   install(PROGRAMS ${CMAKE_BINARY_DIR}/bin/${name} DESTINATION bin)
 endfunction()
 add_compiler_wrapper(mpicc.metacomm C METACOMM_CC ${CMAKE_C_COMPILER})
 add_compiler_wrapper(mpicxx.metacomm C++ METACOMM_CXX ${CMAKE_CXX_COMPILER})
+add_subdirectory(fortran)
 
 set(package_directory ${CMAKE_BINARY_DIR}/lib/cmake/metacomm)
 configure_file(tools/metacomm.pc.in ${CMAKE_BINARY_DIR}/lib/pkgconfig/metacomm.pc @ONLY)

@@ -1,0 +1,245 @@
+! The ensemble API of metacomm.h. Datatypes are the integer handles of `use mpi`; with mpi_f08, pass %MPI_VAL.
+module metacomm
+  use, intrinsic :: iso_c_binding
+  use mpi, only: MPI_ADDRESS_KIND, MPI_CHARACTER, MPI_Type_get_extent
+  implicit none
+  private
+
+  integer, parameter, public :: MC_SUCCESS = 0, MC_ERR_UNIT_FAILED = 1, MC_ERR_INVALID_ARGUMENT = 2, &
+    MC_ERR_STOPPED = 3, MC_ERR_CONVERSION = 4, MC_ERR_NOT_FOUND = 5, MC_ERR_CORRUPTION = 6, MC_ERR_SYSTEM = 7
+  integer(c_size_t), parameter, public :: MC_VARIABLE_LENGTH = -1
+  integer, parameter :: max_text_length = 256, max_rank = 15
+
+  ! Made by mc_describe_field or mc_describe_variable_field.
+  type, public :: mc_field
+    private
+    character(len=max_text_length + 1) :: name, units
+    integer(c_size_t) :: offset, count, dimension_count = 0, dimensions(max_rank) = 0
+    integer :: datatype
+  end type
+
+  type, bind(C), public :: mc_array
+    type(c_ptr) :: data
+    integer(c_size_t) :: length
+  end type
+
+  ! The callbacks are c_funloc of bind(C) functions with the arguments of their C counterparts.
+  type, bind(C), public :: mc_ensemble
+    integer(c_int64_t) :: unit_count = 0
+    integer(c_int) :: input_type = 0, result_type = 0
+    type(c_funptr) :: make_input = c_null_funptr, compute_result = c_null_funptr, handle_result = c_null_funptr
+    type(c_ptr) :: context = c_null_ptr
+    integer(c_int) :: shared_input_type = 0
+    type(c_funptr) :: make_shared_input = c_null_funptr, plan_next_round = c_null_funptr
+  end type
+
+  type, bind(C), public :: mc_unit_counts
+    integer(c_int64_t) :: unit_count, saved_count, failed_count
+  end type
+
+  type, bind(C) :: c_field
+    type(c_ptr) :: name
+    integer(c_size_t) :: offset
+    integer(c_int) :: datatype
+    integer(c_size_t) :: count
+  end type
+
+  public :: mc_describe_field, mc_describe_variable_field, mc_create_record_type, mc_run_ensemble, mc_allocate, &
+    mc_get_shared_input, mc_set_failure_message, mc_get_last_error, mc_open_results, mc_get_unit_counts, &
+    mc_read_result, mc_read_field, mc_close_results
+
+  interface
+    integer(c_int) function mc_run_ensemble(ensemble) bind(C)
+      import
+      type(mc_ensemble), intent(in) :: ensemble
+    end function
+    type(c_ptr) function mc_allocate(byte_count) bind(C)
+      import
+      integer(c_size_t), value :: byte_count
+    end function
+    type(c_ptr) function mc_get_shared_input() bind(C)
+      import
+    end function
+    integer(c_int) function mc_get_unit_counts(results, counts) bind(C)
+      import
+      type(c_ptr), value :: results
+      type(mc_unit_counts), intent(out) :: counts
+    end function
+    subroutine mc_close_results(results) bind(C)
+      import
+      type(c_ptr), value :: results
+    end subroutine
+
+    integer(c_int) function create_record_type(record_size, fields, field_count, record_type) &
+        bind(C, name="mc_create_record_type")
+      import
+      integer(c_size_t), value :: record_size, field_count
+      type(c_field), intent(in) :: fields(*)
+      integer(c_int), intent(out) :: record_type
+    end function
+    integer(c_int) function set_field_shape(record_type, name, dimensions, dimension_count) &
+        bind(C, name="mc_set_field_shape")
+      import
+      integer(c_int), value :: record_type
+      character(kind=c_char), intent(in) :: name(*)
+      integer(c_size_t), intent(in) :: dimensions(*)
+      integer(c_size_t), value :: dimension_count
+    end function
+    integer(c_int) function set_field_units(record_type, name, units) bind(C, name="mc_set_field_units")
+      import
+      integer(c_int), value :: record_type
+      character(kind=c_char), intent(in) :: name(*), units(*)
+    end function
+    integer(c_int) function set_failure_message(message) bind(C, name="mc_set_failure_message")
+      import
+      character(kind=c_char), intent(in) :: message(*)
+    end function
+    type(c_ptr) function get_last_error() bind(C, name="mc_get_last_error")
+      import
+    end function
+    integer(c_size_t) function get_string_length(text) bind(C, name="strlen")
+      import
+      type(c_ptr), value :: text
+    end function
+    integer(c_int) function open_results(output_directory, results) bind(C, name="mc_open_results")
+      import
+      character(kind=c_char), intent(in) :: output_directory(*)
+      type(c_ptr), intent(out) :: results
+    end function
+    integer(c_int) function read_field(results, unit_id, path, datatype, count, destination) &
+        bind(C, name="mc_read_field")
+      import
+      type(c_ptr), value :: results, destination
+      integer(c_int64_t), value :: unit_id
+      character(kind=c_char), intent(in) :: path(*)
+      integer(c_int), value :: datatype
+      integer(c_size_t), value :: count
+    end function
+  end interface
+
+contains
+
+  ! Describes `member`, a scalar or array component of the variable `record`, whose elements have `datatype`.
+  function mc_describe_field(name, record, member, datatype, units) result(field)
+    character(len=*), intent(in) :: name
+    type(*), dimension(..), target, intent(in) :: record, member
+    integer, intent(in) :: datatype
+    character(len=*), intent(in), optional :: units
+    type(mc_field) :: field
+    integer(MPI_ADDRESS_KIND) :: lower_bound, extent
+    integer :: ierror, dimension
+
+    field = locate_field(name, record, member, datatype, units)
+    call MPI_Type_get_extent(datatype, lower_bound, extent, ierror)
+    field%count = size(member, kind=c_size_t)
+    if (datatype == MPI_CHARACTER) then
+      field%count = sizeof(member)
+    else if (field%count * extent /= sizeof(member)) then
+      error stop "mc_describe_field: the size of field " // trim(name) // " does not match its datatype"
+    else if (rank(member) > 1) then
+      field%dimension_count = rank(member)
+      field%dimensions(:rank(member)) = [(size(member, dimension, c_size_t), dimension = rank(member), 1, -1)]
+    end if
+  end function
+
+  ! The same for a variable-length array of elements of `datatype`.
+  function mc_describe_variable_field(name, record, member, datatype, units) result(field)
+    character(len=*), intent(in) :: name
+    type(*), dimension(..), target, intent(in) :: record
+    type(mc_array), target, intent(in) :: member
+    integer, intent(in) :: datatype
+    character(len=*), intent(in), optional :: units
+    type(mc_field) :: field
+
+    field = locate_field(name, record, member, datatype, units)
+    field%count = MC_VARIABLE_LENGTH
+  end function
+
+  function locate_field(name, record, member, datatype, units) result(field)
+    character(len=*), intent(in) :: name
+    type(*), dimension(..), target, intent(in) :: record, member
+    integer, intent(in) :: datatype
+    character(len=*), intent(in), optional :: units
+    type(mc_field) :: field
+
+    field%name = terminate_text(name)
+    field%units = c_null_char
+    if (present(units)) field%units = terminate_text(units)
+    field%offset = transfer(c_loc(member), 0_c_size_t) - transfer(c_loc(record), 0_c_size_t)
+    field%datatype = datatype
+  end function
+
+  function terminate_text(text) result(c_text)
+    character(len=*), intent(in) :: text
+    character(len=max_text_length + 1) :: c_text
+
+    if (len_trim(text) > max_text_length) error stop "mc_describe_field: more than 256 characters in " // text
+    c_text = trim(text) // c_null_char
+  end function
+
+  ! `record` is the variable that the fields were described with.
+  integer function mc_create_record_type(record, fields, record_type) result(status)
+    type(*), dimension(..), intent(in) :: record
+    type(mc_field), target, intent(in) :: fields(:)
+    integer, intent(out) :: record_type
+    type(c_field) :: c_fields(size(fields))
+    integer :: index
+
+    do index = 1, size(fields)
+      c_fields(index) = c_field(c_loc(fields(index)%name), fields(index)%offset, fields(index)%datatype, &
+                                fields(index)%count)
+    end do
+    status = create_record_type(sizeof(record), c_fields, size(fields, kind=c_size_t), record_type)
+    do index = 1, size(fields)
+      associate (field => fields(index))
+        if (status == MC_SUCCESS) status = set_field_units(record_type, field%name, field%units)
+        if (status == MC_SUCCESS .and. field%dimension_count > 0) then
+          status = set_field_shape(record_type, field%name, field%dimensions, field%dimension_count)
+        end if
+      end associate
+    end do
+  end function
+
+  integer function mc_set_failure_message(message)
+    character(len=*), intent(in) :: message
+
+    mc_set_failure_message = set_failure_message(trim(message) // c_null_char)
+  end function
+
+  function mc_get_last_error() result(message)
+    character(len=:), allocatable :: message
+    character(kind=c_char), pointer :: characters(:)
+
+    call c_f_pointer(get_last_error(), characters, [get_string_length(get_last_error())])
+    message = transfer(characters, repeat(" ", size(characters)))
+  end function
+
+  integer function mc_open_results(output_directory, results)
+    character(len=*), intent(in) :: output_directory
+    type(c_ptr), intent(out) :: results
+
+    mc_open_results = open_results(trim(output_directory) // c_null_char, results)
+  end function
+
+  integer function mc_read_result(results, unit_id, result_type, destination)
+    type(c_ptr), intent(in) :: results
+    integer(c_int64_t), intent(in) :: unit_id
+    integer, intent(in) :: result_type
+    type(*), dimension(..), contiguous, target, intent(inout) :: destination
+
+    mc_read_result = mc_read_field(results, unit_id, "", result_type, 1_c_size_t, destination)
+  end function
+
+  ! Indices in `field_path` count from 0, slowest dimension first, as in C.
+  integer function mc_read_field(results, unit_id, field_path, datatype, count, destination)
+    type(c_ptr), intent(in) :: results
+    integer(c_int64_t), intent(in) :: unit_id
+    character(len=*), intent(in) :: field_path
+    integer, intent(in) :: datatype
+    integer(c_size_t), intent(in) :: count
+    type(*), dimension(..), contiguous, target, intent(inout) :: destination
+
+    mc_read_field = read_field(results, unit_id, trim(field_path) // c_null_char, datatype, count, &
+                               c_loc(destination))
+  end function
+end module

@@ -1,0 +1,50 @@
+"""The ensemble API in C, C++ and Fortran, across three sites."""
+
+import pytest
+
+
+@pytest.fixture
+def program(compile_program):
+    return compile_program("programs/ensemble_api.c", "-std=c99", "-Wall", "-Wextra", "-Werror")
+
+
+def run_ensemble(workspace, *program, expected_status):
+    """Returns the job's standard output and error."""
+    configuration = workspace.write_three_site_configuration()
+    arguments = ["run", "--config", configuration, "--output", "output", "--", *program]
+    completed = workspace.run_metacomm(*arguments, expected_status=expected_status)
+    assert "check failed" not in completed.stderr
+    return completed.stdout + completed.stderr
+
+
+def test_rounds_with_variable_length_fields_and_shared_input(workspace, program):
+    assert "handled every round" in run_ensemble(workspace, program, "run", expected_status=1)
+    workspace.run_command(program, "read", "output")
+
+
+def test_callback_stops_the_run_and_a_resume_replays_the_rounds(workspace, program):
+    assert "the archive is full" in run_ensemble(workspace, program, "stop_at", 30, expected_status=3)
+    assert "handled every round" in run_ensemble(workspace, program, "run", expected_status=1)
+    workspace.run_command(program, "read", "output")
+
+
+def test_large_variable_length_results(workspace, program):
+    size = 40_000_000
+    run_ensemble(workspace, program, "large", size, expected_status=0)
+    workspace.run_command(program, "read_large", "output", size)
+
+
+def test_invalid_usage_is_refused(workspace, program):
+    assert "compute_result is NULL" in workspace.run_command(program, "invalid").stderr
+
+
+@pytest.mark.parametrize(
+    ("source", "compiler", "flags"),
+    [
+        ("typed_ensemble.cc", "mpicxx.metacomm", ["-std=c++17", "-Wall", "-Wextra", "-Werror"]),
+        ("fortran_ensemble.f90", "mpifort.metacomm", []),
+    ],
+)
+def test_language_binding(workspace, source, compiler, flags):
+    program = workspace.compile_program(f"programs/{source}", *flags, compiler=compiler)
+    assert "passed" in run_ensemble(workspace, program, "output", expected_status=1)
