@@ -44,10 +44,13 @@ int MPI_Finalize() {
   });
 }
 
-int MPI_Abort(MPI_Comm /*comm*/, int errorcode) {
+int MPI_Abort(MPI_Comm comm, int errorcode) {
   std::fprintf(stderr, "metacomm: MPI_Abort was called with error code %d\n", errorcode);
   // An aborted job must not look successful.
-  AbortJob((errorcode & 0xff) != 0 ? errorcode & 0xff : 1);
+  const int exit_status = (errorcode & 0xff) != 0 ? errorcode & 0xff : 1;
+  // To the other ranks this is a death, which ends the job unless they handle it.
+  if (comm == MPI_COMM_SELF) ExitProcess(exit_status);
+  AbortJob(exit_status);
 }
 
 int MPI_Initialized(int* flag) {

@@ -19,12 +19,12 @@ int64_t GetEagerWindow(Rank world_size) {
 // The time after a death in which a program may still install its error handler.
 constexpr Duration kAbortVoteDelay = 2s;
 
-[[noreturn]] void ExitProcess(int exit_status) {
+}  // namespace
+
+void ExitProcess(int exit_status) {
   std::fflush(stdout);
   _exit(exit_status);
 }
-
-}  // namespace
 
 Engine::Engine(const ProcessContext& process)
     : process_(process),
@@ -234,7 +234,7 @@ void Engine::Abort(int exit_status) {
 }
 
 void Engine::HandleAbort(int exit_status, const std::string& reason) {
-  LogMessage("rank " + std::to_string(process_.rank) + ": " + reason);
+  LogMessage(reason);
   ExitProcess(exit_status);
 }
 

@@ -17,6 +17,9 @@ enum class SendMode : uint8_t {
   kBuffered,  // Completes at once. The request must have a block that owns its bytes.
 };
 
+// Exits without running exit handlers, which could call MPI or wait for other threads.
+[[noreturn]] void ExitProcess(int exit_status);
+
 // Methods that take a Lock need it held. The others lock by themselves.
 class Engine final : private MessageReceiver {
  public:

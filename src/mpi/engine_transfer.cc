@@ -193,8 +193,9 @@ uint8_t* Engine::BeginMessage(Rank sender, ByteView header, size_t payload_size)
     if (payload_size != 0) throw Error(ErrorCode::kProtocol, "a control message has a payload");
     HandleControl(sender, kind, reader);
   } catch (const std::exception& error) {
-    HandleAbort(1, "cannot receive a message of " + std::to_string(payload_size) + " bytes from rank " +
-                       std::to_string(sender) + ": " + error.what());
+    HandleAbort(1, "rank " + std::to_string(process_.rank) + " cannot receive a message of " +
+                       std::to_string(payload_size) + " bytes from rank " + std::to_string(sender) + ": " +
+                       error.what());
   }
   return nullptr;
 }

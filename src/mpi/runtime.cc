@@ -1,7 +1,5 @@
 #include "mpi/runtime.h"
 
-#include <unistd.h>
-
 #include <cstdio>
 #include <numeric>
 
@@ -102,8 +100,7 @@ HandleTable<ErrorHandler>& GetErrorHandlerTable() {
 void AbortJob(int exit_status) {
   if (Engine* const running_engine = engine) running_engine->Abort(exit_status);
   ProcessRecord::Attach().SetAborted();
-  std::fflush(stdout);
-  _exit(exit_status);
+  ExitProcess(exit_status);
 }
 
 void RecordError(const MpiError& error) {

@@ -95,7 +95,7 @@ static void test_repeated_shrinking(void) {
 /* Only rank 0 handles errors. The other ranks never need the dead one, so they go on. */
 static void test_tolerant_master(void) {
   int value = 0;
-  if (rank == size - 1) raise(SIGKILL);
+  if (rank == size - 1) MPI_Abort(MPI_COMM_SELF, 1);
   if (rank != 0) {
     MPI_Recv(&value, 1, MPI_INT, 0, 0, WORLD, MPI_STATUS_IGNORE);
     return;
