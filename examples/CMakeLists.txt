@@ -1,1 +1,2 @@
 add_subdirectory(flood_ensemble)
+add_subdirectory(reservoir)

@@ -30,8 +30,8 @@ def test_callback_stops_the_run_and_a_resume_replays_the_rounds(workspace, progr
 
 def test_large_variable_length_results(workspace, program):
     size = 40_000_000
-    run_ensemble(workspace, program, "large", size, expected_status=0)
-    workspace.run_command(program, "read_large", "output", size)
+    run_ensemble(workspace, program, "large", 2, size, expected_status=0)
+    workspace.run_command(program, "read_large", "output", 2, size)
 
 
 def test_invalid_usage_is_refused(workspace, program):

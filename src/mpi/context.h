@@ -22,6 +22,7 @@ struct Context {
   std::vector<int> failed_ranks;          // In the order of their notices.
   size_t acknowledged_failure_count = 0;  // A prefix of failed_ranks.
   std::optional<Rank> revoker;            // The process from which this one learned of the revocation.
+  bool is_revocation_reported = false;
   Agreement agreement;
 
   MatchQueue& GetQueue(Lane lane) { return queues[static_cast<size_t>(lane)]; }

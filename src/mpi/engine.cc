@@ -82,12 +82,15 @@ void Engine::CloseContext(Context& context) {
   contexts_.erase(context.id);
 }
 
-std::optional<MpiError> Engine::FindError(Lock& /*lock*/, const Context& context, Lane lane, int rank) const {
+std::optional<MpiError> Engine::FindError(Lock& /*lock*/, Context& context, Lane lane, int rank) const {
   return FindError(context, lane, rank);
 }
 
-std::optional<MpiError> Engine::FindError(const Context& context, Lane lane, int rank) const {
-  if (context.revoker) return MpiError(MPIX_ERR_REVOKED, "the communicator is revoked");
+std::optional<MpiError> Engine::FindError(Context& context, Lane lane, int rank) const {
+  if (context.revoker) {
+    context.is_revocation_reported = true;
+    return MpiError(MPIX_ERR_REVOKED, "a rank has called MPIX_Comm_revoke");
+  }
   if (dead_processes_.empty()) return std::nullopt;
   if (lane == Lane::kCollective && !context.failed_ranks.empty()) rank = context.failed_ranks.front();
   if (rank < 0 || !dead_processes_.contains(context.group->members()[rank])) return std::nullopt;
@@ -147,6 +150,7 @@ void Engine::HandlePeerDeath(Rank process) {
 
 void Engine::Revoke(Context& context) {
   const Lock lock = AcquireLock();
+  context.is_revocation_reported = true;
   if (context.revoker) return;
   HandleRevocation(context, process_.rank);
   BroadcastRevocation(context);

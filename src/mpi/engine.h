@@ -56,7 +56,7 @@ class Engine final : private MessageReceiver {
   void Wait(Lock& lock, Request& request);
 
   // The error that ends a probe which has found no message, if any.
-  std::optional<MpiError> FindProbeError(Lock& lock, const Context& context, int source) const;
+  std::optional<MpiError> FindProbeError(Lock& lock, Context& context, int source) const;
 
   void Progress(Lock& lock) noexcept { messenger_.Progress(lock); }
   // `is_done` must not throw.
@@ -65,7 +65,7 @@ class Engine final : private MessageReceiver {
   }
 
   // The error that ends an operation with `rank` now, if any. Any failure ends a collective operation.
-  std::optional<MpiError> FindError(Lock& lock, const Context& context, Lane lane, int rank) const;
+  std::optional<MpiError> FindError(Lock& lock, Context& context, Lane lane, int rank) const;
   void Revoke(Context& context);
   // Returns the decision, once this rank has the notice of each failure in it. Works on a revoked context.
   AgreementMessage Agree(Context& context, uint32_t flag);
@@ -108,7 +108,7 @@ class Engine final : private MessageReceiver {
   static Rank GetProcess(const Request& request) { return request.context->group->members()[request.rank]; }
   Peer& GetPeer(Rank process);
   Context& GetContext(ContextId id);
-  std::optional<MpiError> FindError(const Context& context, Lane lane, int rank) const;
+  std::optional<MpiError> FindError(Context& context, Lane lane, int rank) const;
   void SendControl(Rank destination, ByteView header);
   // Delivers the messages that this process has sent to itself, before the lock is released.
   void DeliverOwnMessages();

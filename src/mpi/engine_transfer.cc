@@ -43,7 +43,14 @@ void CompleteReceive(Request& request, Block block) {
 
 void Engine::StartSend(Lock& /*lock*/, Request& request, SendMode mode) {
   request.is_send = true;
-  const Context& context = *request.context;
+  Context& context = *request.context;
+  // An MPI library without a progress thread cannot see a revocation that arrives while the program computes,
+  // and programs rely on that: the send of the result succeeds, and the next call fails. The message is
+  // discarded, as if the two had crossed.
+  if (context.revoker && mode != SendMode::kSynchronous && request.lane == Lane::kPointToPoint &&
+      !std::exchange(context.is_revocation_reported, true)) {
+    return;
+  }
   if (const auto error = FindError(context, request.lane, request.rank)) return request.Fail(*error);
   if (request.rank == MPI_PROC_NULL) return;
 
@@ -146,7 +153,7 @@ void Engine::StartMatchedReceive(Lock& /*lock*/, Request& request, Message messa
   DeliverOwnMessages();
 }
 
-std::optional<MpiError> Engine::FindProbeError(Lock& /*lock*/, const Context& context, int source) const {
+std::optional<MpiError> Engine::FindProbeError(Lock& /*lock*/, Context& context, int source) const {
   if (source == MPI_ANY_SOURCE && context.has_unacknowledged_failure()) source = context.failed_ranks.back();
   return FindError(context, Lane::kPointToPoint, source);
 }

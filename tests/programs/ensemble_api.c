@@ -1,5 +1,6 @@
 /* Exercises metacomm.h: variable-length fields, shared input, rounds, failures and the reader.
-   Usage: ensemble_api run | stop_at UNIT | large SIZE | read DIRECTORY | read_large DIRECTORY SIZE | invalid
+   Arguments: run | stop_at UNIT | read DIRECTORY | large COUNT SIZE | read_large DIRECTORY COUNT SIZE |
+   invalid
  */
 #include <metacomm.h>
 #include <stdio.h>
@@ -175,11 +176,11 @@ static int compute_large_result(uint64_t unit_id, const void* input, void* resul
   return 0;
 }
 
-static void read_large_results(const char* directory) {
+static void read_large_results(const char* directory, uint64_t unit_count) {
   mc_results* results;
   mc_array array;
   CHECK(mc_open_results(directory, &results) == MC_SUCCESS);
-  for (uint64_t unit_id = 0; unit_id < 2; ++unit_id) {
+  for (uint64_t unit_id = 0; unit_id < unit_count; ++unit_id) {
     CHECK(mc_read_field(results, unit_id, "values", MPI_UINT32_T, MC_VARIABLE_LENGTH, &array) == MC_SUCCESS);
     CHECK(array.length == large_size / 4);
     for (size_t index = 0; index < array.length; ++index)
@@ -219,11 +220,11 @@ int main(int argc, char** argv) {
   if (strcmp(mode, "read") == 0) {
     read_results(argv[2], ensemble.result_type);
   } else if (strcmp(mode, "read_large") == 0) {
-    read_large_results(argv[2]);
+    read_large_results(argv[2], strtoul(argv[3], NULL, 10));
   } else if (strcmp(mode, "invalid") == 0) {
     check_invalid_usage(ensemble);
   } else if (strcmp(mode, "large") == 0) {
-    return mc_run_ensemble(&(mc_ensemble){.unit_count = 2,
+    return mc_run_ensemble(&(mc_ensemble){.unit_count = strtoul(argv[2], NULL, 10),
                                           .result_type = create_array_record("values", MPI_UINT32_T),
                                           .compute_result = compute_large_result});
   } else {
