@@ -61,6 +61,14 @@ void EventLoop::RunDeferred() {
   }
 }
 
+void EventLoop::RunInline(const Callback& callback) {
+  const TimePoint deadline = std::exchange(wait_deadline_, TimePoint::min());
+  callback();
+  RunDeferred();
+  wait_deadline_ = deadline;
+  if (!timers_.empty() && timers_.begin()->first.first < deadline) Wake();
+}
+
 void EventLoop::Post(Callback callback) {
   const std::lock_guard lock(posted_mutex_);
   posted_.push_back(std::move(callback));

@@ -38,6 +38,8 @@ class EventLoop {
   void Defer(Callback callback);
   // Runs the deferred callbacks now.
   void RunDeferred();
+  // Runs `callback` and what it defers on the calling thread, without waking a thread that waits in the loop.
+  void RunInline(const Callback& callback);
 
   // Thread-safe.
   void Post(Callback callback);

@@ -180,7 +180,7 @@ class WorkerProcess : private WorkerEnvironment {
   // Writes to the sockets directly, so that a result is out of this process before the next unit can crash
   // it.
   void FlushFromComputeThread() {
-    if (node_.Flush()) client_.Flush();
+    if (node_.needs_flush()) loop_.RunInline([this] { node_.Flush(); });
     ScheduleTick();
   }
 

@@ -254,6 +254,9 @@ void GatewayNode::SelectPortal(TimePoint now) {
     return GetMasterConnection(gateway) != 0 && (gateway == id_ || environment_.IsReachable(gateway));
   };
   const SiteIndex master_site = context_.job.master_site;
+  // Two gateways of the master's site must not pass results to each other in a cycle.
+  if (id_.site == master_site && portal_ && portal_ != id_ && GetMasterConnection(*portal_) == 0)
+    SetPortal(std::nullopt, now);
   const size_t count = context_.job.sites[master_site].gateways.size();
   std::optional<GatewayId> candidate;
   for (size_t offset = 0; offset < count && !candidate; ++offset) {

@@ -67,8 +67,9 @@ bool ResultRelay::HandleSenderMessage(const Peer& peer, const Message& message, 
       is_state_changed_ = true;
     }
   } else if (const auto* check = std::get_if<CommitCheck>(&message)) {
-    GetSender(peer).commit_point = check->commit_point;
-    if (receiver_) environment_.Send(*receiver_, TrafficClass::kBulk, message);
+    const bool is_new =
+        std::exchange(GetSender(peer).commit_point, check->commit_point) != check->commit_point;
+    if (receiver_ && is_new) environment_.Send(*receiver_, TrafficClass::kBulk, message);
   } else {
     return false;
   }

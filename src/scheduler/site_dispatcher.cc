@@ -129,7 +129,7 @@ void SiteDispatcher::HandleWorkerDeath(const ProcessId& id, const std::optional<
     }
   }
   pool_.Remove(id);
-  Reissue(SelectAbandoned(units));
+  Reissue(units);
   is_report_due_ = true;
 }
 
@@ -157,7 +157,7 @@ void SiteDispatcher::RecordAttempt(uint64_t unit_id, Worker& worker, bool is_fai
     parked_units_.Insert(units);
     ReturnParkedUnits();
   } else {
-    Reissue(units);
+    Reissue(is_failure ? units : RangeSet::Of(unit_id));
   }
 }
 
@@ -170,7 +170,10 @@ RangeSet SiteDispatcher::SelectAbandoned(const RangeSet& units) const {
   return abandoned;
 }
 
-void SiteDispatcher::Reissue(const RangeSet& units) {
+// Another worker that has one of the units does not count: it may be the straggler, or silently dead.
+void SiteDispatcher::Reissue(const RangeSet& candidates) {
+  const RangeSet units = state_.SubtractHeld(candidates.Intersect(state_.leased_units()));
+  Unqueue(units);
   RangeSet runnable = units.Intersect(state_.inputs().units());
   parked_units_.Insert(units.Subtract(runnable));
   report_.reissue_count += runnable.size();
@@ -362,8 +365,7 @@ void SiteDispatcher::ReissueUnconfirmed(TimePoint now) {
     const auto& [units, deadline] = entry.second;
     if (now < deadline) return false;
     if (const Worker* worker = pool_.FindWorker(entry.first)) {
-      const RangeSet open_units =
-          state_.SubtractHeld(units.Intersect(worker->units).Intersect(state_.leased_units()));
+      const RangeSet open_units = units.Intersect(worker->units);
       duplicated_units_.Insert(open_units);
       Reissue(open_units);
     }

@@ -46,7 +46,7 @@ class SiteDispatcher {
                      TimePoint now);
   // Returns those of `units` that are leased and that nothing at this site is working on.
   RangeSet SelectAbandoned(const RangeSet& units) const;
-  void Reissue(const RangeSet& units);
+  void Reissue(const RangeSet& candidates);
   void Unqueue(const RangeSet& units);
   void Release(const RangeSet& units);
   void ReturnToMaster(const RangeSet& units, ReturnReason reason = ReturnReason::kUnstarted,

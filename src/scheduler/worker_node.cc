@@ -14,7 +14,7 @@ constexpr Duration kMaxPrefetchedUnitTime = 100ms;
 constexpr size_t kMaxBatchUnitCount = 16384;
 constexpr size_t kTargetBatchSize = size_t{256} << 10;
 // The limit on retained results. With the open batch and prefetched inputs, the library stays under 8 MB.
-constexpr size_t kResultBufferSize = size_t{3} << 20;
+constexpr size_t kResultBufferSize = size_t{2} << 20;
 
 }  // namespace
 
@@ -24,11 +24,6 @@ WorkerNode::WorkerNode(const ProcessContext& context, SharedBytes result_type, W
                        context.host},
       types_{{batch_prototype_.type_id, std::move(result_type)}},
       gateways_(context.job.sites.at(context.site).gateways.size()) {}
-
-void WorkerNode::Send(uint16_t gateway_index, const Message& message) {
-  has_sent_ = true;
-  environment_.Send(gateway_index, message);
-}
 
 void WorkerNode::HandleConnected(uint16_t gateway_index) {
   HandleDisconnected(gateway_index);
@@ -55,7 +50,7 @@ void WorkerNode::SelectDispatcher() {
   is_request_pending_ = false;
   progress_.delivered_units = {};
   progress_.is_draining = is_draining_;
-  if (dispatcher_) Send(*dispatcher_, WorkerAttach{ensemble_.hash, undelivered_units_});
+  if (dispatcher_) environment_.Send(*dispatcher_, WorkerAttach{ensemble_.hash, undelivered_units_});
 }
 
 // Workers spread over the gateways by rank. One that had to move returns when it has nothing to send again.
@@ -186,7 +181,7 @@ void WorkerNode::FailUnit(ReturnReason reason, const std::string& message, TimeP
   progress_.execution_time -= now - start_time_;
   if (reason == ReturnReason::kFailure) batch_unit_count_ = 1;
   undelivered_units_.Erase(unit_id);
-  if (dispatcher_) Send(*dispatcher_, UnitReturn{RangeSet::Of(unit_id), reason, message});
+  if (dispatcher_) environment_.Send(*dispatcher_, UnitReturn{RangeSet::Of(unit_id), reason, message});
   needs_flush_ = true;
 }
 
@@ -229,7 +224,7 @@ void WorkerNode::ReturnQueuedUnits() {
   queue_.clear();
   queued_count_ = 0;
   undelivered_units_.Erase(units);
-  if (dispatcher_ && !units.empty()) Send(*dispatcher_, UnitReturn{std::move(units)});
+  if (dispatcher_ && !units.empty()) environment_.Send(*dispatcher_, UnitReturn{std::move(units)});
 }
 
 void WorkerNode::BeginDrain() {
@@ -266,34 +261,32 @@ uint32_t WorkerNode::GetRequestCount() const {
       1, std::min({size_limit, time_limit, size_t{4} * batch_unit_count_, kMaxBatchUnitCount}));
 }
 
-bool WorkerNode::Flush() {
-  if (needs_flush_) {
-    CutFragments();
-    SelectRelay();
-    if (relay_) {
-      outbox_.SendBatches(types_, [&](const Message& message, const ResultOutbox::Entry* entry) {
-        if (entry != nullptr) {
-          progress_.delivered_units.Insert(entry->units.Intersect(undelivered_units_));
-          undelivered_units_.Erase(entry->units);
-        }
-        Send(*relay_, message);
-        return true;
-      });
-    }
-    progress_.requested_count = GetRequestCount();
-    // While more work is queued, the next request also reports the delivered units.
-    const bool has_news = std::exchange(must_confirm_, false) || progress_.is_draining ||
-                          (!progress_.delivered_units.empty() && queued_count_ == 0);
-    if (dispatcher_ && (progress_.requested_count > 0 || has_news)) {
-      if (progress_.requested_count > 0) {
-        is_request_pending_ = true;
-        batch_unit_count_ = progress_.requested_count;
+void WorkerNode::Flush() {
+  if (!needs_flush_) return;
+  CutFragments();
+  SelectRelay();
+  if (relay_) {
+    outbox_.SendBatches(types_, [&](const Message& message, const ResultOutbox::Entry* entry) {
+      if (entry != nullptr) {
+        progress_.delivered_units.Insert(entry->units.Intersect(undelivered_units_));
+        undelivered_units_.Erase(entry->units);
       }
-      Send(*dispatcher_, std::exchange(progress_, {}));
-    }
-    needs_flush_ = false;
+      environment_.Send(*relay_, message);
+      return true;
+    });
   }
-  return std::exchange(has_sent_, false);
+  progress_.requested_count = GetRequestCount();
+  // While more work is queued, the next request also reports the delivered units.
+  const bool has_news = std::exchange(must_confirm_, false) || progress_.is_draining ||
+                        (!progress_.delivered_units.empty() && queued_count_ == 0);
+  if (dispatcher_ && (progress_.requested_count > 0 || has_news)) {
+    if (progress_.requested_count > 0) {
+      is_request_pending_ = true;
+      batch_unit_count_ = progress_.requested_count;
+    }
+    environment_.Send(*dispatcher_, std::exchange(progress_, {}));
+  }
+  needs_flush_ = false;
 }
 
 }  // namespace metacomm

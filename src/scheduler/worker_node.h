@@ -37,12 +37,13 @@ class WorkerNode {
   // Returns the unstarted units and takes no more.
   void BeginDrain();
 
-  // Sends what is due. Returns whether it sent anything.
-  bool Flush();
+  // Sends what is due.
+  void Flush();
+  bool needs_flush() const { return needs_flush_; }
   // Must be called about every kTickInterval while NeedsTick.
   void Tick(TimePoint now);
   bool NeedsTick() const { return running_unit_ && (queued_count_ > 0 || !open_units_.empty()); }
-  static constexpr Duration kTickInterval = 100ms;
+  static constexpr Duration kTickInterval = 250ms;
 
   const EnsembleDescription& ensemble() const { return ensemble_; }
   bool is_finished() const { return is_finished_; }
@@ -70,7 +71,6 @@ class WorkerNode {
   void CutFragments();
   void ReturnQueuedUnits();
   uint32_t GetRequestCount() const;
-  void Send(uint16_t gateway_index, const Message& message);
 
   WorkerEnvironment& environment_;
   ResultBatch batch_prototype_;
@@ -82,7 +82,6 @@ class WorkerNode {
   bool is_finished_ = false;
   bool is_draining_ = false;
   bool needs_flush_ = false;
-  bool has_sent_ = false;
 
   // A queued block, with the next unit to run.
   struct QueuedBlock {
