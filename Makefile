@@ -11,7 +11,7 @@ PYTEST_WORKER_COUNT ?= $(shell echo $$(($(JOB_COUNT) < 8 ? 2 : $(JOB_COUNT) / 4)
 STAGE_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/stage
 CMAKE_OPTIONS += $(if $(wildcard $(BUILD_DIRECTORY)/CMakeCache.txt),,-G Ninja)
 
-.PHONY: build build-cross build-tests clean demo dependencies install lint packages test
+.PHONY: build build-cross build-tests clean demo dependencies install lint packages test test-s390x
 .NOTPARALLEL:
 
 build:
@@ -47,6 +47,12 @@ test: build-tests build-cross
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --output-on-failure --timeout 900
 	METACOMM_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) METACOMM_PREFIX=$(STAGE_DIRECTORY) \
 	  $(PYTHON) -m pytest --numprocesses $(PYTEST_WORKER_COUNT)
+
+test-s390x: build-tests
+	scripts/build_s390x_gateway.sh $(BUILD_DIRECTORY)/s390x
+	METACOMM_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) METACOMM_PREFIX=$(STAGE_DIRECTORY) \
+	  METACOMM_S390X_GATEWAY=$(abspath $(BUILD_DIRECTORY))/s390x/bin/metacomm \
+	  $(PYTHON) -m pytest tests/test_big_endian_gateway.py
 
 lint: build-tests
 	scripts/install_dependencies.sh lint

@@ -31,6 +31,7 @@ test_packages=(
   groff-base
   gfortran-aarch64-linux-gnu
   gfortran-powerpc-linux-gnu
+  g++-s390x-linux-gnu
   libgmock-dev
   libgtest-dev
   libmpich-dev
@@ -58,6 +59,7 @@ lint_packages=(
   shellcheck
 )
 benchmark_packages=(
+  iperf3
   iproute2
   libhdf5-dev
   libmpich-dev

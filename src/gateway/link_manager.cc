@@ -13,6 +13,7 @@ constexpr Duration kTickInterval = 50ms;
 constexpr Duration kDialInterval = 190ms;
 // Three round trips of 1.6 s behind a full queue fit into this.
 constexpr Duration kAttemptTimeout = 8s;
+constexpr Duration kRetirementDelay = 200ms;
 constexpr Duration kResolveInterval = 5s;
 constexpr size_t kMaxAcceptedAttemptCount = 512;
 // Gateways start in any order, so a shorter outage is not logged unless a peer was refused.
@@ -122,6 +123,7 @@ void LinkManager::HandleTick() {
                       "no answer; the link is cut, the port is blocked or the gateway is paused"));
   }
   for (auto& [id, neighbor] : neighbors_) {
+    if (now - neighbor.retired_at > kRetirementDelay) neighbor.retired_streams.clear();
     if (neighbor.dial_address) {
       // After a failure the first attempts follow each other closely, since a gateway restarts quickly.
       if (now - neighbor.dialed_at >= kDialInterval || now - neighbor.down_since < 2 * kDialInterval)
@@ -292,12 +294,23 @@ void LinkManager::AssignDialedStream(uint64_t attempt_id) {
   if (join.stream_index == 0) DialStreams(id, GetMonotonicTime());
 }
 
+// Closing at once could reach the peer before the new session does, and make this gateway seem dead.
+void LinkManager::RetireStreams(Neighbor& neighbor) {
+  neighbor.retired_streams = std::exchange(neighbor.streams, {});
+  neighbor.retired_at = GetMonotonicTime();
+  for (const std::unique_ptr<TlsStream>& stream : neighbor.retired_streams) {
+    if (stream)
+      stream->SetHandlers(
+          {.on_frame = [](LinkFrameType, const SharedBytes&) {}, .on_closed = [](const Error&) {}});
+  }
+}
+
 void LinkManager::JoinSession(Attempt attempt, const LinkJoin& join) {
   const GatewayId id = attempt.hello->gateway;
   Neighbor& neighbor = neighbors_.at(id);
   if (neighbor.incarnation != attempt.hello->incarnation || join.session_number > neighbor.session_number) {
     const bool was_open = neighbor.IsOpen();
-    neighbor.streams.clear();
+    RetireStreams(neighbor);
     neighbor.incarnation = attempt.hello->incarnation;
     neighbor.session_number = join.session_number;
     neighbor.is_stale = false;

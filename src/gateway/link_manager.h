@@ -50,6 +50,9 @@ class LinkManager final : public LinkLayer {
     Incarnation incarnation = 0;
     bool is_stale = false;  // It awaits replacement.
 
+    std::vector<std::unique_ptr<TlsStream>> retired_streams;  // Of the replaced session.
+    TimePoint retired_at;
+
     std::string error;
     std::map<std::string, TimePoint> log_times;
     TimePoint down_since;
@@ -76,6 +79,7 @@ class LinkManager final : public LinkLayer {
   void HandleAttemptFrame(uint64_t attempt_id, LinkFrameType type, const SharedBytes& frame);
   LinkHello ParseHello(const SharedBytes& frame, std::optional<GatewayId> dialed_neighbor) const;
   void AssignDialedStream(uint64_t attempt_id);
+  static void RetireStreams(Neighbor& neighbor);
   void JoinSession(Attempt attempt, const LinkJoin& join);
   void FailAttempt(uint64_t attempt_id, const Error& error);
   void CloseSession(GatewayId id, const Error& error);

@@ -61,6 +61,12 @@ TlsStream::TlsStream(EventLoop& loop, const TlsContext& context, FileDescriptor 
 }
 
 TlsStream::~TlsStream() {
+  // A reset discards what is unsent, which would otherwise compete with the next session after a heal.
+  if (int queued_size = 0;
+      state_ == State::kOpen && ioctl(socket_.get(), SIOCOUTQ, &queued_size) == 0 && queued_size > 0) {
+    const linger no_linger{.l_onoff = 1, .l_linger = 0};
+    setsockopt(socket_.get(), SOL_SOCKET, SO_LINGER, &no_linger, sizeof no_linger);
+  }
   *is_alive_ = false;
   loop_.Unwatch(socket_.get());
 }
