@@ -15,12 +15,14 @@ from .common_figures import (
 from .fault_scenarios import get_master_restart
 from .job import LAB_SITES, Fault, Job, Links, Options, Site, Workload
 from .metacomm_runner import run_metacomm
-from .record import BenchmarkError, Figure
+from .record import BenchmarkError, Figure, RunRecord
 from .roofline import GOODPUT_FRACTION, compute_ideal_makespan, describe_workload
 
 THREADS_PER_WORKER = 2
 RESERVED_PID_COUNT = 8000
-DESIGN_UNITS_PER_SECOND = 150_000
+DESIGN_UNITS_PER_SECOND = 60_000  # What one machine of 32 cores sustains with that many processes.
+DESIGN_UNIT_COUNT = 100_000_000
+LATE_MASTER_KILL: Fault = {"at": "90%", "action": "kill", "role": "master"}
 
 
 def make_full_run_faults(cut_seconds: float) -> tuple[Fault, ...]:
@@ -74,6 +76,26 @@ def run_lab_ensemble(options: Options) -> Iterator[Figure]:
     yield from report_resources(record)
 
 
+def make_eight_sites(worker_count: int) -> tuple[Site, ...]:
+    return tuple(Site(f"site{index}", worker_count, LAB_SITES[index % 3].abi) for index in range(8))
+
+
+def report_design_run(record: RunRecord) -> Iterator[Figure]:
+    yield Figure("results verified", record.job.workload.units, minimum=DESIGN_UNIT_COUNT)
+    yield from report_rates(record)
+    kill_time, saved_time = get_master_restart(record)
+    yield Figure("master kill to the first new saved result", saved_time - kill_time, "s", maximum=10)
+    yield Figure("false deaths", record.status["worker_death_count"], maximum=0)
+    yield from report_resources(record)
+
+
+def run_design_units(options: Options) -> Iterator[Figure]:
+    """100 million empty units from 7 remote sites of 4 workers, and a master restart at 90%."""
+    sites = (Site("site0", 0), *make_eight_sites(4)[1:])
+    job = Job(Workload("random", DESIGN_UNIT_COUNT), sites, expected_seconds=120, faults=(LATE_MASTER_KILL,))
+    yield from report_design_run(run_metacomm(job.scale_length(options.scale), options))
+
+
 def run_design_target(options: Options) -> Iterator[Figure]:
     """8 sites, 20,000 workers or as many as fit, 100 million small units, and a master restart at 90%."""
     pid_limit = int(Path("/proc/sys/kernel/pid_max").read_text())
@@ -83,22 +105,19 @@ def run_design_target(options: Options) -> Iterator[Figure]:
     reference_job = Job(Workload("random", round(40 * 640 / unit_seconds), unit_seconds))
     reference = run_metacomm(reference_job, options)
 
-    abis = [site.abi for site in LAB_SITES]
-    sites = tuple(Site(f"site{index}", worker_count // 8, abis[index % 3]) for index in range(8))
-    workload = Workload("random", 100_000_000, unit_seconds)
+    sites = make_eight_sites(worker_count // 8)
+    workload = Workload("random", DESIGN_UNIT_COUNT, unit_seconds)
     job = Job(
-        workload, sites, expected_seconds=700, faults=({"at": "90%", "action": "kill", "role": "master"},)
+        workload,
+        sites,
+        expected_seconds=DESIGN_UNIT_COUNT / DESIGN_UNITS_PER_SECOND,
+        faults=(LATE_MASTER_KILL,),
     )
     job = job.scale_length(options.scale)
     record = run_metacomm(job, options)
     yield Figure("worker processes", job.worker_count, minimum=20_000)
-    yield Figure("results verified", job.workload.units, minimum=100_000_000)
-    yield from report_rates(record)
+    yield from report_design_run(record)
     yield from report_share(record, compute_ideal_makespan(job, describe_workload(job, options)), None)
-    kill_time, saved_time = get_master_restart(record)
-    yield Figure("master kill to the first new saved result", saved_time - kill_time, "s", maximum=10)
-    yield Figure("false deaths", record.status["worker_death_count"], maximum=0)
-    yield from report_resources(record)
     for role in ("gateway", "master"):
         reference_seconds = reference.usage[role].cpu_seconds / reference_job.workload.units
         ratio = record.usage[role].cpu_seconds / job.workload.units / reference_seconds
@@ -106,4 +125,8 @@ def run_design_target(options: Options) -> Iterator[Figure]:
         yield Figure(f"{role} CPU per unit against that", ratio, "x", maximum=1.5)
 
 
-SCALE_SCENARIOS: dict[str, Scenario] = {"lab": run_lab_ensemble, "design-target": run_design_target}
+SCALE_SCENARIOS: dict[str, Scenario] = {
+    "lab": run_lab_ensemble,
+    "design-target": run_design_target,
+    "design-units": run_design_units,
+}
