@@ -1,6 +1,7 @@
 #include "channel/resumable_stream.h"
 
 #include "base/byte_stream.h"
+#include "channel/gather.h"
 
 namespace metacomm {
 namespace {
@@ -30,8 +31,8 @@ void ResumableStream::StartPath() {
   header_end_ = kPreambleSize;
 }
 
-void ResumableStream::StartChunk() {
-  const auto size = static_cast<uint32_t>(std::min(queue_.end_offset() - write_offset_, kMaxChunkSize));
+void ResumableStream::StartChunk(uint64_t available_size) {
+  const auto size = static_cast<uint32_t>(std::min(available_size, kMaxChunkSize));
   const auto acknowledged_size =
       static_cast<uint32_t>(std::min<uint64_t>(received_offset_ - announced_offset_, UINT32_MAX));
   const bool is_request = acknowledged_offset_ < requested_offset_;
@@ -44,12 +45,36 @@ void ResumableStream::StartChunk() {
   needs_chunk_ = announced_offset_ < received_offset_;
 }
 
+void ResumableStream::RecordWrite(size_t size) {
+  const size_t header_size = std::min(size, header_end_ - header_begin_);
+  header_begin_ += header_size;
+  write_offset_ += size - header_size;
+  if (is_path_permanent_ || acknowledged_offset_ > queue_.begin_offset()) {
+    HandleAcknowledgement(is_path_permanent_ ? write_offset_ : acknowledged_offset_);
+  }
+}
+
+void ResumableStream::AppendAndWrite(ByteWritable& path, std::span<const ByteView> pieces) {
+  std::array<ByteView, 4> chunk = {ByteView(header_).first(kChunkHeaderSize)};
+  METACOMM_CHECK(pieces.size() < chunk.size());
+  const size_t size = GetTotalSize(pieces);
+  const bool is_first = !HasOutput() && size <= kMaxChunkSize;
+  size_t written_size = 0;
+  if (is_first) {
+    StartChunk(size);
+    std::ranges::copy(pieces, &chunk[1]);
+    written_size = path.Write(std::span(chunk).first(1 + pieces.size()));
+  }
+  for (const ByteView piece : pieces) queue_.AppendCopy(piece);
+  is_first ? RecordWrite(written_size) : Write(path);
+}
+
 void ResumableStream::Write(ByteWritable& path) {
   while (HasOutput()) {
-    if (header_begin_ == header_end_ && write_offset_ == chunk_end_offset_) StartChunk();
-    const size_t header_size = header_end_ - header_begin_;
+    if (header_begin_ == header_end_ && write_offset_ == chunk_end_offset_)
+      StartChunk(queue_.end_offset() - write_offset_);
     std::array<ByteView, kMaxPieceCount> pieces;
-    pieces[0] = ByteView(header_).subspan(header_begin_, header_size);
+    pieces[0] = ByteView(header_).subspan(header_begin_, header_end_ - header_begin_);
     size_t piece_count = 1;
     uint64_t end_offset = write_offset_;
     queue_.ForEachPiece(write_offset_, [&](ByteView piece) {
@@ -57,12 +82,7 @@ void ResumableStream::Write(ByteWritable& path) {
       end_offset += pieces[piece_count++].size();
       return piece_count < kMaxPieceCount && end_offset < chunk_end_offset_;
     });
-    const size_t size = path.Write(std::span(pieces).first(piece_count));
-    header_begin_ += std::min(size, header_size);
-    write_offset_ += size - std::min(size, header_size);
-    if (is_path_permanent_ || acknowledged_offset_ > queue_.begin_offset()) {
-      HandleAcknowledgement(is_path_permanent_ ? write_offset_ : acknowledged_offset_);
-    }
+    RecordWrite(path.Write(std::span(pieces).first(piece_count)));
     if (header_begin_ < header_end_ || write_offset_ < end_offset) return;
   }
 }

@@ -55,6 +55,9 @@ class ResumableStream {
   void StartPath();
   // Writes until there is nothing to send or `path` is full.
   void Write(ByteWritable& path);
+  // Appends at most three pieces, and writes. If nothing precedes them, they are written before they are
+  // copied into the queue, which shortens their latency.
+  void AppendAndWrite(ByteWritable& path, std::span<const ByteView> pieces);
   bool HasOutput() const {
     return header_begin_ < header_end_ || write_offset_ < queue_.end_offset() || needs_chunk_;
   }
@@ -68,7 +71,8 @@ class ResumableStream {
   }
 
  private:
-  void StartChunk();
+  void StartChunk(uint64_t available_size);
+  void RecordWrite(size_t size);
   void HandlePreamble(Input& input, const uint8_t* preamble);
   void HandleChunkHeader(Input& input, const uint8_t* header);
   void HandleAcknowledgement(uint64_t offset);

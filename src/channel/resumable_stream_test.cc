@@ -73,7 +73,12 @@ TEST(ResumableStreamTest, LosesAndRepeatsNothingWhenPathsChangeAtAnyByte) {
       } else if (action < 4) {
         Bytes bytes(random() % (1 << random() % 13));
         for (uint8_t& byte : bytes) byte = random();
-        side.Send(bytes);
+        if (action == 2) {
+          side.stream.AppendAndWrite(side.paths.back(), std::array{ByteView(bytes)});
+          side.sent.insert(side.sent.end(), bytes.begin(), bytes.end());
+        } else {
+          side.Send(bytes);
+        }
         if (action == 1) side.stream.RequestAcknowledgement();
       } else if (action < 11) {
         side.stream.Write(side.paths.back());

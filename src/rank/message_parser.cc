@@ -4,19 +4,17 @@
 
 namespace metacomm {
 
-void AppendMessagePrefix(ByteQueue& queue, ByteView header, size_t payload_size) {
-  if (header.size() > kMaxMessageHeaderSize) {
-    throw Error(ErrorCode::kInvalidArgument, "message header size " + std::to_string(header.size()) +
+MessagePrefix::MessagePrefix(size_t header_size, size_t payload_size) {
+  if (header_size > kMaxMessageHeaderSize) {
+    throw Error(ErrorCode::kInvalidArgument, "message header size " + std::to_string(header_size) +
                                                  " exceeds " + std::to_string(kMaxMessageHeaderSize));
   }
-  uint8_t sizes[20];
-  uint8_t* end = sizes;
-  for (size_t size : {header.size(), payload_size}) {
+  uint8_t* end = bytes_.data();
+  for (size_t size : {header_size, payload_size}) {
     for (; size >= 0x80; size >>= 7) *end++ = static_cast<uint8_t>(size | 0x80);
     *end++ = static_cast<uint8_t>(size);
   }
-  queue.AppendCopy({sizes, end});
-  queue.AppendCopy(header);
+  size_ = end - bytes_.data();
 }
 
 bool MessageParser::ReadSize(ByteView& bytes, uint64_t& size, uint64_t maximum) {

@@ -8,8 +8,17 @@ namespace metacomm {
 
 constexpr size_t kMaxMessageHeaderSize = size_t{16} << 20;
 
-// Appends what precedes the payload. Throws kInvalidArgument if `header` exceeds kMaxMessageHeaderSize.
-void AppendMessagePrefix(ByteQueue& queue, ByteView header, size_t payload_size);
+// What precedes a message's header.
+class MessagePrefix {
+ public:
+  // Throws kInvalidArgument if `header_size` exceeds kMaxMessageHeaderSize.
+  MessagePrefix(size_t header_size, size_t payload_size);
+  operator ByteView() const { return {bytes_.data(), size_}; }
+
+ private:
+  std::array<uint8_t, 20> bytes_;
+  size_t size_ = 0;
+};
 
 class MessageParser final : public ByteSink {
  public:

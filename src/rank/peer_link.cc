@@ -33,14 +33,16 @@ PeerLink::PeerLink(Environment& environment, Rank peer, bool is_in_same_site)
 }
 
 uint64_t PeerLink::SendCopy(ByteView header, ByteView payload) {
-  AppendMessagePrefix(stream_.queue(), header, payload.size());
-  stream_.queue().AppendCopy(payload);
-  WriteOutput();
+  const MessagePrefix prefix(header.size(), payload.size());
+  const ByteView pieces[] = {prefix, header, payload};
+  stream_.AppendAndWrite(GetOutputPath(), pieces);
+  if (!direct_) Flush();
   return 0;
 }
 
 uint64_t PeerLink::SendShared(ByteView header, SharedBytes payload) {
-  AppendMessagePrefix(stream_.queue(), header, payload.size());
+  stream_.queue().AppendCopy(MessagePrefix(header.size(), payload.size()));
+  stream_.queue().AppendCopy(header);
   stream_.queue().AppendShared(std::move(payload));
   const uint64_t end_offset = stream_.queue().end_offset();
   stream_.RequestAcknowledgement();
@@ -81,7 +83,7 @@ void PeerLink::Flush() {
   };
   if (channel_.HasAcknowledgement()) add_packet(TrafficClass::kControl, channel_.PullAcknowledgement());
   do {
-    stream_.Write(direct_ ? static_cast<ByteWritable&>(*direct_) : *this);
+    stream_.Write(GetOutputPath());
     while (channel_.HasPacket(now))
       add_packet(TrafficClass::kMessage, channel_.PullPacket(now, kMaxPacketSize));
   } while (!direct_ && stream_.HasOutput() && channel_.GetQueuedSize() < kMaxRoutedQueueSize);

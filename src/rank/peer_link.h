@@ -53,6 +53,7 @@ class PeerLink final : private StreamHandler, private ByteWritable {
   // Writes to the routed path.
   size_t Write(std::span<const ByteView> pieces) override;
 
+  ByteWritable& GetOutputPath() { return direct_ ? static_cast<ByteWritable&>(*direct_) : *this; }
   void WriteOutput() { direct_ ? stream_.Write(*direct_) : Flush(); }
   void StartRoutedPath();
   void HandleRoutedMessage(const SharedBytes& message);

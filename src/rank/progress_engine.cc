@@ -17,8 +17,8 @@ constexpr Duration kContendedYieldDuration = 8us;
 constexpr Duration kMinSpinSuspension = 100us;
 constexpr Duration kMaxSpinSuspension = 200ms;
 // While memory is being polled, the clock and the loop's descriptors are checked less often.
-constexpr uint32_t kPollsPerClockCheck = 32;
-constexpr uint32_t kPollsPerLoopRound = 256;
+constexpr uint32_t kPollsPerClockCheck = 128;
+constexpr uint32_t kPollsPerLoopRound = 2048;
 // A caller that calls Progress again this soon has nothing else to do, and can share its processor.
 constexpr Duration kBusyWaitInterval = 2us;
 constexpr Duration kBackgroundCheckInterval = 4ms;
@@ -100,8 +100,8 @@ bool ProgressEngine::YieldProcessor(Lock& lock, TimePoint now) {
   return false;
 }
 
-// Returns when `is_done`, or when it is time to sleep.
-void ProgressEngine::Spin(Lock& lock, const std::function<bool()>& is_done) {
+// Returns true when `is_done`, and false when it is time to sleep.
+bool ProgressEngine::Spin(Lock& lock, const std::function<bool()>& is_done) {
   TimePoint sleep_time = TimePoint::max();
   TimePoint yield_time = TimePoint::max();
   for (uint32_t count = 1;; ++count) {
@@ -109,16 +109,16 @@ void ProgressEngine::Spin(Lock& lock, const std::function<bool()>& is_done) {
     const bool runs_loop =
         !polls_memory || ++poll_count_ % kPollsPerLoopRound == 0 || is_loop_due_.load(kRelaxed);
     if (PollOnce(lock, runs_loop)) sleep_time = TimePoint::max();
-    if (is_done()) return;
+    if (is_done()) return true;
     if (polls_memory && count % kPollsPerClockCheck != 0) continue;
 
     const TimePoint now = GetMonotonicTime();
-    if (now < spin_resume_time_ || now >= sleep_time) return;
+    if (now < spin_resume_time_ || now >= sleep_time) return false;
     if (sleep_time == TimePoint::max()) {
       sleep_time = now + kSpinDuration;
       yield_time = now + kYieldInterval;
     } else if (now >= yield_time) {
-      if (!YieldProcessor(lock, now)) return;
+      if (!YieldProcessor(lock, now)) return is_done();
       yield_time = now + kYieldInterval;
     }
   }
@@ -144,8 +144,7 @@ void ProgressEngine::WaitUntil(Lock& lock, const std::function<bool()>& is_done)
       continue;
     }
     const PollerRole role(*this);
-    Spin(lock, is_done);
-    if (is_done()) return;
+    if (Spin(lock, is_done)) return;
     is_caller_sleeping_ = true;
     Sleep(lock);
     is_caller_sleeping_ = false;

@@ -29,7 +29,7 @@ class ProgressEngine {
   class PollerRole;
 
   bool PollOnce(Lock& lock, bool runs_loop);
-  void Spin(Lock& lock, const std::function<bool()>& is_done);
+  bool Spin(Lock& lock, const std::function<bool()>& is_done);
   bool YieldProcessor(Lock& lock, TimePoint now);
   void Sleep(Lock& lock);
   void RunBackgroundThread();

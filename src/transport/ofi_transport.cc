@@ -3,7 +3,7 @@
 #include <sys/epoll.h>
 
 #include "base/serialization.h"
-#include "transport/gather.h"
+#include "channel/gather.h"
 #include "transport/ofi_endpoint.h"
 #include "transport/timer.h"
 #include "wire/hmac.h"

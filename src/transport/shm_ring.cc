@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "transport/gather.h"
+#include "channel/gather.h"
 
 namespace metacomm {
 namespace {
@@ -27,6 +27,13 @@ uint32_t RingWriter::GetFreeSize() const { return kCapacity - kReservedSize - (p
 bool RingWriter::HasSpace() {
   if (GetFreeSize() < kMaxRecordSize) read_position_ = memory_.read_position.load(std::memory_order_acquire);
   return GetFreeSize() >= kMaxRecordSize;
+}
+
+#if defined(__x86_64__)
+[[gnu::target("prfchw")]]
+#endif
+void RingWriter::PrefetchRecord() {
+  __builtin_prefetch(memory_.GetRecordData(position_), 1);
 }
 
 size_t RingWriter::WriteRecord(std::span<const ByteView> pieces, size_t skipped_size, size_t size) {

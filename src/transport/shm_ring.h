@@ -38,6 +38,8 @@ class RingWriter {
   // Returns its size, which is 0 if the ring is full. `size` is the number of bytes left, and not 0.
   size_t WriteRecord(std::span<const ByteView> pieces, size_t skipped_size, size_t size);
   bool HasSpace();
+  // Starts to take the next record's cache line from the reader, which polls it.
+  void PrefetchRecord();
 
  private:
   uint32_t GetFreeSize() const;

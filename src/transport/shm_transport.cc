@@ -9,7 +9,7 @@
 #include <filesystem>
 
 #include "base/serialization.h"
-#include "transport/gather.h"
+#include "channel/gather.h"
 #include "transport/shm_ring.h"
 #include "wire/hmac.h"
 
@@ -80,6 +80,8 @@ class ShmStream final : public Stream {
   bool Poll() {
     int count = 0;
     for (; count < kMaxRecordsPerPoll && reader_.HasRecord(); ++count) {
+      // A reply is likely. Its cache miss then overlaps the handling of this record.
+      if (count == 0) writer_.PrefetchRecord();
       const ByteView record = reader_.PeekRecord();
       handler_->HandleInput(record);
       if (reader_.ReleaseRecord(record.size())) WakePeer();
