@@ -85,8 +85,7 @@ class TypedArrayModel final : public ArrayModel {
     planner_.PlanLags(statistics_.filter, workspace, plan);
     CodePlan(encoder, plan);
     AddMember(workspace, value_coder_.Encode(encoder, mapping, plan, statistics_, workspace));
-    planner_.AddMember();
-    is_encoder_ = true;
+    planner_.AddMember(members_.size());
   }
 
   void Decode(RangeDecoder& decoder, std::span<uint8_t> packed, bool grows_filter) override {
@@ -104,7 +103,6 @@ class TypedArrayModel final : public ArrayModel {
   void RemoveOldestMember() override {
     members_size_ -= GetMemberSize(members_.front());
     members_.pop_front();
-    if (is_encoder_) planner_.RemoveOldestMember();
   }
 
   size_t GetMemberCount() const override { return members_.size(); }
@@ -118,7 +116,7 @@ class TypedArrayModel final : public ArrayModel {
 
  private:
   static size_t GetMemberSize(const Member<Number>& member) {
-    constexpr size_t kOverhead = 96 + 2 * kSignatureSize;
+    constexpr size_t kOverhead = 96 + 2 * sizeof(Signature);
     return kOverhead + member.numbers.size() * (sizeof(Number) + 1);
   }
 
@@ -203,7 +201,7 @@ class TypedArrayModel final : public ArrayModel {
   MemberList<Number> members_;
   IndexStatistics statistics_;
   ArrayPlanner<Number> planner_;
-  bool is_encoder_ = false;
+
   bool has_row_length_ = false;
   size_t sparse_array_count_ = 0;
   uint32_t array_count_ = 0;

@@ -40,9 +40,11 @@ METACOMM_VECTORIZED void FilterRuns(const Number* numbers, const Number* next_nu
                                     const double* coefficients, const double* subtrahend, double* output) {
   const std::array<size_t, kLagCount> lags = lag_array;
   for (const uint32_t run : runs) {
-    __builtin_prefetch(next_numbers + run + kRunLength - 1);
-    __builtin_prefetch(next_numbers + run - lags[1]);
-    __builtin_prefetch(next_numbers + run - lags.back());
+    for (const Number* row :
+         {next_numbers + run, next_numbers + run - lags[1], next_numbers + run - lags.back() + 2}) {
+      __builtin_prefetch(row - 2);
+      __builtin_prefetch(row + kRunLength);
+    }
     for (size_t index = run; index < run + kRunLength; index += kLaneCount) {
       Doubles sum = LoadDoubles(numbers + index) - LoadDoubles(subtrahend);
 #pragma GCC unroll 8
@@ -74,18 +76,18 @@ METACOMM_VECTORIZED std::vector<double> GatherCoefficients(const LagFilter& filt
 }
 
 // Returns the indices of the `count` nearest signatures, nearest first.
-METACOMM_VECTORIZED std::vector<size_t> FindNearestMembers(const std::deque<Signature>& signatures,
+METACOMM_VECTORIZED std::vector<size_t> FindNearestMembers(std::span<const Signature> signatures,
                                                            const Signature& signature, size_t count) {
   // A max-heap of distance and age, so that of equally distant members the newest comes first.
   std::vector<uint64_t> keys;
-  uint64_t age = 0;
-  for (auto other = signatures.rbegin(); other != signatures.rend(); ++other, ++age) {
+  uint64_t age = signatures.size();
+  for (const Signature& other : signatures) {
     int32_t distance = 0;
     for (size_t index = 0; index < kSignatureSize; ++index) {
-      const auto difference = static_cast<int16_t>(signature[index] - (*other)[index]);
+      const auto difference = static_cast<int16_t>(signature[index] - other[index]);
       distance += difference * difference;
     }
-    const uint64_t key = static_cast<uint64_t>(distance) << 32 | age;
+    const uint64_t key = static_cast<uint64_t>(distance) << 32 | --age;
     if (keys.size() == count) {
       if (key > keys.front()) continue;
       std::ranges::pop_heap(keys);
@@ -218,7 +220,8 @@ ArrayPlan ArrayPlanner<Number>::PlanNeighbors(const MemberList<Number>& history,
   // The fit's cost per value grows with the square of the member count when an array is short.
   const size_t candidate_count = std::min({iterations.back().column_count, workspace.count / 32 + 3,
                                            static_cast<size_t>(2 * mean_neighbor_count_ + 8) | 3});
-  const std::vector<size_t> indices = FindNearestMembers(signatures_, signature_, candidate_count);
+  const std::vector<size_t> indices =
+      FindNearestMembers(std::span(signatures_).last(history.size()), signature_, candidate_count);
   PaddedMembers<Number> padded_members(history, workspace.padded_count);
   std::vector<const Member<Number>*> members;
   members.reserve(indices.size());

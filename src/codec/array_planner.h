@@ -9,6 +9,7 @@ namespace metacomm {
 enum class PlanningEffort : uint8_t { kLow, kHigh };
 
 // A few samples of an array; similar arrays have near signatures.
+constexpr size_t kSignatureSize = 128;
 using Signature = std::array<int16_t, kSignatureSize>;
 
 // Returns the distance between rows if the numbers look like a grid, otherwise 0.
@@ -23,14 +24,17 @@ class ArrayPlanner {
                           const ValueMapping& mapping, const ArrayWorkspace& workspace,
                           PlanningEffort effort);
   void PlanLags(const LagFilter& filter, const ArrayWorkspace& workspace, ArrayPlan& plan);
-  // Mirror the changes of the history. The added member is the array that was planned last.
-  void AddMember() { signatures_.push_back(signature_); }
-  void RemoveOldestMember() { signatures_.pop_front(); }
+  // Call when the array that was planned last has become the newest of `member_count` members.
+  void AddMember(size_t member_count) {
+    if (signatures_.size() >= member_count + member_count / 4)
+      signatures_.erase(signatures_.begin(), signatures_.end() - (member_count - 1));
+    signatures_.push_back(signature_);
+  }
 
  private:
   void ComputeSignature(std::span<const double> numbers, bool is_grid);
 
-  std::deque<Signature> signatures_;
+  std::vector<Signature> signatures_;  // Ends with those of the members.
   Signature signature_{};
   std::vector<uint32_t> signature_indices_;
   double signature_floor_ = 0;

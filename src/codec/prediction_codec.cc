@@ -1,5 +1,7 @@
 #include "codec/prediction_codec.h"
 
+#include "codec/word_detection.h"
+
 namespace metacomm {
 namespace {
 
@@ -12,22 +14,6 @@ constexpr size_t kMaxMemberCount = 8192;
 constexpr uint64_t kMaxScalarByteCount = 8;
 
 bool HasArrayModel(ScalarFormat format) { return format.size >= 2 && format.size <= 8; }
-
-// Returns the offset of the first whole value in a fragment: the one at which the most significant bytes vary
-// least.
-size_t DetectPhase(ByteView payload, ScalarFormat format) {
-  const size_t size = format.size;
-  const size_t step = std::max<size_t>(payload.size() / size / 1024, 1) * size;
-  std::vector<uint64_t> costs(size);
-  for (size_t offset = 0; offset + 3 * size <= payload.size(); offset += step) {
-    for (size_t phase = 0; phase < size; ++phase) {
-      const uint8_t* const value = &payload[offset + phase];
-      costs[phase] += std::bit_width(LoadWord(value, size, format.byte_order) ^
-                                     LoadWord(value + size, size, format.byte_order));
-    }
-  }
-  return std::ranges::min_element(costs) - costs.begin();
-}
 
 }  // namespace
 
@@ -104,7 +90,8 @@ void PredictionCodec::CodeSegments(BatchContext<Coder>& context, ColumnModels& m
   for (size_t segment = first_segment; !bytes.empty(); ++segment) {
     const size_t count = std::min(bytes.size() / column.format.size, ArrayModel::kMaxValueCount);
     if (count < ArrayModel::kMinValueCount) return context.CodeBytes(bytes);
-    std::unique_ptr<ArrayModel>& model = models.arrays[segment];
+    std::unique_ptr<ArrayModel>& model =
+        models.arrays[{column.format.size, column.format.byte_order, segment}];
     const size_t old_size = model ? model->GetStateSize() : 0;
     if (!model)
       model = ArrayModel::Create(column.format,
@@ -148,27 +135,38 @@ void PredictionCodec::CodeResult(BatchContext<Coder>& context, const ColumnLayou
     } else if (has_array_model || (column.value_count != 0 && column.value_count <= kMaxScalarByteCount)) {
       CodeScalars(context, models[index], column.format, columns[index]);
     } else {
-      context.CodeBytes(columns[index]);
+      CodeUnaligned(context, models[index], column, 0, columns[index]);
     }
   }
+}
+
+template <typename Coder>
+void PredictionCodec::CodeUnaligned(BatchContext<Coder>& context, ColumnModels& models, Column column,
+                                    uint64_t offset, std::span<uint8_t> bytes) {
+  if (column.format.encoding == Encoding::kOpaque && bytes.size() >= kMinDetectedSize) {
+    const size_t code = context.coder.CodeRaw(
+        Coder::kIsEncoder ? DetectFloatFormat(bytes).value_or(kDetectedFormats.size()) : 0, 3);
+    if (code < kDetectedFormats.size()) column = {kDetectedFormats[code]};
+  }
+  const size_t size = column.format.size;
+  if (!HasArrayModel(column.format) || bytes.size() < size) return context.CodeBytes(bytes);
+  const size_t phase = context.coder.CodeRaw(Coder::kIsEncoder ? DetectPhase(bytes, column.format) : 0,
+                                             std::countr_zero(size));
+  context.CodeBytes(bytes.first(phase));
+  CodeSegments(context, models, column, offset / size / ArrayModel::kMaxValueCount, bytes.subspan(phase));
 }
 
 // A fragment starts anywhere in a value, so all of it is taken as an array of the type's dominant column.
 template <typename Coder>
 void PredictionCodec::CodeFragment(BatchContext<Coder>& context, const ColumnLayout& layout,
                                    const ResultBatch& batch, std::span<uint8_t> payload) {
-  const size_t column_index = layout.FindDominantColumn();
-  const Column& column = layout.columns()[column_index];
-  const size_t size = column.format.size;
-  if (!HasArrayModel(column.format) || payload.size() < size) return context.CodeBytes(payload);
-  const size_t phase = context.coder.CodeRaw(Coder::kIsEncoder ? DetectPhase(payload, column.format) : 0,
-                                             std::countr_zero(size));
-  context.CodeBytes(payload.first(phase));
+  const size_t index = layout.FindDominantColumn();
   context.result_size = batch.fragment->result_size;
   // If the history cannot hold a few results, all fragments share the models of the first.
-  const uint64_t offset = context.result_size <= history_size_ / 6 ? batch.fragment->offset : 0;
-  CodeSegments(context, GetColumnModels(batch.type_id, layout.columns().size())[column_index], column,
-               offset % kMaxResultSize / size / ArrayModel::kMaxValueCount, payload.subspan(phase));
+  const uint64_t offset =
+      context.result_size <= history_size_ / 6 ? batch.fragment->offset % kMaxResultSize : 0;
+  CodeUnaligned(context, GetColumnModels(batch.type_id, layout.columns().size())[index],
+                layout.columns()[index], offset, payload);
 }
 
 void PredictionCodec::EvictOldestMember() {

@@ -42,7 +42,8 @@ class PredictionCodec {
   struct ColumnModels {
     IntegerModel value_counts;
     std::vector<ScalarModel> scalars;
-    std::map<size_t, std::unique_ptr<ArrayModel>> arrays;  // By segment.
+    // By value size and byte order, which vary only for opaque bytes, and by segment.
+    std::map<std::tuple<uint8_t, ByteOrder, size_t>, std::unique_ptr<ArrayModel>> arrays;
   };
 
   // One batch's coder and the bytes that bypass it.
@@ -59,6 +60,11 @@ class PredictionCodec {
   template <typename Coder>
   void CodeResult(BatchContext<Coder>& context, const ColumnLayout& layout, std::vector<ColumnModels>& models,
                   std::vector<Bytes>& columns, size_t max_size);
+  // Codes bytes in which the values, if any, start at an unknown position. `offset` locates them in a large
+  // result.
+  template <typename Coder>
+  void CodeUnaligned(BatchContext<Coder>& context, ColumnModels& models, Column column, uint64_t offset,
+                     std::span<uint8_t> bytes);
   template <typename Coder>
   void CodeFragment(BatchContext<Coder>& context, const ColumnLayout& layout, const ResultBatch& batch,
                     std::span<uint8_t> payload);

@@ -80,7 +80,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   if (data[0] < 128) {
     DecodeChangedStream(level, {data + 1, size - 1});
   } else {
-    TransferValues(level, static_cast<CType>(data[1] % kCTypeCount), {data + 2, size - 2});
+    TransferValues(level, static_cast<CType>(data[1] < 200 ? data[1] % kCTypeCount : 0),
+                   {data + 2, size - 2});
   }
   return 0;
 }

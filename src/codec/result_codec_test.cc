@@ -125,6 +125,26 @@ TEST(ResultCodecTest, UnalignedFragmentsArePredictedFromEarlierResults) {
   EXPECT_LT(sizes.back(), sizes.front() * 3 / 4);
 }
 
+TEST(ResultCodecTest, FloatsInOpaqueBytesCompressLikeDeclaredOnes) {
+  for (const CType c_type : {CType::kFloat, CType::kDouble}) {
+    for (const char* abi_name : {"ppc32", "x86_64"}) {
+      const TypePtr type = MakeArrayType(c_type, 2000, abi_name);
+      const TypePtr file_type = MakeArrayType(CType::kByte, 13 + type->size() + 2);
+      Stream stream({type, file_type});
+      ResultGenerator generator(9);
+      size_t declared_size = 0, file_size = 0;
+      for (uint64_t unit = 0; unit < 30; ++unit) {
+        const Bytes result = generator.MakeResult(*type);
+        Bytes file(file_type->size(), 'h');
+        std::ranges::copy(result, file.begin() + 13);
+        declared_size += stream.Transfer(MakeBatch(*type, unit, {result}));
+        file_size += stream.Transfer(MakeBatch(*file_type, unit, {file}));
+      }
+      EXPECT_LT(file_size, declared_size * 11 / 10) << GetCTypeName(c_type) << " " << abi_name;
+    }
+  }
+}
+
 TEST(ResultCodecTest, HistoryStaysWithinItsSize) {
   const TypePtr type = MakeMixedType(Abi{});
   const ColumnLayout layout(*type);

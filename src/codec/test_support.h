@@ -103,6 +103,7 @@ inline TypePtr MakeMixedType(const Abi& abi) {
                            {"spectrum", Type::MakeArray(make_scalar(CType::kFloatComplex), {40})},
                            {"totals", Type::MakeArray(make_scalar(CType::kLongDouble), {70})},
                            {"samples", Type::MakeVariableArray(sample)},
+                           {"file", Type::MakeArray(make_scalar(CType::kByte), {600})},
                            {"report", Type::MakeVariableArray(make_scalar(CType::kChar))}});
 }
 

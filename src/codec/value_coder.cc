@@ -172,14 +172,14 @@ METACOMM_VECTORIZED void ValueCoder::CodeValues(Coder& shared_coder, const Value
     double estimate = base;
 #pragma GCC unroll 8
     for (size_t lag = kLagCount; lag > 0; --lag)
-      estimate += coefficients[lag - 1][index % kLaneCount] * residuals[index - lags[lag - 1]];
+      estimate += coefficients[lag - 1][index % kLaneCount] * *(residuals + index - lags[lag - 1]);
     if (!(std::abs(estimate) < 1e100)) [[unlikely]]
       estimate = 0;
 
     const float level =
         statistics.error_counts[index] != 0 ? statistics.mean_log_errors[index] : recent_log_error;
-    const float previous = excesses[index - 1];
-    const float above = excesses[index - lags[1]];
+    const float previous = *(excesses + index - 1);
+    const float above = *(excesses + index - lags[1]);
     const ScaleModel::Features features{1,
                                         workspace.mean_excesses[0][index],
                                         workspace.mean_excesses[1][index],
@@ -190,7 +190,7 @@ METACOMM_VECTORIZED void ValueCoder::CodeValues(Coder& shared_coder, const Value
                                         fast_excess,
                                         previous,
                                         std::max(previous, above),
-                                        std::abs(previous - excesses[index - 2])};
+                                        std::abs(previous - *(excesses + index - 2))};
     float partial_sums[2] = {level, 0};
 #pragma GCC unroll 16
     for (size_t feature = 0; feature < ScaleModel::kFeatureCount; ++feature)

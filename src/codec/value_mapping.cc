@@ -65,7 +65,7 @@ ValueMapping::ValueMapping(ScalarFormat format, const Parameters& parameters)
           : -ApproximateLog2(decimal_scale_);
 }
 
-uint64_t ValueMapping::ToWord(uint64_t code) const {
+inline uint64_t ValueMapping::ToWord(uint64_t code) const {
   if (!format_.is_float()) return code;
   if (!is_logarithmic_) {
     const double number = ToExactNumber(code);
@@ -94,9 +94,13 @@ ValueMapping ValueMapping::Analyze(ScalarFormat format, ByteView packed, std::sp
   const int unused_bits = 64 - 8 * format.size;
   std::vector<uint64_t> words(codes.size());
   uint64_t set_bits = 0;
-  for (size_t index = 0; index < words.size(); ++index) {
-    set_bits |= words[index] = LoadWord(&packed[index * format.size], format.size, format.byte_order);
-  }
+  DispatchWord(format.size, [&](auto word) {
+    for (size_t index = 0; index < words.size(); ++index) {
+      std::memcpy(&word, &packed[index * sizeof word], sizeof word);
+      words[index] = ReorderBytes(word, format.byte_order);
+    }
+  });
+  for (const uint64_t word : words) set_bits |= word;
   const auto extend_sign = [&](uint64_t word) {
     return static_cast<uint64_t>(static_cast<int64_t>(word << unused_bits) >> unused_bits);
   };
@@ -122,9 +126,14 @@ ValueMapping ValueMapping::Analyze(ScalarFormat format, ByteView packed, std::sp
 }
 
 void ValueMapping::StoreCodes(std::span<const uint64_t> codes, uint8_t* packed) const {
-  for (size_t index = 0; index < codes.size(); ++index) {
-    StoreWord(ToWord(codes[index]), format_.size, format_.byte_order, packed + index * format_.size);
-  }
+  const ValueMapping mapping = *this;  // Not aliased by the stores.
+  DispatchWord(format_.size, [&](auto word) {
+    for (size_t index = 0; index < codes.size(); ++index) {
+      word =
+          ReorderBytes(static_cast<decltype(word)>(mapping.ToWord(codes[index])), mapping.format_.byte_order);
+      std::memcpy(packed + index * sizeof word, &word, sizeof word);
+    }
+  });
 }
 
 }  // namespace metacomm
