@@ -50,7 +50,8 @@ class History {
   uint64_t GetExecutionCount(uint64_t unit_id) const { return execution_counts_[unit_id]; }
   uint64_t execution_count() const { return executed_units_.size(); }
 
-  RangeSet acknowledged_units;  // The master has acknowledged their batches.
+  std::map<uint64_t, uint64_t> interruption_counts;  // By unit: executions whose worker died.
+  RangeSet acknowledged_units;                       // The master has acknowledged their batches.
 
  private:
   const Workload& workload_;

@@ -85,6 +85,7 @@ void World::WatchSilence(WorkerProcess& worker) {
 void World::EndWorker(WorkerProcess& worker, std::optional<ExitNotice> notice, Duration restart_delay) {
   if (!worker.is_alive()) return;
   worker.Kill(notice.has_value());
+  if (worker.running_unit) ++history.interruption_counts[*worker.running_unit];
   if (notice) {
     notice->running_unit = worker.running_unit;
     ReportDeath(worker, notice);
