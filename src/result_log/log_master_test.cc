@@ -61,6 +61,20 @@ TEST_F(LogMasterTest, ReaderDoesNotSeeUnsavedRecords) {
   EXPECT_EQ(reader.ReadResult(2).host, "host");
 }
 
+TEST_F(LogMasterTest, CheckpointWaitsForItsCommit) {
+  ManualExecutor& executor = *cluster_.GetNode(kMaster).executor;
+  for (uint64_t unit_id = 0; unit_id < 100; ++unit_id) {
+    AppendTestBatch(GetLog(), MakeTestBatch(RangeSet::Of(unit_id), 1, kResultSize));
+    GetLog().Flush();
+  }
+  // The first group has one record. Its task and completion run; the second group's do not.
+  executor.RunStep(Executor::Queue::kCommit);
+  executor.RunStep(Executor::Queue::kCommit);
+  GetLog().Flush();
+  executor.Drain(Executor::Queue::kCheckpoint);
+  ExpectUnits({0, 1});
+}
+
 TEST_F(LogMasterTest, ReaderSeesSavedRecordsAfterPowerLoss) {
   ASSERT_TRUE(SaveUnits(0, 3));
   cluster_.StopProcess(kMaster);

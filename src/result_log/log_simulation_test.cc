@@ -88,7 +88,7 @@ class Simulation {
         std::cout << " down";
       }
     }
-    std::cout << std::endl;
+    std::cout << '\n' << std::flush;
   }
 
   size_t DrawNode() {
