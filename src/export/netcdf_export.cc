@@ -167,7 +167,8 @@ class NetcdfExporter {
     for (const uint64_t length : variable.shape) shape.push_back(std::max<uint64_t>(length, 1));
     const size_t element_count =
         std::accumulate(shape.begin() + 2, shape.end(), size_t{1}, std::multiplies());
-    if (const RangeSet saved = contents_.units.Intersect(results_.state().saved_units); !saved.empty()) {
+    if (const RangeSet saved = contents_.units.Intersect(results_.state().saved_units);
+        !saved.empty() && variable.type != NC_CHAR) {
       const StoredResult result = results_.reader().ReadResult(saved.front());
       const ResultLayout& layout = results_.GetLayout(result.type_id);
       VariableParts parts;
@@ -185,12 +186,11 @@ class NetcdfExporter {
     std::vector<int> result_dimensions;
     for (NetcdfVariable& variable : descriptions) {
       const std::string name = names_.AllocateName(MakeCfName(variable.name), variable.collision_prefix);
-      if (variable.result_variable_index && result_dimensions.empty()) {
+      const bool shares_dimensions = variable.result_variable_index && variable.type != NC_CHAR;
+      if (shares_dimensions && result_dimensions.empty())
         result_dimensions = DefineDimensions(variable, name);
-      }
       const int id = file_.DefineVariable(
-          name, variable.type,
-          variable.result_variable_index ? result_dimensions : std::vector{realization_dimension_},
+          name, variable.type, shares_dimensions ? result_dimensions : DefineDimensions(variable, name),
           ChooseChunkShape(variable));
       for (const auto& [key, text] : variable.attributes)
         file_.SetAttribute(id, key, EscapeUnprintable(text));
@@ -225,7 +225,8 @@ class NetcdfExporter {
       variable.has_fill_values |= variable.ragged_length.value_or(slab.ragged_length) != slab.ragged_length;
       variable.ragged_length = std::max(variable.ragged_length.value_or(0), slab.ragged_length);
     }
-    if (slab.numbers.empty() && slab.strings.empty()) return;
+    // An unwritten string is empty.
+    if (slab.numbers.empty() && std::ranges::all_of(slab.strings, &std::string::empty)) return;
     shape.insert(shape.end(), variable.description.shape.begin(), variable.description.shape.end());
     std::vector<size_t> start(shape.size());
     start[0] = first_row;
@@ -239,8 +240,8 @@ class NetcdfExporter {
   // where it is needed and changes no real value.
   void DeclareMissingValue(const DefinedVariable& variable) {
     const NetcdfVariable& description = variable.description;
-    if (description.type == NC_STRING || IsFloat(description.type) || !description.result_variable_index)
-      return;
+    const bool is_text = description.type == NC_STRING || description.type == NC_CHAR;
+    if (is_text || IsFloat(description.type) || !description.result_variable_index) return;
     const bool is_opaque =
         results_.job_layout().variables()[*description.result_variable_index].c_type == CType::kByte;
     const bool may_end_before_time_axis = IsTimeSeries(description) && description.is_ragged;

@@ -187,6 +187,25 @@ NetcdfVariable DescribeScalarVariable(std::string name, nc_type type, std::strin
   return variable;
 }
 
+// Turns a variable with one short string per unit into a char array, which readers join into strings again.
+// HDF5 takes about 5 microseconds for each variable-length string (journal/netcdf-export.md).
+void StoreAsCharacters(NetcdfVariable& variable) {
+  variable.type = NC_CHAR;
+  variable.is_ragged = true;
+  variable.attributes.emplace_back("_Encoding", "utf-8");
+  variable.build_slab = [build_strings = std::move(variable.build_slab)](
+                            const UnitBlock& block, const std::vector<VariableParts>& parts) {
+    const std::vector<std::string> strings = build_strings(block, parts).strings;
+    Slab slab{.ragged_length = 1};
+    for (const std::string& text : strings)
+      slab.ragged_length = std::max<uint64_t>(slab.ragged_length, text.size());
+    slab.numbers.resize(slab.ragged_length * strings.size());
+    for (size_t row = 0; row < strings.size(); ++row)
+      std::ranges::copy(strings[row], &slab.numbers[row * slab.ragged_length]);
+    return slab;
+  };
+}
+
 // Identifiers with leading zeros, such as the gauge number 07152000, and integers that a double would round
 // stay text.
 std::vector<nc_type> InferColumnTypes(const MemberTable& members) {
@@ -241,6 +260,8 @@ std::vector<NetcdfVariable> DescribeOutcomeVariables(bool has_failures) {
   variables[0].attributes.insert(variables[0].attributes.end(),
                                  {{"standard_name", "realization"}, {"units", "1"}});
   variables[1].attributes.emplace_back("flag_meanings", "saved failed");
+  StoreAsCharacters(variables[2]);
+  StoreAsCharacters(variables[3]);
   if (has_failures) {
     variables.push_back(
         DescribeScalarVariable("error", NC_STRING, "failure message",
@@ -269,6 +290,7 @@ std::vector<NetcdfVariable> DescribeParameterVariables(const RunResults& results
       variables.push_back(describe_column([](std::string_view cell) { return *ParseNumber<double>(cell); }));
     } else {
       variables.push_back(describe_column([](std::string_view cell) { return std::string(cell); }));
+      StoreAsCharacters(variables.back());
     }
     variables.back().collision_prefix = "parameter_";
     variables.back().attributes.emplace_back("comment", "column of the parameter table");
@@ -291,6 +313,8 @@ std::vector<NetcdfVariable> DescribeResultVariables(const RunResults& results, s
   std::vector<NetcdfVariable> variables = {variable};
   if (source.is_text || is_wide_float) {
     variables[0].build_slab = MakeStringBuilder(source, variable_index);
+    const bool has_bounded_size = source.is_nul_padded || is_wide_float;
+    if (has_bounded_size && !source.is_ragged && source.shape.empty()) StoreAsCharacters(variables[0]);
   } else {
     const ScalarFormat stored_format = ChooseStoredFormat(results, variable_index);
     variables[0].type = GetNetcdfType(stored_format);

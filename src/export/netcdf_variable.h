@@ -29,7 +29,7 @@ struct NetcdfVariable {
   std::vector<std::pair<const char*, std::string>> attributes;
   // For the values of a result variable: its index. Variables with equal indices share their dimensions.
   std::optional<size_t> result_variable_index;
-  bool is_ragged = false;
+  bool is_ragged = false;  // For NC_CHAR, that dimension is the length of the strings.
   std::vector<uint64_t> shape;
   SlabBuilder build_slab;
 };

@@ -70,7 +70,7 @@ std::optional<std::string> FindExecutable(const std::string& name, const fs::pat
   for (const std::string_view directory :
        SplitText(name.find('/') != std::string::npos ? "" : search_path, ':')) {
     const fs::path path = working_directory / directory / name;
-    if (access(path.c_str(), X_OK) == 0 && fs::is_regular_file(path)) return path;
+    if (access(path.c_str(), X_OK) == 0 && fs::is_regular_file(path)) return path.string();
   }
   return std::nullopt;
 }
@@ -213,8 +213,7 @@ ExecutionOutcome MemberRunner::RunAttempt(uint64_t unit_id, std::string_view pac
 
 std::string MemberRunner::CollectOutputs(const ScratchDirectory& scratch, Bytes& output) const {
   const size_t initial_size = output.size();
-  const std::string size_problem =
-      fmt::format("the outputs exceed the limit of {}", FormatSize(kMaxResultSize));
+  std::string size_problem = fmt::format("the outputs exceed the limit of {}", FormatSize(kMaxResultSize));
   if (!definition_.discards_standard_output) {
     PackVariableArray(outcome_.standard_output.size(), AsBytes(outcome_.standard_output), output);
   }

@@ -15,6 +15,7 @@ bool IsLineEnd(char byte) { return byte == '\n' || byte == '\r'; }
 
 std::vector<std::string> ExtractColumnNames(const RecordReader& reader) {
   std::vector<std::string> names;
+  names.reserve(reader.filled_count());
   for (size_t index = 0; index < reader.filled_count(); ++index) {
     names.emplace_back(TrimWhitespace(reader.cells()[index]));
   }

@@ -72,7 +72,8 @@ class InputFileReader {
   InputFile ReadInputFile(const fs::path& source, const fs::path& target, const char* option) {
     std::error_code error;
     const uint64_t size = fs::file_size(source, error);
-    if (!error && (total_size_ += size) > kMaxInputSize) {
+    if (!error) total_size_ += size;
+    if (total_size_ > kMaxInputSize) {
       RefuseRequest(
           fmt::format("{} {}: templates and shared inputs exceed {} MiB; copy large files to each site "
                       "and give the command their absolute path",
