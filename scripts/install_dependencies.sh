@@ -81,6 +81,14 @@ install_packages() {
   local apt_get=("${privilege_prefix[@]}" env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300)
   "${apt_get[@]}" update
   "${apt_get[@]}" install -y --no-install-recommends "${missing_packages[@]}"
+
+  # Debian enables a daemon when it is installed. The tests start their own, on loopback.
+  local -A services=([munge]=munge [openssh-server]=ssh [slurmctld]=slurmctld [slurmd]=slurmd)
+  for package in "${missing_packages[@]}"; do
+    if [[ -v services[$package] && -d /run/systemd/system ]]; then
+      "${privilege_prefix[@]}" systemctl disable --now "${services[$package]}"
+    fi
+  done
 }
 
 # Debian 12 does not package ruff. scripts/lint.sh adds tool_prefix to PATH.

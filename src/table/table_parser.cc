@@ -103,15 +103,18 @@ class TableParser {
     table_.RefuseCell(row, column, QuoteCell(table_.members.GetCell(row, column)) + " " + problem);
   }
 
+  bool IsNumber(std::string_view text) {
+    return NormalizeNumber(text, '.', buffer_) || NormalizeNumber(text, ',', buffer_);
+  }
+
   void ReadHeader() {
     std::vector<std::string> names = layout_.column_names;
     if (names.size() > kMaxColumnCount) {
       Refuse(layout_.header_line,
              fmt::format("{} columns exceed the limit of {}", names.size(), kMaxColumnCount));
     }
-    const bool is_numeric = std::ranges::all_of(names, [&](const std::string& name) {
-      return name.empty() || NormalizeNumber(name, '.', buffer_) || NormalizeNumber(name, ',', buffer_);
-    });
+    const bool is_numeric =
+        std::ranges::all_of(names, [&](const std::string& name) { return name.empty() || IsNumber(name); });
     if (is_numeric && !format_.header_line) {
       Refuse(layout_.header_line,
              "expected a header with the column names, found only numbers; add a header, "
@@ -167,9 +170,19 @@ class TableParser {
     if (table_.line_numbers.empty()) Refuse(layout_.header_line, "the table has no rows below its header");
   }
 
-  // Without a known column name, a wide record above the detected header may be the real header.
-  void CheckTitle(const RecordReader& reader) const {
-    if (layout_.has_expected_name || format_.header_line) return;
+  // A record above the detected header may be a row, as in a sorted file. Without a known column name, it may
+  // also be the real header.
+  void CheckTitle(const RecordReader& reader) {
+    if (format_.header_line) return;
+    const size_t number_count =
+        std::ranges::count_if(reader.cells(), [&](std::string_view cell) { return IsNumber(cell); });
+    if (reader.filled_count() == profiles_.size() && 2 * number_count > profiles_.size()) {
+      Refuse(reader.line_number(),
+             fmt::format(
+                 "this row is above the header on line {0}; move it, or ignore it with --header-line {0}",
+                 layout_.header_line));
+    }
+    if (layout_.has_expected_name) return;
     if (reader.filled_count() == 1 && profiles_.size() > 1) return;
     Refuse(reader.line_number(),
            fmt::format("the header may be this line or line {}; select one with --header-line",

@@ -101,6 +101,7 @@ TEST(TableParserTest, AmbiguousAndMalformedTablesNameTheCell) {
 
 TEST(TableParserTest, NeverSkipsRowsSilently) {
   EXPECT_THAT(ParseToText("x,y\nr1,1,2\nr2,3,4\nr3,5,6\n", {}), HasSubstr("--header-line"));
+  EXPECT_THAT(ParseToText("1,2\nx,y\n3,4\n", {"x"}), HasSubstr("t.csv:1: this row is above the header"));
   EXPECT_EQ(ParseToText("x\n1\n2\n", {}), "x|\n1|\n2|");
 }
 
