@@ -7,16 +7,17 @@
 #include "peer_log.h"
 #include "peer_task.h"
 
-enum { TAG_CONNECT, TAG_TASK, TAG_REPLY, TAG_STOP, POLL_INTERVAL_US = 1000 };
+enum { TAG_CONNECT, TAG_TASK, TAG_REPLY, TAG_STOP };
 
 /* A blocking call spins. Workers whose units sleep poll instead, so that ranks can outnumber the cores. */
 static int wait_for_request(MPI_Request* request) {
+  const double unit_seconds = get_workload()->mean_seconds;
   for (int attempt = 0;; ++attempt) {
     int is_complete;
     MPI_Status status;
     MPI_Test(request, &is_complete, &status);
     if (is_complete) return status.MPI_TAG;
-    if (attempt > 2 && get_workload()->mean_seconds > 0) usleep(POLL_INTERVAL_US);
+    if (attempt > 2 && unit_seconds > 0) usleep(unit_seconds < 0.05 ? 1000 : 10000);
   }
 }
 

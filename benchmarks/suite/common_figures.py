@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterator, Sequence
 
 from .execution_trace import compute_reissue_delays
-from .job import Job, Options
+from .job import Options
 from .peer_runner import PeerSettings, run_peer
 from .record import Figure, RunRecord
 
@@ -51,23 +51,28 @@ def report_reissue_delay(
 
 
 def compare_with_peers(
-    job: Job,
+    record: RunRecord,
     options: Options,
     candidates: Sequence[PeerSettings],
-    record: RunRecord,
-    get_rate: Callable[[RunRecord], float] = lambda record: record.rate,
+    is_remote_only: bool = False,
     goal: float | None = None,
 ) -> Iterator[Figure]:
     """`candidates` lists each peer's best known settings first; the others run only when tuning."""
+    job = record.job
+    counted_sites = [site.name for site in job.sites[1:]] if is_remote_only else None
     rates = []
     for peer in options.peers:
         peer_candidates = [settings for settings in candidates if settings.peer == peer]
         for settings in peer_candidates if options.should_tune_peers else peer_candidates[:1]:
             peer_record = run_peer(job, settings, options)
             is_complete = peer_record.progress[-1].saved_count == job.workload.units
-            rates.append(get_rate(peer_record))
+            rates.append(peer_record.remote_rate if is_remote_only else peer_record.rate)
             yield Figure(
                 settings.format_label() + ("" if is_complete else ", unfinished"), rates[-1], "results/s"
             )
+            yield Figure(
+                f"  steady rate of {peer}", peer_record.compute_steady_rate(counted_sites), "results/s"
+            )
     if rates:
-        yield Figure(RATIO_TO_PEER, get_rate(record) / max(rates), "x", minimum=goal)
+        rate = record.remote_rate if is_remote_only else record.rate
+        yield Figure(RATIO_TO_PEER, rate / max(rates), "x", minimum=goal)

@@ -63,6 +63,10 @@ class RunRecord:
         return self.progress[-1].saved_count - self.progress[-1].site_counts[master_site]
 
     @property
+    def remote_rate(self) -> float:
+        return self.remote_count / self.makespan
+
+    @property
     def inbound_bytes(self) -> int:
         """The IP bytes that reached the master's site."""
         master_site = self.job.sites[0].name
@@ -83,10 +87,10 @@ class RunRecord:
         return count / (last.time - first.time)
 
     def compute_steady_rate(self, sites: list[str] | None = None) -> float:
-        """The rate from 20% to 80% of the makespan."""
-        return self.compute_rate(
-            self.launch_time + 0.2 * self.makespan, self.launch_time + 0.8 * self.makespan, sites
-        )
+        """The rate from 20% to 80% of the time between the first and the last saved result."""
+        start_time = self.progress[0].time
+        duration = self.progress[-1].time - start_time
+        return self.compute_rate(start_time + 0.2 * duration, start_time + 0.8 * duration, sites)
 
     def find_events(self, action: str, role: str | None = None) -> list[dict[str, Any]]:
         return [event for event in self.events if event["action"] == action and event.get("role") == role]

@@ -16,7 +16,7 @@ from .common_figures import (
 from .job import Fault, Job, Links, Options, Site, Workload, set_slowdowns
 from .metacomm_runner import run_metacomm
 from .peer_runner import PeerSettings, run_peer
-from .record import Figure, RunRecord
+from .record import Figure
 from .roofline import GOODPUT_FRACTION, compute_ideal_makespan, describe_workload, measure_disk_rate
 
 PACKET_LINKS = Links(is_packet_level=True)
@@ -57,10 +57,6 @@ def run_compute_bound(options: Options) -> Iterator[Figure]:
     return run_with_lab_faults(Workload("mixed", 96_000, LAB_UNIT_SECONDS, sigma=0.2), options, 97, 1.05)
 
 
-def get_remote_rate(record: RunRecord) -> float:
-    return record.remote_count / record.makespan
-
-
 @dataclass(frozen=True)
 class LinkBoundScenario:
     workload: Workload
@@ -81,14 +77,14 @@ class LinkBoundScenario:
         payload_size = record.inbound_bytes * GOODPUT_FRACTION / record.remote_count
         limit = capacity * GOODPUT_FRACTION / (payload_size if is_compressible else properties.result_size)
         yield from report_rates(record)
-        yield Figure("remote rate", get_remote_rate(record), "results/s")
+        yield Figure("remote rate", record.remote_rate, "results/s")
         yield Figure("steady remote rate", record.compute_steady_rate(["legacy", "arm"]), "results/s")
         yield Figure("result bytes per link byte", properties.result_size / payload_size, "x")
         yield Figure("the same with zstd -3", properties.result_size / properties.zstd_size, "x")
         yield Figure(
             "limit of both links" + (" at that compression" if is_compressible else ""), limit, "results/s"
         )
-        yield Figure(SHARE_OF_LIMIT, 100 * get_remote_rate(record) / limit, "%", minimum=self.share_goal)
+        yield Figure(SHARE_OF_LIMIT, 100 * record.remote_rate / limit, "%", minimum=self.share_goal)
         yield Figure("duplicate results", record.status["duplicate_count"])
         yield from report_resources(record)
         level = 0 if not is_compressible else 9 if self.workload.kind in ("depth", "mixed") else 3
@@ -96,13 +92,13 @@ class LinkBoundScenario:
             PeerSettings("tcp", 1, 2, zstd_level=level),
             PeerSettings("tcp", 1, 1, zstd_level=level),
             PeerSettings("tcp", 1, 3, zstd_level=level),
-            PeerSettings("mpi", 1, 1, zstd_level=level),
             PeerSettings("mpi", 1, 2, zstd_level=level),
+            PeerSettings("mpi", 1, 1, zstd_level=level),
             PeerSettings("dask", 2, 3, zstd_level=level),
             PeerSettings("dask", 2, 2, 4, level),
             PeerSettings("workqueue", 2, 2, 4, level),
         ]
-        yield from compare_with_peers(job, options, candidates, record, get_remote_rate, self.peer_ratio_goal)
+        yield from compare_with_peers(record, options, candidates, True, self.peer_ratio_goal)
 
 
 INCOMPRESSIBLE = LinkBoundScenario(Workload("random", 30_000, 0.25, 0.2, size=20_000), share_goal=97)
@@ -111,7 +107,7 @@ INCOMPRESSIBLE = LinkBoundScenario(Workload("random", 30_000, 0.25, 0.2, size=20
 def run_packet_loss(options: Options) -> Iterator[Figure]:
     """Incompressible results with 1% packet loss, against the loss-free rate."""
     options = replace(options, should_emulate_links=False)
-    loss_free_rate = get_remote_rate(run_metacomm(INCOMPRESSIBLE.make_job(options), options))
+    loss_free_rate = run_metacomm(INCOMPRESSIBLE.make_job(options), options).remote_rate
     yield Figure("remote rate without loss", loss_free_rate, "results/s")
     for name, algorithm, goal in (
         (SHARE_OF_LIMIT, "cubic", 90),
@@ -120,9 +116,7 @@ def run_packet_loss(options: Options) -> Iterator[Figure]:
         job = INCOMPRESSIBLE.make_job(
             options, replace(PACKET_LINKS, loss_percent=1, congestion_control=algorithm)
         )
-        yield Figure(
-            name, 100 * get_remote_rate(run_metacomm(job, options)) / loss_free_rate, "%", minimum=goal
-        )
+        yield Figure(name, 100 * run_metacomm(job, options).remote_rate / loss_free_rate, "%", minimum=goal)
 
 
 def run_against_compute_limit(
@@ -134,7 +128,7 @@ def run_against_compute_limit(
     yield from report_share(record, compute_ideal_makespan(job, describe_workload(job, options)), goal)
     yield Figure("duplicate results", record.status["duplicate_count"])
     yield from report_resources(record)
-    yield from compare_with_peers(job, options, candidates, record)
+    yield from compare_with_peers(record, options, candidates)
 
 
 def run_tiny_units(options: Options) -> Iterator[Figure]:
@@ -166,7 +160,7 @@ def run_dispatch(options: Options) -> Iterator[Figure]:
         yield Figure("tcp without batching (prefetch 4)", unbatched_rate, "results/s")
         yield Figure("ratio to tcp without batching", record.rate / unbatched_rate, "x", minimum=10)
     candidates = [PeerSettings(peer, 4, 4, 1024) for peer in ("tcp", "mpi")]
-    yield from compare_with_peers(job, options, candidates, record)
+    yield from compare_with_peers(record, options, candidates)
 
 
 def make_ingest_scenario(result_size: int, worker_count: int) -> Scenario:
