@@ -26,7 +26,8 @@ const std::map<std::string, CompressionLevel> kLevels{{"none", CompressionLevel:
                                                       {"zstd", CompressionLevel::kZstd},
                                                       {"delta", CompressionLevel::kDelta},
                                                       {"fast", CompressionLevel::kFastPrediction},
-                                                      {"prediction", CompressionLevel::kPrediction}};
+                                                      {"prediction", CompressionLevel::kPrediction},
+                                                      {"slow", CompressionLevel::kSlowPrediction}};
 
 double GetThreadSeconds() {
   timespec time{};

@@ -6,8 +6,9 @@ namespace metacomm {
 namespace {
 
 template <typename Value>
-void MeasureUnpacker(const char* name, const MemoryTypePtr& type, const std::vector<Value>& values) {
-  const Packer packer(type, ParseAbi("ppc32"));
+void MeasureUnpacker(const char* name, const MemoryTypePtr& type, const std::vector<Value>& values,
+                     const char* abi_name = "ppc32") {
+  const Packer packer(type, ParseAbi(abi_name));
   Bytes packed;
   packer.Pack(values.data(), values.size(), packed);
   const Unpacker unpacker(packer.type(), type, GetNativeAbi());
@@ -31,6 +32,7 @@ void MeasureAll() {
   MeasureUnpacker("long", make_scalar(CType::kLong), conversion::MakeLongs());
   MeasureUnpacker("record", record, conversion::MakeRecords());
   MeasureUnpacker("single_record", record, std::vector{conversion::MakeRecords()[1]});
+  MeasureUnpacker("native_record", record, std::vector{conversion::MakeRecords()[1]}, "native");
 }
 
 }  // namespace

@@ -29,7 +29,8 @@ Rows& GetRows() {
 // Early iterations find the outliers with few columns and rows, which is cheap.
 std::vector<FitIteration> GetIterations(PlanningEffort effort) {
   if (effort == PlanningEffort::kLow) return {{7, 192}, {11, 256}};
-  return {{15, 192}, {31, 256}, {63, 384}, {63, 640}};
+  if (effort == PlanningEffort::kMedium) return {{15, 192}, {31, 256}, {63, 384}, {63, 640}};
+  return {{15, 256}, {31, 384}, {63, 512}, {kMaxNeighborCount, 768}, {kMaxNeighborCount, 1536}};
 }
 
 // Writes the lag filter's output for `numbers` at each run, minus `subtrahend`.
@@ -217,11 +218,14 @@ ArrayPlan ArrayPlanner<Number>::PlanNeighbors(const MemberList<Number>& history,
   const double* const numbers = workspace.numbers.data();
   ComputeSignature({numbers, workspace.count}, filter.max_lag() > kLagCount);
   std::vector<FitIteration> iterations = GetIterations(effort);
-  // The fit's cost per value grows with the square of the member count when an array is short.
-  const size_t candidate_count = std::min({iterations.back().column_count, workspace.count / 32 + 3,
+  // A short array gets fewer candidates and a shorter search, which bounds the time per value.
+  const size_t candidate_count = std::min({iterations.back().column_count,
+                                           workspace.count / (effort == PlanningEffort::kHigh ? 16 : 32) + 3,
                                            static_cast<size_t>(2 * mean_neighbor_count_ + 8) | 3});
-  const std::vector<size_t> indices =
-      FindNearestMembers(std::span(signatures_).last(history.size()), signature_, candidate_count);
+  const size_t searched_count = std::min(history.size(), 4 * workspace.count);
+  std::vector<size_t> indices =
+      FindNearestMembers(std::span(signatures_).last(searched_count), signature_, candidate_count);
+  for (size_t& index : indices) index += history.size() - searched_count;
   PaddedMembers<Number> padded_members(history, workspace.padded_count);
   std::vector<const Member<Number>*> members;
   members.reserve(indices.size());
@@ -265,7 +269,7 @@ ArrayPlan ArrayPlanner<Number>::PlanNeighbors(const MemberList<Number>& history,
   for (size_t column = 1; column < weights.size(); ++column) {
     if (weights[column].mantissa != 0) plan.neighbors.push_back({indices[column], weights[column]});
   }
-  if (members.size() == candidate_count && effort == PlanningEffort::kHigh) {
+  if (members.size() == candidate_count && effort != PlanningEffort::kLow) {
     mean_neighbor_count_ += (static_cast<float>(plan.neighbors.size()) - mean_neighbor_count_) / 16;
   }
   return plan;

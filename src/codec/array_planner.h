@@ -6,7 +6,7 @@
 
 namespace metacomm {
 
-enum class PlanningEffort : uint8_t { kLow, kHigh };
+enum class PlanningEffort : uint8_t { kLow, kMedium, kHigh };
 
 // A few samples of an array; similar arrays have near signatures.
 constexpr size_t kSignatureSize = 128;

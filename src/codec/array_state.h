@@ -14,7 +14,7 @@ namespace metacomm {
 // Excesses are stored in these fractions of a bit.
 constexpr float kExcessUnit = 0.125F;
 
-constexpr size_t kMaxNeighborCount = 95;
+constexpr size_t kMaxNeighborCount = 127;
 
 // An earlier array. `Number` is float or double. Both vectors are padded with zeros to a multiple of
 // kRunLength.

@@ -77,7 +77,7 @@ class PredictionCodec {
   size_t state_size_ = 0;
   std::map<uint64_t, std::vector<ColumnModels>> models_;  // By type id.
   std::deque<ArrayModel*> member_owners_;                 // One entry per member, oldest first.
-  ZstdStream zstd_{7};
+  ZstdStream zstd_{9};
 };
 
 }  // namespace metacomm

@@ -98,8 +98,9 @@ class StreamState {
     } else if (method == Method::kDelta) {
       EncodeDeltas(GetTypeState(batch->type_id).layout, *batch, zstd_, writer);
     } else {
-      const auto effort =
-          level == CompressionLevel::kPrediction ? PlanningEffort::kHigh : PlanningEffort::kLow;
+      const auto effort = level == CompressionLevel::kFastPrediction ? PlanningEffort::kLow
+                          : level == CompressionLevel::kPrediction   ? PlanningEffort::kMedium
+                                                                     : PlanningEffort::kHigh;
       predictor_.Encode(GetTypeState(batch->type_id).layout, *batch, effort, writer);
     }
     backoffs_[static_cast<size_t>(method)].RecordOutcome(batch->payload, writer.bytes().size() - header_size);
@@ -184,8 +185,8 @@ class StreamState {
 };
 
 size_t ChooseHistorySize(size_t stream_count) {
-  constexpr size_t kTotalSize = size_t{336} << 20;
-  constexpr size_t kOtherStateSize = size_t{8} << 20;
+  constexpr size_t kTotalSize = size_t{364} << 20;
+  constexpr size_t kOtherStateSize = size_t{12} << 20;
   const size_t share = kTotalSize / std::max<size_t>(stream_count, 1);
   return std::clamp(share, kOtherStateSize, kMaxHistorySize + kOtherStateSize) - kOtherStateSize;
 }

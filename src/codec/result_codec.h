@@ -16,13 +16,14 @@ enum class CompressionLevel : uint8_t {
   kDelta,           // Byte planes of each field, differenced, then zstd.
   kFastPrediction,  // Arrays are predicted from a few similar earlier results.
   kPrediction,      // The same with many.
+  kSlowPrediction,  // With twice as many: up to 6% fewer bytes for up to three times the CPU.
 };
 
-// The memory for earlier results and model state, at each end of one stream. Other state adds up to 8 MiB.
+// The memory for earlier results and model state, at each end of one stream. Other state adds up to 12 MiB.
 constexpr size_t kDefaultHistorySize = size_t{16} << 20;
 constexpr size_t kMaxHistorySize = size_t{128} << 20;
 
-// The history size that keeps the decoders of `stream_count` streams within 336 MiB in all.
+// The history size that keeps the decoders of `stream_count` streams within 364 MiB in all.
 size_t ChooseHistorySize(size_t stream_count);
 
 class StreamState;

@@ -7,7 +7,7 @@
 namespace metacomm {
 namespace {
 
-constexpr size_t kLevelCount = static_cast<size_t>(CompressionLevel::kPrediction) + 1;
+constexpr size_t kLevelCount = static_cast<size_t>(CompressionLevel::kSlowPrediction) + 1;
 
 const TypePtr& GetMixedType() {
   static const TypePtr type = MakeMixedType(ParseAbi("ppc32"));

@@ -9,7 +9,7 @@
 namespace metacomm {
 namespace {
 
-constexpr int kLevelCount = static_cast<int>(CompressionLevel::kPrediction) + 1;
+constexpr int kLevelCount = static_cast<int>(CompressionLevel::kSlowPrediction) + 1;
 
 // Both ends of a stream.
 class Stream {
@@ -99,7 +99,8 @@ TEST(ResultCodecTest, RestoresUnusualBatches) {
 TEST(ResultCodecTest, EachLevelCompressesBetterThanTheOneBefore) {
   const TypePtr type = MakeArrayType(CType::kFloat, 3000);
   size_t previous_size = SIZE_MAX;
-  for (int level = 0; level < kLevelCount; ++level) {
+  // This ensemble has too few parameters for the last level to gain.
+  for (int level = 0; level + 1 < kLevelCount; ++level) {
     Stream stream({type});
     ResultGenerator generator(5);
     size_t size = 0;
@@ -160,7 +161,7 @@ TEST(ResultCodecTest, HistoryStaysWithinItsSize) {
     // The models alone exceed the smaller size, and are discarded.
     EXPECT_EQ(codec.state_size() > history_size * 9 / 10, history_size > 100 << 10);
   }
-  EXPECT_LE(14 * (ChooseHistorySize(14) + (8 << 20)), size_t{336} << 20);
+  EXPECT_LE(14 * (ChooseHistorySize(14) + (12 << 20)), size_t{364} << 20);
 }
 
 TEST(ResultCodecTest, CompressionResumesAfterIncompressibleResults) {

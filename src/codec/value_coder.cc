@@ -208,7 +208,7 @@ METACOMM_VECTORIZED void ValueCoder::CodeValues(Coder& shared_coder, const Value
     const float log_error = std::max(ApproximateLog2(number - estimate), log_step - 1.5F);
     const float excess = excesses[index] = LimitExcess(log_error - level);
     if (--observation_countdown == 0) [[unlikely]] {
-      observation_countdown = count / 256 + 1;
+      observation_countdown = std::max<size_t>(count / 256, 4) | 1;
       ScaleModel::Features observation = features;
       observation.back() = excess;
       scale_model_.Observe(observation);

@@ -22,18 +22,17 @@ VariableArray LoadDescriptor(const uint8_t* descriptor) {
   return array;
 }
 
-[[noreturn]] void ThrowRefusal(const ScalarStep& step, StridedAddress source, StridedAddress packed) {
+}  // namespace
+
+void ScalarStep::ThrowRefusal(StridedAddress source, StridedAddress packed) const {
   for (size_t index = 0;; ++index) {
-    const auto format = step.converter.FindRefusingFormat(source.GetPointer(index));
+    const auto format = converter.FindRefusingFormat(source.GetPointer(index));
     if (!format) continue;
     std::string value;
-    AppendScalarText(step.converter.source_format(), source.GetPointer(index), value);
-    throw Refusal{packed.GetPointer(index), value, step.converter.source_format(), *format,
-                  step.memory_c_type};
+    AppendScalarText(converter.source_format(), source.GetPointer(index), value);
+    throw Refusal{packed.GetPointer(index), value, converter.source_format(), *format, memory_c_type};
   }
 }
-
-}  // namespace
 
 ScalarStep ScalarStep::Make(const Type& packed_scalar, const MemoryType& memory_scalar,
                             const Abi* declared_abi) {
@@ -46,14 +45,6 @@ ScalarStep ScalarStep::Make(const Type& packed_scalar, const MemoryType& memory_
                             memory_scalar.data_size() / scalar.component_count());
   // The C type appears only in refusals; without it, more neighbouring steps can merge.
   return {converter, converter.can_refuse() ? scalar.c_type() : CType::kByte};
-}
-
-void ScalarStep::Run(Pass pass, StridedAddress packed, StridedAddress memory, size_t count) const {
-  const StridedAddress source = pass == Pass::kPack ? memory : packed;
-  if (pass != Pass::kUnpack && converter.can_refuse() && !converter.CanConvert(source, count)) {
-    ThrowRefusal(*this, source, packed);
-  }
-  if (pass != Pass::kCheck) converter.Convert(source, pass == Pass::kPack ? packed : memory, count);
 }
 
 bool ConversionPlan::Step::is_contiguous(ptrdiff_t next_offset) const {
@@ -202,21 +193,28 @@ uint64_t ConversionPlan::MeasureValues(StridedAddress memory, size_t count) cons
   return size;
 }
 
-void ConversionPlan::RunStep(const Step& step, Pass pass, StridedAddress packed, StridedAddress memory,
-                             size_t count) {
+inline void ConversionPlan::RunStep(const Step& step, Pass pass, StridedAddress packed, StridedAddress memory,
+                                    size_t count) {
   if (step.body) return step.body->RunFixed(pass, packed, memory, count);
   step.scalars.Run(pass, packed, memory, count);
 }
 
 void ConversionPlan::RunFixed(Pass pass, StridedAddress packed, StridedAddress memory, size_t count) const {
   if (count == 0 || steps_.empty() || (pass == Pass::kCheck && !can_refuse_)) return;
+  if (count == 1) {
+    for (const Step& step : steps_) {
+      RunStep(step, pass, {packed.address, static_cast<ptrdiff_t>(step.packed_stride)},
+              {memory.address + step.memory_offset, step.memory_stride}, step.count);
+      packed.address += step.count * step.packed_stride;
+    }
+    return;
+  }
   if (const Step& step = steps_[0]; steps_.size() == 1 && step.is_contiguous(memory.stride) &&
                                     static_cast<size_t>(packed.stride) == packed_size_) {
     return RunStep(step, pass, {packed.address, static_cast<ptrdiff_t>(step.packed_stride)},
                    {memory.address + step.memory_offset, step.memory_stride}, count * step.count);
   }
-  const size_t block_length =
-      count == 1 ? 1 : kBlockSize / std::max<size_t>(packed.stride, std::abs(memory.stride)) + 1;
+  const size_t block_length = kBlockSize / std::max<size_t>(packed.stride, std::abs(memory.stride)) + 1;
   for (size_t first = 0; first < count; first += block_length) {
     const size_t length = std::min(block_length, count - first);
     StridedAddress step_packed = Displace(packed, first * packed.stride);

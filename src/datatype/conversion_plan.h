@@ -27,7 +27,13 @@ struct ScalarStep {
 
   // `declared_abi` is null for packing.
   static ScalarStep Make(const Type& packed_scalar, const MemoryType& memory_scalar, const Abi* declared_abi);
-  void Run(Pass pass, StridedAddress packed, StridedAddress memory, size_t count) const;
+  void Run(Pass pass, StridedAddress packed, StridedAddress memory, size_t count) const {
+    const StridedAddress source = pass == Pass::kPack ? memory : packed;
+    if (pass != Pass::kUnpack && converter.can_refuse() && !converter.CanConvert(source, count))
+      ThrowRefusal(source, packed);
+    if (pass != Pass::kCheck) converter.Convert(source, pass == Pass::kPack ? packed : memory, count);
+  }
+  [[noreturn]] void ThrowRefusal(StridedAddress source, StridedAddress packed) const;
   bool operator==(const ScalarStep&) const = default;
 };
 

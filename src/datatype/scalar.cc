@@ -30,6 +30,10 @@ bool CanHold(ScalarFormat format, IntegerValue value) {
 
 bool ConvertScalar(ScalarFormat source_format, const uint8_t* source, ScalarFormat destination_format,
                    uint8_t* destination) {
+  if (source_format == destination_format) {
+    std::copy_n(source, source_format.size, destination);
+    return true;
+  }
   if (HaveSameBits(source_format, destination_format)) {
     const size_t word_size = source_format.encoding == Encoding::kDoubleDouble ? 8 : source_format.size;
     for (size_t offset = 0; offset < source_format.size; offset += word_size) {
