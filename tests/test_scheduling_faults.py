@@ -32,7 +32,9 @@ def finish_job(job, unit_count):
 
 
 def wait_for_all_sites(job):
-    job.wait_for_status(lambda status: status["sites"] and all(site.get("saved_count") for site in status["sites"]))
+    job.wait_for_status(
+        lambda status: status["sites"] and all(site.get("saved_count") for site in status["sites"])
+    )
 
 
 def test_run_without_faults_executes_each_unit_once(workspace, probe):
@@ -69,7 +71,10 @@ def test_worker_and_gateway_die_together_during_a_cut(workspace, probe, gateway_
     first = wait_until(lambda: read_starts(workspace, unit=0))[0]
     job.wait_for_saved_count(10)
     workspace.run_metacomm("testbed", "cut", job.output_directory, "away")
-    with job.pause_process("gateway", gateway_index, site="away"), job.pause_process("worker", rank=first.rank):
+    with (
+        job.pause_process("gateway", gateway_index, site="away"),
+        job.pause_process("worker", rank=first.rank),
+    ):
         wait_until(lambda: len(read_starts(workspace, unit=0)) == 2)
         marker.unlink()
         workspace.run_metacomm("testbed", "heal", job.output_directory, "away")
@@ -91,7 +96,9 @@ def test_workers_continue_through_gateway_and_master_restarts(workspace, probe):
     configuration = workspace.write_three_site_configuration(4, LINK)
     job = workspace.start_job(probe, 3000, 40, 1000, configuration=configuration)
     wait_for_all_sites(job)
-    victims = [("gateway", index, site) for site in ("legacy", "x86") for index in (0, 1)] + [("master", 0, "x86")] * 2
+    victims = [("gateway", index, site) for site in ("legacy", "x86") for index in (0, 1)] + [
+        ("master", 0, "x86")
+    ] * 2
     for position, (role, index, site) in enumerate(victims):
         job.wait_for_saved_count(400 * (position + 1))
         job.kill_process(role, index, site=site)
@@ -157,7 +164,9 @@ def test_draining_worker_finishes_its_unit_and_is_not_a_death(workspace, probe):
     configuration = workspace.write_configuration([{"name": "home", "workers": 2}])
     marker = workspace.write_file("hold-0", "")
     job = workspace.start_job(probe, 200, 10, 1, configuration=configuration)
-    job.signal_process("worker", signal.SIGTERM, rank=wait_until(lambda: read_starts(workspace, unit=0))[0].rank)
+    job.signal_process(
+        "worker", signal.SIGTERM, rank=wait_until(lambda: read_starts(workspace, unit=0))[0].rank
+    )
     time.sleep(0.3)
     marker.unlink()
     assert finish_job(job, 200)["worker_death_count"] == 0

@@ -237,7 +237,7 @@ class MasterProcess : private MasterEnvironment {
   void ExchangeFiles() {
     if (std::exchange(is_exchanging_files_, true)) return;
     file_thread_.Submit([this, contents = FormatStatus(control_.is_paused ? "paused" : "running", "")] {
-      status_.Write(contents);
+      status_.Write(contents, false);
       std::optional<OperatorControl> control;
       try {
         control = ReadOperatorControl(context_.output_directory);
@@ -254,7 +254,7 @@ class MasterProcess : private MasterEnvironment {
   void WriteFinalStatus(const std::string& run_state, const std::string& message) {
     std::promise<void> written;
     file_thread_.Submit([&, contents = FormatStatus(run_state, message)] {
-      status_.Write(contents);
+      status_.Write(contents, true);
       written.set_value();
     });
     written.get_future().wait();

@@ -13,9 +13,14 @@ using Json = nlohmann::json;
 
 constexpr int kFormatVersion = 1;
 constexpr Duration kMinRateWindow = 5s;
+constexpr Duration kSyncInterval = 5s;
 
 std::string GetStatusPath(const ProcessContext& context) {
   return context.output_directory + "/master_status.json";
+}
+
+std::string GetSyncedStatusPath(const ProcessContext& context) {
+  return context.output_directory + "/master_status.synced.json";
 }
 
 double GetUnixTime() {
@@ -67,7 +72,10 @@ OperatorControl ReadOperatorControl(const std::string& output_directory) {
 
 MasterStatus::MasterStatus(const ProcessContext& context) : context_(context) {
   try {
-    const Json previous = Json::parse(ReadFileIfExists(GetStatusPath(context)).value_or("{}"));
+    // The status file is not synced, so a power loss may leave it empty.
+    const std::string latest = ReadFileIfExists(GetStatusPath(context)).value_or("");
+    const Json previous = Json::parse(
+        Json::accept(latest) ? latest : ReadFileIfExists(GetSyncedStatusPath(context)).value_or("{}"));
     retry_generation = previous.value("retry_generation", uint64_t{0});
     previous_duplicate_count_ = previous.value("duplicate_count", uint64_t{0});
     previous_reissue_count_ = previous.value("master_reissue_count", uint64_t{0});
@@ -76,7 +84,6 @@ MasterStatus::MasterStatus(const ProcessContext& context) : context_(context) {
     if (previous.value("last_saved_at", Json()).is_number())
       last_saved_at_ = previous["last_saved_at"].get<double>();
   } catch (const Json::exception&) {
-    // The file is not synced, so a power loss may leave it empty.
     LogMessage(
         "the previous master's status file is damaged; the counters of deaths and re-issues start again");
   }
@@ -164,8 +171,12 @@ std::string MasterStatus::Format(const std::string& run_state, const std::string
   return status.dump(1, ' ', false, Json::error_handler_t::replace);
 }
 
-void MasterStatus::Write(const std::string& contents) const {
+void MasterStatus::Write(const std::string& contents, bool must_sync) {
   try {
+    if (must_sync || GetMonotonicTime() >= next_sync_time_) {
+      next_sync_time_ = GetMonotonicTime() + kSyncInterval;
+      ReplaceFile(GetSyncedStatusPath(context_), contents);
+    }
     ReplaceFile(GetStatusPath(context_), contents, {.is_durable = false});
   } catch (const Error& error) {
     LogMessage(error.what());

@@ -29,7 +29,8 @@ class MasterStatus {
   std::string Format(const std::string& run_state, const std::string& message, const MasterNode* node,
                      const LogState* state);
   // Logs a failure instead of throwing: the run does not depend on the file.
-  void Write(const std::string& contents) const;
+  // A synced copy is written every few seconds, and with `must_sync`. May run beside the other methods.
+  void Write(const std::string& contents, bool must_sync);
 
   uint64_t retry_generation = 0;  // The latest that has been applied.
   uint64_t conversion_refusal_count = 0;
@@ -47,6 +48,7 @@ class MasterStatus {
   std::map<std::string, std::pair<uint64_t, uint64_t>> dispatcher_counters_;  // Deaths and re-issues.
   std::optional<double> first_saved_at_, last_saved_at_;
   std::deque<Sample> samples_;
+  TimePoint next_sync_time_;
 };
 
 }  // namespace metacomm

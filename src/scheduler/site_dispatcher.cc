@@ -252,7 +252,7 @@ void SiteDispatcher::HandleMasterMessage(const SessionId& session, Message messa
                    }
                  },
                  [&](const Lease& lease) { HandleLease(lease); },
-                 [&](const Recall& recall) { HandleRecall(recall); },
+                 [&](const Recall& recall) { HandleRecall(recall, now); },
                  [&](Guidance& guidance) {
                    Release(guidance.released_units);
                    pool_.SetExcludedHosts(std::move(guidance.excluded_hosts));
@@ -283,11 +283,14 @@ void SiteDispatcher::HandleLease(const Lease& lease) {
   state_.Enqueue(new_units);
 }
 
-void SiteDispatcher::HandleRecall(const Recall& recall) {
-  RangeSet units = state_.TakeLastQueued(recall.count);
+void SiteDispatcher::HandleRecall(const Recall& recall, TimePoint now) {
+  // A site keeps its units while its only workers restart.
+  const bool has_lost_workers = now - worker_presence_time_ >= orphan_grace_;
+  RangeSet units = state_.TakeLastQueued(report_.worker_count > 0 || has_lost_workers ? recall.count : 0);
   // A re-issued unit starts sooner here than after a round trip, unless no worker is left.
   for (RangeSet* queue : {&urgent_units_, &retry_units_}) {
-    if (report_.worker_count == 0) units.Insert(queue->TakeLast(recall.count - units.size()));
+    if (has_lost_workers && report_.worker_count == 0)
+      units.Insert(queue->TakeLast(recall.count - units.size()));
   }
   units.Insert(recall.units.Intersect(state_.queued_units()));
   // The queued copy of a unit that is also running here is dropped, and the lease kept.
@@ -403,6 +406,7 @@ void SiteDispatcher::SendReport(TimePoint now) {
       report.overdue_units.Insert(worker.units.front());
     }
   }
+  if (report.worker_count > 0) worker_presence_time_ = now;
   report.running_count = busy_count;
   report.leased_count = state_.leased_units().size();
   report.queued_count = state_.queued_units().size() + urgent_units_.size() + retry_units_.size();

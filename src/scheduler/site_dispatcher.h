@@ -40,7 +40,7 @@ class SiteDispatcher {
   using Worker = WorkerPool::Worker;
 
   void HandleLease(const Lease& lease);
-  void HandleRecall(const Recall& recall);
+  void HandleRecall(const Recall& recall, TimePoint now);
   void HandleReturn(Worker& worker, const UnitReturn& unit_return, TimePoint now);
   void RecordAttempt(uint64_t unit_id, Worker& worker, bool is_failure, const std::string& message,
                      TimePoint now);
@@ -87,6 +87,7 @@ class SiteDispatcher {
   Guidance guidance_;
   SiteReport report_;
   TimePoint report_time_;
+  TimePoint worker_presence_time_;  // Of the latest report with a worker.
   bool is_report_due_ = false;
 };
 

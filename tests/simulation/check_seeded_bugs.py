@@ -1,0 +1,148 @@
+"""Shows that the simulations detect bugs: seeds each bug into a copy of the sources and expects a failure.
+
+Usage: python3 tests/simulation/check_seeded_bugs.py SCRATCH_DIRECTORY [JOB_COUNT]
+"""
+
+import re
+import shutil
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
+SEEDS_PER_PROCESS = 25
+MAX_SEED_COUNT = 4000
+
+# Name, file under src/, original code and its replacement. White space in the original is not significant.
+BUGS = [
+    (
+        "acknowledge before the commit",
+        "scheduler/master_node.cc",
+        "pending_records_.front().sequence <= sequence",
+        "sequence + 1 > 0",
+    ),
+    ("no sync of the log", "result_log/log_store.cc", "parts); storage.Sync();", "parts);"),
+    (
+        "commit without a replica",
+        "result_log/log_replicator.cc",
+        "replicas_.empty() ? UINT64_MAX : 0",
+        "UINT64_MAX",
+    ),
+    (
+        "no fencing",
+        "result_log/log_replica.cc",
+        "if (message.epoch < promise.epoch ||",
+        "if (!is_request) master_connection_ = connection_id; "
+        "if (message.epoch != promise.epoch && !is_request) store_.SetPromise(message.epoch, 0, 0); "
+        "if (false &&",
+    ),
+    (
+        "no deduplication",
+        "result_log/log_master.cc",
+        "parsed.units.Subtract(state().saved_units)",
+        "parsed.units",
+    ),
+    ("no sync of the spool", "scheduler/gateway_storage.cc", "spool_.Sync();", ""),
+    (
+        "gateway acknowledges for the master",
+        "scheduler/result_relay.cc",
+        "acknowledgement->spooled_batches.Insert(",
+        "acknowledgement->finished_batches.Insert(",
+    ),
+    ("no retransmission to a new receiver", "scheduler/result_outbox.cc", "next_batch_to_send_ = 0;", ""),
+    ("no re-issue of orphaned units", "scheduler/site_dispatcher.cc", "Reissue(confirmed);", ""),
+    (
+        "no re-issue after a death",
+        "scheduler/site_dispatcher.cc",
+        "pool_.Remove(id); Reissue(units);",
+        "pool_.Remove(id);",
+    ),
+    (
+        "a kill counts as a crash",
+        "scheduler/site_dispatcher.cc",
+        "notice && IsCrash(*notice)",
+        "IsCrash(ExitNotice{})",
+    ),
+    (
+        "the first assigned unit is blamed",
+        "scheduler/site_dispatcher.cc",
+        "if (!notice && !units.empty())",
+        "if (!units.empty())",
+    ),
+    (
+        "channel delivers past a gap",
+        "channel/stream_receiver.cc",
+        "early_segments_.begin()->first <= received_offset_",
+        "(received_offset_ = std::max(received_offset_, early_segments_.begin()->first)) > 0",
+    ),
+]
+
+
+def build_simulations(tree, job_count):
+    command = [
+        "cmake",
+        "--build",
+        "build",
+        "-j",
+        str(job_count),
+        "-t",
+        "ensemble_simulator",
+        "result_log_test",
+    ]
+    subprocess.run(command, cwd=tree, check=True, stdout=subprocess.DEVNULL)
+
+
+def run_simulation(tree, *command):
+    """Returns the first line that describes a failure, or None."""
+    try:
+        completed = subprocess.run(command, cwd=tree, capture_output=True, text=True, timeout=300)
+    except subprocess.TimeoutExpired:
+        return "timeout"
+    if completed.returncode == 0:
+        return None
+    lines = re.findall(r"^.*\bseed \d+.*$", completed.stdout, re.MULTILINE)
+    return lines[0] if lines else f"exit status {completed.returncode}"
+
+
+def find_failure(tree, job_count):
+    if failure := run_simulation(tree, "build/bin/result_log_test", "--gtest_filter=LogSimulationTest.*"):
+        return "log simulation, " + failure.rpartition(": ")[2]
+
+    def run_seeds(first_seed):
+        arguments = ["--first-seed", str(first_seed), "--seed-count", str(SEEDS_PER_PROCESS)]
+        return run_simulation(tree, "build/bin/ensemble_simulator", *arguments)
+
+    with ThreadPoolExecutor(job_count) as executor:
+        for failure in executor.map(run_seeds, range(0, MAX_SEED_COUNT, SEEDS_PER_PROCESS)):
+            if failure:
+                executor.shutdown(cancel_futures=True)
+                return "job simulation, " + failure
+    return None
+
+
+def check_bugs(tree, job_count):
+    shutil.copytree(
+        SOURCE_DIRECTORY, tree, ignore=shutil.ignore_patterns(".git", "build*/", "build", "stage")
+    )
+    subprocess.run(
+        ["cmake", "-B", "build", "-DMETACOMM_BUILD_TESTS=ON"], cwd=tree, check=True, stdout=subprocess.DEVNULL
+    )
+    missed_count = 0
+    for name, relative_path, original, replacement in BUGS:
+        path = tree / "src" / relative_path
+        source = path.read_text()
+        pattern = r"\s*".join(map(re.escape, re.findall(r"\w+|\S", original)))
+        mutated, match_count = re.subn(pattern, replacement, source)
+        assert match_count == 1, f"{relative_path} has {match_count} matches of {original!r}"
+        path.write_text(mutated)
+        build_simulations(tree, job_count)
+        failure = find_failure(tree, job_count)
+        path.write_text(source)
+        missed_count += failure is None
+        print(f"{name}: {failure or 'NOT DETECTED'}", flush=True)
+    return missed_count
+
+
+if __name__ == "__main__":
+    sys.exit(check_bugs(Path(sys.argv[1]), int(sys.argv[2]) if len(sys.argv) > 2 else 8) > 0)
