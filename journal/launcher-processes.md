@@ -53,3 +53,11 @@ Three smaller choices:
   master's agent now unlinks it once it is open.
 - Hosts with only gateways never learned that a manually started ensemble had ended. Gateways now set the same
   "finished" flag in their process record as ranks do.
+- The command-line library split a program argument such as `[a,b]` into two and dropped `[]`. Trying odd arguments by
+  hand showed it; words after `--` are now marked so that they pass unchanged.
+- `mpiexec.metacomm ... | head` never ended, because output goes through a file and no rank sees the closed pipe. It
+  now stops the job.
+
+Two throwaway stress tests found nothing more: 144 interruptions at random times in the first 0.6 s left no process
+behind, and 24 runs with about 25 random kills each of the launcher, supervisor, relays, agents and link emulator all
+ended verified. 150 agents behind one sshd with default limits had their workers connected after 5.5 s.

@@ -32,6 +32,7 @@ test_packages=(
   gfortran-aarch64-linux-gnu
   gfortran-powerpc-linux-gnu
   g++-s390x-linux-gnu
+  iproute2
   libgmock-dev
   libgtest-dev
   libmpich-dev

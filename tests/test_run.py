@@ -59,11 +59,12 @@ def test_status_lists_processes_that_listen_on_loopback_only(held_job):
 
     secret_path = held_job.output_directory / "job" / "secret"
     assert secret_path.stat().st_mode & 0o077 == 0
-    addresses = set()
+    pids = set()
     for process in held_job.workspace.find_live_processes():
         assert secret_path.read_text() not in " ".join(process.cmdline() + list(process.environ().values()))
-        addresses |= {item.laddr.ip for item in process.connections() if item.status == psutil.CONN_LISTEN}
-    assert addresses == {"127.0.0.1"}
+        pids.add(process.pid)
+    listeners = [item for item in psutil.net_connections("tcp") if item.status == psutil.CONN_LISTEN]
+    assert {item.laddr.ip for item in listeners if item.pid in pids} == {"127.0.0.1"}
 
 
 def test_every_role_is_restarted(held_job):

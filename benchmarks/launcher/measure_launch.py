@@ -66,7 +66,7 @@ def report_daemons(launcher: subprocess.Popen) -> None:
     memory = sum(process.memory_full_info().pss for process in daemons)
     cpu_seconds = sum(sum(process.cpu_times()[:2]) for process in daemons)
     print(
-        f"{len(daemons)} supervisor, relay and agent processes: {memory / 1e6:.0f} MB, {cpu_seconds:.2f} CPU s"
+        f"{len(daemons)} launcher processes: {memory / 1e6:.0f} MB, {cpu_seconds:.2f} CPU s"
     )
 
 
@@ -83,9 +83,8 @@ def measure_job(arguments: argparse.Namespace, directory: Path) -> None:
     try:
         measure_wait(lambda: len(read_workers(output)) == worker_count, start_time)
         workers = list(read_workers(output).values())
-        print(
-            f"{worker_count} workers started: {max(w['incarnation'] for w in workers) * 1e-6 - start_time:.2f} s"
-        )
+        last_start_time = max(worker["incarnation"] for worker in workers) * 1e-6
+        print(f"{worker_count} workers started: {last_start_time - start_time:.2f} s")
         if not arguments.no_library:
             seconds = measure_wait(lambda: count_connected_workers(output) == worker_count, start_time)
             print(f"all in the master's status: {seconds:.2f} s")

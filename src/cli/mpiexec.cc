@@ -13,7 +13,7 @@ namespace {
 constexpr const char* kUsage = R"(Usage: mpiexec.metacomm [OPTION]... PROGRAM [ARGUMENT]...
   -n N, -np N        Number of ranks on this host; default: 1
   --config FILE      Run on these sites instead; -n, if given, must equal their workers plus 1
-  --transport NAME   Without --config: tcp, shm or ofi
+  --transport NAME   Without --config: shm (default), tcp or ofi
   -wdir DIR          Working directory
   -genv NAME VALUE   Set an environment variable for the ranks on this host; also -x NAME=VALUE
 The exit status is that of the first rank that fails.)";
@@ -21,7 +21,7 @@ The exit status is that of the first rank that fails.)";
 struct MpiexecArguments {
   std::optional<uint32_t> rank_count;
   std::string config_path;
-  std::string transport = "tcp";
+  std::string transport = "shm";
   CommandLine program;
 };
 

@@ -152,7 +152,8 @@ class AgentDaemon {
     if (is_reporting_ && IsAttached()) {
       supervisor_->Send(AgentMessageType::kOutput, output);
       if (supervisor_->GetQueuedSize() > kMaximumQueuedOutput) agent_->SetOutputPaused(true);
-    } else if ((held_size_ += output.text.size()) <= kMaximumQueuedOutput) {
+    } else if (held_size_ < kMaximumQueuedOutput) {
+      held_size_ += output.text.size();
       held_output_.push_back(output);
     } else {
       WriteAll(STDERR_FILENO, output.text);
@@ -177,11 +178,19 @@ class AgentDaemon {
     if (access(lock_path_.c_str(), F_OK) != 0 && errno == ENOENT) return Stop();
     const TimePoint now = GetMonotonicTime();
     if (IsAttached()) last_attached_time_ = now;
-    const Duration timeout = !agent_ ? 5s
-                             : agent_->HaveRanksEnded()
-                                 ? 30s
-                                 : std::max<Duration>(2 * agent_->job().site_autonomy, 1h);
-    if (now - last_attached_time_ > timeout) Stop();
+    const Duration detached_time = now - last_attached_time_;
+    if (detached_time < 5s) return;
+    if (!agent_ || (detached_time > 30s && HasJobEnded()) ||
+        detached_time > std::max<Duration>(2 * agent_->job().site_autonomy, 1h)) {
+      Stop();
+    }
+  }
+
+  bool HasJobEnded() const {
+    if (agent_->has_ranks()) return agent_->HaveRanksEnded();
+    const Json status = ReadJsonFile(directory_ / kMasterStatusFile);  // Exists on the master's host.
+    const std::string state = status.value("state", "");
+    return (state == "complete" || state == "failed") && status.value("incarnation", uint64_t{0}) >= session_;
   }
 
   Path directory_;

@@ -87,7 +87,7 @@ pid_t SpawnProcess(const SpawnOptions& options) {
   // posix_spawn cannot set the parent-death signal, and fork would copy the page tables for each worker.
   volatile int exec_error = 0;
   const pid_t parent = getpid();
-  const pid_t pid = vfork();
+  const pid_t pid = vfork();  // NOLINT(bugprone-unsafe-functions)
   if (pid == 0) {
     ExecuteChild(options, parent, null_device.get(), arguments.data(), variables.data());
     exec_error = errno;

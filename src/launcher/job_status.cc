@@ -119,6 +119,7 @@ Json GetJobStatus(const Path& output_directory, bool includes_processes) {
   if (run.contains("exit_status")) status["message"] = run["message"];
   if (status["state"] != "running" && status["state"] != "paused") {
     status.update({{"rate", 0.0}, {"eta_seconds", nullptr}, {"running_count", 0}});
+    for (Json& site : status["sites"]) site.update({{"rate", 0.0}, {"running_count", 0}});
   }
   if (status["state"] == "interrupted") ReadCountsFromLog(output_directory, status);
   if (includes_processes) AddProcesses(output_directory, is_supervised, status);
@@ -150,7 +151,7 @@ std::string FormatSummary(const Json& status) {
 std::string FormatStatusReport(const Json& status) {
   std::string text = "state: " + status.value("state", "");
   const std::string message = status.value("message", "");
-  if (!message.empty() && message != status.at("state")) text += " (" + message + ")";
+  if (!message.empty() && message != status.value("state", "")) text += " (" + message + ")";
   text += "\n";
   if (status.at("mode") != "mpi") {
     text += FormatSummary(status) + "\n";

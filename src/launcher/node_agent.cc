@@ -58,10 +58,10 @@ NodeAgent::NodeAgent(EventLoop& loop, NodeAgentOptions options, Callbacks callba
       allocation_(callbacks_) {
   RaiseDescriptorLimit();
   const AgentPlan& plan = options_.plan;
-  bool has_ranks = false;
+  bool needs_gateways = false;
   for (const ProcessRange& range : plan.ranges) {
     if (range.command.empty()) continue;
-    has_ranks |= IsRank(range.role);
+    needs_gateways |= IsRank(range.role);
     for (uint32_t index = range.first_index; index - range.first_index < range.count; ++index) {
       auto& process = *processes_.emplace_back(std::make_unique<Process>());
       process.range = &range;
@@ -72,7 +72,7 @@ NodeAgent::NodeAgent(EventLoop& loop, NodeAgentOptions options, Callbacks callba
       QueueStart(process);
     }
   }
-  if (has_ranks) {
+  if (needs_gateways) {
     const ProcessContext context{.job = job_,
                                  .secret = ReadFile(options_.job_directory / kSecretFile),
                                  .job_directory = options_.job_directory,
@@ -338,7 +338,7 @@ bool NodeAgent::IsStopped() const {
 }
 
 bool NodeAgent::HaveRanksEnded() const {
-  return site_client_ && std::ranges::all_of(processes_, [](const auto& process) {
+  return has_ranks() && std::ranges::all_of(processes_, [](const auto& process) {
            return !IsRank(process->state.role) || process->state.has_ended;
          });
 }

@@ -41,6 +41,7 @@ class NodeAgent {
   bool IsStopped() const;
   // Whether it has ranks, and each has ended.
   bool HaveRanksEnded() const;
+  bool has_ranks() const { return site_client_ != nullptr; }
   const JobDescription& job() const { return job_; }
 
  private:

@@ -141,7 +141,8 @@ class Launcher {
                                          FormatSummary(status)));
     }
     const std::string message = run_status_["message"];
-    if (!message.empty() && !(is_ensemble && message == status["state"])) console_->PrintMessage(message);
+    if (!message.empty() && !(is_ensemble && message == status.value("state", "")))
+      console_->PrintMessage(message);
     if (is_ensemble && exit_status == kExitInterrupted && !options_.is_temporary) {
       console_->PrintMessage("the same command resumes the job");
     }

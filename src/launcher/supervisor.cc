@@ -19,8 +19,12 @@
 namespace metacomm {
 namespace {
 
-// Limits the ssh handshakes in progress; sshd drops connections beyond ten by default, per host.
-constexpr size_t kMaximumConnectingCount = 64;
+// Limits on the ssh handshakes in progress. A jump host drops some beyond ten by default, so retries stay
+// below that. An attempt that is older than kHandshakeDuration is waiting for a silent host, and does not
+// count.
+constexpr size_t kMaximumHandshakeCount = 64;
+constexpr size_t kMaximumHandshakeCountForRetry = 8;
+constexpr Duration kHandshakeDuration = 3s;
 constexpr Duration kHelloTimeout = 120s;
 // From the order to terminate. Agents kill their processes well before this.
 constexpr Duration kStopTimeout = 10s;
@@ -108,25 +112,29 @@ class Supervisor {
   }
 
   void ManageLinks(TimePoint now) {
-    size_t connecting_count = std::ranges::count_if(
-        links_, [](const AgentLink& link) { return link.IsActive() && !link.has_hello; });
+    size_t handshake_count = 0;
+    std::vector<AgentLink*> due_links;
     for (AgentLink& link : links_) {
       // Nothing runs on a host that was never reached.
       const bool is_unneeded = monitor_.outcome() && link.agent_pid == 0 && link.failure_count > 0;
-      if (link.IsActive()) {
-        if (link.relay_pid == 0 && !link.stream->IsOpen()) {
-          FinishAttempt(link, now);
-        } else if (link.relay_pid != 0 && !link.has_hello &&
-                   (is_unneeded || now > link.attempt_time + kHelloTimeout)) {
-          link.failure = "timeout while waiting for the agent";
-          kill(-link.relay_pid, SIGKILL);
-        }
-      } else if (is_unneeded) {
-        link.is_stopped = true;
-      } else if (!link.is_stopped && now >= link.attempt_time && connecting_count < kMaximumConnectingCount) {
-        StartRelay(link, now);
-        ++connecting_count;
+      if (!link.IsActive()) {
+        link.is_stopped |= is_unneeded;
+        if (!link.is_stopped && now >= link.attempt_time) due_links.push_back(&link);
+      } else if (link.relay_pid == 0) {
+        if (!link.stream->IsOpen()) FinishAttempt(link, now);
+      } else if (!link.has_hello) {
+        handshake_count += now < link.attempt_time + kHandshakeDuration;
+        if (!is_unneeded && now < link.attempt_time + kHelloTimeout) continue;
+        link.failure = "timeout while waiting for the agent";
+        kill(-link.relay_pid, SIGKILL);
       }
+    }
+    std::ranges::stable_sort(due_links, {}, &AgentLink::attempt_time);
+    for (AgentLink* link : due_links) {
+      const size_t limit = link->failure_count == 0 ? kMaximumHandshakeCount : kMaximumHandshakeCountForRetry;
+      if (handshake_count >= limit && plan_.agents[link->index].is_remote) continue;
+      StartRelay(*link, now);
+      ++handshake_count;
     }
   }
 
