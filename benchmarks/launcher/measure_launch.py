@@ -65,9 +65,7 @@ def report_daemons(launcher: subprocess.Popen) -> None:
                 daemons.append(process)
     memory = sum(process.memory_full_info().pss for process in daemons)
     cpu_seconds = sum(sum(process.cpu_times()[:2]) for process in daemons)
-    print(
-        f"{len(daemons)} launcher processes: {memory / 1e6:.0f} MB, {cpu_seconds:.2f} CPU s"
-    )
+    print(f"{len(daemons)} launcher processes: {memory / 1e6:.0f} MB, {cpu_seconds:.2f} CPU s")
 
 
 def measure_job(arguments: argparse.Namespace, directory: Path) -> None:
