@@ -9,7 +9,6 @@
 #include <cerrno>
 #include <climits>
 #include <filesystem>
-#include <future>
 
 #include "base/checksum.h"
 #include "base/error.h"
@@ -23,7 +22,7 @@ namespace {
 // Direct writes take a third of the CPU time of buffered ones, and reach the disk's rate
 // (journal/log-speed.md).
 constexpr size_t kMinDirectWriteSize = size_t{512} << 10;
-constexpr size_t kDirectWriteSize = size_t{4} << 20;
+constexpr size_t kDirectBufferSize = size_t{8} << 20;
 
 // Consumes a sequence of byte ranges from the front.
 class PartCursor {
@@ -136,32 +135,20 @@ class PosixFile : public File {
   void WriteDirect(uint64_t& offset, PartCursor& cursor) {
     static const uint64_t page_size = sysconf(_SC_PAGESIZE);
     WriteBuffered(offset, cursor, (page_size - offset % page_size) % page_size);
-    thread_local const std::shared_ptr<uint8_t[]> thread_buffer = AllocateLargeBuffer(2 * kDirectWriteSize);
-    uint8_t* const buffer = thread_buffer.get();
-    // One half of the buffer is filled while the other is written.
-    PartCursor next = cursor;
-    const auto fill_half = [&](size_t half) {
-      const std::span<uint8_t> bytes(
-          buffer + half * kDirectWriteSize,
-          std::min<uint64_t>(kDirectWriteSize, next.remaining_size() / page_size * page_size));
-      for (auto end = bytes.begin(); end != bytes.end();)
-        end = std::ranges::copy(next.TakeBytes(bytes.end() - end), end).out;
-      return bytes;
-    };
-    size_t half = 0;
-    for (ByteView bytes = fill_half(half); !bytes.empty();) {
-      const PartCursor cursor_after_write = next;
-      auto next_bytes =
-          std::async(next.remaining_size() >= kMinDirectWriteSize ? std::launch::async | std::launch::deferred
-                                                                  : std::launch::deferred,
-                     fill_half, half ^= 1);
-      if (pwrite(direct_descriptor_.get(), bytes.data(), bytes.size(), offset) != std::ssize(bytes)) {
+    thread_local const std::shared_ptr<uint8_t[]> buffer = AllocateLargeBuffer(kDirectBufferSize);
+    while (cursor.remaining_size() >= page_size) {
+      const size_t size =
+          std::min<uint64_t>(kDirectBufferSize, cursor.remaining_size() / page_size * page_size);
+      PartCursor next = cursor;
+      for (uint8_t* end = buffer.get(); end < buffer.get() + size;) {
+        end = std::ranges::copy(next.TakeBytes(buffer.get() + size - end), end).out;
+      }
+      if (pwrite(direct_descriptor_.get(), buffer.get(), size, offset) != static_cast<ssize_t>(size)) {
         direct_descriptor_ = {};
         return;
       }
-      cursor = cursor_after_write;
-      offset += bytes.size();
-      bytes = next_bytes.get();
+      cursor = next;
+      offset += size;
     }
   }
 
