@@ -119,7 +119,7 @@ def test_order_survives_a_thousand_connection_resets(workspace, traffic, compile
 
 
 def test_a_rank_that_never_receives_blocks_nobody_and_fills_no_memory(workspace, traffic):
-    job = workspace.start_job(traffic, 10_000, 4, configuration=write_mixed_configuration(workspace))
+    job = workspace.start_job(traffic, 10_000, 4, 1024, configuration=write_mixed_configuration(workspace))
     wait_for_rounds(job, 300)
     # 384 MiB are queued for rank 4.
     for entry in job.find_processes("gateway") + job.find_processes("worker", rank=4):

@@ -16,6 +16,9 @@ constexpr Duration kExitDrainTimeout = 40ms;
 constexpr Duration kAnnouncementDelay = 5ms;
 // Packets for a rank, or for a gateway that forwards them, are dropped beyond this backlog.
 constexpr size_t kMaxPacketBacklog = 4 << 20;
+// While all ranks together have more than this queued, each may have only kMinPacketBacklog.
+constexpr uint64_t kMaxTotalBacklog = 128 << 20;
+constexpr size_t kMinPacketBacklog = 256 << 10;
 
 // A message of Service::kMembership in TrafficClass::kControl. In kMessage it is a forwarded packet.
 struct GatewayNews {
@@ -69,9 +72,9 @@ class RankServer::Implementation {
     const ClientId id = next_client_id_++;
     if (identity.role != ClientRole::kAgent) {
       if (!detector_.HandleConnection({identity.rank, identity.incarnation}, GetMonotonicTime())) return;
-      auto& index = GetRankIndex(identity.role);
-      if (const auto previous = index.find(identity.rank); previous != index.end()) Remove(previous->second);
-      index[identity.rank] = id;
+      const RankKey key = MakeRankKey(identity.role, {identity.rank, identity.incarnation});
+      Remove(FindRank(key));
+      ranks_[key] = id;
     }
     Connection::Handlers handlers;
     handlers.on_frame = [this, id](FrameType type, SharedBytes frame) {
@@ -130,8 +133,17 @@ class RankServer::Implementation {
     return role == ClientRole::kMaster || role == ClientRole::kWorker;
   }
 
-  std::unordered_map<Rank, ClientId>& GetRankIndex(ClientRole role) {
-    return role == ClientRole::kMpiRank ? mpi_clients_ : ensemble_clients_;
+  // A connection replaces the one with the same key. Two incarnations of a worker can both be alive, when
+  // a host returns after its ranks were started elsewhere, and must not displace each other.
+  using RankKey = std::pair<ClientRole, ProcessId>;
+  static RankKey MakeRankKey(ClientRole role, ProcessId process) {
+    return {role, {process.rank, role == ClientRole::kWorker ? process.incarnation : 0}};
+  }
+
+  // Returns 0 if there is no such connection.
+  ClientId FindRank(const RankKey& key) const {
+    const auto entry = ranks_.find(key);
+    return entry == ranks_.end() ? 0 : entry->second;
   }
 
   Client* FindClient(ClientId id) {
@@ -139,12 +151,13 @@ class RankServer::Implementation {
     return client == clients_.end() ? nullptr : &client->second;
   }
 
-  // Returns 0 if the process has no connection in `index`.
-  ClientId FindProcess(const std::unordered_map<Rank, ClientId>& index, ProcessId process) const {
-    const auto entry = index.find(process.rank);
-    if (entry == index.end()) return 0;
-    return clients_.at(entry->second).connection->GetPeer().incarnation == process.incarnation ? entry->second
-                                                                                               : 0;
+  // Returns 0 if the process has no connection.
+  ClientId FindProcess(ProcessId process) const {
+    for (const ClientRole role : {ClientRole::kWorker, ClientRole::kMaster, ClientRole::kMpiRank}) {
+      const ClientId id = FindRank(MakeRankKey(role, process));
+      if (id != 0 && clients_.at(id).connection->GetPeer().incarnation == process.incarnation) return id;
+    }
+    return 0;
   }
 
   void Remove(ClientId id) {
@@ -153,7 +166,7 @@ class RankServer::Implementation {
     const ClientIdentity identity = client->connection->GetPeer();
     const std::unique_ptr<ExitNotice> exit = std::move(client->exit);
     clients_.erase(id);
-    if (identity.role != ClientRole::kAgent) GetRankIndex(identity.role).erase(identity.rank);
+    ranks_.erase(MakeRankKey(identity.role, {identity.rank, identity.incarnation}));
     if (IsEnsembleRole(identity.role) && callbacks_.on_disconnected) callbacks_.on_disconnected(id);
     if (exit) ReportDeath({exit->rank, exit->incarnation}, *exit);
   }
@@ -189,10 +202,11 @@ class RankServer::Implementation {
 
   // Returns false if the destination is not connected to this gateway.
   bool DeliverToClient(const Packet& packet) {
-    const auto entry = mpi_clients_.find(packet.destination.rank());
-    if (entry == mpi_clients_.end()) return false;
-    if (GetQueuedSize(entry->second) < kMaxPacketBacklog) {
-      Send(entry->second, FrameType::kPacket, EncodePacketHeader(packet), packet.payload);
+    const ClientId id = FindRank({ClientRole::kMpiRank, {packet.destination.rank()}});
+    if (id == 0) return false;
+    if (GetQueuedSize(id) < (total_backlog_ < kMaxTotalBacklog ? kMaxPacketBacklog : kMinPacketBacklog)) {
+      Send(id, FrameType::kPacket, EncodePacketHeader(packet), packet.payload);
+      total_backlog_ += packet.payload.size();
     }
     return true;
   }
@@ -225,8 +239,7 @@ class RankServer::Implementation {
     const ProcessId process{notice.rank, notice.incarnation};
     if (!detector_.HandleExit(process)) return;
     for (const GatewayId peer : site_peers_) SendNews(peer, {.exits = {notice}});
-    ClientId id = FindProcess(ensemble_clients_, process);
-    if (id == 0) id = FindProcess(mpi_clients_, process);
+    const ClientId id = FindProcess(process);
     if (id == 0) return ReportDeath(process, notice);
     Client& client = clients_.at(id);
     client.exit = std::make_unique<ExitNotice>(notice);
@@ -234,8 +247,7 @@ class RankServer::Implementation {
   }
 
   void ReportDeath(ProcessId process, const std::optional<ExitNotice>& notice) {
-    Remove(FindProcess(ensemble_clients_, process));
-    Remove(FindProcess(mpi_clients_, process));
+    while (const ClientId id = FindProcess(process)) Remove(id);
     if (!membership_.HasEnded(process.rank) && process.rank < world_size_) {
       Membership update;
       (notice && notice->is_finished ? update.finalized : update.dead).Insert(process.rank);
@@ -268,7 +280,9 @@ class RankServer::Implementation {
     for (const GatewayId peer : site_peers_) SendNews(peer, news);
     for (const GatewayId peer : remote_peers_) SendNews(peer, news);
     const SharedBytes encoded = Serialize(news.membership);
-    for (const auto& [rank, id] : mpi_clients_) Send(id, FrameType::kMembership, {}, encoded);
+    for (auto entry = ranks_.lower_bound({ClientRole::kMpiRank, {}}); entry != ranks_.end(); ++entry) {
+      Send(entry->second, FrameType::kMembership, {}, encoded);
+    }
   }
 
   Connectivity GetConnectivity() const {
@@ -283,9 +297,11 @@ class RankServer::Implementation {
     clock_.Update(now);
     const Duration time = clock_.elapsed();
     std::vector<ClientId> silent_clients;
+    total_backlog_ = 0;
     for (auto& [id, client] : clients_) {
       const uint64_t received_size = client.connection->GetReceivedSize();
       const ClientIdentity& identity = client.connection->GetPeer();
+      if (identity.role == ClientRole::kMpiRank) total_backlog_ += client.connection->GetQueuedSize();
       if (std::exchange(client.received_size, received_size) != received_size) {
         client.heard_time = time;
         if (identity.role != ClientRole::kAgent) {
@@ -334,8 +350,8 @@ class RankServer::Implementation {
   std::vector<GatewayId> site_peers_;
   std::vector<GatewayId> remote_peers_;
   std::unordered_map<ClientId, Client> clients_;
-  std::unordered_map<Rank, ClientId> ensemble_clients_;
-  std::unordered_map<Rank, ClientId> mpi_clients_;
+  std::map<RankKey, ClientId> ranks_;  // MPI ranks sort last.
+  uint64_t total_backlog_ = 0;         // Queued for MPI ranks at the last tick, or added since.
   ClientId next_client_id_ = 1;
   Membership membership_;
   Membership unannounced_;

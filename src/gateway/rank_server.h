@@ -15,7 +15,7 @@ class RankServer {
  public:
   // Any callback may be empty. They are called from the loop only, for masters and workers.
   struct Callbacks {
-    // An earlier connection of the same rank has been reported as disconnected before this call.
+    // An earlier connection of the same process, or of any master, is reported as disconnected first.
     std::function<void(ClientId, const ClientIdentity&)> on_connected;
     // A FrameType::kEnsemble frame. A kProtocol exception closes the connection.
     std::function<void(ClientId, SharedBytes)> on_frame;

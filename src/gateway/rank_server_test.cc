@@ -125,6 +125,13 @@ TEST_F(RankServerTest, LeavesAPausedGatewayWhichConvictsNobody) {
   EXPECT_THAT(GetEvents(1), ElementsAre("connected"));
 }
 
+TEST_F(RankServerTest, KeepsTwoLiveIncarnationsOfAWorker) {
+  const auto first = Connect(worker_context_);
+  const auto second = Connect(job_.MakeRankContext(1));
+  RunFor(100ms);
+  EXPECT_THAT(WaitForEvents(0, 2), ElementsAre("connected", "connected"));
+}
+
 TEST_F(RankServerTest, RefusesAWrongSecretWithAFatalError) {
   ProcessContext context = worker_context_;
   context.secret = "other";

@@ -6,9 +6,10 @@ namespace metacomm {
 
 // Runs `loop` until `condition` holds. Returns false after `timeout`.
 inline bool RunUntil(EventLoop& loop, const std::function<bool()>& condition, Duration timeout = 20s) {
-  std::unique_lock lock(loop.mutex());
-  for (const TimePoint deadline = GetMonotonicTime() + timeout; !condition(); loop.RunOnce(lock, 1ms)) {
+  for (const TimePoint deadline = GetMonotonicTime() + timeout; !condition();) {
     if (GetMonotonicTime() > deadline) return false;
+    std::unique_lock lock(loop.mutex());
+    loop.RunOnce(lock, 1ms);
   }
   return true;
 }

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "transport/run_until_test.h"
+#include "transport/socket.h"
 #include "transport/stream_connector.h"
 #include "transport/tcp_stream.h"
 
@@ -134,6 +135,19 @@ TEST_P(TransportTest, FallsBackToTcpWhenTheListenerDeclines) {
 
 INSTANTIATE_TEST_SUITE_P(All, TransportTest, testing::Values("tcp", "shm", "ofi"),
                          [](const auto& info) { return info.param; });
+
+TEST(TcpStreamTest, ClosesWhenThePeerTakesNothingForSeconds) {
+  EventLoop loop;
+  End end(loop, "tcp", 0);
+  const FileDescriptor listener = ListenOn({"127.0.0.1", 0});
+  ResolvedAddress address;
+  getsockname(listener.get(), reinterpret_cast<sockaddr*>(&address.storage), &address.size);
+  end.stream = std::make_unique<TcpStream>(loop, StartConnect(address));
+  end.stream->Start(end);
+  end.output.resize(32 << 20);
+  end.HandleWritable();
+  EXPECT_TRUE(RunUntil(loop, [&] { return !end.stream; }));
+}
 
 TEST(ShmTransportTest, DeclinesASegmentThatIsNotOnThisHost) {
   EventLoop loop;

@@ -6,7 +6,7 @@
 #include <stdlib.h>
 #include <time.h>
 
-enum { kMaxRankCount = 64 };
+enum { kMaxRankCount = 4096, kNeighborDistance = 6 };
 
 static int rank;
 static int rank_count;
@@ -15,7 +15,7 @@ static int is_dead[kMaxRankCount];
 static void ExchangeWithSurvivors(int tag) {
   for (int peer = 0; peer < rank_count; ++peer) {
     int value = -1;
-    if (is_dead[peer]) continue;
+    if (is_dead[peer] || abs(peer - rank) > kNeighborDistance) continue;
     MPI_Sendrecv(&rank, 1, MPI_INT, peer, tag, &value, 1, MPI_INT, peer, tag, MPI_COMM_WORLD,
                  MPI_STATUS_IGNORE);
     if (value != peer) MPI_Abort(MPI_COMM_WORLD, 9);

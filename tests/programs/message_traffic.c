@@ -1,7 +1,8 @@
 // Numbered messages between all pairs of ranks, checked for gaps, duplicates, reordering and content.
-//   message_traffic MAX_SIZE [BLOCKED_RANK]
+//   message_traffic MAX_SIZE [BLOCKED_RANK BACKLOG_COUNT]
 // It runs in rounds until the file `stop` exists, and rank 0 appends each round's end time to `rounds`.
-// BLOCKED_RANK stays out, and receives nothing until then, while every other rank has 64 MiB queued for it.
+// BLOCKED_RANK stays out, and receives nothing until then, while every other rank has BACKLOG_COUNT messages
+// of 64 KiB queued for it.
 #include <mpi.h>
 #include <stdint.h>
 #include <stdio.h>
@@ -10,11 +11,12 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { kBurstSize = 4, kBacklogCount = 1024, kBacklogMessageSize = 64 << 10, kStopTag = 1 << 20 };
+enum { kBurstSize = 4, kBacklogMessageSize = 64 << 10, kStopTag = 1 << 20 };
 
 static int rank;
 static int rank_count;
 static size_t max_size;
+static int backlog_count;
 
 // Writes the message with this number between the two ranks, and returns its size.
 static int GenerateMessage(int source, int destination, uint64_t number, unsigned char* buffer) {
@@ -82,7 +84,7 @@ static void ExchangeRounds(int blocked_rank) {
 static void ReceiveBacklog(unsigned char* buffer) {
   while (access("stop", F_OK) != 0) usleep(10000);
   for (int peer = 0; peer < rank_count; ++peer) {
-    for (int number = 0; peer != rank && number < kBacklogCount; ++number) {
+    for (int number = 0; peer != rank && number < backlog_count; ++number) {
       MPI_Status status;
       MPI_Recv(buffer, kBacklogMessageSize, MPI_BYTE, peer, MPI_ANY_TAG, MPI_COMM_WORLD, &status);
       Require(status.MPI_TAG == number, peer, number);
@@ -92,13 +94,13 @@ static void ReceiveBacklog(unsigned char* buffer) {
 
 int main(int argc, char** argv) {
   static unsigned char backlog_message[kBacklogMessageSize];
-  static MPI_Request backlog[kBacklogCount];
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &rank_count);
   max_size = strtoul(argv[1], NULL, 10);
-  const int blocked_rank = argc > 2 ? atoi(argv[2]) : -1;
-  const int backlog_count = blocked_rank >= 0 ? kBacklogCount : 0;
+  const int blocked_rank = argc > 3 ? atoi(argv[2]) : -1;
+  backlog_count = argc > 3 ? atoi(argv[3]) : 0;
+  MPI_Request backlog[backlog_count + 1];
   if (rank == blocked_rank) {
     ReceiveBacklog(backlog_message);
   } else {
