@@ -8,6 +8,8 @@ constexpr size_t kAmpleLinkQueueSize = size_t{96} << 10;
 // How long the link must have waited for the encoder before the level falls by one.
 constexpr Duration kStepDownDelay = 30ms;
 constexpr Duration kStepUpInterval = 100ms;
+// On a fast link a low level leaves the encoder idle at times, and a higher one would only be the limit.
+constexpr Duration kIdleStepUpDelay = 2s;
 
 template <typename Codec>
 void AddType(Codec& codec, const Message& message) {
@@ -51,9 +53,9 @@ void EncoderStage::AdjustLevel() {
     --level;
     level_time_ = link_busy_time_ = now;
   } else if (level_ != CompressionLevel::kPrediction && now - level_time_ > kStepUpInterval &&
-             (link_queue_size_ >= kAmpleLinkQueueSize || now - idle_start_time_ > kStepUpInterval)) {
+             (link_queue_size_ >= kAmpleLinkQueueSize || now - idle_start_time_ > kIdleStepUpDelay)) {
     ++level;
-    level_time_ = now;
+    level_time_ = idle_start_time_ = now;
   }
   if (has_backlog) idle_start_time_ = now;
   level_ = static_cast<CompressionLevel>(level);

@@ -129,7 +129,7 @@ class EnsembleService::Implementation : private GatewayEnvironment {
   void UpdateLinkQueueSize(GatewayId gateway) {
     BeginEvent();
     std::optional<EncoderStage>& encoder = streams_[gateway].encoder;
-    if (encoder) encoder->SetLinkQueueSize(router_.GetQueuedSize(gateway, TrafficClass::kBulk));
+    if (encoder) encoder->SetLinkQueueSize(router_.GetBacklogSize(gateway, TrafficClass::kBulk));
   }
 
   void Send(const Peer& peer, TrafficClass traffic_class, const Message& message) override {

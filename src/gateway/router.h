@@ -26,7 +26,7 @@ struct LinkStatistics {
   std::string error;  // While the direct link is down: the hop and the latest reason. Otherwise empty.
 };
 
-// Used on the thread of `loop`, which must not run after the router is destroyed. Handlers are called from
+// Used on the thread of `loop`; the links run on a thread of their own. Handlers are called from
 // the loop, never from inside SendPacket or SendMessage, and may call any method.
 class Router {
  public:
@@ -61,6 +61,10 @@ class Router {
                    SharedBytes payload = {});
   // Bytes not yet transmitted for the first time. The sender keeps this small and refills in on_writable.
   size_t GetQueuedSize(GatewayId peer, TrafficClass traffic_class) const;
+
+  // The part of GetQueuedSize that waited for the link, not for the router's thread, at the latest
+  // on_writable.
+  size_t GetBacklogSize(GatewayId peer, TrafficClass traffic_class) const;
 
   // Directly or by detour; true only after on_session(peer). False within 0.3 s of the peer's death, and
   // within about 1 s of silence inside a site.

@@ -42,21 +42,6 @@ RouterCore::Site& RouterCore::GetRemoteSite(SiteIndex site) {
   return sites_[site];
 }
 
-template <typename Handler, typename... Arguments>
-void RouterCore::CallHandler(const Handler& handler, Arguments&&... arguments) {
-  if (!handler) return;
-  try {
-    handler(std::forward<Arguments>(arguments)...);
-  } catch (const Error& error) {
-    if (error.code() != ErrorCode::kProtocol) throw;
-    LogMessage(std::string("dropped input from another gateway: ") + error.what());
-  }
-}
-
-void RouterCore::NotifyServices(std::function<void(GatewayId)> Router::Handlers::* handler, GatewayId peer) {
-  for (const auto& [service, handlers] : handlers_) CallHandler(handlers.*handler, peer);
-}
-
 void RouterCore::SendMessage(GatewayId peer, Service service, TrafficClass traffic_class, ByteView header,
                              SharedBytes payload) {
   std::optional<PeerChannels>& channels = GetGateway(peer).channels;
@@ -172,9 +157,8 @@ void RouterCore::ApplyRoutes(TimePoint now) {
     peer.route = route;
   });
   ListSources();
-  for (const GatewayId peer : new_sessions) NotifyServices(&Router::Handlers::on_session, peer);
-  for (const GatewayId peer : reachability_changes)
-    NotifyServices(&Router::Handlers::on_reachability_changed, peer);
+  for (const GatewayId peer : new_sessions) handlers_.on_session(peer);
+  for (const GatewayId peer : reachability_changes) handlers_.on_reachability_changed(peer);
 }
 
 void RouterCore::HandleFrame(GatewayId id, LinkFrameType type, const SharedBytes& frame, TimePoint now) {
@@ -249,7 +233,7 @@ void RouterCore::HandlePacket(Packet packet, bool is_spare, TimePoint now) {
     HandleChannelPacket(packet, now);
   } else if (!packet.destination.is_gateway() &&
              job_.GetSiteOfRank(packet.destination.rank()) == own_id_.site) {
-    CallHandler(on_rank_packet_, std::move(packet));
+    handlers_.on_rank_packet(std::move(packet));
   } else if (packet.hop_count == 0) {
     packet.hop_count = 1;
     RoutePacket(std::move(packet), is_spare);
@@ -263,9 +247,7 @@ void RouterCore::HandleChannelPacket(const Packet& packet, TimePoint now) {
   if (!peer.channels) return;
   const TrafficClass traffic_class = peer.channels->HandlePacket(packet.payload, now);
   while (std::optional<PeerChannels::Message> message = peer.channels->Receive(traffic_class)) {
-    const auto handlers = handlers_.find(message->service);
-    if (handlers != handlers_.end())
-      CallHandler(handlers->second.on_message, peer.id, traffic_class, std::move(message->body));
+    handlers_.on_message(peer.id, message->service, traffic_class, std::move(message->body));
   }
 }
 
@@ -281,7 +263,7 @@ void RouterCore::SendPacket(Packet packet) {
 }
 
 void RouterCore::DeliverLocalPackets() {
-  for (Packet& packet : std::exchange(local_packets_, {})) CallHandler(on_rank_packet_, std::move(packet));
+  for (Packet& packet : std::exchange(local_packets_, {})) handlers_.on_rank_packet(std::move(packet));
 }
 
 void RouterCore::RoutePacket(Packet packet, bool is_spare) {

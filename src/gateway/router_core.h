@@ -19,12 +19,21 @@ class RouterCore {
   // The limit for all queued packets. Past it, the source with the most bytes loses packets.
   static constexpr size_t kMaxQueuedSize = 64 << 20;
 
+  // As in Router::Handlers. They are called from inside the methods below, and may call SendPacket,
+  // SendMessage and the const methods.
+  struct Handlers {
+    std::function<void(GatewayId)> on_session = [](GatewayId) {};
+    std::function<void(GatewayId, Service, TrafficClass, SharedBytes)> on_message = [](auto&&...) {};
+    std::function<void(Packet)> on_rank_packet = [](const Packet&) {};
+    std::function<void(GatewayId)> on_reachability_changed = [](GatewayId) {};
+    std::function<void(GatewayId)> on_writable = [](GatewayId) {};
+  };
+
   // `job` and `links` must outlive this object.
   RouterCore(const JobDescription& job, GatewayId own_id, Incarnation incarnation, LinkLayer& links);
 
+  void SetHandlers(Handlers handlers) { handlers_ = std::move(handlers); }
   // The contracts are those of Router.
-  void SetHandlers(Service service, Router::Handlers handlers) { handlers_[service] = std::move(handlers); }
-  void SetRankPacketHandler(std::function<void(Packet)> handler) { on_rank_packet_ = std::move(handler); }
   void SendPacket(Packet packet);
   void SendMessage(GatewayId peer, Service service, TrafficClass traffic_class, ByteView header,
                    SharedBytes payload);
@@ -96,9 +105,6 @@ class RouterCore {
       for (Gateway& gateway : site.gateways) function(gateway);
     }
   }
-  template <typename Handler, typename... Arguments>
-  void CallHandler(const Handler& handler, Arguments&&... arguments);
-  void NotifyServices(std::function<void(GatewayId)> Router::Handlers::* handler, GatewayId peer);
 
   void HandleEcho(Gateway& neighbor, const ProbeEcho& echo, TimePoint now);
   void HandleDetourRequest(Gateway& neighbor, const DetourRequest& request, TimePoint now);
@@ -137,8 +143,7 @@ class RouterCore {
   LinkLayer& links_;
   RoutingTable routing_table_;
   std::vector<Site> sites_;
-  std::map<Service, Router::Handlers> handlers_;
-  std::function<void(Packet)> on_rank_packet_;
+  Handlers handlers_;
   std::vector<Packet> local_packets_;
   size_t size_since_limit_check_ = 0;
   std::optional<TimePoint> liveness_checked_at_;

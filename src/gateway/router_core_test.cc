@@ -82,25 +82,27 @@ class Workload {
   void InstallHandlers(RouterCore& core) {
     const GatewayId id = core.own_id();
     states_[id].clear();
-    core.SetRankPacketHandler([this](const Packet& packet) {
-      packet_sizes_by_rank[packet.source.rank()] += packet.payload.size();
-    });
-    core.SetHandlers(Service::kEnsemble,
-                     {.on_session =
-                          [this, id](GatewayId peer) {
-                            states_[id][peer].clear();
-                            FillQueue(id);
-                          },
-                      .on_message =
-                          [this, id](GatewayId peer, TrafficClass traffic_class, const SharedBytes& message) {
-                            ByteReader reader(message);
-                            EXPECT_EQ(reader.ReadVarint(), states_[id][peer][traffic_class].received_count++);
-                            if (id.site != 0) return;
-                            received_sizes_[peer] += message.size();
-                            if (traffic_class == TrafficClass::kMessage)
-                              delays_.push_back(links.now() - TimePoint(Duration(reader.ReadVarint())));
-                          },
-                      .on_writable = [this, id](GatewayId) { FillQueue(id); }});
+
+    core.SetHandlers(
+        {.on_session =
+             [this, id](GatewayId peer) {
+               states_[id][peer].clear();
+               FillQueue(id);
+             },
+         .on_message =
+             [this, id](GatewayId peer, Service, TrafficClass traffic_class, const SharedBytes& message) {
+               ByteReader reader(message);
+               EXPECT_EQ(reader.ReadVarint(), states_[id][peer][traffic_class].received_count++);
+               if (id.site != 0) return;
+               received_sizes_[peer] += message.size();
+               if (traffic_class == TrafficClass::kMessage)
+                 delays_.push_back(links.now() - TimePoint(Duration(reader.ReadVarint())));
+             },
+         .on_rank_packet =
+             [this](const Packet& packet) {
+               packet_sizes_by_rank[packet.source.rank()] += packet.payload.size();
+             },
+         .on_writable = [this, id](GatewayId) { FillQueue(id); }});
   }
 
   void FillQueue(GatewayId id) {
@@ -221,7 +223,7 @@ TEST(RouterCoreTest, PausedGatewayIsUnreachableButConvictsNobody) {
   workload.links.RunFor(1s);
   int change_count = 0;
   workload.links.GetCore(kSender).SetHandlers(
-      Service::kMembership, {.on_reachability_changed = [&](GatewayId) { ++change_count; }});
+      {.on_reachability_changed = [&](GatewayId) { ++change_count; }});
   workload.links.PauseGateway(kSender, 20s);
   workload.links.RunFor(1100ms);
   EXPECT_FALSE(workload.links.GetCore({1, 1}).IsReachable(kSender));

@@ -55,7 +55,6 @@ class RouterTest : public testing::Test {
   }
 
   Gateway& StartGateway(GatewayId id, const std::string& directory = "") {
-    loop_.RunDeferred();
     gateways_.erase(id);
     Gateway& gateway = gateways_[id];
     gateway.context = {.job = job_,

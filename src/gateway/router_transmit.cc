@@ -57,7 +57,7 @@ TimePoint RouterCore::Transmit(TimePoint now) {
   links_.Flush();
   ForEachGateway([&](Gateway& peer) {
     if (peer.channels) LowerDeadline(peer.channels->GetDeadline(now));
-    if (std::exchange(peer.has_transmitted, false)) NotifyServices(&Router::Handlers::on_writable, peer.id);
+    if (std::exchange(peer.has_transmitted, false)) handlers_.on_writable(peer.id);
   });
   return round_size_ >= kMaxRoundSize ? now : deadline_;
 }
