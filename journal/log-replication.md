@@ -31,6 +31,8 @@ when that replica or a gateway connects. `docs/log-format.md` states this limit.
 | Power loss, then damage after the stale commit position, with the current replica down: the master started with a short log. | A master without a commit file now waits for both replicas. With a stale file this remains in the same class as a block-level rollback, and the simulation injects it only in the mode that always waits for both. |
 | The simulation moved the master to an empty host while a replica's disk was lost. | An error in the test: that is two lost disks. |
 
+After these fixes, seeds 0 to 19,999 pass.
+
 ## Seeded bugs
 
 Each was applied alone. The simulation ran from seed 0 for at most a minute.
