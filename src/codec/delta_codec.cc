@@ -77,6 +77,7 @@ Bytes DecodeDeltas(const ColumnLayout& layout, const ResultBatch& batch, size_t 
   }
   zstd.Decompress(reader.remaining(), planes);
   std::vector<Bytes> columns;
+  columns.reserve(column_planes.size());
   for (size_t index = 0; index < column_planes.size(); ++index) {
     columns.push_back(RestoreColumn(column_planes[index], layout.columns()[index].format.size));
   }

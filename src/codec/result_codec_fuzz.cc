@@ -20,6 +20,7 @@ std::vector<Bytes> MakeValidFrames(CompressionLevel level) {
   encoder.AddType(GetMixedType());
   ResultGenerator generator(1);
   std::vector<Bytes> frames;
+  frames.reserve(5);
   for (uint64_t unit = 0; unit < 4; ++unit)
     frames.push_back(encoder.Encode(MakeBatch(type, unit, {generator.MakeResult(type)}), level));
   const SharedBytes payload = generator.MakeResult(type);
