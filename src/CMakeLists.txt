@@ -15,6 +15,8 @@ find_sources(rank_sources ${rank_directories})
 add_library(metacomm STATIC ${rank_sources})
 target_include_directories(metacomm PUBLIC ${PROJECT_SOURCE_DIR}/include ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(metacomm PUBLIC Threads::Threads ${CMAKE_DL_LIBS})
+# Lets position-independent code inline its own functions.
+target_compile_options(metacomm PRIVATE -fno-semantic-interposition)
 if(CMAKE_SIZEOF_VOID_P EQUAL 4)
   target_link_libraries(metacomm PUBLIC atomic)
 endif()

@@ -16,12 +16,6 @@ from ..suite.packet_network import ADDRESSES, PacketNetwork
 from ..suite.peer_runner import PEER_DIRECTORY
 
 SOURCE_PATH = Path(__file__).with_name("collective_times.c")
-RANKS_PER_SITE = 16
-SITES = (
-    Site("x86", RANKS_PER_SITE - 1, "x86_64"),
-    Site("legacy", RANKS_PER_SITE, "ppc32"),
-    Site("arm", RANKS_PER_SITE, "aarch64"),
-)
 CASES = [
     ("bcast", 8),
     ("bcast", 1 << 20),
@@ -50,16 +44,18 @@ OPEN_MPI_VARIANTS: dict[str, dict[str, int]] = {
 }
 
 
-def compute_limit(links: Links, operation: str, size: int) -> float:
+def compute_limit(links: Links, sites: tuple[Site, ...], operation: str, size: int) -> float:
     """One link delay, plus the time of the bytes that must cross one link without a detour."""
-    link_size = size * RANKS_PER_SITE if operation == "gather" else size
+    link_size = size * max(site.worker_count for site in sites[1:]) if operation == "gather" else size
     return links.delay_milliseconds / 1000 + link_size / links.bytes_per_second
 
 
-def build_command(name: str, options: Options, network: PacketNetwork, directory: Path) -> list[object]:
+def build_command(
+    name: str, sites: tuple[Site, ...], options: Options, network: PacketNetwork, directory: Path
+) -> list[object]:
     if name == "metacomm":
         configuration = directory / "sites.toml"
-        configuration.write_text(format_configuration(Job(Workload("", 0), SITES), network))
+        configuration.write_text(format_configuration(Job(Workload("", 0), sites), network))
         output = tempfile.mkdtemp(dir=directory)
         launcher = [
             options.get_program("metacomm"),
@@ -71,7 +67,7 @@ def build_command(name: str, options: Options, network: PacketNetwork, directory
             "--",
         ]
         return [*launcher, directory / "metacomm"]
-    hosts = ",".join(f"{site.name}:{RANKS_PER_SITE}" for site in SITES)
+    hosts = ",".join(f"{site.name}:{site.worker_count + (site is sites[0])}" for site in sites)
     command: list[object] = ["mpirun.openmpi", "--allow-run-as-root", "--bind-to", "none", "--host", hosts]
     for parameter, value in (OPEN_MPI_PARAMETERS | OPEN_MPI_VARIANTS[name]).items():
         command += ["--mca", parameter, value]
@@ -85,7 +81,7 @@ def build_command(name: str, options: Options, network: PacketNetwork, directory
 
 
 def measure(
-    names: list[str], run_count: int, links: Links, options: Options
+    names: list[str], run_count: int, sites: tuple[Site, ...], links: Links, options: Options
 ) -> dict[tuple[str, int], dict[str, list[float]]]:
     """Returns the seconds by case and implementation."""
     directory = options.scratch_directory
@@ -102,7 +98,7 @@ def measure(
         with PacketNetwork(links, options) as network:
             variables = {"SITE_PREFIX": network.prefix, "SITE_SLOWDOWNS": "1 1 1", "TMPDIR": str(directory)}
             command = [
-                *build_command(name, options, network, directory),
+                *build_command(name, sites, options, network, directory),
                 *(word for case in CASES for word in case),
             ]
             output = subprocess.check_output(
@@ -119,19 +115,23 @@ def main() -> None:
     parser.add_argument("--build-directory", type=Path, default=Path("build"))
     parser.add_argument("--implementations", nargs="+", choices=names, default=names)
     parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--ranks", type=int, nargs=3, default=[13, 22, 13], help="per site; the root's first")
     arguments = parser.parse_args()
+    x86, legacy, arm = arguments.ranks
+    sites = (Site("x86", x86 - 1, "x86_64"), Site("legacy", legacy, "ppc32"), Site("arm", arm, "aarch64"))
     links = Links(is_packet_level=True)
     with tempfile.TemporaryDirectory() as directory:
         options = Options(arguments.build_directory.resolve(), Path(directory))
-        times = measure(arguments.implementations, arguments.runs, links, options)
+        times = measure(arguments.implementations, arguments.runs, sites, links, options)
     for (operation, size), runs in times.items():
-        print(f"{operation}, {size} bytes per rank: limit {compute_limit(links, operation, size):.3f} s")
+        print(
+            f"{operation}, {size} bytes per rank: limit {compute_limit(links, sites, operation, size):.3f} s"
+        )
         reference = statistics.median(next(iter(runs.values())))
         for name, values in runs.items():
             median = statistics.median(values)
-            print(
-                f"  {name:16} {median:7.3f} s ({min(values):.3f} to {max(values):.3f})  {median / reference:5.2f}x"
-            )
+            spread = f"{min(values):.3f} to {max(values):.3f}"
+            print(f"  {name:16} {median:7.3f} s ({spread})  {median / reference:5.2f}x")
 
 
 if __name__ == "__main__":

@@ -38,23 +38,16 @@ Engine::Engine(const ProcessContext& process)
 
 Engine::~Engine() = default;
 
-Engine::Peer& Engine::GetPeer(Rank process) {
-  std::unique_ptr<Peer>& peer = peers_.at(process);
-  if (!peer) {
-    peer = std::make_unique<Peer>();
-    peer->credit = eager_window_;
-    peer->received_types.resize(1);
-  }
-  return *peer;
+Engine::Peer& Engine::CreatePeer(Rank process) {
+  peers_[process] = std::make_unique<Peer>(Peer{.credit = eager_window_, .received_types = {nullptr}});
+  return *peers_[process];
 }
 
-Context& Engine::GetContext(ContextId id) {
-  if (latest_context_ == nullptr || latest_context_->id != id) {
-    std::shared_ptr<Context>& context = contexts_[id];
-    if (!context) context = std::make_shared<Context>(Context{.id = id});
-    latest_context_ = context.get();
-  }
-  return *latest_context_;
+Context& Engine::LookUpContext(ContextId id) {
+  std::shared_ptr<Context>& context = contexts_[id];
+  if (!context) context = std::make_shared<Context>(Context{.id = id});
+  latest_context_ = context.get();
+  return *context;
 }
 
 std::shared_ptr<Context> Engine::OpenContext(ContextId id, GroupPtr group) {

@@ -43,7 +43,7 @@ class Engine final : private MessageReceiver {
   void StartMatchedReceive(Lock& lock, Request& request, Message message);
   // The request then completes whatever other ranks do.
   void Cancel(Lock& lock, Request& request);
-  bool IsComplete(Lock& /*lock*/, Request& request) const {
+  bool IsComplete(Lock& /*lock*/, const Request& request) const {
     if (request.state != Request::State::kDone) return false;
     return !request.is_transmitting || messenger_.IsSendComplete(GetProcess(request), request.sequence);
   }
@@ -53,7 +53,9 @@ class Engine final : private MessageReceiver {
            request.context->has_unacknowledged_failure();
   }
   // Waits for completion, as a blocking call does: an interrupted receive fails.
-  void Wait(Lock& lock, Request& request);
+  void Wait(Lock& lock, Request& request) {
+ if (!IsComplete(lock, request)) WaitForPending(lock, request);
+}
 
   // The error that ends a probe which has found no message, if any.
   std::optional<MpiError> FindProbeError(Lock& lock, Context& context, int source) const;
@@ -106,14 +108,21 @@ class Engine final : private MessageReceiver {
   void HandleAbort(int exit_status, const std::string& reason) override;
 
   static Rank GetProcess(const Request& request) { return request.context->group->members()[request.rank]; }
-  Peer& GetPeer(Rank process);
-  Context& GetContext(ContextId id);
+  Peer& GetPeer(Rank process) { return peers_.at(process) ? *peers_[process] : CreatePeer(process); }
+  Peer& CreatePeer(Rank process);
+  // Creates it if necessary.
+  Context& GetContext(ContextId id) {
+    return latest_context_ != nullptr && latest_context_->id == id ? *latest_context_ : LookUpContext(id);
+  }
+  Context& LookUpContext(ContextId id);
+  bool MayHaveError(const Context& context) const { return context.revoker || !dead_processes_.empty(); }
   std::optional<MpiError> FindError(Context& context, Lane lane, int rank) const;
   void SendControl(Rank destination, ByteView header);
   // Delivers the messages that this process has sent to itself, before the lock is released.
   void DeliverOwnMessages();
 
-  uint32_t AnnounceType(Rank destination, Peer& peer, const TypePtr& type);
+  void WaitForPending(Lock& lock, Request& request);
+ uint32_t AnnounceType(Rank destination, Peer& peer, const TypePtr& type);
   void Transmit(Request& request, ByteView header);
   uint8_t* BeginEnvelope(Rank sender, MessageKind kind, ByteReader& reader, size_t payload_size);
   uint8_t* BeginPayload(Peer& peer, Request* request, const TypePtr& type, size_t payload_size);

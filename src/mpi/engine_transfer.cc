@@ -21,6 +21,14 @@ ByteView GetPayload(const Request& request) {
           static_cast<size_t>(request.count * request.datatype->packed_size())};
 }
 
+// ByteReader::ReadVarint, with the common single byte inlined.
+uint64_t ReadField(ByteReader& reader, uint64_t maximum = UINT64_MAX) {
+  const ByteView bytes = reader.remaining();
+  if (bytes.empty() || bytes[0] >= 0x80 || bytes[0] > maximum) return reader.ReadVarint(maximum);
+  reader = ByteReader(bytes.subspan(1));
+  return bytes[0];
+}
+
 Lane GetLane(uint64_t address) { return static_cast<Lane>(address % 2); }
 
 void CompleteReceive(Request& request, Block block) {
@@ -44,6 +52,7 @@ void CompleteReceive(Request& request, Block block) {
 void Engine::StartSend(Lock& /*lock*/, Request& request, SendMode mode) {
   request.is_send = true;
   Context& context = *request.context;
+  if (MayHaveError(context)) {
   // An MPI library without a progress thread cannot see a revocation that arrives while the program computes,
   // and programs rely on that: the send of the result succeeds, and the next call fails. The message is
   // discarded, as if the two had crossed.
@@ -52,6 +61,7 @@ void Engine::StartSend(Lock& /*lock*/, Request& request, SendMode mode) {
     return;
   }
   if (const auto error = FindError(context, request.lane, request.rank)) return request.Fail(*error);
+}
   if (request.rank == MPI_PROC_NULL) return;
 
   const Rank destination = GetProcess(request);
@@ -142,7 +152,9 @@ void Engine::StartReceive(Lock& /*lock*/, Request& request) {
     return DeliverOwnMessages();
   }
   request.status.MPI_SOURCE = request.rank;
-  if (const auto error = FindError(*request.context, request.lane, request.rank)) return request.Fail(*error);
+  if (MayHaveError(*request.context)) {
+if (const auto error = FindError(*request.context, request.lane, request.rank)) return request.Fail(*error);
+}
   if (request.rank == MPI_PROC_NULL) return;
   request.state = State::kPosted;
   queue.AddReceive(request);
@@ -171,8 +183,7 @@ void Engine::Cancel(Lock& /*lock*/, Request& request) {
   }
 }
 
-void Engine::Wait(Lock& lock, Request& request) {
-  if (IsComplete(lock, request)) return;
+void Engine::WaitForPending(Lock& lock, Request& request) {
   struct {
     Lock& lock;
     Request& request;
@@ -209,14 +220,14 @@ uint8_t* Engine::BeginMessage(Rank sender, ByteView header, size_t payload_size)
 
 uint8_t* Engine::BeginEnvelope(Rank sender, MessageKind kind, ByteReader& reader, size_t payload_size) {
   Peer& peer = GetPeer(sender);
-  const uint64_t address = reader.ReadVarint();
+  const uint64_t address = ReadField(reader);
   Message message{.sender = sender};
-  message.source = static_cast<int>(reader.ReadVarint(world_size_ - 1));
-  message.tag = static_cast<int>(reader.ReadVarint(INT_MAX));
-  const TypePtr& type = peer.received_types[reader.ReadVarint(peer.received_types.size() - 1)];
-  message.transfer_id = reader.ReadVarint();
+  message.source = static_cast<int>(ReadField(reader, world_size_ - 1));
+  message.tag = static_cast<int>(ReadField(reader, INT_MAX));
+  const TypePtr& type = peer.received_types[ReadField(reader, peer.received_types.size() - 1)];
+  message.transfer_id = ReadField(reader);
   message.is_offered = kind == MessageKind::kOffer;
-  message.size = message.is_offered ? reader.ReadVarint() : payload_size;
+  message.size = message.is_offered ? ReadField(reader) : payload_size;
   if (type && type->size() == 0 && message.size != 0) {
     throw Error(ErrorCode::kProtocol, "the message has a payload, but its type is empty");
   }
