@@ -48,3 +48,16 @@ def test_invalid_usage_is_refused(workspace, program):
 def test_language_binding(workspace, source, compiler, flags):
     program = workspace.compile_program(f"programs/{source}", *flags, compiler=compiler)
     assert "passed" in run_ensemble(workspace, program, "output", expected_status=1)
+
+
+def test_ensemble_after_mpi_init_survives_its_only_worker(workspace, compile_program):
+    configuration = workspace.write_configuration([{"name": "local", "workers": 1}])
+    job = workspace.run_job(compile_program("programs/ensemble_with_mpi.c"), configuration=configuration)
+    assert (workspace.directory / "crashed").exists()
+    assert job.get_status()["saved_count"] == 20
+    assert "the barrier was refused" in job.process.log_path.read_text()
+
+
+def test_ensemble_after_mpi_communication_is_refused(workspace, compile_program):
+    output = run_ensemble(workspace, compile_program("programs/ensemble_with_mpi.c"), "barrier", expected_status=1)
+    assert "cannot precede mc_run_ensemble" in output

@@ -5,7 +5,7 @@
 
 #include "bindings/api_error.h"
 #include "bindings/record_api.h"
-#include "mpi/datatype.h"
+#include "mpi/runtime.h"
 #include "rank/ensemble.h"
 #include "wire/job_description.h"
 
@@ -47,12 +47,6 @@ class CallbackState {
 
 CallbackState callback_state;
 std::atomic<const void*> shared_input_pointer = nullptr;
-
-// A master callback returned nonzero.
-class CallbackError : public Error {
- public:
-  explicit CallbackError(const std::string& message) : Error(ErrorCode::kSystem, message) {}
-};
 
 // One value in user memory, with its conversions.
 class ValueBuffer {
@@ -149,8 +143,8 @@ class EnsembleAdapter {
     if (status == 0) return;
     const std::string unit_text = unit_id ? " for unit " + std::to_string(*unit_id) : "";
     const std::string message = callback_state.GetMessage("");
-    throw CallbackError(std::string(name) + " returned " + std::to_string(status) + unit_text +
-                        (message.empty() ? "" : ": " + message));
+    throw Error(ErrorCode::kSystem, std::string(name) + " returned " + std::to_string(status) + unit_text +
+                                        (message.empty() ? "" : ": " + message));
   }
 
   void MakeSharedInput(Bytes& output) {
@@ -233,12 +227,15 @@ using namespace metacomm;
 int mc_run_ensemble(const mc_ensemble* ensemble) {
   const int status = GuardApiCall([&] {
     CheckNotNull(ensemble, "ensemble");
+    mpi::ForbidCommunication();
     EnsembleAdapter adapter(*ensemble);
     try {
       const uint64_t failed_count = RunEnsemble(adapter.MakeDefinition());
       if (failed_count == 0) return MC_SUCCESS;
       return SetLastError(MC_ERR_UNIT_FAILED, std::to_string(failed_count) + " units failed");
-    } catch (const CallbackError& error) {
+    } catch (const Error& error) {
+      // A callback, a cancellation or an I/O error. What was saved stays saved.
+      if (error.code() != ErrorCode::kSystem) throw;
       return SetLastError(MC_ERR_STOPPED, error.what());
     }
   });

@@ -25,8 +25,8 @@ const std::shared_ptr<AttributeKey>& GetUserKey(int key) {
 
 int* GetPredefinedAttribute(int key) {
   // In the order of the keys.
-  static int values[] = {INT_MAX, MPI_PROC_NULL, MPI_ANY_SOURCE, 0, GetCommunicator(MPI_COMM_WORLD)->size(),
-                         0};
+  static int values[] = {
+      INT_MAX, MPI_PROC_NULL, MPI_ANY_SOURCE, 0, GetLocalCommunicator(MPI_COMM_WORLD)->size(), 0};
   return &values[key - MPI_TAG_UB];
 }
 
@@ -126,14 +126,14 @@ int MPI_Comm_free_keyval(int* comm_keyval) {
 int MPI_Comm_set_attr(MPI_Comm comm, int comm_keyval, void* attribute_val) {
   return GuardCall(comm, __func__, [&] {
     const Attribute attribute = {GetUserKey(comm_keyval), attribute_val};
-    DeleteAttribute(*GetCommunicator(comm), attribute.key);
-    AddAttribute(*GetCommunicator(comm), attribute);
+    DeleteAttribute(*GetLocalCommunicator(comm), attribute.key);
+    AddAttribute(*GetLocalCommunicator(comm), attribute);
   });
 }
 
 int MPI_Comm_get_attr(MPI_Comm comm, int comm_keyval, void* attribute_val, int* flag) {
   return GuardCall(comm, __func__, [&] {
-    Communicator& communicator = *GetCommunicator(comm);
+    Communicator& communicator = *GetLocalCommunicator(comm);
     const std::optional<void*> value = IsPredefinedAttributeKey(comm_keyval)
                                            ? GetPredefinedAttribute(comm_keyval)
                                            : FindValue(communicator, GetUserKey(comm_keyval));
@@ -144,6 +144,6 @@ int MPI_Comm_get_attr(MPI_Comm comm, int comm_keyval, void* attribute_val, int* 
 
 int MPI_Comm_delete_attr(MPI_Comm comm, int comm_keyval) {
   return GuardCall(comm, __func__, [&] {
-    DeleteAttribute(*GetCommunicator(comm), std::shared_ptr(GetUserKey(comm_keyval)));
+    DeleteAttribute(*GetLocalCommunicator(comm), std::shared_ptr(GetUserKey(comm_keyval)));
   });
 }

@@ -16,7 +16,7 @@ namespace {
 MPI_Comm CreateChild(Communicator& parent, const GroupPtr& group) {
   const ContextId id = parent.TakeChildId();
   const CollectiveCall failure_check(parent);
-  if (group->FindRank(parent.engine().process().rank) == MPI_UNDEFINED) return MPI_COMM_NULL;
+  if (group->FindRank(GetProcess().rank) == MPI_UNDEFINED) return MPI_COMM_NULL;
   return AddCommunicator(parent, id, group);
 }
 
@@ -46,28 +46,29 @@ int64_t GetSplitColor(const ProcessContext& process, int split_type) {
 }  // namespace
 
 int MPI_Comm_rank(MPI_Comm comm, int* rank) {
-  return GuardCall(comm, __func__, [&] { Dereference(rank) = GetCommunicator(comm)->rank(); });
+  return GuardCall(comm, __func__, [&] { Dereference(rank) = GetLocalCommunicator(comm)->rank(); });
 }
 
 int MPI_Comm_size(MPI_Comm comm, int* size) {
-  return GuardCall(comm, __func__, [&] { Dereference(size) = GetCommunicator(comm)->size(); });
+  return GuardCall(comm, __func__, [&] { Dereference(size) = GetLocalCommunicator(comm)->size(); });
 }
 
 int MPI_Comm_group(MPI_Comm comm, MPI_Group* group) {
   return GuardCall(comm, __func__,
-                   [&] { Dereference(group) = GetGroupTable().Insert(GetCommunicator(comm)->group()); });
+                   [&] { Dereference(group) = GetGroupTable().Insert(GetLocalCommunicator(comm)->group()); });
 }
 
 int MPI_Comm_compare(MPI_Comm comm1, MPI_Comm comm2, int* result) {
   return GuardCall(comm1, __func__, [&] {
-    Dereference(result) = CompareGroups(*GetCommunicator(comm1)->group(), *GetCommunicator(comm2)->group());
+    Dereference(result) =
+        CompareGroups(*GetLocalCommunicator(comm1)->group(), *GetLocalCommunicator(comm2)->group());
     if (*result == MPI_IDENT && comm1 != comm2) *result = MPI_CONGRUENT;
   });
 }
 
 int MPI_Comm_test_inter(MPI_Comm comm, int* flag) {
   return GuardCall(comm, __func__, [&] {
-    GetCommunicator(comm);
+    GetLocalCommunicator(comm);
     Dereference(flag) = 0;
   });
 }
@@ -75,7 +76,7 @@ int MPI_Comm_test_inter(MPI_Comm comm, int* flag) {
 int MPI_Comm_dup(MPI_Comm comm, MPI_Comm* newcomm) {
   return GuardCall(comm, __func__, [&] {
     Dereference(newcomm) = MPI_COMM_NULL;
-    Communicator& parent = *GetCommunicator(comm);
+    Communicator& parent = *GetLocalCommunicator(comm);
     const MPI_Comm child = CreateChild(parent, parent.group());
     try {
       CopyAttributes(parent, *GetCommunicator(child));
@@ -91,7 +92,7 @@ int MPI_Comm_dup(MPI_Comm comm, MPI_Comm* newcomm) {
 int MPI_Comm_create(MPI_Comm comm, MPI_Group group, MPI_Comm* newcomm) {
   return GuardCall(comm, __func__, [&] {
     Dereference(newcomm) = MPI_COMM_NULL;
-    Communicator& parent = *GetCommunicator(comm);
+    Communicator& parent = *GetLocalCommunicator(comm);
     if (!FilterMembers(*GetGroupTable().Get(group), *parent.group(), false).empty()) {
       throw MpiError(MPI_ERR_GROUP, "the group has a process that is not in the communicator");
     }
@@ -110,8 +111,7 @@ int MPI_Comm_split(MPI_Comm comm, int color, int key, MPI_Comm* newcomm) {
 int MPI_Comm_split_type(MPI_Comm comm, int split_type, int key, MPI_Info /*info*/, MPI_Comm* newcomm) {
   return GuardCall(comm, __func__, [&] {
     Dereference(newcomm) = MPI_COMM_NULL;
-    *newcomm =
-        SplitCommunicator(*GetCommunicator(comm), GetSplitColor(GetEngine().process(), split_type), key);
+    *newcomm = SplitCommunicator(*GetCommunicator(comm), GetSplitColor(GetProcess(), split_type), key);
   });
 }
 
@@ -127,14 +127,14 @@ int MPI_Comm_free(MPI_Comm* comm) {
 
 int MPI_Comm_set_name(MPI_Comm comm, const char* comm_name) {
   return GuardCall(comm, __func__, [&] {
-    GetCommunicator(comm)->AccessProperties(
+    GetLocalCommunicator(comm)->AccessProperties(
         [&](auto& properties) { properties.name = &Dereference(comm_name); });
   });
 }
 
 int MPI_Comm_get_name(MPI_Comm comm, char* comm_name, int* resultlen) {
   return GuardCall(comm, __func__, [&] {
-    GetCommunicator(comm)->AccessProperties(
+    GetLocalCommunicator(comm)->AccessProperties(
         [&](auto& properties) { ReportText(properties.name, MPI_MAX_OBJECT_NAME, comm_name, resultlen); });
   });
 }

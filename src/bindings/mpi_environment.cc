@@ -3,6 +3,10 @@
 
 #include "bindings/mpi_attributes.h"
 #include "bindings/mpi_text.h"
+#include "metacomm.h"
+
+// Null unless the program itself refers to it, because the library is static.
+#pragma weak mc_run_ensemble
 
 using namespace metacomm;
 using namespace metacomm::mpi;
@@ -31,6 +35,8 @@ int MPI_Init_thread(int* /*argc*/, char*** /*argv*/, int required, int* provided
     }
     Dereference(provided) = required;
     InitializeRuntime();
+    // A program that may run an ensemble joins the MPI job only when it communicates.
+    if (&mc_run_ensemble == nullptr) GetEngine();
     main_thread = std::this_thread::get_id();
     thread_level = required;
   });
@@ -38,8 +44,8 @@ int MPI_Init_thread(int* /*argc*/, char*** /*argv*/, int required, int* provided
 
 int MPI_Finalize() {
   return GuardCall(__func__, [] {
-    DeleteAttributes(*GetCommunicator(MPI_COMM_SELF));
-    DeleteAttributes(*GetCommunicator(MPI_COMM_WORLD));
+    DeleteAttributes(*GetLocalCommunicator(MPI_COMM_SELF));
+    DeleteAttributes(*GetLocalCommunicator(MPI_COMM_WORLD));
     FinalizeRuntime();
   });
 }
@@ -83,8 +89,7 @@ int MPI_Get_library_version(char* version, int* resultlen) {
 }
 
 int MPI_Get_processor_name(char* name, int* resultlen) {
-  return GuardCall(__func__,
-                   [&] { ReportText(GetEngine().process().host, MPI_MAX_PROCESSOR_NAME, name, resultlen); });
+  return GuardCall(__func__, [&] { ReportText(GetProcess().host, MPI_MAX_PROCESSOR_NAME, name, resultlen); });
 }
 
 double MPI_Wtime() { return ToSeconds(GetMonotonicTime().time_since_epoch()); }
@@ -127,20 +132,21 @@ int MPI_Comm_create_errhandler(MPI_Comm_errhandler_function* comm_errhandler_fn,
 int MPI_Comm_set_errhandler(MPI_Comm comm, MPI_Errhandler errhandler) {
   return GuardCall(comm, __func__, [&] {
     const auto& handler = GetErrorHandlerTable().Get(errhandler);
-    GetCommunicator(comm)->AccessProperties([&](auto& properties) { properties.error_handler = handler; });
-    if (errhandler != MPI_ERRORS_ARE_FATAL) GetEngine().TolerateFailures();
+    GetLocalCommunicator(comm)->AccessProperties(
+        [&](auto& properties) { properties.error_handler = handler; });
+    if (errhandler != MPI_ERRORS_ARE_FATAL) TolerateFailures();
   });
 }
 
 int MPI_Comm_get_errhandler(MPI_Comm comm, MPI_Errhandler* errhandler) {
   return GuardCall(comm, __func__, [&] {
-    Dereference(errhandler) = CreateErrorHandlerHandle(GetCommunicator(comm)->GetErrorHandler());
+    Dereference(errhandler) = CreateErrorHandlerHandle(GetLocalCommunicator(comm)->GetErrorHandler());
   });
 }
 
 int MPI_Comm_call_errhandler(MPI_Comm comm, int errorcode) {
   return GuardCall(comm, __func__, [&] {
-    RaiseError(CommunicatorPtr(GetCommunicator(comm)).get(), "MPI_Comm_call_errhandler",
+    RaiseError(CommunicatorPtr(GetLocalCommunicator(comm)).get(), "MPI_Comm_call_errhandler",
                {errorcode, "raised by the program"});
   });
 }

@@ -77,8 +77,7 @@ int MPI_Group_size(MPI_Group group, int* size) {
 }
 
 int MPI_Group_rank(MPI_Group group, int* rank) {
-  return GuardCall(__func__,
-                   [&] { Dereference(rank) = GetGroup(group).FindRank(GetEngine().process().rank); });
+  return GuardCall(__func__, [&] { Dereference(rank) = GetGroup(group).FindRank(GetProcess().rank); });
 }
 
 int MPI_Group_translate_ranks(MPI_Group group1, int n, const int ranks1[], MPI_Group group2, int ranks2[]) {

@@ -14,11 +14,15 @@ ContextId DeriveContextId(ContextId parent, bool is_shrunk, uint64_t index) {
 
 }  // namespace
 
-Communicator::Communicator(Engine& engine, ContextId id, GroupPtr group,
-                           std::shared_ptr<ErrorHandler> error_handler)
-    : engine_(engine),
-      context_(engine.OpenContext(id, std::move(group))),
+Communicator::Communicator(GroupPtr group, Rank process, std::shared_ptr<ErrorHandler> error_handler)
+    : group_(std::move(group)),
+      rank_(group_->FindRank(process)),
       properties_{.error_handler = std::move(error_handler)} {}
+
+void Communicator::Open(Engine& engine, ContextId id) {
+  engine_ = &engine;
+  context_ = engine.OpenContext(id, group_);
+}
 
 int Communicator::TakeCollectiveTag() { return static_cast<int>(collective_count_++ & INT_MAX); }
 
@@ -34,7 +38,7 @@ const SiteLayout& Communicator::GetLayout(SiteLayout::Order order) {
     std::vector<SiteIndex> sites;
     sites.reserve(size());
     for (const Rank process : group()->members())
-      sites.push_back(engine_.process().job.GetSiteOfRank(process));
+      sites.push_back(engine_->process().job.GetSiteOfRank(process));
     layout.emplace(sites, order);
   }
   return *layout;

@@ -38,13 +38,17 @@ class Communicator {
     std::string name;
   };
 
-  Communicator(Engine& engine, ContextId id, GroupPtr group, std::shared_ptr<ErrorHandler> error_handler);
+  // `process` is this process, and a member of `group`.
+  Communicator(GroupPtr group, Rank process, std::shared_ptr<ErrorHandler> error_handler);
 
-  Engine& engine() const { return engine_; }
+  // Must precede engine, context and the collective methods.
+  void Open(Engine& engine, ContextId id);
+
+  Engine& engine() const { return *engine_; }
   Context& context() const { return *context_; }
-  const GroupPtr& group() const { return context_->group; }
-  int rank() const { return context_->rank; }
-  int size() const { return context_->group->size(); }
+  const GroupPtr& group() const { return group_; }
+  int rank() const { return rank_; }
+  int size() const { return group_->size(); }
 
   // Calls `function` with the properties, under a lock.
   template <typename Function>
@@ -68,8 +72,10 @@ class Communicator {
   MPI_Comm handle = MPI_COMM_NULL;
 
  private:
-  Engine& engine_;
-  const std::shared_ptr<Context> context_;
+  const GroupPtr group_;
+  const int rank_;
+  Engine* engine_ = nullptr;
+  std::shared_ptr<Context> context_;
   uint64_t collective_count_ = 0;
   uint64_t child_count_ = 0;
   std::array<std::optional<SiteLayout>, 2> layouts_;

@@ -26,11 +26,12 @@ void ExitProcess(int exit_status) {
   _exit(exit_status);
 }
 
-Engine::Engine(const ProcessContext& process)
+Engine::Engine(const ProcessContext& process, const std::atomic<bool>& is_tolerant)
     : process_(process),
       world_size_(process.job.GetWorldSize()),
       eager_window_(GetEagerWindow(world_size_)),
       peers_(world_size_),
+      is_tolerant_(is_tolerant),
       messenger_(process_, *this) {
   const Lock lock = AcquireLock();
   messenger_.Start();
@@ -181,19 +182,14 @@ AgreementMessage Engine::Agree(Context& context, uint32_t flag) {
   return context.agreement.decision();
 }
 
-void Engine::TolerateFailures() {
-  const Lock lock = AcquireLock();
-  is_tolerant_ = true;
-}
-
 // A death ends the job even if no call needs the dead rank, unless some live rank handles errors. So each
 // rank that does not sends a vote to the lowest live rank, which aborts once it has all of them.
 void Engine::RunAbortVoter(const std::stop_token& stop) {
   std::condition_variable_any timer;
   std::optional<Rank> previous_coordinator;
   Lock lock = AcquireLock();
-  while (
-      !timer.wait_for(lock, stop, kAbortVoteDelay, [&] { return stop.stop_requested() || is_tolerant_; })) {
+  while (!timer.wait_for(lock, stop, kAbortVoteDelay,
+                         [&] { return stop.stop_requested() || is_tolerant_ || is_finalizing_; })) {
     Rank coordinator = 0;
     while (dead_processes_.contains(coordinator)) ++coordinator;
     if (coordinator == process_.rank) {
@@ -217,7 +213,7 @@ void Engine::Finalize() {
   // All bits are set, so that it does not change a flag on which other ranks are agreeing.
   Agree(world, UINT32_MAX);
   lock.lock();
-  is_tolerant_ = true;
+  is_finalizing_ = true;
   world.agreement.ForwardDecision();
   messenger_.Finalize(lock);
 }

@@ -2,6 +2,7 @@
 // engine.cc has the life cycle and the failure handling, engine_transfer.cc the sends and receives.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <thread>
 
@@ -25,7 +26,8 @@ class Engine final : private MessageReceiver {
  public:
   using Lock = Messenger::Lock;
 
-  explicit Engine(const ProcessContext& process);
+  // `is_tolerant` says whether the program handles errors, so that a death does not end the job by itself.
+  Engine(const ProcessContext& process, const std::atomic<bool>& is_tolerant);
   ~Engine() override;
 
   const ProcessContext& process() const { return process_; }
@@ -54,8 +56,8 @@ class Engine final : private MessageReceiver {
   }
   // Waits for completion, as a blocking call does: an interrupted receive fails.
   void Wait(Lock& lock, Request& request) {
- if (!IsComplete(lock, request)) WaitForPending(lock, request);
-}
+    if (!IsComplete(lock, request)) WaitForPending(lock, request);
+  }
 
   // The error that ends a probe which has found no message, if any.
   std::optional<MpiError> FindProbeError(Lock& lock, Context& context, int source) const;
@@ -71,8 +73,6 @@ class Engine final : private MessageReceiver {
   void Revoke(Context& context);
   // Returns the decision, once this rank has the notice of each failure in it. Works on a revoked context.
   AgreementMessage Agree(Context& context, uint32_t flag);
-  // Records that the program handles errors, so a death does not end the job by itself.
-  void TolerateFailures();
 
   // Returns when every live rank has called it. Only the destructor may follow.
   void Finalize();
@@ -122,7 +122,7 @@ class Engine final : private MessageReceiver {
   void DeliverOwnMessages();
 
   void WaitForPending(Lock& lock, Request& request);
- uint32_t AnnounceType(Rank destination, Peer& peer, const TypePtr& type);
+  uint32_t AnnounceType(Rank destination, Peer& peer, const TypePtr& type);
   void Transmit(Request& request, ByteView header);
   uint8_t* BeginEnvelope(Rank sender, MessageKind kind, ByteReader& reader, size_t payload_size);
   uint8_t* BeginPayload(Peer& peer, Request* request, const TypePtr& type, size_t payload_size);
@@ -152,7 +152,8 @@ class Engine final : private MessageReceiver {
   std::deque<std::pair<Bytes, ByteView>> own_messages_;  // Headers and payloads.
 
   std::set<Rank> dead_processes_;
-  bool is_tolerant_ = false;
+  const std::atomic<bool>& is_tolerant_;
+  bool is_finalizing_ = false;
   std::set<Rank> abort_voters_;
 
   Messenger messenger_;

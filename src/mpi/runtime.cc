@@ -8,60 +8,97 @@
 namespace metacomm::mpi {
 namespace {
 
+enum class Phase : uint8_t { kUninitialized, kRunning, kFinalized };
+
 // These objects have no destructors that run at exit, because other threads may then still use them.
-std::atomic<Engine*> engine = nullptr;
+std::atomic<Phase> phase = Phase::kUninitialized;
+const ProcessContext* process = nullptr;
 HandleTable<Communicator>* communicators = nullptr;
-std::atomic<bool> is_initialized = false;
+std::atomic<Engine*> engine = nullptr;
+std::atomic<bool> is_communication_forbidden = false;
+std::atomic<bool> is_tolerant = false;
 
 thread_local std::array<std::string, MPIX_ERR_REVOKED + 1> error_details;
 
-MPI_Comm InsertCommunicator(ContextId id, GroupPtr group, std::shared_ptr<ErrorHandler> error_handler) {
+Communicator& InsertCommunicator(GroupPtr group, std::shared_ptr<ErrorHandler> error_handler) {
   const auto communicator =
-      std::make_shared<Communicator>(*engine, id, std::move(group), std::move(error_handler));
-  return communicator->handle = communicators->Insert(communicator);
+      std::make_shared<Communicator>(std::move(group), process->rank, std::move(error_handler));
+  communicator->handle = communicators->Insert(communicator);
+  return *communicator;
 }
 
-void AddPredefinedCommunicator(ContextId id, std::vector<Rank> members, const char* name) {
-  const MPI_Comm handle = InsertCommunicator(id, std::make_shared<Group>(std::move(members)),
-                                             GetErrorHandlerTable().Get(MPI_ERRORS_ARE_FATAL));
-  communicators->Get(handle)->AccessProperties([&](auto& properties) { properties.name = name; });
+void AddPredefinedCommunicator(std::vector<Rank> members, const char* name) {
+  InsertCommunicator(std::make_shared<Group>(std::move(members)),
+                     GetErrorHandlerTable().Get(MPI_ERRORS_ARE_FATAL))
+      .AccessProperties([&](auto& properties) { properties.name = name; });
+}
+
+[[gnu::noinline]] Engine& JoinJob() {
+  static std::mutex mutex;
+  const std::lock_guard lock(mutex);
+  const uint32_t world_size = GetProcess().job.GetWorldSize();
+  if (engine != nullptr) return *engine;
+  if (is_communication_forbidden)
+    throw MpiError(MPI_ERR_OTHER, "MPI communication cannot follow mc_run_ensemble");
+  ProcessRecord::Attach().SetMode(ProcessMode::kMpi);
+  if (process->rank >= world_size) {
+    throw MpiError(MPI_ERR_OTHER, "rank " + std::to_string(process->rank) + " cannot join an MPI job of " +
+                                      std::to_string(world_size) + " ranks");
+  }
+  auto* const new_engine = new Engine(*process, is_tolerant);
+  communicators->Get(MPI_COMM_WORLD)->Open(*new_engine, kWorldContextId);
+  communicators->Get(MPI_COMM_SELF)->Open(*new_engine, kSelfContextId);
+  return *(engine = new_engine);
 }
 
 }  // namespace
 
 void InitializeRuntime() {
-  ProcessRecord::Attach().SetMode(ProcessMode::kMpi);
-  if (is_initialized) throw MpiError(MPI_ERR_OTHER, "MPI is already initialized");
-  const ProcessContext process = LoadProcessContext();
-  std::vector<Rank> members(process.job.GetWorldSize());
-  if (process.rank >= members.size()) {
-    throw MpiError(MPI_ERR_OTHER, "rank " + std::to_string(process.rank) + " cannot join an MPI job of " +
-                                      std::to_string(members.size()) + " ranks");
-  }
+  if (IsInitialized()) throw MpiError(MPI_ERR_OTHER, "MPI is already initialized");
+  process = new ProcessContext(LoadProcessContext());
+  std::vector<Rank> members(process->job.GetWorldSize());
   std::iota(members.begin(), members.end(), 0);
-  GetDatatypeTable();
+  // A worker that joins an ensemble later.
+  if (process->rank >= members.size()) members.push_back(process->rank);
   communicators = new HandleTable<Communicator>(HandleKind::kCommunicator, MPI_ERR_COMM, "communicator");
-  engine = new Engine(process);
-  AddPredefinedCommunicator(kWorldContextId, std::move(members), "MPI_COMM_WORLD");
-  AddPredefinedCommunicator(kSelfContextId, {process.rank}, "MPI_COMM_SELF");
-  is_initialized = true;
+  AddPredefinedCommunicator(std::move(members), "MPI_COMM_WORLD");
+  AddPredefinedCommunicator({process->rank}, "MPI_COMM_SELF");
+  phase = Phase::kRunning;
 }
 
 void FinalizeRuntime() {
-  GetEngine().Finalize();
-  delete engine.exchange(nullptr);
-  ProcessRecord::Attach().SetFinished();
+  if (!is_communication_forbidden) {
+    GetEngine().Finalize();
+    delete engine.exchange(nullptr);
+    ProcessRecord::Attach().SetFinished();
+  }
+  phase = Phase::kFinalized;
 }
 
-bool IsInitialized() { return is_initialized; }
-bool IsFinalized() { return is_initialized && engine == nullptr; }
+bool IsInitialized() { return phase != Phase::kUninitialized; }
+bool IsFinalized() { return phase == Phase::kFinalized; }
+
+void ForbidCommunication() {
+  if (engine != nullptr || IsFinalized()) {
+    throw Error(ErrorCode::kInvalidArgument,
+                "MPI communication or MPI_Finalize cannot precede mc_run_ensemble, because ranks restart "
+                "individually; use make_shared_input instead of MPI_Bcast");
+  }
+  is_communication_forbidden = true;
+}
+
+void TolerateFailures() { is_tolerant = true; }
+
+const ProcessContext& GetProcess() {
+  if (phase != Phase::kRunning) {
+    throw MpiError(MPI_ERR_OTHER, IsInitialized() ? "called after MPI_Finalize" : "called before MPI_Init");
+  }
+  return *process;
+}
 
 Engine& GetEngine() {
   Engine* const result = engine.load(std::memory_order_acquire);
-  if (result == nullptr) {
-    throw MpiError(MPI_ERR_OTHER, is_initialized ? "called after MPI_Finalize" : "called before MPI_Init");
-  }
-  return *result;
+  return result != nullptr ? *result : JoinJob();
 }
 
 const CommunicatorPtr& GetCommunicator(MPI_Comm handle) {
@@ -69,8 +106,15 @@ const CommunicatorPtr& GetCommunicator(MPI_Comm handle) {
   return communicators->Get(handle);
 }
 
+const CommunicatorPtr& GetLocalCommunicator(MPI_Comm handle) {
+  GetProcess();
+  return communicators->Get(handle);
+}
+
 MPI_Comm AddCommunicator(Communicator& parent, ContextId id, GroupPtr group) {
-  return InsertCommunicator(id, std::move(group), parent.GetErrorHandler());
+  Communicator& communicator = InsertCommunicator(std::move(group), parent.GetErrorHandler());
+  communicator.Open(parent.engine(), id);
+  return communicator.handle;
 }
 
 void RemoveCommunicator(MPI_Comm handle) {
@@ -99,7 +143,11 @@ HandleTable<ErrorHandler>& GetErrorHandlerTable() {
 
 void AbortJob(int exit_status) {
   if (Engine* const running_engine = engine) running_engine->Abort(exit_status);
-  ProcessRecord::Attach().SetAborted();
+  // In an ensemble, this is the crash of one rank.
+  if (!is_communication_forbidden) {
+    ProcessRecord::Attach().SetMode(ProcessMode::kMpi);
+    ProcessRecord::Attach().SetAborted();
+  }
   ExitProcess(exit_status);
 }
 
@@ -117,12 +165,12 @@ std::string DescribeError(int error_class) {
 int RaiseError(Communicator* communicator, const char* function, const MpiError& error) {
   RecordError(error);
   std::string location = function;
-  if (const Engine* running_engine = engine) {
+  if (phase == Phase::kRunning) {
     if (communicator == nullptr) communicator = communicators->Get(MPI_COMM_WORLD).get();
     const std::shared_ptr<ErrorHandler> handler = communicator->GetErrorHandler();
     if (handler->function) handler->function(communicator->handle, error.error_class());
     if (handler->predefined_handle != MPI_ERRORS_ARE_FATAL) return error.error_class();
-    location += " on rank " + std::to_string(running_engine->process().rank);
+    location += " on rank " + std::to_string(process->rank);
   }
   std::fprintf(stderr, "metacomm: fatal error in %s: %s\n", location.c_str(),
                DescribeError(error.error_class()).c_str());
@@ -133,7 +181,7 @@ int RaiseException(MPI_Comm comm, const char* function) {
   const MpiError error = TranslateException();
   CommunicatorPtr communicator;
   try {
-    communicator = GetCommunicator(comm);
+    communicator = GetLocalCommunicator(comm);
   } catch (const MpiError&) {
     return RaiseError(nullptr, function, error);
   }

@@ -5,15 +5,24 @@
 
 namespace metacomm::mpi {
 
-// Joins the job, and creates the predefined communicators.
+// Creates the predefined communicators. The process joins the MPI job at the first GetEngine.
 void InitializeRuntime();
 void FinalizeRuntime();
 bool IsInitialized();
 bool IsFinalized();
 
-// Throws unless MPI is initialized and not finalized.
+// The ranks of an ensemble restart individually, so they must never join an MPI job. Makes GetEngine throw,
+// and throws kInvalidArgument if the process has already joined.
+void ForbidCommunication();
+// Records that the program handles errors, so that a death does not end the job by itself.
+void TolerateFailures();
+
+// These four throw unless MPI is initialized and not finalized.
+const ProcessContext& GetProcess();
 Engine& GetEngine();
 const CommunicatorPtr& GetCommunicator(MPI_Comm handle);
+// Does not join the job, so the communicator may not be open.
+const CommunicatorPtr& GetLocalCommunicator(MPI_Comm handle);
 // Returns the handle of a new communicator that inherits the error handler of `parent`.
 MPI_Comm AddCommunicator(Communicator& parent, ContextId id, GroupPtr group);
 void RemoveCommunicator(MPI_Comm handle);
