@@ -124,5 +124,7 @@ def test_log_past_4_gb_opens_on_every_abi(workspace, build_commands, master_abi)
 def test_shared_memory_between_32_bit_ranks_and_tcp_across_byte_orders(workspace, build_commands):
     """The ppc32 workers share rings with each other, and fall back to TCP towards the x86_64 master."""
     commands = build_commands("mpi/point_to_point.c")
-    sites = [{"name": "site", "workers": 3, "transport": "shm", "program": commands["ppc32"]}]
+    selector = ["sh", "-c", '[ "$METACOMM_RANK" = 0 ] && exec "$0"; exec "$@"']
+    program = [*selector, *commands["x86_64"], *commands["ppc32"]]
+    sites = [{"name": "site", "workers": 3, "transport": "shm", "program": program}]
     assert "passed with 4 ranks" in run_sites(workspace, sites, "site", commands["x86_64"])

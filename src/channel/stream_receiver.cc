@@ -37,7 +37,7 @@ uint64_t StreamReceiver::GetTimestampAt(TimePoint time) const {
   return later == arrivals_.begin() ? 0 : std::prev(later)->timestamp;
 }
 
-void StreamReceiver::HandleSegment(const SegmentHeader& header, SharedBytes bytes, TimePoint now) {
+void StreamReceiver::HandleSegment(const SegmentHeader& header, const SharedBytes& bytes, TimePoint now) {
   const uint64_t limit = consumed_offset_ + window_size_;
   if (header.offset > limit || bytes.size() > limit - header.offset) {
     throw Error(ErrorCode::kProtocol, "malformed packet: data at offset " + std::to_string(header.offset) +

@@ -16,7 +16,7 @@ class StreamReceiver {
         announced_limit_(window_size_) {}
 
   // Throws kProtocol if the segment exceeds the credit.
-  void HandleSegment(const SegmentHeader& header, SharedBytes bytes, TimePoint now);
+  void HandleSegment(const SegmentHeader& header, const SharedBytes& bytes, TimePoint now);
   // Consumes and returns at most `max_size` bytes that are next in order; empty if none has arrived.
   SharedBytes Read(uint64_t max_size);
 

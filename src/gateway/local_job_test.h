@@ -51,9 +51,9 @@ class LocalJob {
     if (!mkdtemp(directory_.data())) ThrowSystemError("mkdtemp");
     GenerateCredentials(directory_);
     job_.reissue_timeout = reissue_timeout;
-    for (SiteIndex index = 0; index < site_transports.size(); ++index) {
-      SiteDescription site{"site" + std::to_string(index), 1 + index * worker_count, worker_count,
-                           site_transports[index]};
+    for (const std::string& transport : site_transports) {
+      const auto index = static_cast<SiteIndex>(job_.sites.size());
+      SiteDescription site{"site" + std::to_string(index), 1 + index * worker_count, worker_count, transport};
       site.gateways = {{ReserveAddress(), ReserveAddress()}, {ReserveAddress(), ReserveAddress()}};
       for (SiteIndex dialer = 0; dialer < index; ++dialer) {
         job_.links.push_back({dialer, index, {site.gateways[0].link_address, site.gateways[1].link_address}});

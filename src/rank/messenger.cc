@@ -84,7 +84,8 @@ class Messenger::Implementation {
  private:
   std::string GetListeningHost() const {
     const std::string& address = context_.job.sites.at(context_.site).address;
-    return address.empty() ? uplink_.GetLocalHost() : address;
+    // Peers cannot dial a wildcard address.
+    return address.empty() || address == "0.0.0.0" || address == "::" ? uplink_.GetLocalHost() : address;
   }
 
   void ReportAbort(int exit_status, const std::string& reason) {

@@ -47,7 +47,7 @@ struct Library {
   }
 
   [[noreturn]] static void ThrowLoadError() {
-    throw Error(ErrorCode::kInvalidArgument, std::string("transport ofi needs libfabric: ") + dlerror());
+    throw Error(ErrorCode::kSystem, std::string("transport ofi needs libfabric: ") + dlerror());
   }
 
   void* handle;
@@ -63,9 +63,10 @@ const Library& GetLibrary() {
   return library;
 }
 
-void CheckStatus(ssize_t status, const std::string& operation, ErrorCode code = ErrorCode::kSystem) {
+void CheckStatus(ssize_t status, const std::string& operation) {
   if (status < 0)
-    throw Error(code, "transport ofi: " + operation + ": " + GetLibrary().describe_error(-status));
+    throw Error(ErrorCode::kSystem,
+                "transport ofi: " + operation + ": " + GetLibrary().describe_error(-status));
 }
 
 struct Closer {
@@ -97,8 +98,7 @@ Handle<fi_info> FindProvider(const std::string& host) {
   hints->domain_attr->resource_mgmt = FI_RM_ENABLED;
   fi_info* list = nullptr;
   CheckStatus(GetLibrary().get_info(kApiVersion, host.c_str(), nullptr, FI_SOURCE, hints.get(), &list),
-              "no libfabric provider for address " + host + " (check FI_PROVIDER)",
-              ErrorCode::kInvalidArgument);
+              "no libfabric provider for address " + host + " (check FI_PROVIDER)");
   return Handle<fi_info>(list);
 }
 
@@ -264,7 +264,7 @@ std::unique_ptr<OfiEndpoint> OpenOfiEndpoint(const std::string& host, OfiEndpoin
 #else
 
 std::unique_ptr<metacomm::OfiEndpoint> metacomm::OpenOfiEndpoint(const std::string&, OfiEndpoint::Handlers) {
-  throw Error(ErrorCode::kInvalidArgument,
+  throw Error(ErrorCode::kSystem,
               "transport ofi is not available: metacomm was built without the libfabric headers");
 }
 

@@ -39,7 +39,7 @@ class OfiEndpoint {
   virtual bool TryWait() = 0;
 };
 
-// Uses the first provider that can bind `host`; FI_PROVIDER restricts the choice. Throws kInvalidArgument
+// Uses the first provider that can bind `host`; FI_PROVIDER restricts the choice. Throws kSystem
 // if there is none, or no libfabric.
 std::unique_ptr<OfiEndpoint> OpenOfiEndpoint(const std::string& host, OfiEndpoint::Handlers handlers);
 

@@ -52,7 +52,7 @@ class Transport {
 };
 
 // `name` is tcp, shm or ofi, and `host` the numeric address of this rank. Throws kInvalidArgument if the
-// transport is unknown or not available on this host.
+// transport is unknown, and kSystem if it is not available on this host.
 std::unique_ptr<Transport> CreateTransport(const std::string& name, EventLoop& loop, const std::string& host);
 
 }  // namespace metacomm
