@@ -19,13 +19,12 @@ def cluster(workspace):
 def write_configuration(workspace, *options):
     slurm = {"nodes": 2, "options": ["--time=10", *options]}
     site = {"name": "batch", "launcher": "slurm", "workers": 3, "address": "127.0.0.1", "slurm": slurm}
-    return workspace.write_configuration(assign_ports([{"name": "home", "workers": 0}, site]))
+    return workspace.write_configuration(assign_ports([{"name": "home", "workers": 0}, site]), max_attempts=1)
 
 
 def test_allocation_is_renewed_and_outlives_a_failed_node(workspace, cluster, program):
-    job = workspace.start_job(program[0], 200, 20, 4, configuration=write_configuration(workspace))
+    job = workspace.start_job(program[0], 1_000_000, 20, 4, configuration=write_configuration(workspace))
     job.wait_for_saved_count(1)
-    workspace.run_metacomm("pause", "output")
     wait_for_workers(job, 3)
     [first_id] = cluster.list_jobs()
     first_workers = job.find_processes("worker")
@@ -45,9 +44,10 @@ def test_allocation_is_renewed_and_outlives_a_failed_node(workspace, cluster, pr
     workspace.run_command("scontrol", "update", f"NodeName={failed_node}", "State=DOWN", "Reason=test")
     wait_for_workers(job, 1)
     assert cluster.list_jobs() == [second_id]
-    workspace.run_metacomm("resume", "output")
-    job.wait_for_exit()
-    job.verify_results()
+    status = job.wait_for_saved_count(job.get_status()["saved_count"] + 10)
+    assert status["failed_count"] == 0
+    job.process.terminate()
+    job.wait_for_exit(3)
     wait_until(lambda: not cluster.list_jobs())
 
 

@@ -128,7 +128,13 @@ class Launcher {
 
   int ReportOutcome() {
     if (!run_status_.contains("exit_status")) {
-      console_->PrintMessage("the supervisor ended without recording an outcome in " + directory_.string());
+      std::error_code ignored;
+      const bool is_full = std::filesystem::space(directory_, ignored).available < (1 << 20);
+      console_->PrintMessage(is_full ? fmt::format("no space is left on the file system of {}; free some, "
+                                                   "and the same command resumes the job",
+                                                   directory_.string())
+                                     : "the supervisor ended without recording an outcome in " +
+                                           directory_.string());
       return kExitInterrupted;
     }
     const int exit_status = run_status_["exit_status"];
