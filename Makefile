@@ -11,7 +11,7 @@ PYTEST_WORKER_COUNT ?= $(shell echo $$(($(JOB_COUNT) < 8 ? 2 : $(JOB_COUNT) / 4)
 STAGE_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/stage
 CMAKE_OPTIONS += $(if $(wildcard $(BUILD_DIRECTORY)/CMakeCache.txt),,-G Ninja)
 
-.PHONY: build build-cross build-tests clean demo dependencies install lint packages test test-s390x
+.PHONY: build build-cross build-tests clean demo dependencies end-to-end-tests install lint packages test unit-tests test-s390x
 .NOTPARALLEL:
 
 build:
@@ -45,6 +45,8 @@ demo: build
 
 test: build-tests build-cross
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --output-on-failure --timeout 900
+
+end-to-end-tests: build-tests
 	METACOMM_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) METACOMM_PREFIX=$(STAGE_DIRECTORY) \
 	  $(PYTHON) -m pytest --numprocesses $(PYTEST_WORKER_COUNT)
 
