@@ -3,7 +3,7 @@
 
 #include "base/event_loop.h"
 #include "base/task_thread.h"
-#include "codec/result_codec.h"
+#include "gateway/compression_control.h"
 #include "scheduler/messages.h"
 
 namespace metacomm {
@@ -25,20 +25,16 @@ class CompressionStage {
   void Submit(Message message, size_t size, std::function<bool(Message&)> transform);
   // Must be called by the destructor of the class whose members `transform` uses.
   void Stop();
-  // On the stage's thread: the number of messages that wait behind the current one.
-  size_t GetWaitingCount() const { return waiting_count_; }
 
  private:
   EventLoop& loop_;
   std::shared_ptr<Output> output_;
   size_t pending_size_ = 0;
-  std::atomic<size_t> waiting_count_ = 0;
   std::atomic<bool> is_stopped_ = false;
   std::optional<TaskThread> thread_{std::in_place};
 };
 
-// Turns Results into CompressedResults. The level rises while the link has a queue, and falls when the link
-// waits for the encoder.
+// Turns Results into CompressedResults.
 class EncoderStage : public CompressionStage {
  public:
   EncoderStage(EventLoop& loop, size_t history_size, Output output)
@@ -46,17 +42,14 @@ class EncoderStage : public CompressionStage {
   ~EncoderStage() { Stop(); }
 
   void Encode(Message message);
-  void SetLinkQueueSize(size_t size) { link_queue_size_ = size; }
+  // Call it about every 10 ms, with the state of the link.
+  void AdjustLevel(size_t link_queue_size, double link_capacity, TimePoint now);
 
  private:
-  void AdjustLevel();
-
   BatchEncoder encoder_;
-  CompressionLevel level_ = CompressionLevel::kPrediction;
-  std::atomic<size_t> link_queue_size_ = 0;
-  TimePoint link_busy_time_;   // When the link last had a queue, or the encoder had no backlog.
-  TimePoint idle_start_time_;  // When the encoder last had a backlog.
-  TimePoint level_time_;
+  CompressionControl control_;
+  std::atomic<CompressionLevel> level_ = control_.level();
+  std::atomic<uint64_t> output_size_ = 0;
 };
 
 // Turns CompressedResults into Results. After a frame that does not decode, it delivers one

@@ -66,10 +66,12 @@ class EnsembleService::Implementation : private GatewayEnvironment {
                                  const SharedBytes& bytes) { Receive(gateway, DecodeMessage(bytes)); },
             .on_reachability_changed =
                 [this](GatewayId gateway) { node_.HandleReachabilityChange(gateway, BeginEvent()); },
-            .on_writable = [this](GatewayId gateway) { UpdateLinkQueueSize(gateway); },
+            .on_writable = [this](GatewayId) { BeginEvent(); },
         });
     loop.StartPeriodicTimer(GatewayNode::kTickInterval, [this] {
-      node_.Tick(BeginEvent());
+      const TimePoint now = BeginEvent();
+      node_.Tick(now);
+      AdjustCompressionLevels(now);
       if (node_.is_finished()) ProcessRecord::Attach().SetFinished();
     });
   }
@@ -126,10 +128,12 @@ class EnsembleService::Implementation : private GatewayEnvironment {
     router_.SendMessage(gateway, Service::kEnsemble, traffic_class, encoded.header, std::move(encoded.tail));
   }
 
-  void UpdateLinkQueueSize(GatewayId gateway) {
-    BeginEvent();
-    std::optional<EncoderStage>& encoder = streams_[gateway].encoder;
-    if (encoder) encoder->SetLinkQueueSize(router_.GetBacklogSize(gateway, TrafficClass::kBulk));
+  void AdjustCompressionLevels(TimePoint now) {
+    for (auto& [gateway, stream] : streams_) {
+      if (!stream.encoder) continue;
+      stream.encoder->AdjustLevel(router_.GetBacklogSize(gateway, TrafficClass::kBulk),
+                                  router_.GetLinkStatistics(gateway.site).estimated_capacity, now);
+    }
   }
 
   void Send(const Peer& peer, TrafficClass traffic_class, const Message& message) override {
@@ -147,7 +151,7 @@ class EnsembleService::Implementation : private GatewayEnvironment {
       stream.encoder.emplace(loop_, ChooseHistorySize(CountRemoteGateways(context_.job)),
                              [this, gateway](const Message& encoded) {
                                Transmit(gateway, TrafficClass::kBulk, encoded);
-                               UpdateLinkQueueSize(gateway);
+                               BeginEvent();
                              });
     }
     stream.encoder->Encode(message);

@@ -11,7 +11,7 @@ constexpr Duration kStartupWait = 1s;
 constexpr Duration kPortalWait = 300ms;
 constexpr Duration kPauseThreshold = 400ms;
 constexpr Duration kShareInterval = 2ms;
-constexpr Duration kPruneInterval = 1s;
+constexpr Duration kPruneInterval = 250ms;
 
 }  // namespace
 

@@ -17,7 +17,7 @@ constexpr Duration kRestartWait = 3s;
 constexpr double kMinLeaseWindow = 1 << 20;
 constexpr double kLeaseWindowSeconds = 0.4;
 // The inputs that a site's gateways keep in memory.
-constexpr double kMaxSiteInputSize = 128 << 20;
+constexpr double kMaxSiteInputSize = 96 << 20;
 // One request for inputs takes about this long, so that no site waits for another's.
 constexpr Duration kInputRequestTime = 10ms;
 constexpr uint64_t kMaxInputRequestCount = 65536;
@@ -283,7 +283,7 @@ uint64_t LeaseScheduler::GetLeaseCapacity(const Site& site) const {
       static_cast<double>(site.pending_unit_count) * input_size_;
   if (in_transit > window / 2) return 0;
   const uint64_t memory_limit =
-      std::max<uint64_t>(kMaxSiteInputSize / std::max(input_size_, 8.0), site.report.worker_count + 1);
+      std::max<uint64_t>(kMaxSiteInputSize / std::max(input_size_, 16.0), site.report.worker_count + 1);
   return std::min(
       {static_cast<uint64_t>(std::ceil((window - in_transit) / input_size_)),
        SubtractOrZero(memory_limit, SubtractOrZero(site.leased_units.size(), site.report.backlog_count / 2)),

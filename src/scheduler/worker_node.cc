@@ -14,7 +14,9 @@ constexpr Duration kMaxPrefetchedUnitTime = 100ms;
 constexpr size_t kMaxBatchUnitCount = 16384;
 constexpr size_t kTargetBatchSize = size_t{256} << 10;
 // The limit on retained results. With the open batch and prefetched inputs, the library stays under 8 MB.
-constexpr size_t kResultBufferSize = size_t{2} << 20;
+constexpr size_t kResultBufferSize = size_t{1536} << 10;
+// A large result may keep a part of its own size in transit, to cover the master's sync.
+constexpr size_t kMaxLargeResultBufferSize = size_t{32} << 20;
 
 }  // namespace
 
@@ -115,14 +117,18 @@ void WorkerNode::HandleAcknowledgement(const Acknowledgement& acknowledgement) {
   ReleaseSpooledBatches();
 }
 
+bool WorkerNode::IsBufferFull() const {
+  return outbox_.total_size() >= std::clamp(result_size_ / 8, kResultBufferSize, kMaxLargeResultBufferSize);
+}
+
 void WorkerNode::ReleaseSpooledBatches() {
-  while ((is_draining_ || outbox_.total_size() >= kResultBufferSize) && !spooled_batches_.empty()) {
+  while ((is_draining_ || IsBufferFull()) && !spooled_batches_.empty()) {
     outbox_.Remove(spooled_batches_.TakeFirst(1).front());
   }
 }
 
 bool WorkerNode::CanStartUnit() const {
-  return queued_count_ > 0 && !running_unit_ && !large_result_ && outbox_.total_size() < kResultBufferSize;
+  return queued_count_ > 0 && !running_unit_ && !large_result_ && !IsBufferFull();
 }
 
 std::optional<WorkerNode::Unit> WorkerNode::StartUnit(TimePoint now) {
@@ -205,7 +211,7 @@ void WorkerNode::InsertBatch(ResultBatch batch) {
 }
 
 void WorkerNode::CutFragments() {
-  while (large_result_ && outbox_.total_size() < kResultBufferSize) {
+  while (large_result_ && !IsBufferFull()) {
     Fragment& fragment = large_result_->next_fragment;
     ResultBatch batch = batch_prototype_;
     batch.units = RangeSet::Of(large_result_->unit_id);
@@ -251,7 +257,7 @@ void WorkerNode::Tick(TimePoint now) {
 // Returns how many units to request now.
 uint32_t WorkerNode::GetRequestCount() const {
   if (is_request_pending_ || is_draining_ || is_stalled_ || queued_count_ > batch_unit_count_ / 2) return 0;
-  if (large_result_ || outbox_.total_size() >= kResultBufferSize) return 0;
+  if (large_result_ || IsBufferFull()) return 0;
   if (unit_seconds_ == 0 || unit_seconds_ > ToSeconds(kMaxPrefetchedUnitTime)) {
     return running_unit_ || queued_count_ > 0 ? 0 : 1;
   }

@@ -67,6 +67,7 @@ class WorkerNode {
   void EndExecution(TimePoint now);
   void CloseBatch();
   void InsertBatch(ResultBatch batch);
+  bool IsBufferFull() const;
   void ReleaseSpooledBatches();
   void CutFragments();
   void ReturnQueuedUnits();
