@@ -50,6 +50,7 @@ change, on float32 hydrographs unless stated.
 | The true parameters as the signature, as a bound | 3.269, 3.322: the sampled signature is already close |
 | Process noise in the Kalman filter | 1e-4: 2.84; 1e-6: 2.96; 1e-8: 3.04. The coefficients need many digits; multiplicative forgetting keeps them. |
 | Ten lags instead of six (in the real codec) | 3.338, 3.383; grids +0.1 to +0.8%; more than twice the state |
+| An adaptive model for the sign of the error (in the real codec) | At most +0.4% on seven data sets; a second filter on the normalized errors lost 0.4% |
 | A signature of 64 samples (in the real codec) | -1.3% on float32, +0.4% on float64 |
 | zstd levels above 1 for numeric text | Levels 3 and 7 were 13 to 33% worse than level 1; level 9 from 9% better to 4% worse |
 

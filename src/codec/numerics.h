@@ -10,8 +10,9 @@
 
 static_assert(FLT_EVAL_METHOD != 2, "the codec needs SSE2 arithmetic: compile with -msse2 -mfpmath=sse");
 
-// Compiles a function for AVX2 as well, and selects at load time, which is too early for ThreadSanitizer.
-#if defined(__x86_64__) && !defined(__clang__) && !defined(__SANITIZE_THREAD__)
+// Compiles a function for AVX2 as well, and selects at load time, which is too early for ThreadSanitizer. All
+// callees that take or return a vector must be inlined, since the two versions pass vectors differently.
+#if defined(__x86_64__) && !defined(__clang__) && !defined(__SANITIZE_THREAD__) && !defined(__NO_INLINE__)
 #define METACOMM_VECTORIZED [[gnu::target_clones("arch=x86-64-v3", "default"), gnu::flatten]]
 #else
 #define METACOMM_VECTORIZED
