@@ -70,7 +70,7 @@ void MasterNode::CheckCommitPoint(uint16_t gateway_index, const CommitPoint& poi
             "compute the missing units again",
             point.epoch, point.position));
   }
-  environment_.Send(gateway_index, Acknowledgement{.commit_point = log_.commit_point()});
+  environment_.Send(gateway_index, BatchAcknowledgement{.commit_point = log_.commit_point()});
 }
 
 void MasterNode::HandleResults(uint16_t gateway_index, const Results& results) {

@@ -52,7 +52,7 @@ class MasterNode : private LeaseScheduler::Environment {
   struct Gateway {
     uint64_t connection_count = 0;
     uint32_t requested_credit = 0;
-    Acknowledgement acknowledgement;
+    BatchAcknowledgement acknowledgement;
   };
   // Something that was appended to the log and takes effect when it is durable.
   struct PendingRecord {

@@ -47,7 +47,7 @@ struct CreditGrant {
   METACOMM_FIELDS(size)
 };
 
-struct Acknowledgement {
+struct BatchAcknowledgement {
   RangeSet finished_batches;    // The master needs them no more.
   RangeSet incomplete_batches;  // Those of finished_batches whose units still lack a durable outcome.
   RangeSet spooled_batches;     // Synced to the receiver's spool.
@@ -254,7 +254,7 @@ struct EnsembleEnd {
 
 // The index of an alternative is its tag on the wire: append only.
 using Message =
-    std::variant<TypeDefinition, Results, CompressedResults, CreditRequest, CreditGrant, Acknowledgement,
+    std::variant<TypeDefinition, Results, CompressedResults, CreditRequest, CreditGrant, BatchAcknowledgement,
                  CommitCheck, WorkerAttach, WorkerProgress, Assignment, UnitReturn, EnsembleDescription,
                  SiteHello, SiteReport, UnitClaim, AttemptReport, Lease, Recall, Guidance, SessionRejection,
                  SiteEnvelope, GatewayState, LeaseMirror, BacklogUpdate, EnsembleEnd, CompressionFailure>;

@@ -98,7 +98,7 @@ uint64_t ResultRelay::InsertBatch(const SharedBytes& encoded, Custody custody) {
   return batch_id;
 }
 
-Acknowledgement* ResultRelay::FindAcknowledgement(const Custody& custody, uint32_t size) {
+BatchAcknowledgement* ResultRelay::FindAcknowledgement(const Custody& custody, uint32_t size) {
   const auto sender = senders_.find(custody.sender);
   if (sender == senders_.end() || sender->second.id != custody.sender_id) return nullptr;
   sender->second.acknowledged_size += size;
@@ -114,7 +114,7 @@ void ResultRelay::RemoveBatch(uint64_t batch_id, bool is_complete) {
   const Custody& custody = node.mapped();
   const ResultOutbox::Entry entry = outbox_.Remove(batch_id).value();
   if (custody.is_spooled || batch_id < next_batch_to_spool_) batches_to_release_.Insert(batch_id);
-  if (Acknowledgement* acknowledgement = FindAcknowledgement(custody, entry.size)) {
+  if (BatchAcknowledgement* acknowledgement = FindAcknowledgement(custody, entry.size)) {
     acknowledgement->finished_batches.Insert(custody.sender_batch_id);
     if (!is_complete) acknowledgement->incomplete_batches.Insert(custody.sender_batch_id);
   }
@@ -154,7 +154,7 @@ bool ResultRelay::HandleReceiverMessage(const Peer& receiver, const Message& mes
     if (receiver == receiver_) SetReceiver(receiver);
     return true;
   }
-  const auto* acknowledgement = std::get_if<Acknowledgement>(&message);
+  const auto* acknowledgement = std::get_if<BatchAcknowledgement>(&message);
   if (acknowledgement == nullptr) return false;
   if (receiver == receiver_ && acknowledgement->commit_point &&
       acknowledgement->commit_point != state_.commit_point) {
@@ -198,7 +198,7 @@ void ResultRelay::HandleSpoolWritten(const RangeSet& batch_ids) {
     const bool is_next_to_send = batch_id >= outbox_.next_batch_to_send() && batch_id < next_batch_to_read_;
     if (!is_next_to_send) outbox_.SetEncoded(batch_id, {});
     if (!std::holds_alternative<uint64_t>(custody.sender)) return;
-    if (Acknowledgement* acknowledgement = FindAcknowledgement(custody, kPromptAcknowledgementSize)) {
+    if (BatchAcknowledgement* acknowledgement = FindAcknowledgement(custody, kPromptAcknowledgementSize)) {
       acknowledgement->spooled_batches.Insert(custody.sender_batch_id);
     }
   });

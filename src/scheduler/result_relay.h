@@ -23,7 +23,7 @@ class ResultRelay {
 
   // Starts again with `receiver`: the master's connection or a portal.
   void SetReceiver(std::optional<Peer> receiver);
-  // Handles CreditGrant, Acknowledgement and CompressionFailure. Returns false for another message.
+  // Handles CreditGrant, BatchAcknowledgement and CompressionFailure. Returns false for another message.
   bool HandleReceiverMessage(const Peer& receiver, const Message& message);
 
   void HandleSpoolWritten(const RangeSet& batch_ids);
@@ -46,7 +46,7 @@ class ResultRelay {
     uint64_t id = 0;      // Differs after a reconnection.
     uint64_t credit = 0;  // Granted to a worker and not yet used.
     std::optional<CommitPoint> commit_point;
-    Acknowledgement acknowledgement;
+    BatchAcknowledgement acknowledgement;
     uint64_t acknowledged_size = 0;  // Of the batches in `acknowledgement`.
   };
   struct Custody {
@@ -60,7 +60,7 @@ class ResultRelay {
   Sender& GetSender(const Peer& peer);
   uint64_t InsertBatch(const SharedBytes& encoded, Custody custody);
   void RemoveBatch(uint64_t batch_id, bool is_complete);
-  Acknowledgement* FindAcknowledgement(const Custody& custody, uint32_t size);
+  BatchAcknowledgement* FindAcknowledgement(const Custody& custody, uint32_t size);
   RangeSet SelectRetained(const RangeSet& batch_ids) const;
   void GrantCredit();
   void ReadAhead();

@@ -101,13 +101,13 @@ void WorkerNode::HandleMessage(uint16_t gateway_index, Message message) {
                  [&](const CreditGrant& grant) {
                    if (relay_ == gateway_index) outbox_.AddCredit(grant.size);
                  },
-                 [&](const Acknowledgement& acknowledgement) { HandleAcknowledgement(acknowledgement); },
+                 [&](const BatchAcknowledgement& acknowledgement) { HandleAcknowledgement(acknowledgement); },
                  [&](const auto&) { ThrowUnexpectedMessage(message, "a gateway"); },
              },
              message);
 }
 
-void WorkerNode::HandleAcknowledgement(const Acknowledgement& acknowledgement) {
+void WorkerNode::HandleAcknowledgement(const BatchAcknowledgement& acknowledgement) {
   if (outbox_.entries().empty()) return;
   const RangeSet retained(outbox_.entries().begin()->first, outbox_.entries().rbegin()->first + 1);
   spooled_batches_.Insert(acknowledgement.spooled_batches.Intersect(retained));

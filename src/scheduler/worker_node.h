@@ -63,7 +63,7 @@ class WorkerNode {
 
   void SelectDispatcher();
   void SelectRelay();
-  void HandleAcknowledgement(const Acknowledgement& acknowledgement);
+  void HandleAcknowledgement(const BatchAcknowledgement& acknowledgement);
   void EndExecution(TimePoint now);
   void CloseBatch();
   void InsertBatch(ResultBatch batch);

@@ -76,7 +76,7 @@ void WorkerProcess::Send(uint16_t gateway_index, const Message& message) {
 }
 
 void WorkerProcess::HandleMessage(uint16_t gateway_index, Message message) {
-  if (const auto* acknowledgement = std::get_if<Acknowledgement>(&message)) {
+  if (const auto* acknowledgement = std::get_if<BatchAcknowledgement>(&message)) {
     acknowledgement->finished_batches.ForEach([&](uint64_t batch_id) {
       const auto batch = sent_batches_.extract(batch_id);
       if (!batch || acknowledgement->incomplete_batches.Contains(batch_id)) return;
@@ -194,7 +194,7 @@ void MasterProcess::HandleMessage(uint16_t gateway_index, Message message) {
 void MasterProcess::HandleDisconnected(uint16_t gateway_index) { node_->HandleDisconnected(gateway_index); }
 
 void MasterProcess::Send(uint16_t gateway_index, const Message& message) {
-  if (const auto* acknowledgement = std::get_if<Acknowledgement>(&message)) {
+  if (const auto* acknowledgement = std::get_if<BatchAcknowledgement>(&message)) {
     RangeSet units;
     acknowledgement->finished_batches.ForEach([&](uint64_t batch_id) {
       const auto batch = received_units_.extract({gateway_index, batch_id});
