@@ -27,7 +27,7 @@ def compute_megabits_per_second(arrivals: list[Arrival], begin: float, end: floa
     by_sender = sorted(select_bulk(arrivals, 0, end), key=lambda entry: (entry.site, entry.gateway))
     for _, group in groupby(by_sender, key=lambda entry: (entry.site, entry.gateway)):
         entries = list(group)
-        start_time = max((entry.time for entry in entries if entry.time < begin), default=begin)
+        start_time = max((entry.time for entry in entries if begin - 3 < entry.time < begin), default=begin)
         size = sum(entry.size for entry in entries if entry.time >= begin)
         # A sender that stopped early is averaged over the whole interval.
         end_time = entries[-1].time if entries[-1].time > end - 1 else end
@@ -63,7 +63,7 @@ def measure_steady_load(
         megabits = (
             sum(entry.size for entry in select_bulk(testbed.read_arrivals(0), 0, WARM_UP_SECONDS)) * 8e-6
         )
-        return figures | {"start-up s": WARM_UP_SECONDS - megabits / figures["Mb/s"]}
+        return figures | {"start-up s": WARM_UP_SECONDS - megabits / max(figures["Mb/s"], 1e-9)}
 
     return measure
 

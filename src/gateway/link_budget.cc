@@ -3,8 +3,6 @@
 namespace metacomm {
 namespace {
 
-// Makes up for a late wake-up; a burst of this length stays below the target delay.
-constexpr Duration kBucketDepth = 8ms;
 constexpr double kPacketSeconds = 0.006;
 constexpr size_t kMinPacketSize = 2700;  // Two TCP segments.
 constexpr Duration kBacklogExpiry = 30ms;
@@ -32,7 +30,8 @@ double LinkBudget::GetShare(double site_rate, TimePoint now) const {
 
 void LinkBudget::Refill(TimePoint now) {
   bucket_.LimitDebt(2 * GetAllowedDebt(TrafficClass::kControl));
-  bucket_.Refill(GetShare(controller_.GetRate(now), now), kBucketDepth, now);
+  // The depth makes up for a late wake-up; a burst of that length stays below the target delay.
+  bucket_.Refill(GetShare(controller_.GetRate(now), now), controller_.GetTargetDelay(now) * 2 / 3, now);
 }
 
 size_t LinkBudget::GetPacketSize() const {
@@ -52,7 +51,7 @@ void LinkBudget::RecordSent(size_t size, bool is_spare, TimePoint now) {
   if (is_spare) {
     usage_.spare_size += size;
   } else {
-    regular_meter_.AddBytes(size, now);
+    regular_meter_.AddAmount(size, now);
   }
   if (size >= kMinPacketSize) last_use_ = now;
 }
@@ -86,6 +85,7 @@ std::optional<LinkUsage> LinkBudget::TakeUsage(uint16_t detour_user_count, TimeP
   usage_.is_saturated = IsSaturated(now);
   usage_.detour_user_count = detour_user_count;
   usage_.capacity = controller_.is_capacity_measured() ? static_cast<uint64_t>(controller_.capacity()) : 0;
+  usage_.target_delay = controller_.GetTargetDelay(now);
   usage_.episode = episode;
   const LinkUsage report = usage_;
   usage_.sent_size = usage_.spare_size = 0;
@@ -107,11 +107,13 @@ void LinkBudget::HandleUsage(uint16_t gateway_index, const LinkUsage& usage, Tim
   Sibling& sibling = siblings_[gateway_index];
   sibling.usage = usage;
   sibling.reported_at = now;
-  sibling.meter.AddBytes(usage.sent_size, now);
-  regular_meter_.AddBytes(usage.sent_size - usage.spare_size, now);
+  sibling.meter.AddAmount(usage.sent_size, now);
+  regular_meter_.AddAmount(usage.sent_size - usage.spare_size, now);
   if (usage.capacity > 0) controller_.AdoptCapacity(static_cast<double>(usage.capacity));
   controller_.RecordSent(usage.sent_size, now);
   controller_.AdoptEpisode(usage.episode, now);
+  // The discount keeps the target from circulating between the gateways without decay.
+  controller_.RaiseTargetDelay(usage.target_delay / 20 * 19, now);
   if (usage.is_backlogged) controller_.RecordBacklog(now);
   if (usage.is_backlogged || usage.sent_size > 2 * kMinPacketSize) last_use_ = now;
 }

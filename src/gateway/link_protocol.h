@@ -74,9 +74,10 @@ struct LinkUsage {
   bool is_saturated = false;   // That has been so for a while, not counting spare traffic.
   uint16_t detour_user_count = 0;
   uint64_t capacity = 0;  // Bytes per second; 0 until it has been measured.
+  Duration target_delay{};
   RateEpisode episode;
   METACOMM_FIELDS(site, sent_size, spare_size, is_backlogged, is_saturated, detour_user_count, capacity,
-                  episode)
+                  target_delay, episode)
 };
 
 // Asks how fast the receiver will relay bulk packets to `site`.

@@ -8,7 +8,11 @@
 namespace metacomm {
 namespace {
 
-constexpr double kTargetSeconds = std::chrono::duration<double>(RateController::kTargetDelay).count();
+constexpr Duration kMinTargetDelay = 12ms;
+constexpr Duration kMaxTargetDelay = 200ms;
+constexpr double kTargetDecaySeconds = 3;
+constexpr Duration kMinStallDuration = 20ms;
+constexpr double kMinStallsPerSecond = 2;
 // The time constant with which the predicted queue approaches the target.
 constexpr double kResponseSeconds = 0.05;
 constexpr double kMinRateFactor = 0.1;
@@ -27,8 +31,8 @@ constexpr size_t kMaxProbeCount = 1024;
 constexpr Duration kMinimumInterval = 5s;
 constexpr size_t kMinimumCount = 6;
 constexpr Duration kDrainInterval = 10s;
-constexpr Duration kMinDrainDuration = 80ms;
-constexpr Duration kMaxDrainDuration = 1280ms;
+constexpr Duration kMinDrainDuration = 100ms;
+constexpr Duration kMaxDrainDuration = 1600ms;
 constexpr double kDrainRateFactor = 0.75;
 constexpr Duration kCompetitionDuration = 15s;
 
@@ -53,6 +57,29 @@ void RateController::RecordSent(size_t size, TimePoint now) {
 void RateController::RecordProbe(TimePoint now) {
   if (pending_probes_.size() == kMaxProbeCount) pending_probes_.pop_front();
   pending_probes_.push_back({now, sent_size_, now - backlogged_at_ < 100ms});
+}
+
+Duration RateController::GetTargetDelay(TimePoint now) const {
+  return kMinTargetDelay + FromSeconds(ToSeconds(target_increase_) *
+                                       std::exp(-ToSeconds(now - target_raised_at_) / kTargetDecaySeconds));
+}
+
+void RateController::RaiseTargetDelay(Duration target_delay, TimePoint now) {
+  if (target_delay <= GetTargetDelay(now)) return;
+  target_increase_ = std::min(target_delay, kMaxTargetDelay) - kMinTargetDelay;
+  target_raised_at_ = now;
+}
+
+// A few stalls cost less rate than covering them would cost delay, so only frequent ones raise the target.
+void RateController::RecordStall(Duration duration, TimePoint now) {
+  if (duration < kMinStallDuration) return;
+  stall_meter_.AddAmount(1, now);
+  const Duration target_delay = GetTargetDelay(now);
+  if (stall_meter_.GetRate(now) > kMinStallsPerSecond)
+    RaiseTargetDelay(target_delay + (2 * std::min(duration, kMaxTargetDelay) - target_delay) / 5, now);
+  // Such delays can be neither measured nor kept from small messages, so the rate is left to TCP.
+  if (target_delay > kMaxTargetDelay / 2 && GetMode(now) != RateMode::kCompeting)
+    StartEpisode(RateMode::kCompeting, kCompetitionDuration, now);
 }
 
 void RateController::RecordUndeliveredData(TimePoint now) {
@@ -81,21 +108,27 @@ void RateController::HandleEcho(const ProbeEcho& echo, TimePoint now) {
   // The first base delay may include a queue.
   if (delay_minima_.empty()) drain_time_ = now + 1s;
   round_trip_time_ = std::max<Duration>(now - send_time, 1us);
+  const bool is_base_lowered = sample.delay < base_delay_ - kMinTargetDelay;
   UpdateBaseDelay(sample.delay, now);
 
-  // The delay has fallen faster than a queue can drain. Filtering more samples delays the response to a real
-  // queue, so it is done only after such a sign of noise.
-  if (!samples_.empty() &&
-      ToSeconds(sample.delay - base_delay_ + kTargetDelay) <
-          AdvanceQueueDelay(ToSeconds(samples_.back().delay - base_delay_), samples_.back(), sample)) {
-    noise_expiry_ = now + kNoiseLifetime;
+  if (!samples_.empty()) {
+    // A delay that falls faster than a queue can drain was noise. Filtering more samples delays the response
+    // to a real queue, so it is done only after such a sign.
+    const Probe& previous = samples_.back();
+    const Duration noise = previous.delay - sample.delay - (send_time - previous.send_time) / 2;
+    const Duration expected_delay =
+        FromSeconds(AdvanceQueueDelay(ToSeconds(previous.delay - base_delay_), previous, sample));
+    if (sample.delay - base_delay_ + kMinTargetDelay < expected_delay) {
+      noise_expiry_ = now + kNoiseLifetime;
+      if (!is_base_lowered) RecordStall(noise, now);
+    }
   }
   samples_.push_back(sample);
   while (samples_.size() > kMinSampleCount && send_time - samples_.front().send_time > kSampleWindow) {
     samples_.pop_front();
   }
   DetectForeignDelay(now);
-  double queue_delay = FilterQueueDelay(now < noise_expiry_ ? kNoiseWindow : 0s);
+  double queue_delay = FilterQueueDelay(now < noise_expiry_ && growth_gain_ < 0.2 ? kNoiseWindow : 0s);
   UpdateCapacity(queue_delay, now);
   ScheduleDrain(queue_delay, now);
 
@@ -135,7 +168,7 @@ double RateController::FilterQueueDelay(Duration window) const {
 // While the bottleneck is busy, the bytes between two probes divided by the time between their arrivals are
 // its capacity. TCP retransmissions on the data streams do not disturb this.
 void RateController::UpdateCapacity(double queue_delay, TimePoint now) {
-  if (queue_delay > kTargetSeconds) growth_gain_ = 0;
+  if (queue_delay > ToSeconds(GetTargetDelay(now))) growth_gain_ = 0;
   const Probe& end = samples_.back();
   const Probe* begin = &end;
   size_t busy_count = 0;
@@ -157,11 +190,11 @@ void RateController::UpdateCapacity(double queue_delay, TimePoint now) {
   const double rate = static_cast<double>(end.sent_size - begin->sent_size) / ToSeconds(span);
   // Too high an estimate holds the queue above the target while the site has a backlog. Otherwise, a low rate
   // may come from noise or from an idle moment between two probes.
-  const bool is_overestimated =
-      minimum_delay - base_delay_ > kTargetDelay / 2 && queue_delay > kTargetSeconds && begin->is_backlogged;
+  const bool is_overestimated = minimum_delay - base_delay_ > GetTargetDelay(now) / 2 &&
+                                queue_delay > ToSeconds(GetTargetDelay(now)) && begin->is_backlogged;
   if (rate < capacity_ && !is_overestimated) return;
   // Small differences are mostly noise, which a long round trip would amplify.
-  const double weight = queue_delay > 4 * kTargetSeconds ? 1 : 0.25;
+  const double weight = queue_delay > 4 * ToSeconds(GetTargetDelay(now)) ? 1 : 0.25;
   capacity_ = std::clamp(capacity_ + weight * (rate - capacity_), kMinCapacity, kMaxRate);
   is_capacity_measured_ = true;
   if (std::min(rate, capacity_) > peak_capacity_ || now - peak_time_ > kPeakLifetime) {
@@ -180,7 +213,7 @@ void RateController::GrowCapacity(double queue_delay, TimePoint now) {
   if (begin == samples_.rend()) return;
   const Duration span = end.send_time - begin->send_time + std::max<Duration>(end.delay - begin->delay, 0s);
   const double rate = static_cast<double>(end.sent_size - begin->sent_size) / ToSeconds(span);
-  if (rate < 0.5 * capacity_ || queue_delay > kTargetSeconds) {
+  if (rate < 0.5 * capacity_ || queue_delay > ToSeconds(GetTargetDelay(now))) {
     growth_round_start_ = now;
   } else if (now - growth_round_start_ > round_trip_time_ + 2 * minimum_span &&
              rate > 0.8 * capacity_ / (1 + growth_gain_)) {
@@ -197,13 +230,13 @@ void RateController::GrowCapacity(double queue_delay, TimePoint now) {
 // queue. Yielding to either would take the rate to zero.
 void RateController::DetectForeignDelay(TimePoint now) {
   const Duration delay = samples_.back().delay;
-  if (GetMode(now) == RateMode::kCompeting || delay - base_delay_ < 3 * kTargetDelay / 2) {
+  if (GetMode(now) == RateMode::kCompeting || delay - base_delay_ < 3 * GetTargetDelay(now) / 2) {
     excess_start_.reset();
     return;
   }
   if (!excess_start_) capacity_before_excess_ = capacity_;
   if (!excess_start_ || delay < excess_peak_ - std::clamp<Duration>((excess_peak_ - base_delay_) / 3,
-                                                                    2 * kTargetDelay, 100ms)) {
+                                                                    2 * kMinTargetDelay, 100ms)) {
     excess_start_ = now;
     excess_peak_ = delay;
   }
@@ -218,6 +251,7 @@ void RateController::DetectForeignDelay(TimePoint now) {
   base_delay_ = delay;
   capacity_ = capacity_before_excess_;
   excess_start_.reset();
+  drain_time_ = now + 1s;
   if (now < foreign_delay_expiry_) StartEpisode(RateMode::kCompeting, kCompetitionDuration, now);
   foreign_delay_expiry_ = std::max(now, episode_end_) + 5s + 4 * round_trip_time_;
 }
@@ -226,11 +260,11 @@ void RateController::DetectForeignDelay(TimePoint now) {
 // of the queue may be hidden in it, and a longer drain follows.
 void RateController::ScheduleDrain(double queue_delay, TimePoint now) {
   if (now < episode_end_ + round_trip_time_ + 100ms || queue_delay < ToSeconds(kBusyDelay)) return;
-  if (episode_mode_ != RateMode::kTracking && base_delay_ < base_before_episode_ - 5ms) {
+  if (episode_mode_ != RateMode::kTracking && base_delay_ < base_before_episode_ - 4ms) {
     StartEpisode(RateMode::kDraining, std::clamp(2 * episode_duration_, kMinDrainDuration, kMaxDrainDuration),
                  now);
   } else if (now > drain_time_) {
-    StartEpisode(RateMode::kDraining, kMinDrainDuration, now);
+    StartEpisode(RateMode::kDraining, kMinDrainDuration + 4 * (GetTargetDelay(now) - kMinTargetDelay), now);
   }
 }
 
@@ -266,8 +300,8 @@ RateEpisode RateController::GetEpisode(TimePoint now) const {
 double RateController::GetRate(TimePoint now) const {
   const RateMode mode = GetMode(now);
   if (mode == RateMode::kCompeting) return kMaxRate;
-  const double factor =
-      std::max(1 + (kTargetSeconds - PredictQueueDelay(now)) / kResponseSeconds, kMinRateFactor);
+  const double factor = std::max(
+      1 + (ToSeconds(GetTargetDelay(now)) - PredictQueueDelay(now)) / kResponseSeconds, kMinRateFactor);
   return capacity_ * (mode == RateMode::kDraining ? std::min(factor, kDrainRateFactor) : factor);
 }
 

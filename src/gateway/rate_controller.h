@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "gateway/link_protocol.h"
+#include "gateway/rate_meter.h"
 
 namespace metacomm {
 
@@ -12,7 +13,6 @@ namespace metacomm {
 // (journal/link-rate-control.md). Rates are in bytes per second.
 class RateController {
  public:
-  static constexpr Duration kTargetDelay = 12ms;
   static constexpr double kMaxRate = 2e10;
 
   // Counts the bytes of any gateway of the site.
@@ -21,6 +21,9 @@ class RateController {
   void RecordBacklog(TimePoint now) { backlogged_at_ = now; }
   // A probe has overtaken data of this site, so a delay that does not fall may still be the site's own queue.
   void RecordUndeliveredData(TimePoint now);
+  // A process on the path was not scheduled for `duration`. The link idles meanwhile unless its queue is as
+  // long.
+  void RecordStall(Duration duration, TimePoint now);
   void RecordProbe(TimePoint now);
   // Ignores the echo of a probe that RecordProbe has not seen.
   void HandleEcho(const ProbeEcho& echo, TimePoint now);
@@ -33,6 +36,10 @@ class RateController {
 
   // Takes another gateway's measurement, unless this one has its own.
   void AdoptCapacity(double capacity);
+
+  // The queueing delay to keep: 12 ms, or more for a while after stalls.
+  Duration GetTargetDelay(TimePoint now) const;
+  void RaiseTargetDelay(Duration target_delay, TimePoint now);
 
   double GetRate(TimePoint now) const;
   RateMode GetMode(TimePoint now) const { return now < episode_end_ ? episode_mode_ : RateMode::kTracking; }
@@ -72,6 +79,9 @@ class RateController {
   std::deque<DelayMinimum> delay_minima_;
   Duration base_delay_{};
   TimePoint noise_expiry_;
+  RateMeter stall_meter_{3s};
+  Duration target_increase_{};
+  TimePoint target_raised_at_;
   Duration round_trip_time_{};  // Of the latest sample; zero before the first.
 
   double capacity_ = 1.25e6;

@@ -8,13 +8,13 @@
 
 namespace metacomm {
 
-// An exponentially weighted average.
+// An exponentially weighted average of an amount per second.
 class RateMeter {
  public:
   explicit RateMeter(Duration time_constant) : time_constant_(ToSeconds(time_constant)) {}
 
-  void AddBytes(double size, TimePoint now) {
-    rate_ = GetRate(now) + size / time_constant_;
+  void AddAmount(double amount, TimePoint now) {
+    rate_ = GetRate(now) + amount / time_constant_;
     updated_at_ = now;
   }
   double GetRate(TimePoint now) const {

@@ -148,7 +148,7 @@ class RouterCore {
   size_t size_since_limit_check_ = 0;
   std::optional<TimePoint> liveness_checked_at_;
   size_t round_count_ = 0;
-  // Valid during Transmit.
+  // Set by Transmit.
   TimePoint deadline_;
   size_t round_size_ = 0;
 };

@@ -204,6 +204,22 @@ TEST(RouterCoreTest, SchedulingNoiseCostsLittleRate) {
   EXPECT_GT(total_share / 400, 0.93);
 }
 
+TEST(RouterCoreTest, StallsOfTheSendersLengthenTheQueueOnlyWhileTheyLast) {
+  Workload workload(2);
+  workload.SaturateLink(1);
+  workload.links.RunFor(3s);
+  std::mt19937 random(1);
+  double total_share = 0;
+  for (int step = 0; step < 300; ++step) {
+    const auto stall = std::chrono::milliseconds(random() % 70);
+    for (const uint16_t index : {0, 1}) workload.links.PauseGateway({1, index}, stall);
+    total_share += workload.Measure(100ms).link_share;
+  }
+  EXPECT_GT(total_share / 300, 0.95);
+  workload.links.RunFor(15s);
+  ExpectFullLinkWithShortQueue(workload);
+}
+
 TEST(RouterCoreTest, SurvivorTakesTheShareOfKilledGateway) {
   Workload workload(2);
   workload.SaturateLink(1);

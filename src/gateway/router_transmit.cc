@@ -27,11 +27,13 @@ TrafficClass GetTrafficClass(size_t level) {
 }  // namespace
 
 TimePoint RouterCore::Transmit(TimePoint now) {
+  const Duration lateness = round_count_ > 0 ? now - deadline_ : 0s;
   deadline_ = now + kMaxTransmitInterval;
   round_size_ = 0;
   CheckLiveness(now);
   DeliverLocalPackets();
   for (Site& site : sites_) {
+    if (site.budget.IsInUse(now)) site.budget.controller().RecordStall(lateness, now);
     site.budget.Refill(now);
     if (!site.budget.IsSaturated(now)) continue;
     site.has_been_saturated = true;
