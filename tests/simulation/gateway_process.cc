@@ -28,10 +28,8 @@ void GatewayProcess::Kill(bool closes_connections) {
 
 void GatewayProcess::AcceptConnection(SiteConnection& connection) {
   const ProcessContext& rank = connection.rank->context;
-  const auto same_rank = std::ranges::find_if(connections_, [&](const auto& entry) {
-    return rank.rank == kMasterRank && entry.second->rank->context.rank == kMasterRank;
-  });
-  if (same_rank != connections_.end()) CloseConnection(*same_rank->second);
+  if (rank.rank == kMasterRank && master_connection_ != nullptr) CloseConnection(*master_connection_);
+  if (rank.rank == kMasterRank) master_connection_ = &connection;
   connections_[connection.id] = &connection;
   const ClientRole role = rank.rank == kMasterRank ? ClientRole::kMaster : ClientRole::kWorker;
   node_.HandleClientConnected(connection.id, {role, rank.site, rank.rank, rank.incarnation, rank.host},

@@ -139,6 +139,7 @@ class GatewayProcess : public Process, private GatewayEnvironment {
   std::optional<GatewayStorage> storage_;
   GatewayNode node_;
   std::map<uint64_t, SiteConnection*> connections_;
+  SiteConnection* master_connection_ = nullptr;
   std::map<GatewayId, Session> sessions_;
   TimePoint disk_time_;
 };
