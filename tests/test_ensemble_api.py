@@ -59,5 +59,7 @@ def test_ensemble_after_mpi_init_survives_its_only_worker(workspace, compile_pro
 
 
 def test_ensemble_after_mpi_communication_is_refused(workspace, compile_program):
-    output = run_ensemble(workspace, compile_program("programs/ensemble_with_mpi.c"), "barrier", expected_status=1)
+    output = run_ensemble(
+        workspace, compile_program("programs/ensemble_with_mpi.c"), "barrier", expected_status=1
+    )
     assert "cannot precede mc_run_ensemble" in output

@@ -44,7 +44,9 @@ def test_conformance_program_passes_under_mpich(workspace, source):
     assert "passed with 4 ranks" in workspace.run_command("mpiexec.mpich", "-n", 4, program).stdout
 
 
-@pytest.mark.parametrize("scenario", ["notification", "revocation", "repeated_shrinking", "tolerant_master"])
+@pytest.mark.parametrize(
+    "scenario", ["notification", "revocation", "repeated_shrinking", "asynchronous_deaths", "tolerant_master"]
+)
 def test_survivors_finish_after_a_death(workspace, compile_program, scenario):
     output = run_on_three_sites(
         workspace, compile_program("programs/mpi/failures.c"), scenario, expected_status=1

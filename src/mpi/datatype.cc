@@ -86,7 +86,7 @@ constexpr PredefinedType kPredefinedTypes[] = {
 #undef PAIR
 
 MemoryTypePtr MakePredefinedLayout(const PredefinedType& type) {
-  const MemoryTypePtr value = MemoryType::MakeScalar(type.c_type);
+  MemoryTypePtr value = MemoryType::MakeScalar(type.c_type);
   // The field name distinguishes MPI_PACKED from MPI_BYTE in a message's type description.
   if (type.handle == MPI_PACKED) return MemoryType::MakeStruct({{"mpi_packed", 0, value}});
   if (!type.index_type) return value;

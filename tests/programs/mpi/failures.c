@@ -92,6 +92,46 @@ static void test_repeated_shrinking(void) {
   MPI_Comm_rank(comm, &rank);
 }
 
+/* Returns whether every call succeeded. The sizes include eager messages and messages beyond the window. */
+static int run_checked_round(MPI_Comm comm, int round) {
+  enum { kMaxCount = 2200000 };
+  static int values[kMaxCount];
+  const int count = round % 7 == 6 ? kMaxCount : round % 3 * 30000 + 1;
+  int comm_rank, comm_size, sum, ranks[64];
+  MPI_Comm_rank(comm, &comm_rank);
+  MPI_Comm_size(comm, &comm_size);
+  const int previous = (comm_rank + comm_size - 1) % comm_size;
+  values[count - 1] = comm_rank;
+  if (MPI_Sendrecv_replace(values, count, MPI_INT, (comm_rank + 1) % comm_size, 0, MPI_ANY_SOURCE, 0, comm,
+                           MPI_STATUS_IGNORE))
+    return 0;
+  CHECK(values[count - 1] == previous);
+  values[count - 1] = comm_rank;
+  if (MPI_Bcast(values, count, MPI_INT, round % comm_size, comm)) return 0;
+  CHECK(values[count - 1] == round % comm_size);
+  if (MPI_Allgather(&comm_rank, 1, MPI_INT, ranks, 1, MPI_INT, comm)) return 0;
+  if (MPI_Scan(&comm_rank, &sum, 1, MPI_INT, MPI_SUM, comm)) return 0;
+  CHECK(ranks[previous] == previous && sum == comm_rank * (comm_rank + 1) / 2);
+  return 1;
+}
+
+/* A timer kills each even rank at an arbitrary point, also during the recovery from another death. */
+static void test_asynchronous_deaths(void) {
+  MPI_Comm comm = WORLD;
+  int comm_size = size;
+  kill_rank(-1);
+  if (rank % 2 == 0) ualarm(1000 + getpid() * 7919U % 300000, 0);
+  for (int round = 0; comm_size > size / 2; ++round) {
+    int is_successful = run_checked_round(comm, round);
+    if (!is_successful) MPIX_Comm_revoke(comm);
+    MPIX_Comm_agree(comm, &is_successful);
+    if (is_successful) continue;
+    CHECK(MPIX_Comm_shrink(comm, &comm) == MPI_SUCCESS);
+    MPI_Comm_size(comm, &comm_size);
+  }
+  MPI_Comm_rank(comm, &rank);
+}
+
 /* Only rank 0 handles errors. The other ranks never need the dead one, so they go on. */
 static void test_tolerant_master(void) {
   int value = 0;
@@ -116,6 +156,8 @@ int main(int argc, char** argv) {
     test_revocation();
   } else if (strcmp(scenario, "repeated_shrinking") == 0) {
     test_repeated_shrinking();
+  } else if (strcmp(scenario, "asynchronous_deaths") == 0) {
+    test_asynchronous_deaths();
   } else if (strcmp(scenario, "tolerant_master") == 0) {
     test_tolerant_master();
   } else if (rank == size - 1) {
