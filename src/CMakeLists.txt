@@ -14,6 +14,8 @@ find_package(Threads REQUIRED)
 find_sources(rank_sources ${rank_directories})
 add_library(metacomm STATIC ${rank_sources})
 target_include_directories(metacomm PUBLIC ${PROJECT_SOURCE_DIR}/include ${CMAKE_CURRENT_SOURCE_DIR})
+# Position-independent code otherwise inlines no external function, not even within one file.
+target_compile_options(metacomm PRIVATE $<$<COMPILE_LANGUAGE:CXX>:-fno-semantic-interposition>)
 target_link_libraries(metacomm PUBLIC Threads::Threads ${CMAKE_DL_LIBS})
 # Lets position-independent code inline its own functions.
 target_compile_options(metacomm PRIVATE -fno-semantic-interposition)

@@ -69,6 +69,20 @@ class ByteReader {
   }
   // Also throws if the value exceeds `maximum`.
   uint64_t ReadVarint(uint64_t maximum = UINT64_MAX) {
+    // The one-byte case is short enough to be inlined.
+    if (remaining_.empty() || remaining_[0] >= 0x80 || remaining_[0] > maximum)
+      return ReadLongVarint(maximum);
+    const uint8_t value = remaining_[0];
+    remaining_ = remaining_.subspan(1);
+    return value;
+  }
+  ByteView ReadBlob() { return ReadRaw(ReadVarint()); }
+  std::string ReadString() { return std::string(AsText(ReadBlob())); }
+
+  ByteView remaining() const { return remaining_; }
+
+ private:
+  uint64_t ReadLongVarint(uint64_t maximum) {
     uint64_t value = 0;
     for (int shift = 0; shift < 64; shift += 7) {
       const uint8_t byte = ReadRaw(1)[0];
@@ -79,12 +93,7 @@ class ByteReader {
     }
     throw Error(ErrorCode::kProtocol, "malformed data: varint exceeds " + std::to_string(maximum));
   }
-  ByteView ReadBlob() { return ReadRaw(ReadVarint()); }
-  std::string ReadString() { return std::string(AsText(ReadBlob())); }
 
-  ByteView remaining() const { return remaining_; }
-
- private:
   ByteView remaining_;
 };
 

@@ -57,6 +57,14 @@ bool MessageParser::ReadPayload(ByteView& bytes) {
 
 void MessageParser::HandleInput(ByteView bytes) {
   while (!bytes.empty()) {
+    // The common case of two one-byte sizes.
+    if (state_ == State::kHeaderSize && size_shift_ == 0 && bytes.size() >= 2 &&
+        (bytes[0] | bytes[1]) < 0x80) {
+      header_size_ = bytes[0];
+      payload_size_ = bytes[1];
+      bytes = bytes.subspan(2);
+      state_ = State::kHeader;
+    }
     switch (state_) {
       case State::kHeaderSize:
         if (!ReadSize(bytes, header_size_, kMaxMessageHeaderSize)) return;

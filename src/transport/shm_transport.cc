@@ -80,10 +80,11 @@ class ShmStream final : public Stream {
   bool Poll() {
     int count = 0;
     for (; count < kMaxRecordsPerPoll && reader_.HasRecord(); ++count) {
-      // A reply is likely. Its cache miss then overlaps the handling of this record.
-      if (count == 0) writer_.PrefetchRecord();
       const ByteView record = reader_.PeekRecord();
       handler_->HandleInput(record);
+      // A reply is likely, and its cache miss then overlaps the return to the caller. Any earlier, and the
+      // polling peer takes the line back before the reply is ready.
+      if (count == 0) writer_.PrefetchRecord();
       if (reader_.ReleaseRecord(record.size())) WakePeer();
     }
     if (!is_write_blocked_ || !writer_.HasSpace()) return count > 0;
