@@ -1,0 +1,47 @@
+# Existing MPI programs across three sites
+
+The programs were built from unmodified sources, outside the repository, with the wrappers. They ran with 8 ranks on three stand-in
+sites (x86_64, ppc32, aarch64) joined by emulated links of 20 Mb/s and 80 ms, and under MPICH 4.0.2 on one host.
+
+## Ostrich (usbr/ostrich)
+
+Its examples need Windows executables, so the model was a shell script that computes a three-parameter Rosenbrock function, with a
+fixed `RandomSeed`.
+
+| Algorithm | Objective under MPICH | Under metacomm | Sorted logs of all model runs |
+|---|---|---|---|
+| ParticleSwarm | 4.928131E-02 | 4.928131E-02 | identical |
+| GeneticAlgorithm | -1.456986E+00, as Ostrich prints it | -1.456986E+00 | identical |
+| ParallelDDS, `SynchReceives yes` | 5.904084E-02 | 5.904084E-02 | identical |
+| ParallelDDS, default | 5.977507E-02 | 1.408685E-01 | not compared: it searches in the order in which results arrive |
+
+## The ULFM tutorial's bag of tasks (ICLDisco/ulfm-testing, `tutorial/bagoftasks`)
+
+Worker 1 kills itself in its second task. Debian's MPICH ended the job at that death, so the reference is the "blank" variant with the
+kill removed. Each variant ran three times under metacomm, with the same answer each time.
+
+| Variant | MPICH, no death | metacomm, one death |
+|---|---|---|
+| C, blank | 3.21649 | 3.21649 |
+| C, shrink | 3.21649 | 3.21649 |
+| Fortran, blank | 3.1164885159793227 | 3.1164885159793227 |
+| Fortran, shrink | 3.1164885159793227 | 3.1609546015503702 |
+
+All four failed at first.
+
+1. **The C master crashed, under MPICH too.** It writes `wrank[-999]` when it tells a worker to finish, which lands in the read-only
+   relocation page with Debian's default linking. For both libraries, an object file with 8 KiB of padding was linked in front. The
+   sources were not changed.
+2. **The Fortran worker kills itself with `MPI_Abort(MPI_COMM_SELF)`,** which ended the whole job. It now ends only the caller.
+3. **The Fortran shrink variant hung.** Workers sleep, then send their result and ignore the error code. Our background thread had
+   already seen the revocation, so the send failed and the result was never repeated. A library without a progress thread lets
+   that send succeed, and fails the next receive, after which the worker repeats its task. Both are allowed. The first send after a
+   remote revocation now succeeds and is discarded.
+
+The Fortran shrink variant's answer differs because its master ignores the error code of the failed receive, and adds the previous
+result again. The difference, 0.04447, is term 7 minus term 38 of its sum.
+
+## Findings about MPICH 4.0.2
+
+The conformance programs avoid two of its faults: `MPI_Reduce` with `MPI_IN_PLACE` at a root other than 0 crashed with 3,000 `long`s,
+and Fortran's `MPI_Testany` did not return `MPI_UNDEFINED` as the index when no request was active.
