@@ -167,8 +167,10 @@ def make_ingest_scenario(result_size: int, worker_count: int) -> Scenario:
     def run_ingest(options: Options) -> Iterator[Figure]:
         workload = Workload("random", 12_000_000_000 // result_size, size=result_size)
         job = Job(workload, (Site("x86", worker_count),), None, 30).scale_length(options.scale)
-        disk_rate = measure_disk_rate(options.scratch_directory, job.workload.units * result_size // 3)
+        probe_size = job.workload.units * result_size // 3
+        disk_rate = measure_disk_rate(options.scratch_directory, probe_size)
         record = run_metacomm(job, options)
+        disk_rate = max(disk_rate, measure_disk_rate(options.scratch_directory, probe_size))
         yield from report_rates(record)
         yield Figure("ingest", record.rate * result_size / 1e6, "MB/s")
         yield Figure("synced sequential rate of the disk", disk_rate / 1e6, "MB/s")
