@@ -90,7 +90,7 @@ class Job:
     settings: dict[str, str | int] = field(default_factory=dict)  # Top-level configuration keys.
     is_traced: bool = False
     is_flood_example: bool = False  # Runs flood_ensemble itself; the workload's kind is "mixed".
-    is_output_in_memory: bool = False
+    is_spool_in_memory: bool = False  # Leaves the disk to the master, as separate hosts would.
 
     @property
     def timeout_seconds(self) -> float:

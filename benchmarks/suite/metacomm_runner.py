@@ -206,7 +206,11 @@ def supervise_run(
 def run_metacomm(job: Job, options: Options) -> RunRecord:
     metacomm = options.get_program("metacomm")
     with contextlib.ExitStack() as stack:
-        directory = stack.enter_context(create_run_directory(options, "metacomm", job.is_output_in_memory))
+        directory = stack.enter_context(create_run_directory(options, "metacomm"))
+        if job.is_spool_in_memory:
+            (directory / "output").mkdir()
+            spool_directory = stack.enter_context(create_run_directory(options, "spool", True))
+            (directory / "output/gateways").symlink_to(spool_directory)
         # In memory, so that appends never wait for the syncs of the result log.
         trace_path = (
             stack.enter_context(create_run_directory(options, "trace", True)) if job.is_traced else None

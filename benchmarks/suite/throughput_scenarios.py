@@ -185,14 +185,14 @@ def make_ingest_scenario(result_size: int, worker_count: int) -> Scenario:
 
 
 def run_gateway_throughput(options: Options) -> Iterator[Figure]:
-    """300 remote workers behind one gateway, then two; unshaped links, compressible results, no disk."""
+    """300 remote workers behind one gateway, then two; unshaped links, compressible results."""
     rates = []
     for gateway_count in (1, 2):
         sites = (
             Site("x86", 0, gateway_count=gateway_count),
             Site("legacy", 300, gateway_count=gateway_count),
         )
-        job = Job(Workload("noisy", 400_000 * gateway_count), sites, None, 40, is_output_in_memory=True)
+        job = Job(Workload("noisy", 400_000 * gateway_count), sites, None, 40, is_spool_in_memory=True)
         record = run_metacomm(job.scale_length(options.scale), options)
         rates.append(record.rate * 20_000 * 8 / 1e9)
         yield Figure(
