@@ -19,8 +19,7 @@ constexpr double kMinRateFactor = 0.1;
 constexpr double kMinCapacity = 16e3;
 // Above this queueing delay the bottleneck counts as busy.
 constexpr Duration kBusyDelay = 2ms;
-constexpr Duration kNoiseWindow = 200ms;
-constexpr Duration kNoiseLifetime = 2s;
+
 constexpr Duration kCapacityWindow = 250ms;
 constexpr Duration kSampleWindow = 300ms;
 constexpr Duration kPeakLifetime = 10s;
@@ -111,24 +110,21 @@ void RateController::HandleEcho(const ProbeEcho& echo, TimePoint now) {
   const bool is_base_lowered = sample.delay < base_delay_ - kMinTargetDelay;
   UpdateBaseDelay(sample.delay, now);
 
-  if (!samples_.empty()) {
-    // A delay that falls faster than a queue can drain was noise. Filtering more samples delays the response
-    // to a real queue, so it is done only after such a sign.
+  // A delay that falls faster than a queue can drain was a stall, unless the path has become shorter.
+  if (!samples_.empty() && !is_base_lowered) {
     const Probe& previous = samples_.back();
-    const Duration noise = previous.delay - sample.delay - (send_time - previous.send_time) / 2;
     const Duration expected_delay =
         FromSeconds(AdvanceQueueDelay(ToSeconds(previous.delay - base_delay_), previous, sample));
-    if (sample.delay - base_delay_ + kMinTargetDelay < expected_delay) {
-      noise_expiry_ = now + kNoiseLifetime;
-      if (!is_base_lowered) RecordStall(noise, now);
-    }
+    // Data that waits in a socket also makes the delay lower than expected, but does not make it fall.
+    if (sample.delay - base_delay_ + kMinTargetDelay < expected_delay)
+      RecordStall(previous.delay - sample.delay - (send_time - previous.send_time) / 2, now);
   }
   samples_.push_back(sample);
   while (samples_.size() > kMinSampleCount && send_time - samples_.front().send_time > kSampleWindow) {
     samples_.pop_front();
   }
   DetectForeignDelay(now);
-  double queue_delay = FilterQueueDelay(now < noise_expiry_ && growth_gain_ < 0.2 ? kNoiseWindow : 0s);
+  double queue_delay = FilterQueueDelay();
   UpdateCapacity(queue_delay, now);
   ScheduleDrain(queue_delay, now);
 
@@ -150,19 +146,14 @@ void RateController::UpdateBaseDelay(Duration delay, TimePoint now) {
   base_delay_ = std::ranges::min(delay_minima_, {}, &DelayMinimum::delay).delay;
 }
 
-// Returns the queueing delay at the latest sample. Scheduling noise only adds delay, so each recent sample,
+// Returns the queueing delay at the latest sample. Scheduling noise only adds delay, so the previous sample,
 // advanced by the bytes sent since, is an upper bound.
-double RateController::FilterQueueDelay(Duration window) const {
-  double queue_delay = ToSeconds(samples_.back().delay - base_delay_);
-  double bound = HUGE_VAL;
-  for (size_t index = 0; index + 1 < samples_.size(); ++index) {
-    const Probe& sample = samples_[index];
-    if (samples_.back().GetArrivalTime() - sample.GetArrivalTime() > window && index + 2 < samples_.size())
-      continue;
-    bound = AdvanceQueueDelay(std::min(bound, ToSeconds(sample.delay - base_delay_)), sample,
-                              samples_[index + 1]);
-  }
-  return std::max(0.0, std::min(queue_delay, bound));
+double RateController::FilterQueueDelay() const {
+  const Probe& latest = samples_.back();
+  const double queue_delay = ToSeconds(latest.delay - base_delay_);
+  if (samples_.size() < 2) return queue_delay;
+  const Probe& previous = samples_[samples_.size() - 2];
+  return std::min(queue_delay, AdvanceQueueDelay(ToSeconds(previous.delay - base_delay_), previous, latest));
 }
 
 // While the bottleneck is busy, the bytes between two probes divided by the time between their arrivals are

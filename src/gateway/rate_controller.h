@@ -64,7 +64,7 @@ class RateController {
 
   double PredictQueueDelay(TimePoint now) const;
   double AdvanceQueueDelay(double queue_delay, const Probe& from, const Probe& to) const;
-  double FilterQueueDelay(Duration window) const;
+  double FilterQueueDelay() const;
   void UpdateBaseDelay(Duration delay, TimePoint now);
   void UpdateCapacity(double queue_delay, TimePoint now);
   void GrowCapacity(double queue_delay, TimePoint now);
@@ -78,7 +78,7 @@ class RateController {
   std::deque<Probe> samples_;
   std::deque<DelayMinimum> delay_minima_;
   Duration base_delay_{};
-  TimePoint noise_expiry_;
+
   RateMeter stall_meter_{3s};
   Duration target_increase_{};
   TimePoint target_raised_at_;

@@ -157,7 +157,8 @@ class Router::Implementation {
 
   // Call it after events_.Push: the wait then follows the transfer of the round's events to the owner.
   void ReserveInput(size_t size) {
-    if ((undelivered_size_ += size) <= kMaxUndeliveredSize) return;
+    undelivered_size_ += size;
+    if (undelivered_size_ <= kMaxUndeliveredSize) return;
     thread_.loop().Defer([this] {
       while (undelivered_size_ > kMaxUndeliveredSize && !is_stopping_) std::this_thread::sleep_for(1ms);
     });

@@ -302,8 +302,9 @@ TEST(RouterCoreTest, RankPacketsAreBoundedFairAndAheadOfBulkData) {
 }
 
 TEST(RouterCoreTest, RandomFaultsCauseNoGapDuplicateOrReordering) {
-  const char* seed_count = std::getenv("METACOMM_SEED_COUNT");
-  for (int seed = 0; seed < (seed_count != nullptr ? std::stoi(seed_count) : 20) && !HasFailure(); ++seed) {
+  // Each iteration of --gtest_repeat takes the next seeds, and --gtest_random_seed moves the first one.
+  static int seed = GTEST_FLAG_GET(random_seed);
+  for (const int end_seed = seed + 20; seed < end_seed && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     Workload workload(3, 2, seed);
     SimulatedLinks& links = workload.links;

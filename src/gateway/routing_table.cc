@@ -23,16 +23,18 @@ std::tuple<int, SiteIndex, bool, uint16_t> RoutingTable::GetCost(GatewayId next_
 }
 
 void RoutingTable::UpdateRoutes() {
-  // For each destination, the best route to its known incarnation or, if there is none, to another one.
+  // For each destination, the best route to the highest incarnation that is reachable.
   std::map<GatewayId, Route> best_routes;
   const auto get_cost = [&](GatewayId destination, const Route& route) {
-    return std::tuple(route.next_hop != destination, route.incarnation != GetRoute(destination).incarnation,
+    return std::tuple(~route.incarnation, route.next_hop != destination,
                       GetCost(*route.next_hop, destination.site));
   };
   const auto consider_route = [&](GatewayId destination, const Route& route) {
     if (destination == own_id_ || route.incarnation == 0 ||
         retired_.contains({destination, route.incarnation}))
       return;
+    // A lower incarnation in a relay's report is stale. On a direct link it is a restart after a clock step.
+    if (route.incarnation < GetRoute(destination).incarnation && route.next_hop != destination) return;
     Route& best = best_routes.try_emplace(destination, route).first->second;
     if (get_cost(destination, route) < get_cost(destination, best)) best = route;
   };
