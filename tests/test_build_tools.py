@@ -90,9 +90,13 @@ def test_pkg_config(workspace):
 
 def test_cmake_packages(workspace):
     workspace.write_file("CMakeLists.txt", CMAKE_PROJECT)
-    options = [f"-DCMAKE_PREFIX_PATH={workspace.prefix}", "-DMPI_EXECUTABLE_SUFFIX=.metacomm"]
+    options = [f"-DCMAKE_PREFIX_PATH={workspace.prefix}", f"-DMPI_HOME={workspace.prefix}/lib/metacomm"]
     workspace.run_command("cmake", "-S", ".", "-B", "build", *options)
     workspace.run_command("cmake", "--build", "build")
-    assert EXPECTED_LINE in workspace.run_command("mpiexec.metacomm", "-n", 3, "build/with_find_mpi").stdout
+    mpiexec = workspace.prefix / "lib/metacomm/bin/mpiexec"
+    assert (
+        f"MPIEXEC_EXECUTABLE:FILEPATH={mpiexec}" in (workspace.directory / "build/CMakeCache.txt").read_text()
+    )
+    assert EXPECTED_LINE in workspace.run_command(mpiexec, "-n", 3, "build/with_find_mpi").stdout
     for name in ("with_package", "with_fortran_package"):
         check_example(workspace, workspace.directory / "build" / name)

@@ -63,3 +63,16 @@ def test_ensemble_after_mpi_communication_is_refused(workspace, compile_program)
         workspace, compile_program("programs/ensemble_with_mpi.c"), "barrier", expected_status=1
     )
     assert "cannot precede mc_run_ensemble" in output
+
+
+def test_result_that_the_master_cannot_hold_is_saved_and_refused(workspace, compile_program):
+    sites = [{"name": "legacy", "abi": "ppc32", "workers": 2}, {"name": "x86", "workers": 1}]
+    job = workspace.run_job(
+        compile_program("programs/wide_results.c"), configuration=workspace.write_configuration(sites)
+    )
+    refusals = [
+        line for line in job.process.log_path.read_text().splitlines() if line.startswith("refused: ")
+    ]
+    assert len(refusals) == job.get_status()["conversion_refusal_count"] == 20
+    assert "4294967301" in refusals[0]
+    assert "4294967301" in job.export_rows()[1].values()

@@ -16,13 +16,26 @@ endif()
 string(JOIN " " compile_flags -pthread ${sanitizer_flags})
 string(JOIN " " libraries -lmetacomm ${system_libraries})
 
+# Gives bin/`command` the names that makefiles and FindMPI expect, apart from those of other MPI libraries.
+function(add_conventional_names command)
+  file(MAKE_DIRECTORY ${CMAKE_BINARY_DIR}/lib/metacomm/bin)
+  foreach(name ${ARGN})
+    file(CREATE_LINK ../../../bin/${command} ${CMAKE_BINARY_DIR}/lib/metacomm/bin/${name} SYMBOLIC)
+    install(FILES ${CMAKE_BINARY_DIR}/lib/metacomm/bin/${name} DESTINATION lib/metacomm/bin)
+  endforeach()
+endfunction()
+
 function(add_compiler_wrapper name language compiler_variable compiler)
   configure_file(${CMAKE_CURRENT_FUNCTION_LIST_DIR}/tools/compiler_wrapper.sh.in ${CMAKE_BINARY_DIR}/bin/${name}
                  @ONLY)
   install(PROGRAMS ${CMAKE_BINARY_DIR}/bin/${name} DESTINATION bin)
+  add_conventional_names(${name} ${ARGN})
 endfunction()
-add_compiler_wrapper(mpicc.metacomm C METACOMM_CC ${CMAKE_C_COMPILER})
-add_compiler_wrapper(mpicxx.metacomm C++ METACOMM_CXX ${CMAKE_CXX_COMPILER})
+add_compiler_wrapper(mpicc.metacomm C METACOMM_CC ${CMAKE_C_COMPILER} mpicc)
+add_compiler_wrapper(mpicxx.metacomm C++ METACOMM_CXX ${CMAKE_CXX_COMPILER} mpicxx mpic++)
+if(NOT METACOMM_RANK_LIBRARY_ONLY)
+  add_conventional_names(mpiexec.metacomm mpiexec mpirun)
+endif()
 add_subdirectory(fortran)
 
 set(package_directory ${CMAKE_BINARY_DIR}/lib/cmake/metacomm)

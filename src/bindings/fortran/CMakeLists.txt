@@ -30,5 +30,5 @@ install(TARGETS metacomm_fortran ARCHIVE DESTINATION lib)
 # mpif.h has no interfaces, and programs pass it buffers of several types.
 string(APPEND compile_flags " -fallow-argument-mismatch")
 string(PREPEND libraries "-lmetacomm_fortran ")
-add_compiler_wrapper(mpifort.metacomm Fortran METACOMM_FC ${CMAKE_Fortran_COMPILER})
+add_compiler_wrapper(mpifort.metacomm Fortran METACOMM_FC ${CMAKE_Fortran_COMPILER} mpifort mpif90 mpif77)
 configure_file(../tools/metacomm.pc.in ${CMAKE_BINARY_DIR}/lib/pkgconfig/metacomm-fortran.pc @ONLY)

@@ -1,5 +1,6 @@
 /* What metacomm defines beyond the standard. The sites are x86 (with rank 0), legacy (ppc32) and arm. */
 #include <limits.h>
+#include <metacomm.h>
 
 #include "check.h"
 
@@ -30,6 +31,21 @@ static void test_refused_message_is_consumed(void) {
     CHECK(MPI_Recv(values, 2, MPI_LONG, 0, MPI_ANY_TAG, WORLD, &status) == MPI_SUCCESS);
     CHECK(status.MPI_TAG == 2 && values[0] == 7 && get_count(&status, MPI_LONG) == 1);
   }
+}
+
+static void test_record_type(void) {
+  struct Reading {
+    char code;
+    long counts[2];
+  } reading = {'a', {1, kWideValue}};
+  const mc_field fields[] = {{"code", offsetof(struct Reading, code), MPI_CHAR, 1},
+                             {"counts", offsetof(struct Reading, counts), MPI_LONG, 2}};
+  MPI_Datatype type;
+  CHECK(mc_create_record_type(sizeof reading, fields, 2, &type) == MC_SUCCESS);
+  if (rank != 0) reading.counts[1] = 0;
+  const int error_code = MPI_Bcast(&reading, 1, type, 0, WORLD);
+  CHECK(is_legacy ? has_error_text(error_code, "counts[1]") : reading.counts[1] == kWideValue);
+  MPI_Type_free(&type);
 }
 
 static void test_mismatched_types(void) {
@@ -158,6 +174,7 @@ int main(int argc, char** argv) {
   legacy_rank = is_legacy ? rank : 0;
   MPI_Allreduce(MPI_IN_PLACE, &legacy_rank, 1, MPI_INT, MPI_MAX, WORLD);
   test_refused_message_is_consumed();
+  test_record_type();
   test_mismatched_types();
   test_refused_unpack();
   test_collectives_never_narrow();
