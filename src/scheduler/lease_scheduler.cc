@@ -248,7 +248,13 @@ void LeaseScheduler::Release(const RangeSet& units) {
 }
 
 bool LeaseScheduler::IsReachable(const Site& site, TimePoint now) const {
-  return site.was_heard && now - site.contact_time < std::clamp<Duration>(job_.reissue_timeout, 3s, 10s);
+  // Reports that cross a congested link arrive in bursts.
+  Duration round_trip_time{};
+  for (const LinkReport& link : site.report.links) {
+    if (link.peer == job_.master_site) round_trip_time = std::clamp<Duration>(link.round_trip_time, 0s, 1min);
+  }
+  return site.was_heard &&
+         now - site.contact_time < std::clamp<Duration>(job_.reissue_timeout, 3s, 10s) + 2 * round_trip_time;
 }
 
 void LeaseScheduler::HandlePause(Duration duration, TimePoint now) {
