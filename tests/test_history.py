@@ -1,0 +1,37 @@
+"""The history checker: random faults on real processes, and a check of what the clients saw.
+
+METACOMM_FIRST_SEED, METACOMM_SEED_COUNT and METACOMM_HISTORY_SECONDS select other seeds and longer runs.
+"""
+
+import os
+
+import pytest
+from history.ensemble_checks import ENSEMBLE_CHECKS
+from history.message_checks import MESSAGE_CHECKS
+from history.record import find_violations
+from history.scenarios import run_ensemble_scenario, run_message_scenario
+
+FIRST_SEED = int(os.environ.get("METACOMM_FIRST_SEED", 0))
+SEEDS = range(FIRST_SEED, FIRST_SEED + int(os.environ.get("METACOMM_SEED_COUNT", 5)))
+DURATION = float(os.environ.get("METACOMM_HISTORY_SECONDS", 4))
+
+
+def assert_no_violations(history, checks):
+    violations = find_violations(history, checks)
+    assert not violations, "\n".join(
+        f"{name} ({len(messages)}): {message}"
+        for name, messages in violations.items()
+        for message in messages[:3]
+    )
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_ensemble_history_keeps_every_promise(workspace, compile_program, seed):
+    client = compile_program("history/ensemble_client.c")
+    assert_no_violations(run_ensemble_scenario(workspace, client, seed, DURATION), ENSEMBLE_CHECKS)
+
+
+@pytest.mark.parametrize("seed", SEEDS[::3])
+def test_message_history_keeps_every_promise(workspace, compile_program, seed):
+    client = compile_program("history/message_client.c")
+    assert_no_violations(run_message_scenario(workspace, client, seed, DURATION), MESSAGE_CHECKS)
