@@ -1,4 +1,5 @@
 // mc_run_ensemble: adapts the user's callbacks and memory to the packed values of rank/ensemble.h.
+#include <algorithm>
 #include <atomic>
 #include <cstdio>
 #include <cstring>
@@ -55,7 +56,8 @@ class ValueBuffer {
       : size_(std::max(type->lower_bound() + type->extent(), type->true_lower_bound() + type->true_extent())),
         storage_(std::calloc(size_ + kAlignment, 1), &std::free),
         packer_(type, mpi::GetDeclaredAbi()),
-        unpackers_(type, mpi::GetDeclaredAbi()) {
+        unpackers_(type, mpi::GetDeclaredAbi()),
+        is_identity_(packer_.is_identity()) {
     if (!storage_) throw std::bad_alloc();
     data_ =
         reinterpret_cast<void*>((reinterpret_cast<uintptr_t>(storage_.get()) / kAlignment + 1) * kAlignment);
@@ -66,6 +68,10 @@ class ValueBuffer {
   void Pack(Bytes& output) const { packer_.Pack(data_, 1, output); }
   // The value is valid until the next call.
   const void* Unpack(const TypePtr& source_type, ByteView packed) {
+    if (is_identity_ && source_type->id() == packed_type()->id() && packed.size() == source_type->size()) {
+      std::ranges::copy(packed, static_cast<uint8_t*>(data_));
+      return data_;
+    }
     arena_.Clear();
     unpackers_.GetUnpacker(source_type).Unpack(packed, data_, 1, arena_);
     return data_;
@@ -79,6 +85,7 @@ class ValueBuffer {
   void* data_;
   Packer packer_;
   UnpackerCache unpackers_;
+  bool is_identity_;
   Arena arena_;
 };
 
@@ -140,7 +147,10 @@ class EnsembleAdapter {
 
  private:
   static void CheckMasterCallback(int status, const char* name, std::optional<uint64_t> unit_id = {}) {
-    if (status == 0) return;
+    if (status != 0) ThrowCallbackError(status, name, unit_id);
+  }
+
+  [[noreturn]] static void ThrowCallbackError(int status, const char* name, std::optional<uint64_t> unit_id) {
     const std::string unit_text = unit_id ? " for unit " + std::to_string(*unit_id) : "";
     const std::string message = callback_state.GetMessage("");
     throw Error(ErrorCode::kSystem, std::string(name) + " returned " + std::to_string(status) + unit_text +
