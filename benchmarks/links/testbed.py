@@ -87,7 +87,10 @@ class Testbed:
             open(self.directory / f"{name}.out", "ab") as output,
             open(self.directory / f"{name}.log", "ab") as log,
         ):
-            process = subprocess.Popen(command, env=os.environ | (variables or {}), stdout=output, stderr=log)
+            # A session of its own gives the process its own share of a busy machine.
+            process = subprocess.Popen(
+                command, env=os.environ | (variables or {}), stdout=output, stderr=log, start_new_session=True
+            )
         self.stack.callback(process.wait)
         self.stack.callback(process.kill)
         return process

@@ -71,7 +71,8 @@ void RateController::RaiseTargetDelay(Duration target_delay, TimePoint now) {
 
 // A few stalls cost less rate than covering them would cost delay, so only frequent ones raise the target.
 void RateController::RecordStall(Duration duration, TimePoint now) {
-  if (duration < kMinStallDuration) return;
+  // The probes that waited out one stall, or a cut, arrive together and count once.
+  if (duration < kMinStallDuration || now - std::exchange(stalled_at_, now) < kMinStallDuration) return;
   stall_meter_.AddAmount(1, now);
   const Duration target_delay = GetTargetDelay(now);
   if (stall_meter_.GetRate(now) > kMinStallsPerSecond)

@@ -80,6 +80,7 @@ class RateController {
   Duration base_delay_{};
 
   RateMeter stall_meter_{3s};
+  TimePoint stalled_at_;
   Duration target_increase_{};
   TimePoint target_raised_at_;
   Duration round_trip_time_{};  // Of the latest sample; zero before the first.

@@ -1,0 +1,58 @@
+# Rate control of a link between sites
+
+## Problem
+
+A link of 20 Mb/s and 80 ms with a 500 ms router queue must stay 97% full of results, while a small message takes at
+most 30 ms more than on an idle link. Priorities in the gateway do nothing for that once the bytes are in the router's
+queue, and several gateways share that queue.
+
+All figures come from `python3 -m benchmarks.links` on the packet emulator unless stated: one run each, 30 s, on a
+32-core machine that others kept at a load of 20 to 140. Shares are of TCP's 19.3 Mb/s. "Delay" is the extra one-way
+delay of a 64-byte message.
+
+## Design
+
+Probes on the priority stream measure the one-way delay, so they measure what a small message sees, and neither TCP
+retransmissions on the data streams nor a full reverse direction disturb them. While the queue is not empty, the
+bytes between two probes divided by the time between their arrivals are the capacity. The queue at present is
+predicted from the latest probe and the bytes that the whole site has sent since. The rate steers that prediction to
+12 ms, so the controller does not wait a round trip to see its own effect.
+
+Rejected without building: a window on acknowledged bytes (under loss the data streams deliver in bursts, and a full
+reverse direction delays the acknowledgements), and `TCP_INFO` round trips (two-way, and blind behind a proxy).
+
+## Each change's own gain
+
+| Change | Without | With |
+|---|---|---|
+| Pacing at all (otherwise only `TCP_NOTSENT_LOWAT`) | 98.0%, delay p50 423 ms, p99 1,038 ms | 98.2%, p50 13 ms, p99 22 ms |
+| The site's gateways exchange their usage (4 gateways, same run) | 94.7%, p99 231 ms | 94.9%, p99 98 ms |
+| A delay that a lower rate does not remove becomes the base (delay raised tenfold, proxy emulator) | 1.8 Mb/s | 17.4 to 19.0 Mb/s |
+| The same, against a cubic flow | 2.7 Mb/s | 6.7 Mb/s |
+| After two such events, leave the rate to TCP (against a cubic flow) | 6.7 Mb/s | 14.3 Mb/s; the other flow gets 4.4 |
+| Probes report whether they overtook data (rate cut to a tenth, proxy emulator) | p50 528 ms | p50 12 ms |
+| Frequent stalls raise the target (simulated: senders paused 0 to 70 ms of every 100) | 72.9% | 97.3% |
+| Spare capacity of the detour (one busy site of three) | 18.95 Mb/s | 38.0 Mb/s |
+
+Against a competitor we now take more than an equal share, because a site has four data streams in use.
+
+## What failed
+
+- **Lowering the capacity on any busy sample.** Scheduling noise looks like a queue. On a loaded machine the estimate
+  fell to half, and on an idle link to its minimum of 16 KB/s. At a 1.6 s round trip it also oscillated (94% in
+  simulation). It now falls only while the site has a backlog and the queue stays above the target.
+- **A 200 ms minimum filter against that noise.** It hid real queues: at 5 ms delay the site took its own queue for a
+  competitor (p50 397 ms). Enabling it only after signs of noise fixed that, but then it gained nothing (98.09% against
+  98.06% in simulation), so it is gone.
+- **Detecting foreign delay on the filtered delay.** The filter assumes that the queue is ours, so a slowly growing
+  competitor pushed the rate to a tenth before it was noticed.
+- **Raising the target after every stall.** One stall at the start cost ten seconds of 30 to 100 ms delay. It now takes
+  two stalls a second. On real, overloaded cores the gain is unproven: with 80 processes on one core 12.9 and 14.0 Mb/s
+  against 5.2 and 2.9; with 24 busy loops on two cores 18.4 and 17.2 against 17.7 and 18.6.
+- **Blaming the controller for bad runs after a heal** (unpaced for 15 s, delay p50 500 ms). The main cause was the
+  benchmark: all its processes shared one scheduling group of a busy machine, and starved. With a session each, the same
+  code gave 98% and p99 19 to 29 ms. The "without" figures above predate that correction. A fix written meanwhile
+  (throttle without echoes, distrust probes for 4 s) gained little then and gave 1.8 Mb/s when starved, so it is out.
+- **Round robin by packets** gave a relayed sender 20% of a link instead of 25%. The scheduler now counts bytes.
+- **Retiring an incarnation whenever another became reachable.** Seed 88 of the fault simulation had a relay report a
+  predecessor that a fresh gateway had never seen, and the live one stayed unreachable. Relays can now only raise it.
