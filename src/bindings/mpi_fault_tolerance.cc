@@ -58,8 +58,9 @@ int MPIX_Comm_revoke(MPI_Comm comm) {
 }
 
 int MPIX_Comm_is_revoked(MPI_Comm comm, int* flag) {
-  return AccessContext(comm, __func__,
-                       [&](Context& context) { Dereference(flag) = context.is_revocation_reported = context.revoker.has_value(); });
+  return AccessContext(comm, __func__, [&](Context& context) {
+    Dereference(flag) = context.is_revocation_reported = context.revoker.has_value();
+  });
 }
 
 int MPIX_Comm_agree(MPI_Comm comm, int* flag) {

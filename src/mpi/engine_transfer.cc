@@ -53,15 +53,15 @@ void Engine::StartSend(Lock& /*lock*/, Request& request, SendMode mode) {
   request.is_send = true;
   Context& context = *request.context;
   if (MayHaveError(context)) {
-  // An MPI library without a progress thread cannot see a revocation that arrives while the program computes,
-  // and programs rely on that: the send of the result succeeds, and the next call fails. The message is
-  // discarded, as if the two had crossed.
-  if (context.revoker && mode != SendMode::kSynchronous && request.lane == Lane::kPointToPoint &&
-      !std::exchange(context.is_revocation_reported, true)) {
-    return;
+    // An MPI library without a progress thread cannot see a revocation that arrives while the program
+    // computes, and programs rely on that: the send of the result succeeds, and the next call fails. The
+    // message is discarded, as if the two had crossed.
+    if (context.revoker && mode != SendMode::kSynchronous && request.lane == Lane::kPointToPoint &&
+        !std::exchange(context.is_revocation_reported, true)) {
+      return;
+    }
+    if (const auto error = FindError(context, request.lane, request.rank)) return request.Fail(*error);
   }
-  if (const auto error = FindError(context, request.lane, request.rank)) return request.Fail(*error);
-}
   if (request.rank == MPI_PROC_NULL) return;
 
   const Rank destination = GetProcess(request);
@@ -153,8 +153,9 @@ void Engine::StartReceive(Lock& /*lock*/, Request& request) {
   }
   request.status.MPI_SOURCE = request.rank;
   if (MayHaveError(*request.context)) {
-if (const auto error = FindError(*request.context, request.lane, request.rank)) return request.Fail(*error);
-}
+    if (const auto error = FindError(*request.context, request.lane, request.rank))
+      return request.Fail(*error);
+  }
   if (request.rank == MPI_PROC_NULL) return;
   request.state = State::kPosted;
   queue.AddReceive(request);
