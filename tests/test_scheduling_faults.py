@@ -208,3 +208,15 @@ def test_master_with_an_empty_disk_and_no_replica_stops(workspace, probe):
         job.kill_process("master")
     job.wait_for_exit(3)
     assert "lacks results that were acknowledged" in job.read_output()
+
+
+def test_retry_keeps_the_outcomes_from_which_a_later_round_was_planned(workspace, compile_program):
+    program = compile_program("programs/round_retry.c")
+    marker = workspace.write_file("broken", "")
+    workspace.run_job(program, expected_status=1, options=["--workers", 1])
+    marker.unlink()
+    workspace.run_metacomm("retry", "output")
+    job = workspace.run_job(program, expected_status=1, options=["--workers", 1])
+    assert "unit 2: input 1, result 1" in job.read_output()
+    assert "unit 3: input 1, result 1" in job.read_output()
+    assert job.get_status()["failed_count"] == 1

@@ -219,14 +219,24 @@ class MasterProcess : private MasterEnvironment {
     control_ = control;
     if (control.is_cancelled) throw RunStopped("cancelled", ErrorCode::kSystem, "the run was cancelled");
     node_->scheduler().SetControl(control.is_paused, control.excluded_hosts);
-    // Between rounds, a retry waits for the next one.
-    if (control.retry_generation > status_.retry_generation && (is_round_open_ || !callbacks_)) {
-      status_.retry_generation = control.retry_generation;
-      node_->scheduler().RetryFailedUnits();
+    // Later rounds were planned from the outcomes that handle_result saw, so those must stay as they are:
+    // with rounds, a retry covers only the last one, and only before this master has handled anything.
+    const bool may_retry = !callbacks_ || (is_round_open_ && !ensemble_.plan_next_round);
+    if (control.retry_generation <= std::max(status_.retry_generation, retry_generation_) || !may_retry)
+      return;
+    const std::vector<uint64_t>& round_ends = job_.round_ends;
+    retry_generation_ = control.retry_generation;
+    retry_sequence_ =
+        node_->scheduler().RetryFailedUnits(round_ends.size() > 1 ? round_ends[round_ends.size() - 2] : 0);
+    if (const RangeSet& remaining = log_->state().failed_units; !remaining.empty()) {
+      LogMessage(fmt::format("{} failed units are not retried, because later rounds were planned from them",
+                             remaining.size()));
     }
   }
 
   std::string FormatStatus(const std::string& run_state, const std::string& message) {
+    if (retry_generation_ != 0 && log_->commit_point().position >= retry_sequence_)
+      status_.retry_generation = retry_generation_;
     if (ensemble_.get_conversion_refusal_count)
       status_.conversion_refusal_count = ensemble_.get_conversion_refusal_count();
     return status_.Format(run_state, message, node_ ? &*node_ : nullptr, log_ ? &log_->state() : nullptr);
@@ -289,6 +299,7 @@ class MasterProcess : private MasterEnvironment {
   std::optional<MasterCallbacks> callbacks_;
   std::optional<SiteClient> client_;
   uint64_t open_unit_count_ = 0;
+  uint64_t retry_generation_ = 0, retry_sequence_ = 0;  // Of the latest retry by this master.
   bool is_round_open_ = false;
   bool is_verified_ = false;
   bool is_flush_scheduled_ = false;

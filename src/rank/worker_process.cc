@@ -17,8 +17,17 @@ namespace {
 constexpr size_t kMaxFailureMessageSize = size_t{16} << 10;
 
 int drain_event_descriptor = -1;
+pid_t worker_process_id = 0;
 
-void RequestDrain(int /*signal_number*/) { eventfd_write(drain_event_descriptor, 1); }
+void RequestDrain(int signal_number) {
+  if (getpid() == worker_process_id) {
+    eventfd_write(drain_event_descriptor, 1);
+  } else {
+    // A child that the program has forked inherits the handler.
+    std::signal(signal_number, SIG_DFL);
+    std::raise(signal_number);
+  }
+}
 
 [[noreturn]] void ExitWithError(const std::string& message) {
   LogMessage(message);
@@ -76,6 +85,7 @@ class WorkerProcess : private WorkerEnvironment {
       loop_.Unwatch(drain_event_descriptor);
       Update([&] { node_.BeginDrain(); });
     });
+    worker_process_id = getpid();
     action.sa_handler = RequestDrain;
     action.sa_flags = SA_RESTART;
     sigaction(SIGTERM, &action, nullptr);

@@ -162,8 +162,8 @@ std::optional<GatewayId> GatewayNode::FindOtherDispatcher() {
   return best;
 }
 
-// The gateway with the newest mirror, and then the lowest index, becomes the dispatcher and stays it. Two
-// dispatchers can only cause duplicate executions, so the election needs no quorum.
+// The gateway with the mirror of the latest term, and then the lowest index, becomes the dispatcher and stays
+// it. Two dispatchers can only cause duplicate executions, so the election needs no quorum.
 void GatewayNode::RunElection(TimePoint now) {
   const auto is_better = [&](GatewayId sibling, const GatewayState& state) {
     return state.term > state_.term || (state.term == state_.term && sibling < id_);
@@ -209,7 +209,9 @@ void GatewayNode::SendMirrorSnapshot(GatewayId sibling) {
 
 void GatewayNode::ApplyBacklogUpdate(uint16_t gateway_index, const BacklogUpdate& update) {
   site_state_.ApplyBacklogUpdate(gateway_index, update);
-  if (dispatcher_) dispatcher_->HandleBacklogUpdate(update);
+  if (dispatcher_) return dispatcher_->HandleBacklogUpdate(update);
+  // The mirror lags while the dispatcher is unreachable, and its successor must not re-issue saved units.
+  site_state_.RemoveLease(update.saved_units);
 }
 
 void GatewayNode::ShareChanges() {

@@ -63,15 +63,16 @@ void LeaseScheduler::OpenUnits(uint64_t unit_count) {
   Requeue({first_unit, unit_count});
 }
 
-void LeaseScheduler::RetryFailedUnits() {
-  const RangeSet units = log_.state().failed_units;
-  log_.AppendRetry(units);
+uint64_t LeaseScheduler::RetryFailedUnits(uint64_t first_unit) {
+  const RangeSet units = log_.state().failed_units.Subtract({0, first_unit});
+  const uint64_t sequence = log_.AppendRetry(units);
   std::erase_if(attempts_, [&](const auto& entry) { return units.Contains(entry.first); });
   for (Site& site : sites_) {
     site.refused_units.Erase(units);
     site.released_units.Erase(units);
   }
   Requeue(units);
+  return sequence;
 }
 
 void LeaseScheduler::SetControl(bool is_paused, std::set<std::string> excluded_hosts) {

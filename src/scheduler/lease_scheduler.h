@@ -57,8 +57,9 @@ class LeaseScheduler {
 
   // Makes the units below `unit_count` available.
   void OpenUnits(uint64_t unit_count);
-  // Clears the failures of all failed units and makes them available again.
-  void RetryFailedUnits();
+  // Clears the failures of the failed units from `first_unit` on, and makes them available again. Returns the
+  // sequence number at which that is durable.
+  uint64_t RetryFailedUnits(uint64_t first_unit);
   void SetControl(bool is_paused, std::set<std::string> excluded_hosts);
 
   void HandleSiteMessage(uint16_t portal, const SessionId& session, const Message& message, TimePoint now);
