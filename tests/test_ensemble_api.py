@@ -58,9 +58,10 @@ def test_ensemble_after_mpi_init_survives_its_only_worker(workspace, compile_pro
     assert "the barrier was refused" in job.process.log_path.read_text()
 
 
-def test_ensemble_after_mpi_communication_is_refused(workspace, compile_program):
+@pytest.mark.parametrize("first_call", ["barrier", "duplicate"])
+def test_ensemble_after_mpi_communication_is_refused(workspace, compile_program, first_call):
     output = run_ensemble(
-        workspace, compile_program("programs/ensemble_with_mpi.c"), "barrier", expected_status=1
+        workspace, compile_program("programs/ensemble_with_mpi.c"), first_call, expected_status=1
     )
     assert "cannot precede mc_run_ensemble" in output
 

@@ -76,7 +76,7 @@ int MPI_Comm_test_inter(MPI_Comm comm, int* flag) {
 int MPI_Comm_dup(MPI_Comm comm, MPI_Comm* newcomm) {
   return GuardCall(comm, __func__, [&] {
     Dereference(newcomm) = MPI_COMM_NULL;
-    Communicator& parent = *GetLocalCommunicator(comm);
+    Communicator& parent = *GetCommunicator(comm);
     const MPI_Comm child = CreateChild(parent, parent.group());
     try {
       CopyAttributes(parent, *GetCommunicator(child));
@@ -92,7 +92,7 @@ int MPI_Comm_dup(MPI_Comm comm, MPI_Comm* newcomm) {
 int MPI_Comm_create(MPI_Comm comm, MPI_Group group, MPI_Comm* newcomm) {
   return GuardCall(comm, __func__, [&] {
     Dereference(newcomm) = MPI_COMM_NULL;
-    Communicator& parent = *GetLocalCommunicator(comm);
+    Communicator& parent = *GetCommunicator(comm);
     if (!FilterMembers(*GetGroupTable().Get(group), *parent.group(), false).empty()) {
       throw MpiError(MPI_ERR_GROUP, "the group has a process that is not in the communicator");
     }

@@ -191,10 +191,13 @@ Reducer::Operand Reducer::LoadOperand(const Block& block) const {
   constexpr auto kUnit = static_cast<int64_t>(sizeof(std::max_align_t));
   const MemoryType& layout = *datatype_->memory_type();
   const int64_t last_offset = (count_ - 1) * layout.extent();
-  // In units, with a margin on both sides for rounding and for a user function that copies whole structs.
-  const int64_t begin = (std::min<int64_t>(last_offset, 0) + layout.true_lower_bound()) / kUnit - 2;
-  const int64_t end =
-      (std::max<int64_t>(last_offset, 0) + layout.true_lower_bound() + layout.true_extent()) / kUnit + 2;
+  // A user function may copy whole structs, including the members that the datatype omits.
+  const auto [lowest, highest] =
+      std::minmax({layout.true_lower_bound(), layout.true_lower_bound() + layout.true_extent(),
+                   layout.lower_bound(), layout.lower_bound() + layout.extent()});
+  // In units, with a margin on both sides for rounding and for padding.
+  const int64_t begin = (std::min<int64_t>(last_offset, 0) + lowest) / kUnit - 2;
+  const int64_t end = (std::max<int64_t>(last_offset, 0) + highest) / kUnit + 2;
   Operand operand{std::make_shared_for_overwrite<std::max_align_t[]>(static_cast<size_t>(end - begin))};
   operand.address = reinterpret_cast<uint8_t*>(reinterpret_cast<uintptr_t>(operand.storage.get()) -
                                                static_cast<uintptr_t>(begin * kUnit));

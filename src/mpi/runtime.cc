@@ -118,7 +118,9 @@ MPI_Comm AddCommunicator(Communicator& parent, ContextId id, GroupPtr group) {
 }
 
 void RemoveCommunicator(MPI_Comm handle) {
-  GetEngine().CloseContext(communicators->Remove(handle)->context());
+  const CommunicatorPtr communicator = communicators->Remove(handle);
+  // Any other reference is a request's, which may be persistent and start a receive later.
+  if (communicator.use_count() == 1) GetEngine().CloseContext(communicator->context());
 }
 
 HandleTable<const Group>& GetGroupTable() {

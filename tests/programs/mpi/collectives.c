@@ -192,6 +192,31 @@ static void test_user_operation(int root) {
   MPI_Type_free(&type);
 }
 
+typedef struct {
+  double value;
+  char omitted_text[4096];
+} padded_value;
+
+static void copy_larger_struct(void* left, void* right, int* count, MPI_Datatype* datatype) {
+  (void)count, (void)datatype;
+  const padded_value* input = left;
+  padded_value* output = right;
+  if (input->value > output->value) *output = *input;
+}
+
+static void test_user_operation_copies_whole_extent(void) {
+  padded_value input = {-rank, ""}, output;
+  MPI_Datatype datatype;
+  MPI_Op op;
+  MPI_Type_create_resized(MPI_DOUBLE, 0, sizeof(padded_value), &datatype);
+  MPI_Type_commit(&datatype);
+  MPI_Op_create(copy_larger_struct, 1, &op);
+  MPI_Allreduce(&input, &output, 1, datatype, op, comm);
+  CHECK(output.value == 0);
+  MPI_Op_free(&op);
+  MPI_Type_free(&datatype);
+}
+
 static void test_barrier(void) {
   int flag;
   MPI_Request request = MPI_REQUEST_NULL;
@@ -218,6 +243,7 @@ static void test_communicator(MPI_Comm communicator) {
   test_alltoall();
   test_gather_into_columns();
   test_predefined_operations();
+  test_user_operation_copies_whole_extent();
   test_barrier();
 }
 

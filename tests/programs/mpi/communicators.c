@@ -158,6 +158,22 @@ static void test_error_handlers(void) {
   MPI_Comm_free(&parent);
 }
 
+static void test_persistent_request_outlives_communicator(void) {
+  MPI_Comm duplicate;
+  MPI_Request requests[2];
+  MPI_Status statuses[2];
+  int received = -1;
+  MPI_Comm_dup(WORLD, &duplicate);
+  MPI_Recv_init(&received, 1, MPI_INT, (rank + 1) % size, 0, duplicate, &requests[0]);
+  MPI_Send_init(&rank, 1, MPI_INT, (rank + size - 1) % size, 0, duplicate, &requests[1]);
+  MPI_Comm_free(&duplicate);
+  MPI_Startall(2, requests);
+  MPI_Waitall(2, requests, statuses);
+  CHECK(received == (rank + 1) % size);
+  MPI_Request_free(&requests[0]);
+  MPI_Request_free(&requests[1]);
+}
+
 int main(int argc, char** argv) {
   int is_initialized, is_finalized;
   MPI_Initialized(&is_initialized);
@@ -168,6 +184,7 @@ int main(int argc, char** argv) {
   test_groups();
   test_duplicates_are_isolated();
   test_split_and_create();
+  test_persistent_request_outlives_communicator();
   test_attributes();
   test_error_handlers();
   MPI_Group_free(&world_group);
