@@ -124,6 +124,15 @@ def test_modified_shared_input_fails_the_member_and_is_restored(workspace):
     assert "forcing was modified" in list_column(job, "error")[1]
 
 
+def test_members_that_write_one_file_in_a_linked_directory_fail(workspace):
+    (workspace.directory / "work").mkdir()
+    workspace.write_file("work/rain.txt", "7\n")
+    table = format_numbered_table(4)
+    command = ["sh", "-c", 'cat "$1"; echo {x} >> "$2"', "sh", "work/rain.txt", "work/state.txt"]
+    errors = list_column(run_table(workspace, table, *command, expected_status=1), "error")
+    assert ["work/state.txt was modified" in error for error in errors] == [True] * 4
+
+
 def test_each_site_runs_its_own_executable_and_abi(workspace):
     model = "import struct, sys, time\ntime.sleep(0.05)\nx = int(sys.argv[2])\n"
     model += "open('out.bin', 'wb').write(b'head' + struct.pack(sys.argv[1], x, -x, 7, 8))\n"

@@ -131,6 +131,11 @@ void MemberRunner::FindLinkedPaths() {
   for (const InputFile& file : definition_.shared_inputs) linked_names_.erase(GetFirstComponent(file.target));
   for (const OutputDeclaration& output : outputs_) linked_names_.erase(GetFirstComponent(output.file));
   for (const std::string& file : definition_.failure_files) linked_names_.erase(GetFirstComponent(file));
+  for (const std::string& path : paths) {
+    const std::string name = GetFirstComponent(path);
+    if (linked_names_.contains(name) && fs::path(path).lexically_normal() != name)
+      watched_paths_.insert(path);
+  }
 }
 
 void MemberRunner::PrepareAttempt(uint64_t unit_id, std::string_view packed_row, ScratchDirectory& scratch) {
@@ -145,6 +150,7 @@ void MemberRunner::PrepareAttempt(uint64_t unit_id, std::string_view packed_row,
     scratch.AddSharedInput(file, options_.cache_directory);
   for (const std::string& name : linked_names_)
     scratch.AddSymbolicLink(name, options_.working_directory / name);
+  for (const std::string& path : watched_paths_) scratch.WatchFile(path);
   for (const OutputDeclaration& output : outputs_) scratch.CreateParentDirectories(output.file);
 
   command_.working_directory = scratch.path();

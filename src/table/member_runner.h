@@ -57,7 +57,8 @@ class MemberRunner {
   std::vector<OutputDeclaration> outputs_;
   std::vector<std::string> program_;  // Replaces the first argument.
   std::vector<TextTemplate> argument_templates_, file_templates_;
-  std::set<std::string> linked_names_;  // Entries of the working directory that the command names.
+  std::set<std::string> linked_names_;   // Entries of the working directory that the command names.
+  std::set<std::string> watched_paths_;  // Paths that the command names below those entries.
   std::string executable_digest_;
   size_t inherited_variable_count_ = 0;
   Command command_;

@@ -168,21 +168,28 @@ struct ColumnLocation {
   char delimiter = kWhitespaceDelimiter;
   size_t header_line = 0;
   std::optional<size_t> column_index;
+  size_t header_cell_count = 0;  // Without trailing empty cells. Zero unless the column is named.
 };
 
 ColumnLocation LocateColumn(const std::string& column, std::string_view text) {
   ColumnLocation location;
   if (const auto number = ParseNumber<size_t>(column); number || column.empty()) {
     if (number) location.column_index = *number - 1;
-    const std::string_view body = TrimWhitespace(text);
-    for (const char delimiter : {',', ';'}) {
-      if (body.find(delimiter) < body.find('\n')) location.delimiter = delimiter;
+    std::string_view body = TrimWhitespace(text);
+    while (body.starts_with('#')) body = TrimWhitespace(body.substr(std::min(body.find('\n'), body.size())));
+    const std::string_view line = body.substr(0, body.find('\n'));
+    // Beside a tab or a semicolon, a comma may be a decimal mark, and must not split its number.
+    for (const char delimiter : {',', '\t', ';'}) {
+      if (line.find(delimiter) == std::string_view::npos) continue;
+      location.delimiter = delimiter == '\t' ? kWhitespaceDelimiter : delimiter;
     }
     return location;
   }
   const std::optional<TableLayout> layout = DetectLayout(text, {column});
   if (!layout || !layout->has_expected_name) throw InvalidOutput(fmt::format("has no column '{}'", column));
-  return {layout->delimiter, layout->header_line, FindName(layout->column_names, column)};
+  size_t cell_count = layout->column_names.size();
+  while (layout->column_names[cell_count - 1].empty()) --cell_count;
+  return {layout->delimiter, layout->header_line, FindName(layout->column_names, column), cell_count};
 }
 
 Bytes ReadTextElements(const OutputDeclaration& declaration, std::string_view text) {
@@ -203,6 +210,12 @@ Bytes ReadTextElements(const OutputDeclaration& declaration, std::string_view te
     if (location.column_index) {
       // A missing cell would shift the others.
       const size_t cell_count = reader.cells().size();
+      if (location.header_cell_count > 0 &&
+          (cell_count < location.header_cell_count || reader.filled_count() > location.header_cell_count)) {
+        throw InvalidOutput(
+            fmt::format("has {} cells on line {}, but {} in its header; select the column by number",
+                        cell_count, line_number, location.header_cell_count));
+      }
       first_cell_count = first_cell_count.value_or(std::max(cell_count, *location.column_index + 1));
       if (cell_count != first_cell_count) {
         throw InvalidOutput(

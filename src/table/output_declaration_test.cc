@@ -59,6 +59,19 @@ TEST(OutputDeclarationTest, ColumnsAreReadStrictly) {
   EXPECT_THAT(PackToText(kColumn, "f,column=q", "a,b\n1,2\n"), HasSubstr("has no column 'q'"));
 }
 
+TEST(OutputDeclarationTest, NeverReadsAnotherColumn) {
+  constexpr auto kColumn = OutputKind::kColumn;
+  EXPECT_THAT(PackToText(kColumn, "f,column=Q", "Time Q H\n2020 1 2.5 7\n2020 2 3.5 8\n"),
+              HasSubstr("has 4 cells on line 2, but 3 in its header"));
+  EXPECT_THAT(PackToText(kColumn, "f,column=Q", "Time step Q H\n1 2.5 7\n2 3.5 8\n"),
+              HasSubstr("has 3 cells on line 2, but 4 in its header"));
+  EXPECT_THAT(PackToText(kColumn, "f,column=2", "01.01.2020\t2,5\n02.01.2020\t3,5\n"),
+              HasSubstr("has '2,5'"));
+  EXPECT_EQ(PackToText(kColumn, "f,column=Q", "# t Q\n1 2.5\n"), " 2.5");
+  EXPECT_EQ(PackToText(kColumn, "f,column=Q", ",Q,note,\n1,2.5,\n"), " 2.5");
+  EXPECT_EQ(PackToText(kColumn, "f,column=2", "# flow, m3/s\n1 2.5\n2 3.5\n"), " 2.5 3.5");
+}
+
 TEST(OutputDeclarationTest, RefusesInvalidDeclarations) {
   for (const char* text : {"f", "/f,type=int", "a/../../f,type=int", "f,type=int,shape=0",
                            "f,type=int,column=1", "stdout=f,type=int", "a b=f,type=int", ",type=int"}) {

@@ -48,6 +48,11 @@ void WriteCachedFile(const fs::path& path, const InputFile& file) {
   fs::rename(temporary_path, path);
 }
 
+bool IsModified(const struct stat& before, const struct stat& after) {
+  return after.st_size != before.st_size || after.st_mtim.tv_sec != before.st_mtim.tv_sec ||
+         after.st_mtim.tv_nsec != before.st_mtim.tv_nsec;
+}
+
 }  // namespace
 
 ScratchDirectory::ScratchDirectory(fs::path path, bool is_kept) : path_(std::move(path)), is_kept_(is_kept) {
@@ -95,15 +100,24 @@ void ScratchDirectory::AddSymbolicLink(const std::string& target, const fs::path
   }
 }
 
+void ScratchDirectory::WatchFile(const std::string& target) {
+  struct stat status{};
+  if (stat((path_ / target).c_str(), &status) != 0 || S_ISREG(status.st_mode)) {
+    watched_files_.push_back({target, status});
+  }
+}
+
 std::optional<std::string> ScratchDirectory::FindModifiedInput() const {
   for (const auto& [target, before] : linked_files_) {
     struct stat after{};
     // The member may delete or replace its own link.
     if (stat((path_ / target).c_str(), &after) != 0 || after.st_ino != before.st_ino) continue;
-    if (after.st_size != before.st_size || after.st_mtim.tv_sec != before.st_mtim.tv_sec ||
-        after.st_mtim.tv_nsec != before.st_mtim.tv_nsec) {
-      return target;
-    }
+    if (IsModified(before, after)) return target;
+  }
+  for (const auto& [target, before] : watched_files_) {
+    struct stat after{};
+    if (stat((path_ / target).c_str(), &after) != 0 || !S_ISREG(after.st_mode)) continue;
+    if (IsModified(before, after)) return target;
   }
   return std::nullopt;
 }

@@ -27,6 +27,8 @@ class ScratchDirectory {
   // share and which is rewritten if it is missing or modified. If `cache_directory` is empty, all are copied.
   void AddSharedInput(const InputFile& file, const std::filesystem::path& cache_directory);
   void AddSymbolicLink(const std::string& target, const std::filesystem::path& source);
+  // Makes FindModifiedInput also report the creation or modification of this file in a linked directory.
+  void WatchFile(const std::string& target);
 
   // Returns the target of a linked file that was modified since it was added. Other members also read it.
   std::optional<std::string> FindModifiedInput() const;
@@ -35,12 +37,12 @@ class ScratchDirectory {
  private:
   struct LinkedFile {
     std::string target;
-    struct stat status;
+    struct stat status;  // All zero if the file did not exist.
   };
 
   std::filesystem::path path_;
   bool is_kept_;
-  std::vector<LinkedFile> linked_files_;
+  std::vector<LinkedFile> linked_files_, watched_files_;
 };
 
 // Also removes directories without write permission. Ignores failures.
