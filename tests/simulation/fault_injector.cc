@@ -48,10 +48,12 @@ void FaultInjector::FailWorker() {
     // After the verdict, the unit waits at most for a restarted worker and for the units ahead of it.
     const Duration verdict_delay = kind == 0 ? 100ms : world_.job.reissue_timeout;
     const TimePoint deadline = events_.now() + verdict_delay + 600ms + 6 * workload.unit_time;
-    world_.history.PostponeReissue(worker.received_units, deadline);
-    if (is_mild_ && worker.running_unit &&
-        !world_.history.acknowledged_units.Contains(*worker.running_unit)) {
-      world_.history.ExpectReissue(*worker.running_unit, deadline);
+    world_.history.PostponeReissue(worker.queued_units, deadline);
+    if (is_mild_) {
+      RangeSet units = worker.queued_units;
+      if (worker.running_unit) units.Insert(*worker.running_unit);
+      units.Erase(world_.history.acknowledged_units);
+      units.ForEach([&](uint64_t unit_id) { world_.history.ExpectReissue(unit_id, deadline); });
     }
     return world_.EndWorker(worker, kind == 0 ? std::optional(ExitNotice{.signal = SIGKILL}) : std::nullopt,
                             is_mild_ ? 50ms : DrawOutage());

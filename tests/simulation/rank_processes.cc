@@ -72,6 +72,7 @@ WorkerProcess::WorkerProcess(World& world, ProcessContext context)
 
 void WorkerProcess::Send(uint16_t gateway_index, const Message& message) {
   if (const auto* results = std::get_if<Results>(&message)) sent_batches_[results->batch_id] = results->tail;
+  if (const auto* unit_return = std::get_if<UnitReturn>(&message)) queued_units.Erase(unit_return->units);
   SendToGateway(gateway_index, message);
 }
 
@@ -83,6 +84,7 @@ void WorkerProcess::HandleMessage(uint16_t gateway_index, Message message) {
       const RangeSet units = ParseResultBatch(batch.mapped()).units;
       REQUIRE(units.Subtract(world_.history.acknowledged_units).empty(),
               "a gateway acknowledged unit {} before the master", units.front());
+      computed_units.Erase(units);
     });
     const RangeSet& spooled = acknowledgement->spooled_batches;
     if (!spooled.empty() && world_.checks_disks && world_.events.Draw(16) == 0 &&
@@ -94,13 +96,14 @@ void WorkerProcess::HandleMessage(uint16_t gateway_index, Message message) {
     }
   }
   if (const auto* assignment = std::get_if<Assignment>(&message))
-    received_units.Insert(GetUnits(assignment->inputs));
+    queued_units.Insert(GetUnits(assignment->inputs));
   node_.HandleMessage(gateway_index, std::move(message));
 }
 
 void WorkerProcess::Flush() {
   if (const std::optional<WorkerNode::Unit> unit = node_.StartUnit(now())) {
     running_unit = unit->id;
+    queued_units.Erase(unit->id);
     const uint64_t execution_id = world_.history.RecordStart(unit->id, now());
     Post(world_.workload.GetDuration(unit->id, context.site),
          [this, unit, execution_id] { EndUnit(unit->id, unit->input, execution_id); });
@@ -127,6 +130,7 @@ void WorkerProcess::EndUnit(uint64_t unit_id, ByteView input, uint64_t execution
     node_.FailUnit(ReturnReason::kRefusal, "the value is too large", now());
   } else {
     Bytes result = world_.workload.MakeResult(unit_id, input, execution_id);
+    computed_units.Insert(unit_id);
     node_.FinishUnit(result, now());
   }
 }

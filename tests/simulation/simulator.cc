@@ -90,9 +90,11 @@ void RunSeed(uint64_t seed) {
   CheckLog(world);
   for (uint64_t unit_id = 0; unit_id < workload.unit_count; ++unit_id) {
     const uint64_t count = world.history.GetExecutionCount(unit_id);
-    // Under mild faults, an execution that was not interrupted is the original, a duplicate or a re-issue of
-    // one.
-    const uint64_t limit = is_mild ? 3 + world.history.interruption_counts[unit_id] : 25;
+    // Under mild faults, a unit has the original, one duplicate, and one for each execution that a death
+    // wasted.
+    const uint64_t wasted_count =
+        world.history.interruption_counts[unit_id] + world.history.lost_result_counts[unit_id];
+    const uint64_t limit = is_mild ? 2 + wasted_count : 25;
     REQUIRE(count <= limit, "unit {} ran {} times; the limit is {}", unit_id, count, limit);
   }
 }

@@ -86,6 +86,7 @@ void World::EndWorker(WorkerProcess& worker, std::optional<ExitNotice> notice, D
   if (!worker.is_alive()) return;
   worker.Kill(notice.has_value());
   if (worker.running_unit) ++history.interruption_counts[*worker.running_unit];
+  worker.computed_units.ForEach([&](uint64_t unit_id) { ++history.lost_result_counts[unit_id]; });
   if (notice) {
     notice->running_unit = worker.running_unit;
     ReportDeath(worker, notice);

@@ -62,7 +62,8 @@ class WorkerProcess : public RankProcess, private WorkerEnvironment {
   }
 
   std::optional<uint64_t> running_unit;
-  RangeSet received_units;
+  RangeSet queued_units;    // Assigned to this worker, and neither started nor returned.
+  RangeSet computed_units;  // Their results have not been acknowledged to this worker.
 
  private:
   void Send(uint16_t gateway_index, const Message& message) override;
