@@ -3,6 +3,7 @@
 import contextlib
 import heapq
 import itertools
+import os
 import shutil
 import signal
 import struct
@@ -16,6 +17,7 @@ from history.record import record_event
 
 SIGNALS = {"kill": signal.SIGKILL, "drain": signal.SIGTERM, "pause": signal.SIGSTOP}
 MEAN_GAP_SECONDS = 0.35
+BLOCK_SIZE = 4096
 
 
 def get_log_size(directory):
@@ -42,7 +44,7 @@ class FaultInjector:
         self._serial_numbers = itertools.count()
         self._paused_pids = set()
         self._snapshots = {}
-        self._recovering_log = None
+        self._has_log_recovered = lambda: True
 
     def record_event(self, kind, **members):
         record_event(self.workspace.directory / "history", kind, **members)
@@ -126,6 +128,8 @@ class FaultInjector:
         entries = [entry for entry in status.get("processes", []) if role in (entry["role"], "site")]
         if role == "agent":
             entries = [entry | {"role": role} for entry in status.get("agents", []) if entry["site"]]
+        if role == "supervisor" and status.get("supervisor"):
+            entries = [status["supervisor"] | {"role": role}]
         targets = []
         for entry in entries:
             with contextlib.suppress(psutil.Error, OSError):
@@ -165,13 +169,15 @@ class FaultInjector:
         """Restarts the process with an empty disk or a snapshot. Without one, `old_disk` only takes it."""
         is_log = fault["role"] != "gateway"
         # The log tolerates the loss of one disk at a time.
-        is_recovering = self._recovering_log and (
-            read_commit_position(self._recovering_log[0]) < self._recovering_log[1]
-        )
-        if process.pid in self._paused_pids or (is_log and is_recovering):
+        if process.pid in self._paused_pids or (is_log and not self._has_log_recovered()):
             return
         process.suspend()
         wait_until(lambda: process.status() in (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE))
+        if fault["action"] == "damaged_disk":
+            self._damage_log(directory)
+            self._record_fault(fault)
+            process.kill()
+            return
         spare_directory = self.workspace.directory / f"disk-{next(self._serial_numbers)}"
         if fault["action"] == "old_disk" and directory not in self._snapshots:
             # A copy fails if another thread of the process was still renaming a file.
@@ -183,7 +189,8 @@ class FaultInjector:
         if is_log:
             output_directory = self.job.output_directory
             logs = [output_directory / "log", *output_directory.glob("replicas/*")]
-            self._recovering_log = (directory, max(map(get_log_size, logs)))
+            log_size = max(map(get_log_size, logs))
+            self._has_log_recovered = lambda: read_commit_position(directory) >= log_size
         with contextlib.suppress(FileNotFoundError):
             directory.rename(spare_directory)
         if fault["action"] == "old_disk":
@@ -191,3 +198,21 @@ class FaultInjector:
         self._record_fault(fault)
         process.kill()
         shutil.rmtree(spare_directory, ignore_errors=True)
+
+    def _damage_log(self, directory):
+        """Zeroes a block in the middle of the saved records."""
+        path, offset = directory / "0000000000000000.log", read_commit_position(directory) // 2
+        if offset < BLOCK_SIZE:
+            return
+
+        def read_block():
+            with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+                return os.pread(file.fileno(), BLOCK_SIZE, offset)
+            return None
+
+        block, commit_position = read_block(), read_commit_position(directory)
+        with path.open("r+b") as file:
+            os.pwrite(file.fileno(), bytes(BLOCK_SIZE), offset)
+        self._has_log_recovered = lambda: (
+            read_block() == block and read_commit_position(directory) > commit_position
+        )

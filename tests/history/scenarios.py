@@ -30,8 +30,9 @@ DISK_FAULTS = {
     (action, role): weight
     for action, weight in [("empty_disk", 2), ("old_disk", 4)]
     for role in ("master", "replica", "gateway")
-}
+} | {("damaged_disk", "master"): 2, ("damaged_disk", "replica"): 2}
 OUTAGES = {
+    ("kill", "supervisor"): 0.5,
     ("kill", "site"): 1,
     ("drain", "site"): 1,
     ("kill", "agent"): 1,

@@ -1,7 +1,7 @@
 /* An ensemble for scheduler tests. Arguments: UNIT_COUNT UNIT_MILLISECONDS WORD_COUNT. It appends
  * "unit rank site time" to the file `starts` at each execution, and the master checks every result.
  * A file in the working directory changes the behaviour: `hold-UNIT` blocks that unit while it exists,
- * `broken-SITE` fails every unit at that site, and `crash-UNIT` aborts the worker that runs the unit. */
+ * `spin-UNIT` does so on the CPU, `broken-SITE` fails every unit at that site, and `crash-UNIT` aborts the worker that runs the unit. */
 #include <fcntl.h>
 #include <metacomm.h>
 #include <stdio.h>
@@ -43,6 +43,7 @@ static int compute_result(uint64_t unit_id, const void* input, void* result, voi
   if (has_marker("broken", getenv("METACOMM_SITE"))) return 1;
   if (has_marker("crash", unit_name)) abort();
   while (has_marker("hold", unit_name)) usleep(10000);
+  while (has_marker("spin", unit_name)) continue;
   if (unit_milliseconds > 0) usleep(1000 * unit_milliseconds);
   for (size_t index = 0; index < word_count; ++index) ((uint64_t*)result)[index] = mix_bits(*(const uint64_t*)input + index);
   return 0;
