@@ -65,6 +65,7 @@ void PrepareJob(const PrepareOptions& options) {
 struct LoadOptions {
   std::optional<SiteIndex> bulk_site;
   std::string bulk_rate;
+  size_t queue_size = 2 * kBulkMessageSize;
   std::optional<SiteIndex> message_site;
 };
 
@@ -129,7 +130,7 @@ class LoadGenerator {
   void FillBulkQueue() {
     const std::optional<GatewayId> peer =
         options_.bulk_rate.empty() ? SelectPeer(options_.bulk_site) : std::nullopt;
-    while (peer && router_.GetQueuedSize(*peer, TrafficClass::kBulk) < 2 * kBulkMessageSize)
+    while (peer && router_.GetQueuedSize(*peer, TrafficClass::kBulk) < options_.queue_size)
       Send(*peer, TrafficClass::kBulk, kBulkMessageSize);
   }
 
@@ -181,6 +182,7 @@ int RunCommandLine(int argument_count, char** arguments) {
   LoadOptions load_options;
   CLI::App* run = application.add_subcommand("run", "Run one gateway until it is killed");
   run->add_option("--bulk-site", load_options.bulk_site, "Index of the site that receives bulk data");
+  run->add_option("--queue-size", load_options.queue_size, "Bytes of bulk data kept queued in the router");
   run->add_option("--bulk-rate", load_options.bulk_rate, "Default: as fast as possible");
   run->add_option("--message-site", load_options.message_site,
                   "Index of the site that receives small messages");

@@ -128,6 +128,8 @@ PROXY = Network()
 PACKET = Network(emulator="packet")
 UNSHAPED = Network(emulator="none")
 ONE_BUSY_SITE = measure_steady_load({1: TO_SITE_0})
+# The queue covers the time that the sender's thread takes to refill it.
+FULL_SPEED = measure_steady_load({1: [*TO_SITE_0, "--queue-size=8000000"]}, 5)
 BOTH_DIRECTIONS = measure_steady_load({1: TO_SITE_0, 0: ["--bulk-site=1"]})
 
 SCENARIOS: dict[str, tuple[Network, Callable[[Testbed], Figures]]] = {
@@ -163,6 +165,6 @@ SCENARIOS: dict[str, tuple[Network, Callable[[Testbed], Figures]]] = {
         replace(PROXY, site_count=8),
         measure_steady_load(dict.fromkeys(range(1, 8), TO_SITE_0)),
     ),
-    "unshaped-1-gateway": (replace(UNSHAPED, gateway_count=1), measure_steady_load({1: TO_SITE_0}, 5)),
-    "unshaped-2-gateways": (UNSHAPED, measure_steady_load({1: TO_SITE_0}, 5)),
+    "unshaped-1-gateway": (replace(UNSHAPED, gateway_count=1), FULL_SPEED),
+    "unshaped-2-gateways": (UNSHAPED, FULL_SPEED),
 }
