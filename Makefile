@@ -11,7 +11,7 @@ PYTEST_WORKER_COUNT ?= $(shell echo $$(($(JOB_COUNT) < 8 ? 2 : $(JOB_COUNT) / 4)
 STAGE_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/stage
 CMAKE_OPTIONS += $(if $(wildcard $(BUILD_DIRECTORY)/CMakeCache.txt),,-G Ninja)
 
-.PHONY: build build-cross build-tests clean demo dependencies end-to-end-tests install lint packages test unit-tests test-s390x
+.PHONY: build build-cross build-tests clean demo dependencies end-to-end-tests install lint packages sanitize test unit-tests test-s390x
 .NOTPARALLEL:
 
 build:
@@ -59,6 +59,10 @@ test-s390x: build-tests
 lint: build-tests
 	scripts/install_dependencies.sh lint
 	scripts/lint.sh $(BUILD_DIRECTORY)
+
+sanitize: dependencies
+	scripts/install_dependencies.sh sanitize
+	JOB_COUNT=$(JOB_COUNT) scripts/sanitize.sh $(BUILD_DIRECTORY)/sanitize
 
 clean:
 	rm -rf $(BUILD_DIRECTORY)

@@ -37,7 +37,7 @@ sed "s,^prefix=.*,prefix=$prefix," "root$prefix/lib/pkgconfig/metacomm.pc" >root
 # dpkg-shlibdeps needs a source package's control file to exist.
 mkdir debian root/DEBIAN
 touch debian/control
-dependencies=$(dpkg-shlibdeps -O "root$prefix/bin/metacomm" 2>/dev/null | sed 's/^shlibs:Depends=//')
+dependencies=$(dpkg-shlibdeps -O "root$prefix/bin/metacomm" "root$prefix"/libexec/metacomm/* 2>/dev/null | sed 's/^shlibs:Depends=//')
 architecture=$(dpkg --print-architecture)
 cat >root/DEBIAN/control <<CONTROL
 Package: metacomm

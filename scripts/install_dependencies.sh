@@ -1,6 +1,6 @@
 #!/bin/bash
 # Installs the missing Debian 12 packages of the given groups.
-# Usage: scripts/install_dependencies.sh [build] [package] [test] [lint] [benchmark]    (default: build)
+# Usage: scripts/install_dependencies.sh [build] [package] [test] [lint] [sanitize] [benchmark]    (default: build)
 set -euo pipefail
 
 build_packages=(
@@ -26,6 +26,8 @@ packaging_packages=(
   dpkg-dev
 )
 test_packages=(
+  chromium
+  chromium-driver
   g++-aarch64-linux-gnu
   g++-powerpc-linux-gnu
   groff-base
@@ -43,9 +45,11 @@ test_packages=(
   openssh-server
   python3-matplotlib
   python3-netcdf4
+  python3-prometheus-client
   python3-psutil
   python3-pytest
   python3-pytest-xdist
+  python3-selenium
   python3-xarray
   qemu-user
   slurm-client
@@ -58,6 +62,10 @@ lint_packages=(
   git
   mypy
   shellcheck
+)
+sanitizer_packages=(
+  clang-19
+  libclang-rt-19-dev
 )
 benchmark_packages=(
   iperf3
@@ -116,9 +124,10 @@ for group in "${@:-build}"; do
     package) packages+=("${packaging_packages[@]}") ;;
     test) packages+=("${test_packages[@]}") ;;
     lint) packages+=("${lint_packages[@]}") ;;
+    sanitize) packages+=("${sanitizer_packages[@]}") ;;
     benchmark) packages+=("${benchmark_packages[@]}") ;;
     *)
-      echo "Unknown group '$group'; expected build, package, test, lint or benchmark." >&2
+      echo "Unknown group '$group'; expected build, package, test, lint, sanitize or benchmark." >&2
       exit 2
       ;;
   esac

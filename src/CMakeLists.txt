@@ -2,11 +2,11 @@
 set(rank_directories base datatype wire channel transport result_log scheduler rank mpi bindings)
 set(host_directories codec gateway table export testbed launcher monitor)
 
-# Sets `output` to the sources of the given directories, without tests, test support and fuzz targets.
+# Sets `output` to the sources of the given directories, without tests, fuzz targets and other executables.
 function(find_sources output)
   list(TRANSFORM ARGN APPEND /*.cc)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${ARGN})
-  list(FILTER sources EXCLUDE REGEX "_(test|fuzz)\\.cc$|/bindings/fortran/")
+  list(FILTER sources EXCLUDE REGEX "_(test|fuzz|main)\\.cc$|/bindings/fortran/")
   set(${output} ${sources} PARENT_SCOPE)
 endfunction()
 
@@ -50,6 +50,8 @@ endif()
 find_sources(host_sources ${host_directories})
 add_library(metacomm_host STATIC ${host_sources})
 target_link_libraries(metacomm_host PUBLIC metacomm OpenSSL::SSL zstd)
+
+add_subdirectory(monitor)
 
 find_sources(cli_sources cli)
 add_executable(metacomm_cli ${cli_sources})

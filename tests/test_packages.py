@@ -55,6 +55,7 @@ def test_manual_page_describes_the_commands(workspace, prefix):
         ("metacomm exp", ["export"]),
         ("metacomm export results --format ", ["csv", "netcdf"]),
         ("metacomm run --quiet --output-c", ["--output-column"]),
+        ("metacomm status results --s", ["--serve"]),
         ("metacomm testbed he", ["heal"]),
         ("metacomm run --table ", []),
         ("metacomm run -- ./model --", []),

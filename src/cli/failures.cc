@@ -1,11 +1,9 @@
 #include <fmt/format.h>
 
-#include <set>
-
 #include "cli/command.h"
+#include "export/failure_groups.h"
 #include "export/selection.h"
 #include "launcher/host.h"
-#include "table/failure_message.h"
 #include "table/text.h"
 
 namespace metacomm {
@@ -21,30 +19,6 @@ struct FailureOptions {
   bool is_json = false;
   bool shows_all = false;
 };
-
-struct FailureGroup {
-  RangeSet units;
-  std::set<std::string> hosts;
-  UnitFailure example;  // The failure of the lowest unit id.
-};
-
-// The largest group is first.
-std::vector<FailureGroup> GroupFailures(RunResults& results, const RangeSet& units, bool is_separate) {
-  std::vector<FailureGroup> groups;
-  std::map<std::string, size_t> indices;
-  units.ForEach([&](uint64_t unit_id) {
-    const UnitFailure failure = results.reader().ReadFailure(unit_id);
-    const size_t index =
-        is_separate ? groups.size()
-                    : indices.emplace(GetFailureGroupKey(failure.message), groups.size()).first->second;
-    if (index == groups.size()) groups.push_back({.example = failure});
-    groups[index].units.Insert(unit_id);
-    if (!failure.host.empty()) groups[index].hosts.insert(failure.site + "/" + failure.host);
-  });
-  std::ranges::stable_sort(groups, std::greater(),
-                           [](const FailureGroup& group) { return group.units.size(); });
-  return groups;
-}
 
 // Returns pairs of column name and cell; none unless this is a table run.
 std::vector<std::pair<std::string, std::string_view>> ListParameters(const RunResults& results,

@@ -45,6 +45,7 @@ The job was interrupted. The same command resumes it.
 .nf
 metacomm run \-\-output results \-\-table members.csv \-\- ./model {roughness}
 metacomm status results
+metacomm status results \-\-serve \-\-port 8080
 metacomm export results \-\-output results.nc
 .fi
 .SH SEE ALSO

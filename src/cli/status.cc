@@ -1,3 +1,6 @@
+#include <fmt/format.h>
+
+#include "base/error.h"
 #include "cli/command.h"
 #include "launcher/job_status.h"
 
@@ -7,14 +10,33 @@ namespace {
 struct StatusArguments {
   std::string output_directory;
   bool is_json = false;
+  bool is_served = false;
+  uint16_t port = 0;
 };
+
+// Replaces this process with the HTTP server (src/monitor).
+[[noreturn]] void ExecuteStatusServer(const StatusArguments& arguments) {
+  const Path path = Path(GetExecutablePath()).parent_path().parent_path() / "libexec/metacomm/status_server";
+  execl(path.c_str(), path.c_str(), arguments.output_directory.c_str(),
+        std::to_string(arguments.port).c_str(), nullptr);
+  ThrowSystemError(fmt::format("--serve needs a full installation: cannot execute {}", path.string()));
+}
 
 CommandAction DefineStatus(CLI::App& command) {
   const auto arguments = std::make_shared<StatusArguments>();
   command.add_option("directory", arguments->output_directory, "Output directory")->required();
-  command.add_flag("--json", arguments->is_json, "Print JSON");
+  CLI::Option* json = command.add_flag("--json", arguments->is_json, "Print JSON");
+  CLI::Option* serve =
+      command
+          .add_flag("--serve", arguments->is_served,
+                    "Serve a status page and Prometheus /metrics on 127.0.0.1, and print its address")
+          ->excludes(json);
+  command.add_option("--port", arguments->port, "The port for --serve (default: a free port)")
+      ->type_name("N")
+      ->needs(serve);
   return [arguments] {
     const Json status = GetJobStatus(arguments->output_directory);
+    if (arguments->is_served) ExecuteStatusServer(*arguments);
     return WriteAll(STDOUT_FILENO, arguments->is_json ? FormatJson(status, 1) : FormatStatusReport(status))
                ? 0
                : 1;

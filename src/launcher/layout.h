@@ -10,6 +10,7 @@ constexpr const char* kStandardOutputFile = "logs/stdout.log";
 constexpr const char* kStandardErrorFile = "logs/stderr.log";
 constexpr const char* kMasterStatusFile = "master_status.json";
 constexpr const char* kRunStatusFile = "run_status.json";
+constexpr const char* kStatusHistoryFile = "status_history.json";
 constexpr const char* kProcessesFile = "processes.json";
 constexpr const char* kControlFile = "control.json";
 

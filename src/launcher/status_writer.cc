@@ -5,7 +5,27 @@
 
 namespace metacomm {
 
+StatusWriter::StatusWriter(Path output_directory)
+    : output_directory_(std::move(output_directory)),
+      history_(ReadJsonFile(output_directory_ / kStatusHistoryFile)) {}
+
+void StatusWriter::RecordHistory() {
+  const Json master_status = ReadJsonFile(output_directory_ / kMasterStatusFile);
+  const std::string state = master_status.value("state", "");
+  if (state != "running" && state != "paused") return;
+  if (!history_.AddObservation(master_status, static_cast<double>(GetUnixMicroseconds()) * 1e-6)) return;
+  try {
+    WriteStatusFile(output_directory_ / kStatusHistoryFile, history_.Format());
+  } catch (const Error&) {
+    return;  // The next write has this sample too.
+  }
+}
+
 void StatusWriter::Update(const JobMonitor& monitor) {
+  if (GetMonotonicTime() >= next_observation_time_ && monitor.mode() == ProcessMode::kEnsemble) {
+    next_observation_time_ = GetMonotonicTime() + 1s;
+    RecordHistory();
+  }
   const TimePoint start_time = GetMonotonicTime();
   if (monitor.revision() == written_revision_ || start_time < next_write_time_) return;
   Write(monitor, false);

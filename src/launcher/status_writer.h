@@ -1,14 +1,15 @@
 #pragma once
 
 #include "launcher/job_monitor.h"
+#include "launcher/status_history.h"
 
 namespace metacomm {
 
-// Keeps processes.json and run_status.json of an output directory current. Write errors are ignored, because
-// a full disk must not stop the supervision.
+// Keeps processes.json, run_status.json and status_history.json of an output directory current. Write errors
+// are ignored, because a full disk must not stop the supervision.
 class StatusWriter {
  public:
-  explicit StatusWriter(Path output_directory) : output_directory_(std::move(output_directory)) {}
+  explicit StatusWriter(Path output_directory);
 
   // Call often. It writes after a change, and spends at most a tenth of the time writing.
   void Update(const JobMonitor& monitor);
@@ -19,8 +20,11 @@ class StatusWriter {
 
  private:
   void Write(const JobMonitor& monitor, bool has_finished);
+  void RecordHistory();
 
   Path output_directory_;
+  StatusHistory history_;
+  TimePoint next_observation_time_;
   std::map<std::string, Json> agents_;
   uint64_t written_revision_ = 0;
   TimePoint next_write_time_;

@@ -1,0 +1,151 @@
+"""`metacomm status --serve`: the page in headless Chromium, the metrics, and the access rules."""
+
+import http.client
+import json
+from urllib.parse import urlsplit
+
+import psutil
+import pytest
+from browser_support import start_browser
+from harness import wait_until
+from launcher_support import finish_job, hold_unit, wait_for_workers
+from prometheus_client.parser import text_string_to_metric_families
+
+MARKUP = "<img src=x onerror=\"document.title='injected'\"><b>bold</b>"
+
+
+@pytest.fixture(scope="module")
+def browser(tmp_path_factory):
+    driver = start_browser(tmp_path_factory.mktemp("browser"))
+    yield driver
+    driver.quit()
+
+
+def start_server(workspace, output_directory):
+    """Returns the server's process and URL."""
+    process = workspace.start_command("metacomm", "status", output_directory, "--serve")
+    url = wait_until(process.log_path.read_text, description="the server's address").strip()
+    assert url.startswith("http://127.0.0.1:")
+    return process, url
+
+
+def send_request(url, path, method="GET", host=None):
+    """Returns the status code and the body."""
+    connection = http.client.HTTPConnection(urlsplit(url).netloc, timeout=60)
+    connection.request(method, path, headers={} if host is None else {"Host": host})
+    with connection.getresponse() as response:
+        return response.status, response.read().decode()
+
+
+def get_metrics(url):
+    """Maps (name, label values...) to values."""
+    families = text_string_to_metric_families(send_request(url, "/metrics")[1])
+    return {
+        (sample.name, *sample.labels.values()): sample.value
+        for family in families
+        for sample in family.samples
+    }
+
+
+def get_texts(browser, selector):
+    script = "return [...document.querySelectorAll(arguments[0])].map((element) => element.textContent)"
+    return browser.execute_script(script, selector)
+
+
+def wait_for_text(browser, selector, expected_text):
+    wait_until(
+        lambda: any(expected_text in text for text in get_texts(browser, selector)),
+        description=f"{expected_text!r} in {selector}",
+    )
+
+
+def open_page(browser, url):
+    browser.get("about:blank")
+    browser.get_log("browser")
+    browser.get(url)
+
+
+def test_page_follows_a_death_and_a_cut_and_keeps_the_history(workspace, compile_program, browser):
+    configuration = workspace.write_three_site_configuration(
+        emulate={"bandwidth": "20Mbit/s", "delay": "20ms", "queue": "500ms"}
+    )
+    hold_path = hold_unit(workspace)
+    job = workspace.start_job(
+        compile_program("programs/scheduling_probe.c"), 1200, 20, 4, configuration=configuration
+    )
+    wait_for_workers(job, 6)
+    server, url = start_server(workspace, job.output_directory)
+    open_page(browser, url)
+    wait_until(lambda: len(get_texts(browser, ".site.connected, .link.up")) == 6)
+    assert get_texts(browser, "#state") == ["running"]
+    wait_for_text(browser, '.site[data-name="legacy"]', "ppc32")
+
+    job.kill_process("worker", site="arm")
+    wait_until(lambda: get_texts(browser, "#deaths") == ["1"])
+    workspace.run_metacomm("testbed", "cut", job.output_directory, "legacy")
+    wait_for_text(browser, '.site.unreachable[data-name="legacy"]', "unreachable for")
+    wait_until(lambda: len(get_texts(browser, ".link.down")) == 2 and get_texts(browser, "#rate-chart .cut"))
+    metrics = get_metrics(url)
+    assert metrics["metacomm_site_connected", "legacy"] == 0
+    assert metrics["metacomm_link_up", "x86", "legacy"] == 0
+    assert metrics["metacomm_link_round_trip_seconds", "x86", "arm"] >= 0.04
+    assert metrics["metacomm_worker_deaths_total",] == 1
+
+    workspace.run_metacomm("testbed", "heal", job.output_directory, "legacy")
+    finish_job(job, hold_path)
+    wait_for_text(browser, "#state", "complete")
+    assert browser.get_log("browser") == []
+    server.terminate()
+    assert server.wait(60) == 0
+    wait_for_text(browser, "#connection-error:not([hidden])", "out of date")
+
+    _, url = start_server(workspace, job.output_directory)
+    open_page(browser, url)
+    wait_for_text(browser, "#saved", "1,200")
+    assert get_texts(browser, "#rate-chart .area") == ["x86", "legacy", "arm"]
+    assert get_texts(browser, "#backlog-chart .cut")
+    samples = json.loads(send_request(url, "/history.json")[1])["samples"]
+    assert any(sample["sites"]["x86"]["rate"] > 0 for sample in samples)
+    assert get_metrics(url)["metacomm_saved_units",] == 1200
+
+
+def test_failures_are_grouped_and_text_stays_text(workspace, browser):
+    workspace.write_file("members.csv", "status\n3\n3\n0\n4\n3\n")
+    workspace.write_file("message", MARKUP)
+    command = ["sh", "-c", 'cat "$0" >&2; exit "$1"', workspace.directory / "message", "{status}"]
+    options = ["--table", "members.csv", "--workers", 2]
+    job = workspace.run_job(*command, output="<i>output", options=options, expected_status=1)
+    workspace.run_metacomm("exclude", job.output_directory, "n[1-2]")
+    open_page(browser, start_server(workspace, job.output_directory)[1])
+    wait_for_text(browser, "summary", MARKUP)
+    assert get_texts(browser, "summary b") == ["3 units", "1 unit"]
+    assert get_texts(browser, "#state, #failed") == ["failed", "4"]
+    assert get_texts(browser, "#directory")[0].endswith("/<i>output")
+    assert "Excluded hosts: n1, n2" in get_texts(browser, "#hosts")[0]
+    browser.find_element("css selector", "summary").click()
+    assert "Units: 0-1,4" in browser.find_element("css selector", "details[open]").text
+    assert get_texts(browser, "img, i, pre b") == []
+    assert browser.get_log("browser") == []
+
+
+def test_server_answers_only_reads_for_loopback_names(workspace, compile_program, prefix):
+    workspace.run_job(compile_program("programs/scheduling_probe.c"), 1, 0, 1, options=["--workers", 1])
+    server, url = start_server(workspace, "output")
+    port = urlsplit(url).port
+    assert [tuple(entry.laddr) for entry in psutil.Process(server.pid).connections()] == [("127.0.0.1", port)]
+    for host in ["localhost:9000", "LOCALHOST", "[::1]:80"]:
+        assert send_request(url, "/status.json", host=host)[0] == 200
+    for host in ["other.example", f"localhost.example:{port}", "127.0.0.1.example", ""]:
+        assert send_request(url, "/status.json", host=host)[0] == 403
+    assert send_request(url, "/status.json", method="POST")[0] == 405
+    assert send_request(url, "/job/secret")[0] == 404
+
+    second = workspace.run_metacomm("status", "output", "--serve", "--port", port, expected_status=1)
+    assert "Address already in use" in second.stderr
+    for arguments in [
+        ["missing", "--serve"],
+        ["output", "--port", 1],
+        ["output", "--serve", "--port", 65536],
+    ]:
+        workspace.run_metacomm("status", *arguments, expected_status=2)
+    assert "httplib" not in workspace.run_command("ldd", prefix / "bin/metacomm").stdout
