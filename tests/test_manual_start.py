@@ -94,9 +94,7 @@ def test_master_moves_to_an_empty_directory(workspace, program):
     finish_job(start_master(workspace, program, "second"), hold_path)
     assert len((workspace.directory / "starts").read_text().splitlines()) < 70
     assert workers.wait(120) == 0
-    for service in services:
-        service.terminate()
-        service.wait(120)
+    assert [service.wait(120) for service in services] == [0] * 4
     assert workspace.find_live_processes() == []
 
 

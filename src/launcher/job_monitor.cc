@@ -161,13 +161,13 @@ void JobMonitor::CheckStartFailures(const Group& group) {
 void JobMonitor::CheckRanks() {
   const bool is_mpi = directive_.mode == ProcessMode::kMpi;
   bool has_ended_rank = false;
-  bool has_finished_gateway = false;
+  bool has_finished_service = false;
   const Entry* lost_rank = nullptr;
   for (const auto& [key, group] : groups_) {
     // Only the master's exit ends an ensemble that has one here.
     if (key.first == ProcessRole::kMaster && !is_mpi) return;
     for (const auto& [index, entry] : group) {
-      has_finished_gateway |= key.first == ProcessRole::kGateway && entry.state.is_finished;
+      has_finished_service |= IsService(key.first) && entry.state.is_finished;
       if (!IsRank(key.first)) continue;
       if (entry.state.has_ended) {
         has_ended_rank = true;
@@ -181,7 +181,7 @@ void JobMonitor::CheckRanks() {
   if (lost_rank != nullptr) {
     End({kExitFailure, fmt::format("the other ranks have ended, and host {} of rank {} cannot be reached",
                                    lost_rank->state.host, lost_rank->state.index)});
-  } else if (has_ended_rank || has_finished_gateway) {
+  } else if (has_ended_rank || has_finished_service) {
     End(first_rank_failure_.value_or(JobOutcome{}));
   }
 }

@@ -20,6 +20,9 @@ enum class ProcessRole : uint8_t {
 };
 
 const char* GetRoleName(ProcessRole role);
+inline bool IsService(ProcessRole role) {
+  return role == ProcessRole::kGateway || role == ProcessRole::kReplica;
+}
 inline bool IsRank(ProcessRole role) { return role == ProcessRole::kMaster || role == ProcessRole::kWorker; }
 
 // As the first word of a command, stands for the metacomm executable of the agent that runs the command.

@@ -27,8 +27,11 @@ class ForegroundRun {
   ForegroundRun(const ManualStartOptions& options, std::vector<AgentPlan> plans)
       : job_directory_(FindJobDirectory(options.job)),
         plans_(std::move(plans)),
-        monitor_(plans_, {.drain_timeout = kBatchDrainTimeout,
-                          .linger = HaveRole(plans_, ProcessRole::kGateway) ? 1s : 0s}),
+        monitor_(plans_,
+                 {.drain_timeout = kBatchDrainTimeout,
+                  .linger = HaveRole(plans_, ProcessRole::kGateway) || HaveRole(plans_, ProcessRole::kReplica)
+                                ? 1s
+                                : 0s}),
         signals_(
             loop_, [this] { monitor_.Interrupt(); },
             [this](pid_t pid, ExitCode exit) {

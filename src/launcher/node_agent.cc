@@ -148,7 +148,7 @@ void NodeAgent::StartProcess(Process& process) {
       allocation_input = allocation_.Begin(directive_);
       options.input = allocation_input.get();
     }
-    if (IsRank(state.role) || state.role == ProcessRole::kGateway) {
+    if (IsRank(state.role) || IsService(state.role)) {
       process.record = std::make_unique<ProcessRecord>(record_file);
       options.inherited_descriptor = record_file.get();
       options.variables.push_back(fmt::format("METACOMM_RECORD_DESCRIPTOR={}", record_file.get()));
@@ -275,8 +275,7 @@ void NodeAgent::ScheduleRestart(Process& process) {
 
 void NodeAgent::ReadRecord(Process& process) {
   if (!process.record) return;
-  if (process.state.role == ProcessRole::kGateway && !process.state.is_finished &&
-      process.record->IsFinished()) {
+  if (IsService(process.state.role) && !process.state.is_finished && process.record->IsFinished()) {
     process.state.is_finished = true;
     callbacks_.on_state(process.state);
   }

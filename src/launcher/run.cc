@@ -97,6 +97,7 @@ class Launcher {
     }
     loop_.Run();
     console_->Finish();
+    unlink((directory_ / kStandardInputFifo).c_str());  // It remains if no agent was started.
     return ReportOutcome();
   }
 

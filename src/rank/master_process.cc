@@ -120,6 +120,7 @@ class MasterProcess : private MasterEnvironment {
     ProcessRecord::Attach().SetFinished();
     for (size_t index = 0; index < client_->GetGatewayCount(); ++index) Send(index, EnsembleEnd{});
     client_->Flush();
+    log_->AnnounceEnd();
     return failed_count;
   }
 

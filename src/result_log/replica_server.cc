@@ -7,6 +7,7 @@
 
 #include "base/allocator_tuning.h"
 #include "base/termination_signal.h"
+#include "wire/process_record.h"
 
 namespace metacomm {
 namespace {
@@ -50,6 +51,7 @@ void ReplicaServer::AcceptConnection(std::unique_ptr<Connection> connection) {
   connection->SetHandlers({.on_frame =
                                [this, id](FrameType type, const SharedBytes& frame) {
                                  if (type == FrameType::kReplication) HandleFrame(id, frame);
+                                 if (type == FrameType::kEnsembleEnd) ProcessRecord::Attach().SetFinished();
                                },
                            .on_closed = [this, id](const Error&) { connections_.erase(id); }});
   connections_[id] = std::move(connection);

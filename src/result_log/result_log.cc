@@ -56,6 +56,14 @@ class ThreadedLog : private LogResources, public LogMaster {
     executor.Stop();
   }
 
+  void AnnounceEnd() override {
+    for (const Link& link : links_) {
+      if (!link.connection || !link.connection->IsOpen()) continue;
+      link.connection->Send(FrameType::kEnsembleEnd, {});
+      link.connection->Flush();
+    }
+  }
+
  private:
   struct Link {
     SocketAddress address;

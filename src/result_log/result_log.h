@@ -65,6 +65,8 @@ class ResultLog {
   // is repaired from a replica or reported to on_error. Returns true once that has finished. Wait for it
   // before replaying earlier results with a ResultReader and before reporting success.
   virtual bool IsVerified() const = 0;
+  // Tells the connected replicas that the ensemble has ended, so that manually started ones exit.
+  virtual void AnnounceEnd() {}
 };
 
 }  // namespace metacomm

@@ -18,6 +18,7 @@ enum class FrameType : uint8_t {
   kEnsemble = 7,             // Ensemble protocol.
   kReplication = 8,          // Between the master and a log replica.
   kStreamOffer = 9,          // Between two ranks: the description of a StreamOffer, or empty.
+  kEnsembleEnd = 10,         // Master to replica; empty.
 };
 
 }  // namespace metacomm
