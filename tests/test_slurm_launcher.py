@@ -65,6 +65,17 @@ def test_refused_and_pending_allocations_do_not_hang_the_launcher(workspace, clu
     assert cluster.list_jobs() == []
 
 
+def test_colon_arguments_and_output_mode_do_not_reach_srun(workspace, cluster, program):
+    script = 'test "$1 $2" = ": ::" && exec "$0" 6 1 4'
+    job = workspace.run_job(
+        *["sh", "-c", script, program[0], ":", "::"],
+        configuration=write_configuration(workspace),
+        environment={"SLURM_STDOUTMODE": "task.out"},
+    )
+    job.verify_results()
+    assert not (workspace.directory / "task.out").exists()
+
+
 def test_mpi_program_runs_in_one_allocation(workspace, cluster, compile_program):
     program = compile_program("programs/launcher_mpi.c")
     job = workspace.run_job(program, configuration=write_configuration(workspace))

@@ -17,11 +17,25 @@ constexpr std::string_view kLineMarker = "metacomm-task-1";
 // Slurm forwards output in pieces of at most 1024 bytes.
 constexpr size_t kBytesPerLine = 480;
 
+// The word ":" starts another component of a heterogeneous job, even among the arguments of srun's command.
+// So a word that has only colons gets one more.
+bool HasOnlyColons(const std::string& word) {
+  return !word.empty() && word.find_first_not_of(':') == std::string::npos;
+}
+
 }  // namespace
+
+CommandLine UnescapeRankCommand(CommandLine command) {
+  for (std::string& word : command) {
+    if (HasOnlyColons(word)) word.pop_back();
+  }
+  return command;
+}
 
 CommandLine MakeAllocationCommand(const SiteConfig& site, const CommandLine& rank_command) {
   const uint32_t node_count = site.slurm.node_count;
   // Without --no-kill, --kill-on-bad-exit=0 and --wait=0, one failed node or task would end the allocation.
+  // --input and --output override SLURM_STDINMODE and SLURM_STDOUTMODE.
   CommandLine command = {"srun",
                          "--job-name=metacomm-" + site.name,
                          fmt::format("--nodes={}", node_count),
@@ -31,13 +45,14 @@ CommandLine MakeAllocationCommand(const SiteConfig& site, const CommandLine& ran
                          "--no-kill",
                          "--kill-on-bad-exit=0",
                          "--wait=0",
-                         "--mpi=none",
+                         "--mpi=none", "--input=all", "--output=all",
                          "--export=ALL"};
   const CommandLine task_command =
       MakeSiteCommand(site, !site.slurm.submit_host.empty(), {"allocation-task", "--"});
-  for (const CommandLine* words : {&site.slurm.options, &task_command, &rank_command}) {
+  for (const CommandLine* words : {&site.slurm.options, &task_command}) {
     command.insert(command.end(), words->begin(), words->end());
   }
+  for (const std::string& word : rank_command) command.push_back(HasOnlyColons(word) ? word + ':' : word);
   return command;
 }
 

@@ -9,6 +9,8 @@ namespace metacomm {
 
 // The command that requests the allocation of `site` and runs `rank_command` on its nodes.
 CommandLine MakeAllocationCommand(const SiteConfig& site, const CommandLine& rank_command);
+// Restores `rank_command` from the arguments that a task receives.
+CommandLine UnescapeRankCommand(CommandLine command);
 
 // Encodes one message of a task as lines that are short enough for srun to keep whole.
 std::string FormatTaskMessage(uint32_t task_index, AgentMessageType type, ByteView body);

@@ -36,7 +36,7 @@ int RunAllocationTask(const CommandLine& rank_command) {
     WriteAll(STDOUT_FILENO, FormatTaskMessage(task_index, type, Serialize(message)));
   };
   EventLoop loop;
-  NodeAgent agent(loop, PlanTask(task_index, rank_command),
+  NodeAgent agent(loop, PlanTask(task_index, UnescapeRankCommand(rank_command)),
                   {[&](const ProcessState& state) { send_message(AgentMessageType::kState, state); },
                    [&](int stream, std::string_view text) {
                      send_message(AgentMessageType::kOutput, ProcessOutput{stream, std::string(text)});

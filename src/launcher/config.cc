@@ -76,6 +76,23 @@ std::string ParseSiteAbi(const ConfigTable& site) {
   return text;
 }
 
+// No shell reads these paths, so "~/runs" would create a directory with the name "~".
+std::string ParsePath(const ConfigTable& table, std::string_view key) {
+  std::string path = table.GetString(key);
+  if (path.starts_with('~')) table.Reject(key, "'~' is not expanded; expected an absolute path, found " + path);
+  return path;
+}
+
+std::vector<std::string> ParseSlurmOptions(const ConfigTable& table) {
+  static const std::regex reserved_syntax(R"(-[ino].*|--(input|output|pty|ntasks|multi-prog)(=.*)?|:)");
+  std::vector<std::string> options = table.GetStrings("options");
+  for (const std::string& option : options) {
+    if (!std::regex_match(option, reserved_syntax)) continue;
+    table.Reject("options", option + " is not allowed: metacomm sets the tasks of srun, and uses its standard input and output");
+  }
+  return options;
+}
+
 void ParsePlacement(const ConfigTable& table, SiteConfig& site) {
   const auto require_launcher = [&](std::string_view key, bool is_allowed, const char* launchers) {
     if (table.Contains(key) && !is_allowed) table.Reject(key, fmt::format("needs launcher = {}", launchers));
@@ -97,14 +114,14 @@ void ParsePlacement(const ConfigTable& table, SiteConfig& site) {
   if (site.launcher == LauncherKind::kSsh && site.hosts.empty()) {
     table.Reject("hosts", R"(launcher = "ssh" needs at least one host)");
   }
-  site.directory = table.GetString("directory");
-  site.metacomm_path = table.GetString("metacomm_path");
+  site.directory = ParsePath(table, "directory");
+  site.metacomm_path = ParsePath(table, "metacomm_path");
   site.ssh_command = table.GetStrings("ssh_command", site.ssh_command);
   if (site.ssh_command.empty()) table.Reject("ssh_command", "must not be empty");
   if (const auto slurm = table.GetTable("slurm", {"submit_host", "nodes", "options"})) {
     site.slurm = {.submit_host = ParseHost(*slurm, "submit_host"),
                   .node_count = slurm->GetInteger("nodes", 1, 1, std::max(site.worker_count, 1U)),
-                  .options = slurm->GetStrings("options")};
+                  .options = ParseSlurmOptions(*slurm)};
   }
 
   HostList candidates = ParseHosts(table, "gateway_hosts");
@@ -141,7 +158,7 @@ SiteConfig ParseSite(const ConfigTable& table, SiteIndex index) {
   site.program = table.GetStrings("program");
   if (table.Contains("program") && site.program.empty()) table.Reject("program", "must not be empty");
   site.command_prefix = table.GetStrings("command_prefix");
-  site.working_directory = table.GetString("working_directory");
+  site.working_directory = ParsePath(table, "working_directory");
   site.address = ParseHost(table, "address");
   site.link_listen_address = ParseHost(table, "link_listen_address");
   site.is_dial_only = table.GetBoolean("dial_only", false);

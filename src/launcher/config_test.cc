@@ -80,6 +80,8 @@ TEST(ConfigTest, ErrorsNameFileLineAndKey) {
       {site + "hosts = ['n1']\n", "4: site.hosts: needs launcher"},
       {site + "launcher = 'ssh'\n", "1: site.hosts:"},
       {site + "launcher = 'ssh'\nhosts = ['-oProxyCommand=x']\n", "5: site.hosts: host pattern"},
+      {site + "launcher = 'slurm'\ndirectory = '~/runs'\n", "5: site.directory: '~' is not expanded"},
+      {site + "launcher = 'slurm'\nslurm.options = ['--output=%j.out']\n", "5: site.slurm.options: --output"},
       {site + "launcher = 'manual'\n", "1: site.gateway_hosts:"},
       {link + "sites = ['a', 'c']\n", "8: link.sites: no site"},
       {link + "sites = ['a', 'b']\nemulate = { bandwidth = '20' }\n", "9: link.emulate.bandwidth: expected"},

@@ -15,6 +15,8 @@ bool HasFailedToStart(const ProcessState& state, const IncarnationSummary& summa
   // A master that crashes in a callback would otherwise restart for ever.
   if (state.role == ProcessRole::kMaster) return !summary.has_saved_results;
   if (state.role == ProcessRole::kAllocation) return !summary.has_started_tasks;
+  // These exit with status 0 only after a SIGTERM.
+  if (state.exit.IsSuccess() && (IsService(state.role) || state.mode == ProcessMode::kEnsemble)) return false;
   return summary.lifetime < kStartPeriod;
 }
 

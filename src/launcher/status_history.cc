@@ -35,9 +35,15 @@ bool StatusHistory::AddObservation(const Json& master_status, double time) {
   const bool is_current = time - master_status.value("updated_at", 0.0) < kStaleRateSeconds;
   Sample observation{.time = time};
   for (const Json& site : master_status.value("sites", Json::array())) {
-    observation.sites[site.value("name", "")] = {is_current ? site.value("rate", 0.0) : 0.0,
-                                                 site.value("backlog_bytes", uint64_t{0}),
-                                                 site.value("state", "") == "unreachable"};
+    const std::string name = site.value("name", "");
+    const bool is_unreachable = site.value("state", "") == "unreachable";
+    observation.sites[name] = {is_current ? site.value("rate", 0.0) : 0.0, site.value("backlog_bytes", uint64_t{0}), is_unreachable};
+    if (!is_unreachable) continue;
+    // The master waits some seconds before it reports that.
+    const double contact_time = time - site.value("last_contact_seconds", 0.0);
+    for (Sample& sample : samples_) {
+      if (sample.time > contact_time) sample.sites[name].is_unreachable = true;
+    }
   }
   Accumulate(observation, sample_seconds_, pending_sample_);
   if (++pending_seconds_ < sample_seconds_) return false;

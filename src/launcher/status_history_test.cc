@@ -38,6 +38,17 @@ TEST(StatusHistoryTest, ContinuesAStoredHistoryAndIgnoresTheRateOfADeadMaster) {
   EXPECT_EQ(samples[1]["sites"]["arm"]["rate"], 0);
 }
 
+TEST(StatusHistoryTest, CutStartsAtTheLastContact) {
+  StatusHistory history(Json::object());
+  for (const int second : {1, 2}) history.AddObservation(MakeMasterStatus(second, 0, 0), second);
+  Json status = MakeMasterStatus(3, 0, 0, "unreachable");
+  status["sites"][0]["last_contact_seconds"] = 1.5;
+  history.AddObservation(status, 3);
+  const Json samples = history.Format()["samples"];
+  EXPECT_EQ(samples[0]["sites"]["arm"]["is_unreachable"], false);
+  EXPECT_EQ(samples[1]["sites"]["arm"]["is_unreachable"], true);
+}
+
 TEST(StatusHistoryTest, DamagedDocumentGivesAnEmptyHistory) {
   const Json document = StatusHistory({{"version", 1}, {"sample_seconds", 8}, {"samples", {1, 2}}}).Format();
   EXPECT_EQ(document, StatusHistory(Json::object()).Format());

@@ -135,6 +135,9 @@ ProcessContext LoadProcessContext() {
   context.job_directory = GetRequiredVariable("METACOMM_JOB_DIRECTORY");
   context.job = ParseJobDescription(ReadJobFile(context.job_directory + "/job.json"));
   context.secret = ReadJobFile(context.job_directory + "/secret");
+  if (context.secret.empty()) {
+    throw Error(ErrorCode::kInvalidArgument, context.job_directory + "/secret is empty; copy the job directory again");
+  }
   context.site = context.job.GetSiteIndex(GetRequiredVariable("METACOMM_SITE"));
   context.rank =
       GetIntegerVariable<Rank>(GetVariable("METACOMM_INDEX").empty() ? "METACOMM_RANK" : "METACOMM_INDEX");
