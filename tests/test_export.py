@@ -119,6 +119,8 @@ def test_example_plots_percentile_bands(job):
         (["--highest", 2, "--by", "volume"], [198, 199]),
         (["--lowest", 2, "--by", "key", "--units", "0-10"], [8, 9]),
         (["--where", "key>1e30"], []),
+        (["--where", "depth[1][2]>=1.6666666", "--where", "depth[1][2]<=2.3333333"], [0, 1, 2]),
+        (["--where", "depth[1][2]=2.6666667"], [3]),
     ],
 )
 def test_filters_select_the_same_units_in_both_formats(job, options, expected_units):

@@ -59,10 +59,14 @@ void ScanField(RunResults& results, const RangeSet& units, const std::string& pa
       RefuseOption(
           fmt::format("field '{}' has the type {}; expected one number", path, DescribeType(*field.type)));
     }
-    if (const auto value = ReadDouble(field.type->format(), field.bytes.data()))
+    const ScalarFormat format = field.type->format();
+    const bool is_single_precision = format.is_float() && format.size == sizeof(float);
+    if (const auto value = ReadDouble(format, field.bytes.data()); value && !is_single_precision)
       return visit_value(unit_id, *value);
     std::string text;
-    AppendScalarText(field.type->format(), field.bytes.data(), text);
+    AppendScalarText(format, field.bytes.data(), text);
+    // A float compares as its exported decimal. Widened, 0.7F would be less than an operand of 0.7.
+    if (is_single_precision) return visit_value(unit_id, ParseNumber<double>(text).value_or(NAN));
     visit_value(unit_id, ParseNumber<long double>(text).value_or(NAN));
   });
   if (lookup_error && !is_found) RefuseOption(*lookup_error);
