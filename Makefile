@@ -43,10 +43,12 @@ packages: build
 demo: build
 	$(PYTHON) examples/flood_ensemble/demo.py --build-directory $(BUILD_DIRECTORY)
 
-test: build-tests build-cross
+test: unit-tests end-to-end-tests
+
+unit-tests: build-tests
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --output-on-failure --timeout 900
 
-end-to-end-tests: build-tests
+end-to-end-tests: build-tests build-cross
 	METACOMM_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) METACOMM_PREFIX=$(STAGE_DIRECTORY) \
 	  $(PYTHON) -m pytest --numprocesses $(PYTEST_WORKER_COUNT)
 
