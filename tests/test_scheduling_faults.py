@@ -220,3 +220,16 @@ def test_retry_keeps_the_outcomes_from_which_a_later_round_was_planned(workspace
     assert "unit 2: input 1, result 1" in job.read_output()
     assert "unit 3: input 1, result 1" in job.read_output()
     assert job.get_status()["failed_count"] == 1
+
+
+def test_broken_site_fails_no_unit_during_a_cut(workspace, probe):
+    sites = [{"name": "home", "workers": 2}, {"name": "away", "workers": 2}]
+    configuration = workspace.write_configuration(sites, [{"sites": ["home", "away"], "emulate": LINK}])
+    job = workspace.start_job(probe, 1000, 20, 1, configuration=configuration)
+    wait_for_all_sites(job)
+    workspace.run_metacomm("testbed", "cut", job.output_directory, "away")
+    time.sleep(2.5)
+    workspace.write_file("broken-away", "")
+    wait_until(lambda: max(collections.Counter(start.unit for start in read_starts(workspace)).values()) > 1)
+    workspace.run_metacomm("testbed", "heal", job.output_directory, "away")
+    finish_job(job, 1000)

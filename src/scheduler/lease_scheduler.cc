@@ -416,8 +416,13 @@ void LeaseScheduler::Balance(TimePoint now) {
     const bool has_room = site.report.queued_count <= site.report.worker_count &&
                           site.report.lease_size >= site.sent_lease_size && site.pending_request_count == 0;
     const uint64_t restricted_count = std::max<uint64_t>(deficit, has_room ? site.report.worker_count : 0);
-    RangeSet units = TakeRestrictedUnits(reachable_sites[position], std::min(capacity, restricted_count),
-                                         active_sites.size() > 1);
+    // A site that has saved nothing may fail every unit, so its last attempts wait for a site that is not yet
+    // up.
+    const bool has_other_site = active_sites.size() > 1 ||
+                                (site.saved_count == 0 && job_.HasWorkersOutside(reachable_sites[position]) &&
+                                 now < start_time_ + job_.site_autonomy);
+    RangeSet units =
+        TakeRestrictedUnits(reachable_sites[position], std::min(capacity, restricted_count), has_other_site);
     // A well-supplied site is refilled in steps, which keeps the sets of units compact.
     if (target.is_starving || deficit >= std::min(capacity, target.desired_load / 16)) {
       units.Insert(unleased_units_.TakeFirst(SubtractOrZero(std::min(capacity, deficit), units.size())));

@@ -150,8 +150,8 @@ void SiteDispatcher::RecordAttempt(uint64_t unit_id, Worker& worker, bool is_fai
   const RangeSet units = SelectAbandoned(RangeSet::Of(unit_id));
   const uint32_t max_attempts = context_.job.max_attempts;
   // The master gives the last attempt to another site if there is one, in case this site is at fault.
-  const bool moves = is_failure && record.failure_count + 1 == max_attempts &&
-                     context_.job.sites.size() > 1 && IsMasterResponsive(now);
+  const bool moves =
+      is_failure && record.failure_count + 1 == max_attempts && context_.job.HasWorkersOutside(context_.site);
   if (record.IsExhausted(max_attempts) || moves) {
     report_.reissue_count += moves ? units.size() : 0;
     parked_units_.Insert(units);
