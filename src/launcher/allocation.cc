@@ -45,7 +45,9 @@ CommandLine MakeAllocationCommand(const SiteConfig& site, const CommandLine& ran
                          "--no-kill",
                          "--kill-on-bad-exit=0",
                          "--wait=0",
-                         "--mpi=none", "--input=all", "--output=all",
+                         "--mpi=none",
+                         "--input=all",
+                         "--output=all",
                          "--export=ALL"};
   const CommandLine task_command =
       MakeSiteCommand(site, !site.slurm.submit_host.empty(), {"allocation-task", "--"});

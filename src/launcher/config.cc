@@ -79,7 +79,8 @@ std::string ParseSiteAbi(const ConfigTable& site) {
 // No shell reads these paths, so "~/runs" would create a directory with the name "~".
 std::string ParsePath(const ConfigTable& table, std::string_view key) {
   std::string path = table.GetString(key);
-  if (path.starts_with('~')) table.Reject(key, "'~' is not expanded; expected an absolute path, found " + path);
+  if (path.starts_with('~'))
+    table.Reject(key, "'~' is not expanded; expected an absolute path, found " + path);
   return path;
 }
 
@@ -88,7 +89,9 @@ std::vector<std::string> ParseSlurmOptions(const ConfigTable& table) {
   std::vector<std::string> options = table.GetStrings("options");
   for (const std::string& option : options) {
     if (!std::regex_match(option, reserved_syntax)) continue;
-    table.Reject("options", option + " is not allowed: metacomm sets the tasks of srun, and uses its standard input and output");
+    table.Reject(
+        "options",
+        option + " is not allowed: metacomm sets the tasks of srun, and uses its standard input and output");
   }
   return options;
 }

@@ -37,7 +37,8 @@ bool StatusHistory::AddObservation(const Json& master_status, double time) {
   for (const Json& site : master_status.value("sites", Json::array())) {
     const std::string name = site.value("name", "");
     const bool is_unreachable = site.value("state", "") == "unreachable";
-    observation.sites[name] = {is_current ? site.value("rate", 0.0) : 0.0, site.value("backlog_bytes", uint64_t{0}), is_unreachable};
+    observation.sites[name] = {is_current ? site.value("rate", 0.0) : 0.0,
+                               site.value("backlog_bytes", uint64_t{0}), is_unreachable};
     if (!is_unreachable) continue;
     // The master waits some seconds before it reports that.
     const double contact_time = time - site.value("last_contact_seconds", 0.0);
