@@ -51,5 +51,7 @@ attempt, and the copy is rewritten.
 - The site's `abi` looked like the natural format of a declared array. But a stand-in site runs a native executable, so
   every value would have been byte-swapped without an error. The default is the native format, and the one ambiguous case
   (a site with both `program` and a foreign `abi`) is refused until `--output-abi` settles it.
+- The cache of shared inputs first lay in `--scratch-directory`, where on tmpfs it held memory after the run. No worker
+  reliably exits last, so it now lies beside the workers' data directories.
 - A missing executable was going to be a failed attempt. Such a site fails members faster than the others finish them, so
   it is a refusal, which moves the member without counting.

@@ -271,3 +271,18 @@ def test_invalid_request_starts_nothing(workspace, table, command, options, expe
     job = run_table(workspace, table, *command, options=options, expected_status=2)
     assert expected_text in job.read_output()
     assert not job.output_directory.exists()
+
+
+def test_scratch_directory_is_left_empty(workspace):
+    workspace.write_file("forcing", "x" * 100_000)
+    marker = workspace.write_file("hold", "")
+    options = ["--shared-input", "forcing", "--scratch-directory", workspace.directory / "scratch"]
+    configuration = workspace.write_configuration([{"name": "home", "workers": 1}])
+    script = f"if [ -e {marker} ]; then sleep 1000; fi; wc -c < forcing"
+    job = start_table(workspace, "x\n1\n", "sh", "-c", script, options=options, configuration=configuration)
+    wait_until(lambda: find_processes(workspace, "sleep"))
+    marker.unlink()
+    job.kill_process("worker")
+    job.wait_for_exit()
+    assert list_column(job, "stdout") == ["100000\n"]
+    assert not list((workspace.directory / "scratch").iterdir())

@@ -17,6 +17,9 @@ from ..suite.run_directory import create_run_directory
 from . import three_sites
 from .swmm_case import EXAMPLE_DIRECTORY, SwmmCase, time_command
 
+# Transfer method and prefetch; the fastest is first.
+WORK_QUEUE_SETTINGS = [("stdout", 16), ("stdout", 4), ("file", 4)]
+
 
 def compare_contenders(contenders: dict[str, Callable[[], float]], unit: str, repeat_count: int) -> None:
     """Each function returns a rate. Ratios are relative to the first contender."""
@@ -104,7 +107,7 @@ class Benchmarks:
         options = self._options
         runs: dict[str, Callable[[], three_sites.Measurement]] = {}
         if options.peer_prefix:
-            for transfer, prefetch in [("stdout", 16), ("stdout", 4), ("file", 4)]:
+            for transfer, prefetch in WORK_QUEUE_SETTINGS[: None if self._arguments.tune_peer else 1]:
                 name = f"Work Queue (zstd, {transfer}, prefetch {prefetch})"
                 runs[name] = partial(three_sites.run_work_queue, case, sites, options, transfer, prefetch)
         runs["metacomm (--output-array)"] = partial(three_sites.run_metacomm, case, sites, options, True)
@@ -209,6 +212,7 @@ def main() -> None:
     parser.add_argument(
         "--replay-seconds", type=float, help="sleep and copy SWMM's output instead of computing it"
     )
+    parser.add_argument("--tune-peer", action="store_true", help="also run Work Queue's slower settings")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()

@@ -148,14 +148,23 @@ Bytes ReadBinaryElements(const OutputDeclaration& declaration, const Abi& abi, s
   return elements;
 }
 
+// A float that underflows rounds to zero, as any other decimal rounds to the nearest float.
+template <typename Number>
+std::optional<Number> ParseOutputNumber(std::string_view text) {
+  if (const auto value = ParseNumber<Number>(text)) return value;
+  const auto wide_value = ParseNumber<long double>(text);
+  if (std::is_integral_v<Number> || !wide_value || std::abs(*wide_value) >= 1) return std::nullopt;
+  return static_cast<Number>(*wide_value);
+}
+
 // Also accepts Fortran's "1.5D+02" and, for exponents of three digits, "1.5-102".
 template <typename Number>
 bool AppendNumber(std::string_view text, Bytes& elements) {
-  std::optional<Number> value = ParseNumber<Number>(text);
+  std::optional<Number> value = ParseOutputNumber<Number>(text);
   if (const size_t exponent = text.find_first_of("dD+-", 1); !value && exponent != std::string_view::npos) {
     const bool has_letter = text[exponent] == 'd' || text[exponent] == 'D';
     if (!has_letter && (text.size() - exponent != 4 || text.find('.') > exponent)) return false;
-    value = ParseNumber<Number>(
+    value = ParseOutputNumber<Number>(
         fmt::format("{}E{}", text.substr(0, exponent), text.substr(exponent + has_letter)));
   }
   if (!value) return false;

@@ -53,6 +53,8 @@ TEST(OutputDeclarationTest, ColumnsAreReadStrictly) {
               HasSubstr("has 2 cells on line 2; expected 3"));
   EXPECT_THAT(PackToText(kColumn, "f,skip=1", "x\n1\n*****\n"), HasSubstr("has '*****' on line 3"));
   EXPECT_THAT(PackToText(kColumn, "f", "2020-10\n"), HasSubstr("has '2020-10'"));
+  EXPECT_EQ(PackToText(kColumn, "f,type=float", "1e-50 -1.0-101"), " 0 -0");
+  EXPECT_THAT(PackToText(kColumn, "f,type=float", "1e50"), HasSubstr("expected a number of type float"));
   EXPECT_THAT(PackToText(kColumn, "f", "1,,2\n"), HasSubstr("has ''"));
   EXPECT_THAT(PackToText(kColumn, "f,type=int32", "4294967296\n"),
               HasSubstr("expected a number of type int32"));

@@ -1,12 +1,16 @@
 #include "table/table_rank.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <charconv>
+#include <climits>
+#include <csignal>
 #include <utility>
 
 #include "base/checksum.h"
 #include "table/member_runner.h"
+#include "table/text.h"
 #include "wire/job_description.h"
 
 namespace metacomm {
@@ -58,10 +62,31 @@ int RunTableMaster(const ProcessContext& context) {
   return RunEnsemble(ensemble) == 0 ? 0 : 1;
 }
 
+// An attempt's directory is named by this prefix, the worker's process id, "-" and a unique suffix. Other
+// hosts and users may share the parent directory.
+std::string GetAttemptPrefix() {
+  std::array<char, HOST_NAME_MAX + 1> host_name{};
+  gethostname(host_name.data(), host_name.size() - 1);
+  return fmt::format("metacomm-{}@{}.", geteuid(), host_name.data());
+}
+
+// A worker that is killed leaves its attempt behind.
+void RemoveAbandonedAttempts(const fs::path& scratch_root) {
+  const std::string prefix = GetAttemptPrefix();
+  std::error_code is_missing;
+  for (const fs::directory_entry& entry : fs::directory_iterator(scratch_root, is_missing)) {
+    const std::string name = entry.path().filename();
+    if (!name.starts_with(prefix)) continue;
+    const auto pid = ParseNumber<pid_t>(SplitText(std::string_view(name).substr(prefix.size()), '-')[0]);
+    if (pid > 0 && kill(*pid, 0) != 0 && errno == ESRCH) RemoveDirectoryTree(entry.path());
+  }
+}
+
 int RunTableWorker(const ProcessContext& context, const RankArgument& argument) {
   const std::string& site_name = context.job.sites.at(context.site).name;
   std::optional<MemberRunner> runner;
-  fs::path worker_directory;
+  fs::path scratch_root;
+  const std::string attempt_prefix = GetAttemptPrefix();
   uint64_t attempt_count = 0;
   bool has_reported_refusal = false;
 
@@ -69,20 +94,17 @@ int RunTableWorker(const ProcessContext& context, const RankArgument& argument) 
   ensemble.result_type = MakeResultType(argument.output_definition, site_name);
   ensemble.accept_shared_input = [&](const TypePtr&, ByteView packed) {
     auto definition = Deserialize<MemberDefinition>(SharedBytes::Copy(packed.subspan(kArrayLengthSize)));
-    const fs::path job_directory =
-        fs::path(definition.scratch_directory) / fmt::format("metacomm-{:016x}", context.job.job_id);
-    worker_directory =
-        fs::absolute(definition.scratch_directory.empty() ? fs::path(context.data_directory)
-                                                          : job_directory / std::to_string(context.rank));
-    const fs::path cache_directory = worker_directory.parent_path() / "shared-inputs";
-    worker_directory /= "scratch";
-    RemoveDirectoryTree(worker_directory);  // A killed predecessor leaves its attempt behind.
+    const fs::path data_directory = fs::absolute(context.data_directory);
+    scratch_root =
+        definition.scratch_directory.empty() ? data_directory : fs::absolute(definition.scratch_directory);
+    RemoveAbandonedAttempts(scratch_root);
+    const fs::path cache_directory = data_directory.parent_path() / "shared-inputs";
     runner.emplace(std::move(definition),
                    MemberRunner::Options{site_name, fs::current_path(), cache_directory});
   };
   ensemble.compute_result = [&](uint64_t unit_id, const TypePtr&, ByteView input, Bytes& output) {
-    const fs::path scratch_path =
-        worker_directory / fmt::format("{:x}-{}", context.incarnation, attempt_count++);
+    const fs::path scratch_path = scratch_root / fmt::format("{}{}-{:x}-{}", attempt_prefix, getpid(),
+                                                             context.incarnation, attempt_count++);
     ExecutionOutcome outcome =
         runner->RunMember(unit_id, AsText(input.subspan(kArrayLengthSize)), scratch_path, output);
     if (outcome.kind == ExecutionOutcome::Kind::kRefusal && !std::exchange(has_reported_refusal, true)) {
