@@ -221,7 +221,7 @@ void LeaseScheduler::Requeue(const RangeSet& candidates) {
   unleased_units_.Insert(units.Subtract(restricted));
 }
 
-void LeaseScheduler::Fail(UnitFailure failure) {
+void LeaseScheduler::Fail(const UnitFailure& failure) {
   if (log_.state().HasOutcome(failure.unit_id)) return;
   environment_.HandleFailureAppended(log_.AppendFailure(failure), failure);
 }

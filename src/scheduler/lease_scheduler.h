@@ -92,7 +92,7 @@ class LeaseScheduler {
   RangeSet SelectWithoutOutcome(const RangeSet& units) const;
   // Makes those of `units` that no site has and that have no outcome available, or fails them.
   void Requeue(const RangeSet& units);
-  void Fail(UnitFailure failure);
+  void Fail(const UnitFailure& failure);
   void ResolveUnclaimedUnits(TimePoint now);
   uint64_t GetLeaseCapacity(const Site& site) const;
   RangeSet TakeRestrictedUnits(SiteIndex index, uint64_t count, bool has_other_site);

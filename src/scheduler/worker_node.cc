@@ -198,13 +198,13 @@ void WorkerNode::CloseBatch() {
   if (std::ranges::adjacent_find(open_sizes_, std::not_equal_to()) != open_sizes_.end())
     batch.result_sizes = open_sizes_;
   batch.payload = SharedBytes(nullptr, open_payload_);
-  InsertBatch(std::move(batch));
+  InsertBatch(batch);
   open_units_ = {};
   open_sizes_.clear();
   open_payload_.clear();
 }
 
-void WorkerNode::InsertBatch(ResultBatch batch) {
+void WorkerNode::InsertBatch(const ResultBatch& batch) {
   outbox_.Insert(ResultOutbox::MakeEntry(EncodeResultBatch(batch), batch));
   ReleaseSpooledBatches();
   needs_flush_ = true;
@@ -220,7 +220,7 @@ void WorkerNode::CutFragments() {
         fragment.offset, std::min<uint64_t>(kMaxBatchPayloadSize, fragment.result_size - fragment.offset));
     fragment.offset += batch.payload.size();
     if (fragment.offset == fragment.result_size) large_result_.reset();
-    InsertBatch(std::move(batch));
+    InsertBatch(batch);
   }
 }
 

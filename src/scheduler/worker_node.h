@@ -66,7 +66,7 @@ class WorkerNode {
   void HandleAcknowledgement(const BatchAcknowledgement& acknowledgement);
   void EndExecution(TimePoint now);
   void CloseBatch();
-  void InsertBatch(ResultBatch batch);
+  void InsertBatch(const ResultBatch& batch);
   bool IsBufferFull() const;
   void ReleaseSpooledBatches();
   void CutFragments();

@@ -22,7 +22,8 @@ static int handle_result(uint64_t unit_id, int status, const void* result, void*
   (void)context;
   if (status != MC_SUCCESS) return 0;
   if (unit_id < 2) first_round_sum += *(const long*)result;
-  if (unit_id >= 2) printf("unit %d: input %ld, result %ld\n", (int)unit_id, first_round_sum, *(const long*)result);
+  if (unit_id >= 2)
+    printf("unit %d: input %ld, result %ld\n", (int)unit_id, first_round_sum, *(const long*)result);
   return 0;
 }
 
@@ -33,7 +34,12 @@ static int plan_next_round(uint64_t unit_count, uint64_t* added_count, void* con
 }
 
 int main(void) {
-  const mc_ensemble ensemble = {.unit_count = 2, .input_type = MPI_LONG, .result_type = MPI_LONG, .make_input = make_input,
-                                .compute_result = compute_result, .handle_result = handle_result, .plan_next_round = plan_next_round};
+  const mc_ensemble ensemble = {.unit_count = 2,
+                                .input_type = MPI_LONG,
+                                .result_type = MPI_LONG,
+                                .make_input = make_input,
+                                .compute_result = compute_result,
+                                .handle_result = handle_result,
+                                .plan_next_round = plan_next_round};
   return mc_run_ensemble(&ensemble);
 }

@@ -1,7 +1,8 @@
 /* An ensemble for scheduler tests. Arguments: UNIT_COUNT UNIT_MILLISECONDS WORD_COUNT. It appends
  * "unit rank site time" to the file `starts` at each execution, and the master checks every result.
  * A file in the working directory changes the behaviour: `hold-UNIT` blocks that unit while it exists,
- * `spin-UNIT` does so on the CPU, `broken-SITE` fails every unit at that site, and `crash-UNIT` aborts the worker that runs the unit. */
+ * `spin-UNIT` does so on the CPU, `broken-SITE` fails every unit at that site, and `crash-UNIT` aborts the
+ * worker that runs the unit. */
 #include <fcntl.h>
 #include <metacomm.h>
 #include <stdio.h>
@@ -38,14 +39,15 @@ static int compute_result(uint64_t unit_id, const void* input, void* result, voi
   struct timespec now;
   snprintf(unit_name, sizeof unit_name, "%llu", (unsigned long long)unit_id);
   clock_gettime(CLOCK_REALTIME, &now);
-  dprintf(trace_descriptor, "%s %s %s %lld.%09ld\n", unit_name, getenv("METACOMM_RANK"), getenv("METACOMM_SITE"),
-          (long long)now.tv_sec, now.tv_nsec);
+  dprintf(trace_descriptor, "%s %s %s %lld.%09ld\n", unit_name, getenv("METACOMM_RANK"),
+          getenv("METACOMM_SITE"), (long long)now.tv_sec, now.tv_nsec);
   if (has_marker("broken", getenv("METACOMM_SITE"))) return 1;
   if (has_marker("crash", unit_name)) abort();
   while (has_marker("hold", unit_name)) usleep(10000);
   while (has_marker("spin", unit_name)) continue;
   if (unit_milliseconds > 0) usleep(1000 * unit_milliseconds);
-  for (size_t index = 0; index < word_count; ++index) ((uint64_t*)result)[index] = mix_bits(*(const uint64_t*)input + index);
+  for (size_t index = 0; index < word_count; ++index)
+    ((uint64_t*)result)[index] = mix_bits(*(const uint64_t*)input + index);
   return 0;
 }
 
