@@ -81,7 +81,9 @@ class SiteClient::Implementation {
     };
     handlers.on_closed = [this, index](const Error& error) { HandleClosed(index, error); };
     if (callbacks_.on_writable) handlers.on_writable = [this, index] { callbacks_.on_writable(index); };
-    gateways_[index].connection = Dial(loop_, gateways_[index].address, credentials_, std::move(handlers));
+    const ExpectedPeer peer{ClientRole::kGateway, static_cast<Rank>(index), credentials_.identity.site};
+    gateways_[index].connection =
+        Dial(loop_, gateways_[index].address, credentials_.ExpectPeer(peer), std::move(handlers));
   }
 
   void HandleConnected(size_t index) {

@@ -95,7 +95,7 @@ class ThreadedLog : private LogResources, public LogMaster {
     link.received_size = 0;
     link.silent_timer_count = 0;
     link.connection =
-        Dial(loop_, link.address, credentials_,
+        Dial(loop_, link.address, credentials_.ExpectPeer({ClientRole::kReplica, static_cast<Rank>(index)}),
              {.on_connected = [this, index] { HandleConnect(index); },
               .on_frame =
                   [this, index](FrameType type, const SharedBytes& frame) {

@@ -50,9 +50,6 @@ Connection::Handlers StreamConnector::MakeHandlers(Rank peer) {
   Connection::Handlers handlers;
   handlers.on_connected = [this, peer] {
     Attempt& attempt = *attempts_.at(peer);
-    // The port may have passed to another process of the job.
-    const ClientIdentity& identity = attempt.connection->GetPeer();
-    if (identity.role != ClientRole::kMpiRank || identity.rank != peer) return Finish(peer, nullptr);
     attempt.connection->DisableReadAhead();
     attempt.offer = transport_.MakeOffer();
     SendDescription(*attempt.connection, attempt.offer.get());
@@ -67,7 +64,8 @@ Connection::Handlers StreamConnector::MakeHandlers(Rank peer) {
 
 void StreamConnector::Connect(Rank peer, const SocketAddress& address) {
   if (attempts_.contains(peer)) return;
-  StartAttempt(peer, true).connection = Dial(loop_, address, credentials_, MakeHandlers(peer));
+  StartAttempt(peer, true).connection =
+      Dial(loop_, address, credentials_.ExpectPeer({ClientRole::kMpiRank, peer}), MakeHandlers(peer));
 }
 
 void StreamConnector::Accept(std::unique_ptr<Connection> connection) {

@@ -83,6 +83,12 @@ void Handshake::HandleGreeting(const SharedBytes& message) {
   if (greeting.job_id != credentials_.job_id) Refuse("the two processes belong to different jobs");
   if (greeting.identity.role > ClientRole::kReplica) Refuse("the greeting has an unknown role");
   peer_ = std::move(greeting.identity);
+  if (const auto& expected = credentials_.expected_peer;
+      expected && (peer_.role != expected->role || peer_.rank != expected->rank ||
+                   peer_.site != expected->site.value_or(peer_.site))) {
+    Refuse("the address belongs to another process of the job, with rank or index " +
+           std::to_string(peer_.rank) + " at site " + std::to_string(peer_.site));
+  }
   state_ = State::kAwaitingProof;
   output_ = side_ == Side::kDialer ? EncodeMessage(MessageKind::kProof, ComputeProof(side_)) : greeting_;
 }

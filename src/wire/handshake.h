@@ -7,10 +7,21 @@
 
 namespace metacomm {
 
+// The process that a dialer expects at an address.
+struct ExpectedPeer {
+  ClientRole role = ClientRole::kGateway;
+  Rank rank = 0;
+  std::optional<SiteIndex> site;  // Only the index of a gateway needs it.
+};
+
 struct Credentials {
   uint64_t job_id = 0;
   std::string secret;
   ClientIdentity identity;
+  // No other process gets a proof, so one that has taken a dead peer's port cannot relay the handshake.
+  std::optional<ExpectedPeer> expected_peer;
+
+  Credentials ExpectPeer(const ExpectedPeer& peer) const { return {job_id, secret, identity, peer}; }
 };
 
 Credentials MakeCredentials(const ProcessContext& context, ClientRole role);

@@ -70,6 +70,16 @@ TEST(HandshakeTest, NamesTheCauseOfARefusalAtBothEnds) {
   }
 }
 
+TEST(HandshakeTest, DialerSendsNoProofToAnUnexpectedPeer) {
+  EXPECT_TRUE(Exchange(kWorker.ExpectPeer({ClientRole::kGateway, 0, 1})).sides[1].is_complete());
+  for (const ExpectedPeer& peer :
+       {ExpectedPeer{ClientRole::kGateway, 1, 1}, {ClientRole::kGateway, 0, 2}, {ClientRole::kReplica, 0}}) {
+    const Exchange exchange(kWorker.ExpectPeer(peer));
+    EXPECT_FALSE(exchange.sides[1].is_complete());
+    EXPECT_THAT(exchange.errors, testing::Each(HasSubstr("another process of the job")));
+  }
+}
+
 TEST(HandshakeTest, RefusesAnotherVersion) {
   Bytes greeting = Handshake(Handshake::Side::kDialer, kWorker).TakeOutput();
   StoreBigEndian<uint16_t>(&greeting[4], 999);

@@ -136,7 +136,8 @@ ProcessContext LoadProcessContext() {
   context.job = ParseJobDescription(ReadJobFile(context.job_directory + "/job.json"));
   context.secret = ReadJobFile(context.job_directory + "/secret");
   if (context.secret.empty()) {
-    throw Error(ErrorCode::kInvalidArgument, context.job_directory + "/secret is empty; copy the job directory again");
+    throw Error(ErrorCode::kInvalidArgument,
+                context.job_directory + "/secret is empty; copy the job directory again");
   }
   context.site = context.job.GetSiteIndex(GetRequiredVariable("METACOMM_SITE"));
   context.rank =
