@@ -55,7 +55,8 @@ check_address() {
 check_thread() {
   local tests=(base_test gateway_test result_log_test transport_test)
   build_targets thread '-fsanitize=thread -O1' "${tests[@]}"
-  run_unit_tests thread "${tests[@]}"
+  # These simulations have one thread, and take most of the time.
+  GTEST_FILTER='-LogSimulationTest.*:RouterCoreTest.*' run_unit_tests thread "${tests[@]}"
 }
 
 check_fuzz() {

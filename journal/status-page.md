@@ -1,0 +1,31 @@
+# Status page
+
+No option here was timed; the choices follow from the constraints.
+
+## Who records the history
+
+The charts must be complete when the page is opened hours into a run.
+
+| Option | Verdict |
+|---|---|
+| The browser or the server samples | Empty until someone looks. |
+| The master appends to a file | Records nothing while the master is down, and adds code to every user program. |
+| The supervisor samples `master_status.json` each second | Chosen. It outlives the master, and already writes the other status files. |
+
+The file has at most 480 samples; when it is full, neighbors are merged. Dropping every other sample would lose a short
+cut and its backlog peak, so a merge keeps the mean rate, the peak backlog and any unreachability.
+
+The first screenshot shaded only 2 s of a 12 s cut, because the master reports a site as unreachable some 10 s after
+its last contact. Samples are now marked back to that contact. The last report of such a site also still says that its
+links are up, so the diagram uses only the reports of connected sites.
+
+Link throughput is not shown: a site reports the byte counts of one of its gateways, which would understate the link.
+
+## Where the server lives
+
+Debian's cpp-httplib is a shared library that loads zlib and three Brotli libraries. Linked into `metacomm`, it would be
+needed on every compute node. Its interface is C++ classes, so it cannot be loaded by symbol as libnetcdf is. The server
+is therefore an executable of its own, which `metacomm status --serve` executes.
+
+Two defaults of the library are overridden: `SO_REUSEPORT`, with which a second server would silently share the port,
+and response compression, which gains nothing on loopback.
