@@ -8,7 +8,7 @@ namespace metacomm {
 namespace {
 
 // With the gateways' outstanding credit, this bounds the master's buffers.
-constexpr size_t kMaxUncommittedSize = size_t{32} << 20;
+constexpr size_t kMaxUncommittedSize = size_t{24} << 20;
 constexpr uint32_t kMaxCreditGrant = uint32_t{4} << 20;
 constexpr Duration kPauseThreshold = 400ms;
 
