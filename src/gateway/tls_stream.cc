@@ -19,6 +19,8 @@ constexpr size_t kMaxReadSize = 512 << 10;
 constexpr size_t kMinUnsentLimit = 4 << 10;
 constexpr size_t kMaxUnsentLimit = 128 << 10;
 constexpr size_t kMaxBufferedPlaintextSize = 16 << 10;
+// RFC 8446, section 5.5, allows 2^24.5 records per AES-GCM key, and OpenSSL does not update a key by itself.
+constexpr size_t kMaxRecordsPerKey = 1 << 22;
 
 }  // namespace
 
@@ -190,6 +192,10 @@ void TlsStream::Flush() {
     unsent_limit_ = limit;
     const int value = static_cast<int>(limit);
     setsockopt(socket_.get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &value, sizeof value);
+  }
+  record_count_ += plaintext_.size() / SSL3_RT_MAX_PLAIN_LENGTH + 1;
+  if (record_count_ >= kMaxRecordsPerKey && SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
+    record_count_ = 0;
   }
   // After a failure the stream must not continue with a gap; the next read reports the end.
   if (SSL_write(ssl_.get(), plaintext_.data(), static_cast<int>(plaintext_.size())) <= 0)

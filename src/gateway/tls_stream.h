@@ -58,6 +58,7 @@ class TlsStream {
   int socket_error_ = 0;
 
   Bytes plaintext_;
+  size_t record_count_ = 0;  // An upper bound, for the current sending key.
   Bytes ciphertext_;
   size_t ciphertext_offset_ = 0;
   size_t unsent_limit_ = 0;
