@@ -38,6 +38,14 @@ struct Bundle {
   METACOMM_FIELDS(types, parts)
 };
 
+// The field name distinguishes a bundle from a program's own bytes.
+const TypePtr& GetBundleType() {
+  static const TypePtr& type = *new TypePtr(Type::MakeRecord({{"mpi_bundle", GetByteType()}}));
+  return type;
+}
+
+bool IsBundle(const Block& block) { return block.type && block.type->id() == GetBundleType()->id(); }
+
 Block EncodeBundle(const std::vector<Block>& blocks) {
   Bundle bundle;
   std::map<uint64_t, uint32_t> type_indices;
@@ -46,7 +54,7 @@ Block EncodeBundle(const std::vector<Block>& blocks) {
     if (is_new) bundle.types.emplace_back(block.type ? SerializeType(*block.type) : Bytes());
     bundle.parts.push_back({entry->second, block.bytes});
   }
-  return {GetByteType(), Serialize(bundle)};
+  return {GetBundleType(), Serialize(bundle)};
 }
 
 std::vector<Block> DecodeBundle(const Block& encoded, size_t expected_count) {
@@ -217,19 +225,20 @@ void RunGather(Communicator& communicator, int root, bool is_uniform, const std:
                const BufferParts& outputs) {
   CollectiveCall call(communicator);
   const SiteLayout& layout = communicator.GetLayout(Order::kBySite);
-  const bool is_small = is_uniform && IsSmallPart(call.rank() == root ? outputs[0] : *input);
-  const auto is_bundled = [&](const Team& team) { return is_small && &team != &layout.GetTeam(root); };
+  // The senders decide, because the root's count or type may be larger than theirs.
+  const auto may_be_bundled = [&](const Team& team) { return is_uniform && &team != &layout.GetTeam(root); };
   if (call.rank() != root) {
     const Team& team = layout.GetTeam(call.rank());
     const Block block = PackContribution(*input);
-    if (const auto message = is_bundled(team) ? BundleInTeam(call, team, block) : block)
+    if (const auto message =
+            may_be_bundled(team) && IsSmallPart(*input) ? BundleInTeam(call, team, block) : block)
       call.Send(root, *message);
     call.Finish();
     return ThrowIfRefused(block);
   }
   Team leaders;
   for (const Team& team : layout.teams()) {
-    if (is_bundled(team)) {
+    if (may_be_bundled(team)) {
       leaders.push_back(team.front());
       continue;
     }
@@ -237,11 +246,21 @@ void RunGather(Communicator& communicator, int root, bool is_uniform, const std:
       if (rank != root) call.ReceiveInto(rank, outputs[rank]);
     }
   }
-  const std::vector<Block> bundles = call.ReceiveAll(leaders);
+  const std::vector<Block> blocks = call.ReceiveAll(leaders);
+  for (size_t index = 0; index < leaders.size(); ++index) {
+    if (IsBundle(blocks[index])) continue;
+    for (const int rank : layout.GetTeam(leaders[index])) {
+      if (rank != leaders[index]) call.ReceiveInto(rank, outputs[rank]);
+    }
+  }
   call.Finish();
   if (input) outputs[root].Unpack(PackContribution(*input));
   for (size_t index = 0; index < leaders.size(); ++index) {
-    UnpackBundle(bundles[index], layout.GetTeam(leaders[index]), outputs);
+    if (IsBundle(blocks[index])) {
+      UnpackBundle(blocks[index], layout.GetTeam(leaders[index]), outputs);
+    } else {
+      outputs[leaders[index]].Unpack(blocks[index]);
+    }
   }
 }
 
@@ -249,8 +268,8 @@ void RunScatter(Communicator& communicator, int root, bool is_uniform, const Buf
                 const std::optional<Buffer>& output) {
   CollectiveCall call(communicator);
   const SiteLayout& layout = communicator.GetLayout(Order::kBySite);
-  const bool is_small = is_uniform && IsSmallPart(call.rank() == root ? inputs[0] : *output);
-  const auto is_bundled = [&](const Team& team) { return is_small && &team != &layout.GetTeam(root); };
+  // The root decides, because a receiver's count or type may be larger than its own.
+  const auto may_be_bundled = [&](const Team& team) { return is_uniform && &team != &layout.GetTeam(root); };
   Block own_block;
   const auto distribute = [&](const Team& team, const std::vector<Block>& blocks) {
     for (size_t index = 0; index < team.size(); ++index) {
@@ -266,16 +285,18 @@ void RunScatter(Communicator& communicator, int root, bool is_uniform, const Buf
     for (const Team& team : layout.teams()) {
       std::vector<Block> blocks;
       for (const int rank : team) blocks.push_back(PackContribution(inputs[rank]));
-      if (is_bundled(team)) {
+      if (may_be_bundled(team) && IsSmallPart(inputs[0])) {
         call.Send(team.front(), EncodeBundle(blocks));
       } else {
         distribute(team, blocks);
       }
     }
-  } else if (is_bundled(own_team) && call.rank() == own_team.front()) {
-    distribute(own_team, DecodeBundle(call.Receive(root), own_team.size()));
+  } else if (may_be_bundled(own_team) && call.rank() == own_team.front()) {
+    own_block = call.Receive(root);
+    if (IsBundle(own_block)) distribute(own_team, DecodeBundle(own_block, own_team.size()));
   } else {
-    call.ReceiveInto(is_bundled(own_team) ? own_team.front() : root, *output);
+    // Only one message has this call's tag: the root's or the leader's.
+    call.ReceiveInto(may_be_bundled(own_team) ? MPI_ANY_SOURCE : root, *output);
     return call.Finish();
   }
   call.Finish();

@@ -166,6 +166,29 @@ static void test_split_by_site(void) {
   MPI_Comm_free(&site);
 }
 
+/* The parts are below the size limit of a bundle as int, and above it as long. */
+static void test_gather_and_scatter_between_widths(void) {
+  enum { PART_COUNT = 600 };
+  int* narrow = calloc((size_t)size * PART_COUNT, sizeof(int));
+  long* wide = calloc((size_t)size * PART_COUNT, sizeof(long));
+  for (int index = 0; index < PART_COUNT; ++index) narrow[index] = rank * PART_COUNT + index;
+  CHECK(MPI_Gather(narrow, PART_COUNT, MPI_INT, wide, PART_COUNT, MPI_LONG, 0, MPI_COMM_WORLD) ==
+        MPI_SUCCESS);
+  memset(narrow, 0, PART_COUNT * sizeof(int));
+  CHECK(MPI_Scatter(wide, PART_COUNT, MPI_LONG, narrow, PART_COUNT, MPI_INT, 0, MPI_COMM_WORLD) ==
+        MPI_SUCCESS);
+  for (int index = 0; index < PART_COUNT; ++index) CHECK(narrow[index] == rank * PART_COUNT + index);
+  for (int index = 0; index < PART_COUNT; ++index) wide[index] = -narrow[index];
+  CHECK(MPI_Gather(wide, PART_COUNT, MPI_LONG, narrow, PART_COUNT, MPI_INT, 0, MPI_COMM_WORLD) ==
+        MPI_SUCCESS);
+  memset(wide, 0, PART_COUNT * sizeof(long));
+  CHECK(MPI_Scatter(narrow, PART_COUNT, MPI_INT, wide, PART_COUNT, MPI_LONG, 0, MPI_COMM_WORLD) ==
+        MPI_SUCCESS);
+  for (int index = 0; index < PART_COUNT; ++index) CHECK(wide[index] == -(rank * PART_COUNT + index));
+  free(narrow);
+  free(wide);
+}
+
 int main(int argc, char** argv) {
   start_test(&argc, &argv);
   MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
@@ -183,5 +206,6 @@ int main(int argc, char** argv) {
   test_unmatched_bytes_are_bounded();
   test_many_types();
   test_split_by_site();
+  test_gather_and_scatter_between_widths();
   return finish_test();
 }
