@@ -133,7 +133,7 @@ class NetcdfExporter {
     const int id = file_.DefineVariable("time", NC_DOUBLE, {time_dimension_});
     file_.SetAttribute(id, "standard_name", "time");
     file_.SetAttribute(id, "units", "seconds since " + options_.time_start);
-    file_.SetAttribute(id, "calendar", "standard");
+    file_.SetAttribute(id, "calendar", "proleptic_gregorian");
     file_.SetAttribute(id, "axis", "T");
     std::vector<double> seconds(time_length_);
     for (size_t index = 0; index < seconds.size(); ++index)

@@ -313,6 +313,7 @@ std::vector<NetcdfVariable> DescribeResultVariables(const RunResults& results, s
   std::vector<NetcdfVariable> variables = {variable};
   if (source.is_text || is_wide_float) {
     variables[0].build_slab = MakeStringBuilder(source, variable_index);
+    if (!source.units.empty()) variables[0].attributes.pop_back();  // CF has units only for numbers.
     const bool has_bounded_size = source.is_nul_padded || is_wide_float;
     if (has_bounded_size && !source.is_ragged && source.shape.empty()) StoreAsCharacters(variables[0]);
   } else {
