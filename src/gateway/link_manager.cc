@@ -196,7 +196,8 @@ void LinkManager::AcceptStreams() {
 }
 
 void LinkManager::StartAttempt(FileDescriptor socket, std::optional<GatewayId> dialed_neighbor) {
-  ConfigureLinkSocket(socket.get());
+  LinkHello own_hello = hello_;
+  if (!ConfigureLinkSocket(socket.get())) own_hello.has_bbr = false;
   const uint64_t attempt_id = next_attempt_id_++;
   Attempt attempt{.dialed_neighbor = dialed_neighbor,
                   .remote_host = GetRemoteAddress(socket.get()).host,
@@ -209,7 +210,8 @@ void LinkManager::StartAttempt(FileDescriptor socket, std::optional<GatewayId> d
                           LinkFrameType type,
                           const SharedBytes& frame) { HandleAttemptFrame(attempt_id, type, frame); },
           .on_closed = [this, attempt_id](const Error& error) { FailAttempt(attempt_id, error); }});
-  attempt.stream->Send(LinkFrameType::kHello, Serialize(hello_));
+  attempt.stream->Send(LinkFrameType::kHello, Serialize(own_hello));
+  attempt.has_bbr = own_hello.has_bbr;
   attempts_.emplace(attempt_id, std::move(attempt));
 }
 
@@ -277,9 +279,9 @@ void LinkManager::AssignDialedStream(uint64_t attempt_id) {
   LinkJoin join{neighbor.session_number, static_cast<uint8_t>(neighbor.streams.size())};
   if (!neighbor.IsOpen() || neighbor.is_stale || neighbor.incarnation != attempt.hello->incarnation) {
     join = {neighbor.session_number + 1, 0};
-    neighbor.target_stream_count = id.site == hello_.gateway.site             ? kStreamCountInsideSite
-                                   : hello_.has_bbr && attempt.hello->has_bbr ? kStreamCountWithBbr
-                                                                              : kStreamCountWithoutBbr;
+    neighbor.target_stream_count = id.site == hello_.gateway.site              ? kStreamCountInsideSite
+                                   : attempt.has_bbr && attempt.hello->has_bbr ? kStreamCountWithBbr
+                                                                               : kStreamCountWithoutBbr;
     // Attempts from before a heal wait for TCP's backoff.
     std::erase_if(attempts_, [&](const auto& entry) {
       return entry.second.dialed_neighbor == id &&
@@ -319,7 +321,7 @@ void LinkManager::JoinSession(Attempt attempt, const LinkJoin& join) {
              (join.stream_index < neighbor.streams.size() && neighbor.streams[join.stream_index])) {
     return;
   }
-  if (join.stream_index == kStreamCountWithBbr - 1 && hello_.has_bbr && id.site != hello_.gateway.site)
+  if (join.stream_index == kStreamCountWithBbr - 1 && attempt.has_bbr && id.site != hello_.gateway.site)
     SelectBbr(attempt.stream->socket());
   attempt.stream->SetHandlers({// A data stream can overtake the priority stream; the channels recover what is
                                // dropped until that arrives.

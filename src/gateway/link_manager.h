@@ -67,6 +67,7 @@ class LinkManager final : public LinkLayer {
     std::optional<GatewayId> dialed_neighbor;
     std::string remote_host;
     TimePoint start_time;
+    bool has_bbr = false;  // This side can select BBR for the stream.
     std::optional<LinkHello> hello;
   };
 

@@ -4,6 +4,7 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 
+#include <array>
 #include <cstdlib>
 #include <string_view>
 
@@ -14,6 +15,13 @@ namespace {
 
 bool SelectCongestionControl(int socket, std::string_view name) {
   return setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0;
+}
+
+bool IsUsingBbr(int socket) {
+  std::array<char, 17> name{};
+  socklen_t size = name.size() - 1;
+  return getsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), &size) == 0 &&
+         std::string_view(name.data()) == "bbr";
 }
 
 void SetOption(int socket, int level, int option, int value) {
@@ -31,13 +39,16 @@ bool IsBbrAllowed() {
 
 void SelectBbr(int socket) { SelectCongestionControl(socket, "bbr"); }
 
-void ConfigureLinkSocket(int socket) {
-  if (!SelectCongestionControl(socket, "cubic")) SelectCongestionControl(socket, "reno");
+bool ConfigureLinkSocket(int socket) {
+  // Reno is always allowed, unless the route has `congctl lock`.
+  const bool is_selectable =
+      SelectCongestionControl(socket, "cubic") || SelectCongestionControl(socket, "reno");
   // Probes cover only the priority stream. Keepalives keep an idle data stream in the tables of a NAT.
   SetOption(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   SetOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, 10);
   SetOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, 2);
   SetOption(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, 20'000);
+  return is_selectable || IsUsingBbr(socket);
 }
 
 bool IsCongestionWindowOpen(int socket) {

@@ -8,7 +8,9 @@ namespace metacomm {
 bool IsBbrAllowed();
 void SelectBbr(int socket);
 // Selects cubic or, if the kernel refuses it, Reno, and makes the socket fail after 20 s without an answer.
-void ConfigureLinkSocket(int socket);
+// Returns false if the socket's route locks an algorithm other than BBR, so that SelectBbr would fail. The
+// route applies only after connect or accept.
+bool ConfigureLinkSocket(int socket);
 // Whether nothing is unsent and the congestion window has room for one more segment.
 bool IsCongestionWindowOpen(int socket);
 
