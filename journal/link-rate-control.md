@@ -36,6 +36,35 @@ reverse direction delays the acknowledgements), and `TCP_INFO` round trips (two-
 
 Against a competitor we now take more than an equal share, because a site has four data streams in use.
 
+## A sudden fall of the capacity in front of a deep FIFO
+
+When both links of a site fell from 20 to 1 Mb/s in front of a 120 s FIFO, round trips grew to 20 s and 81 s. Nothing
+bounded the bytes in flight. The estimate fell only while the site had a backlog, which a sender below the old
+capacity, or one paced by a relay, does not have. The site's own queue was then taken for a longer path, and after that
+for a competitor, which ended the pacing. The simulated link had hidden this: its FIFO held 500 ms.
+
+`EchoWindow` needs no estimate. It stops all but control traffic while a probe is overdue, and accepts a longer round
+trip only from probes sent after the queue has drained. It uses round trips to all gateways of the remote site, so a
+change of the probed gateway does not reset it. A lost probe costs nothing, because the limit includes a retransmission.
+
+Simulated, three sites with two gateways each; the longest queueing delay in the first 20 s, and in the next 80 s:
+
+| Change (cumulative) | Load | Without | With |
+|---|---|---|---|
+| The window; no new base delay while it is closed | saturated, six start times | 13.6 to 18.6 s, then 8.9 to 12.8 s | 9.3 to 9.7 s, then 0.1 s |
+| The drain's rate becomes the capacity | 1.8 MB/s in bursts | 15.9 s, then 16.0 s | 6.8 s, then 0.2 s |
+| 12 KB of queue is never a foreign delay; competing at four times the capacity at most | 200 KB/s, then saturated | 1.1 s, then 15.9 s in one run of two | 1.1 s, then 0.2 s in six of six |
+
+The last two rows' "with" figures were measured together. The first peak cannot be below 3.2 s, one round trip at the
+old rate. A load of 140 KB/s on the 125 KB/s link still keeps up to 1.5 s, since its drains are too short to measure.
+
+On the proxy emulator (`false-deaths`, case "backlog", with 64 workers and 20 KB results; one run each), the round trip
+reached 40.6 s before. With the window alone it peaked at 2.6 s and was 0.16 to 0.22 s from 14 s after the change on.
+
+Lowering the estimate whenever the one-way delay rose with the window closed did not help with bursts: a gap between
+echoes changes the probed gateway, which discards the samples. The simulated link also replaced a silent session at
+once, losing its echoes; its handshake now waits for a FIFO of more than 1 s.
+
 ## What failed
 
 - **Lowering the capacity on any busy sample.** Scheduling noise looks like a queue. On a loaded machine the estimate

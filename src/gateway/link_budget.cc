@@ -29,6 +29,7 @@ double LinkBudget::GetShare(double site_rate, TimePoint now) const {
 }
 
 void LinkBudget::Refill(TimePoint now) {
+  controller_.UpdateWindow(now);
   bucket_.LimitDebt(2 * GetAllowedDebt(TrafficClass::kControl));
   // The depth makes up for a late wake-up; a burst of that length stays below the target delay.
   bucket_.Refill(GetShare(controller_.GetRate(now), now), controller_.GetTargetDelay(now) * 2 / 3, now);

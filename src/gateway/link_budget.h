@@ -16,9 +16,12 @@ class LinkBudget {
   // Call before CanSend.
   void Refill(TimePoint now);
   // A higher class may borrow more, so it does not wait for the tokens that a lower one has spent.
-  bool CanSend(TrafficClass traffic_class) const { return bucket_.CanSend(GetAllowedDebt(traffic_class)); }
+  bool CanSend(TrafficClass traffic_class) const {
+    return !IsWindowClosed(traffic_class) && bucket_.CanSend(GetAllowedDebt(traffic_class));
+  }
   TimePoint GetReadyTime(TrafficClass traffic_class) const {
-    return bucket_.GetReadyTime(GetAllowedDebt(traffic_class));
+    return IsWindowClosed(traffic_class) ? TimePoint::max()
+                                         : bucket_.GetReadyTime(GetAllowedDebt(traffic_class));
   }
   void RecordSent(size_t size, bool is_spare, TimePoint now);
   // Call while a packet waits for tokens or for room in a socket.
@@ -52,6 +55,9 @@ class LinkBudget {
     RateMeter meter{40ms};
   };
 
+  bool IsWindowClosed(TrafficClass traffic_class) const {
+    return traffic_class != TrafficClass::kControl && controller_.IsWindowClosed();
+  }
   double GetAllowedDebt(TrafficClass traffic_class) const;
   double GetShare(double site_rate, TimePoint now) const;
 

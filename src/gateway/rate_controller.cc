@@ -34,6 +34,13 @@ constexpr Duration kMinDrainDuration = 100ms;
 constexpr Duration kMaxDrainDuration = 1600ms;
 constexpr double kDrainRateFactor = 0.75;
 constexpr Duration kCompetitionDuration = 15s;
+// High enough to leave the rate to TCP. It limits what enters a deep FIFO before the window closes.
+constexpr double kCompetitionRateFactor = 4;
+// A few packets of the minimum size. On a slow link they alone exceed the target delay.
+constexpr double kMinBurstSize = 12e3;
+// With the round trip that EchoWindow adds, this covers a probe that TCP retransmits.
+constexpr Duration kEchoTolerance = 125ms;
+constexpr Duration kCompetitionEchoTolerance = 1s;
 
 }  // namespace
 
@@ -55,7 +62,21 @@ void RateController::RecordSent(size_t size, TimePoint now) {
 
 void RateController::RecordProbe(TimePoint now) {
   if (pending_probes_.size() == kMaxProbeCount) pending_probes_.pop_front();
-  pending_probes_.push_back({now, sent_size_, now - backlogged_at_ < 100ms});
+  pending_probes_.push_back({now, sent_size_, now - backlogged_at_ < 100ms, window_.IsClosed()});
+}
+
+void RateController::HandleAnyEcho(TimePoint send_time, TimePoint now) {
+  const std::optional<double> drain_rate = window_.HandleEcho(send_time, now);
+  if (!drain_rate || *drain_rate >= capacity_) return;
+  capacity_ = peak_capacity_ = capacity_before_excess_ = std::max(*drain_rate, kMinCapacity);
+  is_capacity_measured_ = true;
+  growth_gain_ = 0;
+}
+
+void RateController::UpdateWindow(TimePoint now) {
+  window_.Update(GetMode(now) == RateMode::kCompeting ? kCompetitionEchoTolerance
+                                                      : kEchoTolerance + 2 * GetTargetDelay(now),
+                 now);
 }
 
 Duration RateController::GetTargetDelay(TimePoint now) const {
@@ -162,11 +183,13 @@ double RateController::FilterQueueDelay() const {
 void RateController::UpdateCapacity(double queue_delay, TimePoint now) {
   if (queue_delay > ToSeconds(GetTargetDelay(now))) growth_gain_ = 0;
   const Probe& end = samples_.back();
+  // Little was sent around such a probe, so it shows nothing about the capacity.
+  if (end.is_window_closed) return;
   const Probe* begin = &end;
   size_t busy_count = 0;
   Duration minimum_delay = end.delay;
   for (const Probe& sample : samples_ | std::views::reverse) {
-    if (sample.delay - base_delay_ <= kBusyDelay ||
+    if (sample.delay - base_delay_ <= kBusyDelay || sample.is_window_closed ||
         (busy_count >= 3 && end.GetArrivalTime() - begin->GetArrivalTime() >= kCapacityWindow))
       break;
     begin = &sample;
@@ -222,7 +245,10 @@ void RateController::GrowCapacity(double queue_delay, TimePoint now) {
 // queue. Yielding to either would take the rate to zero.
 void RateController::DetectForeignDelay(TimePoint now) {
   const Duration delay = samples_.back().delay;
-  if (GetMode(now) == RateMode::kCompeting || delay - base_delay_ < 3 * GetTargetDelay(now) / 2) {
+  const Duration burst_duration =
+      FromSeconds(kMinBurstSize / (excess_start_ ? capacity_before_excess_ : capacity_));
+  if (GetMode(now) == RateMode::kCompeting ||
+      delay - base_delay_ < std::max(3 * GetTargetDelay(now) / 2, burst_duration)) {
     excess_start_.reset();
     return;
   }
@@ -236,6 +262,8 @@ void RateController::DetectForeignDelay(TimePoint now) {
   const bool has_yielded = !samples_.back().is_backlogged || capacity_ < 0.6 * capacity_before_excess_ ||
                            capacity_ <= kMinCapacity;
   if (now - *excess_start_ < round_trip_time_ + 600ms || !has_yielded) return;
+  // The site's own data may still be in the queue.
+  if (window_.IsClosed()) return;
 
   const Probe sample = samples_.back();
   samples_ = {sample};
@@ -291,7 +319,7 @@ RateEpisode RateController::GetEpisode(TimePoint now) const {
 
 double RateController::GetRate(TimePoint now) const {
   const RateMode mode = GetMode(now);
-  if (mode == RateMode::kCompeting) return kMaxRate;
+  if (mode == RateMode::kCompeting) return std::min(kCompetitionRateFactor * capacity_, kMaxRate);
   const double factor = std::max(
       1 + (ToSeconds(GetTargetDelay(now)) - PredictQueueDelay(now)) / kResponseSeconds, kMinRateFactor);
   return capacity_ * (mode == RateMode::kDraining ? std::min(factor, kDrainRateFactor) : factor);

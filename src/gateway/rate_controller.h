@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "gateway/echo_window.h"
 #include "gateway/link_protocol.h"
 #include "gateway/rate_meter.h"
 
@@ -30,6 +31,13 @@ class RateController {
   // Call when the probes start to go to another process, whose clock has another offset.
   void ResetBaseDelay();
 
+  // These feed the EchoWindow. They take every probe and echo, of any gateway of the remote site.
+  void RecordAnyProbe(TimePoint now) { window_.RecordProbe(sent_size_, now); }
+  void HandleAnyEcho(TimePoint send_time, TimePoint now);
+  // Call before IsWindowClosed. While the window is closed, only control traffic may be sent.
+  void UpdateWindow(TimePoint now);
+  bool IsWindowClosed() const { return window_.IsClosed(); }
+
   RateEpisode GetEpisode(TimePoint now) const;
   // Joins an episode that another gateway of the site has started.
   void AdoptEpisode(const RateEpisode& episode, TimePoint now);
@@ -53,6 +61,7 @@ class RateController {
     TimePoint send_time;
     uint64_t sent_size = 0;  // The site's total before this probe.
     bool is_backlogged = false;
+    bool is_window_closed = false;
     Duration delay{};  // One way, plus the offset between the clocks.
 
     TimePoint GetArrivalTime() const { return send_time + delay; }
@@ -72,6 +81,7 @@ class RateController {
   void ScheduleDrain(double queue_delay, TimePoint now);
   void StartEpisode(RateMode mode, Duration duration, TimePoint now);
 
+  EchoWindow window_;
   uint64_t sent_size_ = 0;
   TimePoint backlogged_at_;
   std::deque<Probe> pending_probes_;

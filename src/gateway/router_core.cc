@@ -211,6 +211,7 @@ void RouterCore::HandleEcho(Gateway& neighbor, const ProbeEcho& echo, TimePoint 
   }
   neighbor.monitor->HandleEcho(echo, now);
   Site& site = sites_[neighbor.id.site];
+  site.budget.controller().HandleAnyEcho(TimePoint(echo.send_time), now);
   if (echo.has_overtaken_data) site.budget.controller().RecordUndeliveredData(now);
   if (site.probed_gateway == &neighbor) site.budget.controller().HandleEcho(echo, now);
   if (!neighbor.is_up) SetLinkState(neighbor, true, now);

@@ -161,6 +161,52 @@ TEST(RouterCoreTest, RateFollowsTheCapacity) {
   }
 }
 
+// Sets both links of site 1, with a FIFO of 120 s.
+void SetDeepLinkRates(SimulatedLinks& links, double bytes_per_second) {
+  for (const SiteIndex site : {0, 2}) {
+    for (SimulatedLinks::Path* path : {&links.GetPath(1, site), &links.GetPath(site, 1)}) {
+      path->bytes_per_second = bytes_per_second;
+      path->max_queue_delay = 120s;
+    }
+  }
+}
+
+// Returns the longest queueing delay, in seconds, on the links that leave site 1. Each gateway of that site
+// also sends `message_size` bytes every 100 ms.
+double MeasureMaxQueueDelay(Workload& workload, Duration duration, size_t message_size) {
+  Duration maximum{};
+  for (Duration elapsed{}; elapsed < duration; elapsed += 100ms) {
+    for (const uint16_t index : {0, 1})
+      workload.Send({1, index}, {0, index}, TrafficClass::kBulk, message_size);
+    workload.links.RunFor(100ms);
+    for (const SiteIndex site : {0, 2})
+      maximum = std::max(maximum, workload.links.GetPath(1, site).busy_until - workload.links.now());
+  }
+  return ToSeconds(maximum);
+}
+
+TEST(RouterCoreTest, DeepQueueDrainsAfterTheCapacityFallsToOneTwentieth) {
+  // With a message_size of 0 the site has a backlog from the start; otherwise only after the change.
+  for (const size_t message_size : {0, 10'000, 30'000, 90'000}) {
+    for (const Duration start_time : {3500ms, 5800ms}) {
+      SCOPED_TRACE(testing::Message() << message_size << " bytes, " << ToSeconds(start_time) << " s");
+      Workload workload(3);
+      SetDeepLinkRates(workload.links, kLinkRate);
+      if (message_size == 0) workload.SaturateLink(1);
+      MeasureMaxQueueDelay(workload, start_time, message_size);
+      SetDeepLinkRates(workload.links, kLinkRate / 20);
+      // At the full rate, the round trip before any feedback already queues 3.2 s.
+      EXPECT_LT(MeasureMaxQueueDelay(workload, 20s, message_size), 12);
+      workload.SaturateLink(1);
+      EXPECT_LT(MeasureMaxQueueDelay(workload, 80s, 0), 1);
+      EXPECT_GT(workload.Measure(20s).link_share, 1.5 / 20);
+      SetDeepLinkRates(workload.links, kLinkRate);
+      workload.links.RunFor(20s);
+      EXPECT_GT(workload.Measure(2s).link_share, 1.8);
+    }
+  }
+}
+
 TEST(RouterCoreTest, RateRecoversWhenTheBaseDelayChanges) {
   Workload workload(2);
   workload.SaturateLink(1);

@@ -96,6 +96,7 @@ void RouterCore::SendProbes(Gateway& neighbor, TimePoint now) {
                        !links_.HasRoom(neighbor.id, Lane::kPriority)))
     return;
   if (is_accurate) controller.RecordProbe(now);
+  controller.RecordAnyProbe(now);
   SendValue(neighbor, LinkFrameType::kProbe, monitor.CreateProbe(now), now);
   LowerDeadline(now + interval);
 }

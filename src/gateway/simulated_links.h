@@ -13,9 +13,10 @@ class SimulatedLinks {
   struct Path {
     double bytes_per_second = 2.5e6;
     Duration delay = 80ms;
-    Duration max_data_jitter{};  // Reorders the frames of the data lane.
-    bool is_cut = false;         // Silently breaks the sessions that use it.
-    TimePoint stalled_until;     // Nothing arrives before it, as if a process on the path were not scheduled.
+    Duration max_queue_delay = 500ms;  // Past it, the data lane has no room.
+    Duration max_data_jitter{};        // Reorders the frames of the data lane.
+    bool is_cut = false;               // Silently breaks the sessions that use it.
+    TimePoint stalled_until;  // Nothing arrives before it, as if a process on the path were not scheduled.
     TimePoint busy_until;
     uint64_t carried_size = 0;
   };
@@ -105,7 +106,7 @@ class SimulatedLinks {
       if (session == sessions.end() || !session->second) return false;
       const Path& path = network.GetPath(id.site, neighbor.site);
       return lane == Lane::kPriority ||
-             (!session->second->is_broken && path.busy_until < network.now_ + 500ms);
+             (!session->second->is_broken && path.busy_until < network.now_ + path.max_queue_delay);
     }
     bool CanSendImmediately(GatewayId) const override { return true; }
     void Send(GatewayId neighbor, Lane lane, LinkFrameType type, ByteView header, ByteView payload) override {
@@ -192,6 +193,8 @@ class SimulatedLinks {
         if (first >= second || forward.is_cut || backward.is_cut ||
             now_ <= std::max(first_node->paused_until, second_node->paused_until))
           continue;
+        // A handshake waits in the same FIFO as the old session's frames.
+        if (std::max(forward.busy_until, backward.busy_until) > now_ + 1s) continue;
         std::shared_ptr<Session>& session = sessions_[{first, second}];
         if (session && !session->is_stale && first_node->sessions[second] == session &&
             second_node->sessions[first] == session)
