@@ -45,7 +45,8 @@ for a competitor, which ended the pacing. The simulated link had hidden this: it
 
 `EchoWindow` needs no estimate. It stops all but control traffic while a probe is overdue, and accepts a longer round
 trip only from probes sent after the queue has drained. It uses round trips to all gateways of the remote site, so a
-change of the probed gateway does not reset it. A lost probe costs nothing, because the limit includes a retransmission.
+change of the probed gateway does not reset it. The limit includes one retransmission of a probe
+(94.8% at 1% loss).
 
 Simulated, three sites with two gateways each; the longest queueing delay in the first 20 s, and in the next 80 s:
 
@@ -59,7 +60,8 @@ The last two rows' "with" figures were measured together. The first peak cannot 
 old rate. A load of 140 KB/s on the 125 KB/s link still keeps up to 1.5 s, since its drains are too short to measure.
 
 On the proxy emulator (`false-deaths`, case "backlog", with 64 workers and 20 KB results; one run each), the round trip
-reached 40.6 s before. With the window alone it peaked at 2.6 s and was 0.16 to 0.22 s from 14 s after the change on.
+(sampled every 4 s) reached 50 s before. It now peaks at 0.9 s (2.6 s with the window alone), and is 0.16 to 0.26 s from
+14 s after the change on. Against a cubic flow the site gets 15.2 Mb/s and the other flow 3.5.
 
 Lowering the estimate whenever the one-way delay rose with the window closed did not help with bursts: a gap between
 echoes changes the probed gateway, which discards the samples. The simulated link also replaced a silent session at
