@@ -126,6 +126,7 @@ void GatewayNode::HandleGatewayMessage(GatewayId gateway, Message message, TimeP
   } else if (const auto* mirror = std::get_if<LeaseMirror>(&message); mirror != nullptr && is_sibling) {
     if (dispatcher_ || FindOtherDispatcher() != gateway) return;
     site_state_.ApplyMirror(*mirror);
+    if (mirror->is_snapshot) is_mirror_stale_ = false;
     state_.term = gateways_[gateway].state->term;
   } else if (auto* ensemble = std::get_if<EnsembleDescription>(&message); ensemble != nullptr && is_sibling) {
     if (!dispatcher_ && FindOtherDispatcher() == gateway) site_state_.SetEnsemble(std::move(*ensemble));
@@ -197,6 +198,7 @@ void GatewayNode::RunElection(TimePoint now) {
   };
   dispatcher_.emplace(context_, state_.term, site_state_, environment_, send_to_master, now);
   dispatcher_->ResetSession(portal_master_connection_ != 0, now);
+  if (is_mirror_stale_) dispatcher_->HandlePause(now);
   PublishState();
   ForEachReachableSibling([&](GatewayId sibling, const OtherGateway&) { SendMirrorSnapshot(sibling); });
 }
@@ -301,6 +303,7 @@ void GatewayNode::Tick(TimePoint now) {
   if (now - std::exchange(tick_time_, now) > kPauseThreshold) {
     // The siblings only seem silent. A stale mirror must not displace the dispatcher.
     earliest_election_time_ = now + kStartupWait;
+    is_mirror_stale_ = true;
     if (dispatcher_) dispatcher_->HandlePause(now);
   }
   RunElection(now);

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kReportInterval = 50ms;
 constexpr Duration kMinReportInterval = 2ms;
 constexpr Duration kSessionRetryDelay = 200ms;
+constexpr Duration kStaleGuidanceTime = 500ms;
 // The master sends guidance ten times a second.
 constexpr Duration kMasterSilenceTimeout = 2s;
 // A unit is a straggler after the longer of this time and this multiple of the mean.
@@ -256,6 +257,8 @@ void SiteDispatcher::HandleMasterMessage(const SessionId& session, Message messa
                  [&](Guidance& guidance) {
                    Release(guidance.released_units);
                    pool_.SetExcludedHosts(std::move(guidance.excluded_hosts));
+                   // Guidance that arrives at once may have been sent before the pause.
+                   if (stale_since_ && now - *stale_since_ > kStaleGuidanceTime) stale_since_.reset();
                    guidance_ = std::move(guidance);
                    guidance_time_ = now;
                  },
@@ -328,7 +331,11 @@ bool SiteDispatcher::AssignTo(Worker& worker, TimePoint now) {
   if (units.empty()) units = urgent_units_.TakeFirst(get_share(urgent_units_));
   const bool is_urgent = !units.empty();
   const bool may_start = model_.AllowsBacklog(state_.GetBacklogSize());
-  if (!is_urgent && may_start) units = state_.TakeFirstQueued(get_share(state_.queued_units()));
+  if (!is_urgent && may_start) {
+    // Another dispatcher may have worked through the front of a stale queue.
+    const uint64_t count = get_share(state_.queued_units());
+    units = stale_since_ ? state_.TakeLastQueued(count) : state_.TakeFirstQueued(count);
+  }
   if (!units.empty()) {
     if (worker.units.empty()) worker.progress_time = now;
     worker.requested_count = 0;
@@ -377,6 +384,7 @@ void SiteDispatcher::ReissueUnconfirmed(TimePoint now) {
 }
 
 void SiteDispatcher::HandlePause(TimePoint now) {
+  stale_since_ = now;
   unconfirmed_.clear();
   suspected_orphans_ = {};
   next_orphan_check_ = now + orphan_grace_;

@@ -33,7 +33,7 @@ class SiteDispatcher {
 
   void Flush(TimePoint now);
   void Tick(TimePoint now);
-  // This process did not run for a while, so what seems overdue may only be unread.
+  // This process did not run for a while: what seems overdue may only be unread, and its state may be stale.
   void HandlePause(TimePoint now);
 
  private:
@@ -84,6 +84,8 @@ class SiteDispatcher {
   bool has_session_ = false;
   std::optional<TimePoint> session_start_time_;  // When to send the next SiteHello.
   TimePoint guidance_time_;
+  std::optional<TimePoint>
+      stale_since_;  // From a pause until the master has released what was saved meanwhile.
   Guidance guidance_;
   SiteReport report_;
   TimePoint report_time_;

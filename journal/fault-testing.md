@@ -1,0 +1,58 @@
+# How the promises were tested
+
+## Problem
+
+The first 18 fault tests on real processes passed on their first run. That says little: each tries one interleaving.
+Three more kinds of evidence followed, and each found faults that the others had not.
+
+| Evidence | Good at | Found |
+|---|---|---|
+| The job simulator | Rare interleavings; about 0.1 s per seed | Four faults in re-issue and forwarding (site-dispatch.md) |
+| The history checker, written without reading the simulator's model | What the model leaves out | A new dispatcher re-issued saved units from a lagging mirror: 6% extra executions from pauses alone |
+| Reading the code against the promises | Features that the fault tests do not use | `retry` of an earlier round changed the inputs of units whose results were already saved |
+| A loaded machine | Start-up races | A site that fails every unit used up the attempts of 15 units while it was the only site that had started |
+| Separate machines | Power loss | The status file was empty after a power loss, which reset the counters and would have repeated a `retry` |
+
+The simulator missed the lagging mirror because it bounds executions tightly only for mild seeds, which pause no gateway.
+It models routing and death verdicts instead of running them; those have simulations of their own.
+
+## Seeded bugs
+
+`tests/simulation/check_seeded_bugs.py`; the first seed that failed, of those tried in order.
+
+| Bug | Detected by | Seed |
+|---|---|---|
+| Acknowledge before the commit | job: acknowledged before a replica's sync | 37 |
+| No sync of the log | log simulation | 0 |
+| Commit without a replica | log simulation | 2 |
+| No fencing | log simulation | 0 |
+| No deduplication | log simulation | 0 |
+| No sync of the spool | job: reported as spooled before its sync | 0 |
+| A gateway acknowledges for the master | job: acknowledged before the master | 0 |
+| No retransmission to a new receiver | job: did not end | 2 |
+| No re-issue of orphaned units | job: did not end | 2 |
+| No re-issue after a death | job: not re-issued within the bound | 3696 |
+| A kill counts as a crash | job: a valid unit was failed | 40 |
+| The first assigned unit is blamed | job: a valid unit was failed | 6 |
+| The channel delivers past a gap | job: a message out of order | 0 |
+
+Seed 3696 is beyond the 400 that CI runs. This was before the bound was extended to prefetched units.
+
+## Fourteen machines
+
+Three sites on shaped links, 72 workers, two replicas, `reissue_timeout = "5s"`, 30,000 results of 20 KB. Each result
+carried a tag of its execution, and each master recorded every tag that it acknowledged, on a disk that survived the
+faults. Within 155 s: power loss on the master (twice, once returning with an empty disk), on a replica, on a gateway of
+each of two sites (one during a cut), and on the whole master's site while the master's disk was capped at 40
+operations a second; a 25 s cut; a 20 s cut of one link; a paused gateway host; a paused master; a destroyed host.
+
+Four masters made 66,821 callbacks, with 30,000 distinct pairs of unit and tag: no acknowledged result was lost or
+replaced.
+
+## 200,000 simulated ranks
+
+`ensemble_simulator --workers 25000 (eight times) --units 1000000 --unit-seconds 2` ended correctly, with one execution
+per unit. The master breaks first. At 80,000 results a second, each in a batch of its own because the units are long, it
+needed 2.9 s of wall time per simulated second, and the busiest gateway 1.3 s; at 20,000 ranks they needed 0.14 and
+0.08. Both include the simulator's checks, on an overloaded machine. The remedy would be to merge single-result batches at
+each site's gateway. It was not built: it is ten times past the design target.
