@@ -56,3 +56,15 @@ per unit. The master breaks first. At 80,000 results a second, each in a batch o
 needed 2.9 s of wall time per simulated second, and the busiest gateway 1.3 s; at 20,000 ranks they needed 0.14 and
 0.08. Both include the simulator's checks, on an overloaded machine. The remedy would be to merge single-result batches at
 each site's gateway. It was not built: it is ten times past the design target.
+
+## Extra executions from pauses alone
+
+Sweeps of the history checker never lost or changed a value, but 5 of 53 seeds with only pauses, delays and resets ran
+2.7% to 6.4% extra executions. There were two causes.
+
+- A gateway resumed from a pause just as the dispatcher was paused, and took over with an old queue. It now works from the
+  far end of the queue until the master answers. That helps only if the queue is long: one of four reruns still failed.
+  Waiting for the master instead would idle the site for as long as a cut lasts.
+- With `reissue_timeout = "2s"`, a site counted as silent after 3 s, which several failovers in a row exceed. The timeout
+  bounds a worker's silence inside a site and has nothing to say about a link, so the limit is now 10 s for every job.
+  The four seeds that had failed this way then passed.

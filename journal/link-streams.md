@@ -22,3 +22,4 @@ encryption of little traffic, and saves a second code path.
 Whether BBR is available was first tested on an unconnected socket. A route with `congctl lock cubic` applies only on
 connect or accept, so such a session got two cubic data streams, and 18% of the loss-free rate at 1% loss. Each
 stream's Hello now reports what its own socket allows: 96.7% (`benchmarks.suite link-loss --scale 0.3`, one run).
+After the echo window was added, the same command gave 85.5% once, on a loaded machine.

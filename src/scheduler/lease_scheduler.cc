@@ -13,6 +13,8 @@ constexpr Duration kGuidanceInterval = 100ms;
 constexpr Duration kDispatcherSilenceTimeout = 1s;
 // How long a restarted master waits for every site to report its leases.
 constexpr Duration kRestartWait = 3s;
+// Independent of reissue_timeout: several failovers and redials in a row must not pass for a cut.
+constexpr Duration kSiteSilenceTimeout = 10s;
 // Leases in transit to a site: enough for 50 Mb/s at a 160 ms round trip, and more on a faster link.
 constexpr double kMinLeaseWindow = 1 << 20;
 constexpr double kLeaseWindowSeconds = 0.4;
@@ -254,8 +256,7 @@ bool LeaseScheduler::IsReachable(const Site& site, TimePoint now) const {
   for (const LinkReport& link : site.report.links) {
     if (link.peer == job_.master_site) round_trip_time = std::clamp<Duration>(link.round_trip_time, 0s, 1min);
   }
-  return site.was_heard &&
-         now - site.contact_time < std::clamp<Duration>(job_.reissue_timeout, 3s, 10s) + 2 * round_trip_time;
+  return site.was_heard && now - site.contact_time < kSiteSilenceTimeout + 2 * round_trip_time;
 }
 
 void LeaseScheduler::HandlePause(Duration duration, TimePoint now) {
