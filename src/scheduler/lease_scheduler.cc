@@ -256,7 +256,8 @@ bool LeaseScheduler::IsReachable(const Site& site, TimePoint now) const {
   for (const LinkReport& link : site.report.links) {
     if (link.peer == job_.master_site) round_trip_time = std::clamp<Duration>(link.round_trip_time, 0s, 1min);
   }
-  return site.was_heard && now - site.contact_time < kSiteSilenceTimeout + 2 * round_trip_time;
+  return site.was_heard &&
+         now - site.contact_time < std::min(kSiteSilenceTimeout + 2 * round_trip_time, job_.site_autonomy);
 }
 
 void LeaseScheduler::HandlePause(Duration duration, TimePoint now) {
