@@ -15,6 +15,8 @@ constexpr Duration kDispatcherSilenceTimeout = 1s;
 constexpr Duration kRestartWait = 3s;
 // Independent of reissue_timeout: several failovers and redials in a row must not pass for a cut.
 constexpr Duration kSiteSilenceTimeout = 10s;
+// A shorter site_autonomy shortens that timeout, down to this.
+constexpr Duration kMinSiteSilenceTimeout = 3s;
 // Leases in transit to a site: enough for 50 Mb/s at a 160 ms round trip, and more on a faster link.
 constexpr double kMinLeaseWindow = 1 << 20;
 constexpr double kLeaseWindowSeconds = 0.4;
@@ -256,8 +258,8 @@ bool LeaseScheduler::IsReachable(const Site& site, TimePoint now) const {
   for (const LinkReport& link : site.report.links) {
     if (link.peer == job_.master_site) round_trip_time = std::clamp<Duration>(link.round_trip_time, 0s, 1min);
   }
-  return site.was_heard &&
-         now - site.contact_time < std::min(kSiteSilenceTimeout + 2 * round_trip_time, job_.site_autonomy);
+  return site.was_heard && now - site.contact_time < std::clamp(job_.site_autonomy, kMinSiteSilenceTimeout,
+                                                                kSiteSilenceTimeout + 2 * round_trip_time);
 }
 
 void LeaseScheduler::HandlePause(Duration duration, TimePoint now) {
