@@ -20,7 +20,7 @@ def test_directories_depend_only_on_earlier_ones():
     violations = []
     for index, directory in enumerate(order):
         for path in (SOURCE_DIRECTORY / "src" / directory).rglob("*"):
-            if path.suffix in (".h", ".cc") and not path.stem.endswith("_test"):
+            if path.suffix in (".h", ".cc") and not path.stem.endswith(("_test", "_fuzz")):
                 included = set(re.findall(r'^#include "(\w+)/', path.read_text(), re.MULTILINE))
                 violations += [f"{path} includes {name}/" for name in included & set(order[index + 1 :])]
     assert violations == []

@@ -10,8 +10,8 @@
 
 #include "base/checksum.h"
 #include "base/quantity.h"
-#include "gateway/credentials.h"
-#include "gateway/router.h"
+#include "gateway/link/credentials.h"
+#include "gateway/routing/router.h"
 #include "testbed/emulator_configuration.h"
 
 namespace metacomm {

@@ -14,10 +14,10 @@
 #include <random>
 
 #include "base/allocator_tuning.h"
-#include "result_log/replica_server.h"
-#include "result_log/result_reader.h"
-#include "result_log/test_batches.h"
-#include "result_log/verification.h"
+#include "result_log/reader/result_reader.h"
+#include "result_log/reader/verification.h"
+#include "result_log/replication/replica_server.h"
+#include "testing/test_batches.h"
 
 namespace metacomm {
 namespace {

@@ -8,8 +8,8 @@
 #include <csignal>
 #include <fstream>
 
-#include "gateway/local_job_test.h"
-#include "rank/site_client.h"
+#include "testing/local_job.h"
+#include "transport/site_client.h"
 
 namespace metacomm {
 namespace {

@@ -1,4 +1,4 @@
-// File access behind an interface, so that tests can lose unsynced writes (base/simulated_file_system.h).
+// File access behind an interface, so that tests can lose unsynced writes (testing/simulated_file_system.h).
 // Unless stated otherwise, a failure throws kSystem with the path in the message.
 #pragma once
 

@@ -9,7 +9,7 @@
 #include <thread>
 
 #include "base/error.h"
-#include "base/simulated_file_system.h"
+#include "testing/simulated_file_system.h"
 
 namespace metacomm {
 namespace {

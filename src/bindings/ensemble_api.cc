@@ -1,4 +1,4 @@
-// mc_run_ensemble: adapts the user's callbacks and memory to the packed values of rank/ensemble.h.
+// mc_run_ensemble: adapts the user's callbacks and memory to the packed values of ensemble/ensemble.h.
 #include <algorithm>
 #include <atomic>
 #include <cstdio>
@@ -6,8 +6,8 @@
 
 #include "bindings/api_error.h"
 #include "bindings/record_api.h"
+#include "ensemble/ensemble.h"
 #include "mpi/runtime.h"
-#include "rank/ensemble.h"
 #include "wire/job_description.h"
 
 namespace metacomm {

@@ -3,7 +3,7 @@
 #include "bindings/record_api.h"
 #include "datatype/packed_value.h"
 #include "mpi/datatype.h"
-#include "result_log/result_reader.h"
+#include "result_log/reader/result_reader.h"
 
 using namespace metacomm;
 

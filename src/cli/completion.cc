@@ -4,7 +4,7 @@
 #include <span>
 
 #include "cli/introspection.h"
-#include "table/text.h"
+#include "table/input/text.h"
 
 namespace metacomm {
 namespace {

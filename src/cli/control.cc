@@ -1,12 +1,12 @@
 // The commands that steer a job.
-#include "launcher/control.h"
+#include "launcher/supervisor/control.h"
 
 #include <fmt/format.h>
 
 #include <set>
 
 #include "cli/command.h"
-#include "launcher/host_list.h"
+#include "launcher/config/host_list.h"
 
 namespace metacomm {
 namespace {

@@ -1,8 +1,8 @@
 // The daemons that `metacomm run` starts. They are not listed in the help.
 #include "cli/command.h"
-#include "launcher/agent_daemon.h"
-#include "launcher/allocation_task.h"
-#include "launcher/supervisor.h"
+#include "launcher/agent/agent_daemon.h"
+#include "launcher/slurm/allocation_task.h"
+#include "launcher/supervisor/supervisor.h"
 
 namespace metacomm {
 namespace {

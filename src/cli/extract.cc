@@ -4,7 +4,7 @@
 
 #include "cli/unit_filter_options.h"
 #include "datatype/packed_value.h"
-#include "table/output_declaration.h"
+#include "table/output/output_declaration.h"
 
 namespace metacomm {
 namespace {

@@ -3,8 +3,8 @@
 #include "cli/command.h"
 #include "export/failure_groups.h"
 #include "export/selection.h"
-#include "launcher/host.h"
-#include "table/text.h"
+#include "launcher/config/host.h"
+#include "table/input/text.h"
 
 namespace metacomm {
 namespace {

@@ -1,4 +1,4 @@
-#include "gateway/gateway.h"
+#include "gateway/server/gateway.h"
 
 #include "cli/manual_options.h"
 

@@ -1,5 +1,5 @@
 #include "cli/command.h"
-#include "launcher/job_setup.h"
+#include "launcher/config/job_setup.h"
 
 namespace metacomm {
 namespace {

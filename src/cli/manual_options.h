@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/command.h"
-#include "launcher/manual_start.h"
+#include "launcher/supervisor/manual_start.h"
 
 namespace metacomm {
 

@@ -5,7 +5,7 @@
 #include <deque>
 
 #include "cli/command.h"
-#include "launcher/run.h"
+#include "launcher/supervisor/run.h"
 
 namespace metacomm {
 namespace {

@@ -1,5 +1,5 @@
 #include "cli/manual_options.h"
-#include "result_log/replica_server.h"
+#include "result_log/replication/replica_server.h"
 
 namespace metacomm {
 namespace {

@@ -3,8 +3,8 @@
 #include "cli/command.h"
 #include "datatype/packed_value.h"
 #include "export/run_results.h"
-#include "table/member_runner.h"
-#include "table/text.h"
+#include "table/input/text.h"
+#include "table/member/member_runner.h"
 
 namespace metacomm {
 namespace {

@@ -1,11 +1,11 @@
-#include "launcher/run.h"
+#include "launcher/supervisor/run.h"
 
 #include "base/quantity.h"
 #include "cli/command.h"
 #include "cli/table_options.h"
-#include "launcher/job_files.h"
-#include "launcher/layout.h"
-#include "launcher/preflight.h"
+#include "launcher/config/job_files.h"
+#include "launcher/config/layout.h"
+#include "launcher/supervisor/preflight.h"
 
 namespace metacomm {
 namespace {

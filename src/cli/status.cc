@@ -2,7 +2,7 @@
 
 #include "base/error.h"
 #include "cli/command.h"
-#include "launcher/job_status.h"
+#include "launcher/supervisor/job_status.h"
 
 namespace metacomm {
 namespace {
@@ -14,7 +14,7 @@ struct StatusArguments {
   uint16_t port = 0;
 };
 
-// Replaces this process with the HTTP server (src/monitor).
+// Replaces this process with the HTTP server (src/status).
 [[noreturn]] void ExecuteStatusServer(const StatusArguments& arguments) {
   const Path path = Path(GetExecutablePath()).parent_path().parent_path() / "libexec/metacomm/status_server";
   execl(path.c_str(), path.c_str(), arguments.output_directory.c_str(),

@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include "base/quantity.h"
-#include "table/member_runner.h"
-#include "table/table_rank.h"
-#include "table/table_setup.h"
+#include "table/member/member_runner.h"
+#include "table/member/table_rank.h"
+#include "table/member/table_setup.h"
 
 namespace metacomm {
 namespace {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/command.h"
-#include "launcher/run.h"
+#include "launcher/supervisor/run.h"
 
 namespace metacomm {
 

@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
 #include "cli/command.h"
-#include "result_log/verification.h"
+#include "result_log/reader/verification.h"
 
 namespace metacomm {
 namespace {

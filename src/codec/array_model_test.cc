@@ -5,7 +5,7 @@
 #include <functional>
 #include <limits>
 
-#include "codec/test_support.h"
+#include "testing/codec_support.h"
 
 namespace metacomm {
 namespace {

@@ -2,7 +2,7 @@
 // the decoder must refuse or decode without a fault, or the values of results, which must round-trip.
 #include <algorithm>
 
-#include "codec/test_support.h"
+#include "testing/codec_support.h"
 
 namespace metacomm {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "base/checksum.h"
 #include "codec/prediction_codec.h"
-#include "codec/test_support.h"
+#include "testing/codec_support.h"
 
 namespace metacomm {
 namespace {

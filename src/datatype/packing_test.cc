@@ -5,7 +5,7 @@
 #include <random>
 
 #include "datatype/scalar.h"
-#include "datatype/test_support.h"
+#include "testing/datatype_support.h"
 
 namespace metacomm {
 namespace {

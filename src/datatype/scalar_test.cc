@@ -6,7 +6,7 @@
 #include <limits>
 #include <random>
 
-#include "datatype/test_support.h"
+#include "testing/datatype_support.h"
 
 namespace metacomm {
 namespace {

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "datatype/packed_value.h"
-#include "datatype/test_support.h"
+#include "testing/datatype_support.h"
 
 namespace metacomm {
 namespace {

@@ -1,6 +1,6 @@
 // Input: one byte that selects the ABIs, a one-byte description size, a type description, and packed bytes.
 #include "datatype/packed_value.h"
-#include "datatype/test_support.h"
+#include "testing/datatype_support.h"
 
 namespace metacomm {
 namespace {

@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <sstream>
 
-#include "datatype/test_support.h"
+#include "testing/datatype_support.h"
 
 namespace metacomm {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "datatype/scalar.h"
 #include "export/selection.h"
-#include "table/text.h"
+#include "table/input/text.h"
 
 namespace metacomm {
 namespace {

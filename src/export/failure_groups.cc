@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "table/failure_message.h"
+#include "table/member/failure_message.h"
 
 namespace metacomm {
 

@@ -8,7 +8,7 @@
 #include "export/netcdf_file.h"
 #include "export/netcdf_variable.h"
 #include "export/selection.h"
-#include "table/text.h"
+#include "table/input/text.h"
 
 namespace metacomm {
 namespace {

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "datatype/scalar.h"
-#include "table/text.h"
+#include "table/input/text.h"
 
 namespace metacomm {
 namespace {

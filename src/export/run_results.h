@@ -3,8 +3,8 @@
 #include <map>
 
 #include "export/result_layout.h"
-#include "result_log/result_reader.h"
-#include "table/table_job.h"
+#include "result_log/reader/result_reader.h"
+#include "table/input/table_job.h"
 
 namespace metacomm {
 

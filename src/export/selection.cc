@@ -7,7 +7,7 @@
 
 #include "datatype/packed_value.h"
 #include "datatype/scalar.h"
-#include "table/text.h"
+#include "table/input/text.h"
 
 namespace metacomm {
 namespace {

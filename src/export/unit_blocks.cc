@@ -7,7 +7,7 @@
 #include <thread>
 #include <utility>
 
-#include "table/text.h"
+#include "table/input/text.h"
 
 namespace metacomm {
 namespace {

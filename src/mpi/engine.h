@@ -6,9 +6,9 @@
 #include <condition_variable>
 #include <thread>
 
+#include "messaging/messenger.h"
 #include "mpi/context.h"
 #include "mpi/message_header.h"
-#include "rank/messenger.h"
 
 namespace metacomm::mpi {
 

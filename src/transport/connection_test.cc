@@ -5,8 +5,8 @@
 
 #include <random>
 
+#include "testing/run_until.h"
 #include "transport/listener.h"
-#include "transport/run_until_test.h"
 #include "transport/socket.h"
 
 namespace metacomm {

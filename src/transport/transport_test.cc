@@ -5,7 +5,7 @@
 
 #include <random>
 
-#include "transport/run_until_test.h"
+#include "testing/run_until.h"
 #include "transport/socket.h"
 #include "transport/stream_connector.h"
 #include "transport/tcp_stream.h"

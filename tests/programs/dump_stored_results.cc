@@ -1,7 +1,7 @@
 // Prints the stored type description and bytes of every saved result, in hexadecimal and in unit order.
 #include <cstdio>
 
-#include "result_log/result_reader.h"
+#include "result_log/reader/result_reader.h"
 
 namespace {
 

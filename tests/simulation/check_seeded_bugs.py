@@ -18,20 +18,20 @@ MAX_SEED_COUNT = 4000
 BUGS = [
     (
         "acknowledge before the commit",
-        "scheduler/master_node.cc",
+        "ensemble/master/master_node.cc",
         "pending_records_.front().sequence <= sequence",
         "sequence + 1 > 0",
     ),
-    ("no sync of the log", "result_log/log_store.cc", "parts); storage.Sync();", "parts);"),
+    ("no sync of the log", "result_log/storage/log_store.cc", "parts); storage.Sync();", "parts);"),
     (
         "commit without a replica",
-        "result_log/log_replicator.cc",
+        "result_log/replication/log_replicator.cc",
         "replicas_.empty() ? UINT64_MAX : 0",
         "UINT64_MAX",
     ),
     (
         "no fencing",
-        "result_log/log_replica.cc",
+        "result_log/replication/log_replica.cc",
         "if (message.epoch < promise.epoch ||",
         "if (!is_request) master_connection_ = connection_id; "
         "if (message.epoch != promise.epoch && !is_request) store_.SetPromise(message.epoch, 0, 0); "
@@ -39,34 +39,34 @@ BUGS = [
     ),
     (
         "no deduplication",
-        "result_log/log_master.cc",
+        "result_log/replication/log_master.cc",
         "parsed.units.Subtract(state().saved_units)",
         "parsed.units",
     ),
-    ("no sync of the spool", "scheduler/gateway_storage.cc", "spool_.Sync();", ""),
+    ("no sync of the spool", "ensemble/site/gateway_storage.cc", "spool_.Sync();", ""),
     (
         "gateway acknowledges for the master",
-        "scheduler/result_relay.cc",
+        "ensemble/site/result_relay.cc",
         "acknowledgement->spooled_batches.Insert(",
         "acknowledgement->finished_batches.Insert(",
     ),
-    ("no retransmission to a new receiver", "scheduler/result_outbox.cc", "next_batch_to_send_ = 0;", ""),
-    ("no re-issue of orphaned units", "scheduler/site_dispatcher.cc", "Reissue(confirmed);", ""),
+    ("no retransmission to a new receiver", "ensemble/protocol/result_outbox.cc", "next_batch_to_send_ = 0;", ""),
+    ("no re-issue of orphaned units", "ensemble/site/site_dispatcher.cc", "Reissue(confirmed);", ""),
     (
         "no re-issue after a death",
-        "scheduler/site_dispatcher.cc",
+        "ensemble/site/site_dispatcher.cc",
         "pool_.Remove(id); Reissue(units);",
         "pool_.Remove(id);",
     ),
     (
         "a kill counts as a crash",
-        "scheduler/site_dispatcher.cc",
+        "ensemble/site/site_dispatcher.cc",
         "notice && IsCrash(*notice)",
         "IsCrash(ExitNotice{})",
     ),
     (
         "the first assigned unit is blamed",
-        "scheduler/site_dispatcher.cc",
+        "ensemble/site/site_dispatcher.cc",
         "if (!notice && !units.empty())",
         "if (!units.empty())",
     ),

@@ -4,7 +4,7 @@
 #include <CLI/Formatter.hpp>
 
 #include "fault_injector.h"
-#include "result_log/result_reader.h"
+#include "result_log/reader/result_reader.h"
 
 namespace metacomm::simulation {
 namespace {

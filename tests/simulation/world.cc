@@ -1,6 +1,6 @@
 #include "world.h"
 
-#include "result_log/result_reader.h"
+#include "result_log/reader/result_reader.h"
 
 namespace metacomm::simulation {
 namespace {

@@ -2,12 +2,12 @@
 // network and disks. Connection set-up, routing and death verdicts are modelled here.
 #pragma once
 
-#include "gateway/peer_channels.h"
-#include "result_log/simulated_log_cluster.h"
-#include "scheduler/gateway_node.h"
-#include "scheduler/gateway_storage.h"
-#include "scheduler/master_node.h"
-#include "scheduler/worker_node.h"
+#include "ensemble/master/master_node.h"
+#include "ensemble/site/gateway_node.h"
+#include "ensemble/site/gateway_storage.h"
+#include "ensemble/worker/worker_node.h"
+#include "gateway/routing/peer_channels.h"
+#include "testing/simulated_log_cluster.h"
 #include "workload.h"
 
 namespace metacomm::simulation {

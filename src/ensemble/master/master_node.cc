@@ -1,0 +1,158 @@
+#include "ensemble/master/master_node.h"
+
+#include <fmt/format.h>
+
+#include "base/checksum.h"
+
+namespace metacomm {
+namespace {
+
+// With the gateways' outstanding credit, this bounds the master's buffers.
+constexpr size_t kMaxUncommittedSize = size_t{24} << 20;
+constexpr uint32_t kMaxCreditGrant = uint32_t{4} << 20;
+constexpr Duration kPauseThreshold = 400ms;
+
+}  // namespace
+
+MasterNode::MasterNode(const JobDescription& job, ResultLog& log, EnsembleDescription ensemble,
+                       MasterEnvironment& environment, bool accepts_loss, TimePoint now)
+    : log_(log),
+      environment_(environment),
+      accepts_loss_(accepts_loss),
+      gateways_(job.sites.at(job.master_site).gateways.size()),
+      tick_time_(now),
+      scheduler_(job, log, std::move(ensemble), *this, now) {}
+
+void MasterNode::HandleDisconnected(uint16_t gateway_index) {
+  Gateway& gateway = gateways_.at(gateway_index);
+  gateway = {.connection_count = gateway.connection_count + 1};
+  scheduler_.HandlePortalLost(gateway_index);
+}
+
+void MasterNode::SendToSite(uint16_t portal, const SessionId& session, const Message& message) {
+  const bool is_bulk =
+      std::holds_alternative<Lease>(message) || std::holds_alternative<EnsembleDescription>(message);
+  environment_.Send(portal, SiteEnvelope{session, false, is_bulk, EncodeMessage(message).Join()});
+}
+
+void MasterNode::HandleMessage(uint16_t gateway_index, const Message& message, TimePoint now) {
+  std::visit(
+      Overloaded{
+          [&](const Results& results) { HandleResults(gateway_index, results); },
+          [&](const TypeDefinition& type) {
+            log_.AppendType(ComputeChecksum(type.description), type.description);
+          },
+          [&](const CreditRequest& request) { gateways_.at(gateway_index).requested_credit = request.size; },
+          [&](const CommitCheck& check) { CheckCommitPoint(gateway_index, check.commit_point); },
+          [&](const SiteEnvelope& envelope) {
+            scheduler_.HandleSiteMessage(gateway_index, envelope.session, DecodeMessage(envelope.tail), now);
+            needs_balance_ = true;
+          },
+          [&](const auto&) { ThrowUnexpectedMessage(message, "a gateway"); },
+      },
+      message);
+}
+
+void MasterNode::HandleInputs(const InputRequest& request, std::vector<InputBlock> inputs,
+                              Duration production_time) {
+  scheduler_.HandleInputs(request, std::move(inputs), production_time);
+  needs_balance_ = true;
+}
+
+void MasterNode::CheckCommitPoint(uint16_t gateway_index, const CommitPoint& point) {
+  if (log_.Contains(point)) return;
+  if (!accepts_loss_) {
+    throw Error(
+        ErrorCode::kCorruption,
+        fmt::format(
+            "the result log lacks results that were acknowledged (epoch {}, position {}): its disk is "
+            "empty or old, and no replica has them. Restore the log, or use `metacomm recover` to "
+            "compute the missing units again",
+            point.epoch, point.position));
+  }
+  environment_.Send(gateway_index, BatchAcknowledgement{.commit_point = log_.commit_point()});
+}
+
+void MasterNode::HandleResults(uint16_t gateway_index, const Results& results) {
+  Gateway& gateway = gateways_.at(gateway_index);
+  std::optional<ResultBatch> batch;
+  if (HasValidChecksum(results.tail)) batch = ParseResultBatch(results.tail);
+  const LogState& state = log_.state();
+  if (!batch || !state.types.contains(batch->type_id) ||
+      batch->units.back() >= state.job.value().unit_count) {
+    // Sending it again would not help. Its site computes the units again, if they are the job's.
+    LogMessage("discarding a result batch with a wrong checksum, an unknown type or an unknown unit");
+    gateway.acknowledgement.finished_batches.Insert(results.batch_id);
+    gateway.acknowledgement.incomplete_batches.Insert(results.batch_id);
+    return;
+  }
+  ResultLog::AppendOutcome outcome = log_.AppendBatch(results.tail, *batch);
+  duplicate_count_ += outcome.duplicate_count;
+  uncommitted_saved_count_ += outcome.new_units.size();
+  const bool is_complete = !batch->fragment || state.HasOutcome(batch->units.front());
+  pending_records_.push_back({outcome.sequence, gateway_index, gateway.connection_count, results.batch_id,
+                              is_complete, std::move(*batch), std::move(outcome.new_units)});
+}
+
+void MasterNode::HandleFailureAppended(uint64_t sequence, const UnitFailure& failure) {
+  ++uncommitted_failed_count_;
+  pending_records_.push_back({.sequence = sequence, .failure = std::make_unique<UnitFailure>(failure)});
+}
+
+void MasterNode::HandleCommit(uint64_t sequence, const CommitPoint& point, TimePoint now) {
+  for (; !pending_records_.empty() && pending_records_.front().sequence <= sequence;
+       pending_records_.pop_front()) {
+    const PendingRecord& record = pending_records_.front();
+    if (record.failure) {
+      --uncommitted_failed_count_;
+      // A retry may have cleared the failure in the meantime.
+      if (!log_.state().failed_units.Contains(record.failure->unit_id)) continue;
+      scheduler_.Release(RangeSet::Of(record.failure->unit_id));
+      environment_.HandleFailed(*record.failure);
+      continue;
+    }
+    if (!record.new_units.empty()) {
+      uncommitted_saved_count_ -= record.new_units.size();
+      scheduler_.HandleSaved(record.new_units, record.batch.site, record.batch.host, now);
+      environment_.HandleSaved(record.batch, record.new_units);
+    }
+    Gateway& gateway = gateways_[record.gateway_index];
+    if (gateway.connection_count != record.connection_count) continue;
+    gateway.acknowledgement.finished_batches.Insert(record.batch_id);
+    if (!record.is_complete) gateway.acknowledgement.incomplete_batches.Insert(record.batch_id);
+    gateway.acknowledgement.commit_point = point;
+  }
+}
+
+void MasterNode::Flush(TimePoint now) {
+  for (size_t index = 0; index < gateways_.size(); ++index) {
+    Gateway& gateway = gateways_[index];
+    if (!gateway.acknowledgement.finished_batches.empty())
+      environment_.Send(index, std::exchange(gateway.acknowledgement, {}));
+    if (gateway.requested_credit > 0 && log_.GetUncommittedSize() < kMaxUncommittedSize) {
+      environment_.Send(index,
+                        CreditGrant{std::min(std::exchange(gateway.requested_credit, 0), kMaxCreditGrant)});
+    }
+  }
+  if (std::exchange(needs_balance_, false)) scheduler_.Balance(now);
+}
+
+void MasterNode::Tick(TimePoint now) {
+  const Duration elapsed = now - std::exchange(tick_time_, now);
+  if (elapsed > kPauseThreshold) scheduler_.HandlePause(elapsed, now);
+  needs_balance_ = true;
+}
+
+uint64_t MasterNode::GetFailedCount() const {
+  const uint64_t count = log_.state().failed_units.size();
+  return count - std::min(count, uncommitted_failed_count_);
+}
+
+bool MasterNode::HasAllOutcomes(uint64_t unit_count) const {
+  const LogState& state = log_.state();
+  if (state.saved_units.size() + state.failed_units.size() < unit_count) return false;
+  if (uncommitted_saved_count_ > 0 || uncommitted_failed_count_ > 0) return false;
+  return RangeSet(0, unit_count).Subtract(state.saved_units).Subtract(state.failed_units).empty();
+}
+
+}  // namespace metacomm

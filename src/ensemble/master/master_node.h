@@ -1,0 +1,86 @@
+#pragma once
+
+#include <deque>
+
+#include "ensemble/master/lease_scheduler.h"
+
+namespace metacomm {
+
+class MasterEnvironment {
+ public:
+  virtual ~MasterEnvironment() = default;
+  virtual void Send(uint16_t gateway_index, const Message& message) = 0;
+  // Ends in MasterNode::HandleInputs. Requests are answered in order.
+  virtual void MakeInputs(InputRequest request) = 0;
+  // `units` of `batch` are now durable. For a fragment, the whole result is.
+  virtual void HandleSaved(const ResultBatch& batch, const RangeSet& units) = 0;
+  // The failure is now durable.
+  virtual void HandleFailed(const UnitFailure& failure) = 0;
+};
+
+// The master's protocol, without I/O: it appends results to the log, acknowledges them once they are durable,
+// and drives the LeaseScheduler. Call Flush after each group of other calls, and Tick about every
+// kTickInterval.
+class MasterNode : private LeaseScheduler::Environment {
+ public:
+  static constexpr Duration kTickInterval = 10ms;
+
+  // With `accepts_loss`, a log that lacks acknowledged results is used, and those units are computed again.
+  MasterNode(const JobDescription& job, ResultLog& log, EnsembleDescription ensemble,
+             MasterEnvironment& environment, bool accepts_loss, TimePoint now);
+
+  void HandleDisconnected(uint16_t gateway_index);
+  // Throws kProtocol for a malformed message, and kCorruption if the log lacks what a gateway saw
+  // acknowledged.
+  void HandleMessage(uint16_t gateway_index, const Message& message, TimePoint now);
+  void HandleInputs(const InputRequest& request, std::vector<InputBlock> inputs, Duration production_time);
+  void HandleCommit(uint64_t sequence, const CommitPoint& point, TimePoint now);
+
+  void Flush(TimePoint now);
+  void Tick(TimePoint now);
+
+  // Whether each unit below `unit_count` has a durable outcome that has been reported to the environment.
+  bool HasAllOutcomes(uint64_t unit_count) const;
+  LeaseScheduler& scheduler() { return scheduler_; }
+  const LeaseScheduler& scheduler() const { return scheduler_; }
+  // Durable outcomes.
+  uint64_t GetSavedCount() const { return log_.state().saved_units.size() - uncommitted_saved_count_; }
+  uint64_t GetFailedCount() const;
+  uint64_t duplicate_count() const { return duplicate_count_; }
+
+ private:
+  struct Gateway {
+    uint64_t connection_count = 0;
+    uint32_t requested_credit = 0;
+    BatchAcknowledgement acknowledgement;
+  };
+  // Something that was appended to the log and takes effect when it is durable.
+  struct PendingRecord {
+    uint64_t sequence = 0;
+    uint16_t gateway_index = 0;
+    uint64_t connection_count = 0, batch_id = 0;
+    bool is_complete = true;
+    ResultBatch batch;
+    RangeSet new_units;
+    std::unique_ptr<UnitFailure> failure;  // If set, the record is this failure and not a batch.
+  };
+
+  void SendToSite(uint16_t portal, const SessionId& session, const Message& message) override;
+  void MakeInputs(InputRequest request) override { environment_.MakeInputs(std::move(request)); }
+  void HandleFailureAppended(uint64_t sequence, const UnitFailure& failure) override;
+  void HandleResults(uint16_t gateway_index, const Results& results);
+  void CheckCommitPoint(uint16_t gateway_index, const CommitPoint& point);
+
+  ResultLog& log_;
+  MasterEnvironment& environment_;
+  const bool accepts_loss_;
+  std::vector<Gateway> gateways_;
+  std::deque<PendingRecord> pending_records_;
+  uint64_t uncommitted_saved_count_ = 0, uncommitted_failed_count_ = 0;
+  uint64_t duplicate_count_ = 0;
+  TimePoint tick_time_;
+  bool needs_balance_ = false;
+  LeaseScheduler scheduler_;
+};
+
+}  // namespace metacomm

@@ -1,0 +1,319 @@
+// Runs a MasterNode. The calling thread runs the user's callbacks, and a progress thread does the rest.
+#include <fmt/format.h>
+
+#include <future>
+
+#include "base/allocator_tuning.h"
+#include "base/checksum.h"
+#include "base/task_thread.h"
+#include "ensemble/ensemble_roles.h"
+#include "ensemble/master/master_callbacks.h"
+#include "ensemble/master/master_status.h"
+#include "wire/process_record.h"
+
+namespace metacomm {
+namespace {
+
+constexpr Duration kStatusInterval = 200ms;
+constexpr uint64_t kMaxUnitCount = uint64_t{1} << 40;
+
+// The run ends in the state `run_state`.
+class RunStopped : public Error {
+ public:
+  RunStopped(const char* run_state, ErrorCode code, const std::string& message)
+      : Error(code, message), run_state(run_state) {}
+  const char* run_state;
+};
+
+[[noreturn]] void Refuse(const std::string& message) {
+  throw RunStopped("refused", ErrorCode::kInvalidArgument, message);
+}
+
+void CheckUnitCount(uint64_t unit_count) {
+  if (unit_count > kMaxUnitCount)
+    Refuse(fmt::format("unit_count {} exceeds the limit of {}", unit_count, kMaxUnitCount));
+}
+
+void CheckSignature(const char* name, ByteView stored_description, const Type& type) {
+  const TypePtr stored_type = ParseType(stored_description);
+  if (HaveSameSignature(*stored_type, type)) return;
+  Refuse(fmt::format("the output directory belongs to a job with the {} type {}, and this program has {}",
+                     name, DescribeType(*stored_type), DescribeType(type)));
+}
+
+// Returns the job record to store. Refuses to resume another job.
+JobRecord ReconcileJob(const std::optional<JobRecord>& stored, const EnsembleDefinition& ensemble) {
+  CheckUnitCount(ensemble.unit_count);
+  JobRecord job{ensemble.unit_count,
+                ensemble.attributes,
+                SerializeType(*ensemble.input_type),
+                SerializeType(*ensemble.result_type),
+                {ensemble.unit_count}};
+  if (!stored) return job;
+  const uint64_t first_round_count =
+      stored->round_ends.empty() ? stored->unit_count : stored->round_ends.front();
+  if (ensemble.check_attributes) {
+    try {
+      ensemble.check_attributes(stored->attributes, first_round_count);
+    } catch (const Error& error) {
+      Refuse(error.what());
+    }
+  } else if (stored->attributes != ensemble.attributes) {
+    Refuse(
+        "the output directory belongs to another kind of job, or to one with another table or shared input");
+  }
+  if (ensemble.check_attributes ? ensemble.unit_count < first_round_count
+                                : ensemble.unit_count != first_round_count) {
+    Refuse(fmt::format("the output directory belongs to a job with unit_count {}, and this run has {}",
+                       first_round_count, ensemble.unit_count));
+  }
+  CheckSignature("input", stored->input_type, *ensemble.input_type);
+  CheckSignature("result", stored->result_type, *ensemble.result_type);
+  if (stored->round_ends.size() > 1) {
+    job.unit_count = stored->unit_count;
+    job.round_ends = stored->round_ends;
+  }
+  return job;
+}
+
+EnsembleDescription DescribeEnsemble(const EnsembleDefinition& ensemble) {
+  EnsembleDescription description{.input_type = SerializeType(*ensemble.input_type),
+                                  .result_type = SerializeType(*ensemble.result_type)};
+  if (ensemble.shared_input_type && ensemble.make_shared_input) {
+    description.shared_input_type = SerializeType(*ensemble.shared_input_type);
+    Bytes shared_input;
+    ensemble.make_shared_input(shared_input);
+    if (shared_input.size() > kMaxInputSize)
+      Refuse(fmt::format("the shared input has {} bytes; the limit is 256 MiB", shared_input.size()));
+    description.tail = std::move(shared_input);
+  }
+  description.hash = ComputeChecksum(description.tail, ComputeChecksum(Serialize(description))) | 1;
+  return description;
+}
+
+class MasterProcess : private MasterEnvironment {
+ public:
+  MasterProcess(const ProcessContext& context, const EnsembleDefinition& ensemble)
+      : context_(context), ensemble_(ensemble), status_(context) {}
+
+  uint64_t Run() {
+    try {
+      Start();
+      RunRounds();
+      StopProgressThread();
+    } catch (const std::exception& exception) {
+      StopProgressThread();
+      const auto* stop = dynamic_cast<const RunStopped*>(&exception);
+      const auto* error = dynamic_cast<const Error*>(&exception);
+      const bool is_unopened = !log_ && error != nullptr;
+      // The status file belongs to the master that has the log.
+      if (is_unopened && error->code() == ErrorCode::kFenced) throw;
+      const bool is_refused = is_unopened && error->code() == ErrorCode::kInvalidArgument;
+      WriteFinalStatus(stop != nullptr ? stop->run_state
+                       : is_refused    ? "refused"
+                                       : "error",
+                       exception.what());
+      throw;
+    }
+    const uint64_t failed_count = log_->state().failed_units.size();
+    WriteFinalStatus(failed_count == 0 ? "complete" : "failed", "");
+    ProcessRecord::Attach().SetFinished();
+    for (size_t index = 0; index < client_->GetGatewayCount(); ++index) Send(index, EnsembleEnd{});
+    client_->Flush();
+    log_->AnnounceEnd();
+    return failed_count;
+  }
+
+ private:
+  void Start() {
+    control_ = ReadOperatorControl(context_.output_directory);
+    const auto on_commit = [this](uint64_t sequence, const CommitPoint& point) {
+      if (node_) Update([&](TimePoint now) { node_->HandleCommit(sequence, point, now); });
+    };
+    log_ = ResultLog::Open(loop_, context_, {on_commit, [](const Error& error) { throw error; }},
+                           control_.accepts_loss);
+    job_ = ReconcileJob(log_->state().job, ensemble_);
+    log_->AppendJob(job_);
+    node_.emplace(context_.job, *log_, DescribeEnsemble(ensemble_), static_cast<MasterEnvironment&>(*this),
+                  control_.accepts_loss, GetMonotonicTime());
+    ApplyControl(control_);
+    callbacks_.emplace(
+        ensemble_, context_.data_directory, log_->state(),
+        [this](InputRequest request, std::vector<InputBlock> inputs, Duration production_time) {
+          loop_.Post(
+              [this, request = std::move(request), inputs = std::move(inputs), production_time]() mutable {
+                Update([&](TimePoint) { node_->HandleInputs(request, std::move(inputs), production_time); });
+              });
+        });
+    client_.emplace(
+        loop_, context_, ClientRole::kMaster,
+        SiteClient::Callbacks{
+            .on_disconnected =
+                [this](size_t index) { Update([&](TimePoint) { node_->HandleDisconnected(index); }); },
+            .on_frame =
+                [this](size_t index, FrameType type, const SharedBytes& frame) {
+                  if (type == FrameType::kEnsemble)
+                    Update([&](TimePoint now) { node_->HandleMessage(index, DecodeMessage(frame), now); });
+                },
+            .on_fatal_error =
+                [](const Error& error) { throw RunStopped("error", ErrorCode::kSystem, error.what()); }});
+    loop_.StartPeriodicTimer(MasterNode::kTickInterval,
+                             [this] { Update([&](TimePoint now) { node_->Tick(now); }); });
+    loop_.StartPeriodicTimer(kStatusInterval, [this] { ExchangeFiles(); });
+    progress_thread_ = std::thread([this] {
+      try {
+        loop_.Run();
+      } catch (const std::exception&) {
+        callbacks_->Abort(std::current_exception());
+      }
+    });
+  }
+
+  // A restarted master asks plan_next_round again for each stored round, after it has handled the outcomes of
+  // the earlier rounds, so that the program rebuilds the state from which it makes inputs.
+  void RunRounds() {
+    JobRecord job = job_;
+    for (size_t round = 0;; ++round) {
+      const uint64_t unit_count = job.round_ends[round];
+      loop_.Post([this, job, unit_count] {
+        log_->AppendJob(job);
+        open_unit_count_ = unit_count;
+        is_round_open_ = true;
+        Update([&](TimePoint) { node_->scheduler().OpenUnits(unit_count); });
+      });
+      callbacks_->RunRound(unit_count);
+      const uint64_t added_count = ensemble_.plan_next_round ? ensemble_.plan_next_round(unit_count) : 0;
+      if (round + 1 < job.round_ends.size()) {
+        const uint64_t stored_count = job.round_ends[round + 1] - unit_count;
+        if (added_count == stored_count) continue;
+        Refuse(fmt::format("round {} had {} units before the restart, and the program now plans {}",
+                           round + 1, stored_count, added_count));
+      }
+      if (added_count == 0) return;
+      CheckUnitCount(added_count);
+      CheckUnitCount(job.unit_count += added_count);
+      job.round_ends.push_back(job.unit_count);
+    }
+  }
+
+  // Applies a change to the node on the progress thread, and flushes after the current round of events.
+  template <typename Function>
+  void Update(Function&& change) {
+    if (!std::exchange(is_flush_scheduled_, true)) loop_.Defer([this] { Flush(); });
+    change(GetMonotonicTime());
+  }
+
+  void Flush() {
+    is_flush_scheduled_ = false;
+    node_->Flush(GetMonotonicTime());
+    if (!is_verified_ && log_->IsVerified()) {
+      is_verified_ = true;
+      callbacks_->AllowReplay();
+    }
+    if (is_round_open_ && is_verified_ && node_->HasAllOutcomes(open_unit_count_)) {
+      is_round_open_ = false;
+      callbacks_->SetRoundEnded(open_unit_count_);
+    }
+  }
+
+  void ApplyControl(const OperatorControl& control) {
+    control_ = control;
+    if (control.is_cancelled) throw RunStopped("cancelled", ErrorCode::kSystem, "the run was cancelled");
+    node_->scheduler().SetControl(control.is_paused, control.excluded_hosts);
+    // Later rounds were planned from the outcomes that handle_result saw, so those must stay as they are:
+    // with rounds, a retry covers only the last one, and only before this master has handled anything.
+    const bool may_retry = !callbacks_ || (is_round_open_ && !ensemble_.plan_next_round);
+    if (control.retry_generation <= std::max(status_.retry_generation, retry_generation_) || !may_retry)
+      return;
+    const std::vector<uint64_t>& round_ends = job_.round_ends;
+    retry_generation_ = control.retry_generation;
+    retry_sequence_ =
+        node_->scheduler().RetryFailedUnits(round_ends.size() > 1 ? round_ends[round_ends.size() - 2] : 0);
+    if (const RangeSet& remaining = log_->state().failed_units; !remaining.empty()) {
+      LogMessage(fmt::format("{} failed units are not retried, because later rounds were planned from them",
+                             remaining.size()));
+    }
+  }
+
+  std::string FormatStatus(const std::string& run_state, const std::string& message) {
+    if (retry_generation_ != 0 && log_->commit_point().position >= retry_sequence_)
+      status_.retry_generation = retry_generation_;
+    if (ensemble_.get_conversion_refusal_count)
+      status_.conversion_refusal_count = ensemble_.get_conversion_refusal_count();
+    return status_.Format(run_state, message, node_ ? &*node_ : nullptr, log_ ? &log_->state() : nullptr);
+  }
+
+  // Writes the status and reads the operator's settings. A slow file system must not stall the progress
+  // thread.
+  void ExchangeFiles() {
+    if (std::exchange(is_exchanging_files_, true)) return;
+    file_thread_.Submit([this, contents = FormatStatus(control_.is_paused ? "paused" : "running", "")] {
+      status_.Write(contents, false);
+      std::optional<OperatorControl> control;
+      try {
+        control = ReadOperatorControl(context_.output_directory);
+      } catch (const Error& error) {
+        LogMessage(error.what());
+      }
+      loop_.Post([this, control] {
+        is_exchanging_files_ = false;
+        if (control) Update([&](TimePoint) { ApplyControl(*control); });
+      });
+    });
+  }
+
+  void WriteFinalStatus(const std::string& run_state, const std::string& message) {
+    std::promise<void> written;
+    file_thread_.Submit([&, contents = FormatStatus(run_state, message)] {
+      status_.Write(contents, true);
+      written.set_value();
+    });
+    written.get_future().wait();
+  }
+
+  void StopProgressThread() {
+    if (!progress_thread_.joinable()) return;
+    loop_.Stop();
+    progress_thread_.join();
+  }
+
+  void Send(uint16_t gateway_index, const Message& message) override {
+    SendEnsembleMessage(*client_, gateway_index, message);
+  }
+  void MakeInputs(InputRequest request) override { callbacks_->RequestInputs(std::move(request)); }
+  void HandleSaved(const ResultBatch& batch, const RangeSet& units) override {
+    status_.RecordSave();
+    callbacks_->AddResults(batch, units, log_->state());
+  }
+  void HandleFailed(const UnitFailure& failure) override { callbacks_->AddFailure(failure.unit_id); }
+
+  const ProcessContext& context_;
+  const EnsembleDefinition& ensemble_;
+  JobRecord job_;
+
+  // While the progress thread runs, only it uses the members below, apart from the thread-safe calls.
+  EventLoop loop_;
+  MasterStatus status_;
+  OperatorControl control_;
+  std::unique_ptr<ResultLog> log_;
+  std::optional<MasterNode> node_;
+  std::optional<MasterCallbacks> callbacks_;
+  std::optional<SiteClient> client_;
+  uint64_t open_unit_count_ = 0;
+  uint64_t retry_generation_ = 0, retry_sequence_ = 0;  // Of the latest retry by this master.
+  bool is_round_open_ = false;
+  bool is_verified_ = false;
+  bool is_flush_scheduled_ = false;
+  bool is_exchanging_files_ = false;
+  TaskThread file_thread_;
+  std::thread progress_thread_;
+};
+
+}  // namespace
+
+uint64_t RunMaster(const ProcessContext& context, const EnsembleDefinition& ensemble) {
+  RetainFreedBuffers();
+  return MasterProcess(context, ensemble).Run();
+}
+
+}  // namespace metacomm

@@ -1,0 +1,79 @@
+#include "ensemble/protocol/input_store.h"
+
+#include <algorithm>
+
+namespace metacomm {
+namespace {
+
+// Returns the offset in the payload at which the input of `unit_id` starts.
+size_t GetOffset(const InputBlock& block, uint64_t unit_id) {
+  const size_t index = unit_id - block.first_unit;
+  if (block.end_offsets.empty()) return index * (block.payload.size() / block.unit_count);
+  return index == 0 ? 0 : block.end_offsets[index - 1];
+}
+
+ByteView GetInputs(const InputBlock& block, uint64_t begin, uint64_t end) {
+  const size_t offset = GetOffset(block, begin);
+  return block.payload.view().subspan(offset, GetOffset(block, end) - offset);
+}
+
+}  // namespace
+
+ByteView InputBlock::GetInput(uint64_t unit_id) const { return GetInputs(*this, unit_id, unit_id + 1); }
+
+InputBlock InputBlock::Slice(uint64_t begin, uint64_t end) const {
+  InputBlock part{begin, static_cast<uint32_t>(end - begin), {}, payload.Slice(GetInputs(*this, begin, end))};
+  if (!end_offsets.empty()) {
+    const size_t offset = GetOffset(*this, begin);
+    for (uint64_t unit_id = begin; unit_id < end; ++unit_id) {
+      part.end_offsets.push_back(end_offsets[unit_id - first_unit] - offset);
+    }
+  }
+  return part;
+}
+
+void InputBlock::Validate() const {
+  const bool is_valid =
+      unit_count > 0 && first_unit < (uint64_t{1} << 62) &&
+      (end_offsets.empty() ? payload.size() % unit_count == 0
+                           : end_offsets.size() == unit_count && std::ranges::is_sorted(end_offsets) &&
+                                 end_offsets.back() == payload.size());
+  if (!is_valid)
+    throw Error(ErrorCode::kProtocol, "malformed input block: the offsets do not match the payload size");
+}
+
+RangeSet GetUnits(const std::vector<InputBlock>& blocks) {
+  RangeSet units;
+  for (const InputBlock& block : blocks) units.Insert(block.first_unit, block.GetEndUnit());
+  return units;
+}
+
+void InputStore::Insert(const InputBlock& block) {
+  const RangeSet missing = RangeSet(block.first_unit, block.GetEndUnit()).Subtract(units_);
+  for (const auto& [begin, end] : missing.ranges()) blocks_[begin] = block.Slice(begin, end);
+  units_.Insert(missing);
+}
+
+std::vector<InputBlock> InputStore::Select(const RangeSet& units) const {
+  std::vector<InputBlock> selection;
+  const RangeSet stored = units.Intersect(units_);
+  for (const auto& [begin, end] : stored.ranges()) {
+    for (auto block = std::prev(blocks_.upper_bound(begin)); block != blocks_.end() && block->first < end;
+         ++block) {
+      selection.push_back(
+          block->second.Slice(std::max(begin, block->first), std::min(end, block->second.GetEndUnit())));
+    }
+  }
+  return selection;
+}
+
+void InputStore::Prune(const RangeSet& live_units) {
+  std::erase_if(blocks_, [&](const auto& entry) {
+    const RangeSet block_units(entry.first, entry.second.GetEndUnit());
+    if (!block_units.Intersect(live_units).empty()) return false;
+    units_.Erase(block_units);
+    return true;
+  });
+}
+
+}  // namespace metacomm

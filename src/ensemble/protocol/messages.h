@@ -1,0 +1,283 @@
+// The messages of the ensemble protocol (docs/ensemble-protocol.md).
+#pragma once
+
+#include <set>
+#include <utility>
+#include <variant>
+
+#include "ensemble/protocol/input_store.h"
+#include "wire/result_batch.h"
+
+namespace metacomm {
+
+// ---- The result path. Each hop is a sender and a receiver: worker, gateway, portal, master. ----
+
+// Precedes the first batch of its type on a hop.
+struct TypeDefinition {
+  SharedBytes description;
+  METACOMM_FIELDS(description)
+};
+
+struct Results {
+  uint64_t batch_id = 0;  // Unique for the sender's incarnation.
+  SharedBytes tail;       // The encoded ResultBatch.
+  METACOMM_FIELDS(batch_id)
+};
+
+// Results, with `tail` from the codec.
+struct CompressedResults {
+  uint64_t batch_id = 0;
+  SharedBytes tail;
+  METACOMM_FIELDS(batch_id)
+};
+
+// The receiver could not decode a CompressedResults: the sender sends all its batches again as Results.
+struct CompressionFailure {
+  METACOMM_FIELDS()
+};
+
+struct CreditRequest {
+  uint32_t size = 0;
+  METACOMM_FIELDS(size)
+};
+
+// Permission to send `size` more bytes of batches.
+struct CreditGrant {
+  uint32_t size = 0;
+  METACOMM_FIELDS(size)
+};
+
+struct BatchAcknowledgement {
+  RangeSet finished_batches;    // The master needs them no more.
+  RangeSet incomplete_batches;  // Those of finished_batches whose units still lack a durable outcome.
+  RangeSet spooled_batches;     // Synced to the receiver's spool.
+  std::optional<CommitPoint> commit_point;
+  METACOMM_FIELDS(finished_batches, incomplete_batches, spooled_batches, commit_point)
+};
+
+// Precedes a gateway's results: the log must contain this point.
+struct CommitCheck {
+  CommitPoint commit_point;
+  METACOMM_FIELDS(commit_point)
+};
+
+// ---- Between a worker and its site's dispatcher. ----
+
+// The first message to a dispatcher, or after a reconnection.
+struct WorkerAttach {
+  uint64_t ensemble_hash = 0;
+  RangeSet units;  // Queued, running, or with a result that is not yet sent.
+  METACOMM_FIELDS(ensemble_hash, units)
+};
+
+struct WorkerProgress {
+  uint32_t requested_count = 0;  // If nonzero, one Assignment of at most this many units answers it.
+  RangeSet delivered_units;      // Their results were sent to a gateway.
+  uint32_t executed_count = 0;   // Since the previous message.
+  Duration execution_time{};
+  bool is_draining = false;
+  METACOMM_FIELDS(requested_count, delivered_units, executed_count, execution_time, is_draining)
+};
+
+struct Assignment {
+  bool is_urgent = false;  // Runs ahead of prefetched units, and is confirmed by a WorkerProgress.
+  std::vector<InputBlock> inputs;
+  METACOMM_FIELDS(is_urgent, inputs)
+};
+
+enum class ReturnReason : uint8_t { kUnstarted, kFailure, kRefusal };
+
+// From a worker to the dispatcher, and from the dispatcher to the master.
+struct UnitReturn {
+  RangeSet units;
+  ReturnReason reason = ReturnReason::kUnstarted;
+  std::string message;
+  METACOMM_FIELDS(units, reason, message)
+};
+
+// What a worker needs before its first unit. From the master through the dispatcher.
+struct EnsembleDescription {
+  uint64_t hash = 0;  // Of the other fields.
+  SharedBytes input_type, shared_input_type, result_type;
+  SharedBytes tail;  // The packed shared input.
+  METACOMM_FIELDS(hash, input_type, shared_input_type, result_type)
+};
+
+// ---- Between a dispatcher and the master, inside a SiteEnvelope. ----
+
+struct AttemptRecord {
+  uint32_t failure_count = 0;  // Executions that failed or crashed.
+  uint32_t loss_count = 0;     // Executions that ended because their worker was killed or fell silent.
+  std::set<std::string> failed_hosts;
+  std::string host, message;  // Of the latest attempt.
+  METACOMM_FIELDS(failure_count, loss_count, failed_hosts, host, message)
+
+  bool IsExhausted(uint32_t max_attempts) const;
+  // Keeps the higher counts, and the message of the record that is further along.
+  void Merge(const AttemptRecord& other);
+};
+using AttemptMap = std::map<uint64_t, AttemptRecord>;
+
+// Opens a session. The master replaces its view of the site's leases with `units`.
+struct SiteHello {
+  uint64_t term = 0;
+  uint64_t ensemble_hash = 0;
+  RangeSet units;
+  AttemptMap attempts;
+  METACOMM_FIELDS(term, ensemble_hash, units, attempts)
+};
+
+struct LinkReport {
+  SiteIndex peer = 0;
+  bool is_up = false, is_detoured = false;
+  Duration round_trip_time{};
+  uint64_t sent_bytes = 0, received_bytes = 0;
+  METACOMM_FIELDS(peer, is_up, is_detoured, round_trip_time, sent_bytes, received_bytes)
+};
+
+struct SiteReport {
+  uint32_t worker_count = 0;
+  uint32_t running_count = 0;
+  uint32_t idle_count = 0;  // Workers that would start a unit at once.
+  uint64_t leased_count = 0, queued_count = 0, assigned_count = 0, backlog_count = 0;
+  uint64_t backlog_size = 0;
+  Duration unit_time{};       // Zero until a unit has ended.
+  double rate = 0;            // Units per second that the site can compute and transmit; zero if unknown.
+  uint64_t lease_size = 0;    // Bytes of leases received in this session.
+  uint64_t recall_count = 0;  // Recalls answered in this session.
+  uint64_t death_count = 0, reissue_count = 0;  // Since the dispatcher's term began.
+  RangeSet overdue_units;
+  std::vector<LinkReport> links;
+  METACOMM_FIELDS(worker_count, running_count, idle_count, leased_count, queued_count, assigned_count,
+                  backlog_count, backlog_size, unit_time, rate, lease_size, recall_count, death_count,
+                  reissue_count, overdue_units, links)
+};
+
+// Units that the site has computed without a lease that its dispatcher knows of.
+struct UnitClaim {
+  RangeSet units;
+  METACOMM_FIELDS(units)
+};
+
+struct AttemptReport {
+  uint64_t unit_id = 0;
+  AttemptRecord record;
+  METACOMM_FIELDS(unit_id, record)
+};
+
+struct Lease {
+  bool is_duplicate = false;  // Run the units again even if the site is running them.
+  std::vector<InputBlock> inputs;
+  AttemptMap attempts;
+  METACOMM_FIELDS(is_duplicate, inputs, attempts)
+
+  // The size that counts toward the window of leases in transit.
+  uint64_t GetSize() const;
+};
+
+// Asks for the last `count` unstarted units, and those of `units` that are unstarted.
+struct Recall {
+  uint64_t count = 0;
+  RangeSet units;
+  METACOMM_FIELDS(count, units)
+};
+
+// Sent periodically.
+struct Guidance {
+  RangeSet released_units;  // They have a durable outcome.
+  Duration remaining_time{};
+  bool is_paused = false;
+  std::set<std::string> excluded_hosts;
+  METACOMM_FIELDS(released_units, remaining_time, is_paused, excluded_hosts)
+};
+
+// The master does not know this session.
+struct SessionRejection {
+  METACOMM_FIELDS()
+};
+
+struct SessionId {
+  GatewayId gateway;
+  Incarnation incarnation = 0;
+  uint64_t index = 0;
+  auto operator<=>(const SessionId&) const = default;
+  METACOMM_FIELDS(gateway, incarnation, index)
+};
+
+// Carries a message between a dispatcher and the master through a portal, a gateway of the master's site.
+struct SiteEnvelope {
+  SessionId session;
+  bool is_for_master = false;
+  bool is_bulk = false;
+  SharedBytes tail;  // The encoded message.
+  METACOMM_FIELDS(session, is_for_master, is_bulk)
+};
+
+// ---- Between gateways. ----
+
+// Sent on change: to the site's workers and gateways and, from the master's site, to all gateways.
+struct GatewayState {
+  bool is_dispatcher = false;
+  uint64_t term = 0;               // Of the dispatcher whose state this gateway has.
+  uint64_t master_connection = 0;  // Identifies its connection to the master; zero without one.
+  bool is_finished = false;
+  bool operator==(const GatewayState&) const = default;
+  METACOMM_FIELDS(is_dispatcher, term, master_connection, is_finished)
+};
+
+// From the dispatcher to the site's other gateways.
+struct LeaseMirror {
+  bool is_snapshot = false;
+  RangeSet changed_units;
+  RangeSet leased_units, queued_units;  // Subsets of changed_units.
+  std::vector<InputBlock> inputs;
+  AttemptMap attempts;
+  METACOMM_FIELDS(is_snapshot, changed_units, leased_units, queued_units, inputs, attempts)
+};
+
+// From each gateway to the site's other gateways: the site's results that it holds.
+struct BacklogUpdate {
+  bool is_snapshot = false;
+  RangeSet added_units;    // Applied first.
+  RangeSet removed_units;  // No longer held.
+  RangeSet saved_units;    // Those of removed_units that have a durable outcome.
+  uint64_t backlog_size = 0;
+  uint64_t added_size = 0, removed_size = 0;
+  METACOMM_FIELDS(is_snapshot, added_units, removed_units, saved_units, backlog_size, added_size,
+                  removed_size)
+};
+
+// From the master to its site's gateways.
+struct EnsembleEnd {
+  METACOMM_FIELDS()
+};
+
+// The index of an alternative is its tag on the wire: append only.
+using Message =
+    std::variant<TypeDefinition, Results, CompressedResults, CreditRequest, CreditGrant, BatchAcknowledgement,
+                 CommitCheck, WorkerAttach, WorkerProgress, Assignment, UnitReturn, EnsembleDescription,
+                 SiteHello, SiteReport, UnitClaim, AttemptReport, Lease, Recall, Guidance, SessionRejection,
+                 SiteEnvelope, GatewayState, LeaseMirror, BacklogUpdate, EnsembleEnd, CompressionFailure>;
+
+// The encoding is `header` followed by `tail`, which is not copied.
+struct EncodedMessage {
+  Bytes header;
+  SharedBytes tail;
+
+  SharedBytes Join() &&;
+};
+
+EncodedMessage EncodeMessage(const Message& message);
+// Throws kProtocol. Byte fields of the message share `bytes`.
+Message DecodeMessage(const SharedBytes& bytes);
+[[noreturn]] void ThrowUnexpectedMessage(const Message& message, const char* sender);
+
+// Combines lambdas into a visitor.
+template <typename... Functions>
+struct Overloaded : Functions... {
+  using Functions::operator()...;
+};
+template <typename... Functions>
+Overloaded(Functions...) -> Overloaded<Functions...>;
+
+}  // namespace metacomm

@@ -1,0 +1,40 @@
+// What the ensemble protocol of a gateway needs from its process, or from a simulator.
+#pragma once
+
+#include "ensemble/protocol/result_outbox.h"
+#include "wire/packet.h"
+
+namespace metacomm {
+
+// A connection from a rank of this site, or another gateway.
+using Peer = std::variant<uint64_t, GatewayId>;
+
+// Stored beside the spool.
+struct PersistentGatewayState {
+  std::optional<CommitPoint> commit_point;  // Of the latest acknowledgement.
+  TypeRegistry types;
+  METACOMM_FIELDS(commit_point, types)
+};
+
+class GatewayEnvironment {
+ public:
+  virtual ~GatewayEnvironment() = default;
+
+  // Ordered per peer and traffic class. A connection has a single order.
+  virtual void Send(const Peer& peer, TrafficClass traffic_class, const Message& message) = 0;
+  // Whether the queue of bulk messages to `peer` is short.
+  virtual bool CanSendBulk(const Peer& peer) = 0;
+  virtual bool IsReachable(GatewayId gateway) = 0;
+  virtual std::vector<LinkReport> GetLinkReports() = 0;
+
+  // Storage operations run in the background, in the order of the calls.
+  virtual void WriteState(const PersistentGatewayState& state) = 0;
+  // Ends in ResultRelay::HandleSpoolWritten or HandleSpoolWriteFailed.
+  virtual void WriteSpool(std::vector<std::pair<uint64_t, SharedBytes>> batches) = 0;
+  // Ends in ResultRelay::HandleSpoolRead.
+  virtual void ReadSpool(uint64_t batch_id) = 0;
+  // Ids that are not in the spool are ignored.
+  virtual void ReleaseSpool(const RangeSet& batch_ids) = 0;
+};
+
+}  // namespace metacomm

@@ -1,0 +1,326 @@
+#include "ensemble/site/gateway_node.h"
+
+#include <fmt/format.h>
+
+namespace metacomm {
+namespace {
+
+// How long a starting gateway waits to hear from the others of its site before it may become the dispatcher.
+constexpr Duration kStartupWait = 1s;
+// How long the preferred portal may lag behind another in getting a connection to the master.
+constexpr Duration kPortalWait = 300ms;
+constexpr Duration kPauseThreshold = 400ms;
+constexpr Duration kShareInterval = 2ms;
+constexpr Duration kPruneInterval = 250ms;
+
+}  // namespace
+
+GatewayNode::GatewayNode(const ProcessContext& context, GatewayEnvironment& environment,
+                         PersistentGatewayState state, TimePoint now)
+    : context_(context),
+      id_{context.site, static_cast<uint16_t>(context.rank)},
+      environment_(environment),
+      relay_(context, environment, std::move(state)),
+      start_time_(now),
+      tick_time_(now),
+      earliest_election_time_(now) {}
+
+template <typename Function>
+void GatewayNode::ForEachReachableSibling(Function&& function) {
+  for (auto entry = gateways_.lower_bound({id_.site, 0});
+       entry != gateways_.end() && entry->first.site == id_.site; ++entry) {
+    if (environment_.IsReachable(entry->first)) function(entry->first, entry->second);
+  }
+}
+
+void GatewayNode::HandleClientConnected(uint64_t connection, const ClientIdentity& identity, TimePoint now) {
+  if (identity.role == ClientRole::kWorker) {
+    workers_[connection] = identity;
+    environment_.Send(connection, TrafficClass::kControl, published_state_);
+  } else if (identity.role == ClientRole::kMaster && id_.site == context_.job.master_site) {
+    state_.master_connection = connection;
+    state_.is_finished = false;
+    SelectPortal(now);
+  }
+}
+
+void GatewayNode::HandleClientDisconnected(uint64_t connection, TimePoint now) {
+  if (connection == state_.master_connection) {
+    state_.master_connection = 0;
+    SelectPortal(now);
+  }
+  workers_.erase(connection);
+  relay_.RemoveSender(connection);
+  if (dispatcher_) dispatcher_->HandleWorkerDisconnected(connection, now);
+}
+
+void GatewayNode::HandleClientMessage(uint64_t connection, Message message, TimePoint now) {
+  if (const auto worker = workers_.find(connection); worker != workers_.end()) {
+    if (relay_.HandleSenderMessage(connection, message, now) || !dispatcher_) return;
+    dispatcher_->HandleWorkerMessage(connection, worker->second, message, now);
+  } else if (connection != state_.master_connection) {
+    return;
+  } else if (const auto* envelope = std::get_if<SiteEnvelope>(&message)) {
+    RouteEnvelope(*envelope, now);
+  } else if (std::holds_alternative<EnsembleEnd>(message)) {
+    state_.is_finished = true;
+  } else if (!relay_.HandleReceiverMessage(connection, message)) {
+    ThrowUnexpectedMessage(message, "the master");
+  }
+}
+
+void GatewayNode::HandleRankDeath(const ProcessId& id, const std::optional<ExitNotice>& notice,
+                                  TimePoint now) {
+  if (!dispatcher_) return;
+  // Results that the worker sent before it died must not be computed again.
+  ShareChanges();
+  dispatcher_->HandleWorkerDeath(id, notice, now);
+}
+
+void GatewayNode::HandleGatewaySession(GatewayId gateway, TimePoint now) {
+  gateways_[gateway] = {};
+  relay_.RemoveSender(gateway);
+  if (portal_ == gateway) SetPortal(std::nullopt, now);
+  HandleReachabilityChange(gateway, now);
+}
+
+void GatewayNode::HandleReachabilityChange(GatewayId gateway, TimePoint now) {
+  OtherGateway& other = gateways_[gateway];
+  if (!environment_.IsReachable(gateway)) {
+    other.unreachable_since = other.unreachable_since.value_or(now);
+    return;
+  }
+  other.unreachable_since.reset();
+  if (gateway.site == id_.site) ShareChanges();
+  if (gateway.site == id_.site || id_.site == context_.job.master_site) {
+    environment_.Send(gateway, TrafficClass::kControl, published_state_);
+  }
+  // A sibling gets no updates while it is unreachable.
+  if (gateway.site != id_.site) return;
+  environment_.Send(gateway, TrafficClass::kControl, relay_.GetBacklogSnapshot());
+  if (dispatcher_) SendMirrorSnapshot(gateway);
+}
+
+void GatewayNode::HandleGatewayState(GatewayId gateway, const GatewayState& state, TimePoint now) {
+  const std::optional<GatewayState> previous = std::exchange(gateways_[gateway].state, state);
+  if (gateway.site == context_.job.master_site && id_.site != gateway.site) {
+    if (state.is_finished || state.master_connection != 0) state_.is_finished = state.is_finished;
+  }
+  if (gateway.site == id_.site) {
+    RunElection(now);
+    // It ignored snapshots while it was a dispatcher itself.
+    if (dispatcher_ && previous && previous->is_dispatcher && !state.is_dispatcher)
+      SendMirrorSnapshot(gateway);
+  }
+  SelectPortal(now);
+}
+
+void GatewayNode::HandleGatewayMessage(GatewayId gateway, Message message, TimePoint now) {
+  const bool is_sibling = gateway.site == id_.site;
+  if (const auto* state = std::get_if<GatewayState>(&message)) {
+    HandleGatewayState(gateway, *state, now);
+  } else if (const auto* envelope = std::get_if<SiteEnvelope>(&message)) {
+    RouteEnvelope(*envelope, now);
+  } else if (const auto* update = std::get_if<BacklogUpdate>(&message); update != nullptr && is_sibling) {
+    ApplyBacklogUpdate(gateway.index, *update);
+  } else if (const auto* mirror = std::get_if<LeaseMirror>(&message); mirror != nullptr && is_sibling) {
+    if (dispatcher_ || FindOtherDispatcher() != gateway) return;
+    site_state_.ApplyMirror(*mirror);
+    if (mirror->is_snapshot) is_mirror_stale_ = false;
+    state_.term = gateways_[gateway].state->term;
+  } else if (auto* ensemble = std::get_if<EnsembleDescription>(&message); ensemble != nullptr && is_sibling) {
+    if (!dispatcher_ && FindOtherDispatcher() == gateway) site_state_.SetEnsemble(std::move(*ensemble));
+  } else if (!relay_.HandleReceiverMessage(gateway, message) &&
+             !relay_.HandleSenderMessage(gateway, message, now)) {
+    ThrowUnexpectedMessage(message, "a gateway");
+  }
+}
+
+void GatewayNode::RouteEnvelope(const SiteEnvelope& envelope, TimePoint now) {
+  const TrafficClass traffic_class = envelope.is_bulk ? TrafficClass::kBulk : TrafficClass::kControl;
+  if (envelope.is_for_master) {
+    if (state_.master_connection != 0) environment_.Send(state_.master_connection, traffic_class, envelope);
+  } else if (envelope.session.gateway != id_) {
+    if (gateways_.contains(envelope.session.gateway))
+      environment_.Send(envelope.session.gateway, traffic_class, envelope);
+  } else if (dispatcher_) {
+    const uint64_t previous_hash = site_state_.ensemble().hash;
+    dispatcher_->HandleMasterMessage(envelope.session, DecodeMessage(envelope.tail), now);
+    if (site_state_.ensemble().hash == previous_hash) return;
+    ForEachReachableSibling([&](GatewayId sibling, const OtherGateway&) { SendMirrorSnapshot(sibling); });
+  }
+}
+
+// Returns the reachable sibling with the best claim to be the dispatcher.
+std::optional<GatewayId> GatewayNode::FindOtherDispatcher() {
+  std::optional<GatewayId> best;
+  ForEachReachableSibling([&](GatewayId sibling, const OtherGateway& other) {
+    if (other.state && other.state->is_dispatcher &&
+        (!best || other.state->term > gateways_[*best].state->term)) {
+      best = sibling;
+    }
+  });
+  return best;
+}
+
+// The gateway with the mirror of the latest term, and then the lowest index, becomes the dispatcher and stays
+// it. Two dispatchers can only cause duplicate executions, so the election needs no quorum.
+void GatewayNode::RunElection(TimePoint now) {
+  const auto is_better = [&](GatewayId sibling, const GatewayState& state) {
+    return state.term > state_.term || (state.term == state_.term && sibling < id_);
+  };
+  if (const std::optional<GatewayId> other = FindOtherDispatcher()) {
+    if (dispatcher_ && is_better(*other, *gateways_[*other].state)) {
+      dispatcher_.reset();
+      state_.is_dispatcher = false;
+      PublishState();
+    }
+    return;
+  }
+  if (dispatcher_ || now < earliest_election_time_) return;
+  size_t known_count = 1;
+  bool has_better_sibling = false;
+  ForEachReachableSibling([&](GatewayId sibling, const OtherGateway& other) {
+    known_count += other.state.has_value();
+    has_better_sibling = has_better_sibling || (other.state && is_better(sibling, *other.state));
+  });
+  const bool knows_all = known_count == context_.job.sites[id_.site].gateways.size();
+  if (has_better_sibling || (!knows_all && state_.term == 0 && now < start_time_ + kStartupWait)) return;
+
+  ShareChanges();
+  state_.is_dispatcher = true;
+  ++state_.term;
+  LogMessage(fmt::format("gateway {} is the site's dispatcher in term {}", id_.index, state_.term));
+  const auto send_to_master = [this](const SessionId& session, const Message& message) {
+    const Peer next_hop = portal_ == id_ ? Peer(state_.master_connection) : Peer(portal_.value());
+    environment_.Send(next_hop, TrafficClass::kControl,
+                      SiteEnvelope{session, true, false, EncodeMessage(message).Join()});
+  };
+  dispatcher_.emplace(context_, state_.term, site_state_, environment_, send_to_master, now);
+  dispatcher_->ResetSession(portal_master_connection_ != 0, now);
+  if (is_mirror_stale_) dispatcher_->HandlePause(now);
+  PublishState();
+  ForEachReachableSibling([&](GatewayId sibling, const OtherGateway&) { SendMirrorSnapshot(sibling); });
+}
+
+void GatewayNode::SendMirrorSnapshot(GatewayId sibling) {
+  environment_.Send(sibling, TrafficClass::kControl, site_state_.ensemble());
+  for (const LeaseMirror& mirror : site_state_.GetMirrorSnapshot())
+    environment_.Send(sibling, TrafficClass::kControl, mirror);
+}
+
+void GatewayNode::ApplyBacklogUpdate(uint16_t gateway_index, const BacklogUpdate& update) {
+  site_state_.ApplyBacklogUpdate(gateway_index, update);
+  if (dispatcher_) return dispatcher_->HandleBacklogUpdate(update);
+  // The mirror lags while the dispatcher is unreachable, and its successor must not re-issue saved units.
+  site_state_.RemoveLease(update.saved_units);
+}
+
+void GatewayNode::ShareChanges() {
+  const auto share = [&](const Message& message) {
+    ForEachReachableSibling([&](GatewayId sibling, const OtherGateway&) {
+      environment_.Send(sibling, TrafficClass::kControl, message);
+    });
+  };
+  if (std::optional<BacklogUpdate> update = relay_.TakeBacklogUpdate()) {
+    ApplyBacklogUpdate(id_.index, *update);
+    share(std::move(*update));
+  }
+  if (std::optional<LeaseMirror> mirror = site_state_.TakeMirrorUpdate(); mirror && dispatcher_)
+    share(std::move(*mirror));
+}
+
+void GatewayNode::PublishState() {
+  if (state_ == published_state_) return;
+  const bool concerns_workers = state_.is_dispatcher != published_state_.is_dispatcher || state_.is_finished;
+  published_state_ = state_;
+  for (const auto& [gateway, other] : gateways_) {
+    if ((gateway.site == id_.site || id_.site == context_.job.master_site) &&
+        environment_.IsReachable(gateway)) {
+      environment_.Send(gateway, TrafficClass::kControl, state_);
+    }
+  }
+  if (!concerns_workers) return;
+  for (const auto& [connection, identity] : workers_)
+    environment_.Send(connection, TrafficClass::kControl, state_);
+}
+
+uint64_t GatewayNode::GetMasterConnection(GatewayId gateway) {
+  if (gateway == id_) return state_.master_connection;
+  const auto other = gateways_.find(gateway);
+  return other != gateways_.end() && other->second.state ? other->second.state->master_connection : 0;
+}
+
+// A portal is kept through a cut or a master restart, so that nothing has to cross the link twice. It is
+// replaced only when another one works and it does not.
+void GatewayNode::SelectPortal(TimePoint now) {
+  const auto is_usable = [&](GatewayId gateway) {
+    return GetMasterConnection(gateway) != 0 && (gateway == id_ || environment_.IsReachable(gateway));
+  };
+  const SiteIndex master_site = context_.job.master_site;
+  // Two gateways of the master's site must not pass results to each other in a cycle.
+  if (id_.site == master_site && portal_ && portal_ != id_ && GetMasterConnection(*portal_) == 0)
+    SetPortal(std::nullopt, now);
+  const size_t count = context_.job.sites[master_site].gateways.size();
+  std::optional<GatewayId> candidate;
+  for (size_t offset = 0; offset < count && !candidate; ++offset) {
+    const GatewayId gateway{master_site, static_cast<uint16_t>((id_.index + offset) % count)};
+    if (is_usable(gateway)) candidate = gateway;
+  }
+  if (!candidate || (portal_ && is_usable(*portal_) && candidate != id_)) {
+    portal_alternative_since_.reset();
+  } else if (portal_ != candidate) {
+    portal_alternative_since_ = portal_alternative_since_.value_or(now);
+    const bool is_preferred = candidate == id_ || (!portal_ && candidate->index == id_.index % count);
+    if (is_preferred || now >= *portal_alternative_since_ + kPortalWait) SetPortal(candidate, now);
+  }
+  const uint64_t connection = portal_ ? GetMasterConnection(*portal_) : 0;
+  if (connection == portal_master_connection_) return;
+  portal_master_connection_ = connection;
+  if (portal_ == id_) relay_.SetReceiver(connection != 0 ? std::optional<Peer>(connection) : std::nullopt);
+  if (dispatcher_) dispatcher_->ResetSession(connection != 0, now);
+}
+
+void GatewayNode::SetPortal(std::optional<GatewayId> portal, TimePoint now) {
+  portal_ = portal;
+  portal_master_connection_ = 0;
+  portal_alternative_since_.reset();
+  relay_.SetReceiver(portal && portal != id_ ? std::optional<Peer>(*portal) : std::nullopt);
+  if (dispatcher_) dispatcher_->ResetSession(false, now);
+}
+
+void GatewayNode::Flush(TimePoint now) {
+  PublishState();
+  relay_.Flush();
+  if (now >= share_time_ + kShareInterval) {
+    share_time_ = now;
+    ShareChanges();
+  }
+  if (dispatcher_) dispatcher_->Flush(now);
+}
+
+void GatewayNode::Tick(TimePoint now) {
+  if (now - std::exchange(tick_time_, now) > kPauseThreshold) {
+    // The siblings only seem silent. A stale mirror must not displace the dispatcher.
+    earliest_election_time_ = now + kStartupWait;
+    is_mirror_stale_ = true;
+    if (dispatcher_) dispatcher_->HandlePause(now);
+  }
+  RunElection(now);
+  SelectPortal(now);
+  relay_.Tick(now);
+  for (const auto& [gateway, other] : gateways_) {
+    // Results that only a lost gateway has are computed again.
+    if (gateway.site == id_.site && other.unreachable_since && now >= earliest_election_time_ &&
+        now - *other.unreachable_since > context_.job.reissue_timeout) {
+      site_state_.ForgetBacklog(gateway.index);
+    }
+  }
+  if (now >= prune_time_ + kPruneInterval) {
+    prune_time_ = now;
+    site_state_.Prune();
+  }
+  if (dispatcher_) dispatcher_->Tick(now);
+}
+
+}  // namespace metacomm

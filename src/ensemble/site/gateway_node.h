@@ -1,0 +1,76 @@
+#pragma once
+
+#include "ensemble/site/result_relay.h"
+#include "ensemble/site/site_dispatcher.h"
+
+namespace metacomm {
+
+// The ensemble protocol of one gateway, without I/O. It elects the site's dispatcher, keeps the site's state
+// mirrored, selects the path to the master, and passes each message to the relay or the dispatcher.
+// Call Flush after each group of other calls, and Tick about every kTickInterval. A kProtocol exception
+// concerns only the message being handled.
+class GatewayNode {
+ public:
+  static constexpr Duration kTickInterval = 10ms;
+
+  GatewayNode(const ProcessContext& context, GatewayEnvironment& environment, PersistentGatewayState state,
+              TimePoint now);
+
+  void HandleClientConnected(uint64_t connection, const ClientIdentity& identity, TimePoint now);
+  void HandleClientMessage(uint64_t connection, Message message, TimePoint now);
+  void HandleClientDisconnected(uint64_t connection, TimePoint now);
+  void HandleRankDeath(const ProcessId& id, const std::optional<ExitNotice>& notice, TimePoint now);
+
+  // First contact with this incarnation of `gateway`.
+  void HandleGatewaySession(GatewayId gateway, TimePoint now);
+  void HandleGatewayMessage(GatewayId gateway, Message message, TimePoint now);
+  void HandleReachabilityChange(GatewayId gateway, TimePoint now);
+
+  void Flush(TimePoint now);
+  void Tick(TimePoint now);
+
+  ResultRelay& relay() { return relay_; }
+  bool is_finished() const { return state_.is_finished; }
+
+ private:
+  struct OtherGateway {
+    std::optional<GatewayState> state;
+    std::optional<TimePoint> unreachable_since;
+  };
+
+  template <typename Function>
+  void ForEachReachableSibling(Function&& function);
+  std::optional<GatewayId> FindOtherDispatcher();
+  void RunElection(TimePoint now);
+  void SendMirrorSnapshot(GatewayId sibling);
+  void ShareChanges();
+  void ApplyBacklogUpdate(uint16_t gateway_index, const BacklogUpdate& update);
+  void PublishState();
+  uint64_t GetMasterConnection(GatewayId gateway);
+  void SelectPortal(TimePoint now);
+  void SetPortal(std::optional<GatewayId> portal, TimePoint now);
+  void RouteEnvelope(const SiteEnvelope& envelope, TimePoint now);
+  void HandleGatewayState(GatewayId gateway, const GatewayState& state, TimePoint now);
+
+  const ProcessContext& context_;
+  const GatewayId id_;
+  GatewayEnvironment& environment_;
+  ResultRelay relay_;
+  SiteState site_state_;
+  bool is_mirror_stale_ = false;  // No snapshot has arrived since this process was paused.
+  std::optional<SiteDispatcher> dispatcher_;
+
+  std::unordered_map<uint64_t, ClientIdentity> workers_;
+  std::map<GatewayId, OtherGateway> gateways_;
+  GatewayState state_, published_state_;
+
+  // The gateway of the master's site through which this one reaches the master; possibly itself.
+  std::optional<GatewayId> portal_;
+  uint64_t portal_master_connection_ = 0;
+  std::optional<TimePoint> portal_alternative_since_;
+
+  TimePoint start_time_, tick_time_, share_time_, prune_time_;
+  TimePoint earliest_election_time_;
+};
+
+}  // namespace metacomm

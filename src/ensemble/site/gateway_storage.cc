@@ -1,0 +1,106 @@
+#include "ensemble/site/gateway_storage.h"
+
+#include <fmt/format.h>
+
+#include "base/checksum.h"
+
+namespace metacomm {
+namespace {
+
+constexpr uint64_t kStateVersion = 1;
+
+// Stored after the checksum of its encoding.
+struct StateFile {
+  uint64_t version = kStateVersion;
+  uint64_t job_id = 0;
+  SharedBytes state;
+  METACOMM_FIELDS(version, job_id, state)
+};
+
+}  // namespace
+
+GatewayStorage::GatewayStorage(FileSystem& file_system, const std::string& directory, uint64_t job_id)
+    : file_system_(file_system),
+      state_path_(directory + "/state"),
+      job_id_(job_id),
+      spool_(file_system, directory + "/spool", job_id) {}
+
+template <typename Function>
+bool GatewayStorage::TryOperation(Function&& operation) {
+  try {
+    operation();
+    return true;
+  } catch (const Error& error) {
+    LogMessage(error.what());
+    return false;
+  }
+}
+
+PersistentGatewayState GatewayStorage::ReadState() {
+  const std::optional<std::string> contents = ReadFileIfExists(state_path_, file_system_);
+  if (!contents) return {};
+  const ByteView bytes = AsBytes(*contents);
+  if (bytes.size() < 8 || LoadBigEndian<uint64_t>(bytes.data()) != ComputeChecksum(bytes.subspan(8))) {
+    LogMessage(state_path_ + " fails its checksum and is ignored");
+    return {};
+  }
+  const auto file = Deserialize<StateFile>(SharedBytes::Copy(bytes.subspan(8)));
+  if (file.version != kStateVersion || file.job_id != job_id_) {
+    throw Error(ErrorCode::kInvalidArgument,
+                fmt::format("{} has version {} and job id {:x}; expected version {} and job id {:x}",
+                            state_path_, file.version, file.job_id, kStateVersion, job_id_));
+  }
+  return Deserialize<PersistentGatewayState>(file.state);
+}
+
+void GatewayStorage::WriteState(const PersistentGatewayState& state) {
+  const Bytes body = Serialize(StateFile{kStateVersion, job_id_, Serialize(state)});
+  ByteWriter writer;
+  writer.WriteFixed(ComputeChecksum(body));
+  writer.WriteRaw(body);
+  is_state_stale_ =
+      !TryOperation([&] { ReplaceFile(state_path_, AsText(writer.bytes()), {}, file_system_); });
+}
+
+void GatewayStorage::RecoverBatches(ResultRelay& relay) {
+  for (const Spool::Entry& entry : spool_.recovered_entries()) {
+    if (!TryOperation([&] { entry_ids_[relay.RecoverBatch(spool_.Read(entry.id))] = entry.id; })) {
+      TryOperation([&] { spool_.Release(entry.id); });
+    }
+  }
+}
+
+bool GatewayStorage::WriteBatches(const std::vector<std::pair<uint64_t, SharedBytes>>& batches) {
+  // A batch is of no use after a restart without its type, which is in the state file.
+  if (is_state_stale_) return false;
+  RangeSet appended;
+  const bool is_durable = TryOperation([&] {
+    for (const auto& [batch_id, encoded] : batches) {
+      if (entry_ids_.contains(batch_id)) continue;
+      const uint64_t entry_id = spool_.Append(encoded);
+      entry_ids_[batch_id] = entry_id;
+      appended.Insert(batch_id);
+    }
+    spool_.Sync();
+  });
+  if (!is_durable) ReleaseBatches(appended);
+  return is_durable;
+}
+
+SharedBytes GatewayStorage::ReadBatch(uint64_t batch_id) {
+  SharedBytes encoded;
+  const auto entry = entry_ids_.find(batch_id);
+  if (entry != entry_ids_.end()) TryOperation([&] { encoded = spool_.Read(entry->second); });
+  return encoded;
+}
+
+void GatewayStorage::ReleaseBatches(const RangeSet& batch_ids) {
+  for (const auto& [begin, end] : batch_ids.ranges()) {
+    for (auto entry = entry_ids_.lower_bound(begin); entry != entry_ids_.end() && entry->first < end;
+         entry = entry_ids_.erase(entry)) {
+      TryOperation([&] { spool_.Release(entry->second); });
+    }
+  }
+}
+
+}  // namespace metacomm

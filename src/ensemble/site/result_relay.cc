@@ -1,0 +1,310 @@
+#include "ensemble/site/result_relay.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+
+namespace metacomm {
+namespace {
+
+// Batches in memory and credit held by workers. Together with leases, a gateway stays under 512 MB.
+constexpr uint64_t kMemoryBudget = uint64_t{128} << 20;
+// Bounds the memory for bookkeeping of spooled batches, about 300 bytes each.
+constexpr size_t kMaxBatchCount = 500'000;
+// Shared among the workers in addition to what they ask for, so that most batches need no request.
+constexpr uint64_t kAdvanceCreditBudget = uint64_t{48} << 20;
+constexpr uint64_t kMaxAdvanceCredit = uint64_t{4} << 20;
+// Covers the round trip of a credit request on a wide-area link.
+constexpr uint32_t kCreditReserve = uint32_t{8} << 20;
+constexpr uint64_t kReadAheadSize = uint64_t{8} << 20;
+// A batch that is acknowledged sooner never reaches the disk; its sender still has a copy.
+constexpr Duration kSpoolDelay = 2s;
+constexpr Duration kSpoolInterval = 200ms;
+constexpr Duration kStateWriteInterval = 1s;
+// A worker needs acknowledgements only to free its buffer, and each one wakes it, so small ones are combined.
+constexpr uint32_t kPromptAcknowledgementSize = uint32_t{128} << 10;
+constexpr Duration kAcknowledgementInterval = 500ms;
+
+}  // namespace
+
+ResultRelay::ResultRelay(const ProcessContext& context, GatewayEnvironment& environment,
+                         PersistentGatewayState state)
+    : site_(context.site),
+      spool_size_limit_(context.job.spool_size_limit),
+      environment_(environment),
+      state_(std::move(state)),
+      outbox_(kCreditReserve) {}
+
+uint64_t ResultRelay::RecoverBatch(const SharedBytes& encoded) {
+  const uint64_t batch_id = InsertBatch(encoded, {.is_spooled = true});
+  outbox_.SetEncoded(batch_id, {});
+  return batch_id;
+}
+
+ResultRelay::Sender& ResultRelay::GetSender(const Peer& peer) {
+  Sender& sender = senders_[peer];
+  if (sender.id == 0) sender.id = next_sender_id_++;
+  return sender;
+}
+
+bool ResultRelay::HandleSenderMessage(const Peer& peer, const Message& message, TimePoint now) {
+  if (const auto* results = std::get_if<Results>(&message)) {
+    if (!HasValidChecksum(results->tail))
+      throw Error(ErrorCode::kProtocol, "a result batch fails its checksum");
+    Sender& sender = GetSender(peer);
+    const uint64_t used_credit = std::min<uint64_t>(sender.credit, results->tail.size());
+    sender.credit -= used_credit;
+    worker_credit_ -= used_credit;
+    InsertBatch(results->tail, {peer, sender.id, results->batch_id, now});
+  } else if (const auto* request = std::get_if<CreditRequest>(&message)) {
+    // Credit that the worker could not use is replaced by the new grant.
+    worker_credit_ -= std::exchange(GetSender(peer).credit, 0);
+    credit_requests_.emplace_back(peer, std::min(request->size, 4 * kCreditReserve));
+  } else if (const auto* type = std::get_if<TypeDefinition>(&message)) {
+    const uint64_t type_id = ComputeChecksum(type->description);
+    if (!state_.types.contains(type_id)) {
+      state_.types[type_id] = SharedBytes::Copy(type->description);
+      is_state_changed_ = true;
+    }
+  } else if (const auto* check = std::get_if<CommitCheck>(&message)) {
+    const bool is_new =
+        std::exchange(GetSender(peer).commit_point, check->commit_point) != check->commit_point;
+    if (receiver_ && is_new) environment_.Send(*receiver_, TrafficClass::kBulk, message);
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void ResultRelay::RemoveSender(const Peer& peer) {
+  if (const auto node = senders_.extract(peer)) worker_credit_ -= node.mapped().credit;
+  senders_to_acknowledge_.erase(peer);
+  workers_to_acknowledge_.erase(peer);
+}
+
+uint64_t ResultRelay::InsertBatch(const SharedBytes& encoded, Custody custody) {
+  const ResultBatch batch = ParseResultBatch(encoded);
+  ResultOutbox::Entry entry = ResultOutbox::MakeEntry(encoded, batch);
+  custody.is_local = batch.site == site_;
+  if (custody.is_local) {
+    backlog_update_.added_units.Insert(entry.units);
+    backlog_update_.removed_units.Erase(entry.units);
+    backlog_update_.added_size += entry.size;
+    backlog_size_ += entry.size;
+    is_backlog_changed_ = true;
+  }
+  const uint64_t batch_id = outbox_.Insert(std::move(entry));
+  custody_.emplace_hint(custody_.end(), batch_id, custody);
+  return batch_id;
+}
+
+BatchAcknowledgement* ResultRelay::FindAcknowledgement(const Custody& custody, uint32_t size) {
+  const auto sender = senders_.find(custody.sender);
+  if (sender == senders_.end() || sender->second.id != custody.sender_id) return nullptr;
+  sender->second.acknowledged_size += size;
+  const bool may_wait = std::holds_alternative<uint64_t>(custody.sender) &&
+                        sender->second.acknowledged_size < kPromptAcknowledgementSize;
+  (may_wait ? workers_to_acknowledge_ : senders_to_acknowledge_).insert(custody.sender);
+  return &sender->second.acknowledgement;
+}
+
+void ResultRelay::RemoveBatch(uint64_t batch_id, bool is_complete) {
+  const auto node = custody_.extract(batch_id);
+  if (!node) return;
+  const Custody& custody = node.mapped();
+  const ResultOutbox::Entry entry = outbox_.Remove(batch_id).value();
+  if (custody.is_spooled || batch_id < next_batch_to_spool_) batches_to_release_.Insert(batch_id);
+  if (BatchAcknowledgement* acknowledgement = FindAcknowledgement(custody, entry.size)) {
+    acknowledgement->finished_batches.Insert(custody.sender_batch_id);
+    if (!is_complete) acknowledgement->incomplete_batches.Insert(custody.sender_batch_id);
+  }
+  if (custody.is_local) {
+    backlog_update_.removed_units.Insert(entry.units);
+    if (is_complete) backlog_update_.saved_units.Insert(entry.units);
+    backlog_update_.removed_size += entry.size;
+    backlog_size_ -= entry.size;
+    is_backlog_changed_ = true;
+  }
+}
+
+RangeSet ResultRelay::SelectRetained(const RangeSet& batch_ids) const {
+  if (custody_.empty()) return {};
+  return batch_ids.Intersect({custody_.begin()->first, custody_.rbegin()->first + 1});
+}
+
+void ResultRelay::SetReceiver(std::optional<Peer> receiver) {
+  receiver_ = receiver;
+  outbox_.Restart();
+  next_batch_to_read_ = 0;
+  if (!receiver_) return;
+  if (state_.commit_point)
+    environment_.Send(*receiver_, TrafficClass::kBulk, CommitCheck{*state_.commit_point});
+  for (const auto& [peer, sender] : senders_) {
+    if (sender.commit_point)
+      environment_.Send(*receiver_, TrafficClass::kBulk, CommitCheck{*sender.commit_point});
+  }
+}
+
+bool ResultRelay::HandleReceiverMessage(const Peer& receiver, const Message& message) {
+  if (const auto* grant = std::get_if<CreditGrant>(&message)) {
+    if (receiver == receiver_) outbox_.AddCredit(grant->size);
+    return true;
+  }
+  if (std::holds_alternative<CompressionFailure>(message)) {
+    if (receiver == receiver_) SetReceiver(receiver);
+    return true;
+  }
+  const auto* acknowledgement = std::get_if<BatchAcknowledgement>(&message);
+  if (acknowledgement == nullptr) return false;
+  if (receiver == receiver_ && acknowledgement->commit_point &&
+      acknowledgement->commit_point != state_.commit_point) {
+    state_.commit_point = acknowledgement->commit_point;
+    is_state_changed_ = true;
+  }
+  SelectRetained(acknowledgement->finished_batches).ForEach([&](uint64_t batch_id) {
+    RemoveBatch(batch_id, !acknowledgement->incomplete_batches.Contains(batch_id));
+  });
+  if (acknowledgement->finished_batches.empty() && std::holds_alternative<uint64_t>(receiver)) {
+    // The master accepted a log that lacks acknowledged results: its point replaces those of all gateways.
+    for (const auto& [peer, sender] : senders_) {
+      if (sender.commit_point) senders_to_acknowledge_.insert(peer);
+    }
+  }
+  return true;
+}
+
+void ResultRelay::SpoolBatchesBefore(TimePoint time) {
+  std::vector<std::pair<uint64_t, SharedBytes>> batches;
+  for (auto next = custody_.lower_bound(next_batch_to_spool_);
+       next != custody_.end() && next->second.arrival_time < time; ++next) {
+    if (!next->second.is_spooled)
+      batches.emplace_back(next->first, outbox_.entries().at(next->first).encoded);
+    next_batch_to_spool_ = next->first + 1;
+  }
+  // The types of spooled batches must be stored first.
+  if (std::exchange(is_state_changed_, false)) environment_.WriteState(state_);
+  if (!batches.empty()) environment_.WriteSpool(std::move(batches));
+}
+
+void ResultRelay::HandleSpoolWritten(const RangeSet& batch_ids) {
+  batch_ids.ForEach([&](uint64_t batch_id) {
+    const auto entry = custody_.find(batch_id);
+    if (entry == custody_.end()) {
+      batches_to_release_.Insert(batch_id);
+      return;
+    }
+    Custody& custody = entry->second;
+    custody.is_spooled = true;
+    const bool is_next_to_send = batch_id >= outbox_.next_batch_to_send() && batch_id < next_batch_to_read_;
+    if (!is_next_to_send) outbox_.SetEncoded(batch_id, {});
+    if (!std::holds_alternative<uint64_t>(custody.sender)) return;
+    if (BatchAcknowledgement* acknowledgement = FindAcknowledgement(custody, kPromptAcknowledgementSize)) {
+      acknowledgement->spooled_batches.Insert(custody.sender_batch_id);
+    }
+  });
+}
+
+void ResultRelay::HandleSpoolWriteFailed(const RangeSet& batch_ids, TimePoint now) {
+  next_batch_to_spool_ = std::min(next_batch_to_spool_, batch_ids.front());
+  next_spool_time_ = now + kSpoolDelay;
+  is_state_changed_ = true;
+}
+
+void ResultRelay::HandleSpoolRead(uint64_t batch_id, SharedBytes encoded) {
+  if (!custody_.contains(batch_id)) return;
+  if (encoded.empty()) {
+    RemoveBatch(batch_id, false);
+  } else {
+    outbox_.SetEncoded(batch_id, std::move(encoded));
+  }
+}
+
+// Keeps the next batches to send in memory.
+void ResultRelay::ReadAhead() {
+  const auto& entries = outbox_.entries();
+  auto next = entries.lower_bound(outbox_.next_batch_to_send());
+  constexpr size_t kReadAheadCount = 1024;
+  if (next == entries.end() || next_batch_to_read_ > next->first + kReadAheadCount / 2) return;
+  uint64_t size = 0;
+  for (size_t count = 0; next != entries.end() && size < kReadAheadSize && count < kReadAheadCount;
+       ++next, ++count) {
+    size += next->second.size;
+    if (next->first < next_batch_to_read_) continue;
+    if (next->second.encoded.empty()) environment_.ReadSpool(next->first);
+    next_batch_to_read_ = next->first + 1;
+  }
+}
+
+void ResultRelay::GrantCredit() {
+  // With an empty outbox a grant is always possible, so unused credit cannot block the site.
+  while (!credit_requests_.empty() &&
+         (outbox_.memory_size() + worker_credit_ < kMemoryBudget || outbox_.entries().empty()) &&
+         outbox_.total_size() < spool_size_limit_ && custody_.size() < kMaxBatchCount) {
+    auto [peer, size] = credit_requests_.front();
+    credit_requests_.pop_front();
+    const auto sender = senders_.find(peer);
+    if (sender == senders_.end()) continue;
+    if (std::holds_alternative<uint64_t>(peer)) {
+      const uint64_t advance_budget = std::min(kAdvanceCreditBudget, spool_size_limit_ / 4);
+      if (worker_credit_ < advance_budget)
+        size += std::min(kMaxAdvanceCredit, advance_budget / (senders_.size() + 64));
+      sender->second.credit += size;
+      worker_credit_ += size;
+    }
+    environment_.Send(peer, TrafficClass::kControl, CreditGrant{size});
+    if (outbox_.memory_size() + worker_credit_ >= kMemoryBudget) break;
+  }
+}
+
+void ResultRelay::Flush() {
+  for (const Peer& peer : std::exchange(senders_to_acknowledge_, {})) {
+    Sender& sender = senders_.at(peer);
+    sender.acknowledged_size = 0;
+    workers_to_acknowledge_.erase(peer);
+    if (std::holds_alternative<GatewayId>(peer)) {
+      sender.acknowledgement.commit_point = sender.commit_point = state_.commit_point;
+    }
+    environment_.Send(peer, TrafficClass::kControl, std::exchange(sender.acknowledgement, {}));
+  }
+  if (receiver_ && environment_.CanSendBulk(*receiver_)) {
+    outbox_.SendBatches(state_.types, [&](const Message& message, const ResultOutbox::Entry*) {
+      const bool is_request = std::holds_alternative<CreditRequest>(message);
+      environment_.Send(*receiver_, is_request ? TrafficClass::kControl : TrafficClass::kBulk, message);
+      return environment_.CanSendBulk(*receiver_);
+    });
+    ReadAhead();
+  }
+  GrantCredit();
+}
+
+void ResultRelay::Tick(TimePoint now) {
+  if (now >= next_acknowledgement_time_) {
+    next_acknowledgement_time_ = now + kAcknowledgementInterval;
+    senders_to_acknowledge_.merge(std::exchange(workers_to_acknowledge_, {}));
+  }
+  if (now < next_spool_time_) return;
+  next_spool_time_ = now + kSpoolInterval;
+  if (!batches_to_release_.empty()) environment_.ReleaseSpool(std::exchange(batches_to_release_, {}));
+  const auto oldest = custody_.lower_bound(next_batch_to_spool_);
+  if (now >= next_state_write_ ||
+      (oldest != custody_.end() && oldest->second.arrival_time < now - kSpoolDelay)) {
+    next_state_write_ = now + kStateWriteInterval;
+    SpoolBatchesBefore(now - kSpoolDelay);
+  }
+}
+
+std::optional<BacklogUpdate> ResultRelay::TakeBacklogUpdate() {
+  if (!std::exchange(is_backlog_changed_, false)) return std::nullopt;
+  backlog_update_.backlog_size = backlog_size_;
+  return std::exchange(backlog_update_, {});
+}
+
+BacklogUpdate ResultRelay::GetBacklogSnapshot() const {
+  BacklogUpdate snapshot{.is_snapshot = true, .backlog_size = backlog_size_};
+  for (const auto& [batch_id, entry] : outbox_.entries()) {
+    if (custody_.at(batch_id).is_local) snapshot.added_units.Insert(entry.units);
+  }
+  return snapshot;
+}
+
+}  // namespace metacomm

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <deque>
+
+#include "ensemble/protocol/result_outbox.h"
+#include "ensemble/site/gateway_environment.h"
+
+namespace metacomm {
+
+// A gateway's part of the result path. It accepts batches from workers and, in the master's site, from other
+// gateways; forwards them; spools those that stay unacknowledged; and passes acknowledgements back.
+class ResultRelay {
+ public:
+  ResultRelay(const ProcessContext& context, GatewayEnvironment& environment, PersistentGatewayState state);
+
+  // Adds a batch that an earlier incarnation spooled, and returns its batch id.
+  uint64_t RecoverBatch(const SharedBytes& encoded);
+
+  // Handles TypeDefinition, Results, CreditRequest and CommitCheck. Returns false for another message.
+  bool HandleSenderMessage(const Peer& sender, const Message& message, TimePoint now);
+  // Forgets a sender. Its batches are still forwarded.
+  void RemoveSender(const Peer& sender);
+
+  // Starts again with `receiver`: the master's connection or a portal.
+  void SetReceiver(std::optional<Peer> receiver);
+  // Handles CreditGrant, BatchAcknowledgement and CompressionFailure. Returns false for another message.
+  bool HandleReceiverMessage(const Peer& receiver, const Message& message);
+
+  void HandleSpoolWritten(const RangeSet& batch_ids);
+  // The write failed, for example on a full disk. The batches stay in memory.
+  void HandleSpoolWriteFailed(const RangeSet& batch_ids, TimePoint now);
+  // `encoded` is empty if the spool's copy is damaged; the results are then computed again.
+  void HandleSpoolRead(uint64_t batch_id, SharedBytes encoded);
+  // Spools the batches that arrived before `time`.
+  void SpoolBatchesBefore(TimePoint time);
+
+  void Flush();
+  void Tick(TimePoint now);
+
+  // Return the changes in this site's held results since the previous call, or all of them.
+  std::optional<BacklogUpdate> TakeBacklogUpdate();
+  BacklogUpdate GetBacklogSnapshot() const;
+
+ private:
+  struct Sender {
+    uint64_t id = 0;      // Differs after a reconnection.
+    uint64_t credit = 0;  // Granted to a worker and not yet used.
+    std::optional<CommitPoint> commit_point;
+    BatchAcknowledgement acknowledgement;
+    uint64_t acknowledged_size = 0;  // Of the batches in `acknowledgement`.
+  };
+  struct Custody {
+    Peer sender;
+    uint64_t sender_id = 0, sender_batch_id = 0;
+    TimePoint arrival_time;
+    bool is_local = false;  // Computed at this site.
+    bool is_spooled = false;
+  };
+
+  Sender& GetSender(const Peer& peer);
+  uint64_t InsertBatch(const SharedBytes& encoded, Custody custody);
+  void RemoveBatch(uint64_t batch_id, bool is_complete);
+  BatchAcknowledgement* FindAcknowledgement(const Custody& custody, uint32_t size);
+  RangeSet SelectRetained(const RangeSet& batch_ids) const;
+  void GrantCredit();
+  void ReadAhead();
+
+  const SiteIndex site_;
+  const uint64_t spool_size_limit_;
+  GatewayEnvironment& environment_;
+  PersistentGatewayState state_;
+  bool is_state_changed_ = false;
+  TimePoint next_state_write_;
+
+  std::map<Peer, Sender> senders_;
+  uint64_t next_sender_id_ = 1;
+  std::set<Peer> senders_to_acknowledge_;  // In the next Flush.
+  std::set<Peer> workers_to_acknowledge_;  // At next_acknowledgement_time_.
+  TimePoint next_acknowledgement_time_;
+  std::deque<std::pair<Peer, uint32_t>> credit_requests_;
+  uint64_t worker_credit_ = 0;
+
+  std::optional<Peer> receiver_;
+  ResultOutbox outbox_;
+  std::map<uint64_t, Custody> custody_;
+  uint64_t next_batch_to_spool_ = 0;
+  TimePoint next_spool_time_;
+  uint64_t next_batch_to_read_ = 0;
+  RangeSet batches_to_release_;
+
+  BacklogUpdate backlog_update_;
+  bool is_backlog_changed_ = false;
+  uint64_t backlog_size_ = 0;
+};
+
+}  // namespace metacomm

@@ -1,0 +1,298 @@
+#include "ensemble/worker/worker_node.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+
+namespace metacomm {
+namespace {
+
+// A worker takes about this much work at a time, and holds back results for no longer.
+constexpr Duration kBatchDuration = 100ms;
+// A longer unit is requested only when the worker is idle: the round trip inside a site is under 1% of it.
+constexpr Duration kMaxPrefetchedUnitTime = 100ms;
+constexpr size_t kMaxBatchUnitCount = 16384;
+constexpr size_t kTargetBatchSize = size_t{256} << 10;
+// The limit on retained results. With the open batch and prefetched inputs, the library stays under 8 MB.
+constexpr size_t kResultBufferSize = size_t{1536} << 10;
+// A large result may keep a part of its own size in transit, to cover the master's sync.
+constexpr size_t kMaxLargeResultBufferSize = size_t{32} << 20;
+
+}  // namespace
+
+WorkerNode::WorkerNode(const ProcessContext& context, SharedBytes result_type, WorkerEnvironment& environment)
+    : environment_(environment),
+      batch_prototype_{ComputeChecksum(result_type), context.site, context.rank, context.incarnation,
+                       context.host},
+      types_{{batch_prototype_.type_id, std::move(result_type)}},
+      gateways_(context.job.sites.at(context.site).gateways.size()) {}
+
+void WorkerNode::HandleConnected(uint16_t gateway_index) {
+  HandleDisconnected(gateway_index);
+  gateways_.at(gateway_index).is_connected = true;
+}
+
+void WorkerNode::HandleDisconnected(uint16_t gateway_index) {
+  gateways_.at(gateway_index) = {};
+  if (relay_ == gateway_index) relay_.reset();
+  SelectDispatcher();
+  needs_flush_ = true;
+}
+
+void WorkerNode::SelectDispatcher() {
+  std::optional<uint16_t> best;
+  for (size_t index = 0; index < gateways_.size(); ++index) {
+    const GatewayState& state = gateways_[index].state;
+    if (state.is_dispatcher && (!best || state.term > gateways_[*best].state.term)) best = index;
+  }
+  const uint64_t term = best ? gateways_[*best].state.term : 0;
+  if (best == dispatcher_ && term == dispatcher_term_) return;
+  dispatcher_ = best;
+  dispatcher_term_ = term;
+  is_request_pending_ = false;
+  progress_.delivered_units = {};
+  progress_.is_draining = is_draining_;
+  if (dispatcher_) environment_.Send(*dispatcher_, WorkerAttach{ensemble_.hash, undelivered_units_});
+}
+
+// Workers spread over the gateways by rank. One that had to move returns when it has nothing to send again.
+void WorkerNode::SelectRelay() {
+  if (relay_ && outbox_.entries().lower_bound(outbox_.next_batch_to_send()) != outbox_.entries().begin())
+    return;
+  for (size_t offset = 0; offset < gateways_.size(); ++offset) {
+    const uint16_t index = (batch_prototype_.rank + offset) % gateways_.size();
+    if (!gateways_[index].is_connected) continue;
+    if (relay_ != index) {
+      relay_ = index;
+      outbox_.Restart();
+      // The previous gateway may not return, so its spool no longer counts.
+      spooled_batches_ = {};
+    }
+    return;
+  }
+}
+
+void WorkerNode::HandleMessage(uint16_t gateway_index, Message message) {
+  needs_flush_ = true;
+  std::visit(Overloaded{
+                 [&](const GatewayState& state) {
+                   gateways_.at(gateway_index).state = state;
+                   is_finished_ = is_finished_ || state.is_finished;
+                   SelectDispatcher();
+                 },
+                 [&](EnsembleDescription& ensemble) {
+                   if (dispatcher_ != gateway_index) return;
+                   ReturnQueuedUnits();
+                   ensemble_ = std::move(ensemble);
+                 },
+                 [&](Assignment& assignment) {
+                   if (dispatcher_ != gateway_index) return;
+                   is_request_pending_ = false;
+                   must_confirm_ = must_confirm_ || assignment.is_urgent;
+                   auto position = assignment.is_urgent ? queue_.begin() : queue_.end();
+                   for (InputBlock& block : assignment.inputs) {
+                     const uint64_t first_unit = block.first_unit;
+                     queued_count_ += block.unit_count;
+                     undelivered_units_.Insert(first_unit, block.GetEndUnit());
+                     position = std::next(queue_.insert(position, {std::move(block), first_unit}));
+                   }
+                   if (is_draining_ || is_stalled_) ReturnQueuedUnits();
+                 },
+                 [&](const CreditGrant& grant) {
+                   if (relay_ == gateway_index) outbox_.AddCredit(grant.size);
+                 },
+                 [&](const BatchAcknowledgement& acknowledgement) { HandleAcknowledgement(acknowledgement); },
+                 [&](const auto&) { ThrowUnexpectedMessage(message, "a gateway"); },
+             },
+             message);
+}
+
+void WorkerNode::HandleAcknowledgement(const BatchAcknowledgement& acknowledgement) {
+  if (outbox_.entries().empty()) return;
+  const RangeSet retained(outbox_.entries().begin()->first, outbox_.entries().rbegin()->first + 1);
+  spooled_batches_.Insert(acknowledgement.spooled_batches.Intersect(retained));
+  spooled_batches_.Erase(acknowledgement.finished_batches);
+  acknowledgement.finished_batches.Intersect(retained).ForEach(
+      [&](uint64_t batch_id) { outbox_.Remove(batch_id); });
+  ReleaseSpooledBatches();
+}
+
+bool WorkerNode::IsBufferFull() const {
+  return outbox_.total_size() >= std::clamp(result_size_ / 8, kResultBufferSize, kMaxLargeResultBufferSize);
+}
+
+void WorkerNode::ReleaseSpooledBatches() {
+  while ((is_draining_ || IsBufferFull()) && !spooled_batches_.empty()) {
+    outbox_.Remove(spooled_batches_.TakeFirst(1).front());
+  }
+}
+
+bool WorkerNode::CanStartUnit() const {
+  return queued_count_ > 0 && !running_unit_ && !large_result_ && !IsBufferFull();
+}
+
+std::optional<WorkerNode::Unit> WorkerNode::StartUnit(TimePoint now) {
+  if (!CanStartUnit()) return std::nullopt;
+  QueuedBlock& front = queue_.front();
+  const Unit unit{front.next_unit, front.block.GetInput(front.next_unit)};
+  if (running_payload_.data() != front.block.payload.data()) running_payload_ = front.block.payload;
+  if (++front.next_unit == front.block.GetEndUnit()) queue_.pop_front();
+  --queued_count_;
+  running_unit_ = unit.id;
+  start_time_ = now;
+  input_size_ = unit.input.size();
+  if (GetRequestCount() > 0) needs_flush_ = true;
+  return unit;
+}
+
+void WorkerNode::EndExecution(TimePoint now) {
+  running_unit_.reset();
+  is_stalled_ = false;
+  ++progress_.executed_count;
+  progress_.execution_time += now - start_time_;
+  const double seconds = std::max(ToSeconds(now - start_time_), 1e-8);
+  const double weight = 1.0 / std::max<uint32_t>(batch_unit_count_, 4);
+  unit_seconds_ = unit_seconds_ == 0 ? seconds : unit_seconds_ + weight * (seconds - unit_seconds_);
+}
+
+void WorkerNode::FinishUnit(Bytes& result, TimePoint now) {
+  const uint64_t unit_id = running_unit_.value();
+  EndExecution(now);
+  result_size_ = result.size();
+  if (!open_units_.empty() &&
+      (unit_id <= open_units_.back() || open_payload_.size() + result.size() > kMaxBatchPayloadSize)) {
+    CloseBatch();
+  }
+  if (result.size() > kMaxBatchPayloadSize) {
+    large_result_ = LargeResult{unit_id, {++execution_count_, 0, result.size()}, std::move(result)};
+    needs_flush_ = true;
+    return;
+  }
+  if (open_units_.empty()) open_time_ = start_time_;
+  open_units_.Insert(unit_id);
+  open_sizes_.push_back(result.size());
+  open_payload_.insert(open_payload_.end(), result.begin(), result.end());
+  if (queued_count_ == 0 || open_payload_.size() >= kTargetBatchSize ||
+      open_units_.size() >= batch_unit_count_ || now - open_time_ >= 2 * kBatchDuration) {
+    CloseBatch();
+  }
+}
+
+void WorkerNode::FailUnit(ReturnReason reason, const std::string& message, TimePoint now) {
+  const uint64_t unit_id = running_unit_.value();
+  EndExecution(now);
+  CloseBatch();
+  // A failed unit says nothing of how long a successful one takes.
+  --progress_.executed_count;
+  progress_.execution_time -= now - start_time_;
+  if (reason == ReturnReason::kFailure) batch_unit_count_ = 1;
+  undelivered_units_.Erase(unit_id);
+  if (dispatcher_) environment_.Send(*dispatcher_, UnitReturn{RangeSet::Of(unit_id), reason, message});
+  needs_flush_ = true;
+}
+
+void WorkerNode::CloseBatch() {
+  if (open_units_.empty()) return;
+  ResultBatch batch = batch_prototype_;
+  batch.units = std::move(open_units_);
+  if (std::ranges::adjacent_find(open_sizes_, std::not_equal_to()) != open_sizes_.end())
+    batch.result_sizes = open_sizes_;
+  batch.payload = SharedBytes(nullptr, open_payload_);
+  InsertBatch(batch);
+  open_units_ = {};
+  open_sizes_.clear();
+  open_payload_.clear();
+}
+
+void WorkerNode::InsertBatch(const ResultBatch& batch) {
+  outbox_.Insert(ResultOutbox::MakeEntry(EncodeResultBatch(batch), batch));
+  ReleaseSpooledBatches();
+  needs_flush_ = true;
+}
+
+void WorkerNode::CutFragments() {
+  while (large_result_ && !IsBufferFull()) {
+    Fragment& fragment = large_result_->next_fragment;
+    ResultBatch batch = batch_prototype_;
+    batch.units = RangeSet::Of(large_result_->unit_id);
+    batch.fragment = fragment;
+    batch.payload = large_result_->bytes.Slice(
+        fragment.offset, std::min<uint64_t>(kMaxBatchPayloadSize, fragment.result_size - fragment.offset));
+    fragment.offset += batch.payload.size();
+    if (fragment.offset == fragment.result_size) large_result_.reset();
+    InsertBatch(batch);
+  }
+}
+
+void WorkerNode::ReturnQueuedUnits() {
+  RangeSet units;
+  for (const QueuedBlock& queued : queue_) units.Insert(queued.next_unit, queued.block.GetEndUnit());
+  queue_.clear();
+  queued_count_ = 0;
+  undelivered_units_.Erase(units);
+  if (dispatcher_ && !units.empty()) environment_.Send(*dispatcher_, UnitReturn{std::move(units)});
+}
+
+void WorkerNode::BeginDrain() {
+  is_draining_ = progress_.is_draining = needs_flush_ = true;
+  ReturnQueuedUnits();
+  CloseBatch();
+  ReleaseSpooledBatches();
+}
+
+bool WorkerNode::IsDrained() const {
+  return is_draining_ && !running_unit_ && !large_result_ && outbox_.entries().empty();
+}
+
+void WorkerNode::Tick(TimePoint now) {
+  if (!running_unit_) return;
+  if (now - open_time_ >= 2 * kBatchDuration) CloseBatch();
+  // Prefetched units must not wait behind an unusually long one.
+  if (now - start_time_ > std::max<Duration>(kBatchDuration, FromSeconds(3 * unit_seconds_))) {
+    is_stalled_ = true;
+    ReturnQueuedUnits();
+  }
+}
+
+// Returns how many units to request now.
+uint32_t WorkerNode::GetRequestCount() const {
+  if (is_request_pending_ || is_draining_ || is_stalled_ || queued_count_ > batch_unit_count_ / 2) return 0;
+  if (large_result_ || IsBufferFull()) return 0;
+  if (unit_seconds_ == 0 || unit_seconds_ > ToSeconds(kMaxPrefetchedUnitTime)) {
+    return running_unit_ || queued_count_ > 0 ? 0 : 1;
+  }
+  const size_t size_limit = 2 * kTargetBatchSize / std::max<size_t>({input_size_, result_size_, 1});
+  const auto time_limit = static_cast<size_t>(ToSeconds(kBatchDuration) / unit_seconds_);
+  return std::max<size_t>(
+      1, std::min({size_limit, time_limit, size_t{4} * batch_unit_count_, kMaxBatchUnitCount}));
+}
+
+void WorkerNode::Flush() {
+  if (!needs_flush_) return;
+  CutFragments();
+  SelectRelay();
+  if (relay_) {
+    outbox_.SendBatches(types_, [&](const Message& message, const ResultOutbox::Entry* entry) {
+      if (entry != nullptr) {
+        progress_.delivered_units.Insert(entry->units.Intersect(undelivered_units_));
+        undelivered_units_.Erase(entry->units);
+      }
+      environment_.Send(*relay_, message);
+      return true;
+    });
+  }
+  progress_.requested_count = GetRequestCount();
+  // While more work is queued, the next request also reports the delivered units.
+  const bool has_news = std::exchange(must_confirm_, false) || progress_.is_draining ||
+                        (!progress_.delivered_units.empty() && queued_count_ == 0);
+  if (dispatcher_ && (progress_.requested_count > 0 || has_news)) {
+    if (progress_.requested_count > 0) {
+      is_request_pending_ = true;
+      batch_unit_count_ = progress_.requested_count;
+    }
+    environment_.Send(*dispatcher_, std::exchange(progress_, {}));
+  }
+  needs_flush_ = false;
+}
+
+}  // namespace metacomm

@@ -1,0 +1,117 @@
+#pragma once
+
+#include <deque>
+
+#include "ensemble/protocol/result_outbox.h"
+
+namespace metacomm {
+
+class WorkerEnvironment {
+ public:
+  virtual ~WorkerEnvironment() = default;
+  virtual void Send(uint16_t gateway_index, const Message& message) = 0;
+};
+
+// The protocol of one ensemble worker, without I/O: it requests units from the site's dispatcher, batches
+// their results and retains them until they are saved. Call Flush after each group of other calls.
+class WorkerNode {
+ public:
+  struct Unit {
+    uint64_t id;
+    ByteView input;  // Valid until the unit ends.
+  };
+
+  WorkerNode(const ProcessContext& context, SharedBytes result_type, WorkerEnvironment& environment);
+
+  void HandleConnected(uint16_t gateway_index);
+  void HandleDisconnected(uint16_t gateway_index);
+  void HandleMessage(uint16_t gateway_index, Message message);
+
+  // Returns the next unit, unless none is queued or the result buffer is full. ensemble() describes its
+  // input.
+  std::optional<Unit> StartUnit(TimePoint now);
+  bool CanStartUnit() const;
+  // Ends the running unit. May move from `result`.
+  void FinishUnit(Bytes& result, TimePoint now);
+  void FailUnit(ReturnReason reason, const std::string& message, TimePoint now);
+  // Returns the unstarted units and takes no more.
+  void BeginDrain();
+
+  // Sends what is due.
+  void Flush();
+  bool needs_flush() const { return needs_flush_; }
+  // Must be called about every kTickInterval while NeedsTick.
+  void Tick(TimePoint now);
+  bool NeedsTick() const { return running_unit_ && (queued_count_ > 0 || !open_units_.empty()); }
+  static constexpr Duration kTickInterval = 250ms;
+
+  const EnsembleDescription& ensemble() const { return ensemble_; }
+  bool is_finished() const { return is_finished_; }
+  // Whether a drain has ended: no unit runs and each result is saved or spooled.
+  bool IsDrained() const;
+
+ private:
+  struct Gateway {
+    bool is_connected = false;
+    GatewayState state;
+  };
+  struct LargeResult {
+    uint64_t unit_id;
+    Fragment next_fragment;
+    SharedBytes bytes;
+  };
+
+  void SelectDispatcher();
+  void SelectRelay();
+  void HandleAcknowledgement(const BatchAcknowledgement& acknowledgement);
+  void EndExecution(TimePoint now);
+  void CloseBatch();
+  void InsertBatch(const ResultBatch& batch);
+  bool IsBufferFull() const;
+  void ReleaseSpooledBatches();
+  void CutFragments();
+  void ReturnQueuedUnits();
+  uint32_t GetRequestCount() const;
+
+  WorkerEnvironment& environment_;
+  ResultBatch batch_prototype_;
+  TypeRegistry types_;
+  std::vector<Gateway> gateways_;
+  std::optional<uint16_t> dispatcher_, relay_;
+  uint64_t dispatcher_term_ = 0;
+  EnsembleDescription ensemble_;
+  bool is_finished_ = false;
+  bool is_draining_ = false;
+  bool needs_flush_ = false;
+
+  // A queued block, with the next unit to run.
+  struct QueuedBlock {
+    InputBlock block;
+    uint64_t next_unit;
+  };
+  std::deque<QueuedBlock> queue_;
+  uint64_t queued_count_ = 0;
+  std::optional<uint64_t> running_unit_;
+  SharedBytes running_payload_;  // Owns the running unit's input.
+  TimePoint start_time_;
+  bool is_stalled_ = false;  // The running unit has taken far longer than expected.
+  RangeSet undelivered_units_;
+
+  double unit_seconds_ = 0;                  // Moving average; zero before the first unit.
+  size_t input_size_ = 0, result_size_ = 0;  // Of the latest unit.
+  uint32_t batch_unit_count_ = 1;
+  bool is_request_pending_ = false;
+  bool must_confirm_ = false;  // An urgent assignment has arrived.
+  WorkerProgress progress_;
+
+  RangeSet open_units_;
+  std::vector<uint32_t> open_sizes_;
+  Bytes open_payload_;
+  TimePoint open_time_;
+  std::optional<LargeResult> large_result_;
+  uint64_t execution_count_ = 0;
+  ResultOutbox outbox_{0};
+  RangeSet spooled_batches_;
+};
+
+}  // namespace metacomm

@@ -1,0 +1,217 @@
+// Runs a WorkerNode. The calling thread computes, and a progress thread does I/O and heartbeats.
+#include <fmt/format.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+
+#include <condition_variable>
+#include <csignal>
+#include <thread>
+
+#include "ensemble/ensemble_roles.h"
+#include "ensemble/worker/worker_node.h"
+#include "wire/process_record.h"
+
+namespace metacomm {
+namespace {
+
+constexpr size_t kMaxFailureMessageSize = size_t{16} << 10;
+
+int drain_event_descriptor = -1;
+pid_t worker_process_id = 0;
+
+void RequestDrain(int signal_number) {
+  if (getpid() == worker_process_id) {
+    eventfd_write(drain_event_descriptor, 1);
+  } else {
+    // A child that the program has forked inherits the handler.
+    std::signal(signal_number, SIG_DFL);
+    std::raise(signal_number);
+  }
+}
+
+[[noreturn]] void ExitWithError(const std::string& message) {
+  LogMessage(message);
+  std::fflush(nullptr);
+  _exit(2);
+}
+
+class WorkerProcess : private WorkerEnvironment {
+ public:
+  WorkerProcess(const ProcessContext& context, const EnsembleDefinition& ensemble)
+      : ensemble_(ensemble),
+        node_(context, SerializeType(*ensemble.result_type), *this),
+        client_(
+            loop_, context, ClientRole::kWorker,
+            {.on_connected = [this](size_t index) { Update([&] { node_.HandleConnected(index); }); },
+             .on_disconnected = [this](size_t index) { Update([&] { node_.HandleDisconnected(index); }); },
+             .on_frame =
+                 [this](size_t index, FrameType type, const SharedBytes& frame) {
+                   if (type == FrameType::kEnsemble)
+                     Update([&] { node_.HandleMessage(index, DecodeMessage(frame)); });
+                 },
+             .on_fatal_error = [](const Error& error) { ExitWithError(error.what()); }}) {
+    InstallDrainHandler();
+  }
+
+  [[noreturn]] void Run() {
+    std::thread([this] {
+      try {
+        loop_.Run();
+      } catch (const std::exception& error) {
+        ExitWithError(error.what());
+      }
+    }).detach();
+    try {
+      ComputeUnits();
+    } catch (const std::exception& error) {
+      ExitWithError(error.what());
+    }
+    std::exit(0);
+  }
+
+ private:
+  void Send(uint16_t gateway_index, const Message& message) override {
+    SendEnsembleMessage(client_, gateway_index, message);
+  }
+
+  // SIGTERM drains the worker, unless the program handles that signal itself.
+  void InstallDrainHandler() {
+    struct sigaction action{};
+    sigaction(SIGTERM, nullptr, &action);
+    if (action.sa_handler != SIG_DFL) return;
+    drain_event_descriptor = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
+    if (drain_event_descriptor < 0) ThrowSystemError("eventfd");
+    loop_.Watch(drain_event_descriptor, EPOLLIN, [this](uint32_t) {
+      loop_.Unwatch(drain_event_descriptor);
+      Update([&] { node_.BeginDrain(); });
+    });
+    worker_process_id = getpid();
+    action.sa_handler = RequestDrain;
+    action.sa_flags = SA_RESTART;
+    sigaction(SIGTERM, &action, nullptr);
+  }
+
+  // Applies a change to the node on the progress thread.
+  template <typename Function>
+  void Update(Function&& change) {
+    change();
+    node_.Flush();
+    ScheduleTick();
+    if (node_.is_finished()) {
+      ProcessRecord::Attach().SetFinished();
+      // The running unit is a duplicate whose result is no longer needed.
+      if (is_computing_) _exit(0);
+    }
+    if (!is_computing_ && HasWorkOrEnd()) work_available_.notify_one();
+  }
+
+  bool HasWorkOrEnd() const { return node_.CanStartUnit() || node_.is_finished() || node_.IsDrained(); }
+
+  void ScheduleTick() {
+    if (is_tick_scheduled_ || !node_.NeedsTick()) return;
+    is_tick_scheduled_ = true;
+    loop_.StartTimer(WorkerNode::kTickInterval, [this] {
+      is_tick_scheduled_ = false;
+      Update([&] { node_.Tick(GetMonotonicTime()); });
+    });
+  }
+
+  void AcceptDescription(const EnsembleDescription& description) {
+    const TypePtr result_type = ParseType(description.result_type);
+    if (!HaveSameSignature(*result_type, *ensemble_.result_type)) {
+      throw Error(ErrorCode::kInvalidArgument,
+                  fmt::format("this worker's result type {} differs from the master's, {}",
+                              DescribeType(*ensemble_.result_type), DescribeType(*result_type)));
+    }
+    input_type_ = ParseType(description.input_type);
+    shared_input_refusal_.reset();
+    if (description.shared_input_type.empty() || !ensemble_.accept_shared_input) return;
+    try {
+      ensemble_.accept_shared_input(ParseType(description.shared_input_type), description.tail);
+    } catch (const Error& error) {
+      if (error.code() != ErrorCode::kConversion) throw;
+      shared_input_refusal_ = error.what();
+    }
+  }
+
+  ExecutionOutcome Execute(const WorkerNode::Unit& unit, Bytes& result) {
+    if (shared_input_refusal_) return {ExecutionOutcome::Kind::kRefusal, *shared_input_refusal_};
+    record_.SetRunningUnit(unit.id);
+    ExecutionOutcome outcome = ensemble_.compute_result(unit.id, input_type_, unit.input, result);
+    record_.ClearRunningUnit();
+    if (outcome.kind == ExecutionOutcome::Kind::kSuccess && result.size() > kMaxResultSize) {
+      return {ExecutionOutcome::Kind::kFailure,
+              fmt::format("the result exceeds the limit of 2 GiB\nsize: {} bytes", result.size())};
+    }
+    return outcome;
+  }
+
+  void ComputeUnits() {
+    uint64_t description_hash = 0;
+    Bytes result;
+    std::unique_lock lock(loop_.mutex());
+    TimePoint now = GetMonotonicTime();
+    while (true) {
+      if (!HasWorkOrEnd()) {
+        FlushFromComputeThread();
+        work_available_.wait(lock, [&] { return HasWorkOrEnd(); });
+        now = GetMonotonicTime();
+      }
+      if (node_.is_finished() || node_.IsDrained()) break;
+      if (node_.ensemble().hash != description_hash) {
+        const EnsembleDescription description = node_.ensemble();
+        lock.unlock();
+        AcceptDescription(description);
+        lock.lock();
+        description_hash = description.hash;
+        now = GetMonotonicTime();
+        continue;
+      }
+      const WorkerNode::Unit unit = node_.StartUnit(now).value();
+      FlushFromComputeThread();
+      is_computing_ = true;
+      lock.unlock();
+      result.clear();
+      const ExecutionOutcome outcome = Execute(unit, result);
+      now = GetMonotonicTime();
+      lock.lock();
+      is_computing_ = false;
+      if (outcome.kind == ExecutionOutcome::Kind::kSuccess) {
+        node_.FinishUnit(result, now);
+      } else {
+        const bool is_refusal = outcome.kind == ExecutionOutcome::Kind::kRefusal;
+        node_.FailUnit(is_refusal ? ReturnReason::kRefusal : ReturnReason::kFailure,
+                       outcome.message.substr(0, kMaxFailureMessageSize), now);
+      }
+    }
+    FlushFromComputeThread();
+  }
+
+  // Writes to the sockets directly, so that a result is out of this process before the next unit can crash
+  // it.
+  void FlushFromComputeThread() {
+    if (node_.needs_flush()) loop_.RunInline([this] { node_.Flush(); });
+    ScheduleTick();
+  }
+
+  const EnsembleDefinition& ensemble_;
+  ProcessRecord& record_ = ProcessRecord::Attach();
+  TypePtr input_type_;
+  std::optional<std::string> shared_input_refusal_;
+
+  // The loop's mutex guards the members below.
+  EventLoop loop_;
+  WorkerNode node_;
+  SiteClient client_;
+  std::condition_variable work_available_;
+  bool is_computing_ = false;
+  bool is_tick_scheduled_ = false;
+};
+
+}  // namespace
+
+void RunWorker(const ProcessContext& context, const EnsembleDefinition& ensemble) {
+  WorkerProcess(context, ensemble).Run();
+}
+
+}  // namespace metacomm

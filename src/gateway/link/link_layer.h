@@ -1,0 +1,28 @@
+#pragma once
+
+#include "gateway/link/link_protocol.h"
+
+namespace metacomm {
+
+// A session with a neighbor has one priority stream and several data streams. Only frames of the priority
+// lane keep their order.
+enum class Lane : uint8_t { kPriority, kData };
+
+// What the routing logic needs from the sessions to its neighbors. No method calls back into that logic.
+class LinkLayer {
+ public:
+  virtual ~LinkLayer() = default;
+
+  // Whether a frame sent now would wait behind only a short socket queue. False without a session.
+  virtual bool HasRoom(GatewayId neighbor, Lane lane) const = 0;
+  // Whether TCP would transmit a frame of the priority lane without any wait.
+  virtual bool CanSendImmediately(GatewayId neighbor) const = 0;
+  // Queues the frame, whatever HasRoom says, or drops it if there is no session.
+  virtual void Send(GatewayId neighbor, Lane lane, LinkFrameType type, ByteView header, ByteView payload) = 0;
+  // Writes the queued frames of the priority lanes.
+  virtual void Flush() = 0;
+  // The session has stopped answering. It stays in use until a fresh one replaces it.
+  virtual void RequestNewSession(GatewayId neighbor) = 0;
+};
+
+}  // namespace metacomm

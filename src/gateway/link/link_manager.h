@@ -1,0 +1,105 @@
+#pragma once
+
+#include "gateway/link/link_layer.h"
+#include "gateway/link/tls_stream.h"
+#include "transport/socket.h"
+
+namespace metacomm {
+
+// Keeps a session of TLS streams with each gateway of the own site and of the linked sites. While a session
+// is missing or silent, the dialing side starts a fresh attempt several times a second, without waiting for
+// the earlier ones, whose TCP retransmissions back off. The failure of any stream ends its session.
+class LinkManager final : public LinkLayer {
+ public:
+  // Called from the loop only.
+  struct Handlers {
+    // Replaces any earlier session. The last argument estimates the round-trip time.
+    std::function<void(GatewayId, Incarnation, Duration)> on_session_opened;
+    std::function<void(GatewayId)> on_session_closed;
+    // A kProtocol exception closes the session.
+    std::function<void(GatewayId, LinkFrameType, const SharedBytes&)> on_frame;
+    std::function<void()> on_writable;
+  };
+
+  // Throws if the credentials cannot be loaded or link_address cannot be bound.
+  LinkManager(EventLoop& loop, const ProcessContext& context, Handlers handlers);
+  ~LinkManager() override;
+
+  bool HasRoom(GatewayId neighbor, Lane lane) const override;
+  bool CanSendImmediately(GatewayId neighbor) const override;
+  void Send(GatewayId neighbor, Lane lane, LinkFrameType type, ByteView header, ByteView payload) override;
+  void Flush() override;
+  void RequestNewSession(GatewayId neighbor) override;
+
+  // The hop and the reason, if no gateway of `site` has a working session. Otherwise empty.
+  std::string GetError(SiteIndex site) const;
+
+ private:
+  struct Neighbor {
+    std::optional<SocketAddress> dial_address;  // Empty if the neighbor dials.
+    std::unique_ptr<Resolver> resolver;
+    std::vector<ResolvedAddress> resolved_addresses;
+    TimePoint resolved_at;
+    TimePoint dialed_at;
+    uint64_t attempt_count = 0;
+
+    // The session. Its streams are indexed as in LinkJoin, and may arrive in any order.
+    std::vector<std::unique_ptr<TlsStream>> streams;
+    size_t target_stream_count = 0;
+    uint64_t session_number = 0;
+    Incarnation incarnation = 0;
+    bool is_stale = false;  // It awaits replacement.
+
+    std::vector<std::unique_ptr<TlsStream>> retired_streams;  // Of the replaced session.
+    TimePoint retired_at;
+
+    std::string error;
+    std::map<std::string, TimePoint> log_times;
+    TimePoint down_since;
+    bool is_outage_logged = false;
+
+    bool IsOpen() const { return !streams.empty() && streams[0] != nullptr; }
+  };
+
+  // A stream that has not joined a session.
+  struct Attempt {
+    std::unique_ptr<TlsStream> stream;
+    std::optional<GatewayId> dialed_neighbor;
+    std::string remote_host;
+    TimePoint start_time;
+    bool has_bbr = false;  // This side can select BBR for the stream.
+    std::optional<LinkHello> hello;
+  };
+
+  void AddNeighbors();
+  void HandleTick();
+  void AcceptStreams();
+  void ResolveAddress(GatewayId id, TimePoint now);
+  void DialStreams(GatewayId id, TimePoint now);
+  void StartAttempt(FileDescriptor socket, std::optional<GatewayId> dialed_neighbor);
+  void HandleAttemptFrame(uint64_t attempt_id, LinkFrameType type, const SharedBytes& frame);
+  LinkHello ParseHello(const SharedBytes& frame, std::optional<GatewayId> dialed_neighbor) const;
+  void AssignDialedStream(uint64_t attempt_id);
+  static void RetireStreams(Neighbor& neighbor);
+  void JoinSession(Attempt attempt, const LinkJoin& join);
+  void FailAttempt(uint64_t attempt_id, const Error& error);
+  void CloseSession(GatewayId id, const Error& error);
+  void RecordError(GatewayId id, const std::string& reason, bool is_urgent);
+  std::string FormatGateway(GatewayId id) const;
+  TlsStream* FindStream(GatewayId id, Lane lane, bool needs_room) const;
+
+  EventLoop& loop_;
+  const JobDescription& job_;
+  const LinkHello hello_;
+  const Handlers handlers_;
+  const TlsContext tls_context_;
+  const FileDescriptor listener_;
+  std::map<GatewayId, Neighbor> neighbors_;
+  std::map<uint64_t, Attempt> attempts_;  // By order of start.
+  uint64_t next_attempt_id_ = 0;
+  bool is_accept_suspended_ = false;
+  TimePoint refusal_log_time_ = TimePoint::min();
+  EventLoop::TimerId tick_timer_;
+};
+
+}  // namespace metacomm

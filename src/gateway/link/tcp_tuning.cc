@@ -1,0 +1,64 @@
+#include "gateway/link/tcp_tuning.h"
+
+#include <linux/tcp.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <cstdlib>
+#include <string_view>
+
+#include "base/file_descriptor.h"
+
+namespace metacomm {
+namespace {
+
+bool SelectCongestionControl(int socket, std::string_view name) {
+  return setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0;
+}
+
+bool IsUsingBbr(int socket) {
+  std::array<char, 17> name{};
+  socklen_t size = name.size() - 1;
+  return getsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), &size) == 0 &&
+         std::string_view(name.data()) == "bbr";
+}
+
+void SetOption(int socket, int level, int option, int value) {
+  setsockopt(socket, level, option, &value, sizeof value);
+}
+
+}  // namespace
+
+bool IsBbrAllowed() {
+  const char* setting = std::getenv("METACOMM_BBR");
+  if (setting != nullptr && std::string_view(setting) == "0") return false;
+  const FileDescriptor test_socket(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  return SelectCongestionControl(test_socket.get(), "bbr");
+}
+
+void SelectBbr(int socket) { SelectCongestionControl(socket, "bbr"); }
+
+bool ConfigureLinkSocket(int socket) {
+  // Reno is always allowed, unless the route has `congctl lock`.
+  const bool is_selectable =
+      SelectCongestionControl(socket, "cubic") || SelectCongestionControl(socket, "reno");
+  // Probes cover only the priority stream. Keepalives keep an idle data stream in the tables of a NAT.
+  SetOption(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  SetOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, 10);
+  SetOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, 2);
+  SetOption(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, 20'000);
+  return is_selectable || IsUsingBbr(socket);
+}
+
+bool IsCongestionWindowOpen(int socket) {
+  tcp_info information{};
+  socklen_t size = sizeof information;
+  // An emulator or an old kernel may return less; the probe is then taken as accurate.
+  if (getsockopt(socket, IPPROTO_TCP, TCP_INFO, &information, &size) != 0 || information.tcpi_snd_cwnd == 0)
+    return true;
+  return information.tcpi_notsent_bytes == 0 &&
+         information.tcpi_unacked < information.tcpi_snd_cwnd + information.tcpi_sacked;
+}
+
+}  // namespace metacomm

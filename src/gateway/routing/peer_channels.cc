@@ -1,0 +1,81 @@
+#include "gateway/routing/peer_channels.h"
+
+namespace metacomm {
+namespace {
+
+// Covers 1 Gb/s with a round trip of 250 ms.
+constexpr uint32_t kWindowSize = 32 << 20;
+constexpr Duration kBulkAcknowledgementInterval = 50ms;
+constexpr size_t kBulkAcknowledgementSize = 256 << 10;
+
+}  // namespace
+
+PeerChannels::PeerChannels(Incarnation local, Incarnation peer) {
+  for (size_t index = 0; index < kTrafficClassCount; ++index) {
+    // The link scheduler controls the rate. Bulk packets take several streams and detours at once.
+    const bool is_bulk = static_cast<TrafficClass>(index) == TrafficClass::kBulk;
+    channels_.emplace_back(local, peer,
+                           ChannelOptions{.window_size = kWindowSize,
+                                          .min_reordering = is_bulk ? 1s : 200ms,
+                                          .has_congestion_control = false});
+  }
+}
+
+void PeerChannels::Send(Service service, TrafficClass traffic_class, ByteView header, SharedBytes payload) {
+  Bytes prefixed_header(1 + header.size(), static_cast<uint8_t>(service));
+  std::ranges::copy(header, prefixed_header.begin() + 1);
+  GetMutableChannel(traffic_class).Send(prefixed_header, std::move(payload));
+}
+
+TrafficClass PeerChannels::HandlePacket(const SharedBytes& payload, TimePoint now) {
+  ByteReader reader(payload);
+  const auto traffic_class = static_cast<TrafficClass>(reader.ReadVarint(kTrafficClassCount - 1));
+  GetMutableChannel(traffic_class).HandlePacket(payload.Slice(reader.remaining()), now);
+  if (traffic_class == TrafficClass::kBulk) unacknowledged_bulk_size_ += payload.size();
+  return traffic_class;
+}
+
+std::optional<PeerChannels::Message> PeerChannels::Receive(TrafficClass traffic_class) {
+  const std::optional<SharedBytes> message = GetMutableChannel(traffic_class).Receive();
+  if (!message) return std::nullopt;
+  ByteReader reader(*message);
+  const auto service = static_cast<Service>(reader.ReadFixed<uint8_t>());
+  return Message{service, message->Slice(reader.remaining())};
+}
+
+bool PeerChannels::HasData(TrafficClass traffic_class, TimePoint now) const {
+  const Channel& channel = GetChannel(traffic_class);
+  return channel.HasPacket(now) && (channel.GetQueuedSize() > 0 || !channel.HasAcknowledgement());
+}
+
+Bytes PeerChannels::PullData(TrafficClass traffic_class, size_t max_size, TimePoint now) {
+  return GetMutableChannel(traffic_class).PullPacket(now, max_size);
+}
+
+Bytes PeerChannels::PullAcknowledgement(TrafficClass traffic_class, TimePoint now) {
+  Channel& channel = GetMutableChannel(traffic_class);
+  if (!channel.HasAcknowledgement()) return {};
+  if (traffic_class == TrafficClass::kBulk) {
+    if (now < bulk_acknowledgement_time_ && unacknowledged_bulk_size_ < kBulkAcknowledgementSize) return {};
+    bulk_acknowledgement_time_ = now + kBulkAcknowledgementInterval;
+    unacknowledged_bulk_size_ = 0;
+  }
+  return channel.PullAcknowledgement();
+}
+
+TimePoint PeerChannels::GetDeadline(TimePoint now) const {
+  TimePoint deadline = TimePoint::max();
+  if (GetChannel(TrafficClass::kBulk).HasAcknowledgement() && bulk_acknowledgement_time_ > now) {
+    deadline = bulk_acknowledgement_time_;
+  }
+  for (const Channel& channel : channels_) {
+    if (channel.GetDeadline() > now) deadline = std::min(deadline, channel.GetDeadline());
+  }
+  return deadline;
+}
+
+void PeerChannels::HandlePathChange(TimePoint now) {
+  for (Channel& channel : channels_) channel.HandlePathChange(now);
+}
+
+}  // namespace metacomm

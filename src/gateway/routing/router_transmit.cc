@@ -1,0 +1,248 @@
+// The link scheduler of RouterCore: strict priority between levels; within a level, equal bytes for the
+// channels and the packet queues that use one link.
+#include "gateway/routing/router_core.h"
+
+namespace metacomm {
+namespace {
+
+constexpr Duration kMaxTransmitInterval = 50ms;
+// Control and message packets up to this size take the priority lane.
+constexpr size_t kMaxSmallPacketSize = 1300;
+constexpr size_t kChannelHeaderAllowance = 200;
+// The frame header, the TLS record and about one TCP/IP header.
+constexpr size_t kFrameOverhead = 4 + 22 + 40;
+// One call sends at most this much, so that the loop also reads.
+constexpr size_t kMaxRoundSize = 512 << 10;
+// Spare detours stay in use for this long after the direct link was last full.
+constexpr Duration kSpareUseDuration = 1s;
+// Above this rate the processor is the likelier limit, and a detour would only add work.
+constexpr double kMaxRateForSpareUse = 60e6;
+// A relay serves starved spare traffic at this interval, because the sender's channel waits for it.
+constexpr Duration kMaxSpareStarvation = 40ms;
+
+TrafficClass GetTrafficClass(size_t level) {
+  return static_cast<TrafficClass>(std::min(level, kTrafficClassCount - 1));
+}
+
+}  // namespace
+
+TimePoint RouterCore::Transmit(TimePoint now) {
+  const Duration lateness = round_count_ > 0 ? now - deadline_ : 0s;
+  deadline_ = now + kMaxTransmitInterval;
+  round_size_ = 0;
+  CheckLiveness(now);
+  DeliverLocalPackets();
+  for (Site& site : sites_) {
+    if (site.budget.IsInUse(now)) site.budget.controller().RecordStall(lateness, now);
+    site.budget.Refill(now);
+    if (!site.budget.IsSaturated(now)) continue;
+    site.has_been_saturated = true;
+    if (site.budget.controller().capacity() < kMaxRateForSpareUse)
+      site.spare_use_expiry = now + kSpareUseDuration;
+  }
+  ForEachGateway([&](Gateway& neighbor) { SendProbes(neighbor, now); });
+  for (size_t level = 0; level < kLevelCount; ++level) {
+    if (level == static_cast<size_t>(TrafficClass::kBulk)) {
+      ForEachGateway([&](Gateway& peer) { SendAcknowledgements(peer, now); });
+      links_.Flush();
+      ForEachGateway([&](Gateway& neighbor) {
+        if (now - neighbor.spare_served_at > kMaxSpareStarvation)
+          TransmitQueuedPacket(neighbor, kSpareLevel, now);
+      });
+    }
+    // The order of the sites rotates, so that kMaxRoundSize starves none.
+    for (size_t count = 0; count < sites_.size(); ++count)
+      TransmitLevel(sites_[(round_count_ + count) % sites_.size()], level, now);
+  }
+  ++round_count_;
+  for (size_t site = 0; site < sites_.size(); ++site) SendUsage(site, now);
+  links_.Flush();
+  ForEachGateway([&](Gateway& peer) {
+    if (peer.channels) LowerDeadline(peer.channels->GetDeadline(now));
+    if (std::exchange(peer.has_transmitted, false)) handlers_.on_writable(peer.id);
+  });
+  return round_size_ >= kMaxRoundSize ? now : deadline_;
+}
+
+void RouterCore::SendFrame(Gateway& neighbor, Lane lane, LinkFrameType type, ByteView header,
+                           ByteView payload, bool is_spare, TimePoint now) {
+  links_.Send(neighbor.id, lane, type, header, payload);
+  Site& site = sites_[neighbor.id.site];
+  const size_t size = header.size() + payload.size();
+  neighbor.monitor->RecordSent(size);
+  site.sent_size += size;
+  round_size_ += size;
+  if (neighbor.id.site != own_id_.site) site.budget.RecordSent(size + kFrameOverhead, is_spare, now);
+}
+
+void RouterCore::SendProbes(Gateway& neighbor, TimePoint now) {
+  if (!neighbor.monitor) return;
+  NeighborMonitor& monitor = *neighbor.monitor;
+  if (const std::optional<ProbeEcho> echo = monitor.TakeEcho())
+    SendValue(neighbor, LinkFrameType::kEcho, *echo, now);
+
+  Site& site = sites_[neighbor.id.site];
+  RateController& controller = site.budget.controller();
+  const bool is_measuring = site.probed_gateway == &neighbor && neighbor.id.site != own_id_.site;
+  const Duration interval = is_measuring && site.budget.IsInUse(now) ? controller.GetProbeInterval()
+                                                                     : monitor.GetHeartbeatInterval();
+  if (now < monitor.probed_at() + interval) {
+    LowerDeadline(monitor.probed_at() + interval);
+    return;
+  }
+  // A probe that waited for TCP's congestion window would measure that wait as a queue.
+  const bool is_accurate = is_measuring && links_.CanSendImmediately(neighbor.id);
+  if (!is_accurate && (now < monitor.probed_at() + monitor.GetHeartbeatInterval() ||
+                       !links_.HasRoom(neighbor.id, Lane::kPriority)))
+    return;
+  if (is_accurate) controller.RecordProbe(now);
+  controller.RecordAnyProbe(now);
+  SendValue(neighbor, LinkFrameType::kProbe, monitor.CreateProbe(now), now);
+  LowerDeadline(now + interval);
+}
+
+void RouterCore::SendAcknowledgements(Gateway& peer, TimePoint now) {
+  if (!peer.route.next_hop) return;
+  Gateway& neighbor = GetGateway(*peer.route.next_hop);
+  for (size_t level = 0; level < kTrafficClassCount; ++level) {
+    if (!peer.channels->GetChannel(GetTrafficClass(level)).HasAcknowledgement() ||
+        !links_.HasRoom(neighbor.id, Lane::kPriority))
+      continue;
+    const Bytes packet = peer.channels->PullAcknowledgement(GetTrafficClass(level), now);
+    if (!packet.empty())
+      SendChannelPacket(neighbor, Lane::kPriority, peer, GetTrafficClass(level), 0, packet, now);
+  }
+}
+
+void RouterCore::SendUsage(SiteIndex site_index, TimePoint now) {
+  if (site_index == own_id_.site) return;
+  Site& site = sites_[site_index];
+  std::optional<LinkUsage> usage = site.budget.TakeUsage(site.offerer.GetUserCount(now), now);
+  LowerDeadline(site.budget.GetUsageDeadline());
+  if (!usage) return;
+  usage->site = site_index;
+  for (Gateway& sibling : sites_[own_id_.site].gateways) {
+    if (sibling.is_up) SendValue(sibling, LinkFrameType::kLinkUsage, *usage, now);
+  }
+}
+
+void RouterCore::ListSources() {
+  for (Site& site : sites_) site.sources = {};
+  ForEachGateway([&](Gateway& gateway) {
+    for (size_t level = 0; level < kLevelCount && gateway.is_up; ++level) {
+      sites_[gateway.id.site].sources[level].push_back({&gateway, nullptr});
+    }
+    const std::optional<GatewayId> next_hop = gateway.route.next_hop;
+    for (size_t level = 0; level < kSpareLevel && next_hop; ++level) {
+      sites_[next_hop->site].sources[level].push_back({&GetGateway(*next_hop), &gateway});
+    }
+    if (next_hop != gateway.id || gateway.id.site == own_id_.site) return;
+    for (const GatewayId relay : routing_table_.FindDetours(gateway.id)) {
+      sites_[relay.site].sources[kSpareLevel].push_back({&GetGateway(relay), &gateway});
+    }
+  });
+}
+
+void RouterCore::TransmitLevel(Site& site, size_t level, TimePoint now) {
+  std::vector<Source>& sources = site.sources[level];
+  // The sources before `first` have nothing that can be sent in this call.
+  for (auto first = sources.begin(); first != sources.end() && round_size_ < kMaxRoundSize;) {
+    const size_t previous_round_size = round_size_;
+    if (first->peer != nullptr ? !TransmitChannelPacket(*first->neighbor, *first->peer, level, now)
+                               : !TransmitQueuedPacket(*first->neighbor, level, now)) {
+      ++first;
+      continue;
+    }
+    for (auto idle = sources.begin(); idle != first; ++idle) idle->served_size = first->served_size;
+    first->served_size += round_size_ - previous_round_size;
+    std::rotate(
+        first, first + 1,
+        std::ranges::upper_bound(first + 1, sources.end(), first->served_size, {}, &Source::served_size));
+  }
+}
+
+// Returns the lane for a packet of `size` bytes, or nothing if it must wait for tokens or for room.
+std::optional<Lane> RouterCore::AcquireLane(Gateway& neighbor, size_t level, size_t size, TimePoint now) {
+  const TrafficClass traffic_class = GetTrafficClass(level);
+  const bool is_paced = neighbor.id.site != own_id_.site;
+  LinkBudget& budget = sites_[neighbor.id.site].budget;
+  if (is_paced && !budget.CanSend(traffic_class)) {
+    LowerDeadline(budget.GetReadyTime(traffic_class));
+  } else {
+    const bool is_small = traffic_class != TrafficClass::kBulk && size <= kMaxSmallPacketSize;
+    if (is_small && links_.HasRoom(neighbor.id, Lane::kPriority)) return Lane::kPriority;
+    if (links_.HasRoom(neighbor.id, Lane::kData)) return Lane::kData;
+    if (traffic_class == TrafficClass::kControl && links_.HasRoom(neighbor.id, Lane::kPriority))
+      return Lane::kPriority;
+  }
+  if (is_paced) budget.RecordBacklog(level == kSpareLevel, now);
+  return std::nullopt;
+}
+
+bool RouterCore::TransmitQueuedPacket(Gateway& neighbor, size_t level, TimePoint now) {
+  PacketQueue& queue = neighbor.queues[level];
+  if (queue.empty()) {
+    if (level == kSpareLevel) neighbor.spare_served_at = now;
+    return false;
+  }
+  const std::optional<Lane> lane = AcquireLane(neighbor, level, queue.GetFront().payload.size(), now);
+  if (!lane) return false;
+  const Packet packet = queue.Pop();
+  if (level == kSpareLevel) neighbor.spare_served_at = now;
+  SendFrame(neighbor, *lane, LinkFrameType::kPacket, EncodePacketHeader(packet), packet.payload,
+            level == kSpareLevel, now);
+  return true;
+}
+
+bool RouterCore::TransmitChannelPacket(Gateway& neighbor, Gateway& peer, size_t level, TimePoint now) {
+  const TrafficClass traffic_class = GetTrafficClass(level);
+  if (level == kSpareLevel && now >= sites_[peer.id.site].spare_use_expiry) return false;
+  if (!peer.channels->HasData(traffic_class, now)) return false;
+  const uint64_t queued_size = peer.channels->GetChannel(traffic_class).GetQueuedSize();
+  if (level == kSpareLevel && queued_size == 0) return false;
+
+  // A relay that forwards over a link between sites sets the rate of bulk data.
+  TokenBucket* detour_bucket = nullptr;
+  if (traffic_class == TrafficClass::kBulk && neighbor.id.site != peer.id.site) {
+    DetourLease& lease = neighbor.leases[peer.id.site];
+    if (lease.TakeRequest(now))
+      SendValue(neighbor, LinkFrameType::kDetourRequest, DetourRequest{peer.id.site, level != kSpareLevel},
+                now);
+    detour_bucket = &lease.RefillBucket(now);
+    if (!detour_bucket->CanSend()) {
+      LowerDeadline(detour_bucket->GetReadyTime());
+      return false;
+    }
+  }
+  const size_t expected_size =
+      std::min<uint64_t>(queued_size, LinkBudget::kMaxPacketSize) + kChannelHeaderAllowance;
+  const std::optional<Lane> lane = AcquireLane(neighbor, level, expected_size, now);
+  if (!lane) return false;
+
+  size_t max_size = LinkBudget::kMaxPacketSize;
+  if (lane == Lane::kPriority) {
+    max_size = kMaxSmallPacketSize;
+  } else if (peer.id.site != own_id_.site) {
+    max_size =
+        sites_[neighbor.id.site == own_id_.site ? peer.id.site : neighbor.id.site].budget.GetPacketSize();
+  }
+  const Bytes packet = peer.channels->PullData(traffic_class, max_size, now);
+  if (detour_bucket != nullptr) detour_bucket->Consume(packet.size() + kFrameOverhead);
+  peer.has_transmitted |= queued_size > 0;
+  SendChannelPacket(neighbor, *lane, peer, traffic_class, level, packet, now);
+  return true;
+}
+
+void RouterCore::SendChannelPacket(Gateway& neighbor, Lane lane, const Gateway& peer,
+                                   TrafficClass channel_class, size_t level, ByteView packet, TimePoint now) {
+  std::array<uint8_t, sizeof(PacketHeader) + 1> header;
+  std::ranges::copy(EncodePacketHeader(
+                        {Endpoint::OfGateway(own_id_), Endpoint::OfGateway(peer.id), GetTrafficClass(level)}),
+                    header.begin());
+  header.back() = static_cast<uint8_t>(channel_class);
+  const bool is_spare = level == kSpareLevel;
+  SendFrame(neighbor, lane, is_spare ? LinkFrameType::kSparePacket : LinkFrameType::kPacket, header, packet,
+            is_spare, now);
+}
+
+}  // namespace metacomm

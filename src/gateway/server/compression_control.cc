@@ -1,0 +1,72 @@
+#include "gateway/server/compression_control.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+namespace metacomm {
+namespace {
+
+constexpr int kSamplesPerPeriod = 10;
+constexpr int kMostSamples = 8;
+constexpr int kFewSamples = 3;
+constexpr size_t kAmpleLinkQueueSize = size_t{64} << 10;
+// The capacity is measured only on a full link, so after this many periods a lower level is tried anyway.
+constexpr int kMaxStarvedPeriodCount = 30;
+constexpr int kFailedRaisePeriodCount = 2;
+constexpr int kMaxRaiseInterval = 40;
+// On a fast link a low level leaves the encoder idle at times, and a higher one would only be the limit.
+constexpr int kIdlePeriodCount = 20;
+// By level: the ratio of the next lower level over its own. Above that link utilization, stepping down loses.
+constexpr std::array<double, 6> kBreakEvenUtilization = {0, 0.6, 0.85, 0.5, 0.85, 0.95};
+
+}  // namespace
+
+void CompressionControl::AddSample(const Sample& sample, TimePoint now) {
+  busy_count_ += sample.is_encoder_busy;
+  starved_count_ += sample.is_encoder_busy && sample.link_queue_size < kAmpleLinkQueueSize / 4;
+  ample_count_ += sample.link_queue_size >= kAmpleLinkQueueSize;
+  if (++sample_count_ < kSamplesPerPeriod) return;
+  const double output_rate =
+      static_cast<double>(sample.output_size - start_output_size_) / ToSeconds(now - start_time_);
+  ChooseLevel(sample.link_capacity > 0 ? output_rate / sample.link_capacity : 0);
+  start_time_ = now;
+  start_output_size_ = sample.output_size;
+  sample_count_ = busy_count_ = starved_count_ = ample_count_ = 0;
+}
+
+void CompressionControl::ChooseLevel(double link_utilization) {
+  auto index = static_cast<size_t>(level_);
+  ++periods_since_raise_;
+  idle_period_count_ = busy_count_ <= 1 ? std::min(idle_period_count_ + 1, kIdlePeriodCount) : 0;
+  starved_period_count_ = starved_count_ >= kMostSamples ? starved_period_count_ + 1 : 0;
+  const bool is_link_full = ample_count_ >= kMostSamples;
+  const bool may_raise =
+      level_ < CompressionLevel::kPrediction
+          ? is_link_full || idle_period_count_ >= kIdlePeriodCount
+          : level_ == CompressionLevel::kPrediction && is_link_full && busy_count_ <= kFewSamples;
+  if (starved_period_count_ > 0) {
+    if (index == 0 ||
+        (link_utilization >= kBreakEvenUtilization[index] && starved_period_count_ < kMaxStarvedPeriodCount))
+      return;
+    --index;
+    starved_period_count_ = 0;
+    // A raise that had to be undone at once is tried ever more rarely.
+    if (std::exchange(is_raise_on_trial_, false))
+      raise_interval_ = std::min(4 * raise_interval_, kMaxRaiseInterval);
+  } else if (may_raise && periods_since_raise_ >= raise_interval_) {
+    ++index;
+    periods_since_raise_ = idle_period_count_ = 0;
+    is_raise_on_trial_ = true;
+  } else if (level_ == CompressionLevel::kSlowPrediction && ample_count_ == 0) {
+    // Its small gain is worth the processor time only on a full link.
+    --index;
+  }
+  if (is_raise_on_trial_ && periods_since_raise_ > kFailedRaisePeriodCount) {
+    is_raise_on_trial_ = false;
+    raise_interval_ = kMinRaiseInterval;
+  }
+  level_ = static_cast<CompressionLevel>(index);
+}
+
+}  // namespace metacomm

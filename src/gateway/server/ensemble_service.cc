@@ -1,0 +1,232 @@
+#include "gateway/server/ensemble_service.h"
+
+#include "base/task_thread.h"
+#include "ensemble/site/gateway_node.h"
+#include "ensemble/site/gateway_storage.h"
+#include "gateway/server/compression_stage.h"
+#include "wire/process_record.h"
+
+namespace metacomm {
+namespace {
+
+// The router's queue of results is refilled up to this size.
+constexpr size_t kBulkQueueSize = size_t{256} << 10;
+constexpr size_t kEncoderQueueSize = size_t{3} << 20;
+
+// Whether the message goes from a sender to a receiver on the result path. A credit request follows the
+// batches through the decoder, so that a slow decoder holds back the sender.
+bool IsUpstreamMessage(const Message& message) {
+  return std::holds_alternative<Results>(message) || std::holds_alternative<CompressedResults>(message) ||
+         std::holds_alternative<TypeDefinition>(message) || std::holds_alternative<CommitCheck>(message) ||
+         std::holds_alternative<CreditRequest>(message);
+}
+
+size_t CountRemoteGateways(const JobDescription& job) {
+  size_t count = 0;
+  for (const SiteDescription& site : job.sites) count += site.gateways.size();
+  return count - job.sites[job.master_site].gateways.size();
+}
+
+}  // namespace
+
+class EnsembleService::Implementation : private GatewayEnvironment {
+ public:
+  Implementation(EventLoop& loop, const ProcessContext& context, Router& router, RankServer& rank_server)
+      : loop_(loop),
+        context_(context),
+        router_(router),
+        rank_server_(rank_server),
+        storage_(GetPosixFileSystem(), context.data_directory, context.job.job_id),
+        node_(context, *this, storage_.ReadState(), GetMonotonicTime()) {
+    storage_.RecoverBatches(node_.relay());
+    rank_server.SetCallbacks({
+        .on_connected =
+            [this](ClientId client, const ClientIdentity& identity) {
+              node_.HandleClientConnected(client, identity, BeginEvent());
+            },
+        .on_frame =
+            [this](ClientId client, const SharedBytes& frame) {
+              node_.HandleClientMessage(client, DecodeMessage(frame), BeginEvent());
+            },
+        .on_disconnected = [this](ClientId client) { node_.HandleClientDisconnected(client, BeginEvent()); },
+        .on_rank_died =
+            [this](Rank rank, Incarnation incarnation, const std::optional<ExitNotice>& notice) {
+              node_.HandleRankDeath({rank, incarnation}, notice, BeginEvent());
+            },
+    });
+    router.SetHandlers(
+        Service::kEnsemble,
+        {
+            .on_session =
+                [this](GatewayId gateway) {
+                  streams_.erase(gateway);
+                  node_.HandleGatewaySession(gateway, BeginEvent());
+                },
+            .on_message = [this](GatewayId gateway, TrafficClass,
+                                 const SharedBytes& bytes) { Receive(gateway, DecodeMessage(bytes)); },
+            .on_reachability_changed =
+                [this](GatewayId gateway) { node_.HandleReachabilityChange(gateway, BeginEvent()); },
+            .on_writable = [this](GatewayId) { BeginEvent(); },
+        });
+    loop.StartPeriodicTimer(GatewayNode::kTickInterval, [this] {
+      const TimePoint now = BeginEvent();
+      node_.Tick(now);
+      AdjustCompressionLevels(now);
+      if (node_.is_finished()) ProcessRecord::Attach().SetFinished();
+    });
+  }
+
+  ~Implementation() override { node_.relay().SpoolBatchesBefore(TimePoint::max()); }
+
+ private:
+  // The codec's state for one incarnation of a gateway of another site.
+  struct Stream {
+    std::optional<EncoderStage> encoder;
+    std::optional<DecoderStage> decoder;
+    bool has_failed = false;
+  };
+
+  // Schedules a flush after the current round of events, and returns the time.
+  TimePoint BeginEvent() {
+    if (!std::exchange(is_flush_scheduled_, true)) {
+      loop_.Defer([this] {
+        is_flush_scheduled_ = false;
+        node_.Flush(GetMonotonicTime());
+      });
+    }
+    return GetMonotonicTime();
+  }
+
+  void Receive(GatewayId gateway, Message message) {
+    if (std::holds_alternative<CompressionFailure>(message)) {
+      streams_[gateway].encoder.reset();
+      streams_[gateway].has_failed = true;
+    }
+    if (gateway.site == context_.site || !context_.job.compression || !IsUpstreamMessage(message)) {
+      return node_.HandleGatewayMessage(gateway, std::move(message), BeginEvent());
+    }
+    std::optional<DecoderStage>& decoder = streams_[gateway].decoder;
+    if (!decoder)
+      decoder.emplace(loop_,
+                      [this, gateway](Message decoded) { ReceiveDecoded(gateway, std::move(decoded)); });
+    decoder->Decode(std::move(message));
+  }
+
+  void ReceiveDecoded(GatewayId gateway, Message message) {
+    if (std::holds_alternative<CompressionFailure>(message))
+      return Transmit(gateway, TrafficClass::kControl, message);
+    try {
+      node_.HandleGatewayMessage(gateway, std::move(message), BeginEvent());
+    } catch (const Error& error) {
+      if (error.code() != ErrorCode::kProtocol) throw;
+      LogMessage(error.what());
+    }
+  }
+
+  void Transmit(GatewayId gateway, TrafficClass traffic_class, const Message& message) {
+    EncodedMessage encoded = EncodeMessage(message);
+    router_.SendMessage(gateway, Service::kEnsemble, traffic_class, encoded.header, std::move(encoded.tail));
+  }
+
+  void AdjustCompressionLevels(TimePoint now) {
+    for (auto& [gateway, stream] : streams_) {
+      if (!stream.encoder) continue;
+      stream.encoder->AdjustLevel(router_.GetBacklogSize(gateway, TrafficClass::kBulk),
+                                  router_.GetLinkStatistics(gateway.site).estimated_capacity, now);
+    }
+  }
+
+  void Send(const Peer& peer, TrafficClass traffic_class, const Message& message) override {
+    if (const auto* client = std::get_if<ClientId>(&peer)) {
+      EncodedMessage encoded = EncodeMessage(message);
+      return rank_server_.Send(*client, FrameType::kEnsemble, encoded.header, std::move(encoded.tail));
+    }
+    const GatewayId gateway = std::get<GatewayId>(peer);
+    Stream& stream = streams_[gateway];
+    if (gateway.site == context_.site || !context_.job.compression || stream.has_failed ||
+        traffic_class != TrafficClass::kBulk || !IsUpstreamMessage(message)) {
+      return Transmit(gateway, traffic_class, message);
+    }
+    if (!stream.encoder) {
+      stream.encoder.emplace(loop_, ChooseHistorySize(CountRemoteGateways(context_.job)),
+                             [this, gateway](const Message& encoded) {
+                               Transmit(gateway, TrafficClass::kBulk, encoded);
+                               BeginEvent();
+                             });
+    }
+    stream.encoder->Encode(message);
+  }
+
+  // The master's credit alone bounds the queue of its connection.
+  bool CanSendBulk(const Peer& peer) override {
+    const auto* gateway = std::get_if<GatewayId>(&peer);
+    if (gateway == nullptr) return true;
+    const std::optional<EncoderStage>& encoder = streams_[*gateway].encoder;
+    return router_.GetQueuedSize(*gateway, TrafficClass::kBulk) < kBulkQueueSize &&
+           (!encoder || encoder->GetPendingSize() < kEncoderQueueSize);
+  }
+
+  bool IsReachable(GatewayId gateway) override { return router_.IsReachable(gateway); }
+
+  std::vector<LinkReport> GetLinkReports() override {
+    std::vector<LinkReport> reports;
+    for (size_t index = 0; index < context_.job.sites.size(); ++index) {
+      const auto site = static_cast<SiteIndex>(index);
+      if (site == context_.site) continue;
+      const LinkStatistics link = router_.GetLinkStatistics(site);
+      reports.push_back(
+          {site, link.is_up, link.is_detoured, link.round_trip_time, link.sent_bytes, link.received_bytes});
+    }
+    return reports;
+  }
+
+  void WriteState(const PersistentGatewayState& state) override {
+    storage_thread_.Submit([this, state] { storage_.WriteState(state); });
+  }
+
+  void WriteSpool(std::vector<std::pair<uint64_t, SharedBytes>> batches) override {
+    storage_thread_.Submit([this, batches = std::move(batches)] {
+      RangeSet batch_ids;
+      for (const auto& [batch_id, encoded] : batches) batch_ids.Insert(batch_id);
+      loop_.Post([this, batch_ids, is_durable = storage_.WriteBatches(batches)] {
+        const TimePoint now = BeginEvent();
+        if (is_durable) {
+          node_.relay().HandleSpoolWritten(batch_ids);
+        } else {
+          node_.relay().HandleSpoolWriteFailed(batch_ids, now);
+        }
+      });
+    });
+  }
+
+  void ReadSpool(uint64_t batch_id) override {
+    storage_thread_.Submit([this, batch_id] {
+      loop_.Post([this, batch_id, encoded = storage_.ReadBatch(batch_id)] {
+        BeginEvent();
+        node_.relay().HandleSpoolRead(batch_id, encoded);
+      });
+    });
+  }
+
+  void ReleaseSpool(const RangeSet& batch_ids) override {
+    storage_thread_.Submit([this, batch_ids] { storage_.ReleaseBatches(batch_ids); });
+  }
+
+  EventLoop& loop_;
+  const ProcessContext& context_;
+  Router& router_;
+  RankServer& rank_server_;
+  GatewayStorage storage_;  // After construction, used only on storage_thread_.
+  GatewayNode node_;
+  bool is_flush_scheduled_ = false;
+  std::map<GatewayId, Stream> streams_;
+  TaskThread storage_thread_;
+};
+
+EnsembleService::EnsembleService(EventLoop& loop, const ProcessContext& context, Router& router,
+                                 RankServer& rank_server)
+    : implementation_(std::make_unique<Implementation>(loop, context, router, rank_server)) {}
+
+EnsembleService::~EnsembleService() = default;
+
+}  // namespace metacomm

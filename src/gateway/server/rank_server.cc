@@ -1,0 +1,380 @@
+#include "gateway/server/rank_server.h"
+
+#include <unordered_map>
+
+#include "gateway/routing/router.h"
+#include "liveness/failure_detector.h"
+#include "transport/timer.h"
+#include "wire/membership.h"
+
+namespace metacomm {
+namespace {
+
+// An exit notice can overtake the last frames of its process. It waits this long for them.
+constexpr Duration kExitDrainTimeout = 40ms;
+// News of membership is gathered for this long, since each announcement goes to every MPI rank.
+constexpr Duration kAnnouncementDelay = 5ms;
+// Packets for a rank, or for a gateway that forwards them, are dropped beyond this backlog.
+constexpr size_t kMaxPacketBacklog = 4 << 20;
+// While all ranks together have more than this queued, each may have only kMinPacketBacklog.
+constexpr uint64_t kMaxTotalBacklog = 128 << 20;
+constexpr size_t kMinPacketBacklog = 256 << 10;
+
+// A message of Service::kMembership in TrafficClass::kControl. In kMessage it is a forwarded packet.
+struct GatewayNews {
+  LivenessReport liveness;
+  std::vector<ExitNotice> exits;
+  Membership membership;
+  METACOMM_FIELDS(liveness, exits, membership)
+};
+
+}  // namespace
+
+class RankServer::Implementation {
+ public:
+  Implementation(EventLoop& loop, const ProcessContext& context, Router& router)
+      : loop_(loop),
+        job_(context.job),
+        router_(router),
+        own_id_(router.GetOwnId()),
+        timing_(job_.reissue_timeout),
+        clock_(4 * timing_.tick_interval, GetMonotonicTime()),
+        detector_(timing_, GetMonotonicTime()),
+        tick_timer_(loop),
+        announcement_timer_(loop) {
+    for (size_t site = 0; site < job_.sites.size(); ++site) {
+      for (size_t index = 0; index < job_.sites[site].gateways.size(); ++index) {
+        const GatewayId gateway{static_cast<SiteIndex>(site), static_cast<uint16_t>(index)};
+        if (gateway != own_id_) (site == own_id_.site ? site_peers_ : remote_peers_).push_back(gateway);
+      }
+    }
+    Router::Handlers handlers;
+    handlers.on_session = [this](GatewayId peer) {
+      SendNews(peer, {.liveness = peer.site == own_id_.site ? detector_.GetFullReport() : LivenessReport(),
+                      .membership = membership_});
+    };
+    handlers.on_message = [this](GatewayId peer, TrafficClass traffic_class, const SharedBytes& message) {
+      if (traffic_class == TrafficClass::kControl) return HandleNews(peer, Deserialize<GatewayNews>(message));
+      DeliverToClient(ParsePacket(message));
+    };
+    router_.SetHandlers(Service::kMembership, std::move(handlers));
+    router_.SetRankPacketHandler([this](const Packet& packet) { DeliverInSite(packet); });
+    tick_timer_.Start(timing_.tick_interval, [this] { Tick(); });
+  }
+
+  void SetCallbacks(Callbacks callbacks) { callbacks_ = std::move(callbacks); }
+
+  void AddConnection(std::unique_ptr<Connection> connection) {
+    const ClientIdentity identity = connection->GetPeer();
+    if (identity.site != own_id_.site || identity.role > ClientRole::kAgent) {
+      return LogMessage("refused a client on host " + identity.host + ": not a rank or agent of this site");
+    }
+    const ClientId id = next_client_id_++;
+    if (identity.role != ClientRole::kAgent) {
+      if (!detector_.HandleConnection({identity.rank, identity.incarnation}, GetMonotonicTime())) return;
+      const RankKey key = MakeRankKey(identity.role, {identity.rank, identity.incarnation});
+      Remove(FindRank(key));
+      ranks_[key] = id;
+    }
+    Connection::Handlers handlers;
+    handlers.on_frame = [this, id](FrameType type, SharedBytes frame) {
+      HandleFrame(id, type, std::move(frame));
+    };
+    handlers.on_closed = [this, id](const Error&) { Remove(id); };
+    if (IsEnsembleRole(identity.role)) {
+      handlers.on_writable = [this, id] {
+        if (callbacks_.on_writable) callbacks_.on_writable(id);
+      };
+    }
+    connection->SetHandlers(std::move(handlers));
+    clients_.try_emplace(id, loop_, std::move(connection), clock_.elapsed());
+    if (identity.role == ClientRole::kMpiRank) {
+      Send(id, FrameType::kMembership, Serialize(membership_), {});
+      UpdateMembership({.joined = RangeSet::Of(identity.rank)});
+    } else if (IsEnsembleRole(identity.role) && callbacks_.on_connected) {
+      callbacks_.on_connected(id, identity);
+    }
+  }
+
+  void Send(ClientId id, FrameType type, ByteView header, SharedBytes payload) {
+    Client* client = FindClient(id);
+    if (!client) return;
+    client->connection->Send(type, header, std::move(payload));
+    client->sent_time = clock_.elapsed();
+  }
+
+  size_t GetQueuedSize(ClientId id) {
+    const Client* client = FindClient(id);
+    return client ? client->connection->GetQueuedSize() : 0;
+  }
+
+  void Disconnect(ClientId id) {
+    Client* client = FindClient(id);
+    if (!client) return;
+    client->connection->Flush();
+    client->connection->SetHandlers({});
+    client->removal_timer.Start(0s, [this, id] { Remove(id); });
+  }
+
+ private:
+  struct Client {
+    Client(EventLoop& loop, std::unique_ptr<Connection> accepted, Duration time)
+        : connection(std::move(accepted)), removal_timer(loop), heard_time(time), sent_time(time) {}
+
+    std::unique_ptr<Connection> connection;
+    Timer removal_timer;
+    std::unique_ptr<ExitNotice> exit;  // Reported when the client is removed.
+    uint64_t received_size = connection->GetReceivedSize();
+    Duration heard_time;  // On clock_.
+    Duration sent_time;
+  };
+
+  static bool IsEnsembleRole(ClientRole role) {
+    return role == ClientRole::kMaster || role == ClientRole::kWorker;
+  }
+
+  // A connection replaces the one with the same key. Two incarnations of a worker can both be alive, when
+  // a host returns after its ranks were started elsewhere, and must not displace each other.
+  using RankKey = std::pair<ClientRole, ProcessId>;
+  static RankKey MakeRankKey(ClientRole role, ProcessId process) {
+    return {role, {process.rank, role == ClientRole::kWorker ? process.incarnation : 0}};
+  }
+
+  // Returns 0 if there is no such connection.
+  ClientId FindRank(const RankKey& key) const {
+    const auto entry = ranks_.find(key);
+    return entry == ranks_.end() ? 0 : entry->second;
+  }
+
+  Client* FindClient(ClientId id) {
+    const auto client = clients_.find(id);
+    return client == clients_.end() ? nullptr : &client->second;
+  }
+
+  // Returns 0 if the process has no connection.
+  ClientId FindProcess(ProcessId process) const {
+    for (const ClientRole role : {ClientRole::kWorker, ClientRole::kMaster, ClientRole::kMpiRank}) {
+      const ClientId id = FindRank(MakeRankKey(role, process));
+      if (id != 0 && clients_.at(id).connection->GetPeer().incarnation == process.incarnation) return id;
+    }
+    return 0;
+  }
+
+  void Remove(ClientId id) {
+    Client* client = FindClient(id);
+    if (!client) return;
+    const ClientIdentity identity = client->connection->GetPeer();
+    const std::unique_ptr<ExitNotice> exit = std::move(client->exit);
+    clients_.erase(id);
+    ranks_.erase(MakeRankKey(identity.role, {identity.rank, identity.incarnation}));
+    if (IsEnsembleRole(identity.role) && callbacks_.on_disconnected) callbacks_.on_disconnected(id);
+    if (exit) ReportDeath({exit->rank, exit->incarnation}, *exit);
+  }
+
+  void HandleFrame(ClientId id, FrameType type, SharedBytes frame) {
+    const ClientIdentity& identity = clients_.at(id).connection->GetPeer();
+    if (type == FrameType::kHeartbeat) return;
+    if (type == FrameType::kEnsemble && IsEnsembleRole(identity.role)) {
+      if (callbacks_.on_frame) callbacks_.on_frame(id, std::move(frame));
+    } else if (type == FrameType::kPacket && identity.role == ClientRole::kMpiRank) {
+      RoutePacket(identity.rank, ParsePacket(frame));
+    } else if (type == FrameType::kMembership && identity.role == ClientRole::kMpiRank) {
+      UpdateMembership(Deserialize<Membership>(frame));
+    } else if (type == FrameType::kExitNotice && identity.role == ClientRole::kAgent) {
+      const auto notice = Deserialize<ExitNotice>(frame);
+      Send(id, FrameType::kExitAcknowledgement, Serialize(ProcessId{notice.rank, notice.incarnation}), {});
+      HandleExit(notice);
+    } else {
+      throw Error(ErrorCode::kProtocol, "unexpected frame type " + std::to_string(static_cast<int>(type)) +
+                                            " from host " + identity.host);
+    }
+  }
+
+  void RoutePacket(Rank source, Packet packet) {
+    if (packet.source != Endpoint::OfRank(source) || packet.destination.is_gateway() ||
+        packet.destination.rank() >= world_size_) {
+      throw Error(ErrorCode::kProtocol,
+                  "rank " + std::to_string(source) + " sent a packet with invalid endpoints");
+    }
+    if (job_.GetSiteOfRank(packet.destination.rank()) == own_id_.site) return DeliverInSite(packet);
+    router_.SendPacket(std::move(packet));
+  }
+
+  // Returns false if the destination is not connected to this gateway.
+  bool DeliverToClient(const Packet& packet) {
+    const ClientId id = FindRank({ClientRole::kMpiRank, {packet.destination.rank()}});
+    if (id == 0) return false;
+    if (GetQueuedSize(id) < (total_backlog_ < kMaxTotalBacklog ? kMaxPacketBacklog : kMinPacketBacklog)) {
+      Send(id, FrameType::kPacket, EncodePacketHeader(packet), packet.payload);
+      total_backlog_ += packet.payload.size();
+    }
+    return true;
+  }
+
+  void DeliverInSite(const Packet& packet) {
+    if (DeliverToClient(packet) || membership_.HasEnded(packet.destination.rank())) return;
+    for (const GatewayId peer : site_peers_) {
+      if (router_.IsReachable(peer) &&
+          router_.GetQueuedSize(peer, TrafficClass::kMessage) < kMaxPacketBacklog) {
+        router_.SendMessage(peer, Service::kMembership, TrafficClass::kMessage, EncodePacketHeader(packet),
+                            packet.payload);
+      }
+    }
+  }
+
+  void SendNews(GatewayId peer, const GatewayNews& news) {
+    if (news.liveness.empty() && news.exits.empty() && news.membership.empty()) return;
+    router_.SendMessage(peer, Service::kMembership, TrafficClass::kControl, {}, Serialize(news));
+  }
+
+  void HandleNews(GatewayId peer, const GatewayNews& news) {
+    if (peer.site == own_id_.site) {
+      SendNews(peer, {.liveness = detector_.HandleReport(news.liveness, GetMonotonicTime())});
+      for (const ExitNotice& notice : news.exits) HandleExit(notice);
+    }
+    UpdateMembership(news.membership);
+  }
+
+  void HandleExit(const ExitNotice& notice) {
+    const ProcessId process{notice.rank, notice.incarnation};
+    if (!detector_.HandleExit(process)) return;
+    for (const GatewayId peer : site_peers_) SendNews(peer, {.exits = {notice}});
+    const ClientId id = FindProcess(process);
+    if (id == 0) return ReportDeath(process, notice);
+    Client& client = clients_.at(id);
+    client.exit = std::make_unique<ExitNotice>(notice);
+    client.removal_timer.Start(kExitDrainTimeout, [this, id] { Remove(id); });
+  }
+
+  void ReportDeath(ProcessId process, const std::optional<ExitNotice>& notice) {
+    while (const ClientId id = FindProcess(process)) Remove(id);
+    if (!membership_.HasEnded(process.rank) && process.rank < world_size_) {
+      Membership update;
+      (notice && notice->is_finished ? update.finalized : update.dead).Insert(process.rank);
+      UpdateMembership(update);
+    }
+    if (process.incarnation != 0 && callbacks_.on_rank_died) {
+      callbacks_.on_rank_died(process.rank, process.incarnation, notice);
+    }
+  }
+
+  void UpdateMembership(const Membership& update) {
+    const Membership news = membership_.Merge(update);
+    if (news.empty()) return;
+    // A rank may have fallen silent while no gateway of its site was running.
+    news.joined.Intersect({0, world_size_}).ForEach([this](uint64_t rank) {
+      if (job_.GetSiteOfRank(rank) == own_id_.site && !membership_.HasEnded(rank))
+        detector_.MonitorRank(rank);
+    });
+    unannounced_.Merge(news);
+    // Joins are not urgent, and wait for the next tick.
+    const bool is_urgent = news.abort || !news.dead.empty() || !news.finalized.empty();
+    if (is_urgent && !announcement_timer_.is_pending()) {
+      announcement_timer_.Start(kAnnouncementDelay, [this] { AnnounceMembership(); });
+    }
+  }
+
+  void AnnounceMembership() {
+    if (unannounced_.empty()) return;
+    const GatewayNews news{.membership = std::exchange(unannounced_, {})};
+    for (const GatewayId peer : site_peers_) SendNews(peer, news);
+    for (const GatewayId peer : remote_peers_) SendNews(peer, news);
+    const SharedBytes encoded = Serialize(news.membership);
+    for (auto entry = ranks_.lower_bound({ClientRole::kMpiRank, {}}); entry != ranks_.end(); ++entry) {
+      Send(entry->second, FrameType::kMembership, {}, encoded);
+    }
+  }
+
+  Connectivity GetConnectivity() const {
+    const auto is_reachable = [this](GatewayId peer) { return router_.IsReachable(peer); };
+    if (std::ranges::any_of(site_peers_, is_reachable)) return Connectivity::kNormal;
+    if (std::ranges::none_of(remote_peers_, is_reachable)) return Connectivity::kNone;
+    return site_peers_.empty() ? Connectivity::kNormal : Connectivity::kOtherSitesOnly;
+  }
+
+  // Notes signs of life, sends heartbeats, and closes the connections that have been silent for too long.
+  void CheckClients(TimePoint now) {
+    clock_.Update(now);
+    const Duration time = clock_.elapsed();
+    std::vector<ClientId> silent_clients;
+    total_backlog_ = 0;
+    for (auto& [id, client] : clients_) {
+      const uint64_t received_size = client.connection->GetReceivedSize();
+      const ClientIdentity& identity = client.connection->GetPeer();
+      if (identity.role == ClientRole::kMpiRank) total_backlog_ += client.connection->GetQueuedSize();
+      if (std::exchange(client.received_size, received_size) != received_size) {
+        client.heard_time = time;
+        if (identity.role != ClientRole::kAgent) {
+          detector_.HandleSignOfLife({identity.rank, identity.incarnation}, now);
+        }
+      }
+      if (time - client.heard_time >= timing_.rank_timeout) {
+        silent_clients.push_back(id);
+      } else if (time - client.sent_time + timing_.tick_interval / 2 >= timing_.gateway_heartbeat_interval &&
+                 client.connection->GetQueuedSize() == 0) {
+        Send(id, FrameType::kHeartbeat, {}, {});
+      }
+    }
+    for (const ClientId id : silent_clients) Remove(id);
+  }
+
+  void Tick() {
+    tick_timer_.Start(timing_.tick_interval, [this] { Tick(); });
+    const TimePoint now = GetMonotonicTime();
+    CheckClients(now);
+    const FailureDetector::TickOutcome outcome = detector_.Tick(now, GetConnectivity());
+    for (const GatewayId peer : site_peers_) {
+      // Questions would only accumulate for a gateway that cannot answer.
+      const LivenessReport members_only{.members = outcome.report.members};
+      SendNews(peer, {.liveness = router_.IsReachable(peer) ? outcome.report : members_only});
+    }
+    for (const ProcessId& process : outcome.dead) {
+      if (!membership_.finalized.Contains(process.rank)) {
+        LogMessage("rank " + std::to_string(process.rank) +
+                   " is silent towards every gateway: declared dead");
+      }
+      ReportDeath(process, std::nullopt);
+    }
+    AnnounceMembership();
+  }
+
+  EventLoop& loop_;
+  const JobDescription job_;
+  const uint32_t world_size_ = job_.GetWorldSize();
+  Router& router_;
+  const GatewayId own_id_;
+  const LivenessTiming timing_;
+  RunningClock clock_;
+  FailureDetector detector_;
+  Callbacks callbacks_;
+  std::vector<GatewayId> site_peers_;
+  std::vector<GatewayId> remote_peers_;
+  std::unordered_map<ClientId, Client> clients_;
+  std::map<RankKey, ClientId> ranks_;  // MPI ranks sort last.
+  uint64_t total_backlog_ = 0;         // Queued for MPI ranks at the last tick, or added since.
+  ClientId next_client_id_ = 1;
+  Membership membership_;
+  Membership unannounced_;
+  Timer tick_timer_;
+  Timer announcement_timer_;
+};
+
+RankServer::RankServer(EventLoop& loop, const ProcessContext& context, Router& router)
+    : implementation_(std::make_unique<Implementation>(loop, context, router)) {}
+
+RankServer::~RankServer() = default;
+
+void RankServer::SetCallbacks(Callbacks callbacks) { implementation_->SetCallbacks(std::move(callbacks)); }
+
+void RankServer::AddConnection(std::unique_ptr<Connection> connection) {
+  implementation_->AddConnection(std::move(connection));
+}
+
+void RankServer::Send(ClientId client, FrameType type, ByteView header, SharedBytes payload) {
+  implementation_->Send(client, type, header, std::move(payload));
+}
+
+void RankServer::Disconnect(ClientId client) { implementation_->Disconnect(client); }
+size_t RankServer::GetQueuedSize(ClientId client) const { return implementation_->GetQueuedSize(client); }
+
+}  // namespace metacomm

@@ -1,0 +1,267 @@
+#include "launcher/agent/agent_daemon.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/epoll.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <thread>
+
+#include "base/checksum.h"
+#include "launcher/agent/agent_protocol.h"
+#include "launcher/agent/node_agent.h"
+#include "launcher/config/layout.h"
+
+namespace metacomm {
+namespace {
+
+constexpr Duration kStartTimeout = 60s;
+constexpr size_t kMaximumQueuedOutput = 4 << 20;
+
+Path GetLockPath(const Path& directory, const std::string& name) {
+  return directory / kRunDirectory / (name + ".lock");
+}
+
+// Reaches the socket through a descriptor of its directory, because sun_path holds only 107 bytes.
+class SocketPath {
+ public:
+  SocketPath(const Path& directory, const std::string& name)
+      : directory_(OpenFile(directory / kRunDirectory, O_PATH)) {
+    fmt::format_to(address_.sun_path, "/proc/self/fd/{}/{:016x}.socket", directory_.get(),
+                   ComputeChecksum(AsBytes(name)));
+  }
+
+  FileDescriptor Listen() const {
+    unlink(address_.sun_path);
+    FileDescriptor listener = CreateSocket();
+    if (bind(listener.get(), GetAddress(), sizeof address_) != 0 || listen(listener.get(), 8) != 0) {
+      ThrowSystemError("cannot create the agent's Unix socket");
+    }
+    return listener;
+  }
+
+  // Returns an invalid descriptor if no daemon listens.
+  FileDescriptor Connect() const {
+    FileDescriptor connection = CreateSocket();
+    return connect(connection.get(), GetAddress(), sizeof address_) == 0 ? std::move(connection)
+                                                                         : FileDescriptor();
+  }
+
+  void Remove() const { unlink(address_.sun_path); }
+
+ private:
+  static FileDescriptor CreateSocket() {
+    return FileDescriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  }
+  const sockaddr* GetAddress() const { return reinterpret_cast<const sockaddr*>(&address_); }
+
+  FileDescriptor directory_;
+  sockaddr_un address_{AF_UNIX};
+};
+
+FileDescriptor TakeStandardInput(const Path& directory) {
+  const Path path = directory / kStandardInputFifo;
+  // Opened without blocking: if the launcher has gone, the master reads the end of the file.
+  FileDescriptor fifo(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  if (fifo) SetNonBlocking(fifo.get(), false);
+  unlink(path.c_str());
+  return fifo;
+}
+
+class AgentDaemon {
+ public:
+  AgentDaemon(const Path& directory, const std::string& name)
+      : directory_(directory),
+        lock_path_(GetLockPath(directory, name)),
+        socket_path_(directory, name),
+        listener_(socket_path_.Listen()),
+        signals_(
+            loop_, [this] { Stop(); },
+            [this](pid_t pid, ExitCode exit) {
+              if (agent_) agent_->HandleChildExit(pid, exit);
+              CheckProgress();
+            }) {
+    loop_.Watch(listener_.get(), EPOLLIN, [this](uint32_t) { AcceptSupervisor(); });
+    loop_.StartPeriodicTimer(50ms, [this] { CheckProgress(); });
+    loop_.StartPeriodicTimer(1s, [this] { StopIfAbandoned(); });
+  }
+
+  void Run() {
+    AdoptOrphans();
+    loop_.Run();
+    socket_path_.Remove();
+    KillChildren();
+    std::error_code ignored;  // Agents on a shared file system remove the same directory.
+    if (removes_directory_) std::filesystem::remove_all(directory_, ignored);
+  }
+
+ private:
+  bool IsAttached() const { return supervisor_ && supervisor_->IsOpen(); }
+
+  void AcceptSupervisor() {
+    FileDescriptor connection(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
+    if (!connection) return;
+    AgentStream::Callbacks callbacks{
+        .on_message = [this](AgentMessageType type, const SharedBytes& body) { HandleMessage(type, body); },
+        .on_closed =
+            [this](const std::string& reason) {
+              if (!reason.empty()) LogMessage(reason);
+            }};
+    // A new connection replaces one whose loss has not been noticed yet.
+    supervisor_.emplace(loop_, std::move(connection), AgentStream::Side::kAgent, std::move(callbacks));
+    supervisor_->Send(AgentMessageType::kHello, AgentHello{getpid(), session_});
+    is_reporting_ = false;
+  }
+
+  void HandleMessage(AgentMessageType type, const SharedBytes& body) {
+    if (type == AgentMessageType::kDirective && is_reporting_) {
+      agent_->ApplyDirective(Deserialize<Directive>(body));
+    } else if (type == AgentMessageType::kStart) {
+      const auto request = Deserialize<StartRequest>(body);
+      if (!agent_) StartAgent(request);
+      if (request.session != session_) return Stop();
+      is_reporting_ = true;
+      agent_->ApplyDirective(request.directive);
+      agent_->ReportAllStates();
+      for (const ProcessOutput& output : std::exchange(held_output_, {})) SendOutput(output);
+      held_size_ = 0;
+    }
+    CheckProgress();
+  }
+
+  void StartAgent(const StartRequest& request) {
+    if (request.plan.is_remote) WriteJobFiles(directory_ / kJobDirectory, request.files);
+    if (HasRole(request.plan, ProcessRole::kMaster)) master_input_ = TakeStandardInput(directory_);
+    NodeAgent::Callbacks callbacks{
+        .on_state =
+            [this](const ProcessState& state) {
+              if (is_reporting_) supervisor_->Send(AgentMessageType::kState, state);
+            },
+        .on_output = [this](int stream, std::string_view text) { SendOutput({stream, std::string(text)}); }};
+    agent_.emplace(
+        loop_, NodeAgentOptions{request.plan, directory_ / kJobDirectory, directory_, master_input_.get()},
+        std::move(callbacks));
+    session_ = request.session;
+    removes_directory_ = request.is_temporary && request.plan.is_remote;
+  }
+
+  void SendOutput(const ProcessOutput& output) {
+    if (is_reporting_ && IsAttached()) {
+      supervisor_->Send(AgentMessageType::kOutput, output);
+      if (supervisor_->GetQueuedSize() > kMaximumQueuedOutput) agent_->SetOutputPaused(true);
+    } else if (held_size_ < kMaximumQueuedOutput) {
+      held_size_ += output.text.size();
+      held_output_.push_back(output);
+    } else {
+      WriteAll(STDERR_FILENO, output.text);
+    }
+  }
+
+  void Stop() {
+    if (!agent_) return loop_.Stop();
+    agent_->ApplyDirective({.stop_stage = StopStage::kTerminating});
+  }
+
+  void CheckProgress() {
+    if (!agent_ || (IsAttached() && supervisor_->GetQueuedSize() > 0)) return;
+    agent_->SetOutputPaused(false);
+    if (!agent_->IsStopped()) return;
+    for (const ProcessOutput& output : std::exchange(held_output_, {})) WriteAll(STDERR_FILENO, output.text);
+    loop_.Stop();
+  }
+
+  // Ends a daemon that no supervisor will stop.
+  void StopIfAbandoned() {
+    if (access(lock_path_.c_str(), F_OK) != 0 && errno == ENOENT) return Stop();
+    const TimePoint now = GetMonotonicTime();
+    if (IsAttached()) last_attached_time_ = now;
+    const Duration detached_time = now - last_attached_time_;
+    if (detached_time < 5s) return;
+    if (!agent_ || (detached_time > 30s && HasJobEnded()) ||
+        detached_time > std::max<Duration>(2 * agent_->job().site_autonomy, 1h)) {
+      Stop();
+    }
+  }
+
+  bool HasJobEnded() const {
+    if (agent_->has_ranks()) return agent_->HaveRanksEnded();
+    const Json status = ReadJsonFile(directory_ / kMasterStatusFile);  // Exists on the master's host.
+    const std::string state = status.value("state", "");
+    return (state == "complete" || state == "failed") && status.value("incarnation", uint64_t{0}) >= session_;
+  }
+
+  Path directory_;
+  Path lock_path_;
+  SocketPath socket_path_;
+  FileDescriptor listener_;
+  EventLoop loop_;
+  SignalHandler signals_;
+  std::optional<AgentStream> supervisor_;
+  bool is_reporting_ = false;  // The supervisor on this connection has this agent's session.
+  TimePoint last_attached_time_ = GetMonotonicTime();
+  uint64_t session_ = 0;
+  bool removes_directory_ = false;
+  FileDescriptor master_input_;
+  std::vector<ProcessOutput> held_output_;  // For the next supervisor; the excess goes to the agent's log.
+  size_t held_size_ = 0;
+  std::optional<NodeAgent> agent_;
+};
+
+FileDescriptor ConnectToDaemon(const Path& directory, const std::string& name) {
+  const SocketPath socket_path(directory, name);
+  const Path log_path = directory / kLogsDirectory / (name + ".log");
+  const TimePoint deadline = GetMonotonicTime() + kStartTimeout;
+  for (pid_t daemon = 0; GetMonotonicTime() < deadline; std::this_thread::sleep_for(2ms)) {
+    if (FileDescriptor connection = socket_path.Connect()) return connection;
+    if (daemon == 0 && !IsAgentRunning(directory, name)) {
+      const FileDescriptor log = OpenFile(log_path, O_WRONLY | O_CREAT | O_APPEND);
+      daemon = SpawnProcess(
+          {.command = {GetExecutablePath(), "agent", "--daemon", "--name", name, "--directory", directory},
+           .output = log.get(),
+           .error = log.get(),
+           .is_daemon = true});
+    } else if (daemon != 0 && waitpid(daemon, nullptr, WNOHANG) != 0) {
+      throw Error(ErrorCode::kSystem, "the agent cannot start: " + GetLastLine(ReadFile(log_path)));
+    }
+  }
+  throw Error(ErrorCode::kSystem, "timeout while waiting for the agent; see " + log_path.string());
+}
+
+void CopyUntilClosed(int source, int destination) {
+  char buffer[65536];
+  for (ssize_t size = 0; (size = read(source, buffer, sizeof buffer)) > 0;) {
+    if (!WriteAll(destination, {buffer, static_cast<size_t>(size)})) return;
+  }
+}
+
+}  // namespace
+
+int RunAgentRelay(const Path& directory, const std::string& name) {
+  CloseInheritedDescriptors();
+  signal(SIGPIPE, SIG_IGN);
+  std::filesystem::create_directories(directory / kLogsDirectory);
+  CreatePrivateDirectory(directory / kRunDirectory);
+  const FileDescriptor connection = ConnectToDaemon(std::filesystem::canonical(directory), name);
+  std::thread([descriptor = connection.get()] {
+    CopyUntilClosed(STDIN_FILENO, descriptor);
+    shutdown(descriptor, SHUT_WR);
+  }).detach();
+  CopyUntilClosed(connection.get(), STDOUT_FILENO);
+  _exit(0);  // The other thread may be blocked in read.
+}
+
+int RunAgentDaemon(const Path& directory, const std::string& name) {
+  const FileDescriptor lock = TryLockFile(GetLockPath(directory, name));
+  if (!lock) throw Error(ErrorCode::kSystem, "another agent is named " + name);
+  AgentDaemon(directory, name).Run();
+  return 0;
+}
+
+bool IsAgentRunning(const Path& directory, const std::string& name) {
+  return FindLockHolder(GetLockPath(directory, name)).has_value();
+}
+
+}  // namespace metacomm

@@ -1,0 +1,83 @@
+// Messages between the supervisor and an agent, over the standard input and output of the agent's relay.
+// The agent first sends kGreeting; whatever precedes it, such as the output of a login script, is skipped.
+// Each message then has a 4-byte big-endian size, a type byte and a serialized struct.
+#pragma once
+
+#include "launcher/agent/process_state.h"
+#include "launcher/config/job_files.h"
+
+namespace metacomm {
+
+constexpr std::string_view kGreetingPrefix = "metacomm agent protocol ";
+constexpr std::string_view kGreeting = "metacomm agent protocol 1\n";
+
+enum class AgentMessageType : uint8_t {
+  kHello,      // From the agent, first: AgentHello.
+  kStart,      // To the agent, in reply: StartRequest.
+  kDirective,  // To the agent: Directive.
+  kState,      // From the agent: ProcessState.
+  kOutput,     // From the agent: ProcessOutput.
+};
+
+struct AgentHello {
+  pid_t pid = 0;
+  uint64_t session = 0;  // 0 before the first StartRequest.
+  METACOMM_FIELDS(pid, session)
+};
+
+// An agent of an older session stops its processes and exits. One of this session reports their states.
+struct StartRequest {
+  uint64_t session = 0;
+  AgentPlan plan;
+  JobFiles files;
+  Directive directive;
+  bool is_temporary = false;  // A remote agent removes its directory when it exits.
+  METACOMM_FIELDS(session, plan, files, directive, is_temporary)
+};
+
+struct ProcessOutput {
+  int stream = 0;
+  std::string text;
+  METACOMM_FIELDS(stream, text)
+};
+
+// One end of the protocol, on a connected socket.
+class AgentStream {
+ public:
+  enum class Side : uint8_t { kAgent, kSupervisor };
+  struct Callbacks {
+    // An Error closes the stream.
+    std::function<void(AgentMessageType, const SharedBytes&)> on_message;
+    // Called once, with the Error's message if there was one. It must not destroy the stream.
+    std::function<void(const std::string& reason)> on_closed;
+  };
+
+  AgentStream(EventLoop& loop, FileDescriptor socket, Side side, Callbacks callbacks);
+  AgentStream(const AgentStream&) = delete;
+  AgentStream& operator=(const AgentStream&) = delete;
+  ~AgentStream();
+
+  template <typename Message>
+  void Send(AgentMessageType type, const Message& message) {
+    SendSerialized(type, Serialize(message));
+  }
+  size_t GetQueuedSize() const { return output_.size(); }
+  bool IsOpen() const { return static_cast<bool>(socket_); }
+
+ private:
+  void SendSerialized(AgentMessageType type, const Bytes& body);
+  void HandleEvents(uint32_t events);
+  // Returns whether the greeting has been received.
+  bool SkipGreeting();
+  void DispatchMessages();
+  void Close(const std::string& reason);
+
+  EventLoop& loop_;
+  FileDescriptor socket_;
+  Callbacks callbacks_;
+  bool expects_greeting_;
+  std::string input_;
+  std::string output_;
+};
+
+}  // namespace metacomm

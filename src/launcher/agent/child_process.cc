@@ -1,0 +1,181 @@
+#include "launcher/agent/child_process.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/epoll.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/signalfd.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstring>
+#include <fstream>
+#include <thread>
+
+#include "launcher/config/host.h"
+
+namespace metacomm {
+namespace {
+
+bool IsContextVariable(std::string_view assignment) {
+  constexpr std::string_view kPrefix = "METACOMM_";
+  constexpr std::array<std::string_view, 9> kNames = {
+      "JOB_DIRECTORY",    "SITE", "RANK",           "INDEX",
+      "INCARNATION",      "HOST", "DATA_DIRECTORY", "OUTPUT_DIRECTORY",
+      "RECORD_DESCRIPTOR"};
+  if (!assignment.starts_with(kPrefix)) return false;
+  assignment.remove_prefix(kPrefix.size());
+  return std::ranges::count(kNames, assignment.substr(0, assignment.find('='))) != 0;
+}
+
+// Runs between vfork and exec, so it makes only system calls. Returns if exec fails.
+void ExecuteChild(const SpawnOptions& options, pid_t parent, int null_device, char** arguments,
+                  char** variables) {
+  if (options.is_daemon) {
+    setsid();
+  } else {
+    setpgid(0, 0);
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    if (getppid() != parent) return;
+  }
+  int target = STDIN_FILENO;
+  for (const int source : {options.input, options.output, options.error}) {
+    dup2(source < 0 ? null_device : source, target++);
+  }
+  if (options.inherited_descriptor >= 0) fcntl(options.inherited_descriptor, F_SETFD, 0);
+  std::ignore = chdir(options.working_directory.c_str());
+  for (const int number : {SIGPIPE, SIGINT, SIGTERM, SIGTTIN}) signal(number, SIG_DFL);
+  sigset_t no_signals;
+  sigemptyset(&no_signals);
+  sigprocmask(SIG_SETMASK, &no_signals, nullptr);
+  execvpe(arguments[0], arguments, variables);
+}
+
+ExitCode DecodeWaitStatus(int status) {
+  return WIFSIGNALED(status) ? ExitCode{.signal = WTERMSIG(status)} : ExitCode{.status = WEXITSTATUS(status)};
+}
+
+FileDescriptor CreateMemoryFile(std::string_view content) {
+  FileDescriptor file(memfd_create("metacomm-command", MFD_CLOEXEC));
+  if (!file || !WriteAll(file.get(), content)) ThrowSystemError("cannot create a temporary file");
+  lseek(file.get(), 0, SEEK_SET);
+  return file;
+}
+
+std::string ReadMemoryFile(const FileDescriptor& file) {
+  return ReadFile(fmt::format("/proc/self/fd/{}", file.get()));
+}
+
+}  // namespace
+
+pid_t SpawnProcess(const SpawnOptions& options) {
+  static const FileDescriptor null_device = OpenFile("/dev/null", O_RDWR);
+  std::vector<char*> arguments;
+  arguments.reserve(options.command.size() + 1);
+  for (const std::string& word : options.command) arguments.push_back(const_cast<char*>(word.c_str()));
+  arguments.push_back(nullptr);
+  std::vector<char*> variables;
+  for (char** variable = environ; *variable != nullptr; ++variable) {
+    if (!IsContextVariable(*variable)) variables.push_back(*variable);
+  }
+  for (const std::string& variable : options.variables)
+    variables.push_back(const_cast<char*>(variable.c_str()));
+  variables.push_back(nullptr);
+
+  // posix_spawn cannot set the parent-death signal, and fork would copy the page tables for each worker.
+  volatile int exec_error = 0;
+  const pid_t parent = getpid();
+  const pid_t pid = vfork();  // NOLINT(bugprone-unsafe-functions)
+  if (pid == 0) {
+    ExecuteChild(options, parent, null_device.get(), arguments.data(), variables.data());
+    exec_error = errno;
+    _exit(127);
+  }
+  if (pid < 0) ThrowSystemError("cannot create a process for " + options.command.front());
+  if (exec_error != 0) {
+    waitpid(pid, nullptr, 0);
+    throw Error(ErrorCode::kInvalidArgument,
+                fmt::format("cannot execute {}: {}", options.command.front(), std::strerror(exec_error)));
+  }
+  return pid;
+}
+
+Pipe::Pipe() {
+  int ends[2];
+  if (pipe2(ends, O_CLOEXEC) != 0) ThrowSystemError("cannot create a pipe");
+  read_end = FileDescriptor(ends[0]);
+  write_end = FileDescriptor(ends[1]);
+}
+
+void SetNonBlocking(int descriptor, bool is_non_blocking) {
+  const int flags = fcntl(descriptor, F_GETFL) & ~O_NONBLOCK;
+  fcntl(descriptor, F_SETFL, is_non_blocking ? flags | O_NONBLOCK : flags);
+}
+
+std::string ExitCode::Describe() const {
+  return signal == 0 ? fmt::format("exited with status {}", status)
+                     : fmt::format("was killed by signal {} ({})", signal, strsignal(signal));
+}
+
+CommandResult RunCommand(const CommandLine& command, std::string_view input, Duration timeout) {
+  const FileDescriptor input_file = CreateMemoryFile(input);
+  const FileDescriptor output_file = CreateMemoryFile("");
+  const FileDescriptor error_file = CreateMemoryFile("");
+  const pid_t pid = SpawnProcess({.command = command,
+                                  .input = input_file.get(),
+                                  .output = output_file.get(),
+                                  .error = error_file.get()});
+  const TimePoint deadline = GetMonotonicTime() + timeout;
+  int status = 0;
+  while (waitpid(pid, &status, WNOHANG) == 0) {
+    if (GetMonotonicTime() > deadline) kill(-pid, SIGKILL);
+    std::this_thread::sleep_for(5ms);
+  }
+  CommandResult result{DecodeWaitStatus(status), ReadMemoryFile(output_file)};
+  if (!result.exit.IsSuccess()) result.output += ReadMemoryFile(error_file);
+  return result;
+}
+
+SignalHandler::SignalHandler(EventLoop& loop, std::function<void()> on_stop_request,
+                             std::function<void(pid_t, ExitCode)> on_child_exit) {
+  signal(SIGPIPE, SIG_IGN);
+  signal(SIGCHLD, SIG_DFL);
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int number : {SIGINT, SIGTERM, SIGCHLD}) sigaddset(&signals, number);
+  sigprocmask(SIG_BLOCK, &signals, nullptr);
+  descriptor_ = FileDescriptor(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
+  if (!descriptor_) ThrowSystemError("signalfd");
+  loop.Watch(descriptor_.get(), EPOLLIN,
+             [this, on_stop_request = std::move(on_stop_request),
+              on_child_exit = std::move(on_child_exit)](uint32_t) {
+               signalfd_siginfo information{};
+               while (read(descriptor_.get(), &information, sizeof information) > 0) {
+                 if (information.ssi_signo != SIGCHLD) on_stop_request();
+               }
+               int status = 0;
+               for (pid_t pid = 0; (pid = waitpid(-1, &status, WNOHANG)) > 0;) {
+                 on_child_exit(pid, DecodeWaitStatus(status));
+               }
+             });
+}
+
+void AdoptOrphans() { prctl(PR_SET_CHILD_SUBREAPER, 1); }
+
+void KillChildren() {
+  // A process in uninterruptible sleep must not block the caller for ever.
+  const TimePoint deadline = GetMonotonicTime() + 5s;
+  for (pid_t reaped = 0; (reaped = waitpid(-1, nullptr, WNOHANG)) >= 0 && GetMonotonicTime() < deadline;) {
+    if (reaped > 0) continue;
+    std::ifstream children(fmt::format("/proc/self/task/{}/children", getpid()));
+    if (!children) return;
+    for (pid_t child = 0; children >> child;) kill(child, SIGKILL);
+    std::this_thread::sleep_for(1ms);
+  }
+}
+
+void CloseInheritedDescriptors() { closefrom(STDERR_FILENO + 1); }
+
+}  // namespace metacomm

@@ -1,0 +1,67 @@
+// Starting processes, and receiving signals and exits on an event loop.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/event_loop.h"
+#include "launcher/config/config.h"
+
+namespace metacomm {
+
+struct SpawnOptions {
+  CommandLine command;                 // The first word is looked up in PATH unless it has a slash.
+  std::vector<std::string> variables;  // "NAME=value"; replaces the inherited variables of a ProcessContext.
+  std::string working_directory;       // Ignored if it does not exist.
+  int input = -1, output = -1, error = -1;  // -1 is /dev/null.
+  int inherited_descriptor = -1;
+  // A daemon leads a new session and outlives its parent. Any other child leads a new process group and is
+  // killed when its parent dies.
+  bool is_daemon = false;
+};
+
+// Throws kInvalidArgument if the command cannot be executed, and kSystem if no process can be created.
+pid_t SpawnProcess(const SpawnOptions& options);
+
+struct Pipe {
+  Pipe();
+  FileDescriptor read_end, write_end;
+};
+void SetNonBlocking(int descriptor, bool is_non_blocking = true);
+
+struct ExitCode {
+  int status = 0;
+  int signal = 0;  // Nonzero if a signal ended the process.
+  bool IsSuccess() const { return status == 0 && signal == 0; }
+  // "exited with status 3" or "was killed by signal 9 (Killed)".
+  std::string Describe() const;
+  METACOMM_FIELDS(status, signal)
+};
+
+struct CommandResult {
+  ExitCode exit;
+  std::string output;  // Standard output, then standard error if it failed.
+};
+// Runs a command to its end, and kills it after `timeout`.
+CommandResult RunCommand(const CommandLine& command, std::string_view input, Duration timeout);
+
+// Delivers SIGINT and SIGTERM, and the exits of children, to callbacks; ignores SIGPIPE. A process has at
+// most one, created before it starts a thread.
+class SignalHandler {
+ public:
+  SignalHandler(EventLoop& loop, std::function<void()> on_stop_request,
+                std::function<void(pid_t, ExitCode)> on_child_exit);
+
+ private:
+  FileDescriptor descriptor_;
+};
+
+// Makes this process the parent of its orphaned descendants.
+void AdoptOrphans();
+// Kills and reaps every child, and in turn the descendants that this process adopts.
+void KillChildren();
+// Closes every descriptor above standard error.
+void CloseInheritedDescriptors();
+
+}  // namespace metacomm

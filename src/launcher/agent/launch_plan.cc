@@ -1,0 +1,207 @@
+#include "launcher/agent/launch_plan.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "launcher/config/layout.h"
+#include "launcher/slurm/allocation.h"
+
+namespace metacomm {
+namespace {
+
+constexpr std::string_view kPlanHeader = "metacomm launch plan 1\n";
+// An agent holds two descriptors per process, so it fits a limit of 1024. Agents also start in parallel.
+constexpr uint32_t kMaximumWorkersPerAgent = 256;
+
+void Append(CommandLine& command, const CommandLine& words) {
+  command.insert(command.end(), words.begin(), words.end());
+}
+
+CommandLine MakeRelayCommand(const SiteConfig& site, const std::string& host, const std::string& name,
+                             const Path& directory) {
+  CommandLine command =
+      MakeSiteCommand(site, !host.empty(), {"agent", "--name", name, "--directory", directory});
+  if (host.empty()) return command;
+  // ssh keeps the first value of an option, so those of ssh_command take precedence.
+  CommandLine ssh_command = site.ssh_command;
+  Append(ssh_command, {"-T", "-oBatchMode=yes", "-oConnectTimeout=15", "-oServerAliveInterval=15", host,
+                       "exec " + FormatShellCommand(command)});
+  return ssh_command;
+}
+
+// Plans the agents of one site. An empty host is the host of `metacomm run`.
+class SitePlanner {
+ public:
+  SitePlanner(const LaunchRequest& request, const JobDescription& job, SiteIndex index)
+      : request_(request), job_(job), index_(index), site_(request.config.sites[index]) {}
+
+  std::vector<AgentPlan> Plan() {
+    const Config& config = request_.config;
+    for (uint32_t index = 0; index < site_.gateway_count; ++index) {
+      AddRange(GetHost(site_.gateway_hosts, index), MakeServiceRange(ProcessRole::kGateway, index));
+    }
+    const CommandLine command = GetRankCommand(site_, request_.program);
+    if (index_ == config.master_site) {
+      for (uint32_t index = 0; index < config.replica_count; ++index) {
+        AddRange(GetHost(config.replica_hosts, index), MakeServiceRange(ProcessRole::kReplica, index));
+      }
+      AddRange("", {ProcessRole::kMaster, kMasterRank, 1, command});
+    }
+    if (site_.launcher == LauncherKind::kSlurm) {
+      AddAllocation(command);
+    } else {
+      AddWorkers(site_.launcher == LauncherKind::kLocal ? std::vector<std::string>{""} : site_.hosts,
+                 command);
+    }
+    return std::move(agents_);
+  }
+
+ private:
+  static std::string GetHost(const std::vector<std::string>& hosts, uint32_t index) {
+    return hosts.empty() ? "" : hosts[index];
+  }
+
+  void AddWorkers(const std::vector<std::string>& hosts, const CommandLine& command) {
+    for (size_t index = 0; index < hosts.size(); ++index) {
+      const ProcessRange share = DivideWorkers(job_.sites[index_], hosts.size(), index, command);
+      for (uint32_t offset = 0; offset < share.count; offset += kMaximumWorkersPerAgent) {
+        const uint32_t count = std::min(share.count - offset, kMaximumWorkersPerAgent);
+        AddRange(hosts[index], {share.role, share.first_index + offset, count, command},
+                 offset / kMaximumWorkersPerAgent);
+      }
+    }
+  }
+
+  void AddAllocation(const CommandLine& rank_command) {
+    if (site_.worker_count == 0) return;
+    const std::string& host = site_.slurm.submit_host;
+    AddRange(host, {ProcessRole::kAllocation, 0, 1, MakeAllocationCommand(site_, rank_command)});
+    AddRange(host, DivideWorkers(job_.sites[index_], 1, 0, {}));
+  }
+
+  void AddRange(std::string host, ProcessRange range, uint32_t part = 0) {
+    if (site_.launcher == LauncherKind::kSlurm && host == GetHostName()) host.clear();
+    std::string name = host.empty() ? site_.name : fmt::format("{}@{}", site_.name, host);
+    if (part > 0) name += fmt::format("+{}", part);
+    const auto [entry, is_new] = agent_indexes_.emplace(name, agents_.size());
+    if (is_new) agents_.push_back(MakeAgent(name, host));
+    agents_[entry->second].ranges.push_back(std::move(range));
+  }
+
+  AgentPlan MakeAgent(const std::string& name, const std::string& host) const {
+    AgentPlan agent{.name = name,
+                    .site = site_.name,
+                    .host = host.empty() ? GetHostName() : host,
+                    .is_remote = !host.empty() || !site_.directory.empty(),
+                    .working_directory = site_.working_directory};
+    if (agent.working_directory.empty()) agent.working_directory = std::filesystem::current_path();
+    if (site_.launcher == LauncherKind::kManual && !host.empty()) return agent;
+    // The master's agent always uses the output directory. A relative directory is below the remote home.
+    if (host.empty() && index_ == job_.master_site) agent.is_remote = false;
+    const Path directory = !agent.is_remote ? request_.output_directory
+                                            : Path(site_.directory.empty() ? ".metacomm" : site_.directory) /
+                                                  fmt::format("{}-{:016x}", site_.name, job_.job_id);
+    agent.relay_command = MakeRelayCommand(site_, host, name, directory);
+    return agent;
+  }
+
+  const LaunchRequest& request_;
+  const JobDescription& job_;
+  SiteIndex index_;
+  const SiteConfig& site_;
+  std::vector<AgentPlan> agents_;
+  std::map<std::string, size_t> agent_indexes_;
+};
+
+AgentPlan PlanTestbedAgent(const LaunchRequest& request) {
+  const std::string name = "+testbed";  // No site has this name.
+  const Path& directory = request.output_directory;
+  AgentPlan agent{
+      .name = name, .host = GetHostName(), .relay_command = MakeRelayCommand({}, "", name, directory)};
+  if (std::ranges::any_of(request.config.links,
+                          [](const auto& link) { return link.emulation.has_value(); })) {
+    agent.ranges.push_back(
+        {ProcessRole::kLinkEmulator, 0, 1, {kMetacommCommand, "testbed", "emulate", directory}});
+  }
+  if (!request.fault_schedule.empty()) {
+    agent.ranges.push_back({ProcessRole::kFaultSchedule,
+                            0,
+                            1,
+                            {kMetacommCommand, "testbed", "faults", directory, request.fault_schedule}});
+  }
+  return agent;
+}
+
+}  // namespace
+
+const char* GetRoleName(ProcessRole role) {
+  constexpr std::array kNames = {"master",        "worker",         "gateway",   "replica",
+                                 "link emulator", "fault schedule", "allocation"};
+  return kNames.at(static_cast<size_t>(role));
+}
+
+bool HasRole(const AgentPlan& agent, ProcessRole role) {
+  return std::ranges::count(agent.ranges, role, &ProcessRange::role) != 0;
+}
+
+CommandLine GetRankCommand(const SiteConfig& site, const CommandLine& program) {
+  if (site.program.empty()) return program;
+  CommandLine command = site.program;
+  if (!program.empty()) command.insert(command.end(), program.begin() + 1, program.end());
+  return command;
+}
+
+ProcessRange MakeServiceRange(ProcessRole role, uint32_t index) {
+  return {role, index, 1, {kMetacommCommand, GetRoleName(role)}};
+}
+
+ProcessRange DivideWorkers(const SiteDescription& site, uint32_t part_count, uint32_t part_index,
+                           const CommandLine& command) {
+  const uint32_t quotient = site.worker_count / part_count;
+  const uint32_t remainder = site.worker_count % part_count;
+  return {ProcessRole::kWorker, site.first_rank + part_index * quotient + std::min(part_index, remainder),
+          quotient + (part_index < remainder), command};
+}
+
+CommandLine MakeSiteCommand(const SiteConfig& site, bool is_remote, const CommandLine& arguments) {
+  CommandLine command = site.command_prefix;
+  command.push_back(is_remote && !site.metacomm_path.empty() ? site.metacomm_path : GetExecutablePath());
+  Append(command, arguments);
+  return command;
+}
+
+std::string FormatShellCommand(const CommandLine& command) {
+  std::string text;
+  for (const std::string& word : command) {
+    text += text.empty() ? "'" : " '";
+    for (const char character : word) text += character == '\'' ? R"('\'')" : std::string(1, character);
+    text += '\'';
+  }
+  return text;
+}
+
+std::vector<AgentPlan> PlanAgents(const LaunchRequest& request, const JobDescription& job) {
+  std::vector<AgentPlan> agents;
+  if (AgentPlan testbed = PlanTestbedAgent(request); !testbed.ranges.empty()) {
+    agents.push_back(std::move(testbed));
+  }
+  for (size_t index = 0; index < job.sites.size(); ++index) {
+    std::ranges::move(SitePlanner(request, job, index).Plan(), std::back_inserter(agents));
+  }
+  return agents;
+}
+
+void WriteLaunchPlan(const Path& output_directory, const LaunchPlan& plan) {
+  ReplaceFile(output_directory / kLaunchPlanFile, std::string(kPlanHeader).append(AsText(Serialize(plan))),
+              {.is_durable = false, .is_private = true});
+}
+
+std::optional<LaunchPlan> ReadLaunchPlan(const Path& output_directory) {
+  if (!std::filesystem::exists(output_directory / kLaunchPlanFile)) return std::nullopt;
+  const std::string text = ReadFile(output_directory / kLaunchPlanFile);
+  if (!text.starts_with(kPlanHeader)) return std::nullopt;
+  return Deserialize<LaunchPlan>(SharedBytes::Copy(AsBytes(text).subspan(kPlanHeader.size())));
+}
+
+}  // namespace metacomm

@@ -1,0 +1,93 @@
+// Which processes run where: derived from the configuration, and divided among node agents.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "launcher/config/config.h"
+#include "launcher/config/host.h"
+
+namespace metacomm {
+
+enum class ProcessRole : uint8_t {
+  kMaster,
+  kWorker,
+  kGateway,
+  kReplica,
+  kLinkEmulator,
+  kFaultSchedule,
+  kAllocation,  // Keeps one Slurm allocation, which runs a site's workers.
+};
+
+const char* GetRoleName(ProcessRole role);
+inline bool IsService(ProcessRole role) {
+  return role == ProcessRole::kGateway || role == ProcessRole::kReplica;
+}
+inline bool IsRank(ProcessRole role) { return role == ProcessRole::kMaster || role == ProcessRole::kWorker; }
+
+// As the first word of a command, stands for the metacomm executable of the agent that runs the command.
+constexpr const char* kMetacommCommand = "metacomm";
+
+// Processes that differ only in their rank, or their index as a gateway or replica.
+struct ProcessRange {
+  ProcessRole role = ProcessRole::kWorker;
+  uint32_t first_index = 0;
+  uint32_t count = 1;
+  CommandLine command;  // Empty for workers that the allocation of the same agent starts.
+  METACOMM_FIELDS(role, first_index, count, command)
+};
+
+struct AgentPlan {
+  std::string name;  // Unique in the job, and valid as a file name.
+  std::string site;  // Empty for the testbed's agent.
+  std::string host;
+  bool is_remote = false;     // Its directory is not the output directory, so it is sent the job's files.
+  CommandLine relay_command;  // Starts the agent if needed and connects to it; empty if started manually.
+  std::string working_directory;
+  std::vector<ProcessRange> ranges;
+  METACOMM_FIELDS(name, site, host, is_remote, relay_command, working_directory, ranges)
+};
+
+bool HasRole(const AgentPlan& agent, ProcessRole role);
+
+struct LaunchRequest {
+  Config config;
+  Path output_directory;  // Absolute.
+  CommandLine program;
+  Path fault_schedule;  // Optional.
+  // Nobody resumes the job, so it ends with its launcher, and its directories are removed.
+  bool is_temporary = false;
+};
+
+// The command of a rank at `site`.
+CommandLine GetRankCommand(const SiteConfig& site, const CommandLine& program);
+// The range of one gateway or replica.
+ProcessRange MakeServiceRange(ProcessRole role, uint32_t index);
+// Returns share `part_index` of the site's workers, divided as evenly as possible.
+ProcessRange DivideWorkers(const SiteDescription& site, uint32_t part_count, uint32_t part_index,
+                           const CommandLine& command);
+// Returns `<command_prefix> metacomm <arguments>`, for another host of the site if `is_remote`.
+CommandLine MakeSiteCommand(const SiteConfig& site, bool is_remote, const CommandLine& arguments);
+// Quotes each word for a POSIX shell.
+std::string FormatShellCommand(const CommandLine& command);
+
+std::vector<AgentPlan> PlanAgents(const LaunchRequest& request, const JobDescription& job);
+
+// What `metacomm run` hands to the supervisor, in DIR/run/launch_plan.
+struct LaunchPlan {
+  uint64_t session = 0;  // The Unix time of the launch in microseconds. An agent serves one session.
+  uint64_t request_checksum = 0;
+  bool is_mpiexec = false;
+  bool is_temporary = false;
+  bool has_manual_sites = false;
+  std::vector<uint16_t> reserved_ports;
+  std::vector<AgentPlan> agents;  // Without those that are started manually.
+  METACOMM_FIELDS(session, request_checksum, is_mpiexec, is_temporary, has_manual_sites, reserved_ports,
+                  agents)
+};
+
+void WriteLaunchPlan(const Path& output_directory, const LaunchPlan& plan);
+// Returns nullopt if the file is missing or has another version.
+std::optional<LaunchPlan> ReadLaunchPlan(const Path& output_directory);
+
+}  // namespace metacomm

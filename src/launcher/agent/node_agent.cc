@@ -1,0 +1,384 @@
+#include "launcher/agent/node_agent.h"
+
+#include <fcntl.h>
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "launcher/agent/restart_policy.h"
+#include "launcher/config/job_files.h"
+#include "launcher/config/layout.h"
+
+namespace metacomm {
+namespace {
+
+// Starting takes about 1 ms per process, during which no exit is reported.
+constexpr Duration kStartRoundDuration = 5ms;
+constexpr Duration kTerminationTimeout = 3s;
+constexpr off_t kMaximumLogSize = 64 << 20;
+
+Path GetDataDirectory(const NodeAgentOptions& options, ProcessRole role, uint32_t index) {
+  switch (role) {
+    case ProcessRole::kMaster:
+      return options.directory / kResultLogDirectory;
+    case ProcessRole::kWorker:
+      return options.directory / "workers" / std::to_string(index);
+    case ProcessRole::kGateway:
+      return options.directory / "gateways" / fmt::format("{}-{}", options.plan.site, index);
+    case ProcessRole::kReplica:
+      return options.directory / "replicas" / std::to_string(index);
+    default:
+      return {};
+  }
+}
+
+int GetStopSignal(StopStage stage, ProcessRole role) {
+  if (stage == StopStage::kDraining) return IsDrainedFirst(role) ? SIGTERM : 0;
+  return stage == StopStage::kKilling || role == ProcessRole::kWorker ? SIGKILL : SIGTERM;
+}
+
+}  // namespace
+
+struct NodeAgent::Process {
+  const ProcessRange* range = nullptr;
+  ProcessState state;
+  TimePoint start_time;
+  bool is_waiting_for_mode = false;
+  std::unique_ptr<ProcessRecord> record;
+  std::vector<std::unique_ptr<OutputPipe>> pipes;  // Standard output, then standard error.
+};
+
+NodeAgent::NodeAgent(EventLoop& loop, NodeAgentOptions options, Callbacks callbacks)
+    : loop_(loop),
+      options_(std::move(options)),
+      callbacks_(std::move(callbacks)),
+      job_(ReadJobDescription(options_.job_directory)),
+      allocation_(callbacks_) {
+  RaiseDescriptorLimit();
+  const AgentPlan& plan = options_.plan;
+  bool needs_gateways = false;
+  for (const ProcessRange& range : plan.ranges) {
+    if (range.command.empty()) continue;
+    needs_gateways |= IsRank(range.role);
+    for (uint32_t index = range.first_index; index - range.first_index < range.count; ++index) {
+      auto& process = *processes_.emplace_back(std::make_unique<Process>());
+      process.range = &range;
+      process.state = {.role = range.role,
+                       .index = index,
+                       .host = plan.host,
+                       .data_directory = GetDataDirectory(options_, range.role, index)};
+      QueueStart(process);
+    }
+  }
+  if (needs_gateways) {
+    const ProcessContext context{.job = job_,
+                                 .secret = ReadFile(options_.job_directory / kSecretFile),
+                                 .job_directory = options_.job_directory,
+                                 .site = job_.GetSiteIndex(plan.site),
+                                 .incarnation = GetUnixMicroseconds(),
+                                 .host = plan.host};
+    site_client_ = std::make_unique<SiteClient>(loop_, context, ClientRole::kAgent, SiteClient::Callbacks{});
+  }
+  loop_.StartPeriodicTimer(100ms, [this] {
+    for (const auto& [pid, process] : running_processes_) ReadRecord(*process);
+  });
+}
+
+NodeAgent::~NodeAgent() = default;
+
+void NodeAgent::QueueStart(Process& process) {
+  if (start_queue_.empty()) loop_.StartTimer(0s, [this] { StartQueuedProcesses(); });
+  start_queue_.push_back(&process);
+}
+
+void NodeAgent::StartQueuedProcesses() {
+  const TimePoint deadline = GetMonotonicTime() + kStartRoundDuration;
+  while (!start_queue_.empty() && GetMonotonicTime() < deadline) {
+    Process& process = *start_queue_.front();
+    start_queue_.pop_front();
+    const bool is_restart = process.state.incarnation != 0;
+    if (directive_.stop_stage == StopStage::kRunning &&
+        (!is_restart || DecideRestart(process.state, directive_) == RestartDecision::kRestart)) {
+      StartProcess(process);
+    } else {
+      ScheduleRestart(process);
+    }
+  }
+  if (!start_queue_.empty()) loop_.StartTimer(0s, [this] { StartQueuedProcesses(); });
+}
+
+SpawnOptions NodeAgent::MakeSpawnOptions(const Process& process) const {
+  const ProcessState& state = process.state;
+  SpawnOptions options{
+      .command = process.range->command,
+      .variables = {"METACOMM_JOB_DIRECTORY=" + options_.job_directory.string(),
+                    "METACOMM_SITE=" + options_.plan.site, "METACOMM_HOST=" + options_.plan.host,
+                    "METACOMM_DATA_DIRECTORY=" + state.data_directory,
+                    fmt::format("METACOMM_{}={}", IsRank(state.role) ? "RANK" : "INDEX", state.index),
+                    fmt::format("METACOMM_INCARNATION={}", state.incarnation)},
+      .working_directory = options_.plan.working_directory};
+  if (options.command.front() == kMetacommCommand) options.command.front() = GetExecutablePath();
+  if (state.role == ProcessRole::kMaster) {
+    options.variables.push_back("METACOMM_OUTPUT_DIRECTORY=" + options_.directory.string());
+    options.input = options_.master_input;
+  }
+  return options;
+}
+
+void NodeAgent::StartProcess(Process& process) {
+  ProcessState& state = process.state;
+  for (const auto& pipe : process.pipes) pipe->Flush(true);
+  process.pipes.clear();
+  process.record.reset();
+  process.start_time = GetMonotonicTime();
+  state = {.role = state.role,
+           .index = state.index,
+           .incarnation = std::max(state.incarnation + 1, GetUnixMicroseconds()),
+           .host = state.host,
+           .data_directory = state.data_directory,
+           .has_run = state.has_run,
+           .failure_count = state.failure_count};
+  try {
+    SpawnOptions options = MakeSpawnOptions(process);
+    FileDescriptor record_file;
+    FileDescriptor allocation_input;
+    if (state.role == ProcessRole::kAllocation) {
+      allocation_input = allocation_.Begin(directive_);
+      options.input = allocation_input.get();
+    }
+    if (IsRank(state.role) || IsService(state.role)) {
+      process.record = std::make_unique<ProcessRecord>(record_file);
+      options.inherited_descriptor = record_file.get();
+      options.variables.push_back(fmt::format("METACOMM_RECORD_DESCRIPTOR={}", record_file.get()));
+    }
+    if (!IsRank(state.role) && !state.data_directory.empty()) {
+      GetPosixFileSystem().CreateDirectories(state.data_directory);
+    }
+    std::array<Pipe, 2> pipes;
+    options.output = pipes[0].write_end.get();
+    options.error = pipes[1].write_end.get();
+    state.pid = SpawnProcess(options);
+    running_processes_[state.pid] = &process;
+    for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) {
+      process.pipes.push_back(
+          std::make_unique<OutputPipe>(loop_, std::move(pipes[stream - STDOUT_FILENO].read_end),
+                                       [this, &process, stream](std::string_view text, bool is_forced) {
+                                         return RouteOutput(process, stream, text, is_forced);
+                                       }));
+    }
+    callbacks_.on_state(state);
+  } catch (const Error& error) {
+    state.failure = fmt::format("could not be started: {}", error.what());
+    if (state.pid == 0) FinishIncarnation(process, {.status = 127});
+  }
+}
+
+void NodeAgent::HandleChildExit(pid_t pid, ExitCode exit) {
+  const auto entry = running_processes_.extract(pid);
+  if (!entry) return;
+  kill(-pid, SIGKILL);  // Its descendants.
+  Process& process = *entry.mapped();
+  ReadRecord(process);
+  for (const auto& pipe : process.pipes) {
+    pipe->ReadRemainder();
+    pipe->Flush(process.state.role == ProcessRole::kMaster);
+  }
+  ProcessState& state = process.state;
+  state.failure = exit.Describe();
+  if (IsRank(state.role) && state.mode == ProcessMode::kUnknown && exit.signal == 0) {
+    state.failure += " without calling mc_run_ensemble or MPI_Init";
+  }
+  if (const std::string line = GetLastLine(process.pipes.back()->tail()); !line.empty()) {
+    state.failure += "; its last error output was: " + line;
+  }
+  FinishIncarnation(process, exit);
+}
+
+void NodeAgent::FinishIncarnation(Process& process, ExitCode exit) {
+  ProcessState& state = process.state;
+  state.pid = 0;
+  state.exit = exit;
+  last_exit_time_ = GetMonotonicTime();
+  IncarnationSummary summary{.lifetime = last_exit_time_ - process.start_time};
+  if (process.record) {
+    state.is_finished = process.record->IsFinished();
+    state.is_aborted = process.record->IsAborted();
+    summary.was_running_unit = process.record->GetRunningUnit().has_value();
+  }
+  if (state.role == ProcessRole::kMaster) summary.has_saved_results = ReadMasterStatus(state);
+  if (state.role == ProcessRole::kAllocation) {
+    allocation_.End();
+    summary.has_started_tasks = allocation_.HasStarted();
+    state.is_finished = allocation_.HasFinished();
+  }
+  CountFailure(state, summary);
+  // The gateways have not seen a rank that never called the library, but MPI ranks wait for it.
+  if (state.mode != ProcessMode::kUnknown) ReportExitToGateways(process);
+  ScheduleRestart(process);
+  if (directive_.stop_stage == StopStage::kRunning && !(state.has_ended && exit.IsSuccess())) {
+    WriteLog(state, fmt::format("{:%FT%TZ} {}", fmt::gmtime(time(nullptr)), state.failure));
+  }
+}
+
+bool NodeAgent::ReadMasterStatus(ProcessState& state) {
+  const Json status = ReadJsonFile(options_.directory / kMasterStatusFile);
+  if (status.value("incarnation", Json()) != state.incarnation) return false;
+  const std::string name = status.value("state", "");
+  if (name != "starting" && name != "running" && name != "paused") {
+    state.final_state = name;
+    state.final_message = status.value("message", "");
+  }
+  const auto saved_count = status.value("saved_count", uint64_t{0});
+  const bool has_progressed = saved_count > saved_count_;
+  saved_count_ = std::max(saved_count_, saved_count);
+  return has_progressed;
+}
+
+void NodeAgent::ReportExitToGateways(const Process& process) {
+  const ProcessState& state = process.state;
+  ExitNotice notice;
+  notice.rank = state.index;
+  notice.incarnation = state.incarnation;
+  notice.exit_status = state.exit.status;
+  notice.signal = state.exit.signal;
+  if (process.record) notice.running_unit = process.record->GetRunningUnit();
+  notice.is_finished = state.is_finished;
+  const bool has_drained =
+      state.mode == ProcessMode::kEnsemble && state.exit.IsSuccess() && !notice.running_unit;
+  notice.is_requested =
+      directive_.stop_stage != StopStage::kRunning || state.exit.signal == SIGTERM || has_drained;
+  if (!process.pipes.empty()) notice.error_output = process.pipes.back()->tail();
+  site_client_->ReportExit(notice);
+  site_client_->Flush();
+}
+
+void NodeAgent::ScheduleRestart(Process& process) {
+  ProcessState& state = process.state;
+  const RestartDecision decision = DecideRestart(state, directive_);
+  process.is_waiting_for_mode = decision == RestartDecision::kWaitForMode;
+  if (decision == RestartDecision::kRestart) {
+    loop_.StartTimer(GetRestartDelay(state.failure_count), [this, &process] {
+      if (!process.state.has_ended) QueueStart(process);
+    });
+  } else if (decision == RestartDecision::kEnd) {
+    state.has_ended = true;
+    for (const auto& pipe : process.pipes) pipe->Flush(true);
+    if (IsRank(state.role) && state.mode == ProcessMode::kUnknown && directive_.mode == ProcessMode::kMpi &&
+        state.incarnation != 0) {
+      ReportExitToGateways(process);
+    }
+  }
+  callbacks_.on_state(state);
+}
+
+void NodeAgent::ReadRecord(Process& process) {
+  if (!process.record) return;
+  if (IsService(process.state.role) && !process.state.is_finished && process.record->IsFinished()) {
+    process.state.is_finished = true;
+    callbacks_.on_state(process.state);
+  }
+  process.state.mode = process.record->GetMode();
+  if (process.state.mode > directive_.mode) {
+    callbacks_.on_state(process.state);
+    SetJobMode(process.state.mode);
+  }
+}
+
+void NodeAgent::SetJobMode(ProcessMode mode) {
+  if (mode <= directive_.mode) return;
+  directive_.mode = mode;
+  allocation_.SendDirective(directive_);
+  for (const auto& process : processes_) {
+    for (const auto& pipe : process->pipes) pipe->Flush(false);
+    if (process->is_waiting_for_mode) ScheduleRestart(*process);
+  }
+}
+
+void NodeAgent::ApplyDirective(const Directive& directive) {
+  SetJobMode(directive.mode);
+  if (directive.stop_stage <= directive_.stop_stage) return;
+  directive_.stop_stage = directive.stop_stage;
+  allocation_.SendDirective(directive_);
+  for (const auto& process : processes_) {
+    const ProcessState& state = process->state;
+    if (state.pid == 0) {
+      if (!state.has_ended) ScheduleRestart(*process);
+    } else if (state.role == ProcessRole::kAllocation && allocation_.HasStarted() &&
+               directive.stop_stage == StopStage::kDraining) {
+      continue;  // A signal would make srun kill the tasks, which drain by themselves.
+    } else if (const int signal = GetStopSignal(directive.stop_stage, state.role)) {
+      kill(state.pid, signal);
+      kill(state.pid, SIGCONT);
+    }
+  }
+  if (directive.stop_stage == StopStage::kTerminating) {
+    loop_.StartTimer(kTerminationTimeout, [this] { ApplyDirective({.stop_stage = StopStage::kKilling}); });
+  }
+}
+
+void NodeAgent::ReportAllStates() {
+  for (const auto& process : processes_) callbacks_.on_state(process->state);
+  allocation_.ReportAllStates();
+}
+
+void NodeAgent::SetOutputPaused(bool is_paused) {
+  if (std::exchange(is_output_paused_, is_paused) == is_paused) return;
+  for (const auto& process : processes_) {
+    for (const auto& pipe : process->pipes) pipe->SetPaused(is_paused);
+  }
+}
+
+bool NodeAgent::IsStopped() const {
+  if (directive_.stop_stage < StopStage::kTerminating || !running_processes_.empty()) return false;
+  return !site_client_ || !site_client_->HasUnacknowledgedExits() ||
+         GetMonotonicTime() > last_exit_time_ + 100ms;
+}
+
+bool NodeAgent::HaveRanksEnded() const {
+  return has_ranks() && std::ranges::all_of(processes_, [](const auto& process) {
+           return !IsRank(process->state.role) || process->state.has_ended;
+         });
+}
+
+bool NodeAgent::RouteOutput(Process& process, int stream, std::string_view text, bool is_forced) {
+  const ProcessRole role = process.state.role;
+  if (role == ProcessRole::kAllocation && stream == STDOUT_FILENO) {
+    allocation_.HandleOutput(text);
+    return true;
+  }
+  bool is_shown =
+      options_.shows_all_output || role == ProcessRole::kMaster || role == ProcessRole::kFaultSchedule;
+  if (!is_shown && role == ProcessRole::kWorker) {
+    const ProcessMode mode = std::max(directive_.mode, process.record->GetMode());
+    if (mode == ProcessMode::kUnknown && !is_forced) return false;
+    is_shown = mode == ProcessMode::kMpi;
+  }
+  if (is_shown) {
+    callbacks_.on_output(stream, text);
+  } else {
+    WriteLog(process.state, text);
+  }
+  return true;
+}
+
+void NodeAgent::WriteLog(const ProcessState& state, std::string_view text) {
+  std::string lines;
+  while (!text.empty()) {
+    const std::string_view line = text.substr(0, text.find('\n'));
+    lines += fmt::format("[{} {}] {}\n", GetRoleName(state.role), state.index, line);
+    text.remove_prefix(std::min(line.size() + 1, text.size()));
+  }
+  if (options_.shows_all_output) return callbacks_.on_output(STDERR_FILENO, lines);
+  // Errors are ignored: a full disk must not stop the supervision.
+  const Path path = options_.directory / kLogsDirectory / (options_.plan.name + ".log");
+  if (log_ && lseek(log_.get(), 0, SEEK_END) > kMaximumLogSize) {
+    std::ignore = rename(path.c_str(), (path.string() + ".1").c_str());
+    log_ = {};
+  }
+  if (!log_) log_ = FileDescriptor(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666));
+  WriteAll(log_.get(), lines);
+}
+
+}  // namespace metacomm

@@ -1,0 +1,80 @@
+// Starts and restarts the processes of one site on this host, and reports their exits to the gateways.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <unordered_map>
+
+#include "launcher/agent/output_pipe.h"
+#include "launcher/slurm/allocation.h"
+#include "transport/site_client.h"
+
+namespace metacomm {
+
+struct NodeAgentOptions {
+  AgentPlan plan;
+  Path job_directory;
+  Path directory;  // For data directories and logs: the output directory, or a site's directory.
+  int master_input = -1;
+  // Passes the output of every process to on_output. Otherwise, only that of the master, MPI ranks and the
+  // fault schedule is passed, and the rest goes to logs/<agent name>.log.
+  bool shows_all_output = false;
+};
+
+class NodeAgent {
+ public:
+  using Callbacks = AgentCallbacks;
+
+  // Starts the processes from the loop, a few in each round.
+  NodeAgent(EventLoop& loop, NodeAgentOptions options, Callbacks callbacks);
+  ~NodeAgent();
+
+  // Call for each child that exits; unknown ids are ignored.
+  void HandleChildExit(pid_t pid, ExitCode exit);
+  // From kTerminating, the agent goes on to kKilling by itself.
+  void ApplyDirective(const Directive& directive);
+  // Calls on_state for every process.
+  void ReportAllStates();
+  void SetOutputPaused(bool is_paused);
+
+  // Whether it has been told to terminate and its processes have exited.
+  bool IsStopped() const;
+  // Whether it has ranks, and each has ended.
+  bool HaveRanksEnded() const;
+  bool has_ranks() const { return site_client_ != nullptr; }
+  const JobDescription& job() const { return job_; }
+
+ private:
+  struct Process;
+
+  void QueueStart(Process& process);
+  void StartQueuedProcesses();
+  void StartProcess(Process& process);
+  SpawnOptions MakeSpawnOptions(const Process& process) const;
+  void FinishIncarnation(Process& process, ExitCode exit);
+  // Returns whether the saved count changed.
+  bool ReadMasterStatus(ProcessState& state);
+  void ReportExitToGateways(const Process& process);
+  void ScheduleRestart(Process& process);
+  void ReadRecord(Process& process);
+  void SetJobMode(ProcessMode mode);
+  bool RouteOutput(Process& process, int stream, std::string_view text, bool is_forced);
+  void WriteLog(const ProcessState& state, std::string_view text);
+
+  EventLoop& loop_;
+  NodeAgentOptions options_;
+  Callbacks callbacks_;
+  JobDescription job_;
+  Directive directive_;
+  std::unique_ptr<SiteClient> site_client_;
+  Allocation allocation_;  // Unused unless the plan has one.
+  std::vector<std::unique_ptr<Process>> processes_;
+  std::unordered_map<pid_t, Process*> running_processes_;
+  std::deque<Process*> start_queue_;
+  TimePoint last_exit_time_;
+  uint64_t saved_count_ = 0;
+  bool is_output_paused_ = false;
+  FileDescriptor log_;
+};
+
+}  // namespace metacomm

@@ -1,0 +1,66 @@
+// What agents report about their processes, and what they are told about the job.
+#pragma once
+
+#include "launcher/agent/child_process.h"
+#include "launcher/agent/launch_plan.h"
+#include "wire/process_record.h"
+
+namespace metacomm {
+
+// The latest state of one rank, gateway or other process, across its restarts.
+struct ProcessState {
+  ProcessRole role = ProcessRole::kWorker;
+  uint32_t index = 0;
+  pid_t pid = 0;  // 0 while it is not running.
+  Incarnation incarnation = 0;
+  std::string host;
+  std::string data_directory;
+  ProcessMode mode = ProcessMode::kUnknown;  // Of this incarnation, as last read.
+  bool has_ended = false;                    // It will not be restarted.
+  bool has_run = false;                      // Some incarnation got past its start.
+  uint32_t failure_count = 0;                // Consecutive incarnations that did not.
+
+  // About the last exit.
+  ExitCode exit;
+  bool is_aborted = false;
+  bool is_finished = false;
+  std::string failure;        // What happened, as a predicate: "exited with status 1: <last line of stderr>".
+  std::string final_state;    // Master: the `state` in master_status.json, if that ends the run.
+  std::string final_message;  // Master: its `message`.
+
+  METACOMM_FIELDS(role, index, pid, incarnation, host, data_directory, mode, has_ended, has_run,
+                  failure_count, exit, is_aborted, is_finished, failure, final_state, final_message)
+};
+
+struct AgentCallbacks {
+  std::function<void(const ProcessState&)> on_state;
+  // `stream` is STDOUT_FILENO or STDERR_FILENO.
+  std::function<void(int stream, std::string_view text)> on_output;
+};
+
+// A job stops in this order, so that workers can still deliver their results.
+enum class StopStage : uint8_t {
+  kRunning,
+  kDraining,     // Nothing is restarted. Workers, allocations and the fault schedule get SIGTERM.
+  kTerminating,  // Workers get SIGKILL and the rest SIGTERM.
+  kKilling,
+};
+
+// For workers that a batch system stops. Slurm allows 30 s between SIGTERM and SIGKILL by default.
+constexpr Duration kBatchDrainTimeout = 10s;
+
+inline bool IsDrainedFirst(ProcessRole role) {
+  return role == ProcessRole::kWorker || role == ProcessRole::kAllocation ||
+         role == ProcessRole::kFaultSchedule;
+}
+
+// The mode and stop stage only increase.
+struct Directive {
+  // The highest mode of any rank: a program that calls both MPI_Init and mc_run_ensemble is an ensemble.
+  ProcessMode mode = ProcessMode::kUnknown;
+  StopStage stop_stage = StopStage::kRunning;
+  bool operator==(const Directive&) const = default;
+  METACOMM_FIELDS(mode, stop_stage)
+};
+
+}  // namespace metacomm

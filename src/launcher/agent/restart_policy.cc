@@ -1,0 +1,60 @@
+#include "launcher/agent/restart_policy.h"
+
+#include <algorithm>
+#include <csignal>
+
+namespace metacomm {
+namespace {
+
+// A process that exits by itself sooner than this, outside a unit, has failed to start.
+constexpr Duration kStartPeriod = 2s;
+
+bool HasFailedToStart(const ProcessState& state, const IncarnationSummary& summary) {
+  if (state.is_finished || summary.was_running_unit) return false;
+  if (IsRank(state.role) && state.mode == ProcessMode::kUnknown) return true;
+  // A master that crashes in a callback would otherwise restart for ever.
+  if (state.role == ProcessRole::kMaster) return !summary.has_saved_results;
+  if (state.role == ProcessRole::kAllocation) return !summary.has_started_tasks;
+  // These exit with status 0 only after a SIGTERM.
+  if (state.exit.IsSuccess() && (IsService(state.role) || state.mode == ProcessMode::kEnsemble)) return false;
+  return summary.lifetime < kStartPeriod;
+}
+
+}  // namespace
+
+bool WasKilled(const ExitCode& exit) { return exit.signal == SIGKILL || exit.signal == SIGTERM; }
+
+void CountFailure(ProcessState& state, const IncarnationSummary& summary) {
+  if (!WasKilled(state.exit) && HasFailedToStart(state, summary)) {
+    ++state.failure_count;
+  } else {
+    state.failure_count = 0;
+    state.has_run = true;
+  }
+}
+
+RestartDecision DecideRestart(const ProcessState& state, const Directive& directive) {
+  if (directive.stop_stage != StopStage::kRunning || state.role == ProcessRole::kFaultSchedule) {
+    return RestartDecision::kEnd;
+  }
+  if (state.role == ProcessRole::kAllocation && state.is_finished) return RestartDecision::kEnd;
+  if (!IsRank(state.role)) return RestartDecision::kRestart;
+  const ProcessMode mode = std::max(state.mode, directive.mode);
+  if (mode == ProcessMode::kMpi) return RestartDecision::kEnd;
+  if (state.role == ProcessRole::kMaster) {
+    // If it is killed after the last result, the program's own final steps may not have run.
+    if (state.exit.signal == SIGKILL) return RestartDecision::kRestart;
+    const bool has_ended =
+        !state.final_state.empty() || (state.mode == ProcessMode::kUnknown && !WasKilled(state.exit));
+    return has_ended ? RestartDecision::kEnd : RestartDecision::kRestart;
+  }
+  if (state.is_finished) return RestartDecision::kEnd;
+  return mode == ProcessMode::kEnsemble || WasKilled(state.exit) ? RestartDecision::kRestart
+                                                                 : RestartDecision::kWaitForMode;
+}
+
+Duration GetRestartDelay(uint32_t failure_count) {
+  return failure_count == 0 ? 0ms : 100ms * (1 << std::min(failure_count - 1, 7U));
+}
+
+}  // namespace metacomm

@@ -1,0 +1,32 @@
+// Whether and when an agent restarts a process. No I/O.
+#pragma once
+
+#include "launcher/agent/process_state.h"
+
+namespace metacomm {
+
+// What the agent saw of one incarnation, beyond its ProcessState.
+struct IncarnationSummary {
+  Duration lifetime{};
+  bool was_running_unit = false;
+  bool has_started_tasks = false;  // Allocation.
+  bool has_saved_results = false;  // Master: the saved count changed.
+};
+
+// Whether the process was ended by SIGKILL or SIGTERM, which say nothing about the program.
+bool WasKilled(const ExitCode& exit);
+
+// Updates `has_run` and `failure_count` after an exit.
+void CountFailure(ProcessState& state, const IncarnationSummary& summary);
+
+enum class RestartDecision : uint8_t {
+  kRestart,
+  kEnd,
+  kWaitForMode,  // A rank that never called the library is restarted only if the job is an ensemble.
+};
+RestartDecision DecideRestart(const ProcessState& state, const Directive& directive);
+
+// Zero without failures; otherwise doubles from 100 ms to about 13 s.
+Duration GetRestartDelay(uint32_t failure_count);
+
+}  // namespace metacomm

@@ -1,0 +1,343 @@
+#include "launcher/config/config.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <fstream>
+#include <regex>
+#include <set>
+
+#include "base/quantity.h"
+#include "datatype/abi.h"
+#include "launcher/config/config_table.h"
+#include "launcher/config/host.h"
+#include "launcher/config/host_list.h"
+
+namespace metacomm {
+namespace {
+
+constexpr uint32_t kMaximumSiteCount = 64;
+constexpr uint32_t kMaximumWorkerCount =
+    200'000;  // Per site; all sites stay below the ranks of late workers.
+constexpr uint32_t kMaximumGatewayCount = 16;
+constexpr uint16_t kDefaultFirstPort = 7400;
+static_assert(kMaximumGatewayCount <= kSitePortOffset - kLinkPortOffset);
+
+using HostList = std::vector<std::string>;
+
+HostList ParseHosts(const ConfigTable& table, std::string_view key) {
+  HostList hosts;
+  for (const std::string& pattern : table.GetStrings(key)) {
+    const HostList expanded = table.AttributeErrors(key, [&] { return ExpandHostPattern(pattern); });
+    hosts.insert(hosts.end(), expanded.begin(), expanded.end());
+  }
+  return hosts;
+}
+
+std::string ParseHost(const ConfigTable& table, std::string_view key) {
+  return table.GetParsed(key, std::string(), [](const std::string& text) {
+    if (ExpandHostPattern(text) != HostList{text}) {
+      throw Error(ErrorCode::kInvalidArgument, "expected one host name or address, found " + text);
+    }
+    return text;
+  });
+}
+
+// Returns `count` hosts, taken from `hosts` in rotation.
+HostList SelectHosts(const HostList& hosts, size_t count) {
+  HostList selected;
+  for (size_t index = 0; index < count; ++index) selected.push_back(hosts[index % hosts.size()]);
+  return selected;
+}
+
+Duration ParseBoundedDuration(const ConfigTable& table, std::string_view key, Duration fallback,
+                              Duration minimum) {
+  const Duration duration = table.GetParsed(key, fallback, ParseDuration);
+  if (duration < minimum) table.Reject(key, "must be at least " + FormatDuration(minimum));
+  return duration;
+}
+
+std::string ParseSiteAbi(const ConfigTable& site) {
+  std::string text;
+  if (site.ContainsTable("abi")) {
+    const std::vector<std::string_view> keys = {"byte_order", "int",         "long",
+                                                "pointer",    "long_double", "wchar"};
+    const ConfigTable table = *site.GetTable("abi", keys);
+    for (const std::string_view key : keys) {
+      if (!table.Contains(key)) continue;
+      const bool is_size = key == "int" || key == "long" || key == "pointer";
+      text += fmt::format("{}{}={}", text.empty() ? "" : ",", key,
+                          is_size ? std::to_string(table.GetInteger(key, 0, 2, 8)) : table.GetString(key));
+    }
+  } else {
+    text = site.GetString("abi");
+  }
+  site.AttributeErrors("abi", [&] { return ParseAbi(text); });
+  return text;
+}
+
+// No shell reads these paths, so "~/runs" would create a directory with the name "~".
+std::string ParsePath(const ConfigTable& table, std::string_view key) {
+  std::string path = table.GetString(key);
+  if (path.starts_with('~'))
+    table.Reject(key, "'~' is not expanded; expected an absolute path, found " + path);
+  return path;
+}
+
+std::vector<std::string> ParseSlurmOptions(const ConfigTable& table) {
+  static const std::regex reserved_syntax(R"(-[ino].*|--(input|output|pty|ntasks|multi-prog)(=.*)?|:)");
+  std::vector<std::string> options = table.GetStrings("options");
+  for (const std::string& option : options) {
+    if (!std::regex_match(option, reserved_syntax)) continue;
+    table.Reject(
+        "options",
+        option + " is not allowed: metacomm sets the tasks of srun, and uses its standard input and output");
+  }
+  return options;
+}
+
+void ParsePlacement(const ConfigTable& table, SiteConfig& site) {
+  const auto require_launcher = [&](std::string_view key, bool is_allowed, const char* launchers) {
+    if (table.Contains(key) && !is_allowed) table.Reject(key, fmt::format("needs launcher = {}", launchers));
+  };
+  const bool is_slurm = site.launcher == LauncherKind::kSlurm;
+  const bool is_remote = site.launcher == LauncherKind::kSsh || is_slurm;
+  require_launcher("hosts", site.launcher != LauncherKind::kLocal && !is_slurm, R"("ssh" or "manual")");
+  require_launcher("gateway_hosts", site.launcher != LauncherKind::kLocal, R"("ssh", "slurm" or "manual")");
+  require_launcher("slurm", is_slurm, R"("slurm")");
+  for (const char* key : {"directory", "metacomm_path", "ssh_command"}) {
+    require_launcher(key, is_remote, R"("ssh" or "slurm")");
+  }
+  if (site.launcher == LauncherKind::kLocal) return;
+
+  site.hosts = ParseHosts(table, "hosts");
+  if (std::set(site.hosts.begin(), site.hosts.end()).size() != site.hosts.size()) {
+    table.Reject("hosts", "lists a host twice");
+  }
+  if (site.launcher == LauncherKind::kSsh && site.hosts.empty()) {
+    table.Reject("hosts", R"(launcher = "ssh" needs at least one host)");
+  }
+  site.directory = ParsePath(table, "directory");
+  site.metacomm_path = ParsePath(table, "metacomm_path");
+  site.ssh_command = table.GetStrings("ssh_command", site.ssh_command);
+  if (site.ssh_command.empty()) table.Reject("ssh_command", "must not be empty");
+  if (const auto slurm = table.GetTable("slurm", {"submit_host", "nodes", "options"})) {
+    site.slurm = {.submit_host = ParseHost(*slurm, "submit_host"),
+                  .node_count = slurm->GetInteger("nodes", 1, 1, std::max(site.worker_count, 1U)),
+                  .options = ParseSlurmOptions(*slurm)};
+  }
+
+  HostList candidates = ParseHosts(table, "gateway_hosts");
+  if (!table.Contains("gateways") && candidates.size() > site.gateway_count) {
+    site.gateway_count = std::min<size_t>(candidates.size(), kMaximumGatewayCount);
+  }
+  if (candidates.size() > site.gateway_count) {
+    table.Reject("gateway_hosts", fmt::format("lists more hosts than gateways = {}", site.gateway_count));
+  }
+  if (candidates.empty()) candidates = site.hosts;
+  if (candidates.empty() && is_slurm) {
+    candidates = {site.slurm.submit_host.empty() ? GetHostName() : site.slurm.submit_host};
+  }
+  if (candidates.empty() && !site.address.empty()) candidates = {site.address};
+  if (candidates.empty()) {
+    table.Reject("gateway_hosts", R"(launcher = "manual" needs gateway_hosts, hosts or address)");
+  }
+  site.gateway_hosts = SelectHosts(candidates, site.gateway_count);
+}
+
+SiteConfig ParseSite(const ConfigTable& table, SiteIndex index) {
+  SiteConfig site;
+  site.name = table.GetString("name");
+  static const std::regex name_syntax(R"(\w[\w.-]{0,47})");
+  if (!std::regex_match(site.name, name_syntax)) {
+    table.Reject("name", "each site needs a name of 1 to 48 letters, digits, '_', '.' and '-'");
+  }
+  const std::vector<std::string> launchers = {"local", "ssh", "slurm", "manual"};
+  site.launcher = static_cast<LauncherKind>(
+      std::ranges::find(launchers, table.GetChoice("launcher", launchers)) - launchers.begin());
+  site.gateway_count = table.GetInteger("gateways", site.gateway_count, 1, kMaximumGatewayCount);
+  site.transport = table.GetChoice("transport", {"tcp", "shm", "ofi"});
+  site.abi = ParseSiteAbi(table);
+  site.program = table.GetStrings("program");
+  if (table.Contains("program") && site.program.empty()) table.Reject("program", "must not be empty");
+  site.command_prefix = table.GetStrings("command_prefix");
+  site.working_directory = ParsePath(table, "working_directory");
+  site.address = ParseHost(table, "address");
+  site.link_listen_address = ParseHost(table, "link_listen_address");
+  site.is_dial_only = table.GetBoolean("dial_only", false);
+  site.worker_count = table.GetInteger("workers", 0, 0, kMaximumWorkerCount);
+  ParsePlacement(table, site);
+  if (!table.Contains("workers")) {
+    if (site.hosts.empty()) table.Reject("workers", "each site needs a number of workers, which may be 0");
+    site.worker_count = site.hosts.size();
+  }
+
+  const HostList public_addresses = ParseHosts(table, "public_addresses");
+  if (public_addresses.size() > 1 && public_addresses.size() != site.gateway_count) {
+    table.Reject("public_addresses",
+                 fmt::format("needs 1 address or {}, one per gateway", site.gateway_count));
+  }
+  if (!public_addresses.empty()) site.public_addresses = SelectHosts(public_addresses, site.gateway_count);
+  const uint16_t default_port =
+      site.launcher == LauncherKind::kLocal ? 0 : kDefaultFirstPort + index * kPortCountPerSite;
+  site.first_port = table.GetInteger("first_port", default_port, 1, UINT16_MAX - kPortCountPerSite);
+  return site;
+}
+
+SiteIndex FindSite(const Config& config, const ConfigTable& table, std::string_view key,
+                   const std::string& name) {
+  const auto site = std::ranges::find(config.sites, name, &SiteConfig::name);
+  if (site == config.sites.end()) table.Reject(key, fmt::format("no site is named \"{}\"", name));
+  return site - config.sites.begin();
+}
+
+bool CanDial(const SiteConfig& dialing, const SiteConfig& listening, bool is_emulated) {
+  const bool is_dialing_local = dialing.launcher == LauncherKind::kLocal;
+  const bool listens_on_loopback = listening.launcher == LauncherKind::kLocal && listening.address.empty() &&
+                                   listening.link_listen_address.empty() &&
+                                   listening.public_addresses.empty();
+  return !listening.is_dial_only && (is_dialing_local || !(listens_on_loopback || is_emulated));
+}
+
+// Chooses which site dials. Where both can, the master's site listens.
+std::optional<LinkConfig> OrientLink(const Config& config, SiteIndex first, SiteIndex second,
+                                     const std::optional<EmulationConfig>& emulation) {
+  if (second == config.master_site) std::swap(first, second);
+  for (const LinkConfig link : {LinkConfig{second, first, emulation}, LinkConfig{first, second, emulation}}) {
+    if (CanDial(config.sites[link.dialing_site], config.sites[link.listening_site], emulation.has_value())) {
+      return link;
+    }
+  }
+  return std::nullopt;
+}
+
+bool AreLinked(const Config& config, SiteIndex first, SiteIndex second) {
+  return first == second || std::ranges::any_of(config.links, [&](const LinkConfig& link) {
+           return std::minmax(link.dialing_site, link.listening_site) == std::minmax(first, second);
+         });
+}
+
+LinkConfig ParseLink(const Config& config, const ConfigTable& table) {
+  const std::vector<std::string> names = table.GetStrings("sites");
+  if (names.size() != 2 || names[0] == names[1]) table.Reject("sites", "expected the names of two sites");
+  const SiteIndex first = FindSite(config, table, "sites", names[0]);
+  const SiteIndex second = FindSite(config, table, "sites", names[1]);
+  if (AreLinked(config, first, second)) table.Reject("sites", "an earlier link joins the same sites");
+
+  std::optional<EmulationConfig> emulation;
+  if (const auto shape = table.GetTable("emulate", {"bandwidth", "delay", "queue"})) {
+    emulation = {.bits_per_second = shape->GetParsed("bandwidth", 0.0, ParseBitRate),
+                 .delay = shape->GetParsed("delay", Duration(), ParseDuration),
+                 .queue = ParseBoundedDuration(*shape, "queue", EmulationConfig().queue, 1ms)};
+    if (shape->Contains("bandwidth") && emulation->bits_per_second < 1000) {
+      shape->Reject("bandwidth", "must be at least 1kbit/s");
+    }
+  }
+  const auto link = OrientLink(config, first, second, emulation);
+  if (!link) {
+    table.Reject("sites", emulation ? "an emulated link needs a local site that can dial the other site"
+                                    : "neither site can dial the other; see dial_only and address");
+  }
+  return *link;
+}
+
+void ParseLinks(const ConfigTable& root, const std::vector<ConfigTable>& site_tables, Config& config) {
+  for (const ConfigTable& table : root.GetTables("link", {"sites", "emulate"})) {
+    config.links.push_back(ParseLink(config, table));
+  }
+  const auto site_count = static_cast<SiteIndex>(config.sites.size());
+  for (SiteIndex first = 0; first < site_count && !root.Contains("link"); ++first) {
+    for (SiteIndex second = first + 1; second < site_count; ++second) {
+      if (const auto link = OrientLink(config, first, second, std::nullopt)) config.links.push_back(*link);
+    }
+  }
+  for (SiteIndex site = 0; site < site_count; ++site) {
+    bool is_reachable = false;
+    for (SiteIndex relay = 0; relay < site_count; ++relay) {
+      is_reachable |= AreLinked(config, site, relay) && AreLinked(config, relay, config.master_site);
+    }
+    if (!is_reachable) {
+      site_tables[site].Reject(
+          "name", fmt::format("site \"{}\" has no link to the master's site, directly or through one other "
+                              "site; see [[link]], dial_only and address",
+                              config.sites[site].name));
+    }
+  }
+}
+
+void ParseReplicas(const ConfigTable& root, Config& config) {
+  const SiteConfig& site = config.sites[config.master_site];
+  HostList candidates = ParseHosts(root, "replica_hosts");
+  if (root.Contains("replica_hosts") && (candidates.size() != 2 || site.launcher == LauncherKind::kLocal)) {
+    root.Reject("replica_hosts", "needs two hosts, and a master's site that is not local");
+  }
+  // From the end of the list, because gateways take its beginning.
+  HostList hosts = site.gateway_hosts;
+  hosts.insert(hosts.end(), site.hosts.begin(), site.hosts.end());
+  const std::string master_host = config.master_host.empty() ? GetHostName() : config.master_host;
+  for (auto host = hosts.rbegin(); host != hosts.rend() && candidates.size() < 2; ++host) {
+    if (*host != master_host && std::ranges::count(candidates, *host) == 0) candidates.push_back(*host);
+  }
+  config.replica_count = root.GetInteger("log_replicas", candidates.size() == 2 ? 2 : 0, 0, 2);
+  if (config.replica_count == 1) root.Reject("log_replicas", "expected 0 or 2, found 1");
+  if (!hosts.empty()) {
+    config.replica_hosts = SelectHosts(candidates.empty() ? hosts : candidates, config.replica_count);
+  }
+}
+
+}  // namespace
+
+Config ParseConfig(std::string_view text, const std::string& file_name) {
+  const toml::table document = ParseToml(text, file_name);
+  const ConfigTable root(document, "",
+                         {"master_site", "reissue_timeout", "site_autonomy", "max_attempts", "log_replicas",
+                          "replica_hosts", "master_host", "spool_size", "compression", "site", "link"});
+  Config config;
+  config.text = text;
+  config.reissue_timeout = ParseBoundedDuration(root, "reissue_timeout", config.reissue_timeout, 100ms);
+  config.site_autonomy = ParseBoundedDuration(root, "site_autonomy", config.site_autonomy, 100ms);
+  config.max_attempts = root.GetInteger("max_attempts", config.max_attempts, 1, 1'000'000);
+  config.spool_size_limit = root.GetParsed("spool_size", config.spool_size_limit, ParseSize);
+  if (config.spool_size_limit < 1'000'000) root.Reject("spool_size", "must be at least 1MB");
+  config.compression = root.GetBoolean("compression", config.compression);
+  config.master_host = ParseHost(root, "master_host");
+
+  const std::vector<ConfigTable> site_tables = root.GetTables(
+      "site", {"name",      "launcher",      "workers",        "gateways",          "transport",
+               "abi",       "program",       "command_prefix", "working_directory", "address",
+               "hosts",     "gateway_hosts", "first_port",     "public_addresses",  "link_listen_address",
+               "dial_only", "directory",     "metacomm_path",  "ssh_command",       "slurm"});
+  if (site_tables.empty() || site_tables.size() > kMaximumSiteCount) {
+    root.Reject("site", fmt::format("expected 1 to {} [[site]] tables", kMaximumSiteCount));
+  }
+  for (const ConfigTable& table : site_tables) {
+    SiteConfig site = ParseSite(table, config.sites.size());
+    if (std::ranges::count(config.sites, site.name, &SiteConfig::name) != 0) {
+      table.Reject("name", fmt::format("an earlier site is also named \"{}\"", site.name));
+    }
+    config.sites.push_back(std::move(site));
+  }
+  config.master_site =
+      FindSite(config, root, "master_site", root.GetString("master_site", config.sites.front().name));
+  ParseLinks(root, site_tables, config);
+  ParseReplicas(root, config);
+  return config;
+}
+
+Config LoadConfig(const std::string& path) {
+  std::string text;
+  try {
+    std::ifstream file(path);  // May be a pipe.
+    if (!file) ThrowSystemError("cannot read " + path);
+    text.assign(std::istreambuf_iterator<char>(file), {});
+  } catch (const std::exception& error) {
+    throw Error(ErrorCode::kInvalidArgument, std::string("invalid --config: ") + error.what());
+  }
+  return ParseConfig(text, path);
+}
+
+std::string FormatLocalConfig(uint32_t worker_count) {
+  return fmt::format("[[site]]\nname = \"local\"\nworkers = {}\n", worker_count);
+}
+
+}  // namespace metacomm

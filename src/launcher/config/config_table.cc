@@ -1,0 +1,108 @@
+#include "launcher/config/config_table.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <sstream>
+
+namespace metacomm {
+
+ConfigTable::ConfigTable(const toml::table& table, std::string prefix,
+                         const std::vector<std::string_view>& known_keys)
+    : table_(table), prefix_(std::move(prefix)) {
+  for (const auto& [key, value] : table) {
+    if (std::ranges::count(known_keys, key.str()) == 0) {
+      Reject(key.str(), fmt::format("unknown key; the keys here are {}", fmt::join(known_keys, ", ")));
+    }
+  }
+}
+
+void ConfigTable::Reject(std::string_view key, const std::string& reason) const {
+  const toml::source_region& source = Contains(key) ? table_.get(key)->source() : table_.source();
+  throw Error(ErrorCode::kInvalidArgument, fmt::format("{}:{}: {}{}: {}", source.path ? *source.path : "",
+                                                       source.begin.line, prefix_, key, reason));
+}
+
+void ConfigTable::RejectType(std::string_view key, const std::string& expected) const {
+  std::ostringstream found;
+  found << table_[key];
+  Reject(key, fmt::format("expected {}, found {}", expected, ContainsTable(key) ? "a table" : found.str()));
+}
+
+std::string ConfigTable::GetString(std::string_view key, const std::string& fallback) const {
+  if (!Contains(key)) return fallback;
+  const auto value = table_[key].value_exact<std::string>();
+  if (!value || value->empty() || value->find('\0') != std::string::npos) {
+    RejectType(key, "a non-empty string in quotes");
+  }
+  return *value;
+}
+
+std::string ConfigTable::GetChoice(std::string_view key, const std::vector<std::string>& choices) const {
+  std::string value = GetString(key, choices.front());
+  if (std::ranges::count(choices, value) == 0) {
+    RejectType(key, fmt::format("one of {}", fmt::join(choices, ", ")));
+  }
+  return value;
+}
+
+uint32_t ConfigTable::GetInteger(std::string_view key, uint32_t fallback, uint32_t minimum,
+                                 uint32_t maximum) const {
+  if (!Contains(key)) return fallback;
+  const auto value = table_[key].value_exact<int64_t>();
+  if (!value || *value < minimum || *value > maximum) {
+    RejectType(key, fmt::format("an integer from {} to {}", minimum, maximum));
+  }
+  return *value;
+}
+
+bool ConfigTable::GetBoolean(std::string_view key, bool fallback) const {
+  if (Contains(key) && !table_[key].is_boolean()) RejectType(key, "true or false");
+  return table_[key].value_or(fallback);
+}
+
+std::vector<std::string> ConfigTable::GetStrings(std::string_view key,
+                                                 std::vector<std::string> fallback) const {
+  if (!Contains(key)) return fallback;
+  const toml::array* array = table_[key].as_array();
+  if (array == nullptr) RejectType(key, "an array of strings");
+  std::vector<std::string> values;
+  for (const toml::node& element : *array) {
+    if (!element.is_string()) RejectType(key, "an array of strings");
+    values.push_back(element.as_string()->get());
+  }
+  return values;
+}
+
+std::optional<ConfigTable> ConfigTable::GetTable(std::string_view key,
+                                                 const std::vector<std::string_view>& keys) const {
+  if (!Contains(key)) return std::nullopt;
+  if (!ContainsTable(key)) RejectType(key, "a table");
+  return ConfigTable(*table_[key].as_table(), fmt::format("{}{}.", prefix_, key), keys);
+}
+
+std::vector<ConfigTable> ConfigTable::GetTables(std::string_view key,
+                                                const std::vector<std::string_view>& keys) const {
+  std::vector<ConfigTable> tables;
+  if (!Contains(key)) return tables;
+  if (!table_[key].is_array_of_tables()) RejectType(key, fmt::format("[[{}]] tables", key));
+  for (const toml::node& element : *table_[key].as_array()) {
+    tables.emplace_back(*element.as_table(), fmt::format("{}{}.", prefix_, key), keys);
+  }
+  return tables;
+}
+
+toml::table ParseToml(std::string_view text, const std::string& file_name) {
+  try {
+    return toml::parse(text, file_name);
+  } catch (const toml::parse_error& error) {
+    std::istringstream lines{std::string(text)};
+    std::string line;
+    for (size_t number = 0; number < error.source().begin.line; ++number) std::getline(lines, line);
+    throw Error(
+        ErrorCode::kInvalidArgument,
+        fmt::format("{}:{}: {}\n  {:.200}", file_name, error.source().begin.line, error.description(), line));
+  }
+}
+
+}  // namespace metacomm

@@ -1,0 +1,97 @@
+#include "launcher/config/job_directory.h"
+
+#include <fmt/format.h>
+
+#include "gateway/link/credentials.h"
+#include "launcher/config/layout.h"
+
+namespace metacomm {
+namespace {
+
+constexpr const char* kLoopbackAddress = "127.0.0.1";
+
+// The address of a gateway or replica, whose host is hosts[index] unless the site is local.
+SocketAddress AssignAddress(const SiteConfig& site, const std::vector<std::string>& hosts, uint32_t index,
+                            uint16_t port_offset, PortReservation& reservation) {
+  const std::string host = !site.address.empty() ? site.address
+                           : hosts.empty()       ? kLoopbackAddress
+                                                 : hosts[index];
+  if (site.first_port == 0) return {host, reservation.ReserveFreePort()};
+  return {host, static_cast<uint16_t>(site.first_port + port_offset + index)};
+}
+
+SiteDescription DescribeSite(const SiteConfig& site, Rank first_rank, PortReservation& reservation) {
+  SiteDescription description{site.name,      first_rank, site.worker_count,
+                              site.transport, site.abi,   site.address};
+  for (uint32_t index = 0; index < site.gateway_count; ++index) {
+    GatewayDescription gateway{AssignAddress(site, site.gateway_hosts, index, kSitePortOffset, reservation),
+                               AssignAddress(site, site.gateway_hosts, index, kLinkPortOffset, reservation)};
+    if (!site.link_listen_address.empty()) gateway.link_address.host = site.link_listen_address;
+    description.gateways.push_back(gateway);
+  }
+  return description;
+}
+
+void DescribeLink(const Config& config, const LinkConfig& link, PortReservation& reservation,
+                  PreparedJob& prepared) {
+  const SiteConfig& site = config.sites[link.listening_site];
+  LinkDescription description{link.dialing_site, link.listening_site};
+  for (uint32_t index = 0; index < site.gateway_count; ++index) {
+    const GatewayDescription& gateway = prepared.job.sites[link.listening_site].gateways[index];
+    description.dial_addresses.push_back(
+        {site.public_addresses.empty() ? gateway.site_address.host : site.public_addresses[index],
+         gateway.link_address.port});
+  }
+  if (link.emulation) {
+    EmulatedLink emulated{config.sites[link.dialing_site].name,
+                          site.name,
+                          {link.emulation->bits_per_second, link.emulation->delay, link.emulation->queue}};
+    for (SocketAddress& address : description.dial_addresses) {
+      emulated.routes.push_back({{kLoopbackAddress, reservation.ReserveFreePort()}, address});
+      address = emulated.routes.back().listen_address;
+    }
+    prepared.emulated_links.push_back(std::move(emulated));
+  }
+  prepared.job.links.push_back(std::move(description));
+}
+
+}  // namespace
+
+PreparedJob DescribeJob(const Config& config, uint64_t job_id, PortReservation& reservation) {
+  PreparedJob prepared{.job = {.job_id = job_id,
+                               .master_site = config.master_site,
+                               .reissue_timeout = config.reissue_timeout,
+                               .site_autonomy = config.site_autonomy,
+                               .max_attempts = config.max_attempts,
+                               .spool_size_limit = config.spool_size_limit,
+                               .compression = config.compression}};
+  JobDescription& job = prepared.job;
+  for (const SiteConfig& site : config.sites) {
+    job.sites.push_back(DescribeSite(site, job.GetWorldSize(), reservation));
+  }
+  for (const LinkConfig& link : config.links) DescribeLink(config, link, reservation, prepared);
+  for (uint32_t index = 0; index < config.replica_count; ++index) {
+    job.replicas.push_back(AssignAddress(config.sites[config.master_site], config.replica_hosts, index,
+                                         kReplicaPortOffset, reservation));
+  }
+  return prepared;
+}
+
+PreparedJob PrepareJobDirectory(const Path& job_directory, const Config& config,
+                                PortReservation& reservation) {
+  CreatePrivateDirectory(job_directory);
+  const bool is_new = !std::filesystem::exists(job_directory / kJobFile);
+  PreparedJob prepared = DescribeJob(
+      config, is_new ? GenerateRandomNumber() : ReadJobDescription(job_directory).job_id, reservation);
+  if (!std::filesystem::exists(job_directory / kSecretFile)) {
+    std::string secret;
+    while (secret.size() < 64) secret += fmt::format("{:016x}", GenerateRandomNumber());
+    ReplaceFile(job_directory / kSecretFile, secret, {.is_private = true});
+  }
+  GenerateCredentials(job_directory);
+  ReplaceFile(job_directory / kConfigFile, config.text, {.is_durable = false, .is_private = true});
+  ReplaceFile(job_directory / kJobFile, FormatJobDescription(prepared.job), {.is_private = true});
+  return prepared;
+}
+
+}  // namespace metacomm

@@ -1,0 +1,25 @@
+// A job directory has what every process of a job needs: the description, the secret and the credentials.
+#pragma once
+
+#include <vector>
+
+#include "launcher/config/config.h"
+#include "launcher/config/job_files.h"
+#include "launcher/config/port_reservation.h"
+#include "testbed/emulator_configuration.h"
+
+namespace metacomm {
+
+struct PreparedJob {
+  JobDescription job;
+  std::vector<EmulatedLink> emulated_links;
+};
+
+// Assigns ranks and addresses. Sites without first_port get ports from `reservation`.
+PreparedJob DescribeJob(const Config& config, uint64_t job_id, PortReservation& reservation);
+
+// Creates or updates a job directory. An existing job id, secret and credentials are kept.
+PreparedJob PrepareJobDirectory(const Path& job_directory, const Config& config,
+                                PortReservation& reservation);
+
+}  // namespace metacomm

@@ -1,0 +1,70 @@
+#include "launcher/config/job_files.h"
+
+#include <fmt/format.h>
+
+#include "gateway/link/credentials.h"
+#include "launcher/config/layout.h"
+
+namespace metacomm {
+
+Path FindJobDirectory(const Path& path) {
+  for (const Path& candidate : {path, path / kJobDirectory}) {
+    if (access((candidate / kJobFile).c_str(), R_OK) == 0) return std::filesystem::canonical(candidate);
+  }
+  throw Error(ErrorCode::kInvalidArgument,
+              fmt::format("{} has no readable {}: expected the output directory of `metacomm run`, or a job "
+                          "directory from `metacomm init`",
+                          path.string(), kJobFile));
+}
+
+JobDescription ReadJobDescription(const Path& job_directory) {
+  return ParseJobDescription(ReadFile(job_directory / kJobFile));
+}
+
+JobFiles ReadJobFiles(const Path& job_directory, bool is_complete) {
+  std::vector names = {kJobFile, kSecretFile};
+  if (is_complete) {
+    names.insert(names.end(),
+                 {kAuthorityCertificateFile, kGatewayCertificateFile, kGatewayKeyFile, kConfigFile});
+  }
+  JobFiles files;
+  for (const char* name : names) files[name] = ReadFile(job_directory / name);
+  return files;
+}
+
+void WriteJobFiles(const Path& job_directory, const JobFiles& files) {
+  if (std::filesystem::exists(job_directory / kJobFile) &&
+      ReadJobDescription(job_directory).job_id != ParseJobDescription(files.at(kJobFile)).job_id) {
+    throw Error(ErrorCode::kInvalidArgument,
+                job_directory.parent_path().string() + " belongs to another job; use an empty directory");
+  }
+  CreatePrivateDirectory(job_directory);
+  for (const auto& [name, content] : files) {
+    const Path path = job_directory / Path(name).filename();
+    if (!std::filesystem::exists(path) || ReadFile(path) != content)
+      ReplaceFile(path, content, {.is_private = true});
+  }
+}
+
+FileDescriptor LockOutputDirectory(const Path& output_directory) {
+  FileDescriptor lock;
+  try {
+    GetPosixFileSystem().CreateDirectories(output_directory / kLogsDirectory);
+    if (access(output_directory.c_str(), W_OK) != 0) ThrowSystemError("access");
+    CreatePrivateDirectory(output_directory / kRunDirectory);
+    lock = TryLockFile(output_directory / kLauncherLockFile);
+  } catch (const std::exception& error) {
+    throw Error(ErrorCode::kInvalidArgument, fmt::format("cannot write to the output directory {}: {}",
+                                                         output_directory.string(), error.what()));
+  }
+  if (!lock) {
+    throw Error(
+        ErrorCode::kInvalidArgument,
+        fmt::format("the output directory {} is in use by another run (process {}); a log has one master",
+                    output_directory.string(),
+                    FindLockHolder(output_directory / kLauncherLockFile).value_or(0)));
+  }
+  return lock;
+}
+
+}  // namespace metacomm

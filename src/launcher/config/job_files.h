@@ -1,0 +1,27 @@
+// Finding, reading and copying job directories, and locking output directories.
+#pragma once
+
+#include <map>
+
+#include "launcher/config/host.h"
+#include "wire/job_description.h"
+
+namespace metacomm {
+
+// Returns `path` if it is a job directory, or the job directory of the output directory `path`, as an
+// absolute path. Throws kInvalidArgument if it is neither.
+Path FindJobDirectory(const Path& path);
+JobDescription ReadJobDescription(const Path& job_directory);
+
+// Maps file names to contents.
+using JobFiles = std::map<std::string, std::string>;
+// Includes the TLS credentials and the configuration only if `is_complete`.
+JobFiles ReadJobFiles(const Path& job_directory, bool is_complete);
+// Throws kInvalidArgument if `job_directory` has the files of a job with another id.
+void WriteJobFiles(const Path& job_directory, const JobFiles& files);
+
+// Creates the output directory and takes the lock that keeps other launchers out of it. Throws
+// kInvalidArgument if it is not writable or is in use.
+FileDescriptor LockOutputDirectory(const Path& output_directory);
+
+}  // namespace metacomm

@@ -1,0 +1,74 @@
+#include "launcher/config/job_setup.h"
+
+#include <fmt/format.h>
+
+#include "launcher/config/job_directory.h"
+
+namespace metacomm {
+
+std::string FormatConfigTemplate(uint32_t worker_count) {
+  return fmt::format(
+      R"(# A metacomm job. Lines that start with '#' and no space are settings that you can enable.
+
+master_site = "local"
+#reissue_timeout = "30s"   # bound from a worker's death, silent or not, to the re-issue of its units
+#site_autonomy = "1h"      # how long a site that is cut off can keep computing
+#max_attempts = 3          # failed executions after which a unit is recorded as failed
+#log_replicas = 2          # 0 or 2; default: 2 if the master's site lists enough hosts
+#spool_size = "16GiB"      # disk space of each gateway for unacknowledged results
+
+[[site]]
+name = "local"
+workers = {}
+#gateways = 2
+#transport = "tcp"         # tcp, shm or ofi
+
+# Hosts that are reached with ssh, without a password. metacomm and the program must be installed there.
+#[[site]]
+#name = "legacy"
+#launcher = "ssh"
+#hosts = ["n[001-300]"]
+#workers = 9600            # divided among the hosts
+#gateway_hosts = ["head1", "head2"]
+#first_port = 7400         # gateway G listens for other sites on first_port + G
+#metacomm_path = "/opt/metacomm/bin/metacomm"
+#program = ["/home/lab/bin/flood_ensemble"]
+#directory = "/scratch/lab/metacomm"
+
+# A Slurm cluster. The allocation is renewed whenever it ends.
+#[[site]]
+#name = "arm"
+#launcher = "slurm"
+#workers = 5440
+#slurm = {{ submit_host = "login.arm.example", nodes = 170, options = ["--partition=batch", "--time=12:00:00"] }}
+
+# Without any [[link]], every pair of sites is linked. `emulate` shapes a link for tests.
+#[[link]]
+#sites = ["local", "legacy"]
+#emulate = {{ bandwidth = "20Mbit/s", delay = "80ms", queue = "500ms" }}
+#[[link]]
+#sites = ["local", "arm"]
+)",
+      worker_count);
+}
+
+std::string InitializeJob(const Path& config_path, const Path& job_directory) {
+  std::string report;
+  if (!std::filesystem::exists(config_path)) {
+    ReplaceFile(config_path, FormatConfigTemplate(GetProcessorCount()));
+    report = fmt::format("Wrote the configuration {}. After editing it, repeat this command.\n",
+                         config_path.string());
+  }
+  PortReservation reservation;
+  const JobDescription job = PrepareJobDirectory(job_directory, LoadConfig(config_path), reservation).job;
+  report += fmt::format("Wrote the job directory {}. It has the job's secret and key; keep copies private.\n",
+                        job_directory.string());
+  for (const SiteDescription& site : job.sites) {
+    report += fmt::format("  site {}: {} workers from rank {}, {} gateways\n", site.name, site.worker_count,
+                          site.first_rank, site.gateways.size());
+  }
+  return report + fmt::format("Start it with: metacomm run --job {} --output DIR -- PROGRAM\n",
+                              job_directory.string());
+}
+
+}  // namespace metacomm

@@ -1,0 +1,39 @@
+#include "launcher/config/port_reservation.h"
+
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include "base/error.h"
+
+namespace metacomm {
+namespace {
+
+// Returns an invalid descriptor if the port is in use.
+FileDescriptor BindLoopbackPort(uint16_t port) {
+  FileDescriptor descriptor(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const int enabled = 1;
+  setsockopt(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled);
+  const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
+  if (bind(descriptor.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) return {};
+  return descriptor;
+}
+
+}  // namespace
+
+uint16_t PortReservation::ReserveFreePort() {
+  FileDescriptor descriptor = BindLoopbackPort(0);
+  sockaddr_in address{};
+  socklen_t size = sizeof address;
+  if (!descriptor || getsockname(descriptor.get(), reinterpret_cast<sockaddr*>(&address), &size) != 0) {
+    ThrowSystemError("cannot reserve a port on the loopback interface");
+  }
+  sockets_.push_back(std::move(descriptor));
+  return ports_.emplace_back(ntohs(address.sin_port));
+}
+
+void PortReservation::ReservePort(uint16_t port) {
+  sockets_.push_back(BindLoopbackPort(port));
+  ports_.push_back(port);
+}
+
+}  // namespace metacomm

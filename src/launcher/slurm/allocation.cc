@@ -1,0 +1,150 @@
+#include "launcher/slurm/allocation.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+#include <csignal>
+#include <sstream>
+
+#include "launcher/agent/restart_policy.h"
+
+namespace metacomm {
+namespace {
+
+// A line is "<marker> <task index> <type, or -1 if the message continues> x<bytes in hexadecimal>".
+constexpr std::string_view kLineMarker = "metacomm-task-1";
+// Slurm forwards output in pieces of at most 1024 bytes.
+constexpr size_t kBytesPerLine = 480;
+
+// The word ":" starts another component of a heterogeneous job, even among the arguments of srun's command.
+// So a word that has only colons gets one more.
+bool HasOnlyColons(const std::string& word) {
+  return !word.empty() && word.find_first_not_of(':') == std::string::npos;
+}
+
+}  // namespace
+
+CommandLine UnescapeRankCommand(CommandLine command) {
+  for (std::string& word : command) {
+    if (HasOnlyColons(word)) word.pop_back();
+  }
+  return command;
+}
+
+CommandLine MakeAllocationCommand(const SiteConfig& site, const CommandLine& rank_command) {
+  const uint32_t node_count = site.slurm.node_count;
+  // Without --no-kill, --kill-on-bad-exit=0 and --wait=0, one failed node or task would end the allocation.
+  // --input and --output override SLURM_STDINMODE and SLURM_STDOUTMODE.
+  CommandLine command = {"srun",
+                         "--job-name=metacomm-" + site.name,
+                         fmt::format("--nodes={}", node_count),
+                         fmt::format("--ntasks={}", node_count),
+                         "--ntasks-per-node=1",
+                         fmt::format("--cpus-per-task={}", (site.worker_count + node_count - 1) / node_count),
+                         "--no-kill",
+                         "--kill-on-bad-exit=0",
+                         "--wait=0",
+                         "--mpi=none",
+                         "--input=all",
+                         "--output=all",
+                         "--export=ALL"};
+  const CommandLine task_command =
+      MakeSiteCommand(site, !site.slurm.submit_host.empty(), {"allocation-task", "--"});
+  for (const CommandLine* words : {&site.slurm.options, &task_command}) {
+    command.insert(command.end(), words->begin(), words->end());
+  }
+  for (const std::string& word : rank_command) command.push_back(HasOnlyColons(word) ? word + ':' : word);
+  return command;
+}
+
+std::string FormatTaskMessage(uint32_t task_index, AgentMessageType type, ByteView body) {
+  std::string lines;
+  do {
+    const ByteView part = body.first(std::min(body.size(), kBytesPerLine));
+    body = body.subspan(part.size());
+    lines += fmt::format("{} {} {} x{:02x}\n", kLineMarker, task_index,
+                         body.empty() ? static_cast<int>(type) : -1, fmt::join(part, ""));
+  } while (!body.empty());
+  return lines;
+}
+
+void TaskMessageParser::Parse(std::string_view text, const Handler& handle_message) {
+  partial_line_ += text;
+  const size_t size = partial_line_.rfind('\n') + 1;
+  std::istringstream lines(partial_line_.substr(0, size));
+  partial_line_.erase(0, size);
+  for (std::string line; std::getline(lines, line);) {
+    const size_t marker = line.find(kLineMarker);  // It follows a label if srun has --label.
+    if (marker == std::string::npos) continue;
+    std::istringstream fields(line.substr(marker + kLineMarker.size()));
+    uint32_t task_index = 0;
+    int type = 0;
+    std::string digits;
+    if (!(fields >> task_index >> type >> digits)) continue;
+    Bytes& message = partial_messages_[task_index];
+    for (size_t offset = 1; offset + 2 <= digits.size(); offset += 2) {
+      std::from_chars(&digits[offset], &digits[offset] + 2, message.emplace_back(), 16);
+    }
+    if (type < 0) continue;
+    try {
+      handle_message(static_cast<AgentMessageType>(type), std::exchange(message, {}));
+    } catch (const Error& error) {
+      LogMessage(fmt::format("skipped a message of Slurm task {}: {}", task_index, error.what()));
+    }
+  }
+}
+
+FileDescriptor Allocation::Begin(const Directive& directive) {
+  Pipe pipe;
+  input_ = std::move(pipe.write_end);
+  parser_ = {};
+  has_started_ = false;
+  SendDirective(directive);
+  return std::move(pipe.read_end);
+}
+
+void Allocation::HandleOutput(std::string_view text) {
+  parser_.Parse(text, [this](AgentMessageType type, const SharedBytes& body) {
+    has_started_ = true;
+    if (type == AgentMessageType::kState) return UpdateState(Deserialize<ProcessState>(body));
+    const auto output = Deserialize<ProcessOutput>(body);
+    callbacks_.on_output(output.stream, output.text);
+  });
+}
+
+void Allocation::SendDirective(const Directive& directive) {
+  directive_ = directive;
+  WriteAll(input_.get(), FormatTaskMessage(0, AgentMessageType::kDirective, Serialize(directive)));
+}
+
+void Allocation::UpdateState(ProcessState state) {
+  ProcessState& stored = states_[state.index];
+  state.has_run |= stored.has_run;
+  // A task whose time is up ends its workers, but the next allocation restarts them.
+  state.has_ended &= DecideRestart(state, directive_) == RestartDecision::kEnd;
+  stored = std::move(state);
+  callbacks_.on_state(stored);
+}
+
+void Allocation::End() {
+  input_ = {};
+  for (auto [rank, state] : states_) {
+    if (state.pid == 0) continue;
+    state.pid = 0;
+    state.has_ended = true;
+    state.exit = {.signal = SIGKILL};
+    state.failure = "was lost with its Slurm allocation";
+    UpdateState(std::move(state));
+  }
+}
+
+void Allocation::ReportAllStates() const {
+  for (const auto& [rank, state] : states_) callbacks_.on_state(state);
+}
+
+bool Allocation::HasFinished() const {
+  return std::ranges::any_of(states_, [](const auto& entry) { return entry.second.has_ended; });
+}
+
+}  // namespace metacomm

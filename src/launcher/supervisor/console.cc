@@ -1,0 +1,98 @@
+#include "launcher/supervisor/console.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <csignal>
+#include <thread>
+
+#include "base/error.h"
+#include "launcher/config/layout.h"
+#include "launcher/supervisor/job_status.h"
+
+namespace metacomm {
+
+Console::Console(Path output_directory, ConsoleLevel level)
+    : output_directory_(std::move(output_directory)),
+      files_{OpenFile(output_directory_ / kStandardOutputFile, O_RDONLY | O_CREAT),
+             OpenFile(output_directory_ / kStandardErrorFile, O_RDONLY | O_CREAT)},
+      level_(level),
+      is_terminal_(isatty(STDERR_FILENO) != 0),
+      next_progress_time_(start_time_ + (is_terminal_ ? 250ms : 1s)) {}
+
+void Console::Update() {
+  const TimePoint deadline = GetMonotonicTime() + 100ms;
+  while (CopyOutput() && GetMonotonicTime() < deadline) continue;
+  if (level_ == ConsoleLevel::kProgress && !is_line_open_ && GetMonotonicTime() >= next_progress_time_)
+    ShowProgress();
+}
+
+void Console::Finish() {
+  while (CopyOutput()) continue;
+  ClearProgress();
+}
+
+void Console::PrintMessage(const std::string& message) {
+  if (level_ == ConsoleLevel::kSilent) return;
+  ClearProgress();
+  WriteAll(STDERR_FILENO,
+           (std::exchange(is_line_open_, false) ? "\nmetacomm: " : "metacomm: ") + message + "\n");
+}
+
+bool Console::CopyOutput() {
+  if (level_ == ConsoleLevel::kSilent) return false;
+  bool has_copied = false;
+  for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) {
+    char buffer[65536];
+    const ssize_t size = read(files_[stream - STDOUT_FILENO].get(), buffer, sizeof buffer);
+    if (size <= 0) continue;
+    ClearProgress();
+    is_output_closed_ |=
+        !WriteAll(stream, {buffer, static_cast<size_t>(size)}) && errno == EPIPE && stream == STDOUT_FILENO;
+    if (stream == STDERR_FILENO || isatty(stream) != 0) is_line_open_ = buffer[size - 1] != '\n';
+    has_copied = true;
+  }
+  return has_copied;
+}
+
+void Console::ShowProgress() {
+  // In a log file, lines become rarer as the run goes on.
+  const TimePoint now = GetMonotonicTime();
+  next_progress_time_ =
+      now + (is_terminal_ ? 250ms : std::clamp<Duration>((now - start_time_) / 10, 2s, 60s));
+  if (access((output_directory_ / kJobDirectory / kJobFile).c_str(), R_OK) != 0) return;
+  const Json status = GetJobStatus(output_directory_, false);
+  if (status["mode"] != "ensemble") return;
+  const std::string line = FormatProgress(status);
+  if (!is_terminal_) return PrintMessage(line);
+  winsize window{};
+  ioctl(STDERR_FILENO, TIOCGWINSZ, &window);
+  WriteAll(STDERR_FILENO, fmt::format("\r{:.{}}\x1b[K", line, window.ws_col > 1 ? window.ws_col - 1 : 79));
+  is_progress_visible_ = true;
+}
+
+void Console::ClearProgress() {
+  if (std::exchange(is_progress_visible_, false)) WriteAll(STDERR_FILENO, "\r\x1b[K");
+}
+
+void ForwardStandardInput(const Path& output_directory) {
+  const Path path = output_directory / kStandardInputFifo;
+  unlink(path.c_str());
+  if (mkfifo(path.c_str(), 0600) != 0) ThrowSystemError("cannot create " + path.string());
+  signal(SIGTTIN, SIG_IGN);  // In the background, reading from the terminal then fails instead of stopping.
+  std::thread([fifo = OpenFile(path, O_RDWR)] {
+    char buffer[4096];
+    for (ssize_t size = 0; (size = read(STDIN_FILENO, buffer, sizeof buffer)) > 0;) {
+      WriteAll(fifo.get(), {buffer, static_cast<size_t>(size)});
+    }
+    // Closing would discard the contents if the agent has not opened the FIFO yet.
+    for (int unread_size = 0; ioctl(fifo.get(), FIONREAD, &unread_size) == 0 && unread_size > 0;) {
+      std::this_thread::sleep_for(20ms);
+    }
+  }).detach();
+}
+
+}  // namespace metacomm

@@ -1,0 +1,45 @@
+// The user's terminal during `metacomm run`: the program's output and input, and the progress line.
+#pragma once
+
+#include <array>
+
+#include "base/clock.h"
+#include "launcher/config/host.h"
+
+namespace metacomm {
+
+enum class ConsoleLevel : uint8_t { kSilent, kOutput, kProgress };
+
+class Console {
+ public:
+  Console(Path output_directory, ConsoleLevel level);
+
+  // Copies new output from the job's log files, and refreshes the progress when it is due.
+  void Update();
+  // Copies the remaining output, and removes the progress line.
+  void Finish();
+  void PrintMessage(const std::string& message);
+  // Whether standard output is a pipe whose reader has gone.
+  bool is_output_closed() const { return is_output_closed_; }
+
+ private:
+  // Returns whether there was any.
+  bool CopyOutput();
+  void ShowProgress();
+  void ClearProgress();
+
+  Path output_directory_;
+  std::array<FileDescriptor, 2> files_;  // Standard output, then standard error.
+  ConsoleLevel level_;
+  bool is_terminal_;
+  bool is_output_closed_ = false;
+  bool is_progress_visible_ = false;
+  bool is_line_open_ = false;  // The program's last line on standard error or the terminal lacks a newline.
+  TimePoint start_time_ = GetMonotonicTime();
+  TimePoint next_progress_time_;
+};
+
+// Creates the FIFO from which rank 0 reads, and copies standard input to it from a background thread.
+void ForwardStandardInput(const Path& output_directory);
+
+}  // namespace metacomm

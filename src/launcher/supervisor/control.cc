@@ -1,0 +1,77 @@
+#include "launcher/supervisor/control.h"
+
+#include <thread>
+
+#include "launcher/config/layout.h"
+#include "launcher/supervisor/supervisor.h"
+
+namespace metacomm {
+namespace {
+
+// The master gets this long to cancel the job itself, so that its program can clean up.
+constexpr Duration kMasterCancelTimeout = 3s;
+constexpr Duration kStopTimeout = 60s;
+
+// Returns whether `condition` became true within `timeout`.
+bool WaitUntil(Duration timeout, const std::function<bool()>& condition) {
+  for (const TimePoint deadline = GetMonotonicTime() + timeout; !condition();
+       std::this_thread::sleep_for(10ms)) {
+    if (GetMonotonicTime() > deadline) return false;
+  }
+  return true;
+}
+
+void CheckOutputDirectory(const Path& path) {
+  if (!std::filesystem::exists(path / kJobDirectory / kJobFile)) {
+    throw Error(ErrorCode::kInvalidArgument, path.string() + " is not the output directory of a job");
+  }
+}
+
+}  // namespace
+
+void UpdateControl(const Path& output_directory, const std::function<void(Json&)>& change) {
+  CheckOutputDirectory(output_directory);
+  CreatePrivateDirectory(output_directory / kRunDirectory);
+  FileDescriptor lock;
+  if (!WaitUntil(
+          10s, [&] { return static_cast<bool>(lock = TryLockFile(output_directory / kControlLockFile)); })) {
+    throw Error(ErrorCode::kSystem,
+                "timeout while waiting for " + (output_directory / kControlLockFile).string());
+  }
+  Json control = {{"version", 1},          {"paused", false},
+                  {"cancelled", false},    {"excluded_hosts", Json::array()},
+                  {"retry_generation", 0}, {"recover", false}};
+  control.update(ReadJsonFile(output_directory / kControlFile));
+  change(control);
+  ReplaceFile(output_directory / kControlFile, FormatJson(control));
+}
+
+void ClearControlFlags(const Path& output_directory, const std::vector<std::string>& keys) {
+  const Json stored = ReadJsonFile(output_directory / kControlFile);
+  for (const std::string& key : keys) {
+    if (stored.value(key, false))
+      UpdateControl(output_directory, [&](Json& control) { control[key] = false; });
+  }
+}
+
+bool CancelJob(const Path& output_directory) {
+  CheckOutputDirectory(output_directory);
+  const auto has_stopped = [&] { return !FindLockHolder(output_directory / kSupervisorLockFile); };
+  if (has_stopped()) {
+    if (!FindLivePlan(output_directory)) return false;
+    StartSupervisor(std::filesystem::canonical(output_directory));  // Only it can reach every agent.
+    WaitUntil(kMasterCancelTimeout, [&] { return !has_stopped(); });
+  }
+  UpdateControl(output_directory, [](Json& control) { control["cancelled"] = true; });
+  const bool is_mpi = ReadJsonFile(output_directory / kRunStatusFile).value("mode", "") == "mpi";
+  WaitUntil(is_mpi ? 0s : kMasterCancelTimeout, has_stopped);
+  bool is_interrupted = false;
+  const bool is_stopped = WaitUntil(kStopTimeout, [&] {
+    is_interrupted = is_interrupted || InterruptSupervisor(output_directory);
+    return has_stopped();
+  });
+  if (!is_stopped) throw Error(ErrorCode::kSystem, "the job has not stopped; cancel it on the master's host");
+  return true;
+}
+
+}  // namespace metacomm

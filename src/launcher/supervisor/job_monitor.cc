@@ -1,0 +1,247 @@
+#include "launcher/supervisor/job_monitor.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace metacomm {
+namespace {
+
+// Failures in a row after which a process is taken to be unable to start. They span about 1.5 s.
+constexpr uint32_t kMaximumFailureCount = 5;
+// Attempts to reach an agent that span at least a minute.
+constexpr uint32_t kUnreachableFailureCount = 12;
+constexpr uint32_t kMaximumWarningsPerGroup = 5;
+// After the last result, workers have nothing to deliver, and only those inside a duplicate unit are slow.
+constexpr Duration kFinalDrainTimeout = 300ms;
+
+int GetShellStatus(const ExitCode& exit) { return exit.signal != 0 ? 128 + exit.signal : exit.status; }
+
+}  // namespace
+
+JobMonitor::JobMonitor(const std::vector<AgentPlan>& agents, const JobMonitorOptions& options)
+    : agents_(agents), options_(options), directive_{.mode = options.mode} {
+  for (const AgentPlan& agent : agents) {
+    for (const ProcessRange& range : agent.ranges) {
+      for (uint32_t index = range.first_index; index - range.first_index < range.count; ++index) {
+        groups_[{range.role, agent.site}][index] = {&agent,
+                                                    {.role = range.role, .index = index, .host = agent.host}};
+      }
+    }
+  }
+}
+
+template <typename Function>
+void JobMonitor::ForEachProcessOf(size_t agent_index, Function function) {
+  const AgentPlan& agent = agents_[agent_index];
+  for (const ProcessRange& range : agent.ranges) {
+    Group& group = groups_.at({range.role, agent.site});
+    for (uint32_t offset = 0; offset < range.count; ++offset) function(group.at(range.first_index + offset));
+  }
+  ++revision_;
+}
+
+std::string JobMonitor::Describe(const Entry& entry) {
+  const ProcessState& state = entry.state;
+  if (entry.agent->site.empty()) return fmt::format("the {} {}", GetRoleName(state.role), state.failure);
+  return fmt::format("{} {} (site {}, host {}) {}", IsRank(state.role) ? "rank" : GetRoleName(state.role),
+                     state.index, entry.agent->site, state.host, state.failure);
+}
+
+void JobMonitor::Warn(const Entry& entry) {
+  if (entry.state.role == ProcessRole::kAllocation && entry.state.failure_count == 0) {
+    warnings_.push_back(
+        fmt::format("the Slurm allocation of site {} has ended (requesting another)", entry.agent->site));
+  } else if (++warning_counts_[{entry.state.role, entry.agent->site}] <= kMaximumWarningsPerGroup) {
+    warnings_.push_back(Describe(entry) + (entry.state.has_ended ? "" : " (restarting it)"));
+  }
+}
+
+void JobMonitor::UpdateProcess(size_t agent_index, const ProcessState& state) {
+  const auto group = groups_.find({state.role, agents_[agent_index].site});
+  if (group == groups_.end() || !group->second.contains(state.index)) return;
+  Entry& entry = group->second.at(state.index);
+  const bool is_new_exit = state.pid == 0 && state.incarnation != 0 &&
+                           (entry.state.pid != 0 || entry.state.incarnation != state.incarnation);
+  entry.state = state;
+  entry.is_unreachable = false;
+  directive_.mode = std::max(directive_.mode, state.mode);
+  ++revision_;
+  if (outcome_) return;
+
+  if (directive_.mode == ProcessMode::kMpi && IsRank(state.role) && state.has_ended) {
+    const bool has_failed = !state.exit.IsSuccess() || state.is_aborted ||
+                            (state.mode == ProcessMode::kMpi && !state.is_finished);
+    if (has_failed && !first_rank_failure_) {
+      const char* note = state.is_aborted || !state.exit.IsSuccess() ? "" : " (it did not call MPI_Finalize)";
+      first_rank_failure_ = {kExitFailure, Describe(entry) + note, GetShellStatus(state.exit)};
+    }
+    if (state.is_aborted) End(*first_rank_failure_);
+  } else if (state.role == ProcessRole::kMaster) {
+    CheckMaster(entry);
+  }
+  // Workers die routinely, and the status counts them.
+  const bool is_notable = state.role == ProcessRole::kWorker ? state.failure_count == 2
+                          : state.has_ended                  ? !IsRank(state.role) && !state.exit.IsSuccess()
+                                                             : state.failure_count <= 1;
+  if (is_new_exit && is_notable && !outcome_) Warn(entry);
+}
+
+void JobMonitor::CheckMaster(const Entry& master) {
+  const ProcessState& state = master.state;
+  if (!state.has_ended) {
+    if (state.failure_count < kMaximumFailureCount) return;
+    End({state.mode == ProcessMode::kUnknown ? kExitInvalidUsage : kExitInterrupted,
+         fmt::format("{} (failure {} in a row without a new saved result)", Describe(master),
+                     state.failure_count)});
+  } else if (state.final_state == "complete") {
+    End(state.exit.IsSuccess() ? JobOutcome{}
+                               : JobOutcome{kExitFailure, "every unit is saved, but " + Describe(master)});
+  } else if (!state.final_state.empty()) {
+    End({state.final_state == "failed"    ? kExitFailure
+         : state.final_state == "refused" ? kExitInvalidUsage
+                                          : kExitInterrupted,
+         state.final_message});
+  } else if (state.mode == ProcessMode::kUnknown && state.failure_count > 0) {
+    End({kExitInvalidUsage, Describe(master)});
+  }
+}
+
+void JobMonitor::RecordAgentFailure(size_t agent_index, uint32_t failure_count, const std::string& reason) {
+  const AgentPlan& agent = agents_[agent_index];
+  if (failure_count == 2 && !outcome_ && ++warning_counts_[{}] <= kMaximumWarningsPerGroup) {
+    warnings_.push_back(fmt::format("cannot reach the agent of site {} on host {}: {} (retrying)", agent.site,
+                                    agent.host, reason));
+  }
+  // The processes of an agent that has been reached may well be running.
+  bool has_reported = false;
+  ForEachProcessOf(agent_index, [&](Entry& entry) {
+    has_reported |= entry.state.incarnation != 0;
+    entry.is_unreachable = failure_count >= kUnreachableFailureCount;
+  });
+  if (has_reported) return;
+  ForEachProcessOf(agent_index, [&](Entry& entry) {
+    entry.state.failure_count = failure_count;
+    entry.state.failure = "could not be started: " + reason;
+  });
+}
+
+void JobMonitor::RecordAgentReplacement(size_t agent_index) {
+  ForEachProcessOf(agent_index, [&](Entry& entry) {
+    ProcessState& state = entry.state;
+    if (IsRank(state.role) && state.incarnation != 0 && directive_.mode == ProcessMode::kMpi) {
+      state.failure = "was lost with its agent";
+      End({kExitFailure, Describe(entry)});
+      directive_.stop_stage = std::max(directive_.stop_stage, StopStage::kDraining);
+    }
+    state.pid = 0;
+  });
+}
+
+void JobMonitor::CheckStartFailures(const Group& group) {
+  const auto cannot_start = [&](const Group::value_type& item) {
+    const ProcessState& state = item.second.state;
+    // Such a worker is not restarted, so its first failure is its last.
+    const bool is_waiting = state.role == ProcessRole::kWorker && state.incarnation != 0 &&
+                            directive_.mode == ProcessMode::kUnknown;
+    return !state.has_run && state.pid == 0 && state.failure_count >= (is_waiting ? 1 : kMaximumFailureCount);
+  };
+  // An ensemble does without some of its workers; an MPI job needs each rank.
+  const auto failed = std::ranges::find_if(group, cannot_start);
+  if (failed == group.end() ||
+      (failed->second.state.role == ProcessRole::kMaster && failed->second.state.incarnation != 0)) {
+    return;
+  }
+  if ((directive_.mode == ProcessMode::kMpi && IsRank(failed->second.state.role)) ||
+      std::ranges::all_of(group, cannot_start)) {
+    End({kExitInvalidUsage, Describe(failed->second)});
+  }
+}
+
+void JobMonitor::CheckRanks() {
+  const bool is_mpi = directive_.mode == ProcessMode::kMpi;
+  bool has_ended_rank = false;
+  bool has_finished_service = false;
+  const Entry* lost_rank = nullptr;
+  for (const auto& [key, group] : groups_) {
+    // Only the master's exit ends an ensemble that has one here.
+    if (key.first == ProcessRole::kMaster && !is_mpi) return;
+    for (const auto& [index, entry] : group) {
+      has_finished_service |= IsService(key.first) && entry.state.is_finished;
+      if (!IsRank(key.first)) continue;
+      if (entry.state.has_ended) {
+        has_ended_rank = true;
+      } else if (is_mpi && entry.is_unreachable) {
+        lost_rank = &entry;
+      } else {
+        return;
+      }
+    }
+  }
+  if (lost_rank != nullptr) {
+    End({kExitFailure, fmt::format("the other ranks have ended, and host {} of rank {} cannot be reached",
+                                   lost_rank->state.host, lost_rank->state.index)});
+  } else if (has_ended_rank || has_finished_service) {
+    End(first_rank_failure_.value_or(JobOutcome{}));
+  }
+}
+
+void JobMonitor::End(const JobOutcome& outcome) {
+  if (!outcome_) outcome_ = outcome;
+}
+
+void JobMonitor::Interrupt() {
+  if (end_time_) options_.drain_timeout = options_.linger = 0s;
+  End({kExitInterrupted, kInterruptionMessage});
+}
+
+bool JobMonitor::IsDrained() const {
+  return std::ranges::all_of(groups_, [](const auto& item) {
+    return !IsDrainedFirst(item.first.first) ||
+           std::ranges::all_of(item.second, [](const auto& entry) { return entry.second.state.pid == 0; });
+  });
+}
+
+Directive JobMonitor::Advance(TimePoint now) {
+  if (!outcome_ && std::exchange(checked_revision_, revision_) != revision_) {
+    for (const auto& [key, group] : groups_) CheckStartFailures(group);
+    CheckRanks();
+  }
+  if (!outcome_) return directive_;
+  if (!end_time_) end_time_ = now;
+  const bool is_interrupted = outcome_->exit_status == kExitInterrupted;
+  const Duration elapsed = now - *end_time_;
+  const bool has_drained =
+      IsDrained() || elapsed >= (is_interrupted ? options_.drain_timeout : kFinalDrainTimeout);
+  const bool has_lingered = outcome_->exit_status > kExitFailure || elapsed >= options_.linger;
+  directive_.stop_stage = std::max(
+      directive_.stop_stage, has_drained && has_lingered ? StopStage::kTerminating : StopStage::kDraining);
+  return directive_;
+}
+
+Json JobMonitor::FormatProcesses() const {
+  Json processes = Json::array();
+  for (const auto& [key, group] : groups_) {
+    if (key.first > ProcessRole::kReplica) break;
+    for (const auto& [index, entry] : group) {
+      const ProcessState& state = entry.state;
+      if (state.pid == 0) continue;
+      Json& process = processes.emplace_back();
+      process["role"] = GetRoleName(state.role);
+      process["site"] = entry.agent->site;
+      process["host"] = state.host;
+      process["pid"] = state.pid;
+      process["incarnation"] = state.incarnation;
+      process[IsRank(state.role) ? "rank" : "index"] = index;
+      if (state.role != ProcessRole::kWorker) process["data_directory"] = state.data_directory;
+    }
+  }
+  return processes;
+}
+
+Incarnation JobMonitor::GetMasterIncarnation() const {
+  const bool has_master = !groups_.empty() && groups_.begin()->first.first == ProcessRole::kMaster;
+  return has_master ? groups_.begin()->second.begin()->second.state.incarnation : 0;
+}
+
+}  // namespace metacomm

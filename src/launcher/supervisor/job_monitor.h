@@ -1,0 +1,89 @@
+// Follows the states that agents report, decides how the job ends, and steps through the stop. No I/O.
+#pragma once
+
+#include <map>
+
+#include "launcher/agent/process_state.h"
+
+namespace metacomm {
+
+// The exit statuses of `metacomm run`.
+enum ExitStatus : uint8_t { kExitSuccess, kExitFailure, kExitInvalidUsage, kExitInterrupted };
+
+constexpr const char* kInterruptionMessage = "interrupted";
+
+struct JobOutcome {
+  int exit_status = kExitSuccess;
+  std::string message;
+  // The exit status of the rank that aborted or failed first, or 128 plus its signal; otherwise 0.
+  int rank_exit_status = 0;
+};
+
+struct JobMonitorOptions {
+  ProcessMode mode = ProcessMode::kUnknown;
+  Duration drain_timeout = 2s;  // For workers to deliver their results after an interruption.
+  Duration linger = 0s;         // For processes that are not supervised here to learn that the job has ended.
+};
+
+class JobMonitor {
+ public:
+  JobMonitor(const std::vector<AgentPlan>& agents, const JobMonitorOptions& options);
+
+  // Ignores a process that is not in the plan.
+  void UpdateProcess(size_t agent_index, const ProcessState& state);
+  // An attempt to start or reach the agent has failed, `failure_count` times in a row.
+  void RecordAgentFailure(size_t agent_index, uint32_t failure_count, const std::string& reason);
+  // The agent's processes have died with it, and a new agent is about to start them again.
+  void RecordAgentReplacement(size_t agent_index);
+  // Starts the stop. The first outcome is kept.
+  void End(const JobOutcome& outcome);
+  // A second interruption skips the drain.
+  void Interrupt();
+
+  // Call often. Returns what every agent should be told.
+  Directive Advance(TimePoint now);
+  // Messages for the user since the last call.
+  std::vector<std::string> TakeWarnings() { return std::exchange(warnings_, {}); }
+
+  const std::optional<JobOutcome>& outcome() const { return outcome_; }
+  ProcessMode mode() const { return directive_.mode; }
+  // Changes whenever FormatProcesses would.
+  uint64_t revision() const { return revision_; }
+  // The running masters, workers, gateways and replicas, as in `metacomm status --json`.
+  Json FormatProcesses() const;
+  // 0 if the master has not been started here.
+  Incarnation GetMasterIncarnation() const;
+
+ private:
+  struct Entry {
+    const AgentPlan* agent;
+    ProcessState state;
+    bool is_unreachable = false;  // Its agent has not answered for a long time.
+  };
+  // The processes of one role at one site, by index.
+  using GroupKey = std::pair<ProcessRole, std::string>;
+  using Group = std::map<uint32_t, Entry>;
+
+  template <typename Function>
+  void ForEachProcessOf(size_t agent_index, Function function);
+  static std::string Describe(const Entry& entry);
+  void Warn(const Entry& entry);
+  void CheckMaster(const Entry& master);
+  void CheckStartFailures(const Group& group);
+  void CheckRanks();
+  bool IsDrained() const;
+
+  const std::vector<AgentPlan>& agents_;
+  JobMonitorOptions options_;
+  std::map<GroupKey, Group> groups_;
+  Directive directive_;
+  std::optional<JobOutcome> outcome_;
+  std::optional<JobOutcome> first_rank_failure_;
+  std::optional<TimePoint> end_time_;
+  uint64_t revision_ = 1;
+  uint64_t checked_revision_ = 0;
+  std::vector<std::string> warnings_;
+  std::map<GroupKey, uint32_t> warning_counts_;
+};
+
+}  // namespace metacomm

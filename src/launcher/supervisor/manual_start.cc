@@ -1,0 +1,196 @@
+#include "launcher/supervisor/manual_start.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <list>
+
+#include "launcher/agent/node_agent.h"
+#include "launcher/config/job_files.h"
+#include "launcher/config/layout.h"
+#include "launcher/supervisor/control.h"
+#include "launcher/supervisor/job_status.h"
+#include "launcher/supervisor/status_writer.h"
+
+namespace metacomm {
+namespace {
+
+// Late workers take ranks in [kFirstLateRank, 2^31), which no configured worker has.
+constexpr Rank kFirstLateRank = 1 << 24;
+
+bool HaveRole(const std::vector<AgentPlan>& agents, ProcessRole role) {
+  return std::ranges::any_of(agents, [&](const AgentPlan& agent) { return HasRole(agent, role); });
+}
+
+class ForegroundRun {
+ public:
+  ForegroundRun(const ManualStartOptions& options, std::vector<AgentPlan> plans)
+      : job_directory_(FindJobDirectory(options.job)),
+        plans_(std::move(plans)),
+        monitor_(plans_,
+                 {.drain_timeout = kBatchDrainTimeout,
+                  .linger = HaveRole(plans_, ProcessRole::kGateway) || HaveRole(plans_, ProcessRole::kReplica)
+                                ? 1s
+                                : 0s}),
+        signals_(
+            loop_, [this] { monitor_.Interrupt(); },
+            [this](pid_t pid, ExitCode exit) {
+              for (NodeAgent& agent : agents_) agent.HandleChildExit(pid, exit);
+            }) {
+    const bool is_in_output_directory = std::filesystem::exists(job_directory_.parent_path() / kRunDirectory);
+    directory_ = !options.directory.empty() ? std::filesystem::absolute(options.directory)
+                 : is_in_output_directory   ? job_directory_.parent_path()
+                                            : job_directory_ / "data";
+    if (HaveRole(plans_, ProcessRole::kMaster)) {
+      TakeOutputDirectory();
+    } else if (is_in_output_directory) {
+      FollowRun(job_directory_.parent_path());
+    }
+  }
+
+  int Run() {
+    AdoptOrphans();
+    for (size_t index = 0; index < plans_.size(); ++index) {
+      agents_.emplace_back(
+          loop_, NodeAgentOptions{plans_[index], job_directory_, directory_, STDIN_FILENO, true},
+          NodeAgent::Callbacks{
+              [this, index](const ProcessState& state) { monitor_.UpdateProcess(index, state); },
+              [](int stream, std::string_view text) { WriteAll(stream, text); }});
+    }
+    loop_.StartPeriodicTimer(20ms, [this] { Advance(); });
+    loop_.Run();
+    KillChildren();
+    if (status_writer_) {
+      status_writer_->Finish(monitor_);
+      if (monitor_.mode() == ProcessMode::kEnsemble)
+        LogMessage(FormatSummary(GetJobStatus(directory_, false)));
+    }
+    const JobOutcome& outcome = *monitor_.outcome();
+    if (!outcome.message.empty()) LogMessage(outcome.message);
+    return outcome.exit_status;
+  }
+
+ private:
+  void TakeOutputDirectory() {
+    launcher_lock_ = LockOutputDirectory(directory_);
+    supervisor_lock_ = TryLockFile(directory_ / kSupervisorLockFile);
+    if (!supervisor_lock_) {
+      throw Error(ErrorCode::kInvalidArgument, "another master is running in " + directory_.string());
+    }
+    WriteJobFiles(directory_ / kJobDirectory, ReadJobFiles(job_directory_, true));
+    std::filesystem::remove(directory_ / kLaunchPlanFile);
+    ClearControlFlags(directory_, {"cancelled"});
+    status_writer_.emplace(directory_);
+  }
+
+  // Ends with the `metacomm run` that this process joins, whose ports the next run may not have.
+  void FollowRun(const Path& output_directory) {
+    loop_.StartPeriodicTimer(500ms, [this, output_directory] {
+      const Json run = ReadJsonFile(output_directory / kRunStatusFile);
+      if (!run.contains("exit_status") || !std::filesystem::exists(output_directory / kLaunchPlanFile))
+        return;
+      monitor_.End({run["exit_status"] <= kExitFailure ? kExitSuccess : kExitInterrupted,
+                    "the run in " + output_directory.string() + " has ended"});
+    });
+  }
+
+  void Advance() {
+    const Directive directive = monitor_.Advance(GetMonotonicTime());
+    for (NodeAgent& agent : agents_) agent.ApplyDirective(directive);
+    monitor_.TakeWarnings();  // The agents show every exit here.
+    if (status_writer_) status_writer_->Update(monitor_);
+    if (std::ranges::all_of(agents_, &NodeAgent::IsStopped)) loop_.Stop();
+  }
+
+  Path job_directory_;
+  Path directory_;
+  std::vector<AgentPlan> plans_;
+  JobMonitor monitor_;
+  EventLoop loop_;
+  SignalHandler signals_;
+  FileDescriptor launcher_lock_;
+  FileDescriptor supervisor_lock_;
+  std::optional<StatusWriter> status_writer_;
+  std::list<NodeAgent> agents_;
+};
+
+std::string GetHost(const ManualStartOptions& options) {
+  return options.host.empty() ? GetHostName() : options.host;
+}
+
+int StartRange(const ManualStartOptions& options, const SiteDescription& site, const ProcessRange& range) {
+  return ForegroundRun(options,
+                       {{.name = site.name, .site = site.name, .host = GetHost(options), .ranges = {range}}})
+      .Run();
+}
+
+const SiteDescription& SelectSite(const JobDescription& job, const std::string& name) {
+  if (name.empty() && job.sites.size() > 1) {
+    throw Error(ErrorCode::kInvalidArgument, "--site is required, because the job has several sites");
+  }
+  return job.sites[name.empty() ? 0 : job.GetSiteIndex(name)];
+}
+
+}  // namespace
+
+int StartMaster(const ManualStartOptions& options) {
+  const JobDescription job = ReadJobDescription(FindJobDirectory(options.job));
+  return StartRange(options, job.sites[job.master_site],
+                    {ProcessRole::kMaster, kMasterRank, 1, options.program});
+}
+
+int StartWorkers(const ManualStartOptions& options, std::optional<Rank> first_rank, uint32_t count) {
+  const JobDescription job = ReadJobDescription(FindJobDirectory(options.job));
+  const SiteDescription& site = SelectSite(job, options.site);
+  const Rank rank =
+      first_rank.value_or(kFirstLateRank + GenerateRandomNumber() % (INT32_MAX - kFirstLateRank - count));
+  const uint64_t end = uint64_t{rank} + count;
+  const bool is_in_site = rank >= site.first_rank && end <= site.first_rank + site.worker_count;
+  if (!is_in_site && (rank < job.GetWorldSize() || end > INT32_MAX)) {
+    throw Error(
+        ErrorCode::kInvalidArgument,
+        fmt::format("ranks {} to {} are neither among the {} ranks of site {}, which start at {}, nor "
+                    "between the world size {} and 2^31",
+                    rank, end - 1, site.worker_count, site.name, site.first_rank, job.GetWorldSize()));
+  }
+  return StartRange(options, site, {ProcessRole::kWorker, rank, count, options.program});
+}
+
+int StartService(const ManualStartOptions& options, ProcessRole role, uint32_t index) {
+  const JobDescription job = ReadJobDescription(FindJobDirectory(options.job));
+  const bool is_gateway = role == ProcessRole::kGateway;
+  const SiteDescription& site = is_gateway ? SelectSite(job, options.site) : job.sites[job.master_site];
+  const size_t count = is_gateway ? site.gateways.size() : job.replicas.size();
+  if (index >= count) {
+    throw Error(ErrorCode::kInvalidArgument, fmt::format("--index is {}, but site {} has {} {}s", index,
+                                                         site.name, count, GetRoleName(role)));
+  }
+  return StartRange(options, site, MakeServiceRange(role, index));
+}
+
+int StartNode(const ManualStartOptions& options) {
+  const Path job_directory = FindJobDirectory(options.job);
+  const LaunchRequest request{.config = LoadConfig(job_directory / kConfigFile), .program = options.program};
+  const Config& config = request.config;
+  const std::string host = GetHost(options);
+  std::vector<AgentPlan> plans = PlanAgents(request, ReadJobDescription(job_directory));
+  std::erase_if(plans,
+                [&](const AgentPlan& agent) { return !agent.relay_command.empty() || agent.host != host; });
+  if (host == config.master_host) {
+    const SiteConfig& site = config.sites[config.master_site];
+    plans.push_back(
+        {.name = site.name,
+         .site = site.name,
+         .host = host,
+         .working_directory = site.working_directory,
+         .ranges = {{ProcessRole::kMaster, kMasterRank, 1, GetRankCommand(site, options.program)}}});
+  }
+  if (plans.empty()) {
+    throw Error(ErrorCode::kInvalidArgument,
+                fmt::format("{} gives host {} no process at a manual site; --host sets the name of this host",
+                            (job_directory / kConfigFile).string(), host));
+  }
+  return ForegroundRun(options, std::move(plans)).Run();
+}
+
+}  // namespace metacomm

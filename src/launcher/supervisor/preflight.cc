@@ -1,0 +1,263 @@
+#include "launcher/supervisor/preflight.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/checksum.h"
+#include "base/quantity.h"
+#include "datatype/scalar.h"
+#include "launcher/config/layout.h"
+#include "launcher/supervisor/job_monitor.h"
+#include "launcher/supervisor/job_status.h"
+#include "result_log/reader/result_reader.h"
+
+namespace metacomm {
+namespace {
+
+// Once the first unit has an outcome, the remaining hosts and links get this long to connect.
+constexpr Duration kConnectionTimeout = 5s;
+
+// Keeps every gateway, but workers only at `trial_site`: one per listed host, or a single one.
+Config ReduceConfig(Config config, SiteIndex trial_site) {
+  for (SiteConfig& site : config.sites) {
+    const size_t limit = &site == &config.sites[trial_site] ? std::max<size_t>(site.hosts.size(), 1) : 0;
+    site.worker_count = std::min<size_t>(site.worker_count, limit);
+    site.slurm.node_count = 1;
+  }
+  return config;
+}
+
+// Calls `visit` for each scalar in order, and returns the bytes that follow the value.
+ByteView VisitScalars(const Type& type, ByteView packed, const std::string& path,
+                      const std::function<void(const std::string& path, const Type&, ByteView)>& visit) {
+  ByteReader reader(packed);
+  if (type.kind() == Type::Kind::kScalar) {
+    visit(path, type, reader.ReadRaw(type.size()));
+    return reader.remaining();
+  }
+  for (size_t index = 0; index < type.fields().size(); ++index) {
+    const std::string field_path = path + (path.empty() ? "" : ".") + type.GetFieldName(index);
+    packed = VisitScalars(*type.fields()[index].type, packed, field_path, visit);
+  }
+  if (type.kind() == Type::Kind::kRecord) return packed;
+  const uint64_t count =
+      type.kind() == Type::Kind::kArray ? type.element_count() : reader.ReadFixed<uint32_t>();
+  packed = reader.remaining();
+  for (uint64_t index = 0; index < count; ++index)
+    packed = VisitScalars(*type.element(), packed, path, visit);
+  return packed;
+}
+
+struct ResultDigest {
+  std::set<std::string> formats;                    // Of the C types that differ between ABIs.
+  std::map<std::string, uint64_t> field_checksums;  // Of the exact values, whatever their format.
+};
+
+ResultDigest DigestResult(const SiteTrial& trial) {
+  ResultDigest digest;
+  std::string text;
+  VisitScalars(
+      *trial.result_type, trial.result, "", [&](const std::string& path, const Type& type, ByteView bytes) {
+        const ScalarFormat format = type.format();
+        if (format.size > 1)
+          digest.formats.insert(format.byte_order == ByteOrder::kBig ? "big-endian" : "little-endian");
+        if (GetScalarFormat(type.c_type(), ParseAbi("ppc32")).size !=
+            GetScalarFormat(type.c_type(), Abi()).size) {
+          digest.formats.insert(fmt::format("{} = {}", GetCTypeName(type.c_type()), GetFormatName(format)));
+        }
+        text.clear();
+        for (size_t offset = 0; offset < bytes.size(); offset += format.size)
+          AppendScalarText(format, &bytes[offset], text);
+        uint64_t& checksum = digest.field_checksums[path.empty() ? "result" : path];
+        checksum = ComputeChecksum(AsBytes(text), checksum);
+      });
+  return digest;
+}
+
+// Names each hop that `status` shows to be down.
+std::vector<std::string> FindConnectionProblems(const Config& config, SiteIndex trial_site,
+                                                const Json& status) {
+  std::vector<std::string> problems;
+  const Json& sites = status.at("sites");
+  for (const LinkConfig& link : config.links) {
+    const SiteConfig& dialing = config.sites[link.dialing_site];
+    const SiteConfig& listening = config.sites[link.listening_site];
+    if (dialing.launcher == LauncherKind::kManual || listening.launcher == LauncherKind::kManual) continue;
+    const Json reports = sites[link.listening_site].value("links", Json::array());
+    if (std::ranges::none_of(reports, [&](const Json& report) {
+          return report.at("peer") == dialing.name && report.at("is_up") && !report.at("is_detoured");
+        })) {
+      problems.push_back(fmt::format(
+          "the gateways of site {} have not reached those of site {}{}", dialing.name, listening.name,
+          listening.first_port == 0 ? "" : fmt::format(" (ports from {})", listening.first_port)));
+    }
+  }
+  const uint32_t expected_count = config.sites[trial_site].worker_count;
+  if (const uint32_t count = sites[trial_site].at("worker_count"); count < expected_count) {
+    problems.push_back(fmt::format("{} of {} trial workers have not reached the master through a gateway",
+                                   expected_count - count, expected_count));
+  }
+  return problems;
+}
+
+void ReadFirstOutcome(const Path& directory, SiteTrial& trial) {
+  ResultReader reader(directory);
+  const LogState& state = reader.state();
+  if (state.failed_units.Contains(0))
+    trial.problems.push_back("unit 0 failed: " + reader.ReadFailure(0).message);
+  if (!state.saved_units.Contains(0)) return;
+  const StoredResult result = reader.ReadResult(0);
+  trial.result = result.bytes;
+  trial.result_type = ParseType(state.types.at(result.type_id));
+  trial.result_size = static_cast<double>(state.saved_size) / state.saved_units.size();
+}
+
+// Returns nullopt if the user interrupted it.
+std::optional<SiteTrial> RunTrial(RunOptions options, SiteIndex site, Duration timeout) {
+  const TemporaryDirectory directory;
+  SiteTrial trial{.site = site};
+  options.config = ReduceConfig(options.config, site);
+  options.output_directory = directory.path();
+  options.is_temporary = true;
+  TimePoint deadline = GetMonotonicTime() + timeout;
+  bool has_stopped = false;
+  options.should_stop = [&](const Json& status) {
+    const TimePoint now = GetMonotonicTime();
+    trial.status = status;
+    trial.problems = FindConnectionProblems(options.config, site, status);
+    if (status.at("saved_count") > 0 || status.at("failed_count") > 0) {
+      if (ResultReader(directory.path()).state().HasOutcome(0)) {
+        const bool is_measured =
+            status.at("saved_count") == 0 || status["sites"][site].value("mean_unit_seconds", 0.0) > 0;
+        deadline = std::min(deadline, trial.problems.empty() && is_measured ? now : now + kConnectionTimeout);
+      }
+    }
+    return has_stopped = now >= deadline;
+  };
+  const int exit_status = RunJob(options);
+  const std::string message = ReadJsonFile(directory.path() / kRunStatusFile).value("message", "");
+  if (!has_stopped) {
+    if (message == kInterruptionMessage) return std::nullopt;
+    // It ended by itself, perhaps before every hop was up.
+    trial.status = GetJobStatus(directory.path(), false);
+    trial.problems.clear();
+    if (exit_status != kExitSuccess && !message.empty()) trial.problems.push_back(message);
+  }
+  if (trial.status.at("unit_count") > 0) ReadFirstOutcome(directory.path(), trial);
+  trial.unit_seconds = trial.status["sites"][site].value("mean_unit_seconds", 0.0);
+  if (!trial.result_type && trial.problems.empty() && has_stopped) {
+    trial.problems.push_back(
+        fmt::format("unit 0 has no result after {}; see --wait", FormatDuration(timeout)));
+  }
+  return trial;
+}
+
+std::string FormatTrial(const Config& config, const SiteTrial& trial, const SiteTrial* reference) {
+  std::string text =
+      fmt::format("site {}: {}\n", config.sites[trial.site].name, trial.problems.empty() ? "ok" : "FAILED");
+  for (const std::string& problem : trial.problems) text += fmt::format("  problem: {}\n", problem);
+  for (const Json& link : trial.status["sites"][trial.site].value("links", Json::array())) {
+    if (!link.at("is_up")) continue;
+    text += fmt::format("  link to {}: round trip {}{}\n", link.value("peer", ""),
+                        FormatDuration(FromSeconds(link.at("round_trip_seconds"))),
+                        link.at("is_detoured") ? ", through another site" : "");
+  }
+  if (!trial.result_type) return text;
+  const ResultDigest digest = DigestResult(trial);
+  text += fmt::format("  one unit: {}, {}\n", FormatDuration(FromSeconds(trial.unit_seconds)),
+                      FormatSize(trial.result_size));
+  if (!digest.formats.empty()) text += fmt::format("  formats: {}\n", fmt::join(digest.formats, ", "));
+  if (const uint64_t count = trial.status.at("conversion_refusal_count")) {
+    text += fmt::format(
+        "  warning: the master's ABI cannot hold {} results; they are saved exactly, but handle_result gets "
+        "MC_ERR_CONVERSION\n",
+        count);
+  }
+  if (reference == nullptr) return text;
+  std::vector<std::string> fields;
+  auto reference_checksums = DigestResult(*reference).field_checksums;
+  for (const auto& [path, checksum] : digest.field_checksums) {
+    if (reference_checksums[path] != checksum) fields.push_back(path);
+  }
+  const std::string& name = config.sites[reference->site].name;
+  return text + (fields.empty() ? fmt::format("  unit 0 has the same values as at site {}\n", name)
+                                : fmt::format("  warning: unit 0 differs from site {} in {}\n", name,
+                                              fmt::join(fields, ", ")));
+}
+
+// Returns 0 unless the direct link to the master's site is emulated.
+double GetLinkBitRate(const Config& config, SiteIndex site) {
+  for (const LinkConfig& link : config.links) {
+    if (link.emulation &&
+        std::minmax(link.dialing_site, link.listening_site) == std::minmax(site, config.master_site)) {
+      return link.emulation->bits_per_second;
+    }
+  }
+  return 0;
+}
+
+}  // namespace
+
+std::string FormatProjection(const Config& config, const std::vector<SiteTrial>& trials) {
+  std::string links;
+  double total_rate = 0;
+  double total_byte_rate = 0;
+  uint64_t unit_count = 0;
+  for (const SiteTrial& trial : trials) {
+    if (trial.unit_seconds == 0 || trial.result_size == 0) continue;
+    const SiteConfig& site = config.sites[trial.site];
+    double rate = site.worker_count / trial.unit_seconds;
+    if (trial.site != config.master_site) {
+      const double bit_rate = 8 * rate * trial.result_size;
+      const double capacity = GetLinkBitRate(config, trial.site);
+      links += fmt::format("  link from {}: {:.2f} Mbit/s before compression", site.name, bit_rate / 1e6);
+      links += capacity == 0 ? "\n" : fmt::format(", {:.0f}% of its bandwidth\n", 100 * bit_rate / capacity);
+      if (capacity > 0) rate *= std::min(1.0, capacity / bit_rate);
+    }
+    total_rate += rate;
+    total_byte_rate += rate * trial.result_size;
+    unit_count = trial.status.at("unit_count");
+  }
+  if (total_rate == 0) return "";
+  const double seconds = unit_count / total_rate;
+  return fmt::format("projection for {} units:\n  time: {} at {:.1f} units/s\n  disk: {} for the log{}\n{}",
+                     unit_count, seconds < 1e9 ? FormatDuration(FromSeconds(seconds)) : "decades", total_rate,
+                     FormatSize(seconds * total_byte_rate),
+                     config.replica_count > 0 ? " and for each replica" : "", links);
+}
+
+int RunPreflight(const RunOptions& options, Duration timeout) {
+  const Config& config = options.config;
+  if (config.sites[config.master_site].launcher == LauncherKind::kManual) {
+    throw Error(ErrorCode::kInvalidArgument,
+                R"(preflight cannot start a master's site with launcher = "manual")");
+  }
+  std::vector<SiteTrial> trials;
+  for (size_t index = 0; index < config.sites.size(); ++index) {
+    const SiteConfig& site = config.sites[index];
+    if (site.launcher == LauncherKind::kManual || site.worker_count == 0) {
+      fmt::print("site {}: no trial, because it {}\n", site.name,
+                 site.worker_count == 0 ? "has no workers" : "is started manually");
+      continue;
+    }
+    std::optional<SiteTrial> trial = RunTrial(options, index, timeout);
+    if (!trial) return kExitInterrupted;
+    const auto reference =
+        std::ranges::find_if(trials, [](const SiteTrial& other) { return other.result_type != nullptr; });
+    fmt::print("{}", FormatTrial(config, *trial, reference == trials.end() ? nullptr : &*reference));
+    std::fflush(stdout);
+    trials.push_back(std::move(*trial));
+  }
+  const Path directory = options.output_directory.empty() ? "." : options.output_directory;
+  Path existing_directory = std::filesystem::absolute(directory);
+  while (!std::filesystem::exists(existing_directory)) existing_directory = existing_directory.parent_path();
+  fmt::print("{}free space for {}: {}\n", FormatProjection(config, trials), directory.string(),
+             FormatSize(std::filesystem::space(existing_directory).available));
+  return std::ranges::all_of(trials, [](const SiteTrial& trial) { return trial.problems.empty(); })
+             ? kExitSuccess
+             : kExitFailure;
+}
+
+}  // namespace metacomm

@@ -1,0 +1,27 @@
+// `metacomm preflight`: a short trial of a job at each site, in a temporary directory.
+#pragma once
+
+#include "datatype/type.h"
+#include "launcher/supervisor/run.h"
+
+namespace metacomm {
+
+// What the trial of one site showed.
+struct SiteTrial {
+  SiteIndex site = 0;
+  std::vector<std::string> problems;
+  Json status;  // The last status of the running trial.
+  // The first unit's result, if it was saved.
+  TypePtr result_type;
+  SharedBytes result;
+  double unit_seconds = 0;
+  double result_size = 0;  // The mean, in bytes.
+};
+
+// Lists the projected run time, disk space and link use of the whole job, from the trials with a result.
+std::string FormatProjection(const Config& config, const std::vector<SiteTrial>& trials);
+
+// Prints a report, and returns 0 if every site computed the first unit within `timeout` and 1 otherwise.
+int RunPreflight(const RunOptions& options, Duration timeout);
+
+}  // namespace metacomm

@@ -1,0 +1,193 @@
+#include "launcher/supervisor/run.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/quantity.h"
+#include "launcher/config/job_directory.h"
+#include "launcher/config/layout.h"
+#include "launcher/supervisor/console.h"
+#include "launcher/supervisor/control.h"
+#include "launcher/supervisor/job_monitor.h"
+#include "launcher/supervisor/job_status.h"
+#include "launcher/supervisor/supervisor.h"
+#include "testbed/fault_schedule.h"
+
+namespace metacomm {
+namespace {
+
+// Ends a run whose supervisor keeps dying.
+constexpr int kMaximumSupervisorRestarts = 10;
+
+uint64_t ComputeRequestChecksum(const RunOptions& options) {
+  return ComputeChecksum(Serialize(options.program), ComputeChecksum(AsBytes(options.config.text)));
+}
+
+LaunchPlan PrepareLaunch(const RunOptions& options, PortReservation& reservation) {
+  const Path& directory = options.output_directory;
+  if (!options.job_directory.empty()) {
+    WriteJobFiles(directory / kJobDirectory, ReadJobFiles(options.job_directory, true));
+  }
+  if (options.prepare) options.prepare(directory);
+  ClearControlFlags(directory, {"cancelled"});
+  for (const char* name : {kRunStatusFile, kProcessesFile}) std::filesystem::remove(directory / name);
+  for (const char* name : {kStandardOutputFile, kStandardErrorFile}) {
+    std::error_code is_missing;
+    std::filesystem::rename(directory / name, directory / (name + std::string(".1")), is_missing);
+  }
+  const PreparedJob prepared = PrepareJobDirectory(directory / kJobDirectory, options.config, reservation);
+  if (!prepared.emulated_links.empty()) WriteEmulatorConfiguration(directory, prepared.emulated_links);
+
+  const uint64_t previous_session = ReadLaunchPlan(directory).value_or(LaunchPlan()).session;
+  LaunchPlan plan{.session = std::max(previous_session + 1, GetUnixMicroseconds()),
+                  .request_checksum = ComputeRequestChecksum(options),
+                  .is_mpiexec = options.is_mpiexec,
+                  .is_temporary = options.is_temporary,
+                  .has_manual_sites = std::ranges::count(options.config.sites, LauncherKind::kManual,
+                                                         &SiteConfig::launcher) != 0,
+                  .reserved_ports = reservation.ports(),
+                  .agents = PlanAgents(options, prepared.job)};
+  std::erase_if(plan.agents, [](const AgentPlan& agent) { return agent.relay_command.empty(); });
+  WriteLaunchPlan(directory, plan);
+  return plan;
+}
+
+// The foreground process of a run. The job does not depend on it.
+class Launcher {
+ public:
+  explicit Launcher(const RunOptions& options)
+      : options_(options),
+        directory_(options.output_directory),
+        signals_(
+            loop_, [this] { ++interruption_count_; },
+            [this](pid_t pid, ExitCode exit) {
+              if (pid != supervisor_child_) return;
+              supervisor_child_ = 0;
+              supervisor_exit_ = exit;
+              Poll();
+            }) {}
+
+  int Run() {
+    const std::optional<LaunchPlan> live_plan = FindLivePlan(directory_);
+    if (!live_plan) {
+      PrepareLaunch(options_, reservation_);
+      if (!options_.should_stop) ForwardStandardInput(directory_);
+    }
+    console_.emplace(directory_, options_.should_stop ? ConsoleLevel::kSilent
+                                 : options_.is_quiet  ? ConsoleLevel::kOutput
+                                                      : ConsoleLevel::kProgress);
+    if (live_plan) {
+      if (live_plan->request_checksum != ComputeRequestChecksum(options_)) {
+        throw Error(ErrorCode::kInvalidArgument,
+                    fmt::format("a job with another program or configuration is running in {0}; repeat its "
+                                "command to reattach, or end it with `metacomm cancel {0}`",
+                                directory_.string()));
+      }
+      console_->PrintMessage("reattached to the job that is running in " + directory_.string());
+    }
+    if (!FindLockHolder(directory_ / kSupervisorLockFile)) supervisor_child_ = StartSupervisor(directory_);
+    loop_.StartPeriodicTimer(20ms, [this] { Poll(); });
+    if (options_.should_stop) {
+      loop_.StartPeriodicTimer(100ms, [this] {
+        if (interruption_count_ == 0 && options_.should_stop(GetJobStatus(directory_, false)))
+          ++interruption_count_;
+      });
+    }
+    loop_.Run();
+    console_->Finish();
+    unlink((directory_ / kStandardInputFifo).c_str());  // It remains if no agent was started.
+    return ReportOutcome();
+  }
+
+ private:
+  void Poll() {
+    if (has_ended_) return;
+    console_->Update();
+    if (options_.is_mpiexec && console_->is_output_closed())
+      interruption_count_ = std::max(interruption_count_, 1);
+    if (supervisor_child_ != 0 && forwarded_count_ == interruption_count_) return;
+    const std::optional<pid_t> supervisor = FindLockHolder(directory_ / kSupervisorLockFile);
+    if (supervisor && forwarded_count_ < interruption_count_) {
+      if (!InterruptSupervisor(directory_)) return;
+      if (forwarded_count_++ == 0) console_->PrintMessage("stopping");
+    }
+    if (supervisor || supervisor_child_ != 0) return;
+
+    run_status_ = ReadJsonFile(directory_ / kRunStatusFile);
+    const bool has_exited = supervisor_exit_ && supervisor_exit_->signal == 0;
+    if (run_status_.contains("exit_status") || has_exited || ++restart_count_ > kMaximumSupervisorRestarts ||
+        !std::filesystem::exists(directory_ / kLaunchPlanFile)) {
+      has_ended_ = true;
+      return loop_.Stop();
+    }
+    console_->PrintMessage("the supervisor has died (restarting it)");
+    forwarded_count_ = 0;
+    supervisor_child_ = StartSupervisor(directory_);
+  }
+
+  int ReportOutcome() {
+    if (!run_status_.contains("exit_status")) {
+      std::error_code ignored;
+      const bool is_full = std::filesystem::space(directory_, ignored).available < (1 << 20);
+      console_->PrintMessage(is_full ? fmt::format("no space is left on the file system of {}; free some, "
+                                                   "and the same command resumes the job",
+                                                   directory_.string())
+                                     : "the supervisor ended without recording an outcome in " +
+                                           directory_.string());
+      return kExitInterrupted;
+    }
+    const int exit_status = run_status_["exit_status"];
+    const Json status = GetJobStatus(directory_, false);
+    const bool is_ensemble = status["mode"] == "ensemble";
+    if (is_ensemble && exit_status != kExitInvalidUsage &&
+        !(options_.is_quiet && exit_status == kExitSuccess)) {
+      console_->PrintMessage(fmt::format("{} after {}: {}", status.value("state", ""),
+                                         FormatDuration(GetMonotonicTime() - start_time_),
+                                         FormatSummary(status)));
+    }
+    const std::string message = run_status_["message"];
+    if (!message.empty() && !(is_ensemble && message == status.value("state", "")))
+      console_->PrintMessage(message);
+    if (is_ensemble && exit_status == kExitInterrupted && !options_.is_temporary) {
+      console_->PrintMessage("the same command resumes the job");
+    }
+    if (status["failed_count"] > 0 && exit_status == kExitFailure && !options_.is_temporary) {
+      console_->PrintMessage(
+          fmt::format("`metacomm failures {0}` shows the causes, and `metacomm retry {0}` clears them",
+                      directory_.string()));
+    }
+    const int rank_exit_status = run_status_["rank_exit_status"];
+    return options_.is_mpiexec && rank_exit_status != 0 ? rank_exit_status : exit_status;
+  }
+
+  const RunOptions& options_;
+  const Path& directory_;
+  TimePoint start_time_ = GetMonotonicTime();
+  EventLoop loop_;
+  SignalHandler signals_;
+  PortReservation reservation_;
+  std::optional<Console> console_;
+  pid_t supervisor_child_ = 0;  // 0 if the supervisor is not a running child of this process.
+  std::optional<ExitCode> supervisor_exit_;
+  int interruption_count_ = 0;
+  int forwarded_count_ = 0;
+  int restart_count_ = 0;
+  bool has_ended_ = false;
+  Json run_status_;
+};
+
+}  // namespace
+
+int RunJob(RunOptions options) {
+  if (!options.fault_schedule.empty()) {
+    LoadFaultSchedule(options.fault_schedule);
+    options.fault_schedule = std::filesystem::absolute(options.fault_schedule);
+  }
+  const FileDescriptor lock = LockOutputDirectory(options.output_directory);
+  options.output_directory = std::filesystem::canonical(options.output_directory);
+  return Launcher(options).Run();
+}
+
+}  // namespace metacomm

@@ -1,0 +1,24 @@
+// `metacomm run`: prepares an output directory, starts or rejoins its supervisor, and shows the job.
+#pragma once
+
+#include <functional>
+
+#include "launcher/agent/launch_plan.h"
+
+namespace metacomm {
+
+struct RunOptions : LaunchRequest {
+  Path job_directory;  // Optional: a job directory whose id, secret and credentials the run takes over.
+  // Optional. Called with the output directory locked, before a launch but not before a reattachment.
+  std::function<void(const Path& output_directory)> prepare;
+  // Optional. Called with the job's status several times a second, until it returns true and so interrupts
+  // the job. Such a run has no standard input, and shows nothing.
+  std::function<bool(const Json& status)> should_stop;
+  bool is_quiet = false;    // No progress and no summary of a successful run.
+  bool is_mpiexec = false;  // The ranks need not call the library, and the exit status is a rank's.
+};
+
+// Returns the exit status. Throws kInvalidArgument for invalid usage, before anything is started.
+int RunJob(RunOptions options);
+
+}  // namespace metacomm

@@ -1,0 +1,47 @@
+// The rate and backlog of an ensemble over time, for the status page.
+#pragma once
+
+#include <map>
+
+#include "launcher/config/host.h"
+
+namespace metacomm {
+
+// Summarizes one observation per second in at most kMaximumSampleCount samples of equal weight. When they are
+// full, neighbors are merged, so the samples always span the whole job.
+class StatusHistory {
+ public:
+  static constexpr size_t kMaximumSampleCount = 480;
+
+  // Continues an earlier result of Format. Anything else gives an empty history.
+  explicit StatusHistory(const Json& document);
+
+  // `master_status` is master_status.json; `time` is in Unix seconds. Returns true if Format has changed.
+  bool AddObservation(const Json& master_status, double time);
+  // {version, sample_seconds, samples: [{time, sites: {NAME: {rate, backlog_bytes, is_unreachable}}}]}.
+  // A sample has its end time, the mean rate, the highest backlog, and whether the site was ever unreachable.
+  Json Format() const;
+
+ private:
+  struct SiteSample {
+    double rate = 0;
+    uint64_t backlog_bytes = 0;
+    bool is_unreachable = false;
+    NLOHMANN_DEFINE_TYPE_INTRUSIVE(SiteSample, rate, backlog_bytes, is_unreachable)
+  };
+  struct Sample {
+    double time = 0;
+    std::map<std::string, SiteSample> sites;
+    NLOHMANN_DEFINE_TYPE_INTRUSIVE(Sample, time, sites)
+  };
+
+  // Adds `source` to `target`, as one of `part_count` equal parts.
+  static void Accumulate(const Sample& source, uint64_t part_count, Sample& target);
+
+  uint64_t sample_seconds_ = 1;
+  std::vector<Sample> samples_;
+  Sample pending_sample_;
+  uint64_t pending_seconds_ = 0;
+};
+
+}  // namespace metacomm

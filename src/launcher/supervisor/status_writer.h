@@ -1,0 +1,33 @@
+#pragma once
+
+#include "launcher/supervisor/job_monitor.h"
+#include "launcher/supervisor/status_history.h"
+
+namespace metacomm {
+
+// Keeps processes.json, run_status.json and status_history.json of an output directory current. Write errors
+// are ignored, because a full disk must not stop the supervision.
+class StatusWriter {
+ public:
+  explicit StatusWriter(Path output_directory);
+
+  // Call often. It writes after a change, and spends at most a tenth of the time writing.
+  void Update(const JobMonitor& monitor);
+  // Records the outcome. Call once every process has exited.
+  void Finish(const JobMonitor& monitor);
+  // Listed under "agents" in processes.json.
+  void SetAgent(const AgentPlan& agent, pid_t pid);
+
+ private:
+  void Write(const JobMonitor& monitor, bool has_finished);
+  void RecordHistory();
+
+  Path output_directory_;
+  StatusHistory history_;
+  TimePoint next_observation_time_;
+  std::map<std::string, Json> agents_;
+  uint64_t written_revision_ = 0;
+  TimePoint next_write_time_;
+};
+
+}  // namespace metacomm

@@ -1,0 +1,276 @@
+#include "launcher/supervisor/supervisor.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <csignal>
+#include <deque>
+
+#include "launcher/agent/agent_daemon.h"
+#include "launcher/agent/agent_protocol.h"
+#include "launcher/agent/output_pipe.h"
+#include "launcher/agent/restart_policy.h"
+#include "launcher/config/layout.h"
+#include "launcher/config/port_reservation.h"
+#include "launcher/supervisor/status_writer.h"
+
+namespace metacomm {
+namespace {
+
+// Limits on the ssh handshakes in progress. A jump host drops some beyond ten by default, so retries stay
+// below that. An attempt that is older than kHandshakeDuration is waiting for a silent host, and does not
+// count.
+constexpr size_t kMaximumHandshakeCount = 64;
+constexpr size_t kMaximumHandshakeCountForRetry = 8;
+constexpr Duration kHandshakeDuration = 3s;
+constexpr Duration kHelloTimeout = 120s;
+// From the order to terminate. Agents kill their processes well before this.
+constexpr Duration kStopTimeout = 10s;
+
+// The supervisor's view of one agent.
+struct AgentLink {
+  size_t index = 0;
+  pid_t relay_pid = 0;
+  std::optional<AgentStream> stream;
+  std::optional<OutputPipe> relay_errors;
+  std::string failure;
+  TimePoint attempt_time;  // Of the current attempt, or of the next one.
+  uint32_t failure_count = 0;
+  pid_t agent_pid = 0;  // 0 until an agent has answered.
+  bool has_hello = false;
+  bool is_attached = false;  // It has reported states on this connection.
+  bool is_stopped = false;
+
+  bool IsActive() const { return stream.has_value(); }
+};
+
+class Supervisor {
+ public:
+  Supervisor(const Path& output_directory, LaunchPlan plan)
+      : output_directory_(output_directory),
+        plan_(std::move(plan)),
+        monitor_(plan_.agents, {.mode = plan_.is_mpiexec ? ProcessMode::kMpi : ProcessMode::kUnknown,
+                                .linger = plan_.has_manual_sites ? 1s : 0s}),
+        status_writer_(output_directory),
+        signals_(
+            loop_, [this] { monitor_.Interrupt(); },
+            [this](pid_t pid, ExitCode exit) { HandleChildExit(pid, exit); }),
+        links_(plan_.agents.size()) {
+    for (size_t index = 0; index < links_.size(); ++index) links_[index].index = index;
+    for (const uint16_t port : plan_.reserved_ports) reservation_.ReservePort(port);
+    loop_.StartPeriodicTimer(10ms, [this] { Advance(); });
+    loop_.StartPeriodicTimer(1s, [this] {
+      if (access((output_directory_ / kSupervisorLockFile).c_str(), F_OK) != 0 && errno == ENOENT) {
+        monitor_.End({kExitInterrupted, "the output directory was removed"});
+      }
+      if (IsAbandoned()) monitor_.End({kExitInterrupted, "the launcher has died"});
+    });
+  }
+
+  int Run() {
+    AdoptOrphans();
+    Advance();
+    loop_.Run();
+    KillChildren();
+    status_writer_.Finish(monitor_);
+    if (IsAbandoned()) std::filesystem::remove_all(output_directory_);
+    return monitor_.outcome()->exit_status;
+  }
+
+ private:
+  bool IsAbandoned() const {
+    return plan_.is_temporary && !FindLockHolder(output_directory_ / kLauncherLockFile);
+  }
+
+  void Advance() {
+    const TimePoint now = GetMonotonicTime();
+    const Directive directive = monitor_.Advance(now);
+    if (std::exchange(directive_, directive) != directive) {
+      for (AgentLink& link : links_) {
+        if (link.has_hello) link.stream->Send(AgentMessageType::kDirective, directive);
+      }
+    }
+    for (const std::string& warning : monitor_.TakeWarnings()) PrintMessage(warning);
+    ManageLinks(now);
+    status_writer_.Update(monitor_);
+
+    if (directive.stop_stage < StopStage::kTerminating) return;
+    if (!stop_deadline_) stop_deadline_ = now + kStopTimeout;
+    if (now < *stop_deadline_ && !std::ranges::all_of(links_, &AgentLink::is_stopped)) return;
+    for (const AgentLink& link : links_) {
+      if (link.is_stopped) continue;
+      PrintMessage(fmt::format("the agent on host {} did not confirm the stop; it will stop by itself",
+                               plan_.agents[link.index].host));
+    }
+    loop_.Stop();
+  }
+
+  static void PrintMessage(const std::string& message) {
+    WriteAll(STDERR_FILENO, "metacomm: " + message + "\n");
+  }
+
+  void ManageLinks(TimePoint now) {
+    size_t handshake_count = 0;
+    std::vector<AgentLink*> due_links;
+    for (AgentLink& link : links_) {
+      // Nothing runs on a host that was never reached.
+      const bool is_unneeded = monitor_.outcome() && link.agent_pid == 0 && link.failure_count > 0;
+      if (!link.IsActive()) {
+        link.is_stopped |= is_unneeded;
+        if (!link.is_stopped && now >= link.attempt_time) due_links.push_back(&link);
+      } else if (link.relay_pid == 0) {
+        if (!link.stream->IsOpen()) FinishAttempt(link, now);
+      } else if (!link.has_hello) {
+        handshake_count += now < link.attempt_time + kHandshakeDuration;
+        if (!is_unneeded && now < link.attempt_time + kHelloTimeout) continue;
+        link.failure = "timeout while waiting for the agent";
+        kill(-link.relay_pid, SIGKILL);
+      }
+    }
+    std::ranges::stable_sort(due_links, {}, &AgentLink::attempt_time);
+    for (AgentLink* link : due_links) {
+      const size_t limit = link->failure_count == 0 ? kMaximumHandshakeCount : kMaximumHandshakeCountForRetry;
+      if (handshake_count >= limit && plan_.agents[link->index].is_remote) continue;
+      StartRelay(*link, now);
+      ++handshake_count;
+    }
+  }
+
+  void StartRelay(AgentLink& link, TimePoint now) {
+    link.attempt_time = now;
+    link.failure.clear();
+    try {
+      int ends[2];
+      if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0) ThrowSystemError("socketpair");
+      FileDescriptor own_end(ends[0]);
+      const FileDescriptor relay_end(ends[1]);
+      Pipe errors;
+      link.relay_pid = SpawnProcess({.command = plan_.agents[link.index].relay_command,
+                                     .input = relay_end.get(),
+                                     .output = relay_end.get(),
+                                     .error = errors.write_end.get()});
+      link.relay_errors.emplace(loop_, std::move(errors.read_end),
+                                [](std::string_view, bool) { return true; });
+      link.stream.emplace(loop_, std::move(own_end), AgentStream::Side::kSupervisor,
+                          AgentStream::Callbacks{
+                              [this, &link](auto type, const auto& body) { HandleMessage(link, type, body); },
+                              [&link](const std::string& reason) {
+                                if (!reason.empty()) link.failure = reason;
+                              }});
+    } catch (const Error& error) {
+      link.failure = error.what();
+      FinishAttempt(link, now);
+    }
+  }
+
+  void HandleChildExit(pid_t pid, ExitCode exit) {
+    const auto link = std::ranges::find(links_, pid, &AgentLink::relay_pid);
+    if (link == links_.end()) return;
+    link->relay_pid = 0;
+    link->relay_errors->ReadRemainder();
+    if (link->failure.empty()) link->failure = GetLastLine(link->relay_errors->tail());
+    if (link->failure.empty()) {
+      link->failure = plan_.agents[link->index].relay_command.front() + " " + exit.Describe();
+    }
+  }
+
+  void FinishAttempt(AgentLink& link, TimePoint now) {
+    if (link.is_attached) {
+      link.failure_count = 0;
+      link.is_stopped = directive_.stop_stage >= StopStage::kTerminating;
+    } else {
+      monitor_.RecordAgentFailure(link.index, ++link.failure_count, link.failure);
+    }
+    link.attempt_time = now + GetRestartDelay(link.failure_count);
+    link.has_hello = link.is_attached = false;
+    link.stream.reset();
+    link.relay_errors.reset();
+  }
+
+  void HandleMessage(AgentLink& link, AgentMessageType type, const SharedBytes& body) {
+    if (type == AgentMessageType::kHello) {
+      HandleHello(link, Deserialize<AgentHello>(body));
+    } else if (type == AgentMessageType::kState) {
+      link.is_attached = true;
+      monitor_.UpdateProcess(link.index, Deserialize<ProcessState>(body));
+    } else if (type == AgentMessageType::kOutput) {
+      const auto output = Deserialize<ProcessOutput>(body);
+      WriteAll(output.stream == STDOUT_FILENO ? STDOUT_FILENO : STDERR_FILENO, output.text);
+    }
+  }
+
+  void HandleHello(AgentLink& link, const AgentHello& hello) {
+    const AgentPlan& agent = plan_.agents[link.index];
+    if (hello.session > plan_.session) {
+      monitor_.End(
+          {kExitInterrupted, "a later `metacomm run` of this job has taken over host " + agent.host});
+      link.is_stopped = true;
+      return;
+    }
+    if (link.agent_pid != 0 && hello.session != plan_.session) monitor_.RecordAgentReplacement(link.index);
+    link.agent_pid = hello.pid;
+    status_writer_.SetAgent(agent, hello.pid);
+    StartRequest request{.session = plan_.session, .plan = agent, .is_temporary = plan_.is_temporary};
+    request.directive = monitor_.Advance(GetMonotonicTime());
+    if (agent.is_remote) {
+      request.files = ReadJobFiles(output_directory_ / kJobDirectory, HasRole(agent, ProcessRole::kGateway));
+    }
+    link.stream->Send(AgentMessageType::kStart, request);
+    link.has_hello = true;
+  }
+
+  Path output_directory_;
+  LaunchPlan plan_;
+  PortReservation reservation_;
+  JobMonitor monitor_;
+  StatusWriter status_writer_;
+  Directive directive_;
+  std::optional<TimePoint> stop_deadline_;
+  EventLoop loop_;
+  SignalHandler signals_;
+  std::deque<AgentLink> links_;
+};
+
+}  // namespace
+
+int RunSupervisor(const Path& output_directory) {
+  CloseInheritedDescriptors();
+  RaiseDescriptorLimit();
+  // Never closed, so that the lock shows when this process has exited.
+  static const auto* lock = new FileDescriptor(TryLockFile(output_directory / kSupervisorLockFile));
+  std::optional<LaunchPlan> plan = ReadLaunchPlan(output_directory);
+  if (!*lock || !plan) {
+    throw Error(ErrorCode::kInvalidArgument,
+                output_directory.string() + (plan ? " has another supervisor" : " has no launch plan"));
+  }
+  return Supervisor(output_directory, std::move(*plan)).Run();
+}
+
+pid_t StartSupervisor(const Path& output_directory) {
+  const FileDescriptor output =
+      OpenFile(output_directory / kStandardOutputFile, O_WRONLY | O_CREAT | O_APPEND);
+  const FileDescriptor error = OpenFile(output_directory / kStandardErrorFile, O_WRONLY | O_CREAT | O_APPEND);
+  return SpawnProcess({.command = {GetExecutablePath(), "supervisor", output_directory},
+                       .output = output.get(),
+                       .error = error.get(),
+                       .is_daemon = true});
+}
+
+bool InterruptSupervisor(const Path& output_directory) {
+  const std::optional<pid_t> pid = FindLockHolder(output_directory / kSupervisorLockFile);
+  const Json identity = ReadJsonFile(output_directory / kRunStatusFile)["supervisor"];
+  return pid && identity == Json{{"host", GetHostName()}, {"pid", *pid}} && kill(*pid, SIGTERM) == 0;
+}
+
+std::optional<LaunchPlan> FindLivePlan(const Path& output_directory) {
+  std::optional<LaunchPlan> plan = ReadLaunchPlan(output_directory);
+  if (!plan || FindLockHolder(output_directory / kSupervisorLockFile)) return plan;
+  const bool has_agents = std::ranges::any_of(plan->agents, [&](const AgentPlan& agent) {
+    return !agent.is_remote && IsAgentRunning(output_directory, agent.name);
+  });
+  return has_agents ? plan : std::nullopt;
+}
+
+}  // namespace metacomm

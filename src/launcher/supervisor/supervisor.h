@@ -1,0 +1,19 @@
+// The daemon behind `metacomm run`: it keeps an agent running on each host, and stops them when the job ends.
+#pragma once
+
+#include "launcher/agent/launch_plan.h"
+
+namespace metacomm {
+
+// Runs the launch plan of `output_directory`, and returns the exit status of the job. The output of the
+// program goes to standard output and standard error. SIGINT and SIGTERM interrupt the job.
+int RunSupervisor(const Path& output_directory);
+
+// Starts it as a daemon that is a child of this process. Its output goes to the job's log files.
+pid_t StartSupervisor(const Path& output_directory);
+// Sends it SIGTERM. Returns false if it is not running on this host, or does not handle signals yet.
+bool InterruptSupervisor(const Path& output_directory);
+// Returns the plan of a launch that still has a supervisor, or agents on this host.
+std::optional<LaunchPlan> FindLivePlan(const Path& output_directory);
+
+}  // namespace metacomm

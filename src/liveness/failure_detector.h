@@ -1,0 +1,79 @@
+// One gateway's judgement of which ranks of its site are alive. No I/O.
+//
+// A gateway that has not heard a rank for a while asks the site's other gateways, and counts their answers
+// as signs of life. A rank that none of them has heard for LivenessTiming::rank_timeout is dead. No verdict
+// waits for an answer, so a dead or paused gateway delays nothing.
+#pragma once
+
+#include <deque>
+
+#include "liveness/liveness_timing.h"
+#include "wire/identity.h"
+
+namespace metacomm {
+
+// Between the gateways of one site.
+struct LivenessReport {
+  std::vector<ProcessId> members;          // Processes that the receiver should monitor too.
+  std::vector<ProcessId> suspects;         // The sender has not heard these lately.
+  std::map<ProcessId, Duration> silences;  // The answer to `suspects`: the time since each was last heard.
+  METACOMM_FIELDS(members, suspects, silences)
+
+  bool empty() const { return members.empty() && suspects.empty() && silences.empty(); }
+};
+
+// Which other gateways this one can reach.
+enum class Connectivity : uint8_t {
+  kNormal,          // One of its own site or, if the site has no other, any.
+  kOtherSitesOnly,  // None of the other gateways of its own site.
+  kNone,
+};
+
+class FailureDetector {
+ public:
+  struct TickOutcome {
+    std::vector<ProcessId> dead;
+    LivenessReport report;  // For every other gateway of the site.
+  };
+
+  FailureDetector(const LivenessTiming& timing, TimePoint now);
+
+  // Returns false if the process is known to have exited. A process that was declared dead is revived.
+  bool HandleConnection(ProcessId process, TimePoint now);
+  void HandleSignOfLife(ProcessId process, TimePoint now);
+  // Monitors a rank that is known to have run, under incarnation 0 until its real one is known.
+  void MonitorRank(Rank rank);
+  // Returns whether this is news: the process has neither exited nor been declared dead before.
+  bool HandleExit(ProcessId process);
+
+  // Returns the answer for the report's sender, which may be empty.
+  LivenessReport HandleReport(const LivenessReport& report, TimePoint now);
+  // For a gateway that has just started.
+  LivenessReport GetFullReport() const;
+
+  // Call every tick_interval, after the signs of life up to `now`.
+  TickOutcome Tick(TimePoint now, Connectivity connectivity);
+
+ private:
+  // Times of type Duration are on `clock_`.
+  struct Member {
+    std::optional<TimePoint> heard_at;  // By this gateway.
+    Duration evidence_time{};           // The latest sign of life from any source.
+  };
+  enum class Ending : uint8_t { kSilent, kExited };
+
+  void AddMember(ProcessId process);
+  void RecordEnding(ProcessId process, Ending ending);
+  bool IsIsolated(Connectivity connectivity);
+
+  const LivenessTiming timing_;
+  RunningClock clock_;
+  std::map<ProcessId, Member> members_;
+  std::vector<ProcessId> new_members_;
+  std::map<ProcessId, Ending> endings_;
+  std::deque<ProcessId> ending_order_;
+  Duration last_rank_time_{};       // When any rank was last heard.
+  Duration last_connected_time_{};  // When this gateway last had contact with its site.
+};
+
+}  // namespace metacomm

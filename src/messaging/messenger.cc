@@ -1,0 +1,200 @@
+#include "messaging/messenger.h"
+
+#include <sys/resource.h>
+
+#include <unordered_map>
+
+#include "messaging/peer_link.h"
+#include "messaging/progress_engine.h"
+
+namespace metacomm {
+namespace {
+
+// Send copies a payload up to this size, unless the destination's queue is past its limit.
+constexpr size_t kMaxCopiedSize = 64 << 10;
+constexpr uint64_t kMaxCopiedQueueSize = 8 << 20;
+// If no gateway confirms in this time, the agent's exit notice informs the job instead.
+constexpr Duration kAnnouncementTimeout = 2s;
+constexpr int kFailureStatus = 1;
+
+// Direct streams leave half of the process's descriptors to the user's program.
+size_t GetMaxDirectLinkCount() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return std::min<rlim_t>(limit.rlim_cur / 2, INT32_MAX);
+}
+
+}  // namespace
+
+class Messenger::Implementation {
+ public:
+  Implementation(const ProcessContext& context, MessageReceiver& receiver)
+      : context_(context),
+        receiver_(receiver),
+        uplink_(context, [this] { loop_.Post([this] { HandleUplinkEvents(); }); }),
+        transport_(CreateTransport(context.job.sites.at(context.site).transport, loop_, GetListeningHost())),
+        connector_(loop_, *transport_, MakeCredentials(context, ClientRole::kMpiRank), GetListeningHost(),
+                   [this](Rank peer, std::unique_ptr<Stream> stream) {
+                     if (PeerLink* link = FindLink(peer)) link->HandleDirectStream(std::move(stream));
+                   }),
+        environment_{loop_,
+                     uplink_,
+                     connector_,
+                     receiver,
+                     {context.rank, context.incarnation},
+                     GetMaxDirectLinkCount()},
+        engine_(loop_, *transport_, [this](const std::exception& error) { Fail(error.what()); }) {}
+
+  std::mutex& mutex() { return loop_.mutex(); }
+  ProgressEngine& engine() { return engine_; }
+
+  PeerLink* FindLink(Rank peer) const {
+    const auto link = links_.find(peer);
+    return link == links_.end() ? nullptr : link->second.get();
+  }
+
+  // Returns null if `peer` has ended.
+  PeerLink* FindOrCreateLink(Rank peer) {
+    if (PeerLink* link = FindLink(peer)) return link;
+    METACOMM_CHECK(peer != context_.rank);
+    if (ended_.Contains(peer)) return nullptr;
+    const bool is_in_same_site = context_.job.GetSiteOfRank(peer) == context_.site;
+    return (links_[peer] = std::make_unique<PeerLink>(environment_, peer, is_in_same_site)).get();
+  }
+
+  bool IsDead(Rank rank) const { return dead_.Contains(rank); }
+
+  void Finalize(Lock& lock) {
+    engine_.WaitUntil(lock, [this] {
+      bool is_delivered = true;
+      for (const auto& [peer, link] : links_) is_delivered &= link->CheckDelivery();
+      return is_delivered;
+    });
+    is_leaving_ = true;
+    lock.unlock();
+    uplink_.Announce({.finalized = RangeSet::Of(context_.rank)}, kAnnouncementTimeout);
+    lock.lock();
+  }
+
+  void Abort(int exit_status) {
+    is_leaving_ = true;
+    uplink_.Announce({.abort = AbortNotice{context_.rank, exit_status}}, kAnnouncementTimeout);
+  }
+
+ private:
+  std::string GetListeningHost() const {
+    const std::string& address = context_.job.sites.at(context_.site).address;
+    // Peers cannot dial a wildcard address.
+    return address.empty() || address == "0.0.0.0" || address == "::" ? uplink_.GetLocalHost() : address;
+  }
+
+  void ReportAbort(int exit_status, const std::string& reason) {
+    if (!std::exchange(is_leaving_, true)) receiver_.HandleAbort(exit_status, reason);
+  }
+
+  void Fail(const std::string& cause) {
+    ReportAbort(kFailureStatus, "rank " + std::to_string(context_.rank) + " cannot continue: " + cause);
+  }
+
+  void HandleUplinkEvents() {
+    const GatewayUplink::Events events = uplink_.TakeEvents();
+    if (events.fatal_error) return Fail(events.fatal_error->what());
+    if (events.membership.dead.Contains(context_.rank)) {
+      return Fail("it was silent for too long, and the job has declared it dead");
+    }
+    std::vector<PeerLink*> changed_links;
+    for (const Packet& packet : events.packets) {
+      PeerLink* link = FindOrCreateLink(packet.source.rank());
+      if (!link) continue;
+      link->HandlePacket(packet.payload);
+      if (changed_links.empty() || changed_links.back() != link) changed_links.push_back(link);
+    }
+    if (events.has_path_changed) {
+      for (const auto& [peer, link] : links_) {
+        link->HandlePathChange();
+        changed_links.push_back(link.get());
+      }
+    }
+    for (PeerLink* link : changed_links) link->Flush();
+    HandleMembership(events.membership);
+  }
+
+  void HandleMembership(const Membership& news) {
+    if (news.abort) {
+      return ReportAbort(news.abort->exit_status, "rank " + std::to_string(news.abort->rank) +
+                                                      " aborted the job with status " +
+                                                      std::to_string(news.abort->exit_status));
+    }
+    ended_.Insert(news.finalized);
+    const RangeSet deaths = news.dead.Subtract(ended_);
+    ended_.Insert(deaths);
+    dead_.Insert(deaths);
+    // A link is destroyed outside the map, since releasing its payloads runs the caller's code.
+    for (const RangeSet* ranks : {&news.finalized, &deaths}) {
+      ranks->ForEach([this](uint64_t rank) { static_cast<void>(links_.extract(rank)); });
+    }
+    deaths.ForEach([this](uint64_t rank) {
+      if (!is_leaving_) receiver_.HandlePeerDeath(rank);
+    });
+  }
+
+  const ProcessContext context_;
+  MessageReceiver& receiver_;
+  EventLoop loop_;
+  GatewayUplink uplink_;
+  const std::unique_ptr<Transport> transport_;
+  StreamConnector connector_;
+  PeerLink::Environment environment_;
+  std::unordered_map<Rank, std::unique_ptr<PeerLink>> links_;
+  RangeSet ended_;  // Finalized or dead.
+  RangeSet dead_;
+  bool is_leaving_ = false;
+  ProgressEngine engine_;  // Last, so that its thread ends first.
+};
+
+Messenger::Messenger(const ProcessContext& context, MessageReceiver& receiver)
+    : implementation_(std::make_unique<Implementation>(context, receiver)) {}
+
+Messenger::~Messenger() = default;
+
+std::mutex& Messenger::mutex() { return implementation_->mutex(); }
+void Messenger::Start() { implementation_->engine().StartBackgroundPolling(); }
+
+uint64_t Messenger::Send(Rank destination, ByteView header, ByteView payload) {
+  PeerLink* link = implementation_->FindOrCreateLink(destination);
+  if (!link) return 0;
+  if (payload.size() <= kMaxCopiedSize && link->GetQueuedSize() < kMaxCopiedQueueSize) {
+    return link->SendCopy(header, payload);
+  }
+  return link->SendShared(header, SharedBytes(nullptr, payload));
+}
+
+uint64_t Messenger::SendShared(Rank destination, ByteView header, SharedBytes payload) {
+  PeerLink* link = implementation_->FindOrCreateLink(destination);
+  return link ? link->SendShared(header, std::move(payload)) : 0;
+}
+
+bool Messenger::IsSendComplete(Rank destination, uint64_t ticket) const {
+  if (ticket == 0) return true;
+  const PeerLink* link = implementation_->FindLink(destination);
+  return !link || link->HasReleased(ticket);
+}
+
+void Messenger::Progress(Lock& lock) { implementation_->engine().Progress(lock); }
+
+void Messenger::WaitUntil(Lock& lock, const std::function<bool()>& is_done) {
+  implementation_->engine().WaitUntil(lock, is_done);
+}
+
+void Messenger::NotifyWaiters() { implementation_->engine().NotifyWaiters(); }
+bool Messenger::IsDead(Rank rank) const { return implementation_->IsDead(rank); }
+
+bool Messenger::IsDirect(Rank rank) const {
+  const PeerLink* link = implementation_->FindLink(rank);
+  return link && link->IsDirect();
+}
+
+void Messenger::Finalize(Lock& lock) { implementation_->Finalize(lock); }
+void Messenger::Abort(Lock&, int exit_status) { implementation_->Abort(exit_status); }
+
+}  // namespace metacomm

@@ -1,0 +1,60 @@
+#include "result_log/reader/log_snapshot.h"
+
+#include <algorithm>
+
+#include "result_log/reader/verification.h"
+#include "result_log/storage/log_replay.h"
+
+namespace metacomm {
+
+LogBounds ReadLogBounds(const LogDirectory& directory) {
+  LogBounds bounds{directory.ReadCheckpoint().value_or(Checkpoint{})};
+  // The size is taken before the lock is tested, so that it has no record of a master that starts meanwhile.
+  SegmentedStorage segments = directory.OpenSegments();
+  const uint64_t size = segments.GetSize();
+  const auto commit_file = directory.OpenCommitFile(OpenMode::kRead);
+  const bool has_master = commit_file && commit_file->IsLockedByOther();
+  bounds.commit_position =
+      std::max(directory.ReadCommitPoint().position, bounds.checkpoint.state.end_position);
+  bounds.end_position = has_master ? bounds.commit_position : std::max(size, bounds.commit_position);
+  if (bounds.end_position == 0) throw Error(ErrorCode::kNotFound, directory.path() + " has no result log");
+  // A killed master may have left these records in the page cache only.
+  if (bounds.end_position > bounds.commit_position) segments.SyncFrom(bounds.commit_position);
+  return bounds;
+}
+
+LogSnapshot::LogSnapshot(LogDirectory directory) : directory_(std::move(directory)) {
+  LogBounds bounds = ReadLogBounds(directory_);
+  state_ = std::move(bounds.checkpoint.state);
+  index_extent_ = bounds.checkpoint.index;
+  SegmentedStorage segments = directory_.OpenSegments();
+  IndexBuilder builder;
+  ReplayRecords(segments, std::min(bounds.end_position, segments.GetSize()), state_, builder);
+  if (state_.end_position < bounds.commit_position) ThrowDamageError(state_.end_position);
+  tail_blocks_ = builder.TakeBlocks();
+}
+
+const LogIndex& LogSnapshot::GetIndex() const {
+  const std::lock_guard lock(index_mutex_);
+  if (index_) return *index_;
+  LogIndex index;
+  if (directory_.ReadIndex(index_extent_, &index)) {
+    for (const Bytes& block : tail_blocks_) index.AddBlock(block);
+  } else {
+    index = {};
+    LogState state;
+    IndexBuilder builder;
+    SegmentedStorage segments = directory_.OpenSegments();
+    ReplayRecords(segments, state_.end_position, state, builder);
+    if (state.end_position != state_.end_position) ThrowDamageError(state.end_position);
+    for (const Bytes& block : builder.TakeBlocks()) index.AddBlock(block);
+  }
+  index.SortEntries();
+  return index_.emplace(std::move(index));
+}
+
+void LogSnapshot::ThrowDamageError(uint64_t position) const {
+  throw Error(ErrorCode::kCorruption, DescribeDamageAt(directory_, position));
+}
+
+}  // namespace metacomm

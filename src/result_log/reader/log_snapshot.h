@@ -1,0 +1,42 @@
+// What a reader may see of a log that a master may be writing.
+#pragma once
+
+#include <mutex>
+
+#include "result_log/storage/log_directory.h"
+
+namespace metacomm {
+
+struct LogBounds {
+  Checkpoint checkpoint;
+  uint64_t commit_position = 0;  // Every record before it must be intact.
+  // While a master runs, this is commit_position. Otherwise it is the log's size, because a power loss can
+  // leave the commit file behind the saved records, and the next master keeps every intact record.
+  uint64_t end_position = 0;
+};
+
+// Throws kNotFound if the directory has no log.
+LogBounds ReadLogBounds(const LogDirectory& directory);
+
+// Immutable and thread-safe.
+class LogSnapshot {
+ public:
+  // Throws kCorruption if saved records after the checkpoint are damaged or missing.
+  explicit LogSnapshot(LogDirectory directory);
+
+  const LogDirectory& directory() const { return directory_; }
+  const LogState& state() const { return state_; }
+  // The first call loads the index, or rebuilds it from the log if it is damaged.
+  const LogIndex& GetIndex() const;
+  [[noreturn]] void ThrowDamageError(uint64_t position) const;
+
+ private:
+  LogDirectory directory_;
+  LogState state_;
+  IndexExtent index_extent_;
+  std::vector<Bytes> tail_blocks_;  // The index entries after the checkpoint.
+  mutable std::mutex index_mutex_;
+  mutable std::optional<LogIndex> index_;
+};
+
+}  // namespace metacomm

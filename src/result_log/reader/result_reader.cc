@@ -1,0 +1,302 @@
+#include "result_log/reader/result_reader.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <deque>
+#include <unordered_map>
+#include <utility>
+
+#include "base/large_buffer.h"
+#include "result_log/reader/log_snapshot.h"
+#include "result_log/storage/log_replay.h"
+
+namespace metacomm {
+namespace {
+
+// Batches of different workers interleave in unit order, so recently read ones are kept.
+constexpr size_t kCacheSize = size_t{32} << 20;
+constexpr size_t kCacheEntryOverhead = 512;
+// A scan in unit order requests the log in aligned blocks, this many ahead of the one that it needs.
+constexpr uint64_t kPrefetchBlockSize = uint64_t{256} << 10;
+constexpr size_t kPrefetchBlockCount = 128;
+constexpr size_t kMaxPrefetchEntryCount = 65536;
+constexpr size_t kPrefetchFragmentCount = 32;
+constexpr size_t kPageSize = 4096;
+
+StoredResult DescribeResult(const ResultBatch& batch) {
+  return {batch.type_id, {}, batch.site, batch.rank, batch.incarnation, batch.host};
+}
+
+// A parsed batch record with random access to its results.
+class IndexedBatch {
+ public:
+  explicit IndexedBatch(ResultBatch batch) : batch_(std::move(batch)), result_(DescribeResult(batch_)) {
+    uint64_t index = 0;
+    for (const auto& [begin, end] : batch_.units.ranges()) {
+      runs_.push_back({begin, end, index});
+      index += end - begin;
+    }
+    uint32_t offset = 0;
+    for (const uint32_t size : batch_.result_sizes) offsets_.push_back(std::exchange(offset, offset + size));
+  }
+
+  const ResultBatch& batch() const { return batch_; }
+
+  // Visits the results from `unit_id` up to `end_unit_id` or the end of its run of consecutive units.
+  // Returns the next unit id, which is `unit_id` if the batch lacks that unit.
+  uint64_t VisitRun(uint64_t unit_id, uint64_t end_unit_id, const ResultReader::ResultVisitor& visit_result) {
+    const auto run = std::partition_point(runs_.begin(), runs_.end(),
+                                          [&](const Run& other) { return other.end <= unit_id; });
+    if (run == runs_.end() || run->begin > unit_id) return unit_id;
+    const size_t uniform_size = batch_.payload.size() / batch_.units.size();
+    for (; unit_id < std::min(end_unit_id, run->end); ++unit_id) {
+      const size_t index = run->first_index + (unit_id - run->begin);
+      result_.bytes = offsets_.empty() ? batch_.payload.Slice(index * uniform_size, uniform_size)
+                                       : batch_.payload.Slice(offsets_[index], batch_.result_sizes[index]);
+      visit_result(unit_id, result_);
+    }
+    return unit_id;
+  }
+
+ private:
+  struct Run {
+    uint64_t begin;
+    uint64_t end;
+    uint64_t first_index;
+  };
+
+  ResultBatch batch_;
+  StoredResult result_;
+  std::vector<Run> runs_;
+  std::vector<uint32_t> offsets_;
+};
+
+// Keeps the disk busy with the blocks that the next index entries refer to.
+class Prefetcher {
+ public:
+  using Iterator = LogIndex::Entries::const_iterator;
+
+  explicit Prefetcher(Storage& storage) : storage_(storage) {}
+
+  // `entry` is about to be read, and the entries up to `end` will follow.
+  void Advance(const Iterator& entry, const Iterator& end) {
+    if (!next_ || *next_ < entry) next_ = entry;
+    while (!pending_.empty() && pending_.front() <= entry) pending_.pop_front();
+    for (Iterator& next = *next_; next < end && pending_.size() < kPrefetchBlockCount &&
+                                  static_cast<size_t>(next - entry) < kMaxPrefetchEntryCount;
+         ++next) {
+      // The record's size is unknown, so the following block is requested too.
+      const uint64_t block = next->position / kPrefetchBlockSize;
+      for (const uint64_t number : {block, block + 1}) {
+        if (requested_blocks_.Contains(number)) continue;
+        requested_blocks_.Insert(number);
+        storage_.StartPrefetch(number * kPrefetchBlockSize, kPrefetchBlockSize);
+        pending_.push_back(next);
+      }
+    }
+  }
+
+ private:
+  Storage& storage_;
+  std::optional<Iterator> next_;
+  std::deque<Iterator> pending_;  // The first entry that needs each requested block.
+  RangeSet requested_blocks_;
+};
+
+}  // namespace
+
+class ResultReader::Implementation {
+ public:
+  explicit Implementation(std::shared_ptr<const LogSnapshot> snapshot)
+      : snapshot_(std::move(snapshot)), segments_(snapshot_->directory().OpenSegments()) {}
+
+  const std::shared_ptr<const LogSnapshot>& snapshot() const { return snapshot_; }
+
+  void ScanResults(const RangeSet& units, const ResultVisitor& visit_result) {
+    const LogIndex& index = snapshot_->GetIndex();
+    const RangeSet saved_units = units.Intersect(snapshot_->state().saved_units);
+    Prefetcher prefetcher(segments_);
+    for (const auto& [begin, end] : saved_units.ranges()) {
+      auto [entry, next_entry] = index.FindResult(begin);
+      const auto end_entry = end - begin == 1 ? next_entry : index.FindResult(end - 1).second;
+      for (uint64_t unit_id = begin; unit_id < end; entry = next_entry) {
+        if (entry == end_entry) ThrowIndexError(unit_id);
+        next_entry = std::find_if(
+            entry, end_entry, [&](const LogIndex::Entry& other) { return other.unit_id != entry->unit_id; });
+        if (end - begin > 1) prefetcher.Advance(entry, end_entry);
+        const auto batch = GetBatch(entry->position);
+        if (batch->batch().fragment) {
+          std::vector<uint64_t> positions;
+          for (; entry != next_entry; ++entry) positions.push_back(entry->position);
+          visit_result(unit_id, ReadFragments(unit_id, positions));
+          ++unit_id;
+        } else {
+          const uint64_t next_unit_id = batch->VisitRun(unit_id, end, visit_result);
+          if (next_unit_id == unit_id) ThrowIndexError(unit_id);
+          unit_id = next_unit_id;
+        }
+      }
+    }
+  }
+
+  UnitFailure ReadFailure(uint64_t unit_id, uint64_t position) {
+    if (position == UINT64_MAX) ThrowIndexError(unit_id);
+    auto failure = Deserialize<UnitFailure>(ReadRecord(position, RecordType::kFailure).body);
+    if (failure.unit_id != unit_id) ThrowIndexError(unit_id);
+    return failure;
+  }
+
+  void ScanLog(const ResultVisitor& visit_result, const FailureVisitor& visit_failure) {
+    const LogState& state = snapshot_->state();
+    LogState fragment_state;  // Replays the records that complete or discard large results.
+    std::map<uint64_t, uint64_t> failure_positions;
+    RecordScanner scanner(segments_, 0, state.end_position);
+    while (const auto record = scanner.ReadRecord()) {
+      IndexBuilder completed_fragments;
+      if (record->header.type == RecordType::kFailure) {
+        const uint64_t unit_id = Deserialize<UnitFailure>(record->body).unit_id;
+        if (state.failed_units.Contains(unit_id)) failure_positions[unit_id] = record->position;
+        fragment_state.partial_results.erase(unit_id);
+      }
+      if (record->header.type != RecordType::kBatch) continue;
+      const ResultBatch batch = ParseResultBatch(record->body);
+      if (batch.fragment) {
+        ApplyRecord(*record, &batch, fragment_state, completed_fragments);
+        VisitCompletedResult(completed_fragments, visit_result);
+        continue;
+      }
+      StoredResult result = DescribeResult(batch);
+      batch.ForEachResult([&](uint64_t unit_id, ByteView bytes) {
+        result.bytes = batch.payload.Slice(bytes);
+        visit_result(unit_id, result);
+      });
+    }
+    if (scanner.position() != state.end_position) snapshot_->ThrowDamageError(scanner.position());
+    for (const auto& [unit_id, position] : failure_positions) visit_failure(ReadFailure(unit_id, position));
+  }
+
+ private:
+  [[noreturn]] void ThrowIndexError(uint64_t unit_id) const {
+    throw Error(
+        ErrorCode::kCorruption,
+        fmt::format("the index in {} does not match the log for unit {}; delete the file `checkpoint` "
+                    "there to have it rebuilt",
+                    snapshot_->directory().path(), unit_id));
+  }
+
+  Record ReadRecord(uint64_t position, RecordType type) {
+    // Neighbouring records tend to have similar sizes, so one read usually suffices.
+    auto record = RecordScanner(segments_, position, snapshot_->state().end_position, kAnyHash, read_size_)
+                      .ReadRecord();
+    if (!record || record->header.type != type) snapshot_->ThrowDamageError(position);
+    read_size_ = record->GetEndPosition() - position + kRecordHeaderSize;
+    return std::move(*record);
+  }
+
+  std::shared_ptr<IndexedBatch> GetBatch(uint64_t position) {
+    if (const auto entry = cache_.find(position); entry != cache_.end()) return entry->second;
+    const size_t previous_read_size = read_size_;
+    auto batch =
+        std::make_shared<IndexedBatch>(ParseResultBatch(ReadRecord(position, RecordType::kBatch).body));
+    if (batch->batch().units.size() == 1) return batch;
+    cache_[position] = batch;
+    cache_order_.emplace_back(position, std::max(previous_read_size, read_size_) + kCacheEntryOverhead);
+    cache_size_ += cache_order_.back().second;
+    for (; cache_size_ > kCacheSize; cache_order_.pop_front()) {
+      cache_size_ -= cache_order_.front().second;
+      cache_.erase(cache_order_.front().first);
+    }
+    return batch;
+  }
+
+  StoredResult ReadFragments(uint64_t unit_id, const std::vector<uint64_t>& positions) {
+    StoredResult result;
+    std::shared_ptr<uint8_t[]> buffer;
+    RangeSet copied_bytes;
+    size_t prefetched_count = 0;
+    for (size_t index = 0; index < positions.size(); ++index) {
+      for (; prefetched_count < std::min(positions.size(), index + kPrefetchFragmentCount);
+           ++prefetched_count) {
+        segments_.StartPrefetch(positions[prefetched_count], kMaxBatchPayloadSize + kPageSize);
+      }
+      const ResultBatch batch = ParseResultBatch(ReadRecord(positions[index], RecordType::kBatch).body);
+      if (!batch.fragment || batch.units.front() != unit_id) ThrowIndexError(unit_id);
+      const Fragment& fragment = *batch.fragment;
+      if (!buffer) {
+        if (fragment.result_size > positions.size() * uint64_t{kMaxBatchPayloadSize})
+          ThrowIndexError(unit_id);
+        buffer = AllocateLargeBuffer(fragment.result_size);
+        result = DescribeResult(batch);
+        result.bytes = SharedBytes(buffer, {buffer.get(), static_cast<size_t>(fragment.result_size)});
+      }
+      if (fragment.result_size != result.bytes.size()) ThrowIndexError(unit_id);
+      std::copy_n(batch.payload.data(), batch.payload.size(), buffer.get() + fragment.offset);
+      copied_bytes.Insert(fragment.offset, fragment.offset + batch.payload.size());
+    }
+    if (copied_bytes.size() != result.bytes.size()) ThrowIndexError(unit_id);
+    return result;
+  }
+
+  void VisitCompletedResult(IndexBuilder& fragments, const ResultVisitor& visit_result) {
+    LogIndex index;
+    for (const Bytes& block : fragments.TakeBlocks()) index.AddBlock(block);
+    if (index.results().empty()) return;
+    std::vector<uint64_t> positions;
+    for (const LogIndex::Entry& entry : index.results()) positions.push_back(entry.position);
+    const uint64_t unit_id = index.results().front().unit_id;
+    visit_result(unit_id, ReadFragments(unit_id, positions));
+  }
+
+  std::shared_ptr<const LogSnapshot> snapshot_;
+  SegmentedStorage segments_;
+  size_t read_size_ = kRecordHeaderSize;
+  std::unordered_map<uint64_t, std::shared_ptr<IndexedBatch>> cache_;  // By position.
+  std::deque<std::pair<uint64_t, size_t>> cache_order_;                // Positions and sizes, oldest first.
+  size_t cache_size_ = 0;
+};
+
+ResultReader::ResultReader(const std::string& output_directory)
+    : ResultReader(GetPosixFileSystem(), output_directory + "/log") {}
+
+ResultReader::ResultReader(FileSystem& file_system, const std::string& log_directory)
+    : implementation_(std::make_unique<Implementation>(
+          std::make_shared<LogSnapshot>(LogDirectory(file_system, log_directory)))) {}
+
+ResultReader::ResultReader(const ResultReader& other)
+    : implementation_(std::make_unique<Implementation>(other.implementation_->snapshot())) {}
+
+ResultReader::~ResultReader() = default;
+
+void ResultReader::Refresh() {
+  implementation_ = std::make_unique<Implementation>(
+      std::make_shared<LogSnapshot>(implementation_->snapshot()->directory()));
+}
+
+const LogState& ResultReader::state() const { return implementation_->snapshot()->state(); }
+
+StoredResult ResultReader::ReadResult(uint64_t unit_id) {
+  if (!state().saved_units.Contains(unit_id)) {
+    throw Error(ErrorCode::kNotFound, fmt::format("unit {} has no saved result", unit_id));
+  }
+  StoredResult result;
+  ScanResults(RangeSet::Of(unit_id), [&](uint64_t, const StoredResult& stored) { result = stored; });
+  return result;
+}
+
+UnitFailure ResultReader::ReadFailure(uint64_t unit_id) {
+  if (!state().failed_units.Contains(unit_id)) {
+    throw Error(ErrorCode::kNotFound, fmt::format("unit {} has no recorded failure", unit_id));
+  }
+  return implementation_->ReadFailure(unit_id, implementation_->snapshot()->GetIndex().FindFailure(unit_id));
+}
+
+void ResultReader::ScanResults(const RangeSet& units, const ResultVisitor& visit_result) {
+  implementation_->ScanResults(units, visit_result);
+}
+
+void ResultReader::ScanLog(const ResultVisitor& visit_result, const FailureVisitor& visit_failure) {
+  implementation_->ScanLog(visit_result, visit_failure);
+}
+
+}  // namespace metacomm

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <functional>
+
+#include "base/file_system.h"
+#include "result_log/storage/log_state.h"
+
+namespace metacomm {
+
+struct StoredResult {
+  uint64_t type_id = 0;  // A key of LogState::types.
+  SharedBytes bytes;     // Packed, in the sender's format.
+  SiteIndex site = 0;
+  Rank rank = 0;
+  Incarnation incarnation = 0;
+  std::string host;
+};
+
+// A snapshot of the saved records of a log, which a master may be writing. Use an object on one thread at a
+// time. Everything read is checked against its checksum; damage throws kCorruption.
+class ResultReader {
+ public:
+  // `result` is valid during the call; copying it does not copy the bytes.
+  using ResultVisitor = std::function<void(uint64_t unit_id, const StoredResult& result)>;
+  using FailureVisitor = std::function<void(const UnitFailure& failure)>;
+
+  // Opens the log in `output_directory`/log. Throws kNotFound if there is none.
+  explicit ResultReader(const std::string& output_directory);
+  ResultReader(FileSystem& file_system, const std::string& log_directory);
+  // Cheap: the copy shares the snapshot and its index, and may be used on another thread.
+  ResultReader(const ResultReader& other);
+  ResultReader& operator=(const ResultReader&) = delete;
+  ~ResultReader();
+
+  // Extends the snapshot to what is saved now.
+  void Refresh();
+
+  // The job record, the types, and the saved and failed units.
+  const LogState& state() const;
+
+  // These throw kNotFound if the unit has no such outcome. The first call loads the index, which takes
+  // 16 bytes of memory for each run of consecutive units in a batch.
+  StoredResult ReadResult(uint64_t unit_id);
+  UnitFailure ReadFailure(uint64_t unit_id);
+  // Visits the saved results among `units` in ascending unit order, with read-ahead.
+  void ScanResults(const RangeSet& units, const ResultVisitor& visit_result);
+
+  // Visits every saved result in log order and then every failure, without loading the index.
+  void ScanLog(const ResultVisitor& visit_result, const FailureVisitor& visit_failure);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace metacomm

@@ -1,0 +1,158 @@
+#include "result_log/reader/verification.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "result_log/reader/log_snapshot.h"
+#include "result_log/storage/log_replay.h"
+
+namespace metacomm {
+namespace {
+
+// Sets the units of `ranges`, which ascend, from the index. Returns false if the index is damaged.
+bool FindDamagedUnits(const LogDirectory& directory, const Checkpoint& checkpoint,
+                      std::vector<DamagedRange>& ranges) {
+  if (ranges.empty()) return directory.ReadIndex(checkpoint.index, nullptr);
+  LogIndex index;
+  if (!directory.ReadIndex(checkpoint.index, &index)) return false;
+  index.SortEntries();
+  const auto find_range = [&](uint64_t position) -> DamagedRange* {
+    const auto range = std::partition_point(ranges.begin(), ranges.end(),
+                                            [&](const DamagedRange& other) { return other.end <= position; });
+    return range != ranges.end() && range->begin <= position ? &*range : nullptr;
+  };
+  for (const LogIndex::Entry& entry : index.results()) {
+    DamagedRange* range = find_range(entry.position);
+    if (range == nullptr) continue;
+    const auto next = index.FindResult(entry.unit_id).second;
+    const RangeSet units(entry.unit_id, next == index.results().end() ? INT64_MAX : next->unit_id);
+    range->units.Insert(units.Intersect(checkpoint.state.saved_units));
+  }
+  for (const LogIndex::Entry& entry : index.failures()) {
+    DamagedRange* range = find_range(entry.position);
+    if (range != nullptr && checkpoint.state.failed_units.Contains(entry.unit_id)) {
+      range->units.Insert(entry.unit_id);
+    }
+  }
+  return true;
+}
+
+DamagedRange SkipDamagedRange(const SegmentedStorage& segments, RecordScanner& scanner) {
+  const uint64_t begin = scanner.position();
+  scanner.SkipDamage();
+  return {begin, scanner.position(), segments.DescribePosition(begin)};
+}
+
+class RecordChecker {
+ public:
+  explicit RecordChecker(VerificationReport& report) : report_(report) {}
+
+  void CheckRecord(const Record& record) {
+    std::optional<ResultBatch> batch;
+    if (record.header.type == RecordType::kBatch) {
+      batch = ParseResultBatch(record.body);
+      report_.duplicate_units.Insert(batch->units.Intersect(report_.state.saved_units));
+      if (!report_.state.types.contains(batch->type_id))
+        units_by_unknown_type_[batch->type_id].Insert(batch->units);
+    }
+    IndexBuilder unused_index;
+    ApplyRecord(record, batch ? &*batch : nullptr, report_.state, unused_index);
+    ++report_.record_count;
+  }
+
+  void CheckUnits() {
+    const LogState& state = report_.state;
+    const RangeSet all_units(0, state.job ? std::min<uint64_t>(state.job->unit_count, INT64_MAX) : 0);
+    report_.missing_units = all_units.Subtract(state.saved_units).Subtract(state.failed_units);
+    if (state.job) report_.invalid_units = state.saved_units.Subtract(all_units);
+    for (const auto& [type_id, units] : units_by_unknown_type_) {
+      if (!state.types.contains(type_id)) report_.invalid_units.Insert(units);
+    }
+  }
+
+ private:
+  VerificationReport& report_;
+  std::map<uint64_t, RangeSet> units_by_unknown_type_;
+};
+
+}  // namespace
+
+bool VerificationReport::IsSuccess() const {
+  return state.job && damaged_ranges.empty() && missing_units.empty() && state.failed_units.empty() &&
+         duplicate_units.empty() && invalid_units.empty() && is_checkpoint_consistent;
+}
+
+VerificationReport VerifyLog(const LogDirectory& directory) {
+  const LogBounds bounds = ReadLogBounds(directory);
+  SegmentedStorage segments = directory.OpenSegments();
+  const uint64_t end_position = std::min(bounds.end_position, segments.GetSize());
+  const uint64_t checkpoint_position = bounds.checkpoint.state.end_position;
+  VerificationReport report;
+  RecordChecker checker(report);
+  RecordScanner scanner(segments, 0, end_position);
+  while (scanner.position() < end_position) {
+    const auto record = scanner.ReadRecord();
+    if (!record && scanner.position() >= bounds.commit_position) break;
+    if (!record) {
+      report.damaged_ranges.push_back(SkipDamagedRange(segments, scanner));
+      continue;
+    }
+    try {
+      checker.CheckRecord(*record);
+    } catch (const Error& error) {
+      if (error.code() == ErrorCode::kInvalidArgument) throw;
+      report.damaged_ranges.push_back(
+          {record->position, scanner.position(), segments.DescribePosition(record->position)});
+    }
+    if (record->position < checkpoint_position && scanner.position() >= checkpoint_position &&
+        report.damaged_ranges.empty()) {
+      report.is_checkpoint_consistent = Serialize(report.state) == Serialize(bounds.checkpoint.state);
+    }
+  }
+  report.torn_tail_size = end_position - scanner.position();
+  if (end_position < bounds.commit_position) {
+    auto& ranges = report.damaged_ranges;
+    if (ranges.empty() || ranges.back().end != end_position) {
+      ranges.push_back({end_position, end_position, segments.DescribePosition(end_position)});
+    }
+    ranges.back().end = bounds.commit_position;
+  }
+  report.is_index_intact = FindDamagedUnits(directory, bounds.checkpoint, report.damaged_ranges);
+  checker.CheckUnits();
+  return report;
+}
+
+std::string FormatUnitIds(const RangeSet& units) {
+  constexpr size_t kMaxRangeCount = 20;
+  std::vector<std::string> parts;
+  uint64_t remaining_count = units.size();
+  for (const auto& [begin, end] : units.ranges()) {
+    if (parts.size() == kMaxRangeCount)
+      return fmt::format("{} and {} more", fmt::join(parts, ", "), remaining_count);
+    parts.push_back(end - begin == 1 ? std::to_string(begin) : fmt::format("{}-{}", begin, end - 1));
+    remaining_count -= end - begin;
+  }
+  return fmt::format("{}", fmt::join(parts, ", "));
+}
+
+std::string DescribeDamage(const DamagedRange& range) {
+  return fmt::format("saved records are damaged or missing in {} ({} bytes at log position {}){}",
+                     range.location, range.end - range.begin, range.begin,
+                     range.units.empty() ? "" : ", affecting unit ids " + FormatUnitIds(range.units));
+}
+
+std::string DescribeDamageAt(const LogDirectory& directory, uint64_t position) {
+  SegmentedStorage segments = directory.OpenSegments();
+  const Checkpoint checkpoint = directory.ReadCheckpoint().value_or(Checkpoint{});
+  const uint64_t commit_position =
+      std::max(directory.ReadCommitPoint().position, checkpoint.state.end_position);
+  RecordScanner scanner(segments, position, std::max(segments.GetSize(), commit_position));
+  std::vector<DamagedRange> ranges = {SkipDamagedRange(segments, scanner)};
+  if (ranges[0].end == position) return "saved records are missing after " + ranges[0].location;
+  FindDamagedUnits(directory, checkpoint, ranges);
+  return DescribeDamage(ranges[0]) +
+         (ranges[0].units.empty() ? " (`metacomm verify` lists the unit ids)" : "");
+}
+
+}  // namespace metacomm

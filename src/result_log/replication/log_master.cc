@@ -1,0 +1,163 @@
+#include "result_log/replication/log_master.h"
+
+#include <utility>
+
+namespace metacomm {
+
+LogMaster::LogMaster(Environment environment, LogOptions log_options,
+                     const ReplicationOptions& replication_options, LogCallbacks callbacks, TimePoint now)
+    : request_flush_(std::move(environment.request_flush)),
+      callbacks_(std::move(callbacks)),
+      store_(environment.file_system, environment.executor, std::move(log_options), "master",
+             {[this] { RequestFlush(); }, [this](const Error& error) { SetError(error); }}),
+      replicator_(
+          store_, environment.executor, replication_options, std::move(environment.send),
+          [this] { RequestFlush(); }, now),
+      next_commit_sync_time_(now) {
+  RequestFlush();
+}
+
+void LogMaster::RequestFlush() {
+  if (!std::exchange(is_flush_requested_, true)) request_flush_();
+}
+
+void LogMaster::SetError(const Error& error) {
+  if (!error_) error_ = error;
+  RequestFlush();
+}
+
+void LogMaster::RunGuarded(const std::function<void()>& operation) {
+  if (error_) return;
+  try {
+    operation();
+  } catch (const Error& error) {
+    if (error.code() == ErrorCode::kProtocol) throw;
+    SetError(error);
+  }
+}
+
+void LogMaster::HandleConnect(size_t replica_index) {
+  RunGuarded([&] { replicator_.HandleConnect(replica_index); });
+}
+
+void LogMaster::HandleDisconnect(size_t replica_index) {
+  replicator_.HandleDisconnect(replica_index);
+  RequestFlush();
+}
+
+void LogMaster::HandleFrame(size_t replica_index, const SharedBytes& frame) {
+  RequestFlush();
+  RunGuarded([&] { replicator_.HandleFrame(replica_index, frame); });
+}
+
+void LogMaster::HandleTimer(TimePoint now) {
+  RequestFlush();
+  RunGuarded([&] {
+    replicator_.HandleTimer(now);
+    if (now < next_commit_sync_time_) return;
+    next_commit_sync_time_ = now + 1s;
+    store_.SyncCommitPoint();
+  });
+}
+
+void LogMaster::Flush() {
+  is_flush_requested_ = false;
+  const bool was_ready = IsReady();
+  RunGuarded([&] {
+    store_.Flush();
+    replicator_.Advance();
+  });
+  if (error_) {
+    if (!std::exchange(is_error_reported_, true)) callbacks_.on_error(*error_);
+    return;
+  }
+  const CommitPoint point = commit_point();
+  const bool has_advanced = std::exchange(reported_position_, point.position) != point.position;
+  const bool has_unreported_append = std::exchange(has_unreported_append_, false);
+  if (was_ready && (has_advanced || has_unreported_append)) callbacks_.on_commit(point.position, point);
+}
+
+void LogMaster::Close() {
+  if (!IsReady()) return;
+  RunGuarded([&] {
+    store_.Drain();
+    replicator_.Advance();
+    store_.Close();
+  });
+}
+
+uint64_t LogMaster::FinishAppend() {
+  METACOMM_CHECK(IsReady());
+  // An uncommitted sequence is reported when the commit point passes it.
+  if (state().end_position == commit_point().position) has_unreported_append_ = true;
+  RequestFlush();
+  return state().end_position;
+}
+
+ResultLog::AppendOutcome LogMaster::AppendBatch(const SharedBytes& encoded, const ResultBatch& parsed) {
+  AppendOutcome outcome;
+  if (parsed.fragment) {
+    const uint64_t unit_id = parsed.units.front();
+    if (state().HasOutcome(unit_id)) {
+      outcome.duplicate_count = parsed.fragment->offset == 0 ? 1 : 0;
+    } else if (!HasFragment(state(), parsed)) {
+      store_.Append(RecordType::kBatch, encoded, &parsed);
+      if (state().saved_units.Contains(unit_id)) outcome.new_units = parsed.units;
+    }
+  } else {
+    outcome.new_units = parsed.units.Subtract(state().saved_units);
+    if (!state().failed_units.empty()) outcome.new_units.Erase(state().failed_units);
+    outcome.duplicate_count = parsed.units.size() - outcome.new_units.size();
+    if (outcome.duplicate_count == 0) {
+      store_.Append(RecordType::kBatch, encoded, &parsed);
+    } else if (!outcome.new_units.empty()) {
+      const ResultBatch selection = SelectResults(parsed, outcome.new_units);
+      store_.Append(RecordType::kBatch, EncodeResultBatch(selection), &selection);
+    }
+  }
+  outcome.sequence = FinishAppend();
+  return outcome;
+}
+
+uint64_t LogMaster::AppendType(uint64_t type_id, ByteView description) {
+  if (!state().types.contains(type_id)) {
+    store_.Append(RecordType::kType, Serialize(TypeRecord{type_id, SharedBytes::Copy(description)}));
+  }
+  return FinishAppend();
+}
+
+uint64_t LogMaster::AppendJob(const JobRecord& job) {
+  Bytes body = Serialize(job);
+  if (!state().job || Serialize(*state().job) != body) store_.Append(RecordType::kJob, std::move(body));
+  return FinishAppend();
+}
+
+uint64_t LogMaster::AppendAttempts(uint64_t unit_id, AttemptCounts counts) {
+  if (!state().HasOutcome(unit_id)) {
+    store_.Append(RecordType::kAttempts, Serialize(AttemptsRecord{unit_id, counts}));
+  }
+  return FinishAppend();
+}
+
+uint64_t LogMaster::AppendFailure(const UnitFailure& failure) {
+  if (!state().HasOutcome(failure.unit_id)) store_.Append(RecordType::kFailure, Serialize(failure));
+  return FinishAppend();
+}
+
+uint64_t LogMaster::AppendRetry(const RangeSet& units) {
+  if (!units.empty()) store_.Append(RecordType::kRetry, Serialize(units));
+  return FinishAppend();
+}
+
+bool LogMaster::Contains(const CommitPoint& point) const {
+  if (point.position == 0) return true;
+  if (point.position > commit_point().position || !store_.GetHistory().Contains(point)) return false;
+  if (point.position == commit_point().position) return point.chained_hash == commit_point().chained_hash;
+  // The next record repeats the hash. If that header is damaged, the scrubber repairs or reports it.
+  std::array<uint8_t, kRecordHeaderSize> bytes{};
+  store_.directory().OpenSegments().Read(point.position, bytes);
+  const auto header = RecordHeader::Parse(bytes, point.position);
+  return !header || header->previous_hash == kAnyHash || header->previous_hash == point.chained_hash;
+}
+
+}  // namespace metacomm

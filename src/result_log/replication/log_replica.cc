@@ -1,0 +1,116 @@
+#include "result_log/replication/log_replica.h"
+
+#include <utility>
+
+namespace metacomm {
+
+LogReplica::LogReplica(FileSystem& file_system, Executor& executor, LogOptions options, SendFunction send,
+                       std::function<void(const Error&)> on_error)
+    : send_(std::move(send)),
+      on_error_(std::move(on_error)),
+      store_(file_system, executor, std::move(options), "replica",
+             {[this] { HandleSync(); },
+              [this](const Error& error) {
+                has_failed_ = true;
+                on_error_(error);
+              }}),
+      scrubber_(store_, executor, [this] { RequestRepair(); }) {}
+
+void LogReplica::HandleFrame(uint64_t connection_id, const SharedBytes& frame) {
+  if (has_failed_) return;
+  const auto message = ReplicationMessage::Parse(frame);
+  const Promise& promise = store_.promise();
+  const bool is_request = message.kind == Kind::kPromiseRequest;
+  if (message.epoch < promise.epoch ||
+      (is_request && message.epoch == promise.epoch && message.value != promise.master_incarnation)) {
+    return send_(connection_id,
+                 Serialize(ReplicationMessage{Kind::kRejection, message.epoch, 0, promise.epoch}), {});
+  }
+  if (is_request) return HandlePromiseRequest(connection_id, message);
+  if (connection_id != master_connection_ || message.epoch != promise.epoch) {
+    throw Error(ErrorCode::kProtocol, "replication message on a connection that has no promise");
+  }
+  switch (message.kind) {
+    case Kind::kProbe:
+      return SendToMaster({.kind = Kind::kProbeReply, .value = message.value});
+    case Kind::kStart:
+      return HandleStart(message.position);
+    case Kind::kFetch:
+      return SendToMaster({.kind = Kind::kRecords, .position = message.position},
+                          store_.ReadRecords(message.position));
+    case Kind::kRecords:
+      return HandleRepair(message);
+    case Kind::kAppend:
+      if (!is_started_ || message.position != store_.state().end_position) break;
+      store_.AppendRecords(message.records);
+      master_commit_position_ = message.value;
+      store_.Commit(master_commit_position_);
+      return;
+    default:
+      break;
+  }
+  throw Error(ErrorCode::kProtocol,
+              "unexpected replication message of kind " + std::to_string(static_cast<int>(message.kind)));
+}
+
+void LogReplica::HandleTimer() {
+  store_.SyncCommitPoint();
+  if (denied_position_ == scrubber_.GetDamagePosition()) RequestRepair();
+}
+
+void LogReplica::HandlePromiseRequest(uint64_t connection_id, const ReplicationMessage& message) {
+  is_started_ = false;
+  store_.Drain();
+  const LogSummary summary = store_.GetSummary();
+  store_.SetPromise(message.epoch, message.value, message.position);
+  master_identity_ = message.position;
+  master_connection_ = connection_id;
+  master_commit_position_ = 0;
+  SendToMaster({.kind = Kind::kPromise, .summary = summary});
+}
+
+void LogReplica::HandleStart(uint64_t position) {
+  if (is_started_ || position > store_.state().end_position) {
+    throw Error(ErrorCode::kProtocol, "invalid replication start at position " + std::to_string(position));
+  }
+  if (position < store_.unchecked_end_position()) {
+    scrubber_.Cancel();
+    has_started_scrubber_ = false;
+  }
+  store_.Truncate(position);
+  store_.SetTrusted(true, master_identity_);
+  is_started_ = true;
+  if (!std::exchange(has_started_scrubber_, true)) scrubber_.CheckRange(0, store_.unchecked_end_position());
+  RequestRepair();
+  HandleSync();
+}
+
+void LogReplica::HandleSync() {
+  if (!is_started_) return;
+  SendToMaster({.kind = Kind::kAcknowledgement, .position = store_.synced_position()});
+  store_.Commit(master_commit_position_);
+}
+
+void LogReplica::RequestRepair() {
+  const auto position = scrubber_.GetDamagePosition();
+  if (position && is_started_) SendToMaster({.kind = Kind::kFetch, .position = *position});
+}
+
+void LogReplica::HandleRepair(const ReplicationMessage& message) {
+  if (!is_started_ || message.position != scrubber_.GetDamagePosition()) return;
+  const std::string location = store_.directory().OpenSegments().DescribePosition(message.position);
+  if (message.records.empty()) {
+    if (std::exchange(denied_position_, message.position) == message.position) return;
+    return LogMessage("the master has no intact copy of the damaged record in " + location);
+  }
+  store_.Repair(message.position, message.records);
+  LogMessage("repaired damage in " + location + " from the master");
+  scrubber_.Resume();
+}
+
+void LogReplica::SendToMaster(ReplicationMessage message, const SharedBytes& records) {
+  message.epoch = store_.promise().epoch;
+  send_(*master_connection_, Serialize(message), records);
+}
+
+}  // namespace metacomm

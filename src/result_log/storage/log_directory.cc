@@ -1,0 +1,122 @@
+#include "result_log/storage/log_directory.h"
+
+#include "base/checksum.h"
+#include "result_log/storage/record.h"
+
+namespace metacomm {
+namespace {
+
+constexpr std::string_view kFileMagic = "metacomm";
+constexpr size_t kChecksumSize = 8;
+
+std::string EncodeFile(std::initializer_list<ByteView> body_parts) {
+  ByteWriter writer;
+  writer.WriteRaw(AsBytes(kFileMagic));
+  writer.WriteFixed(kLogFormatVersion);
+  for (const ByteView part : body_parts) writer.WriteRaw(part);
+  writer.WriteFixed(ComputeChecksum(writer.bytes()));
+  return std::string(AsText(writer.bytes()));
+}
+
+// Returns the body, or nullopt if the file is missing or damaged.
+std::optional<SharedBytes> ReadFileBody(FileSystem& file_system, const std::string& path) {
+  const auto contents = ReadFileIfExists(path, file_system);
+  if (!contents || contents->size() < kFileMagic.size() + sizeof kLogFormatVersion + kChecksumSize ||
+      !contents->starts_with(kFileMagic) || !HasValidChecksum(AsBytes(*contents))) {
+    return std::nullopt;
+  }
+  ByteReader reader(AsBytes(*contents).first(contents->size() - kChecksumSize).subspan(kFileMagic.size()));
+  CheckFormatVersion(reader.ReadFixed<uint32_t>(), path);
+  return SharedBytes::Copy(reader.remaining());
+}
+
+template <typename T>
+std::optional<T> ReadFileValue(FileSystem& file_system, const std::string& path) {
+  const auto body = ReadFileBody(file_system, path);
+  try {
+    return body ? std::optional(Deserialize<T>(*body)) : std::nullopt;
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace
+
+CommitPoint Checkpoint::GetCommitPoint() const {
+  return {state.epochs.empty() ? 0 : state.epochs.back().epoch, state.end_position, state.chained_hash};
+}
+
+std::optional<Promise> LogDirectory::ReadPromise() const {
+  return ReadFileValue<Promise>(file_system_, path_ + "/promise");
+}
+
+void LogDirectory::WritePromise(const Promise& promise) const {
+  ReplaceFile(path_ + "/promise", EncodeFile({Serialize(promise)}), {}, file_system_);
+}
+
+std::unique_ptr<File> LogDirectory::OpenCommitFile(OpenMode mode) const {
+  return file_system_.OpenFile(path_ + "/commit", mode);
+}
+
+CommitPoint LogDirectory::ReadCommitPoint() const {
+  // A read that overlaps the writer's update may see a mixture of two versions.
+  constexpr int kMaxReadCount = 100;
+  for (int read_count = 0; read_count < kMaxReadCount; ++read_count) {
+    const auto body = ReadFileBody(file_system_, path_ + "/commit");
+    if (!body || body->size() != 3 * sizeof(uint64_t)) continue;
+    ByteReader reader(*body);
+    return {reader.ReadFixed<uint64_t>(), reader.ReadFixed<uint64_t>(), reader.ReadFixed<uint64_t>()};
+  }
+  return {};
+}
+
+void LogDirectory::WriteCommitPoint(File& file, const CommitPoint& point) {
+  ByteWriter writer;
+  for (const uint64_t value : {point.epoch, point.position, point.chained_hash}) writer.WriteFixed(value);
+  file.Write(0, AsBytes(EncodeFile({writer.bytes()})));
+}
+
+std::optional<Checkpoint> LogDirectory::ReadCheckpoint() const {
+  return ReadFileValue<Checkpoint>(file_system_, path_ + "/checkpoint");
+}
+
+IndexExtent LogDirectory::WriteCheckpoint(IndexExtent index, const std::vector<Bytes>& blocks,
+                                          ByteView serialized_state) const {
+  const auto file = file_system_.OpenFile(path_ + "/index", OpenMode::kWrite);
+  for (const Bytes& block : blocks) {
+    WriteRecord(*file, RecordType::kIndexBlock, block, index.size, index.chained_hash);
+  }
+  if (file->GetSize() > index.size) file->Truncate(index.size);
+  file->Sync();
+  ReplaceFile(path_ + "/checkpoint", EncodeFile({Serialize(index), serialized_state}), {}, file_system_);
+  return index;
+}
+
+void LogDirectory::RemoveCheckpoint() const {
+  file_system_.RemoveFile(path_ + "/checkpoint");
+  file_system_.SyncDirectory(path_);
+}
+
+bool LogDirectory::ReadIndex(const IndexExtent& extent, LogIndex* index) const {
+  const auto file = file_system_.OpenFile(path_ + "/index", OpenMode::kRead);
+  if (!file) return extent.size == 0;
+  RecordScanner scanner(*file, 0, std::min(extent.size, file->GetSize()));
+  while (const auto record = scanner.ReadRecord()) {
+    try {
+      if (index != nullptr) index->AddBlock(record->body);
+    } catch (const Error&) {
+      return false;
+    }
+  }
+  return scanner.position() == extent.size && scanner.chained_hash() == extent.chained_hash;
+}
+
+std::unique_ptr<File> LockDirectory(FileSystem& file_system, const std::string& directory,
+                                    const std::string& owner) {
+  file_system.CreateDirectories(directory);
+  auto lock = file_system.OpenFile(directory + "/lock", OpenMode::kWrite);
+  if (!lock->TryLock()) throw Error(ErrorCode::kFenced, directory + " is in use by another " + owner);
+  return lock;
+}
+
+}  // namespace metacomm

@@ -1,0 +1,79 @@
+// The files beside a log's segments (docs/log-format.md).
+#pragma once
+
+#include "result_log/storage/log_index.h"
+#include "result_log/storage/log_state.h"
+#include "result_log/storage/segmented_storage.h"
+
+namespace metacomm {
+
+// The highest epoch that this disk has accepted.
+struct Promise {
+  uint64_t job_id = 0;
+  uint64_t epoch = 0;
+  Incarnation master_incarnation = 0;
+  uint64_t lock_identity = 0;  // File::GetIdentity of the lock file if the directory is trusted, or 0.
+  // On a replica: the lock identity of the master that last started it, or 0 if a master on another disk has
+  // asked for a promise since.
+  uint64_t master_identity = 0;
+  RangeSet repair_positions;  // Saved records that are being overwritten, and may not be synced.
+  bool operator==(const Promise&) const = default;
+  METACOMM_FIELDS(job_id, epoch, master_incarnation, lock_identity, master_identity, repair_positions)
+};
+
+// The saved prefix of the index file.
+struct IndexExtent {
+  uint64_t size = 0;
+  uint64_t chained_hash = 0;
+  METACOMM_FIELDS(size, chained_hash)
+};
+
+struct Checkpoint {
+  IndexExtent index;
+  LogState state;
+  METACOMM_FIELDS(index, state)
+
+  CommitPoint GetCommitPoint() const;
+};
+
+// Stateless, so it is as thread-safe as its FileSystem. The Read methods treat a damaged file like a missing
+// one, and throw kInvalidArgument for an unknown format version.
+class LogDirectory {
+ public:
+  LogDirectory(FileSystem& file_system, std::string path)
+      : file_system_(file_system), path_(std::move(path)) {}
+
+  const std::string& path() const { return path_; }
+  SegmentedStorage OpenSegments(uint64_t segment_size = SegmentedStorage::kDefaultSegmentSize) const {
+    return {file_system_, path_, segment_size};
+  }
+
+  std::optional<Promise> ReadPromise() const;
+  void WritePromise(const Promise& promise) const;
+
+  // The writer holds the lock of the commit file while the file names exactly what is saved.
+  std::unique_ptr<File> OpenCommitFile(OpenMode mode) const;
+  CommitPoint ReadCommitPoint() const;
+  // Overwrites the file in place, without a sync.
+  static void WriteCommitPoint(File& file, const CommitPoint& point);
+
+  std::optional<Checkpoint> ReadCheckpoint() const;
+  // Appends `blocks` to the index after `index`, then replaces the checkpoint. Returns the new extent.
+  IndexExtent WriteCheckpoint(IndexExtent index, const std::vector<Bytes>& blocks,
+                              ByteView serialized_state) const;
+  void RemoveCheckpoint() const;
+  // Reads the index up to `extent`, and adds its entries to `index` unless that is null. Returns false if the
+  // file is damaged.
+  bool ReadIndex(const IndexExtent& extent, LogIndex* index) const;
+
+ private:
+  FileSystem& file_system_;
+  std::string path_;
+};
+
+// Creates `directory` and locks it until the returned file is destroyed. Throws kFenced if another process
+// holds the lock; `owner` says what kind of process that would be.
+std::unique_ptr<File> LockDirectory(FileSystem& file_system, const std::string& directory,
+                                    const std::string& owner);
+
+}  // namespace metacomm

@@ -1,0 +1,147 @@
+#include "result_log/storage/log_replay.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace metacomm {
+namespace {
+
+bool IsSameExecution(const PartialResult& partial, const ResultBatch& batch) {
+  return partial.rank == batch.rank && partial.incarnation == batch.incarnation &&
+         partial.execution_id == batch.fragment->execution_id &&
+         partial.result_size == batch.fragment->result_size && partial.type_id == batch.type_id;
+}
+
+template <typename Map>
+void EraseUnits(Map& map, uint64_t begin, uint64_t end) {
+  if (!map.empty()) map.erase(map.lower_bound(begin), map.lower_bound(end));
+}
+
+void MarkSaved(uint64_t begin, uint64_t end, LogState& state) {
+  state.saved_units.Insert(begin, end);
+  state.failed_units.Erase(begin, end);
+  EraseUnits(state.attempts, begin, end);
+  EraseUnits(state.partial_results, begin, end);
+}
+
+void ApplyFragment(const ResultBatch& batch, uint64_t position, LogState& state, IndexBuilder& index) {
+  const uint64_t unit_id = batch.units.front();
+  const Fragment& fragment = *batch.fragment;
+  auto& partials = state.partial_results[unit_id];
+  auto partial = std::find_if(partials.begin(), partials.end(),
+                              [&](const PartialResult& other) { return IsSameExecution(other, batch); });
+  if (partial == partials.end()) {
+    partial = partials.insert(
+        partial, {batch.rank, batch.incarnation, fragment.execution_id, fragment.result_size, batch.type_id});
+  }
+  partial->positions.emplace(fragment.offset, position);
+  if (uint64_t{partial->positions.size()} * kMaxBatchPayloadSize < fragment.result_size) return;
+  for (const auto& [offset, fragment_position] : partial->positions) {
+    index.AddEntry(IndexEntryKind::kResult, unit_id, fragment_position);
+  }
+  state.saved_size += fragment.result_size;
+  MarkSaved(unit_id, unit_id + 1, state);
+}
+
+void ApplyBatch(const ResultBatch& batch, uint64_t position, LogState& state, IndexBuilder& index) {
+  if (batch.fragment) return ApplyFragment(batch, position, state, index);
+  for (const auto& [begin, end] : batch.units.ranges()) {
+    index.AddEntry(IndexEntryKind::kResult, begin, position);
+    MarkSaved(begin, end, state);
+  }
+  state.saved_size += batch.payload.size();
+}
+
+void ApplyEpoch(const Record& record, LogState& state) {
+  ByteReader reader(record.body);
+  CheckFormatVersion(reader.ReadFixed<uint32_t>(), "the result log");
+  const auto job_id = reader.ReadFixed<uint64_t>();
+  if (!state.epochs.empty()) CheckJobId(job_id, state.job_id, "a part of the result log");
+  state.job_id = job_id;
+  state.epochs.push_back({reader.ReadFixed<uint64_t>(), record.position, record.header.GetChainedHash()});
+}
+
+void ApplyFailure(const Record& record, LogState& state, IndexBuilder& index) {
+  const uint64_t unit_id = Deserialize<UnitFailure>(record.body).unit_id;
+  if (unit_id >= INT64_MAX) throw Error(ErrorCode::kProtocol, "unit id out of range");
+  if (state.saved_units.Contains(unit_id)) return;
+  index.AddEntry(IndexEntryKind::kFailure, unit_id, record.position);
+  state.failed_units.Insert(unit_id);
+  state.attempts.erase(unit_id);
+  state.partial_results.erase(unit_id);
+}
+
+// Bodies that the state keeps are copied, so that they do not retain a large read buffer.
+void ApplyBody(const Record& record, const ResultBatch* batch, LogState& state, IndexBuilder& index) {
+  switch (record.header.type) {
+    case RecordType::kBatch:
+      if (batch != nullptr) return ApplyBatch(*batch, record.position, state, index);
+      return ApplyBatch(ParseResultBatch(record.body), record.position, state, index);
+    case RecordType::kEpoch:
+      return ApplyEpoch(record, state);
+    case RecordType::kFailure:
+      return ApplyFailure(record, state, index);
+    case RecordType::kJob:
+      state.job = Deserialize<JobRecord>(SharedBytes::Copy(record.body));
+      return;
+    case RecordType::kType: {
+      const auto type = Deserialize<TypeRecord>(SharedBytes::Copy(record.body));
+      state.types[type.type_id] = type.description;
+      return;
+    }
+    case RecordType::kAttempts: {
+      const auto attempts = Deserialize<AttemptsRecord>(record.body);
+      state.attempts[attempts.unit_id] = attempts.counts;
+      return;
+    }
+    case RecordType::kRetry: {
+      const auto units = Deserialize<RangeSet>(record.body);
+      state.failed_units.Erase(units);
+      for (const auto& [begin, end] : units.ranges()) EraseUnits(state.attempts, begin, end);
+      return;
+    }
+    case RecordType::kGap:
+      return;
+    default:
+      throw Error(ErrorCode::kProtocol, "unknown record type");
+  }
+}
+
+}  // namespace
+
+Bytes EncodeEpochRecord(uint64_t job_id, uint64_t epoch) {
+  ByteWriter writer;
+  writer.WriteFixed(kLogFormatVersion);
+  writer.WriteFixed(job_id);
+  writer.WriteFixed(epoch);
+  return writer.TakeBytes();
+}
+
+bool HasFragment(const LogState& state, const ResultBatch& batch) {
+  const auto partials = state.partial_results.find(batch.units.front());
+  return partials != state.partial_results.end() &&
+         std::any_of(partials->second.begin(), partials->second.end(), [&](const PartialResult& partial) {
+           return IsSameExecution(partial, batch) && partial.positions.contains(batch.fragment->offset);
+         });
+}
+
+void ApplyRecord(const Record& record, const ResultBatch* batch, LogState& state, IndexBuilder& index) {
+  try {
+    ApplyBody(record, batch, state, index);
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kProtocol) throw;
+    throw Error(ErrorCode::kCorruption,
+                fmt::format("the record of type {} at position {} of the result log is invalid: {}",
+                            static_cast<uint32_t>(record.header.type), record.position, error.what()));
+  }
+  state.end_position = record.GetEndPosition();
+  state.chained_hash = record.header.GetChainedHash();
+}
+
+void ReplayRecords(Storage& storage, uint64_t end_position, LogState& state, IndexBuilder& index) {
+  RecordScanner scanner(storage, state.end_position, end_position, state.chained_hash);
+  while (const auto record = scanner.ReadRecord()) ApplyRecord(*record, nullptr, state, index);
+}
+
+}  // namespace metacomm

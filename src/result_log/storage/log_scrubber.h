@@ -1,0 +1,38 @@
+#pragma once
+
+#include "result_log/storage/log_store.h"
+
+namespace metacomm {
+
+// Checks stored records against their checksums in the background, and pauses at damage.
+class LogScrubber {
+ public:
+  // `on_stopped` is called when the check has finished or has reached damage.
+  LogScrubber(const LogStore& store, Executor& executor, std::function<void()> on_stopped)
+      : store_(store), executor_(executor), on_stopped_(std::move(on_stopped)) {}
+
+  // Adds the records that begin in [position, end_position) to the check. `position` begins a record.
+  void CheckRange(uint64_t position, uint64_t end_position);
+  // Checks the damaged position again, after a repair.
+  void Resume() { StartStep(); }
+  void Cancel();
+
+  bool IsFinished() const { return position_ >= end_position_; }
+  bool IsPending(uint64_t position) const { return position >= position_ && position < end_position_; }
+  std::optional<uint64_t> GetDamagePosition() const {
+    return is_running_ || IsFinished() ? std::nullopt : std::optional(position_);
+  }
+
+ private:
+  void StartStep();
+
+  const LogStore& store_;
+  Executor& executor_;
+  std::function<void()> on_stopped_;
+  uint64_t position_ = 0;
+  uint64_t end_position_ = 0;
+  uint64_t step_number_ = 0;  // The outcome of any earlier step is ignored.
+  bool is_running_ = false;
+};
+
+}  // namespace metacomm

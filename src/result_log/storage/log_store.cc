@@ -1,0 +1,349 @@
+#include "result_log/storage/log_store.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace metacomm {
+namespace {
+
+// A smaller body is copied next to its header, which saves an I/O vector and a replication message.
+constexpr size_t kMaxCopiedBodySize = 4096;
+constexpr size_t kMaxCopiedChunkSize = size_t{256} << 10;
+// Replaying a record takes about as long as reading and checking this many bytes.
+constexpr uint64_t kRecordReplayCost = 2048;
+
+void WriteChunks(Storage& storage, const std::vector<LogChunk>& chunks) {
+  std::vector<ByteView> parts;
+  for (const LogChunk& chunk : chunks) parts.insert(parts.end(), {chunk.head, chunk.body});
+  storage.WriteParts(chunks.front().position, parts);
+  storage.Sync();
+}
+
+}  // namespace
+
+LogStore::LogStore(FileSystem& file_system, Executor& executor, LogOptions options, const std::string& role,
+                   Callbacks callbacks)
+    : executor_(executor),
+      options_(std::move(options)),
+      callbacks_(std::move(callbacks)),
+      directory_(file_system, options_.directory),
+      lock_(LockDirectory(file_system, options_.directory, role)),
+      identity_(lock_->GetIdentity()) {
+  promise_ = directory_.ReadPromise().value_or(Promise{options_.job_id});
+  CheckJobId(promise_.job_id, options_.job_id, "the result log in " + options_.directory);
+  commit_point_ = directory_.ReadCommitPoint();
+  had_commit_point_ = commit_point_.position > 0;
+  Load();
+  unchecked_end_position_ = checkpoint_position_;
+  if (!state_.epochs.empty()) promise_.epoch = std::max(promise_.epoch, state_.epochs.back().epoch);
+  commit_file_ = directory_.OpenCommitFile(OpenMode::kWrite);
+  RewriteTail();
+  // The promise and the segments may have directory entries that a killed process did not sync.
+  file_system.SyncDirectory(options_.directory);
+}
+
+void LogStore::Load() {
+  segments_.emplace(directory_.OpenSegments(options_.segment_size));
+  Checkpoint checkpoint = directory_.ReadCheckpoint().value_or(Checkpoint{});
+  if (checkpoint.state.end_position > 0) {
+    CheckJobId(checkpoint.state.job_id, options_.job_id, "the result log in " + options_.directory);
+    commit_point_ = std::max(commit_point_, checkpoint.GetCommitPoint());
+    if (checkpoint.state.end_position > segments_->GetSize()) {
+      // The commit point must outlive the checkpoint, or the missing records would be forgotten.
+      const auto file = directory_.OpenCommitFile(OpenMode::kWrite);
+      LogDirectory::WriteCommitPoint(*file, commit_point_);
+      file->Sync();
+      checkpoint = {};
+      directory_.RemoveCheckpoint();
+    }
+  }
+  state_ = std::move(checkpoint.state);
+  index_extent_ = checkpoint.index;
+  checkpoint_position_ = state_.end_position;
+  index_builder_ = {};
+  pending_checkpoint_.reset();
+  chunks_.clear();
+  ReplayTail();
+}
+
+void LogStore::ReplayTail() {
+  ReplayRecords(*segments_, segments_->GetSize(), state_, index_builder_);
+  if (!state_.epochs.empty()) {
+    CheckJobId(state_.job_id, options_.job_id, "the result log in " + options_.directory);
+  }
+  size_since_checkpoint_ = state_.end_position - checkpoint_position_;
+  flushed_position_ = synced_position_ = state_.end_position;
+}
+
+// After a failed sync, the page cache may hold records that no later sync would write. So the records that
+// are not known to be durable are written again.
+void LogStore::RewriteTail() {
+  RangeSet positions = promise_.repair_positions;
+  positions.Insert(commit_point_.position, state_.end_position);
+  positions.Erase(segments_->GetSize(), UINT64_MAX);
+  Bytes buffer;
+  for (const auto& [begin, end] : positions.ranges()) {
+    for (uint64_t position = begin; position < end; position += buffer.size()) {
+      buffer.resize(std::min<uint64_t>(options_.read_size, end - position));
+      if (segments_->Read(position, buffer) != buffer.size()) {
+        throw Error(ErrorCode::kSystem, segments_->DescribePosition(position) + " changed during recovery");
+      }
+      segments_->Write(position, buffer);
+    }
+  }
+  segments_->Sync();
+  SetRepairPositions({});
+}
+
+void LogStore::SetRepairPositions(RangeSet positions) {
+  Promise promise = promise_;
+  promise.repair_positions = std::move(positions);
+  StorePromise(promise);
+}
+
+void LogStore::Overwrite(uint64_t begin, uint64_t end, const std::function<void()>& write) {
+  SetRepairPositions({begin, std::min(end, commit_point_.position)});
+  write();
+  segments_->Sync();
+  SetRepairPositions({});
+}
+
+LogSummary LogStore::GetSummary() const {
+  LogHistory history = GetHistory();
+  const CommitPoint commit = history.RemoveEmptyEpochs(commit_point_);
+  return {std::move(history), commit, promise_.epoch, promise_.lock_identity == identity_,
+          promise_.master_identity};
+}
+
+void LogStore::SetPromise(uint64_t epoch, Incarnation master_incarnation, uint64_t master_identity) {
+  StorePromise({options_.job_id, epoch, master_incarnation, promise_.lock_identity,
+                master_identity == promise_.master_identity ? master_identity : 0});
+}
+
+void LogStore::SetTrusted(bool is_trusted, uint64_t master_identity) {
+  StorePromise({options_.job_id, promise_.epoch, promise_.master_incarnation, is_trusted ? identity_ : 0,
+                master_identity});
+}
+
+void LogStore::StorePromise(const Promise& promise) {
+  if (promise == promise_) return;
+  directory_.WritePromise(promise);
+  promise_ = promise;
+}
+
+void LogStore::Drain() {
+  Flush();
+  executor_.Drain(Executor::Queue::kCommit);
+  executor_.Drain(Executor::Queue::kCheckpoint);
+  if (has_failed_) throw Error(ErrorCode::kSystem, "a write to " + options_.directory + " has failed");
+}
+
+void LogStore::RemoveCheckpoint() {
+  pending_checkpoint_.reset();
+  directory_.RemoveCheckpoint();
+}
+
+void LogStore::Truncate(uint64_t position) {
+  Drain();
+  METACOMM_CHECK(position <= state_.end_position);
+  if (position < checkpoint_position_) RemoveCheckpoint();
+  if (position < commit_point_.position) {
+    commit_point_ = {GetHistory().GetEpochAt(position), position};
+    LogDirectory::WriteCommitPoint(*commit_file_, commit_point_);
+    commit_file_->Sync();
+  }
+  if (segments_->GetSize() > position) {
+    segments_->Truncate(position);
+    segments_->Sync();
+  }
+  unchecked_end_position_ = std::min(unchecked_end_position_, position);
+  if (position < state_.end_position) Load();
+}
+
+SharedBytes LogStore::ReadRecords(uint64_t position) const {
+  SegmentedStorage segments = directory_.OpenSegments();
+  return ReadIntactRecords(segments, position, synced_position_, options_.read_size);
+}
+
+void LogStore::Repair(uint64_t position, const SharedBytes& records) {
+  Drain();
+  const bool is_at_end = position == state_.end_position;
+  if (position > state_.end_position ||
+      !ParseRecord(records, position, is_at_end ? state_.chained_hash : kAnyHash)) {
+    throw Error(ErrorCode::kProtocol,
+                "the peer sent invalid records for position " + std::to_string(position));
+  }
+  const uint64_t max_size = is_at_end ? records.size() : state_.end_position - position;
+  const ByteView bytes = records.view().first(std::min<uint64_t>(records.size(), max_size));
+  Overwrite(position, position + bytes.size(), [&] { segments_->Write(position, bytes); });
+  if (!is_at_end) return;
+  ReplayTail();
+  if (state_.end_position > position + records.size()) RewriteTail();
+}
+
+bool LogStore::DropDamage(uint64_t position) {
+  Drain();
+  RecordScanner scanner(*segments_, position, segments_->GetSize());
+  if (!scanner.SkipDamage()) return false;
+  const bool is_at_end = position == state_.end_position;
+  if (!is_at_end) {
+    is_state_stale_ = true;
+    RemoveCheckpoint();
+  }
+  constexpr uint64_t kGapSize = uint64_t{1} << 20;
+  Overwrite(position, scanner.position(), [&] {
+    for (uint64_t chained_hash = kAnyHash; position < scanner.position();) {
+      const uint64_t remaining_size = scanner.position() - position;
+      const Bytes zeros((remaining_size >= 2 * kGapSize ? kGapSize : remaining_size) - kRecordHeaderSize);
+      WriteRecord(*segments_, RecordType::kGap, zeros, position, chained_hash);
+    }
+  });
+  if (is_at_end) {
+    ReplayTail();
+    RewriteTail();
+  }
+  return true;
+}
+
+void LogStore::RebuildState() {
+  if (!is_state_stale_) return;
+  Drain();
+  const uint64_t end_position = state_.end_position;
+  std::deque<LogChunk> chunks = std::move(chunks_);
+  Load();
+  if (state_.end_position != end_position) {
+    throw Error(ErrorCode::kCorruption,
+                "the result log is damaged in " + segments_->DescribePosition(state_.end_position));
+  }
+  chunks_ = std::move(chunks);
+  is_state_stale_ = false;
+}
+
+void LogStore::Close() {
+  Drain();
+  if (commit_point_.position == state_.end_position && checkpoint_position_ < state_.end_position) {
+    PrepareCheckpoint();
+    StartCheckpoint();
+  }
+  SyncCommitPoint();
+  Drain();
+}
+
+void LogStore::Append(RecordType type, const SharedBytes& body, const ResultBatch* batch) {
+  const uint64_t position = state_.end_position;
+  const Record record{position, RecordHeader::Create(type, body, position, state_.chained_hash), body};
+  ApplyRecord(record, batch, state_, index_builder_);
+  size_since_checkpoint_ += std::max<uint64_t>(body.size(), kRecordReplayCost);
+  const auto header = record.header.Encode();
+  unflushed_bytes_.insert(unflushed_bytes_.end(), header.begin(), header.end());
+  if (body.size() > kMaxCopiedBodySize) return AddChunk(body);
+  unflushed_bytes_.insert(unflushed_bytes_.end(), body.data(), body.data() + body.size());
+  if (unflushed_bytes_.size() >= kMaxCopiedChunkSize) AddChunk({});
+}
+
+void LogStore::AppendRecords(const SharedBytes& records) {
+  size_t offset = 0;
+  while (const auto record = ParseRecord(records.Slice(offset, records.size() - offset), state_.end_position,
+                                         state_.chained_hash)) {
+    ApplyRecord(*record, nullptr, state_, index_builder_);
+    size_since_checkpoint_ += std::max<uint64_t>(record->body.size(), kRecordReplayCost);
+    offset += kRecordHeaderSize + record->body.size();
+  }
+  if (offset > 0) AddChunk(records.Slice(0, offset));
+  if (offset < records.size()) {
+    throw Error(ErrorCode::kProtocol,
+                "the peer sent an invalid record for position " + std::to_string(state_.end_position));
+  }
+}
+
+void LogStore::AddChunk(SharedBytes body) {
+  chunks_.push_back({flushed_position_, state_.end_position, state_.chained_hash,
+                     std::exchange(unflushed_bytes_, {}), std::move(body)});
+  flushed_position_ = state_.end_position;
+}
+
+void LogStore::Flush() {
+  if (!unflushed_bytes_.empty()) AddChunk({});
+  // A large state is written less often, so that checkpoints stay a small share of the writes.
+  if (size_since_checkpoint_ >= std::max(options_.checkpoint_interval, uint64_t{16} * checkpoint_size_)) {
+    PrepareCheckpoint();
+  }
+  StartWrite();
+}
+
+void LogStore::StartWrite() {
+  if (is_writing_ || has_failed_ || synced_position_ == flushed_position_) return;
+  is_writing_ = true;
+  const auto first = std::partition_point(chunks_.begin(), chunks_.end(), [&](const LogChunk& chunk) {
+    return chunk.position < synced_position_;
+  });
+  executor_.Submit(
+      Executor::Queue::kCommit,
+      [this, chunks = std::vector(first, chunks_.end())] { WriteChunks(*segments_, chunks); },
+      [this, end_position = flushed_position_](const std::optional<Error>& error) {
+        is_writing_ = false;
+        if (CheckFailure(error)) return;
+        synced_position_ = end_position;
+        StartWrite();
+        callbacks_.on_synced();
+      });
+}
+
+bool LogStore::Commit(uint64_t position) {
+  CommitPoint point = commit_point_;
+  for (; !chunks_.empty() && chunks_.front().end_position <= std::min(position, synced_position_);
+       chunks_.pop_front()) {
+    point = {0, chunks_.front().end_position, chunks_.front().chained_hash};
+  }
+  if (point == commit_point_) return false;
+  point.epoch = GetHistory().GetEpochAt(point.position);
+  LogDirectory::WriteCommitPoint(*commit_file_, point);
+  commit_point_ = point;
+  is_commit_file_dirty_ = true;
+  if (!is_commit_file_locked_) is_commit_file_locked_ = commit_file_->TryLock();
+  StartCheckpoint();
+  return true;
+}
+
+void LogStore::SyncCommitPoint() {
+  if (!std::exchange(is_commit_file_dirty_, false)) return;
+  executor_.Submit(
+      Executor::Queue::kCheckpoint, [this] { commit_file_->Sync(); },
+      [this](const std::optional<Error>& error) { CheckFailure(error); });
+}
+
+void LogStore::PrepareCheckpoint() {
+  if (pending_checkpoint_ || is_state_stale_) return;
+  pending_checkpoint_ = std::make_shared<PendingCheckpoint>(
+      PendingCheckpoint{state_.end_position, Serialize(state_), index_builder_.TakeBlocks(), index_extent_});
+  checkpoint_size_ = pending_checkpoint_->serialized_state.size();
+  size_since_checkpoint_ = 0;
+}
+
+// A checkpoint is written only once its position is committed, so readers may trust it.
+void LogStore::StartCheckpoint() {
+  if (!pending_checkpoint_ || is_checkpointing_ || pending_checkpoint_->position > commit_point_.position) {
+    return;
+  }
+  is_checkpointing_ = true;
+  executor_.Submit(
+      Executor::Queue::kCheckpoint,
+      [this, checkpoint = pending_checkpoint_] {
+        checkpoint->index = directory_.WriteCheckpoint(checkpoint->index, checkpoint->index_blocks,
+                                                       checkpoint->serialized_state);
+      },
+      [this](const std::optional<Error>& error) {
+        is_checkpointing_ = false;
+        if (CheckFailure(error)) return;
+        index_extent_ = pending_checkpoint_->index;
+        checkpoint_position_ = pending_checkpoint_->position;
+        pending_checkpoint_.reset();
+      });
+}
+
+bool LogStore::CheckFailure(const std::optional<Error>& error) {
+  if (error && !std::exchange(has_failed_, true)) callbacks_.on_error(*error);
+  return has_failed_;
+}
+
+}  // namespace metacomm

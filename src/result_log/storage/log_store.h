@@ -1,0 +1,147 @@
+#pragma once
+
+#include <deque>
+
+#include "result_log/storage/executor.h"
+#include "result_log/storage/log_directory.h"
+#include "result_log/storage/log_history.h"
+#include "result_log/storage/log_replay.h"
+
+namespace metacomm {
+
+struct LogOptions {
+  std::string directory;
+  uint64_t job_id = 0;
+  uint64_t segment_size = SegmentedStorage::kDefaultSegmentSize;
+  // A checkpoint follows this many bytes, counting each record as at least 2 KiB. It bounds the restart time.
+  uint64_t checkpoint_interval = uint64_t{128} << 20;
+  size_t read_size = size_t{4} << 20;  // Bytes per step of a catch-up, a repair or a background check.
+};
+
+// Consecutive whole records, as `head` followed by `body`, so that a large body is never copied.
+struct LogChunk {
+  uint64_t position = 0;
+  uint64_t end_position = 0;
+  uint64_t chained_hash = 0;
+  SharedBytes head;
+  SharedBytes body;
+};
+
+// One disk's copy of the log, for the master or a replica: recovery, group commit and checkpoints. Methods
+// that are marked as blocking are for recovery and repair. After an error, it must not be used to write.
+class LogStore {
+ public:
+  struct Callbacks {
+    std::function<void()> on_synced;             // synced_position() has advanced.
+    std::function<void(const Error&)> on_error;  // A background write or sync has failed.
+  };
+
+  // Locks the directory, loads the checkpoint, replays the records after it up to the first damage, and makes
+  // them durable. `role` names the process in messages.
+  LogStore(FileSystem& file_system, Executor& executor, LogOptions options, const std::string& role,
+           Callbacks callbacks);
+
+  const LogOptions& options() const { return options_; }
+  const LogDirectory& directory() const { return directory_; }
+  uint64_t identity() const { return identity_; }  // Differs for a copy of the directory.
+  const LogState& state() const { return state_; }
+  const Promise& promise() const { return promise_; }
+  const CommitPoint& commit_point() const { return commit_point_; }
+  bool had_commit_point() const { return had_commit_point_; }  // The constructor found an intact commit file.
+  uint64_t synced_position() const { return synced_position_; }
+  // The constructor did not read the records before this position.
+  uint64_t unchecked_end_position() const { return unchecked_end_position_; }
+  // The flushed records that are not yet committed.
+  const std::deque<LogChunk>& chunks() const { return chunks_; }
+  LogHistory GetHistory() const { return {state_.epochs, state_.end_position}; }
+  LogSummary GetSummary() const;
+
+  // Blocking.
+  void SetPromise(uint64_t epoch, Incarnation master_incarnation, uint64_t master_identity);
+  void SetTrusted(bool is_trusted, uint64_t master_identity = 0);
+  // Waits until everything appended is synced.
+  void Drain();
+  // Discards everything after `position`, a torn tail included. Must precede the first Append.
+  void Truncate(uint64_t position);
+  // Returns intact synced records from `position`, or nothing.
+  SharedBytes ReadRecords(uint64_t position) const;
+  // Writes another disk's copy of records over damage, or at the end before the first Append. If that
+  // extends the intact prefix, replays it. Throws kProtocol unless `records` begins with an intact record.
+  void Repair(uint64_t position, const SharedBytes& records);
+  // Replaces the damage at `position` by gap records, or returns false if no intact record follows it.
+  // Unless `position` is the end, call RebuildState once no damage is left.
+  bool DropDamage(uint64_t position);
+  void RebuildState();
+  // Writes a final checkpoint if everything is committed.
+  void Close();
+
+  // `batch` is the parsed body of a kBatch record.
+  void Append(RecordType type, const SharedBytes& body, const ResultBatch* batch = nullptr);
+  // Appends whole records of another log. Throws kProtocol unless they are intact and continue this one.
+  void AppendRecords(const SharedBytes& records);
+  // Moves the appended records to chunks(), and starts to write and sync them unless a sync is running.
+  void Flush();
+  // Commits the synced chunks up to `position`. Returns true if commit_point() has advanced.
+  bool Commit(uint64_t position);
+  // Starts to sync the commit file if it has changed. Call it about once a second.
+  void SyncCommitPoint();
+
+ private:
+  struct PendingCheckpoint {
+    uint64_t position = 0;
+    Bytes serialized_state;
+    std::vector<Bytes> index_blocks;
+    IndexExtent index;
+  };
+
+  void Load();
+  void ReplayTail();
+  void RewriteTail();
+  void SetRepairPositions(RangeSet positions);
+  // Calls `write` and syncs, such that recovery writes [begin, end) again if either fails.
+  void Overwrite(uint64_t begin, uint64_t end, const std::function<void()>& write);
+  void StorePromise(const Promise& promise);
+  void RemoveCheckpoint();
+  void AddChunk(SharedBytes body);
+  void StartWrite();
+  void PrepareCheckpoint();
+  void StartCheckpoint();
+  // Reports `error`, if set. Returns true if there has been an error.
+  bool CheckFailure(const std::optional<Error>& error);
+
+  Executor& executor_;
+  LogOptions options_;
+  Callbacks callbacks_;
+  LogDirectory directory_;
+  std::unique_ptr<File> lock_;
+  uint64_t identity_;
+  std::unique_ptr<File> commit_file_;
+  // Belongs to the commit queue while is_writing_.
+  std::optional<SegmentedStorage> segments_;
+  Promise promise_;
+
+  LogState state_;
+  IndexBuilder index_builder_;
+  Bytes unflushed_bytes_;
+  uint64_t flushed_position_ = 0;
+  std::deque<LogChunk> chunks_;
+  uint64_t synced_position_ = 0;
+  CommitPoint commit_point_;
+  uint64_t unchecked_end_position_ = 0;
+
+  IndexExtent index_extent_;
+  uint64_t checkpoint_position_ = 0;
+  uint64_t size_since_checkpoint_ = 0;
+  size_t checkpoint_size_ = 0;
+  std::shared_ptr<PendingCheckpoint> pending_checkpoint_;
+
+  bool had_commit_point_ = false;
+  bool is_writing_ = false;
+  bool is_checkpointing_ = false;
+  bool is_commit_file_locked_ = false;
+  bool is_commit_file_dirty_ = false;
+  bool is_state_stale_ = false;  // DropDamage has removed records that state_ includes.
+  bool has_failed_ = false;
+};
+
+}  // namespace metacomm

@@ -1,0 +1,152 @@
+#include "spool/spool.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "result_log/storage/log_directory.h"
+#include "result_log/storage/record.h"
+
+namespace metacomm {
+namespace {
+
+constexpr std::string_view kExtension = ".spool";
+constexpr size_t kHeaderBodySize = sizeof(uint32_t) + sizeof(uint64_t);
+
+}  // namespace
+
+Spool::Spool(FileSystem& file_system, std::string directory, uint64_t job_id, uint64_t segment_size)
+    : file_system_(file_system),
+      directory_(std::move(directory)),
+      job_id_(job_id),
+      segment_size_(segment_size),
+      lock_(LockDirectory(file_system, directory_, "gateway")) {
+  for (const uint64_t number : ListSegments(file_system_, directory_, kExtension)) {
+    RecoverSegment(number);
+    next_segment_number_ = number + 1;
+  }
+  file_system_.SyncDirectory(directory_);
+}
+
+std::string Spool::GetSegmentPath(uint64_t number) const {
+  return directory_ + "/" + FormatSegmentName(number, kExtension);
+}
+
+void Spool::RecoverSegment(uint64_t number) {
+  const std::string path = GetSegmentPath(number);
+  const auto file = file_system_.OpenFile(path, OpenMode::kWrite);
+  const uint64_t size = file->GetSize();
+  segments_[number].size = size;
+  size_ += size;
+  bool has_header = false;
+  for (RecordScanner scanner(*file, 0, size); scanner.position() < size;) {
+    const uint64_t offset = scanner.position();
+    const auto record = scanner.ReadRecord();
+    if (!record) {
+      scanner.SkipDamage();
+      LogMessage(fmt::format("dropped {} incomplete or damaged bytes of {} at offset {}",
+                             scanner.position() - offset, path, offset));
+    } else if (record->header.type == RecordType::kSpoolHeader && record->body.size() >= kHeaderBodySize) {
+      ByteReader reader(record->body);
+      CheckFormatVersion(reader.ReadFixed<uint32_t>(), path);
+      CheckJobId(reader.ReadFixed<uint64_t>(), job_id_, path);
+      has_header = true;
+    } else if (record->header.type == RecordType::kSpoolEntry && has_header) {
+      // Without the header, the entry could be another job's.
+      recovered_entries_.push_back({AddEntry(number, offset, record->body.size()), record->body.size()});
+    }
+  }
+  file->Sync();
+  RemoveSegmentIfUnused(number);
+}
+
+uint64_t Spool::AddEntry(uint64_t segment_number, uint64_t offset, size_t size) {
+  ++segments_[segment_number].entry_count;
+  locations_.emplace_hint(locations_.end(), next_id_, Location{segment_number, offset, size});
+  return next_id_++;
+}
+
+uint64_t Spool::Append(ByteView bytes) {
+  if (active_segment_ && segments_[*active_segment_].size >= segment_size_) CloseActiveSegment();
+  if (!active_segment_) {
+    auto file = file_system_.OpenFile(GetSegmentPath(next_segment_number_), OpenMode::kWrite);
+    active_segment_ = next_segment_number_++;
+    segments_[*active_segment_].unsynced_file = std::move(file);
+    is_directory_synced_ = false;
+  }
+  Segment& segment = segments_[*active_segment_];
+  const auto write_record = [&](RecordType type, ByteView body) {
+    WriteRecord(*segment.unsynced_file, type, body, segment.size, segment.chained_hash);
+    size_ += kRecordHeaderSize + body.size();
+  };
+  try {
+    if (segment.size == 0) {
+      ByteWriter header;
+      header.WriteFixed(kLogFormatVersion);
+      header.WriteFixed(job_id_);
+      write_record(RecordType::kSpoolHeader, header.bytes());
+    }
+    const uint64_t offset = segment.size;
+    write_record(RecordType::kSpoolEntry, bytes);
+    return AddEntry(*active_segment_, offset, bytes.size());
+  } catch (const Error&) {
+    CloseActiveSegment();
+    throw;
+  }
+}
+
+void Spool::CloseActiveSegment() {
+  if (active_segment_) RemoveSegmentIfUnused(*std::exchange(active_segment_, std::nullopt));
+}
+
+void Spool::Sync() {
+  try {
+    // The segments with open files are the latest ones.
+    for (auto entry = segments_.rbegin(); entry != segments_.rend() && entry->second.unsynced_file; ++entry) {
+      entry->second.unsynced_file->Sync();
+    }
+    if (!is_directory_synced_) file_system_.SyncDirectory(directory_);
+    is_directory_synced_ = true;
+  } catch (const Error&) {
+    // Later entries must not depend on a header that may never reach the disk.
+    CloseActiveSegment();
+    throw;
+  }
+  for (auto entry = segments_.rbegin(); entry != segments_.rend() && entry->second.unsynced_file; ++entry) {
+    if (entry->first != active_segment_) entry->second.unsynced_file.reset();
+  }
+}
+
+SharedBytes Spool::Read(uint64_t id) {
+  const auto entry = locations_.find(id);
+  if (entry == locations_.end())
+    throw Error(ErrorCode::kNotFound, fmt::format("the spool has no entry {}", id));
+  const auto [segment_number, offset, size] = entry->second;
+  const std::string path = GetSegmentPath(segment_number);
+  if (const auto file = file_system_.OpenFile(path, OpenMode::kRead)) {
+    auto record =
+        RecordScanner(*file, offset, offset + kRecordHeaderSize + size, kAnyHash, SIZE_MAX).ReadRecord();
+    if (record) return std::move(record->body);
+  }
+  throw Error(ErrorCode::kCorruption,
+              fmt::format("the spool entry in {} at offset {} is damaged", path, offset));
+}
+
+void Spool::Release(uint64_t id) {
+  const auto entry = locations_.extract(id);
+  if (!entry) return;
+  const uint64_t number = entry.mapped().segment_number;
+  --segments_[number].entry_count;
+  RemoveSegmentIfUnused(number);
+}
+
+void Spool::RemoveSegmentIfUnused(uint64_t number) {
+  const auto entry = segments_.find(number);
+  if (entry->second.entry_count > 0) return;
+  if (number == active_segment_) active_segment_.reset();
+  size_ -= entry->second.size;
+  segments_.erase(entry);
+  file_system_.RemoveFile(GetSegmentPath(number));
+}
+
+}  // namespace metacomm

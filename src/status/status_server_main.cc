@@ -1,0 +1,120 @@
+// status_server OUTPUT_DIRECTORY PORT: what `metacomm status --serve` executes (docs/running.md).
+#include <fmt/format.h>
+#include <httplib.h>
+
+#include <csignal>
+
+#include "base/error.h"
+#include "launcher/config/layout.h"
+#include "launcher/supervisor/status_history.h"
+#include "page_files.h"
+#include "status/failure_summary.h"
+#include "status/metrics.h"
+#include "status/network_status.h"
+
+namespace metacomm {
+namespace {
+
+constexpr const char* kLoopbackAddress = "127.0.0.1";
+constexpr const char* kTextType = "text/plain; charset=utf-8";
+constexpr const char* kJsonType = "application/json";
+// A browser keeps up to six connections open, and each occupies a thread.
+constexpr size_t kThreadCount = 16;
+
+// A page of another origin can resolve its own name to the loopback address, but cannot change this header.
+// Any port is accepted, because an ssh tunnel may have another.
+bool HasLoopbackHost(const httplib::Request& request) {
+  static const std::regex kPattern(R"((localhost|127\.0\.0\.1|\[::1\])(:\d{1,5})?)", std::regex::icase);
+  return request.get_header_value_count("Host") == 1 &&
+         std::regex_match(request.get_header_value("Host"), kPattern);
+}
+
+void RestrictAccess(httplib::Server& server) {
+  server.set_default_headers({{"Content-Security-Policy",
+                               "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; "
+                               "img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"},
+                              {"X-Content-Type-Options", "nosniff"},
+                              {"Cross-Origin-Resource-Policy", "same-origin"},
+                              {"Cache-Control", "no-store"}});
+  server.set_pre_routing_handler([](const httplib::Request& request, httplib::Response& response) {
+    if (!HasLoopbackHost(request)) {
+      response.status = 403;
+      response.set_content("The Host header must be localhost, 127.0.0.1 or [::1].\n", kTextType);
+    } else if (request.method != "GET" && request.method != "HEAD") {
+      response.status = 405;
+      response.set_header("Allow", "GET, HEAD");
+    } else {
+      // The library would compress with Brotli at its slowest level, and serve ranges of changing documents.
+      auto& editable_request = const_cast<httplib::Request&>(request);
+      editable_request.headers.erase("Accept-Encoding");
+      editable_request.ranges.clear();
+      return httplib::Server::HandlerResponse::Unhandled;
+    }
+    return httplib::Server::HandlerResponse::Handled;
+  });
+  // The default is SO_REUSEPORT, with which two servers would share one port.
+  server.set_socket_options([](int socket) {
+    const int is_enabled = 1;
+    setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof is_enabled);
+  });
+}
+
+void AddRoute(httplib::Server& server, const char* pattern, const char* content_type,
+              const std::function<std::string()>& get_content) {
+  server.Get(pattern, [=](const httplib::Request&, httplib::Response& response) {
+    try {
+      response.set_content(get_content(), content_type);
+    } catch (const std::exception& exception) {
+      response.status = 503;
+      response.set_content(std::string(exception.what()) + "\n", kTextType);
+    }
+  });
+}
+
+void ServeStatus(const Path& directory, int port) {
+  FailureSummary failures(directory);
+  httplib::Server server;
+  server.new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };
+  RestrictAccess(server);
+  AddRoute(server, "/", "text/html; charset=utf-8", [] { return kPageMarkup; });
+  AddRoute(server, R"(/status\.css)", "text/css; charset=utf-8", [] { return kPageStyle; });
+  AddRoute(server, R"(/status\.js)", "text/javascript; charset=utf-8", [] { return kPageScript; });
+  AddRoute(server, R"(/status\.json)", kJsonType, [&] {
+    Json status = GetNetworkStatus(directory);
+    status["output_directory"] = directory;
+    status["excluded_hosts"] = ReadJsonFile(directory / kControlFile).value("excluded_hosts", Json::array());
+    return FormatJson(status);
+  });
+  AddRoute(server, R"(/history\.json)", kJsonType,
+           [&] { return FormatJson(StatusHistory(ReadJsonFile(directory / kStatusHistoryFile)).Format()); });
+  AddRoute(server, R"(/failures\.json)", kJsonType, [&] { return FormatJson(failures.GetGroups()); });
+  AddRoute(server, "/metrics", "text/plain; version=0.0.4; charset=utf-8",
+           [&] { return FormatMetrics(GetNetworkStatus(directory)); });
+
+  const int bound_port = port == 0 ? server.bind_to_any_port(kLoopbackAddress)
+                         : server.bind_to_port(kLoopbackAddress, port) ? port
+                                                                       : -1;
+  if (bound_port < 0) {
+    ThrowSystemError(fmt::format("cannot listen on {}:{}; choose another --port", kLoopbackAddress, port));
+  }
+  WriteAll(STDOUT_FILENO, fmt::format("http://{}:{}/\n", kLoopbackAddress, bound_port));
+  if (!server.listen_after_bind()) ThrowSystemError("cannot accept connections");
+}
+
+}  // namespace
+}  // namespace metacomm
+
+int main(int argument_count, char** arguments) {
+  if (argument_count != 3) {
+    std::fputs("This program is started by `metacomm status DIR --serve`.\n", stderr);
+    return 2;
+  }
+  // The server only reads, so it has nothing to clean up.
+  for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, [](int) { _exit(0); });
+  try {
+    metacomm::ServeStatus(std::filesystem::canonical(arguments[1]), std::stoi(arguments[2]));
+  } catch (const std::exception& exception) {
+    std::fprintf(stderr, "metacomm: %s\n", exception.what());
+    return 1;
+  }
+}

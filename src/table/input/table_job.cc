@@ -1,0 +1,122 @@
+#include "table/input/table_job.h"
+
+#include <fmt/format.h>
+#include <openssl/sha.h>
+
+#include <filesystem>
+#include <nlohmann/json.hpp>
+
+#include "base/checksum.h"
+#include "base/file_system.h"
+#include "table/input/text.h"
+
+namespace metacomm {
+namespace {
+
+// The file is this signature, the serialized TableJob, and the checksum of both (8 bytes).
+constexpr std::string_view kSignature = "metacomm table 1\n";
+constexpr std::string_view kAttributePrefix = R"({"table_version":1,)";
+
+using Json = nlohmann::ordered_json;
+
+std::string GetTableJobPath(const std::string& output_directory) { return output_directory + "/table.bin"; }
+
+Json ListDigests(const std::vector<InputFile>& files) {
+  std::map<std::string, std::string> digests;
+  for (const InputFile& file : files) digests[EscapeUnprintable(file.target)] = file.sha256;
+  return digests;
+}
+
+Json BuildAttributes(const TableJob& job, uint64_t row_count) {
+  const MemberDefinition& definition = job.definition;
+  Json command = Json::array();
+  for (const std::string& argument : definition.command) command.push_back(EscapeUnprintable(argument));
+  Json outputs = Json::array();
+  if (!definition.discards_standard_output) outputs.push_back(kStandardOutputField);
+  for (const OutputOption& output : definition.outputs) {
+    constexpr const char* kKindNames[] = {"file ", "array ", "column "};
+    outputs.push_back(kKindNames[static_cast<size_t>(output.kind)] + EscapeUnprintable(output.text));
+  }
+  return {{"table_version", 1},
+          {"columns", job.members.column_names()},
+          {"row_count", row_count},
+          {"row_checksum", fmt::format("{:016x}", job.members.ComputeRowChecksum(row_count))},
+          {"command", command},
+          {"templates", ListDigests(definition.templates)},
+          {"shared_inputs", ListDigests(definition.shared_inputs)},
+          {"outputs", outputs}};
+}
+
+[[noreturn]] void RefuseResume(const std::string& difference) {
+  throw Error(ErrorCode::kInvalidArgument,
+              "the output directory holds a different run: " + difference + "; use another --output");
+}
+
+}  // namespace
+
+const InputFile* MemberDefinition::FindInputFile(const std::string& path) const {
+  const std::string target = std::filesystem::path(path).lexically_normal();
+  for (const auto* files : {&templates, &shared_inputs}) {
+    if (const auto file = std::ranges::find(*files, target, &InputFile::target); file != files->end())
+      return &*file;
+  }
+  return nullptr;
+}
+
+std::string ComputeSha256(ByteView bytes) {
+  std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(bytes.data(), bytes.size(), digest.data());
+  return fmt::format("{:02x}", fmt::join(digest, ""));
+}
+
+void StoreTableJob(const TableJob& job, const std::string& output_directory) {
+  ByteWriter writer;
+  writer.WriteRaw(AsBytes(kSignature));
+  WriteValue(writer, job);
+  writer.WriteFixed(ComputeChecksum(writer.bytes()));
+  ReplaceFile(GetTableJobPath(output_directory), AsText(writer.bytes()));
+}
+
+std::optional<TableJob> LoadTableJob(const std::string& output_directory) {
+  const std::string path = GetTableJobPath(output_directory);
+  std::optional<std::string> contents = ReadFileIfExists(path);
+  if (!contents) return std::nullopt;
+  const auto owner = std::make_shared<const std::string>(std::move(*contents));
+  const ByteView bytes = AsBytes(*owner);
+  const size_t checksum_offset = bytes.size() - sizeof(uint64_t);
+  if (bytes.size() < kSignature.size() + sizeof(uint64_t) || !owner->starts_with(kSignature) ||
+      ComputeChecksum(bytes.first(checksum_offset)) != LoadBigEndian<uint64_t>(&bytes[checksum_offset])) {
+    throw Error(
+        ErrorCode::kCorruption,
+        path + " is damaged or of another format version; repeat the `metacomm run` command to rewrite it");
+  }
+  return Deserialize<TableJob>({owner, bytes.first(checksum_offset).subspan(kSignature.size())});
+}
+
+std::string FormatJobAttributes(const TableJob& job) {
+  return BuildAttributes(job, job.members.row_count()).dump();
+}
+
+bool AreTableJobAttributes(const std::string& attributes) { return attributes.starts_with(kAttributePrefix); }
+
+uint64_t CheckJobAttributes(const TableJob& job, const std::string& stored_attributes) {
+  if (!AreTableJobAttributes(stored_attributes)) RefuseResume("it was started without --table");
+  const Json stored = Json::parse(stored_attributes);
+  const uint64_t row_count = stored.at("row_count");
+  if (job.members.row_count() < row_count) {
+    RefuseResume(fmt::format("its table has {} rows, but {} has {}", row_count, job.table_path,
+                             job.members.row_count()));
+  }
+  const Json current = BuildAttributes(job, row_count);
+  for (const auto& [key, value] : current.items()) {
+    if (stored.at(key) == value) continue;
+    if (key == "row_checksum") {
+      RefuseResume(
+          fmt::format("the {} rows of its table differ from those of {}", row_count, job.table_path));
+    }
+    RefuseResume(fmt::format("it has {} {}, not {}", key, stored.at(key).dump(), value.dump()));
+  }
+  return row_count;
+}
+
+}  // namespace metacomm

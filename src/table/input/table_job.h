@@ -1,0 +1,83 @@
+// Everything that defines a table run, and its stored form (docs/tables.md).
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/serialization.h"
+#include "table/input/member_table.h"
+
+namespace metacomm {
+
+// A template or a shared input.
+struct InputFile {
+  std::string target;  // Relative to the scratch directory.
+  bool is_executable = false;
+  std::string sha256;
+  SharedBytes contents;
+  METACOMM_FIELDS(target, is_executable, sha256, contents)
+};
+
+enum class OutputKind : uint8_t { kFile, kArray, kColumn };
+
+// The value of one --output-file, --output-array or --output-column option.
+struct OutputOption {
+  OutputKind kind = OutputKind::kFile;
+  std::string text;
+  METACOMM_FIELDS(kind, text)
+};
+
+// What a worker needs apart from a row. It is the ensemble's shared input.
+struct MemberDefinition {
+  std::vector<std::string> column_names;
+  std::vector<std::string> command;
+  std::map<std::string, std::vector<std::string>> site_programs;  // By site name; replaces command[0].
+  std::map<std::string, std::string> output_abis;                 // By site name; native if absent.
+  std::vector<InputFile> templates;
+  std::vector<InputFile> shared_inputs;
+  std::vector<OutputOption> outputs;
+  std::vector<std::string> failure_files;
+  std::string check_command;
+  Duration timeout{};  // Zero is unlimited.
+  bool requires_finite_values = false;
+  bool discards_standard_output = false;
+  std::string scratch_directory;  // Empty for the worker's data directory.
+  METACOMM_FIELDS(column_names, command, site_programs, output_abis, templates, shared_inputs, outputs,
+                  failure_files, check_command, timeout, requires_finite_values, discards_standard_output,
+                  scratch_directory)
+
+  // Returns the template or shared input whose target is `path`, or null.
+  const InputFile* FindInputFile(const std::string& path) const;
+};
+
+struct TableJob {
+  std::string table_path;
+  std::string table_sha256;
+  std::string working_directory;  // Of `metacomm run`.
+  MemberDefinition definition;
+  MemberTable members;
+  METACOMM_FIELDS(table_path, table_sha256, working_directory, definition, members)
+};
+
+// Result fields that every table run has, apart from its declared outputs.
+constexpr std::string_view kStandardOutputField = "stdout";
+constexpr std::string_view kExecutableDigestField = "executable_sha256";
+
+// Returns the digest in hexadecimal.
+std::string ComputeSha256(ByteView bytes);
+
+// Replaces `output_directory`/table.bin durably.
+void StoreTableJob(const TableJob& job, const std::string& output_directory);
+// Returns nullopt if the file does not exist. Throws kCorruption if it is damaged or of another version.
+std::optional<TableJob> LoadTableJob(const std::string& output_directory);
+
+// The job attributes for the result log: JSON with everything that determines the results.
+std::string FormatJobAttributes(const TableJob& job);
+bool AreTableJobAttributes(const std::string& attributes);
+// Throws kInvalidArgument unless `job` is the job of `stored_attributes`, or that job with more rows.
+// Returns the stored row count.
+uint64_t CheckJobAttributes(const TableJob& job, const std::string& stored_attributes);
+
+}  // namespace metacomm

@@ -1,0 +1,353 @@
+#include "table/input/table_parser.h"
+
+#include <fmt/format.h>
+#include <iconv.h>
+
+#include <algorithm>
+#include <map>
+
+#include "table/input/number_text.h"
+#include "table/input/record_reader.h"
+#include "table/input/text.h"
+
+namespace metacomm {
+namespace {
+
+constexpr size_t kMaxColumnCount = 100'000;
+// Linux limits one argument of a command to 128 KiB.
+constexpr size_t kMaxCellSize = 100'000;
+constexpr uint64_t kMinNumbersPerStrayText = 3;
+
+[[noreturn]] void RefuseLine(const std::string& file_name, size_t line_number, const std::string& problem) {
+  throw Error(ErrorCode::kInvalidArgument, fmt::format("{}:{}: {}", file_name, line_number, problem));
+}
+
+std::string QuoteCell(std::string_view cell) {
+  constexpr size_t kShownSize = 60;
+  return fmt::format("'{}{}'", EscapeUnprintable(cell.substr(0, kShownSize)),
+                     cell.size() > kShownSize ? "..." : "");
+}
+
+// Returns UTF-8 without a byte order mark.
+std::string DecodeText(std::string_view contents, const std::string& file_name, std::string encoding) {
+  if (contents.starts_with("PK\3\4"))
+    RefuseLine(file_name, 1, "this is a workbook or archive; save the table as CSV");
+  if (encoding.empty())
+    encoding = contents.starts_with("\xff\xfe") || contents.starts_with("\xfe\xff") ? "UTF-16" : "UTF-8";
+  iconv_t converter = iconv_open("UTF-8", encoding.c_str());
+  if (converter == reinterpret_cast<iconv_t>(-1)) {
+    throw Error(ErrorCode::kInvalidArgument, "--table-encoding: unknown encoding " + encoding);
+  }
+  std::string text(contents.size() * (encoding == "UTF-8" ? 1 : 3), '\0');
+  char* input = const_cast<char*>(contents.data());
+  char* output = text.data();
+  size_t input_size = contents.size();
+  size_t output_size = text.size();
+  iconv(converter, &input, &input_size, &output, &output_size);
+  iconv_close(converter);
+  const size_t valid_size = std::min(text.size() - output_size, text.find('\0'));
+  if (input_size > 0 || valid_size < text.size() - output_size) {
+    RefuseLine(
+        file_name, 1 + std::count(text.begin(), text.begin() + valid_size, '\n'),
+        fmt::format("the line has {} of {} text; save the file as UTF-8, or give its encoding, for example "
+                    "--table-encoding windows-1252",
+                    valid_size < text.size() - output_size ? "a NUL byte instead" : "a byte that is not part",
+                    encoding));
+  }
+  text.resize(valid_size);
+  if (text.starts_with("\ufeff")) text.erase(0, 3);
+  if (text.ends_with('\x1a')) text.pop_back();  // The end-of-file mark of DOS.
+  return text;
+}
+
+// What the cells of one column could be. The row indices are those of the first such cell.
+struct ColumnProfile {
+  uint64_t number_count = 0;
+  uint64_t text_count = 0;
+  uint64_t bare_exponent_count = 0;  // Such as "1D2", which may be an identifier.
+  std::optional<uint64_t> empty_row, missing_value_row, text_row;
+  std::optional<uint64_t> point_row, comma_row;  // A number with only that decimal mark.
+  std::optional<uint64_t> ambiguous_comma_row;   // Such as "1,234".
+
+  bool is_numeric() const { return text_count == 0 && number_count > bare_exponent_count; }
+};
+
+class TableParser {
+ public:
+  TableParser(const std::string& file_name, const TableFormat& format,
+              const std::vector<std::string>& used_names)
+      : format_(format), used_names_(used_names) {
+    table_.file_name = file_name;
+  }
+
+  ParsedTable ParseText(std::string_view text) {
+    std::optional<TableLayout> layout =
+        DetectLayout(text, used_names_, format_.delimiter, format_.header_line);
+    if (!layout) Refuse(format_.header_line.value_or(1), "expected a header with the column names");
+    layout_ = std::move(*layout);
+    ReadHeader();
+    ReadRows(text);
+    CheckUnitsRow();
+    CheckTotalsRow();
+    CheckUsedColumns();
+    NormalizeCells(ChooseDecimalMark());
+    return std::move(table_);
+  }
+
+ private:
+  [[noreturn]] void Refuse(size_t line_number, const std::string& problem) const {
+    RefuseLine(table_.file_name, line_number, problem);
+  }
+
+  [[noreturn]] void RefuseValue(uint64_t row, size_t column, const std::string& problem) const {
+    table_.RefuseCell(row, column, QuoteCell(table_.members.GetCell(row, column)) + " " + problem);
+  }
+
+  bool IsNumber(std::string_view text) {
+    return NormalizeNumber(text, '.', buffer_) || NormalizeNumber(text, ',', buffer_);
+  }
+
+  void ReadHeader() {
+    std::vector<std::string> names = layout_.column_names;
+    if (names.size() > kMaxColumnCount) {
+      Refuse(layout_.header_line,
+             fmt::format("{} columns exceed the limit of {}", names.size(), kMaxColumnCount));
+    }
+    const bool is_numeric =
+        std::ranges::all_of(names, [&](const std::string& name) { return name.empty() || IsNumber(name); });
+    if (is_numeric && !format_.header_line) {
+      Refuse(layout_.header_line,
+             "expected a header with the column names, found only numbers; add a header, "
+             "or confirm this one with --header-line");
+    }
+    std::map<std::string_view, size_t> indices;
+    for (size_t column = 0; column < names.size(); ++column) {
+      if (names[column].empty()) names[column] = fmt::format("column_{}", column + 1);
+      if (const auto [entry, is_new] = indices.emplace(names[column], column); !is_new) {
+        Refuse(layout_.header_line, fmt::format("columns {} and {} are both named {}", entry->second + 1,
+                                                column + 1, QuoteCell(names[column])));
+      }
+    }
+    is_used_.resize(names.size());
+    for (const std::string& name : used_names_) {
+      if (const auto column = FindName(names, name)) is_used_[*column] = true;
+    }
+    profiles_.resize(names.size());
+    table_.members = MemberTable(std::move(names));
+  }
+
+  void ReadRows(std::string_view text) {
+    const size_t column_count = profiles_.size();
+    RecordReader reader(text, layout_.delimiter);
+    while (reader.ReadRecord()) {
+      const std::vector<std::string_view>& cells = reader.cells();
+      const bool is_comment = cells[0].starts_with("# ") ||
+                              (cells[0] == "#" && layout_.delimiter == kWhitespaceDelimiter) ||
+                              (cells[0].starts_with('#') && reader.filled_count() == 1 && column_count > 1);
+      if (is_comment || reader.line_number() == layout_.header_line) continue;
+      if (reader.line_number() < layout_.header_line) {
+        CheckTitle(reader);
+        continue;
+      }
+      const uint64_t row = table_.line_numbers.size();
+      table_.line_numbers.push_back(reader.line_number());
+      if (const auto column = reader.malformed_cell_index()) {
+        table_.RefuseCell(row, *column, "the closing quote is missing or is followed by more text");
+      }
+      if (cells.size() < column_count || reader.filled_count() > column_count) {
+        const size_t cell_count = cells.size() < column_count ? cells.size() : reader.filled_count();
+        table_.RefuseCell(row, std::min(cell_count, column_count),
+                          fmt::format("the row has {} cells, but the header on line {} has {}", cell_count,
+                                      layout_.header_line, column_count));
+      }
+      const auto row_cells = std::span(cells).first(column_count);
+      if (std::ranges::equal(row_cells, layout_.column_names)) {
+        table_.RefuseCell(row, 0, "the row repeats the header; remove it");
+      }
+      table_.members.AppendRow(row_cells);
+      for (size_t column = 0; column < column_count; ++column) ProfileCell(row, column, cells[column]);
+    }
+    if (table_.line_numbers.empty()) Refuse(layout_.header_line, "the table has no rows below its header");
+  }
+
+  // A record above the detected header may be a row, as in a sorted file. Without a known column name, it may
+  // also be the real header.
+  void CheckTitle(const RecordReader& reader) {
+    if (format_.header_line) return;
+    const size_t number_count =
+        std::ranges::count_if(reader.cells(), [&](std::string_view cell) { return IsNumber(cell); });
+    if (reader.filled_count() == profiles_.size() && 2 * number_count > profiles_.size()) {
+      Refuse(reader.line_number(),
+             fmt::format(
+                 "this row is above the header on line {0}; move it, or ignore it with --header-line {0}",
+                 layout_.header_line));
+    }
+    if (layout_.has_expected_name) return;
+    if (reader.filled_count() == 1 && profiles_.size() > 1) return;
+    Refuse(reader.line_number(),
+           fmt::format("the header may be this line or line {}; select one with --header-line",
+                       layout_.header_line));
+  }
+
+  void ProfileCell(uint64_t row, size_t column, std::string_view cell) {
+    ColumnProfile& profile = profiles_[column];
+    const auto record_row = [row](std::optional<uint64_t>& first_row) {
+      first_row = first_row.value_or(row);
+    };
+    if (cell.size() > kMaxCellSize) RefuseValue(row, column, fmt::format("exceeds {} bytes", kMaxCellSize));
+    cell = TrimWhitespace(cell);
+    if (cell.empty()) return record_row(profile.empty_row);
+    const bool has_point = cell.find('.') != std::string_view::npos;
+    const bool has_comma = cell.find(',') != std::string_view::npos;
+    const bool fits_point = format_.decimal_mark != ',' && NormalizeNumber(cell, '.', buffer_);
+    const bool fits_comma = format_.decimal_mark != '.' && NormalizeNumber(cell, ',', buffer_);
+    if (!fits_point && !fits_comma) {
+      if (IsMissingValueMarker(cell)) return record_row(profile.missing_value_row);
+      // A number with the other decimal mark is reported by ChooseDecimalMark.
+      if (format_.decimal_mark == ',' && NormalizeNumber(cell, '.', buffer_))
+        return record_row(profile.point_row);
+      ++profile.text_count;
+      return record_row(profile.text_row);
+    }
+    ++profile.number_count;
+    if (!has_point && !has_comma) {
+      const size_t exponent = cell.find_first_of("dD");
+      if (exponent != std::string_view::npos &&
+          cell.find_first_of("+-", exponent) == std::string_view::npos) {
+        ++profile.bare_exponent_count;
+      }
+    } else if (fits_point && fits_comma) {
+      if (has_comma) record_row(profile.ambiguous_comma_row);
+    } else {
+      record_row(fits_point ? profile.point_row : profile.comma_row);
+    }
+  }
+
+  void CheckUnitsRow() const {
+    std::vector<size_t> columns;  // Those with text in the first row and numbers in all others.
+    for (size_t column = 0; column < profiles_.size(); ++column) {
+      const ColumnProfile& profile = profiles_[column];
+      if (profile.number_count == 0) continue;
+      if (profile.text_row == 0 && profile.text_count == 1) {
+        columns.push_back(column);
+      } else if (profile.text_count == 0 && profile.empty_row != 0) {
+        return;
+      }
+    }
+    if (columns.size() > 1 ||
+        (columns.size() == 1 && table_.members.GetCell(0, columns[0]).find_first_of("([") == 0)) {
+      RefuseValue(0, columns[0],
+                  "is text above numbers; remove a row of units, or select the header with --header-line");
+    }
+  }
+
+  void CheckTotalsRow() const {
+    const uint64_t row = table_.members.row_count() - 1;
+    const std::string label = ToLowerCase(table_.members.GetCell(row, 0));
+    if (row > 0 && profiles_.size() > 1 &&
+        (label == "total" || label == "totals" || label == "grand total")) {
+      RefuseValue(row, 0, "marks a row of totals; remove it, or rename the member");
+    }
+  }
+
+  void CheckUsedColumns() {
+    for (size_t column = 0; column < profiles_.size(); ++column) {
+      const ColumnProfile& profile = profiles_[column];
+      if (!is_used_[column]) continue;
+      if (profile.empty_row) table_.RefuseCell(*profile.empty_row, column, "the cell is empty");
+      if (profile.missing_value_row && (profile.number_count > 0 || profile.text_count == 0)) {
+        RefuseValue(*profile.missing_value_row, column, "is not a finite number");
+      }
+      if (profile.text_row && profile.number_count >= kMinNumbersPerStrayText * profile.text_count) {
+        table_.warnings.push_back(
+            table_.DescribeCell(*profile.text_row, column) +
+            QuoteCell(table_.members.GetCell(*profile.text_row, column)) +
+            " is not a number like most of its column, so the column is passed on as written");
+      }
+    }
+  }
+
+  // Returns the position of the first cell of a numeric column at which `member` is set.
+  std::optional<std::pair<uint64_t, size_t>> FindCell(std::optional<uint64_t> ColumnProfile::* member) const {
+    for (size_t column = 0; column < profiles_.size(); ++column) {
+      const ColumnProfile& profile = profiles_[column];
+      if (profile.text_count == 0 && profile.*member) return std::pair(*(profile.*member), column);
+    }
+    return std::nullopt;
+  }
+
+  char ChooseDecimalMark() const {
+    const auto point = FindCell(&ColumnProfile::point_row);
+    const auto comma = FindCell(&ColumnProfile::comma_row);
+    if (point && (comma || format_.decimal_mark == ',')) {
+      RefuseValue(point->first, point->second,
+                  "has a decimal point, but the table has decimal commas; use one decimal mark, or "
+                  "--decimal-mark point if the cells with commas are text");
+    }
+    if (format_.decimal_mark) return *format_.decimal_mark;
+    const auto ambiguous_comma = FindCell(&ColumnProfile::ambiguous_comma_row);
+    // In a comma-separated table, "1,2" is as likely to be a list.
+    if (comma && layout_.delimiter != ',' && profiles_.size() > 1) return ',';
+    if (const auto cell = comma ? comma : ambiguous_comma; cell && !point) {
+      RefuseValue(cell->first, cell->second,
+                  "is ambiguous; select --decimal-mark comma or --decimal-mark point");
+    }
+    return '.';
+  }
+
+  // Also drops unnamed columns without any value.
+  void NormalizeCells(char decimal_mark) {
+    const MemberTable source = std::move(table_.members);
+    std::vector<size_t> columns;
+    std::vector<std::string> names;
+    for (size_t column = 0; column < profiles_.size(); ++column) {
+      const ColumnProfile& profile = profiles_[column];
+      if (layout_.column_names[column].empty() && profile.number_count + profile.text_count == 0) continue;
+      columns.push_back(column);
+      names.push_back(source.column_names()[column]);
+    }
+    table_.members = MemberTable(std::move(names));
+    std::vector<std::string> buffers(columns.size());
+    std::vector<std::string_view> source_cells, cells(columns.size());
+    for (uint64_t row = 0; row < source.row_count(); ++row) {
+      SplitPackedRow(source.GetPackedRow(row), source_cells);
+      for (size_t index = 0; index < columns.size(); ++index) {
+        const std::string_view cell = source_cells[columns[index]];
+        const bool is_number = profiles_[columns[index]].is_numeric() &&
+                               NormalizeNumber(TrimWhitespace(cell), decimal_mark, buffers[index]);
+        cells[index] = is_number ? buffers[index] : cell;
+      }
+      table_.members.AppendRow(cells);
+    }
+  }
+
+  const TableFormat& format_;
+  const std::vector<std::string>& used_names_;
+  TableLayout layout_;
+  ParsedTable table_;
+  std::vector<bool> is_used_;
+  std::vector<ColumnProfile> profiles_;
+  std::string buffer_;
+};
+
+}  // namespace
+
+std::string ParsedTable::DescribeCell(uint64_t row_index, size_t column_index) const {
+  const std::vector<std::string>& names = members.column_names();
+  const std::string name =
+      column_index < names.size() ? " (" + EscapeUnprintable(names[column_index]) + ")" : "";
+  return fmt::format("{}:{}: row {}, column {}{}: ", file_name, line_numbers[row_index], row_index + 1,
+                     column_index + 1, name);
+}
+
+void ParsedTable::RefuseCell(uint64_t row_index, size_t column_index, const std::string& problem) const {
+  throw Error(ErrorCode::kInvalidArgument, DescribeCell(row_index, column_index) + problem);
+}
+
+ParsedTable ParseTable(std::string_view contents, const std::string& file_name, const TableFormat& format,
+                       const std::vector<std::string>& used_names) {
+  return TableParser(file_name, format, used_names)
+      .ParseText(DecodeText(contents, file_name, format.encoding));
+}
+
+}  // namespace metacomm

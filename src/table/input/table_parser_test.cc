@@ -1,0 +1,120 @@
+#include "table/input/table_parser.h"
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+namespace metacomm {
+namespace {
+
+using testing::HasSubstr;
+
+// Returns the header and the rows, with "|" after each cell, or the error message.
+std::string ParseToText(std::string_view contents, const std::vector<std::string>& used_names,
+                        const TableFormat& format = {}) {
+  try {
+    const MemberTable members = ParseTable(contents, "t.csv", format, used_names).members;
+    std::string text;
+    for (const std::string& name : members.column_names()) text += name + '|';
+    for (uint64_t row = 0; row < members.row_count(); ++row)
+      text.append("\n").append(members.GetPackedRow(row));
+    std::ranges::replace(text, '\0', '|');
+    return text;
+  } catch (const Error& error) {
+    EXPECT_EQ(error.code(), ErrorCode::kInvalidArgument);
+    return error.what();
+  }
+}
+
+TEST(TableParserTest, SavedFormsGiveTheCleanTable) {
+  for (const char* contents : {
+           "name,k,n\nLeaf River,1200.5,1.2E-03\nb,-0.25,7\n",
+           "\ufeffname,k,n\r\nLeaf River,1200.5,1.2E-03\r\nb,-0.25,7",
+           "name,k,n\rLeaf River,1200.5,1.2D-03\rb,-0.25,7\r",
+           "name;k;n\nLeaf River;1200,5;1,2E-03\nb;-0,25;7\n",
+           "sep=;\nname;k;n\nLeaf River;1.200,5;1,2d-03\nb;\u22120,25;7\n",
+           "name\tk\tn\nLeaf River\t1200.5\t1.2E-03\nb\t-0.25\t7\n",
+           "# name  k \t n\n  \"Leaf River\"  1200.5 1.2E-03  \n# a comment line\n  b  -0.25  7\n",
+           "\"name\",\"k\",\"n\"\n\"Leaf River\",\"1,200.5\",\"1.2E-03\"\n\"b\",\"-0.25\",\"7\"\n",
+           "Spring run,,\n,,\nname,k,n\nLeaf River,1200.5,1.2E-03\n,,\nb,-0.25,7\n,,\n\n",
+           "name, k, n,\nLeaf River, 1200.5, 1.2E-03,\nb, -0.25, 7,\n",
+           ",name,k,n\n,Leaf River,1200.5,1.2E-03\n,b,-0.25,7\n",
+       }) {
+    for (const std::vector<std::string>& used_names :
+         {std::vector<std::string>{"name", "k", "n"}, {"K"}, {}}) {
+      EXPECT_EQ(ParseToText(contents, used_names), "name|k|n|\nLeaf River|1200.5|1.2E-03|\nb|-0.25|7|")
+          << contents;
+    }
+  }
+}
+
+TEST(TableParserTest, UsedNamesTellTheHeaderFromATitle) {
+  EXPECT_EQ(ParseToText("Run 5, Leaf River\na,b\n1,2\n", {"a"}), "a|b|\n1|2|");
+  EXPECT_EQ(ParseToText("Runs of basin 4\nbasin\nLeaf River\nElk\n", {"basin"}), "basin|\nLeaf River|\nElk|");
+  EXPECT_EQ(ParseToText("basin\nLeaf River\nElk Creek\nFox Run\n", {"basin"}),
+            "basin|\nLeaf River|\nElk Creek|\nFox Run|");
+  EXPECT_EQ(ParseToText("id\t1\t2\na\t2\t1\n", {"1", "2"}), "id|1|2|\na|2|1|");
+  EXPECT_EQ(ParseToText("x,y\na,b\n1,2\n", {}, {.header_line = 2}), "a|b|\n1|2|");
+}
+
+TEST(TableParserTest, TextStaysAsWritten) {
+  EXPECT_EQ(
+      ParseToText("id,gauge,note\n1D2,07152000,\" a \"\"b\"\",\r\nc\"\n3d4,07163000,\n", {"id", "gauge"}),
+      "id|gauge|note|\n1D2|07152000| a \"b\",\nc|\n3d4|07163000||");
+  EXPECT_EQ(ParseToText("a,layers\n0.5,\"1,2\"\n", {"layers"}, {.decimal_mark = '.'}), "a|layers|\n0.5|1,2|");
+  EXPECT_EQ(ParseToText("color,n\n#ff0000,1\n", {"color"}), "color|n|\n#ff0000|1|");
+}
+
+TEST(TableParserTest, DecodesOtherEncodings) {
+  EXPECT_EQ(ParseToText(std::string_view("\xff\xfe"
+                                         "a\0\n\0\xe9\0",
+                                         8),
+                        {"a"}),
+            "a|\n\u00e9|");
+  EXPECT_EQ(ParseToText("a\n\xe9\n", {"a"}, {.encoding = "windows-1252"}), "a|\n\u00e9|");
+  EXPECT_THAT(ParseToText("a\nb\n\xe9\n", {"a"}),
+              testing::AllOf(HasSubstr("t.csv:3:"), HasSubstr("--table-encoding")));
+}
+
+TEST(TableParserTest, AmbiguousAndMalformedTablesNameTheCell) {
+  const std::pair<const char*, const char*> cases[] = {
+      {"a;b\n1;1,234\n", "t.csv:2: row 1, column 2 (b): '1,234' is ambiguous"},
+      {"a,b\n1,\"0,5\"\n", "'0,5' is ambiguous"},
+      {"a;b\n0,5;1\n2;0.25\n", "t.csv:3: row 2, column 2 (b): '0.25' has a decimal point"},
+      {"a,b\n1,2\n\n3\n", "t.csv:4: row 2, column 2 (b): the row has 1 cells"},
+      {"a,b\n1,2\n3,0,5\n4,5\n", "row 2, column 3: the row has 3 cells"},
+      {"a,b\n1,\n", "row 1, column 2 (b): the cell is empty"},
+      {"a,b\n1,2\n2,NaN\n", "row 2, column 2 (b): 'NaN' is not a finite number"},
+      {"a,b\n\"x\ny\",2\n3,\"4\n", "t.csv:4: row 2, column 2 (b): the closing quote"},
+      {"a,b\nm,s\n1,2\n", "remove a row of units"},
+      {"a,b\n1,2\na,b\n3,4\n", "repeats the header"},
+      {"a,b\nx,2\nTotal,2\n", "row of totals"},
+      {"a,b,a\n1,2,3\n", "columns 1 and 3 are both named 'a'"},
+      {"1,2\n3,4\n", "found only numbers"},
+      {"a,b\n", "no rows"},
+      {"", "expected a header"},
+  };
+  for (const auto& [contents, expected_message] : cases) {
+    EXPECT_THAT(ParseToText(contents, {"a", "b"}), HasSubstr(expected_message));
+  }
+}
+
+TEST(TableParserTest, NeverSkipsRowsSilently) {
+  EXPECT_THAT(ParseToText("x,y\nr1,1,2\nr2,3,4\nr3,5,6\n", {}), HasSubstr("--header-line"));
+  EXPECT_THAT(ParseToText("1,2\nx,y\n3,4\n", {"x"}), HasSubstr("t.csv:1: this row is above the header"));
+  EXPECT_EQ(ParseToText("x\n1\n2\n", {}), "x|\n1|\n2|");
+}
+
+TEST(TableParserTest, DecimalMarkResolvesDigitGroups) {
+  EXPECT_EQ(ParseToText("a;b\n1;1,234\n", {"b"}, {.decimal_mark = ','}), "a|b|\n1|1.234|");
+  EXPECT_EQ(ParseToText("a;b\n1;1,234\n", {"b"}, {.decimal_mark = '.'}), "a|b|\n1|1234|");
+  EXPECT_EQ(ParseToText("a;b\n0,5;1,234\n", {"b"}), "a|b|\n0.5|1.234|");
+}
+
+TEST(TableParserTest, WarnsOfTextAmongNumbers) {
+  EXPECT_THAT(ParseTable("a\n1\n0.o3\n2\n3\n", "t.csv", {}, {"a"}).warnings,
+              testing::ElementsAre(HasSubstr("row 2, column 1 (a): '0.o3' is not a number")));
+}
+
+}  // namespace
+}  // namespace metacomm

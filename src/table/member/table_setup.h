@@ -1,0 +1,26 @@
+// Turns the options of `metacomm run --table` into a validated job.
+#pragma once
+
+#include "table/input/table_job.h"
+#include "table/input/table_parser.h"
+
+namespace metacomm {
+
+struct TableRequest {
+  std::string table_path;
+  TableFormat format;
+  std::vector<std::string> templates;      // "SOURCE[:TARGET]"
+  std::vector<std::string> shared_inputs;  // "SOURCE[:TARGET]"; SOURCE may be a directory.
+  // Without the column names, templates and shared inputs, which BuildTableJob reads.
+  MemberDefinition definition;
+};
+
+// Reads the table and the input files, and checks every row against the command and the templates.
+// Prints warnings to standard error. Throws kInvalidArgument.
+TableJob BuildTableJob(const TableRequest& request);
+
+// Stores `job` for the master. Throws kInvalidArgument, and changes nothing, if the log in `output_directory`
+// belongs to another job, or to this job with fewer rows unless `may_append`.
+void InstallTableJob(const TableJob& job, const std::string& output_directory, bool may_append);
+
+}  // namespace metacomm
