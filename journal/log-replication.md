@@ -20,7 +20,7 @@ backup changes. The same test makes an emptied or restored replica wait for the 
 epoch, so a fenced master gets no vote from it.
 
 A block-level rollback keeps the identity. Combined with the loss of the only current replica, it is detected only
-when that replica or a gateway connects. `docs/log-format.md` states this limit.
+when that replica or a gateway connects. `docs/internals/log-format.md` states this limit.
 
 ## What the tests found
 

@@ -1,4 +1,4 @@
-// A gateway's Router under a synthetic load, for `python3 -m benchmarks.links` (docs/gateways.md).
+// A gateway's Router under a synthetic load, for `python3 -m benchmarks.links` (docs/internals/gateways.md).
 // `prepare` writes a job directory. `run` is one gateway, with the environment of `metacomm gateway`; ten
 // times a second it prints one JSON line with what it has received. It exits with status 1 on a gap, a
 // duplicate or damaged data.

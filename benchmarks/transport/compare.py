@@ -1,4 +1,4 @@
-"""Compares the site transports with Open MPI on this host, in alternating runs (docs/transports.md)."""
+"""Compares the site transports with Open MPI on this host, in alternating runs (docs/internals/transports.md)."""
 
 import argparse
 import json

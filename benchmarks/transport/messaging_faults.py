@@ -1,4 +1,4 @@
-"""Measures MPI messaging across the lab's links while components fail (docs/transports.md)."""
+"""Measures MPI messaging across the lab's links while components fail (docs/internals/transports.md)."""
 
 import argparse
 import contextlib

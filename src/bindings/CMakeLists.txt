@@ -42,7 +42,7 @@ set(package_directory ${CMAKE_BINARY_DIR}/lib/cmake/metacomm)
 configure_file(tools/metacomm.pc.in ${CMAKE_BINARY_DIR}/lib/pkgconfig/metacomm.pc @ONLY)
 configure_file(tools/metacomm-config.cmake.in ${package_directory}/metacomm-config.cmake @ONLY)
 write_basic_package_version_file(${package_directory}/metacomm-config-version.cmake
-                                 COMPATIBILITY SameMinorVersion)
+                                 COMPATIBILITY SameMajorVersion)
 
 install(TARGETS metacomm ARCHIVE DESTINATION lib)
 install(DIRECTORY ${CMAKE_BINARY_DIR}/include DESTINATION .)

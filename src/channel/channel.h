@@ -1,5 +1,5 @@
 // Exactly-once, ordered messages between two processes, over a path that may lose, duplicate, delay and
-// reorder packets (docs/wire-format.md). No I/O: the owner moves the packets and supplies the time.
+// reorder packets (docs/internals/wire-format.md). No I/O: the owner moves the packets and supplies the time.
 //
 // After Send, HandlePacket and Receive, and at GetDeadline, the owner pulls packets while HasPacket is true
 // and its path has room. A timeout sends only a small probe; data is sent again only when the peer has

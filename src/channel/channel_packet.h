@@ -1,4 +1,4 @@
-// The packets of a Channel (docs/wire-format.md).
+// The packets of a Channel (docs/internals/wire-format.md).
 #pragma once
 
 #include "base/range_set.h"

@@ -1,5 +1,5 @@
 // A byte stream in each direction between two ranks that survives a change of path. A path is itself a
-// reliable byte stream, until it breaks or is replaced. No I/O (docs/wire-format.md).
+// reliable byte stream, until it breaks or is replaced. No I/O (docs/internals/wire-format.md).
 #pragma once
 
 #include <array>

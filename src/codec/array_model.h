@@ -1,5 +1,5 @@
 // Codes the successive values of one array field. Each is predicted by a weighted sum of similar earlier
-// members, and a lag filter on the residual (docs/compression.md).
+// members, and a lag filter on the residual (docs/internals/compression.md).
 #pragma once
 
 #include "codec/array_planner.h"

@@ -1,4 +1,4 @@
-// Lossless compression of one ordered, reliable stream of result batches (docs/compression.md).
+// Lossless compression of one ordered, reliable stream of result batches (docs/internals/compression.md).
 //
 // Both ends keep a history, so the decoder must get every frame exactly once, in order. When either end
 // restarts, or after any exception from Decode, replace both objects. Each object is used by one thread at a

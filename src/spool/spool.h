@@ -6,8 +6,9 @@
 
 namespace metacomm {
 
-// A gateway's disk buffer for results that the master has not acknowledged (docs/log-format.md). Calls block;
-// use an object on one thread at a time. After a kSystem error, such as a full disk, it remains usable.
+// A gateway's disk buffer for results that the master has not acknowledged (docs/internals/log-format.md).
+// Calls block; use an object on one thread at a time. After a kSystem error, such as a full disk, it remains
+// usable.
 class Spool {
  public:
   struct Entry {

@@ -1,5 +1,5 @@
-// Site transports move bytes between two ranks of one site (docs/transports.md). Every stream starts as an
-// authenticated TCP socket, over which a transport may negotiate something faster.
+// Site transports move bytes between two ranks of one site (docs/internals/transports.md). Every stream
+// starts as an authenticated TCP socket, over which a transport may negotiate something faster.
 #pragma once
 
 #include "base/event_loop.h"

@@ -1,4 +1,4 @@
-// The kinds of frame on a Connection (docs/wire-format.md). Values are part of the wire protocol.
+// The kinds of frame on a Connection (docs/internals/wire-format.md). Values are part of the wire protocol.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// Mutual challenge-response authentication by the job secret, without I/O (docs/wire-format.md).
+// Mutual challenge-response authentication by the job secret, without I/O (docs/internals/wire-format.md).
 #pragma once
 
 #include <utility>

@@ -1,4 +1,4 @@
-// The unit that gateways route, best effort (docs/wire-format.md).
+// The unit that gateways route, best effort (docs/internals/wire-format.md).
 #pragma once
 
 #include <array>

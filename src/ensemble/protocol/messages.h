@@ -1,4 +1,4 @@
-// The messages of the ensemble protocol (docs/ensemble-protocol.md).
+// The messages of the ensemble protocol (docs/internals/ensemble-protocol.md).
 #pragma once
 
 #include <set>

@@ -1,4 +1,4 @@
-// The frames between two gateways (docs/gateways.md). Their version is kProtocolVersion.
+// The frames between two gateways (docs/internals/gateways.md). Their version is kProtocolVersion.
 #pragma once
 
 #include "wire/job_description.h"

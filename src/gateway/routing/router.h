@@ -1,5 +1,5 @@
 // Connects a gateway to all other gateways of the job: TLS links between sites, connections inside its site,
-// routing, detours, priorities and rate control (docs/gateways.md).
+// routing, detours, priorities and rate control (docs/internals/gateways.md).
 #pragma once
 
 #include <functional>

@@ -1,4 +1,5 @@
-// The messages between the master and a replica (docs/log-format.md). A connection delivers them in order.
+// The messages between the master and a replica (docs/internals/log-format.md). A connection delivers them in
+// order.
 #pragma once
 
 #include <functional>

@@ -1,4 +1,4 @@
-// The master's durable record of a job (docs/log-format.md).
+// The master's durable record of a job (docs/internals/log-format.md).
 #pragma once
 
 #include <functional>

@@ -1,4 +1,4 @@
-// The files beside a log's segments (docs/log-format.md).
+// The files beside a log's segments (docs/internals/log-format.md).
 #pragma once
 
 #include "result_log/storage/log_index.h"

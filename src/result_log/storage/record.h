@@ -1,4 +1,4 @@
-// The checksummed framing of the log, its index and the spool (docs/log-format.md).
+// The checksummed framing of the log, its index and the spool (docs/internals/log-format.md).
 #pragma once
 
 #include <array>
