@@ -18,7 +18,7 @@ set(CMAKE_ARCHIVE_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib)
 add_compile_options("$<$<COMPILE_LANGUAGE:C,CXX>:-Wall;-Wextra;-Wno-missing-field-initializers;-Wno-psabi>"
                     -ffp-contract=off -ffunction-sections -fdata-sections)
 add_link_options(-Wl,--gc-sections)
-add_compile_definitions(_FILE_OFFSET_BITS=64 FMT_HEADER_ONLY METACOMM_VERSION="${PROJECT_VERSION}")
+add_compile_definitions(_FILE_OFFSET_BITS=64 METACOMM_VERSION="${PROJECT_VERSION}")
 
 if(METACOMM_BUILD_TESTS)
   enable_testing()
