@@ -14,6 +14,10 @@ struct ExecutionOutcome {
     kSuccess,
     kFailure,  // Counts toward max_attempts.
     kRefusal,  // This site cannot hold the input or result; the unit moves to another site.
+    // Not the unit's fault, and not charged: a full disk, a quota or a missing executable on this host.
+    kHostFault,
+    // A signal from outside ended or reached the execution. It counts like the killing of a worker.
+    kInterruption,
   };
   Kind kind = Kind::kSuccess;
   std::string message;  // The first line groups failures; later lines may have details, up to 16 KiB in all.

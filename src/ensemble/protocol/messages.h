@@ -85,7 +85,7 @@ struct Assignment {
   METACOMM_FIELDS(is_urgent, inputs)
 };
 
-enum class ReturnReason : uint8_t { kUnstarted, kFailure, kRefusal };
+enum class ReturnReason : uint8_t { kUnstarted, kFailure, kRefusal, kHostFault, kInterruption };
 
 // From a worker to the dispatcher, and from the dispatcher to the master.
 struct UnitReturn {

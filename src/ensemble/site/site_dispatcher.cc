@@ -101,6 +101,11 @@ void SiteDispatcher::HandleReturn(Worker& worker, const UnitReturn& unit_return,
   if (units.empty()) return;
   if (unit_return.reason == ReturnReason::kFailure) {
     RecordAttempt(units.front(), worker, true, unit_return.message, now);
+  } else if (unit_return.reason == ReturnReason::kInterruption) {
+    RecordAttempt(units.front(), worker, false, unit_return.message, now);
+  } else if (unit_return.reason == ReturnReason::kHostFault) {
+    pool_.RecordFailure(*worker.host, now);
+    Reissue(SelectAbandoned(units));
   } else if (unit_return.reason == ReturnReason::kRefusal) {
     refused_units_.Insert(SelectAbandoned(units));
     refusal_message_ = unit_return.message;

@@ -35,6 +35,19 @@ void RequestDrain(int signal_number) {
   _exit(2);
 }
 
+ReturnReason GetReturnReason(ExecutionOutcome::Kind kind) {
+  switch (kind) {
+    case ExecutionOutcome::Kind::kRefusal:
+      return ReturnReason::kRefusal;
+    case ExecutionOutcome::Kind::kHostFault:
+      return ReturnReason::kHostFault;
+    case ExecutionOutcome::Kind::kInterruption:
+      return ReturnReason::kInterruption;
+    default:
+      return ReturnReason::kFailure;
+  }
+}
+
 class WorkerProcess : private WorkerEnvironment {
  public:
   WorkerProcess(const ProcessContext& context, const EnsembleDefinition& ensemble)
@@ -179,9 +192,7 @@ class WorkerProcess : private WorkerEnvironment {
       if (outcome.kind == ExecutionOutcome::Kind::kSuccess) {
         node_.FinishUnit(result, now);
       } else {
-        const bool is_refusal = outcome.kind == ExecutionOutcome::Kind::kRefusal;
-        node_.FailUnit(is_refusal ? ReturnReason::kRefusal : ReturnReason::kFailure,
-                       outcome.message.substr(0, kMaxFailureMessageSize), now);
+        node_.FailUnit(GetReturnReason(outcome.kind), outcome.message.substr(0, kMaxFailureMessageSize), now);
       }
     }
     FlushFromComputeThread();
