@@ -2,7 +2,7 @@
 
 import http.client
 import json
-from urllib.parse import urlsplit
+from urllib.parse import parse_qs, urlsplit
 
 import psutil
 import pytest
@@ -29,10 +29,16 @@ def start_server(workspace, output_directory):
     return process, url
 
 
-def send_request(url, path, method="GET", host=None):
-    """Returns the status code and the body."""
+def get_token(url):
+    return parse_qs(urlsplit(url).query)["token"][0]
+
+
+def send_request(url, path, method="GET", host=None, token=None):
+    """Returns the status code and the body. `token` replaces that of `url`; if empty, none is sent."""
+    token = get_token(url) if token is None else token
+    headers = {"Authorization": f"Bearer {token}"} if token else {}
     connection = http.client.HTTPConnection(urlsplit(url).netloc, timeout=60)
-    connection.request(method, path, headers={} if host is None else {"Host": host})
+    connection.request(method, path, headers=headers if host is None else {**headers, "Host": host})
     with connection.getresponse() as response:
         return response.status, response.read().decode()
 
@@ -149,3 +155,20 @@ def test_server_answers_only_reads_for_loopback_names(workspace, compile_program
     ]:
         workspace.run_metacomm("status", *arguments, expected_status=2)
     assert "httplib" not in workspace.run_command("ldd", prefix / "bin/metacomm").stdout
+
+
+def test_job_data_needs_the_token(workspace, compile_program):
+    workspace.run_job(compile_program("programs/scheduling_probe.c"), 1, 0, 1, options=["--workers", 1])
+    url, other_url = (start_server(workspace, "output")[1] for _ in range(2))
+    for path in ["/", "/status.json", "/history.json", "/failures.json", "/metrics"]:
+        for wrong_token in ["", get_token(other_url), get_token(url)[:-1]]:
+            assert send_request(url, path, token=wrong_token)[0] == 401
+            assert send_request(url, f"{path}?token={wrong_token}", token="")[0] == 401
+        assert send_request(url, path)[0] == 200
+        assert send_request(url, f"{path}?token={get_token(url)}", token="")[0] == 200
+
+    workspace.environment["METACOMM_STATUS_TOKEN"] = "a-token-for-prometheus"
+    assert get_token(start_server(workspace, "output")[1]) == "a-token-for-prometheus"
+    workspace.environment["METACOMM_STATUS_TOKEN"] = ""
+    refusal = workspace.run_metacomm("status", "output", "--serve", expected_status=1)
+    assert "METACOMM_STATUS_TOKEN must have 16" in refusal.stderr

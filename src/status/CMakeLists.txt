@@ -3,9 +3,15 @@
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
 
-foreach(extension html css js)
-  file(READ page/status.${extension} page_${extension})
-  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS page/status.${extension})
+# Every file of page/ is compiled into the server.
+file(GLOB page_paths CONFIGURE_DEPENDS page/*.html page/*.css page/*.js)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${page_paths})
+foreach(path ${page_paths})
+  cmake_path(GET path FILENAME name)
+  string(REGEX REPLACE ".*\\." "text/" type ${name})
+  string(REPLACE "text/js" "text/javascript" type ${type})
+  file(READ ${path} contents)
+  string(APPEND page_files "{\"/${name}\", \"${type}; charset=utf-8\", R\"page_file(${contents})page_file\"},\n")
 endforeach()
 configure_file(page_files.h.in page_files.h @ONLY)
 

@@ -1,5 +1,5 @@
 // status_server OUTPUT_DIRECTORY PORT: what `metacomm status --serve` executes (docs/running.md).
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <httplib.h>
 
 #include <csignal>
@@ -11,6 +11,7 @@
 #include "status/failure_summary.h"
 #include "status/metrics.h"
 #include "status/network_status.h"
+#include "wire/hmac.h"
 
 namespace metacomm {
 namespace {
@@ -29,20 +30,49 @@ bool HasLoopbackHost(const httplib::Request& request) {
          std::regex_match(request.get_header_value("Host"), kPattern);
 }
 
-void RestrictAccess(httplib::Server& server) {
+// METACOMM_STATUS_TOKEN lets a Prometheus configuration outlast restarts of the server.
+std::string ChooseToken() {
+  const char* token = std::getenv("METACOMM_STATUS_TOKEN");
+  if (token == nullptr) return fmt::format("{:02x}", fmt::join(GenerateRandomBytes(24), ""));
+  if (!std::regex_match(token, std::regex("[A-Za-z0-9_-]{16,256}"))) {
+    throw Error(ErrorCode::kInvalidArgument,
+                "METACOMM_STATUS_TOKEN must have 16 to 256 characters of A-Z, a-z, 0-9, _ and -");
+  }
+  return token;
+}
+
+// No cookie is used: a browser would also send it to other users' servers on other ports of this host.
+bool HasToken(const httplib::Request& request, const std::string& token) {
+  return AreDigestsEqual(AsBytes(request.get_param_value("token")), AsBytes(token)) ||
+         AreDigestsEqual(AsBytes(request.get_header_value("Authorization")), AsBytes("Bearer " + token));
+}
+
+// The page's scripts and style sheets are the same for every job, and need no token.
+const PageFile* FindPublicFile(const std::string& path) {
+  const auto* file = std::ranges::find(kPageFiles, path, &PageFile::path);
+  return file == std::end(kPageFiles) || path.ends_with(".html") ? nullptr : file;
+}
+
+void RestrictAccess(httplib::Server& server, const std::string& token) {
   server.set_default_headers({{"Content-Security-Policy",
                                "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; "
                                "img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"},
                               {"X-Content-Type-Options", "nosniff"},
+                              {"Referrer-Policy", "no-referrer"},
                               {"Cross-Origin-Resource-Policy", "same-origin"},
                               {"Cache-Control", "no-store"}});
-  server.set_pre_routing_handler([](const httplib::Request& request, httplib::Response& response) {
+  server.set_pre_routing_handler([token](const httplib::Request& request, httplib::Response& response) {
     if (!HasLoopbackHost(request)) {
       response.status = 403;
       response.set_content("The Host header must be localhost, 127.0.0.1 or [::1].\n", kTextType);
     } else if (request.method != "GET" && request.method != "HEAD") {
       response.status = 405;
       response.set_header("Allow", "GET, HEAD");
+    } else if (FindPublicFile(request.path) == nullptr && !HasToken(request, token)) {
+      response.status = 401;
+      response.set_header("WWW-Authenticate", "Bearer");
+      response.set_content(
+          "The token is missing or wrong. Open the URL that `metacomm status --serve` printed.\n", kTextType);
     } else {
       // The library would compress with Brotli at its slowest level, and serve ranges of changing documents.
       auto& editable_request = const_cast<httplib::Request&>(request);
@@ -59,7 +89,7 @@ void RestrictAccess(httplib::Server& server) {
   });
 }
 
-void AddRoute(httplib::Server& server, const char* pattern, const char* content_type,
+void AddRoute(httplib::Server& server, const std::string& pattern, const char* content_type,
               const std::function<std::string()>& get_content) {
   server.Get(pattern, [=](const httplib::Request&, httplib::Response& response) {
     try {
@@ -75,10 +105,12 @@ void ServeStatus(const Path& directory, int port) {
   FailureSummary failures(directory);
   httplib::Server server;
   server.new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };
-  RestrictAccess(server);
-  AddRoute(server, "/", "text/html; charset=utf-8", [] { return kPageMarkup; });
-  AddRoute(server, R"(/status\.css)", "text/css; charset=utf-8", [] { return kPageStyle; });
-  AddRoute(server, R"(/status\.js)", "text/javascript; charset=utf-8", [] { return kPageScript; });
+  const std::string token = ChooseToken();
+  RestrictAccess(server, token);
+  for (const PageFile& file : kPageFiles) {
+    AddRoute(server, file.path == "/status.html" ? "/" : std::string(file.path), file.content_type,
+             [&file] { return std::string(file.contents); });
+  }
   AddRoute(server, R"(/status\.json)", kJsonType, [&] {
     Json status = GetNetworkStatus(directory);
     status["output_directory"] = directory;
@@ -97,7 +129,7 @@ void ServeStatus(const Path& directory, int port) {
   if (bound_port < 0) {
     ThrowSystemError(fmt::format("cannot listen on {}:{}; choose another --port", kLoopbackAddress, port));
   }
-  WriteAll(STDOUT_FILENO, fmt::format("http://{}:{}/\n", kLoopbackAddress, bound_port));
+  WriteAll(STDOUT_FILENO, fmt::format("http://{}:{}/?token={}\n", kLoopbackAddress, bound_port, token));
   if (!server.listen_after_bind()) ThrowSystemError("cannot accept connections");
 }
 

@@ -2,6 +2,7 @@
 
 const REFRESH_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 30000;
+const TOKEN = new URLSearchParams(location.search).get("token");
 const SITE_COLORS = ["#3b7dd8", "#e8962e", "#22a699", "#9a6fd0", "#8aa832", "#d76aa6", "#8c6d52", "#6b7f94"];
 const SIZE_UNITS = ["B", "kB", "MB", "GB", "TB"];
 
@@ -267,7 +268,7 @@ function renderFailures({ groups, group_count: groupCount }) {
 }
 
 async function fetchJson(path) {
-  const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+  const response = await fetch(path, { headers: { Authorization: `Bearer ${TOKEN}` }, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
   if (!response.ok) throw new Error(await response.text());
   return response.json();
 }
@@ -305,4 +306,5 @@ async function refreshPage() {
   setTimeout(refreshPage, REFRESH_INTERVAL_MS);
 }
 
+getElement("metrics").search = location.search;
 refreshPage();
