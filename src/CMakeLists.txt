@@ -1,6 +1,7 @@
 # Each directory depends only on those listed before it (docs/architecture.md).
-set(rank_directories base datatype wire liveness channel transport result_log spool ensemble messaging mpi bindings)
-set(host_directories codec gateway table export testbed launcher status)
+set(rank_directories base datatype wire liveness status channel transport result_log spool ensemble messaging mpi
+                     bindings)
+set(host_directories codec gateway table export testbed launcher)
 
 # Sets `output` to the sources of the given directories, without tests, fuzz targets and other executables.
 function(find_sources output)
@@ -51,7 +52,7 @@ find_sources(host_sources ${host_directories})
 add_library(metacomm_host STATIC ${host_sources})
 target_link_libraries(metacomm_host PUBLIC metacomm OpenSSL::SSL zstd)
 
-add_subdirectory(status)
+add_subdirectory(status_server)
 
 find_sources(cli_sources cli)
 add_executable(metacomm_cli ${cli_sources})

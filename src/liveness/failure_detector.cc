@@ -17,7 +17,7 @@ FailureDetector::FailureDetector(const LivenessTiming& timing, TimePoint now)
 
 void FailureDetector::AddMember(ProcessId process) {
   if (process.incarnation != 0) members_.erase({process.rank, 0});
-  members_.try_emplace(process, Member{.evidence_time = clock_.elapsed()});
+  members_.try_emplace(process, Member{.evidence_time = clock_.GetTime()});
 }
 
 bool FailureDetector::HandleConnection(ProcessId process, TimePoint now) {
@@ -35,7 +35,7 @@ void FailureDetector::HandleSignOfLife(ProcessId process, TimePoint now) {
   const auto member = members_.find(process);
   if (member == members_.end()) return;
   member->second.heard_at = now;
-  member->second.evidence_time = last_rank_time_ = clock_.GetElapsedAt(now);
+  member->second.evidence_time = last_rank_time_ = clock_.GetTime(now);
 }
 
 void FailureDetector::MonitorRank(Rank rank) {
@@ -54,10 +54,10 @@ void FailureDetector::RecordEnding(ProcessId process, Ending ending) {
 }
 
 bool FailureDetector::HandleExit(ProcessId process) {
-  const bool is_news = !endings_.contains(process);
+  const bool is_first_report = !endings_.contains(process);
   members_.erase({process.rank, 0});
   RecordEnding(process, Ending::kExited);
-  return is_news;
+  return is_first_report;
 }
 
 LivenessReport FailureDetector::HandleReport(const LivenessReport& report, TimePoint now) {
@@ -67,8 +67,8 @@ LivenessReport FailureDetector::HandleReport(const LivenessReport& report, TimeP
   for (const auto& [process, silence] : report.silences) {
     const auto member = members_.find(process);
     if (member == members_.end() || silence < 0s) continue;
-    Duration& evidence_time = member->second.evidence_time;
-    evidence_time = std::max(evidence_time, clock_.GetElapsedAt(now) - silence);
+    TimePoint& evidence_time = member->second.evidence_time;
+    evidence_time = std::max(evidence_time, clock_.GetTime(now) - silence);
   }
   LivenessReport answer;
   for (const ProcessId& process : report.suspects) {
@@ -89,7 +89,7 @@ LivenessReport FailureDetector::GetFullReport() const {
 
 // If every rank falls silent at once and no other gateway answers, the fault is probably this gateway's own.
 bool FailureDetector::IsIsolated(Connectivity connectivity) {
-  const Duration time = clock_.elapsed();
+  const TimePoint time = clock_.GetTime();
   if (connectivity == Connectivity::kNormal || time - last_rank_time_ < timing_.rank_timeout / 2) {
     last_connected_time_ = time;
     return false;
@@ -102,7 +102,7 @@ FailureDetector::TickOutcome FailureDetector::Tick(TimePoint now, Connectivity c
   // After a long pause the ranks have left this gateway, and get a full timeout to return.
   const bool was_paused = clock_.Update(now) > timing_.gateway_heartbeat_interval;
   const bool restarts_timeouts = IsIsolated(connectivity) || was_paused;
-  const Duration time = clock_.elapsed();
+  const TimePoint time = clock_.GetTime();
   TickOutcome outcome;
   outcome.report.members = std::exchange(new_members_, {});
   for (auto& [process, member] : members_) {

@@ -8,6 +8,7 @@
 #include <deque>
 
 #include "liveness/liveness_timing.h"
+#include "liveness/running_clock.h"
 #include "wire/identity.h"
 
 namespace metacomm {
@@ -43,7 +44,7 @@ class FailureDetector {
   void HandleSignOfLife(ProcessId process, TimePoint now);
   // Monitors a rank that is known to have run, under incarnation 0 until its real one is known.
   void MonitorRank(Rank rank);
-  // Returns whether this is news: the process has neither exited nor been declared dead before.
+  // Returns true if the process has neither exited nor been declared dead before.
   bool HandleExit(ProcessId process);
 
   // Returns the answer for the report's sender, which may be empty.
@@ -55,10 +56,9 @@ class FailureDetector {
   TickOutcome Tick(TimePoint now, Connectivity connectivity);
 
  private:
-  // Times of type Duration are on `clock_`.
   struct Member {
     std::optional<TimePoint> heard_at;  // By this gateway.
-    Duration evidence_time{};           // The latest sign of life from any source.
+    TimePoint evidence_time;            // On clock_: the latest sign of life from any source.
   };
   enum class Ending : uint8_t { kSilent, kExited };
 
@@ -72,8 +72,8 @@ class FailureDetector {
   std::vector<ProcessId> new_members_;
   std::map<ProcessId, Ending> endings_;
   std::deque<ProcessId> ending_order_;
-  Duration last_rank_time_{};       // When any rank was last heard.
-  Duration last_connected_time_{};  // When this gateway last had contact with its site.
+  TimePoint last_rank_time_ = clock_.GetTime();       // When any rank was last heard.
+  TimePoint last_connected_time_ = clock_.GetTime();  // When this gateway last had contact with its site.
 };
 
 }  // namespace metacomm

@@ -1,4 +1,4 @@
-// The intervals of failure detection, all derived from reissue_timeout, and the clock that measures them.
+// The intervals of failure detection, all derived from reissue_timeout.
 #pragma once
 
 #include <algorithm>
@@ -20,29 +20,6 @@ struct LivenessTiming {
   Duration gateway_heartbeat_interval;  // From a gateway to each client, and between a client's checks.
   Duration gateway_timeout;             // A client leaves a gateway that is silent for this long.
   Duration rank_timeout;                // With two ticks, it stays below two thirds of reissue_timeout.
-};
-
-// Measures the time during which this process ran. If the process is paused or starved, its peers only
-// appear silent, so a gap between two updates counts as at most `max_step`.
-class RunningClock {
- public:
-  RunningClock(Duration max_step, TimePoint now) : max_step_(max_step), last_update_(now) {}
-
-  // Returns the time that was not counted.
-  Duration Update(TimePoint now) {
-    const Duration excess = std::max(now - last_update_ - max_step_, Duration::zero());
-    elapsed_ = GetElapsedAt(now);
-    last_update_ = now;
-    return excess;
-  }
-  Duration GetElapsedAt(TimePoint now) const { return elapsed_ + std::min(now - last_update_, max_step_); }
-  // As of the last update.
-  Duration elapsed() const { return elapsed_; }
-
- private:
-  Duration max_step_;
-  TimePoint last_update_;
-  Duration elapsed_{};
 };
 
 }  // namespace metacomm

@@ -5,40 +5,9 @@
 namespace metacomm {
 namespace {
 
-struct Metric {
-  std::string_view name;  // A counter if it ends with "_total", otherwise a gauge.
-  const char* key;
-  const char* help;
-};
-
-constexpr Metric kJobMetrics[] = {
-    {"units", "unit_count", "Units in the ensemble."},
-    {"saved_units", "saved_count", "Units with a saved result."},
-    {"failed_units", "failed_count", "Units with a saved failure."},
-    {"running_units", "running_count", "Units that workers are computing."},
-    {"saved_bytes", "saved_bytes", "Size of the saved results."},
-    {"units_per_second", "rate", "Recent rate of saved results."},
-    {"eta_seconds", "eta_seconds", "Remaining time at the recent rate."},
-    {"last_saved_timestamp_seconds", "last_saved_at", "Unix time of the latest saved result."},
-    {"worker_deaths_total", "worker_death_count", "Workers that have died."},
-    {"reissues_total", "reissue_count", "Units that were issued again."},
-    {"duplicates_total", "duplicate_count", "Duplicate results that were discarded."},
-    {"conversion_refusals_total", "conversion_refusal_count", "Values that an ABI could not hold."},
-};
-
-constexpr Metric kSiteMetrics[] = {
-    {"site_workers", "worker_count", "Connected workers."},
-    {"site_running_units", "running_count", "Units that the site's workers are computing."},
-    {"site_queued_units", "queued_count", "Units that the site has leased and not started."},
-    {"site_saved_units", "saved_count", "Saved results from the site."},
-    {"site_units_per_second", "rate", "Recent rate of saved results from the site."},
-    {"site_backlog_bytes", "backlog_bytes", "Results at the site that are not yet saved."},
-    {"site_last_contact_seconds", "last_contact_seconds", "Time since the master heard from the site."},
-};
-
-std::string FormatLabel(const char* name, const Json& value) {
+std::string FormatLabel(const char* name, const std::string& value) {
   std::string text;
-  for (const char byte : value.get<std::string>()) {
+  for (const char byte : value) {
     if (byte == '\\' || byte == '"' || byte == '\n') text += '\\';
     text += byte == '\n' ? 'n' : byte;
   }
@@ -47,16 +16,22 @@ std::string FormatLabel(const char* name, const Json& value) {
 
 class MetricWriter {
  public:
+  // A counter if `name` ends with "_total", otherwise a gauge.
   void BeginMetric(std::string_view name, const char* help) {
     name_ = name;
     text_ += fmt::format("# HELP metacomm_{0} {1}\n# TYPE metacomm_{0} {2}\n", name, help,
                          name.ends_with("_total") ? "counter" : "gauge");
   }
 
-  // Omits a value that is not a number.
+  // Omits an empty optional.
   void AddSample(const Json& value, const std::string& labels = "") {
-    if (!value.is_number()) return;
+    if (value.is_null()) return;
     text_ += fmt::format("metacomm_{}{} {}\n", name_, labels.empty() ? "" : "{" + labels + "}", value.dump());
+  }
+
+  void AddMetric(std::string_view name, const Json& value, const char* help) {
+    BeginMetric(name, help);
+    AddSample(value);
   }
 
   const std::string& text() const { return text_; }
@@ -66,44 +41,82 @@ class MetricWriter {
   std::string text_;
 };
 
-void AddLinkMetrics(const Json& links, MetricWriter& writer) {
-  const auto format_labels = [](const Json& link) {
-    return FormatLabel("site", link["sites"][0]) + "," + FormatLabel("peer", link["sites"][1]);
+void AddJobMetrics(const JobStatus& status, MetricWriter& writer) {
+  writer.BeginMetric("state", "1 for the current state of the job.");
+  for (uint8_t index = 0; index <= static_cast<uint8_t>(JobState::kError); ++index) {
+    const auto state = static_cast<JobState>(index);
+    writer.AddSample(status.state == state ? 1 : 0, FormatLabel("state", GetStatusName(state)));
+  }
+  writer.AddMetric("units", status.unit_count, "Units in the ensemble.");
+  writer.AddMetric("saved_units", status.saved_count, "Units with a saved result.");
+  writer.AddMetric("failed_units", status.failed_count, "Units with a saved failure.");
+  writer.AddMetric("running_units", status.running_count, "Units that workers are computing.");
+  writer.AddMetric("saved_bytes", status.saved_bytes, "Size of the saved results.");
+  writer.AddMetric("units_per_second", status.rate, "Recent rate of saved results.");
+  writer.AddMetric("eta_seconds", status.eta_seconds, "Remaining time at the recent rate.");
+  writer.AddMetric("last_saved_timestamp_seconds", status.last_saved_at,
+                   "Unix time of the latest saved result.");
+  writer.AddMetric("worker_deaths_total", status.worker_death_count, "Workers that have died.");
+  writer.AddMetric("reissues_total", status.reissue_count, "Units that were issued again.");
+  writer.AddMetric("duplicates_total", status.duplicate_count, "Duplicate results that were discarded.");
+  writer.AddMetric("conversion_refusals_total", status.conversion_refusal_count,
+                   "Values that an ABI could not hold.");
+  writer.AddMetric("quarantined_hosts", status.quarantined_hosts.size(),
+                   "Hosts that get no units because of repeated failures.");
+}
+
+void AddSiteMetrics(const std::vector<SiteStatus>& sites, MetricWriter& writer) {
+  const auto add_metric = [&](std::string_view name, auto get_value, const char* help) {
+    writer.BeginMetric(name, help);
+    for (const SiteStatus& site : sites)
+      writer.AddSample(std::invoke(get_value, site), FormatLabel("site", site.name));
+  };
+  add_metric(
+      "site_connected", [](const SiteStatus& site) { return site.state == SiteState::kConnected ? 1 : 0; },
+      "1 if the master is in contact with the site.");
+  add_metric("site_workers", &SiteStatus::worker_count, "Connected workers.");
+  add_metric("site_running_units", &SiteStatus::running_count,
+             "Units that the site's workers are computing.");
+  add_metric("site_queued_units", &SiteStatus::queued_count,
+             "Units that the site has leased and not started.");
+  add_metric("site_saved_units", &SiteStatus::saved_count, "Saved results from the site.");
+  add_metric("site_units_per_second", &SiteStatus::rate, "Recent rate of saved results from the site.");
+  add_metric("site_backlog_bytes", &SiteStatus::backlog_bytes, "Results at the site that are not yet saved.");
+  add_metric("site_last_contact_seconds", &SiteStatus::last_contact_seconds,
+             "Time since the master heard from the site.");
+}
+
+void AddLinkMetrics(const std::vector<LinkStatus>& links, MetricWriter& writer) {
+  const auto format_labels = [](const LinkStatus& link, size_t sender = 0) {
+    return FormatLabel("site", link.sites[sender]) + "," + FormatLabel("peer", link.sites[1 - sender]);
   };
   writer.BeginMetric("link_up", "1 if the direct link is up, 0 if it is down; absent if that is unknown.");
-  for (const Json& link : links) {
-    if (link["state"] != "unknown") writer.AddSample(link["state"] == "up" ? 1 : 0, format_labels(link));
+  for (const LinkStatus& link : links) {
+    if (link.state != LinkState::kUnknown)
+      writer.AddSample(link.state == LinkState::kUp ? 1 : 0, format_labels(link));
   }
   writer.BeginMetric("link_round_trip_seconds", "Round-trip time of a link that is up.");
-  for (const Json& link : links) writer.AddSample(link["round_trip_seconds"], format_labels(link));
+  for (const LinkStatus& link : links) writer.AddSample(link.round_trip_seconds, format_labels(link));
+  const auto add_directed_metric = [&](std::string_view name, auto values, const char* help) {
+    writer.BeginMetric(name, help);
+    for (const LinkStatus& link : links) {
+      for (const size_t sender : {0, 1})
+        writer.AddSample((link.*values)[sender], format_labels(link, sender));
+    }
+  };
+  add_directed_metric("link_bytes_per_second", &LinkStatus::bytes_per_second,
+                      "Recent rate from site to peer.");
+  add_directed_metric("link_compression_ratio", &LinkStatus::compression_ratios,
+                      "Size of the results from site to peer, divided by their compressed size.");
 }
 
 }  // namespace
 
-std::string FormatMetrics(const Json& status) {
+std::string FormatMetrics(const JobStatus& status) {
   MetricWriter writer;
-  writer.BeginMetric("state", "1 for the current state of the job.");
-  for (const char* state : {"starting", "running", "paused", "complete", "failed", "interrupted", "cancelled",
-                            "refused", "error"}) {
-    writer.AddSample(status["state"] == state ? 1 : 0, FormatLabel("state", state));
-  }
-  for (const Metric& metric : kJobMetrics) {
-    writer.BeginMetric(metric.name, metric.help);
-    writer.AddSample(status.value(metric.key, Json()));
-  }
-  writer.BeginMetric("quarantined_hosts", "Hosts that get no units because of repeated failures.");
-  writer.AddSample(status.value("quarantined_hosts", Json::array()).size());
-  writer.BeginMetric("site_connected", "1 if the master is in contact with the site.");
-  for (const Json& site : status["sites"]) {
-    writer.AddSample(site["state"] == "connected" ? 1 : 0, FormatLabel("site", site["name"]));
-  }
-  for (const Metric& metric : kSiteMetrics) {
-    writer.BeginMetric(metric.name, metric.help);
-    for (const Json& site : status["sites"]) {
-      writer.AddSample(site.value(metric.key, Json()), FormatLabel("site", site["name"]));
-    }
-  }
-  AddLinkMetrics(status["links"], writer);
+  AddJobMetrics(status, writer);
+  AddSiteMetrics(status.sites, writer);
+  AddLinkMetrics(status.links, writer);
   return writer.text();
 }
 

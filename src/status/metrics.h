@@ -1,10 +1,10 @@
 #pragma once
 
-#include "launcher/config/host.h"
+#include "status/job_status.h"
 
 namespace metacomm {
 
-// Formats the result of GetNetworkStatus in the Prometheus text format, version 0.0.4 (docs/running.md).
-std::string FormatMetrics(const Json& status);
+// The Prometheus text format, version 0.0.4 (docs/status.md).
+std::string FormatMetrics(const JobStatus& status);
 
 }  // namespace metacomm

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "liveness/liveness_timing.h"
+#include "liveness/running_clock.h"
 #include "transport/timer.h"
 
 namespace metacomm {
@@ -65,12 +66,12 @@ class SiteClient::Implementation {
     Timer redial_timer;
     Duration redial_delay = kMinRedialDelay;
     uint64_t received_size = 0;
-    Duration heard_time{};  // On clock_.
+    TimePoint heard_time;  // On clock_.
   };
 
   struct RetainedExit {
     SharedBytes encoded;
-    std::optional<Duration> expiry;  // On clock_; set by the first acknowledgement.
+    std::optional<TimePoint> expiry;  // On clock_; set by the first acknowledgement.
   };
 
   void DialGateway(size_t index) {
@@ -92,6 +93,7 @@ class SiteClient::Implementation {
     gateway.has_refused = false;
     gateway.redial_delay = kMinRedialDelay;
     gateway.received_size = 0;
+    gateway.heard_time = clock_.GetTime();
     for (const auto& [process, exit] : exits_)
       gateway.connection->Send(FrameType::kExitNotice, {}, exit.encoded);
     if (callbacks_.on_connected) callbacks_.on_connected(index);
@@ -101,7 +103,7 @@ class SiteClient::Implementation {
     if (type == FrameType::kExitAcknowledgement) {
       const auto exit = exits_.find(Deserialize<ProcessId>(frame));
       if (exit != exits_.end() && !exit->second.expiry)
-        exit->second.expiry = clock_.elapsed() + kExitRetention;
+        exit->second.expiry = clock_.GetTime() + kExitRetention;
     } else if (type != FrameType::kHeartbeat && callbacks_.on_frame) {
       callbacks_.on_frame(index, type, std::move(frame));
     }
@@ -122,7 +124,7 @@ class SiteClient::Implementation {
       if (callbacks_.on_disconnected) callbacks_.on_disconnected(index);
     } else if (std::ranges::all_of(gateways_, &Gateway::has_refused)) {
       if (!std::exchange(has_failed_, true) && callbacks_.on_fatal_error) callbacks_.on_fatal_error(error);
-    } else if (clock_.elapsed() - connected_time_ > kOutageReportDelay &&
+    } else if (clock_.GetTime() - connected_time_ > kOutageReportDelay &&
                !std::exchange(has_reported_outage_, true)) {
       LogMessage(std::string("no gateway of the site is reachable; still trying (") + error.what() + ")");
     }
@@ -131,7 +133,7 @@ class SiteClient::Implementation {
   void CheckGateways() {
     check_timer_.Start(timing_.gateway_heartbeat_interval, [this] { CheckGateways(); });
     clock_.Update(GetMonotonicTime());
-    const Duration time = clock_.elapsed();
+    const TimePoint time = clock_.GetTime();
     const bool is_heartbeat_due =
         time - heartbeat_time_ + timing_.gateway_heartbeat_interval / 2 >= timing_.client_heartbeat_interval;
     if (is_heartbeat_due) heartbeat_time_ = time;
@@ -161,8 +163,8 @@ class SiteClient::Implementation {
   std::deque<Gateway> gateways_;
   std::map<ProcessId, RetainedExit> exits_;
   Timer check_timer_;
-  Duration heartbeat_time_{};
-  Duration connected_time_{};
+  TimePoint heartbeat_time_ = clock_.GetTime();
+  TimePoint connected_time_ = clock_.GetTime();
   bool has_reported_outage_ = false;
   bool has_failed_ = false;
 };

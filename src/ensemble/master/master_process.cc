@@ -20,13 +20,13 @@ constexpr uint64_t kMaxUnitCount = uint64_t{1} << 40;
 // The run ends in the state `run_state`.
 class RunStopped : public Error {
  public:
-  RunStopped(const char* run_state, ErrorCode code, const std::string& message)
+  RunStopped(JobState run_state, ErrorCode code, const std::string& message)
       : Error(code, message), run_state(run_state) {}
-  const char* run_state;
+  JobState run_state;
 };
 
 [[noreturn]] void Refuse(const std::string& message) {
-  throw RunStopped("refused", ErrorCode::kInvalidArgument, message);
+  throw RunStopped(JobState::kRefused, ErrorCode::kInvalidArgument, message);
 }
 
 void CheckUnitCount(uint64_t unit_count) {
@@ -110,13 +110,13 @@ class MasterProcess : private MasterEnvironment {
       if (is_unopened && error->code() == ErrorCode::kFenced) throw;
       const bool is_refused = is_unopened && error->code() == ErrorCode::kInvalidArgument;
       WriteFinalStatus(stop != nullptr ? stop->run_state
-                       : is_refused    ? "refused"
-                                       : "error",
+                       : is_refused    ? JobState::kRefused
+                                       : JobState::kError,
                        exception.what());
       throw;
     }
     const uint64_t failed_count = log_->state().failed_units.size();
-    WriteFinalStatus(failed_count == 0 ? "complete" : "failed", "");
+    WriteFinalStatus(failed_count == 0 ? JobState::kComplete : JobState::kFailed, "");
     ProcessRecord::Attach().SetFinished();
     for (size_t index = 0; index < client_->GetGatewayCount(); ++index) Send(index, EnsembleEnd{});
     client_->Flush();
@@ -156,7 +156,9 @@ class MasterProcess : private MasterEnvironment {
                     Update([&](TimePoint now) { node_->HandleMessage(index, DecodeMessage(frame), now); });
                 },
             .on_fatal_error =
-                [](const Error& error) { throw RunStopped("error", ErrorCode::kSystem, error.what()); }});
+                [](const Error& error) {
+                  throw RunStopped(JobState::kError, ErrorCode::kSystem, error.what());
+                }});
     loop_.StartPeriodicTimer(MasterNode::kTickInterval,
                              [this] { Update([&](TimePoint now) { node_->Tick(now); }); });
     loop_.StartPeriodicTimer(kStatusInterval, [this] { ExchangeFiles(); });
@@ -218,7 +220,8 @@ class MasterProcess : private MasterEnvironment {
 
   void ApplyControl(const OperatorControl& control) {
     control_ = control;
-    if (control.is_cancelled) throw RunStopped("cancelled", ErrorCode::kSystem, "the run was cancelled");
+    if (control.is_cancelled)
+      throw RunStopped(JobState::kCancelled, ErrorCode::kSystem, "the run was cancelled");
     node_->scheduler().SetControl(control.is_paused, control.excluded_hosts);
     // Later rounds were planned from the outcomes that handle_result saw, so those must stay as they are:
     // with rounds, a retry covers only the last one, and only before this master has handled anything.
@@ -235,7 +238,7 @@ class MasterProcess : private MasterEnvironment {
     }
   }
 
-  std::string FormatStatus(const std::string& run_state, const std::string& message) {
+  std::string FormatStatus(JobState run_state, const std::string& message) {
     if (retry_generation_ != 0 && log_->commit_point().position >= retry_sequence_)
       status_.retry_generation = retry_generation_;
     if (ensemble_.get_conversion_refusal_count)
@@ -247,22 +250,23 @@ class MasterProcess : private MasterEnvironment {
   // thread.
   void ExchangeFiles() {
     if (std::exchange(is_exchanging_files_, true)) return;
-    file_thread_.Submit([this, contents = FormatStatus(control_.is_paused ? "paused" : "running", "")] {
-      status_.Write(contents, false);
-      std::optional<OperatorControl> control;
-      try {
-        control = ReadOperatorControl(context_.output_directory);
-      } catch (const Error& error) {
-        LogMessage(error.what());
-      }
-      loop_.Post([this, control] {
-        is_exchanging_files_ = false;
-        if (control) Update([&](TimePoint) { ApplyControl(*control); });
-      });
-    });
+    file_thread_.Submit(
+        [this, contents = FormatStatus(control_.is_paused ? JobState::kPaused : JobState::kRunning, "")] {
+          status_.Write(contents, false);
+          std::optional<OperatorControl> control;
+          try {
+            control = ReadOperatorControl(context_.output_directory);
+          } catch (const Error& error) {
+            LogMessage(error.what());
+          }
+          loop_.Post([this, control] {
+            is_exchanging_files_ = false;
+            if (control) Update([&](TimePoint) { ApplyControl(*control); });
+          });
+        });
   }
 
-  void WriteFinalStatus(const std::string& run_state, const std::string& message) {
+  void WriteFinalStatus(JobState run_state, const std::string& message) {
     std::promise<void> written;
     file_thread_.Submit([&, contents = FormatStatus(run_state, message)] {
       status_.Write(contents, true);

@@ -2,18 +2,15 @@
 
 #include <fmt/format.h>
 
-#include <nlohmann/json.hpp>
-
 #include "base/file_system.h"
 
 namespace metacomm {
 namespace {
 
-using Json = nlohmann::json;
-
-constexpr int kFormatVersion = 1;
 constexpr Duration kMinRateWindow = 5s;
 constexpr Duration kSyncInterval = 5s;
+// How long a restarted master waits for a site that its predecessor knew, before it shows it as unreachable.
+constexpr Duration kReconnectionTimeout = 10s;
 
 std::string GetStatusPath(const ProcessContext& context) {
   return context.output_directory + "/master_status.json";
@@ -21,39 +18,6 @@ std::string GetStatusPath(const ProcessContext& context) {
 
 std::string GetSyncedStatusPath(const ProcessContext& context) {
   return context.output_directory + "/master_status.synced.json";
-}
-
-double GetUnixTime() {
-  return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
-}
-
-Json ToJson(const std::optional<double>& value) { return value ? Json(*value) : Json(); }
-
-Json DescribeSite(const JobDescription& job, size_t index, const LeaseScheduler& scheduler, TimePoint now) {
-  const LeaseScheduler::Site& site = scheduler.sites()[index];
-  const SiteReport& report = site.report;
-  Json links = Json::array();
-  for (const LinkReport& link : report.links) {
-    if (link.peer >= job.sites.size()) continue;
-    links.push_back({{"peer", job.sites[link.peer].name},
-                     {"is_up", link.is_up},
-                     {"is_detoured", link.is_detoured},
-                     {"round_trip_seconds", ToSeconds(link.round_trip_time)},
-                     {"sent_bytes", link.sent_bytes},
-                     {"received_bytes", link.received_bytes}});
-  }
-  return {{"name", job.sites[index].name},
-          {"state", !site.was_heard                    ? "waiting"
-                    : scheduler.IsReachable(site, now) ? "connected"
-                                                       : "unreachable"},
-          {"worker_count", report.worker_count},
-          {"running_count", report.running_count},
-          {"queued_count", report.queued_count},
-          {"backlog_count", report.backlog_count},
-          {"backlog_bytes", report.backlog_size},
-          {"last_contact_seconds", ToSeconds(now - site.contact_time)},
-          {"mean_unit_seconds", ToSeconds(report.unit_time)},
-          {"links", links}};
 }
 
 }  // namespace
@@ -76,13 +40,11 @@ MasterStatus::MasterStatus(const ProcessContext& context) : context_(context) {
     const std::string latest = ReadFileIfExists(GetStatusPath(context)).value_or("");
     const Json previous = Json::parse(
         Json::accept(latest) ? latest : ReadFileIfExists(GetSyncedStatusPath(context)).value_or("{}"));
-    retry_generation = previous.value("retry_generation", uint64_t{0});
-    previous_duplicate_count_ = previous.value("duplicate_count", uint64_t{0});
-    previous_reissue_count_ = previous.value("master_reissue_count", uint64_t{0});
-    dispatcher_counters_ = previous.value("dispatcher_counters", dispatcher_counters_);
-    previous_saved_counts_ = previous.value("site_saved_counts", previous_saved_counts_);
-    if (previous.value("last_saved_at", Json()).is_number())
-      last_saved_at_ = previous["last_saved_at"].get<double>();
+    previous_status_ = previous.get<JobStatus>();
+    counters_ = previous.get<CarriedCounters>();
+    retry_generation = counters_.retry_generation;
+    previous_reissue_count_ = counters_.master_reissue_count;
+    last_saved_at_ = previous_status_.last_saved_at;
   } catch (const Json::exception&) {
     LogMessage(
         "the previous master's status file is damaged; the counters of deaths and re-issues start again");
@@ -94,81 +56,98 @@ void MasterStatus::RecordSave() {
   if (!first_saved_at_) first_saved_at_ = last_saved_at_;
 }
 
-std::string MasterStatus::Format(const std::string& run_state, const std::string& message,
-                                 const MasterNode* node, const LogState* state) {
+SiteStatus MasterStatus::BuildSiteStatus(size_t index, const LeaseScheduler& scheduler, TimePoint now) {
+  const JobDescription& job = context_.job;
+  const LeaseScheduler::Site& site = scheduler.sites()[index];
+  const auto previous = std::ranges::find(previous_status_.sites, job.sites[index].name, &SiteStatus::name);
+  SiteStatus status =
+      previous != previous_status_.sites.end() ? *previous : SiteStatus{job.sites[index].name};
+  const SiteReport& report = site.report;
+  status.saved_count += site.saved_count;
+  status.rate = site_rates_[index].AddSample(
+      site.saved_count, std::clamp<Duration>(2 * report.unit_time, kMinRateWindow, 1h), now);
+  if (!site.was_heard) {
+    const bool is_lost = status.state == SiteState::kUnreachable ||
+                         (status.last_contact_at && now - start_time_ > kReconnectionTimeout);
+    status.last_contact_seconds =
+        status.last_contact_at ? GetUnixTime() - *status.last_contact_at : ToSeconds(now - start_time_);
+    status.state = is_lost ? SiteState::kUnreachable : SiteState::kWaiting;
+    if (is_lost && !HasEnded(previous_status_.state)) return status;
+    status.worker_count = status.running_count = status.queued_count = 0;
+    status.links.clear();
+    return status;
+  }
+  status.state = scheduler.IsReachable(site, now) ? SiteState::kConnected : SiteState::kUnreachable;
+  status.last_contact_seconds = ToSeconds(now - site.contact_time);
+  status.last_contact_at = GetUnixTime() - status.last_contact_seconds;
+  status.worker_count = report.worker_count;
+  status.running_count = report.running_count;
+  status.queued_count = report.queued_count;
+  status.backlog_count = report.backlog_count;
+  status.backlog_bytes = report.backlog_size;
+  status.mean_unit_seconds = ToSeconds(report.unit_time);
+  status.links.clear();
+  for (const LinkReport& link : report.links) {
+    if (link.peer >= job.sites.size()) continue;
+    status.links.push_back({job.sites[link.peer].name, link.is_up, link.is_detoured,
+                            ToSeconds(link.round_trip_time), link.sent_bytes, link.received_bytes,
+                            link_rates_[{index, link.peer}].AddSample(link.sent_bytes, kMinRateWindow, now)});
+  }
+  return status;
+}
+
+void MasterStatus::AddSchedulerStatus(const MasterNode& node, JobStatus& status) {
   const TimePoint now = GetMonotonicTime();
-  const uint64_t unit_count = state != nullptr && state->job ? state->job->unit_count : 0;
-  uint64_t saved_count = state != nullptr ? state->saved_units.size() : 0;
-  uint64_t failed_count = state != nullptr ? state->failed_units.size() : 0;
-  uint64_t duplicate_count = previous_duplicate_count_, master_reissue_count = previous_reissue_count_,
-           running_count = 0;
-  std::map<std::string, uint64_t> saved_counts = previous_saved_counts_;
-  double total_rate = 0;
-  std::optional<double> eta_seconds;
-  Json sites = Json::array(), quarantined_hosts = Json::array();
-  if (node != nullptr) {
-    const LeaseScheduler& scheduler = node->scheduler();
-    saved_count = node->GetSavedCount();
-    failed_count = node->GetFailedCount();
-    duplicate_count += node->duplicate_count();
-    master_reissue_count += scheduler.reissue_count();
-    Duration rate_window = kMinRateWindow;
-    Sample& sample = samples_.emplace_back(Sample{now});
-    for (const LeaseScheduler::Site& site : scheduler.sites()) {
-      sample.saved_counts.push_back(site.saved_count);
-      rate_window = std::max(rate_window, std::min<Duration>(2 * site.report.unit_time, 1h));
+  const LeaseScheduler& scheduler = node.scheduler();
+  status.saved_count = node.GetSavedCount();
+  status.failed_count = node.GetFailedCount();
+  status.duplicate_count += node.duplicate_count();
+  counters_.master_reissue_count = previous_reissue_count_ + scheduler.reissue_count();
+  status.sites.clear();
+  for (size_t index = 0; index < scheduler.sites().size(); ++index) {
+    const SiteStatus& site = status.sites.emplace_back(BuildSiteStatus(index, scheduler, now));
+    status.rate += site.rate;
+    status.running_count += site.running_count;
+    for (const auto& [key, counters] : scheduler.sites()[index].counters) {
+      counters_.dispatcher_counters[fmt::format("{}-{}-{}", index, key.first, key.second)] = {
+          counters.death_count, counters.reissue_count};
     }
-    while (samples_.size() > 2 && now - samples_.front().time > rate_window) samples_.pop_front();
-    const double seconds = std::max(ToSeconds(now - samples_.front().time), 1e-3);
-    for (size_t index = 0; index < scheduler.sites().size(); ++index) {
-      const LeaseScheduler::Site& site = scheduler.sites()[index];
-      const double rate =
-          static_cast<double>(site.saved_count - samples_.front().saved_counts[index]) / seconds;
-      Json& description = sites.emplace_back(DescribeSite(context_.job, index, scheduler, now));
-      description["rate"] = rate;
-      description["saved_count"] = saved_counts[context_.job.sites[index].name] += site.saved_count;
-      total_rate += rate;
-      running_count += site.report.running_count;
-      for (const auto& [key, counters] : site.counters) {
-        dispatcher_counters_[fmt::format("{}-{}-{}", index, key.first, key.second)] = {
-            counters.death_count, counters.reissue_count};
-      }
-    }
-    for (const auto& [host, end_time] : scheduler.quarantine().hosts())
-      quarantined_hosts.push_back(host.second);
-    if (total_rate > 0)
-      eta_seconds = static_cast<double>(unit_count - saved_count - failed_count) / total_rate;
   }
-  uint64_t death_count = 0, reissue_count = master_reissue_count;
-  for (const auto& [key, counters] : dispatcher_counters_) {
-    death_count += counters.first;
-    reissue_count += counters.second;
+  for (const auto& [host, end_time] : scheduler.quarantine().hosts())
+    status.quarantined_hosts.push_back(host.second);
+  if (status.rate > 0)
+    status.eta_seconds =
+        static_cast<double>(status.unit_count - status.saved_count - status.failed_count) / status.rate;
+}
+
+std::string MasterStatus::Format(JobState job_state, const std::string& message, const MasterNode* node,
+                                 const LogState* state) {
+  JobStatus status{.incarnation = context_.incarnation,
+                   .updated_at = GetUnixTime(),
+                   .state = job_state,
+                   .message = message,
+                   .master_host = context_.host,
+                   .duplicate_count = previous_status_.duplicate_count,
+                   .conversion_refusal_count = conversion_refusal_count,
+                   .first_saved_at = first_saved_at_,
+                   .last_saved_at = last_saved_at_,
+                   .sites = previous_status_.sites};
+  if (state != nullptr) {
+    status.unit_count = state->job ? state->job->unit_count : 0;
+    status.saved_count = state->saved_units.size();
+    status.failed_count = state->failed_units.size();
+    status.saved_bytes = state->saved_size;
   }
-  const Json status = {{"version", kFormatVersion},
-                       {"incarnation", context_.incarnation},
-                       {"updated_at", GetUnixTime()},
-                       {"state", run_state},
-                       {"message", message},
-                       {"unit_count", unit_count},
-                       {"saved_count", saved_count},
-                       {"failed_count", failed_count},
-                       {"duplicate_count", duplicate_count},
-                       {"reissue_count", reissue_count},
-                       {"worker_death_count", death_count},
-                       {"conversion_refusal_count", conversion_refusal_count},
-                       {"running_count", running_count},
-                       {"rate", total_rate},
-                       {"eta_seconds", ToJson(eta_seconds)},
-                       {"saved_bytes", state != nullptr ? state->saved_size : 0},
-                       {"first_saved_at", ToJson(first_saved_at_)},
-                       {"last_saved_at", ToJson(last_saved_at_)},
-                       {"quarantined_hosts", quarantined_hosts},
-                       {"sites", sites},
-                       {"retry_generation", retry_generation},
-                       {"master_reissue_count", master_reissue_count},
-                       {"dispatcher_counters", dispatcher_counters_},
-                       {"site_saved_counts", saved_counts}};
-  return status.dump(1, ' ', false, Json::error_handler_t::replace);
+  if (node != nullptr) AddSchedulerStatus(*node, status);
+  status.reissue_count = counters_.master_reissue_count;
+  for (const auto& [key, counters] : counters_.dispatcher_counters) {
+    status.worker_death_count += counters.first;
+    status.reissue_count += counters.second;
+  }
+  counters_.retry_generation = retry_generation;
+  Json document = status;
+  document.update(counters_);
+  return document.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
 void MasterStatus::Write(const std::string& contents, bool must_sync) {

@@ -1,9 +1,9 @@
 // The two files through which the master and the commands communicate (docs/running.md).
 #pragma once
 
-#include <deque>
-
 #include "ensemble/master/master_node.h"
+#include "status/job_status.h"
+#include "status/rate_window.h"
 
 namespace metacomm {
 
@@ -26,7 +26,7 @@ class MasterStatus {
 
   void RecordSave();
   // `node` and `state` are null until the log is open.
-  std::string Format(const std::string& run_state, const std::string& message, const MasterNode* node,
+  std::string Format(JobState job_state, const std::string& message, const MasterNode* node,
                      const LogState* state);
   // Logs a failure instead of throwing: the run does not depend on the file.
   // A synced copy is written every few seconds, and with `must_sync`. May run beside the other methods.
@@ -36,18 +36,25 @@ class MasterStatus {
   uint64_t conversion_refusal_count = 0;
 
  private:
-  // Saved counts by site at one time.
-  struct Sample {
-    TimePoint time;
-    std::vector<uint64_t> saved_counts;
+  // The keys of master_status.json that only the next master reads.
+  struct CarriedCounters {
+    uint64_t retry_generation = 0;
+    uint64_t master_reissue_count = 0;
+    std::map<std::string, std::pair<uint64_t, uint64_t>> dispatcher_counters;  // Deaths and re-issues.
+    METACOMM_JSON_FIELDS(CarriedCounters, retry_generation, master_reissue_count, dispatcher_counters)
   };
 
+  SiteStatus BuildSiteStatus(size_t index, const LeaseScheduler& scheduler, TimePoint now);
+  void AddSchedulerStatus(const MasterNode& node, JobStatus& status);
+
   const ProcessContext& context_;
-  uint64_t previous_duplicate_count_ = 0, previous_reissue_count_ = 0;
-  std::map<std::string, uint64_t> previous_saved_counts_;
-  std::map<std::string, std::pair<uint64_t, uint64_t>> dispatcher_counters_;  // Deaths and re-issues.
+  const TimePoint start_time_ = GetMonotonicTime();
+  JobStatus previous_status_;  // The last one of the previous master.
+  CarriedCounters counters_;
+  uint64_t previous_reissue_count_ = 0;
   std::optional<double> first_saved_at_, last_saved_at_;
-  std::deque<Sample> samples_;
+  std::map<size_t, RateWindow> site_rates_;
+  std::map<std::pair<size_t, SiteIndex>, RateWindow> link_rates_;
   TimePoint next_sync_time_;
 };
 

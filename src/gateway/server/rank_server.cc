@@ -87,7 +87,7 @@ class RankServer::Implementation {
       };
     }
     connection->SetHandlers(std::move(handlers));
-    clients_.try_emplace(id, loop_, std::move(connection), clock_.elapsed());
+    clients_.try_emplace(id, loop_, std::move(connection), clock_.GetTime());
     if (identity.role == ClientRole::kMpiRank) {
       Send(id, FrameType::kMembership, Serialize(membership_), {});
       UpdateMembership({.joined = RangeSet::Of(identity.rank)});
@@ -100,7 +100,7 @@ class RankServer::Implementation {
     Client* client = FindClient(id);
     if (!client) return;
     client->connection->Send(type, header, std::move(payload));
-    client->sent_time = clock_.elapsed();
+    client->sent_time = clock_.GetTime();
   }
 
   size_t GetQueuedSize(ClientId id) {
@@ -118,15 +118,15 @@ class RankServer::Implementation {
 
  private:
   struct Client {
-    Client(EventLoop& loop, std::unique_ptr<Connection> accepted, Duration time)
+    Client(EventLoop& loop, std::unique_ptr<Connection> accepted, TimePoint time)
         : connection(std::move(accepted)), removal_timer(loop), heard_time(time), sent_time(time) {}
 
     std::unique_ptr<Connection> connection;
     Timer removal_timer;
     std::unique_ptr<ExitNotice> exit;  // Reported when the client is removed.
     uint64_t received_size = connection->GetReceivedSize();
-    Duration heard_time;  // On clock_.
-    Duration sent_time;
+    TimePoint heard_time;  // On clock_.
+    TimePoint sent_time;
   };
 
   static bool IsEnsembleRole(ClientRole role) {
@@ -295,7 +295,7 @@ class RankServer::Implementation {
   // Notes signs of life, sends heartbeats, and closes the connections that have been silent for too long.
   void CheckClients(TimePoint now) {
     clock_.Update(now);
-    const Duration time = clock_.elapsed();
+    const TimePoint time = clock_.GetTime();
     std::vector<ClientId> silent_clients;
     total_backlog_ = 0;
     for (auto& [id, client] : clients_) {

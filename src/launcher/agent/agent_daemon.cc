@@ -188,9 +188,10 @@ class AgentDaemon {
 
   bool HasJobEnded() const {
     if (agent_->has_ranks()) return agent_->HaveRanksEnded();
-    const Json status = ReadJsonFile(directory_ / kMasterStatusFile);  // Exists on the master's host.
-    const std::string state = status.value("state", "");
-    return (state == "complete" || state == "failed") && status.value("incarnation", uint64_t{0}) >= session_;
+    // The file exists on the master's host.
+    const auto status = ConvertOrDefault<JobStatus>(ReadJsonFile(directory_ / kMasterStatusFile));
+    return (status.state == JobState::kComplete || status.state == JobState::kFailed) &&
+           status.incarnation >= session_;
   }
 
   Path directory_;

@@ -223,16 +223,14 @@ void NodeAgent::FinishIncarnation(Process& process, ExitCode exit) {
 }
 
 bool NodeAgent::ReadMasterStatus(ProcessState& state) {
-  const Json status = ReadJsonFile(options_.directory / kMasterStatusFile);
-  if (status.value("incarnation", Json()) != state.incarnation) return false;
-  const std::string name = status.value("state", "");
-  if (name != "starting" && name != "running" && name != "paused") {
-    state.final_state = name;
-    state.final_message = status.value("message", "");
+  const auto status = ConvertOrDefault<JobStatus>(ReadJsonFile(options_.directory / kMasterStatusFile));
+  if (status.incarnation != state.incarnation) return false;
+  if (HasEnded(status.state)) {
+    state.final_state = status.state;
+    state.final_message = status.message;
   }
-  const auto saved_count = status.value("saved_count", uint64_t{0});
-  const bool has_progressed = saved_count > saved_count_;
-  saved_count_ = std::max(saved_count_, saved_count);
+  const bool has_progressed = status.saved_count > saved_count_;
+  saved_count_ = std::max(saved_count_, status.saved_count);
   return has_progressed;
 }
 

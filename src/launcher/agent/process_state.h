@@ -3,6 +3,7 @@
 
 #include "launcher/agent/child_process.h"
 #include "launcher/agent/launch_plan.h"
+#include "status/job_status.h"
 #include "wire/process_record.h"
 
 namespace metacomm {
@@ -24,9 +25,9 @@ struct ProcessState {
   ExitCode exit;
   bool is_aborted = false;
   bool is_finished = false;
-  std::string failure;        // What happened, as a predicate: "exited with status 1: <last line of stderr>".
-  std::string final_state;    // Master: the `state` in master_status.json, if that ends the run.
-  std::string final_message;  // Master: its `message`.
+  std::string failure;  // What happened, as a predicate: "exited with status 1: <last line of stderr>".
+  std::optional<JobState> final_state;  // Master: the `state` in master_status.json, if that ends the run.
+  std::string final_message;            // Master: its `message`.
 
   METACOMM_FIELDS(role, index, pid, incarnation, host, data_directory, mode, has_ended, has_run,
                   failure_count, exit, is_aborted, is_finished, failure, final_state, final_message)

@@ -45,7 +45,7 @@ RestartDecision DecideRestart(const ProcessState& state, const Directive& direct
     // If it is killed after the last result, the program's own final steps may not have run.
     if (state.exit.signal == SIGKILL) return RestartDecision::kRestart;
     const bool has_ended =
-        !state.final_state.empty() || (state.mode == ProcessMode::kUnknown && !WasKilled(state.exit));
+        state.final_state.has_value() || (state.mode == ProcessMode::kUnknown && !WasKilled(state.exit));
     return has_ended ? RestartDecision::kEnd : RestartDecision::kRestart;
   }
   if (state.is_finished) return RestartDecision::kEnd;

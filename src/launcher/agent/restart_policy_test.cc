@@ -43,7 +43,8 @@ TEST(RestartPolicyTest, NeverRestartsMpiRanks) {
 
 TEST(RestartPolicyTest, EndsFinishedRanksAndEverythingDuringAStop) {
   EXPECT_EQ(DecideRestart({.role = kWorker, .mode = kEnsemble, .is_finished = true}, {}), kEnd);
-  EXPECT_EQ(DecideRestart({.role = kMaster, .mode = kEnsemble, .final_state = "complete"}, {}), kEnd);
+  EXPECT_EQ(DecideRestart({.role = kMaster, .mode = kEnsemble, .final_state = JobState::kComplete}, {}),
+            kEnd);
   EXPECT_EQ(DecideRestart({.role = kMaster, .mode = kEnsemble, .exit = {.status = 1}}, {}), kRestart);
   EXPECT_EQ(DecideRestart({.role = kGateway}, {.stop_stage = StopStage::kDraining}), kEnd);
 }

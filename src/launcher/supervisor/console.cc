@@ -11,7 +11,8 @@
 
 #include "base/error.h"
 #include "launcher/config/layout.h"
-#include "launcher/supervisor/job_status.h"
+#include "launcher/supervisor/status_reader.h"
+#include "status/status_text.h"
 
 namespace metacomm {
 
@@ -64,8 +65,8 @@ void Console::ShowProgress() {
   next_progress_time_ =
       now + (is_terminal_ ? 250ms : std::clamp<Duration>((now - start_time_) / 10, 2s, 60s));
   if (access((output_directory_ / kJobDirectory / kJobFile).c_str(), R_OK) != 0) return;
-  const Json status = GetJobStatus(output_directory_, false);
-  if (status["mode"] != "ensemble") return;
+  const JobStatus status = ReadJobStatus(output_directory_);
+  if (status.mode != JobMode::kEnsemble) return;
   const std::string line = FormatProgress(status);
   if (!is_terminal_) return PrintMessage(line);
   winsize window{};

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "launcher/config/layout.h"
+#include "launcher/supervisor/status_reader.h"
 #include "launcher/supervisor/supervisor.h"
 
 namespace metacomm {
@@ -63,7 +64,7 @@ bool CancelJob(const Path& output_directory) {
     WaitUntil(kMasterCancelTimeout, [&] { return !has_stopped(); });
   }
   UpdateControl(output_directory, [](Json& control) { control["cancelled"] = true; });
-  const bool is_mpi = ReadJsonFile(output_directory / kRunStatusFile).value("mode", "") == "mpi";
+  const bool is_mpi = ReadRunStatus(output_directory).mode == JobMode::kMpi;
   WaitUntil(is_mpi ? 0s : kMasterCancelTimeout, has_stopped);
   bool is_interrupted = false;
   const bool is_stopped = WaitUntil(kStopTimeout, [&] {

@@ -94,13 +94,13 @@ void JobMonitor::CheckMaster(const Entry& master) {
     End({state.mode == ProcessMode::kUnknown ? kExitInvalidUsage : kExitInterrupted,
          fmt::format("{} (failure {} in a row without a new saved result)", Describe(master),
                      state.failure_count)});
-  } else if (state.final_state == "complete") {
+  } else if (state.final_state == JobState::kComplete) {
     End(state.exit.IsSuccess() ? JobOutcome{}
                                : JobOutcome{kExitFailure, "every unit is saved, but " + Describe(master)});
-  } else if (!state.final_state.empty()) {
-    End({state.final_state == "failed"    ? kExitFailure
-         : state.final_state == "refused" ? kExitInvalidUsage
-                                          : kExitInterrupted,
+  } else if (state.final_state) {
+    End({state.final_state == JobState::kFailed    ? kExitFailure
+         : state.final_state == JobState::kRefused ? kExitInvalidUsage
+                                                   : kExitInterrupted,
          state.final_message});
   } else if (state.mode == ProcessMode::kUnknown && state.failure_count > 0) {
     End({kExitInvalidUsage, Describe(master)});
@@ -219,21 +219,17 @@ Directive JobMonitor::Advance(TimePoint now) {
   return directive_;
 }
 
-Json JobMonitor::FormatProcesses() const {
-  Json processes = Json::array();
+std::vector<ProcessStatus> JobMonitor::ListProcesses() const {
+  std::vector<ProcessStatus> processes;
   for (const auto& [key, group] : groups_) {
     if (key.first > ProcessRole::kReplica) break;
     for (const auto& [index, entry] : group) {
       const ProcessState& state = entry.state;
       if (state.pid == 0) continue;
-      Json& process = processes.emplace_back();
-      process["role"] = GetRoleName(state.role);
-      process["site"] = entry.agent->site;
-      process["host"] = state.host;
-      process["pid"] = state.pid;
-      process["incarnation"] = state.incarnation;
-      process[IsRank(state.role) ? "rank" : "index"] = index;
-      if (state.role != ProcessRole::kWorker) process["data_directory"] = state.data_directory;
+      ProcessStatus& process = processes.emplace_back(ProcessStatus{
+          std::string(GetRoleName(state.role)), entry.agent->site, state.host, state.pid, state.incarnation});
+      (IsRank(state.role) ? process.rank : process.index) = index;
+      if (state.role != ProcessRole::kWorker) process.data_directory = state.data_directory;
     }
   }
   return processes;

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "launcher/agent/process_state.h"
+#include "status/job_status.h"
 
 namespace metacomm {
 
@@ -47,10 +48,10 @@ class JobMonitor {
 
   const std::optional<JobOutcome>& outcome() const { return outcome_; }
   ProcessMode mode() const { return directive_.mode; }
-  // Changes whenever FormatProcesses would.
+  // Changes whenever ListProcesses would.
   uint64_t revision() const { return revision_; }
   // The running masters, workers, gateways and replicas, as in `metacomm status --json`.
-  Json FormatProcesses() const;
+  std::vector<ProcessStatus> ListProcesses() const;
   // 0 if the master has not been started here.
   Incarnation GetMasterIncarnation() const;
 

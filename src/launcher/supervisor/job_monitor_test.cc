@@ -43,11 +43,15 @@ class JobMonitorTest : public testing::Test {
 };
 
 TEST_F(JobMonitorTest, MapsTheFinalStateOfTheMasterToAnExitStatus) {
-  for (const auto& [name, exit_status] : std::map<std::string, int>{
-           {"complete", 0}, {"failed", 1}, {"refused", 2}, {"error", 3}, {"cancelled", 3}}) {
+  for (const auto& [job_state, exit_status] : std::map<JobState, int>{{JobState::kComplete, 0},
+                                                                      {JobState::kFailed, 1},
+                                                                      {JobState::kRefused, 2},
+                                                                      {JobState::kError, 3},
+                                                                      {JobState::kCancelled, 3}}) {
     JobMonitor monitor(agents_, {});
-    monitor.UpdateProcess(0, {.role = kMaster, .mode = kEnsemble, .has_ended = true, .final_state = name});
-    EXPECT_EQ(monitor.outcome()->exit_status, exit_status) << name;
+    monitor.UpdateProcess(0,
+                          {.role = kMaster, .mode = kEnsemble, .has_ended = true, .final_state = job_state});
+    EXPECT_EQ(monitor.outcome()->exit_status, exit_status) << GetStatusName(job_state);
   }
 }
 
@@ -78,7 +82,7 @@ TEST_F(JobMonitorTest, EnsembleOutlivesLaterFailuresOfAWholeSite) {
   Update({.role = kWorker, .index = 2, .has_run = true, .failure_count = 100});
   monitor_.RecordAgentReplacement(1);
   EXPECT_EQ(Advance(), StopStage::kRunning);
-  EXPECT_EQ(monitor_.FormatProcesses().size(), 1);
+  EXPECT_EQ(monitor_.ListProcesses().size(), 1);
 }
 
 TEST_F(JobMonitorTest, MpiJobOutlivesARankButReportsItsDeath) {

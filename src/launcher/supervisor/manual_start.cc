@@ -9,8 +9,9 @@
 #include "launcher/config/job_files.h"
 #include "launcher/config/layout.h"
 #include "launcher/supervisor/control.h"
-#include "launcher/supervisor/job_status.h"
+#include "launcher/supervisor/status_reader.h"
 #include "launcher/supervisor/status_writer.h"
+#include "status/status_text.h"
 
 namespace metacomm {
 namespace {
@@ -62,8 +63,7 @@ class ForegroundRun {
     KillChildren();
     if (status_writer_) {
       status_writer_->Finish(monitor_);
-      if (monitor_.mode() == ProcessMode::kEnsemble)
-        LogMessage(FormatSummary(GetJobStatus(directory_, false)));
+      if (monitor_.mode() == ProcessMode::kEnsemble) LogMessage(FormatSummary(ReadJobStatus(directory_)));
     }
     const JobOutcome& outcome = *monitor_.outcome();
     if (!outcome.message.empty()) LogMessage(outcome.message);
@@ -86,10 +86,9 @@ class ForegroundRun {
   // Ends with the `metacomm run` that this process joins, whose ports the next run may not have.
   void FollowRun(const Path& output_directory) {
     loop_.StartPeriodicTimer(500ms, [this, output_directory] {
-      const Json run = ReadJsonFile(output_directory / kRunStatusFile);
-      if (!run.contains("exit_status") || !std::filesystem::exists(output_directory / kLaunchPlanFile))
-        return;
-      monitor_.End({run["exit_status"] <= kExitFailure ? kExitSuccess : kExitInterrupted,
+      const RunStatus run = ReadRunStatus(output_directory);
+      if (!run.exit_status || !std::filesystem::exists(output_directory / kLaunchPlanFile)) return;
+      monitor_.End({*run.exit_status <= kExitFailure ? kExitSuccess : kExitInterrupted,
                     "the run in " + output_directory.string() + " has ended"});
     });
   }

@@ -10,7 +10,7 @@
 #include "datatype/scalar.h"
 #include "launcher/config/layout.h"
 #include "launcher/supervisor/job_monitor.h"
-#include "launcher/supervisor/job_status.h"
+#include "launcher/supervisor/status_reader.h"
 #include "result_log/reader/result_reader.h"
 
 namespace metacomm {
@@ -78,16 +78,14 @@ ResultDigest DigestResult(const SiteTrial& trial) {
 
 // Names each hop that `status` shows to be down.
 std::vector<std::string> FindConnectionProblems(const Config& config, SiteIndex trial_site,
-                                                const Json& status) {
+                                                const JobStatus& status) {
   std::vector<std::string> problems;
-  const Json& sites = status.at("sites");
   for (const LinkConfig& link : config.links) {
     const SiteConfig& dialing = config.sites[link.dialing_site];
     const SiteConfig& listening = config.sites[link.listening_site];
     if (dialing.launcher == LauncherKind::kManual || listening.launcher == LauncherKind::kManual) continue;
-    const Json reports = sites[link.listening_site].value("links", Json::array());
-    if (std::ranges::none_of(reports, [&](const Json& report) {
-          return report.at("peer") == dialing.name && report.at("is_up") && !report.at("is_detoured");
+    if (std::ranges::none_of(status.sites[link.listening_site].links, [&](const PeerLinkStatus& report) {
+          return report.peer == dialing.name && report.is_up && !report.is_detoured;
         })) {
       problems.push_back(fmt::format(
           "the gateways of site {} have not reached those of site {}{}", dialing.name, listening.name,
@@ -95,7 +93,7 @@ std::vector<std::string> FindConnectionProblems(const Config& config, SiteIndex 
     }
   }
   const uint32_t expected_count = config.sites[trial_site].worker_count;
-  if (const uint32_t count = sites[trial_site].at("worker_count"); count < expected_count) {
+  if (const uint64_t count = status.sites[trial_site].worker_count; count < expected_count) {
     problems.push_back(fmt::format("{} of {} trial workers have not reached the master through a gateway",
                                    expected_count - count, expected_count));
   }
@@ -123,30 +121,29 @@ std::optional<SiteTrial> RunTrial(RunOptions options, SiteIndex site, Duration t
   options.is_temporary = true;
   TimePoint deadline = GetMonotonicTime() + timeout;
   bool has_stopped = false;
-  options.should_stop = [&](const Json& status) {
+  options.should_stop = [&](const JobStatus& status) {
     const TimePoint now = GetMonotonicTime();
     trial.status = status;
     trial.problems = FindConnectionProblems(options.config, site, status);
-    if (status.at("saved_count") > 0 || status.at("failed_count") > 0) {
+    if (status.saved_count > 0 || status.failed_count > 0) {
       if (ResultReader(directory.path()).state().HasOutcome(0)) {
-        const bool is_measured =
-            status.at("saved_count") == 0 || status["sites"][site].value("mean_unit_seconds", 0.0) > 0;
+        const bool is_measured = status.saved_count == 0 || status.sites[site].mean_unit_seconds > 0;
         deadline = std::min(deadline, trial.problems.empty() && is_measured ? now : now + kConnectionTimeout);
       }
     }
     return has_stopped = now >= deadline;
   };
   const int exit_status = RunJob(options);
-  const std::string message = ReadJsonFile(directory.path() / kRunStatusFile).value("message", "");
+  const std::string message = ReadRunStatus(directory.path()).message;
   if (!has_stopped) {
     if (message == kInterruptionMessage) return std::nullopt;
     // It ended by itself, perhaps before every hop was up.
-    trial.status = GetJobStatus(directory.path(), false);
+    trial.status = ReadJobStatus(directory.path());
     trial.problems.clear();
     if (exit_status != kExitSuccess && !message.empty()) trial.problems.push_back(message);
   }
-  if (trial.status.at("unit_count") > 0) ReadFirstOutcome(directory.path(), trial);
-  trial.unit_seconds = trial.status["sites"][site].value("mean_unit_seconds", 0.0);
+  if (trial.status.unit_count > 0) ReadFirstOutcome(directory.path(), trial);
+  trial.unit_seconds = trial.status.sites[site].mean_unit_seconds;
   if (!trial.result_type && trial.problems.empty() && has_stopped) {
     trial.problems.push_back(
         fmt::format("unit 0 has no result after {}; see --wait", FormatDuration(timeout)));
@@ -158,18 +155,18 @@ std::string FormatTrial(const Config& config, const SiteTrial& trial, const Site
   std::string text =
       fmt::format("site {}: {}\n", config.sites[trial.site].name, trial.problems.empty() ? "ok" : "FAILED");
   for (const std::string& problem : trial.problems) text += fmt::format("  problem: {}\n", problem);
-  for (const Json& link : trial.status["sites"][trial.site].value("links", Json::array())) {
-    if (!link.at("is_up")) continue;
-    text += fmt::format("  link to {}: round trip {}{}\n", link.value("peer", ""),
-                        FormatDuration(FromSeconds(link.at("round_trip_seconds"))),
-                        link.at("is_detoured") ? ", through another site" : "");
+  for (const PeerLinkStatus& link : trial.status.sites[trial.site].links) {
+    if (!link.is_up) continue;
+    text += fmt::format("  link to {}: round trip {}{}\n", link.peer,
+                        FormatDuration(FromSeconds(link.round_trip_seconds)),
+                        link.is_detoured ? ", through another site" : "");
   }
   if (!trial.result_type) return text;
   const ResultDigest digest = DigestResult(trial);
   text += fmt::format("  one unit: {}, {}\n", FormatDuration(FromSeconds(trial.unit_seconds)),
                       FormatSize(trial.result_size));
   if (!digest.formats.empty()) text += fmt::format("  formats: {}\n", fmt::join(digest.formats, ", "));
-  if (const uint64_t count = trial.status.at("conversion_refusal_count")) {
+  if (const uint64_t count = trial.status.conversion_refusal_count) {
     text += fmt::format(
         "  warning: the master's ABI cannot hold {} results; they are saved exactly, but handle_result gets "
         "MC_ERR_CONVERSION\n",
@@ -218,7 +215,7 @@ std::string FormatProjection(const Config& config, const std::vector<SiteTrial>&
     }
     total_rate += rate;
     total_byte_rate += rate * trial.result_size;
-    unit_count = trial.status.at("unit_count");
+    unit_count = trial.status.unit_count;
   }
   if (total_rate == 0) return "";
   const double seconds = unit_count / total_rate;

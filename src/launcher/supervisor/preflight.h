@@ -10,7 +10,7 @@ namespace metacomm {
 struct SiteTrial {
   SiteIndex site = 0;
   std::vector<std::string> problems;
-  Json status;  // The last status of the running trial.
+  JobStatus status;  // The last status of the running trial.
   // The first unit's result, if it was saved.
   TypePtr result_type;
   SharedBytes result;

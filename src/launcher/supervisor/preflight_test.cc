@@ -10,7 +10,7 @@ TEST(PreflightTest, ProjectionIsLimitedByAnEmulatedLink) {
       site = [{ name = "home", workers = 10 }, { name = "away", workers = 200 }]
       link = [{ sites = ["home", "away"], emulate = { bandwidth = "8Mbit/s" } }])",
                                     "job.toml");
-  const Json status = {{"unit_count", 60'000}};
+  const JobStatus status{.unit_count = 60'000};
   // The link carries 50 of the 100 results that the remote site computes per second.
   EXPECT_EQ(
       FormatProjection(config, {{.site = 0, .status = status, .unit_seconds = 1, .result_size = 20'000},

@@ -11,8 +11,9 @@
 #include "launcher/supervisor/console.h"
 #include "launcher/supervisor/control.h"
 #include "launcher/supervisor/job_monitor.h"
-#include "launcher/supervisor/job_status.h"
+#include "launcher/supervisor/status_reader.h"
 #include "launcher/supervisor/supervisor.h"
+#include "status/status_text.h"
 #include "testbed/fault_schedule.h"
 
 namespace metacomm {
@@ -91,7 +92,7 @@ class Launcher {
     loop_.StartPeriodicTimer(20ms, [this] { Poll(); });
     if (options_.should_stop) {
       loop_.StartPeriodicTimer(100ms, [this] {
-        if (interruption_count_ == 0 && options_.should_stop(GetJobStatus(directory_, false)))
+        if (interruption_count_ == 0 && options_.should_stop(ReadJobStatus(directory_)))
           ++interruption_count_;
       });
     }
@@ -115,9 +116,9 @@ class Launcher {
     }
     if (supervisor || supervisor_child_ != 0) return;
 
-    run_status_ = ReadJsonFile(directory_ / kRunStatusFile);
+    run_status_ = ReadRunStatus(directory_);
     const bool has_exited = supervisor_exit_ && supervisor_exit_->signal == 0;
-    if (run_status_.contains("exit_status") || has_exited || ++restart_count_ > kMaximumSupervisorRestarts ||
+    if (run_status_.exit_status || has_exited || ++restart_count_ > kMaximumSupervisorRestarts ||
         !std::filesystem::exists(directory_ / kLaunchPlanFile)) {
       has_ended_ = true;
       return loop_.Stop();
@@ -128,7 +129,7 @@ class Launcher {
   }
 
   int ReportOutcome() {
-    if (!run_status_.contains("exit_status")) {
+    if (!run_status_.exit_status) {
       std::error_code ignored;
       const bool is_full = std::filesystem::space(directory_, ignored).available < (1 << 20);
       console_->PrintMessage(is_full ? fmt::format("no space is left on the file system of {}; free some, "
@@ -138,27 +139,27 @@ class Launcher {
                                            directory_.string());
       return kExitInterrupted;
     }
-    const int exit_status = run_status_["exit_status"];
-    const Json status = GetJobStatus(directory_, false);
-    const bool is_ensemble = status["mode"] == "ensemble";
+    const int exit_status = *run_status_.exit_status;
+    const JobStatus status = ReadJobStatus(directory_);
+    const bool is_ensemble = status.mode == JobMode::kEnsemble;
     if (is_ensemble && exit_status != kExitInvalidUsage &&
         !(options_.is_quiet && exit_status == kExitSuccess)) {
-      console_->PrintMessage(fmt::format("{} after {}: {}", status.value("state", ""),
+      console_->PrintMessage(fmt::format("{} after {}: {}", GetStatusName(status.state),
                                          FormatDuration(GetMonotonicTime() - start_time_),
                                          FormatSummary(status)));
     }
-    const std::string message = run_status_["message"];
-    if (!message.empty() && !(is_ensemble && message == status.value("state", "")))
+    const std::string& message = run_status_.message;
+    if (!message.empty() && !(is_ensemble && message == GetStatusName(status.state)))
       console_->PrintMessage(message);
     if (is_ensemble && exit_status == kExitInterrupted && !options_.is_temporary) {
       console_->PrintMessage("the same command resumes the job");
     }
-    if (status["failed_count"] > 0 && exit_status == kExitFailure && !options_.is_temporary) {
+    if (status.failed_count > 0 && exit_status == kExitFailure && !options_.is_temporary) {
       console_->PrintMessage(
           fmt::format("`metacomm failures {0}` shows the causes, and `metacomm retry {0}` clears them",
                       directory_.string()));
     }
-    const int rank_exit_status = run_status_["rank_exit_status"];
+    const int rank_exit_status = run_status_.rank_exit_status;
     return options_.is_mpiexec && rank_exit_status != 0 ? rank_exit_status : exit_status;
   }
 
@@ -175,7 +176,7 @@ class Launcher {
   int forwarded_count_ = 0;
   int restart_count_ = 0;
   bool has_ended_ = false;
-  Json run_status_;
+  RunStatus run_status_;
 };
 
 }  // namespace

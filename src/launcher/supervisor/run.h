@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "launcher/agent/launch_plan.h"
+#include "status/job_status.h"
 
 namespace metacomm {
 
@@ -13,7 +14,7 @@ struct RunOptions : LaunchRequest {
   std::function<void(const Path& output_directory)> prepare;
   // Optional. Called with the job's status several times a second, until it returns true and so interrupts
   // the job. Such a run has no standard input, and shows nothing.
-  std::function<bool(const Json& status)> should_stop;
+  std::function<bool(const JobStatus& status)> should_stop;
   bool is_quiet = false;    // No progress and no summary of a successful run.
   bool is_mpiexec = false;  // The ranks need not call the library, and the exit status is a rank's.
 };

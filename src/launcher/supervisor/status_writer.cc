@@ -1,19 +1,41 @@
 #include "launcher/supervisor/status_writer.h"
 
+#include "launcher/config/job_files.h"
 #include "launcher/config/layout.h"
 #include "launcher/supervisor/control.h"
+#include "launcher/supervisor/status_reader.h"
+#include "status/status_derivation.h"
 
 namespace metacomm {
 
 StatusWriter::StatusWriter(Path output_directory)
     : output_directory_(std::move(output_directory)),
-      history_(ReadJsonFile(output_directory_ / kStatusHistoryFile)) {}
+      job_(ReadJobDescription(FindJobDirectory(output_directory_))),
+      history_(ReadJsonFile(output_directory_ / kStatusHistoryFile)) {
+  // A supervisor that replaces a dead one continues its run.
+  const RunStatus previous = ReadRunStatus(output_directory_);
+  started_at_ = previous.started_at && !previous.exit_status ? *previous.started_at : GetUnixTime();
+}
 
-void StatusWriter::RecordHistory() {
-  const Json master_status = ReadJsonFile(output_directory_ / kMasterStatusFile);
-  const std::string state = master_status.value("state", "");
-  if (state != "running" && state != "paused") return;
-  if (!history_.AddObservation(master_status, static_cast<double>(GetUnixMicroseconds()) * 1e-6)) return;
+RunStatus StatusWriter::BuildRunStatus(const JobMonitor& monitor) const {
+  return {.mode = monitor.mode() == ProcessMode::kMpi        ? JobMode::kMpi
+                  : monitor.mode() == ProcessMode::kEnsemble ? JobMode::kEnsemble
+                                                             : JobMode::kUnknown,
+          .supervisor = SupervisorStatus{GetHostName(), getpid()},
+          .master_incarnation = monitor.GetMasterIncarnation(),
+          .started_at = started_at_};
+}
+
+// ReadJobStatus cannot be used here: testing the supervisor's lock would release it.
+JobStatus StatusWriter::DeriveStatus(const RunStatus& run) const {
+  return DeriveJobStatus(job_,
+                         ConvertOrDefault<JobStatus>(ReadJsonFile(output_directory_ / kMasterStatusFile)),
+                         run, true, GetUnixTime());
+}
+
+void StatusWriter::RecordHistory(const JobStatus& status) {
+  if (HasEnded(status.state) || status.updated_at < started_at_) return;
+  if (!history_.AddObservation(status, GetUnixTime())) return;
   try {
     WriteStatusFile(output_directory_ / kStatusHistoryFile, history_.Format());
   } catch (const Error&) {
@@ -24,7 +46,7 @@ void StatusWriter::RecordHistory() {
 void StatusWriter::Update(const JobMonitor& monitor) {
   if (GetMonotonicTime() >= next_observation_time_ && monitor.mode() == ProcessMode::kEnsemble) {
     next_observation_time_ = GetMonotonicTime() + 1s;
-    RecordHistory();
+    RecordHistory(DeriveStatus(BuildRunStatus(monitor)));
   }
   const TimePoint start_time = GetMonotonicTime();
   if (monitor.revision() == written_revision_ || start_time < next_write_time_) return;
@@ -35,23 +57,20 @@ void StatusWriter::Update(const JobMonitor& monitor) {
 void StatusWriter::Finish(const JobMonitor& monitor) { Write(monitor, true); }
 
 void StatusWriter::SetAgent(const AgentPlan& agent, pid_t pid) {
-  agents_[agent.name] = {{"site", agent.site}, {"host", agent.host}, {"pid", pid}};
+  agents_[agent.name] = {agent.site, agent.host, pid};
 }
 
 void StatusWriter::Write(const JobMonitor& monitor, bool has_finished) {
-  constexpr std::array kModeNames = {"unknown", "mpi", "ensemble"};
-  Json status = {{"version", 1},
-                 {"mode", kModeNames.at(static_cast<size_t>(monitor.mode()))},
-                 {"supervisor", {{"host", GetHostName()}, {"pid", getpid()}}},
-                 {"master_incarnation", monitor.GetMasterIncarnation()}};
-  Json processes = {{"version", 1}, {"processes", Json::array()}, {"agents", Json::array()}};
+  RunStatus status = BuildRunStatus(monitor);
+  ProcessTable processes;
   if (has_finished) {
-    status["exit_status"] = monitor.outcome()->exit_status;
-    status["rank_exit_status"] = monitor.outcome()->rank_exit_status;
-    status["message"] = monitor.outcome()->message;
+    status.ended_at = GetUnixTime();
+    status.exit_status = monitor.outcome()->exit_status;
+    status.rank_exit_status = monitor.outcome()->rank_exit_status;
+    status.message = monitor.outcome()->message;
   } else {
-    processes["processes"] = monitor.FormatProcesses();
-    for (const auto& [name, agent] : agents_) processes["agents"].push_back(agent);
+    processes.processes = monitor.ListProcesses();
+    for (const auto& [name, agent] : agents_) processes.agents.push_back(agent);
   }
   try {
     WriteStatusFile(output_directory_ / kProcessesFile, processes);

@@ -1,7 +1,8 @@
 #pragma once
 
 #include "launcher/supervisor/job_monitor.h"
-#include "launcher/supervisor/status_history.h"
+#include "status/status_history.h"
+#include "wire/job_description.h"
 
 namespace metacomm {
 
@@ -20,12 +21,16 @@ class StatusWriter {
 
  private:
   void Write(const JobMonitor& monitor, bool has_finished);
-  void RecordHistory();
+  RunStatus BuildRunStatus(const JobMonitor& monitor) const;
+  JobStatus DeriveStatus(const RunStatus& run) const;
+  void RecordHistory(const JobStatus& status);
 
   Path output_directory_;
+  JobDescription job_;
   StatusHistory history_;
   TimePoint next_observation_time_;
-  std::map<std::string, Json> agents_;
+  double started_at_;
+  std::map<std::string, AgentStatus> agents_;
   uint64_t written_revision_ = 0;
   TimePoint next_write_time_;
 };

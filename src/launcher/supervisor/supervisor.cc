@@ -14,6 +14,7 @@
 #include "launcher/agent/restart_policy.h"
 #include "launcher/config/layout.h"
 #include "launcher/config/port_reservation.h"
+#include "launcher/supervisor/status_reader.h"
 #include "launcher/supervisor/status_writer.h"
 
 namespace metacomm {
@@ -260,8 +261,8 @@ pid_t StartSupervisor(const Path& output_directory) {
 
 bool InterruptSupervisor(const Path& output_directory) {
   const std::optional<pid_t> pid = FindLockHolder(output_directory / kSupervisorLockFile);
-  const Json identity = ReadJsonFile(output_directory / kRunStatusFile)["supervisor"];
-  return pid && identity == Json{{"host", GetHostName()}, {"pid", *pid}} && kill(*pid, SIGTERM) == 0;
+  return pid && ReadRunStatus(output_directory).supervisor == SupervisorStatus{GetHostName(), *pid} &&
+         kill(*pid, SIGTERM) == 0;
 }
 
 std::optional<LaunchPlan> FindLivePlan(const Path& output_directory) {

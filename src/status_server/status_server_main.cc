@@ -6,11 +6,12 @@
 
 #include "base/error.h"
 #include "launcher/config/layout.h"
-#include "launcher/supervisor/status_history.h"
+#include "launcher/supervisor/status_reader.h"
 #include "page_files.h"
-#include "status/failure_summary.h"
 #include "status/metrics.h"
-#include "status/network_status.h"
+#include "status/status_derivation.h"
+#include "status/status_history.h"
+#include "status_server/failure_summary.h"
 #include "wire/hmac.h"
 
 namespace metacomm {
@@ -111,17 +112,13 @@ void ServeStatus(const Path& directory, int port) {
     AddRoute(server, file.path == "/status.html" ? "/" : std::string(file.path), file.content_type,
              [&file] { return std::string(file.contents); });
   }
-  AddRoute(server, R"(/status\.json)", kJsonType, [&] {
-    Json status = GetNetworkStatus(directory);
-    status["output_directory"] = directory;
-    status["excluded_hosts"] = ReadJsonFile(directory / kControlFile).value("excluded_hosts", Json::array());
-    return FormatJson(status);
-  });
+  AddRoute(server, R"(/status\.json)", kJsonType,
+           [&] { return FormatJson(MarkSitesStoppedIfEnded(ReadJobStatus(directory))); });
   AddRoute(server, R"(/history\.json)", kJsonType,
            [&] { return FormatJson(StatusHistory(ReadJsonFile(directory / kStatusHistoryFile)).Format()); });
   AddRoute(server, R"(/failures\.json)", kJsonType, [&] { return FormatJson(failures.GetGroups()); });
   AddRoute(server, "/metrics", "text/plain; version=0.0.4; charset=utf-8",
-           [&] { return FormatMetrics(GetNetworkStatus(directory)); });
+           [&] { return FormatMetrics(MarkSitesStoppedIfEnded(ReadJobStatus(directory))); });
 
   const int bound_port = port == 0 ? server.bind_to_any_port(kLoopbackAddress)
                          : server.bind_to_port(kLoopbackAddress, port) ? port

@@ -3,8 +3,8 @@
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
 
-# Every file of page/ is compiled into the server.
-file(GLOB page_paths CONFIGURE_DEPENDS page/*.html page/*.css page/*.js)
+# Every file of status/page is compiled into the server.
+file(GLOB page_paths CONFIGURE_DEPENDS ../status/page/*.html ../status/page/*.css ../status/page/*.js)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${page_paths})
 foreach(path ${page_paths})
   cmake_path(GET path FILENAME name)
@@ -15,7 +15,8 @@ foreach(path ${page_paths})
 endforeach()
 configure_file(page_files.h.in page_files.h @ONLY)
 
-add_executable(status_server status_server_main.cc)
+file(GLOB server_sources CONFIGURE_DEPENDS *.cc)
+add_executable(status_server ${server_sources})
 set_target_properties(status_server PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/libexec/metacomm)
 target_include_directories(status_server PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(status_server PRIVATE metacomm_host PkgConfig::httplib)

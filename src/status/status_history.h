@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "launcher/config/host.h"
+#include "status/job_status.h"
 
 namespace metacomm {
 
@@ -16,8 +16,8 @@ class StatusHistory {
   // Continues an earlier result of Format. Anything else gives an empty history.
   explicit StatusHistory(const Json& document);
 
-  // `master_status` is master_status.json; `time` is in Unix seconds. Returns true if Format has changed.
-  bool AddObservation(const Json& master_status, double time);
+  // `time` is in Unix seconds. Returns true if Format has changed.
+  bool AddObservation(const JobStatus& status, double time);
   // {version, sample_seconds, samples: [{time, sites: {NAME: {rate, backlog_bytes, is_unreachable}}}]}.
   // A sample has its end time, the mean rate, the highest backlog, and whether the site was ever unreachable.
   Json Format() const;

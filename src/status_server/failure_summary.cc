@@ -1,4 +1,4 @@
-#include "status/failure_summary.h"
+#include "status_server/failure_summary.h"
 
 #include <span>
 

@@ -1,4 +1,4 @@
-#include "launcher/supervisor/status_history.h"
+#include "status/status_history.h"
 
 #include <utility>
 
@@ -6,8 +6,6 @@ namespace metacomm {
 namespace {
 
 constexpr int kFormatVersion = 1;
-// A master that has not rewritten its status for this long is dead or paused, and saves nothing.
-constexpr double kStaleRateSeconds = 2;
 
 }  // namespace
 
@@ -31,19 +29,16 @@ void StatusHistory::Accumulate(const Sample& source, uint64_t part_count, Sample
   }
 }
 
-bool StatusHistory::AddObservation(const Json& master_status, double time) {
-  const bool is_current = time - master_status.value("updated_at", 0.0) < kStaleRateSeconds;
+bool StatusHistory::AddObservation(const JobStatus& status, double time) {
   Sample observation{.time = time};
-  for (const Json& site : master_status.value("sites", Json::array())) {
-    const std::string name = site.value("name", "");
-    const bool is_unreachable = site.value("state", "") == "unreachable";
-    observation.sites[name] = {is_current ? site.value("rate", 0.0) : 0.0,
-                               site.value("backlog_bytes", uint64_t{0}), is_unreachable};
+  for (const SiteStatus& site : status.sites) {
+    const bool is_unreachable = site.state == SiteState::kUnreachable;
+    observation.sites[site.name] = {site.rate, site.backlog_bytes, is_unreachable};
     if (!is_unreachable) continue;
     // The master waits some seconds before it reports that.
-    const double contact_time = time - site.value("last_contact_seconds", 0.0);
+    const double contact_time = time - site.last_contact_seconds;
     for (Sample& sample : samples_) {
-      if (sample.time > contact_time) sample.sites[name].is_unreachable = true;
+      if (sample.time > contact_time) sample.sites[site.name].is_unreachable = true;
     }
   }
   Accumulate(observation, sample_seconds_, pending_sample_);

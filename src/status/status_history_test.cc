@@ -1,21 +1,19 @@
-#include "launcher/supervisor/status_history.h"
+#include "status/status_history.h"
 
 #include <gtest/gtest.h>
 
 namespace metacomm {
 namespace {
 
-Json MakeMasterStatus(double time, double rate, uint64_t backlog_bytes, const char* state = "connected") {
-  const Json site = {{"name", "arm"}, {"rate", rate}, {"backlog_bytes", backlog_bytes}, {"state", state}};
-  return {{"updated_at", time}, {"sites", Json::array({site})}};
+JobStatus MakeStatus(double rate, uint64_t backlog_bytes, SiteState state = SiteState::kConnected) {
+  return {.sites = {{.name = "arm", .state = state, .rate = rate, .backlog_bytes = backlog_bytes}}};
 }
 
 TEST(StatusHistoryTest, LongJobKeepsMeanRatePeakBacklogAndShortCut) {
   StatusHistory history(Json::object());
   for (int second = 0; second < 4096; ++second) {
-    history.AddObservation(
-        second == 100 ? MakeMasterStatus(second, 0, 5000, "unreachable") : MakeMasterStatus(second, 32, 10),
-        second);
+    history.AddObservation(second == 100 ? MakeStatus(0, 5000, SiteState::kUnreachable) : MakeStatus(32, 10),
+                           second);
   }
   const Json document = history.Format();
   EXPECT_EQ(document["sample_seconds"], 16);
@@ -27,11 +25,11 @@ TEST(StatusHistoryTest, LongJobKeepsMeanRatePeakBacklogAndShortCut) {
   EXPECT_EQ(document["samples"][255]["time"], 4095);
 }
 
-TEST(StatusHistoryTest, ContinuesAStoredHistoryAndIgnoresTheRateOfADeadMaster) {
+TEST(StatusHistoryTest, ContinuesAStoredHistory) {
   StatusHistory first(Json::object());
-  EXPECT_TRUE(first.AddObservation(MakeMasterStatus(1, 5, 0), 1));
+  EXPECT_TRUE(first.AddObservation(MakeStatus(5, 0), 1));
   StatusHistory second(first.Format());
-  second.AddObservation(MakeMasterStatus(1, 5, 0), 60);
+  second.AddObservation(MakeStatus(0, 0), 60);
   const Json samples = second.Format()["samples"];
   ASSERT_EQ(samples.size(), 2);
   EXPECT_EQ(samples[0]["sites"]["arm"]["rate"], 5);
@@ -40,9 +38,9 @@ TEST(StatusHistoryTest, ContinuesAStoredHistoryAndIgnoresTheRateOfADeadMaster) {
 
 TEST(StatusHistoryTest, CutStartsAtTheLastContact) {
   StatusHistory history(Json::object());
-  for (const int second : {1, 2}) history.AddObservation(MakeMasterStatus(second, 0, 0), second);
-  Json status = MakeMasterStatus(3, 0, 0, "unreachable");
-  status["sites"][0]["last_contact_seconds"] = 1.5;
+  for (const int second : {1, 2}) history.AddObservation(MakeStatus(0, 0), second);
+  JobStatus status = MakeStatus(0, 0, SiteState::kUnreachable);
+  status.sites[0].last_contact_seconds = 1.5;
   history.AddObservation(status, 3);
   const Json samples = history.Format()["samples"];
   EXPECT_EQ(samples[0]["sites"]["arm"]["is_unreachable"], false);

@@ -1,0 +1,60 @@
+#include "launcher/supervisor/status_reader.h"
+
+#include <csignal>
+
+#include "launcher/config/job_files.h"
+#include "launcher/config/layout.h"
+#include "launcher/supervisor/supervisor.h"
+#include "result_log/reader/result_reader.h"
+#include "status/status_derivation.h"
+
+namespace metacomm {
+namespace {
+
+// The last status of a master that was stopped or killed lags behind its log.
+void ReadCountsFromLog(const Path& output_directory, JobStatus& status) {
+  try {
+    const ResultReader reader(output_directory);
+    const LogState& state = reader.state();
+    status.unit_count = state.job ? state.job->unit_count : 0;
+    status.saved_count = state.saved_units.size();
+    status.failed_count = state.failed_units.size();
+    status.saved_bytes = state.saved_size;
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kNotFound) status.message = error.what();
+  }
+}
+
+void AddProcesses(const Path& output_directory, bool is_supervised, JobStatus& status) {
+  // After a reboot, the recorded ids belong to other processes.
+  if (!is_supervised && !FindLivePlan(output_directory)) return;
+  const auto table = ConvertOrDefault<ProcessTable>(ReadJsonFile(output_directory / kProcessesFile));
+  const auto is_running = [is_supervised, host = GetHostName()](const auto& process) {
+    return process.host == host ? kill(process.pid, 0) == 0 || errno == EPERM : is_supervised;
+  };
+  std::ranges::copy_if(table.processes, std::back_inserter(status.processes), is_running);
+  std::ranges::copy_if(table.agents, std::back_inserter(status.agents), is_running);
+}
+
+}  // namespace
+
+RunStatus ReadRunStatus(const Path& output_directory) {
+  return ConvertOrDefault<RunStatus>(ReadJsonFile(output_directory / kRunStatusFile));
+}
+
+JobStatus ReadJobStatus(const Path& output_directory, bool includes_processes) {
+  const JobDescription job = ReadJobDescription(FindJobDirectory(output_directory));
+  const bool is_supervised = FindLockHolder(output_directory / kSupervisorLockFile).has_value();
+  const RunStatus run = ReadRunStatus(output_directory);
+  JobStatus status =
+      DeriveJobStatus(job, ConvertOrDefault<JobStatus>(ReadJsonFile(output_directory / kMasterStatusFile)),
+                      run, is_supervised, GetUnixTime());
+  status.output_directory = std::filesystem::absolute(output_directory);
+  status.excluded_hosts =
+      ReadJsonFile(output_directory / kControlFile).value("excluded_hosts", std::set<std::string>());
+  if (status.state == JobState::kInterrupted) ReadCountsFromLog(output_directory, status);
+  if (includes_processes) AddProcesses(output_directory, is_supervised, status);
+  return status;
+}
+
+}  // namespace metacomm

@@ -1,0 +1,16 @@
+// Reads the status of a job from its output directory, during or after a run (docs/status.md).
+#pragma once
+
+#include "launcher/config/host.h"
+#include "status/job_status.h"
+
+namespace metacomm {
+
+// Returns the defaults if the file is missing or damaged.
+RunStatus ReadRunStatus(const Path& output_directory);
+
+// `processes` and `agents` are empty unless `includes_processes`. Throws kInvalidArgument if
+// `output_directory` is not the output directory of a job.
+JobStatus ReadJobStatus(const Path& output_directory, bool includes_processes = false);
+
+}  // namespace metacomm

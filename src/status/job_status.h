@@ -1,0 +1,198 @@
+// The status of a job (docs/status.md). These types define master_status.json, `metacomm status --json` and
+// the page's status.json. Members that end in _at are Unix times in seconds.
+#pragma once
+
+#include <set>
+
+#include "status/json_fields.h"
+
+namespace metacomm {
+
+// The states from kComplete on end a run.
+enum class JobState : uint8_t {
+  kStarting,
+  kRunning,
+  kPaused,
+  kStalled,
+  kComplete,
+  kFailed,
+  kInterrupted,
+  kCancelled,
+  kRefused,
+  kError,
+};
+NLOHMANN_JSON_SERIALIZE_ENUM(JobState, {{JobState::kStarting, "starting"},
+                                        {JobState::kRunning, "running"},
+                                        {JobState::kPaused, "paused"},
+                                        {JobState::kStalled, "stalled"},
+                                        {JobState::kComplete, "complete"},
+                                        {JobState::kFailed, "failed"},
+                                        {JobState::kInterrupted, "interrupted"},
+                                        {JobState::kCancelled, "cancelled"},
+                                        {JobState::kRefused, "refused"},
+                                        {JobState::kError, "error"}})
+
+inline bool HasEnded(JobState state) { return state >= JobState::kComplete; }
+
+enum class JobMode : uint8_t { kUnknown, kMpi, kEnsemble };
+NLOHMANN_JSON_SERIALIZE_ENUM(JobMode, {{JobMode::kUnknown, "unknown"},
+                                       {JobMode::kMpi, "mpi"},
+                                       {JobMode::kEnsemble, "ensemble"}})
+
+enum class SiteState : uint8_t { kWaiting, kConnected, kUnreachable, kStopped };
+NLOHMANN_JSON_SERIALIZE_ENUM(SiteState, {{SiteState::kWaiting, "waiting"},
+                                         {SiteState::kConnected, "connected"},
+                                         {SiteState::kUnreachable, "unreachable"},
+                                         {SiteState::kStopped, "stopped"}})
+
+enum class LinkState : uint8_t { kUnknown, kUp, kDetoured, kDown };
+NLOHMANN_JSON_SERIALIZE_ENUM(LinkState, {{LinkState::kUnknown, "unknown"},
+                                         {LinkState::kUp, "up"},
+                                         {LinkState::kDetoured, "detoured"},
+                                         {LinkState::kDown, "down"}})
+
+// The JSON name of a value of the enumerations above.
+template <typename Enumeration>
+std::string GetStatusName(Enumeration value) {
+  return Json(value).get<std::string>();
+}
+
+// One site's view of its link to the site `peer`, summed over its gateways.
+struct PeerLinkStatus {
+  std::string peer;
+  bool is_up = false, is_detoured = false;
+  double round_trip_seconds = 0;
+  uint64_t sent_bytes = 0, received_bytes = 0;
+  double sent_bytes_per_second = 0;
+  std::optional<double> compression_ratio;  // Of the results that the site has sent to `peer`.
+  METACOMM_JSON_FIELDS(PeerLinkStatus, peer, is_up, is_detoured, round_trip_seconds, sent_bytes,
+                       received_bytes, sent_bytes_per_second, compression_ratio)
+};
+
+struct SiteStatus {
+  std::string name, abi;
+  SiteState state = SiteState::kWaiting;
+  uint64_t saved_count = 0;
+  double rate = 0;  // Saved units per second.
+  std::optional<double> last_contact_at;
+  double last_contact_seconds = 0;
+  // As the site reported them at last_contact_at.
+  uint64_t worker_count = 0, running_count = 0, queued_count = 0, backlog_count = 0, backlog_bytes = 0;
+  double mean_unit_seconds = 0;
+  std::vector<PeerLinkStatus> links;
+  METACOMM_JSON_FIELDS(SiteStatus, name, abi, state, saved_count, rate, last_contact_at, last_contact_seconds,
+                       worker_count, running_count, queued_count, backlog_count, backlog_bytes,
+                       mean_unit_seconds, links)
+};
+
+// A configured link, as the connected sites at its ends report it.
+struct LinkStatus {
+  std::array<std::string, 2> sites;
+  LinkState state = LinkState::kUnknown;
+  std::optional<double> round_trip_seconds;
+  // Element i is for what sites[i] sends.
+  std::array<std::optional<double>, 2> bytes_per_second, compression_ratios;
+  METACOMM_JSON_FIELDS(LinkStatus, sites, state, round_trip_seconds, bytes_per_second, compression_ratios)
+};
+
+struct RunningUnitStatus {
+  uint64_t unit_id = 0;
+  std::string site, host;
+  double age_seconds = 0;
+  METACOMM_JSON_FIELDS(RunningUnitStatus, unit_id, site, host, age_seconds)
+};
+
+struct SupervisorStatus {
+  std::string host;
+  int pid = 0;
+  bool operator==(const SupervisorStatus&) const = default;
+  METACOMM_JSON_FIELDS(SupervisorStatus, host, pid)
+};
+
+struct AgentStatus {
+  std::string site, host;
+  int pid = 0;
+  METACOMM_JSON_FIELDS(AgentStatus, site, host, pid)
+};
+
+struct ProcessStatus {
+  std::string role, site, host;
+  int pid = 0;
+  uint64_t incarnation = 0;
+  // FormatStatusDocument omits those that are empty.
+  std::optional<uint32_t> rank, index;
+  std::optional<std::string> data_directory;
+  METACOMM_JSON_FIELDS(ProcessStatus, role, site, host, pid, incarnation, rank, index, data_directory)
+};
+
+struct JobStatus {
+  // The master writes these (MasterStatus::Build).
+  int version = 1;
+  uint64_t incarnation = 0;
+  double updated_at = 0;
+  JobState state = JobState::kStarting;
+  std::string message;  // The cause of the state.
+  std::string master_host;
+  uint64_t unit_count = 0, saved_count = 0, failed_count = 0, running_count = 0, saved_bytes = 0;
+  uint64_t duplicate_count = 0, reissue_count = 0, worker_death_count = 0, conversion_refusal_count = 0;
+  double rate = 0;  // Saved units per second.
+  std::optional<double> eta_seconds, first_saved_at, last_saved_at;
+  std::vector<std::string> quarantined_hosts;
+  std::vector<SiteStatus> sites;
+  std::vector<RunningUnitStatus> running_units;  // Oldest first.
+
+  // ReadJobStatus adds these.
+  JobMode mode = JobMode::kUnknown;
+  std::optional<int> exit_status;
+  std::optional<double> started_at, ended_at;  // Of the latest run.
+  std::string output_directory, master_site;
+  std::set<std::string> excluded_hosts;
+  std::vector<LinkStatus> links;
+  std::optional<SupervisorStatus> supervisor;
+  std::vector<ProcessStatus> processes;
+  std::vector<AgentStatus> agents;
+
+  // clang-format off
+  METACOMM_JSON_FIELDS(JobStatus, version, incarnation, updated_at, state, message, master_host,
+                       unit_count, saved_count, failed_count, running_count, saved_bytes,
+                       duplicate_count, reissue_count, worker_death_count, conversion_refusal_count,
+                       rate, eta_seconds, first_saved_at, last_saved_at,
+                       quarantined_hosts,
+                       sites,
+                       running_units,
+                       mode, exit_status, started_at, ended_at, output_directory, master_site, excluded_hosts,
+                       links, supervisor, processes, agents)
+  // clang-format on
+};
+
+// run_status.json, which the supervisor writes.
+struct RunStatus {
+  int version = 1;
+  JobMode mode = JobMode::kUnknown;
+  std::optional<SupervisorStatus> supervisor;
+  uint64_t master_incarnation = 0;
+  std::optional<double> started_at;
+  // Set once the run has ended.
+  std::optional<double> ended_at;
+  std::optional<int> exit_status;
+  int rank_exit_status = 0;
+  std::string message;
+  METACOMM_JSON_FIELDS(RunStatus, version, mode, supervisor, master_incarnation, started_at, ended_at,
+                       exit_status, rank_exit_status, message)
+};
+
+// processes.json, which the supervisor writes.
+struct ProcessTable {
+  int version = 1;
+  std::vector<ProcessStatus> processes;
+  std::vector<AgentStatus> agents;
+  METACOMM_JSON_FIELDS(ProcessTable, version, processes, agents)
+};
+
+// The current Unix time in seconds.
+double GetUnixTime();
+
+// The document of `metacomm status --json`.
+Json FormatStatusDocument(const JobStatus& status);
+
+}  // namespace metacomm

@@ -1,0 +1,20 @@
+// What is true of a job now, given what its master and supervisor last wrote. No I/O.
+#pragma once
+
+#include "status/job_status.h"
+#include "wire/job_description.h"
+
+namespace metacomm {
+
+// A master rewrites its status several times a second. After this silence it counts as stopped or dead.
+constexpr double kMasterSilenceSeconds = 10;
+
+// `status` is master_status.json, or the defaults. `is_supervised` says whether the supervisor of `run`
+// lives. The result has every site and link of `job`, and no processes.
+JobStatus DeriveJobStatus(const JobDescription& job, JobStatus status, const RunStatus& run,
+                          bool is_supervised, double unix_time);
+
+// After a run, `status --json` keeps each site's last state and worker count. Displays show it as stopped.
+JobStatus MarkSitesStoppedIfEnded(JobStatus status);
+
+}  // namespace metacomm

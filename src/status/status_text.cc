@@ -1,0 +1,110 @@
+#include "status/status_text.h"
+
+#include <fmt/chrono.h>
+#include <fmt/ranges.h>
+
+#include "base/quantity.h"
+#include "status/status_derivation.h"
+
+namespace metacomm {
+namespace {
+
+std::string FormatRate(double rate) { return fmt::format("{:.{}f}/s", rate, rate < 100 ? 1 : 0); }
+std::string FormatSeconds(double seconds) { return FormatDuration(FromSeconds(seconds)); }
+std::string FormatUnixTime(double time) {
+  return fmt::format("{:%F %T %Z}", fmt::localtime(static_cast<time_t>(time)));
+}
+
+std::string FormatSavedCount(const JobStatus& status) {
+  std::string text = fmt::format("saved {} of {}", status.saved_count, status.unit_count);
+  if (status.unit_count > 0) text += fmt::format(" ({}%)", status.saved_count * 100 / status.unit_count);
+  if (status.failed_count > 0) text += fmt::format(", {} failed", status.failed_count);
+  return text;
+}
+
+std::string FormatRateAndEta(const JobStatus& status) {
+  const double eta_seconds = status.eta_seconds.value_or(1e9);
+  return fmt::format("{}, ETA {}", FormatRate(status.rate),
+                     eta_seconds < 1e9 ? FormatSeconds(eta_seconds) : "unknown");
+}
+
+std::string FormatSiteTable(const std::vector<SiteStatus>& sites) {
+  constexpr std::string_view kRow = "{:<12} {:<12} {:>8} {:>8} {:>8} {:>11} {:>10} {:>10}\n";
+  std::string text =
+      fmt::format(kRow, "site", "state", "workers", "running", "queued", "saved", "rate", "backlog");
+  std::string notes;
+  for (const SiteStatus& site : sites) {
+    text += fmt::format(kRow, site.name, GetStatusName(site.state), site.worker_count, site.running_count,
+                        site.queued_count, site.saved_count, FormatRate(site.rate),
+                        FormatSize(static_cast<double>(site.backlog_bytes)));
+    if (site.state == SiteState::kUnreachable && site.last_contact_at) {
+      notes += fmt::format("site {} is shown as it last reported, at {} ({} ago)\n", site.name,
+                           FormatUnixTime(*site.last_contact_at), FormatSeconds(site.last_contact_seconds));
+    }
+  }
+  return text + notes;
+}
+
+std::string FormatProcessCounts(const std::vector<ProcessStatus>& processes) {
+  std::map<std::string, size_t> counts;
+  for (const ProcessStatus& process : processes) ++counts[process.role];
+  std::vector<std::string> parts;
+  parts.reserve(counts.size());
+  for (const auto& [role, count] : counts)
+    parts.push_back(fmt::format("{} {}{}", count, role, count == 1 ? "" : "s"));
+  return parts.empty() ? "" : fmt::format("processes: {}\n", fmt::join(parts, ", "));
+}
+
+}  // namespace
+
+std::string FormatProgress(const JobStatus& status) {
+  if (status.state == JobState::kStarting) return "starting";
+  std::string line = FormatSavedCount(status) + ", " +
+                     (status.state == JobState::kPaused    ? "paused"
+                      : status.state == JobState::kStalled ? "stalled: " + status.message
+                                                           : FormatRateAndEta(status));
+  for (const SiteStatus& site : status.sites) {
+    line += fmt::format(" | {}: {}", site.name,
+                        site.state != SiteState::kConnected ? GetStatusName(site.state)
+                        : site.worker_count == 1            ? "1 worker"
+                                                            : fmt::format("{} workers", site.worker_count));
+  }
+  return line;
+}
+
+std::string FormatSummary(const JobStatus& status) {
+  return fmt::format("{}; worker deaths {}, re-issues {}, duplicates discarded {}, conversions refused {}",
+                     FormatSavedCount(status), status.worker_death_count, status.reissue_count,
+                     status.duplicate_count, status.conversion_refusal_count);
+}
+
+std::string FormatStatusReport(const JobStatus& status) {
+  const std::string state = GetStatusName(status.state);
+  std::string text = "state: " + state;
+  if (!status.message.empty() && status.message != state) text += " (" + status.message + ")";
+  text += "\n";
+  if (status.ended_at && status.started_at) {
+    text += fmt::format("ended at {}, after {}\n", FormatUnixTime(*status.ended_at),
+                        FormatSeconds(std::max(*status.ended_at - *status.started_at, 0.0)));
+  }
+  if (status.mode != JobMode::kMpi) {
+    text += FormatSummary(status) + "\n";
+    if (status.state == JobState::kRunning) text += "rate " + FormatRateAndEta(status) + "\n";
+    if (!HasEnded(status.state) && !status.master_host.empty())
+      text += "master host: " + status.master_host + "\n";
+    if (!status.quarantined_hosts.empty())
+      text += fmt::format("quarantined hosts: {}\n", fmt::join(status.quarantined_hosts, ", "));
+    text += FormatSiteTable(MarkSitesStoppedIfEnded(status).sites);
+  }
+  return text + FormatProcessCounts(status.processes);
+}
+
+std::string FormatRunningUnits(const JobStatus& status) {
+  constexpr std::string_view kRow = "{:>12} {:<12} {:<24} {:>10}\n";
+  std::string text = fmt::format(kRow, "unit", "site", "host", "age");
+  for (const RunningUnitStatus& unit : status.running_units)
+    text += fmt::format(kRow, unit.unit_id, unit.site, unit.host, FormatSeconds(unit.age_seconds));
+  return text;
+}
+
+}  // namespace metacomm
