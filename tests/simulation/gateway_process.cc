@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "world.h"
 
 namespace metacomm::simulation {

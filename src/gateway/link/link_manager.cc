@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <sys/epoll.h>
 
+#include <algorithm>
+
 #include "gateway/link/tcp_tuning.h"
 #include "wire/frame_type.h"
 
