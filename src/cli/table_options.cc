@@ -130,11 +130,12 @@ std::function<void(RunOptions& options)> AddTableOptions(CLI::App& command) {
              "An input file with {column} placeholders, or a PEST template");
   add_option("--shared-input", request.shared_inputs, "PATH[:TARGET]",
              "A file or directory that every member reads");
-  add_option("--output-file", arguments->outputs[0], "[NAME=]FILE[,size=BYTES]", "Save this file as it is");
-  add_option("--output-array", arguments->outputs[1], "[NAME=]FILE,type=TYPE[,...]",
-             "Save binary numbers; more keys: shape, units, offset, trailer");
+  add_option("--output-file", arguments->outputs[0], "[NAME=]PATH[,size=BYTES]",
+             DescribeOutputOption(OutputKind::kFile).c_str());
+  add_option("--output-array", arguments->outputs[1], "[NAME=]FILE[,...]",
+             DescribeOutputOption(OutputKind::kArray).c_str());
   add_option("--output-column", arguments->outputs[2], "[NAME=]FILE[,...]",
-             "Save numbers from text (- is the standard output); keys: column, type, shape, units, skip");
+             DescribeOutputOption(OutputKind::kColumn).c_str());
   add_option("--output-abi", arguments->output_abis, "SITE=ABI",
              "The ABI of a site's binary arrays; default: native");
   add_flag("--discard-stdout", definition.discards_standard_output, "Do not save the standard output");
@@ -156,6 +157,8 @@ std::function<void(RunOptions& options)> AddTableOptions(CLI::App& command) {
   add_option("--header-line", request.format.header_line, "NUMBER",
              "The line with the column names; default: detected")
       ->check(CLI::Range(1, INT32_MAX).description(""));
+  add_flag("--round-to-field", request.format.rounds_to_field,
+           "Round a number that is too wide for its field in a template");
   add_option("--table-encoding", request.format.encoding, "NAME", "Such as windows-1252; default: UTF-8");
   return [arguments, table](RunOptions& options) {
     if (!table->empty()) ConfigureTableRun(*arguments, options);

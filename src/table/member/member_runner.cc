@@ -9,7 +9,6 @@
 #include <thread>
 
 #include "base/file_system.h"
-#include "base/quantity.h"
 #include "table/input/text.h"
 #include "table/member/failure_message.h"
 #include "wire/result_batch.h"
@@ -19,15 +18,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kExecutableDigestSize = 16;
 // A batch system sends SIGTERM to every process of an expiring allocation, which is not the member's fault.
 // The command then runs once more after this delay, by which time the worker has usually been stopped.
 constexpr Duration kTerminationRetryDelay = 1s;
-
-Abi GetOutputAbi(const MemberDefinition& definition, const std::string& site_name) {
-  const auto abi = definition.output_abis.find(site_name);
-  return abi != definition.output_abis.end() ? ParseAbi(abi->second) : GetNativeAbi();
-}
 
 // Omits the variables through which a command could join the job or read its secret.
 std::vector<std::string> ListInheritedVariables() {
@@ -49,21 +42,6 @@ std::string GetFirstComponent(const fs::path& path) {
 
 }  // namespace
 
-TypePtr MakeResultType(const MemberDefinition& definition, const std::string& site_name) {
-  const Abi abi = GetOutputAbi(definition, site_name);
-  const TypePtr character = Type::MakeScalar(CType::kChar, abi);
-  std::vector<Field> fields;
-  if (!definition.discards_standard_output) {
-    fields.push_back({std::string(kStandardOutputField), Type::MakeVariableArray(character)});
-  }
-  for (const OutputDeclaration& output : ParseOutputDeclarations(definition.outputs)) {
-    fields.push_back({output.name, output.MakeType(abi), output.units});
-  }
-  fields.push_back(
-      {std::string(kExecutableDigestField), Type::MakeArray(character, {kExecutableDigestSize})});
-  return Type::MakeRecord(std::move(fields));
-}
-
 std::optional<std::string> FindExecutable(const std::string& name, const fs::path& working_directory) {
   const char* search_path = std::getenv("PATH");
   if (search_path == nullptr) search_path = "/usr/bin:/bin";
@@ -78,8 +56,7 @@ std::optional<std::string> FindExecutable(const std::string& name, const fs::pat
 MemberRunner::MemberRunner(MemberDefinition definition, Options options)
     : definition_(std::move(definition)),
       options_(std::move(options)),
-      output_abi_(GetOutputAbi(definition_, options_.site_name)),
-      outputs_(ParseOutputDeclarations(definition_.outputs)),
+      collector_(definition_, options_.site_name),
       argument_templates_(ParseCommandTemplate(definition_.command, definition_.column_names)) {
   const auto site_program = definition_.site_programs.find(options_.site_name);
   program_ = site_program != definition_.site_programs.end() ? site_program->second
@@ -95,10 +72,7 @@ MemberRunner::MemberRunner(MemberDefinition definition, Options options)
   command_.environment.push_back("METACOMM_SITE=" + options_.site_name);
   inherited_variable_count_ = command_.environment.size();
   command_.timeout = definition_.timeout;
-  const bool needs_standard_output =
-      !definition_.discards_standard_output ||
-      std::ranges::count(outputs_, OutputDeclaration::kStandardOutputFile, &OutputDeclaration::file) > 0;
-  command_.output_size_limit = needs_standard_output ? kMaxResultSize : 0;
+  command_.output_size_limit = collector_.NeedsStandardOutput() ? kMaxResultSize : 0;
 }
 
 void MemberRunner::ResolveExecutable() {
@@ -129,7 +103,8 @@ void MemberRunner::FindLinkedPaths() {
   }
   for (const InputFile& file : definition_.templates) linked_names_.erase(GetFirstComponent(file.target));
   for (const InputFile& file : definition_.shared_inputs) linked_names_.erase(GetFirstComponent(file.target));
-  for (const OutputDeclaration& output : outputs_) linked_names_.erase(GetFirstComponent(output.file));
+  for (const OutputDeclaration& output : ParseOutputDeclarations(definition_.outputs))
+    linked_names_.erase(GetFirstComponent(output.file));
   for (const std::string& file : definition_.failure_files) linked_names_.erase(GetFirstComponent(file));
   for (const std::string& path : paths) {
     const std::string name = GetFirstComponent(path);
@@ -138,10 +113,8 @@ void MemberRunner::FindLinkedPaths() {
   }
 }
 
-void MemberRunner::PrepareAttempt(uint64_t unit_id, std::string_view packed_row, ScratchDirectory& scratch) {
-  std::vector<std::string_view> cells;
-  SplitPackedRow(packed_row, cells);
-  METACOMM_CHECK(cells.size() == definition_.column_names.size());
+void MemberRunner::PrepareAttempt(uint64_t unit_id, std::span<const std::string_view> cells,
+                                  ScratchDirectory& scratch) {
   for (size_t index = 0; index < file_templates_.size(); ++index) {
     const InputFile& file = definition_.templates[index];
     scratch.WriteFile(file.target, file_templates_[index].Render(unit_id, cells), file.is_executable);
@@ -151,7 +124,7 @@ void MemberRunner::PrepareAttempt(uint64_t unit_id, std::string_view packed_row,
   for (const std::string& name : linked_names_)
     scratch.AddSymbolicLink(name, options_.working_directory / name);
   for (const std::string& path : watched_paths_) scratch.WatchFile(path);
-  for (const OutputDeclaration& output : outputs_) scratch.CreateParentDirectories(output.file);
+  for (const std::string& path : collector_.ListPaths(unit_id, cells)) scratch.CreateParentDirectories(path);
 
   command_.working_directory = scratch.path();
   command_.arguments = program_;
@@ -185,7 +158,10 @@ ExecutionOutcome MemberRunner::RunAttempt(uint64_t unit_id, std::string_view pac
                                           const fs::path& scratch_path, Bytes& output) {
   outcome_ = {};
   ScratchDirectory scratch(scratch_path, options_.keeps_scratch_directories);
-  PrepareAttempt(unit_id, packed_row, scratch);
+  std::vector<std::string_view> cells;
+  SplitPackedRow(packed_row, cells);
+  METACOMM_CHECK(cells.size() == definition_.column_names.size());
+  PrepareAttempt(unit_id, cells, scratch);
   outcome_ = ExecuteCommand(command_);
   if (outcome_.kind == CommandOutcome::Kind::kNotStarted) {
     return {ExecutionOutcome::Kind::kRefusal,
@@ -193,6 +169,14 @@ ExecutionOutcome MemberRunner::RunAttempt(uint64_t unit_id, std::string_view pac
                         outcome_.code == ENOEXEC ? " (another architecture, or a script without #!)" : "")};
   }
 
+  const FinishedAttempt attempt{unit_id,
+                                cells,
+                                scratch.path(),
+                                outcome_.standard_output,
+                                command_.executable,
+                                command_.arguments,
+                                executable_digest_};
+  ExecutionOutcome collected;
   FailureMessage message;
   if (scratch.IsFileSystemFull()) {
     message.SetSummary("the file system of the scratch directory is full");
@@ -202,47 +186,22 @@ ExecutionOutcome MemberRunner::RunAttempt(uint64_t unit_id, std::string_view pac
         *target));
   } else if (!outcome_.is_success()) {
     message.SetExitSummary("", outcome_, command_.timeout);
-  } else if (const std::string problem = CollectOutputs(scratch, output); !problem.empty()) {
-    message.SetSummary(problem);
+  } else if (collected = collector_.CollectOutputs(attempt, output);
+             collected.kind == ExecutionOutcome::Kind::kRefusal) {
+    return collected;
+  } else if (collected.kind == ExecutionOutcome::Kind::kFailure) {
+    message.SetSummary(collected.message);
   } else if (const CommandOutcome check = RunCheckCommand(); !check.is_success()) {
     message.SetExitSummary("check command: ", check, command_.timeout);
     message.AddDiagnostics("output of the check command", check.standard_output + check.standard_error);
   } else {
-    return {};
+    return collected;
   }
   message.AddDiagnostics(FailureMessage::kStandardErrorTitle, outcome_.standard_error);
   for (const std::string& file : definition_.failure_files)
     message.AddDiagnosticFile(file, scratch.path() / file);
   message.AddDiagnostics("standard output", outcome_.standard_output);
   return {ExecutionOutcome::Kind::kFailure, message.Format()};
-}
-
-std::string MemberRunner::CollectOutputs(const ScratchDirectory& scratch, Bytes& output) const {
-  const size_t initial_size = output.size();
-  std::string size_problem = fmt::format("the outputs exceed the limit of {}", FormatSize(kMaxResultSize));
-  if (!definition_.discards_standard_output) {
-    PackVariableArray(outcome_.standard_output.size(), AsBytes(outcome_.standard_output), output);
-  }
-  for (const OutputDeclaration& declaration : outputs_) {
-    const bool is_standard_output = declaration.file == OutputDeclaration::kStandardOutputFile;
-    std::string file_contents;
-    if (!is_standard_output) {
-      const fs::path path = scratch.path() / declaration.file;
-      std::error_code error;
-      const uint64_t size = fs::file_size(path, error);
-      if (error) return fmt::format("output {} is missing", declaration.file);
-      if (size + output.size() - initial_size > kMaxResultSize) return size_problem;
-      file_contents = ReadFile(path);
-    }
-    const std::string problem =
-        PackOutput(declaration, output_abi_, definition_.requires_finite_values,
-                   is_standard_output ? outcome_.standard_output : file_contents, output);
-    if (problem.empty()) continue;
-    return fmt::format("{} {}", is_standard_output ? "the standard output" : "output " + declaration.file,
-                       problem);
-  }
-  output.insert(output.end(), executable_digest_.begin(), executable_digest_.end());
-  return output.size() - initial_size > kMaxResultSize ? size_problem : "";
 }
 
 CommandOutcome MemberRunner::RunCheckCommand() const {

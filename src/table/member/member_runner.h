@@ -6,13 +6,9 @@
 #include "table/input/text_template.h"
 #include "table/member/command_runner.h"
 #include "table/member/scratch_directory.h"
-#include "table/output/output_declaration.h"
+#include "table/output/output_collector.h"
 
 namespace metacomm {
-
-// The type in which the workers of `site_name` pack their results: the standard output, the declared outputs
-// and the digest of the executable.
-TypePtr MakeResultType(const MemberDefinition& definition, const std::string& site_name);
 
 // Returns the absolute path of an executable file, given a path relative to `working_directory` or a name in
 // PATH.
@@ -44,17 +40,14 @@ class MemberRunner {
  private:
   void ResolveExecutable();
   void FindLinkedPaths();
-  void PrepareAttempt(uint64_t unit_id, std::string_view packed_row, ScratchDirectory& scratch);
+  void PrepareAttempt(uint64_t unit_id, std::span<const std::string_view> cells, ScratchDirectory& scratch);
   ExecutionOutcome RunAttempt(uint64_t unit_id, std::string_view packed_row,
                               const std::filesystem::path& scratch_path, Bytes& output);
-  // Returns what is wrong with the outputs, or an empty string.
-  std::string CollectOutputs(const ScratchDirectory& scratch, Bytes& output) const;
   CommandOutcome RunCheckCommand() const;
 
   MemberDefinition definition_;
   Options options_;
-  Abi output_abi_;
-  std::vector<OutputDeclaration> outputs_;
+  OutputCollector collector_;
   std::vector<std::string> program_;  // Replaces the first argument.
   std::vector<TextTemplate> argument_templates_, file_templates_;
   std::set<std::string> linked_names_;   // Entries of the working directory that the command names.

@@ -9,6 +9,7 @@
 
 #include "base/quantity.h"
 #include "result_log/reader/result_reader.h"
+#include "table/input/parameter_table.h"
 #include "table/member/member_runner.h"
 
 namespace metacomm {
@@ -94,36 +95,6 @@ class InputFileReader {
   std::set<std::string> targets_;
 };
 
-std::vector<std::string> ListUsedNames(const MemberDefinition& definition) {
-  std::set<std::string> names;
-  const auto add_names = [&](std::string_view text, TextTemplate::Syntax syntax) {
-    for (std::string& name : TextTemplate::ListNames(text, syntax)) names.insert(std::move(name));
-  };
-  for (const std::string& argument : definition.command) add_names(argument, TextTemplate::Syntax::kBraces);
-  for (const InputFile& file : definition.templates)
-    add_names(AsText(file.contents), TextTemplate::Syntax::kFile);
-  return {names.begin(), names.end()};
-}
-
-void CheckRows(const MemberDefinition& definition, const std::vector<std::string>& template_names,
-               const ParsedTable& table) {
-  std::vector<TextTemplate> templates = ParseCommandTemplate(definition.command, definition.column_names);
-  if (templates[0].has_placeholders())
-    RefuseRequest("the executable of the command cannot have a placeholder");
-  for (size_t index = 0; index < template_names.size(); ++index) {
-    templates.emplace_back(AsText(definition.templates[index].contents), TextTemplate::Syntax::kFile,
-                           template_names[index], definition.column_names);
-  }
-  std::vector<std::string_view> cells;
-  for (uint64_t row = 0; row < table.members.row_count(); ++row) {
-    SplitPackedRow(table.members.GetPackedRow(row), cells);
-    for (const TextTemplate& text_template : templates) {
-      if (const auto problem = text_template.CheckCells(cells))
-        table.RefuseCell(row, problem->column_index, problem->description);
-    }
-  }
-}
-
 void CheckOutputs(MemberDefinition& definition) {
   for (const auto& [site_name, abi] : definition.output_abis) ParseAbi(abi);
   if (const uint64_t size = MakeResultType(definition, "")->size(); size > kMaxResultSize) {
@@ -170,9 +141,14 @@ TableJob BuildTableJob(const TableRequest& request) {
 
   const std::string contents = ReadUserFile(request.table_path, "--table");
   job.table_sha256 = ComputeSha256(AsBytes(contents));
-  ParsedTable table = ParseTable(contents, request.table_path, request.format, ListUsedNames(definition));
+  ParameterUses uses{definition.command};
+  for (size_t index = 0; index < request.templates.size(); ++index)
+    uses.templates.push_back({request.templates[index], AsText(definition.templates[index].contents)});
+  const std::vector<OutputDeclaration> outputs = ParseOutputDeclarations(definition.outputs);
+  for (const OutputDeclaration& output : outputs)
+    uses.paths.push_back({"output " + output.name, output.file});
+  ParsedTable table = ReadParameterTable(contents, request.table_path, request.format, uses);
   definition.column_names = table.members.column_names();
-  CheckRows(definition, request.templates, table);
   for (const std::string& warning : table.warnings) fmt::print(stderr, "metacomm: warning: {}\n", warning);
   job.members = std::move(table.members);
   return job;

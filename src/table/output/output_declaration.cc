@@ -275,6 +275,13 @@ std::vector<OutputDeclaration> ParseOutputDeclarations(const std::vector<OutputO
   return declarations;
 }
 
+std::string DescribeOutputOption(OutputKind kind) {
+  constexpr const char* kDescriptions[] = {
+      "Save this file as it is", "Save binary numbers; keys: type, shape, units, offset, trailer",
+      "Save numbers from text (- is the standard output); keys: column, type, shape, units, skip"};
+  return kDescriptions[static_cast<size_t>(kind)];
+}
+
 std::string NormalizeScratchPath(std::string_view path, std::string_view option) {
   const std::filesystem::path normal_path = std::filesystem::path(path).lexically_normal();
   if (path.empty() || normal_path.is_absolute() || *normal_path.begin() == ".." || normal_path == "." ||

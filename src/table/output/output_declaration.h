@@ -27,6 +27,9 @@ struct OutputDeclaration {
 // Parses every "[NAME=]FILE[,KEY=VALUE...]". Throws kInvalidArgument.
 std::vector<OutputDeclaration> ParseOutputDeclarations(const std::vector<OutputOption>& options);
 
+// The help text of the option.
+std::string DescribeOutputOption(OutputKind kind);
+
 // Returns `path` in normal form. Throws kInvalidArgument, naming `option`, if it leaves the scratch
 // directory.
 std::string NormalizeScratchPath(std::string_view path, std::string_view option);
