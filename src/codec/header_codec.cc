@@ -31,7 +31,8 @@ void HeaderCodec::ClearIfFull() {
 void HeaderCodec::Write(const ResultBatch& batch, ByteWriter& writer) {
   ClearIfFull();
   const auto [entry, is_new] = source_indices_.try_emplace(
-      Source{batch.type_id, batch.site, batch.rank, batch.incarnation, batch.host}, next_units_.size());
+      Source{batch.type_id, batch.site, batch.rank, batch.incarnation, batch.host, batch.generation},
+      next_units_.size());
   if (is_new) next_units_.push_back(0);
   const auto [begin, end] = *batch.units.ranges().begin();
   const uint64_t gap = begin - std::exchange(next_units_[entry->second], batch.units.back() + 1);
@@ -72,7 +73,9 @@ ResultBatch HeaderCodec::Read(ByteReader& reader) {
           source.host,
           std::move(details.later_units),
           std::move(details.result_sizes),
-          details.fragment};
+          details.fragment,
+          {},
+          source.generation};
 }
 
 }  // namespace metacomm

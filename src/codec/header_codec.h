@@ -22,8 +22,9 @@ class HeaderCodec {
     Rank rank = 0;
     Incarnation incarnation = 0;
     std::string host;
+    uint64_t generation = 0;
     auto operator<=>(const Source&) const = default;
-    METACOMM_FIELDS(type_id, site, rank, incarnation, host)
+    METACOMM_FIELDS(type_id, site, rank, incarnation, host, generation)
   };
 
   void ClearIfFull();

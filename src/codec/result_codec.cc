@@ -33,8 +33,11 @@ std::optional<ResultBatch> ParseRestorableBatch(const SharedBytes& encoded) {
     header.bytes().pop_back();
     header.WriteVarint(payload.size());
     batch.payload = payload;
+    ByteWriter trailer;
+    if (batch.generation != 0) trailer.WriteVarint(batch.generation);
     if (payload.size() <= kMaxCodedPayloadSize && batch.host.size() <= HeaderCodec::kMaxHostSize &&
-        std::ranges::equal(header.bytes(), ByteView(encoded.data(), payload.data()))) {
+        std::ranges::equal(header.bytes(), ByteView(encoded.data(), payload.data())) &&
+        header.bytes().size() + payload.size() + trailer.bytes().size() + kChecksumSize == encoded.size()) {
       return batch;
     }
     return std::nullopt;

@@ -44,7 +44,9 @@ inline std::vector<ResultBatch> MakeTestFragments(uint64_t unit_id, Incarnation 
   return fragments;
 }
 
-inline ResultLog::AppendOutcome AppendTestBatch(ResultLog& log, const ResultBatch& batch) {
+// Appends `batch` in the log's current generation.
+inline ResultLog::AppendOutcome AppendTestBatch(ResultLog& log, ResultBatch batch) {
+  batch.generation = log.state().generations.GetGeneration();
   return log.AppendBatch(EncodeResultBatch(batch), batch);
 }
 

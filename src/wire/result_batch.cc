@@ -30,6 +30,7 @@ SharedBytes EncodeResultBatch(const ResultBatch& batch) {
   writer.bytes().reserve(batch.payload.size() + batch.host.size() + 3 * batch.result_sizes.size() +
                          8 * batch.units.ranges().size() + 80);
   WriteValue(writer, batch);
+  if (batch.generation != 0) writer.WriteVarint(batch.generation);
   writer.WriteFixed(ComputeChecksum(writer.bytes()));
   return writer.TakeBytes();
 }
@@ -38,6 +39,7 @@ ResultBatch ParseResultBatch(const SharedBytes& encoded) {
   ByteReader reader(encoded);
   ResultBatch batch;
   ReadValue(reader, encoded, batch);
+  if (reader.remaining().size() > kChecksumSize) batch.generation = reader.ReadVarint();
   if (reader.remaining().size() != kChecksumSize || !HasConsistentSizes(batch)) {
     throw Error(ErrorCode::kProtocol,
                 "malformed result batch: the result sizes do not match the payload size");

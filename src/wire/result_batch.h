@@ -29,6 +29,7 @@ struct ResultBatch {
   std::vector<uint32_t> result_sizes;  // One per unit, or empty if all results have the same size.
   std::optional<Fragment> fragment;    // If set, `units` has one element.
   SharedBytes payload;
+  uint64_t generation = 0;  // Of the EnsembleDescription under which the units were started.
   METACOMM_FIELDS(type_id, site, rank, incarnation, host, units, result_sizes, fragment, payload)
 
   // Calls function(unit_id, ByteView result) for each unit.
@@ -45,7 +46,7 @@ struct ResultBatch {
   }
 };
 
-// Encoding: the fields in order, then the checksum of all preceding bytes (8 bytes).
+// Encoding: the fields in order, the generation unless it is 0, and the checksum of all preceding bytes.
 SharedBytes EncodeResultBatch(const ResultBatch& batch);
 // Checks the structure but not the checksum; throws kProtocol. The payload shares `encoded`.
 ResultBatch ParseResultBatch(const SharedBytes& encoded);

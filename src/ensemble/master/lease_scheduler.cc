@@ -52,6 +52,7 @@ LeaseScheduler::LeaseScheduler(const JobDescription& job, ResultLog& log, Ensemb
       sites_(job.sites.size()),
       is_waiting_for_sites_(log.state().epochs.size() > 1),
       start_time_(now) {
+  ensemble_.SetGeneration(log.state().generations.GetGeneration());
   for (Site& site : sites_) site.contact_time = now;
   for (const auto& [unit_id, counts] : log.state().attempts) {
     attempts_[unit_id].record = {.failure_count = counts.failure_count, .loss_count = counts.loss_count};
@@ -67,16 +68,15 @@ void LeaseScheduler::OpenUnits(uint64_t unit_count) {
   Requeue({first_unit, unit_count});
 }
 
-uint64_t LeaseScheduler::RetryFailedUnits(uint64_t first_unit) {
-  const RangeSet units = log_.state().failed_units.Subtract({0, first_unit});
-  const uint64_t sequence = log_.AppendRetry(units);
+void LeaseScheduler::HandleGeneration(const RangeSet& units) {
+  ensemble_.SetGeneration(log_.state().generations.GetGeneration());
   std::erase_if(attempts_, [&](const auto& entry) { return units.Contains(entry.first); });
   for (Site& site : sites_) {
     site.refused_units.Erase(units);
     site.released_units.Erase(units);
+    Send(site, ensemble_);
   }
   Requeue(units);
-  return sequence;
 }
 
 void LeaseScheduler::SetControl(bool is_paused, std::set<std::string> excluded_hosts) {
@@ -105,7 +105,10 @@ void LeaseScheduler::HandleSiteMessage(uint16_t portal, const SessionId& session
                  [&](const SiteReport& report) { HandleReport(site, report, now); },
                  [&](const UnitReturn& unit_return) { HandleReturn(index, unit_return); },
                  [&](const UnitClaim& claim) { ClaimUnits(site, claim.units); },
-                 [&](const AttemptReport& report) { MergeAttempts(index, report.unit_id, report.record); },
+                 [&](const AttemptReport& report) {
+                   if (report.generation == ensemble_.generation)
+                     MergeAttempts(index, report.unit_id, report.record);
+                 },
                  [&](const auto&) { ThrowUnexpectedMessage(message, "a dispatcher"); },
              },
              message);
@@ -130,7 +133,9 @@ void LeaseScheduler::HandleHello(SiteIndex index, uint16_t portal, const Session
   site.sent_lease_size = site.sent_recall_count = site.pending_request_count = site.pending_unit_count = 0;
   const RangeSet previous_units = std::exchange(site.leased_units, {});
   ClaimUnits(site, hello.units);
-  for (const auto& [unit_id, record] : hello.attempts) MergeAttempts(index, unit_id, record);
+  if (hello.generation == ensemble_.generation) {
+    for (const auto& [unit_id, record] : hello.attempts) MergeAttempts(index, unit_id, record);
+  }
   Requeue(previous_units.Subtract(site.leased_units));
   if (hello.ensemble_hash != ensemble_.hash) Send(site, ensemble_);
   SendGuidance(index, now);
@@ -165,7 +170,7 @@ void LeaseScheduler::HandleReport(Site& site, const SiteReport& report, TimePoin
   site.contact_time = now;
   site.report = report;
   site.counters[{site.session->incarnation, site.term}] = {report.death_count, report.reissue_count};
-  // A late acknowledgement can end a site's lease on a unit that was retried in the meantime.
+  // A site that holds no lease has none, whatever message was lost.
   if (report.leased_count == 0 && report.lease_size >= site.sent_lease_size &&
       site.pending_request_count == 0) {
     Requeue(std::exchange(site.leased_units, {}));
@@ -188,7 +193,7 @@ void LeaseScheduler::HandleReturn(SiteIndex index, const UnitReturn& unit_return
   Site& site = sites_[index];
   const RangeSet units = unit_return.units.Intersect(site.leased_units);
   site.leased_units.Erase(units);
-  if (unit_return.reason == ReturnReason::kRefusal) {
+  if (unit_return.reason == ReturnReason::kRefusal && unit_return.generation == ensemble_.generation) {
     site.refused_units.Insert(units);
     latest_refusal_ = {.message = unit_return.message, .site = job_.sites[index].name};
   }

@@ -57,9 +57,8 @@ class LeaseScheduler {
 
   // Makes the units below `unit_count` available.
   void OpenUnits(uint64_t unit_count);
-  // Clears the failures of the failed units from `first_unit` on, and makes them available again. Returns the
-  // sequence number at which that is durable.
-  uint64_t RetryFailedUnits(uint64_t first_unit);
+  // The log has begun a generation that discards the outcomes and attempts of `units`.
+  void HandleGeneration(const RangeSet& units);
   void SetControl(bool is_paused, std::set<std::string> excluded_hosts);
 
   void HandleSiteMessage(uint16_t portal, const SessionId& session, const Message& message, TimePoint now);
@@ -103,7 +102,7 @@ class LeaseScheduler {
 
   const JobDescription& job_;
   ResultLog& log_;
-  const EnsembleDescription ensemble_;
+  EnsembleDescription ensemble_;
   Environment& environment_;
   std::vector<Site> sites_;
   HostQuarantine quarantine_;

@@ -89,9 +89,27 @@ void MasterNode::HandleResults(uint16_t gateway_index, const Results& results) {
   ResultLog::AppendOutcome outcome = log_.AppendBatch(results.tail, *batch);
   duplicate_count_ += outcome.duplicate_count;
   uncommitted_saved_count_ += outcome.new_units.size();
-  const bool is_complete = !batch->fragment || state.HasOutcome(batch->units.front());
+  const bool is_complete =
+      !outcome.has_stale_units && (!batch->fragment || state.HasOutcome(batch->units.front()));
   pending_records_.push_back({outcome.sequence, gateway_index, gateway.connection_count, results.batch_id,
                               is_complete, std::move(*batch), std::move(outcome.new_units)});
+}
+
+uint64_t MasterNode::BeginGeneration(const GenerationRecord& generation) {
+  const RangeSet& units = generation.discarded_units;
+  // Outcomes that are discarded before they are durable are never reported.
+  uncommitted_failed_count_ -= std::erase_if(pending_records_, [&](const PendingRecord& record) {
+    return record.failure && units.Contains(record.failure->unit_id);
+  });
+  for (PendingRecord& record : pending_records_) {
+    uncommitted_saved_count_ -= record.new_units.Intersect(units).size();
+    record.new_units.Erase(units);
+    record.is_complete = record.is_complete && record.batch.units.Intersect(units).empty();
+  }
+  const uint64_t sequence = log_.AppendGeneration(generation);
+  scheduler_.HandleGeneration(units);
+  needs_balance_ = true;
+  return sequence;
 }
 
 void MasterNode::HandleFailureAppended(uint64_t sequence, const UnitFailure& failure) {
@@ -105,8 +123,6 @@ void MasterNode::HandleCommit(uint64_t sequence, const CommitPoint& point, TimeP
     const PendingRecord& record = pending_records_.front();
     if (record.failure) {
       --uncommitted_failed_count_;
-      // A retry may have cleared the failure in the meantime.
-      if (!log_.state().failed_units.Contains(record.failure->unit_id)) continue;
       scheduler_.Release(RangeSet::Of(record.failure->unit_id));
       environment_.HandleFailed(*record.failure);
       continue;
@@ -144,8 +160,7 @@ void MasterNode::Tick(TimePoint now) {
 }
 
 uint64_t MasterNode::GetFailedCount() const {
-  const uint64_t count = log_.state().failed_units.size();
-  return count - std::min(count, uncommitted_failed_count_);
+  return log_.state().failed_units.size() - uncommitted_failed_count_;
 }
 
 bool MasterNode::HasAllOutcomes(uint64_t unit_count) const {

@@ -35,6 +35,9 @@ class MasterNode : private LeaseScheduler::Environment {
   void HandleMessage(uint16_t gateway_index, const Message& message, TimePoint now);
   void HandleInputs(const InputRequest& request, std::vector<InputBlock> inputs, Duration production_time);
   void HandleCommit(uint64_t sequence, const CommitPoint& point, TimePoint now);
+  // Begins a generation, and runs its discarded units again. Returns the sequence number at which that is
+  // durable.
+  uint64_t BeginGeneration(const GenerationRecord& generation);
 
   void Flush(TimePoint now);
   void Tick(TimePoint now);

@@ -230,8 +230,11 @@ class MasterProcess : private MasterEnvironment {
       return;
     const std::vector<uint64_t>& round_ends = job_.round_ends;
     retry_generation_ = control.retry_generation;
+    const RangeSet earlier_rounds(0, round_ends.size() > 1 ? round_ends[round_ends.size() - 2] : 0);
     retry_sequence_ =
-        node_->scheduler().RetryFailedUnits(round_ends.size() > 1 ? round_ends[round_ends.size() - 2] : 0);
+        node_->BeginGeneration({.revision = log_->state().generations.GetRevision(),
+                                .discarded_units = log_->state().failed_units.Subtract(earlier_rounds),
+                                .request_id = retry_generation_});
     if (const RangeSet& remaining = log_->state().failed_units; !remaining.empty()) {
       LogMessage(fmt::format("{} failed units are not retried, because later rounds were planned from them",
                              remaining.size()));

@@ -92,15 +92,25 @@ struct UnitReturn {
   RangeSet units;
   ReturnReason reason = ReturnReason::kUnstarted;
   std::string message;
-  METACOMM_FIELDS(units, reason, message)
+  uint64_t generation = 0;  // In which the units ran. With another generation, the reason is kUnstarted.
+  METACOMM_FIELDS(units, reason, message, generation)
 };
 
-// What a worker needs before its first unit. From the master through the dispatcher.
+// What a worker needs before its first unit. From the master through the dispatcher. An input is valid only
+// with the description that preceded it, and so belongs to its generation.
 struct EnsembleDescription {
-  uint64_t hash = 0;  // Of the other fields.
+  uint64_t hash = 0;        // Of the other fields. Not zero.
+  uint64_t generation = 0;  // Changes with each retry and revision.
   SharedBytes input_type, shared_input_type, result_type;
   SharedBytes tail;  // The packed shared input.
-  METACOMM_FIELDS(hash, input_type, shared_input_type, result_type)
+  METACOMM_FIELDS(hash, generation, input_type, shared_input_type, result_type)
+
+  // The hash of everything except the generation.
+  uint64_t GetContentHash() const { return hash - 2 * generation; }
+  void SetGeneration(uint64_t new_generation) {
+    hash = GetContentHash() + 2 * new_generation;
+    generation = new_generation;
+  }
 };
 
 // ---- Between a dispatcher and the master, inside a SiteEnvelope. ----
@@ -124,7 +134,8 @@ struct SiteHello {
   uint64_t ensemble_hash = 0;
   RangeSet units;
   AttemptMap attempts;
-  METACOMM_FIELDS(term, ensemble_hash, units, attempts)
+  uint64_t generation = 0;  // Of `attempts`.
+  METACOMM_FIELDS(term, ensemble_hash, units, attempts, generation)
 };
 
 struct LinkReport {
@@ -162,7 +173,8 @@ struct UnitClaim {
 struct AttemptReport {
   uint64_t unit_id = 0;
   AttemptRecord record;
-  METACOMM_FIELDS(unit_id, record)
+  uint64_t generation = 0;
+  METACOMM_FIELDS(unit_id, record, generation)
 };
 
 struct Lease {
@@ -232,7 +244,8 @@ struct LeaseMirror {
   RangeSet leased_units, queued_units;  // Subsets of changed_units.
   std::vector<InputBlock> inputs;
   AttemptMap attempts;
-  METACOMM_FIELDS(is_snapshot, changed_units, leased_units, queued_units, inputs, attempts)
+  uint64_t ensemble_hash = 0;  // Of the description to which `inputs` and `attempts` belong.
+  METACOMM_FIELDS(is_snapshot, changed_units, leased_units, queued_units, inputs, attempts, ensemble_hash)
 };
 
 // From each gateway to the site's other gateways: the site's results that it holds.
@@ -243,8 +256,9 @@ struct BacklogUpdate {
   RangeSet saved_units;    // Those of removed_units that have a durable outcome.
   uint64_t backlog_size = 0;
   uint64_t added_size = 0, removed_size = 0;
+  uint64_t generation = 0;  // Of saved_units. A later generation may have discarded their outcomes.
   METACOMM_FIELDS(is_snapshot, added_units, removed_units, saved_units, backlog_size, added_size,
-                  removed_size)
+                  removed_size, generation)
 };
 
 // From the master to its site's gateways.

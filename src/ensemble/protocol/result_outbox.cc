@@ -6,7 +6,7 @@ ResultOutbox::Entry ResultOutbox::MakeEntry(SharedBytes encoded, const ResultBat
   const bool ends_result =
       !batch.fragment || batch.fragment->offset + batch.payload.size() == batch.fragment->result_size;
   const auto size = static_cast<uint32_t>(encoded.size());
-  return {std::move(encoded), size, batch.type_id, ends_result ? batch.units : RangeSet()};
+  return {std::move(encoded), size, batch.type_id, ends_result ? batch.units : RangeSet(), batch.generation};
 }
 
 uint64_t ResultOutbox::Insert(Entry entry) {

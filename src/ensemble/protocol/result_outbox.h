@@ -18,6 +18,7 @@ class ResultOutbox {
     uint32_t size = 0;
     uint64_t type_id = 0;
     RangeSet units;  // The units whose results end in this batch.
+    uint64_t generation = 0;
   };
   // Returns whether the path to the receiver accepts another batch.
   using SendFunction = std::function<bool(Message, const Entry*)>;

@@ -209,7 +209,8 @@ void GatewayNode::SendMirrorSnapshot(GatewayId sibling) {
     environment_.Send(sibling, TrafficClass::kControl, mirror);
 }
 
-void GatewayNode::ApplyBacklogUpdate(uint16_t gateway_index, const BacklogUpdate& update) {
+void GatewayNode::ApplyBacklogUpdate(uint16_t gateway_index, BacklogUpdate update) {
+  if (update.generation != site_state_.ensemble().generation) update.saved_units = {};
   site_state_.ApplyBacklogUpdate(gateway_index, update);
   if (dispatcher_) return dispatcher_->HandleBacklogUpdate(update);
   // The mirror lags while the dispatcher is unreachable, and its successor must not re-issue saved units.

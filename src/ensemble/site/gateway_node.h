@@ -44,7 +44,7 @@ class GatewayNode {
   void RunElection(TimePoint now);
   void SendMirrorSnapshot(GatewayId sibling);
   void ShareChanges();
-  void ApplyBacklogUpdate(uint16_t gateway_index, const BacklogUpdate& update);
+  void ApplyBacklogUpdate(uint16_t gateway_index, BacklogUpdate update);
   void PublishState();
   uint64_t GetMasterConnection(GatewayId gateway);
   void SelectPortal(TimePoint now);

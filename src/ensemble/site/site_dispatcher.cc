@@ -99,7 +99,9 @@ void SiteDispatcher::HandleReturn(Worker& worker, const UnitReturn& unit_return,
   const RangeSet units = unit_return.units.Intersect(worker.units);
   worker.units.Erase(units);
   if (units.empty()) return;
-  if (unit_return.reason == ReturnReason::kFailure) {
+  if (unit_return.generation != state_.ensemble().generation) {
+    Reissue(SelectAbandoned(units));
+  } else if (unit_return.reason == ReturnReason::kFailure) {
     RecordAttempt(units.front(), worker, true, unit_return.message, now);
   } else if (unit_return.reason == ReturnReason::kInterruption) {
     RecordAttempt(units.front(), worker, false, unit_return.message, now);
@@ -152,7 +154,7 @@ void SiteDispatcher::RecordAttempt(uint64_t unit_id, Worker& worker, bool is_fai
   } else {
     ++record.loss_count;
   }
-  SendToMaster(AttemptReport{unit_id, record});
+  SendToMaster(AttemptReport{unit_id, record, state_.ensemble().generation});
   const RangeSet units = SelectAbandoned(RangeSet::Of(unit_id));
   const uint32_t max_attempts = context_.job.max_attempts;
   // The master gives the last attempt to another site if there is one, in case this site is at fault.
@@ -226,7 +228,7 @@ void SiteDispatcher::SendToMaster(const Message& message) {
 
 void SiteDispatcher::ReturnToMaster(const RangeSet& units, ReturnReason reason, const std::string& message) {
   if (units.empty()) return;
-  SendToMaster(UnitReturn{units, reason, message});
+  SendToMaster(UnitReturn{units, reason, message, state_.ensemble().generation});
   Release(RangeSet(units));
 }
 
@@ -248,15 +250,7 @@ bool SiteDispatcher::IsMasterResponsive(TimePoint now) const {
 void SiteDispatcher::HandleMasterMessage(const SessionId& session, Message message, TimePoint now) {
   if (!has_session_ || session != session_) return;
   std::visit(Overloaded{
-                 [&](EnsembleDescription& ensemble) {
-                   if (ensemble.hash == state_.ensemble().hash) return;
-                   state_.SetEnsemble(std::move(ensemble));
-                   urgent_units_ = retry_units_ = {};
-                   for (const auto& [id, worker] : pool_.workers()) {
-                     if (worker.connection)
-                       environment_.Send(*worker.connection, TrafficClass::kBulk, state_.ensemble());
-                   }
-                 },
+                 [&](EnsembleDescription& ensemble) { HandleDescription(std::move(ensemble), now); },
                  [&](const Lease& lease) { HandleLease(lease); },
                  [&](const Recall& recall) { HandleRecall(recall, now); },
                  [&](Guidance& guidance) {
@@ -271,6 +265,24 @@ void SiteDispatcher::HandleMasterMessage(const SessionId& session, Message messa
                  [&](const auto&) { ThrowUnexpectedMessage(message, "the master"); },
              },
              message);
+}
+
+void SiteDispatcher::HandleDescription(EnsembleDescription ensemble, TimePoint now) {
+  if (ensemble.hash == state_.ensemble().hash) return;
+  const bool is_new_generation =
+      state_.ensemble().hash != 0 && ensemble.generation != state_.ensemble().generation;
+  state_.SetEnsemble(std::move(ensemble));
+  urgent_units_ = retry_units_ = {};
+  RangeSet unstarted_units = state_.SubtractHeld(state_.leased_units());
+  for (const auto& [id, worker] : pool_.workers()) {
+    unstarted_units.Erase(worker.units);
+    if (worker.connection) environment_.Send(*worker.connection, TrafficClass::kBulk, state_.ensemble());
+  }
+  if (!is_new_generation) return;
+  // Acknowledgements and releases of the previous generation may have ended leases on retried units, so the
+  // master needs a new snapshot of the leases.
+  Release(unstarted_units);
+  ResetSession(true, now);
 }
 
 void SiteDispatcher::HandleLease(const Lease& lease) {
@@ -448,7 +460,8 @@ void SiteDispatcher::Flush(TimePoint now) {
     report_.lease_size = report_.recall_count = 0;
     guidance_time_ = now;
     state_.Prune();
-    SendToMaster(SiteHello{term_, state_.ensemble().hash, state_.leased_units(), state_.attempts()});
+    SendToMaster(SiteHello{term_, state_.ensemble().hash, state_.leased_units(), state_.attempts(),
+                           state_.ensemble().generation});
     ReturnParkedUnits();
     SendReport(now);
   }

@@ -39,6 +39,7 @@ class SiteDispatcher {
  private:
   using Worker = WorkerPool::Worker;
 
+  void HandleDescription(EnsembleDescription ensemble, TimePoint now);
   void HandleLease(const Lease& lease);
   void HandleRecall(const Recall& recall, TimePoint now);
   void HandleReturn(Worker& worker, const UnitReturn& unit_return, TimePoint now);

@@ -4,6 +4,7 @@ namespace metacomm {
 
 void SiteState::SetEnsemble(EnsembleDescription ensemble) {
   if (ensemble.hash == ensemble_.hash) return;
+  if (ensemble.generation != ensemble_.generation) attempts_ = pending_mirror_.attempts = {};
   // A master with another ABI packs its inputs differently.
   ensemble_ = std::move(ensemble);
   inputs_ = {};
@@ -63,6 +64,7 @@ void SiteState::ClearAttempts(const RangeSet& units) {
 std::optional<LeaseMirror> SiteState::TakeMirrorUpdate() {
   if (pending_mirror_.changed_units.empty() && pending_mirror_.attempts.empty()) return std::nullopt;
   LeaseMirror mirror = std::exchange(pending_mirror_, {});
+  mirror.ensemble_hash = ensemble_.hash;
   mirror.leased_units = mirror.changed_units.Intersect(leased_units_);
   mirror.queued_units = mirror.changed_units.Intersect(queued_units_);
   for (auto& [unit_id, record] : mirror.attempts) record = attempts_[unit_id];
@@ -79,6 +81,7 @@ std::vector<LeaseMirror> SiteState::GetMirrorSnapshot() const {
     messages.emplace_back();
     size = 0;
   }
+  for (LeaseMirror& message : messages) message.ensemble_hash = ensemble_.hash;
   // The leases come first, so that the receiver does not prune the inputs as they arrive.
   LeaseMirror& first = messages.front();
   first.is_snapshot = true;
@@ -95,6 +98,7 @@ void SiteState::ApplyMirror(const LeaseMirror& mirror) {
   leased_units_.Insert(mirror.leased_units);
   queued_units_.Erase(mirror.changed_units);
   queued_units_.Insert(mirror.queued_units);
+  if (mirror.ensemble_hash != ensemble_.hash) return;
   for (const InputBlock& block : mirror.inputs) inputs_.Insert(block);
   for (const auto& [unit_id, record] : mirror.attempts) attempts_[unit_id] = record;
 }

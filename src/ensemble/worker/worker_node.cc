@@ -133,6 +133,10 @@ bool WorkerNode::CanStartUnit() const {
 
 std::optional<WorkerNode::Unit> WorkerNode::StartUnit(TimePoint now) {
   if (!CanStartUnit()) return std::nullopt;
+  if (batch_prototype_.generation != ensemble_.generation) {
+    CloseBatch();
+    batch_prototype_.generation = ensemble_.generation;
+  }
   QueuedBlock& front = queue_.front();
   const Unit unit{front.next_unit, front.block.GetInput(front.next_unit)};
   if (running_payload_.data() != front.block.payload.data()) running_payload_ = front.block.payload;
@@ -187,7 +191,9 @@ void WorkerNode::FailUnit(ReturnReason reason, const std::string& message, TimeP
   progress_.execution_time -= now - start_time_;
   if (reason == ReturnReason::kFailure) batch_unit_count_ = 1;
   undelivered_units_.Erase(unit_id);
-  if (dispatcher_) environment_.Send(*dispatcher_, UnitReturn{RangeSet::Of(unit_id), reason, message});
+  if (dispatcher_)
+    environment_.Send(*dispatcher_,
+                      UnitReturn{RangeSet::Of(unit_id), reason, message, batch_prototype_.generation});
   needs_flush_ = true;
 }
 
@@ -230,7 +236,9 @@ void WorkerNode::ReturnQueuedUnits() {
   queue_.clear();
   queued_count_ = 0;
   undelivered_units_.Erase(units);
-  if (dispatcher_ && !units.empty()) environment_.Send(*dispatcher_, UnitReturn{std::move(units)});
+  if (dispatcher_ && !units.empty())
+    environment_.Send(*dispatcher_,
+                      UnitReturn{.units = std::move(units), .generation = ensemble_.generation});
 }
 
 void WorkerNode::BeginDrain() {

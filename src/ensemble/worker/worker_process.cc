@@ -171,12 +171,12 @@ class WorkerProcess : private WorkerEnvironment {
         now = GetMonotonicTime();
       }
       if (node_.is_finished() || node_.IsDrained()) break;
-      if (node_.ensemble().hash != description_hash) {
+      if (node_.ensemble().GetContentHash() != description_hash) {
         const EnsembleDescription description = node_.ensemble();
         lock.unlock();
         AcceptDescription(description);
         lock.lock();
-        description_hash = description.hash;
+        description_hash = description.GetContentHash();
         now = GetMonotonicTime();
         continue;
       }

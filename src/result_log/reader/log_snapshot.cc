@@ -49,7 +49,7 @@ const LogIndex& LogSnapshot::GetIndex() const {
     if (state.end_position != state_.end_position) ThrowDamageError(state.end_position);
     for (const Bytes& block : builder.TakeBlocks()) index.AddBlock(block);
   }
-  index.SortEntries();
+  index.SortEntries(state_.generations);
   return index_.emplace(std::move(index));
 }
 

@@ -132,7 +132,9 @@ class ResultReader::Implementation {
           visit_result(unit_id, ReadFragments(unit_id, positions));
           ++unit_id;
         } else {
-          const uint64_t next_unit_id = batch->VisitRun(unit_id, end, visit_result);
+          // A retry may have replaced a part of the batch's run.
+          const uint64_t run_end = next_entry == end_entry ? end : next_entry->unit_id;
+          const uint64_t next_unit_id = batch->VisitRun(unit_id, run_end, visit_result);
           if (next_unit_id == unit_id) ThrowIndexError(unit_id);
           unit_id = next_unit_id;
         }
@@ -161,13 +163,16 @@ class ResultReader::Implementation {
       }
       if (record->header.type != RecordType::kBatch) continue;
       const ResultBatch batch = ParseResultBatch(record->body);
+      const RangeSet discarded_units = state.generations.SelectDiscardedAfter(batch.units, record->position);
       if (batch.fragment) {
+        if (!discarded_units.empty()) continue;
         ApplyRecord(*record, &batch, fragment_state, completed_fragments);
         VisitCompletedResult(completed_fragments, visit_result);
         continue;
       }
       StoredResult result = DescribeResult(batch);
       batch.ForEachResult([&](uint64_t unit_id, ByteView bytes) {
+        if (discarded_units.Contains(unit_id)) return;
         result.bytes = batch.payload.Slice(bytes);
         visit_result(unit_id, result);
       });

@@ -16,7 +16,7 @@ bool FindDamagedUnits(const LogDirectory& directory, const Checkpoint& checkpoin
   if (ranges.empty()) return directory.ReadIndex(checkpoint.index, nullptr);
   LogIndex index;
   if (!directory.ReadIndex(checkpoint.index, &index)) return false;
-  index.SortEntries();
+  index.SortEntries(checkpoint.state.generations);
   const auto find_range = [&](uint64_t position) -> DamagedRange* {
     const auto range = std::partition_point(ranges.begin(), ranges.end(),
                                             [&](const DamagedRange& other) { return other.end <= position; });

@@ -95,10 +95,11 @@ uint64_t LogMaster::FinishAppend() {
 }
 
 ResultLog::AppendOutcome LogMaster::AppendBatch(const SharedBytes& encoded, const ResultBatch& parsed) {
-  AppendOutcome outcome;
+  const RangeSet stale_units = state().generations.SelectStaleUnits(parsed.units, parsed.generation);
+  AppendOutcome outcome{.has_stale_units = !stale_units.empty()};
   if (parsed.fragment) {
     const uint64_t unit_id = parsed.units.front();
-    if (state().HasOutcome(unit_id)) {
+    if (state().HasOutcome(unit_id) || outcome.has_stale_units) {
       outcome.duplicate_count = parsed.fragment->offset == 0 ? 1 : 0;
     } else if (!HasFragment(state(), parsed)) {
       store_.Append(RecordType::kBatch, encoded, &parsed);
@@ -107,6 +108,7 @@ ResultLog::AppendOutcome LogMaster::AppendBatch(const SharedBytes& encoded, cons
   } else {
     outcome.new_units = parsed.units.Subtract(state().saved_units);
     if (!state().failed_units.empty()) outcome.new_units.Erase(state().failed_units);
+    outcome.new_units.Erase(stale_units);
     outcome.duplicate_count = parsed.units.size() - outcome.new_units.size();
     if (outcome.duplicate_count == 0) {
       store_.Append(RecordType::kBatch, encoded, &parsed);
@@ -144,8 +146,10 @@ uint64_t LogMaster::AppendFailure(const UnitFailure& failure) {
   return FinishAppend();
 }
 
-uint64_t LogMaster::AppendRetry(const RangeSet& units) {
-  if (!units.empty()) store_.Append(RecordType::kRetry, Serialize(units));
+uint64_t LogMaster::AppendGeneration(GenerationRecord record) {
+  constexpr int kGenerationBitsPerEpoch = 16;
+  record.id = std::max(state().generations.GetGeneration() + 1, epoch() << kGenerationBitsPerEpoch);
+  store_.Append(RecordType::kGeneration, Serialize(record));
   return FinishAppend();
 }
 

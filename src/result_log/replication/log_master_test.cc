@@ -107,7 +107,7 @@ TEST_F(LogMasterTest, ScansAgreeInUnitOrderAndLogOrder) {
   AppendTestBatch(GetLog(), MakeTestBatch(units, 1, 9, true));
   AppendTestBatch(GetLog(), MakeTestBatch({2, 3}, 1, 0));
   GetLog().AppendFailure({4, "old"});
-  GetLog().AppendRetry({4, 5});
+  GetLog().AppendGeneration({.discarded_units = {4, 5}});
   GetLog().AppendFailure({4, "new"});
   cluster_.RunUntilIdle();
   using Results = std::vector<std::pair<uint64_t, size_t>>;
@@ -138,7 +138,7 @@ TEST_F(LogMasterTest, FailureExcludesResultUntilRetry) {
   EXPECT_EQ(GetLog().state().failed_units, RangeSet::Of(0));
   EXPECT_TRUE(GetLog().state().attempts.empty());
   EXPECT_FALSE(Verify().IsSuccess());
-  GetLog().AppendRetry({0, 2});
+  GetLog().AppendGeneration({.discarded_units = {0, 1}});
   ASSERT_TRUE(SaveUnits(0, 2));
   EXPECT_TRUE(Verify().IsSuccess());
 }
@@ -213,11 +213,11 @@ TEST_F(LogMasterTest, RefusesUnknownFormatVersion) {
   uint64_t position = GetLog().state().end_position;
   uint64_t chained_hash = GetLog().state().chained_hash;
   Bytes body = EncodeEpochRecord(cluster_.log_options.job_id, 9);
-  body[3] = 2;
+  body[3] = 3;
   WriteRecord(*GetDisk().OpenFile(kFirstSegment, OpenMode::kWrite), RecordType::kEpoch, body, position,
               chained_hash);
   StartMaster();
-  EXPECT_THAT(GetError(ErrorCode::kInvalidArgument), HasSubstr("has format version 2"));
+  EXPECT_THAT(GetError(ErrorCode::kInvalidArgument), HasSubstr("has format version 3"));
 }
 
 }  // namespace

@@ -36,12 +36,14 @@ class ResultLog {
     uint64_t sequence = 0;
     RangeSet new_units;            // Completed by this batch; by a fragment if it was the last missing one.
     uint64_t duplicate_count = 0;  // Discarded results. A large result counts at its first fragment.
+    bool has_stale_units = false;  // Some results were discarded because of the batch's generation.
   };
 
   // Each Append returns a sequence number at which its contents, or their first copy, are saved. Sequence
   // numbers never decrease.
 
-  // Discards the results of units that have an outcome. The caller has checked the batch's checksum.
+  // Discards the results of units that have an outcome, or that no longer accept the batch's generation.
+  // The caller has checked the batch's checksum.
   virtual AppendOutcome AppendBatch(const SharedBytes& encoded, const ResultBatch& parsed) = 0;
   // Idempotent.
   virtual uint64_t AppendType(uint64_t type_id, ByteView description) = 0;
@@ -50,8 +52,8 @@ class ResultLog {
   // AppendAttempts and AppendFailure have no effect on a unit that has an outcome.
   virtual uint64_t AppendAttempts(uint64_t unit_id, AttemptCounts counts) = 0;
   virtual uint64_t AppendFailure(const UnitFailure& failure) = 0;
-  // Clears the failures and attempt counts of `units`.
-  virtual uint64_t AppendRetry(const RangeSet& units) = 0;
+  // Begins a generation. Sets record.id to one that no master has used, even if its record was lost.
+  virtual uint64_t AppendGeneration(GenerationRecord record) = 0;
 
   // Includes records that are appended but not yet saved. Its end_position is the latest sequence number.
   virtual const LogState& state() const = 0;

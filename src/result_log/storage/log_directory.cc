@@ -18,23 +18,32 @@ std::string EncodeFile(std::initializer_list<ByteView> body_parts) {
   return std::string(AsText(writer.bytes()));
 }
 
-// Returns the body, or nullopt if the file is missing or damaged.
-std::optional<SharedBytes> ReadFileBody(FileSystem& file_system, const std::string& path) {
+struct FileBody {
+  uint32_t version = 0;
+  Bytes bytes;
+};
+
+// Returns nullopt if the file is missing or damaged.
+std::optional<FileBody> ReadFileBody(FileSystem& file_system, const std::string& path) {
   const auto contents = ReadFileIfExists(path, file_system);
   if (!contents || contents->size() < kFileMagic.size() + sizeof kLogFormatVersion + kChecksumSize ||
       !contents->starts_with(kFileMagic) || !HasValidChecksum(AsBytes(*contents))) {
     return std::nullopt;
   }
   ByteReader reader(AsBytes(*contents).first(contents->size() - kChecksumSize).subspan(kFileMagic.size()));
-  CheckFormatVersion(reader.ReadFixed<uint32_t>(), path);
-  return SharedBytes::Copy(reader.remaining());
+  const auto version = reader.ReadFixed<uint32_t>();
+  CheckFormatVersion(version, path);
+  return FileBody{version, Bytes(reader.remaining().begin(), reader.remaining().end())};
 }
 
 template <typename T>
 std::optional<T> ReadFileValue(FileSystem& file_system, const std::string& path) {
-  const auto body = ReadFileBody(file_system, path);
+  auto body = ReadFileBody(file_system, path);
+  if (!body) return std::nullopt;
+  // A later version only appends fields, and zero bytes decode as zeros and empty containers.
+  if (body->version < kLogFormatVersion) body->bytes.resize(body->bytes.size() + Serialize(T{}).size());
   try {
-    return body ? std::optional(Deserialize<T>(*body)) : std::nullopt;
+    return Deserialize<T>(std::move(body->bytes));
   } catch (const Error&) {
     return std::nullopt;
   }
@@ -63,8 +72,8 @@ CommitPoint LogDirectory::ReadCommitPoint() const {
   constexpr int kMaxReadCount = 100;
   for (int read_count = 0; read_count < kMaxReadCount; ++read_count) {
     const auto body = ReadFileBody(file_system_, path_ + "/commit");
-    if (!body || body->size() != 3 * sizeof(uint64_t)) continue;
-    ByteReader reader(*body);
+    if (!body || body->bytes.size() != 3 * sizeof(uint64_t)) continue;
+    ByteReader reader(body->bytes);
     return {reader.ReadFixed<uint64_t>(), reader.ReadFixed<uint64_t>(), reader.ReadFixed<uint64_t>()};
   }
   return {};

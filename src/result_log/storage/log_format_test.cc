@@ -44,7 +44,7 @@ TEST_F(LogFormatTest, ResumesVersion1Log) {
   StartMaster();
   constexpr size_t kLargeSize = kMaxBatchPayloadSize + 17;
   EXPECT_EQ(AppendTestBatch(GetLog(), MakeTestFragments(9, 1, kLargeSize)[0]).new_units, RangeSet::Of(9));
-  GetLog().AppendRetry({7, 8});
+  GetLog().AppendGeneration({.discarded_units = {7, 8}});
   ASSERT_TRUE(SaveUnits(0, 12));
   EXPECT_TRUE(Verify().IsSuccess());
   EXPECT_TRUE(AsText(ResultReader(GetDisk(), "log").ReadResult(9).bytes) ==

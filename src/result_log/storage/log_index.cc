@@ -29,8 +29,34 @@ void LogIndex::AddBlock(ByteView block) {
   }
 }
 
-void LogIndex::SortEntries() {
-  std::sort(results_.begin(), results_.end());
+void LogIndex::SortEntries(const GenerationHistory& history) {
+  // The entries before sorted_count are sorted, and precede the current generation.
+  ptrdiff_t sorted_count = 0;
+  const auto sort_before = [&](uint64_t position) {
+    const auto middle = results_.begin() + sorted_count;
+    const auto end =
+        std::partition(middle, results_.end(), [&](const Entry& entry) { return entry.position < position; });
+    std::sort(middle, end);
+    std::inplace_merge(results_.begin(), middle, end);
+    return end;
+  };
+  for (const Generation& generation : history.generations()) {
+    if (generation.record.discarded_units.empty()) continue;
+    const auto end = sort_before(generation.position);
+    std::vector<Entry> split_entries;
+    generation.split_units.ForEach([&](uint64_t unit_id) {
+      const auto next = std::upper_bound(results_.begin(), end, Entry{unit_id, UINT64_MAX});
+      if (next != results_.begin() && std::prev(next)->unit_id != unit_id)
+        split_entries.push_back({unit_id, std::prev(next)->position});
+    });
+    const auto kept_end = std::remove_if(results_.begin(), end, [&](const Entry& entry) {
+      return generation.record.discarded_units.Contains(entry.unit_id);
+    });
+    sorted_count = kept_end - results_.begin();
+    results_.erase(kept_end, end);
+    results_.insert(results_.end(), split_entries.begin(), split_entries.end());
+  }
+  sort_before(UINT64_MAX);
   std::sort(failures_.begin(), failures_.end());
 }
 

@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "base/byte_stream.h"
+#include "result_log/storage/generation_history.h"
 
 namespace metacomm {
 
@@ -33,7 +33,8 @@ class LogIndex {
 
   // Throws kProtocol if `block` is malformed. Call SortEntries after the last block.
   void AddBlock(ByteView block);
-  void SortEntries();
+  // Also removes the entries of discarded results, so that each result entry applies up to the next one.
+  void SortEntries(const GenerationHistory& history);
 
   // Returns the entries that locate the result of `unit_id`, if the unit is saved: one, or one per fragment.
   std::pair<Entries::const_iterator, Entries::const_iterator> FindResult(uint64_t unit_id) const;

@@ -72,6 +72,24 @@ void ApplyFailure(const Record& record, LogState& state, IndexBuilder& index) {
   state.partial_results.erase(unit_id);
 }
 
+void ApplyGeneration(const Record& record, LogState& state) {
+  const auto generation = Deserialize<GenerationRecord>(record.body);
+  state.generations.AddGeneration(generation, record.position, state.saved_units, state.failed_units);
+  const uint64_t saved_count = state.saved_units.size();
+  state.saved_units.Erase(generation.discarded_units);
+  state.failed_units.Erase(generation.discarded_units);
+  if (state.saved_units.size() < saved_count)
+    state.saved_size = state.saved_size / saved_count * state.saved_units.size();
+  for (const auto& [begin, end] : generation.discarded_units.ranges()) {
+    EraseUnits(state.attempts, begin, end);
+    EraseUnits(state.partial_results, begin, end);
+  }
+  if (state.job && generation.round_count > 0 && generation.round_count < state.job->round_ends.size()) {
+    state.job->round_ends.resize(generation.round_count);
+    state.job->unit_count = state.job->round_ends.back();
+  }
+}
+
 // Bodies that the state keeps are copied, so that they do not retain a large read buffer.
 void ApplyBody(const Record& record, const ResultBatch* batch, LogState& state, IndexBuilder& index) {
   switch (record.header.type) {
@@ -101,6 +119,8 @@ void ApplyBody(const Record& record, const ResultBatch* batch, LogState& state, 
       for (const auto& [begin, end] : units.ranges()) EraseUnits(state.attempts, begin, end);
       return;
     }
+    case RecordType::kGeneration:
+      return ApplyGeneration(record, state);
     case RecordType::kGap:
       return;
     default:

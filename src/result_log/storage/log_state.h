@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "result_log/storage/generation_history.h"
 #include "wire/result_batch.h"
 
 namespace metacomm {
@@ -63,12 +64,14 @@ struct LogState {
   std::map<uint64_t, SharedBytes> types;  // Serialized types by id.
   RangeSet saved_units;
   RangeSet failed_units;    // Disjoint from saved_units.
-  uint64_t saved_size = 0;  // The total size of the saved results in bytes.
+  uint64_t saved_size = 0;  // Of the saved results in bytes. Discarded ones are deducted at the mean size.
   // By unit id, for units without an outcome.
   std::map<uint64_t, AttemptCounts> attempts;
   std::map<uint64_t, std::vector<PartialResult>> partial_results;
+  // The fields below are not in a checkpoint of version 1, where they read as zero or empty.
+  GenerationHistory generations;
   METACOMM_FIELDS(job_id, end_position, chained_hash, epochs, job, types, saved_units, failed_units,
-                  saved_size, attempts, partial_results)
+                  saved_size, attempts, partial_results, generations)
 
   bool HasOutcome(uint64_t unit_id) const {
     return saved_units.Contains(unit_id) || failed_units.Contains(unit_id);

@@ -159,10 +159,11 @@ SharedBytes ReadIntactRecords(Storage& storage, uint64_t position, uint64_t end_
 }
 
 void CheckFormatVersion(uint64_t version, const std::string& source) {
-  if (version == kLogFormatVersion) return;
-  throw Error(ErrorCode::kInvalidArgument,
-              fmt::format("{} has format version {}, but this release of metacomm reads only version {}",
-                          source, version, kLogFormatVersion));
+  if (version >= 1 && version <= kLogFormatVersion) return;
+  throw Error(
+      ErrorCode::kInvalidArgument,
+      fmt::format("{} has format version {}, but this release of metacomm reads only versions 1 to {}",
+                  source, version, kLogFormatVersion));
 }
 
 void CheckJobId(uint64_t stored_job_id, uint64_t expected_job_id, const std::string& source) {

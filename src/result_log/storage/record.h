@@ -8,7 +8,8 @@
 
 namespace metacomm {
 
-constexpr uint32_t kLogFormatVersion = 1;
+// The version that is written. Every earlier one is read.
+constexpr uint32_t kLogFormatVersion = 2;
 constexpr size_t kRecordHeaderSize = 32;
 constexpr size_t kMaxRecordBodySize = size_t{256} << 20;
 // As an expected hash, it accepts any predecessor. It is the chained hash of an empty log and after a gap.
@@ -21,11 +22,12 @@ enum class RecordType : uint32_t {
   kBatch = 4,
   kAttempts = 5,
   kFailure = 6,
-  kRetry = 7,
+  kRetry = 7,  // Written only by version 1.
   kGap = 8,
   kIndexBlock = 9,
   kSpoolHeader = 10,
   kSpoolEntry = 11,
+  kGeneration = 13,
 };
 
 struct RecordHeader {
