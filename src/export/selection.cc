@@ -92,7 +92,8 @@ class Condition {
     const TableJob* job = results.table_job();
     const auto& variables = results.job_layout().variables();
     const bool is_field = std::ranges::count(variables, name_, &ResultVariable::name) > 0;
-    const auto column_index = job && !is_field ? FindName(job->members.column_names(), name_) : std::nullopt;
+    const auto column_index =
+        job && !is_field ? NameIndex(job->members.column_names()).FindName(name_) : std::nullopt;
     if (!number_ && (!column_index || operator_.find_first_of("<>") == 0)) {
       RefuseOption(fmt::format("--where '{}': '{}' is not a number", text_, operand_));
     }

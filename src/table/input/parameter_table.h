@@ -15,9 +15,11 @@ struct ParameterUses {
   std::vector<std::string> command;
   std::vector<Text> templates;  // The contents of --template files.
   std::vector<Text> paths;      // Paths in options, which need not have a placeholder.
+  std::vector<Text> literals;   // Values of options in which placeholders are not replaced.
 };
 
-// Parses the table, and checks every row against `uses`. Throws kInvalidArgument.
+// Parses the table, and checks every row against `uses`. With format.rounds_to_field, replaces each number
+// that is too wide for a field by its rounded value. Throws kInvalidArgument.
 ParsedTable ReadParameterTable(std::string_view contents, const std::string& file_name,
                                const TableFormat& format, const ParameterUses& uses);
 

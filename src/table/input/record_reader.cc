@@ -1,6 +1,7 @@
 #include "table/input/record_reader.h"
 
 #include <algorithm>
+#include <set>
 #include <tuple>
 
 #include "table/input/text.h"
@@ -10,8 +11,18 @@ namespace {
 
 constexpr size_t kMaxTitleRecordCount = 100;
 constexpr size_t kSampleRecordCount = 200;
+// A table with long rows is sampled for only this many records beyond this many bytes.
+constexpr size_t kSampleSize = 256 << 10;
+constexpr size_t kLongSampleRecordCount = 4;
 
 bool IsLineEnd(char byte) { return byte == '\n' || byte == '\r'; }
+
+// "\r\r\n" is what a program writes on Windows if it ends its lines with "\r\n" in text mode.
+void SkipLineEnd(std::string_view& text) {
+  text.remove_prefix(text.starts_with("\r\r\n") ? 3
+                     : text.starts_with("\r\n") ? 2
+                                                : std::min<size_t>(text.size(), 1));
+}
 
 std::vector<std::string> ExtractColumnNames(const RecordReader& reader) {
   std::vector<std::string> names;
@@ -23,9 +34,8 @@ std::vector<std::string> ExtractColumnNames(const RecordReader& reader) {
 }
 
 // Handles "# a b" and "#a,b", as numpy and gnuplot write them. "#,a,b" has a column named "#".
-void RemoveCommentMarker(std::vector<std::string>& names, char delimiter,
-                         const std::vector<std::string>& expected_names) {
-  if (!names[0].starts_with('#') || FindName(expected_names, names[0])) return;
+void RemoveCommentMarker(std::vector<std::string>& names, char delimiter, const NameIndex& expected_names) {
+  if (!names[0].starts_with('#') || !expected_names.ListMatches(names[0]).empty()) return;
   if (names[0] != "#") {
     names[0] = std::string(TrimWhitespace(std::string_view(names[0]).substr(1)));
   } else if (delimiter == kWhitespaceDelimiter) {
@@ -35,12 +45,21 @@ void RemoveCommentMarker(std::vector<std::string>& names, char delimiter,
 
 }  // namespace
 
+std::string_view TakeLine(std::string_view& text) {
+  const std::string_view line = text.substr(0, std::ranges::find_if(text, IsLineEnd) - text.begin());
+  text.remove_prefix(line.size());
+  SkipLineEnd(text);
+  return line;
+}
+
 bool RecordReader::ReadRecord() {
-  while (!remaining_.empty()) {
+  for (follows_blank_line_ = false; !remaining_.empty(); follows_blank_line_ = true) {
     line_number_ = next_line_number_++;
+    line_ = remaining_;
     ReadCells();
-    remaining_.remove_prefix(remaining_.starts_with("\r\n") ? 2 : std::min<size_t>(remaining_.size(), 1));
-    if (filled_count_ > 0) return true;
+    line_.remove_suffix(remaining_.size());
+    SkipLineEnd(remaining_);
+    if (filled_count_ > 0 || cells_.size() > 1 || !TrimWhitespace(line_).empty()) return true;
   }
   return false;
 }
@@ -108,22 +127,30 @@ std::optional<TableLayout> DetectLayout(std::string_view text, const std::vector
                                         std::optional<char> delimiter, std::optional<size_t> header_line) {
   std::optional<TableLayout> best_layout;
   std::tuple<size_t, bool, size_t> best_score;
+  const NameIndex expected_index(expected_names);
   for (const char candidate : delimiter ? std::string(1, *delimiter) : std::string("\t;,| ")) {
     RecordReader reader(text, candidate);
     std::vector<TableLayout> headers;
     std::vector<std::pair<size_t, size_t>> width_ranges;  // Trailing empty cells may or may not count.
-    while (width_ranges.size() < kSampleRecordCount && reader.ReadRecord()) {
-      if (reader.line_number() < header_line.value_or(0)) continue;
+    size_t sample_size = 0, long_sample_count = 0;
+    while (width_ranges.size() < kSampleRecordCount && long_sample_count < kLongSampleRecordCount &&
+           reader.ReadRecord()) {
+      if (reader.line_number() < header_line.value_or(0) || reader.filled_count() == 0) continue;
+      sample_size += reader.line().size();
+      long_sample_count += sample_size > kSampleSize ? 1 : 0;
       width_ranges.emplace_back(reader.filled_count(), reader.cells().size());
       if (header_line ? reader.line_number() == *header_line : headers.size() < kMaxTitleRecordCount) {
         headers.push_back({candidate, reader.line_number(), ExtractColumnNames(reader)});
-        RemoveCommentMarker(headers.back().column_names, candidate, expected_names);
+        RemoveCommentMarker(headers.back().column_names, candidate, expected_index);
       }
     }
     for (size_t index = 0; index < headers.size(); ++index) {
       const std::vector<std::string>& names = headers[index].column_names;
-      const size_t match_count = std::ranges::count_if(
-          expected_names, [&](const auto& name) { return FindName(names, name).has_value(); });
+      std::set<std::string> matches;
+      for (const std::string& name : names) {
+        if (!expected_index.ListMatches(name).empty()) matches.insert(ToLowerCase(name));
+      }
+      const size_t match_count = matches.size();
       const size_t fitting_count = std::count_if(
           width_ranges.begin() + index + 1, width_ranges.end(),
           [&](auto range) { return range.first <= names.size() && names.size() <= range.second; });

@@ -12,7 +12,7 @@ namespace metacomm {
 constexpr char kWhitespaceDelimiter = ' ';
 
 // Lines end with LF, CRLF or CR. A cell that starts with a double quote is quoted as in RFC 4180; other cells
-// are trimmed. Records with only empty cells are skipped.
+// are trimmed. Blank lines are skipped.
 class RecordReader {
  public:
   RecordReader(std::string_view text, char delimiter) : remaining_(text), delimiter_(delimiter) {}
@@ -22,6 +22,10 @@ class RecordReader {
 
   // These describe the latest record, and are valid until the next read.
   const std::vector<std::string_view>& cells() const { return cells_; }
+  // The text of the record, without its line end.
+  std::string_view line() const { return line_; }
+  // Whether a blank line precedes it.
+  bool follows_blank_line() const { return follows_blank_line_; }
   // The number of cells up to the last one that is not empty.
   size_t filled_count() const { return filled_count_; }
   size_t line_number() const { return line_number_; }  // Where it starts; the first line is 1.
@@ -35,7 +39,8 @@ class RecordReader {
   std::optional<std::string_view> ReadQuotedCell();
   void ReadCells();
 
-  std::string_view remaining_;
+  std::string_view remaining_, line_;
+  bool follows_blank_line_ = false;
   char delimiter_;
   size_t next_line_number_ = 1;
   size_t line_number_ = 0;
@@ -44,6 +49,9 @@ class RecordReader {
   std::vector<std::string_view> cells_;
   std::deque<std::string> unescaped_cells_;
 };
+
+// Removes the first line from `text`, and returns it without its line end.
+std::string_view TakeLine(std::string_view& text);
 
 struct TableLayout {
   char delimiter = ',';

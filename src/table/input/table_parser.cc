@@ -1,7 +1,6 @@
 #include "table/input/table_parser.h"
 
 #include <fmt/format.h>
-#include <iconv.h>
 
 #include <algorithm>
 #include <map>
@@ -22,41 +21,21 @@ constexpr uint64_t kMinNumbersPerStrayText = 3;
   throw Error(ErrorCode::kInvalidArgument, fmt::format("{}:{}: {}", file_name, line_number, problem));
 }
 
-std::string QuoteCell(std::string_view cell) {
-  constexpr size_t kShownSize = 60;
-  return fmt::format("'{}{}'", EscapeUnprintable(cell.substr(0, kShownSize)),
-                     cell.size() > kShownSize ? "..." : "");
-}
-
-// Returns UTF-8 without a byte order mark.
+// Returns UTF-8.
 std::string DecodeText(std::string_view contents, const std::string& file_name, std::string encoding) {
   if (contents.starts_with("PK\3\4"))
     RefuseLine(file_name, 1, "this is a workbook or archive; save the table as CSV");
-  if (encoding.empty())
-    encoding = contents.starts_with("\xff\xfe") || contents.starts_with("\xfe\xff") ? "UTF-16" : "UTF-8";
-  iconv_t converter = iconv_open("UTF-8", encoding.c_str());
-  if (converter == reinterpret_cast<iconv_t>(-1)) {
-    throw Error(ErrorCode::kInvalidArgument, "--table-encoding: unknown encoding " + encoding);
-  }
-  std::string text(contents.size() * (encoding == "UTF-8" ? 1 : 3), '\0');
-  char* input = const_cast<char*>(contents.data());
-  char* output = text.data();
-  size_t input_size = contents.size();
-  size_t output_size = text.size();
-  iconv(converter, &input, &input_size, &output, &output_size);
-  iconv_close(converter);
-  const size_t valid_size = std::min(text.size() - output_size, text.find('\0'));
-  if (input_size > 0 || valid_size < text.size() - output_size) {
+  if (encoding.empty()) encoding = HasUtf16ByteOrderMark(contents) ? "UTF-16" : "UTF-8";
+  std::string text;
+  const bool is_valid = ConvertToUtf8(contents, encoding, text);
+  if (const size_t valid_size = std::min(text.size(), text.find('\0'));
+      !is_valid || valid_size < text.size()) {
     RefuseLine(
         file_name, 1 + std::count(text.begin(), text.begin() + valid_size, '\n'),
         fmt::format("the line has {} of {} text; save the file as UTF-8, or give its encoding, for example "
                     "--table-encoding windows-1252",
-                    valid_size < text.size() - output_size ? "a NUL byte instead" : "a byte that is not part",
-                    encoding));
+                    valid_size < text.size() ? "a NUL byte instead" : "a byte that is not part", encoding));
   }
-  text.resize(valid_size);
-  if (text.starts_with("\ufeff")) text.erase(0, 3);
-  if (text.ends_with('\x1a')) text.pop_back();  // The end-of-file mark of DOS.
   return text;
 }
 
@@ -68,6 +47,9 @@ struct ColumnProfile {
   std::optional<uint64_t> empty_row, missing_value_row, text_row;
   std::optional<uint64_t> point_row, comma_row;  // A number with only that decimal mark.
   std::optional<uint64_t> ambiguous_comma_row;   // Such as "1,234".
+  std::optional<uint64_t> list_row;              // Such as "128,256" or "100 200".
+  bool has_certain_groups = false;               // Such as "1,200.5" or "1 000".
+  bool is_declared_text = false;
 
   bool is_numeric() const { return text_count == 0 && number_count > bare_exponent_count; }
 };
@@ -90,7 +72,9 @@ class TableParser {
     CheckUnitsRow();
     CheckTotalsRow();
     CheckUsedColumns();
-    NormalizeCells(ChooseDecimalMark());
+    const char decimal_mark = ChooseDecimalMark();
+    if (!format_.decimal_mark) CheckLists(decimal_mark);
+    NormalizeCells(decimal_mark);
     return std::move(table_);
   }
 
@@ -100,7 +84,7 @@ class TableParser {
   }
 
   [[noreturn]] void RefuseValue(uint64_t row, size_t column, const std::string& problem) const {
-    table_.RefuseCell(row, column, QuoteCell(table_.members.GetCell(row, column)) + " " + problem);
+    table_.RefuseCell(row, column, QuoteText(table_.members.GetCell(row, column)) + " " + problem);
   }
 
   bool IsNumber(std::string_view text) {
@@ -125,14 +109,20 @@ class TableParser {
       if (names[column].empty()) names[column] = fmt::format("column_{}", column + 1);
       if (const auto [entry, is_new] = indices.emplace(names[column], column); !is_new) {
         Refuse(layout_.header_line, fmt::format("columns {} and {} are both named {}", entry->second + 1,
-                                                column + 1, QuoteCell(names[column])));
+                                                column + 1, QuoteText(names[column])));
       }
     }
+    const NameIndex index(names);
     is_used_.resize(names.size());
     for (const std::string& name : used_names_) {
-      if (const auto column = FindName(names, name)) is_used_[*column] = true;
+      if (const auto column = index.FindName(name)) is_used_[*column] = true;
     }
     profiles_.resize(names.size());
+    for (const std::string& name : format_.text_columns) {
+      const auto column = index.FindName(name);
+      if (!column) Refuse(layout_.header_line, "--text-column: the header has no column " + QuoteText(name));
+      profiles_[*column].is_declared_text = true;
+    }
     table_.members = MemberTable(std::move(names));
   }
 
@@ -145,11 +135,18 @@ class TableParser {
                               (cells[0] == "#" && layout_.delimiter == kWhitespaceDelimiter) ||
                               (cells[0].starts_with('#') && reader.filled_count() == 1 && column_count > 1);
       if (is_comment || reader.line_number() == layout_.header_line) continue;
+      // In a table of one column, "" is a member with an empty cell.
+      if (reader.filled_count() == 0 && (column_count > 1 || reader.line_number() < layout_.header_line))
+        continue;
       if (reader.line_number() < layout_.header_line) {
         CheckTitle(reader);
         continue;
       }
       const uint64_t row = table_.line_numbers.size();
+      if (column_count == 1 && row > 0 && reader.follows_blank_line() && table_.warnings.empty()) {
+        table_.warnings.push_back(
+            fmt::format("{}:{}: a blank line is no member", table_.file_name, reader.line_number() - 1));
+      }
       table_.line_numbers.push_back(reader.line_number());
       if (const auto column = reader.malformed_cell_index()) {
         table_.RefuseCell(row, *column, "the closing quote is missing or is followed by more text");
@@ -197,6 +194,10 @@ class TableParser {
     if (cell.size() > kMaxCellSize) RefuseValue(row, column, fmt::format("exceeds {} bytes", kMaxCellSize));
     cell = TrimWhitespace(cell);
     if (cell.empty()) return record_row(profile.empty_row);
+    if (profile.is_declared_text) {
+      ++profile.text_count;
+      return;
+    }
     const bool has_point = cell.find('.') != std::string_view::npos;
     const bool has_comma = cell.find(',') != std::string_view::npos;
     const bool fits_point = format_.decimal_mark != ',' && NormalizeNumber(cell, '.', buffer_);
@@ -210,6 +211,13 @@ class TableParser {
       return record_row(profile.text_row);
     }
     ++profile.number_count;
+    if (cell.find(' ') != std::string_view::npos || (has_comma && fits_point)) {
+      if (MayBeList(cell, fits_point ? '.' : ',')) {
+        record_row(profile.list_row);
+      } else {
+        profile.has_certain_groups = true;
+      }
+    }
     if (!has_point && !has_comma) {
       const size_t exponent = cell.find_first_of("dD");
       if (exponent != std::string_view::npos &&
@@ -261,7 +269,7 @@ class TableParser {
       if (profile.text_row && profile.number_count >= kMinNumbersPerStrayText * profile.text_count) {
         table_.warnings.push_back(
             table_.DescribeCell(*profile.text_row, column) +
-            QuoteCell(table_.members.GetCell(*profile.text_row, column)) +
+            QuoteText(table_.members.GetCell(*profile.text_row, column)) +
             " is not a number like most of its column, so the column is passed on as written");
       }
     }
@@ -289,10 +297,29 @@ class TableParser {
     // In a comma-separated table, "1,2" is as likely to be a list.
     if (comma && layout_.delimiter != ',' && profiles_.size() > 1) return ',';
     if (const auto cell = comma ? comma : ambiguous_comma; cell && !point) {
-      RefuseValue(cell->first, cell->second,
-                  "is ambiguous; select --decimal-mark comma or --decimal-mark point");
+      RefuseValue(
+          cell->first, cell->second,
+          "is ambiguous; select --decimal-mark comma or --decimal-mark point, or --text-column for a list");
     }
     return '.';
+  }
+
+  // A column that no placeholder uses stays as written.
+  void CheckLists(char decimal_mark) {
+    for (size_t column = 0; column < profiles_.size(); ++column) {
+      ColumnProfile& profile = profiles_[column];
+      if (!profile.is_numeric() || !profile.list_row || profile.has_certain_groups) continue;
+      if (!MayBeList(TrimWhitespace(table_.members.GetCell(*profile.list_row, column)), decimal_mark))
+        continue;
+      ++profile.text_count;
+      if (!is_used_[column]) continue;
+      RefuseValue(
+          *profile.list_row, column,
+          fmt::format("is ambiguous; for one number with a thousands separator, give --decimal-mark {}; "
+                      "for a list, give --text-column {}",
+                      decimal_mark == '.' ? "point" : "comma",
+                      QuoteText(table_.members.column_names()[column])));
+    }
   }
 
   // Also drops unnamed columns without any value.
@@ -347,7 +374,7 @@ void ParsedTable::RefuseCell(uint64_t row_index, size_t column_index, const std:
 ParsedTable ParseTable(std::string_view contents, const std::string& file_name, const TableFormat& format,
                        const std::vector<std::string>& used_names) {
   return TableParser(file_name, format, used_names)
-      .ParseText(DecodeText(contents, file_name, format.encoding));
+      .ParseText(RemoveFileMarks(DecodeText(contents, file_name, format.encoding)));
 }
 
 }  // namespace metacomm

@@ -12,8 +12,9 @@ struct TableFormat {
   std::optional<char> delimiter;
   std::optional<size_t> header_line;
   std::optional<char> decimal_mark;
-  std::string encoding;          // An iconv name. If empty: UTF-8, or UTF-16 after its byte order mark.
-  bool rounds_to_field = false;  // ReadParameterTable may round a number to the width of its field.
+  std::string encoding;  // An iconv name. If empty: UTF-8, or UTF-16 after its byte order mark.
+  std::vector<std::string> text_columns;  // Their cells are never read as numbers.
+  bool rounds_to_field = false;           // ReadParameterTable may round a number to the width of its field.
 };
 
 struct ParsedTable {

@@ -111,6 +111,25 @@ TEST(TableParserTest, DecimalMarkResolvesDigitGroups) {
   EXPECT_EQ(ParseToText("a;b\n0,5;1,234\n", {"b"}), "a|b|\n0.5|1.234|");
 }
 
+TEST(TableParserTest, NeverJoinsAList) {
+  for (const std::string cell : {"128,256", "100 200", "100 200.5", "1,234,567"}) {
+    const std::string contents = "a,b\n0.5,64\n0.5,\"" + cell + "\"\n";
+    const std::string expected = "a|b|\n0.5|64|\n0.5|" + cell + "|";
+    EXPECT_THAT(ParseToText(contents, {"b"}), HasSubstr("row 2, column 2 (b): '" + cell + "' is ambiguous"));
+    EXPECT_EQ(ParseToText(contents, {"a"}), expected);
+    EXPECT_EQ(ParseToText(contents, {"b"}, {.text_columns = {"b"}}), expected);
+  }
+  EXPECT_EQ(ParseToText("a;b\n0.5;1 200\n0.5;2 000\n", {"b"}), "a|b|\n0.5|1200|\n0.5|2000|");
+}
+
+TEST(TableParserTest, EmptyCellNeverDropsAMember) {
+  EXPECT_THAT(ParseToText("x\n1\n\"\"\n3\n", {"x"}),
+              HasSubstr("t.csv:3: row 2, column 1 (x): the cell is empty"));
+  EXPECT_THAT(ParseTable("x\n1\n\n3\n", "t.csv", {}, {"x"}).warnings,
+              testing::ElementsAre(HasSubstr("t.csv:3: a blank line")));
+  EXPECT_EQ(ParseToText("\nx\r\r\n1\r\r\n3\r\r\n\n", {"x"}), "x|\n1|\n3|");
+}
+
 TEST(TableParserTest, WarnsOfTextAmongNumbers) {
   EXPECT_THAT(ParseTable("a\n1\n0.o3\n2\n3\n", "t.csv", {}, {"a"}).warnings,
               testing::ElementsAre(HasSubstr("row 2, column 1 (a): '0.o3' is not a number")));

@@ -1,9 +1,12 @@
 #include "table/input/text.h"
 
 #include <fmt/format.h>
+#include <iconv.h>
 
 #include <algorithm>
 #include <cstdint>
+
+#include "base/error.h"
 
 namespace metacomm {
 namespace {
@@ -83,12 +86,53 @@ std::string EscapeUnprintable(std::string_view text) {
   return result;
 }
 
-std::optional<size_t> FindName(const std::vector<std::string>& names, std::string_view name) {
-  if (const auto match = std::ranges::find(names, name); match != names.end()) return match - names.begin();
-  const std::string lower_name = ToLowerCase(name);
-  const auto is_match = [&](const std::string& other) { return ToLowerCase(other) == lower_name; };
-  if (std::ranges::count_if(names, is_match) != 1) return std::nullopt;
-  return std::ranges::find_if(names, is_match) - names.begin();
+std::string QuoteText(std::string_view text) {
+  constexpr size_t kShownSize = 60;
+  return fmt::format("'{}{}'", EscapeUnprintable(text.substr(0, kShownSize)),
+                     text.size() > kShownSize ? "..." : "");
+}
+
+bool ConvertToUtf8(std::string_view text, const std::string& encoding, std::string& converted) {
+  iconv_t converter = iconv_open("UTF-8", encoding.c_str());
+  if (converter == reinterpret_cast<iconv_t>(-1))
+    throw Error(ErrorCode::kInvalidArgument, "--table-encoding: unknown encoding " + encoding);
+  converted.assign(text.size() * (encoding == "UTF-8" ? 1 : 3), '\0');
+  char* input = const_cast<char*>(text.data());
+  char* output = converted.data();
+  size_t input_size = text.size();
+  size_t output_size = converted.size();
+  iconv(converter, &input, &input_size, &output, &output_size);
+  iconv_close(converter);
+  converted.resize(converted.size() - output_size);
+  return input_size == 0;
+}
+
+std::string_view RemoveFileMarks(std::string_view text) {
+  if (text.starts_with("\ufeff")) text.remove_prefix(3);
+  if (text.ends_with('\x1a')) text.remove_suffix(1);
+  return text;
+}
+
+NameIndex::NameIndex(std::vector<std::string> names) : names_(std::move(names)) {
+  indices_by_lower_case_name_.reserve(names_.size());
+  for (size_t index = 0; index < names_.size(); ++index) {
+    indices_by_lower_case_name_[ToLowerCase(names_[index])].push_back(index);
+    for (const unsigned char byte : names_[index]) bytes_[byte] = true;
+    first_bytes_[static_cast<unsigned char>(names_[index][0])] = true;
+  }
+}
+
+std::vector<size_t> NameIndex::ListMatches(std::string_view name) const {
+  const auto entry = indices_by_lower_case_name_.find(ToLowerCase(name));
+  if (entry == indices_by_lower_case_name_.end()) return {};
+  std::vector<size_t> exact_matches = entry->second;
+  std::erase_if(exact_matches, [&](size_t index) { return names_[index] != name; });
+  return exact_matches.empty() ? entry->second : exact_matches;
+}
+
+std::optional<size_t> NameIndex::FindName(std::string_view name) const {
+  const std::vector<size_t> matches = ListMatches(name);
+  return matches.size() == 1 ? std::optional(matches[0]) : std::nullopt;
 }
 
 }  // namespace metacomm

@@ -6,68 +6,66 @@
 #include <utility>
 
 #include "base/error.h"
-#include "table/input/text.h"
+#include "table/input/number_text.h"
 
 namespace metacomm {
 namespace {
 
-constexpr size_t kMaxNameSize = 256;
 constexpr size_t kNotFound = std::string_view::npos;
 // The number of digits of the largest seed or unit id.
 constexpr size_t kGeneratedValueWidth = 10;
+// Longer text in braces is a placeholder only if it is exactly a column's name.
+constexpr size_t kMaxMisspelledSize = 512;
+constexpr std::string_view kIntegerSuffix = ":integer";
 
-// A stretch of a template that may be a placeholder.
+// A stretch of a template that may be a placeholder. Those in braces may nest.
 struct Candidate {
   size_t begin = 0;
   size_t end = 0;
-  std::string_view name;
-  size_t width = 0;
-  bool is_escaped = false;   // "{{name}}"
-  bool is_required = false;  // It is an error if `name` is unknown.
+  std::string_view content;  // Without the delimiters.
 };
 
 struct ScannedTemplate {
   size_t body_offset = 0;
-  std::vector<Candidate> candidates;
+  bool is_pest = false;
+  std::vector<Candidate> candidates;  // By ascending `begin`.
   std::optional<size_t> unpaired_marker_offset;
 };
 
-bool IsIdentifier(std::string_view name) {
-  return std::isdigit(static_cast<unsigned char>(name[0])) == 0 &&
-         std::ranges::all_of(name, [](unsigned char byte) { return std::isalnum(byte) != 0 || byte == '_'; });
+bool IsNameByte(unsigned char byte) { return std::isalnum(byte) != 0 || byte == '_' || byte >= 0x80; }
+
+// A name may have one level of braces itself, as "K_{sat}" has.
+size_t FindClosingBrace(std::string_view text, size_t begin) {
+  int depth = 1;
+  for (size_t offset = begin + 1; offset < text.size() && depth <= 2; ++offset) {
+    depth += text[offset] == '{' ? 1 : text[offset] == '}' ? -1 : 0;
+    if (depth == 0) return offset;
+  }
+  return kNotFound;
 }
 
 ScannedTemplate ScanBraces(std::string_view text) {
   ScannedTemplate scanned;
   for (size_t begin = 0; (begin = text.find('{', begin)) != kNotFound; ++begin) {
-    const size_t size = text.substr(begin + 1, kMaxNameSize).find_first_of("{}\n");
-    if (size == kNotFound || size == 0 || text[begin + 1 + size] != '}') continue;
-    const char previous_byte = begin > 0 ? text[begin - 1] : '\0';
-    if (previous_byte == '$') continue;  // A shell variable.
-    Candidate candidate{begin, begin + size + 2, text.substr(begin + 1, size)};
-    candidate.is_escaped = previous_byte == '{' && text.substr(candidate.end).starts_with('}');
-    if (const size_t colon = candidate.name.rfind(':'); colon != kNotFound && colon > 0) {
-      candidate.width = ParseNumber<uint8_t>(candidate.name.substr(colon + 1)).value_or(0);
-      if (candidate.width > 0) candidate.name = candidate.name.substr(0, colon);
-    }
-    candidate.is_required = IsIdentifier(candidate.name);
-    scanned.candidates.push_back(candidate);
+    const size_t last = FindClosingBrace(text, begin);
+    const bool is_shell_variable = begin > 0 && text[begin - 1] == '$';
+    if (last == kNotFound || last == begin + 1 || is_shell_variable) continue;
+    scanned.candidates.push_back({begin, last + 1, text.substr(begin + 1, last - begin - 1)});
   }
   return scanned;
 }
 
 // A PEST field includes its two markers, and lies within one line.
 ScannedTemplate ScanPestFields(std::string_view text, size_t body_offset, char marker) {
-  ScannedTemplate scanned{body_offset};
-  const std::string terminators = {marker, '\n'};
+  ScannedTemplate scanned{body_offset, true};
   for (size_t begin = body_offset; (begin = text.find(marker, begin)) != kNotFound;) {
-    const size_t last = text.find_first_of(terminators, begin + 1);
-    if (last == kNotFound || text[last] != marker) {
+    const size_t last = text.find(marker, begin + 1);
+    const std::string_view content = text.substr(begin + 1, last - begin - 1);
+    if (last == kNotFound || content.find('\n') != kNotFound) {
       scanned.unpaired_marker_offset = begin;
       break;
     }
-    const std::string_view name = TrimWhitespace(text.substr(begin + 1, last - begin - 1));
-    scanned.candidates.push_back({begin, last + 1, name, last + 1 - begin, false, true});
+    scanned.candidates.push_back({begin, last + 1, content});
     begin = last + 1;
   }
   return scanned;
@@ -75,9 +73,7 @@ ScannedTemplate ScanPestFields(std::string_view text, size_t body_offset, char m
 
 ScannedTemplate ScanTemplate(std::string_view text, TextTemplate::Syntax syntax) {
   const size_t line_size = std::min(text.find('\n'), text.size());
-  std::string_view line = text.substr(0, line_size);
-  if (line.starts_with("\ufeff")) line.remove_prefix(3);
-  line = TrimWhitespace(line);
+  const std::string_view line = TrimWhitespace(RemoveFileMarks(text.substr(0, line_size)));
   const std::string keyword = ToLowerCase(line.substr(0, 3));
   if (syntax != TextTemplate::Syntax::kFile || (keyword != "ptf" && keyword != "jtf") ||
       TrimWhitespace(line.substr(3)).size() != 1) {
@@ -86,26 +82,46 @@ ScannedTemplate ScanTemplate(std::string_view text, TextTemplate::Syntax syntax)
   return ScanPestFields(text, std::min(line_size + 1, text.size()), line.back());
 }
 
-// Returns the shortest text with a decimal point that denotes the same double, or `cell` if it is no number.
-// Without the point, a Fortran F edit descriptor would scale the value.
-std::string ShortenNumber(std::string_view cell) {
-  const std::optional<double> value = ParseNumber<double>(cell);
-  if (!value || cell.find_first_of(".eE") == kNotFound) return std::string(cell);
-  std::string shortest(cell);
-  for (const auto format : {std::chars_format::fixed, std::chars_format::scientific}) {
-    char buffer[400];
-    const std::string_view text(buffer,
-                                std::to_chars(std::begin(buffer), std::end(buffer), *value, format).ptr);
-    const std::vector<std::string_view> parts = SplitText(text, 'e');
-    std::string candidate(parts[0]);
-    if (candidate.find('.') == kNotFound) candidate += '.';
-    if (const size_t zero = candidate.starts_with('-') ? 1 : 0; candidate[zero] == '0' && *value != 0) {
-      candidate.erase(zero, 1);
-    }
-    if (parts.size() > 1) candidate += fmt::format("E{}", *ParseNumber<int>(parts[1]));
-    if (candidate.size() < shortest.size()) shortest = candidate;
-  }
-  return shortest;
+// Splits "name:12". The width is zero if `content` has another form.
+std::pair<std::string_view, size_t> SplitWidth(std::string_view content) {
+  const size_t colon = content.rfind(':');
+  // In Python's "{name:05}" and "{name:+5}", the first character is a format.
+  if (colon == kNotFound || content.find_first_of("0+", colon) == colon + 1) return {content, 0};
+  const size_t width = ParseNumber<uint8_t>(content.substr(colon + 1)).value_or(0);
+  return {width > 0 ? content.substr(0, colon) : content, width};
+}
+
+std::string_view RemoveIntegerSuffix(std::string_view name) {
+  return name.substr(0, name.size() - (name.ends_with(kIntegerSuffix) ? kIntegerSuffix.size() : 0));
+}
+
+// True if `content` has only the bytes of ordinary names, such as "r__CN2.mgt", and of the table's own.
+bool LooksLikeName(std::string_view content, const NameIndex& columns) {
+  const auto first_byte = static_cast<unsigned char>(content[0]);
+  if ((!IsNameByte(first_byte) || std::isdigit(first_byte) != 0) && !columns.HasFirstByte(first_byte))
+    return false;
+  return content.find("..") == kNotFound && std::ranges::all_of(content, [&](unsigned char byte) {
+           return IsNameByte(byte) || byte == '.' || byte == ':' || byte == '-' || columns.HasByte(byte);
+         });
+}
+
+// True for what follows the name in "{k:10.4f}", "{k,%5.3f}", "{k | round}" and "{k*2}"; false for code.
+bool LooksLikeFormat(std::string_view suffix) {
+  suffix = TrimWhitespace(suffix);
+  if (suffix.empty()) return true;
+  return !IsNameByte(suffix[0]) && suffix != "++" && suffix != "--" &&
+         TrimWhitespace(suffix.substr(1)).find_first_of(" \t$;\"'") == kNotFound;
+}
+
+std::string DescribeUnknownName(std::string_view name, const NameIndex& columns) {
+  constexpr size_t kMaxShownCount = 50;
+  const std::vector<std::string>& names = columns.names();
+  if (columns.ListMatches(name).size() > 1)
+    return fmt::format("several columns differ from '{}' only in letter case", EscapeUnprintable(name));
+  return EscapeUnprintable(
+      fmt::format("the table has no column '{}'; its columns are {}{}", name,
+                  fmt::join(std::span(names).first(std::min(names.size(), kMaxShownCount)), ", "),
+                  names.size() > kMaxShownCount ? ", ..." : ""));
 }
 
 bool IsShellMetacharacter(unsigned char byte) {
@@ -133,8 +149,63 @@ std::optional<size_t> FindShellScript(const std::vector<std::string>& command, s
 
 }  // namespace
 
+std::optional<std::string> FixedField::FormatCell(std::string_view cell) const {
+  const CellKind kind = ClassifyCell(cell);
+  if (kind == CellKind::kReal || (kind == CellKind::kInteger && is_real)) return FormatRealField(cell, width);
+  return cell.size() <= width ? std::optional<std::string>(cell) : std::nullopt;
+}
+
+std::optional<std::string> FixedField::RoundCell(std::string_view cell) const {
+  if (ClassifyCell(cell) == CellKind::kInteger && !is_real) return std::nullopt;
+  return RoundToField(cell, width);
+}
+
+std::optional<TextTemplate::Placeholder> TextTemplate::FindPlaceholder(std::string_view name,
+                                                                       const NameIndex& columns) {
+  if (const std::optional<size_t> column = columns.FindName(name)) return Placeholder{.field = {*column}};
+  if (name == "unit_id") return Placeholder{Placeholder::Kind::kUnitId};
+  if (name == "seed") return Placeholder{Placeholder::Kind::kSeed};
+  return std::nullopt;
+}
+
+std::optional<TextTemplate::Placeholder> TextTemplate::ParseBraces(std::string_view content,
+                                                                   const NameIndex& columns) {
+  if (auto placeholder = FindPlaceholder(content, columns)) return placeholder;
+  const auto [name, width] = SplitWidth(content);
+  auto placeholder = FindPlaceholder(name, columns);
+  if (placeholder) placeholder->field.width = width;
+  return placeholder;
+}
+
+std::optional<TextTemplate::Placeholder> TextTemplate::ParsePestField(std::string_view content,
+                                                                      const NameIndex& columns) {
+  auto placeholder = FindPlaceholder(TrimWhitespace(content), columns);
+  const bool is_real = placeholder.has_value();
+  if (!placeholder) placeholder = FindPlaceholder(RemoveIntegerSuffix(TrimWhitespace(content)), columns);
+  if (placeholder) placeholder->field = {placeholder->field.column_index, content.size() + 2, is_real};
+  return placeholder;
+}
+
+std::optional<std::string> TextTemplate::FindBraceProblem(std::string_view content,
+                                                          const NameIndex& columns) {
+  if (content.size() > kMaxMisspelledSize || content.find_first_of("{\n") != kNotFound) return std::nullopt;
+  const std::string_view trimmed = TrimWhitespace(content);
+  for (size_t size = trimmed.size(); size > 0; --size) {
+    if (size < trimmed.size() && IsNameByte(trimmed[size])) continue;
+    const std::string_view name = trimmed.substr(0, size);
+    // A column named "1" does not make the C initializer "{1,2}" a placeholder.
+    if (ClassifyCell(name) != CellKind::kText || !FindPlaceholder(name, columns) ||
+        !LooksLikeFormat(trimmed.substr(size)))
+      continue;
+    return EscapeUnprintable(fmt::format(
+        "the placeholder {{{0}}} is not supported; write {{{1}}} or {{{1}:WIDTH}}", content, name));
+  }
+  if (!LooksLikeName(content, columns)) return std::nullopt;
+  return DescribeUnknownName(content, columns);
+}
+
 TextTemplate::TextTemplate(std::string_view text, Syntax syntax, std::string source_name,
-                           const std::vector<std::string>& column_names)
+                           const NameIndex& columns)
     : syntax_(syntax), source_name_(std::move(source_name)) {
   const auto refuse = [&](size_t offset, const std::string& problem) {
     const auto line_number = 1 + std::ranges::count(text.substr(0, offset), '\n');
@@ -146,61 +217,82 @@ TextTemplate::TextTemplate(std::string_view text, Syntax syntax, std::string sou
   if (scanned.unpaired_marker_offset)
     refuse(*scanned.unpaired_marker_offset, "a field has no closing marker");
   size_t offset = scanned.body_offset;
-  for (const Candidate& candidate : scanned.candidates) {
-    const std::optional<size_t> column = FindName(column_names, candidate.name);
-    if (!column && !candidate.is_required) continue;
-    const std::string_view source = text.substr(candidate.begin, candidate.end - candidate.begin);
-    if (candidate.is_escaped) {
-      suffix_.append(text.substr(offset, candidate.begin - 1 - offset)).append(source);
-      offset = candidate.end + 1;
+  for (const auto& [begin, end, content] : scanned.candidates) {
+    if (begin < offset) continue;
+    auto placeholder = scanned.is_pest ? ParsePestField(content, columns) : ParseBraces(content, columns);
+    if (scanned.is_pest && !placeholder) refuse(begin, DescribeUnknownName(TrimWhitespace(content), columns));
+    const auto problem = placeholder ? std::nullopt : FindBraceProblem(content, columns);
+    if (!placeholder && !problem) continue;
+    const std::string_view source = text.substr(begin, end - begin);
+    const bool is_doubled =
+        !scanned.is_pest && begin > offset && text[begin - 1] == '{' && text.substr(end).starts_with('}');
+    // "{{ name }}" is a placeholder of Jinja, not an escape.
+    if (is_doubled && TrimWhitespace(content) == content) {
+      suffix_.append(text.substr(offset, begin - 1 - offset)).append(source);
+      offset = end + 1;
       continue;
     }
-    if (!column && candidate.name != "unit_id" && candidate.name != "seed") {
-      const auto shown_names = std::span(column_names).first(std::min<size_t>(column_names.size(), 50));
-      refuse(candidate.begin,
-             fmt::format(
-                 "the table has no column '{}'; its columns are {}{}", candidate.name,
-                 fmt::join(shown_names, ", "),
-                 scanned.body_offset == 0 ? fmt::format(". For literal braces, write {{{}}}", source) : ""));
+    if (!placeholder) {
+      refuse(begin, is_doubled ? *problem
+                               : fmt::format("{}. For literal braces, write {{{}}}", *problem,
+                                             EscapeUnprintable(source)));
     }
-    suffix_ += text.substr(offset, candidate.begin - offset);
-    using Kind = Placeholder::Kind;
-    const Kind kind = column ? Kind::kColumn : candidate.name == "seed" ? Kind::kSeed : Kind::kUnitId;
-    if (kind != Kind::kColumn && candidate.width > 0 && candidate.width < kGeneratedValueWidth) {
-      refuse(candidate.begin,
-             fmt::format("the field for {} needs a width of {}", candidate.name, kGeneratedValueWidth));
-    }
-    placeholders_.push_back({std::exchange(suffix_, {}), kind, column.value_or(0), candidate.width});
-    offset = candidate.end;
+    const size_t width = placeholder->field.width;
+    if (placeholder->kind != Placeholder::Kind::kColumn && width > 0 && width < kGeneratedValueWidth)
+      refuse(begin, fmt::format("the field {} needs a width of {}", source, kGeneratedValueWidth));
+    placeholder->prefix = std::exchange(suffix_, {}).append(text.substr(offset, begin - offset));
+    placeholders_.push_back(std::move(*placeholder));
+    offset = end;
   }
   suffix_ += text.substr(offset);
 }
 
 std::vector<std::string> TextTemplate::ListNames(std::string_view text, Syntax syntax) {
+  const ScannedTemplate scanned = ScanTemplate(text, syntax);
   std::vector<std::string> names;
-  for (const Candidate& candidate : ScanTemplate(text, syntax).candidates) {
-    if (!candidate.is_escaped) names.emplace_back(candidate.name);
+  for (const auto& [begin, end, content] : scanned.candidates) {
+    if (!scanned.is_pest && begin > 0 && text[begin - 1] == '{' && text.substr(end).starts_with('}'))
+      continue;
+    const std::string_view name = scanned.is_pest ? TrimWhitespace(content) : content;
+    const std::string_view stem = scanned.is_pest ? RemoveIntegerSuffix(name) : SplitWidth(name).first;
+    names.emplace_back(name);
+    if (stem != name) names.emplace_back(stem);
   }
   return names;
+}
+
+std::vector<FixedField> TextTemplate::ListFixedFields() const {
+  std::vector<FixedField> fields;
+  for (const Placeholder& placeholder : placeholders_) {
+    if (placeholder.kind == Placeholder::Kind::kColumn && placeholder.field.width > 0)
+      fields.push_back(placeholder.field);
+  }
+  return fields;
 }
 
 std::optional<CellProblem> TextTemplate::CheckCells(std::span<const std::string_view> cells) const {
   for (const Placeholder& placeholder : placeholders_) {
     if (placeholder.kind != Placeholder::Kind::kColumn) continue;
-    const std::string_view cell = cells[placeholder.column_index];
-    if (placeholder.width > 0 && cell.size() > placeholder.width &&
-        ShortenNumber(cell).size() > placeholder.width) {
-      return CellProblem{placeholder.column_index,
-                         fmt::format("'{}' does not fit the field of {} characters in {}; widen the field or "
-                                     "round the value",
-                                     EscapeUnprintable(cell), placeholder.width, source_name_)};
+    const FixedField& field = placeholder.field;
+    const std::string_view cell = cells[field.column_index];
+    if (field.width > 0 && cell.size() >= field.width && !field.FormatCell(cell)) {
+      return CellProblem{
+          field.column_index,
+          fmt::format("{} does not fit the field of {} characters in {}; widen the field{}", QuoteText(cell),
+                      field.width, source_name_,
+                      field.RoundCell(cell) ? ", or round the value with --round-to-field" : "")};
+    }
+    if (field.width > 0 && cell.find('\n') != kNotFound) {
+      return CellProblem{field.column_index,
+                         fmt::format("{} has a line break, but its field in {} has a fixed width",
+                                     QuoteText(cell), source_name_)};
     }
     if (syntax_ == Syntax::kShellScript && std::ranges::any_of(cell, IsShellMetacharacter)) {
       return CellProblem{
-          placeholder.column_index,
-          fmt::format("the shell would interpret '{}' in {}; pass the cell as an argument, as in: "
+          field.column_index,
+          fmt::format("the shell would interpret {} in {}; pass the cell as an argument, as in: "
                       "sh -c 'model \"$1\"' sh {{column}}",
-                      EscapeUnprintable(cell), source_name_)};
+                      QuoteText(cell), source_name_)};
     }
   }
   return std::nullopt;
@@ -208,20 +300,16 @@ std::optional<CellProblem> TextTemplate::CheckCells(std::span<const std::string_
 
 std::string TextTemplate::Render(uint64_t unit_id, std::span<const std::string_view> cells) const {
   std::string text;
-  for (const Placeholder& placeholder : placeholders_) {
+  for (const auto& [kind, field, prefix] : placeholders_) {
     std::string value;
-    if (placeholder.kind == Placeholder::Kind::kColumn) {
-      value = cells[placeholder.column_index];
+    if (kind != Placeholder::Kind::kColumn) {
+      value = std::to_string(kind == Placeholder::Kind::kSeed ? DeriveSeed(unit_id) : unit_id);
+    } else if (field.width == 0) {
+      value = cells[field.column_index];
     } else {
-      value = std::to_string(placeholder.kind == Placeholder::Kind::kSeed ? DeriveSeed(unit_id) : unit_id);
+      value = field.FormatCell(cells[field.column_index]).value();
     }
-    text += placeholder.prefix;
-    if (placeholder.width > 0) {
-      if (value.size() > placeholder.width) value = ShortenNumber(value);
-      METACOMM_CHECK(value.size() <= placeholder.width);
-      text.append(placeholder.width - value.size(), ' ');
-    }
-    text += value;
+    text.append(prefix).append(field.width - std::min(field.width, value.size()), ' ').append(value);
   }
   return text + suffix_;
 }
@@ -235,14 +323,14 @@ uint32_t DeriveSeed(uint64_t unit_id) {
 }
 
 std::vector<TextTemplate> ParseCommandTemplate(const std::vector<std::string>& command,
-                                               const std::vector<std::string>& column_names) {
+                                               const NameIndex& columns) {
   std::vector<TextTemplate::Syntax> syntaxes(command.size(), TextTemplate::Syntax::kBraces);
   std::vector<TextTemplate> arguments;
   for (size_t index = 0; index < command.size(); ++index) {
     if (const auto script = FindShellScript(command, index))
       syntaxes[*script] = TextTemplate::Syntax::kShellScript;
     arguments.emplace_back(command[index], syntaxes[index], fmt::format("argument {} of the command", index),
-                           column_names);
+                           columns);
   }
   return arguments;
 }

@@ -1,10 +1,12 @@
-// Command arguments and input files with placeholders for the cells of a row (docs/tables.md).
+// Command arguments and input files with placeholders for the cells of a row (docs/table-inputs.md).
 #pragma once
 
 #include <optional>
 #include <span>
 #include <string>
 #include <vector>
+
+#include "table/input/text.h"
 
 namespace metacomm {
 
@@ -14,16 +16,27 @@ struct CellProblem {
   std::string description;
 };
 
+// A placeholder for a column whose value is right-justified in `width` bytes.
+struct FixedField {
+  size_t column_index = 0;
+  size_t width = 0;
+  bool is_real = false;  // An integer cell is written as a real number.
+
+  // Returns nullopt if `cell` is too wide.
+  std::optional<std::string> FormatCell(std::string_view cell) const;
+  // Returns the nearest number that is not too wide, or nullopt if there is none or `cell` is no real number.
+  std::optional<std::string> RoundCell(std::string_view cell) const;
+};
+
 class TextTemplate {
  public:
   // kBraces has "{name}" and "{name:width}". kFile is a PEST template if it starts with "ptf" or "jtf" and a
   // marker, and otherwise kBraces. kShellScript is kBraces for cells without shell metacharacters.
   enum class Syntax : uint8_t { kBraces, kFile, kShellScript };
 
-  // `source_name` names the text in messages. Throws kInvalidArgument for a placeholder that is not one of
-  // `column_names`, "unit_id" or "seed".
-  TextTemplate(std::string_view text, Syntax syntax, std::string source_name,
-               const std::vector<std::string>& column_names);
+  // `source_name` names the text in messages. Throws kInvalidArgument for what looks like a placeholder, but
+  // is not one for `columns`, "unit_id" or "seed".
+  TextTemplate(std::string_view text, Syntax syntax, std::string source_name, const NameIndex& columns);
 
   // Returns everything in `text` that could be the name in a placeholder.
   static std::vector<std::string> ListNames(std::string_view text, Syntax syntax);
@@ -33,6 +46,7 @@ class TextTemplate {
   // The cells must have passed CheckCells.
   std::string Render(uint64_t unit_id, std::span<const std::string_view> cells) const;
 
+  std::vector<FixedField> ListFixedFields() const;
   bool has_placeholders() const { return !placeholders_.empty(); }
   // The text before the first placeholder.
   const std::string& prefix() const { return has_placeholders() ? placeholders_[0].prefix : suffix_; }
@@ -40,11 +54,17 @@ class TextTemplate {
  private:
   struct Placeholder {
     enum class Kind : uint8_t { kColumn, kUnitId, kSeed };
-    std::string prefix;
     Kind kind = Kind::kColumn;
-    size_t column_index = 0;
-    size_t width = 0;  // If not zero, the value is right-justified in this many bytes.
+    FixedField field;  // A width of zero is unlimited.
+    std::string prefix;
   };
+
+  static std::optional<Placeholder> FindPlaceholder(std::string_view name, const NameIndex& columns);
+  // Both take the text between the delimiters.
+  static std::optional<Placeholder> ParseBraces(std::string_view content, const NameIndex& columns);
+  static std::optional<Placeholder> ParsePestField(std::string_view content, const NameIndex& columns);
+  // Returns why `content`, which is no placeholder, cannot be taken for ordinary text.
+  static std::optional<std::string> FindBraceProblem(std::string_view content, const NameIndex& columns);
 
   Syntax syntax_;
   std::string source_name_;
@@ -57,6 +77,6 @@ uint32_t DeriveSeed(uint64_t unit_id);
 
 // Returns a template for each argument. The argument of a shell's -c option gets Syntax::kShellScript.
 std::vector<TextTemplate> ParseCommandTemplate(const std::vector<std::string>& command,
-                                               const std::vector<std::string>& column_names);
+                                               const NameIndex& columns);
 
 }  // namespace metacomm

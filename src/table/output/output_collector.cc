@@ -56,6 +56,11 @@ std::vector<std::string> OutputCollector::ListPaths(uint64_t, std::span<const st
   return paths;
 }
 
+bool OutputCollector::IsOutputPath(uint64_t unit_id, std::span<const std::string_view> cells,
+                                   const std::string& path) const {
+  return std::ranges::count(ListPaths(unit_id, cells), path) > 0;
+}
+
 ExecutionOutcome OutputCollector::CollectOutputs(const FinishedAttempt& attempt, Bytes& output) {
   const size_t initial_size = output.size();
   const ExecutionOutcome size_failure =

@@ -36,6 +36,8 @@ class OutputCollector {
   bool NeedsStandardOutput() const;
   // The paths of a member's outputs, relative to its scratch directory.
   std::vector<std::string> ListPaths(uint64_t unit_id, std::span<const std::string_view> cells) const;
+  // Whether the file at `path`, in normal form, would be collected.
+  bool IsOutputPath(uint64_t unit_id, std::span<const std::string_view> cells, const std::string& path) const;
 
   // Appends the packed result to `output`. Otherwise the outcome has a message of one line, and the appended
   // bytes are unspecified. The caller must pass on the whole outcome, also that of a success.

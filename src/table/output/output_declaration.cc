@@ -10,18 +10,13 @@
 #include <set>
 
 #include "datatype/scalar.h"
-#include "table/input/record_reader.h"
 #include "table/input/text.h"
+#include "table/output/text_reader.h"
 
 namespace metacomm {
 namespace {
 
 constexpr const char* kOptionNames[] = {"--output-file", "--output-array", "--output-column"};
-
-// Thrown and caught within PackOutput.
-struct InvalidOutput : std::runtime_error {
-  using std::runtime_error::runtime_error;
-};
 
 class DeclarationParser {
  public:
@@ -74,9 +69,10 @@ class DeclarationParser {
     const size_t equals = setting.find('=');
     const std::string_view key = setting.substr(0, equals);
     const std::string_view value = setting.substr(equals + 1);
-    const std::vector<std::string_view> keys_by_kind[] = {{"size"},
-                                                          {"type", "shape", "units", "offset", "trailer"},
-                                                          {"column", "type", "shape", "units", "skip"}};
+    const std::vector<std::string_view> keys_by_kind[] = {
+        {"size"},
+        {"type", "shape", "units", "offset", "trailer"},
+        {"column", "type", "shape", "units", "skip", "missing", "delimiter", "decimal", "widths", "ragged"}};
     const auto& keys = keys_by_kind[static_cast<size_t>(option_.kind)];
     if (equals == std::string_view::npos || value.empty() || std::ranges::count(keys, key) == 0) {
       Refuse(fmt::format("expected KEY=VALUE instead of '{}', with one of the keys {}", setting,
@@ -89,6 +85,27 @@ class DeclarationParser {
     if (key == "trailer") declaration_.trailer_size = ParseCount(value, 0);
     if (key == "column") declaration_.column = value;
     if (key == "column" && ParseNumber<int64_t>(value)) ParseCount(value, 1);
+    if (key == "missing") declaration_.missing_value = value;
+    if (key == "ragged")
+      declaration_.allows_ragged_rows = ParseChoice<bool>(key, value, {{"yes", true}, {"no", false}});
+    if (key == "decimal")
+      declaration_.decimal_mark = ParseChoice<char>(key, value, {{"point", '.'}, {"comma", ','}});
+    if (key == "delimiter") {
+      declaration_.delimiter = ParseChoice<char>(
+          key, value, {{"comma", ','}, {"semicolon", ';'}, {"tab", '\t'}, {"space", ' '}, {"bar", '|'}});
+    }
+    if (key == "widths") {
+      for (const std::string_view width : SplitText(value, ':'))
+        declaration_.field_widths.push_back(ParseCount(width, 1));
+    }
+  }
+
+  template <typename Value>
+  Value ParseChoice(std::string_view key, std::string_view name,
+                    const std::map<std::string_view, Value>& choices) const {
+    if (const auto choice = choices.find(name); choice != choices.end()) return choice->second;
+    Refuse(fmt::format("unknown {} '{}'; expected one of {}", key, name,
+                       fmt::join(std::views::keys(choices), ", ")));
   }
 
   void ParseShape(std::string_view text) {
@@ -103,22 +120,18 @@ class DeclarationParser {
   }
 
   void ParseElementType(std::string_view name) {
-    const std::map<std::string_view, CType> types = {{"float", CType::kFloat},   {"float32", CType::kFloat},
-                                                     {"double", CType::kDouble}, {"float64", CType::kDouble},
-                                                     {"int32", CType::kInt32},   {"int64", CType::kInt64}};
+    const std::map<std::string_view, CType> types = {
+        {"float", CType::kFloat},           {"float32", CType::kFloat}, {"double", CType::kDouble},
+        {"float64", CType::kDouble},        {"int32", CType::kInt32},   {"int64", CType::kInt64},
+        {"long_double", CType::kLongDouble}};
     const std::map<std::string_view, CType> array_types = {
-        {"int8", CType::kInt8},     {"uint8", CType::kUint8},
-        {"int16", CType::kInt16},   {"uint16", CType::kUint16},
-        {"uint32", CType::kUint32}, {"uint64", CType::kUint64},
-        {"short", CType::kShort},   {"int", CType::kInt},
-        {"long", CType::kLong},     {"long_double", CType::kLongDouble}};
+        {"int8", CType::kInt8},     {"uint8", CType::kUint8},   {"int16", CType::kInt16},
+        {"uint16", CType::kUint16}, {"uint32", CType::kUint32}, {"uint64", CType::kUint64},
+        {"short", CType::kShort},   {"int", CType::kInt},       {"long", CType::kLong}};
     auto accepted_types = types;
     if (option_.kind == OutputKind::kArray) accepted_types.insert(array_types.begin(), array_types.end());
-    if (!accepted_types.contains(name)) {
-      Refuse(fmt::format("unknown type '{}'; expected one of {}", name,
-                         fmt::join(std::views::keys(accepted_types), ", ")));
-    }
-    declaration_.c_type = accepted_types.at(name);
+    declaration_.c_type = ParseChoice("type", name, accepted_types);
+    declaration_.has_declared_type = true;
   }
 
   const OutputOption& option_;
@@ -144,99 +157,6 @@ Bytes ReadBinaryElements(const OutputDeclaration& declaration, const Abi& abi, s
   Bytes elements;
   for (size_t offset = 0; offset < source.size(); offset += stride) {
     elements.insert(elements.end(), &source[offset], &source[offset] + format.size);
-  }
-  return elements;
-}
-
-// A float that underflows rounds to zero, as any other decimal rounds to the nearest float.
-template <typename Number>
-std::optional<Number> ParseOutputNumber(std::string_view text) {
-  if (const auto value = ParseNumber<Number>(text)) return value;
-  const auto wide_value = ParseNumber<long double>(text);
-  if (std::is_integral_v<Number> || !wide_value || std::abs(*wide_value) >= 1) return std::nullopt;
-  return static_cast<Number>(*wide_value);
-}
-
-// Also accepts Fortran's "1.5D+02" and, for exponents of three digits, "1.5-102".
-template <typename Number>
-bool AppendNumber(std::string_view text, Bytes& elements) {
-  std::optional<Number> value = ParseOutputNumber<Number>(text);
-  if (const size_t exponent = text.find_first_of("dD+-", 1); !value && exponent != std::string_view::npos) {
-    const bool has_letter = text[exponent] == 'd' || text[exponent] == 'D';
-    if (!has_letter && (text.size() - exponent != 4 || text.find('.') > exponent)) return false;
-    value = ParseOutputNumber<Number>(
-        fmt::format("{}E{}", text.substr(0, exponent), text.substr(exponent + has_letter)));
-  }
-  if (!value) return false;
-  const auto* bytes = reinterpret_cast<const uint8_t*>(&*value);
-  elements.insert(elements.end(), bytes, bytes + sizeof(Number));
-  return true;
-}
-
-struct ColumnLocation {
-  char delimiter = kWhitespaceDelimiter;
-  size_t header_line = 0;
-  std::optional<size_t> column_index;
-  size_t header_cell_count = 0;  // Without trailing empty cells. Zero unless the column is named.
-};
-
-ColumnLocation LocateColumn(const std::string& column, std::string_view text) {
-  ColumnLocation location;
-  if (const auto number = ParseNumber<size_t>(column); number || column.empty()) {
-    if (number) location.column_index = *number - 1;
-    std::string_view body = TrimWhitespace(text);
-    while (body.starts_with('#')) body = TrimWhitespace(body.substr(std::min(body.find('\n'), body.size())));
-    const std::string_view line = body.substr(0, body.find('\n'));
-    // Beside a tab or a semicolon, a comma may be a decimal mark, and must not split its number.
-    for (const char delimiter : {',', '\t', ';'}) {
-      if (line.find(delimiter) == std::string_view::npos) continue;
-      location.delimiter = delimiter == '\t' ? kWhitespaceDelimiter : delimiter;
-    }
-    return location;
-  }
-  const std::optional<TableLayout> layout = DetectLayout(text, {column});
-  if (!layout || !layout->has_expected_name) throw InvalidOutput(fmt::format("has no column '{}'", column));
-  size_t cell_count = layout->column_names.size();
-  while (layout->column_names[cell_count - 1].empty()) --cell_count;
-  return {layout->delimiter, layout->header_line, FindName(layout->column_names, column), cell_count};
-}
-
-Bytes ReadTextElements(const OutputDeclaration& declaration, std::string_view text) {
-  for (uint64_t count = declaration.header_size; count > 0 && !text.empty(); --count) {
-    text.remove_prefix(std::min(text.find('\n'), text.size() - 1) + 1);
-  }
-  const auto append_number = declaration.c_type == CType::kFloat    ? AppendNumber<float>
-                             : declaration.c_type == CType::kDouble ? AppendNumber<double>
-                             : declaration.c_type == CType::kInt32  ? AppendNumber<int32_t>
-                                                                    : AppendNumber<int64_t>;
-  const ColumnLocation location = LocateColumn(declaration.column, text);
-  std::optional<size_t> first_cell_count;
-  Bytes elements;
-  for (RecordReader reader(text, location.delimiter); reader.ReadRecord();) {
-    if (reader.line_number() <= location.header_line || reader.cells()[0].starts_with('#')) continue;
-    const uint64_t line_number = reader.line_number() + declaration.header_size;
-    std::span<const std::string_view> cells = std::span(reader.cells()).first(reader.filled_count());
-    if (location.column_index) {
-      // A missing cell would shift the others.
-      const size_t cell_count = reader.cells().size();
-      if (location.header_cell_count > 0 &&
-          (cell_count < location.header_cell_count || reader.filled_count() > location.header_cell_count)) {
-        throw InvalidOutput(
-            fmt::format("has {} cells on line {}, but {} in its header; select the column by number",
-                        cell_count, line_number, location.header_cell_count));
-      }
-      first_cell_count = first_cell_count.value_or(std::max(cell_count, *location.column_index + 1));
-      if (cell_count != first_cell_count) {
-        throw InvalidOutput(
-            fmt::format("has {} cells on line {}; expected {}", cell_count, line_number, *first_cell_count));
-      }
-      cells = std::span(reader.cells()).subspan(*location.column_index, 1);
-    }
-    for (const std::string_view cell : cells) {
-      if (append_number(cell, elements)) continue;
-      throw InvalidOutput(fmt::format("has '{}' on line {}; expected a number of type {}", cell.substr(0, 60),
-                                      line_number, GetCTypeName(declaration.c_type)));
-    }
   }
   return elements;
 }
@@ -298,7 +218,7 @@ std::string PackOutput(const OutputDeclaration& declaration, const Abi& abi, boo
   try {
     Bytes converted;
     if (declaration.kind == OutputKind::kArray) converted = ReadBinaryElements(declaration, abi, contents);
-    if (declaration.kind == OutputKind::kColumn) converted = ReadTextElements(declaration, contents);
+    if (declaration.kind == OutputKind::kColumn) converted = ReadTextArray(declaration, contents).elements;
     const bool is_file = declaration.kind == OutputKind::kFile;
     const ByteView elements = is_file ? AsBytes(contents) : converted;
     const ScalarFormat format = GetElementFormat(declaration, abi);

@@ -1,4 +1,5 @@
-// The declared outputs of a table run: their syntax, their types, and their collection (docs/tables.md).
+// The declared outputs of a table run: their syntax, their types, and their collection
+// (docs/table-outputs.md).
 #pragma once
 
 #include "datatype/type.h"
@@ -17,6 +18,13 @@ struct OutputDeclaration {
   uint64_t header_size = 0;  // kArray: bytes to omit. kColumn: lines to omit.
   uint64_t trailer_size = 0;
   std::string column;  // kColumn: a name, a number from 1, or empty for every number in the file.
+  bool has_declared_type = false;
+  std::string missing_value;  // A number, or empty.
+
+  // kColumn. An absent value is detected.
+  std::optional<char> delimiter, decimal_mark;
+  std::vector<uint64_t> field_widths;  // They repeat to the end of each line.
+  bool allows_ragged_rows = false;
 
   static constexpr std::string_view kStandardOutputFile = "-";
 

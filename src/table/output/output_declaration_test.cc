@@ -42,38 +42,6 @@ TEST(OutputDeclarationTest, ArraysHaveTheProducersFormat) {
   EXPECT_THAT(PackToText(OutputKind::kFile, "f,size=4", "123"), HasSubstr("has 3 bytes; expected 4"));
 }
 
-TEST(OutputDeclarationTest, ColumnsAreReadStrictly) {
-  constexpr auto kColumn = OutputKind::kColumn;
-  EXPECT_EQ(PackToText(kColumn, "f,column=q", "Report\n t  Q\n 1  1.5D+01\n 2  +2.5-101\n"), " 15 2.5e-101");
-  EXPECT_EQ(PackToText(kColumn, "f,column=2,skip=1,type=int64", "t,n\r\n1,9007199254740993\r\n"),
-            " 9007199254740993");
-  EXPECT_EQ(PackToText(kColumn, "f,skip=2,shape=2x2,type=float", "ncols 2\nnrows 2\n0.1 2\n3 4\n"),
-            " 0.1 2 3 4");
-  EXPECT_THAT(PackToText(kColumn, "f,column=2", "1 2 3\n4 6\n"),
-              HasSubstr("has 2 cells on line 2; expected 3"));
-  EXPECT_THAT(PackToText(kColumn, "f,skip=1", "x\n1\n*****\n"), HasSubstr("has '*****' on line 3"));
-  EXPECT_THAT(PackToText(kColumn, "f", "2020-10\n"), HasSubstr("has '2020-10'"));
-  EXPECT_EQ(PackToText(kColumn, "f,type=float", "1e-50 -1.0-101"), " 0 -0");
-  EXPECT_THAT(PackToText(kColumn, "f,type=float", "1e50"), HasSubstr("expected a number of type float"));
-  EXPECT_THAT(PackToText(kColumn, "f", "1,,2\n"), HasSubstr("has ''"));
-  EXPECT_THAT(PackToText(kColumn, "f,type=int32", "4294967296\n"),
-              HasSubstr("expected a number of type int32"));
-  EXPECT_THAT(PackToText(kColumn, "f,column=q", "a,b\n1,2\n"), HasSubstr("has no column 'q'"));
-}
-
-TEST(OutputDeclarationTest, NeverReadsAnotherColumn) {
-  constexpr auto kColumn = OutputKind::kColumn;
-  EXPECT_THAT(PackToText(kColumn, "f,column=Q", "Time Q H\n2020 1 2.5 7\n2020 2 3.5 8\n"),
-              HasSubstr("has 4 cells on line 2, but 3 in its header"));
-  EXPECT_THAT(PackToText(kColumn, "f,column=Q", "Time step Q H\n1 2.5 7\n2 3.5 8\n"),
-              HasSubstr("has 3 cells on line 2, but 4 in its header"));
-  EXPECT_THAT(PackToText(kColumn, "f,column=2", "01.01.2020\t2,5\n02.01.2020\t3,5\n"),
-              HasSubstr("has '2,5'"));
-  EXPECT_EQ(PackToText(kColumn, "f,column=Q", "# t Q\n1 2.5\n"), " 2.5");
-  EXPECT_EQ(PackToText(kColumn, "f,column=Q", ",Q,note,\n1,2.5,\n"), " 2.5");
-  EXPECT_EQ(PackToText(kColumn, "f,column=2", "# flow, m3/s\n1 2.5\n2 3.5\n"), " 2.5 3.5");
-}
-
 TEST(OutputDeclarationTest, RefusesInvalidDeclarations) {
   for (const char* text : {"f", "/f,type=int", "a/../../f,type=int", "f,type=int,shape=0",
                            "f,type=int,column=1", "stdout=f,type=int", "a b=f,type=int", ",type=int"}) {

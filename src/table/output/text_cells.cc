@@ -1,0 +1,221 @@
+#include "table/output/text_cells.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "table/input/number_text.h"
+#include "table/input/text.h"
+#include "table/output/typed_array.h"
+#include "wire/result_batch.h"
+
+namespace metacomm {
+namespace {
+
+constexpr size_t kNotFound = std::string_view::npos;
+// Bounds the memory that a few bytes of text can claim; each value also takes a string_view.
+constexpr uint64_t kMaxRepeatedCount = kMaxResultSize / 32;
+
+bool IsDigit(char byte) { return byte >= '0' && byte <= '9'; }
+
+bool IsComment(const RecordReader& reader) { return reader.cells()[0].starts_with('#'); }
+
+// The first byte of `delimiters` that the first row has.
+char FindDelimiter(std::string_view text, std::string_view delimiters) {
+  while (!text.empty()) {
+    std::string_view line = TakeLine(text);
+    if (TrimWhitespace(line).empty() || TrimWhitespace(line).starts_with('#')) continue;
+    std::string unquoted_text;
+    const std::vector<std::string_view> parts = SplitText(line, '"');
+    for (size_t index = 0; index < parts.size(); index += 2) unquoted_text += parts[index];
+    const auto delimiter =
+        std::ranges::find_if(delimiters, [&](char byte) { return unquoted_text.find(byte) != kNotFound; });
+    return delimiter != delimiters.end() ? *delimiter : kWhitespaceDelimiter;
+  }
+  return kWhitespaceDelimiter;
+}
+
+// Refuses text whose commas, taken for delimiters so far, could all be decimal marks or all be thousands
+// separators.
+void CheckCommaDelimiter(const OutputDeclaration& declaration, const TextLayout& layout,
+                         std::string_view text) {
+  bool fits_point = true, fits_comma = GetScalarFormat(declaration.c_type, {}).is_float();
+  bool has_several_words = false;
+  std::string example, buffer;
+  for (RecordReader reader(text, kWhitespaceDelimiter); reader.ReadRecord();) {
+    if (IsComment(reader)) continue;
+    has_several_words |= reader.cells().size() > 1;
+    for (std::string_view word : reader.cells()) {
+      if (word.ends_with(',') && reader.cells().size() > 1) word.remove_suffix(1);
+      if (word.find(',') == kNotFound) continue;
+      fits_point = fits_point && NormalizeNumber(word, '.', buffer);
+      fits_comma = fits_comma && NormalizeNumber(word, ',', buffer);
+      if (!fits_point && !fits_comma) return;
+      if (example.empty())
+        example =
+            fmt::format("{} on line {}", QuoteText(word), reader.line_number() + declaration.header_size);
+    }
+  }
+  const bool needs_two_cells =
+      layout.column_index > 0 || (!declaration.shape.empty() && declaration.shape.back() == 2);
+  if (example.empty() || (needs_two_cells && !has_several_words)) return;
+  throw InvalidOutput(
+      fmt::format("has {}, whose comma is ambiguous; declare delimiter=comma, decimal=comma or decimal=point "
+                  "with delimiter=space",
+                  example));
+}
+
+TextLayout LocateNamedColumn(const OutputDeclaration& declaration, std::string_view text) {
+  const std::optional<TableLayout> layout = DetectLayout(text, {declaration.column}, declaration.delimiter);
+  if (!layout || !layout->has_expected_name)
+    throw InvalidOutput("has no column " + QuoteText(declaration.column));
+  const std::vector<size_t> matches = NameIndex(layout->column_names).ListMatches(declaration.column);
+  if (matches.size() != 1) {
+    throw InvalidOutput(
+        fmt::format("has several columns named {}; select one by number, as in column={},skip={}",
+                    QuoteText(declaration.column), matches.empty() ? 1 : matches.back() + 1,
+                    declaration.header_size + layout->header_line));
+  }
+  size_t cell_count = layout->column_names.size();
+  while (layout->column_names[cell_count - 1].empty()) --cell_count;
+  return {layout->delimiter, layout->header_line, matches[0], cell_count};
+}
+
+}  // namespace
+
+std::vector<TextLayout> ListTextLayouts(const OutputDeclaration& declaration, std::string_view text) {
+  const auto column_number = ParseNumber<size_t>(declaration.column);
+  if (!column_number && !declaration.column.empty()) return {LocateNamedColumn(declaration, text)};
+  TextLayout layout;
+  if (column_number) layout.column_index = *column_number - 1;
+  if (declaration.delimiter || !declaration.field_widths.empty()) {
+    layout.delimiter = declaration.delimiter.value_or(kWhitespaceDelimiter);
+    return {layout};
+  }
+  // Beside a semicolon or a tab, a comma is part of its cell.
+  layout.delimiter = FindDelimiter(text, declaration.decimal_mark == ',' ? ";\t|" : ";\t|,");
+  if (layout.delimiter == '\t' && text.find(",\t") != kNotFound) layout.delimiter = ',';
+  if (layout.delimiter == ',') CheckCommaDelimiter(declaration, layout, text);
+  if (layout.delimiter != '\t') return {layout};
+  return {layout, {.column_index = layout.column_index}};
+}
+
+std::optional<char> FindDecimalMark(const OutputDeclaration& declaration, const TextLayout& layout,
+                                    std::string_view text) {
+  if (declaration.decimal_mark) return declaration.decimal_mark;
+  if (text.find(layout.delimiter == ',' ? '"' : ',') == kNotFound) return '.';
+  std::string point_example, comma_example, buffer;
+  bool has_ambiguous_comma = false;
+  for (CellReader reader(declaration, layout, text); reader.ReadRow();) {
+    for (const std::string_view cell : reader.cells()) {
+      const bool fits_point = NormalizeNumber(cell, '.', buffer);
+      if (fits_point == NormalizeNumber(cell, ',', buffer)) {
+        has_ambiguous_comma |= fits_point && cell.find(',') != kNotFound;
+      } else if (std::string& example = fits_point ? point_example : comma_example; example.empty()) {
+        example = fmt::format("{} on line {}", QuoteText(cell), reader.line_number());
+      }
+    }
+  }
+  if (comma_example.empty())
+    return has_ambiguous_comma && point_example.empty() ? std::nullopt : std::optional('.');
+  // Under a header of one name, "1,5" may as well be a row's label and its value.
+  if (layout.header_cell_count == 1) return std::nullopt;
+  if (point_example.empty()) return ',';
+  throw InvalidOutput(fmt::format("has both {} and {}; declare decimal=point or decimal=comma", point_example,
+                                  comma_example));
+}
+
+CellReader::CellReader(const OutputDeclaration& declaration, const TextLayout& layout, std::string_view text)
+    : declaration_(declaration), layout_(layout), text_(text), records_(text, layout.delimiter) {}
+
+bool CellReader::ReadRow() {
+  while (records_.ReadRecord()) {
+    if (records_.line_number() <= layout_.header_line || IsComment(records_)) continue;
+    cells_.clear();
+    if (!declaration_.field_widths.empty()) {
+      CutFixedFields();
+    } else {
+      for (const std::string_view cell : records_.cells()) AppendCell(cell);
+    }
+    return true;
+  }
+  return false;
+}
+
+size_t CellReader::line_size() const { return records_.line().find_last_not_of(" \t") + 1; }
+
+void CellReader::CutFixedFields() {
+  std::string_view line = records_.line().substr(0, line_size());
+  const std::vector<uint64_t>& widths = declaration_.field_widths;
+  while (!line.empty() || cells_.size() % widths.size() != 0) {
+    const std::string_view field = line.substr(0, widths[cells_.size() % widths.size()]);
+    line.remove_prefix(field.size());
+    cells_.push_back(TrimWhitespace(field));
+  }
+}
+
+void CellReader::AppendCell(std::string_view cell) {
+  size_t offset = 1;
+  while (offset < cell.size() && cell[offset] != '*' &&
+         ((cell[offset] != '-' && cell[offset] != '+') || cell[offset - 1] > '9'))
+    ++offset;
+  if (offset >= cell.size()) return cells_.push_back(cell);
+  if (cell[offset] != '*') {
+    if (layout_.delimiter != kWhitespaceDelimiter || !AppendTouchingNumbers(cell)) cells_.push_back(cell);
+    return;
+  }
+  const std::string_view value = cell.substr(offset + 1);
+  const uint64_t count = ParseNumber<uint32_t>(cell.substr(0, offset)).value_or(0);
+  if (count == 0 || value.empty() || value.starts_with('*')) return cells_.push_back(cell);
+  if ((repeated_count_ += count) > kMaxRepeatedCount) {
+    throw InvalidOutput(fmt::format("has {} on line {}; repeat counts may give {} values in all",
+                                    QuoteText(cell), line_number(), kMaxRepeatedCount));
+  }
+  has_repeat_counts_ = true;
+  cells_.insert(cells_.end(), count, value);
+}
+
+// Returns false, and appends nothing, for other text, such as the date "2020-10-01".
+bool CellReader::AppendTouchingNumbers(std::string_view cell) {
+  std::vector<std::string_view> parts;
+  size_t begin = 0;
+  for (size_t end = 1; end <= cell.size(); ++end) {
+    if (end < cell.size() && ((cell[end] != '-' && cell[end] != '+') || cell[end - 1] > '9')) continue;
+    parts.push_back(cell.substr(begin, end - begin));
+    begin = end;
+  }
+  const auto is_text = [](std::string_view part) { return ClassifyCell(part) == CellKind::kText; };
+  if (std::ranges::any_of(parts, is_text) || (cell.find('.') == kNotFound && !cell.starts_with('-')))
+    return false;
+  for (size_t index = 0; index < parts.size(); ++index) {
+    std::string_view number = parts[index];
+    if (index + 1 < parts.size() && IsBareExponent(cell, number, parts[index + 1]))
+      number = {number.data(), number.size() + parts[++index].size()};
+    cells_.push_back(number);
+  }
+  return true;
+}
+
+// Fortran omits the letter of an exponent of three digits, so "2.5-100" is one number or two.
+bool CellReader::IsBareExponent(std::string_view cell, std::string_view mantissa, std::string_view suffix) {
+  if (!IsDigit(mantissa[0]) && mantissa[0] != '.') mantissa.remove_prefix(1);
+  const size_t point = mantissa.find('.');
+  if (suffix.size() != 4 || ClassifyCell(suffix) != CellKind::kInteger || point > 1 ||
+      mantissa.find_first_of("eEdD") != kNotFound) {
+    return false;
+  }
+  // A header or a shape verifies the number of cells.
+  if (suffix[0] == '+' || layout_.header_cell_count > 0 || !declaration_.has_variable_length) return true;
+  const size_t digit_count = mantissa.size() - point - 1;
+  const auto [entry, is_new] = has_exponent_by_digit_count_.try_emplace(digit_count, false);
+  for (size_t offset = 0; is_new && !entry->second && (offset = text_.find('.', offset)) != kNotFound;) {
+    const size_t end = std::min(text_.find_first_not_of("0123456789", ++offset), text_.size());
+    entry->second = end - offset == digit_count && text_.substr(end, 1).find_first_of("eEdD") == 0;
+  }
+  if (entry->second) return true;
+  throw InvalidOutput(fmt::format(
+      "has {} on line {}, which is ambiguous: two numbers, or one with an exponent; declare shape or widths",
+      QuoteText(cell), line_number()));
+}
+
+}  // namespace metacomm

@@ -1,0 +1,297 @@
+#include "table/output/text_reader.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "table/input/number_text.h"
+#include "table/input/text.h"
+#include "table/output/text_cells.h"
+
+namespace metacomm {
+namespace {
+
+constexpr size_t kNotFound = std::string_view::npos;
+
+// Without leading and trailing zeros.
+std::string GetSignificantDigits(std::string_view number) {
+  std::string digits;
+  for (const char byte : number) {
+    if (byte > '9') break;
+    if (byte > '0' || (byte == '0' && !digits.empty())) digits += byte;
+  }
+  digits.resize(digits.find_last_not_of('0') + 1);
+  return digits;
+}
+
+// True if printing `value` gives all the digits of `number` again.
+bool KeepsDigits(std::string_view number, double value) {
+  constexpr size_t kSafeDigitCount = std::numeric_limits<double>::digits10;
+  if (!std::isfinite(value) || (number.size() <= kSafeDigitCount && std::isnormal(value))) return true;
+  const std::string digits = GetSignificantDigits(number);
+  if (digits.empty() || (digits.size() <= kSafeDigitCount && std::isnormal(value))) return true;
+  std::string buffer(digits.size() + 32, '\0');
+  const auto has_same_digits = [&](auto... precision) {
+    const char* end = std::to_chars(buffer.data(), buffer.data() + buffer.size(), value,
+                                    std::chars_format::scientific, precision...)
+                          .ptr;
+    return GetSignificantDigits({buffer.data(), end}) == digits;
+  };
+  return has_same_digits() || has_same_digits(static_cast<int>(digits.size() - 1));
+}
+
+// Checks that the rows of a file without a selected column are equally long, or are equally long rows that
+// wrap after a fixed number of cells.
+class RowLengthCheck {
+ public:
+  void AddRow(const CellReader& reader, size_t margin_count) {
+    const size_t count = reader.cells().size() - margin_count;
+    if (row_count_++ == 0) {
+      full_count_ = count;
+      full_line_size_ = reader.line_size();
+    }
+    wrapped_count_ += count;
+    if (count == full_count_) {
+      has_fixed_line_size_ &= reader.line_size() == full_line_size_;
+      if (count == 1 && row_count_ > 1 && reader.follows_blank_line())
+        RecordProblem(fmt::format("has an empty line above line {}, which may be a missing value",
+                                  reader.line_number()));
+      return;
+    }
+    std::string problem = fmt::format("has {} cells on line {}, but {} in its first row", count,
+                                      reader.line_number(), full_count_);
+    // Among lines of one size, one with fewer cells has a blank field, or two fields that touch.
+    const bool is_full_line = has_fixed_line_size_ && reader.line_size() == full_line_size_;
+    if (count > full_count_ || is_full_line || wrapped_row_size_.value_or(wrapped_count_) != wrapped_count_)
+      RecordProblem(problem);
+    if (!wrapped_row_size_) first_short_row_ = std::move(problem);
+    wrapped_row_size_ = std::exchange(wrapped_count_, 0);
+  }
+
+  // `row_size` is the number of values that the declared shape has for each index of its first dimension.
+  void Finish(uint64_t row_size) {
+    if (wrapped_row_size_ && (wrapped_count_ > 0 || *wrapped_row_size_ % row_size != 0))
+      RecordProblem(first_short_row_);
+    if (!problem_.empty()) throw InvalidOutput(problem_ + "; declare the whole shape, widths or ragged=yes");
+  }
+
+ private:
+  void RecordProblem(const std::string& problem) {
+    if (problem_.empty()) problem_ = problem;
+  }
+
+  uint64_t row_count_ = 0, full_count_ = 0, full_line_size_ = 0, wrapped_count_ = 0;
+  bool has_fixed_line_size_ = true;
+  std::optional<uint64_t> wrapped_row_size_;
+  std::string first_short_row_, problem_;
+};
+
+// One reading of a text.
+class TextReading {
+ public:
+  TextReading(const OutputDeclaration& declaration, const TextLayout& layout, std::string_view text)
+      : declaration_(declaration),
+        layout_(layout),
+        text_(text),
+        decimal_mark_(FindDecimalMark(declaration, layout, text)),
+        reader_(declaration, layout, text),
+        array_{declaration.c_type, GetScalarFormat(declaration.c_type, GetNativeAbi())} {
+    if (!declaration.missing_value.empty())
+      array_.missing_value = ParseElement(array_.format, declaration.missing_value).value_or(Bytes());
+  }
+
+  TypedArray ReadArray() && {
+    layout_.column_index ? ReadColumn() : ReadAllCells();
+    array_.shape = {array_.GetElementCount()};
+    array_.has_variable_length = true;
+    return std::move(array_);
+  }
+
+ private:
+  void ReadColumn() {
+    std::optional<size_t> first_cell_count;
+    while (reader_.ReadRow()) {
+      // A missing cell would shift the others.
+      const std::span<const std::string_view> cells = reader_.cells();
+      const size_t header_count = layout_.header_cell_count;
+      if (header_count > 0 && (cells.size() < header_count ||
+                               !std::ranges::all_of(cells.subspan(header_count), &std::string_view::empty))) {
+        throw InvalidOutput(
+            fmt::format("has {} cells on line {}, but {} in its header; select the column by number",
+                        cells.size(), reader_.line_number(), header_count));
+      }
+      if (first_cell_count == 1 && reader_.follows_blank_line() && declaration_.has_variable_length &&
+          !declaration_.allows_ragged_rows) {
+        throw InvalidOutput(
+            fmt::format("has an empty line above line {}, which may be a missing value; declare the whole "
+                        "shape or ragged=yes",
+                        reader_.line_number()));
+      }
+      first_cell_count = first_cell_count.value_or(std::max(cells.size(), *layout_.column_index + 1));
+      if (cells.size() != first_cell_count) {
+        throw InvalidOutput(fmt::format("has {} cells on line {}; expected {}", cells.size(),
+                                        reader_.line_number(), *first_cell_count));
+      }
+      AppendCell(cells[*layout_.column_index]);
+    }
+  }
+
+  // The numbers of cells at the start and at the end of each row that are always empty, as after a final
+  // delimiter.
+  std::pair<size_t, size_t> CountMarginCells() const {
+    if (layout_.delimiter == kWhitespaceDelimiter) return {0, 0};
+    size_t leading_count = SIZE_MAX, trailing_count = SIZE_MAX;
+    for (CellReader reader(declaration_, layout_, text_);
+         (leading_count > 0 || trailing_count > 0) && reader.ReadRow();) {
+      const std::span<const std::string_view> cells = reader.cells();
+      const auto is_filled = [](std::string_view cell) { return !cell.empty(); };
+      const size_t empty_count = std::ranges::find_if(cells, is_filled) - cells.begin();
+      if (empty_count == cells.size() ||
+          (!declaration_.shape.empty() && cells.size() == declaration_.shape.back() &&
+           declaration_.shape.size() + (declaration_.has_variable_length ? 1 : 0) > 1)) {
+        return {0, 0};
+      }
+      leading_count = std::min(leading_count, empty_count);
+      trailing_count = std::min<size_t>(
+          trailing_count, std::find_if(cells.rbegin(), cells.rend(), is_filled) - cells.rbegin());
+    }
+    return {leading_count, trailing_count};
+  }
+
+  void ReadAllCells() {
+    const auto [leading_count, trailing_count] = CountMarginCells();
+    RowLengthCheck lengths;
+    while (reader_.ReadRow()) {
+      const std::span<const std::string_view> cells = reader_.cells();
+      for (const std::string_view cell : cells.first(cells.size() - trailing_count).subspan(leading_count))
+        AppendCell(cell);
+      lengths.AddRow(reader_, leading_count + trailing_count);
+    }
+    // A whole shape verifies the count. List-directed output, which has repeat counts, wraps anywhere.
+    if (declaration_.has_variable_length && !declaration_.allows_ragged_rows && !reader_.has_repeat_counts())
+      lengths.Finish(CountElements(declaration_.shape));
+  }
+
+  [[noreturn]] void RefuseCell(std::string_view cell, std::string_view problem) const {
+    throw InvalidOutput(fmt::format("has {} on line {}{}", QuoteText(cell), reader_.line_number(), problem));
+  }
+
+  // Returns a number in the syntax of ParseNumber, or else `cell`.
+  std::string_view NormalizeCell(std::string_view cell) {
+    if (!decimal_mark_ && cell.find(',') != kNotFound &&
+        (NormalizeNumber(cell, '.', buffer_) || NormalizeNumber(cell, ',', buffer_)))
+      RefuseCell(cell, ", whose comma is ambiguous; declare decimal=comma or decimal=point");
+    const char decimal_mark = decimal_mark_.value_or('.');
+    if (NormalizeNumber(cell, decimal_mark, buffer_)) {
+      if (declaration_.decimal_mark || !MayBeList(cell, decimal_mark)) return buffer_;
+      RefuseCell(cell,
+                 ", which is ambiguous: one number or several; declare delimiter, or decimal for a thousands "
+                 "separator");
+    }
+    if (decimal_mark == ',' && cell.find('.') != kNotFound) RefuseCell(cell, "; expected a decimal comma");
+    // Fortran writes 1.5E-102 as 1.5-102.
+    const size_t size = cell.size();
+    if (size < 6 || cell.find('.') >= size - 4 || cell.find_last_of("+-") != size - 4) return cell;
+    return buffer_.assign(cell).insert(size - 4, 1, 'E');
+  }
+
+  template <typename Number>
+  void AppendNumber(std::string_view cell) {
+    std::string_view number = cell;
+    std::optional<Number> value = decimal_mark_ == ',' ? std::nullopt : ParseNumber<Number>(cell);
+    if (!value) value = ParseNumber<Number>(number = NormalizeCell(cell));
+    if constexpr (std::is_floating_point_v<Number>) {
+      // A number that underflows rounds to zero, as any other rounds to the nearest float.
+      if (!value && std::abs(ParseNumber<long double>(number).value_or(1)) < 1)
+        value = number[0] == '-' ? -Number{0} : 0;
+      if (value && !declaration_.has_declared_type && !KeepsDigits(number, *value))
+        RefuseCell(cell,
+                   ", which a double cannot hold; declare type=int64 or type=long_double, or type=double to "
+                   "round it");
+    }
+    if (!value && (cell.empty() || cell == "NA")) {
+      if (array_.missing_value.empty())
+        RefuseCell(cell, "; declare missing=nan or missing=VALUE to save an empty cell as a missing value");
+      array_.elements.insert(array_.elements.end(), array_.missing_value.begin(), array_.missing_value.end());
+      return;
+    }
+    if (!value) RefuseCell(cell, fmt::format("; expected a number of type {}", GetCTypeName(array_.c_type)));
+    const auto* bytes = reinterpret_cast<const uint8_t*>(&*value);
+    array_.elements.insert(array_.elements.end(), bytes, bytes + array_.format.size);
+  }
+
+  void AppendCell(std::string_view cell) {
+    switch (array_.c_type) {
+      case CType::kFloat:
+        return AppendNumber<float>(cell);
+      case CType::kLongDouble:
+        return AppendNumber<long double>(cell);
+      case CType::kInt32:
+        return AppendNumber<int32_t>(cell);
+      case CType::kInt64:
+        return AppendNumber<int64_t>(cell);
+      default:
+        return AppendNumber<double>(cell);
+    }
+  }
+
+  const OutputDeclaration& declaration_;
+  const TextLayout& layout_;
+  std::string_view text_;
+  std::optional<char> decimal_mark_;
+  CellReader reader_;
+  TypedArray array_;
+  std::string buffer_;
+};
+
+// True if tabs divide all rows into equally many cells, of which some are empty.
+bool HasEmptyTabCell(const OutputDeclaration& declaration, const TextLayout& layout, std::string_view text) {
+  std::optional<size_t> cell_count;
+  bool has_empty_cell = false;
+  for (CellReader reader(declaration, layout, text); reader.ReadRow();) {
+    if (reader.cells().size() != cell_count.value_or(reader.cells().size())) return false;
+    cell_count = reader.cells().size();
+    has_empty_cell |= std::ranges::any_of(reader.cells(), &std::string_view::empty);
+  }
+  return has_empty_cell;
+}
+
+// Tabs may be delimiters, or whitespace that aligns columns.
+TypedArray ReadTabbedText(const OutputDeclaration& declaration, const TextLayout& tab_layout,
+                          const TextLayout& whitespace_layout, std::string_view text) {
+  std::optional<TypedArray> array;
+  try {
+    array = TextReading(declaration, tab_layout, text).ReadArray();
+  } catch (const InvalidOutput&) {
+    if (HasEmptyTabCell(declaration, tab_layout, text)) throw;
+    return TextReading(declaration, whitespace_layout, text).ReadArray();
+  }
+  if (text.find(' ') == kNotFound || !tab_layout.column_index) return std::move(*array);
+  try {
+    if (TextReading(declaration, whitespace_layout, text).ReadArray().elements == array->elements)
+      return std::move(*array);
+  } catch (const InvalidOutput&) {
+    return std::move(*array);
+  }
+  throw InvalidOutput(
+      "has both tabs and spaces, so its columns are ambiguous; declare delimiter=tab or delimiter=space");
+}
+
+}  // namespace
+
+TypedArray ReadTextArray(const OutputDeclaration& declaration, std::string_view text) {
+  std::string converted;
+  if (HasUtf16ByteOrderMark(text)) {
+    if (!ConvertToUtf8(text, "UTF-16", converted)) throw InvalidOutput("is not valid UTF-16 text");
+    text = converted;
+  }
+  text = RemoveFileMarks(text);
+  for (uint64_t count = declaration.header_size; count > 0 && !text.empty(); --count) TakeLine(text);
+  const std::vector<TextLayout> layouts = ListTextLayouts(declaration, text);
+  if (layouts.size() > 1) return ReadTabbedText(declaration, layouts[0], layouts[1], text);
+  return TextReading(declaration, layouts[0], text).ReadArray();
+}
+
+}  // namespace metacomm

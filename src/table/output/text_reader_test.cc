@@ -1,0 +1,145 @@
+#include "table/output/text_reader.h"
+
+#include <gmock/gmock.h>
+
+#include "datatype/scalar.h"
+
+namespace metacomm {
+namespace {
+
+struct TextCase {
+  const char* keys;
+  std::string_view text;
+  const char* expected;
+};
+
+// Returns the values as text, or the problem.
+std::string ReadToText(const TextCase& text_case) {
+  const OutputDeclaration declaration =
+      ParseOutputDeclarations({{OutputKind::kColumn, std::string("f") + text_case.keys}}).front();
+  try {
+    const TypedArray array = ReadTextArray(declaration, text_case.text);
+    std::string text;
+    for (size_t offset = 0; offset < array.elements.size(); offset += array.format.size)
+      AppendScalarText(array.format, &array.elements[offset], text += offset > 0 ? " " : "");
+    return text;
+  } catch (const InvalidOutput& problem) {
+    return problem.what();
+  }
+}
+
+void ExpectValues(std::initializer_list<TextCase> cases) {
+  for (const TextCase& text_case : cases)
+    EXPECT_EQ(ReadToText(text_case), text_case.expected) << text_case.text;
+}
+
+void ExpectProblems(std::initializer_list<TextCase> cases) {
+  for (const TextCase& text_case : cases)
+    EXPECT_THAT(ReadToText(text_case), testing::HasSubstr(text_case.expected)) << text_case.text;
+}
+
+TEST(TextReaderTest, SelectsColumns) {
+  using namespace std::string_view_literals;
+  ExpectValues({{",column=q", "Report\n t  Q\n 1  1.5D+01\n 2  +2.5-101\n", "15 2.5e-101"},
+                {",column=2,skip=1,type=int64", "t,n\r\n1,9007199254740993\r\n", "9007199254740993"},
+                {",column=2,skip=1", "t,n\r1,2.5\r", "2.5"},
+                {",column=Q", "# t Q\n1 2.5\n", "2.5"},
+                {",column=Q", ",Q,note,\n1,2.5,\n", "2.5"},
+                {",column=flow", "\ufeffflow,time\r\n1.5,1\r\n", "1.5"},
+                {",column=q", "\xff\xfeq\0\n\0002\0\n\0"sv, "2"},
+                {",column=2", "# flow, m3/s\n1 2.5\n2 3.5\n", "2.5 3.5"},
+                {",column=2", "2020-01-01 00:00,4\n2020-01-01 01:00,5\n", "4 5"},
+                {",column=2", "2020-01-01 00:00\t2.5\n", "2.5"},
+                {",column=3", "2020-01-01 00:00\t2.5\n", "2.5"}});
+}
+
+TEST(TextReaderTest, NeverReadsAnotherColumn) {
+  ExpectProblems(
+      {{",column=Q", "Time Q H\n2020 1 2.5 7\n2020 2 3.5 8\n", "has 4 cells on line 2, but 3 in its header"},
+       {",column=Q", "Time step Q H\n1 2.5 7\n2 3.5 8\n", "has 3 cells on line 2, but 4 in its header"},
+       {",column=2", "1 2 3\n4 6\n", "has 2 cells on line 2; expected 3"},
+       {",column=q", "a,b\n1,2\n", "has no column 'q'"},
+       {",column=q", "t,q,q\n1,2,3\n", "several columns named 'q'"},
+       {",column=flow", "t,Flow,FLOW\n1,2,3\n", "several columns named 'flow'"},
+       {",column=2", "Gauge 4\t2.5\n", "both tabs and spaces"},
+       {",column=2", "1\t\t7\n2\t\t8\n", "empty cell"}});
+}
+
+TEST(TextReaderTest, CommaHasOneMeaning) {
+  ExpectValues({{",column=2", "01.01.2020\t2,5\n02.01.2020\t3,125\n", "2.5 3.125"},
+                {",column=q", "t;q\n1;1.200,5\n", "1200.5"},
+                {",column=q", "t q\n1 4,25\n", "4.25"},
+                {",column=2,decimal=comma", "1 4,25\n2 0,75\n", "4.25 0.75"},
+                {",column=2,decimal=point,delimiter=space", "1 1,234\n", "1234"},
+                {",column=2", "1,25\n2,75\n", "25 75"},
+                {",delimiter=comma", "1,25\n2,75\n", "1 25 2 75"},
+                {"", "1,2.5\n2, 7.5\n", "1 2.5 2 7.5"}});
+  ExpectProblems({{",column=2", "1 4,25\n2 0,75\n", "'4,25' on line 1, whose comma is ambiguous"},
+                  {"", "4,25\n0,75\n", "comma is ambiguous"},
+                  {"", "4,25, 0,75\n", "comma is ambiguous"},
+                  {",column=2", "1 1,234.5\n2 2,000.5\n", "comma is ambiguous"},
+                  {",column=q", "t;q\n1;1,234\n", "comma is ambiguous"},
+                  {",column=q", "t;q\n1;100 200\n", "one number or several"},
+                  {",column=q", "t;q\n1;1,5\n2;2.5\n", "has both '2.5' on line 3 and '1,5' on line 2"}});
+}
+
+TEST(TextReaderTest, EmptyCellsKeepTheirPosition) {
+  ExpectValues({{",column=flow,missing=nan", "flow\n1.5\n\"\"\n3.5\n", "1.5 nan 3.5"},
+                {",shape=Nx3,missing=-1", "1,2,\n3,4,5\n,,\n", "1 2 -1 3 4 5 -1 -1 -1"},
+                {",shape=Nx3,missing=-1", "1,2,\n3,4,\n", "1 2 -1 3 4 -1"},
+                {",column=2,missing=-1,type=int32", "1 NA\n2 7\n", "-1 7"},
+                {"", "1,2,3,\n4,5,6,\n", "1 2 3 4 5 6"},
+                {",shape=2", "1\n\n2\n", "1 2"}});
+  ExpectProblems({{",column=flow", "flow\n1.5\n\"\"\n3.5\n", "on line 3; declare missing=nan"},
+                  {",column=flow", "flow\n1.5\n\n3.5\n", "empty line above line 4"},
+                  {"", "1.5\n\n3.5\n", "empty line above line 3"},
+                  {"", "1,2,\n3,4,5\n", "empty cell"},
+                  {"", "1\t\t3\n4\t5\t6\n", "empty cell"}});
+}
+
+TEST(TextReaderTest, RowsAreEquallyLongOrWrapRegularly) {
+  ExpectValues({{"", "1 2 3\n4\n", "1 2 3 4"},
+                {",shape=Nx4", "1 2 3\n4\n5 6 7\n8\n", "1 2 3 4 5 6 7 8"},
+                {",ragged=yes", "1\n2 3\n", "1 2 3"},
+                {",shape=3", "1\n2 3\n", "1 2 3"}});
+  ExpectProblems({{"", "1 2 3\n4 5\n6 7 8\n", "has 2 cells on line 2, but 3"},
+                  {",shape=Nx3", "1 2 3\n4 5\n6 7 8 9\n", "on line 3"},
+                  {",shape=Nx3", "1 2 3\n4\n1 2 3\n4\n1 2 3\n4\n", "on line 2"},
+                  {"", "   12   1310014   15\n   16   17   18   19\n", "on line 2"},
+                  {"", "   16   17   18   19\n   12   1310014   15\n", "on line 2"}});
+}
+
+TEST(TextReaderTest, ReadsFortranOutput) {
+  ExpectValues({{"", " 3*0.0 1.5\n 2\n", "0 0 0 1.5 2"},
+                {",column=3", "2*1 5\n1 2 6\n", "5 6"},
+                {"", " -0.1250E+01-0.2500E+01\n", "-1.25 -2.5"},
+                {",column=2", " 1.5-2.5 7\n 1.5 2.5 8\n", "-2.5 2.5"},
+                {"", "    1   12.5 -99\n    2   12.5-100\n", "1 12.5 -99 2 12.5 -100"},
+                {"", " 0.125E+01 0.250-100-0.500+101\n", "1.25 2.5e-101 -5e+100"},
+                {",shape=scalar", "2.5-100\n", "2.5e-100"},
+                {",widths=5", "   12   1310014   15\n", "12 13 10014 15"},
+                {",widths=4:4", " 2.5-100\n", "2.5 -100"}});
+  ExpectProblems({{"", "2.5-100\n", "two numbers, or one with an exponent"},
+                  {"", "12.513.5\n", "has '12.513.5' on line 1"},
+                  {"", "2020-10\n", "has '2020-10'"},
+                  {",skip=1", "x\n1\n*****\n", "has '*****' on line 3"},
+                  {"", "4000000000*1\n", "repeat counts may give"}});
+}
+
+TEST(TextReaderTest, DefaultTypeLosesNoDigit) {
+  ExpectValues(
+      {{"", "0.1 0.10000000000000001 1.000000000000000056e-01 0.1000000000000000000", "0.1 0.1 0.1 0.1"},
+       {"", "5e-324 5.684341886080802e-14 0e-400 nan", "5e-324 5.684341886080802e-14 0 nan"},
+       {",type=double", "9007199254740993 1e-400", "9007199254740992 0"},
+       {",type=long_double", "9007199254740993", "9007199254740993"},
+       {",type=float", "1.0e-50 -1.0-101", "0 -0"}});
+  ExpectProblems({{"", "9007199254740993", "'9007199254740993' on line 1, which a double cannot hold"},
+                  {"", "1e-400", "'1e-400'"},
+                  {"", "1.2345e-322", "cannot hold"},
+                  {"", "0.333333333333333333333333333333", "cannot hold"},
+                  {",type=float", "1e50", "expected a number of type float"},
+                  {",type=int32", "4294967296", "expected a number of type int32"}});
+}
+
+}  // namespace
+}  // namespace metacomm
