@@ -21,12 +21,15 @@ struct ExecutionOutcome {
   };
   Kind kind = Kind::kSuccess;
   std::string message;  // The first line groups failures; later lines may have details, up to 16 KiB in all.
+  TypePtr result_type;  // Of a success, if the ensemble declares none.
 };
 
 // A callback that throws stops the master resumably, or ends the worker.
 struct EnsembleDefinition {
   uint64_t unit_count = 0;
   // The types in which this process packs inputs, shared input and results. The shared type may be null.
+  // Without a result type, the lowest successful unit of each round decides it, and others fail if they
+  // differ.
   TypePtr input_type, shared_input_type, result_type;
 
   // Master.

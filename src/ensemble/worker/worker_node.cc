@@ -197,6 +197,14 @@ void WorkerNode::FailUnit(ReturnReason reason, const std::string& message, TimeP
   needs_flush_ = true;
 }
 
+void WorkerNode::SetResultType(const Type& type) {
+  if (type.id() == batch_prototype_.type_id) return;
+  METACOMM_CHECK(!large_result_);
+  CloseBatch();
+  batch_prototype_.type_id = type.id();
+  types_.try_emplace(type.id(), SerializeType(type));
+}
+
 void WorkerNode::CloseBatch() {
   if (open_units_.empty()) return;
   ResultBatch batch = batch_prototype_;

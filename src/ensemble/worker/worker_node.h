@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "datatype/type.h"
 #include "ensemble/protocol/result_outbox.h"
 
 namespace metacomm {
@@ -33,6 +34,8 @@ class WorkerNode {
   bool CanStartUnit() const;
   // Ends the running unit. May move from `result`.
   void FinishUnit(Bytes& result, TimePoint now);
+  // For the results of the following calls of FinishUnit.
+  void SetResultType(const Type& type);
   void FailUnit(ReturnReason reason, const std::string& message, TimePoint now);
   // Returns the unstarted units and takes no more.
   void BeginDrain();

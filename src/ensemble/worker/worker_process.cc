@@ -52,7 +52,7 @@ class WorkerProcess : private WorkerEnvironment {
  public:
   WorkerProcess(const ProcessContext& context, const EnsembleDefinition& ensemble)
       : ensemble_(ensemble),
-        node_(context, SerializeType(*ensemble.result_type), *this),
+        node_(context, ensemble.result_type ? SerializeType(*ensemble.result_type) : Bytes(), *this),
         client_(
             loop_, context, ClientRole::kWorker,
             {.on_connected = [this](size_t index) { Update([&] { node_.HandleConnected(index); }); },
@@ -131,7 +131,7 @@ class WorkerProcess : private WorkerEnvironment {
 
   void AcceptDescription(const EnsembleDescription& description) {
     const TypePtr result_type = ParseType(description.result_type);
-    if (!HaveSameSignature(*result_type, *ensemble_.result_type)) {
+    if (ensemble_.result_type && !HaveSameSignature(*result_type, *ensemble_.result_type)) {
       throw Error(ErrorCode::kInvalidArgument,
                   fmt::format("this worker's result type {} differs from the master's, {}",
                               DescribeType(*ensemble_.result_type), DescribeType(*result_type)));
@@ -190,6 +190,7 @@ class WorkerProcess : private WorkerEnvironment {
       lock.lock();
       is_computing_ = false;
       if (outcome.kind == ExecutionOutcome::Kind::kSuccess) {
+        if (outcome.result_type) node_.SetResultType(*outcome.result_type);
         node_.FinishUnit(result, now);
       } else {
         node_.FailUnit(GetReturnReason(outcome.kind), outcome.message.substr(0, kMaxFailureMessageSize), now);
