@@ -11,7 +11,7 @@
 #include "base/checksum.h"
 #include "base/quantity.h"
 #include "gateway/link/credentials.h"
-#include "gateway/routing/router.h"
+#include "gateway/routing/router_thread.h"
 #include "testbed/emulator_configuration.h"
 
 namespace metacomm {
@@ -79,7 +79,7 @@ struct MessageHeader {
 class LoadGenerator {
  public:
   LoadGenerator(EventLoop& loop, const ProcessContext& context, const LoadOptions& options)
-      : job_(context.job), options_(options), router_(loop, context) {
+      : job_(context.job), options_(options), router_thread_(loop, context) {
     Bytes payload(kBulkMessageSize);
     std::ranges::generate(payload, std::minstd_rand(context.rank + 1));
     payload_ = std::move(payload);
@@ -159,7 +159,8 @@ class LoadGenerator {
 
   const JobDescription& job_;
   const LoadOptions options_;
-  Router router_;
+  RouterThread router_thread_;
+  Router& router_ = router_thread_.router();
   SharedBytes payload_;
   std::map<size_t, uint64_t> checksums_;  // By payload size.
   std::map<GatewayId, std::map<TrafficClass, Stream>> streams_;

@@ -43,13 +43,6 @@ EventLoop::TimerId EventLoop::StartTimer(Duration delay, Callback callback) {
   return timer;
 }
 
-void EventLoop::StartPeriodicTimer(Duration interval, Callback callback) {
-  StartTimer(interval, [this, interval, callback = std::move(callback)]() mutable {
-    callback();
-    StartPeriodicTimer(interval, std::move(callback));
-  });
-}
-
 void EventLoop::Defer(Callback callback) {
   deferred_.push_back(std::move(callback));
   if (deferred_.size() == 1 && wait_deadline_ != TimePoint::min()) Wake();

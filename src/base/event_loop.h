@@ -8,7 +8,7 @@
 #include <unordered_map>
 #include <vector>
 
-#include "base/clock.h"
+#include "base/event_scheduler.h"
 #include "base/file_descriptor.h"
 
 namespace metacomm {
@@ -16,11 +16,8 @@ namespace metacomm {
 // A level-triggered epoll loop with timers. Callbacks run with mutex() held and the loop releases it only
 // to wait, so another thread may lock mutex() and use the loop's objects directly, without a thread switch.
 // Except for Post, Wake and Stop, methods need mutex() unless only one thread uses the loop.
-class EventLoop {
+class EventLoop final : public EventScheduler {
  public:
-  using Callback = std::function<void()>;
-  using TimerId = std::pair<TimePoint, uint64_t>;
-
   EventLoop();
 
   // Calls `handler` with the ready epoll events. A handler may unwatch any descriptor, its own included.
@@ -28,21 +25,18 @@ class EventLoop {
   void SetEvents(int descriptor, uint32_t events);
   void Unwatch(int descriptor);
 
-  TimerId StartTimer(Duration delay, Callback callback);
-  // Has no effect on a timer that has fired.
-  void CancelTimer(const TimerId& timer) { timers_.erase(timer); }
-  // Calls `callback` every `interval` for the life of the loop. Missed calls are not repeated.
-  void StartPeriodicTimer(Duration interval, Callback callback);
+  TimePoint GetTime() const override { return GetMonotonicTime(); }
+  TimerId StartTimer(Duration delay, Callback callback) override;
+  void CancelTimer(const TimerId& timer) override { timers_.erase(timer); }
 
-  // Runs `callback` after the current round of events, before the loop waits. Used to coalesce writes.
-  void Defer(Callback callback);
+  void Defer(Callback callback) override;
   // Runs the deferred callbacks now.
   void RunDeferred();
   // Runs `callback` and what it defers on the calling thread, without waking a thread that waits in the loop.
   void RunInline(const Callback& callback);
 
   // Thread-safe.
-  void Post(Callback callback);
+  void Post(Callback callback) override;
   void Wake();
   void Stop();
 

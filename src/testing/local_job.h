@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "gateway/link/credentials.h"
-#include "gateway/routing/router.h"
+#include "gateway/routing/router_thread.h"
 #include "gateway/server/rank_server.h"
 #include "launcher/config/job_directory.h"
 #include "transport/listener.h"
@@ -37,7 +37,8 @@ class LocalGateway {
  private:
   const ProcessContext context_;
   EventLoop loop_;
-  Router router_{loop_, context_};
+  RouterThread router_thread_{loop_, context_};
+  Router& router_ = router_thread_.router();
   RankServer server_{loop_, context_, router_};
   Listener listener_;
   std::thread thread_;

@@ -66,7 +66,8 @@ class Listener::Implementation {
   }
 
   void SuspendAccepting() {
-    LogRateLimited(std::string("cannot accept a connection: ") + std::strerror(errno));
+    LogRateLimited(std::string("cannot accept a connection: ") + std::strerror(errno) +
+                   (errno == EMFILE ? "; raise the limit on file descriptors (ulimit -Hn)" : ""));
     loop_.SetEvents(socket_.get(), 0);
     retry_timer_.Start(kAcceptRetryDelay, [this] { loop_.SetEvents(socket_.get(), EPOLLIN); });
   }

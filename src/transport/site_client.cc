@@ -20,17 +20,18 @@ constexpr Duration kOutageReportDelay = 10s;
 
 class SiteClient::Implementation {
  public:
-  Implementation(EventLoop& loop, const ProcessContext& context, ClientRole role, Callbacks callbacks)
-      : loop_(loop),
+  Implementation(EventScheduler& scheduler, Dialer dialer, const ProcessContext& context, ClientRole role,
+                 Callbacks callbacks)
+      : scheduler_(scheduler),
+        dialer_(std::move(dialer)),
         credentials_(MakeCredentials(context, role)),
         callbacks_(std::move(callbacks)),
         timing_(context.job.reissue_timeout),
-        clock_(timing_.gateway_heartbeat_interval * 3 / 2, GetMonotonicTime()),
+        clock_(timing_.gateway_heartbeat_interval * 3 / 2, scheduler.GetTime()),
         random_(context.incarnation),
-        check_timer_(loop) {
-    for (const GatewayDescription& gateway : context.job.sites.at(context.site).gateways) {
-      gateways_.emplace_back(loop, gateway.site_address);
-    }
+        check_timer_(scheduler) {
+    while (gateways_.size() < context.job.sites.at(context.site).gateways.size())
+      gateways_.emplace_back(scheduler);
     for (size_t index = 0; index < gateways_.size(); ++index) DialGateway(index);
     check_timer_.Start(timing_.gateway_heartbeat_interval, [this] { CheckGateways(); });
   }
@@ -57,9 +58,8 @@ class SiteClient::Implementation {
 
  private:
   struct Gateway {
-    Gateway(EventLoop& loop, SocketAddress address) : address(std::move(address)), redial_timer(loop) {}
+    explicit Gateway(EventScheduler& scheduler) : redial_timer(scheduler) {}
 
-    SocketAddress address;
     std::unique_ptr<Connection> connection;
     bool is_connected = false;
     bool has_refused = false;
@@ -83,8 +83,7 @@ class SiteClient::Implementation {
     handlers.on_closed = [this, index](const Error& error) { HandleClosed(index, error); };
     if (callbacks_.on_writable) handlers.on_writable = [this, index] { callbacks_.on_writable(index); };
     const ExpectedPeer peer{ClientRole::kGateway, static_cast<Rank>(index), credentials_.identity.site};
-    gateways_[index].connection =
-        Dial(loop_, gateways_[index].address, credentials_.ExpectPeer(peer), std::move(handlers));
+    gateways_[index].connection = dialer_(index, credentials_.ExpectPeer(peer), std::move(handlers));
   }
 
   void HandleConnected(size_t index) {
@@ -132,7 +131,7 @@ class SiteClient::Implementation {
 
   void CheckGateways() {
     check_timer_.Start(timing_.gateway_heartbeat_interval, [this] { CheckGateways(); });
-    clock_.Update(GetMonotonicTime());
+    clock_.Update(scheduler_.GetTime());
     const TimePoint time = clock_.GetTime();
     const bool is_heartbeat_due =
         time - heartbeat_time_ + timing_.gateway_heartbeat_interval / 2 >= timing_.client_heartbeat_interval;
@@ -154,7 +153,8 @@ class SiteClient::Implementation {
     }
   }
 
-  EventLoop& loop_;
+  EventScheduler& scheduler_;
+  const Dialer dialer_;
   const Credentials credentials_;
   const Callbacks callbacks_;
   const LivenessTiming timing_;
@@ -170,7 +170,18 @@ class SiteClient::Implementation {
 };
 
 SiteClient::SiteClient(EventLoop& loop, const ProcessContext& context, ClientRole role, Callbacks callbacks)
-    : implementation_(std::make_unique<Implementation>(loop, context, role, std::move(callbacks))) {}
+    : SiteClient(
+          loop,
+          [&loop, gateways = context.job.sites.at(context.site).gateways](
+              size_t index, const Credentials& credentials, Connection::Handlers handlers) {
+            return Dial(loop, gateways[index].site_address, credentials, std::move(handlers));
+          },
+          context, role, std::move(callbacks)) {}
+
+SiteClient::SiteClient(EventScheduler& scheduler, Dialer dialer, const ProcessContext& context,
+                       ClientRole role, Callbacks callbacks)
+    : implementation_(std::make_unique<Implementation>(scheduler, std::move(dialer), context, role,
+                                                       std::move(callbacks))) {}
 
 SiteClient::~SiteClient() = default;
 

@@ -23,7 +23,12 @@ class SiteClient {
     std::function<void(size_t gateway_index)> on_writable;
   };
 
+  // As Dial, for the gateway with the given index.
+  using Dialer = std::function<std::unique_ptr<Connection>(size_t, const Credentials&, Connection::Handlers)>;
+
   SiteClient(EventLoop& loop, const ProcessContext& context, ClientRole role, Callbacks callbacks);
+  SiteClient(EventScheduler& scheduler, Dialer dialer, const ProcessContext& context, ClientRole role,
+             Callbacks callbacks);
   ~SiteClient();
 
   size_t GetGatewayCount() const;

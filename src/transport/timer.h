@@ -1,32 +1,34 @@
 #pragma once
 
-#include "base/event_loop.h"
+#include <utility>
+
+#include "base/event_scheduler.h"
 
 namespace metacomm {
 
 // A one-shot timer that is cancelled when it is restarted or destroyed.
 class Timer {
  public:
-  explicit Timer(EventLoop& loop) : loop_(loop) {}
+  explicit Timer(EventScheduler& scheduler) : scheduler_(scheduler) {}
   Timer(const Timer&) = delete;
   ~Timer() { Cancel(); }
 
-  void Start(Duration delay, EventLoop::Callback callback) {
+  void Start(Duration delay, EventScheduler::Callback callback) {
     Cancel();
-    id_ = loop_.StartTimer(delay, [this, callback = std::move(callback)] {
+    id_ = scheduler_.StartTimer(delay, [this, callback = std::move(callback)] {
       is_pending_ = false;
       callback();
     });
     is_pending_ = true;
   }
   void Cancel() {
-    if (std::exchange(is_pending_, false)) loop_.CancelTimer(id_);
+    if (std::exchange(is_pending_, false)) scheduler_.CancelTimer(id_);
   }
   bool is_pending() const { return is_pending_; }
 
  private:
-  EventLoop& loop_;
-  EventLoop::TimerId id_;
+  EventScheduler& scheduler_;
+  EventScheduler::TimerId id_;
   bool is_pending_ = false;
 };
 

@@ -58,15 +58,12 @@ void FaultInjector::FailWorker() {
     return world_.EndWorker(worker, kind == 0 ? std::optional(ExitNotice{.signal = SIGKILL}) : std::nullopt,
                             is_mild_ ? 50ms : DrawOutage());
   }
-  if (kind == 2) {
-    PauseProcess(worker);
-    return world_.WatchSilence(worker);
-  }
+  if (kind == 2) return PauseProcess(worker);
   if (kind == 3) return worker.BeginDrain();
   if (kind == 4)
     return worker.Post(0s, [&worker, index = events_.Draw(3)] { worker.ResetConnection(index); });
-  worker.blocked_gateway = events_.Draw(2);
-  ScheduleUndo(DrawOutage(), [&worker] { worker.blocked_gateway.reset(); });
+  worker.BlockGateway(events_.Draw(2));
+  ScheduleUndo(DrawOutage(), [&worker] { worker.BlockGateway(std::nullopt); });
 }
 
 void FaultInjector::FailLink() {
@@ -132,8 +129,8 @@ void FaultInjector::FailMaster() {
   if (kind == 1)
     return master.Post(0s, [&master, index = events_.Draw(3)] { master.ResetConnection(index); });
   if (kind == 2) {
-    master.blocked_gateway = events_.Draw(2);
-    return ScheduleUndo(DrawOutage(), [&master] { master.blocked_gateway.reset(); });
+    master.BlockGateway(events_.Draw(2));
+    return ScheduleUndo(DrawOutage(), [&master] { master.BlockGateway(std::nullopt); });
   }
   if (kind == 3) {
     disk.ScheduleFailures(events_.Draw(10), 1);

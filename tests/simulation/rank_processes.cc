@@ -9,62 +9,6 @@ SharedBytes GetTypeDescription() { return SharedBytes::Copy(AsBytes("opaque to t
 
 }  // namespace
 
-RankProcess::RankProcess(World& world, ProcessContext context)
-    : Process(world.events, std::move(context)),
-      world_(world),
-      connections_(world.job.sites[this->context.site].gateways.size()) {}
-
-void RankProcess::StartConnections() {
-  Post(world_.events.DrawDuration(20ms), [this] {
-    MaintainConnections();
-    Repeat(100ms, [this] { MaintainConnections(); });
-  });
-}
-
-void RankProcess::MaintainConnections() {
-  for (size_t index = 0; index < connections_.size(); ++index) {
-    SiteConnection*& connection = connections_[index];
-    if (connection != nullptr && (!connection->is_gateway_open || blocked_gateway == index ||
-                                  connection->gateway->IsLost(world_.GetSilenceTimeout()))) {
-      ResetConnection(index);
-    }
-    GatewayProcess* gateway = world_.gateways.at({context.site, static_cast<uint16_t>(index)});
-    if (connection != nullptr || !gateway->IsRunning() || blocked_gateway == index) continue;
-    connection =
-        &world_.connections.emplace_back(SiteConnection{world_.connections.size() + 1, this, gateway});
-    gateway->Post(10us, [gateway, accepted = connection] { gateway->AcceptConnection(*accepted); });
-    HandleConnected(index);
-  }
-}
-
-void RankProcess::CloseConnection(SiteConnection& connection) {
-  connection.is_rank_open = false;
-  connection.gateway->PostAt(std::max(now(), connection.arrival_times[1]) + 20us,
-                             [&connection] { connection.gateway->CloseConnection(connection); });
-}
-
-void RankProcess::ResetConnection(size_t gateway_index) {
-  SiteConnection* connection = std::exchange(connections_[gateway_index % connections_.size()], nullptr);
-  if (connection == nullptr) return;
-  connection->is_broken = world_.events.Draw(2) == 0;
-  CloseConnection(*connection);
-  HandleDisconnected(gateway_index % connections_.size());
-}
-
-void RankProcess::Kill(bool closes_connections) {
-  Process::Kill(closes_connections);
-  for (SiteConnection* connection : connections_) {
-    if (connection == nullptr) continue;
-    connection->is_broken = !closes_connections;
-    if (closes_connections) CloseConnection(*connection);
-  }
-}
-
-void RankProcess::SendToGateway(uint16_t gateway_index, const Message& message) {
-  if (connections_[gateway_index] != nullptr)
-    world_.SendOnConnection(*connections_[gateway_index], true, message);
-}
-
 WorkerProcess::WorkerProcess(World& world, ProcessContext context)
     : RankProcess(world, std::move(context)), node_(this->context, GetTypeDescription(), *this) {
   StartConnections();
@@ -143,7 +87,7 @@ MasterProcess::MasterProcess(World& world, ProcessContext context) : RankProcess
   cluster.StartMaster(kMasterNode, [this](uint64_t sequence, CommitPoint point) {
     if (node_) node_->HandleCommit(sequence, point, now());
   });
-  Repeat(10ms, [this] {
+  StartPeriodicTimer(10ms, [this] {
     RunLog();
     if (node_) node_->Tick(now());
   });

@@ -12,6 +12,7 @@ namespace {
 JobDescription MakeJob(const std::vector<uint32_t>& worker_counts,
                        const std::function<size_t()>& get_gateway_count) {
   JobDescription job{.job_id = 77};
+  job.compression = false;  // The codec runs on threads.
   Rank first_rank = 1;
   for (const uint32_t worker_count : worker_counts) {
     job.sites.push_back({fmt::format("site{}", job.sites.size()), first_rank, worker_count});

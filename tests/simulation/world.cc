@@ -1,6 +1,7 @@
 #include "world.h"
 
 #include "result_log/reader/result_reader.h"
+#include "spool/spool.h"
 
 namespace metacomm::simulation {
 namespace {
@@ -34,12 +35,20 @@ World::World(uint64_t seed, JobDescription job, const Workload& workload)
   log_cluster.now = events.now();
 }
 
+// A connection that is destroyed must not notify a process that no longer exists.
+World::~World() {
+  for (const std::unique_ptr<Process>& process : processes) {
+    if (process->is_alive()) process->Kill(false);
+  }
+}
+
 ProcessContext World::MakeContext(SiteIndex site, Rank rank) {
   return {.job = job,
           .site = site,
           .rank = rank,
           .incarnation = processes.size() + 1,
-          .host = fmt::format("host{}", rank / workers_per_host)};
+          .host = fmt::format("host{}", rank / workers_per_host),
+          .data_directory = "gateway"};
 }
 
 void World::StartAll() {
@@ -49,6 +58,7 @@ void World::StartAll() {
       gateway_disks.emplace(id, events.Draw(UINT64_MAX));
       StartGateway(id);
     }
+    agents_.push_back(AddProcess<AgentProcess>(*this, MakeContext(site, 0)));
   }
   for (Rank rank = 1; rank < job.GetWorldSize(); ++rank) StartWorker(rank);
   StartMaster();
@@ -68,20 +78,6 @@ void World::StartMaster() {
   master = AddProcess<MasterProcess>(*this, MakeContext(job.master_site, kMasterRank));
 }
 
-void World::ReportDeath(const WorkerProcess& worker, const std::optional<ExitNotice>& notice) {
-  for (const auto& [id, gateway] : gateways) {
-    if (id.site != worker.context.site) continue;
-    gateway->Post(1ms, [gateway = gateway, &worker, notice] { gateway->HandleDeath(worker, notice); });
-  }
-}
-
-void World::WatchSilence(WorkerProcess& worker) {
-  const Duration timeout = job.reissue_timeout * 2 / 3;
-  events.Schedule(timeout, [this, &worker, timeout] {
-    if (worker.IsLost(timeout)) ReportDeath(worker, std::nullopt);
-  });
-}
-
 void World::EndWorker(WorkerProcess& worker, std::optional<ExitNotice> notice, Duration restart_delay) {
   if (!worker.is_alive()) return;
   worker.Kill(notice.has_value());
@@ -89,24 +85,11 @@ void World::EndWorker(WorkerProcess& worker, std::optional<ExitNotice> notice, D
   worker.computed_units.ForEach([&](uint64_t unit_id) { ++history.lost_result_counts[unit_id]; });
   if (notice) {
     notice->running_unit = worker.running_unit;
-    ReportDeath(worker, notice);
-  } else {
-    WatchSilence(worker);
+    notice->rank = worker.context.rank;
+    notice->incarnation = worker.context.incarnation;
+    agents_[worker.context.site]->ReportExit(*notice);
   }
   events.Schedule(restart_delay, [this, rank = worker.context.rank] { StartWorker(rank); });
-}
-
-void World::SendOnConnection(SiteConnection& connection, bool is_to_gateway, const Message& message) {
-  TimePoint& arrival_time = connection.arrival_times[is_to_gateway];
-  arrival_time = std::max(arrival_time, events.now() + 30us + events.DrawDuration(100us));
-  Process& receiver = is_to_gateway ? static_cast<Process&>(*connection.gateway) : *connection.rank;
-  receiver.PostAt(arrival_time, [&connection, is_to_gateway, bytes = EncodeMessage(message).Join()] {
-    if (connection.is_broken) return;
-    if (is_to_gateway && connection.is_gateway_open)
-      connection.gateway->HandleMessage(connection, DecodeMessage(bytes));
-    if (!is_to_gateway && connection.is_rank_open)
-      connection.rank->HandleMessage(connection.gateway->context.rank, DecodeMessage(bytes));
-  });
 }
 
 void World::CheckDurable(const RangeSet& units) {

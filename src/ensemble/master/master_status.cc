@@ -92,6 +92,8 @@ SiteStatus MasterStatus::BuildSiteStatus(size_t index, const LeaseScheduler& sch
     status.links.push_back({job.sites[link.peer].name, link.is_up, link.is_detoured,
                             ToSeconds(link.round_trip_time), link.sent_bytes, link.received_bytes,
                             link_rates_[{index, link.peer}].AddSample(link.sent_bytes, kMinRateWindow, now)});
+    if (link.compression_percentage > 0)
+      status.links.back().compression_ratio = static_cast<double>(link.compression_percentage) / 100;
   }
   return status;
 }

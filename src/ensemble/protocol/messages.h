@@ -143,7 +143,10 @@ struct LinkReport {
   bool is_up = false, is_detoured = false;
   Duration round_trip_time{};
   uint64_t sent_bytes = 0, received_bytes = 0;
-  METACOMM_FIELDS(peer, is_up, is_detoured, round_trip_time, sent_bytes, received_bytes)
+  uint64_t compression_percentage =
+      0;  // The size of the results sent, relative to their compressed size; 0 if none.
+  METACOMM_FIELDS(peer, is_up, is_detoured, round_trip_time, sent_bytes, received_bytes,
+                  compression_percentage)
 };
 
 struct SiteReport {

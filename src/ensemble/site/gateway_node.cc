@@ -9,7 +9,6 @@ namespace {
 constexpr Duration kStartupWait = 1s;
 // How long the preferred portal may lag behind another in getting a connection to the master.
 constexpr Duration kPortalWait = 300ms;
-constexpr Duration kPauseThreshold = 400ms;
 constexpr Duration kShareInterval = 2ms;
 constexpr Duration kPruneInterval = 250ms;
 
@@ -22,7 +21,6 @@ GatewayNode::GatewayNode(const ProcessContext& context, GatewayEnvironment& envi
       environment_(environment),
       relay_(context, environment, std::move(state)),
       start_time_(now),
-      tick_time_(now),
       earliest_election_time_(now) {}
 
 template <typename Function>
@@ -300,13 +298,14 @@ void GatewayNode::Flush(TimePoint now) {
   if (dispatcher_) dispatcher_->Flush(now);
 }
 
+// The siblings only seem silent. A stale mirror must not displace the dispatcher.
+void GatewayNode::HandlePause(TimePoint now) {
+  earliest_election_time_ = now + kStartupWait;
+  is_mirror_stale_ = true;
+  if (dispatcher_) dispatcher_->HandlePause(now);
+}
+
 void GatewayNode::Tick(TimePoint now) {
-  if (now - std::exchange(tick_time_, now) > kPauseThreshold) {
-    // The siblings only seem silent. A stale mirror must not displace the dispatcher.
-    earliest_election_time_ = now + kStartupWait;
-    is_mirror_stale_ = true;
-    if (dispatcher_) dispatcher_->HandlePause(now);
-  }
   RunElection(now);
   SelectPortal(now);
   relay_.Tick(now);

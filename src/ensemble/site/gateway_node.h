@@ -8,7 +8,7 @@ namespace metacomm {
 // The ensemble protocol of one gateway, without I/O. It elects the site's dispatcher, keeps the site's state
 // mirrored, selects the path to the master, and passes each message to the relay or the dispatcher.
 // Call Flush after each group of other calls, and Tick about every kTickInterval. A kProtocol exception
-// concerns only the message being handled.
+// concerns only the message being handled. Times are on the process's RunningClock.
 class GatewayNode {
  public:
   static constexpr Duration kTickInterval = 10ms;
@@ -28,6 +28,8 @@ class GatewayNode {
 
   void Flush(TimePoint now);
   void Tick(TimePoint now);
+  // This process has just resumed after a pause.
+  void HandlePause(TimePoint now);
 
   ResultRelay& relay() { return relay_; }
   bool is_finished() const { return state_.is_finished; }
@@ -69,7 +71,7 @@ class GatewayNode {
   uint64_t portal_master_connection_ = 0;
   std::optional<TimePoint> portal_alternative_since_;
 
-  TimePoint start_time_, tick_time_, share_time_, prune_time_;
+  TimePoint start_time_, share_time_, prune_time_;
   TimePoint earliest_election_time_;
 };
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "gateway/link/link_protocol.h"
 
 namespace metacomm {
@@ -11,7 +13,20 @@ enum class Lane : uint8_t { kPriority, kData };
 // What the routing logic needs from the sessions to its neighbors. No method calls back into that logic.
 class LinkLayer {
  public:
+  // Called from the layer's event loop only.
+  struct Handlers {
+    // Replaces any earlier session. The last argument estimates the round-trip time.
+    std::function<void(GatewayId, Incarnation, Duration)> on_session_opened;
+    std::function<void(GatewayId)> on_session_closed;
+    // A kProtocol exception closes the session.
+    std::function<void(GatewayId, LinkFrameType, const SharedBytes&)> on_frame;
+    std::function<void()> on_writable;
+  };
+
   virtual ~LinkLayer() = default;
+
+  // Call it before the loop runs.
+  void SetHandlers(Handlers handlers) { handlers_ = std::move(handlers); }
 
   // Whether a frame sent now would wait behind only a short socket queue. False without a session.
   virtual bool HasRoom(GatewayId neighbor, Lane lane) const = 0;
@@ -23,6 +38,11 @@ class LinkLayer {
   virtual void Flush() = 0;
   // The session has stopped answering. It stays in use until a fresh one replaces it.
   virtual void RequestNewSession(GatewayId neighbor) = 0;
+  // The hop and the reason, if no gateway of `site` has a working session. Otherwise empty.
+  virtual std::string GetError(SiteIndex site) const = 0;
+
+ protected:
+  Handlers handlers_;
 };
 
 }  // namespace metacomm

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "gateway/link/link_topology.h"
 #include "gateway/link/tcp_tuning.h"
 #include "wire/frame_type.h"
 
@@ -12,6 +13,13 @@ namespace metacomm {
 namespace {
 
 constexpr Duration kTickInterval = 50ms;
+// While every session is complete.
+constexpr Duration kIdleTickInterval = 250ms;
+// A data stream has failed if the priority stream receives for this many keepalive intervals longer than it
+// does.
+constexpr int kMissedKeepaliveCount = 3;
+// A session gets all of its streams with the first packet of this size.
+constexpr size_t kMinDataFrameSize = 2000;
 constexpr Duration kDialInterval = 190ms;
 // Three round trips of 1.6 s behind a full queue fit into this.
 constexpr Duration kAttemptTimeout = 8s;
@@ -28,6 +36,10 @@ constexpr size_t kStreamCountInsideSite = 2;
 constexpr size_t kStreamCountWithBbr = 3;
 constexpr size_t kStreamCountWithoutBbr = 17;
 
+bool IsDataFrame(LinkFrameType type, size_t size) {
+  return type != LinkFrameType::kRoutes && size >= kMinDataFrameSize;
+}
+
 const GatewayDescription& GetOwnDescription(const ProcessContext& context) {
   const SiteDescription& site = context.job.sites.at(context.site);
   if (context.rank >= site.gateways.size()) {
@@ -40,7 +52,7 @@ const GatewayDescription& GetOwnDescription(const ProcessContext& context) {
 
 }  // namespace
 
-LinkManager::LinkManager(EventLoop& loop, const ProcessContext& context, Handlers handlers)
+LinkManager::LinkManager(EventLoop& loop, const ProcessContext& context)
     : loop_(loop),
       job_(context.job),
       hello_{kProtocolVersion,
@@ -48,16 +60,16 @@ LinkManager::LinkManager(EventLoop& loop, const ProcessContext& context, Handler
              {context.site, static_cast<uint16_t>(context.rank)},
              context.incarnation,
              IsBbrAllowed()},
-      handlers_(std::move(handlers)),
+      keepalive_interval_(std::clamp<Duration>(job_.reissue_timeout / 6, 500ms, 5s)),
       tls_context_(context.job_directory),
       listener_(ListenOn(GetOwnDescription(context).link_address)) {
   AddNeighbors();
   loop_.Watch(listener_.get(), EPOLLIN, [this](uint32_t) { AcceptStreams(); });
-  tick_timer_ = loop_.StartTimer(0s, [this] { HandleTick(); });
+  StartTickTimer(0s);
 }
 
 LinkManager::~LinkManager() {
-  loop_.CancelTimer(tick_timer_);
+  if (tick_timer_) loop_.CancelTimer(*tick_timer_);
   loop_.Unwatch(listener_.get());
 }
 
@@ -81,7 +93,17 @@ void LinkManager::AddNeighbors() {
     if (address.host == "0.0.0.0" || address.host == "::") address.host = siblings[index].site_address.host;
     neighbor.dial_address = address;
   }
-  for (auto& [id, neighbor] : neighbors_) neighbor.down_since = GetMonotonicTime();
+  const std::vector<bool> is_backbone = FindBackboneSites(job_, own_id.site);
+  for (auto& [id, neighbor] : neighbors_) {
+    neighbor.is_backbone = is_backbone[id.site];
+    neighbor.down_since = GetMonotonicTime();
+  }
+}
+
+size_t LinkManager::Neighbor::GetTargetStreamCount() const {
+  return std::min(full_stream_count, has_carried_data ? kStreamCountWithoutBbr
+                                     : is_backbone    ? kStreamCountWithBbr
+                                                      : 1);
 }
 
 std::string LinkManager::FormatGateway(GatewayId id) const {
@@ -107,16 +129,26 @@ void LinkManager::RecordError(GatewayId id, const std::string& reason, bool is_u
 
 std::string LinkManager::GetError(SiteIndex site) const {
   std::string error;
-  for (const auto& [id, neighbor] : neighbors_) {
-    if (id.site != site) continue;
+  for (auto entry = neighbors_.lower_bound({site, 0}); entry != neighbors_.end() && entry->first.site == site;
+       ++entry) {
+    const Neighbor& neighbor = entry->second;
     if (neighbor.IsOpen() && !neighbor.is_stale) return {};
     if (error.empty()) error = neighbor.error;
   }
   return error;
 }
 
+// Has no effect if a tick is due sooner.
+void LinkManager::StartTickTimer(Duration delay) {
+  if (tick_timer_ && tick_timer_->first <= GetMonotonicTime() + delay) return;
+  if (tick_timer_) loop_.CancelTimer(*tick_timer_);
+  tick_timer_ = loop_.StartTimer(delay, [this] {
+    tick_timer_.reset();
+    HandleTick();
+  });
+}
+
 void LinkManager::HandleTick() {
-  tick_timer_ = loop_.StartTimer(kTickInterval, [this] { HandleTick(); });
   if (std::exchange(is_accept_suspended_, false)) loop_.SetEvents(listener_.get(), EPOLLIN);
   const TimePoint now = GetMonotonicTime();
   while (!attempts_.empty() && now - attempts_.begin()->second.start_time > kAttemptTimeout) {
@@ -124,16 +156,56 @@ void LinkManager::HandleTick() {
                 Error(ErrorCode::kSystem,
                       "no answer; the link is cut, the port is blocked or the gateway is paused"));
   }
+  bool is_idle = true, has_dialed_off_backbone = false;
   for (auto& [id, neighbor] : neighbors_) {
     if (now - neighbor.retired_at > kRetirementDelay) neighbor.retired_streams.clear();
-    if (neighbor.dial_address) {
+    if (neighbor.IsOpen() && !neighbor.is_stale) CheckDataStreams(id, now);
+    if (!neighbor.dial_address) {
+      if (!neighbor.IsOpen() && !neighbor.is_outage_logged)
+        RecordError(id, "no connection has arrived", false);
+      continue;
+    }
+    if (neighbor.IsOpen() && !neighbor.is_stale && neighbor.streams.size() >= neighbor.GetTargetStreamCount())
+      continue;
+    is_idle = false;
+    if (neighbor.is_backbone || neighbor.has_carried_data) {
       // After a failure the first attempts follow each other closely, since a gateway restarts quickly.
       if (now - neighbor.dialed_at >= kDialInterval || now - neighbor.down_since < 2 * kDialInterval)
         DialStreams(id, now);
-    } else if (!neighbor.IsOpen() && !neighbor.is_outage_logged) {
-      RecordError(id, "no connection has arrived", false);
+    } else if (now - neighbor.dialed_at >= kAttemptTimeout && !std::exchange(has_dialed_off_backbone, true)) {
+      // One at a time, so that the handshakes of many sites do not delay the start of the job.
+      DialStreams(id, now);
     }
   }
+  StartTickTimer(is_idle ? kIdleTickInterval : kTickInterval);
+}
+
+// Probes cover only the priority stream, and a relay or firewall may drop any one connection without notice.
+// The priority stream is the reference, so that neither a cut nor a pause of either gateway counts as such a
+// failure.
+void LinkManager::CheckDataStreams(GatewayId id, TimePoint now) {
+  Neighbor& neighbor = neighbors_.at(id);
+  neighbor.activities.resize(neighbor.streams.size(), {now, now});
+  for (size_t index = 0; index < neighbor.streams.size(); ++index) {
+    TlsStream* stream = neighbor.streams[index].get();
+    StreamActivity& activity = neighbor.activities[index];
+    if (stream == nullptr || stream->TakeHasReceived()) activity.received_at = now;
+    if (stream == nullptr || index == 0) continue;
+    const Duration silence = neighbor.activities[0].received_at - activity.received_at;
+    if (silence > kMissedKeepaliveCount * keepalive_interval_ + 1s) {
+      return CloseSession(
+          id, Error(ErrorCode::kSystem, "a data stream is silent; a relay or firewall may have dropped it"));
+    }
+    if (now - activity.sent_at >= keepalive_interval_ && stream->HasRoom()) {
+      stream->Send(LinkFrameType::kKeepalive, {});
+      stream->Flush();
+    }
+    if (stream->TakeHasSent()) activity.sent_at = now;
+  }
+}
+
+void LinkManager::RecordData(Neighbor& neighbor) {
+  if (!std::exchange(neighbor.has_carried_data, true)) StartTickTimer(0s);
 }
 
 void LinkManager::ResolveAddress(GatewayId id, TimePoint now) {
@@ -158,9 +230,9 @@ void LinkManager::DialStreams(GatewayId id, TimePoint now) {
     const size_t count = neighbor.streams.size() + std::ranges::count_if(attempts_, [&](const auto& entry) {
                            return entry.second.dialed_neighbor == id;
                          });
-    if (count >= neighbor.target_stream_count) return;
-    dial_count = neighbor.target_stream_count - count;
-  } else if (neighbor.attempt_count == 0) {
+    if (count >= neighbor.GetTargetStreamCount()) return;
+    dial_count = neighbor.GetTargetStreamCount() - count;
+  } else if (neighbor.attempt_count == 0 && neighbor.is_backbone) {
     dial_count = kStreamCountWithBbr;
   }
   neighbor.dialed_at = now;
@@ -281,15 +353,15 @@ void LinkManager::AssignDialedStream(uint64_t attempt_id) {
   LinkJoin join{neighbor.session_number, static_cast<uint8_t>(neighbor.streams.size())};
   if (!neighbor.IsOpen() || neighbor.is_stale || neighbor.incarnation != attempt.hello->incarnation) {
     join = {neighbor.session_number + 1, 0};
-    neighbor.target_stream_count = id.site == hello_.gateway.site              ? kStreamCountInsideSite
-                                   : attempt.has_bbr && attempt.hello->has_bbr ? kStreamCountWithBbr
-                                                                               : kStreamCountWithoutBbr;
+    neighbor.full_stream_count = id.site == hello_.gateway.site              ? kStreamCountInsideSite
+                                 : attempt.has_bbr && attempt.hello->has_bbr ? kStreamCountWithBbr
+                                                                             : kStreamCountWithoutBbr;
     // Attempts from before a heal wait for TCP's backoff.
     std::erase_if(attempts_, [&](const auto& entry) {
       return entry.second.dialed_neighbor == id &&
              entry.second.start_time < attempt.start_time - kTickInterval / 2;
     });
-  } else if (neighbor.streams.size() >= neighbor.target_stream_count) {
+  } else if (neighbor.streams.size() >= neighbor.GetTargetStreamCount()) {
     return;
   }
   attempt.stream->Send(LinkFrameType::kJoin, Serialize(join));
@@ -301,6 +373,7 @@ void LinkManager::AssignDialedStream(uint64_t attempt_id) {
 // Closing at once could reach the peer before the new session does, and make this gateway seem dead.
 void LinkManager::RetireStreams(Neighbor& neighbor) {
   neighbor.retired_streams = std::exchange(neighbor.streams, {});
+  neighbor.activities.clear();
   neighbor.retired_at = GetMonotonicTime();
   for (const std::unique_ptr<TlsStream>& stream : neighbor.retired_streams) {
     if (stream)
@@ -329,7 +402,9 @@ void LinkManager::JoinSession(Attempt attempt, const LinkJoin& join) {
                                // dropped until that arrives.
                                .on_frame =
                                    [this, id, &neighbor](LinkFrameType type, const SharedBytes& frame) {
-                                     if (neighbor.IsOpen()) handlers_.on_frame(id, type, frame);
+                                     if (!neighbor.IsOpen() || type == LinkFrameType::kKeepalive) return;
+                                     if (IsDataFrame(type, frame.size())) RecordData(neighbor);
+                                     handlers_.on_frame(id, type, frame);
                                    },
                                .on_closed = [this, id](const Error& error) { CloseSession(id, error); },
                                .on_writable = handlers_.on_writable});
@@ -354,6 +429,7 @@ void LinkManager::CloseSession(GatewayId id, const Error& error) {
   neighbor.streams.clear();
   if (!neighbor.is_stale) neighbor.down_since = GetMonotonicTime();
   RecordError(id, error.what(), error.code() == ErrorCode::kProtocol);
+  StartTickTimer(kTickInterval);
   if (was_open) handlers_.on_session_closed(id);
 }
 
@@ -361,6 +437,7 @@ void LinkManager::RequestNewSession(GatewayId id) {
   Neighbor& neighbor = neighbors_.at(id);
   if (!std::exchange(neighbor.is_stale, true)) neighbor.down_since = GetMonotonicTime();
   RecordError(id, "the peer has stopped answering", true);
+  StartTickTimer(0s);
 }
 
 TlsStream* LinkManager::FindStream(GatewayId id, Lane lane, bool needs_room) const {
@@ -389,6 +466,7 @@ bool LinkManager::CanSendImmediately(GatewayId neighbor) const {
 void LinkManager::Send(GatewayId neighbor, Lane lane, LinkFrameType type, ByteView header, ByteView payload) {
   TlsStream* stream = FindStream(neighbor, lane, false);
   if (stream == nullptr) return;
+  if (IsDataFrame(type, payload.size())) RecordData(neighbors_.at(neighbor));
   // The priority stream goes first in any case, so that a probe is not sent behind later data.
   if (lane == Lane::kData) FindStream(neighbor, Lane::kPriority, false)->Flush();
   stream->Send(type, header, payload);

@@ -8,21 +8,12 @@ namespace metacomm {
 
 // Keeps a session of TLS streams with each gateway of the own site and of the linked sites. While a session
 // is missing or silent, the dialing side starts a fresh attempt several times a second, without waiting for
-// the earlier ones, whose TCP retransmissions back off. The failure of any stream ends its session.
+// the earlier ones, whose TCP retransmissions back off. The failure or the silence of any stream ends its
+// session.
 class LinkManager final : public LinkLayer {
  public:
-  // Called from the loop only.
-  struct Handlers {
-    // Replaces any earlier session. The last argument estimates the round-trip time.
-    std::function<void(GatewayId, Incarnation, Duration)> on_session_opened;
-    std::function<void(GatewayId)> on_session_closed;
-    // A kProtocol exception closes the session.
-    std::function<void(GatewayId, LinkFrameType, const SharedBytes&)> on_frame;
-    std::function<void()> on_writable;
-  };
-
   // Throws if the credentials cannot be loaded or link_address cannot be bound.
-  LinkManager(EventLoop& loop, const ProcessContext& context, Handlers handlers);
+  LinkManager(EventLoop& loop, const ProcessContext& context);
   ~LinkManager() override;
 
   bool HasRoom(GatewayId neighbor, Lane lane) const override;
@@ -30,12 +21,15 @@ class LinkManager final : public LinkLayer {
   void Send(GatewayId neighbor, Lane lane, LinkFrameType type, ByteView header, ByteView payload) override;
   void Flush() override;
   void RequestNewSession(GatewayId neighbor) override;
-
-  // The hop and the reason, if no gateway of `site` has a working session. Otherwise empty.
-  std::string GetError(SiteIndex site) const;
+  std::string GetError(SiteIndex site) const override;
 
  private:
+  struct StreamActivity {
+    TimePoint sent_at, received_at;
+  };
+
   struct Neighbor {
+    bool is_backbone = false;
     std::optional<SocketAddress> dial_address;  // Empty if the neighbor dials.
     std::unique_ptr<Resolver> resolver;
     std::vector<ResolvedAddress> resolved_addresses;
@@ -45,7 +39,9 @@ class LinkManager final : public LinkLayer {
 
     // The session. Its streams are indexed as in LinkJoin, and may arrive in any order.
     std::vector<std::unique_ptr<TlsStream>> streams;
-    size_t target_stream_count = 0;
+    std::vector<StreamActivity> activities;  // Of `streams`.
+    size_t full_stream_count = 0;
+    bool has_carried_data = false;  // Until it has, the session has only some of its streams.
     uint64_t session_number = 0;
     Incarnation incarnation = 0;
     bool is_stale = false;  // It awaits replacement.
@@ -59,6 +55,7 @@ class LinkManager final : public LinkLayer {
     bool is_outage_logged = false;
 
     bool IsOpen() const { return !streams.empty() && streams[0] != nullptr; }
+    size_t GetTargetStreamCount() const;
   };
 
   // A stream that has not joined a session.
@@ -72,7 +69,10 @@ class LinkManager final : public LinkLayer {
   };
 
   void AddNeighbors();
+  void StartTickTimer(Duration delay);
   void HandleTick();
+  void CheckDataStreams(GatewayId id, TimePoint now);
+  void RecordData(Neighbor& neighbor);
   void AcceptStreams();
   void ResolveAddress(GatewayId id, TimePoint now);
   void DialStreams(GatewayId id, TimePoint now);
@@ -91,7 +91,7 @@ class LinkManager final : public LinkLayer {
   EventLoop& loop_;
   const JobDescription& job_;
   const LinkHello hello_;
-  const Handlers handlers_;
+  const Duration keepalive_interval_;
   const TlsContext tls_context_;
   const FileDescriptor listener_;
   std::map<GatewayId, Neighbor> neighbors_;
@@ -99,7 +99,7 @@ class LinkManager final : public LinkLayer {
   uint64_t next_attempt_id_ = 0;
   bool is_accept_suspended_ = false;
   TimePoint refusal_log_time_ = TimePoint::min();
-  EventLoop::TimerId tick_timer_;
+  std::optional<EventLoop::TimerId> tick_timer_;
 };
 
 }  // namespace metacomm

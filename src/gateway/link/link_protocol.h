@@ -19,6 +19,7 @@ enum class LinkFrameType : uint8_t {
   kDetourOffer = 8,
   kPacket = 9,        // An encoded Packet.
   kSparePacket = 10,  // Likewise; the receiver relays it at the lowest priority.
+  kKeepalive = 11,    // Empty; on a data stream.
 };
 
 // The first frame of each side on every stream.
@@ -58,7 +59,7 @@ using RouteList = std::map<GatewayId, Incarnation>;
 enum class RateMode : uint8_t { kTracking, kDraining, kCompeting };
 
 // A period in which all gateways of a site leave RateMode::kTracking together.
-struct RateEpisode {
+struct RatePhase {
   uint64_t number = 0;
   RateMode mode = RateMode::kTracking;
   Duration remaining{};
@@ -75,9 +76,9 @@ struct LinkUsage {
   uint16_t detour_user_count = 0;
   uint64_t capacity = 0;  // Bytes per second; 0 until it has been measured.
   Duration target_delay{};
-  RateEpisode episode;
+  RatePhase phase;
   METACOMM_FIELDS(site, sent_size, spare_size, is_backlogged, is_saturated, detour_user_count, capacity,
-                  target_delay, episode)
+                  target_delay, phase)
 };
 
 // Asks how fast the receiver will relay bulk packets to `site`.

@@ -43,7 +43,7 @@ bool ConfigureLinkSocket(int socket) {
   // Reno is always allowed, unless the route has `congctl lock`.
   const bool is_selectable =
       SelectCongestionControl(socket, "cubic") || SelectCongestionControl(socket, "reno");
-  // Probes cover only the priority stream. Keepalives keep an idle data stream in the tables of a NAT.
+  // With many sites, the probes of an idle session are too rare to keep it in the tables of a NAT.
   SetOption(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   SetOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, 10);
   SetOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, 2);

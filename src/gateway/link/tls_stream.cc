@@ -82,6 +82,7 @@ int TlsStream::ReadSocket(char* buffer, int size) {
     socket_error_ = errno;
     return 0;
   }
+  has_received_ = true;
   // A short read has emptied the socket.
   read_allowance_ -= result < size ? read_allowance_ : std::min<size_t>(read_allowance_, result);
   return static_cast<int>(result);
@@ -178,6 +179,7 @@ void TlsStream::ReadFrames() {
 void TlsStream::Send(LinkFrameType type, ByteView header, ByteView payload) {
   const size_t size = header.size() + payload.size();
   METACOMM_CHECK(size <= kMaxLinkFrameSize);
+  has_sent_ = true;
   std::array<uint8_t, 4> frame_header;
   StoreBigEndian(frame_header.data(), static_cast<uint32_t>(size << 8 | static_cast<uint8_t>(type)));
   for (const ByteView part : {ByteView(frame_header), header, payload})

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "base/event_loop.h"
 #include "gateway/link/link_protocol.h"
 #include "gateway/link/tls_context.h"
@@ -33,6 +35,10 @@ class TlsStream {
   // Whether little waits here or, unsent, in the socket.
   bool HasRoom() const;
 
+  // Whether any byte was queued, or read, since the previous call.
+  bool TakeHasSent() { return std::exchange(has_sent_, false); }
+  bool TakeHasReceived() { return std::exchange(has_received_, false); }
+
   int socket() const { return socket_.get(); }
 
  private:
@@ -55,6 +61,7 @@ class TlsStream {
   std::shared_ptr<Handlers> handlers_;
   std::shared_ptr<bool> is_alive_ = std::make_shared<bool>(true);
   bool is_in_handler_ = false;
+  bool has_sent_ = false, has_received_ = false;
   int socket_error_ = 0;
 
   Bytes plaintext_;

@@ -75,11 +75,11 @@ bool LinkBudget::IsInUse(TimePoint now) const { return now - last_use_ < 500ms; 
 std::optional<LinkUsage> LinkBudget::TakeUsage(uint16_t detour_user_count, TimePoint now) {
   if (now - reported_at_ < kMinReportInterval) return std::nullopt;
   const bool is_backlogged = now - last_backlog_ < kBacklogExpiry;
-  const RateEpisode episode = controller_.GetEpisode(now);
+  const RatePhase phase = controller_.GetPhase(now);
   const bool is_refresh_due =
       (is_backlogged || detour_user_count > 0) && now - reported_at_ > kReportExpiry / 4;
   if (usage_.sent_size < kMinPacketSize && is_backlogged == usage_.is_backlogged &&
-      episode.number == usage_.episode.number && !is_refresh_due) {
+      phase.number == usage_.phase.number && !is_refresh_due) {
     return std::nullopt;
   }
   usage_.is_backlogged = is_backlogged;
@@ -87,7 +87,7 @@ std::optional<LinkUsage> LinkBudget::TakeUsage(uint16_t detour_user_count, TimeP
   usage_.detour_user_count = detour_user_count;
   usage_.capacity = controller_.is_capacity_measured() ? static_cast<uint64_t>(controller_.capacity()) : 0;
   usage_.target_delay = controller_.GetTargetDelay(now);
-  usage_.episode = episode;
+  usage_.phase = phase;
   const LinkUsage report = usage_;
   usage_.sent_size = usage_.spare_size = 0;
   reported_at_ = now;
@@ -102,7 +102,7 @@ TimePoint LinkBudget::GetUsageDeadline() const {
 }
 
 void LinkBudget::HandleUsage(uint16_t gateway_index, const LinkUsage& usage, TimePoint now) {
-  if (usage.spare_size > usage.sent_size || usage.episode.mode > RateMode::kCompeting) {
+  if (usage.spare_size > usage.sent_size || usage.phase.mode > RateMode::kCompeting) {
     throw Error(ErrorCode::kProtocol, "malformed link usage report");
   }
   Sibling& sibling = siblings_[gateway_index];
@@ -112,7 +112,7 @@ void LinkBudget::HandleUsage(uint16_t gateway_index, const LinkUsage& usage, Tim
   regular_meter_.AddAmount(usage.sent_size - usage.spare_size, now);
   if (usage.capacity > 0) controller_.AdoptCapacity(static_cast<double>(usage.capacity));
   controller_.RecordSent(usage.sent_size, now);
-  controller_.AdoptEpisode(usage.episode, now);
+  controller_.AdoptPhase(usage.phase, now);
   // The discount keeps the target from circulating between the gateways without decay.
   controller_.RaiseTargetDelay(usage.target_delay / 20 * 19, now);
   if (usage.is_backlogged) controller_.RecordBacklog(now);

@@ -100,7 +100,7 @@ void RateController::RecordStall(Duration duration, TimePoint now) {
     RaiseTargetDelay(target_delay + (2 * std::min(duration, kMaxTargetDelay) - target_delay) / 5, now);
   // Such delays can be neither measured nor kept from small messages, so the rate is left to TCP.
   if (target_delay > kMaxTargetDelay / 2 && GetMode(now) != RateMode::kCompeting)
-    StartEpisode(RateMode::kCompeting, kCompetitionDuration, now);
+    StartPhase(RateMode::kCompeting, kCompetitionDuration, now);
 }
 
 void RateController::RecordUndeliveredData(TimePoint now) {
@@ -272,37 +272,37 @@ void RateController::DetectForeignDelay(TimePoint now) {
   capacity_ = capacity_before_excess_;
   excess_start_.reset();
   drain_time_ = now + 1s;
-  if (now < foreign_delay_expiry_) StartEpisode(RateMode::kCompeting, kCompetitionDuration, now);
-  foreign_delay_expiry_ = std::max(now, episode_end_) + 5s + 4 * round_trip_time_;
+  if (now < foreign_delay_expiry_) StartPhase(RateMode::kCompeting, kCompetitionDuration, now);
+  foreign_delay_expiry_ = std::max(now, phase_end_) + 5s + 4 * round_trip_time_;
 }
 
 // Empties the queue from time to time, to measure the base delay again. If that lowered the base delay, more
 // of the queue may be hidden in it, and a longer drain follows.
 void RateController::ScheduleDrain(double queue_delay, TimePoint now) {
-  if (now < episode_end_ + round_trip_time_ + 100ms || queue_delay < ToSeconds(kBusyDelay)) return;
-  if (episode_mode_ != RateMode::kTracking && base_delay_ < base_before_episode_ - 4ms) {
-    StartEpisode(RateMode::kDraining, std::clamp(2 * episode_duration_, kMinDrainDuration, kMaxDrainDuration),
-                 now);
+  if (now < phase_end_ + round_trip_time_ + 100ms || queue_delay < ToSeconds(kBusyDelay)) return;
+  if (phase_mode_ != RateMode::kTracking && base_delay_ < base_before_phase_ - 4ms) {
+    StartPhase(RateMode::kDraining, std::clamp(2 * phase_duration_, kMinDrainDuration, kMaxDrainDuration),
+               now);
   } else if (now > drain_time_) {
-    StartEpisode(RateMode::kDraining, kMinDrainDuration + 4 * (GetTargetDelay(now) - kMinTargetDelay), now);
+    StartPhase(RateMode::kDraining, kMinDrainDuration + 4 * (GetTargetDelay(now) - kMinTargetDelay), now);
   }
 }
 
-void RateController::StartEpisode(RateMode mode, Duration duration, TimePoint now) {
-  AdoptEpisode({episode_number_ + 1, mode, duration}, now);
+void RateController::StartPhase(RateMode mode, Duration duration, TimePoint now) {
+  AdoptPhase({phase_number_ + 1, mode, duration}, now);
 }
 
-void RateController::AdoptEpisode(const RateEpisode& episode, TimePoint now) {
-  if (episode.number <= episode_number_) return;
-  episode_number_ = episode.number;
-  episode_mode_ = episode.mode;
-  episode_duration_ = std::clamp<Duration>(episode.remaining, 0s, kCompetitionDuration);
-  episode_end_ = now + episode_duration_;
-  base_before_episode_ = base_delay_;
-  // An episode that is over was only heard of, for example after a restart.
-  if (episode.mode != RateMode::kTracking) drain_time_ = episode_end_ + kDrainInterval;
-  if (episode.mode == RateMode::kCompeting) {
-    foreign_delay_expiry_ = episode_end_ + 5s + 4 * round_trip_time_;
+void RateController::AdoptPhase(const RatePhase& phase, TimePoint now) {
+  if (phase.number <= phase_number_) return;
+  phase_number_ = phase.number;
+  phase_mode_ = phase.mode;
+  phase_duration_ = std::clamp<Duration>(phase.remaining, 0s, kCompetitionDuration);
+  phase_end_ = now + phase_duration_;
+  base_before_phase_ = base_delay_;
+  // A phase that is over was only heard of, for example after a restart.
+  if (phase.mode != RateMode::kTracking) drain_time_ = phase_end_ + kDrainInterval;
+  if (phase.mode == RateMode::kCompeting) {
+    foreign_delay_expiry_ = phase_end_ + 5s + 4 * round_trip_time_;
     if (excess_start_) capacity_ = capacity_before_excess_;
   }
 }
@@ -313,8 +313,8 @@ void RateController::AdoptCapacity(double capacity) {
   growth_gain_ = 0;
 }
 
-RateEpisode RateController::GetEpisode(TimePoint now) const {
-  return {episode_number_, GetMode(now), std::max<Duration>(episode_end_ - now, 0s)};
+RatePhase RateController::GetPhase(TimePoint now) const {
+  return {phase_number_, GetMode(now), std::max<Duration>(phase_end_ - now, 0s)};
 }
 
 double RateController::GetRate(TimePoint now) const {

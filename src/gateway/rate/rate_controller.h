@@ -38,9 +38,9 @@ class RateController {
   void UpdateWindow(TimePoint now);
   bool IsWindowClosed() const { return window_.IsClosed(); }
 
-  RateEpisode GetEpisode(TimePoint now) const;
-  // Joins an episode that another gateway of the site has started.
-  void AdoptEpisode(const RateEpisode& episode, TimePoint now);
+  RatePhase GetPhase(TimePoint now) const;
+  // Joins a phase that another gateway of the site has started.
+  void AdoptPhase(const RatePhase& phase, TimePoint now);
 
   // Takes another gateway's measurement, unless this one has its own.
   void AdoptCapacity(double capacity);
@@ -50,7 +50,7 @@ class RateController {
   void RaiseTargetDelay(Duration target_delay, TimePoint now);
 
   double GetRate(TimePoint now) const;
-  RateMode GetMode(TimePoint now) const { return now < episode_end_ ? episode_mode_ : RateMode::kTracking; }
+  RateMode GetMode(TimePoint now) const { return now < phase_end_ ? phase_mode_ : RateMode::kTracking; }
   // The interval between probes while the link is in use.
   Duration GetProbeInterval() const;
   double capacity() const { return capacity_; }
@@ -79,7 +79,7 @@ class RateController {
   void GrowCapacity(double queue_delay, TimePoint now);
   void DetectForeignDelay(TimePoint now);
   void ScheduleDrain(double queue_delay, TimePoint now);
-  void StartEpisode(RateMode mode, Duration duration, TimePoint now);
+  void StartPhase(RateMode mode, Duration duration, TimePoint now);
 
   EchoWindow window_;
   uint64_t sent_size_ = 0;
@@ -111,11 +111,11 @@ class RateController {
   double capacity_before_excess_ = 0;
   TimePoint foreign_delay_expiry_;  // Until then, a second such period means a competing flow.
 
-  uint64_t episode_number_ = 0;
-  RateMode episode_mode_ = RateMode::kTracking;
-  TimePoint episode_end_;
-  Duration episode_duration_{};
-  Duration base_before_episode_{};
+  uint64_t phase_number_ = 0;
+  RateMode phase_mode_ = RateMode::kTracking;
+  TimePoint phase_end_;
+  Duration phase_duration_{};
+  Duration base_before_phase_{};
   TimePoint drain_time_;
 };
 

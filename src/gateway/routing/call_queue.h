@@ -1,8 +1,10 @@
 #pragma once
 
+#include <memory>
 #include <utility>
+#include <vector>
 
-#include "base/event_loop.h"
+#include "base/event_scheduler.h"
 
 namespace metacomm {
 
@@ -10,17 +12,17 @@ namespace metacomm {
 // Calls that have not run when the queue is destroyed are dropped; neither loop may be running at that time.
 class CallQueue {
  public:
-  CallQueue(EventLoop& source, EventLoop& target) : source_(source), target_(target) {}
+  CallQueue(EventScheduler& source, EventScheduler& target) : source_(source), target_(target) {}
   CallQueue(const CallQueue&) = delete;
 
   // On the thread of `source`.
-  void Push(EventLoop::Callback call) {
+  void Push(EventScheduler::Callback call) {
     calls_.push_back(std::move(call));
     if (calls_.size() > 1) return;
     source_.Defer([this, lifetime = std::weak_ptr(lifetime_)] {
       if (lifetime.expired()) return;
       target_.Post([calls = std::exchange(calls_, {}), lifetime]() mutable {
-        for (EventLoop::Callback& pending : calls) {
+        for (EventScheduler::Callback& pending : calls) {
           if (!lifetime.expired()) std::exchange(pending, nullptr)();
         }
       });
@@ -28,9 +30,9 @@ class CallQueue {
   }
 
  private:
-  EventLoop& source_;
-  EventLoop& target_;
-  std::vector<EventLoop::Callback> calls_;
+  EventScheduler& source_;
+  EventScheduler& target_;
+  std::vector<EventScheduler::Callback> calls_;
   const std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
 };
 

@@ -15,6 +15,7 @@ class DiscardingLinks final : public LinkLayer {
   }
   void Flush() override {}
   void RequestNewSession(GatewayId) override {}
+  std::string GetError(SiteIndex) const override { return {}; }
 
   std::vector<Duration> probe_times;
 };
@@ -27,8 +28,8 @@ void RunSteps(ByteReader reader) {
   for (Rank site = 0; site < 3; ++site)
     job.sites.push_back({.first_rank = site + 1, .worker_count = 1, .gateways = {{}, {}}});
   DiscardingLinks links;
-  RouterCore core(job, {0, 0}, 1, links);
   TimePoint now(1000s);
+  RouterCore core(job, {0, 0}, 1, links, now);
   const auto get_neighbor = [](int index) {
     return GatewayId{static_cast<SiteIndex>((index % 5 + 1) / 2), static_cast<uint16_t>((index % 5 + 1) % 2)};
   };

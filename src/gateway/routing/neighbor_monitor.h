@@ -8,19 +8,22 @@
 namespace metacomm {
 
 // The liveness and round-trip time of one session, from probes and their echoes. No I/O. Only an echo proves
-// liveness, so a one-way cut silences the session at both ends.
+// liveness, so a one-way cut silences the session at both ends. `running_time` is on the gateway's
+// RunningClock.
 class NeighborMonitor {
  public:
   // `round_trip_time` is the estimate until the first echo.
-  NeighborMonitor(bool is_own_site, Duration round_trip_time, TimePoint now)
-      : is_own_site_(is_own_site), round_trip_time_(round_trip_time), echoed_at_(now) {}
+  NeighborMonitor(bool is_own_site, Duration round_trip_time)
+      : is_own_site_(is_own_site), round_trip_time_(round_trip_time) {}
 
+  // Between probes while the session carries packets.
   Duration GetHeartbeatInterval() const { return is_own_site_ ? 100ms : 250ms; }
-  bool IsSilent(TimePoint now) const {
-    return now - echoed_at_ > (is_own_site_ ? 950ms : 1s + 2 * round_trip_time_);
+  // Call when a probe is due, whether or not it can be sent.
+  void ExpectEcho(TimePoint running_time) { expected_since_ = expected_since_.value_or(running_time); }
+  bool IsSilent(TimePoint running_time) const {
+    return expected_since_ &&
+           running_time - *expected_since_ > (is_own_site_ ? 850ms : 1s + 2 * round_trip_time_);
   }
-  // This process did not run for `duration`, which says nothing about the neighbor.
-  void HandleOwnPause(Duration duration, TimePoint now) { echoed_at_ = std::min(now, echoed_at_ + duration); }
 
   void RecordSent(size_t size) { sent_size_ += size; }
   void RecordReceived(size_t size) { received_size_ += size; }
@@ -29,8 +32,8 @@ class NeighborMonitor {
     probed_at_ = now;
     return {now.time_since_epoch(), sent_size_};
   }
-  void HandleEcho(const ProbeEcho& echo, TimePoint now) {
-    echoed_at_ = now;
+  void HandleEcho(const ProbeEcho& echo, TimePoint now, TimePoint running_time) {
+    expected_since_ = TimePoint(echo.send_time) < probed_at_ ? std::optional(running_time) : std::nullopt;
     if (echo.is_delayed) return;
     // One echo that waited out a cut must not lengthen the timeout by the length of that cut.
     round_trip_time_ = std::min(now - TimePoint(echo.send_time), 2 * round_trip_time_ + 100ms);
@@ -54,7 +57,7 @@ class NeighborMonitor {
 
   bool is_own_site_;
   Duration round_trip_time_;
-  TimePoint echoed_at_;
+  std::optional<TimePoint> expected_since_;  // The later of the oldest unanswered probe and the latest echo.
   TimePoint probed_at_;
   std::optional<ProbeEcho> pending_echo_;
   uint32_t sent_size_ = 0;

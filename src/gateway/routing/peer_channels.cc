@@ -1,5 +1,7 @@
 #include "gateway/routing/peer_channels.h"
 
+#include <algorithm>
+
 namespace metacomm {
 namespace {
 
@@ -72,6 +74,13 @@ TimePoint PeerChannels::GetDeadline(TimePoint now) const {
     if (channel.GetDeadline() > now) deadline = std::min(deadline, channel.GetDeadline());
   }
   return deadline;
+}
+
+bool PeerChannels::IsIdle(TimePoint now) const {
+  return std::ranges::all_of(channels_, [&](const Channel& channel) {
+    return channel.GetUnacknowledgedSize() == 0 && !channel.HasPacket(now) &&
+           channel.GetDeadline() == TimePoint::max();
+  });
 }
 
 void PeerChannels::HandlePathChange(TimePoint now) {

@@ -30,6 +30,8 @@ class PeerChannels {
   // The next time after `now` at which a packet becomes due, or TimePoint::max().
   TimePoint GetDeadline(TimePoint now) const;
   void HandlePathChange(TimePoint now);
+  // Whether nothing will be due before the next Send, HandlePacket or HandlePathChange.
+  bool IsIdle(TimePoint now) const;
 
   const Channel& GetChannel(TrafficClass traffic_class) const {
     return channels_[static_cast<size_t>(traffic_class)];

@@ -1,13 +1,13 @@
 #include "gateway/routing/router.h"
 
+#include <atomic>
+
 #include "gateway/routing/call_queue.h"
-#include "gateway/routing/router_thread.h"
+#include "gateway/routing/router_driver.h"
 
 namespace metacomm {
 namespace {
 
-// The router's thread stops reading while this much input waits for the owner's thread.
-constexpr size_t kMaxUndeliveredSize = 64 << 20;
 constexpr size_t kEventSize = 128;
 
 using ClassSizes = std::array<uint64_t, kTrafficClassCount>;
@@ -32,12 +32,16 @@ void CallHandler(const Handler& handler, Arguments&&... arguments) {
 
 }  // namespace
 
-// Passes calls to the RouterThread, and mirrors its state from the events that come back.
+// Passes calls to the RouterDriver on the links' thread, and mirrors its state from the events that come
+// back.
 class Router::Implementation {
  public:
-  Implementation(EventLoop& loop, const ProcessContext& context)
-      : thread_(context), requests_(loop, thread_.loop()), events_(thread_.loop(), loop) {
-    thread_.Start(
+  Implementation(EventScheduler& scheduler, EventScheduler& link_scheduler, const ProcessContext& context,
+                 LinkLayer& links)
+      : driver_(link_scheduler, context, links),
+        requests_(scheduler, link_scheduler),
+        events_(link_scheduler, scheduler) {
+    driver_.SetHandlers(
         {.on_session = [this](GatewayId peer) { ForwardSession(peer); },
          .on_message =
              [this](GatewayId peer, Service service, TrafficClass traffic_class, SharedBytes message) {
@@ -45,20 +49,12 @@ class Router::Implementation {
              },
          .on_rank_packet = [this](Packet packet) { ForwardRankPacket(std::move(packet)); },
          .on_reachability_changed = [this](GatewayId peer) { ForwardReachability(peer); },
-         .on_writable = [this](GatewayId peer) { ForwardQueuedSizes(peer); }},
-        [&loop](const std::exception_ptr& failure) {
-          loop.Post([failure] { std::rethrow_exception(failure); });
-        });
-  }
-
-  ~Implementation() {
-    is_stopping_ = true;
-    thread_.Stop();
+         .on_writable = [this](GatewayId peer) { ForwardQueuedSizes(peer); }});
   }
 
   void SendPacket(Packet packet) {
     requests_.Push(
-        [this, packet = std::move(packet)]() mutable { thread_.ModifyCore().SendPacket(std::move(packet)); });
+        [this, packet = std::move(packet)]() mutable { driver_.ModifyCore().SendPacket(std::move(packet)); });
   }
 
   void SendMessage(GatewayId id, Service service, TrafficClass traffic_class, ByteView header,
@@ -73,7 +69,7 @@ class Router::Implementation {
       PeerView& thread_view = thread_views_[id];
       if (view.session_count != thread_view.session_count) return;
       thread_view = view;
-      thread_.ModifyCore().SendMessage(id, service, traffic_class, header, std::move(payload));
+      driver_.ModifyCore().SendMessage(id, service, traffic_class, header, std::move(payload));
     });
   }
 
@@ -89,7 +85,8 @@ class Router::Implementation {
   bool IsReachable(GatewayId id) { return peers_[id].is_reachable; }
   void SetHandlers(Service service, Handlers handlers) { handlers_[service] = std::move(handlers); }
   void SetRankPacketHandler(std::function<void(Packet)> handler) { on_rank_packet_ = std::move(handler); }
-  const RouterThread& thread() const { return thread_; }
+  const RouterDriver& driver() const { return driver_; }
+  size_t GetUndeliveredSize() const { return undelivered_size_; }
 
  private:
   struct Peer : PeerView {
@@ -107,14 +104,14 @@ class Router::Implementation {
   void ForwardSession(GatewayId id) {
     PeerView& view = thread_views_[id];
     view = {view.session_count + 1};
-    events_.Push([this, id, view, is_reachable = thread_.core().IsReachable(id)] {
+    events_.Push([this, id, view, is_reachable = driver_.core().IsReachable(id)] {
       peers_[id] = {view, {}, {}, is_reachable};
       NotifyServices(&Handlers::on_session, id);
     });
   }
 
   void ForwardReachability(GatewayId id) {
-    events_.Push([this, id, is_reachable = thread_.core().IsReachable(id)] {
+    events_.Push([this, id, is_reachable = driver_.core().IsReachable(id)] {
       peers_[id].is_reachable = is_reachable;
       NotifyServices(&Handlers::on_reachability_changed, id);
     });
@@ -125,7 +122,7 @@ class Router::Implementation {
     ClassSizes backlog_sizes{};
     for (size_t level = 0; level < kTrafficClassCount; ++level) {
       backlog_sizes[level] = std::min<uint64_t>(
-          sizes[level], thread_.core().GetQueuedSize(id, static_cast<TrafficClass>(level)));
+          sizes[level], driver_.core().GetQueuedSize(id, static_cast<TrafficClass>(level)));
       sizes[level] -= backlog_sizes[level];
     }
     events_.Push([this, id, sizes, backlog_sizes] {
@@ -143,7 +140,7 @@ class Router::Implementation {
       if (handlers != handlers_.end())
         CallHandler(handlers->second.on_message, id, traffic_class, std::move(message));
     });
-    ReserveInput(size);
+    undelivered_size_ += size;
   }
 
   void ForwardRankPacket(Packet packet) {
@@ -152,23 +149,13 @@ class Router::Implementation {
       undelivered_size_ -= size;
       CallHandler(on_rank_packet_, std::move(packet));
     });
-    ReserveInput(size);
-  }
-
-  // Call it after events_.Push: the wait then follows the transfer of the round's events to the owner.
-  void ReserveInput(size_t size) {
     undelivered_size_ += size;
-    if (undelivered_size_ <= kMaxUndeliveredSize) return;
-    thread_.loop().Defer([this] {
-      while (undelivered_size_ > kMaxUndeliveredSize && !is_stopping_) std::this_thread::sleep_for(1ms);
-    });
   }
 
-  RouterThread thread_;
+  RouterDriver driver_;
   CallQueue requests_;
   CallQueue events_;
   std::atomic<size_t> undelivered_size_ = 0;
-  std::atomic<bool> is_stopping_ = false;
   std::map<GatewayId, PeerView> thread_views_;  // For the router's thread only.
   // For the owner's thread only.
   std::map<GatewayId, Peer> peers_;
@@ -176,12 +163,13 @@ class Router::Implementation {
   std::function<void(Packet)> on_rank_packet_;
 };
 
-Router::Router(EventLoop& loop, const ProcessContext& context)
-    : implementation_(std::make_unique<Implementation>(loop, context)) {}
+Router::Router(EventScheduler& scheduler, EventScheduler& link_scheduler, const ProcessContext& context,
+               LinkLayer& links)
+    : implementation_(std::make_unique<Implementation>(scheduler, link_scheduler, context, links)) {}
 
 Router::~Router() = default;
 
-GatewayId Router::GetOwnId() const { return implementation_->thread().core().own_id(); }
+GatewayId Router::GetOwnId() const { return implementation_->driver().core().own_id(); }
 
 void Router::SetHandlers(Service service, Handlers handlers) {
   implementation_->SetHandlers(service, std::move(handlers));
@@ -208,8 +196,10 @@ size_t Router::GetBacklogSize(GatewayId peer, TrafficClass traffic_class) const 
 
 bool Router::IsReachable(GatewayId peer) const { return implementation_->IsReachable(peer); }
 
+size_t Router::GetUndeliveredSize() const { return implementation_->GetUndeliveredSize(); }
+
 LinkStatistics Router::GetLinkStatistics(SiteIndex peer_site) const {
-  return implementation_->thread().GetLinkStatistics(peer_site);
+  return implementation_->driver().GetLinkStatistics(peer_site);
 }
 
 }  // namespace metacomm

@@ -5,14 +5,16 @@
 #include <functional>
 #include <memory>
 
-#include "base/event_loop.h"
+#include "base/event_scheduler.h"
 #include "wire/job_description.h"
 #include "wire/packet.h"
 
 namespace metacomm {
 
+class LinkLayer;
+
 // Selects the handlers that receive a gateway-to-gateway message.
-enum class Service : uint8_t { kEnsemble, kMembership };
+enum class Service : uint8_t { kEnsemble, kMembership, kLinkTotals };
 
 // The view of one gateway on the link to another site.
 struct LinkStatistics {
@@ -26,8 +28,8 @@ struct LinkStatistics {
   std::string error;  // While the direct link is down: the hop and the latest reason. Otherwise empty.
 };
 
-// Used on the thread of `loop`; the links run on a thread of their own. Handlers are called from
-// the loop, never from inside SendPacket or SendMessage, and may call any method.
+// Used on the thread of `scheduler`; the links may run on another (RouterThread). Handlers are called from
+// `scheduler`, never from inside SendPacket or SendMessage, and may call any method.
 class Router {
  public:
   // An empty handler is skipped. A kProtocol exception from a handler is logged and the input is dropped.
@@ -40,9 +42,10 @@ class Router {
     std::function<void(GatewayId)> on_writable;
   };
 
-  // Listens on the gateway's link_address and starts to dial. `context` must outlive the router. Throws if
-  // the credentials cannot be loaded or the address cannot be bound.
-  Router(EventLoop& loop, const ProcessContext& context);
+  // `links` belongs to the thread of `link_scheduler`, which must not run yet. The arguments must outlive the
+  // router.
+  Router(EventScheduler& scheduler, EventScheduler& link_scheduler, const ProcessContext& context,
+         LinkLayer& links);
   ~Router();
 
   GatewayId GetOwnId() const;
@@ -70,6 +73,8 @@ class Router {
   // within about 1 s of silence inside a site.
   bool IsReachable(GatewayId peer) const;
   LinkStatistics GetLinkStatistics(SiteIndex peer_site) const;
+  // Thread-safe. The input that waits for the thread of `scheduler`, in bytes.
+  size_t GetUndeliveredSize() const;
 
  private:
   class Implementation;

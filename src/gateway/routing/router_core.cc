@@ -1,22 +1,34 @@
 #include "gateway/routing/router_core.h"
 
+#include "gateway/link/link_topology.h"
+
 namespace metacomm {
 namespace {
 
-// Transmit is called at least every 50 ms, so a longer gap is a pause of this process.
-constexpr Duration kOwnPauseThreshold = 200ms;
+// Transmit is called at least every 100 ms.
+constexpr Duration kMaxClockStep = 200ms;
+constexpr Duration kIdleProbeInterval = 2s;
 constexpr size_t kLimitCheckInterval = 256 << 10;
 
 }  // namespace
 
-RouterCore::RouterCore(const JobDescription& job, GatewayId own_id, Incarnation incarnation, LinkLayer& links)
+RouterCore::RouterCore(const JobDescription& job, GatewayId own_id, Incarnation incarnation, LinkLayer& links,
+                       TimePoint now)
     : job_(job),
       own_id_(own_id),
       incarnation_(incarnation),
       links_(links),
       routing_table_(own_id),
-      sites_(job.sites.size()) {
+      sites_(job.sites.size()),
+      clock_(kMaxClockStep, now) {
+  const std::vector<bool> is_backbone = FindBackboneSites(job, own_id.site);
   for (size_t site = 0; site < sites_.size(); ++site) {
+    sites_[site].is_backbone = is_backbone[site];
+    // A gateway's links that no ensemble needs share a constant number of probes per second.
+    sites_[site].idle_probe_interval =
+        site == job.master_site || own_id.site == job.master_site
+            ? std::min(kIdleProbeInterval, job.reissue_timeout / 4)
+            : kIdleProbeInterval * std::max<int>(static_cast<int>(sites_.size() / 4), 1);
     for (size_t index = 0; index < job.sites[site].gateways.size(); ++index) {
       sites_[site].gateways.emplace_back().id = {static_cast<SiteIndex>(site), static_cast<uint16_t>(index)};
     }
@@ -44,8 +56,10 @@ RouterCore::Site& RouterCore::GetRemoteSite(SiteIndex site) {
 
 void RouterCore::SendMessage(GatewayId peer, Service service, TrafficClass traffic_class, ByteView header,
                              SharedBytes payload) {
-  std::optional<PeerChannels>& channels = GetGateway(peer).channels;
-  if (channels) channels->Send(service, traffic_class, header, std::move(payload));
+  Gateway& gateway = GetGateway(peer);
+  if (!gateway.channels) return;
+  gateway.channels->Send(service, traffic_class, header, std::move(payload));
+  gateway.has_busy_channel = true;
 }
 
 size_t RouterCore::GetQueuedSize(GatewayId peer, TrafficClass traffic_class) const {
@@ -75,10 +89,8 @@ LinkStatistics RouterCore::GetLinkStatistics(SiteIndex site_index, TimePoint now
       GetGateway(*next_hop).monitor->round_trip_time() * (statistics.is_detoured ? 2 : 1);
   if (next_hop->site == site_index && site.has_been_saturated)
     statistics.estimated_capacity = site.budget.GetCapacityShare(now);
-  for (const auto& [neighbor, incarnation] : routing_table_.links()) {
-    const auto& leases = GetGateway(neighbor).leases;
-    if (const auto lease = leases.find(site_index); lease != leases.end())
-      statistics.estimated_capacity += lease->second.GetRate(now);
+  for (const auto& [relay, lease] : site.leases) {
+    if (GetGateway(relay).is_up) statistics.estimated_capacity += lease.GetRate(now);
   }
   return statistics;
 }
@@ -87,11 +99,13 @@ void RouterCore::HandleSessionOpened(GatewayId id, Incarnation incarnation, Dura
                                      TimePoint now) {
   Gateway& neighbor = GetGateway(id);
   if (neighbor.session_incarnation != incarnation) routing_table_.SetNeighborLinks(id, {});
-  neighbor.monitor.emplace(id.site == own_id_.site, round_trip_time, now);
+  neighbor.monitor.emplace(id.site == own_id_.site, round_trip_time);
   neighbor.session_incarnation = incarnation;
   SetLinkState(neighbor, true, now);
   ForEachGateway([&](Gateway& peer) {
-    if (peer.route.next_hop == id) peer.channels->HandlePathChange(now);
+    if (peer.route.next_hop != id) return;
+    peer.channels->HandlePathChange(now);
+    peer.has_busy_channel = true;
   });
 }
 
@@ -103,12 +117,9 @@ void RouterCore::HandleSessionClosed(GatewayId id, TimePoint now) {
 }
 
 void RouterCore::CheckLiveness(TimePoint now) {
-  const Duration gap = now - liveness_checked_at_.value_or(now);
-  liveness_checked_at_ = now;
+  clock_.Update(now);
   ForEachGateway([&](Gateway& neighbor) {
-    if (!neighbor.is_up) return;
-    if (gap > kOwnPauseThreshold) neighbor.monitor->HandleOwnPause(gap, now);
-    if (!neighbor.monitor->IsSilent(now)) return;
+    if (!neighbor.is_up || !neighbor.monitor->IsSilent(clock_.GetTime())) return;
     links_.RequestNewSession(neighbor.id);
     SetLinkState(neighbor, false, now);
   });
@@ -118,9 +129,7 @@ void RouterCore::SetLinkState(Gateway& neighbor, bool is_up, TimePoint now) {
   neighbor.is_up = is_up;
   routing_table_.SetLink(neighbor.id, is_up ? neighbor.session_incarnation : 0);
   SelectProbedGateway(sites_[neighbor.id.site]);
-  ForEachGateway([&](Gateway& gateway) {
-    if (gateway.monitor) SendValue(gateway, LinkFrameType::kRoutes, routing_table_.links(), now);
-  });
+  have_routes_changed_ = true;
   if (!is_up) {
     for (PacketQueue& queue : neighbor.queues) {
       // The links of `neighbor` no longer count, so no packet returns to this queue.
@@ -151,12 +160,13 @@ void RouterCore::ApplyRoutes(TimePoint now) {
       new_sessions.push_back(peer.id);
     } else if (route.next_hop && route.next_hop != peer.route.next_hop) {
       peer.channels->HandlePathChange(now);
+      peer.has_busy_channel = true;
     }
     if (route.next_hop.has_value() != peer.route.next_hop.has_value())
       reachability_changes.push_back(peer.id);
     peer.route = route;
   });
-  ListSources();
+  are_sources_stale_ = true;
   for (const GatewayId peer : new_sessions) handlers_.on_session(peer);
   for (const GatewayId peer : reachability_changes) handlers_.on_reachability_changed(peer);
 }
@@ -189,8 +199,7 @@ void RouterCore::HandleFrame(GatewayId id, LinkFrameType type, const SharedBytes
       return;
     case LinkFrameType::kDetourOffer: {
       const auto offer = Deserialize<DetourOffer>(frame);
-      GetRemoteSite(offer.site);
-      neighbor.leases[offer.site].HandleOffer(offer.rate, neighbor.monitor->round_trip_time(), now);
+      GetRemoteSite(offer.site).leases[id].HandleOffer(offer.rate, neighbor.monitor->round_trip_time(), now);
       return;
     }
     case LinkFrameType::kPacket:
@@ -209,7 +218,7 @@ void RouterCore::HandleEcho(Gateway& neighbor, const ProbeEcho& echo, TimePoint 
       echo.receive_time > kMaxClock) {
     throw Error(ErrorCode::kProtocol, "malformed echo: time out of range");
   }
-  neighbor.monitor->HandleEcho(echo, now);
+  neighbor.monitor->HandleEcho(echo, now, clock_.GetTime(now));
   Site& site = sites_[neighbor.id.site];
   site.budget.controller().HandleAnyEcho(TimePoint(echo.send_time), now);
   if (echo.has_overtaken_data) site.budget.controller().RecordUndeliveredData(now);
@@ -246,6 +255,7 @@ void RouterCore::HandleChannelPacket(const Packet& packet, TimePoint now) {
     throw Error(ErrorCode::kProtocol, "a rank's packet is addressed to a gateway");
   Gateway& peer = GetGateway(packet.source.gateway());
   if (!peer.channels) return;
+  peer.has_busy_channel = true;
   const TrafficClass traffic_class = peer.channels->HandlePacket(packet.payload, now);
   while (std::optional<PeerChannels::Message> message = peer.channels->Receive(traffic_class)) {
     handlers_.on_message(peer.id, message->service, traffic_class, std::move(message->body));

@@ -8,6 +8,7 @@
 #include "gateway/routing/packet_queue.h"
 #include "gateway/routing/peer_channels.h"
 #include "gateway/routing/routing_table.h"
+#include "liveness/running_clock.h"
 
 namespace metacomm {
 
@@ -30,7 +31,8 @@ class RouterCore {
   };
 
   // `job` and `links` must outlive this object.
-  RouterCore(const JobDescription& job, GatewayId own_id, Incarnation incarnation, LinkLayer& links);
+  RouterCore(const JobDescription& job, GatewayId own_id, Incarnation incarnation, LinkLayer& links,
+             TimePoint now);
 
   void SetHandlers(Handlers handlers) { handlers_ = std::move(handlers); }
   // The contracts are those of Router.
@@ -68,11 +70,10 @@ class RouterCore {
     std::array<PacketQueue, kLevelCount> queues;  // Ranks' and relayed packets whose next hop it is.
     TimePoint spare_served_at;
 
-    std::map<SiteIndex, DetourLease> leases;
-
     RoutingTable::Route route;
     std::optional<PeerChannels> channels;
-    bool has_transmitted = false;  // on_writable is due.
+    bool has_busy_channel = false;  // False only while `channels` is idle.
+    bool has_transmitted = false;   // on_writable is due.
   };
 
   // Packets that wait for `neighbor`: those of the channel to `peer` or, if that is null, its packet queue.
@@ -85,11 +86,15 @@ class RouterCore {
   struct Site {
     std::vector<Gateway> gateways;  // That of this gateway itself stays unused.
     LinkBudget budget;              // Unused for the own site.
+    bool is_backbone = false;
+    Duration idle_probe_interval{};
     DetourOfferer offerer;
-    Gateway* probed_gateway = nullptr;  // The neighbor whose echoes feed the rate controller.
+    std::map<GatewayId, DetourLease> leases;  // By relay.
+    Gateway* probed_gateway = nullptr;        // The neighbor whose echoes feed the rate controller.
     Incarnation probed_incarnation = 0;
     std::array<std::vector<Source>, kLevelCount> sources;  // In ascending order of served_size.
     TimePoint spare_use_expiry;
+    bool has_spare_sources = false;  // ListSources includes the detours to this site.
     uint64_t sent_size = 0;
     uint64_t received_size = 0;
     bool has_been_saturated = false;
@@ -124,12 +129,15 @@ class RouterCore {
   void SendValue(Gateway& neighbor, LinkFrameType type, const T& value, TimePoint now) {
     SendFrame(neighbor, Lane::kPriority, type, Serialize(value), {}, false, now);
   }
-  void SendProbes(Gateway& neighbor, TimePoint now);
+  void SendPacketFrame(Gateway& neighbor, Lane lane, LinkFrameType type, ByteView header, ByteView payload,
+                       bool is_spare, TimePoint now);
+  void SendProbes(Gateway& neighbor, bool carries_packet, TimePoint now);
+  void AnnounceRoutes(TimePoint now);
   void SendAcknowledgements(Gateway& peer, TimePoint now);
   void SendUsage(SiteIndex site, TimePoint now);
   void TransmitLevel(Site& site, size_t level, TimePoint now);
-  // These return whether they sent a packet.
 
+  // These return whether they sent a packet.
   bool TransmitQueuedPacket(Gateway& neighbor, size_t level, TimePoint now);
   bool TransmitChannelPacket(Gateway& neighbor, Gateway& peer, size_t level, TimePoint now);
   std::optional<Lane> AcquireLane(Gateway& neighbor, size_t level, size_t size, TimePoint now);
@@ -146,7 +154,10 @@ class RouterCore {
   Handlers handlers_;
   std::vector<Packet> local_packets_;
   size_t size_since_limit_check_ = 0;
-  std::optional<TimePoint> liveness_checked_at_;
+  RunningClock clock_;
+  bool have_routes_changed_ = false;  // Since the last announcement.
+  TimePoint next_announcement_time_;
+  bool are_sources_stale_ = false;
   size_t round_count_ = 0;
   // Set by Transmit.
   TimePoint deadline_;

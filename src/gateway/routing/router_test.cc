@@ -1,6 +1,4 @@
 // Routers on real sockets with TLS. Routing and rates over slow links are in router_core_test.cc.
-#include "gateway/routing/router.h"
-
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
@@ -8,6 +6,7 @@
 
 #include "gateway/link/credentials.h"
 #include "gateway/link/tls_stream.h"
+#include "gateway/routing/router_thread.h"
 #include "transport/socket.h"
 #include "wire/frame_type.h"
 
@@ -20,7 +19,8 @@ class RouterTest : public testing::Test {
  protected:
   struct Gateway {
     ProcessContext context;
-    std::unique_ptr<Router> router;
+    std::unique_ptr<RouterThread> thread;
+    Router* router = nullptr;
     std::vector<std::string> messages;
     std::vector<Packet> packets;
     std::map<GatewayId, int> session_counts;
@@ -62,7 +62,8 @@ class RouterTest : public testing::Test {
                        .site = id.site,
                        .rank = id.index,
                        .incarnation = next_incarnation_++};
-    gateway.router = std::make_unique<Router>(loop_, gateway.context);
+    gateway.thread = std::make_unique<RouterThread>(loop_, gateway.context);
+    gateway.router = &gateway.thread->router();
     gateway.router->SetHandlers(Service::kEnsemble,
                                 {.on_session = [&gateway](GatewayId peer) { ++gateway.session_counts[peer]; },
                                  .on_message =

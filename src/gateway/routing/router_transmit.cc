@@ -5,7 +5,11 @@
 namespace metacomm {
 namespace {
 
-constexpr Duration kMaxTransmitInterval = 50ms;
+constexpr Duration kIdleTransmitInterval = 100ms;
+// While a channel has unacknowledged data, for the timers of the rate control and the detours.
+constexpr Duration kBusyTransmitInterval = 50ms;
+// The time between two announcements of the routes, for each entry that one of them sends to a neighbor.
+constexpr Duration kAnnouncementIntervalPerEntry = 50us;
 // Control and message packets up to this size take the priority lane.
 constexpr size_t kMaxSmallPacketSize = 1300;
 constexpr size_t kChannelHeaderAllowance = 200;
@@ -28,19 +32,25 @@ TrafficClass GetTrafficClass(size_t level) {
 
 TimePoint RouterCore::Transmit(TimePoint now) {
   const Duration lateness = round_count_ > 0 ? now - deadline_ : 0s;
-  deadline_ = now + kMaxTransmitInterval;
+  deadline_ = now + kIdleTransmitInterval;
   round_size_ = 0;
   CheckLiveness(now);
+  AnnounceRoutes(now);
   DeliverLocalPackets();
   for (Site& site : sites_) {
-    if (site.budget.IsInUse(now)) site.budget.controller().RecordStall(lateness, now);
+    if (site.budget.IsInUse(now)) {
+      site.budget.controller().RecordStall(lateness, now);
+      LowerDeadline(now + kBusyTransmitInterval);
+    }
     site.budget.Refill(now);
     if (!site.budget.IsSaturated(now)) continue;
     site.has_been_saturated = true;
-    if (site.budget.controller().capacity() < kMaxRateForSpareUse)
-      site.spare_use_expiry = now + kSpareUseDuration;
+    if (site.budget.controller().capacity() >= kMaxRateForSpareUse) continue;
+    site.spare_use_expiry = now + kSpareUseDuration;
+    are_sources_stale_ |= !std::exchange(site.has_spare_sources, true);
   }
-  ForEachGateway([&](Gateway& neighbor) { SendProbes(neighbor, now); });
+  if (std::exchange(are_sources_stale_, false)) ListSources();
+  ForEachGateway([&](Gateway& neighbor) { SendProbes(neighbor, false, now); });
   for (size_t level = 0; level < kLevelCount; ++level) {
     if (level == static_cast<size_t>(TrafficClass::kBulk)) {
       ForEachGateway([&](Gateway& peer) { SendAcknowledgements(peer, now); });
@@ -58,7 +68,9 @@ TimePoint RouterCore::Transmit(TimePoint now) {
   for (size_t site = 0; site < sites_.size(); ++site) SendUsage(site, now);
   links_.Flush();
   ForEachGateway([&](Gateway& peer) {
-    if (peer.channels) LowerDeadline(peer.channels->GetDeadline(now));
+    peer.has_busy_channel = peer.has_busy_channel && !peer.channels->IsIdle(now);
+    if (peer.has_busy_channel)
+      LowerDeadline(std::min(peer.channels->GetDeadline(now), now + kBusyTransmitInterval));
     if (std::exchange(peer.has_transmitted, false)) handlers_.on_writable(peer.id);
   });
   return round_size_ >= kMaxRoundSize ? now : deadline_;
@@ -75,7 +87,30 @@ void RouterCore::SendFrame(Gateway& neighbor, Lane lane, LinkFrameType type, Byt
   if (neighbor.id.site != own_id_.site) site.budget.RecordSent(size + kFrameOverhead, is_spare, now);
 }
 
-void RouterCore::SendProbes(Gateway& neighbor, TimePoint now) {
+void RouterCore::SendPacketFrame(Gateway& neighbor, Lane lane, LinkFrameType type, ByteView header,
+                                 ByteView payload, bool is_spare, TimePoint now) {
+  if (now >= neighbor.monitor->probed_at() + neighbor.monitor->GetHeartbeatInterval())
+    SendProbes(neighbor, true, now);
+  SendFrame(neighbor, lane, type, header, payload, is_spare, now);
+}
+
+void RouterCore::AnnounceRoutes(TimePoint now) {
+  if (!have_routes_changed_) return;
+  if (now < next_announcement_time_) return LowerDeadline(next_announcement_time_);
+  have_routes_changed_ = false;
+  next_announcement_time_ = now;
+  const Bytes routes = Serialize(routing_table_.links());
+  ForEachGateway([&](Gateway& neighbor) {
+    if (!neighbor.monitor || !sites_[neighbor.id.site].is_backbone) return;
+    SendFrame(neighbor, Lane::kPriority, LinkFrameType::kRoutes, routes, {}, false, now);
+    next_announcement_time_ +=
+        kAnnouncementIntervalPerEntry * static_cast<int>(routing_table_.links().size());
+  });
+}
+
+// An idle session is probed rarely. A packet takes a probe with it, so a cut is noticed as soon as it
+// matters.
+void RouterCore::SendProbes(Gateway& neighbor, bool carries_packet, TimePoint now) {
   if (!neighbor.monitor) return;
   NeighborMonitor& monitor = *neighbor.monitor;
   if (const std::optional<ProbeEcho> echo = monitor.TakeEcho())
@@ -84,12 +119,16 @@ void RouterCore::SendProbes(Gateway& neighbor, TimePoint now) {
   Site& site = sites_[neighbor.id.site];
   RateController& controller = site.budget.controller();
   const bool is_measuring = site.probed_gateway == &neighbor && neighbor.id.site != own_id_.site;
-  const Duration interval = is_measuring && site.budget.IsInUse(now) ? controller.GetProbeInterval()
-                                                                     : monitor.GetHeartbeatInterval();
+  const bool is_in_use = site.budget.IsInUse(now);
+  const bool is_idle = !is_in_use && !carries_packet && neighbor.is_up && neighbor.id.site != own_id_.site;
+  const Duration interval = is_measuring && is_in_use ? controller.GetProbeInterval()
+                            : is_idle                 ? site.idle_probe_interval
+                                                      : monitor.GetHeartbeatInterval();
   if (now < monitor.probed_at() + interval) {
     LowerDeadline(monitor.probed_at() + interval);
     return;
   }
+  monitor.ExpectEcho(clock_.GetTime(now));
   // A probe that waited for TCP's congestion window would measure that wait as a queue.
   const bool is_accurate = is_measuring && links_.CanSendImmediately(neighbor.id);
   if (!is_accurate && (now < monitor.probed_at() + monitor.GetHeartbeatInterval() ||
@@ -102,7 +141,7 @@ void RouterCore::SendProbes(Gateway& neighbor, TimePoint now) {
 }
 
 void RouterCore::SendAcknowledgements(Gateway& peer, TimePoint now) {
-  if (!peer.route.next_hop) return;
+  if (!peer.has_busy_channel || !peer.route.next_hop) return;
   Gateway& neighbor = GetGateway(*peer.route.next_hop);
   for (size_t level = 0; level < kTrafficClassCount; ++level) {
     if (!peer.channels->GetChannel(GetTrafficClass(level)).HasAcknowledgement() ||
@@ -136,7 +175,7 @@ void RouterCore::ListSources() {
     for (size_t level = 0; level < kSpareLevel && next_hop; ++level) {
       sites_[next_hop->site].sources[level].push_back({&GetGateway(*next_hop), &gateway});
     }
-    if (next_hop != gateway.id || gateway.id.site == own_id_.site) return;
+    if (next_hop != gateway.id || !sites_[gateway.id.site].has_spare_sources) return;
     for (const GatewayId relay : routing_table_.FindDetours(gateway.id)) {
       sites_[relay.site].sources[kSpareLevel].push_back({&GetGateway(relay), &gateway});
     }
@@ -189,22 +228,22 @@ bool RouterCore::TransmitQueuedPacket(Gateway& neighbor, size_t level, TimePoint
   if (!lane) return false;
   const Packet packet = queue.Pop();
   if (level == kSpareLevel) neighbor.spare_served_at = now;
-  SendFrame(neighbor, *lane, LinkFrameType::kPacket, EncodePacketHeader(packet), packet.payload,
-            level == kSpareLevel, now);
+  SendPacketFrame(neighbor, *lane, LinkFrameType::kPacket, EncodePacketHeader(packet), packet.payload,
+                  level == kSpareLevel, now);
   return true;
 }
 
 bool RouterCore::TransmitChannelPacket(Gateway& neighbor, Gateway& peer, size_t level, TimePoint now) {
   const TrafficClass traffic_class = GetTrafficClass(level);
   if (level == kSpareLevel && now >= sites_[peer.id.site].spare_use_expiry) return false;
-  if (!peer.channels->HasData(traffic_class, now)) return false;
+  if (!peer.has_busy_channel || !peer.channels->HasData(traffic_class, now)) return false;
   const uint64_t queued_size = peer.channels->GetChannel(traffic_class).GetQueuedSize();
   if (level == kSpareLevel && queued_size == 0) return false;
 
   // A relay that forwards over a link between sites sets the rate of bulk data.
   TokenBucket* detour_bucket = nullptr;
   if (traffic_class == TrafficClass::kBulk && neighbor.id.site != peer.id.site) {
-    DetourLease& lease = neighbor.leases[peer.id.site];
+    DetourLease& lease = sites_[peer.id.site].leases[neighbor.id];
     if (lease.TakeRequest(now))
       SendValue(neighbor, LinkFrameType::kDetourRequest, DetourRequest{peer.id.site, level != kSpareLevel},
                 now);
@@ -241,8 +280,8 @@ void RouterCore::SendChannelPacket(Gateway& neighbor, Lane lane, const Gateway& 
                     header.begin());
   header.back() = static_cast<uint8_t>(channel_class);
   const bool is_spare = level == kSpareLevel;
-  SendFrame(neighbor, lane, is_spare ? LinkFrameType::kSparePacket : LinkFrameType::kPacket, header, packet,
-            is_spare, now);
+  SendPacketFrame(neighbor, lane, is_spare ? LinkFrameType::kSparePacket : LinkFrameType::kPacket, header,
+                  packet, is_spare, now);
 }
 
 }  // namespace metacomm

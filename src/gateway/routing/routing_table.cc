@@ -1,5 +1,7 @@
 #include "gateway/routing/routing_table.h"
 
+#include <algorithm>
+
 namespace metacomm {
 
 void RoutingTable::SetLink(GatewayId neighbor, Incarnation incarnation) {
@@ -8,12 +10,15 @@ void RoutingTable::SetLink(GatewayId neighbor, Incarnation incarnation) {
   } else {
     links_[neighbor] = incarnation;
   }
-  UpdateRoutes();
+  UpdateRoute(neighbor);
+  for (const auto& [destination, reported_incarnation] : neighbor_links_[neighbor]) UpdateRoute(destination);
 }
 
 void RoutingTable::SetNeighborLinks(GatewayId neighbor, RouteList links) {
+  std::vector<std::pair<GatewayId, Incarnation>> changes;
+  std::ranges::set_symmetric_difference(neighbor_links_[neighbor], links, std::back_inserter(changes));
   neighbor_links_[neighbor] = std::move(links);
-  UpdateRoutes();
+  for (const auto& [destination, incarnation] : changes) UpdateRoute(destination);
 }
 
 std::tuple<int, SiteIndex, bool, uint16_t> RoutingTable::GetCost(GatewayId next_hop,
@@ -22,38 +27,36 @@ std::tuple<int, SiteIndex, bool, uint16_t> RoutingTable::GetCost(GatewayId next_
   return {site_cost, next_hop.site, next_hop.index < own_id_.index, next_hop.index};
 }
 
-void RoutingTable::UpdateRoutes() {
-  // For each destination, the best route to the highest incarnation that is reachable.
-  std::map<GatewayId, Route> best_routes;
-  const auto get_cost = [&](GatewayId destination, const Route& route) {
+// Chooses the best route to the highest incarnation that is reachable.
+void RoutingTable::UpdateRoute(GatewayId destination) {
+  if (destination == own_id_) return;
+  Route& current = routes_[destination];
+  std::optional<Route> best;
+  const auto get_cost = [&](const Route& route) {
     return std::tuple(~route.incarnation, route.next_hop != destination,
                       GetCost(*route.next_hop, destination.site));
   };
-  const auto consider_route = [&](GatewayId destination, const Route& route) {
-    if (destination == own_id_ || route.incarnation == 0 ||
-        retired_.contains({destination, route.incarnation}))
-      return;
+  const auto consider_route = [&](GatewayId next_hop, const RouteList& links) {
+    const auto link = links.find(destination);
+    if (link == links.end() || link->second == 0 || retired_.contains(*link)) return;
     // A lower incarnation in a relay's report is stale. On a direct link it is a restart after a clock step.
-    if (route.incarnation < GetRoute(destination).incarnation && route.next_hop != destination) return;
-    Route& best = best_routes.try_emplace(destination, route).first->second;
-    if (get_cost(destination, route) < get_cost(destination, best)) best = route;
+    if (link->second < current.incarnation && next_hop != destination) return;
+    const Route route{next_hop, link->second};
+    if (!best || get_cost(route) < get_cost(*best)) best = route;
   };
-  for (const auto& [neighbor, neighbor_incarnation] : links_) {
-    consider_route(neighbor, {neighbor, neighbor_incarnation});
-    for (const auto& [destination, incarnation] : neighbor_links_[neighbor]) {
-      // Liveness inside a site is never judged across a slow link.
-      if (destination == neighbor || (destination.site == own_id_.site && neighbor.site != own_id_.site))
-        continue;
-      consider_route(destination, {neighbor, incarnation});
-    }
+  consider_route(destination, links_);
+  for (const auto& [neighbor, links] : neighbor_links_) {
+    // Liveness inside a site is never judged across a slow link.
+    if (links.empty() || destination == neighbor ||
+        (destination.site == own_id_.site && neighbor.site != own_id_.site))
+      continue;
+    if (links_.contains(neighbor)) consider_route(neighbor, links);
   }
-  for (auto& [destination, route] : routes_) route.next_hop.reset();
-  for (const auto& [destination, best] : best_routes) {
-    Route& route = routes_[destination];
-    if (route.incarnation != 0 && route.incarnation != best.incarnation)
-      retired_.emplace(destination, route.incarnation);
-    route = best;
-  }
+  current.next_hop.reset();
+  if (!best) return;
+  if (current.incarnation != 0 && current.incarnation != best->incarnation)
+    retired_.emplace(destination, current.incarnation);
+  current = *best;
 }
 
 RoutingTable::Route RoutingTable::GetRoute(GatewayId destination) const {

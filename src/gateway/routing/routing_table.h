@@ -34,7 +34,7 @@ class RoutingTable {
  private:
   // Lower is better. Spreads a site's gateways over those of the other site.
   std::tuple<int, SiteIndex, bool, uint16_t> GetCost(GatewayId next_hop, SiteIndex destination_site) const;
-  void UpdateRoutes();
+  void UpdateRoute(GatewayId destination);
 
   GatewayId own_id_;
   RouteList links_;

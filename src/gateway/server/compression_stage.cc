@@ -20,7 +20,7 @@ void CompressionStage::Submit(Message message, size_t size, std::function<bool(M
                    output = std::weak_ptr(output_)]() mutable {
     if (is_stopped_) return;
     const bool is_delivered = transform(message);
-    loop_.Post([this, message = std::move(message), size, is_delivered, output]() mutable {
+    scheduler_.Post([this, message = std::move(message), size, is_delivered, output]() mutable {
       const std::shared_ptr<Output> deliver = output.lock();
       if (!deliver) return;
       pending_size_ -= size;
@@ -47,10 +47,18 @@ void EncoderStage::Encode(Message message) {
     if (const auto* batch = std::get_if<Results>(&pending)) {
       Bytes frame = encoder_.Encode(batch->tail, level_);
       output_size_ += frame.size();
+      const std::lock_guard lock(sizes_mutex_);
+      untaken_sizes_.first += batch->tail.size();
+      untaken_sizes_.second += frame.size();
       pending = CompressedResults{batch->batch_id, std::move(frame)};
     }
     return true;
   });
+}
+
+std::pair<uint64_t, uint64_t> EncoderStage::TakeSizes() {
+  const std::lock_guard lock(sizes_mutex_);
+  return std::exchange(untaken_sizes_, {});
 }
 
 void DecoderStage::Decode(Message message) {

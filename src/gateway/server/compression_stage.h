@@ -1,7 +1,9 @@
 // Runs the codec on the results between this gateway and one gateway of another site, off the loop's thread.
 #pragma once
 
-#include "base/event_loop.h"
+#include <atomic>
+
+#include "base/event_scheduler.h"
 #include "base/task_thread.h"
 #include "ensemble/protocol/messages.h"
 #include "gateway/server/compression_control.h"
@@ -14,8 +16,8 @@ class CompressionStage {
  public:
   using Output = std::function<void(Message)>;
 
-  CompressionStage(EventLoop& loop, Output output)
-      : loop_(loop), output_(std::make_shared<Output>(std::move(output))) {}
+  CompressionStage(EventScheduler& scheduler, Output output)
+      : scheduler_(scheduler), output_(std::make_shared<Output>(std::move(output))) {}
 
   // The size of the submitted batches that have not been delivered.
   size_t GetPendingSize() const { return pending_size_; }
@@ -27,7 +29,7 @@ class CompressionStage {
   void Stop();
 
  private:
-  EventLoop& loop_;
+  EventScheduler& scheduler_;
   std::shared_ptr<Output> output_;
   size_t pending_size_ = 0;
   std::atomic<bool> is_stopped_ = false;
@@ -37,19 +39,23 @@ class CompressionStage {
 // Turns Results into CompressedResults.
 class EncoderStage : public CompressionStage {
  public:
-  EncoderStage(EventLoop& loop, size_t history_size, Output output)
-      : CompressionStage(loop, std::move(output)), encoder_(history_size) {}
+  EncoderStage(EventScheduler& scheduler, size_t history_size, Output output)
+      : CompressionStage(scheduler, std::move(output)), encoder_(history_size) {}
   ~EncoderStage() { Stop(); }
 
   void Encode(Message message);
   // Call it about every 10 ms, with the state of the link.
   void AdjustLevel(size_t link_queue_size, double link_capacity, TimePoint now);
+  // The size of the batches that were compressed since the previous call, before and after.
+  std::pair<uint64_t, uint64_t> TakeSizes();
 
  private:
   BatchEncoder encoder_;
   CompressionControl control_;
   std::atomic<CompressionLevel> level_ = control_.level();
   std::atomic<uint64_t> output_size_ = 0;
+  std::mutex sizes_mutex_;
+  std::pair<uint64_t, uint64_t> untaken_sizes_;
 };
 
 // Turns CompressedResults into Results. After a frame that does not decode, it delivers one

@@ -1,9 +1,10 @@
 #include "gateway/server/ensemble_service.h"
 
-#include "base/task_thread.h"
 #include "ensemble/site/gateway_node.h"
 #include "ensemble/site/gateway_storage.h"
 #include "gateway/server/compression_stage.h"
+#include "gateway/server/link_totals.h"
+#include "liveness/running_clock.h"
 #include "wire/process_record.h"
 
 namespace metacomm {
@@ -12,6 +13,7 @@ namespace {
 // The router's queue of results is refilled up to this size.
 constexpr size_t kBulkQueueSize = size_t{256} << 10;
 constexpr size_t kEncoderQueueSize = size_t{3} << 20;
+constexpr Duration kMaxClockStep = 400ms;
 
 // Whether the message goes from a sender to a receiver on the result path. A credit request follows the
 // batches through the decoder, so that a slow decoder holds back the sender.
@@ -31,13 +33,17 @@ size_t CountRemoteGateways(const JobDescription& job) {
 
 class EnsembleService::Implementation : private GatewayEnvironment {
  public:
-  Implementation(EventLoop& loop, const ProcessContext& context, Router& router, RankServer& rank_server)
-      : loop_(loop),
+  Implementation(EventScheduler& scheduler, const ProcessContext& context, Router& router,
+                 RankServer& rank_server, Disk disk)
+      : scheduler_(scheduler),
         context_(context),
         router_(router),
         rank_server_(rank_server),
-        storage_(GetPosixFileSystem(), context.data_directory, context.job.job_id),
-        node_(context, *this, storage_.ReadState(), GetMonotonicTime()) {
+        clock_(kMaxClockStep, scheduler.GetTime()),
+        link_totals_(scheduler, context, router),
+        storage_(disk.file_system, context.data_directory, context.job.job_id),
+        node_(context, *this, storage_.ReadState(), GetRunningTime()),
+        submit_storage_task_(std::move(disk.submit_task)) {
     storage_.RecoverBatches(node_.relay());
     rank_server.SetCallbacks({
         .on_connected =
@@ -68,10 +74,11 @@ class EnsembleService::Implementation : private GatewayEnvironment {
                 [this](GatewayId gateway) { node_.HandleReachabilityChange(gateway, BeginEvent()); },
             .on_writable = [this](GatewayId) { BeginEvent(); },
         });
-    loop.StartPeriodicTimer(GatewayNode::kTickInterval, [this] {
+    scheduler.StartPeriodicTimer(GatewayNode::kTickInterval, [this] {
       const TimePoint now = BeginEvent();
+      if (clock_.Update(scheduler_.GetTime()) > 0s) node_.HandlePause(now);
       node_.Tick(now);
-      AdjustCompressionLevels(now);
+      UpdateEncoders(now);
       if (node_.is_finished()) ProcessRecord::Attach().SetFinished();
     });
   }
@@ -86,15 +93,17 @@ class EnsembleService::Implementation : private GatewayEnvironment {
     bool has_failed = false;
   };
 
+  TimePoint GetRunningTime() const { return clock_.GetTime(scheduler_.GetTime()); }
+
   // Schedules a flush after the current round of events, and returns the time.
   TimePoint BeginEvent() {
     if (!std::exchange(is_flush_scheduled_, true)) {
-      loop_.Defer([this] {
+      scheduler_.Defer([this] {
         is_flush_scheduled_ = false;
-        node_.Flush(GetMonotonicTime());
+        node_.Flush(GetRunningTime());
       });
     }
-    return GetMonotonicTime();
+    return GetRunningTime();
   }
 
   void Receive(GatewayId gateway, Message message) {
@@ -107,7 +116,7 @@ class EnsembleService::Implementation : private GatewayEnvironment {
     }
     std::optional<DecoderStage>& decoder = streams_[gateway].decoder;
     if (!decoder)
-      decoder.emplace(loop_,
+      decoder.emplace(scheduler_,
                       [this, gateway](Message decoded) { ReceiveDecoded(gateway, std::move(decoded)); });
     decoder->Decode(std::move(message));
   }
@@ -128,11 +137,13 @@ class EnsembleService::Implementation : private GatewayEnvironment {
     router_.SendMessage(gateway, Service::kEnsemble, traffic_class, encoded.header, std::move(encoded.tail));
   }
 
-  void AdjustCompressionLevels(TimePoint now) {
+  void UpdateEncoders(TimePoint now) {
     for (auto& [gateway, stream] : streams_) {
       if (!stream.encoder) continue;
       stream.encoder->AdjustLevel(router_.GetBacklogSize(gateway, TrafficClass::kBulk),
                                   router_.GetLinkStatistics(gateway.site).estimated_capacity, now);
+      const auto [size, compressed_size] = stream.encoder->TakeSizes();
+      link_totals_.RecordCompression(gateway.site, size, compressed_size);
     }
   }
 
@@ -148,7 +159,7 @@ class EnsembleService::Implementation : private GatewayEnvironment {
       return Transmit(gateway, traffic_class, message);
     }
     if (!stream.encoder) {
-      stream.encoder.emplace(loop_, ChooseHistorySize(CountRemoteGateways(context_.job)),
+      stream.encoder.emplace(scheduler_, ChooseHistorySize(CountRemoteGateways(context_.job)),
                              [this, gateway](const Message& encoded) {
                                Transmit(gateway, TrafficClass::kBulk, encoded);
                                BeginEvent();
@@ -168,27 +179,17 @@ class EnsembleService::Implementation : private GatewayEnvironment {
 
   bool IsReachable(GatewayId gateway) override { return router_.IsReachable(gateway); }
 
-  std::vector<LinkReport> GetLinkReports() override {
-    std::vector<LinkReport> reports;
-    for (size_t index = 0; index < context_.job.sites.size(); ++index) {
-      const auto site = static_cast<SiteIndex>(index);
-      if (site == context_.site) continue;
-      const LinkStatistics link = router_.GetLinkStatistics(site);
-      reports.push_back(
-          {site, link.is_up, link.is_detoured, link.round_trip_time, link.sent_bytes, link.received_bytes});
-    }
-    return reports;
-  }
+  std::vector<LinkReport> GetLinkReports() override { return link_totals_.GetReports(); }
 
   void WriteState(const PersistentGatewayState& state) override {
-    storage_thread_.Submit([this, state] { storage_.WriteState(state); });
+    submit_storage_task_([this, state] { storage_.WriteState(state); });
   }
 
   void WriteSpool(std::vector<std::pair<uint64_t, SharedBytes>> batches) override {
-    storage_thread_.Submit([this, batches = std::move(batches)] {
+    submit_storage_task_([this, batches = std::move(batches)] {
       RangeSet batch_ids;
       for (const auto& [batch_id, encoded] : batches) batch_ids.Insert(batch_id);
-      loop_.Post([this, batch_ids, is_durable = storage_.WriteBatches(batches)] {
+      scheduler_.Post([this, batch_ids, is_durable = storage_.WriteBatches(batches)] {
         const TimePoint now = BeginEvent();
         if (is_durable) {
           node_.relay().HandleSpoolWritten(batch_ids);
@@ -200,8 +201,8 @@ class EnsembleService::Implementation : private GatewayEnvironment {
   }
 
   void ReadSpool(uint64_t batch_id) override {
-    storage_thread_.Submit([this, batch_id] {
-      loop_.Post([this, batch_id, encoded = storage_.ReadBatch(batch_id)] {
+    submit_storage_task_([this, batch_id] {
+      scheduler_.Post([this, batch_id, encoded = storage_.ReadBatch(batch_id)] {
         BeginEvent();
         node_.relay().HandleSpoolRead(batch_id, encoded);
       });
@@ -209,23 +210,26 @@ class EnsembleService::Implementation : private GatewayEnvironment {
   }
 
   void ReleaseSpool(const RangeSet& batch_ids) override {
-    storage_thread_.Submit([this, batch_ids] { storage_.ReleaseBatches(batch_ids); });
+    submit_storage_task_([this, batch_ids] { storage_.ReleaseBatches(batch_ids); });
   }
 
-  EventLoop& loop_;
+  EventScheduler& scheduler_;
   const ProcessContext& context_;
   Router& router_;
   RankServer& rank_server_;
-  GatewayStorage storage_;  // After construction, used only on storage_thread_.
+  RunningClock clock_;
+  LinkTotals link_totals_;
+  GatewayStorage storage_;  // After construction, used only by storage tasks.
   GatewayNode node_;
   bool is_flush_scheduled_ = false;
   std::map<GatewayId, Stream> streams_;
-  TaskThread storage_thread_;
+  std::function<void(std::function<void()>)> submit_storage_task_;
 };
 
-EnsembleService::EnsembleService(EventLoop& loop, const ProcessContext& context, Router& router,
-                                 RankServer& rank_server)
-    : implementation_(std::make_unique<Implementation>(loop, context, router, rank_server)) {}
+EnsembleService::EnsembleService(EventScheduler& scheduler, const ProcessContext& context, Router& router,
+                                 RankServer& rank_server, Disk disk)
+    : implementation_(
+          std::make_unique<Implementation>(scheduler, context, router, rank_server, std::move(disk))) {}
 
 EnsembleService::~EnsembleService() = default;
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/file_system.h"
 #include "gateway/routing/router.h"
 #include "gateway/server/rank_server.h"
 
@@ -10,7 +11,14 @@ namespace metacomm {
 // loop must not run after it.
 class EnsembleService {
  public:
-  EnsembleService(EventLoop& loop, const ProcessContext& context, Router& router, RankServer& rank_server);
+  struct Disk {
+    FileSystem& file_system;
+    // Runs tasks in order, beside the scheduler's thread. Destroying the last copy waits for them.
+    std::function<void(std::function<void()>)> submit_task;
+  };
+
+  EnsembleService(EventScheduler& scheduler, const ProcessContext& context, Router& router,
+                  RankServer& rank_server, Disk disk);
   ~EnsembleService();
 
  private:

@@ -1,25 +1,54 @@
 #include "gateway/server/gateway.h"
 
+#include <fmt/format.h>
 #include <sys/epoll.h>
+#include <sys/resource.h>
 
 #include "base/allocator_tuning.h"
+#include "base/task_thread.h"
 #include "base/termination_signal.h"
-#include "gateway/routing/router.h"
+#include "gateway/routing/router_thread.h"
 #include "gateway/server/ensemble_service.h"
 #include "gateway/server/rank_server.h"
 #include "transport/listener.h"
 
 namespace metacomm {
+namespace {
+
+// A gateway without enough descriptors would leave some workers waiting for ever.
+void CheckDescriptorLimit(const ProcessContext& context) {
+  constexpr uint64_t kOwnDescriptorCount = 64, kDescriptorsPerGateway = 3;
+  const SiteDescription& site = context.job.sites[context.site];
+  uint64_t needed_count = kOwnDescriptorCount + site.worker_count;
+  for (const SiteDescription& other : context.job.sites)
+    needed_count += kDescriptorsPerGateway * other.gateways.size();
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0 || limit.rlim_cur >= needed_count) return;
+  throw Error(
+      ErrorCode::kInvalidArgument,
+      fmt::format(
+          "a gateway of site {} needs {} file descriptors for {} workers, but the limit on host {} is {}; "
+          "raise the hard limit (ulimit -Hn), or divide the workers among more sites",
+          site.name, needed_count, site.worker_count, context.host, limit.rlim_cur));
+}
+
+}  // namespace
 
 int RunGateway(const ProcessContext& context) {
+  CheckDescriptorLimit(context);
   RetainFreedBuffers();
   // Threads that start later inherit the blocked signals.
   const FileDescriptor termination_signal = OpenTerminationSignal();
   EventLoop loop;
   loop.Watch(termination_signal.get(), EPOLLIN, [&loop](uint32_t) { loop.Stop(); });
-  Router router(loop, context);
+  RouterThread router_thread(loop, context);
+  Router& router = router_thread.router();
   RankServer rank_server(loop, context, router);
-  const EnsembleService ensemble_service(loop, context, router, rank_server);
+  const EnsembleService ensemble_service(
+      loop, context, router, rank_server,
+      {GetPosixFileSystem(), [thread = std::make_shared<TaskThread>()](std::function<void()> task) {
+         thread->Submit(std::move(task));
+       }});
   const Listener listener(loop, context.job.sites[context.site].gateways[context.rank].site_address,
                           MakeCredentials(context, ClientRole::kGateway),
                           [&rank_server](std::unique_ptr<Connection> connection) {

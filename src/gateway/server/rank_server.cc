@@ -12,7 +12,7 @@ namespace {
 
 // An exit notice can overtake the last frames of its process. It waits this long for them.
 constexpr Duration kExitDrainTimeout = 40ms;
-// News of membership is gathered for this long, since each announcement goes to every MPI rank.
+// Changes of membership are gathered for this long, since each announcement goes to every MPI rank.
 constexpr Duration kAnnouncementDelay = 5ms;
 // Packets for a rank, or for a gateway that forwards them, are dropped beyond this backlog.
 constexpr size_t kMaxPacketBacklog = 4 << 20;
@@ -21,7 +21,7 @@ constexpr uint64_t kMaxTotalBacklog = 128 << 20;
 constexpr size_t kMinPacketBacklog = 256 << 10;
 
 // A message of Service::kMembership in TrafficClass::kControl. In kMessage it is a forwarded packet.
-struct GatewayNews {
+struct MembershipMessage {
   LivenessReport liveness;
   std::vector<ExitNotice> exits;
   Membership membership;
@@ -32,16 +32,16 @@ struct GatewayNews {
 
 class RankServer::Implementation {
  public:
-  Implementation(EventLoop& loop, const ProcessContext& context, Router& router)
-      : loop_(loop),
+  Implementation(EventScheduler& scheduler, const ProcessContext& context, Router& router)
+      : scheduler_(scheduler),
         job_(context.job),
         router_(router),
         own_id_(router.GetOwnId()),
         timing_(job_.reissue_timeout),
-        clock_(4 * timing_.tick_interval, GetMonotonicTime()),
-        detector_(timing_, GetMonotonicTime()),
-        tick_timer_(loop),
-        announcement_timer_(loop) {
+        clock_(4 * timing_.tick_interval, scheduler_.GetTime()),
+        detector_(timing_, scheduler_.GetTime()),
+        tick_timer_(scheduler),
+        announcement_timer_(scheduler) {
     for (size_t site = 0; site < job_.sites.size(); ++site) {
       for (size_t index = 0; index < job_.sites[site].gateways.size(); ++index) {
         const GatewayId gateway{static_cast<SiteIndex>(site), static_cast<uint16_t>(index)};
@@ -50,11 +50,13 @@ class RankServer::Implementation {
     }
     Router::Handlers handlers;
     handlers.on_session = [this](GatewayId peer) {
-      SendNews(peer, {.liveness = peer.site == own_id_.site ? detector_.GetFullReport() : LivenessReport(),
-                      .membership = membership_});
+      SendToGateway(peer,
+                    {.liveness = peer.site == own_id_.site ? detector_.GetFullReport() : LivenessReport(),
+                     .membership = membership_});
     };
     handlers.on_message = [this](GatewayId peer, TrafficClass traffic_class, const SharedBytes& message) {
-      if (traffic_class == TrafficClass::kControl) return HandleNews(peer, Deserialize<GatewayNews>(message));
+      if (traffic_class == TrafficClass::kControl)
+        return HandleGatewayMessage(peer, Deserialize<MembershipMessage>(message));
       DeliverToClient(ParsePacket(message));
     };
     router_.SetHandlers(Service::kMembership, std::move(handlers));
@@ -71,23 +73,23 @@ class RankServer::Implementation {
     }
     const ClientId id = next_client_id_++;
     if (identity.role != ClientRole::kAgent) {
-      if (!detector_.HandleConnection({identity.rank, identity.incarnation}, GetMonotonicTime())) return;
+      if (!detector_.HandleConnection({identity.rank, identity.incarnation}, scheduler_.GetTime())) return;
       const RankKey key = MakeRankKey(identity.role, {identity.rank, identity.incarnation});
-      Remove(FindRank(key));
+      RemoveClient(FindRank(key));
       ranks_[key] = id;
     }
     Connection::Handlers handlers;
     handlers.on_frame = [this, id](FrameType type, SharedBytes frame) {
       HandleFrame(id, type, std::move(frame));
     };
-    handlers.on_closed = [this, id](const Error&) { Remove(id); };
+    handlers.on_closed = [this, id](const Error&) { RemoveClient(id); };
     if (IsEnsembleRole(identity.role)) {
       handlers.on_writable = [this, id] {
         if (callbacks_.on_writable) callbacks_.on_writable(id);
       };
     }
     connection->SetHandlers(std::move(handlers));
-    clients_.try_emplace(id, loop_, std::move(connection), clock_.GetTime());
+    clients_.try_emplace(id, scheduler_, std::move(connection), clock_.GetTime());
     if (identity.role == ClientRole::kMpiRank) {
       Send(id, FrameType::kMembership, Serialize(membership_), {});
       UpdateMembership({.joined = RangeSet::Of(identity.rank)});
@@ -113,13 +115,13 @@ class RankServer::Implementation {
     if (!client) return;
     client->connection->Flush();
     client->connection->SetHandlers({});
-    client->removal_timer.Start(0s, [this, id] { Remove(id); });
+    client->removal_timer.Start(0s, [this, id] { RemoveClient(id); });
   }
 
  private:
   struct Client {
-    Client(EventLoop& loop, std::unique_ptr<Connection> accepted, TimePoint time)
-        : connection(std::move(accepted)), removal_timer(loop), heard_time(time), sent_time(time) {}
+    Client(EventScheduler& scheduler, std::unique_ptr<Connection> accepted, TimePoint time)
+        : connection(std::move(accepted)), removal_timer(scheduler), heard_time(time), sent_time(time) {}
 
     std::unique_ptr<Connection> connection;
     Timer removal_timer;
@@ -160,7 +162,7 @@ class RankServer::Implementation {
     return 0;
   }
 
-  void Remove(ClientId id) {
+  void RemoveClient(ClientId id) {
     Client* client = FindClient(id);
     if (!client) return;
     const ClientIdentity identity = client->connection->GetPeer();
@@ -222,32 +224,32 @@ class RankServer::Implementation {
     }
   }
 
-  void SendNews(GatewayId peer, const GatewayNews& news) {
-    if (news.liveness.empty() && news.exits.empty() && news.membership.empty()) return;
-    router_.SendMessage(peer, Service::kMembership, TrafficClass::kControl, {}, Serialize(news));
+  void SendToGateway(GatewayId peer, const MembershipMessage& message) {
+    if (message.liveness.empty() && message.exits.empty() && message.membership.empty()) return;
+    router_.SendMessage(peer, Service::kMembership, TrafficClass::kControl, {}, Serialize(message));
   }
 
-  void HandleNews(GatewayId peer, const GatewayNews& news) {
+  void HandleGatewayMessage(GatewayId peer, const MembershipMessage& message) {
     if (peer.site == own_id_.site) {
-      SendNews(peer, {.liveness = detector_.HandleReport(news.liveness, GetMonotonicTime())});
-      for (const ExitNotice& notice : news.exits) HandleExit(notice);
+      SendToGateway(peer, {.liveness = detector_.HandleReport(message.liveness, scheduler_.GetTime())});
+      for (const ExitNotice& notice : message.exits) HandleExit(notice);
     }
-    UpdateMembership(news.membership);
+    UpdateMembership(message.membership);
   }
 
   void HandleExit(const ExitNotice& notice) {
     const ProcessId process{notice.rank, notice.incarnation};
     if (!detector_.HandleExit(process)) return;
-    for (const GatewayId peer : site_peers_) SendNews(peer, {.exits = {notice}});
+    for (const GatewayId peer : site_peers_) SendToGateway(peer, {.exits = {notice}});
     const ClientId id = FindProcess(process);
     if (id == 0) return ReportDeath(process, notice);
     Client& client = clients_.at(id);
     client.exit = std::make_unique<ExitNotice>(notice);
-    client.removal_timer.Start(kExitDrainTimeout, [this, id] { Remove(id); });
+    client.removal_timer.Start(kExitDrainTimeout, [this, id] { RemoveClient(id); });
   }
 
   void ReportDeath(ProcessId process, const std::optional<ExitNotice>& notice) {
-    while (const ClientId id = FindProcess(process)) Remove(id);
+    while (const ClientId id = FindProcess(process)) RemoveClient(id);
     if (!membership_.HasEnded(process.rank) && process.rank < world_size_) {
       Membership update;
       (notice && notice->is_finished ? update.finalized : update.dead).Insert(process.rank);
@@ -259,16 +261,16 @@ class RankServer::Implementation {
   }
 
   void UpdateMembership(const Membership& update) {
-    const Membership news = membership_.Merge(update);
-    if (news.empty()) return;
+    const Membership changes = membership_.Merge(update);
+    if (changes.empty()) return;
     // A rank may have fallen silent while no gateway of its site was running.
-    news.joined.Intersect({0, world_size_}).ForEach([this](uint64_t rank) {
+    changes.joined.Intersect({0, world_size_}).ForEach([this](uint64_t rank) {
       if (job_.GetSiteOfRank(rank) == own_id_.site && !membership_.HasEnded(rank))
         detector_.MonitorRank(rank);
     });
-    unannounced_.Merge(news);
+    unannounced_.Merge(changes);
     // Joins are not urgent, and wait for the next tick.
-    const bool is_urgent = news.abort || !news.dead.empty() || !news.finalized.empty();
+    const bool is_urgent = changes.abort || !changes.dead.empty() || !changes.finalized.empty();
     if (is_urgent && !announcement_timer_.is_pending()) {
       announcement_timer_.Start(kAnnouncementDelay, [this] { AnnounceMembership(); });
     }
@@ -276,10 +278,10 @@ class RankServer::Implementation {
 
   void AnnounceMembership() {
     if (unannounced_.empty()) return;
-    const GatewayNews news{.membership = std::exchange(unannounced_, {})};
-    for (const GatewayId peer : site_peers_) SendNews(peer, news);
-    for (const GatewayId peer : remote_peers_) SendNews(peer, news);
-    const SharedBytes encoded = Serialize(news.membership);
+    const MembershipMessage message{.membership = std::exchange(unannounced_, {})};
+    for (const GatewayId peer : site_peers_) SendToGateway(peer, message);
+    for (const GatewayId peer : remote_peers_) SendToGateway(peer, message);
+    const SharedBytes encoded = Serialize(message.membership);
     for (auto entry = ranks_.lower_bound({ClientRole::kMpiRank, {}}); entry != ranks_.end(); ++entry) {
       Send(entry->second, FrameType::kMembership, {}, encoded);
     }
@@ -315,18 +317,18 @@ class RankServer::Implementation {
         Send(id, FrameType::kHeartbeat, {}, {});
       }
     }
-    for (const ClientId id : silent_clients) Remove(id);
+    for (const ClientId id : silent_clients) RemoveClient(id);
   }
 
   void Tick() {
     tick_timer_.Start(timing_.tick_interval, [this] { Tick(); });
-    const TimePoint now = GetMonotonicTime();
+    const TimePoint now = scheduler_.GetTime();
     CheckClients(now);
     const FailureDetector::TickOutcome outcome = detector_.Tick(now, GetConnectivity());
     for (const GatewayId peer : site_peers_) {
       // Questions would only accumulate for a gateway that cannot answer.
       const LivenessReport members_only{.members = outcome.report.members};
-      SendNews(peer, {.liveness = router_.IsReachable(peer) ? outcome.report : members_only});
+      SendToGateway(peer, {.liveness = router_.IsReachable(peer) ? outcome.report : members_only});
     }
     for (const ProcessId& process : outcome.dead) {
       if (!membership_.finalized.Contains(process.rank)) {
@@ -338,7 +340,7 @@ class RankServer::Implementation {
     AnnounceMembership();
   }
 
-  EventLoop& loop_;
+  EventScheduler& scheduler_;
   const JobDescription job_;
   const uint32_t world_size_ = job_.GetWorldSize();
   Router& router_;
@@ -359,8 +361,8 @@ class RankServer::Implementation {
   Timer announcement_timer_;
 };
 
-RankServer::RankServer(EventLoop& loop, const ProcessContext& context, Router& router)
-    : implementation_(std::make_unique<Implementation>(loop, context, router)) {}
+RankServer::RankServer(EventScheduler& scheduler, const ProcessContext& context, Router& router)
+    : implementation_(std::make_unique<Implementation>(scheduler, context, router)) {}
 
 RankServer::~RankServer() = default;
 

@@ -30,7 +30,7 @@ class RankServer {
   };
 
   // Installs the router's handlers for rank packets and Service::kMembership.
-  RankServer(EventLoop& loop, const ProcessContext& context, Router& router);
+  RankServer(EventScheduler& scheduler, const ProcessContext& context, Router& router);
   ~RankServer();
 
   void SetCallbacks(Callbacks callbacks);
