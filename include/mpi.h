@@ -449,6 +449,9 @@ int MPIX_Comm_shrink(MPI_Comm comm, MPI_Comm* newcomm);
 #define MPI_Type_hindexed MPI_Type_create_hindexed
 #define MPI_Type_struct MPI_Type_create_struct
 
+/* The profiling interface: each call also has the prefix PMPI_ or PMPIX_. */
+#include "metacomm/pmpi.h"
+
 #ifdef __cplusplus
 }
 #endif

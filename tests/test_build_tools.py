@@ -2,6 +2,7 @@
 
 import shlex
 import shutil
+import sys
 
 import pytest
 from harness import SOURCE_DIRECTORY, Workspace
@@ -73,6 +74,22 @@ def test_wrapper_answers_both_query_dialects(workspace):
     for option in ("--showme:link", "-link-info"):
         assert "-lmetacomm" in get_words(option)
     workspace.run_command("mpicxx.metacomm", "--showme:unknown", expected_status=2)
+
+
+def test_two_plugins_share_one_mpi_state(workspace):
+    first = workspace.compile_program("programs/mpi/profiled_plugin.c", "-shared", "-fPIC")
+    second = shutil.copy(first, workspace.directory / "second.so")
+    script = (
+        f"from ctypes import CDLL; exit(CDLL('{first}').initialize_mpi() + CDLL('{second}').finalize_mpi())"
+    )
+    workspace.run_command("mpiexec.metacomm", "-n", 2, sys.executable, "-c", script)
+
+
+@pytest.mark.parametrize("flags", [[], ["-static-metacomm"]])
+def test_program_may_replace_a_call_and_use_its_profiling_name(workspace, flags):
+    program = workspace.compile_program("programs/mpi/profiled_plugin.c", *flags)
+    assert ("libmetacomm.so" in workspace.run_command("ldd", program).stdout) == (not flags)
+    workspace.run_command("mpiexec.metacomm", "-n", 2, program)
 
 
 def test_pkg_config(workspace):

@@ -20,9 +20,9 @@ SITES = [
 SUCCESS_LINE = "passed with 7 ranks"
 
 
-def run_on_three_sites(workspace, *program, expected_status=0):
+def run_on_three_sites(workspace, *program, expected_status=0, **settings):
     """Returns the job's standard output and error."""
-    configuration = workspace.write_configuration(SITES, master_site="x86")
+    configuration = workspace.write_configuration(SITES, master_site="x86", **settings)
     arguments = ["run", "--config", configuration, "--output", "output", "--", *program]
     completed = workspace.run_metacomm(*arguments, expected_status=expected_status)
     return completed.stdout + completed.stderr
@@ -35,7 +35,25 @@ def compile_source(workspace, source, implementation):
 
 @pytest.mark.parametrize("source", [*CONFORMANCE_SOURCES, "extensions.c"])
 def test_program_passes_across_sites(workspace, source):
-    assert SUCCESS_LINE in run_on_three_sites(workspace, compile_source(workspace, source, "metacomm"))
+    program = compile_source(workspace, source, "metacomm")
+    assert SUCCESS_LINE in run_on_three_sites(
+        workspace, program, portable_bytes=source in CONFORMANCE_SOURCES
+    )
+
+
+@pytest.mark.parametrize("arguments", [[], ["portable"]])
+def test_bytes_cross_abis_only_if_they_are_declared_portable(workspace, compile_program, arguments):
+    program = compile_program("programs/mpi/opaque_bytes.c")
+    assert SUCCESS_LINE in run_on_three_sites(workspace, program, *arguments, portable_bytes=bool(arguments))
+
+
+@pytest.mark.parametrize("binding", ["include 'mpif.h'", "use mpi"])
+@pytest.mark.parametrize("statement", ["call MPI_Abort(MPI_WIN_NULL, 1, ierror)", "mode = MPI_WIN_NULL"])
+def test_missing_fortran_constant_fails_to_build(workspace, binding, statement):
+    source = workspace.write_file("missing.f90", f"program missing\n{binding}\n{statement}\nend program\n")
+    assert (
+        "mpi_win_null" in workspace.run_command("mpifort.metacomm", source, expected_status=1).stderr.lower()
+    )
 
 
 @pytest.mark.parametrize("source", CONFORMANCE_SOURCES)

@@ -46,7 +46,7 @@ def flood_commands(binary_directories):
 
 def run_sites(workspace, sites, master_site, command, output="output", expected_status=0):
     """Returns the job's standard output."""
-    configuration = workspace.write_configuration(sites, master_site=master_site)
+    configuration = workspace.write_configuration(sites, master_site=master_site, portable_bytes=True)
     arguments = ["run", "--config", configuration, "--output", output, "--", *command]
     return workspace.run_metacomm(*arguments, expected_status=expected_status).stdout
 
@@ -92,7 +92,7 @@ def test_rounds_and_variable_length_fields_with_a_big_endian_master(workspace, b
 
 @pytest.mark.parametrize("abi", ["ppc32", "aarch64"])
 def test_stand_in_saves_the_bytes_of_a_real_binary(workspace, flood_commands, compile_program, abi):
-    flags = ["-std=c++20", f"-I{SOURCE_DIRECTORY / 'src'}"]
+    flags = ["-std=c++20", "-static-metacomm", f"-I{SOURCE_DIRECTORY / 'src'}"]
     dump = compile_program("programs/dump_stored_results.cc", *flags, compiler="mpicxx.metacomm")
     stored = []
     for name, setting in {"stand_in": {"abi": abi}, "real": {"program": flood_commands[abi]}}.items():

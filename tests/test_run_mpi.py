@@ -64,8 +64,38 @@ def test_mpiexec_runs_plain_commands_and_checks_its_options(workspace):
     script = "echo $METACOMM_RANK $LABEL"
     completed = workspace.run_command("mpiexec.metacomm", "-n", 2, "-genv", "LABEL", "x", "sh", "-c", script)
     assert sorted(completed.stdout.splitlines()) == ["0 x", "1 x"]
-    for arguments in (["-n", "0", "true"], ["-n", "2"], ["-ppn", "2", "true"]):
+    for arguments in (
+        ["-n", "0", "true"],
+        ["-n", "2"],
+        ["-unknown", "true"],
+        ["-host", "elsewhere.invalid", "true"],
+        ["true", ":"],
+    ):
         assert "Usage" in workspace.run_command("mpiexec.metacomm", *arguments, expected_status=2).stderr
+
+
+def test_mpiexec_starts_the_programs_that_colons_separate(workspace, program):
+    script = 'echo $METACOMM_RANK $1 $LABEL $SHARED $(basename "$PWD"); exec "$0" > /dev/null'
+    workspace.write_file("other directory/file", "")
+    master = ["-genv", "SHARED=s", "-env", "LABEL", "a b", "sh", "-c", script, program, "master"]
+    workers = ["-n", 2, "-wdir", "other directory", "sh", "-c", script, program, "worker"]
+    assert sorted(workspace.run_command("mpiexec.metacomm", *master, ":", *workers).stdout.splitlines()) == [
+        f"0 master a b s {workspace.directory.name}",
+        "1 worker s other directory",
+        "2 worker s other directory",
+    ]
+
+
+def test_mpiexec_accepts_the_options_of_other_launchers(workspace):
+    workspace.write_file("hosts", "# two, or more\nlocalhost slots=2 # a, b\n127.0.0.1:2\n")
+    options = "--allow-run-as-root --mca btl self --bind-to=none -hostfile hosts -H localhost:2 -ppn 2"
+    assert workspace.run_command("mpiexec.metacomm", *options.split(), "echo", "x").stdout == "x\nx\n"
+
+
+def test_program_without_a_launcher_is_the_only_rank(workspace, program):
+    assert workspace.run_command(program).stdout.startswith("rank 0 of 1 ")
+    completed = workspace.run_command(program, environment={"PMI_SIZE": "4"}, expected_status=1)
+    assert "another launcher" in completed.stderr
 
 
 def test_arguments_reach_the_program_unchanged(workspace):

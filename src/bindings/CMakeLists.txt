@@ -7,6 +7,38 @@ foreach(header ${public_headers})
   configure_file(${PROJECT_SOURCE_DIR}/${header} ${CMAKE_BINARY_DIR}/${header} COPYONLY)
 endforeach()
 
+include(mpi/profiling_interface.cmake)
+write_profiling_interface(${CMAKE_CURRENT_BINARY_DIR}/include/metacomm/pmpi.h ${CMAKE_CURRENT_BINARY_DIR}/mpi_names.cc)
+configure_file(${CMAKE_CURRENT_BINARY_DIR}/include/metacomm/pmpi.h ${CMAKE_BINARY_DIR}/include/metacomm/ COPYONLY)
+target_include_directories(metacomm PUBLIC ${CMAKE_CURRENT_BINARY_DIR}/include)
+target_sources(metacomm PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/mpi_names.cc)
+
+# Builds for another host have only the static libraries, so that a program is one file.
+set(has_shared_libraries true)
+if(METACOMM_RANK_LIBRARY_ONLY OR METACOMM_GATEWAY_ONLY)
+  set(has_shared_libraries false)
+endif()
+
+# Adds the target `static_library`_shared, which has all of the objects of `static_library`.
+function(add_shared_library static_library)
+  file(CONFIGURE OUTPUT empty.cc CONTENT "")
+  add_library(${static_library}_shared SHARED ${CMAKE_CURRENT_BINARY_DIR}/empty.cc)
+  add_dependencies(${static_library}_shared ${static_library})
+  target_link_libraries(${static_library}_shared PRIVATE -Wl,--whole-archive $<TARGET_FILE:${static_library}>
+                                                         -Wl,--no-whole-archive ${ARGN})
+  set_target_properties(${static_library}_shared PROPERTIES
+    OUTPUT_NAME ${static_library} SOVERSION 0 LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib
+    BUILD_WITH_INSTALL_RPATH ON INSTALL_RPATH $ORIGIN LINK_DEPENDS $<TARGET_FILE:${static_library}>)
+  install(TARGETS ${static_library}_shared LIBRARY DESTINATION lib)
+endfunction()
+
+if(has_shared_libraries)
+  # Its own calls stay inside it although the process has another MPI library, and its threads outlive dlclose.
+  add_shared_library(metacomm $<TARGET_PROPERTY:metacomm,INTERFACE_LINK_LIBRARIES> -Wl,-Bsymbolic-functions
+                     -Wl,-z,nodelete -Wl,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/tools/exported_symbols.map)
+  set(package_run_path "-Wl,-rpath,\${prefix}/lib")
+endif()
+
 # A program must be built with the sanitizers that the library was built with.
 string(REGEX MATCHALL "-fsanitize=[^ ]+" sanitizer_flags "${CMAKE_CXX_FLAGS}")
 set(system_libraries -lstdc++ -lm -ldl -pthread ${sanitizer_flags})

@@ -1,6 +1,6 @@
 #include "bindings/api_error.h"
 
-#include "mpi/error.h"
+#include "mpi/common/error.h"
 
 namespace metacomm {
 namespace {

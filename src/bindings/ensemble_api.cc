@@ -7,7 +7,7 @@
 #include "bindings/api_error.h"
 #include "bindings/record_api.h"
 #include "ensemble/ensemble.h"
-#include "mpi/runtime.h"
+#include "mpi/runtime/runtime.h"
 #include "wire/job_description.h"
 
 namespace metacomm {

@@ -4,7 +4,7 @@
 #include <numeric>
 
 #include "bindings/api_error.h"
-#include "mpi/datatype.h"
+#include "mpi/datatype/datatype.h"
 
 namespace metacomm {
 namespace {

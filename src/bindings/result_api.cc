@@ -2,7 +2,7 @@
 #include "bindings/api_error.h"
 #include "bindings/record_api.h"
 #include "datatype/packed_value.h"
-#include "mpi/datatype.h"
+#include "mpi/datatype/datatype.h"
 #include "result_log/reader/result_reader.h"
 
 using namespace metacomm;

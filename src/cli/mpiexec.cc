@@ -3,6 +3,8 @@
 
 #include <charconv>
 #include <deque>
+#include <map>
+#include <regex>
 
 #include "cli/command.h"
 #include "launcher/supervisor/run.h"
@@ -10,19 +12,58 @@
 namespace metacomm {
 namespace {
 
-constexpr const char* kUsage = R"(Usage: mpiexec.metacomm [OPTION]... PROGRAM [ARGUMENT]...
+constexpr const char* kUsage =
+    R"(Usage: mpiexec.metacomm [OPTION]... PROGRAM [ARGUMENT]... [: [OPTION]... PROGRAM [ARGUMENT]...]...
+For one program:
   -n N, -np N        Number of ranks on this host; default: 1
-  --config FILE      Run on these sites instead; -n, if given, must equal their workers plus 1
+  -wdir DIR          Working directory; the first is the default of later programs
+  -env NAME VALUE    Set an environment variable
+For all programs:
+  --config FILE      Run on these sites instead; -n, if given, must total their workers plus 1
   --transport NAME   Without --config: shm (default), tcp or ofi
-  -wdir DIR          Working directory
-  -genv NAME VALUE   Set an environment variable for the ranks on this host; also -x NAME=VALUE
+  -genv NAME VALUE   Set an environment variable; also -x NAME=VALUE
+  -host LIST, -hostfile FILE
+                     Accepted if they name only this host
+The options of other launchers for binding, mapping and tuning are ignored.
 The exit status is that of the first rank that fails.)";
 
-struct MpiexecArguments {
+// Without their leading dashes.
+const std::map<std::string_view, int> kIgnoredOptionValueCounts = {{"allow-run-as-root", 0},
+                                                                   {"bind-to", 1},
+                                                                   {"bind-to-core", 0},
+                                                                   {"bind-to-none", 0},
+                                                                   {"bynode", 0},
+                                                                   {"byslot", 0},
+                                                                   {"envall", 0},
+                                                                   {"envlist", 1},
+                                                                   {"genvall", 0},
+                                                                   {"genvlist", 1},
+                                                                   {"gmca", 2},
+                                                                   {"launcher", 1},
+                                                                   {"map-by", 1},
+                                                                   {"mca", 2},
+                                                                   {"oversubscribe", 0},
+                                                                   {"prtemca", 2},
+                                                                   {"q", 0},
+                                                                   {"quiet", 0},
+                                                                   {"rank-by", 1},
+                                                                   {"report-bindings", 0},
+                                                                   {"use-hwthread-cpus", 0}};
+
+// One of the programs that colons separate.
+struct Application {
   std::optional<uint32_t> rank_count;
+  Path working_directory;
+  CommandLine variables;  // NAME=VALUE
+  CommandLine program;
+};
+
+struct MpiexecArguments {
+  std::optional<uint32_t> ranks_per_host;
   std::string config_path;
   std::string transport = "shm";
-  CommandLine program;
+  CommandLine variables;
+  std::vector<Application> applications;
 };
 
 [[noreturn]] void ThrowUsageError(const std::string& reason) {
@@ -38,70 +79,162 @@ uint32_t ParseRankCount(const std::string& text) {
   return count;
 }
 
-MpiexecArguments ParseArguments(const CommandLine& command_line) {
-  MpiexecArguments arguments;
-  std::deque<std::string> words(command_line.begin(), command_line.end());
-  const auto take_word = [&] {
-    if (words.empty()) ThrowUsageError("the last option needs a value");
-    std::string word = std::move(words.front());
-    words.pop_front();
+// `list` has names that commas or lines separate, each perhaps with a number of slots or a comment.
+void CheckHostsAreLocal(const std::string& list) {
+  static const std::regex entry_syntax(R"((?:^|[,\n])[ \t]*([^\s,:#]+)[^,\n#]*(?:#.*)?|#.*)");
+  const std::string own_name = GetHostName();
+  for (std::sregex_iterator entry(list.begin(), list.end(), entry_syntax), end; entry != end; ++entry) {
+    const std::string host = entry->str(1);
+    if (host.empty() || host == "localhost" || host == "127.0.0.1" || host == own_name ||
+        own_name.starts_with(host + ".")) {
+      continue;
+    }
+    ThrowUsageError(fmt::format("{} is not this host; list other hosts in a file for --config", host));
+  }
+}
+
+class ArgumentParser {
+ public:
+  explicit ArgumentParser(const CommandLine& command_line)
+      : words_(command_line.begin(), command_line.end()) {}
+
+  MpiexecArguments Parse() {
+    while (true) {
+      Application& application = arguments_.applications.emplace_back();
+      while (!words_.empty() && words_.front().starts_with('-')) {
+        const std::string option = TakeWord();
+        if (option == "--") break;
+        ParseOption(option, application);
+      }
+      while (!words_.empty() && words_.front() != ":") application.program.push_back(TakeWord());
+      if (application.program.empty()) ThrowUsageError("no program is given");
+      if (words_.empty()) return arguments_;
+      words_.pop_front();
+    }
+  }
+
+ private:
+  std::string TakeWord() {
+    if (words_.empty()) ThrowUsageError("the last option needs a value");
+    std::string word = std::move(words_.front());
+    words_.pop_front();
     return word;
-  };
-  while (!words.empty() && words.front().starts_with('-')) {
-    const std::string option = take_word();
-    if (option == "--") break;
-    if (option == "-n" || option == "-np") {
-      arguments.rank_count = ParseRankCount(take_word());
-    } else if (option == "--config") {
-      arguments.config_path = std::filesystem::absolute(take_word());
-    } else if (option == "--transport") {
-      arguments.transport = take_word();
-    } else if (option == "-wdir") {
-      std::filesystem::current_path(take_word());
-    } else if (option == "-genv") {
-      const std::string name = take_word();
-      setenv(name.c_str(), take_word().c_str(), 1);
-    } else if (option == "-x") {
-      const std::string assignment = take_word();  // A bare name is inherited anyway.
-      const size_t separator = assignment.find('=');
-      if (separator != std::string::npos)
-        setenv(assignment.substr(0, separator).c_str(), &assignment[separator + 1], 1);
-    } else if (option != "--oversubscribe") {  // Always allowed.
+  }
+
+  // Accepts NAME=VALUE and NAME VALUE.
+  std::string TakeAssignment() {
+    const std::string word = TakeWord();
+    return word.find('=') != std::string::npos ? word : word + "=" + TakeWord();
+  }
+
+  void ParseOption(const std::string& option, Application& application) {
+    std::string name = option.substr(option.starts_with("--") ? 2 : 1);
+    if (const size_t separator = name.find('='); separator != std::string::npos) {
+      words_.push_front(name.substr(separator + 1));
+      name.resize(separator);
+    }
+    const auto is_one_of = [&](std::initializer_list<std::string_view> names) {
+      return std::ranges::count(names, name) != 0;
+    };
+    if (is_one_of({"n", "np", "c"})) {
+      application.rank_count = ParseRankCount(TakeWord());
+    } else if (is_one_of({"ppn", "perhost", "N", "npernode"})) {
+      arguments_.ranks_per_host = ParseRankCount(TakeWord());
+    } else if (name == "config") {
+      arguments_.config_path = std::filesystem::absolute(TakeWord());
+    } else if (name == "transport") {
+      arguments_.transport = TakeWord();
+    } else if (is_one_of({"wdir", "wd"})) {
+      application.working_directory = std::filesystem::absolute(TakeWord());
+    } else if (is_one_of({"env", "genv"})) {
+      (name == "env" ? application.variables : arguments_.variables).push_back(TakeAssignment());
+    } else if (name == "x") {
+      const std::string word = TakeWord();
+      const char* const value = std::getenv(word.c_str());
+      if (word.find('=') != std::string::npos) arguments_.variables.push_back(word);
+      if (value != nullptr) arguments_.variables.push_back(word + "=" + value);
+    } else if (is_one_of({"host", "hosts", "H"})) {
+      CheckHostsAreLocal(TakeWord());
+    } else if (is_one_of({"hostfile", "machinefile", "f"})) {
+      CheckHostsAreLocal(ReadFile(TakeWord()));
+    } else if (const auto entry = kIgnoredOptionValueCounts.find(name);
+               entry != kIgnoredOptionValueCounts.end()) {
+      for (int index = 0; index < entry->second; ++index) TakeWord();
+    } else {
       ThrowUsageError("unknown option " + option);
     }
   }
-  if (words.empty()) ThrowUsageError("no program is given");
-  arguments.program.assign(words.begin(), words.end());
-  return arguments;
-}
+
+  std::deque<std::string> words_;
+  MpiexecArguments arguments_;
+};
 
 Config MakeConfig(const MpiexecArguments& arguments) {
+  std::optional<uint32_t> rank_count = arguments.applications[0].rank_count;
+  if (arguments.applications.size() > 1) {
+    rank_count = 0;
+    for (const Application& application : arguments.applications)
+      *rank_count += application.rank_count.value_or(1);
+  }
   if (arguments.config_path.empty()) {
-    return ParseConfig(fmt::format("{}gateways = 1\ntransport = {}\n",
-                                   FormatLocalConfig(arguments.rank_count.value_or(1) - 1),
+    const uint32_t worker_count = rank_count.value_or(arguments.ranks_per_host.value_or(1)) - 1;
+    return ParseConfig(fmt::format("{}gateways = 1\ntransport = {}\n", FormatLocalConfig(worker_count),
                                    Json(arguments.transport).dump()),
                        "mpiexec");
   }
   Config config = LoadConfig(arguments.config_path);
   uint32_t world_size = 1;
-  for (const SiteConfig& site : config.sites) world_size += site.worker_count;
-  if (arguments.rank_count.value_or(world_size) != world_size) {
-    ThrowUsageError(fmt::format("-n is {}, but {} has {} ranks", *arguments.rank_count, arguments.config_path,
-                                world_size));
+  for (const SiteConfig& site : config.sites) {
+    world_size += site.worker_count;
+    if (!site.program.empty() && arguments.applications.size() > 1) {
+      ThrowUsageError(fmt::format("site {} has one `program`, which cannot replace several", site.name));
+    }
+  }
+  if (rank_count.value_or(world_size) != world_size) {
+    ThrowUsageError(
+        fmt::format("-n is {}, but {} has {} ranks", *rank_count, arguments.config_path, world_size));
   }
   return config;
+}
+
+// The command of every rank: a shell that replaces itself by the application of its rank.
+CommandLine MakeSelectingCommand(const MpiexecArguments& arguments) {
+  std::string script;
+  uint32_t end_rank = 0;
+  for (const Application& application : arguments.applications) {
+    end_rank += application.rank_count.value_or(1);
+    CommandLine variables = {fmt::format("METACOMM_APPNUM={}", &application - arguments.applications.data())};
+    variables.insert(variables.end(), application.variables.begin(), application.variables.end());
+    const Path directory = application.working_directory.empty() ? "." : application.working_directory;
+    script += fmt::format("if [ $METACOMM_RANK -lt {} ]; then cd {} || exit; export {}; exec {}; fi; ",
+                          end_rank, FormatShellCommand({directory}), FormatShellCommand(variables),
+                          FormatShellCommand(application.program));
+  }
+  return {"sh", "-c", script};
+}
+
+void SetVariables(const CommandLine& assignments) {
+  for (const std::string& assignment : assignments) {
+    const size_t separator = assignment.find('=');
+    setenv(assignment.substr(0, separator).c_str(), &assignment[separator + 1], 1);
+  }
 }
 
 int RunMpiexec(const CommandLine& command_line) {
   if (command_line == CommandLine{"--help"} || command_line == CommandLine{"-h"})
     return std::puts(kUsage) < 0;
   if (command_line == CommandLine{"--version"}) return std::puts("mpiexec.metacomm " METACOMM_VERSION) < 0;
-  const MpiexecArguments arguments = ParseArguments(command_line);
+  const MpiexecArguments arguments = ArgumentParser(command_line).Parse();
+  const Application& first = arguments.applications[0];
+  const bool has_one_program = arguments.applications.size() == 1;
+  if (!first.working_directory.empty()) std::filesystem::current_path(first.working_directory);
+  SetVariables(arguments.variables);
+  if (has_one_program) SetVariables(first.variables);
   RunOptions options;
   options.config = MakeConfig(arguments);
   const TemporaryDirectory directory;
   options.output_directory = directory.path();
-  options.program = arguments.program;
+  options.program = has_one_program ? first.program : MakeSelectingCommand(arguments);
   options.is_quiet = options.is_temporary = options.is_mpiexec = true;
   return RunJob(options);
 }

@@ -17,6 +17,7 @@ GatewayUplink::GatewayUplink(const ProcessContext& context, std::function<void()
   client_ = std::make_unique<SiteClient>(loop_, context, ClientRole::kMpiRank, std::move(callbacks));
 
   std::unique_lock lock(loop_.mutex());
+  if (client_->GetGatewayCount() == 0) local_host_ = "127.0.0.1";
   while (local_host_.empty() && !events_.fatal_error) loop_.RunOnce(lock, 1h);
   if (events_.fatal_error) throw Error(*events_.fatal_error);
   thread_ = StartBackgroundThread([this] { loop_.Run(); });
@@ -81,6 +82,7 @@ void GatewayUplink::SendPackets(std::span<const Packet> packets) {
 void GatewayUplink::Announce(const Membership& update, Duration timeout) {
   std::unique_lock lock(loop_.mutex());
   known_.Merge(update);
+  if (client_->GetGatewayCount() == 0) return;
   for (size_t index = 0; index < client_->GetGatewayCount(); ++index) {
     client_->Send(index, FrameType::kMembership, Serialize(update));
   }

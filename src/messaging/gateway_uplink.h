@@ -21,8 +21,8 @@ class GatewayUplink {
     std::optional<Error> fatal_error;
   };
 
-  // Blocks until a gateway is connected, and throws kProtocol if all refuse. `on_events` is called on the
-  // uplink's thread, with its lock held, when TakeEvents has something new.
+  // Blocks until a gateway is connected, if the site has any, and throws kProtocol if all refuse. `on_events`
+  // is called on the uplink's thread, with its lock held, when TakeEvents has something new.
   GatewayUplink(const ProcessContext& context, std::function<void()> on_events);
   ~GatewayUplink();
 

@@ -13,6 +13,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GatewayDescription, site_address, link_addres
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SiteDescription, name, first_rank, worker_count, transport, abi, address,
                                    gateways)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkDescription, dialing_site, listening_site, dial_addresses)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MpiReissueRules, task_tags, result_tags, stop_tags, persistent_tags,
+                                   has_persistent_broadcasts, task_message_count, result_message_count,
+                                   prologue_message_count)
 
 namespace {
 
@@ -89,6 +92,8 @@ std::string FormatJobDescription(const JobDescription& job) {
                                    {"max_attempts", job.max_attempts},
                                    {"spool_size_limit", job.spool_size_limit},
                                    {"compression", job.compression},
+                                   {"portable_bytes", job.has_portable_bytes},
+                                   {"mpi_reissue", job.mpi_reissue},
                                    {"sites", job.sites},
                                    {"links", job.links},
                                    {"replicas", job.replicas}};
@@ -110,6 +115,8 @@ JobDescription ParseJobDescription(std::string_view text) {
     document.at("max_attempts").get_to(job.max_attempts);
     document.at("spool_size_limit").get_to(job.spool_size_limit);
     document.at("compression").get_to(job.compression);
+    job.has_portable_bytes = document.value("portable_bytes", false);
+    job.mpi_reissue = document.value("mpi_reissue", MpiReissueRules());
     document.at("sites").get_to(job.sites);
     document.at("links").get_to(job.links);
     document.at("replicas").get_to(job.replicas);

@@ -52,6 +52,20 @@ struct LinkDescription {
   std::vector<SocketAddress> dial_addresses;
 };
 
+// The [mpi_reissue] table (docs/mpi-reissue.md). A tag of -1 stands for every tag.
+struct MpiReissueRules {
+  std::vector<int> task_tags;  // Empty if the job has no such table.
+  std::vector<int> result_tags;
+  std::vector<int> stop_tags;
+  std::vector<int> persistent_tags;
+  bool has_persistent_broadcasts = false;
+  uint32_t task_message_count = 1;    // 0 for any number.
+  uint32_t result_message_count = 0;  // 0 for any number.
+  uint32_t prologue_message_count = 0;
+
+  bool is_enabled() const { return !task_tags.empty(); }
+};
+
 struct JobDescription {
   uint64_t job_id = 0;  // Random; constant for the life of an output directory.
   SiteIndex master_site = 0;
@@ -63,6 +77,8 @@ struct JobDescription {
   std::vector<SiteDescription> sites;
   std::vector<LinkDescription> links;
   std::vector<SocketAddress> replicas;
+  bool has_portable_bytes = false;
+  MpiReissueRules mpi_reissue;
 
   // The master and the configured workers. An ensemble worker that joins later has a higher rank.
   uint32_t GetWorldSize() const;

@@ -26,6 +26,9 @@ add_library(metacomm_fortran STATIC ${generated_sources} special_calls.cc metaco
 target_link_libraries(metacomm_fortran PUBLIC metacomm)
 set_target_properties(metacomm_fortran PROPERTIES Fortran_MODULE_DIRECTORY ${CMAKE_BINARY_DIR}/include)
 install(TARGETS metacomm_fortran ARCHIVE DESTINATION lib)
+if(has_shared_libraries)
+  add_shared_library(metacomm_fortran metacomm_shared ${CMAKE_Fortran_IMPLICIT_LINK_LIBRARIES})
+endif()
 
 # mpif.h has no interfaces, and programs pass it buffers of several types.
 string(APPEND compile_flags " -fallow-argument-mismatch")

@@ -13,8 +13,11 @@ extern int metacomm_buffers_[2];
 extern MPI_Status metacomm_statuses_[2];
 }
 
-// Gives the entry point `name`_ a second name for mpi_f08, so that one source file can use both modules.
-#define METACOMM_F08_ALIAS(name) decltype(name##_) name##_f08_ __attribute__((alias(#name "_")))
+// Gives the weak entry point `name`_ its profiling name, and both a name for mpi_f08, so that one source file
+// can use both modules.
+#define METACOMM_ADD_ALIASES(name)                                        \
+  [[gnu::alias(#name "_")]] decltype(name##_) p##name##_, p##name##_f08_; \
+  [[gnu::weak, gnu::alias(#name "_")]] decltype(name##_) name##_f08_
 
 namespace metacomm::fortran {
 

@@ -5,12 +5,21 @@ optional argument is a null pointer, so one entry point serves every binding.
 """
 
 import argparse
+from dataclasses import replace
 from pathlib import Path
 
-from mpi_table import HANDLE_TYPES, SPECIAL_CALLS, Call, Constant, Parameter, parse_calls, parse_constants
+from mpi_table import (
+    HANDLE_TYPES,
+    SPECIAL_CALLS,
+    STANDARD_NAMES,
+    Call,
+    Constant,
+    Parameter,
+    parse_calls,
+    parse_constants,
+)
 
 NOTICE = "Generated from mpi.h by generate_bindings.py."
-CALLBACKS = ["MPI_COMM_NULL_COPY_FN", "MPI_COMM_NULL_DELETE_FN", "MPI_COMM_DUP_FN"]
 SCALAR_TYPES = {
     "int": "integer",
     "index": "integer",
@@ -56,10 +65,10 @@ def format_entry_point(call: Call) -> list[str]:
         if parameter.kind == "index":
             body.append(f"ConvertIndices({parameter.name}, {'*outcount' if parameter.dimensions else 1});")
     return [
-        f"{result_type} {symbol}_({', '.join(parameters)}) {{",
+        f"[[gnu::weak]] {result_type} {symbol}_({', '.join(parameters)}) {{",
         *(f"  {statement}" for statement in body),
         "}",
-        f"METACOMM_F08_ALIAS({symbol});",
+        f"METACOMM_ADD_ALIASES({symbol});",
     ]
 
 
@@ -115,6 +124,9 @@ def format_constants(constants: list[Constant], is_f08: bool) -> list[str]:
             lines.append(f"type({constant.handle_type}), parameter :: {constant.name} = {handle}")
         else:
             lines.append(f"integer, parameter :: {constant.name} = {constant.value}")
+    procedure_names = {f"MPI_{name}" for name in STANDARD_NAMES.split()} - {
+        constant.name for constant in constants
+    }
     status_type = "type(MPI_Status)" if is_f08 else "integer"
     return [
         *lines,
@@ -125,7 +137,7 @@ def format_constants(constants: list[Constant], is_f08: bool) -> list[str]:
         f"{status_type} MPI_STATUSES_IGNORE" + ("(1)" if is_f08 else "(MPI_STATUS_SIZE, 1)"),
         "common /metacomm_buffers/ MPI_BOTTOM, MPI_IN_PLACE",
         "common /metacomm_statuses/ MPI_STATUS_IGNORE, MPI_STATUSES_IGNORE",
-        *(f"external {name}" for name in CALLBACKS),
+        *(f"external {name}" for name in sorted(procedure_names)),
     ]
 
 
@@ -133,7 +145,9 @@ def format_include_file(constants: list[Constant], calls: list[Call]) -> list[st
     lines = format_constants(constants, is_f08=False)
     for call in calls:
         if call.result_type != "int":
-            lines.append(f"{SCALAR_TYPES[call.result_type]}, external :: {call.name}")
+            lines += [
+                f"{SCALAR_TYPES[call.result_type]}, external :: {prefix}{call.name}" for prefix in ("", "P")
+            ]
     return [f"! {NOTICE}", *(" " * 6 + line for line in lines)]
 
 
@@ -169,6 +183,7 @@ def format_module(constants: list[Constant], calls: list[Call], is_f08: bool) ->
         *types,
         *format_constants(constants, is_f08),
         *(line for call in calls for line in format_interface(call, is_f08)),
+        *(line for call in calls for line in format_interface(replace(call, name=f"P{call.name}"), is_f08)),
         "contains",
         *procedures,
         "end module",

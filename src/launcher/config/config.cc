@@ -289,9 +289,10 @@ void ParseReplicas(const ConfigTable& root, Config& config) {
 
 Config ParseConfig(std::string_view text, const std::string& file_name) {
   const toml::table document = ParseToml(text, file_name);
-  const ConfigTable root(document, "",
-                         {"master_site", "reissue_timeout", "site_autonomy", "max_attempts", "log_replicas",
-                          "replica_hosts", "master_host", "spool_size", "compression", "site", "link"});
+  const ConfigTable root(
+      document, "",
+      {"master_site", "reissue_timeout", "site_autonomy", "max_attempts", "log_replicas", "replica_hosts",
+       "master_host", "spool_size", "compression", "site", "link", "portable_bytes"});
   Config config;
   config.text = text;
   config.reissue_timeout = ParseBoundedDuration(root, "reissue_timeout", config.reissue_timeout, 100ms);
@@ -300,6 +301,7 @@ Config ParseConfig(std::string_view text, const std::string& file_name) {
   config.spool_size_limit = root.GetParsed("spool_size", config.spool_size_limit, ParseSize);
   if (config.spool_size_limit < 1'000'000) root.Reject("spool_size", "must be at least 1MB");
   config.compression = root.GetBoolean("compression", config.compression);
+  config.has_portable_bytes = root.GetBoolean("portable_bytes", false);
   config.master_host = ParseHost(root, "master_host");
 
   const std::vector<ConfigTable> site_tables = root.GetTables(

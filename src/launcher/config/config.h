@@ -70,6 +70,8 @@ struct Config {
   uint32_t max_attempts = 3;
   uint64_t spool_size_limit = uint64_t{16} << 30;
   bool compression = true;
+  bool has_portable_bytes = false;
+  MpiReissueRules mpi_reissue;
   uint32_t replica_count = 0;
   std::string master_host;                 // Only for `metacomm node`.
   std::vector<std::string> replica_hosts;  // One per replica; empty for a local site.

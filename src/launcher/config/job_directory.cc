@@ -66,6 +66,8 @@ PreparedJob DescribeJob(const Config& config, uint64_t job_id, PortReservation& 
                                .spool_size_limit = config.spool_size_limit,
                                .compression = config.compression}};
   JobDescription& job = prepared.job;
+  job.has_portable_bytes = config.has_portable_bytes;
+  job.mpi_reissue = config.mpi_reissue;
   for (const SiteConfig& site : config.sites) {
     job.sites.push_back(DescribeSite(site, job.GetWorldSize(), reservation));
   }

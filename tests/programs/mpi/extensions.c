@@ -57,7 +57,7 @@ static void test_mismatched_types(void) {
   /* Foreign bytes must not be read as if they were this host's. */
   if (rank == legacy_rank) MPI_Send(&real, 1, MPI_DOUBLE, 0, 0, WORLD);
   if (rank == 0)
-    CHECK(MPI_Recv(&real, 8, MPI_BYTE, legacy_rank, 0, WORLD, MPI_STATUS_IGNORE) == MPI_ERR_TYPE);
+    CHECK(MPI_Recv(&real, 8, MPI_BYTE, legacy_rank, 0, WORLD, MPI_STATUS_IGNORE) == MPI_ERR_CONVERSION);
 }
 
 static void test_refused_unpack(void) {
@@ -189,6 +189,36 @@ static void test_gather_and_scatter_between_widths(void) {
   free(wide);
 }
 
+/* The standard forbids this, and other libraries accept it. */
+static void test_gather_of_unequal_counts(void) {
+  enum { kCapacity = 2000 };
+  int* values = calloc((size_t)(size + 1) * kCapacity, sizeof(int));
+  int* own_values = values + (ptrdiff_t)size * kCapacity;
+  own_values[0] = rank;
+  CHECK(MPI_Gather(own_values, rank % 2 ? 1 : kCapacity, MPI_INT, values, kCapacity, MPI_INT, 0, WORLD) ==
+        MPI_SUCCESS);
+  for (ptrdiff_t index = 0; index < size && rank == 0; ++index) CHECK(values[index * kCapacity] == index);
+  free(values);
+}
+
+static void test_cancel_after_the_receiver_has_freed_the_communicator(void) {
+  MPI_Comm comm;
+  MPI_Request request;
+  MPI_Status status;
+  int is_cancelled = 0;
+  MPI_Comm_dup(WORLD, &comm);
+  if (rank == 0) MPI_Issend(&rank, 1, MPI_INT, 1, 0, comm, &request);
+  if (rank == 1) MPI_Probe(0, 0, comm, &status);
+  if (rank != 0) MPI_Comm_free(&comm);
+  MPI_Barrier(WORLD);
+  if (rank != 0) return;
+  MPI_Cancel(&request);
+  MPI_Wait(&request, &status);
+  MPI_Test_cancelled(&status, &is_cancelled);
+  CHECK(is_cancelled);
+  MPI_Comm_free(&comm);
+}
+
 int main(int argc, char** argv) {
   start_test(&argc, &argv);
   MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
@@ -207,5 +237,7 @@ int main(int argc, char** argv) {
   test_many_types();
   test_split_by_site();
   test_gather_and_scatter_between_widths();
+  test_gather_of_unequal_counts();
+  test_cancel_after_the_receiver_has_freed_the_communicator();
   return finish_test();
 }

@@ -1,0 +1,8 @@
+#pragma once
+
+namespace metacomm::mpi {
+
+// False if the program's code cannot call mc_run_ensemble, so that MPI_Init may join the MPI job at once.
+bool MayRunEnsemble();
+
+}  // namespace metacomm::mpi

@@ -1,0 +1,77 @@
+// The calls that deal in portable sizes (mpi/datatype/portable_form.h).
+#include <climits>
+
+#include "mpi/datatype/portable_form.h"
+#include "mpi/runtime/point_to_point.h"
+#include "mpi/runtime/runtime.h"
+
+using namespace metacomm;
+using namespace metacomm::mpi;
+
+namespace {
+
+// Returns the size that `values` take at `position` of a packed buffer of `buffer_size` bytes.
+int CheckPackedRange(const Buffer& values, const void* packed, int buffer_size, int position) {
+  const uint64_t size = values.count() * values.datatype().portable_size();
+  CheckNonNegative(MPI_ERR_ARG, "position", position);
+  if (position > buffer_size || size > static_cast<uint64_t>(buffer_size - position)) {
+    throw MpiError(MPI_ERR_TRUNCATE, std::to_string(size) + " bytes at position " + std::to_string(position) +
+                                         " exceed the packed buffer of " + std::to_string(buffer_size) +
+                                         " bytes");
+  }
+  if (size > 0 && packed == nullptr) throw MpiError(MPI_ERR_BUFFER, "the packed buffer is NULL");
+  return static_cast<int>(size);
+}
+
+int NarrowCount(std::optional<uint64_t> count) {
+  return count && *count <= INT_MAX ? static_cast<int>(*count) : MPI_UNDEFINED;
+}
+
+}  // namespace
+
+int PMPI_Pack(const void* inbuf, int incount, MPI_Datatype datatype, void* outbuf, int outsize, int* position,
+              MPI_Comm comm) {
+  return GuardCall(comm, __func__, [&] {
+    const Buffer values(inbuf, incount, datatype);
+    const int size = CheckPackedRange(values, outbuf, outsize, Dereference(position));
+    const Block block = values.PackOrBorrow();
+    EncodePortable(*block.type, block.bytes, static_cast<uint8_t*>(outbuf) + *position);
+    RecordPackedContent(values.datatype().has_opaque_bytes() ? PackedContent::kOwnBytes
+                                                             : PackedContent::kValues);
+    *position += size;
+  });
+}
+
+int PMPI_Unpack(const void* inbuf, int insize, int* position, void* outbuf, int outcount,
+                MPI_Datatype datatype, MPI_Comm comm) {
+  return GuardCall(comm, __func__, [&] {
+    const Buffer values(outbuf, outcount, datatype);
+    const int size = CheckPackedRange(values, inbuf, insize, Dereference(position));
+    // Refused values are consumed too, so that the following ones can be read.
+    const int start = std::exchange(*position, *position + size);
+    values.Unpack(Buffer(inbuf, size, MPI_PACKED).Displace(start).PackOrBorrow());
+  });
+}
+
+int PMPI_Pack_size(int incount, MPI_Datatype datatype, MPI_Comm comm, int* size) {
+  return GuardCall(comm, __func__, [&] {
+    CheckNonNegative(MPI_ERR_COUNT, "count", incount);
+    Dereference(size) = NarrowCount(incount * GetDatatypeTable().Get(datatype)->portable_size());
+  });
+}
+
+int PMPI_Get_count(const MPI_Status* status, MPI_Datatype datatype, int* count) {
+  return GuardCall(__func__, [&] {
+    const uint64_t size = GetStatusSize(Dereference(status));
+    const uint64_t value_size = GetDatatypeTable().Get(datatype)->portable_size();
+    Dereference(count) = size == 0 ? 0 : MPI_UNDEFINED;
+    if (value_size != 0 && size % value_size == 0) *count = NarrowCount(size / value_size);
+  });
+}
+
+int PMPI_Get_elements(const MPI_Status* status, MPI_Datatype datatype, int* count) {
+  return GuardCall(__func__, [&] {
+    const Type& type = *GetDatatypeTable().Get(datatype)->memory_type()->packed_type();
+    Dereference(count) = NarrowCount(CountScalars(type, GetStatusSize(Dereference(status))));
+  });
+}

@@ -1,0 +1,22 @@
+# The library defines each call of mpi.h by its PMPI_ name. This writes the prototypes of those names, and the
+# weak MPI_ functions that forward to them, which a profiling tool may replace.
+function(write_profiling_interface header_path source_path)
+  set(mpi_header ${PROJECT_SOURCE_DIR}/include/mpi.h)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${mpi_header})
+  file(READ ${mpi_header} text)
+  # CMake's lists give brackets a meaning. Names in capitals are callbacks.
+  string(REPLACE "[]" "<>" text "${text}")
+  string(REGEX MATCHALL "\n[A-Za-z_]+ MPIX?_[A-Z][a-z][a-z0-9_]*\\([^)]*\\)" prototypes "${text}")
+  foreach(prototype ${prototypes})
+    string(REGEX MATCH "([A-Za-z_]+) ([A-Za-z0-9_]+)\\((.*)\\)" prototype "${prototype}")
+    set(result_type ${CMAKE_MATCH_1})
+    set(name ${CMAKE_MATCH_2})
+    string(REPLACE "<>" "[]" parameters "${CMAKE_MATCH_3}")
+    string(REGEX REPLACE "\\[3?\\]|^void$" "" arguments "${parameters}")
+    string(REGEX REPLACE "[^,]* " "" arguments "${arguments}")
+    string(APPEND declarations "${result_type} P${name}(${parameters});\n")
+    string(APPEND definitions "[[gnu::weak]] ${result_type} ${name}(${parameters}) { return P${name}(${arguments}); }\n")
+  endforeach()
+  file(CONFIGURE OUTPUT ${header_path} CONTENT "/* Generated from mpi.h, which includes it. */\n${declarations}")
+  file(CONFIGURE OUTPUT ${source_path} CONTENT "// Generated from mpi.h.\n#include \"mpi.h\"\n${definitions}")
+endfunction()

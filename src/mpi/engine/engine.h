@@ -1,0 +1,163 @@
+// MPI's message semantics on a Messenger: matching, flow control, failure notification and revocation.
+// engine.cc has the life cycle and the failure handling, engine_transfer.cc the sends and receives.
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <thread>
+
+#include "messaging/messenger.h"
+#include "mpi/engine/context.h"
+#include "mpi/engine/message_header.h"
+
+namespace metacomm::mpi {
+
+enum class SendMode : uint8_t {
+  kStandard,
+  kSynchronous,
+  kBuffered,  // Completes at once. The request must have a block that owns its bytes.
+};
+
+// Exits without running exit handlers, which could call MPI or wait for other threads.
+[[noreturn]] void ExitProcess(int exit_status);
+
+// Methods that take a Lock need it held. The others lock by themselves.
+class Engine final : private MessageReceiver {
+ public:
+  using Lock = Messenger::Lock;
+
+  // `is_tolerant` says whether the program handles errors, so that a death does not end the job by itself.
+  Engine(const ProcessContext& process, const std::atomic<bool>& is_tolerant);
+  ~Engine() override;
+
+  const ProcessContext& process() const { return process_; }
+  Lock AcquireLock() { return Lock(messenger_.mutex()); }
+
+  // `group` must contain this process.
+  std::shared_ptr<Context> OpenContext(ContextId id, GroupPtr group);
+  // Pending requests still complete.
+  void CloseContext(Context& context);
+
+  // These report errors in the request.
+  void StartSend(Lock& lock, Request& request, SendMode mode);
+  void StartReceive(Lock& lock, Request& request);
+  // Receives a message that TakeMessage returned.
+  void StartMatchedReceive(Lock& lock, Request& request, Message message);
+  // The request then completes whatever other ranks do.
+  void Cancel(Lock& lock, Request& request);
+  bool IsComplete(Lock& /*lock*/, const Request& request) const {
+    if (request.state != Request::State::kDone) return false;
+    return !request.is_transmitting || messenger_.IsSendComplete(GetProcess(request), request.sequence);
+  }
+  // Whether it is an unmatched MPI_ANY_SOURCE receive, and a failure is not acknowledged.
+  static bool IsInterrupted(Lock& /*lock*/, const Request& request) {
+    return request.state == Request::State::kPosted && request.rank == MPI_ANY_SOURCE &&
+           request.context->has_unacknowledged_failure();
+  }
+  // Waits for completion, as a blocking call does: an interrupted receive fails.
+  void Wait(Lock& lock, Request& request) {
+    if (!IsComplete(lock, request)) WaitForPending(lock, request);
+  }
+
+  // The error that ends a probe which has found no message, if any.
+  std::optional<MpiError> FindProbeError(Lock& lock, Context& context, int source) const;
+
+  void Progress(Lock& lock) noexcept { messenger_.Progress(lock); }
+  // `is_done` must not throw.
+  void WaitUntil(Lock& lock, const std::function<bool()>& is_done) noexcept {
+    messenger_.WaitUntil(lock, is_done);
+  }
+
+  // The error that ends an operation with `rank` now, if any. Any failure ends a collective operation.
+  std::optional<MpiError> FindError(Lock& lock, Context& context, Lane lane, int rank) const;
+  void Revoke(Context& context);
+  // Returns the decision, once this rank has the notice of each failure in it. Works on a revoked context.
+  AgreementMessage Agree(Context& context, uint32_t flag);
+
+  // Returns when every live rank has called it. Only the destructor may follow.
+  void Finalize();
+  // Ends every process of the job.
+  [[noreturn]] void Abort(int exit_status);
+
+ private:
+  // A receive that has accepted an offer.
+  struct AwaitedPayload {
+    Request* request;
+    TypePtr type;
+  };
+
+  // The state for one other process; it exists only if the two talk.
+  struct Peer {
+    int64_t credit = 0;           // The eager bytes that may still be sent.
+    uint64_t consumed_size = 0;   // The credit to return.
+    uint64_t latest_type_id = 0;  // Of the latest message sent.
+    uint32_t latest_type_index = 0;
+    std::unordered_map<uint64_t, uint32_t> sent_type_indices;
+    std::vector<TypePtr> received_types;  // By index; index 0 is the null type of an error block.
+    std::unordered_map<uint64_t, AwaitedPayload> awaited_payloads;  // By transfer id.
+
+    // The message that is arriving. Its payload goes to the request's buffer, or else to message.block.
+    Request* arriving_request = nullptr;
+    std::optional<Message> arriving_message;
+    std::optional<uint64_t> unmatched_address;  // Its context id * 2 + lane, if no receive has matched.
+  };
+
+  uint8_t* BeginMessage(Rank sender, ByteView header, size_t payload_size) override;
+  void EndMessage(Rank sender) override;
+  void HandlePeerDeath(Rank process) override;
+  void HandleAbort(int exit_status, const std::string& reason) override;
+
+  static Rank GetProcess(const Request& request) { return request.context->group->members()[request.rank]; }
+  Peer& GetPeer(Rank process) { return peers_.at(process) ? *peers_[process] : CreatePeer(process); }
+  Peer& CreatePeer(Rank process);
+  // Creates it if necessary.
+  Context& GetContext(ContextId id) {
+    return latest_context_ != nullptr && latest_context_->id == id ? *latest_context_ : LookUpContext(id);
+  }
+  Context& LookUpContext(ContextId id);
+  bool MayHaveError(const Context& context) const { return context.revoker || !dead_processes_.empty(); }
+  std::optional<MpiError> FindError(Context& context, Lane lane, int rank) const;
+  void SendControl(Rank destination, ByteView header);
+  // Delivers the messages that this process has sent to itself, before the lock is released.
+  void DeliverOwnMessages();
+
+  void WaitForPending(Lock& lock, Request& request);
+  uint32_t AnnounceType(Rank destination, Peer& peer, const TypePtr& type);
+  void Transmit(Request& request, ByteView header);
+  uint8_t* BeginEnvelope(Rank sender, MessageKind kind, ByteReader& reader, size_t payload_size);
+  uint8_t* BeginPayload(Peer& peer, Request* request, const TypePtr& type, size_t payload_size);
+  void HandleControl(Rank sender, MessageKind kind, ByteReader& reader);
+  void HandleSendAnswer(Rank sender, MessageKind kind, uint64_t transfer_id);
+  void MatchMessage(uint64_t address, Message message);
+  void AcceptMessage(Request& request, const Message& message);
+  void DeliverMessage(Request& request, Message message);
+  void ReturnCredit(const Message& message);
+
+  void RecordFailure(Context& context, Rank process);
+  void HandleRevocation(Context& context, Rank revoker);
+  void BroadcastRevocation(Context& context);
+  // Fails the requests for which FindError now has an error.
+  void FailRequests();
+  void RunAbortVoter(const std::stop_token& stop);
+
+  const ProcessContext process_;
+  const Rank world_size_;
+  const int64_t eager_window_;
+  std::vector<std::unique_ptr<Peer>> peers_;
+  std::unordered_map<ContextId, std::shared_ptr<Context>> contexts_;
+  Context* latest_context_ = nullptr;
+  uint64_t next_transfer_id_ = 1;
+  std::unordered_map<uint64_t, Request*> awaiting_sends_;  // By transfer id.
+
+  std::deque<std::pair<Bytes, ByteView>> own_messages_;  // Headers and payloads.
+
+  std::set<Rank> dead_processes_;
+  const std::atomic<bool>& is_tolerant_;
+  bool is_finalizing_ = false;
+  std::set<Rank> abort_voters_;
+
+  Messenger messenger_;
+  std::jthread abort_voter_;
+};
+
+}  // namespace metacomm::mpi

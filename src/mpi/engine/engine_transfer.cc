@@ -1,0 +1,364 @@
+// A message is sent eagerly while the sender has credit. Otherwise only its envelope is offered, and the
+// payload follows the match. So a receiver's memory is bounded although it never stops reading a channel.
+#include <algorithm>
+#include <climits>
+
+#include "mpi/engine/engine.h"
+
+namespace metacomm::mpi {
+namespace {
+
+using State = Request::State;
+
+// The credit that an unmatched message takes in addition to its payload.
+constexpr uint64_t kMessageOverhead = 128;
+// When a sender has announced this many types to one peer, it reuses the indices.
+constexpr uint32_t kMaxTypeIndex = 4096;
+
+ByteView GetPayload(const Request& request) {
+  if (request.datatype == nullptr) return request.block.bytes;
+  return {static_cast<const uint8_t*>(request.buffer),
+          static_cast<size_t>(request.count * request.datatype->packed_size())};
+}
+
+// ByteReader::ReadVarint, with the common single byte inlined.
+uint64_t ReadField(ByteReader& reader, uint64_t maximum = UINT64_MAX) {
+  const ByteView bytes = reader.remaining();
+  if (bytes.empty() || bytes[0] >= 0x80 || bytes[0] > maximum) return reader.ReadVarint(maximum);
+  reader = ByteReader(bytes.subspan(1));
+  return bytes[0];
+}
+
+Lane GetLane(uint64_t address) { return static_cast<Lane>(address % 2); }
+
+void CompleteReceive(Request& request, Block block) {
+  request.state = State::kDone;
+  if (request.datatype == nullptr) {
+    request.block = std::move(block);
+    return;
+  }
+  try {
+    SetStatusSize(request.status, request.datatype->Unpack(block, request.buffer, request.count));
+  } catch (const std::exception&) {
+    const MpiError error = TranslateException();
+    request.Fail({error.error_class(), "message from rank " + std::to_string(request.status.MPI_SOURCE) +
+                                           " with tag " + std::to_string(request.status.MPI_TAG) + ": " +
+                                           error.what()});
+  }
+}
+
+}  // namespace
+
+void Engine::StartSend(Lock& /*lock*/, Request& request, SendMode mode) {
+  request.is_send = true;
+  Context& context = *request.context;
+  if (MayHaveError(context)) {
+    // An MPI library without a progress thread cannot see a revocation that arrives while the program
+    // computes, and programs rely on that: the send of the result succeeds, and the next call fails. The
+    // message is discarded, as if the two had crossed.
+    if (context.revoker && mode != SendMode::kSynchronous && request.lane == Lane::kPointToPoint &&
+        !std::exchange(context.is_revocation_reported, true)) {
+      return;
+    }
+    if (const auto error = FindError(context, request.lane, request.rank)) return request.Fail(*error);
+  }
+  if (request.rank == MPI_PROC_NULL) return;
+
+  const Rank destination = GetProcess(request);
+  Peer& peer = GetPeer(destination);
+  const uint32_t type_index = AnnounceType(
+      destination, peer, request.datatype != nullptr ? request.datatype->message_type() : request.block.type);
+  const uint64_t address = context.id * 2 + static_cast<uint64_t>(request.lane);
+  const uint64_t size = GetPayload(request).size();
+  const auto cost = static_cast<int64_t>(size + kMessageOverhead);
+  request.is_offered = cost > peer.credit && mode != SendMode::kBuffered;
+  if (request.is_offered || mode == SendMode::kSynchronous) {
+    request.transfer_id = next_transfer_id_++;
+    request.state = State::kAwaitingPeer;
+    awaiting_sends_.emplace(request.transfer_id, &request);
+  }
+  if (request.is_offered) {
+    SendControl(destination, MessageHeader(MessageKind::kOffer, address, context.rank, request.tag,
+                                           type_index, request.transfer_id, size));
+  } else {
+    peer.credit -= cost;
+    Transmit(request, MessageHeader(MessageKind::kEager, address, context.rank, request.tag, type_index,
+                                    request.transfer_id));
+    if (mode == SendMode::kBuffered) request.is_transmitting = false;
+  }
+  if (destination == process_.rank) DeliverOwnMessages();
+}
+
+void Engine::SendControl(Rank destination, ByteView header) {
+  if (destination == process_.rank) {
+    own_messages_.emplace_back(Bytes(header.begin(), header.end()), ByteView());
+  } else {
+    messenger_.Send(destination, header, {});
+  }
+}
+
+void Engine::DeliverOwnMessages() {
+  for (; !own_messages_.empty(); own_messages_.pop_front()) {
+    const auto& [header, payload] = own_messages_.front();
+    std::ranges::copy(payload, BeginMessage(process_.rank, header, payload.size()));
+    EndMessage(process_.rank);
+    messenger_.NotifyWaiters();
+  }
+}
+
+uint32_t Engine::AnnounceType(Rank destination, Peer& peer, const TypePtr& type) {
+  if (!type) return 0;
+  if (peer.latest_type_index != 0 && peer.latest_type_id == type->id()) return peer.latest_type_index;
+  auto entry = peer.sent_type_indices.find(type->id());
+  if (entry == peer.sent_type_indices.end()) {
+    if (peer.sent_type_indices.size() == kMaxTypeIndex) peer.sent_type_indices.clear();
+    entry = peer.sent_type_indices.emplace(type->id(), peer.sent_type_indices.size() + 1).first;
+    SendControl(destination,
+                MessageHeader(MessageKind::kType, entry->second).Concatenate(SerializeType(*type)));
+  }
+  peer.latest_type_id = type->id();
+  return peer.latest_type_index = entry->second;
+}
+
+void Engine::Transmit(Request& request, ByteView header) {
+  if (GetProcess(request) == process_.rank) {
+    own_messages_.emplace_back(Bytes(header.begin(), header.end()), GetPayload(request));
+    return;
+  }
+  request.sequence = request.datatype != nullptr || request.block.is_borrowed
+                         ? messenger_.Send(GetProcess(request), header, GetPayload(request))
+                         : messenger_.SendShared(GetProcess(request), header, request.block.bytes);
+  request.is_transmitting = true;
+}
+
+void Engine::HandleSendAnswer(Rank sender, MessageKind kind, uint64_t transfer_id) {
+  const auto entry = awaiting_sends_.find(transfer_id);
+  // A failure or revocation may have ended the send.
+  if (entry == awaiting_sends_.end() || GetProcess(*entry->second) != sender) return;
+  Request& request = *entry->second;
+  awaiting_sends_.erase(entry);
+  request.state = State::kDone;
+  if (kind == MessageKind::kCancelled) {
+    request.status.private_is_cancelled = 1;
+  } else if (request.is_offered) {
+    Transmit(request, MessageHeader(MessageKind::kPayload, transfer_id));
+  }
+}
+
+void Engine::StartReceive(Lock& /*lock*/, Request& request) {
+  MatchQueue& queue = request.context->GetQueue(request.lane);
+  if (const Message* message = queue.FindMessage(request.rank, request.tag)) {
+    DeliverMessage(request, queue.TakeMessage(*message));
+    return DeliverOwnMessages();
+  }
+  request.status.MPI_SOURCE = request.rank;
+  if (MayHaveError(*request.context)) {
+    if (const auto error = FindError(*request.context, request.lane, request.rank))
+      return request.Fail(*error);
+  }
+  if (request.rank == MPI_PROC_NULL) return;
+  request.state = State::kPosted;
+  queue.AddReceive(request);
+}
+
+void Engine::StartMatchedReceive(Lock& /*lock*/, Request& request, Message message) {
+  DeliverMessage(request, std::move(message));
+  DeliverOwnMessages();
+}
+
+std::optional<MpiError> Engine::FindProbeError(Lock& /*lock*/, Context& context, int source) const {
+  if (source == MPI_ANY_SOURCE && context.has_unacknowledged_failure()) source = context.failed_ranks.back();
+  return FindError(context, Lane::kPointToPoint, source);
+}
+
+void Engine::Cancel(Lock& /*lock*/, Request& request) {
+  if (request.state == State::kPosted) {
+    request.context->GetQueue(request.lane).RemoveReceive(request);
+    request.state = State::kDone;
+    request.status.private_is_cancelled = 1;
+    messenger_.NotifyWaiters();
+  } else if (request.state == State::kAwaitingPeer && request.is_send) {
+    SendControl(GetProcess(request),
+                MessageHeader(MessageKind::kCancel, request.context->id, request.transfer_id));
+    DeliverOwnMessages();
+  }
+}
+
+void Engine::WaitForPending(Lock& lock, Request& request) {
+  struct {
+    Lock& lock;
+    Request& request;
+  } state{lock, request};
+  // With two captures, std::function does not allocate.
+  WaitUntil(lock, [this, &state] {
+    return IsComplete(state.lock, state.request) || IsInterrupted(state.lock, state.request);
+  });
+  if (!IsInterrupted(lock, request)) return;
+  request.context->GetQueue(request.lane).RemoveReceive(request);
+  request.Fail(*FindError(*request.context, request.lane, request.context->failed_ranks.back()));
+}
+
+uint8_t* Engine::BeginMessage(Rank sender, ByteView header, size_t payload_size) {
+  try {
+    ByteReader reader(header);
+    const auto kind = static_cast<MessageKind>(reader.ReadFixed<uint8_t>());
+    if (kind == MessageKind::kEager) return BeginEnvelope(sender, kind, reader, payload_size);
+    if (kind == MessageKind::kPayload) {
+      Peer& peer = GetPeer(sender);
+      const auto awaited = peer.awaited_payloads.extract(reader.ReadVarint());
+      return awaited ? BeginPayload(peer, awaited.mapped().request, awaited.mapped().type, payload_size)
+                     : BeginPayload(peer, nullptr, nullptr, payload_size);
+    }
+    if (payload_size != 0) throw Error(ErrorCode::kProtocol, "a control message has a payload");
+    HandleControl(sender, kind, reader);
+  } catch (const std::exception& error) {
+    HandleAbort(1, "rank " + std::to_string(process_.rank) + " cannot receive a message of " +
+                       std::to_string(payload_size) + " bytes from rank " + std::to_string(sender) + ": " +
+                       error.what());
+  }
+  return nullptr;
+}
+
+uint8_t* Engine::BeginEnvelope(Rank sender, MessageKind kind, ByteReader& reader, size_t payload_size) {
+  Peer& peer = GetPeer(sender);
+  const uint64_t address = ReadField(reader);
+  Message message{.sender = sender};
+  message.source = static_cast<int>(ReadField(reader, world_size_ - 1));
+  message.tag = static_cast<int>(ReadField(reader, INT_MAX));
+  const TypePtr& type = peer.received_types[ReadField(reader, peer.received_types.size() - 1)];
+  message.transfer_id = ReadField(reader);
+  message.is_offered = kind == MessageKind::kOffer;
+  message.size = message.is_offered ? ReadField(reader) : payload_size;
+  if (type && type->size() == 0 && message.size != 0) {
+    throw Error(ErrorCode::kProtocol, "the message has a payload, but its type is empty");
+  }
+  if (message.is_offered) {
+    message.block.type = type;
+    MatchMessage(address, std::move(message));
+    return nullptr;
+  }
+  MatchQueue& queue = GetContext(address / 2).GetQueue(GetLane(address));
+  if (Request* request = queue.TakeReceive(message.source, message.tag)) {
+    AcceptMessage(*request, message);
+    return BeginPayload(peer, request, type, payload_size);
+  }
+  uint8_t* const storage = BeginPayload(peer, nullptr, type, payload_size);
+  message.block = std::move(peer.arriving_message->block);
+  peer.arriving_message = std::move(message);
+  peer.unmatched_address = address;
+  return storage;
+}
+
+uint8_t* Engine::BeginPayload(Peer& peer, Request* request, const TypePtr& type, size_t payload_size) {
+  peer.arriving_request = request;
+  if (request != nullptr) {
+    request->state = State::kReceiving;
+    const Datatype* datatype = request->datatype;
+    if (datatype != nullptr && datatype->is_identity() && type &&
+        type->id() == datatype->message_type()->id() &&
+        payload_size <= request->count * datatype->packed_size()) {
+      SetStatusSize(request->status, datatype->portable_size() == datatype->packed_size()
+                                         ? payload_size
+                                         : GetPortableMessageSize(*type, payload_size));
+      return static_cast<uint8_t*>(request->buffer);
+    }
+  }
+  const auto storage = std::make_shared_for_overwrite<uint8_t[]>(payload_size);
+  peer.arriving_message = Message{.block = {type, {storage, ByteView(storage.get(), payload_size)}}};
+  return storage.get();
+}
+
+void Engine::EndMessage(Rank sender) {
+  Peer& peer = GetPeer(sender);
+  Request* const request = std::exchange(peer.arriving_request, nullptr);
+  if (!peer.arriving_message) {
+    if (request != nullptr) request->state = State::kDone;
+    return;
+  }
+  Message message = *std::exchange(peer.arriving_message, std::nullopt);
+  if (request != nullptr) {
+    CompleteReceive(*request, std::move(message.block));
+  } else if (const auto address = std::exchange(peer.unmatched_address, std::nullopt)) {
+    MatchMessage(*address, std::move(message));
+  }
+}
+
+void Engine::MatchMessage(uint64_t address, Message message) {
+  Context& context = GetContext(address / 2);
+  if (context.revoker) return ReturnCredit(message);
+  MatchQueue& queue = context.GetQueue(GetLane(address));
+  if (Request* request = queue.TakeReceive(message.source, message.tag)) {
+    return DeliverMessage(*request, std::move(message));
+  }
+  queue.AddMessage(std::move(message));
+}
+
+void Engine::AcceptMessage(Request& request, const Message& message) {
+  request.status.MPI_SOURCE = message.source;
+  request.status.MPI_TAG = message.tag;
+  if (message.transfer_id != 0) {
+    SendControl(message.sender, MessageHeader(MessageKind::kAccept, message.transfer_id));
+  }
+  ReturnCredit(message);
+}
+
+void Engine::DeliverMessage(Request& request, Message message) {
+  AcceptMessage(request, message);
+  if (!message.is_offered) return CompleteReceive(request, std::move(message.block));
+  if (const auto error = FindError(*request.context, request.lane, message.source))
+    return request.Fail(*error);
+  request.state = State::kAwaitingPeer;
+  GetPeer(message.sender).awaited_payloads[message.transfer_id] = {&request, std::move(message.block.type)};
+}
+
+void Engine::ReturnCredit(const Message& message) {
+  if (message.is_offered) return;
+  Peer& peer = GetPeer(message.sender);
+  peer.consumed_size += message.size + kMessageOverhead;
+  if (peer.consumed_size < static_cast<uint64_t>(eager_window_) / 4) return;
+  SendControl(message.sender, MessageHeader(MessageKind::kCredit, std::exchange(peer.consumed_size, 0)));
+}
+
+void Engine::HandleControl(Rank sender, MessageKind kind, ByteReader& reader) {
+  Peer& peer = GetPeer(sender);
+  switch (kind) {
+    case MessageKind::kOffer:
+      BeginEnvelope(sender, kind, reader, 0);
+      return;
+    case MessageKind::kAccept:
+    case MessageKind::kCancelled:
+      return HandleSendAnswer(sender, kind, reader.ReadVarint());
+    case MessageKind::kCancel: {
+      MatchQueue& queue = GetContext(reader.ReadVarint()).GetQueue(Lane::kPointToPoint);
+      const uint64_t transfer_id = reader.ReadVarint();
+      const Message* message = queue.FindTransfer(sender, transfer_id);
+      if (message == nullptr) return;
+      ReturnCredit(queue.TakeMessage(*message));
+      return SendControl(sender, MessageHeader(MessageKind::kCancelled, transfer_id));
+    }
+    case MessageKind::kCredit:
+      peer.credit += static_cast<int64_t>(reader.ReadVarint(kMaxPackedSize));
+      return;
+    case MessageKind::kType: {
+      const size_t index = reader.ReadVarint(kMaxTypeIndex);
+      peer.received_types.resize(std::max(peer.received_types.size(), index + 1));
+      peer.received_types[index] = ParseType(reader.remaining());
+      return;
+    }
+    case MessageKind::kRevoke:
+      return HandleRevocation(GetContext(reader.ReadVarint()), sender);
+    case MessageKind::kAgreement: {
+      Context& context = GetContext(reader.ReadVarint());
+      const auto source = static_cast<int>(reader.ReadVarint(world_size_ - 1));
+      return context.agreement.HandleMessage(
+          source, Deserialize<AgreementMessage>(SharedBytes::Copy(reader.remaining())));
+    }
+    case MessageKind::kAbortVote:
+      abort_voters_.insert(sender);
+      return;
+    default:
+      throw Error(ErrorCode::kProtocol, "unknown message kind " + std::to_string(static_cast<int>(kind)));
+  }
+}
+
+}  // namespace metacomm::mpi
