@@ -10,7 +10,9 @@ namespace metacomm {
 
 void ThrowSystemError(const std::string& operation) {
   const int error_number = errno;
-  throw Error(ErrorCode::kSystem, operation + ": " + std::generic_category().message(error_number));
+  const bool is_disk_full = error_number == ENOSPC || error_number == EDQUOT;
+  throw Error(is_disk_full ? ErrorCode::kDiskFull : ErrorCode::kSystem,
+              operation + ": " + std::generic_category().message(error_number));
 }
 
 void AbortOnFailedCheck(const char* condition, const char* file, int line) {

@@ -13,6 +13,7 @@ enum class ErrorCode {
   kProtocol,         // Malformed or unauthenticated input from a peer.
   kCorruption,       // Stored data fails its checksum, or acknowledged data is missing.
   kSystem,           // A system call failed.
+  kDiskFull,         // A write found no space, or exceeded a quota.
   kNotFound,         // The requested item does not exist.
   kFenced,           // Another master owns the log.
 };
@@ -26,7 +27,7 @@ class Error : public std::runtime_error {
   ErrorCode code_;
 };
 
-// Throws kSystem with the message "<operation>: <description of errno>".
+// Throws kSystem or kDiskFull with the message "<operation>: <description of errno>".
 [[noreturn]] void ThrowSystemError(const std::string& operation);
 
 [[noreturn]] void AbortOnFailedCheck(const char* condition, const char* file, int line);

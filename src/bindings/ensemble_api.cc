@@ -245,7 +245,7 @@ int mc_run_ensemble(const mc_ensemble* ensemble) {
       return SetLastError(MC_ERR_UNIT_FAILED, std::to_string(failed_count) + " units failed");
     } catch (const Error& error) {
       // A callback, a cancellation or an I/O error. What was saved stays saved.
-      if (error.code() != ErrorCode::kSystem) throw;
+      if (error.code() != ErrorCode::kSystem && error.code() != ErrorCode::kDiskFull) throw;
       return SetLastError(MC_ERR_STOPPED, error.what());
     }
   });

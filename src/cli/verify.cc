@@ -19,6 +19,7 @@ void PrintReport(const VerificationReport& report, const std::string& log_direct
   PrintUnits("missing", report.missing_units);
   PrintUnits("saved more than once", report.duplicate_units);
   PrintUnits("outside the job or of unknown type", report.invalid_units);
+  PrintUnits("possibly discarded by a lost record", report.doubtful_units);
   for (const DamagedRange& range : report.damaged_ranges) fmt::print("error: {}\n", DescribeDamage(range));
   if (!state.job) fmt::print("error: the log has no ensemble record\n");
   if (!report.is_checkpoint_consistent) {
@@ -28,9 +29,8 @@ void PrintReport(const VerificationReport& report, const std::string& log_direct
     fmt::print("note: {0}/index is damaged, which slows readers; delete {0}/checkpoint to have it rebuilt\n",
                log_directory);
   }
-  if (report.torn_tail_size > 0) {
-    fmt::print("note: ignored {} bytes of an incomplete write after the saved records\n",
-               report.torn_tail_size);
+  if (report.uncommitted_size > 0) {
+    fmt::print("note: ignored {} bytes that are not known to be committed\n", report.uncommitted_size);
   }
   if (!report.damaged_ranges.empty()) {
     fmt::print("To repair the log from its replicas, run the job's `metacomm run` command again.\n");

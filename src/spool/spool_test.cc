@@ -96,7 +96,7 @@ TEST_F(SpoolTest, KeepsSyncedEntriesUnderSeededFaults) {
         }
       }
     } catch (const Error& error) {
-      ASSERT_EQ(error.code(), ErrorCode::kSystem) << error.what();
+      ASSERT_TRUE(error.code() == ErrorCode::kSystem || error.code() == ErrorCode::kDiskFull) << error.what();
     }
   }
 }

@@ -59,7 +59,7 @@ class SimulatedFileSystem::OpenedFile : public File {
       inode_->unsynced_bytes.Insert(offset, offset + bytes.size());
     }
     if (is_failing) {
-      throw Error(ErrorCode::kSystem,
+      throw Error(is_full ? ErrorCode::kDiskFull : ErrorCode::kSystem,
                   "write " + path_ + (is_full ? ": No space left on device" : ": Input/output error"));
     }
   }

@@ -8,6 +8,16 @@ SimulatedLogCluster::SimulatedLogCluster(uint64_t seed) : random_(seed) {
   for (Node& node : nodes_) node.disk = SimulatedFileSystem(random_());
 }
 
+LogOptions SimulatedLogCluster::MakeOptions(size_t index) {
+  Node& node = nodes_[index];
+  LogOptions options = log_options;
+  options.memory = node.memory;
+  options.holder_index = kHolderIndexes[index];
+  options.new_token = next_id_++;
+  options.save_memory = [&node](const HolderMemory& memory) { node.memory = memory; };
+  return options;
+}
+
 void SimulatedLogCluster::StartMaster(size_t index, std::function<void(uint64_t, CommitPoint)> on_commit) {
   StopProcess(index);
   Node& node = nodes_[index];
@@ -15,15 +25,15 @@ void SimulatedLogCluster::StartMaster(size_t index, std::function<void(uint64_t,
   node.executor = std::make_unique<ManualExecutor>();
   ReplicationOptions options = replication_options;
   options.incarnation = next_id_++;
-  const auto send = [this, index](uint64_t replica_index, ByteView header, const SharedBytes& payload) {
-    SendFrame(FindLink(index, replica_index).value(), 0, header, payload);
+  const auto send = [this, index](uint64_t holder_index, ByteView header, const SharedBytes& payload) {
+    SendFrame(FindLink(index, holder_index).value(), 0, header, payload);
   };
   if (!on_commit) on_commit = [](uint64_t, CommitPoint) {};
   RunAction(index, [&] {
     node.master = std::make_unique<LogMaster>(
         LogMaster::Environment{node.disk, *node.executor, send, [&node] { node.needs_flush = true; }},
-        log_options, options, LogCallbacks{on_commit, [&node](const Error& error) { node.error = error; }},
-        now);
+        MakeOptions(index), options,
+        LogCallbacks{on_commit, [&node](const Error& error) { node.error = error; }}, now);
   });
 }
 
@@ -34,7 +44,7 @@ void SimulatedLogCluster::StartReplica(size_t index) {
   node.executor = std::make_unique<ManualExecutor>();
   RunAction(index, [&] {
     node.replica = std::make_unique<LogReplica>(
-        node.disk, *node.executor, log_options,
+        node.disk, *node.executor, MakeOptions(index),
         [this](uint64_t link_id, ByteView header, const SharedBytes& payload) {
           SendFrame(link_id, 1, header, payload);
         },
@@ -48,14 +58,13 @@ void SimulatedLogCluster::StopProcess(size_t index) {
   node.master.reset();
   node.replica.reset();
   node.is_paused = node.needs_flush = false;
-  const size_t side = index < kMaxReplicaCount ? 1 : 0;
   for (auto& [id, link] : links_) {
-    if (link.nodes[side] == index) link.is_open[side] = false;
+    for (const size_t side : {0, 1}) link.is_open[side] = link.is_open[side] && link.nodes[side] != index;
   }
 }
 
 void SimulatedLogCluster::ResetConnection(size_t master_index, size_t replica_index) {
-  const auto link_id = FindLink(master_index, replica_index);
+  const auto link_id = FindLink(master_index, kHolderIndexes[replica_index]);
   if (!link_id) return;
   const size_t side = random_() % 2;
   auto& frames = links_[*link_id].inputs[1 - side];
@@ -63,16 +72,17 @@ void SimulatedLogCluster::ResetConnection(size_t master_index, size_t replica_in
   CloseSide(*link_id, side);
 }
 
-std::optional<uint64_t> SimulatedLogCluster::FindLink(size_t master_index, size_t replica_index) const {
+std::optional<uint64_t> SimulatedLogCluster::FindLink(size_t master_index, HolderIndex holder_index) const {
   for (const auto& [id, link] : links_) {
-    if (link.is_open[0] && link.nodes[0] == master_index && link.nodes[1] == replica_index) return id;
+    if (link.is_open[0] && link.nodes[0] == master_index && kHolderIndexes[link.nodes[1]] == holder_index)
+      return id;
   }
   return std::nullopt;
 }
 
 size_t SimulatedLogCluster::GetQueuedSize(size_t master_index, size_t replica_index) const {
   size_t size = 0;
-  if (const auto link_id = FindLink(master_index, replica_index)) {
+  if (const auto link_id = FindLink(master_index, kHolderIndexes[replica_index])) {
     for (const SharedBytes& frame : links_.at(*link_id).inputs[1]) size += frame.size();
   }
   return size;
@@ -90,7 +100,7 @@ void SimulatedLogCluster::SendFrame(uint64_t link_id, size_t side, ByteView head
 void SimulatedLogCluster::CloseSide(uint64_t link_id, size_t side) {
   Link& link = links_.at(link_id);
   link.is_open[side] = false;
-  if (side == 0) nodes_[link.nodes[0]].master->HandleDisconnect(link.nodes[1]);
+  if (side == 0) nodes_[link.nodes[0]].master->HandleDisconnect(kHolderIndexes[link.nodes[1]]);
 }
 
 void SimulatedLogCluster::ReceiveFrame(uint64_t link_id, size_t side) {
@@ -101,7 +111,8 @@ void SimulatedLogCluster::ReceiveFrame(uint64_t link_id, size_t side) {
   Node& node = nodes_[link.nodes[side]];
   node.needs_flush = true;
   try {
-    side == 0 ? node.master->HandleFrame(link.nodes[1], frame) : node.replica->HandleFrame(link_id, frame);
+    side == 0 ? node.master->HandleFrame(kHolderIndexes[link.nodes[1]], frame)
+              : node.replica->HandleFrame(link_id, frame);
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kProtocol) throw;
     CloseSide(link_id, side);
@@ -125,16 +136,22 @@ bool SimulatedLogCluster::RunStep(size_t index) {
   std::vector<std::function<void()>> actions;
   const size_t side = node.master ? 0 : 1;
   for (const auto& [id, link] : links_) {
+    if (nodes_[link.nodes[0]].is_isolated || nodes_[link.nodes[1]].is_isolated) continue;
     if (link.nodes[side] == index && link.is_open[side] &&
         (!link.inputs[side].empty() || !link.is_open[1 - side])) {
       actions.emplace_back([this, id = id, side] { ReceiveFrame(id, side); });
     }
   }
-  for (size_t replica = 0; node.master && replica < replication_options.replica_count; ++replica) {
-    if (FindLink(index, replica) || !nodes_[replica].replica || nodes_[replica].is_paused) continue;
-    actions.emplace_back([&, replica] {
-      links_[next_id_++].nodes = {index, replica};
-      node.master->HandleConnect(replica);
+  for (size_t other = 0; node.master && !node.is_isolated && other < kNodeCount; ++other) {
+    const HolderIndex holder = kHolderIndexes[other];
+    if (holder == kHolderIndexes[index] || holder > replication_options.replica_count ||
+        FindLink(index, holder) || !nodes_[other].replica || nodes_[other].is_paused ||
+        nodes_[other].is_isolated) {
+      continue;
+    }
+    actions.emplace_back([&, other, holder] {
+      links_[next_id_++].nodes = {index, other};
+      node.master->HandleConnect(holder);
     });
   }
   for (const auto queue : {Executor::Queue::kCommit, Executor::Queue::kCheckpoint, Executor::Queue::kRead}) {
@@ -166,6 +183,19 @@ void SimulatedLogCluster::AdvanceTime(Duration duration) {
     if (node.master && !node.is_paused) node.master->HandleTimer(now);
     if (node.replica && !node.is_paused) node.replica->HandleTimer();
   }
+}
+
+SimulatedFileSystem CopyDurableRecords(const SimulatedFileSystem& disk) {
+  SimulatedFileSystem copy;
+  copy.CopyFrom(disk, true);
+  copy.LosePower(true);
+  const LogDirectory directory(copy, "log");
+  Checkpoint checkpoint = directory.ReadCheckpoint().value_or(Checkpoint{});
+  SegmentedStorage segments = directory.OpenSegments();
+  IndexBuilder index;
+  ReplayRecords(segments, segments.GetSize(), checkpoint.state, index);
+  LogDirectory::WriteCommitPoint(*directory.OpenCommitFile(OpenMode::kWrite), checkpoint.GetCommitPoint());
+  return copy;
 }
 
 }  // namespace metacomm

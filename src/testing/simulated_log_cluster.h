@@ -11,21 +11,26 @@
 namespace metacomm {
 
 // Masters and replicas of one log on simulated disks and connections, in one thread. Each node has a disk and
-// at most one process. Nodes 0 and 1 are the replicas; masters run on the others.
+// at most one process. Any node can run a master or a replica. Nodes 0, 1 and 4 hold the job's replicas, and
+// the other two are both origins, as after a move of the output directory.
 class SimulatedLogCluster {
  public:
-  static constexpr size_t kMaxReplicaCount = 2;
   static constexpr size_t kMasterNode = 2;
   static constexpr size_t kSpareMasterNode = 3;
-  static constexpr size_t kNodeCount = 4;
+  static constexpr size_t kSpareReplicaNode = 4;
+  static constexpr size_t kNodeCount = 5;
+  static constexpr std::array<HolderIndex, kNodeCount> kHolderIndexes = {1, 2, kOriginHolder, kOriginHolder,
+                                                                         3};
 
   struct Node {
     SimulatedFileSystem disk;
+    HolderMemory memory;  // Of its agent. Clear it to simulate a reboot.
     std::unique_ptr<ManualExecutor> executor;
     std::unique_ptr<LogMaster> master;
     std::unique_ptr<LogReplica> replica;
     std::optional<Error> error;  // Why its latest process failed or could not start.
     bool is_paused = false;      // It takes no steps, and its connections stay open.
+    bool is_isolated = false;    // It runs, but no frame reaches or leaves it.
     bool needs_flush = false;
 
     bool IsRunning() const { return master || replica; }
@@ -34,7 +39,7 @@ class SimulatedLogCluster {
   explicit SimulatedLogCluster(uint64_t seed);
 
   // These apply to processes that start later. The sizes are small, so that short runs reach every case.
-  LogOptions log_options = {"log", 77, 4096, 16384, 1024};
+  LogOptions log_options = {"log", 77, 4096, 16384, 1024, 64};
   ReplicationOptions replication_options = {.window_size = 4096};
   TimePoint now;
 
@@ -64,7 +69,8 @@ class SimulatedLogCluster {
     std::array<std::deque<SharedBytes>, 2> inputs;
   };
 
-  std::optional<uint64_t> FindLink(size_t master_index, size_t replica_index) const;
+  LogOptions MakeOptions(size_t index);
+  std::optional<uint64_t> FindLink(size_t master_index, HolderIndex holder_index) const;
   void SendFrame(uint64_t link_id, size_t side, ByteView header, ByteView payload);
   void CloseSide(uint64_t link_id, size_t side);
   void ReceiveFrame(uint64_t link_id, size_t side);
@@ -75,5 +81,8 @@ class SimulatedLogCluster {
   std::map<uint64_t, Link> links_;
   uint64_t next_id_ = 1;
 };
+
+// Returns what a master would find on `disk` after a power loss, with every intact record visible to readers.
+SimulatedFileSystem CopyDurableRecords(const SimulatedFileSystem& disk);
 
 }  // namespace metacomm

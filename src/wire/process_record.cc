@@ -47,9 +47,35 @@ ProcessMode ProcessRecord::GetMode() const {
 
 std::optional<uint64_t> ProcessRecord::GetRunningUnit() const {
   if (page_[kRunningOffset] == 0) return std::nullopt;
-  uint64_t unit_id = 0;
-  for (int index = 0; index < 8; ++index) unit_id = unit_id << 8 | page_[kUnitOffset + index];
-  return unit_id;
+  return LoadNumber(kUnitOffset);
+}
+
+void ProcessRecord::SetHolderMemory(const HolderMemory& memory) {
+  const int selector = page_[kMemorySelectorOffset] == 0 ? 1 : 0;
+  int offset = kMemoryOffset + selector * kMemorySize;
+  for (const uint64_t value : {memory.token, memory.promised_epoch, memory.synced_epoch,
+                               memory.synced_position, static_cast<uint64_t>(memory.is_voter)}) {
+    StoreNumber(offset, value);
+    offset += 8;
+  }
+  page_[kMemorySelectorOffset] = selector;
+}
+
+HolderMemory ProcessRecord::GetHolderMemory() const {
+  const int offset = kMemoryOffset + (page_[kMemorySelectorOffset] == 0 ? 0 : kMemorySize);
+  return {LoadNumber(offset), LoadNumber(offset + 8), LoadNumber(offset + 16), LoadNumber(offset + 24),
+          LoadNumber(offset + 32) != 0};
+}
+
+uint64_t ProcessRecord::LoadNumber(int offset) const {
+  uint64_t value = 0;
+  for (int index = 0; index < 8; ++index) value = value << 8 | page_[offset + index];
+  return value;
+}
+
+std::optional<uint32_t> ProcessRecord::LoadIndex(int offset) const {
+  const uint32_t value = page_[offset];
+  return value == 0 ? std::nullopt : std::optional(value - 1);
 }
 
 }  // namespace metacomm

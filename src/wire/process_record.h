@@ -11,6 +11,19 @@ namespace metacomm {
 
 enum class ProcessMode : uint8_t { kUnknown, kMpi, kEnsemble };
 
+// Why a master has ended, if another host's master would not have.
+enum class MasterFault : uint8_t { kNone, kFenced, kDiskError };
+
+// What a holder of the result log has told masters. Its agent keeps this across its restarts, in memory,
+// which a rollback of the disk cannot reach (docs/internals/replication.md).
+struct HolderMemory {
+  uint64_t token = 0;  // 0 if nothing is known.
+  uint64_t promised_epoch = 0;
+  uint64_t synced_epoch = 0;
+  uint64_t synced_position = 0;
+  bool is_voter = false;  // According to its own log.
+};
+
 class ProcessRecord {
  public:
   // Rank side. Maps the page named by METACOMM_RECORD_DESCRIPTOR on the first call, and returns the same
@@ -21,9 +34,7 @@ class ProcessRecord {
   void SetMode(ProcessMode mode) { page_[kModeOffset] = static_cast<uint8_t>(mode); }
   void SetRunningUnit(uint64_t unit_id) {
     page_[kRunningOffset] = 0;
-    for (int index = 0; index < 8; ++index) {
-      page_[kUnitOffset + index] = static_cast<uint8_t>(unit_id >> (56 - 8 * index));
-    }
+    StoreNumber(kUnitOffset, unit_id);
     page_[kRunningOffset] = 1;
   }
   void ClearRunningUnit() { page_[kRunningOffset] = 0; }
@@ -32,6 +43,19 @@ class ProcessRecord {
   void SetFinished() { page_[kFinishedOffset] = 1; }
   // MPI_Abort or a fatal MPI error: when this rank exits, the launcher stops every other rank.
   void SetAborted() { page_[kAbortedOffset] = 1; }
+
+  void SetMasterFault(MasterFault fault) { page_[kMasterFaultOffset] = static_cast<uint8_t>(fault); }
+  // A master calls this several times a second while it serves.
+  void CountHeartbeat() { page_[kHeartbeatOffset] = page_[kHeartbeatOffset] % 255 + 1; }
+
+  // Both sides, for a master or replica. A process that dies in SetHolderMemory leaves the previous value.
+  void SetHolderMemory(const HolderMemory& memory);
+  HolderMemory GetHolderMemory() const;
+  // The agent names the copy of the log that the process holds, and that of the current master.
+  void SetHolderIndex(uint32_t index) { page_[kHolderIndexOffset] = index + 1; }
+  std::optional<uint32_t> GetHolderIndex() const { return LoadIndex(kHolderIndexOffset); }
+  void SetMasterIndex(uint32_t index) { page_[kMasterIndexOffset] = index + 1; }
+  std::optional<uint32_t> GetMasterIndex() const { return LoadIndex(kMasterIndexOffset); }
 
   // Agent side. Creates a zeroed page, and stores in `descriptor` the file that the rank must inherit.
   explicit ProcessRecord(FileDescriptor& descriptor);
@@ -43,12 +67,34 @@ class ProcessRecord {
   std::optional<uint64_t> GetRunningUnit() const;
   bool IsFinished() const { return page_[kFinishedOffset] != 0; }
   bool IsAborted() const { return page_[kAbortedOffset] != 0; }
+  MasterFault GetMasterFault() const { return static_cast<MasterFault>(page_[kMasterFaultOffset]); }
+  uint8_t GetHeartbeatCount() const { return page_[kHeartbeatOffset]; }  // 0 only before the first.
 
  private:
   // The rank and the agent may have different ABIs, so fields are single bytes or big-endian.
-  enum Offset { kModeOffset, kFinishedOffset, kAbortedOffset, kRunningOffset, kUnitOffset = 8, kSize = 16 };
+  static constexpr int kMemorySize = 40;
+  enum Offset {
+    kModeOffset,
+    kFinishedOffset,
+    kAbortedOffset,
+    kRunningOffset,
+    kUnitOffset = 8,
+    kHeartbeatOffset = 16,
+    kMasterFaultOffset,
+    kHolderIndexOffset,
+    kMasterIndexOffset,
+    kMemorySelectorOffset,  // Which of the two copies at kMemoryOffset is valid.
+    kMemoryOffset = 24,
+    kSize = kMemoryOffset + 2 * kMemorySize
+  };
 
   explicit ProcessRecord(volatile uint8_t* page) : page_(page) {}
+  void StoreNumber(int offset, uint64_t value) {
+    for (int index = 0; index < 8; ++index)
+      page_[offset + index] = static_cast<uint8_t>(value >> (56 - 8 * index));
+  }
+  uint64_t LoadNumber(int offset) const;
+  std::optional<uint32_t> LoadIndex(int offset) const;
 
   // Volatile, so that the stores happen in program order whichever instruction the process dies at.
   volatile uint8_t* page_ = nullptr;

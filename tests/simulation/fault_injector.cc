@@ -137,7 +137,10 @@ void FaultInjector::FailMaster() {
     return ScheduleUndo(1s, [&disk] { disk.ClearFailures(); });
   }
   master.Kill(kind < 6);
-  if (kind >= 6) disk.LosePower();
+  if (kind >= 6) {
+    disk.LosePower();
+    world_.log_cluster.GetNode(SimulatedLogCluster::kMasterNode).memory = {};
+  }
   if (kind == 5) old_master_disk_.CopyFrom(disk, true);
   if (kind == 9 && MayLoseLogDisk()) disk.CopyFrom(old_master_disk_, false);
   ScheduleUndo(DrawOutage(), [this] { world_.StartMaster(); });
@@ -150,6 +153,7 @@ void FaultInjector::FailReplica() {
   if (!cluster.GetNode(index).IsRunning()) return;
   cluster.StopProcess(index);
   cluster.GetNode(index).disk.LosePower();
+  cluster.GetNode(index).memory = {};
   if (events_.Draw(4) == 0 && MayLoseLogDisk())
     cluster.GetNode(index).disk.CopyFrom(SimulatedFileSystem(), false);
   ScheduleUndo(DrawOutage(), [&cluster, index] { cluster.StartReplica(index); });

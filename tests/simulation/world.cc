@@ -15,9 +15,7 @@ Derived* AddProcess(World& world, Arguments&&... arguments) {
 }
 
 bool HasOutcomesAfterPowerLoss(const SimulatedFileSystem& disk, const RangeSet& units) {
-  SimulatedFileSystem copy;
-  copy.CopyFrom(disk, true);
-  copy.LosePower(true);
+  SimulatedFileSystem copy = CopyDurableRecords(disk);
   try {
     const ResultReader reader(copy, "log");
     return units.Subtract(reader.state().saved_units).Subtract(reader.state().failed_units).empty();
@@ -30,7 +28,7 @@ bool HasOutcomesAfterPowerLoss(const SimulatedFileSystem& disk, const RangeSet& 
 
 World::World(uint64_t seed, JobDescription job, const Workload& workload)
     : events(seed), job(std::move(job)), workload(workload), log_cluster(seed) {
-  log_cluster.log_options = {"log", this->job.job_id, 1 << 20, 256 << 10, 64 << 10};
+  log_cluster.log_options = {"log", this->job.job_id, 1 << 20, 256 << 10, 64 << 10, 64};
   log_cluster.replication_options = {.replica_count = this->job.replicas.size()};
   log_cluster.now = events.now();
 }

@@ -44,6 +44,7 @@ void MasterNode::HandleMessage(uint16_t gateway_index, const Message& message, T
           },
           [&](const CreditRequest& request) { gateways_.at(gateway_index).requested_credit = request.size; },
           [&](const CommitCheck& check) { CheckCommitPoint(gateway_index, check.commit_point); },
+          [&](const MasterCheck& check) { HandleMasterCheck(gateway_index, check); },
           [&](const SiteEnvelope& envelope) {
             scheduler_.HandleSiteMessage(gateway_index, envelope.session, DecodeMessage(envelope.tail), now);
             needs_balance_ = true;
@@ -57,6 +58,16 @@ void MasterNode::HandleInputs(const InputRequest& request, std::vector<InputBloc
                               Duration production_time) {
   scheduler_.HandleInputs(request, std::move(inputs), production_time);
   needs_balance_ = true;
+}
+
+void MasterNode::HandleMasterCheck(uint16_t gateway_index, const MasterCheck& check) {
+  if (check.latest_epoch > log_.epoch()) {
+    throw Error(ErrorCode::kFenced,
+                fmt::format("another master has taken over the job: its epoch is {}, this one's is {}",
+                            check.latest_epoch, log_.epoch()));
+  }
+  CheckCommitPoint(gateway_index, check.commit_point);
+  environment_.Send(gateway_index, MasterEpoch{log_.epoch()});
 }
 
 void MasterNode::CheckCommitPoint(uint16_t gateway_index, const CommitPoint& point) {

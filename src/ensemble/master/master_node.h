@@ -30,8 +30,8 @@ class MasterNode : private LeaseScheduler::Environment {
              MasterEnvironment& environment, bool accepts_loss, TimePoint now);
 
   void HandleDisconnected(uint16_t gateway_index);
-  // Throws kProtocol for a malformed message, and kCorruption if the log lacks what a gateway saw
-  // acknowledged.
+  // Throws kProtocol for a malformed message, kFenced if a later master has run, and kCorruption if the log
+  // lacks what a gateway saw acknowledged.
   void HandleMessage(uint16_t gateway_index, const Message& message, TimePoint now);
   void HandleInputs(const InputRequest& request, std::vector<InputBlock> inputs, Duration production_time);
   void HandleCommit(uint64_t sequence, const CommitPoint& point, TimePoint now);
@@ -72,6 +72,7 @@ class MasterNode : private LeaseScheduler::Environment {
   void MakeInputs(InputRequest request) override { environment_.MakeInputs(std::move(request)); }
   void HandleFailureAppended(uint64_t sequence, const UnitFailure& failure) override;
   void HandleResults(uint16_t gateway_index, const Results& results);
+  void HandleMasterCheck(uint16_t gateway_index, const MasterCheck& check);
   void CheckCommitPoint(uint16_t gateway_index, const CommitPoint& point);
 
   ResultLog& log_;

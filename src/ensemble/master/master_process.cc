@@ -7,6 +7,7 @@
 #include "base/checksum.h"
 #include "base/task_thread.h"
 #include "ensemble/ensemble_roles.h"
+#include "ensemble/master/loss_recovery.h"
 #include "ensemble/master/master_callbacks.h"
 #include "ensemble/master/master_status.h"
 #include "wire/process_record.h"
@@ -101,13 +102,17 @@ class MasterProcess : private MasterEnvironment {
       Start();
       RunRounds();
       StopProgressThread();
+      WaitForWriteBack();
     } catch (const std::exception& exception) {
       StopProgressThread();
       const auto* stop = dynamic_cast<const RunStopped*>(&exception);
       const auto* error = dynamic_cast<const Error*>(&exception);
       const bool is_unopened = !log_ && error != nullptr;
-      // The status file belongs to the master that has the log.
-      if (is_unopened && error->code() == ErrorCode::kFenced) throw;
+      if (error != nullptr && error->code() == ErrorCode::kFenced)
+        record_.SetMasterFault(MasterFault::kFenced);
+      // The status file belongs to the master that has the log, or to the one that takes over.
+      if (record_.GetMasterFault() == MasterFault::kFenced && is_unopened) throw;
+      if (record_.GetMasterFault() != MasterFault::kNone && record_.GetMasterIndex()) throw;
       const bool is_refused = is_unopened && error->code() == ErrorCode::kInvalidArgument;
       WriteFinalStatus(stop != nullptr ? stop->run_state
                        : is_refused    ? JobState::kRefused
@@ -117,7 +122,7 @@ class MasterProcess : private MasterEnvironment {
     }
     const uint64_t failed_count = log_->state().failed_units.size();
     WriteFinalStatus(failed_count == 0 ? JobState::kComplete : JobState::kFailed, "");
-    ProcessRecord::Attach().SetFinished();
+    record_.SetFinished();
     for (size_t index = 0; index < client_->GetGatewayCount(); ++index) Send(index, EnsembleEnd{});
     client_->Flush();
     log_->AnnounceEnd();
@@ -130,10 +135,14 @@ class MasterProcess : private MasterEnvironment {
     const auto on_commit = [this](uint64_t sequence, const CommitPoint& point) {
       if (node_) Update([&](TimePoint now) { node_->HandleCommit(sequence, point, now); });
     };
-    log_ = ResultLog::Open(loop_, context_, {on_commit, [](const Error& error) { throw error; }},
+    log_ = ResultLog::Open(loop_, context_,
+                           {on_commit, [](const Error& error) { throw error; },
+                            [this](const std::string& cause) { ReportOpeningWait(cause); }},
                            control_.accepts_loss);
-    job_ = ReconcileJob(log_->state().job, ensemble_);
-    log_->AppendJob(job_);
+    log_->AppendJob(ReconcileJob(log_->state().job, ensemble_));
+    DiscardDependentOutcomes(*log_, LogDirectory(GetPosixFileSystem(), context_.data_directory),
+                             control_.accepts_loss, static_cast<bool>(ensemble_.plan_next_round));
+    job_ = log_->state().job.value();
     node_.emplace(context_.job, *log_, DescribeEnsemble(ensemble_), static_cast<MasterEnvironment&>(*this),
                   control_.accepts_loss, GetMonotonicTime());
     ApplyControl(control_);
@@ -169,6 +178,15 @@ class MasterProcess : private MasterEnvironment {
         callbacks_->Abort(std::current_exception());
       }
     });
+  }
+
+  void ReportOpeningWait(const std::string& cause) {
+    has_waited_ |= !cause.empty();
+    if (!has_waited_ || GetMonotonicTime() < next_wait_report_time_) return;
+    next_wait_report_time_ = GetMonotonicTime() + kStatusInterval;
+    status_.Write(FormatStatus(cause.empty() ? JobState::kStarting : JobState::kStalled, cause), false);
+    if (ReadOperatorControl(context_.output_directory).is_cancelled)
+      throw RunStopped(JobState::kCancelled, ErrorCode::kSystem, "the run was cancelled");
   }
 
   // A restarted master asks plan_next_round again for each stored round, after it has handled the outcomes of
@@ -222,7 +240,7 @@ class MasterProcess : private MasterEnvironment {
     control_ = control;
     if (control.is_cancelled)
       throw RunStopped(JobState::kCancelled, ErrorCode::kSystem, "the run was cancelled");
-    node_->scheduler().SetControl(control.is_paused, control.excluded_hosts);
+    node_->scheduler().SetControl(control.is_paused || log_->IsDiskFull(), control.excluded_hosts);
     // Later rounds were planned from the outcomes that handle_result saw, so those must stay as they are:
     // with rounds, a retry covers only the last one, and only before this master has handled anything.
     const bool may_retry = !callbacks_ || (is_round_open_ && !ensemble_.plan_next_round);
@@ -252,21 +270,25 @@ class MasterProcess : private MasterEnvironment {
   // Writes the status and reads the operator's settings. A slow file system must not stall the progress
   // thread.
   void ExchangeFiles() {
+    record_.CountHeartbeat();
     if (std::exchange(is_exchanging_files_, true)) return;
-    file_thread_.Submit(
-        [this, contents = FormatStatus(control_.is_paused ? JobState::kPaused : JobState::kRunning, "")] {
-          status_.Write(contents, false);
-          std::optional<OperatorControl> control;
-          try {
-            control = ReadOperatorControl(context_.output_directory);
-          } catch (const Error& error) {
-            LogMessage(error.what());
-          }
-          loop_.Post([this, control] {
-            is_exchanging_files_ = false;
-            if (control) Update([&](TimePoint) { ApplyControl(*control); });
-          });
-        });
+    const std::string wait = log_->DescribeWait();
+    const JobState state = control_.is_paused ? JobState::kPaused
+                           : wait.empty()     ? JobState::kRunning
+                                              : JobState::kStalled;
+    file_thread_.Submit([this, contents = FormatStatus(state, wait)] {
+      status_.Write(contents, false);
+      std::optional<OperatorControl> control;
+      try {
+        control = ReadOperatorControl(context_.output_directory);
+      } catch (const Error& error) {
+        LogMessage(error.what());
+      }
+      loop_.Post([this, control] {
+        is_exchanging_files_ = false;
+        if (control) Update([&](TimePoint) { ApplyControl(*control); });
+      });
+    });
   }
 
   void WriteFinalStatus(JobState run_state, const std::string& message) {
@@ -276,6 +298,11 @@ class MasterProcess : private MasterEnvironment {
       written.set_value();
     });
     written.get_future().wait();
+  }
+
+  // Runs the loop on this thread, so that its errors propagate.
+  void WaitForWriteBack() {
+    for (std::unique_lock lock(loop_.mutex()); !log_->IsWrittenBack();) loop_.RunOnce(lock, kStatusInterval);
   }
 
   void StopProgressThread() {
@@ -296,6 +323,7 @@ class MasterProcess : private MasterEnvironment {
 
   const ProcessContext& context_;
   const EnsembleDefinition& ensemble_;
+  ProcessRecord& record_ = ProcessRecord::Attach();
   JobRecord job_;
 
   // While the progress thread runs, only it uses the members below, apart from the thread-safe calls.
@@ -308,6 +336,8 @@ class MasterProcess : private MasterEnvironment {
   std::optional<SiteClient> client_;
   uint64_t open_unit_count_ = 0;
   uint64_t retry_generation_ = 0, retry_sequence_ = 0;  // Of the latest retry by this master.
+  TimePoint next_wait_report_time_;
+  bool has_waited_ = false;
   bool is_round_open_ = false;
   bool is_verified_ = false;
   bool is_flush_scheduled_ = false;

@@ -235,9 +235,10 @@ struct GatewayState {
   bool is_dispatcher = false;
   uint64_t term = 0;               // Of the dispatcher whose state this gateway has.
   uint64_t master_connection = 0;  // Identifies its connection to the master; zero without one.
+  uint64_t master_epoch = 0;       // The latest that a gateway of the master's site has admitted.
   bool is_finished = false;
   bool operator==(const GatewayState&) const = default;
-  METACOMM_FIELDS(is_dispatcher, term, master_connection, is_finished)
+  METACOMM_FIELDS(is_dispatcher, term, master_connection, master_epoch, is_finished)
 };
 
 // From the dispatcher to the site's other gateways.
@@ -264,6 +265,19 @@ struct BacklogUpdate {
                   removed_size, generation)
 };
 
+// From a gateway to a master that connects, or that a later master has replaced.
+struct MasterCheck {
+  uint64_t latest_epoch = 0;  // A master of an earlier epoch stops.
+  CommitPoint commit_point;   // So does one whose log lacks this.
+  METACOMM_FIELDS(latest_epoch, commit_point)
+};
+
+// The answer of a master that has passed a MasterCheck. The gateway ignores it until then.
+struct MasterEpoch {
+  uint64_t epoch = 0;
+  METACOMM_FIELDS(epoch)
+};
+
 // From the master to its site's gateways.
 struct EnsembleEnd {
   METACOMM_FIELDS()
@@ -274,7 +288,8 @@ using Message =
     std::variant<TypeDefinition, Results, CompressedResults, CreditRequest, CreditGrant, BatchAcknowledgement,
                  CommitCheck, WorkerAttach, WorkerProgress, Assignment, UnitReturn, EnsembleDescription,
                  SiteHello, SiteReport, UnitClaim, AttemptReport, Lease, Recall, Guidance, SessionRejection,
-                 SiteEnvelope, GatewayState, LeaseMirror, BacklogUpdate, EnsembleEnd, CompressionFailure>;
+                 SiteEnvelope, GatewayState, LeaseMirror, BacklogUpdate, EnsembleEnd, CompressionFailure,
+                 MasterCheck, MasterEpoch>;
 
 // The encoding is `header` followed by `tail`, which is not copied.
 struct EncodedMessage {

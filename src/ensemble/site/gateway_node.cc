@@ -31,15 +31,35 @@ void GatewayNode::ForEachReachableSibling(Function&& function) {
   }
 }
 
-void GatewayNode::HandleClientConnected(uint64_t connection, const ClientIdentity& identity, TimePoint now) {
+void GatewayNode::HandleClientConnected(uint64_t connection, const ClientIdentity& identity,
+                                        TimePoint /*now*/) {
   if (identity.role == ClientRole::kWorker) {
     workers_[connection] = identity;
     environment_.Send(connection, TrafficClass::kControl, published_state_);
   } else if (identity.role == ClientRole::kMaster && id_.site == context_.job.master_site) {
-    state_.master_connection = connection;
-    state_.is_finished = false;
-    SelectPortal(now);
+    SendMasterCheck(connection);
   }
+}
+
+void GatewayNode::SendMasterCheck(uint64_t connection) {
+  const CommitPoint point = relay_.commit_point().value_or(CommitPoint{});
+  environment_.Send(connection, TrafficClass::kControl,
+                    MasterCheck{std::max(state_.master_epoch, point.epoch), point});
+}
+
+// Ends the connection's role as the master's, if `epoch` is later than that master's.
+void GatewayNode::FenceMastersBefore(uint64_t epoch) {
+  if (epoch <= state_.master_epoch) return;
+  state_.master_epoch = epoch;
+  if (state_.master_connection != 0) SendMasterCheck(std::exchange(state_.master_connection, 0));
+}
+
+void GatewayNode::AdmitMaster(uint64_t connection, uint64_t epoch, TimePoint now) {
+  if (epoch < state_.master_epoch) return SendMasterCheck(connection);
+  FenceMastersBefore(epoch);
+  state_.master_connection = connection;
+  state_.is_finished = false;
+  SelectPortal(now);
 }
 
 void GatewayNode::HandleClientDisconnected(uint64_t connection, TimePoint now) {
@@ -56,6 +76,8 @@ void GatewayNode::HandleClientMessage(uint64_t connection, Message message, Time
   if (const auto worker = workers_.find(connection); worker != workers_.end()) {
     if (relay_.HandleSenderMessage(connection, message, now) || !dispatcher_) return;
     dispatcher_->HandleWorkerMessage(connection, worker->second, message, now);
+  } else if (const auto* master = std::get_if<MasterEpoch>(&message)) {
+    AdmitMaster(connection, master->epoch, now);
   } else if (connection != state_.master_connection) {
     return;
   } else if (const auto* envelope = std::get_if<SiteEnvelope>(&message)) {
@@ -105,6 +127,7 @@ void GatewayNode::HandleGatewayState(GatewayId gateway, const GatewayState& stat
     if (state.is_finished || state.master_connection != 0) state_.is_finished = state.is_finished;
   }
   if (gateway.site == id_.site) {
+    FenceMastersBefore(state.master_epoch);
     RunElection(now);
     // It ignored snapshots while it was a dispatcher itself.
     if (dispatcher_ && previous && previous->is_dispatcher && !state.is_dispatcher)

@@ -48,6 +48,9 @@ class GatewayNode {
   void ShareChanges();
   void ApplyBacklogUpdate(uint16_t gateway_index, BacklogUpdate update);
   void PublishState();
+  void SendMasterCheck(uint64_t connection);
+  void FenceMastersBefore(uint64_t epoch);
+  void AdmitMaster(uint64_t connection, uint64_t epoch, TimePoint now);
   uint64_t GetMasterConnection(GatewayId gateway);
   void SelectPortal(TimePoint now);
   void SetPortal(std::optional<GatewayId> portal, TimePoint now);

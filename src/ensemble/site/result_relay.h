@@ -34,6 +34,9 @@ class ResultRelay {
   // Spools the batches that arrived before `time`.
   void SpoolBatchesBefore(TimePoint time);
 
+  // Of the latest acknowledgement.
+  const std::optional<CommitPoint>& commit_point() const { return state_.commit_point; }
+
   void Flush();
   void Tick(TimePoint now);
 

@@ -135,11 +135,11 @@ class RankServer::Implementation {
     return role == ClientRole::kMaster || role == ClientRole::kWorker;
   }
 
-  // A connection replaces the one with the same key. Two incarnations of a worker can both be alive, when
-  // a host returns after its ranks were started elsewhere, and must not displace each other.
+  // A connection replaces the one with the same key. Two incarnations of a worker or master can both be
+  // alive, when a host returns after its ranks were started elsewhere, and must not displace each other.
   using RankKey = std::pair<ClientRole, ProcessId>;
   static RankKey MakeRankKey(ClientRole role, ProcessId process) {
-    return {role, {process.rank, role == ClientRole::kWorker ? process.incarnation : 0}};
+    return {role, {process.rank, IsEnsembleRole(role) ? process.incarnation : 0}};
   }
 
   // Returns 0 if there is no such connection.

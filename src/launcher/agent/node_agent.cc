@@ -47,6 +47,7 @@ struct NodeAgent::Process {
   TimePoint start_time;
   bool is_waiting_for_mode = false;
   std::unique_ptr<ProcessRecord> record;
+  HolderMemory holder_memory;
   std::vector<std::unique_ptr<OutputPipe>> pipes;  // Standard output, then standard error.
 };
 
@@ -131,6 +132,7 @@ void NodeAgent::StartProcess(Process& process) {
   ProcessState& state = process.state;
   for (const auto& pipe : process.pipes) pipe->Flush(true);
   process.pipes.clear();
+  if (process.record) process.holder_memory = process.record->GetHolderMemory();
   process.record.reset();
   process.start_time = GetMonotonicTime();
   state = {.role = state.role,
@@ -150,6 +152,8 @@ void NodeAgent::StartProcess(Process& process) {
     }
     if (IsRank(state.role) || IsService(state.role)) {
       process.record = std::make_unique<ProcessRecord>(record_file);
+      process.record->SetHolderMemory(process.holder_memory);
+      process.record->SetHolderIndex(state.role == ProcessRole::kReplica ? state.index + 1 : 0);
       options.inherited_descriptor = record_file.get();
       options.variables.push_back(fmt::format("METACOMM_RECORD_DESCRIPTOR={}", record_file.get()));
     }

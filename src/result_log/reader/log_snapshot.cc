@@ -9,17 +9,10 @@ namespace metacomm {
 
 LogBounds ReadLogBounds(const LogDirectory& directory) {
   LogBounds bounds{directory.ReadCheckpoint().value_or(Checkpoint{})};
-  // The size is taken before the lock is tested, so that it has no record of a master that starts meanwhile.
-  SegmentedStorage segments = directory.OpenSegments();
-  const uint64_t size = segments.GetSize();
-  const auto commit_file = directory.OpenCommitFile(OpenMode::kRead);
-  const bool has_master = commit_file && commit_file->IsLockedByOther();
   bounds.commit_position =
       std::max(directory.ReadCommitPoint().position, bounds.checkpoint.state.end_position);
-  bounds.end_position = has_master ? bounds.commit_position : std::max(size, bounds.commit_position);
-  if (bounds.end_position == 0) throw Error(ErrorCode::kNotFound, directory.path() + " has no result log");
-  // A killed master may have left these records in the page cache only.
-  if (bounds.end_position > bounds.commit_position) segments.SyncFrom(bounds.commit_position);
+  if (bounds.commit_position == 0 && directory.OpenSegments().GetSize() == 0)
+    throw Error(ErrorCode::kNotFound, directory.path() + " has no result log");
   return bounds;
 }
 
@@ -29,7 +22,7 @@ LogSnapshot::LogSnapshot(LogDirectory directory) : directory_(std::move(director
   index_extent_ = bounds.checkpoint.index;
   SegmentedStorage segments = directory_.OpenSegments();
   IndexBuilder builder;
-  ReplayRecords(segments, std::min(bounds.end_position, segments.GetSize()), state_, builder);
+  ReplayRecords(segments, std::min(bounds.commit_position, segments.GetSize()), state_, builder);
   if (state_.end_position < bounds.commit_position) ThrowDamageError(state_.end_position);
   tail_blocks_ = builder.TakeBlocks();
 }

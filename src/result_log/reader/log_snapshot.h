@@ -9,10 +9,8 @@ namespace metacomm {
 
 struct LogBounds {
   Checkpoint checkpoint;
-  uint64_t commit_position = 0;  // Every record before it must be intact.
-  // While a master runs, this is commit_position. Otherwise it is the log's size, because a power loss can
-  // leave the commit file behind the saved records, and the next master keeps every intact record.
-  uint64_t end_position = 0;
+  // Every record before it must be intact. Later ones may yet be replaced, so no reader sees them.
+  uint64_t commit_position = 0;
 };
 
 // Throws kNotFound if the directory has no log.

@@ -52,13 +52,25 @@ class RecordChecker {
     std::optional<ResultBatch> batch;
     if (record.header.type == RecordType::kBatch) {
       batch = ParseResultBatch(record.body);
-      report_.duplicate_units.Insert(batch->units.Intersect(report_.state.saved_units));
+      const RangeSet duplicate_units = batch->units.Intersect(report_.state.saved_units);
+      report_.duplicate_units.Insert(duplicate_units);
+      if (report_.state.gap_count > 0 &&
+          (!duplicate_units.empty() || !IsKnownGeneration(batch->generation))) {
+        report_.doubtful_units.Insert(report_.state.saved_units);
+        report_.doubtful_units.Insert(report_.state.failed_units);
+        report_.doubtful_units.Insert(batch->units);
+      }
       if (!report_.state.types.contains(batch->type_id))
         units_by_unknown_type_[batch->type_id].Insert(batch->units);
     }
     IndexBuilder unused_index;
     ApplyRecord(record, batch ? &*batch : nullptr, report_.state, unused_index);
     ++report_.record_count;
+    if (record.header.type != RecordType::kGeneration) return;
+    const RangeSet& discarded_units = report_.state.generations.generations().back().record.discarded_units;
+    report_.duplicate_units.Erase(discarded_units);
+    report_.doubtful_units.Erase(discarded_units);
+    for (auto& [type_id, units] : units_by_unknown_type_) units.Erase(discarded_units);
   }
 
   void CheckUnits() {
@@ -72,6 +84,12 @@ class RecordChecker {
   }
 
  private:
+  bool IsKnownGeneration(uint64_t id) const {
+    return id == 0 ||
+           std::ranges::any_of(report_.state.generations.generations(),
+                               [id](const Generation& generation) { return generation.record.id == id; });
+  }
+
   VerificationReport& report_;
   std::map<uint64_t, RangeSet> units_by_unknown_type_;
 };
@@ -80,20 +98,20 @@ class RecordChecker {
 
 bool VerificationReport::IsSuccess() const {
   return state.job && damaged_ranges.empty() && missing_units.empty() && state.failed_units.empty() &&
-         duplicate_units.empty() && invalid_units.empty() && is_checkpoint_consistent;
+         duplicate_units.empty() && invalid_units.empty() && doubtful_units.empty() &&
+         is_checkpoint_consistent;
 }
 
 VerificationReport VerifyLog(const LogDirectory& directory) {
   const LogBounds bounds = ReadLogBounds(directory);
   SegmentedStorage segments = directory.OpenSegments();
-  const uint64_t end_position = std::min(bounds.end_position, segments.GetSize());
+  const uint64_t end_position = std::min(bounds.commit_position, segments.GetSize());
   const uint64_t checkpoint_position = bounds.checkpoint.state.end_position;
   VerificationReport report;
   RecordChecker checker(report);
   RecordScanner scanner(segments, 0, end_position);
   while (scanner.position() < end_position) {
     const auto record = scanner.ReadRecord();
-    if (!record && scanner.position() >= bounds.commit_position) break;
     if (!record) {
       report.damaged_ranges.push_back(SkipDamagedRange(segments, scanner));
       continue;
@@ -107,10 +125,12 @@ VerificationReport VerifyLog(const LogDirectory& directory) {
     }
     if (record->position < checkpoint_position && scanner.position() >= checkpoint_position &&
         report.damaged_ranges.empty()) {
-      report.is_checkpoint_consistent = Serialize(report.state) == Serialize(bounds.checkpoint.state);
+      LogState expected_state = bounds.checkpoint.state;
+      expected_state.gap_count = report.state.gap_count;  // Version 1 did not count them.
+      report.is_checkpoint_consistent = Serialize(report.state) == Serialize(expected_state);
     }
   }
-  report.torn_tail_size = end_position - scanner.position();
+  report.uncommitted_size = segments.GetSize() - end_position;
   if (end_position < bounds.commit_position) {
     auto& ranges = report.damaged_ranges;
     if (ranges.empty() || ranges.back().end != end_position) {

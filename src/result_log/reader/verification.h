@@ -16,11 +16,12 @@ struct VerificationReport {
   LogState state;  // From the intact records.
   uint64_t record_count = 0;
   std::vector<DamagedRange> damaged_ranges;
-  uint64_t torn_tail_size = 0;  // Incomplete bytes after the saved records; harmless.
-  RangeSet missing_units;       // Below the job's unit count and without an outcome.
-  RangeSet duplicate_units;     // With more than one outcome.
-  RangeSet invalid_units;       // Not below the job's unit count, or of a type that the log lacks.
-  bool is_index_intact = true;  // If not, readers scan the log instead.
+  uint64_t uncommitted_size = 0;  // Bytes after the commit position, which are not read.
+  RangeSet missing_units;         // Below the job's unit count and without an outcome.
+  RangeSet duplicate_units;       // With more than one outcome.
+  RangeSet invalid_units;         // Not below the job's unit count, or of a type that the log lacks.
+  RangeSet doubtful_units;        // A record that was lost may have discarded their outcomes.
+  bool is_index_intact = true;    // If not, readers scan the log instead.
   bool is_checkpoint_consistent = true;
 
   // Each unit has exactly one intact saved result.

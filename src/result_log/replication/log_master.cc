@@ -1,5 +1,7 @@
 #include "result_log/replication/log_master.h"
 
+#include <fmt/format.h>
+
 #include <utility>
 
 namespace metacomm {
@@ -36,18 +38,18 @@ void LogMaster::RunGuarded(const std::function<void()>& operation) {
   }
 }
 
-void LogMaster::HandleConnect(size_t replica_index) {
-  RunGuarded([&] { replicator_.HandleConnect(replica_index); });
+void LogMaster::HandleConnect(HolderIndex index) {
+  RunGuarded([&] { replicator_.HandleConnect(index); });
 }
 
-void LogMaster::HandleDisconnect(size_t replica_index) {
-  replicator_.HandleDisconnect(replica_index);
+void LogMaster::HandleDisconnect(HolderIndex index) {
+  replicator_.HandleDisconnect(index);
   RequestFlush();
 }
 
-void LogMaster::HandleFrame(size_t replica_index, const SharedBytes& frame) {
+void LogMaster::HandleFrame(HolderIndex index, const SharedBytes& frame) {
   RequestFlush();
-  RunGuarded([&] { replicator_.HandleFrame(replica_index, frame); });
+  RunGuarded([&] { replicator_.HandleFrame(index, frame); });
 }
 
 void LogMaster::HandleTimer(TimePoint now) {
@@ -56,7 +58,7 @@ void LogMaster::HandleTimer(TimePoint now) {
     replicator_.HandleTimer(now);
     if (now < next_commit_sync_time_) return;
     next_commit_sync_time_ = now + 1s;
-    store_.SyncCommitPoint();
+    store_.HandleTimer();
   });
 }
 
@@ -66,15 +68,18 @@ void LogMaster::Flush() {
   RunGuarded([&] {
     store_.Flush();
     replicator_.Advance();
+    store_.SyncCommitPoint();
   });
   if (error_) {
     if (!std::exchange(is_error_reported_, true)) callbacks_.on_error(*error_);
     return;
   }
-  const CommitPoint point = commit_point();
+  // Readers stop at the commit file's position, so that must be durable before an acknowledgement.
+  const CommitPoint point = store_.synced_commit_point();
   const bool has_advanced = std::exchange(reported_position_, point.position) != point.position;
   const bool has_unreported_append = std::exchange(has_unreported_append_, false);
-  if (was_ready && (has_advanced || has_unreported_append)) callbacks_.on_commit(point.position, point);
+  if (was_ready && point.position > 0 && (has_advanced || has_unreported_append))
+    callbacks_.on_commit(point.position, point);
 }
 
 void LogMaster::Close() {
@@ -162,6 +167,22 @@ bool LogMaster::Contains(const CommitPoint& point) const {
   store_.directory().OpenSegments().Read(point.position, bytes);
   const auto header = RecordHeader::Parse(bytes, point.position);
   return !header || header->previous_hash == kAnyHash || header->previous_hash == point.chained_hash;
+}
+
+std::string LogMaster::DescribeWait() const {
+  if (IsDiskFull()) return DescribeFullDisk(store_.options().directory);
+  std::vector<std::string> names;
+  for (const HolderIndex index : GetAwaitedHolders()) {
+    names.push_back(index == kOriginHolder ? "the host of the output directory"
+                                           : fmt::format("replica {}", index - 1));
+  }
+  if (names.empty()) return "";
+  return fmt::format("the result log is waiting for {}{}", fmt::join(names, " and "),
+                     IsReady() ? "" : ", which may have the only copy of saved results");
+}
+
+std::string DescribeFullDisk(const std::string& directory) {
+  return fmt::format("no space is left on the disk of {}; the job goes on when there is space", directory);
 }
 
 }  // namespace metacomm

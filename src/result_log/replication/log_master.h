@@ -12,7 +12,7 @@ class LogMaster : public ResultLog {
   struct Environment {
     FileSystem& file_system;
     Executor& executor;  // Must run no task or completion of a destroyed LogMaster.
-    SendFunction send;   // The peer is a replica's index.
+    SendFunction send;   // The peer is a holder's index.
     // Asks for one call of Flush, after the current round of events.
     std::function<void()> request_flush;
   };
@@ -21,10 +21,10 @@ class LogMaster : public ResultLog {
   LogMaster(Environment environment, LogOptions log_options, const ReplicationOptions& replication_options,
             LogCallbacks callbacks, TimePoint now);
 
-  // Events of the connection to each replica. After kProtocol from HandleFrame, close that connection.
-  void HandleConnect(size_t replica_index);
-  void HandleDisconnect(size_t replica_index);
-  void HandleFrame(size_t replica_index, const SharedBytes& frame);
+  // Events of the connection to each other holder. After kProtocol from HandleFrame, close that connection.
+  void HandleConnect(HolderIndex index);
+  void HandleDisconnect(HolderIndex index);
+  void HandleFrame(HolderIndex index, const SharedBytes& frame);
   // Call it about every 100 ms.
   void HandleTimer(TimePoint now);
   // Writes and replicates what was appended, and calls the callbacks; no other method calls them.
@@ -34,7 +34,8 @@ class LogMaster : public ResultLog {
 
   // The Append methods and state() may be used once this is true.
   bool IsReady() const { return replicator_.IsReady(); }
-  std::string DescribeWait() const { return replicator_.DescribeWait(); }
+  HolderIndex holder_index() const { return store_.options().holder_index; }
+  std::set<HolderIndex> GetAwaitedHolders() const { return replicator_.GetAwaitedHolders(); }
 
   AppendOutcome AppendBatch(const SharedBytes& encoded, const ResultBatch& parsed) override;
   uint64_t AppendType(uint64_t type_id, ByteView description) override;
@@ -48,6 +49,9 @@ class LogMaster : public ResultLog {
   uint64_t epoch() const override { return replicator_.epoch(); }
   size_t GetUncommittedSize() const override { return state().end_position - commit_point().position; }
   bool IsVerified() const override { return replicator_.IsVerified(); }
+  std::string DescribeWait() const override;
+  bool IsDiskFull() const override { return store_.is_disk_full(); }
+  bool IsWrittenBack() const override { return replicator_.IsCurrentOrSilent(kOriginHolder); }
 
  private:
   uint64_t FinishAppend();
@@ -67,5 +71,8 @@ class LogMaster : public ResultLog {
   std::optional<Error> error_;
   bool is_error_reported_ = false;
 };
+
+// The cause of a wait for space.
+std::string DescribeFullDisk(const std::string& directory);
 
 }  // namespace metacomm

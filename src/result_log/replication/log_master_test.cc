@@ -166,14 +166,17 @@ TEST_F(LogMasterTest, FailedSyncStopsAcknowledgementsAndRecoveryRewritesTail) {
   ExpectUnits({0, 2});
 }
 
-TEST_F(LogMasterTest, FullDiskStopsAcknowledgements) {
+TEST_F(LogMasterTest, FullDiskDelaysAcknowledgementsUntilThereIsSpace) {
   ASSERT_TRUE(SaveUnits(0, 1));
   GetDisk().SetCapacity(GetDisk().GetUsedSize() + 100);
   EXPECT_FALSE(SaveUnits(1, 3));
-  EXPECT_THAT(GetError(ErrorCode::kSystem), HasSubstr("No space left on device"));
+  RunFor(1s);
+  EXPECT_THAT(GetLog().DescribeWait(), HasSubstr("no space is left"));
+  ExpectUnits({0, 1});
   GetDisk().ClearFailures();
-  StartMaster();
-  ASSERT_TRUE(SaveUnits(1, 3));
+  RunFor(1s);
+  EXPECT_FALSE(GetLog().IsDiskFull());
+  RestartAfterPowerLoss();
   ExpectUnits({0, 3});
 }
 
@@ -182,11 +185,13 @@ TEST_F(LogMasterTest, DetectsOldDiskByCommitPoint) {
   const CommitPoint early_point = GetLog().commit_point();
   SimulatedFileSystem backup;
   backup.CopyFrom(GetDisk(), true);
+  const HolderMemory memory = cluster_.GetNode(kMaster).memory;
   StartMaster();
   ASSERT_TRUE(SaveUnits(1, 2));
   const CommitPoint lost_point = GetLog().commit_point();
   cluster_.StopProcess(kMaster);
   GetDisk().CopyFrom(backup, true);
+  cluster_.GetNode(kMaster).memory = memory;
   StartMaster();
   EXPECT_FALSE(GetLog().Contains(lost_point));
   // The same epoch and position, with other contents.

@@ -54,7 +54,8 @@ void LogReplica::HandleFrame(uint64_t connection_id, const SharedBytes& frame) {
 }
 
 void LogReplica::HandleTimer() {
-  store_.SyncCommitPoint();
+  store_.HandleTimer();
+  if (is_started_ && scrubber_.IsFinished()) store_.RebuildState();
   if (denied_position_ == scrubber_.GetDamagePosition()) RequestRepair();
 }
 
@@ -62,8 +63,7 @@ void LogReplica::HandlePromiseRequest(uint64_t connection_id, const ReplicationM
   is_started_ = false;
   store_.Drain();
   const LogSummary summary = store_.GetSummary();
-  store_.SetPromise(message.epoch, message.value, message.position);
-  master_identity_ = message.position;
+  store_.SetPromise(message.epoch, message.value);
   master_connection_ = connection_id;
   master_commit_position_ = 0;
   SendToMaster({.kind = Kind::kPromise, .summary = summary});
@@ -78,7 +78,6 @@ void LogReplica::HandleStart(uint64_t position) {
     has_started_scrubber_ = false;
   }
   store_.Truncate(position);
-  store_.SetTrusted(true, master_identity_);
   is_started_ = true;
   if (!std::exchange(has_started_scrubber_, true)) scrubber_.CheckRange(0, store_.unchecked_end_position());
   RequestRepair();

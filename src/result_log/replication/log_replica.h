@@ -44,7 +44,6 @@ class LogReplica {
   bool has_started_scrubber_ = false;
   bool has_failed_ = false;
   std::optional<uint64_t> denied_position_;  // The master had no intact copy; it may repair its own first.
-  uint64_t master_identity_ = 0;
   uint64_t master_commit_position_ = 0;
 };
 

@@ -16,16 +16,15 @@ LogReplicator::LogReplicator(LogStore& store, Executor& executor, const Replicat
       send_(std::move(send)),
       on_progress_(std::move(on_progress)),
       scrubber_(store, executor, on_progress_),
-      replicas_(options.replica_count),
-      start_time_(now),
-      now_(now),
-      previous_epoch_(store.promise().epoch) {
-  // Without its commit file, this disk cannot tell whether it has lost saved records.
-  if (!store.had_commit_point()) store.SetTrusted(false);
-  TakeEpoch(std::max(previous_epoch_ + 1, options.minimum_epoch));
+      clock_(options.holder_timeout / 4, now) {
+  for (HolderIndex index = 0; index <= options.replica_count; ++index) {
+    if (index != own_index_) followers_[index] = {.heard_time = now};
+  }
+  TakeEpoch(std::max(store.promise().epoch + 1, options.minimum_epoch));
 }
 
-void LogReplicator::Send(size_t index, ReplicationMessage message, ByteView head, const SharedBytes& body) {
+void LogReplicator::Send(HolderIndex index, ReplicationMessage message, ByteView head,
+                         const SharedBytes& body) {
   message.epoch = epoch_;
   ByteWriter writer;
   WriteValue(writer, message);
@@ -35,80 +34,73 @@ void LogReplicator::Send(size_t index, ReplicationMessage message, ByteView head
 
 void LogReplicator::TakeEpoch(uint64_t epoch) {
   epoch_ = epoch;
-  store_.SetPromise(epoch, options_.incarnation, 0);
-  for (size_t index = 0; index < replicas_.size(); ++index) {
-    if (replicas_[index].is_connected) HandleConnect(index);
+  store_.SetPromise(epoch, options_.incarnation);
+  for (const auto& [index, follower] : followers_) {
+    if (follower.is_connected) HandleConnect(index);
   }
 }
 
-void LogReplicator::HandleConnect(size_t index) {
-  replicas_[index] = {.is_connected = true};
-  Send(index, {.kind = Kind::kPromiseRequest, .position = store_.identity(), .value = options_.incarnation});
+void LogReplicator::HandleConnect(HolderIndex index) {
+  HandleDisconnect(index);
+  followers_.at(index).is_connected = true;
+  Send(index, {.kind = Kind::kPromiseRequest, .value = options_.incarnation});
 }
 
-void LogReplicator::HandleDisconnect(size_t index) { replicas_[index] = {}; }
+void LogReplicator::HandleDisconnect(HolderIndex index) {
+  Follower& follower = followers_.at(index);
+  follower = {.heard_time = follower.heard_time};
+}
 
 void LogReplicator::HandleTimer(TimePoint now) {
-  now_ = now;
+  clock_.Update(now);
   SendProbes();
 }
 
 void LogReplicator::SendProbes() {
   ++probe_number_;
-  for (size_t index = 0; index < replicas_.size(); ++index) {
-    const Replica& replica = replicas_[index];
-    if (replica.summary) Send(index, {.kind = Kind::kProbe, .value = probe_number_});
+  for (const auto& [index, follower] : followers_) {
+    if (follower.summary) Send(index, {.kind = Kind::kProbe, .value = probe_number_});
   }
 }
 
-void LogReplicator::HandleFrame(size_t index, const SharedBytes& frame) {
+void LogReplicator::HandleFrame(HolderIndex index, const SharedBytes& frame) {
   const auto message = ReplicationMessage::Parse(frame);
   if (message.epoch != epoch_) return;  // It answers a request from before TakeEpoch.
-  Replica& replica = replicas_[index];
+  Follower& follower = followers_.at(index);
+  follower.heard_time = clock_.GetTime();
   if (message.kind == Kind::kRejection) {
     HandleRejection(message.value);
-  } else if (message.kind == Kind::kPromise && message.summary && !replica.summary) {
+  } else if (message.kind == Kind::kPromise && message.summary && !follower.summary) {
     HandlePromise(index, *message.summary);
-  } else if (message.kind == Kind::kProbeReply && replica.summary) {
-    replica.answered_probe = message.value;
-  } else if (message.kind == Kind::kRecords && message.position == replica.fetch_position) {
+  } else if (message.kind == Kind::kProbeReply && follower.summary) {
+    follower.answered_probe = message.value;
+  } else if (message.kind == Kind::kRecords && message.position == follower.fetch_position) {
     HandleRecords(index, message);
-  } else if (message.kind == Kind::kFetch && replica.is_started) {
+  } else if (message.kind == Kind::kFetch && follower.is_started) {
     Send(index, {.kind = Kind::kRecords, .position = message.position}, {},
          store_.ReadRecords(message.position));
-  } else if (message.kind == Kind::kAcknowledgement && replica.is_started &&
-             message.position <= replica.sent_position) {
-    replica.acknowledged_position = message.position;
+  } else if (message.kind == Kind::kAcknowledgement && follower.is_started &&
+             message.position <= follower.sent_position) {
+    follower.acknowledged_position = message.position;
   } else {
-    throw Error(ErrorCode::kProtocol, fmt::format("unexpected message of kind {} from replica {}",
+    throw Error(ErrorCode::kProtocol, fmt::format("unexpected message of kind {} from holder {}",
                                                   static_cast<int>(message.kind), index));
   }
 }
 
-void LogReplicator::HandlePromise(size_t index, const LogSummary& summary) {
-  // Another master has run since this disk was last used, or has saved more than this disk knows of.
-  const bool has_other_master = summary.promised_epoch > previous_epoch_ && summary.promised_epoch != epoch_;
-  const bool lacks_saved_records = !store_.GetHistory().Contains(summary.commit);
-  if (!is_recovered_ &&
-      (has_other_master || (lacks_saved_records && summary.commit > store_.commit_point()))) {
-    store_.SetTrusted(false);
-  }
-  if (is_recovered_ && lacks_saved_records && !options_.accept_loss) {
-    store_.SetTrusted(false);
+void LogReplicator::HandlePromise(HolderIndex index, const LogSummary& summary) {
+  if (is_recovered_ && !store_.GetHistory().Contains(summary.commit) && !options_.accept_loss) {
     throw Error(ErrorCode::kCorruption,
-                fmt::format("the result log in {} is older than that of replica {}, which has saved records "
+                fmt::format("the result log in {} is older than that of holder {}, which has saved records "
                             "up to position {} of epoch {}; start the master again to catch up",
                             store_.directory().path(), index, summary.commit.position, summary.commit.epoch));
   }
-  Replica& replica = replicas_[index];
-  replica.summary = summary;
-  replica.promise_time = now_;
+  followers_.at(index).summary = summary;
   SendProbes();
-  replica.required_probe = probe_number_;
+  confirming_probe_ = probe_number_;
 }
 
 void LogReplicator::HandleRejection(uint64_t promised_epoch) {
-  store_.SetTrusted(false);
   if (is_recovered_) {
     throw Error(ErrorCode::kFenced,
                 fmt::format("another master has taken over the result log: its epoch is {}, this one's is {}",
@@ -117,27 +109,27 @@ void LogReplicator::HandleRejection(uint64_t promised_epoch) {
   TakeEpoch(std::max(promised_epoch, epoch_) + 1);
 }
 
-bool LogReplicator::FetchRecords(uint64_t position, const std::vector<size_t>& sources) {
-  const auto is_fetching = [](const Replica& replica) { return replica.fetch_position.has_value(); };
-  if (std::any_of(replicas_.begin(), replicas_.end(), is_fetching)) return true;
-  for (const size_t index : sources) {
-    if (replicas_[index].denied_position == position) continue;
-    replicas_[index].fetch_position = position;
+bool LogReplicator::FetchRecords(uint64_t position, const std::vector<HolderIndex>& sources) {
+  const auto is_fetching = [](const auto& entry) { return entry.second.fetch_position.has_value(); };
+  if (std::ranges::any_of(followers_, is_fetching)) return true;
+  for (const HolderIndex index : sources) {
+    if (followers_.at(index).denied_position == position) continue;
+    followers_.at(index).fetch_position = position;
     Send(index, {.kind = Kind::kFetch, .position = position});
     return true;
   }
   return false;
 }
 
-void LogReplicator::HandleRecords(size_t index, const ReplicationMessage& message) {
-  replicas_[index].fetch_position.reset();
+void LogReplicator::HandleRecords(HolderIndex index, const ReplicationMessage& message) {
+  followers_.at(index).fetch_position.reset();
   if (message.records.empty()) {
-    replicas_[index].denied_position = message.position;
+    followers_.at(index).denied_position = message.position;
   } else if (!is_recovered_) {
     if (message.position == store_.state().end_position) store_.Repair(message.position, message.records);
-  } else if (replicas_[index].is_started && message.position == scrubber_.GetDamagePosition()) {
+  } else if (followers_.at(index).is_started && message.position == scrubber_.GetDamagePosition()) {
     store_.Repair(message.position, message.records);
-    LogMessage(fmt::format("repaired damage in {} from replica {}",
+    LogMessage(fmt::format("repaired damage in {} from holder {}",
                            store_.directory().OpenSegments().DescribePosition(message.position), index));
     scrubber_.Resume();
   }
@@ -149,104 +141,99 @@ void LogReplicator::ThrowDamageError(uint64_t position) const {
       fmt::format("{}; {}. Restore the directory from a backup, or run `metacomm recover` to compute "
                   "the affected units again",
                   DescribeDamageAt(store_.directory(), position),
-                  replicas_.empty() ? "the job has no log replica" : "no replica has an intact copy"));
+                  followers_.empty() ? "the job has no log replica" : "no replica has an intact copy"));
 }
 
 void LogReplicator::Advance() {
   if (!is_recovered_) Recover();
   if (!is_recovered_) return;
-  uint64_t replicated_position = replicas_.empty() ? UINT64_MAX : 0;
-  for (size_t index = 0; index < replicas_.size(); ++index) {
-    if (MayStart(index)) StartReplica(index);
-    if (replicas_[index].is_started) SendRecords(index);
-    replicated_position = std::max(replicated_position, replicas_[index].acknowledged_position);
-  }
-  // Every chunk belongs to this epoch, so earlier records are committed only together with its epoch record.
-  if (store_.Commit(replicated_position)) {
-    for (size_t index = 0; index < replicas_.size(); ++index) {
-      if (replicas_[index].is_started) SendRecords(index);
-    }
+  Commit();
+  UpdateVoters();
+  for (const auto& [index, follower] : followers_) {
+    if (follower.summary && !follower.is_started && NeedsCopy(index)) StartFollower(index);
+    if (follower.is_started) SendRecords(index);
   }
   RepairDamage();
-  if (!is_verified_ && scrubber_.IsFinished()) {
+  if (scrubber_.IsFinished()) {
     is_verified_ = true;
     store_.RebuildState();
   }
-  if (!is_ready_ && store_.commit_point().epoch == epoch_ && (is_verified_ || !options_.accept_loss)) {
-    store_.SetTrusted(true);
-    is_ready_ = true;
+  if (store_.commit_point().epoch == epoch_ && (is_verified_ || !options_.accept_loss)) is_ready_ = true;
+}
+
+// Every chunk belongs to this epoch, so earlier records are committed only together with its epoch record.
+void LogReplicator::Commit() {
+  // A commit frees the chunks, which a follower would then have to read from the disk.
+  for (const auto& [index, follower] : followers_) {
+    if (follower.is_started) SendRecords(index);
   }
+  store_.Commit(store_.state().holder_set.GetQuorumValue([this](HolderIndex index, uint64_t token) {
+    if (index == own_index_) return token == store_.token() ? store_.synced_position() : 0;
+    const auto entry = followers_.find(index);
+    const bool has_token =
+        entry != followers_.end() && entry->second.summary && entry->second.summary->token == token;
+    return has_token ? entry->second.acknowledged_position : 0;
+  }));
 }
 
-// A replica with an empty or old disk may have forgotten a promise to a later master. That master has also
-// fenced the other replicas, so their answers to a later probe show that there is none.
-bool LogReplicator::MayStart(size_t index) const {
-  const Replica& replica = replicas_[index];
-  if (replica.is_started || !replica.summary) return false;
-  if (replica.summary->is_trusted && now_ - replica.promise_time >= options_.quorum_timeout) return true;
-  if (replica.summary->is_trusted && !is_ready_ && !HasAllPromises()) return true;  // Recovery has waited.
-  return std::all_of(replicas_.begin(), replicas_.end(), [&](const Replica& other) {
-    return &other == &replica || other.answered_probe >= replica.required_probe;
-  });
+void LogReplicator::StartFollower(HolderIndex index) {
+  Follower& follower = followers_.at(index);
+  follower.is_started = true;
+  follower.sent_position = store_.GetHistory().FindDivergence(follower.summary->history);
+  follower.acknowledged_position = follower.sent_position;
+  Send(index, {.kind = Kind::kStart, .position = follower.sent_position});
 }
 
-void LogReplicator::StartReplica(size_t index) {
-  Replica& replica = replicas_[index];
-  replica.is_started = true;
-  replica.sent_position = store_.GetHistory().FindDivergence(replica.summary->history);
-  replica.acknowledged_position = replica.sent_position;
-  Send(index, {.kind = Kind::kStart, .position = replica.sent_position});
-}
-
-void LogReplicator::SendRecords(size_t index) {
-  Replica& replica = replicas_[index];
+void LogReplicator::SendRecords(HolderIndex index) {
+  Follower& follower = followers_.at(index);
   const auto& chunks = store_.chunks();
   const uint64_t commit_position = store_.commit_point().epoch == epoch_ ? store_.commit_point().position : 0;
   const auto send_records = [&](ByteView head, const SharedBytes& body) {
-    Send(index, {.kind = Kind::kAppend, .position = replica.sent_position, .value = commit_position}, head,
+    Send(index, {.kind = Kind::kAppend, .position = follower.sent_position, .value = commit_position}, head,
          body);
-    replica.sent_position += head.size() + body.size();
-    replica.sent_commit_position = commit_position;
+    follower.sent_position += head.size() + body.size();
+    follower.sent_commit_position = commit_position;
   };
   const auto has_window = [&] {
-    return replica.read_number == 0 &&
-           replica.sent_position - replica.acknowledged_position < options_.window_size;
+    return follower.read_number == 0 &&
+           follower.sent_position - follower.acknowledged_position < options_.window_size;
   };
   auto chunk = std::partition_point(chunks.begin(), chunks.end(), [&](const LogChunk& other) {
-    return other.position < replica.sent_position;
+    return other.position < follower.sent_position;
   });
-  for (; chunk != chunks.end() && chunk->position == replica.sent_position && has_window(); ++chunk) {
+  for (; chunk != chunks.end() && chunk->position == follower.sent_position && has_window(); ++chunk) {
     send_records(chunk->head, chunk->body);
   }
   if (!has_window()) return;
-  if (replica.sent_position < store_.synced_position()) return StartRead(index);
-  if (replica.sent_commit_position < commit_position) send_records({}, {});
+  if (follower.sent_position < store_.synced_position()) return StartRead(index);
+  if (follower.sent_commit_position < commit_position) send_records({}, {});
 }
 
-// A replica that has fallen behind the chunks in memory is served from the disk.
-void LogReplicator::StartRead(size_t index) {
-  Replica& replica = replicas_[index];
-  if (replica.damage_position && scrubber_.IsPending(*replica.damage_position)) return;
-  replica.damage_position.reset();
-  replica.read_number = ++read_number_;
+// A follower that has fallen behind the chunks in memory is served from the disk.
+void LogReplicator::StartRead(HolderIndex index) {
+  Follower& follower = followers_.at(index);
+  if (follower.damage_position && scrubber_.IsPending(*follower.damage_position)) return;
+  follower.damage_position.reset();
+  follower.read_number = ++read_number_;
   const auto records = std::make_shared<SharedBytes>();
   executor_.Submit(
       Executor::Queue::kRead,
-      [this, records, position = replica.sent_position, end_position = store_.synced_position()] {
+      [this, records, position = follower.sent_position, end_position = store_.synced_position()] {
         SegmentedStorage segments = store_.directory().OpenSegments();
         *records = ReadIntactRecords(segments, position, end_position, store_.options().read_size);
       },
       [this, records, index, read_number = read_number_](const std::optional<Error>&) {
-        Replica& replica = replicas_[index];
-        if (replica.read_number != read_number) return;
-        replica.read_number = 0;
+        Follower& follower = followers_.at(index);
+        if (follower.read_number != read_number) return;
+        follower.read_number = 0;
         if (records->empty()) {
-          replica.damage_position = replica.sent_position;
-          scrubber_.CheckRange(replica.sent_position, replica.sent_position + 1);
+          follower.damage_position = follower.sent_position;
+          scrubber_.CheckRange(follower.sent_position, follower.sent_position + 1);
         } else {
-          replica.sent_commit_position = std::min(store_.commit_point().position, replica.sent_position);
-          Send(index, {Kind::kAppend, 0, replica.sent_position, replica.sent_commit_position}, {}, *records);
-          replica.sent_position += records->size();
+          follower.sent_commit_position = std::min(store_.commit_point().position, follower.sent_position);
+          Send(index, {Kind::kAppend, 0, follower.sent_position, follower.sent_commit_position}, {},
+               *records);
+          follower.sent_position += records->size();
         }
         on_progress_();
       });
@@ -255,32 +242,17 @@ void LogReplicator::StartRead(size_t index) {
 void LogReplicator::RepairDamage() {
   const auto position = scrubber_.GetDamagePosition();
   if (!position) return;
-  std::vector<size_t> sources;
-  for (size_t index = 0; index < replicas_.size(); ++index) {
-    if (replicas_[index].is_started) sources.push_back(index);
+  std::vector<HolderIndex> sources;
+  for (const auto& [index, follower] : followers_) {
+    if (follower.is_started) sources.push_back(index);
   }
-  // A replica that is away may have the only intact copy.
-  if (FetchRecords(*position, sources) || sources.size() < replicas_.size()) return;
+  // A voter that is away may have the only intact copy.
+  if (FetchRecords(*position, sources) || !HasHeardAllVoters(store_.state().holder_set)) return;
   if (is_ready_ || !options_.accept_loss) ThrowDamageError(*position);
   LogMessage("dropping damaged records from " +
              store_.directory().OpenSegments().DescribePosition(*position));
   if (!store_.DropDamage(*position)) ThrowDamageError(*position);
   scrubber_.Resume();
-}
-
-std::string LogReplicator::DescribeWait() const {
-  std::vector<size_t> silent_replicas;
-  for (size_t index = 0; index < replicas_.size(); ++index) {
-    if (!replicas_[index].summary) silent_replicas.push_back(index);
-  }
-  const bool can_commit = std::any_of(replicas_.begin(), replicas_.end(),
-                                      [](const Replica& replica) { return replica.is_started; });
-  const bool is_damaged = scrubber_.GetDamagePosition().has_value();
-  if (silent_replicas.empty() || (can_commit && !is_damaged)) return "";
-  return fmt::format("the result log is waiting for replica {}{}", fmt::join(silent_replicas, " and "),
-                     is_damaged                                  ? " to repair damage"
-                     : silent_replicas.size() < replicas_.size() ? ", because a disk is new, copied or old"
-                                                                 : "");
 }
 
 }  // namespace metacomm

@@ -1,33 +1,36 @@
 #pragma once
 
-#include "base/clock.h"
+#include <set>
+
+#include "liveness/running_clock.h"
 #include "result_log/replication/replication_message.h"
 #include "result_log/storage/log_scrubber.h"
 
 namespace metacomm {
 
 struct ReplicationOptions {
-  size_t replica_count = 0;
+  size_t replica_count = 0;  // Spares included. There is one more holder: the origin.
   Incarnation incarnation = 0;
   // A lower bound for the new epoch. The wall clock keeps epochs unique after every disk was rolled back.
   uint64_t minimum_epoch = 1;
   bool accept_loss = false;  // See ResultLog::Open.
-  // How long a trusted disk waits for a silent replica before it proceeds with a trusted one alone.
-  Duration quorum_timeout = 500ms;
-  uint64_t window_size = uint64_t{24} << 20;  // Unacknowledged bytes per replica.
+  // A voter that is silent for this long is replaced, if there is a spare.
+  Duration holder_timeout = 10s;
+  uint64_t window_size = uint64_t{24} << 20;  // Unacknowledged bytes per holder.
 };
 
-// The master's side of the replication protocol: fencing, adoption of the latest log, streaming, commit and
-// repair. It also runs a log without replicas. Any method may throw; only kProtocol is not fatal.
+// The master's side of the replication protocol: fencing, adoption of the latest log, streaming, commit,
+// repair and the replacement of voters. It also runs a log without replicas. Any method may throw; only
+// kProtocol is not fatal.
 class LogReplicator {
  public:
   // `on_progress` asks for a call of Advance, after background work.
   LogReplicator(LogStore& store, Executor& executor, const ReplicationOptions& options, SendFunction send,
                 std::function<void()> on_progress, TimePoint now);
 
-  void HandleConnect(size_t index);
-  void HandleDisconnect(size_t index);
-  void HandleFrame(size_t index, const SharedBytes& frame);
+  void HandleConnect(HolderIndex index);
+  void HandleDisconnect(HolderIndex index);
+  void HandleFrame(HolderIndex index, const SharedBytes& frame);
   void HandleTimer(TimePoint now);
   // Takes every step that is possible now. Call it after any event, and after LogStore::Flush.
   void Advance();
@@ -35,17 +38,19 @@ class LogReplicator {
   uint64_t epoch() const { return epoch_; }
   bool IsReady() const { return is_ready_; }
   bool IsVerified() const { return is_verified_; }
-  // Names what keeps the log from being ready or from committing, or returns an empty string.
-  std::string DescribeWait() const;
+  // The silent holders that keep the log from being ready, from committing or from repairing damage.
+  std::set<HolderIndex> GetAwaitedHolders() const;
+  // Whether the holder is this one, is silent, or has every committed record.
+  bool IsCurrentOrSilent(HolderIndex index) const;
 
  private:
   using Kind = ReplicationMessage::Kind;
 
-  struct Replica {
+  // Another holder.
+  struct Follower {
+    TimePoint heard_time;  // On clock_. Unlike the other fields, it outlives a connection.
     bool is_connected = false;
     std::optional<LogSummary> summary;  // Set once it has promised epoch_ on this connection.
-    TimePoint promise_time;
-    uint64_t required_probe = 0;  // The other replicas must answer this probe before this one may start.
     uint64_t answered_probe = 0;
     bool is_started = false;
     uint64_t sent_position = 0;
@@ -57,45 +62,60 @@ class LogReplicator {
     std::optional<uint64_t> damage_position;  // Where the local disk could not supply its next record.
   };
 
-  void Send(size_t index, ReplicationMessage message, ByteView head = {}, const SharedBytes& body = {});
+  void Send(HolderIndex index, ReplicationMessage message, ByteView head = {}, const SharedBytes& body = {});
   void TakeEpoch(uint64_t epoch);
   void SendProbes();
-  void HandlePromise(size_t index, const LogSummary& summary);
+  void HandlePromise(HolderIndex index, const LogSummary& summary);
   void HandleRejection(uint64_t promised_epoch);
-  void HandleRecords(size_t index, const ReplicationMessage& message);
+  void HandleRecords(HolderIndex index, const ReplicationMessage& message);
   // Requests the records at `position` from one of `sources`. Returns false if all have denied them.
-  bool FetchRecords(uint64_t position, const std::vector<size_t>& sources);
+  bool FetchRecords(uint64_t position, const std::vector<HolderIndex>& sources);
   [[noreturn]] void ThrowDamageError(uint64_t position) const;
 
   // Recovery (log_replicator_recovery.cc).
-  bool HasAllPromises() const;
-  bool HasRecoveryQuorum() const;
   std::vector<LogSummary> GetSummaries() const;
+  // Of the latest log among the holders that have promised.
+  HolderSet GetLatestHolderSet() const;
   void Recover();
   bool AdoptLatestLog();
   void BeginEpoch();
 
+  // Voters (log_replicator_voters.cc).
+  bool IsSilent(HolderIndex index) const;
+  // This holder and those that have promised.
+  HolderTokens GetPresentHolders() const;
+  // The holders whose disks have voted under `holder_set`, and that have not promised.
+  std::set<HolderIndex> GetAbsentVoters(const HolderSet& holder_set) const;
+  bool HasHeardAllVoters(const HolderSet& holder_set) const;
+  bool MayRestartVoting(const HolderSet& holder_set) const;
+  void RestartVoting();
+  void UpdateVoters();
+  HolderTokens SelectVoters() const;
+  void AppendHolderSet(const HolderSet& holder_set);
+  bool NeedsCopy(HolderIndex index) const;
+
   // Streaming.
-  bool MayStart(size_t index) const;
-  void StartReplica(size_t index);
-  void SendRecords(size_t index);
-  void StartRead(size_t index);
+  void StartFollower(HolderIndex index);
+  void SendRecords(HolderIndex index);
+  void StartRead(HolderIndex index);
+  void Commit();
   void RepairDamage();
 
   LogStore& store_;
   Executor& executor_;
   ReplicationOptions options_;
+  const HolderIndex own_index_ = store_.options().holder_index;
   SendFunction send_;
   std::function<void()> on_progress_;
   LogScrubber scrubber_;
-  std::vector<Replica> replicas_;
-  TimePoint start_time_;
-  TimePoint now_;
-  uint64_t previous_epoch_;  // What this disk had promised before.
+  std::map<HolderIndex, Follower> followers_;
+  RunningClock clock_;
   uint64_t epoch_ = 0;
   uint64_t probe_number_ = 0;
+  uint64_t confirming_probe_ = 0;  // The first one after the latest promise.
   uint64_t read_number_ = 0;
-  bool is_recovered_ = false;  // The epoch record is appended.
+  uint64_t holder_set_end_position_ = 0;  // Of the latest kHolderSet record of this epoch.
+  bool is_recovered_ = false;             // The epoch record is appended.
   bool is_ready_ = false;
   bool is_verified_ = false;
 };

@@ -16,9 +16,17 @@ class LogReplicatorTest : public LogClusterTest {
     EXPECT_TRUE(SaveUnits(0, 100));
   }
 
-  void RestoreDisk(size_t node, const SimulatedFileSystem& backup, bool keep_identities = false) {
+  // A block-level rollback, which nothing on the disk shows.
+  void RestoreDisk(size_t node, const SimulatedFileSystem& backup) {
     cluster_.StopProcess(node);
-    GetDisk(node).CopyFrom(backup, keep_identities);
+    GetDisk(node).CopyFrom(backup, true);
+  }
+  void RebootHost(size_t node) {
+    cluster_.StopProcess(node);
+    cluster_.GetNode(node).memory = {};
+  }
+  void WaitForHolderTimeout() {
+    for (int count = 0; count < 5; ++count) RunFor(cluster_.replication_options.holder_timeout);
   }
   SimulatedFileSystem BackUpDisk(size_t node) {
     SimulatedFileSystem backup;
@@ -36,7 +44,7 @@ TEST_F(LogReplicatorTest, NeedsOneReplicaToAcknowledge) {
   EXPECT_TRUE(SaveUnits(100, 110));
   cluster_.StopProcess(1);
   EXPECT_FALSE(SaveUnits(110, 120));
-  EXPECT_EQ(GetLog().DescribeWait(), "the result log is waiting for replica 0 and 1");
+  EXPECT_EQ(GetLog().DescribeWait(), "the result log is waiting for replica 0 and replica 1");
   ExpectUnits({0, 110});
   RestartReplica(0);
   ExpectUnits({0, 120});
@@ -56,16 +64,67 @@ TEST_F(LogReplicatorTest, PausedReplicaNeitherStallsNorGrowsMemory) {
 TEST_F(LogReplicatorTest, RestartsWithOneDeadReplica) {
   cluster_.StopProcess(1);
   StartMaster();
-  RunFor(cluster_.replication_options.quorum_timeout);
   EXPECT_TRUE(SaveUnits(100, 110));
 }
 
-TEST_F(LogReplicatorTest, MasterWithoutCommitFileWaitsForBothReplicas) {
+TEST_F(LogReplicatorTest, RebootedMasterWaitsForBothReplicasUnlessLossIsAccepted) {
   cluster_.StopProcess(1);
-  GetDisk().RemoveFile("log/commit");
+  RebootHost(kMaster);
   StartMaster();
-  RunFor(1h);
-  EXPECT_THAT(GetLog().DescribeWait(), HasSubstr("waiting for replica 1, because"));
+  WaitForHolderTimeout();
+  EXPECT_THAT(GetLog().DescribeWait(), HasSubstr("waiting for replica 1"));
+  cluster_.replication_options.accept_loss = true;
+  RebootHost(kMaster);
+  StartMaster();
+  EXPECT_FALSE(GetLog().IsReady());
+  WaitForHolderTimeout();
+  EXPECT_TRUE(SaveUnits(100, 110));
+  ExpectUnits({0, 110});
+}
+
+TEST_F(LogReplicatorTest, MasterOutlivesTheRebootOfBothReplicas) {
+  RebootHost(0);
+  RebootHost(1);
+  RestartReplica(0);
+  EXPECT_FALSE(SaveUnits(100, 110));
+  RestartReplica(1);
+  for (const size_t node : {size_t{0}, size_t{1}, kMaster}) ExpectUnits({0, 110}, node);
+}
+
+TEST_F(LogReplicatorTest, ReadersSeeNoUncommittedRecordWhileNoMasterRuns) {
+  cluster_.GetNode(0).is_paused = cluster_.GetNode(1).is_paused = true;
+  ASSERT_FALSE(SaveUnits(100, 110));
+  cluster_.StopProcess(kMaster);
+  ExpectUnits({0, 100});
+}
+
+TEST_F(LogReplicatorTest, RestartedReplicaLearnsThatItsRecordsAreCommitted) {
+  cluster_.GetNode(1).is_paused = true;
+  AppendTestBatch(GetLog(), MakeTestBatch({100, 101}, 1, kResultSize));
+  while (cluster_.RunStep(kMaster)) {
+  }
+  while (cluster_.RunStep(0)) {
+  }
+  RestartReplica(0);
+  ExpectUnits({0, 101}, 0);
+}
+
+TEST_F(LogReplicatorTest, SpareReplacesLostMasterSoThatASecondLossIsSurvived) {
+  constexpr size_t kSpare = SimulatedLogCluster::kSpareReplicaNode;
+  cluster_.replication_options.replica_count = 3;
+  cluster_.StartReplica(kSpare);
+  StartMaster();
+  WaitForHolderTimeout();
+  EXPECT_EQ(cluster_.GetNode(kSpare).replica->store().state().end_position, 0U);
+  EraseDisk(kMaster);
+  StartMaster(0);
+  ASSERT_TRUE(SaveUnits(100, 110, 0));
+  WaitForHolderTimeout();
+  EraseDisk(0);
+  StartMaster(kSpare);
+  ASSERT_TRUE(SaveUnits(110, 120, kSpare));
+  RestartReplica(kMaster);
+  for (const size_t node : {size_t{1}, kMaster, kSpare}) ExpectUnits({0, 120}, node);
 }
 
 TEST_F(LogReplicatorTest, EmptyOrOldMasterWaitsForBothReplicas) {
@@ -87,19 +146,18 @@ TEST_F(LogReplicatorTest, EmptyOrOldMasterWaitsForBothReplicas) {
   }
 }
 
-// The one case that no disk shows: a block-level rollback while the only current replica is away.
-TEST_F(LogReplicatorTest, RolledBackMasterStopsWhenCurrentReplicaReturns) {
+TEST_F(LogReplicatorTest, RolledBackMasterWaitsForTheOnlyCurrentReplica) {
   const SimulatedFileSystem backup = BackUpDisk(kMaster);
   cluster_.StopProcess(0);
   ASSERT_TRUE(SaveUnits(100, 110));
   cluster_.StopProcess(1);
-  RestoreDisk(kMaster, backup, true);
+  RestoreDisk(kMaster, backup);
+  RebootHost(kMaster);
   cluster_.StartReplica(0);
   StartMaster();
-  RunFor(1s);
+  WaitForHolderTimeout();
+  EXPECT_FALSE(GetLog().IsReady());
   RestartReplica(1);
-  EXPECT_THAT(GetError(ErrorCode::kCorruption), HasSubstr("is older than that of replica 1"));
-  StartMaster();
   for (const size_t node : {size_t{0}, size_t{1}, kMaster}) ExpectUnits({0, 110}, node);
 }
 
@@ -199,6 +257,15 @@ TEST_F(LogReplicatorTest, ReplicaWithFailedSyncDoesNotVote) {
   GetDisk(0).ScheduleFailures(1, 1);
   EXPECT_FALSE(SaveUnits(100, 101));
   EXPECT_THAT(GetError(ErrorCode::kSystem, 0), HasSubstr("Input/output error"));
+}
+
+TEST_F(LogReplicatorTest, ReplicaWithFullDiskVotesAgainWhenThereIsSpace) {
+  cluster_.StopProcess(1);
+  GetDisk(0).SetCapacity(GetDisk(0).GetUsedSize());
+  EXPECT_FALSE(SaveUnits(100, 110));
+  GetDisk(0).ClearFailures();
+  RunFor(1s);
+  ExpectUnits({0, 110});
 }
 
 TEST_F(LogReplicatorTest, ReplicaRefusesMalformedAndUnexpectedFrames) {

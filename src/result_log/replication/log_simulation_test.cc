@@ -34,14 +34,11 @@ Outcomes ReadOutcomes(FileSystem& disk) {
 class Simulation {
  public:
   explicit Simulation(uint64_t seed)
-      : random_(seed), cluster_(seed), replica_count_(Draw(4) == 0 ? Draw(2) : 2) {
+      : random_(seed), cluster_(seed), replica_count_(Draw(4) == 0 ? Draw(2) : 2 + Draw(2)) {
     cluster_.replication_options.replica_count = replica_count_;
     cluster_.log_options.segment_size = 200 << Draw(8);
     cluster_.log_options.checkpoint_interval = 4096 << Draw(6);
-    // A block-level rollback cannot be seen on the disk itself, so it is tolerated only if all replicas are
-    // heard.
-    keeps_identities_ = Draw(4) == 0;
-    if (keeps_identities_) cluster_.replication_options.quorum_timeout = 1000h;
+    cluster_.replication_options.holder_timeout = 800ms;
     fault_interval_ = 20 << Draw(4);
   }
 
@@ -50,7 +47,8 @@ class Simulation {
       if (Draw(fault_interval_) == 0) InjectFault();
       if (Draw(30) == 0) StartProcess(DrawNode());
       if (Draw(40) == 0) cluster_.AdvanceTime(200ms);
-      if (Draw(20) == 0) AppendSomething(Cluster::kMasterNode + Draw(2));
+      if (Draw(20) == 0) AppendSomething();
+      if (Draw(100) == 0) CheckReader(DrawNode());
       if (Draw(400) == 0) Heal();
       for (size_t index = 0; index < Cluster::kNodeCount; ++index) {
         if (Draw(2) == 0) RunStep(index);
@@ -91,10 +89,14 @@ class Simulation {
     std::cout << '\n' << std::flush;
   }
 
+  bool IsInJob(size_t index) const {
+    return index != Cluster::kSpareMasterNode && Cluster::kHolderIndexes[index] <= replica_count_;
+  }
+
   size_t DrawNode() {
     const size_t index = Draw(Cluster::kNodeCount);
     const bool exists =
-        index == Cluster::kSpareMasterNode ? replica_count_ > 0 && Draw(8) == 0 : index < replica_count_;
+        index == Cluster::kSpareMasterNode ? replica_count_ > 0 && Draw(8) == 0 : IsInJob(index);
     return exists ? index : Cluster::kMasterNode;
   }
 
@@ -105,16 +107,21 @@ class Simulation {
 
   void StartProcess(size_t index) {
     Cluster::Node& node = cluster_.GetNode(index);
-    node.is_paused = false;
-    if (node.IsRunning()) return;
+    node.is_paused = node.is_isolated = false;
+    // Any holder may be elected at any time, also while another master runs.
+    bool has_master = false;
+    for (size_t other = 0; other < Cluster::kNodeCount; ++other)
+      has_master |= cluster_.GetNode(other).master != nullptr;
+    const bool is_elected = replica_count_ == 0 || Draw(has_master ? 20 : 2) == 0;
+    if (node.master ? replica_count_ == 0 || Draw(8) != 0 : node.replica && !is_elected) return;
     if (index == Cluster::kSpareMasterNode) {
-      // A master on another node lacks the first one's disk, so this counts as the one tolerated disk loss.
+      // Another origin lacks the first one's disk, so this counts as the one tolerated disk loss.
       if (is_disk_lost_) return;
       is_spare_used_ = true;
     }
     node.disk.ClearFailures();
     if (Draw(8) == 0) node.disk.ScheduleFailures(Draw(30));
-    index < Cluster::kMasterNode ? cluster_.StartReplica(index) : StartMaster(index);
+    is_elected ? StartMaster(index) : cluster_.StartReplica(index);
   }
 
   void StartMaster(size_t index) {
@@ -129,7 +136,8 @@ class Simulation {
   void RunStep(size_t index) {
     cluster_.RunStep(index);
     const auto& error = cluster_.GetNode(index).error;
-    if (error && error->code() != ErrorCode::kSystem && error->code() != ErrorCode::kFenced) {
+    if (error && error->code() != ErrorCode::kSystem && error->code() != ErrorCode::kDiskFull &&
+        error->code() != ErrorCode::kFenced) {
       FAIL() << "node " << index << ": " << error->what();
     }
     LogMaster* master = GetReadyMaster(index);
@@ -139,11 +147,18 @@ class Simulation {
                                     .Subtract(master->state().failed_units);
     ASSERT_TRUE(lost_units.empty()) << "lost units " << FormatUnitIds(lost_units);
     ASSERT_TRUE(master->Contains(clients_[index].required_point));
+    if (master->epoch() > latest_history_.GetEpochAt(UINT64_MAX))
+      latest_history_ = {master->state().epochs, UINT64_MAX};
   }
 
-  void AppendSomething(size_t index) {
+  void AppendSomething() {
+    for (size_t index = 0; index < Cluster::kNodeCount; ++index) {
+      if (GetReadyMaster(index) != nullptr) AppendRecord(index);
+    }
+  }
+
+  void AppendRecord(size_t index) {
     LogMaster* master = GetReadyMaster(index);
-    if (master == nullptr) return;
     Client& client = clients_[index];
     AppendTestJob(*master, kUnitCount);
     const uint64_t first_unit = Draw(kUnitCount);
@@ -180,6 +195,8 @@ class Simulation {
       units.Insert(client.pending_units.extract(client.pending_units.begin()).mapped());
     }
     latest_point_ = std::max(latest_point_, point);
+    EXPECT_TRUE(point.epoch > latest_history_.GetEpochAt(UINT64_MAX) || latest_history_.Contains(point))
+        << "a master acknowledged what its successor lacks";
     units.ForEach([&](uint64_t unit_id) {
       // 0 stands for an outcome that an earlier process appended, until a read shows it.
       const auto appended = client.appended_outcomes.find(unit_id);
@@ -207,47 +224,61 @@ class Simulation {
   }
 
   bool HasUnitsAfterPowerLoss(size_t index, const RangeSet& units) {
-    SimulatedFileSystem disk;
-    disk.CopyFrom(cluster_.GetNode(index).disk, true);
-    disk.LosePower(true);
+    SimulatedFileSystem disk = CopyDurableRecords(cluster_.GetNode(index).disk);
     return HasUnits(disk, units);
   }
 
   void CheckDurability(size_t index, const RangeSet& units) {
     EXPECT_TRUE(HasUnits(cluster_.GetNode(index).disk, units)) << "a reader misses acknowledged units";
-    EXPECT_TRUE(HasUnitsAfterPowerLoss(index, units)) << "acknowledged before the local sync";
-    EXPECT_TRUE(replica_count_ == 0 || HasUnitsAfterPowerLoss(0, units) || HasUnitsAfterPowerLoss(1, units))
-        << "acknowledged before any replica's sync";
+    SimulatedFileSystem disk;
+    disk.CopyFrom(cluster_.GetNode(index).disk, true);
+    disk.LosePower(true);
+    EXPECT_TRUE(HasUnits(disk, units)) << "acknowledged before the local sync";
+    size_t copy_count = 0;
+    for (size_t other = 0; other < Cluster::kNodeCount; ++other) {
+      if (IsInJob(other) || is_spare_used_) copy_count += HasUnitsAfterPowerLoss(other, units) ? 1 : 0;
+    }
+    EXPECT_TRUE(replica_count_ == 0 || copy_count >= 2) << "acknowledged before any replica's sync";
+  }
+
+  // What a reader sees on any disk at any time counts as acknowledged.
+  void CheckReader(size_t index) {
+    try {
+      for (const auto& [unit_id, outcome] : ReadOutcomes(cluster_.GetNode(index).disk))
+        RecordOutcome(unit_id, outcome);
+    } catch (const Error& error) {
+      EXPECT_TRUE(error.code() == ErrorCode::kNotFound || is_disk_lost_ || index == Cluster::kSpareMasterNode)
+          << error.what();
+    }
   }
 
   void InjectFault() {
     const size_t index = DrawNode();
     Cluster::Node& node = cluster_.GetNode(index);
-    const auto kind = Draw(10);
+    const auto kind = Draw(11);
     Trace("fault " + std::to_string(kind), index);
     switch (kind) {
       case 0:
         return cluster_.StopProcess(index);
       case 1:
-        cluster_.StopProcess(index);
-        return node.disk.LosePower();
+        return LosePower(index);
       case 2:
-        for (size_t other = 0; other < Cluster::kNodeCount && Draw(8) != 0; ++other) {
-          cluster_.StopProcess(other);
-          cluster_.GetNode(other).disk.LosePower();
-        }
+        for (size_t other = 0; other < Cluster::kNodeCount && Draw(8) != 0; ++other) LosePower(other);
         return;
       case 3:
         node.is_paused = node.IsRunning();
         return;
       case 4:
-        return cluster_.ResetConnection(Cluster::kMasterNode + Draw(2), Draw(2));
+        return cluster_.ResetConnection(index, DrawNode());
       case 5:
         return node.disk.ScheduleFailures(Draw(10), Draw(2) == 0 ? 1 : UINT64_MAX);
       case 6:
         return node.disk.SetCapacity(node.disk.GetUsedSize() + Draw(500));
       case 7:
         if (!is_disk_lost_) snapshots_[index].CopyFrom(node.disk, true);
+        return;
+      case 8:
+        node.is_isolated = true;
         return;
       default:
         // Two copies tolerate the loss of one, until Heal has restored it.
@@ -257,21 +288,22 @@ class Simulation {
     }
   }
 
+  void LosePower(size_t index) {
+    cluster_.StopProcess(index);
+    cluster_.GetNode(index).disk.LosePower();
+    cluster_.GetNode(index).memory = {};
+  }
+
+  // The disk becomes empty, old or damaged, with or without a reboot.
   void LoseDisk(size_t index) {
     SimulatedFileSystem& disk = cluster_.GetNode(index).disk;
     const std::vector<std::string> names = disk.ListDirectory("log");
-    const bool has_current_commit_file = index != Cluster::kMasterNode || GetReadyMaster(index) != nullptr;
+    if (Draw(2) == 0) cluster_.GetNode(index).memory = {};
     cluster_.StopProcess(index);
     Trace("lose disk", index);
     disk.ClearFailures();
     if (Draw(3) == 0) return disk.CopyFrom(SimulatedFileSystem(), false);
-    if (Draw(2) == 0 || names.empty()) return disk.CopyFrom(snapshots_[index], keeps_identities_);
-    if (!keeps_identities_) {
-      // Damage after a stale commit point looks like a torn tail, and so is as invisible as a rollback.
-      if (!has_current_commit_file) return;
-      disk.OpenFile("log/commit", OpenMode::kWrite)->Sync();
-      disk.SyncDirectory("log");
-    }
+    if (Draw(2) == 0 || names.empty()) return disk.CopyFrom(snapshots_[index], true);
     for (uint64_t count = 1 + Draw(3); count > 0; --count) {
       const std::string path = "log/" + names[Draw(names.size())];
       const auto file = disk.OpenFile(path, OpenMode::kRead);
@@ -287,25 +319,37 @@ class Simulation {
   void Heal() {
     Trace("heal", 0);
     cluster_.StopProcess(Cluster::kSpareMasterNode);
+    master_index_ = Draw(Cluster::kNodeCount);
+    if (!IsInJob(master_index_)) master_index_ = Cluster::kMasterNode;
     for (size_t index = 0; index < Cluster::kNodeCount; ++index) {
-      cluster_.GetNode(index).disk.ClearFailures();
-      cluster_.GetNode(index).is_paused = false;
+      Cluster::Node& node = cluster_.GetNode(index);
+      node.disk.ClearFailures();
+      node.is_paused = node.is_isolated = false;
+      if (node.IsRunning() && (node.master != nullptr) != (index == master_index_))
+        cluster_.StopProcess(index);
     }
-    // A running master may still have to report an earlier fault.
-    for (int round = 0; round < 4; ++round) {
-      for (size_t index = 0; index < replica_count_; ++index) {
-        if (!cluster_.GetNode(index).IsRunning()) cluster_.StartReplica(index);
+    // A running process may still have to report an earlier fault, or to notice that its disk has space.
+    for (int round = 0; round < 16; ++round) {
+      for (size_t index = 0; index < Cluster::kNodeCount; ++index) {
+        if (!IsInJob(index) || cluster_.GetNode(index).IsRunning()) continue;
+        index == master_index_ ? StartMaster(index) : cluster_.StartReplica(index);
       }
-      if (!cluster_.GetNode(Cluster::kMasterNode).IsRunning()) StartMaster(Cluster::kMasterNode);
-      cluster_.AdvanceTime(100ms);
+      cluster_.AdvanceTime(200ms);
       cluster_.RunUntilIdle();
-      RunStep(Cluster::kMasterNode);
+      RunStep(master_index_);
     }
-    LogMaster* master = GetReadyMaster(Cluster::kMasterNode);
+    LogMaster* master = GetReadyMaster(master_index_);
     ASSERT_TRUE(master != nullptr && master->IsVerified());
     ASSERT_EQ(master->GetUncommittedSize(), 0U);
-    for (size_t index = 0; index <= Cluster::kMasterNode; ++index) {
-      if (index < replica_count_ || index == Cluster::kMasterNode) CheckDisk(index, *master);
+    const HolderSet& holder_set = master->state().holder_set;
+    ASSERT_EQ(holder_set.voters.size(), std::min<size_t>(replica_count_ + 1, kVoterCount));
+    ASSERT_TRUE(holder_set.previous_voters.empty());
+    for (size_t index = 0; index < Cluster::kNodeCount; ++index) {
+      const HolderIndex holder = Cluster::kHolderIndexes[index];
+      if (!IsInJob(index)) continue;
+      const bool is_voter = holder_set.voters.contains(holder);
+      ASSERT_EQ(holder_set.HasVoter(holder, cluster_.GetNode(index).memory.token), is_voter);
+      if (is_voter || holder < kVoterCount) CheckDisk(index, *master);
     }
     is_disk_lost_ = is_spare_used_ = false;
   }
@@ -326,8 +370,9 @@ class Simulation {
   }
 
   void Finish() {
-    AppendTestJob(*GetReadyMaster(Cluster::kMasterNode), kUnitCount);
-    AppendResults(Cluster::kMasterNode, RangeSet(0, kUnitCount));
+    AppendTestJob(*GetReadyMaster(master_index_), kUnitCount);
+    AppendResults(master_index_, RangeSet(0, kUnitCount));
+    cluster_.RunUntilIdle();
     Heal();
     EXPECT_EQ(acknowledged_.size(), kUnitCount);
   }
@@ -335,12 +380,13 @@ class Simulation {
   std::mt19937_64 random_;
   Cluster cluster_;
   size_t replica_count_;
-  bool keeps_identities_ = false;
+  size_t master_index_ = Cluster::kMasterNode;  // After the latest Heal.
   uint64_t fault_interval_ = 0;
   std::array<Client, Cluster::kNodeCount> clients_;
   std::array<SimulatedFileSystem, Cluster::kNodeCount> snapshots_;
   Outcomes acknowledged_;
   CommitPoint latest_point_;
+  LogHistory latest_history_;  // Of the ready master with the highest epoch.
   Incarnation execution_ = 0;
   uint64_t clock_epoch_ = 0;
   bool is_disk_lost_ = false;

@@ -1,13 +1,12 @@
 #include "result_log/replication/replica_server.h"
 
-#include <fmt/format.h>
 #include <sys/epoll.h>
 
 #include <utility>
 
 #include "base/allocator_tuning.h"
 #include "base/termination_signal.h"
-#include "wire/process_record.h"
+#include "result_log/replication/holder_process.h"
 
 namespace metacomm {
 namespace {
@@ -15,27 +14,33 @@ namespace {
 // Connections of masters whose hosts went silent never close, so the oldest ones are dropped.
 constexpr size_t kMaxConnectionCount = 8;
 
-const SocketAddress& GetReplicaAddress(const ProcessContext& context) {
-  if (context.rank < context.job.replicas.size()) return context.job.replicas[context.rank];
-  throw Error(ErrorCode::kInvalidArgument, fmt::format("replica index {} is invalid: the job has {} replicas",
-                                                       context.rank, context.job.replicas.size()));
-}
+constexpr Duration kDialInterval = 100ms;
 
 }  // namespace
 
 ReplicaServer::ReplicaServer(EventLoop& loop, const ProcessContext& context)
     : loop_(loop),
+      context_(context),
       executor_(loop),
       replica_(
-          GetPosixFileSystem(), executor_, {context.data_directory, context.job.job_id},
+          GetPosixFileSystem(), executor_, MakeLogOptions(context, context.rank + 1),
           [this](uint64_t connection_id, ByteView header, const SharedBytes& payload) {
             const auto entry = connections_.find(connection_id);
             if (entry != connections_.end()) entry->second->Send(FrameType::kReplication, header, payload);
           },
-          [](const Error& error) { throw error; }),
-      listener_(loop, GetReplicaAddress(context), MakeCredentials(context, ClientRole::kReplica),
-                [this](std::unique_ptr<Connection> connection) { AcceptConnection(std::move(connection)); }) {
+          [](const Error& error) { throw error; }) {
   RunTimer();
+  const HolderIndex index = replica_.store().options().holder_index;
+  if (index == kOriginHolder) {
+    DialMaster();
+    return;
+  }
+  listener_.emplace(loop, GetHolderAddress(context.job, index),
+                    MakeCredentials(context, ClientRole::kReplica),
+                    [this](std::unique_ptr<Connection> connection) {
+                      if (connection->GetPeer().role == ClientRole::kMaster)
+                        AddConnection(std::move(connection));
+                    });
 }
 
 ReplicaServer::~ReplicaServer() { executor_.Stop(); }
@@ -45,8 +50,16 @@ void ReplicaServer::RunTimer() {
   replica_.HandleTimer();
 }
 
-void ReplicaServer::AcceptConnection(std::unique_ptr<Connection> connection) {
-  if (connection->GetPeer().role != ClientRole::kMaster) return;
+void ReplicaServer::DialMaster() {
+  dial_timer_.Start(kDialInterval, [this] { DialMaster(); });
+  const std::optional<HolderIndex> index = ProcessRecord::Attach().GetMasterIndex();
+  if (std::exchange(dialed_index_, index) != index) connections_.clear();
+  if (index.value_or(kOriginHolder) == kOriginHolder || !connections_.empty()) return;
+  AddConnection(Dial(loop_, GetHolderAddress(context_.job, *index),
+                     MakeCredentials(context_, ClientRole::kReplica).ExpectPeer({ClientRole::kMaster}), {}));
+}
+
+void ReplicaServer::AddConnection(std::unique_ptr<Connection> connection) {
   const uint64_t id = next_connection_id_++;
   connection->SetHandlers({.on_frame =
                                [this, id](FrameType type, const SharedBytes& frame) {

@@ -7,29 +7,34 @@
 
 namespace metacomm {
 
-// Serves replica `context.rank` of the result log from context.data_directory, at its address in the job.
+// Follows masters with the copy of the result log in context.data_directory. A replica listens at its address
+// in the job. The origin has none, and dials the master that its ProcessRecord names.
 // A disk error propagates from EventLoop::Run. Destroy it while the loop is not running.
 class ReplicaServer {
  public:
   ReplicaServer(EventLoop& loop, const ProcessContext& context);
   ~ReplicaServer();
 
-  uint16_t GetPort() const { return listener_.GetPort(); }
+  uint16_t GetPort() const { return listener_->GetPort(); }
   // Blocks to write a final checkpoint.
   void Close() { replica_.Close(); }
 
  private:
-  void AcceptConnection(std::unique_ptr<Connection> connection);
+  void AddConnection(std::unique_ptr<Connection> connection);
   void HandleFrame(uint64_t connection_id, const SharedBytes& frame);
   void RunTimer();
+  void DialMaster();
 
   EventLoop& loop_;
+  const ProcessContext context_;
   ThreadExecutor executor_;
   std::map<uint64_t, std::unique_ptr<Connection>> connections_;
   LogReplica replica_;
-  Listener listener_;
+  std::optional<Listener> listener_;
   uint64_t next_connection_id_ = 0;
   Timer timer_{loop_};
+  Timer dial_timer_{loop_};
+  std::optional<HolderIndex> dialed_index_;
   // Deferred callbacks may outlive this object, and hold it weakly.
   std::shared_ptr<bool> is_flush_deferred_ = std::make_shared<bool>(false);
 };

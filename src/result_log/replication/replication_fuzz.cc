@@ -21,7 +21,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     if (master->IsReady()) AppendTestBatch(*master, MakeTestBatch(RangeSet::Of(unit_id), 1, 8));
     const SharedBytes frame = input.ConsumeBytes<uint8_t>(input.ConsumeIntegral<uint8_t>());
     try {
-      input.ConsumeBool() ? master->HandleFrame(0, frame)
+      input.ConsumeBool() ? master->HandleFrame(1, frame)
                           : replica->HandleFrame(input.ConsumeIntegral<uint8_t>(), frame);
     } catch (const Error&) {
       return 0;

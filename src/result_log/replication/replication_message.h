@@ -1,5 +1,5 @@
-// The messages between the master and a replica (docs/internals/log-format.md). A connection delivers them in
-// order.
+// The messages between the master and a replica (docs/internals/replication.md). A connection delivers them
+// in order.
 #pragma once
 
 #include <functional>
@@ -10,7 +10,7 @@ namespace metacomm {
 
 struct ReplicationMessage {
   enum class Kind : uint8_t {
-    kPromiseRequest = 1,   // Master. `value` is its incarnation, and `position` its disk's identity.
+    kPromiseRequest = 1,   // Master. `value` is its incarnation.
     kPromise = 2,          // Replica. `summary` describes its disk before this promise.
     kRejection = 3,        // Replica. `value` is the higher epoch that it has promised.
     kProbe = 4,            // Master. `value` is a serial number.

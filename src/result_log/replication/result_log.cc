@@ -3,18 +3,23 @@
 
 #include <fmt/format.h>
 
+#include <thread>
+
+#include "liveness/liveness_timing.h"
+#include "result_log/replication/holder_process.h"
 #include "result_log/replication/log_master.h"
 #include "result_log/storage/thread_executor.h"
-#include "transport/connection.h"
+#include "transport/listener.h"
 #include "transport/timer.h"
 
 namespace metacomm {
 namespace {
 
 constexpr Duration kTimerInterval = 50ms;
-// Counted in timer calls, so that a pause of this process does not count.
-constexpr int64_t kSilenceTimerCount = 10s / kTimerInterval;
-constexpr int64_t kWaitMessageTimerCount = 5s / kTimerInterval;
+constexpr Duration kSilenceTimeout = 10s;
+constexpr Duration kMaxRedialDelay = 500ms;
+// A shorter wait for a holder is not reported.
+constexpr Duration kWaitReportDelay = 2s;
 
 // The members that must exist before LogMaster's constructor runs.
 struct LogResources {
@@ -31,18 +36,25 @@ class ThreadedLog : private LogResources, public LogMaster {
       : LogResources(loop),
         LogMaster({GetPosixFileSystem(), executor,
                    [this](uint64_t index, ByteView header, const SharedBytes& payload) {
-                     links_[index].connection->Send(FrameType::kReplication, header, payload);
+                     links_.at(index).connection->Send(FrameType::kReplication, header, payload);
                    },
                    [this, &loop, is_alive = is_alive] {
                      loop.Defer([this, is_alive] {
                        if (*is_alive) Flush();
                      });
                    }},
-                  {context.data_directory, context.job.job_id}, options, std::move(callbacks),
-                  GetMonotonicTime()),
+                  MakeLogOptions(context, kOriginHolder), options, std::move(callbacks), GetMonotonicTime()),
         loop_(loop),
         credentials_(MakeCredentials(context, ClientRole::kMaster)) {
-    for (const SocketAddress& address : context.job.replicas) links_.push_back({address});
+    for (HolderIndex index = 0; index <= options.replica_count; ++index) {
+      if (index == holder_index()) continue;
+      links_[index].address = index == kOriginHolder ? SocketAddress() : GetHolderAddress(context.job, index);
+    }
+    if (holder_index() != kOriginHolder) {
+      listener_.emplace(
+          loop, GetHolderAddress(context.job, holder_index()), credentials_,
+          [this](std::unique_ptr<Connection> connection) { AcceptOrigin(std::move(connection)); });
+    }
     RunTimer();
   }
 
@@ -50,18 +62,31 @@ class ThreadedLog : private LogResources, public LogMaster {
     *is_alive = false;
 
     Close();
-    for (const Link& link : links_) {
+    for (const auto& [index, link] : links_) {
       if (link.connection) link.connection->Flush();
     }
     executor.Stop();
   }
 
   void AnnounceEnd() override {
-    for (const Link& link : links_) {
+    for (const auto& [index, link] : links_) {
       if (!link.connection || !link.connection->IsOpen()) continue;
       link.connection->Send(FrameType::kEnsembleEnd, {});
       link.connection->Flush();
     }
+  }
+
+  // Omits a wait that has just begun, and adds the state of each connection.
+  std::string DescribeWait() const override {
+    if (!is_wait_reported_ && !IsDiskFull()) return "";
+    std::string message = LogMaster::DescribeWait();
+    for (const HolderIndex index : IsDiskFull() ? std::set<HolderIndex>() : GetAwaitedHolders()) {
+      if (index == kOriginHolder) continue;
+      const Link& link = links_.at(index);
+      message += fmt::format("; {}:{}: {}", link.address.host, link.address.port,
+                             link.connection && link.connection->IsOpen() ? "no answer" : link.last_error);
+    }
+    return message;
   }
 
  private:
@@ -69,63 +94,77 @@ class ThreadedLog : private LogResources, public LogMaster {
     SocketAddress address;
     std::unique_ptr<Connection> connection;
     uint64_t received_size = 0;
-    int64_t silent_timer_count = 0;
-    std::string last_error;
+    TimePoint event_time;  // On clock_: of the last dial, close or received byte.
+    Duration redial_delay{};
+    std::string last_error = "no answer";
   };
 
   void RunTimer() {
     timer_.Start(kTimerInterval, [this] { RunTimer(); });
-    for (size_t index = 0; index < links_.size(); ++index) {
-      Link& link = links_[index];
+    clock_.Update(GetMonotonicTime());
+    const TimePoint time = clock_.GetTime();
+    for (auto& [index, link] : links_) {
       if (!link.connection) {
-        DialReplica(index);
+        if (index != kOriginHolder && time - link.event_time >= link.redial_delay) DialReplica(index);
       } else if (link.received_size != link.connection->GetReceivedSize()) {
         link.received_size = link.connection->GetReceivedSize();
-        link.silent_timer_count = 0;
-      } else if (++link.silent_timer_count >= kSilenceTimerCount) {
+        link.event_time = time;
+      } else if (time - link.event_time >= kSilenceTimeout) {
         CloseLink(index, "no answer");
       }
     }
     HandleTimer(GetMonotonicTime());
-    ReportWait();
+    if (GetAwaitedHolders().empty()) wait_start_time_ = time;
+    const bool was_reported = std::exchange(is_wait_reported_, time - wait_start_time_ >= kWaitReportDelay);
+    if (is_wait_reported_ && !was_reported) LogMessage(DescribeWait());
   }
 
-  void DialReplica(size_t index) {
-    Link& link = links_[index];
+  Connection::Handlers MakeHandlers(HolderIndex index) {
+    return {.on_connected =
+                [this, index] {
+                  links_.at(index).redial_delay = 0s;
+                  HandleConnect(index);
+                },
+            .on_frame =
+                [this, index](FrameType type, const SharedBytes& frame) {
+                  if (type == FrameType::kReplication) HandleFrame(index, frame);
+                },
+            .on_closed = [this, index](const Error& error) { CloseLink(index, error.what()); }};
+  }
+
+  void DialReplica(HolderIndex index) {
+    Link& link = links_.at(index);
+    link.event_time = clock_.GetTime();
+    link.redial_delay = IsReady() ? std::min(link.redial_delay + kTimerInterval, kMaxRedialDelay) : 0s;
+    link.connection = Dial(loop_, link.address, credentials_.ExpectPeer({ClientRole::kReplica, index - 1}),
+                           MakeHandlers(index));
+  }
+
+  void AcceptOrigin(std::unique_ptr<Connection> connection) {
+    if (connection->GetPeer().role != ClientRole::kReplica) return;
+    CloseLink(kOriginHolder, "replaced");
+    connection->SetHandlers(MakeHandlers(kOriginHolder));
+    links_.at(kOriginHolder).connection = std::move(connection);
+    HandleConnect(kOriginHolder);
+  }
+
+  void CloseLink(HolderIndex index, const std::string& cause) {
+    Link& link = links_.at(index);
+    link.last_error = cause;
     link.received_size = 0;
-    link.silent_timer_count = 0;
-    link.connection =
-        Dial(loop_, link.address, credentials_.ExpectPeer({ClientRole::kReplica, static_cast<Rank>(index)}),
-             {.on_connected = [this, index] { HandleConnect(index); },
-              .on_frame =
-                  [this, index](FrameType type, const SharedBytes& frame) {
-                    if (type == FrameType::kReplication) HandleFrame(index, frame);
-                  },
-              .on_closed = [this, index](const Error& error) { CloseLink(index, error.what()); }});
-  }
-
-  void CloseLink(size_t index, const std::string& cause) {
-    links_[index].last_error = cause;
+    link.event_time = clock_.GetTime();
     HandleDisconnect(index);
-    links_[index].connection.reset();
-  }
-
-  void ReportWait() {
-    std::string message = DescribeWait();
-    wait_timer_count_ = message.empty() ? 0 : wait_timer_count_ + 1;
-    if (message.empty() || wait_timer_count_ % kWaitMessageTimerCount != 0) return;
-    for (const Link& link : links_) {
-      if (link.connection && link.connection->IsOpen()) continue;
-      message += fmt::format("; {}:{}: {}", link.address.host, link.address.port, link.last_error);
-    }
-    LogMessage(message);
+    link.connection.reset();
   }
 
   EventLoop& loop_;
   Credentials credentials_;
-  std::vector<Link> links_;
+  std::map<HolderIndex, Link> links_;
+  std::optional<Listener> listener_;  // For the origin, which has no address.
   Timer timer_{loop_};
-  int64_t wait_timer_count_ = 0;
+  RunningClock clock_{4 * kTimerInterval, GetMonotonicTime()};
+  TimePoint wait_start_time_ = clock_.GetTime();
+  bool is_wait_reported_ = false;
 };
 
 }  // namespace
@@ -138,19 +177,34 @@ std::unique_ptr<ResultLog> ResultLog::Open(EventLoop& loop, const ProcessContext
   };
   const auto status = std::make_shared<OpenStatus>();
   callbacks.on_error = [status, on_error = std::move(callbacks.on_error)](const Error& error) {
+    if (error.code() == ErrorCode::kSystem) ProcessRecord::Attach().SetMasterFault(MasterFault::kDiskError);
     if (status->is_open) return on_error(error);
     status->error = error;
   };
   const auto unix_time = std::chrono::system_clock::now().time_since_epoch();
-  const ReplicationOptions options{context.job.replicas.size(), context.incarnation,
-                                   static_cast<uint64_t>(unix_time / 1ms), accept_loss};
-  std::unique_lock lock(loop.mutex());
-  auto log = std::make_unique<ThreadedLog>(loop, context, options, std::move(callbacks));
-  // RunOnce waits after its first deferred callbacks, which may already end the recovery.
-  for (loop.RunDeferred(); !status->error && !log->IsReady();) loop.RunOnce(lock, kTimerInterval);
-  if (status->error) throw Error(*status->error);
-  status->is_open = true;
-  return log;
+  const ReplicationOptions options{
+      .replica_count = context.job.replicas.size(),
+      .incarnation = context.incarnation,
+      .minimum_epoch = static_cast<uint64_t>(unix_time / 1ms),
+      .accept_loss = accept_loss,
+      .holder_timeout = LivenessTiming(context.job.reissue_timeout).holder_timeout};
+  for (std::unique_lock lock(loop.mutex());; std::this_thread::sleep_for(1s)) {
+    try {
+      status->error.reset();
+      auto log = std::make_unique<ThreadedLog>(loop, context, options, callbacks);
+      // RunOnce waits after its first deferred callbacks, which may already end the recovery.
+      for (loop.RunDeferred(); !status->error && !log->IsReady(); loop.RunOnce(lock, kTimerInterval)) {
+        if (callbacks.on_wait) callbacks.on_wait(log->DescribeWait());
+      }
+      if (status->error) throw Error(*status->error);
+      status->is_open = true;
+      return log;
+    } catch (const Error& error) {
+      if (error.code() != ErrorCode::kDiskFull) throw;
+      LogDirectory(GetPosixFileSystem(), context.data_directory).RemoveReserve();
+      if (callbacks.on_wait) callbacks.on_wait(DescribeFullDisk(context.data_directory));
+    }
+  }
 }
 
 }  // namespace metacomm

@@ -9,24 +9,28 @@
 
 namespace metacomm {
 
-// Callbacks are never called from within an Append method or from Open. They must not destroy the log.
+// on_commit and on_error are never called from within an Append method or from Open. They must not destroy
+// the log.
 struct LogCallbacks {
   // Everything up to `sequence` is saved and visible to a new ResultReader. Every Append, even one that
   // adds nothing, is followed by a call that covers its sequence, so a sequence may repeat.
   std::function<void(uint64_t sequence, CommitPoint point)> on_commit;
   // Nothing more will be committed: kSystem (failed write or sync), kFenced or kCorruption. Called once.
   std::function<void(const Error& error)> on_error;
+  // Optional. Open calls it often, with what DescribeWait returns. An exception ends Open.
+  std::function<void(const std::string& cause)> on_wait;
 };
 
 // Used on one thread. Disk I/O and replication run in the background. A record is saved when it is synced
-// locally and, if the job has replicas, on at least one of them.
+// locally and, if the job has replicas, on a majority of the voters. A full disk delays it.
 class ResultLog {
  public:
   // Locks context.data_directory, recovers it, catches up from the replicas and commits a new epoch.
   // Dispatches `loop` until then, so the caller must not hold loop.mutex(), and `loop` must not be running.
   // Throws kFenced if another master has the directory, kInvalidArgument for the log of another job or an
   // unknown format version, and kCorruption if saved records are damaged and no replica has them. With
-  // `accept_loss`, it instead drops such records, so that their units have no outcome.
+  // `accept_loss`, it instead drops such records, so that their units have no outcome, and does not wait for
+  // a holder that is silent.
   // The destructor writes a checkpoint. Destroy the log while `loop` exists and is not running.
   static std::unique_ptr<ResultLog> Open(EventLoop& loop, const ProcessContext& context,
                                          LogCallbacks callbacks, bool accept_loss = false);
@@ -67,6 +71,11 @@ class ResultLog {
   // is repaired from a replica or reported to on_error. Returns true once that has finished. Wait for it
   // before replaying earlier results with a ResultReader and before reporting success.
   virtual bool IsVerified() const = 0;
+  // Names what keeps the log from committing, or returns an empty string.
+  virtual std::string DescribeWait() const = 0;
+  virtual bool IsDiskFull() const = 0;
+  // Whether the output directory that the user named has every committed record, or its host is away.
+  virtual bool IsWrittenBack() const = 0;
   // Tells the connected replicas that the ensemble has ended, so that manually started ones exit.
   virtual void AnnounceEnd() {}
 };

@@ -16,7 +16,8 @@ struct GenerationRecord {
   RangeSet discarded_units;
   uint64_t round_count = 0;  // If nonzero, the job keeps only this many rounds.
   uint64_t request_id = 0;   // Of the latest `metacomm retry` request that has been applied.
-  METACOMM_FIELDS(id, revision, discarded_units, round_count, request_id)
+  uint64_t gap_count = 0;    // If nonzero, it discards what depended on this many gaps.
+  METACOMM_FIELDS(id, revision, discarded_units, round_count, request_id, gap_count)
 };
 
 struct Generation {

@@ -65,7 +65,7 @@ TEST_F(LogDamageTest, DropsRecordThatIsTornAtAnyByte) {
     cluster_.StopProcess(kMaster);
     GetDisk().CopyFrom(backup, true);
     TruncateLog(size);
-    EXPECT_EQ(Verify().torn_tail_size, size - begin);
+    EXPECT_EQ(Verify().uncommitted_size, size - begin);
     StartMaster();
     ExpectUnits({0, 2});
     ASSERT_TRUE(SaveUnits(2, 3));
@@ -79,7 +79,7 @@ TEST_F(LogDamageTest, DropsGarbageAfterLastRecord) {
   EXPECT_TRUE(Verify().IsSuccess());
   StartMaster();
   ExpectUnits({0, kUnitCount});
-  EXPECT_EQ(Verify().torn_tail_size, 0U);
+  EXPECT_EQ(Verify().uncommitted_size, 0U);
 }
 
 TEST_F(LogDamageTest, DetectsFlippedBitInEveryByte) {
@@ -185,6 +185,7 @@ TEST_F(LogDamageTest, VerificationReportsDuplicateAndInvalidUnits) {
   WriteRecord(*GetDisk().OpenFile(kFirstSegment, OpenMode::kWrite), RecordType::kBatch,
               EncodeResultBatch(MakeTestBatch({kUnitCount - 1, kUnitCount + 1}, 2, 8)), end_position_,
               chained_hash);
+  LogDirectory::WriteCommitPoint(*GetDisk().OpenFile("log/commit", OpenMode::kWrite), {1, end_position_});
   const VerificationReport report = Verify();
   EXPECT_EQ(report.duplicate_units, RangeSet::Of(kUnitCount - 1));
   EXPECT_EQ(report.invalid_units, RangeSet::Of(kUnitCount));

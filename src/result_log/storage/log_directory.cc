@@ -120,6 +120,24 @@ bool LogDirectory::ReadIndex(const IndexExtent& extent, LogIndex* index) const {
   return scanner.position() == extent.size && scanner.chained_hash() == extent.chained_hash;
 }
 
+void LogDirectory::CreateReserve(size_t size) const {
+  try {
+    const auto file = file_system_.OpenFile(path_ + "/reserve", OpenMode::kWrite);
+    if (file->GetSize() < size) file->Write(0, Bytes(size));
+  } catch (const Error&) {
+    RemoveReserve();
+    throw;
+  }
+}
+
+void LogDirectory::RemoveReserve() const {
+  try {
+    file_system_.RemoveFile(path_ + "/reserve");
+  } catch (const Error&) {
+    return;  // The next write reports the disk's failure.
+  }
+}
+
 std::unique_ptr<File> LockDirectory(FileSystem& file_system, const std::string& directory,
                                     const std::string& owner) {
   file_system.CreateDirectories(directory);

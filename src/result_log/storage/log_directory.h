@@ -12,13 +12,10 @@ struct Promise {
   uint64_t job_id = 0;
   uint64_t epoch = 0;
   Incarnation master_incarnation = 0;
-  uint64_t lock_identity = 0;  // File::GetIdentity of the lock file if the directory is trusted, or 0.
-  // On a replica: the lock identity of the master that last started it, or 0 if a master on another disk has
-  // asked for a promise since.
-  uint64_t master_identity = 0;
+  uint64_t reserved_1 = 0, reserved_2 = 0;  // Only version 1 sets them.
   RangeSet repair_positions;  // Saved records that are being overwritten, and may not be synced.
   bool operator==(const Promise&) const = default;
-  METACOMM_FIELDS(job_id, epoch, master_incarnation, lock_identity, master_identity, repair_positions)
+  METACOMM_FIELDS(job_id, epoch, master_incarnation, reserved_1, reserved_2, repair_positions)
 };
 
 // The saved prefix of the index file.
@@ -51,7 +48,6 @@ class LogDirectory {
   std::optional<Promise> ReadPromise() const;
   void WritePromise(const Promise& promise) const;
 
-  // The writer holds the lock of the commit file while the file names exactly what is saved.
   std::unique_ptr<File> OpenCommitFile(OpenMode mode) const;
   CommitPoint ReadCommitPoint() const;
   // Overwrites the file in place, without a sync.
@@ -65,6 +61,11 @@ class LogDirectory {
   // Reads the index up to `extent`, and adds its entries to `index` unless that is null. Returns false if the
   // file is damaged.
   bool ReadIndex(const IndexExtent& extent, LogIndex* index) const;
+
+  // A file of zeros, whose removal frees space on a full disk. After a failure, the file does not exist.
+  void CreateReserve(size_t size) const;
+  // Ignores errors.
+  void RemoveReserve() const;
 
  private:
   FileSystem& file_system_;

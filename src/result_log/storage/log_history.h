@@ -26,13 +26,11 @@ struct LogHistory {
 
 // What one disk holds.
 struct LogSummary {
-  LogHistory history;  // Up to the first damage after the checkpoint.
-  CommitPoint commit;  // The latest point that this disk knows to be saved.
-  uint64_t promised_epoch = 0;
-  // The directory has taken part in this job and is not a copy, so it has not forgotten a promise.
-  bool is_trusted = false;
-  uint64_t master_identity = 0;  // See Promise.
-  METACOMM_FIELDS(history, commit, promised_epoch, is_trusted, master_identity)
+  LogHistory history;    // Up to the first damage after the checkpoint.
+  CommitPoint commit;    // The latest point that this disk knows to be saved.
+  HolderSet holder_set;  // At the end of `history`.
+  uint64_t token = 0;
+  METACOMM_FIELDS(history, commit, holder_set, token)
 };
 
 }  // namespace metacomm

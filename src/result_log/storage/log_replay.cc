@@ -121,7 +121,11 @@ void ApplyBody(const Record& record, const ResultBatch* batch, LogState& state, 
     }
     case RecordType::kGeneration:
       return ApplyGeneration(record, state);
+    case RecordType::kHolderSet:
+      state.holder_set = Deserialize<HolderSet>(record.body);
+      return;
     case RecordType::kGap:
+      ++state.gap_count;
       return;
     default:
       throw Error(ErrorCode::kProtocol, "unknown record type");

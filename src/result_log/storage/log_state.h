@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "result_log/storage/generation_history.h"
+#include "result_log/storage/holder_set.h"
 #include "wire/result_batch.h"
 
 namespace metacomm {
@@ -70,8 +71,10 @@ struct LogState {
   std::map<uint64_t, std::vector<PartialResult>> partial_results;
   // The fields below are not in a checkpoint of version 1, where they read as zero or empty.
   GenerationHistory generations;
+  HolderSet holder_set;
+  uint64_t gap_count = 0;
   METACOMM_FIELDS(job_id, end_position, chained_hash, epochs, job, types, saved_units, failed_units,
-                  saved_size, attempts, partial_results, generations)
+                  saved_size, attempts, partial_results, generations, holder_set, gap_count)
 
   bool HasOutcome(uint64_t unit_id) const {
     return saved_units.Contains(unit_id) || failed_units.Contains(unit_id);

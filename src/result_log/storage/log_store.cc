@@ -27,19 +27,23 @@ LogStore::LogStore(FileSystem& file_system, Executor& executor, LogOptions optio
       options_(std::move(options)),
       callbacks_(std::move(callbacks)),
       directory_(file_system, options_.directory),
-      lock_(LockDirectory(file_system, options_.directory, role)),
-      identity_(lock_->GetIdentity()) {
+      lock_(LockDirectory(file_system, options_.directory, role)) {
   promise_ = directory_.ReadPromise().value_or(Promise{options_.job_id});
   CheckJobId(promise_.job_id, options_.job_id, "the result log in " + options_.directory);
   commit_point_ = directory_.ReadCommitPoint();
-  had_commit_point_ = commit_point_.position > 0;
   Load();
   unchecked_end_position_ = checkpoint_position_;
+  const HolderMemory& memory = options_.memory;
+  const bool has_lost_nothing = memory.token != 0 && promise_.epoch >= memory.promised_epoch &&
+                                GetHistory().Contains({memory.synced_epoch, memory.synced_position});
+  token_ = has_lost_nothing ? memory.token : options_.new_token;
   if (!state_.epochs.empty()) promise_.epoch = std::max(promise_.epoch, state_.epochs.back().epoch);
   commit_file_ = directory_.OpenCommitFile(OpenMode::kWrite);
   RewriteTail();
   // The promise and the segments may have directory entries that a killed process did not sync.
   file_system.SyncDirectory(options_.directory);
+  SaveMemory(synced_position_);
+  directory_.CreateReserve(options_.reserve_size);
 }
 
 void LogStore::Load() {
@@ -111,18 +115,19 @@ void LogStore::Overwrite(uint64_t begin, uint64_t end, const std::function<void(
 LogSummary LogStore::GetSummary() const {
   LogHistory history = GetHistory();
   const CommitPoint commit = history.RemoveEmptyEpochs(commit_point_);
-  return {std::move(history), commit, promise_.epoch, promise_.lock_identity == identity_,
-          promise_.master_identity};
+  return {std::move(history), commit, state_.holder_set, token_};
 }
 
-void LogStore::SetPromise(uint64_t epoch, Incarnation master_incarnation, uint64_t master_identity) {
-  StorePromise({options_.job_id, epoch, master_incarnation, promise_.lock_identity,
-                master_identity == promise_.master_identity ? master_identity : 0});
+void LogStore::SetPromise(uint64_t epoch, Incarnation master_incarnation) {
+  StorePromise({options_.job_id, epoch, master_incarnation});
+  SaveMemory(synced_position_);
 }
 
-void LogStore::SetTrusted(bool is_trusted, uint64_t master_identity) {
-  StorePromise({options_.job_id, promise_.epoch, promise_.master_incarnation, is_trusted ? identity_ : 0,
-                master_identity});
+// Must precede every message that tells the master of a promise or of synced records.
+void LogStore::SaveMemory(uint64_t synced_position) const {
+  if (!options_.save_memory) return;
+  options_.save_memory({token_, promise_.epoch, GetHistory().GetEpochAt(synced_position), synced_position,
+                        state_.holder_set.HasVoter(options_.holder_index, token_)});
 }
 
 void LogStore::StorePromise(const Promise& promise) {
@@ -136,6 +141,7 @@ void LogStore::Drain() {
   executor_.Drain(Executor::Queue::kCommit);
   executor_.Drain(Executor::Queue::kCheckpoint);
   if (has_failed_) throw Error(ErrorCode::kSystem, "a write to " + options_.directory + " has failed");
+  if (is_writing_suspended_) throw Error(ErrorCode::kDiskFull, "no space is left for " + options_.directory);
 }
 
 void LogStore::RemoveCheckpoint() {
@@ -146,6 +152,7 @@ void LogStore::RemoveCheckpoint() {
 void LogStore::Truncate(uint64_t position) {
   Drain();
   METACOMM_CHECK(position <= state_.end_position);
+  SaveMemory(position);
   if (position < checkpoint_position_) RemoveCheckpoint();
   if (position < commit_point_.position) {
     commit_point_ = {GetHistory().GetEpochAt(position), position};
@@ -168,10 +175,16 @@ SharedBytes LogStore::ReadRecords(uint64_t position) const {
 void LogStore::Repair(uint64_t position, const SharedBytes& records) {
   Drain();
   const bool is_at_end = position == state_.end_position;
-  if (position > state_.end_position ||
-      !ParseRecord(records, position, is_at_end ? state_.chained_hash : kAnyHash)) {
+  const auto first_record = ParseRecord(records, position, is_at_end ? state_.chained_hash : kAnyHash);
+  if (position > state_.end_position || !first_record) {
     throw Error(ErrorCode::kProtocol,
                 "the peer sent invalid records for position " + std::to_string(position));
+  }
+  for (auto record = first_record; record && !is_at_end && !is_state_stale_;) {
+    is_state_stale_ = record->header.type == RecordType::kGap;
+    if (is_state_stale_) RemoveCheckpoint();
+    const size_t offset = record->GetEndPosition() - position;
+    record = ParseRecord(records.Slice(offset, records.size() - offset), record->GetEndPosition(), kAnyHash);
   }
   const uint64_t max_size = is_at_end ? records.size() : state_.end_position - position;
   const ByteView bytes = records.view().first(std::min<uint64_t>(records.size(), max_size));
@@ -227,6 +240,7 @@ void LogStore::Close() {
   }
   SyncCommitPoint();
   Drain();
+  directory_.RemoveReserve();
 }
 
 void LogStore::Append(RecordType type, const SharedBytes& body, const ResultBatch* batch) {
@@ -272,7 +286,7 @@ void LogStore::Flush() {
 }
 
 void LogStore::StartWrite() {
-  if (is_writing_ || has_failed_ || synced_position_ == flushed_position_) return;
+  if (is_writing_ || has_failed_ || is_writing_suspended_ || synced_position_ == flushed_position_) return;
   is_writing_ = true;
   const auto first = std::partition_point(chunks_.begin(), chunks_.end(), [&](const LogChunk& chunk) {
     return chunk.position < synced_position_;
@@ -283,33 +297,79 @@ void LogStore::StartWrite() {
       [this, end_position = flushed_position_](const std::optional<Error>& error) {
         is_writing_ = false;
         if (CheckFailure(error)) return;
+        is_disk_full_ = is_writing_suspended_;
         synced_position_ = end_position;
+        SaveMemory(synced_position_);
         StartWrite();
         callbacks_.on_synced();
       });
 }
 
 bool LogStore::Commit(uint64_t position) {
+  position = std::min(position, synced_position_);
+  const auto end =
+      std::ranges::find_if(chunks_, [&](const LogChunk& chunk) { return chunk.end_position > position; });
   CommitPoint point = commit_point_;
-  for (; !chunks_.empty() && chunks_.front().end_position <= std::min(position, synced_position_);
-       chunks_.pop_front()) {
-    point = {0, chunks_.front().end_position, chunks_.front().chained_hash};
+  if (end != chunks_.begin()) point = {0, std::prev(end)->end_position, std::prev(end)->chained_hash};
+  // Records of an earlier process are in no chunk.
+  if (position == state_.end_position) point = {0, position, state_.chained_hash};
+  if (point.position <= commit_point_.position) {
+    chunks_.erase(chunks_.begin(), end);
+    return false;
   }
-  if (point == commit_point_) return false;
   point.epoch = GetHistory().GetEpochAt(point.position);
-  LogDirectory::WriteCommitPoint(*commit_file_, point);
+  if (!WriteCommitFile(point)) return false;
+  chunks_.erase(chunks_.begin(), end);
   commit_point_ = point;
-  is_commit_file_dirty_ = true;
-  if (!is_commit_file_locked_) is_commit_file_locked_ = commit_file_->TryLock();
   StartCheckpoint();
   return true;
 }
 
+bool LogStore::WriteCommitFile(const CommitPoint& point) {
+  try {
+    LogDirectory::WriteCommitPoint(*commit_file_, point);
+    is_commit_file_dirty_ = true;
+    return true;
+  } catch (const Error& error) {
+    CheckFailure(error);
+    return false;
+  }
+}
+
+void LogStore::HandleTimer() {
+  SyncCommitPoint();
+  if (is_writing_suspended_ && !is_writing_) StartReservation();
+}
+
+// StartWrite then repeats every unsynced byte, so a write or sync that failed leaves no hole.
+void LogStore::StartReservation() {
+  is_writing_ = true;
+  executor_.Submit(
+      Executor::Queue::kCommit, [this] { directory_.CreateReserve(options_.reserve_size); },
+      [this](const std::optional<Error>& error) {
+        is_writing_ = false;
+        if (CheckFailure(error)) return;
+        is_writing_suspended_ = false;
+        is_disk_full_ = synced_position_ < flushed_position_;
+        if (is_commit_file_dirty_) WriteCommitFile(commit_point_);
+        StartWrite();
+        callbacks_.on_synced();
+      });
+}
+
 void LogStore::SyncCommitPoint() {
-  if (!std::exchange(is_commit_file_dirty_, false)) return;
+  if (is_syncing_commit_file_ || is_writing_suspended_ || !std::exchange(is_commit_file_dirty_, false))
+    return;
+  is_syncing_commit_file_ = true;
   executor_.Submit(
       Executor::Queue::kCheckpoint, [this] { commit_file_->Sync(); },
-      [this](const std::optional<Error>& error) { CheckFailure(error); });
+      [this, point = commit_point_](const std::optional<Error>& error) {
+        is_syncing_commit_file_ = false;
+        is_commit_file_dirty_ |= error.has_value();
+        if (CheckFailure(error)) return;
+        synced_commit_point_ = point;
+        callbacks_.on_synced();
+      });
 }
 
 void LogStore::PrepareCheckpoint() {
@@ -322,7 +382,8 @@ void LogStore::PrepareCheckpoint() {
 
 // A checkpoint is written only once its position is committed, so readers may trust it.
 void LogStore::StartCheckpoint() {
-  if (!pending_checkpoint_ || is_checkpointing_ || pending_checkpoint_->position > commit_point_.position) {
+  if (!pending_checkpoint_ || is_checkpointing_ || is_writing_suspended_ ||
+      pending_checkpoint_->position > commit_point_.position) {
     return;
   }
   is_checkpointing_ = true;
@@ -342,6 +403,12 @@ void LogStore::StartCheckpoint() {
 }
 
 bool LogStore::CheckFailure(const std::optional<Error>& error) {
+  if (error && error->code() == ErrorCode::kDiskFull) {
+    if (!is_disk_full_) LogMessage(std::string(error->what()) + "; waiting for space");
+    is_disk_full_ = is_writing_suspended_ = true;
+    directory_.RemoveReserve();
+    return true;
+  }
   if (error && !std::exchange(has_failed_, true)) callbacks_.on_error(*error);
   return has_failed_;
 }

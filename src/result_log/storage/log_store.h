@@ -6,6 +6,7 @@
 #include "result_log/storage/log_directory.h"
 #include "result_log/storage/log_history.h"
 #include "result_log/storage/log_replay.h"
+#include "wire/process_record.h"
 
 namespace metacomm {
 
@@ -16,6 +17,14 @@ struct LogOptions {
   // A checkpoint follows this many bytes, counting each record as at least 2 KiB. It bounds the restart time.
   uint64_t checkpoint_interval = uint64_t{128} << 20;
   size_t read_size = size_t{4} << 20;  // Bytes per step of a catch-up, a repair or a background check.
+  // The size of a file that is removed when the disk is full, so that the status can still be written.
+  size_t reserve_size = size_t{1} << 20;
+  // What the previous process of this holder passed to `save_memory` last, if that is known. The holder keeps
+  // its token if the disk has all of that, and otherwise takes `new_token`, which must be unique and nonzero.
+  HolderMemory memory;
+  HolderIndex holder_index = kOriginHolder;
+  uint64_t new_token = 1;
+  std::function<void(const HolderMemory&)> save_memory;
 };
 
 // Consecutive whole records, as `head` followed by `body`, so that a large body is never copied.
@@ -32,8 +41,8 @@ struct LogChunk {
 class LogStore {
  public:
   struct Callbacks {
-    std::function<void()> on_synced;             // synced_position() has advanced.
-    std::function<void(const Error&)> on_error;  // A background write or sync has failed.
+    std::function<void()> on_synced;  // synced_position() or synced_commit_point() may have advanced.
+    std::function<void(const Error&)> on_error;  // A background write or sync has failed for good.
   };
 
   // Locks the directory, loads the checkpoint, replays the records after it up to the first damage, and makes
@@ -43,12 +52,15 @@ class LogStore {
 
   const LogOptions& options() const { return options_; }
   const LogDirectory& directory() const { return directory_; }
-  uint64_t identity() const { return identity_; }  // Differs for a copy of the directory.
+  uint64_t token() const { return token_; }
   const LogState& state() const { return state_; }
   const Promise& promise() const { return promise_; }
   const CommitPoint& commit_point() const { return commit_point_; }
-  bool had_commit_point() const { return had_commit_point_; }  // The constructor found an intact commit file.
+  // What readers would see after a power loss.
+  const CommitPoint& synced_commit_point() const { return synced_commit_point_; }
   uint64_t synced_position() const { return synced_position_; }
+  // Writes are held in memory until there is space.
+  bool is_disk_full() const { return is_disk_full_; }
   // The constructor did not read the records before this position.
   uint64_t unchecked_end_position() const { return unchecked_end_position_; }
   // The flushed records that are not yet committed.
@@ -57,8 +69,7 @@ class LogStore {
   LogSummary GetSummary() const;
 
   // Blocking.
-  void SetPromise(uint64_t epoch, Incarnation master_incarnation, uint64_t master_identity);
-  void SetTrusted(bool is_trusted, uint64_t master_identity = 0);
+  void SetPromise(uint64_t epoch, Incarnation master_incarnation);
   // Waits until everything appended is synced.
   void Drain();
   // Discards everything after `position`, a torn tail included. Must precede the first Append.
@@ -67,6 +78,7 @@ class LogStore {
   SharedBytes ReadRecords(uint64_t position) const;
   // Writes another disk's copy of records over damage, or at the end before the first Append. If that
   // extends the intact prefix, replays it. Throws kProtocol unless `records` begins with an intact record.
+  // The copy may have gaps, so call RebuildState once no damage is left.
   void Repair(uint64_t position, const SharedBytes& records);
   // Replaces the damage at `position` by gap records, or returns false if no intact record follows it.
   // Unless `position` is the end, call RebuildState once no damage is left.
@@ -83,8 +95,10 @@ class LogStore {
   void Flush();
   // Commits the synced chunks up to `position`. Returns true if commit_point() has advanced.
   bool Commit(uint64_t position);
-  // Starts to sync the commit file if it has changed. Call it about once a second.
+  // Starts to sync the commit file if it has changed, unless a sync of it is running.
   void SyncCommitPoint();
+  // Syncs the commit file, and tries a full disk again. Call it about once a second.
+  void HandleTimer();
 
  private:
   struct PendingCheckpoint {
@@ -101,12 +115,16 @@ class LogStore {
   // Calls `write` and syncs, such that recovery writes [begin, end) again if either fails.
   void Overwrite(uint64_t begin, uint64_t end, const std::function<void()>& write);
   void StorePromise(const Promise& promise);
+  void SaveMemory(uint64_t synced_position) const;
   void RemoveCheckpoint();
   void AddChunk(SharedBytes body);
   void StartWrite();
+  void StartReservation();
+  // Returns false after an error, which it reports.
+  bool WriteCommitFile(const CommitPoint& point);
   void PrepareCheckpoint();
   void StartCheckpoint();
-  // Reports `error`, if set. Returns true if there has been an error.
+  // Reports `error`, if set. Returns true if it is set or the store has failed.
   bool CheckFailure(const std::optional<Error>& error);
 
   Executor& executor_;
@@ -114,7 +132,7 @@ class LogStore {
   Callbacks callbacks_;
   LogDirectory directory_;
   std::unique_ptr<File> lock_;
-  uint64_t identity_;
+  uint64_t token_ = 0;
   std::unique_ptr<File> commit_file_;
   // Belongs to the commit queue while is_writing_.
   std::optional<SegmentedStorage> segments_;
@@ -127,6 +145,7 @@ class LogStore {
   std::deque<LogChunk> chunks_;
   uint64_t synced_position_ = 0;
   CommitPoint commit_point_;
+  CommitPoint synced_commit_point_;
   uint64_t unchecked_end_position_ = 0;
 
   IndexExtent index_extent_;
@@ -135,12 +154,13 @@ class LogStore {
   size_t checkpoint_size_ = 0;
   std::shared_ptr<PendingCheckpoint> pending_checkpoint_;
 
-  bool had_commit_point_ = false;
   bool is_writing_ = false;
   bool is_checkpointing_ = false;
-  bool is_commit_file_locked_ = false;
   bool is_commit_file_dirty_ = false;
-  bool is_state_stale_ = false;  // DropDamage has removed records that state_ includes.
+  bool is_syncing_commit_file_ = false;
+  bool is_state_stale_ = false;        // DropDamage has removed records that state_ includes.
+  bool is_disk_full_ = false;          // From a write that found no space until the next one that succeeds.
+  bool is_writing_suspended_ = false;  // Until the reserve file exists again.
   bool has_failed_ = false;
 };
 

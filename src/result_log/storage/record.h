@@ -27,6 +27,7 @@ enum class RecordType : uint32_t {
   kIndexBlock = 9,
   kSpoolHeader = 10,
   kSpoolEntry = 11,
+  kHolderSet = 12,
   kGeneration = 13,
 };
 

@@ -109,14 +109,6 @@ void SegmentedStorage::Sync() {
   while (write_files_.size() > 1) write_files_.erase(write_files_.begin());
 }
 
-void SegmentedStorage::SyncFrom(uint64_t position) {
-  for (auto segment = segments_.lower_bound(FindExtent(position).begin); segment != segments_.end();
-       ++segment) {
-    if (File* file = OpenForReading(*segment)) file->Sync();
-  }
-  file_system_.SyncDirectory(directory_);
-}
-
 void SegmentedStorage::Truncate(uint64_t size) {
   while (!segments_.empty() && *segments_.rbegin() >= size) {
     const uint64_t begin = *segments_.rbegin();

@@ -29,9 +29,6 @@ class SegmentedStorage : public Storage {
   void Truncate(uint64_t size) override;
   uint64_t GetSize() override;
   void StartPrefetch(uint64_t position, uint64_t size) override;
-
-  // Syncs the segments from `position` on and the directory, whichever process wrote them.
-  void SyncFrom(uint64_t position);
   // Returns "PATH at offset N", for messages.
   std::string DescribePosition(uint64_t position) const;
 

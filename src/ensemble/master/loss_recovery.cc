@@ -1,0 +1,52 @@
+#include "ensemble/master/loss_recovery.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "result_log/reader/verification.h"
+
+namespace metacomm {
+namespace {
+
+constexpr uint64_t kUnitIdLimit = uint64_t{1} << 62;
+
+}  // namespace
+
+void DiscardDependentOutcomes(ResultLog& log, const LogDirectory& directory, bool accepts_loss,
+                              bool has_rounds) {
+  const LogState& state = log.state();
+  const bool has_new_gaps = std::ranges::none_of(state.generations.generations(),
+                                                 [&](const Generation& generation) {
+                                                   return generation.record.gap_count >= state.gap_count;
+                                                 }) &&
+                            state.gap_count > 0;
+  if (!has_new_gaps && !accepts_loss) return;
+  RangeSet kept_units = state.saved_units;
+  kept_units.Insert(state.failed_units);
+  const uint64_t outcome_count = kept_units.size();
+  const VerificationReport report = VerifyLog(directory);
+  for (const RangeSet* units : {&report.invalid_units, &report.duplicate_units, &report.doubtful_units})
+    kept_units.Erase(*units);
+  const JobRecord& job = state.job.value();
+  const auto round_end = std::ranges::find_if(job.round_ends, [&](uint64_t end) {
+    return end == job.unit_count || !RangeSet(0, end).Subtract(kept_units).empty();
+  });
+  const uint64_t unit_count = round_end == job.round_ends.end() ? job.unit_count : *round_end;
+  kept_units.Erase(unit_count, kUnitIdLimit);
+  if (!has_new_gaps && !has_rounds && kept_units.size() == outcome_count) return;
+  if (kept_units.size() < outcome_count) {
+    LogMessage(fmt::format("{} outcomes depended on lost records, and are computed again",
+                           outcome_count - kept_units.size()));
+  }
+  // Gateways may hold inputs and results of later rounds, and a replica may have the record of a gap.
+  const bool keeps_open_units = !has_new_gaps && kept_units.size() == outcome_count;
+  log.AppendGeneration(
+      {.revision = state.generations.GetRevision(),
+       .discarded_units = RangeSet(keeps_open_units ? unit_count : 0, kUnitIdLimit).Subtract(kept_units),
+       .round_count = static_cast<uint64_t>(round_end - job.round_ends.begin()) + 1,
+       .request_id = state.generations.GetRequestId(),
+       .gap_count = state.gap_count});
+}
+
+}  // namespace metacomm

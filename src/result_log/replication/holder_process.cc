@@ -1,0 +1,30 @@
+#include "result_log/replication/holder_process.h"
+
+#include <fmt/format.h>
+
+#include <random>
+
+namespace metacomm {
+
+LogOptions MakeLogOptions(const ProcessContext& context, HolderIndex default_index) {
+  std::random_device random;
+  LogOptions options{.directory = context.data_directory,
+                     .job_id = context.job.job_id,
+                     .holder_index = default_index,
+                     .new_token = std::uniform_int_distribution<uint64_t>(1)(random)};
+  ProcessRecord& record = ProcessRecord::Attach();
+  if (const std::optional<HolderIndex> index = record.GetHolderIndex()) {
+    options.memory = record.GetHolderMemory();
+    options.holder_index = *index;
+    options.save_memory = [&record](const HolderMemory& memory) { record.SetHolderMemory(memory); };
+  }
+  return options;
+}
+
+const SocketAddress& GetHolderAddress(const JobDescription& job, HolderIndex index) {
+  if (index != kOriginHolder && index <= job.replicas.size()) return job.replicas[index - 1];
+  throw Error(ErrorCode::kInvalidArgument, fmt::format("replica index {} is invalid: the job has {} replicas",
+                                                       index - 1, job.replicas.size()));
+}
+
+}  // namespace metacomm
