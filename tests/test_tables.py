@@ -8,34 +8,7 @@ import sys
 
 import pytest
 from harness import wait_until
-
-
-def start_table(workspace, table, *command, options=(), **settings):
-    workspace.write_file("members.csv", table)
-    worker_options = [] if "configuration" in settings else ["--workers", 2]
-    return workspace.start_job(
-        *command, options=["--table", "members.csv", *worker_options, *options], **settings
-    )
-
-
-def run_table(workspace, table, *command, expected_status=0, **settings):
-    job = start_table(workspace, table, *command, **settings)
-    job.wait_for_exit(expected_status)
-    return job
-
-
-def list_column(job, name, *options):
-    return [row[name] for row in job.export_rows(*options)]
-
-
-def format_numbered_table(row_count):
-    return "x\n" + "".join(f"{index}\n" for index in range(row_count))
-
-
-def find_processes(workspace, name):
-    return [
-        process for process in workspace.find_live_processes() if process.as_dict(["name"])["name"] == name
-    ]
+from table_support import find_processes, format_numbered_table, list_column, run_table, start_table
 
 
 def test_three_sites_with_kills_match_serial_runs(workspace):
@@ -104,33 +77,6 @@ def test_script_in_the_working_directory_finds_its_modules(workspace):
         "3\n",
         "6\n",
     ]
-
-
-def test_modified_shared_input_fails_the_member_and_is_restored(workspace):
-    workspace.write_file("forcing", "x" * 100_000)
-    script = "if [ {x} = 1 ]; then chmod u+w forcing; echo >> forcing; fi; wc -c < forcing"
-    configuration = workspace.write_configuration([{"name": "home", "workers": 1}])
-    job = run_table(
-        workspace,
-        format_numbered_table(6),
-        "sh",
-        "-c",
-        script,
-        options=["--shared-input", "forcing"],
-        configuration=configuration,
-        expected_status=1,
-    )
-    assert list_column(job, "stdout", "--status", "saved") == ["100000\n"] * 5
-    assert "forcing was modified" in list_column(job, "error")[1]
-
-
-def test_members_that_write_one_file_in_a_linked_directory_fail(workspace):
-    (workspace.directory / "work").mkdir()
-    workspace.write_file("work/rain.txt", "7\n")
-    table = format_numbered_table(4)
-    command = ["sh", "-c", 'cat "$1"; echo {x} >> "$2"', "sh", "work/rain.txt", "work/state.txt"]
-    errors = list_column(run_table(workspace, table, *command, expected_status=1), "error")
-    assert ["work/state.txt was modified" in error for error in errors] == [True] * 4
 
 
 def test_each_site_runs_its_own_executable_and_abi(workspace):

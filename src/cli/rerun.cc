@@ -49,18 +49,22 @@ int RerunMember(const RerunOptions& options) {
                 scratch_path + " exists; remove it, or name a new directory with --directory");
   }
   const bool has_working_directory = std::filesystem::is_directory(job.working_directory);
-  MemberRunner runner(job.definition,
-                      {.site_name = options.site_name,
-                       .working_directory = has_working_directory ? job.working_directory
-                                                                  : std::filesystem::current_path().string(),
-                       .keeps_scratch_directories = true});
+  // The member's files are read as they are now.
+  TableJob current_job = job;
+  if (!has_working_directory) current_job.working_directory = std::filesystem::current_path();
+  const MemberInputReader reader(current_job);
+  if (!job.input_stamps.empty())
+    current_job.input_stamps[options.unit_id] = reader.ComputeStamp(options.unit_id);
+  MemberRunner runner(job.definition, {.site_name = options.site_name,
+                                       .working_directory = current_job.working_directory,
+                                       .scratch_root = std::filesystem::absolute(scratch_path).parent_path(),
+                                       .kept_directory = std::filesystem::absolute(scratch_path)});
   Bytes result;
   const ExecutionOutcome outcome =
-      runner.RunMember(options.unit_id, job.members.GetPackedRow(options.unit_id),
-                       std::filesystem::absolute(scratch_path), result);
-  fmt::print("{}", runner.latest_outcome().standard_output);
+      runner.RunMember(options.unit_id, reader.PackInput(options.unit_id), result);
+  fmt::print("{}", AsText(runner.latest_outcome().standard_output));
   std::fflush(stdout);
-  fmt::print(stderr, "{}metacomm: ran {} in {}\n", runner.latest_outcome().standard_error,
+  fmt::print(stderr, "{}metacomm: ran {} in {}\n", AsText(runner.latest_outcome().standard_error),
              EscapeUnprintable(fmt::format("{}", runner.latest_arguments())), scratch_path);
   if (outcome.kind != ExecutionOutcome::Kind::kSuccess) {
     fmt::print(stderr, "metacomm: unit {} failed: {}\n", options.unit_id,

@@ -3,9 +3,10 @@
 #include <fmt/format.h>
 
 #include "base/quantity.h"
-#include "table/member/member_runner.h"
+#include "table/member/staging/named_files.h"
 #include "table/member/table_rank.h"
 #include "table/member/table_setup.h"
+#include "table/output/output_declaration.h"
 
 namespace metacomm {
 namespace {
@@ -130,6 +131,8 @@ std::function<void(RunOptions& options)> AddTableOptions(CLI::App& command) {
              "An input file with {column} placeholders, or a PEST template");
   add_option("--shared-input", request.shared_inputs, "PATH[:TARGET]",
              "A file or directory that every member reads");
+  add_option("--input", request.member_inputs, "SOURCE[:TARGET]",
+             "One member's file or directory on this host, such as rain/{unit_id}.txt:rain.txt");
   add_option("--output-file", arguments->outputs[0], "[NAME=]PATH[,size=BYTES]",
              DescribeOutputOption(OutputKind::kFile).c_str());
   add_option("--output-array", arguments->outputs[1], "[NAME=]FILE[,...]",

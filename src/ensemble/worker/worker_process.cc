@@ -1,13 +1,12 @@
 // Runs a WorkerNode. The calling thread computes, and a progress thread does I/O and heartbeats.
 #include <fmt/format.h>
 #include <sys/epoll.h>
-#include <sys/eventfd.h>
 
 #include <condition_variable>
-#include <csignal>
 #include <thread>
 
 #include "ensemble/ensemble_roles.h"
+#include "ensemble/worker/drain_signal.h"
 #include "ensemble/worker/worker_node.h"
 #include "wire/process_record.h"
 
@@ -16,19 +15,6 @@ namespace {
 
 constexpr size_t kMaxFailureMessageSize = size_t{16} << 10;
 
-int drain_event_descriptor = -1;
-pid_t worker_process_id = 0;
-
-void RequestDrain(int signal_number) {
-  if (getpid() == worker_process_id) {
-    eventfd_write(drain_event_descriptor, 1);
-  } else {
-    // A child that the program has forked inherits the handler.
-    std::signal(signal_number, SIG_DFL);
-    std::raise(signal_number);
-  }
-}
-
 [[noreturn]] void ExitWithError(const std::string& message) {
   LogMessage(message);
   std::fflush(nullptr);
@@ -36,6 +22,8 @@ void RequestDrain(int signal_number) {
 }
 
 ReturnReason GetReturnReason(ExecutionOutcome::Kind kind) {
+  // The end of an allocation counts toward nothing.
+  if (WasTerminatedFromOutside()) return ReturnReason::kUnstarted;
   switch (kind) {
     case ExecutionOutcome::Kind::kRefusal:
       return ReturnReason::kRefusal;
@@ -63,7 +51,7 @@ class WorkerProcess : private WorkerEnvironment {
                      Update([&] { node_.HandleMessage(index, DecodeMessage(frame)); });
                  },
              .on_fatal_error = [](const Error& error) { ExitWithError(error.what()); }}) {
-    InstallDrainHandler();
+    WatchDrainSignal();
   }
 
   [[noreturn]] void Run() {
@@ -87,21 +75,13 @@ class WorkerProcess : private WorkerEnvironment {
     SendEnsembleMessage(client_, gateway_index, message);
   }
 
-  // SIGTERM drains the worker, unless the program handles that signal itself.
-  void InstallDrainHandler() {
-    struct sigaction action{};
-    sigaction(SIGTERM, nullptr, &action);
-    if (action.sa_handler != SIG_DFL) return;
-    drain_event_descriptor = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
-    if (drain_event_descriptor < 0) ThrowSystemError("eventfd");
-    loop_.Watch(drain_event_descriptor, EPOLLIN, [this](uint32_t) {
-      loop_.Unwatch(drain_event_descriptor);
+  void WatchDrainSignal() {
+    const int descriptor = InstallDrainHandler();
+    if (descriptor < 0) return;
+    loop_.Watch(descriptor, EPOLLIN, [this, descriptor](uint32_t) {
+      loop_.Unwatch(descriptor);
       Update([&] { node_.BeginDrain(); });
     });
-    worker_process_id = getpid();
-    action.sa_handler = RequestDrain;
-    action.sa_flags = SA_RESTART;
-    sigaction(SIGTERM, &action, nullptr);
   }
 
   // Applies a change to the node on the progress thread.

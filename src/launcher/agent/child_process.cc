@@ -11,7 +11,6 @@
 #include <algorithm>
 #include <csignal>
 #include <cstring>
-#include <fstream>
 #include <thread>
 
 #include "launcher/config/host.h"
@@ -160,20 +159,6 @@ SignalHandler::SignalHandler(EventLoop& loop, std::function<void()> on_stop_requ
                  on_child_exit(pid, DecodeWaitStatus(status));
                }
              });
-}
-
-void AdoptOrphans() { prctl(PR_SET_CHILD_SUBREAPER, 1); }
-
-void KillChildren() {
-  // A process in uninterruptible sleep must not block the caller for ever.
-  const TimePoint deadline = GetMonotonicTime() + 5s;
-  for (pid_t reaped = 0; (reaped = waitpid(-1, nullptr, WNOHANG)) >= 0 && GetMonotonicTime() < deadline;) {
-    if (reaped > 0) continue;
-    std::ifstream children(fmt::format("/proc/self/task/{}/children", getpid()));
-    if (!children) return;
-    for (pid_t child = 0; children >> child;) kill(child, SIGKILL);
-    std::this_thread::sleep_for(1ms);
-  }
 }
 
 void CloseInheritedDescriptors() { closefrom(STDERR_FILENO + 1); }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/event_loop.h"
+#include "base/orphan_processes.h"
 #include "launcher/config/config.h"
 
 namespace metacomm {
@@ -57,10 +58,6 @@ class SignalHandler {
   FileDescriptor descriptor_;
 };
 
-// Makes this process the parent of its orphaned descendants.
-void AdoptOrphans();
-// Kills and reaps every child, and in turn the descendants that this process adopts.
-void KillChildren();
 // Closes every descriptor above standard error.
 void CloseInheritedDescriptors();
 

@@ -14,12 +14,34 @@ namespace metacomm {
 namespace {
 
 // The file is this signature, the serialized TableJob, and the checksum of both (8 bytes).
-constexpr std::string_view kSignature = "metacomm table 1\n";
+constexpr std::string_view kSignature = "metacomm table 2\n";
+constexpr std::string_view kVersion1Signature = "metacomm table 1\n";
 constexpr std::string_view kAttributePrefix = R"({"table_version":1,)";
 
 using Json = nlohmann::ordered_json;
 
 std::string GetTableJobPath(const std::string& output_directory) { return output_directory + "/table.bin"; }
+
+// Version 1 has the contents of every file, and ends MemberDefinition and TableJob earlier.
+TableJob ParseVersion1Job(const SharedBytes& bytes) {
+  ByteReader reader(bytes);
+  const auto read = [&](auto&... fields) { (ReadValue(reader, bytes, fields), ...); };
+  TableJob job;
+  MemberDefinition& definition = job.definition;
+  read(job.table_path, job.table_sha256, job.working_directory, definition.column_names, definition.command,
+       definition.site_programs, definition.output_abis);
+  for (std::vector<InputFile>* files : {&definition.templates, &definition.shared_inputs}) {
+    for (uint64_t count = reader.ReadVarint(); count > 0; --count) {
+      InputFile& file = files->emplace_back();
+      read(file.target, file.is_executable, file.sha256, file.contents);
+      file.size = file.contents.size();
+    }
+  }
+  read(definition.outputs, definition.failure_files, definition.check_command, definition.timeout,
+       definition.requires_finite_values, definition.discards_standard_output, definition.scratch_directory,
+       job.members);
+  return job;
+}
 
 Json ListDigests(const std::vector<InputFile>& files) {
   std::map<std::string, std::string> digests;
@@ -37,14 +59,17 @@ Json BuildAttributes(const TableJob& job, uint64_t row_count) {
     constexpr const char* kKindNames[] = {"file ", "array ", "column "};
     outputs.push_back(kKindNames[static_cast<size_t>(output.kind)] + EscapeUnprintable(output.text));
   }
-  return {{"table_version", 1},
-          {"columns", job.members.column_names()},
-          {"row_count", row_count},
-          {"row_checksum", fmt::format("{:016x}", job.members.ComputeRowChecksum(row_count))},
-          {"command", command},
-          {"templates", ListDigests(definition.templates)},
-          {"shared_inputs", ListDigests(definition.shared_inputs)},
-          {"outputs", outputs}};
+  Json attributes = {{"table_version", 1},
+                     {"columns", job.members.column_names()},
+                     {"row_count", row_count},
+                     {"row_checksum", fmt::format("{:016x}", job.members.ComputeRowChecksum(row_count))},
+                     {"command", command},
+                     {"templates", ListDigests(definition.templates)},
+                     {"shared_inputs", ListDigests(definition.shared_inputs)},
+                     {"outputs", outputs}};
+  for (const MemberInputOption& input : definition.member_inputs)
+    attributes["inputs"].push_back(EscapeUnprintable(input.source + ':' + input.target));
+  return attributes;
 }
 
 [[noreturn]] void RefuseResume(const std::string& difference) {
@@ -84,13 +109,16 @@ std::optional<TableJob> LoadTableJob(const std::string& output_directory) {
   const auto owner = std::make_shared<const std::string>(std::move(*contents));
   const ByteView bytes = AsBytes(*owner);
   const size_t checksum_offset = bytes.size() - sizeof(uint64_t);
-  if (bytes.size() < kSignature.size() + sizeof(uint64_t) || !owner->starts_with(kSignature) ||
+  const bool is_version_1 = owner->starts_with(kVersion1Signature);
+  if (bytes.size() < kSignature.size() + sizeof(uint64_t) ||
+      !(is_version_1 || owner->starts_with(kSignature)) ||
       ComputeChecksum(bytes.first(checksum_offset)) != LoadBigEndian<uint64_t>(&bytes[checksum_offset])) {
     throw Error(
         ErrorCode::kCorruption,
         path + " is damaged or of another format version; repeat the `metacomm run` command to rewrite it");
   }
-  return Deserialize<TableJob>({owner, bytes.first(checksum_offset).subspan(kSignature.size())});
+  const SharedBytes body(owner, bytes.first(checksum_offset).subspan(kSignature.size()));
+  return is_version_1 ? ParseVersion1Job(body) : Deserialize<TableJob>(body);
 }
 
 std::string FormatJobAttributes(const TableJob& job) {
@@ -101,13 +129,14 @@ bool AreTableJobAttributes(const std::string& attributes) { return attributes.st
 
 uint64_t CheckJobAttributes(const TableJob& job, const std::string& stored_attributes) {
   if (!AreTableJobAttributes(stored_attributes)) RefuseResume("it was started without --table");
-  const Json stored = Json::parse(stored_attributes);
+  Json stored = Json::parse(stored_attributes);
   const uint64_t row_count = stored.at("row_count");
   if (job.members.row_count() < row_count) {
     RefuseResume(fmt::format("its table has {} rows, but {} has {}", row_count, job.table_path,
                              job.members.row_count()));
   }
-  const Json current = BuildAttributes(job, row_count);
+  Json current = BuildAttributes(job, row_count);
+  for (Json* attributes : {&stored, &current}) attributes->emplace("inputs", Json::array());
   for (const auto& [key, value] : current.items()) {
     if (stored.at(key) == value) continue;
     if (key == "row_checksum") {

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -11,13 +12,38 @@
 
 namespace metacomm {
 
-// A template or a shared input.
+// A template, or a file that every member gets.
 struct InputFile {
   std::string target;  // Relative to the scratch directory.
   bool is_executable = false;
   std::string sha256;
-  SharedBytes contents;
-  METACOMM_FIELDS(target, is_executable, sha256, contents)
+  SharedBytes contents;  // Empty for a large file.
+  uint64_t size = 0;
+  std::string source_path;  // Where a large file was found.
+  METACOMM_FIELDS(target, is_executable, sha256, contents, size, source_path)
+
+  bool is_inline() const { return contents.size() == size; }
+};
+
+// The value of one --input option. Both parts may have placeholders.
+struct MemberInputOption {
+  std::string source;
+  std::string target;  // If empty, it is derived from the source.
+  METACOMM_FIELDS(source, target)
+};
+
+// The files that the command names, as one host had them at one time.
+struct CommandFiles {
+  std::string directory_identity;  // Equal on all hosts that see the same working directory.
+  std::vector<std::string> program;
+  std::vector<InputFile> staged;
+  std::set<std::string> directories;
+  std::map<std::string, std::string> replaced_words;  // See NamedFiles for this and the next two.
+  std::string executable;
+  bool is_executable_found = false;
+  std::optional<InputFile> installed_executable;  // If the executable is readable and not staged.
+  METACOMM_FIELDS(directory_identity, program, staged, directories, replaced_words, executable,
+                  is_executable_found, installed_executable)
 };
 
 enum class OutputKind : uint8_t { kFile, kArray, kColumn };
@@ -43,10 +69,13 @@ struct MemberDefinition {
   Duration timeout{};  // Zero is unlimited.
   bool requires_finite_values = false;
   bool discards_standard_output = false;
-  std::string scratch_directory;  // Empty for the worker's data directory.
+  std::string scratch_directory;             // Empty for the worker's data directory.
+  std::set<std::string> shared_directories;  // Those in the shared inputs, which may be empty.
+  std::vector<MemberInputOption> member_inputs;
+  CommandFiles command_files;  // On the host of `metacomm run`, for the command without a site's program.
   METACOMM_FIELDS(column_names, command, site_programs, output_abis, templates, shared_inputs, outputs,
                   failure_files, check_command, timeout, requires_finite_values, discards_standard_output,
-                  scratch_directory)
+                  scratch_directory, shared_directories, member_inputs, command_files)
 
   // Returns the template or shared input whose target is `path`, or null.
   const InputFile* FindInputFile(const std::string& path) const;
@@ -58,7 +87,8 @@ struct TableJob {
   std::string working_directory;  // Of `metacomm run`.
   MemberDefinition definition;
   MemberTable members;
-  METACOMM_FIELDS(table_path, table_sha256, working_directory, definition, members)
+  std::vector<uint64_t> input_stamps;  // With member inputs, one per row; see MemberInputReader.
+  METACOMM_FIELDS(table_path, table_sha256, working_directory, definition, members, input_stamps)
 };
 
 // Result fields that every table run has, apart from its declared outputs.
@@ -70,7 +100,7 @@ std::string ComputeSha256(ByteView bytes);
 
 // Replaces `output_directory`/table.bin durably.
 void StoreTableJob(const TableJob& job, const std::string& output_directory);
-// Returns nullopt if the file does not exist. Throws kCorruption if it is damaged or of another version.
+// Returns nullopt if the file does not exist. Throws kCorruption if it is damaged or of a later version.
 std::optional<TableJob> LoadTableJob(const std::string& output_directory);
 
 // The job attributes for the result log: JSON with everything that determines the results.

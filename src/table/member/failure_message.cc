@@ -2,9 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <array>
 #include <cstring>
 #include <filesystem>
-#include <ranges>
 
 #include "base/file_system.h"
 #include "base/quantity.h"
@@ -22,6 +23,56 @@ std::string EscapeTail(std::string_view text, size_t size) {
   std::string tail = EscapeUnprintable(text.substr(text.size() - std::min(text.size(), size)));
   if (tail.size() <= size && text.size() <= size) return tail;
   return "..." + EscapeUnprintable(std::string_view(tail).substr(tail.size() - std::min(tail.size(), size)));
+}
+
+enum class LineRating : uint8_t {
+  kNoise,    // Printed after any error, or after none.
+  kText,     // Says nothing of an error.
+  kHeading,  // Announces an error, whose description follows.
+  kError,
+};
+
+LineRating RateLine(std::string_view original_line) {
+  static constexpr std::array kNoisePrefixes = {"error termination",
+                                                "backtrace",
+                                                "could not print backtrace",
+                                                "traceback",
+                                                "stack trace",
+                                                "at ",
+                                                "#",
+                                                "note: the following floating-point",
+                                                "execution halted",
+                                                "calls: ",
+                                                "error stop",
+                                                "stop ",
+                                                "make: ***",
+                                                "error occurred. stopping",
+                                                "stopping due to error",
+                                                "unit error report",
+                                                "error occurred while reading",
+                                                "srun: error",
+                                                "0 error",
+                                                "no error",
+                                                "errors: 0"};
+  static constexpr std::array kErrorWords = {"error",     "exception", "severe", "fatal",     "failed",
+                                             "not found", "no such",   "cannot", "signal sig"};
+  const std::string line = ToLowerCase(TrimWhitespace(original_line.substr(0, kMaxSummarySize)));
+  const auto contains = [&](const char* word) { return line.find(word) != std::string::npos; };
+  if (std::ranges::none_of(line, [](unsigned char byte) { return std::isalnum(byte) != 0 || byte >= 128; }) ||
+      std::ranges::any_of(kNoisePrefixes, [&](const char* prefix) { return line.starts_with(prefix); })) {
+    return LineRating::kNoise;
+  }
+  if (line.starts_with("warning") || std::ranges::none_of(kErrorWords, contains)) return LineRating::kText;
+  return line.ends_with(':') ? LineRating::kHeading : LineRating::kError;
+}
+
+// Returns the rating and the index of the last of the best lines.
+std::pair<LineRating, size_t> FindBestLine(const std::vector<std::string_view>& lines) {
+  std::pair<LineRating, size_t> best = {LineRating::kNoise, lines.size() - 1};
+  for (size_t index = lines.size(); index-- > 0 && best.first != LineRating::kError;) {
+    if (const LineRating rating = RateLine(lines[index]); rating > best.first) best = {rating, index};
+  }
+  return best;
 }
 
 }  // namespace
@@ -46,6 +97,9 @@ void FailureMessage::SetExitSummary(std::string_view prefix, const CommandOutcom
     case CommandOutcome::Kind::kNotStarted:
       summary_ += std::strerror(outcome.code);
       break;
+    case CommandOutcome::Kind::kAborted:
+      summary_ += "aborted";
+      break;
   }
 }
 
@@ -67,16 +121,25 @@ void FailureMessage::AddDiagnosticFile(std::string title, const std::string& pat
   }
 }
 
-// Prefers the last line that mentions an error, and any line of the standard error to later sections.
-std::string_view FailureMessage::FindRelevantLine() const {
+// Prefers the line that most likely names the cause, and any line of the standard error to later sections.
+std::string FailureMessage::FindRelevantLine() const {
   for (const Section& section : sections_) {
     const std::vector<std::string_view> lines = SplitText(section.text, '\n');
-    for (const std::string_view line : std::views::reverse(lines)) {
-      if (ToLowerCase(line).find("error") != std::string::npos) return line;
+    const auto [rating, index] = FindBestLine(lines);
+    if (rating == LineRating::kHeading) {
+      const auto next =
+          std::ranges::find_if(lines.begin() + index + 1, lines.end(),
+                               [](std::string_view line) { return RateLine(line) == LineRating::kText; });
+      if (next != lines.end())
+        return fmt::format("{} {}", TrimWhitespace(lines[index]), TrimWhitespace(*next));
     }
-    if (section.title == kStandardErrorTitle) return lines.back();
+    if (rating >= LineRating::kHeading ||
+        (rating == LineRating::kText && section.title == kStandardErrorTitle))
+      return std::string(lines[index]);
   }
-  return sections_.empty() ? "" : SplitText(sections_[0].text, '\n').back();
+  if (sections_.empty()) return "";
+  const std::vector<std::string_view> lines = SplitText(sections_[0].text, '\n');
+  return std::string(lines[FindBestLine(lines).second]);
 }
 
 std::string FailureMessage::Format() const {

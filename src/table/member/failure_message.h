@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "table/member/command_runner.h"
+#include "table/member/process/command_runner.h"
 
 namespace metacomm {
 
@@ -31,7 +31,7 @@ class FailureMessage {
     std::string text;
   };
 
-  std::string_view FindRelevantLine() const;
+  std::string FindRelevantLine() const;
 
   std::string summary_;
   bool quotes_diagnostics_ = false;

@@ -4,12 +4,8 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <csignal>
-#include <cstring>
-#include <thread>
 
-#include "base/file_system.h"
-#include "table/input/text.h"
+#include "ensemble/worker/drain_signal.h"
 #include "table/member/failure_message.h"
 #include "wire/result_batch.h"
 
@@ -17,201 +13,200 @@ namespace metacomm {
 namespace {
 
 namespace fs = std::filesystem;
+using Kind = ExecutionOutcome::Kind;
 
-// A batch system sends SIGTERM to every process of an expiring allocation, which is not the member's fault.
-// The command then runs once more after this delay, by which time the worker has usually been stopped.
-constexpr Duration kTerminationRetryDelay = 1s;
+constexpr Duration kStorageProbeInterval = 1s;
+// A model that writes to its large input files makes each of them a private copy after one attempt.
+constexpr int kMaxRepetitionCount = 16;
+constexpr std::array<std::string_view, 4> kTemporaryVariables = {"TMPDIR", "TMP", "TEMP", "GFORTRAN_TMPDIR"};
 
-// Omits the variables through which a command could join the job or read its secret.
+// Omits the variables through which a command could join the job or read its secret, and those that name a
+// directory of the worker.
 std::vector<std::string> ListInheritedVariables() {
   std::vector<std::string> variables;
   for (char** entry = environ; *entry != nullptr; ++entry) {
-    const std::string_view variable = *entry;
-    if (variable.starts_with("METACOMM_RANK=") ||
-        (!variable.starts_with("METACOMM_") && !variable.starts_with("PWD="))) {
-      variables.emplace_back(variable);
+    const std::string_view name = std::string_view(*entry).substr(0, std::string_view(*entry).find('='));
+    if (name == "METACOMM_RANK" || (!name.starts_with("METACOMM_") && name != "PWD" && name != "OLDPWD" &&
+                                    std::ranges::count(kTemporaryVariables, name) == 0)) {
+      variables.emplace_back(*entry);
     }
   }
   return variables;
 }
 
-std::string GetFirstComponent(const fs::path& path) {
-  const fs::path normal_path = path.lexically_normal();
-  return normal_path.empty() ? "" : normal_path.begin()->string();
-}
-
 }  // namespace
-
-std::optional<std::string> FindExecutable(const std::string& name, const fs::path& working_directory) {
-  const char* search_path = std::getenv("PATH");
-  if (search_path == nullptr) search_path = "/usr/bin:/bin";
-  for (const std::string_view directory :
-       SplitText(name.find('/') != std::string::npos ? "" : search_path, ':')) {
-    const fs::path path = working_directory / directory / name;
-    if (access(path.c_str(), X_OK) == 0 && fs::is_regular_file(path)) return path.string();
-  }
-  return std::nullopt;
-}
 
 MemberRunner::MemberRunner(MemberDefinition definition, Options options)
     : definition_(std::move(definition)),
       options_(std::move(options)),
       collector_(definition_, options_.site_name),
-      argument_templates_(ParseCommandTemplate(definition_.command, definition_.column_names)) {
-  const auto site_program = definition_.site_programs.find(options_.site_name);
-  program_ = site_program != definition_.site_programs.end() ? site_program->second
-                                                             : std::vector{definition_.command[0]};
-  argument_templates_.erase(argument_templates_.begin());
-  for (const InputFile& file : definition_.templates) {
-    file_templates_.emplace_back(AsText(file.contents), TextTemplate::Syntax::kFile, file.target,
-                                 definition_.column_names);
+      stager_(definition_, options_.site_name, options_.working_directory,
+              options_.cache ? &*options_.cache : nullptr, options_.revision_key),
+      directories_(options_.scratch_root),
+      storage_monitor_(
+          directories_,
+          options_.cache ? options_.cache->directory() + "/storage-fault@" + GetLocalHostName() : ""),
+      command_runner_([this] { directories_.RemoveAll(); }) {
+  SpawnRequest& process = command_.process;
+  process.working_directory =
+      options_.kept_directory.empty() ? directories_.scratch_path() : options_.kept_directory.string();
+  process.environment = ListInheritedVariables();
+  process.environment.push_back("METACOMM_SITE=" + options_.site_name);
+  process.environment.push_back("PWD=" + process.working_directory);
+  for (const std::string_view name : kTemporaryVariables) {
+    if (name == "TMPDIR" || std::getenv(std::string(name).c_str()) != nullptr)
+      process.environment.push_back(fmt::format("{}={}", name, directories_.temporary_path()));
   }
-  ResolveExecutable();
-  FindLinkedPaths();
-  command_.environment = ListInheritedVariables();
-  command_.environment.push_back("METACOMM_SITE=" + options_.site_name);
-  inherited_variable_count_ = command_.environment.size();
+  common_variable_count_ = process.environment.size();
   command_.timeout = definition_.timeout;
   command_.output_size_limit = collector_.NeedsStandardOutput() ? kMaxResultSize : 0;
+  command_.overflow_path = directories_.private_path() + "/standard_output";
+  command_.should_abort = [this] {
+    return WasTerminatedFromOutside() || storage_monitor_.ProbeStorage(kStorageProbeInterval);
+  };
 }
 
-void MemberRunner::ResolveExecutable() {
-  command_.executable = program_[0];
-  if (const InputFile* file = definition_.FindInputFile(program_[0])) {
-    executable_digest_ = file->sha256;
-  } else if (const auto path = FindExecutable(program_[0], options_.working_directory)) {
-    command_.executable = *path;
-    if (program_[0].find('/') != std::string::npos) program_[0] = *path;
-    if (access(path->c_str(), R_OK) == 0) executable_digest_ = ComputeSha256(AsBytes(ReadFile(*path)));
-  } else if (program_[0].find('/') != std::string::npos) {
-    command_.executable = options_.working_directory / program_[0];
-  }
-  executable_digest_.resize(kExecutableDigestSize);
-}
-
-void MemberRunner::FindLinkedPaths() {
-  std::vector<std::string> paths(program_.begin() + 1, program_.end());
-  for (const TextTemplate& argument : argument_templates_) {
-    const std::string& prefix = argument.prefix();
-    paths.push_back(argument.has_placeholders() ? prefix.substr(0, prefix.rfind('/') + 1) : prefix);
-  }
-  for (const std::string_view word : SplitText(definition_.check_command, ' ')) paths.emplace_back(word);
-  for (const std::string& path : paths) {
-    const std::string name = GetFirstComponent(path);
-    if (name.find_first_not_of("./") == std::string::npos) continue;
-    if (access((options_.working_directory / name).c_str(), F_OK) == 0) linked_names_.insert(name);
-  }
-  for (const InputFile& file : definition_.templates) linked_names_.erase(GetFirstComponent(file.target));
-  for (const InputFile& file : definition_.shared_inputs) linked_names_.erase(GetFirstComponent(file.target));
-  for (const OutputDeclaration& output : ParseOutputDeclarations(definition_.outputs))
-    linked_names_.erase(GetFirstComponent(output.file));
-  for (const std::string& file : definition_.failure_files) linked_names_.erase(GetFirstComponent(file));
-  for (const std::string& path : paths) {
-    const std::string name = GetFirstComponent(path);
-    if (linked_names_.contains(name) && fs::path(path).lexically_normal() != name)
-      watched_paths_.insert(path);
-  }
-}
-
-void MemberRunner::PrepareAttempt(uint64_t unit_id, std::span<const std::string_view> cells,
-                                  ScratchDirectory& scratch) {
-  for (size_t index = 0; index < file_templates_.size(); ++index) {
-    const InputFile& file = definition_.templates[index];
-    scratch.WriteFile(file.target, file_templates_[index].Render(unit_id, cells), file.is_executable);
-  }
-  for (const InputFile& file : definition_.shared_inputs)
-    scratch.AddSharedInput(file, options_.cache_directory);
-  for (const std::string& name : linked_names_)
-    scratch.AddSymbolicLink(name, options_.working_directory / name);
-  for (const std::string& path : watched_paths_) scratch.WatchFile(path);
-  for (const std::string& path : collector_.ListPaths(unit_id, cells)) scratch.CreateParentDirectories(path);
-
-  command_.working_directory = scratch.path();
-  command_.arguments = program_;
-  for (const TextTemplate& argument : argument_templates_)
-    command_.arguments.push_back(argument.Render(unit_id, cells));
-  command_.environment.resize(inherited_variable_count_);
-  command_.environment.push_back("PWD=" + command_.working_directory);
-  command_.environment.push_back(fmt::format("METACOMM_UNIT_ID={}", unit_id));
-  command_.environment.push_back(fmt::format("METACOMM_SEED={}", DeriveSeed(unit_id)));
-}
-
-ExecutionOutcome MemberRunner::RunMember(uint64_t unit_id, std::string_view packed_row,
-                                         const fs::path& scratch_path, Bytes& output) {
-  const size_t initial_size = output.size();
-  ExecutionOutcome result;
+void MemberRunner::PrepareHost() {
   try {
-    result = RunAttempt(unit_id, packed_row, scratch_path, output);
-    if (outcome_.kind == CommandOutcome::Kind::kSignaled && outcome_.code == SIGTERM &&
-        !options_.keeps_scratch_directories) {
-      std::this_thread::sleep_for(kTerminationRetryDelay);
-      result = RunAttempt(unit_id, packed_row, scratch_path, output);
-    }
+    stager_.StoreCommonFiles();
   } catch (const std::runtime_error& error) {
-    result = {ExecutionOutcome::Kind::kFailure, fmt::format("worker error: {}", error.what())};
+    LogMessage(error.what());
   }
-  if (result.kind != ExecutionOutcome::Kind::kSuccess) output.resize(initial_size);
+}
+
+ExecutionOutcome MemberRunner::RunMember(uint64_t unit_id, ByteView input, Bytes& output) {
+  const size_t initial_size = output.size();
+  const MemberInput member_input = UnpackMemberInput(definition_, input);
+  std::optional<ExecutionOutcome> result;
+  for (int count = 0; !result && count < kMaxRepetitionCount; ++count) {
+    try {
+      result = RunAttempt(unit_id, member_input, output);
+    } catch (const std::runtime_error& exception) {
+      const auto* error = dynamic_cast<const Error*>(&exception);
+      const bool is_invalid = error != nullptr && error->code() == ErrorCode::kInvalidArgument;
+      storage_monitor_.ProbeStorage(0s);
+      result = FindStorageFault().value_or(
+          ExecutionOutcome{is_invalid ? Kind::kFailure : Kind::kHostFault, exception.what()});
+    }
+    if (!result || result->kind != Kind::kSuccess) output.resize(initial_size);
+    // On a network file system, a file that is mapped cannot be removed.
+    if (options_.kept_directory.empty()) outcome_ = {};
+    directories_.ClearAttempt();
+  }
+  return result.value_or(
+      ExecutionOutcome{Kind::kInterruption, "input files were modified during each attempt"});
+}
+
+void MemberRunner::SetAttemptVariables(uint64_t unit_id) {
+  std::vector<std::string>& environment = command_.process.environment;
+  environment.resize(common_variable_count_);
+  environment.push_back(fmt::format("METACOMM_UNIT_ID={}", unit_id));
+  environment.push_back(fmt::format("METACOMM_SEED={}", DeriveSeed(unit_id)));
+}
+
+std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const MemberInput& input,
+                                                         Bytes& output) {
+  directories_.PrepareAttempt();
+  if (!storage_monitor_.BeginAttempt()) return FindStorageFault();
+  memory_kills_.BeginAttempt();
+  if (!options_.kept_directory.empty()) fs::create_directories(options_.kept_directory);
+  std::vector<std::string_view> cells;
+  SplitPackedRow(AsText(input.packed_row), cells);
+  METACOMM_CHECK(cells.size() == definition_.column_names.size());
+
+  SpawnRequest& process = command_.process;
+  ScratchDirectory scratch(process.working_directory, options_.cache ? &*options_.cache : nullptr);
+  const std::vector<std::string> output_paths = collector_.ListPaths(unit_id, cells);
+  for (const std::string& path : output_paths) scratch.ReserveOutput(path);
+  MemberStager::CommandLine line = stager_.StageMember(unit_id, cells, input, scratch);
+  process.executable = std::move(line.executable);
+  process.arguments = std::move(line.arguments);
+  line.executable_digest.resize(kExecutableDigestSize);
+  SetAttemptVariables(unit_id);
+
+  const ExecutionOutcome result = RunCommands({.unit_id = unit_id,
+                                               .cells = cells,
+                                               .scratch_path = process.working_directory,
+                                               .executable = process.executable,
+                                               .arguments = process.arguments,
+                                               .executable_digest = line.executable_digest},
+                                              scratch, output);
+  if (WasTerminatedFromOutside()) return ExecutionOutcome{Kind::kInterruption, "the worker got SIGTERM"};
+  if (result.kind != Kind::kSuccess) storage_monitor_.ProbeScratchDirectory();
+  storage_monitor_.ProbeStorage(0s);
+  if (std::optional<ExecutionOutcome> fault = FindStorageFault()) return fault;
+  if (scratch.HasModifiedLink() || stager_.HasExecutableChanged()) return std::nullopt;
+  if (line.is_relocated && result.kind == Kind::kFailure) {
+    return ExecutionOutcome{Kind::kHostFault,
+                            fmt::format("{} has changed since the run started, and its pinned copy fails: {}",
+                                        stager_.command_files().executable, result.message)};
+  }
   return result;
 }
 
-ExecutionOutcome MemberRunner::RunAttempt(uint64_t unit_id, std::string_view packed_row,
-                                          const fs::path& scratch_path, Bytes& output) {
-  outcome_ = {};
-  ScratchDirectory scratch(scratch_path, options_.keeps_scratch_directories);
-  std::vector<std::string_view> cells;
-  SplitPackedRow(packed_row, cells);
-  METACOMM_CHECK(cells.size() == definition_.column_names.size());
-  PrepareAttempt(unit_id, cells, scratch);
-  outcome_ = ExecuteCommand(command_);
-  if (outcome_.kind == CommandOutcome::Kind::kNotStarted) {
-    return {ExecutionOutcome::Kind::kRefusal,
-            fmt::format("cannot execute {}: {}{}", command_.executable, std::strerror(outcome_.code),
-                        outcome_.code == ENOEXEC ? " (another architecture, or a script without #!)" : "")};
-  }
-
-  const FinishedAttempt attempt{unit_id,
-                                cells,
-                                scratch.path(),
-                                outcome_.standard_output,
-                                command_.executable,
-                                command_.arguments,
-                                executable_digest_};
-  ExecutionOutcome collected;
-  FailureMessage message;
-  if (scratch.IsFileSystemFull()) {
-    message.SetSummary("the file system of the scratch directory is full");
-  } else if (const auto target = scratch.FindModifiedInput()) {
-    message.SetSummary(fmt::format(
-        "{} was modified, but other members use the same file; declare it with --template or --output-file",
-        *target));
-  } else if (!outcome_.is_success()) {
-    message.SetExitSummary("", outcome_, command_.timeout);
-  } else if (collected = collector_.CollectOutputs(attempt, output);
-             collected.kind == ExecutionOutcome::Kind::kRefusal) {
-    return collected;
-  } else if (collected.kind == ExecutionOutcome::Kind::kFailure) {
-    message.SetSummary(collected.message);
-  } else if (const CommandOutcome check = RunCheckCommand(); !check.is_success()) {
-    message.SetExitSummary("check command: ", check, command_.timeout);
-    message.AddDiagnostics("output of the check command", check.standard_output + check.standard_error);
-  } else {
-    return collected;
-  }
-  message.AddDiagnostics(FailureMessage::kStandardErrorTitle, outcome_.standard_error);
-  for (const std::string& file : definition_.failure_files)
-    message.AddDiagnosticFile(file, scratch.path() / file);
-  message.AddDiagnostics("standard output", outcome_.standard_output);
-  return {ExecutionOutcome::Kind::kFailure, message.Format()};
+std::optional<ExecutionOutcome> MemberRunner::FindStorageFault() {
+  const std::optional<std::string> fault = storage_monitor_.FindFault();
+  if (!fault) return std::nullopt;
+  if (!storage_monitor_.IsAttemptOversized()) return ExecutionOutcome{Kind::kHostFault, *fault};
+  return ExecutionOutcome{Kind::kFailure, "the member's own files filled its file system: " + *fault};
 }
 
-CommandOutcome MemberRunner::RunCheckCommand() const {
-  if (definition_.check_command.empty()) return {};
+ExecutionOutcome MemberRunner::RunCommands(FinishedAttempt attempt, const ScratchDirectory& scratch,
+                                           Bytes& output) {
+  outcome_ = command_runner_.ExecuteCommand(command_);
+  if (outcome_.kind == CommandOutcome::Kind::kNotStarted)
+    return DescribeStartFailure(command_.process.executable, outcome_.code);
+  attempt.standard_output = AsText(outcome_.standard_output);
+
+  FailureMessage message;
+  Kind kind = Kind::kFailure;
+  // Returns whether the command has succeeded undisturbed, and otherwise describes how it ended.
+  const auto check_outcome = [&](std::string_view prefix, const CommandOutcome& outcome) {
+    if (WasKilled(outcome) && memory_kills_.HasKilledProcess()) {
+      message.SetSummary(fmt::format("{}killed for lack of memory", prefix));
+    } else if (const std::optional<std::string> interruption = FindInterruption(outcome)) {
+      kind = Kind::kInterruption;
+      message.SetSummary(std::string(prefix) + *interruption);
+    } else if (!outcome.is_success()) {
+      message.SetExitSummary(prefix, outcome, command_.timeout);
+    } else {
+      return true;
+    }
+    return false;
+  };
+  if (check_outcome("", outcome_)) {
+    scratch.RemoveUnchangedOutputs();
+    ExecutionOutcome collected = collector_.CollectOutputs(attempt, output);
+    if (collected.kind == Kind::kFailure) {
+      message.SetSummary(collected.message);
+    } else if (collected.kind != Kind::kSuccess || definition_.check_command.empty()) {
+      return collected;
+    } else {
+      const CommandOutcome check = RunCheckCommand();
+      if (check.kind == CommandOutcome::Kind::kNotStarted) return DescribeStartFailure("/bin/sh", check.code);
+      if (check_outcome("check command: ", check)) return collected;
+      message.AddDiagnostics("output of the check command",
+                             std::string(AsText(check.standard_output)).append(AsText(check.standard_error)));
+    }
+  }
+  message.AddDiagnostics(FailureMessage::kStandardErrorTitle, AsText(outcome_.standard_error));
+  for (const std::string& file : definition_.failure_files)
+    message.AddDiagnosticFile(file, attempt.scratch_path / file);
+  message.AddDiagnostics("standard output", attempt.standard_output);
+  return {kind, message.Format()};
+}
+
+CommandOutcome MemberRunner::RunCheckCommand() {
   Command check = command_;
-  check.executable = "/bin/sh";
-  check.arguments = {"sh", "-c", definition_.check_command};
-  check.standard_input = outcome_.standard_output;
+  check.process.executable = "/bin/sh";
+  check.process.arguments = {"sh", "-c", definition_.check_command};
   check.output_size_limit = 0;
-  return ExecuteCommand(check);
+  if (!outcome_.standard_output.empty()) {
+    check.process.input_path = command_.overflow_path;
+    if (!fs::exists(command_.overflow_path))
+      WriteNewFile(command_.overflow_path, outcome_.standard_output, false);
+  }
+  return command_runner_.ExecuteCommand(check);
 }
 
 }  // namespace metacomm

@@ -1,19 +1,12 @@
 #pragma once
 
-#include <set>
-
-#include "ensemble/ensemble.h"
-#include "table/input/text_template.h"
-#include "table/member/command_runner.h"
-#include "table/member/scratch_directory.h"
+#include "table/member/attempt_blame.h"
+#include "table/member/staging/member_stager.h"
+#include "table/member/staging/storage_monitor.h"
+#include "table/member/staging/worker_directories.h"
 #include "table/output/output_collector.h"
 
 namespace metacomm {
-
-// Returns the absolute path of an executable file, given a path relative to `working_directory` or a name in
-// PATH.
-std::optional<std::string> FindExecutable(const std::string& name,
-                                          const std::filesystem::path& working_directory);
 
 // Runs members on one host: prepares the scratch directory, runs the command, validates and packs the
 // outputs.
@@ -22,38 +15,49 @@ class MemberRunner {
   struct Options {
     std::string site_name;
     std::filesystem::path working_directory;  // Relative paths in the command refer to it.
-    std::filesystem::path cache_directory;    // See ScratchDirectory::AddSharedInput.
-    bool keeps_scratch_directories = false;
+    std::filesystem::path scratch_root;
+    // Shared by the workers of the host. Without one, every file is copied from its source.
+    std::optional<FileCache> cache;
+    uint64_t revision_key = 0;  // See PinnedFiles.
+    // If not empty, the only attempt runs in this new directory, which is kept.
+    std::filesystem::path kept_directory;
   };
 
   MemberRunner(MemberDefinition definition, Options options);
 
-  // Runs one attempt in the new directory `scratch_path`. On success, appends the packed result to `output`.
-  // An executable that cannot start is a refusal, so that the member moves to another site.
-  ExecutionOutcome RunMember(uint64_t unit_id, std::string_view packed_row,
-                             const std::filesystem::path& scratch_path, Bytes& output);
+  // Puts the files that all members get on this host. If that fails, each attempt tries again.
+  void PrepareHost();
+  // The digests of the command's files, as members get them. Valid after PrepareHost.
+  std::map<std::string, std::string> ListPinnedDigests() const {
+    return ListDigests(stager_.command_files());
+  }
+
+  // `input` comes from MemberInputReader::PackInput. On success, appends the packed result to `output`.
+  ExecutionOutcome RunMember(uint64_t unit_id, ByteView input, Bytes& output);
 
   // The arguments and the outcome of the command of the latest attempt.
-  const std::vector<std::string>& latest_arguments() const { return command_.arguments; }
+  const std::vector<std::string>& latest_arguments() const { return command_.process.arguments; }
   const CommandOutcome& latest_outcome() const { return outcome_; }
 
  private:
-  void ResolveExecutable();
-  void FindLinkedPaths();
-  void PrepareAttempt(uint64_t unit_id, std::span<const std::string_view> cells, ScratchDirectory& scratch);
-  ExecutionOutcome RunAttempt(uint64_t unit_id, std::string_view packed_row,
-                              const std::filesystem::path& scratch_path, Bytes& output);
-  CommandOutcome RunCheckCommand() const;
+  // Returns nullopt if an input file changed during the attempt, which must then be repeated.
+  std::optional<ExecutionOutcome> RunAttempt(uint64_t unit_id, const MemberInput& input, Bytes& output);
+  // Runs the command and the check, and collects the outputs.
+  ExecutionOutcome RunCommands(FinishedAttempt attempt, const ScratchDirectory& scratch, Bytes& output);
+  // Returns the outcome of an attempt that a full file system may have damaged.
+  std::optional<ExecutionOutcome> FindStorageFault();
+  CommandOutcome RunCheckCommand();
+  void SetAttemptVariables(uint64_t unit_id);
 
-  MemberDefinition definition_;
-  Options options_;
+  const MemberDefinition definition_;
+  const Options options_;
   OutputCollector collector_;
-  std::vector<std::string> program_;  // Replaces the first argument.
-  std::vector<TextTemplate> argument_templates_, file_templates_;
-  std::set<std::string> linked_names_;   // Entries of the working directory that the command names.
-  std::set<std::string> watched_paths_;  // Paths that the command names below those entries.
-  std::string executable_digest_;
-  size_t inherited_variable_count_ = 0;
+  MemberStager stager_;
+  WorkerDirectories directories_;
+  StorageMonitor storage_monitor_;
+  MemoryKillCounter memory_kills_;
+  CommandRunner command_runner_;
+  size_t common_variable_count_ = 0;
   Command command_;
   CommandOutcome outcome_;
 };

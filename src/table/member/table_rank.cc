@@ -1,15 +1,12 @@
 #include "table/member/table_rank.h"
 
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <charconv>
-#include <climits>
-#include <csignal>
+#include <thread>
 #include <utility>
 
 #include "base/checksum.h"
-#include "table/input/text.h"
 #include "table/member/member_runner.h"
 #include "wire/job_description.h"
 
@@ -17,6 +14,8 @@ namespace metacomm {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr Duration kInputTimeout = 10min;
 
 struct RankArgument {
   uint64_t job_checksum = 0;
@@ -32,10 +31,26 @@ RankArgument ParseRankArgument(std::string_view text) {
   return Deserialize<RankArgument>(std::move(bytes));
 }
 
-// The input is a packed row, and the shared input is a serialized MemberDefinition.
+// The input comes from MemberInputReader, and the shared input is a serialized MemberDefinition.
 EnsembleDefinition DefineByteInputs() {
   const TypePtr bytes = Type::MakeVariableArray(Type::MakeScalar(CType::kByte, GetNativeAbi()));
   return {.input_type = bytes, .shared_input_type = bytes};
+}
+
+// A file server may be away for a while. After that, the master stops, and the run can be resumed.
+Bytes PackInputWithRetries(const MemberInputReader& reader, uint64_t unit_id) {
+  const TimePoint deadline = GetMonotonicTime() + kInputTimeout;
+  for (Duration delay = 100ms;; delay = std::min<Duration>(2 * delay, 5s)) {
+    try {
+      return reader.PackInput(unit_id);
+    } catch (const std::runtime_error& exception) {
+      const auto* error = dynamic_cast<const Error*>(&exception);
+      if ((error != nullptr && error->code() == ErrorCode::kCorruption) || GetMonotonicTime() > deadline)
+        throw;
+      LogMessage(exception.what());
+    }
+    std::this_thread::sleep_for(delay);
+  }
 }
 
 int RunTableMaster(const ProcessContext& context) {
@@ -55,59 +70,40 @@ int RunTableMaster(const ProcessContext& context) {
     const Bytes definition = Serialize(job->definition);
     PackVariableArray(definition.size(), definition, output);
   };
+  const MemberInputReader input_reader(*job);
   ensemble.make_input = [&](uint64_t unit_id, Bytes& output) {
-    const std::string_view row = job->members.GetPackedRow(unit_id);
-    PackVariableArray(row.size(), AsBytes(row), output);
+    const Bytes input = PackInputWithRetries(input_reader, unit_id);
+    PackVariableArray(input.size(), input, output);
   };
   return RunEnsemble(ensemble) == 0 ? 0 : 1;
 }
 
-// An attempt's directory is named by this prefix, the worker's process id, "-" and a unique suffix. Other
-// hosts and users may share the parent directory.
-std::string GetAttemptPrefix() {
-  std::array<char, HOST_NAME_MAX + 1> host_name{};
-  gethostname(host_name.data(), host_name.size() - 1);
-  return fmt::format("metacomm-{}@{}.", geteuid(), host_name.data());
-}
-
-// A worker that is killed leaves its attempt behind.
-void RemoveAbandonedAttempts(const fs::path& scratch_root) {
-  const std::string prefix = GetAttemptPrefix();
-  std::error_code is_missing;
-  for (const fs::directory_entry& entry : fs::directory_iterator(scratch_root, is_missing)) {
-    const std::string name = entry.path().filename();
-    if (!name.starts_with(prefix)) continue;
-    const auto pid = ParseNumber<pid_t>(SplitText(std::string_view(name).substr(prefix.size()), '-')[0]);
-    if (pid > 0 && kill(*pid, 0) != 0 && errno == ESRCH) RemoveDirectoryTree(entry.path());
-  }
-}
-
 int RunTableWorker(const ProcessContext& context, const RankArgument& argument) {
   const std::string& site_name = context.job.sites.at(context.site).name;
-  std::optional<MemberRunner> runner;
-  fs::path scratch_root;
-  const std::string attempt_prefix = GetAttemptPrefix();
-  uint64_t attempt_count = 0;
-  bool has_reported_refusal = false;
+  // RunEnsemble calls exit, which then removes the runner's directories.
+  static std::optional<MemberRunner> runner;
+  std::string reported_problem;
 
   EnsembleDefinition ensemble = DefineByteInputs();
   ensemble.result_type = MakeResultType(argument.output_definition, site_name);
   ensemble.accept_shared_input = [&](const TypePtr&, ByteView packed) {
     auto definition = Deserialize<MemberDefinition>(SharedBytes::Copy(packed.subspan(kArrayLengthSize)));
     const fs::path data_directory = fs::absolute(context.data_directory);
-    scratch_root =
-        definition.scratch_directory.empty() ? data_directory : fs::absolute(definition.scratch_directory);
-    RemoveAbandonedAttempts(scratch_root);
-    const fs::path cache_directory = data_directory.parent_path() / "shared-inputs";
-    runner.emplace(std::move(definition),
-                   MemberRunner::Options{site_name, fs::current_path(), cache_directory});
+    MemberRunner::Options options{.site_name = site_name,
+                                  .working_directory = fs::current_path(),
+                                  .scratch_root = definition.scratch_directory.empty()
+                                                      ? data_directory
+                                                      : fs::absolute(definition.scratch_directory),
+                                  .cache = FileCache(data_directory.parent_path() / "shared-inputs"),
+                                  .revision_key = ComputeChecksum(packed)};
+    runner.emplace(std::move(definition), std::move(options));
+    runner->PrepareHost();
   };
   ensemble.compute_result = [&](uint64_t unit_id, const TypePtr&, ByteView input, Bytes& output) {
-    const fs::path scratch_path = scratch_root / fmt::format("{}{}-{:x}-{}", attempt_prefix, getpid(),
-                                                             context.incarnation, attempt_count++);
-    ExecutionOutcome outcome =
-        runner->RunMember(unit_id, AsText(input.subspan(kArrayLengthSize)), scratch_path, output);
-    if (outcome.kind == ExecutionOutcome::Kind::kRefusal && !std::exchange(has_reported_refusal, true)) {
+    ExecutionOutcome outcome = runner->RunMember(unit_id, input.subspan(kArrayLengthSize), output);
+    const bool is_site_problem = outcome.kind == ExecutionOutcome::Kind::kRefusal ||
+                                 outcome.kind == ExecutionOutcome::Kind::kHostFault;
+    if (is_site_problem && std::exchange(reported_problem, outcome.message) != outcome.message) {
       LogMessage(fmt::format("site {}, host {}: {}", site_name, context.host, outcome.message));
     }
     return outcome;

@@ -11,7 +11,8 @@ struct TableRequest {
   TableFormat format;
   std::vector<std::string> templates;      // "SOURCE[:TARGET]"
   std::vector<std::string> shared_inputs;  // "SOURCE[:TARGET]"; SOURCE may be a directory.
-  // Without the column names, templates and shared inputs, which BuildTableJob reads.
+  std::vector<std::string> member_inputs;  // The same, with placeholders.
+  // Without the column names and the input files, which BuildTableJob reads.
   MemberDefinition definition;
 };
 

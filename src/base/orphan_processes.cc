@@ -1,0 +1,29 @@
+#include "base/orphan_processes.h"
+
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <fstream>
+#include <thread>
+
+#include "base/clock.h"
+
+namespace metacomm {
+
+void AdoptOrphans() { prctl(PR_SET_CHILD_SUBREAPER, 1); }
+
+void KillChildren() {
+  // A process in uninterruptible sleep must not block the caller for ever.
+  const TimePoint deadline = GetMonotonicTime() + 5s;
+  for (pid_t reaped = 0; (reaped = waitpid(-1, nullptr, WNOHANG)) >= 0 && GetMonotonicTime() < deadline;) {
+    if (reaped > 0) continue;
+    std::ifstream children("/proc/self/task/" + std::to_string(getpid()) + "/children");
+    if (!children) return;
+    for (pid_t child = 0; children >> child;) kill(child, SIGKILL);
+    std::this_thread::sleep_for(1ms);
+  }
+}
+
+}  // namespace metacomm

@@ -1,0 +1,46 @@
+#include "ensemble/worker/drain_signal.h"
+
+#include <sys/eventfd.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <csignal>
+
+#include "base/error.h"
+
+namespace metacomm {
+namespace {
+
+int drain_event_descriptor = -1;
+pid_t worker_process_id = 0;
+std::atomic<bool> was_terminated_from_outside = false;
+
+void RequestDrain(int signal_number, siginfo_t* information, void* /*context*/) {
+  if (getpid() == worker_process_id) {
+    if (information->si_pid != getppid()) was_terminated_from_outside = true;
+    eventfd_write(drain_event_descriptor, 1);
+  } else {
+    // A child that the program has forked inherits the handler.
+    std::signal(signal_number, SIG_DFL);
+    std::raise(signal_number);
+  }
+}
+
+}  // namespace
+
+int InstallDrainHandler() {
+  struct sigaction action{};
+  sigaction(SIGTERM, nullptr, &action);
+  if (action.sa_handler != SIG_DFL) return -1;
+  drain_event_descriptor = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
+  if (drain_event_descriptor < 0) ThrowSystemError("eventfd");
+  worker_process_id = getpid();
+  action.sa_sigaction = RequestDrain;
+  action.sa_flags = SA_RESTART | SA_SIGINFO;
+  sigaction(SIGTERM, &action, nullptr);
+  return drain_event_descriptor;
+}
+
+bool WasTerminatedFromOutside() { return was_terminated_from_outside; }
+
+}  // namespace metacomm

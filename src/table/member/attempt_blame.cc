@@ -1,0 +1,71 @@
+#include "table/member/attempt_blame.h"
+
+#include <fmt/format.h>
+
+#include <csignal>
+#include <cstring>
+#include <fstream>
+
+#include "table/input/text.h"
+
+namespace metacomm {
+namespace {
+
+uint64_t ReadMemoryKillCount() {
+  std::ifstream counters("/proc/vmstat");
+  std::string name;
+  for (uint64_t count = 0; counters >> name >> count;) {
+    if (name == "oom_kill") return count;
+  }
+  return 0;
+}
+
+// A shell reports the signal that ended its child as 128 plus the number.
+int GetEndingSignal(const CommandOutcome& outcome) {
+  if (outcome.kind == CommandOutcome::Kind::kSignaled) return outcome.code;
+  return outcome.kind == CommandOutcome::Kind::kExited ? outcome.code - 128 : 0;
+}
+
+}  // namespace
+
+// Reading the counter takes as long as a tenth of a short member.
+void MemoryKillCounter::BeginAttempt() {
+  const TimePoint now = GetMonotonicTime();
+  if (read_time_ && now - *read_time_ < 1s) return;
+  read_time_ = now;
+  initial_count_ = ReadMemoryKillCount();
+}
+
+bool MemoryKillCounter::HasKilledProcess() const { return ReadMemoryKillCount() > initial_count_; }
+
+bool WasKilled(const CommandOutcome& outcome) { return GetEndingSignal(outcome) == SIGKILL; }
+
+std::optional<std::string> FindInterruption(const CommandOutcome& outcome) {
+  if (const int number = outcome.outside_signal)
+    return fmt::format("interrupted by signal {} ({}) from outside", number, strsignal(number));
+  if (const int number = GetEndingSignal(outcome); IsTerminationSignal(number)) {
+    return fmt::format("{}killed by signal {} ({})",
+                       number == outcome.code ? "" : fmt::format("exit status {}: ", outcome.code), number,
+                       strsignal(number));
+  }
+  // The space may be free again by now.
+  for (const std::string_view text : {"No space left on device", "Disk quota exceeded"}) {
+    const std::string_view errors = AsText(outcome.standard_error);
+    const size_t offset = errors.find(text);
+    if (offset == std::string_view::npos) continue;
+    const size_t line_offset = errors.rfind('\n', offset) + 1;
+    return "a write failed: " + std::string(errors.substr(line_offset, offset + text.size() - line_offset));
+  }
+  return std::nullopt;
+}
+
+ExecutionOutcome DescribeStartFailure(const std::string& executable, int error_number) {
+  using Kind = ExecutionOutcome::Kind;
+  const std::string message = fmt::format("cannot execute {}: {}", executable, std::strerror(error_number));
+  if (error_number == ENOEXEC)
+    return {Kind::kRefusal, message + " (another architecture, or a script without #!)"};
+  if (error_number == ENOENT) return {Kind::kRefusal, message};
+  return {error_number == E2BIG ? Kind::kFailure : Kind::kHostFault, message};
+}
+
+}  // namespace metacomm

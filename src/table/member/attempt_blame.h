@@ -1,0 +1,31 @@
+// Tells a member's own failure from an attempt that something else has damaged.
+#pragma once
+
+#include "ensemble/ensemble.h"
+#include "table/member/process/command_runner.h"
+
+namespace metacomm {
+
+// Notices the kernel's kills for lack of memory, which look like any other SIGKILL.
+class MemoryKillCounter {
+ public:
+  void BeginAttempt();
+  // Whether the kernel has killed a process of this host since about the start of the attempt.
+  bool HasKilledProcess() const;
+
+ private:
+  uint64_t initial_count_ = 0;
+  std::optional<TimePoint> read_time_;
+};
+
+// Whether the command, or a child whose status a shell passes on, was ended by SIGKILL.
+bool WasKilled(const CommandOutcome& outcome);
+
+// Returns the description of a signal from outside that the command got, or of a storage error that it
+// reported, whatever its exit status.
+std::optional<std::string> FindInterruption(const CommandOutcome& outcome);
+
+// The outcome of an attempt whose command could not start with the errno value `error_number`.
+ExecutionOutcome DescribeStartFailure(const std::string& executable, int error_number);
+
+}  // namespace metacomm

@@ -1,0 +1,90 @@
+#include "table/member/process/command_runner.h"
+
+#include <poll.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "table/member/process/output_capture.h"
+
+namespace metacomm {
+namespace {
+
+using Kind = CommandOutcome::Kind;
+using Captures = std::array<OutputCapture, 2>;
+
+// Returns nullopt when the reaper has a report, and otherwise the reason for which the command must be
+// killed.
+std::optional<Kind> WaitForReport(const Command& command, const ReaperProcess& reaper, Captures& captures) {
+  TimePoint now = GetMonotonicTime();
+  const TimePoint deadline = command.timeout > 0s ? now + command.timeout : TimePoint::max();
+  TimePoint monitor_time = now + Command::kMonitorInterval;
+  while (true) {
+    pollfd events[] = {{reaper.output_pipes()[0].get(), POLLIN},
+                       {reaper.output_pipes()[1].get(), POLLIN},
+                       {reaper.report_descriptor(), POLLIN}};
+    const Duration wait_time = std::min(deadline, monitor_time) - now;
+    poll(events, std::size(events), std::chrono::ceil<std::chrono::milliseconds>(wait_time).count());
+    if (events[2].revents != 0) return std::nullopt;
+    for (size_t index = 0; index < captures.size(); ++index) {
+      if (events[index].revents != 0) captures[index].ReadAvailable(events[index].fd);
+    }
+    if (captures[0].IsTooLarge()) return Kind::kOutputTooLarge;
+    now = GetMonotonicTime();
+    if (now >= deadline) return Kind::kTimedOut;
+    if (now < monitor_time) continue;
+    if (command.should_abort && command.should_abort()) return Kind::kAborted;
+    monitor_time = now + Command::kMonitorInterval;
+  }
+}
+
+// The pipes serve the next command too, so they must be left empty.
+void DiscardOutput(const ReaperProcess& reaper) {
+  for (const FileDescriptor& pipe : reaper.output_pipes()) OutputCapture().ReadAvailable(pipe.get());
+}
+
+}  // namespace
+
+CommandOutcome CommandRunner::ExecuteCommand(const Command& command) {
+  if (!reaper_) reaper_.emplace(clean_up_);
+  Captures captures = {OutputCapture(command.overflow_path, command.output_size_limit), OutputCapture()};
+  reaper_->StartCommand(command.process);
+  std::optional<Kind> kill_reason;
+  std::optional<ExitReport> report;
+  bool has_ended = false;
+  try {
+    kill_reason = WaitForReport(command, *reaper_, captures);
+    if (kill_reason) reaper_->KillCommand();
+    report = reaper_->ReadReport();
+    has_ended = true;
+    for (size_t index = 0; index < captures.size(); ++index)
+      captures[index].ReadAvailable(reaper_->output_pipes()[index].get());
+  } catch (const std::exception&) {
+    if (!has_ended) {
+      reaper_->KillCommand();
+      report = reaper_->ReadReport();
+    }
+    DiscardOutput(*reaper_);
+    if (!report) reaper_.reset();
+    throw;
+  }
+  if (captures[0].IsTooLarge()) {
+    kill_reason = Kind::kOutputTooLarge;
+    DiscardOutput(*reaper_);
+  }
+  if (!report) {
+    reaper_.reset();
+    report = {.wait_status = SIGKILL};
+  }
+  if (kill_reason == Kind::kTimedOut && !report->was_killed) kill_reason.reset();
+  if (report->error_number != 0) return {Kind::kNotStarted, report->error_number};
+  const int status = report->wait_status;
+  return {.kind = kill_reason.value_or(WIFEXITED(status) ? Kind::kExited : Kind::kSignaled),
+          .code = WIFEXITED(status) ? WEXITSTATUS(status) : WTERMSIG(status),
+          .outside_signal = report->outside_signal,
+          .standard_output = captures[0].TakeContents(),
+          .standard_error = captures[1].TakeContents()};
+}
+
+}  // namespace metacomm

@@ -1,0 +1,44 @@
+// Runs a member's command so that no descendant outlives the command, its timeout or this process.
+#pragma once
+
+#include "table/member/process/reaper_process.h"
+
+namespace metacomm {
+
+struct Command {
+  SpawnRequest process;
+  Duration timeout{};  // Zero is unlimited.
+  // The command is killed when its standard output exceeds this size. If zero, only the tail is kept.
+  uint64_t output_size_limit = 0;
+  std::string overflow_path;  // A new file for a long standard output.
+  // Optional. Called every kMonitorInterval; the command is killed if it returns true.
+  std::function<bool()> should_abort;
+
+  static constexpr Duration kMonitorInterval = 250ms;
+};
+
+struct CommandOutcome {
+  enum class Kind : uint8_t { kExited, kSignaled, kTimedOut, kOutputTooLarge, kNotStarted, kAborted };
+  Kind kind = Kind::kExited;
+  int code = 0;            // The exit status, the signal, or the errno value of kNotStarted.
+  int outside_signal = 0;  // See ExitReport.
+  SharedBytes standard_output;
+  SharedBytes standard_error;  // Its last 64 KiB at least.
+
+  bool is_success() const { return kind == Kind::kExited && code == 0; }
+};
+
+class CommandRunner {
+ public:
+  // `clean_up` runs in another process, after this object or this process has ended and no command runs.
+  explicit CommandRunner(std::function<void()> clean_up) : clean_up_(std::move(clean_up)) {}
+
+  // Blocks until the command and its descendants have ended. Throws kSystem.
+  CommandOutcome ExecuteCommand(const Command& command);
+
+ private:
+  std::function<void()> clean_up_;
+  std::optional<ReaperProcess> reaper_;
+};
+
+}  // namespace metacomm

@@ -1,0 +1,229 @@
+#include "table/member/process/reaper_process.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/prctl.h>
+#include <sys/signalfd.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "base/orphan_processes.h"
+
+namespace metacomm {
+namespace {
+
+// How long descendants may outlive a successful command, as the compressor in `model > >(gzip > out)` does.
+constexpr Duration kDescendantTimeout = 2s;
+constexpr std::array kWatchedSignals = {SIGCHLD, SIGTERM, SIGINT, SIGHUP, SIGUSR1, SIGUSR2, SIGXCPU};
+
+// The descriptors of the reaper. 0 to 2 are also those of the command.
+constexpr int kSocketDescriptor = 3;
+
+using DescriptorPair = std::array<FileDescriptor, 2>;
+
+DescriptorPair CreatePipe() {
+  int descriptors[2];
+  if (pipe2(descriptors, O_CLOEXEC) != 0) ThrowSystemError("create a pipe");
+  return {FileDescriptor(descriptors[0]), FileDescriptor(descriptors[1])};
+}
+
+// Returns false at the end of the stream.
+bool ReceiveExactly(int socket, void* data, size_t size) {
+  for (size_t offset = 0; offset < size;) {
+    const ssize_t count = recv(socket, static_cast<char*>(data) + offset, size - offset, 0);
+    if (count == 0 || (count < 0 && errno != EINTR)) return false;
+    offset += std::max<ssize_t>(count, 0);
+  }
+  return true;
+}
+
+std::vector<char*> ListPointers(const std::vector<std::string>& strings) {
+  std::vector<char*> pointers(strings.size() + 1);
+  std::ranges::transform(strings, pointers.begin(),
+                         [](const auto& text) { return const_cast<char*>(text.c_str()); });
+  return pointers;
+}
+
+// The loop of the reaper process.
+class Reaper {
+ public:
+  Reaper() {
+    AdoptOrphans();
+    sigset_t signals;
+    sigemptyset(&signals);
+    for (const int number : kWatchedSignals) sigaddset(&signals, number);
+    signals_ = FileDescriptor(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
+    if (!signals_) ThrowSystemError("signalfd");
+    // The commands inherit these dispositions. This process blocks every signal.
+    for (int number = 1; number < SIGRTMIN; ++number) signal(number, SIG_DFL);
+    // Closing one end of a pipe signals the owner of the other end. Only this process keeps this pipe, so its
+    // death sends SIGKILL to the command's whole group. PR_SET_PDEATHSIG would reach only the direct child.
+    for (const FileDescriptor& end : death_pipe_) {
+      fcntl(end.get(), F_SETSIG, SIGKILL);
+      fcntl(end.get(), F_SETFL, O_ASYNC);
+    }
+  }
+
+  // Returns when the worker has closed the socket.
+  void ServeRequests() {
+    while (std::optional<Bytes> message = ReceiveMessage()) {
+      // An empty message asks to kill a command, which has already ended.
+      if (message->empty()) continue;
+      report_ = {};
+      const pid_t pid = SpawnCommand(Deserialize<SpawnRequest>(std::move(*message)));
+      if (pid > 0) WaitForDescendants(pid);
+      send(kSocketDescriptor, &report_, sizeof report_, MSG_NOSIGNAL);
+    }
+  }
+
+ private:
+  static std::optional<Bytes> ReceiveMessage() {
+    uint32_t size = 0;
+    if (!ReceiveExactly(kSocketDescriptor, &size, sizeof size)) return std::nullopt;
+    Bytes body(size);
+    if (!ReceiveExactly(kSocketDescriptor, body.data(), size)) return std::nullopt;
+    return body;
+  }
+
+  // Runs between vfork and exec, so it makes only system calls. Returns if exec fails.
+  void ExecuteChild(const SpawnRequest& request, char** arguments, char** environment) const {
+    setpgid(0, 0);
+    for (const FileDescriptor& end : death_pipe_) fcntl(end.get(), F_SETOWN, -getpid());
+    // An earlier command may have made the pipes non-blocking.
+    for (const int descriptor : {STDOUT_FILENO, STDERR_FILENO}) fcntl(descriptor, F_SETFL, 0);
+    close(STDIN_FILENO);
+    if (open(request.input_path.c_str(), O_RDONLY) < 0 || chdir(request.working_directory.c_str()) != 0)
+      return;
+    sigset_t no_signals;
+    sigemptyset(&no_signals);
+    sigprocmask(SIG_SETMASK, &no_signals, nullptr);
+    execve(request.executable.c_str(), arguments, environment);
+  }
+
+  pid_t SpawnCommand(const SpawnRequest& request) {
+    std::vector<char*> arguments = ListPointers(request.arguments);
+    std::vector<char*> environment = ListPointers(request.environment);
+    volatile int exec_error = 0;
+    const pid_t pid = vfork();  // NOLINT(bugprone-unsafe-functions)
+    if (pid == 0) {
+      ExecuteChild(request, arguments.data(), environment.data());
+      exec_error = errno;
+      _exit(127);
+    }
+    report_.error_number = pid < 0 ? errno : exec_error;
+    return pid;
+  }
+
+  void ReadSignals() {
+    std::array<signalfd_siginfo, kWatchedSignals.size()> signals{};
+    const ssize_t size = read(signals_.get(), signals.data(), sizeof signals);
+    for (size_t index = 0; size > 0 && index < size / sizeof signals[0]; ++index) {
+      if (signals[index].ssi_signo != SIGCHLD)
+        report_.outside_signal = static_cast<int>(signals[index].ssi_signo);
+    }
+  }
+
+  void WaitForDescendants(pid_t pid) {
+    std::optional<TimePoint> deadline;  // Set when the command itself has ended.
+    while (!deadline || GetMonotonicTime() < *deadline) {
+      pollfd events[] = {{signals_.get(), POLLIN}, {kSocketDescriptor, POLLIN}};
+      poll(events, std::size(events), deadline ? 50 : -1);
+      if (events[1].revents != 0) break;
+      ReadSignals();
+      int status = 0;
+      pid_t child = 0;
+      while ((child = waitpid(-1, &status, WNOHANG)) > 0) {
+        if (child != pid) continue;
+        report_.wait_status = status;
+        deadline = GetMonotonicTime() + (status == 0 ? kDescendantTimeout : 0s);
+      }
+      if (child < 0) return;
+    }
+    report_.was_killed = !deadline;
+    kill(-pid, SIGKILL);
+    KillChildren();
+  }
+
+  const DescriptorPair death_pipe_ = CreatePipe();
+  FileDescriptor signals_;
+  ExitReport report_;
+};
+
+[[noreturn]] void RunReaper(std::array<int, 3> descriptors, const std::function<void()>& clean_up) {
+  // The agent kills the process group of a worker that has exited.
+  setpgid(0, 0);
+  prctl(PR_SET_NAME, "metacomm-reaper");
+  for (int& descriptor : descriptors) descriptor = fcntl(descriptor, F_DUPFD, kSocketDescriptor + 1);
+  for (size_t index = 0; index < descriptors.size(); ++index)
+    dup2(descriptors[index], STDOUT_FILENO + static_cast<int>(index));
+  fcntl(kSocketDescriptor, F_SETFD, FD_CLOEXEC);
+  closefrom(kSocketDescriptor + 1);
+  try {
+    Reaper().ServeRequests();
+    clean_up();
+  } catch (const std::exception& error) {
+    LogMessage(error.what());
+  }
+  _exit(0);
+}
+
+}  // namespace
+
+bool IsTerminationSignal(int signal_number) {
+  return signal_number == SIGKILL || signal_number == SIGTERM || signal_number == SIGINT ||
+         signal_number == SIGHUP;
+}
+
+ReaperProcess::ReaperProcess(const std::function<void()>& clean_up) {
+  int sockets[2];
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets) != 0) ThrowSystemError("socketpair");
+  socket_ = FileDescriptor(sockets[0]);
+  const FileDescriptor reaper_socket(sockets[1]);
+  std::array<DescriptorPair, 2> pipes = {CreatePipe(), CreatePipe()};
+  AdoptOrphans();
+  sigset_t all_signals, previous_signals;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+  pid_ = fork();
+  if (pid_ == 0) RunReaper({pipes[0][1].get(), pipes[1][1].get(), reaper_socket.get()}, clean_up);
+  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  if (pid_ < 0) ThrowSystemError("create the reaper process");
+  for (size_t index = 0; index < pipes.size(); ++index) {
+    output_pipes_[index] = std::move(pipes[index][0]);
+    fcntl(output_pipes_[index].get(), F_SETFL, O_NONBLOCK);
+  }
+}
+
+ReaperProcess::~ReaperProcess() {
+  socket_ = {};
+  while (pid_ > 0 && waitpid(pid_, nullptr, 0) < 0 && errno == EINTR) continue;
+}
+
+// A failure means that the reaper has died, which ReadReport tells.
+void ReaperProcess::SendMessage(ByteView body) {
+  const auto size = static_cast<uint32_t>(body.size());
+  std::string message(reinterpret_cast<const char*>(&size), sizeof size);
+  message += AsText(body);
+  for (std::string_view rest = message; !rest.empty();) {
+    const ssize_t count = send(socket_.get(), rest.data(), rest.size(), MSG_NOSIGNAL);
+    if (count < 0 && errno != EINTR) return;
+    rest.remove_prefix(std::max<ssize_t>(count, 0));
+  }
+}
+
+void ReaperProcess::StartCommand(const SpawnRequest& request) { SendMessage(Serialize(request)); }
+
+void ReaperProcess::KillCommand() { SendMessage({}); }
+
+std::optional<ExitReport> ReaperProcess::ReadReport() {
+  if (ExitReport report; ReceiveExactly(socket_.get(), &report, sizeof report)) return report;
+  // The descendants are now those of this process.
+  KillChildren();
+  pid_ = 0;
+  return std::nullopt;
+}
+
+}  // namespace metacomm

@@ -1,0 +1,139 @@
+#include "table/member/staging/member_inputs.h"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <cstring>
+
+#include "base/checksum.h"
+#include "base/quantity.h"
+#include "ensemble/protocol/input_store.h"
+#include "table/member/staging/checked_file.h"
+#include "table/output/output_declaration.h"
+
+namespace metacomm {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kMaxEntryCount = 100'000;
+// Leaves room for the row.
+constexpr uint64_t kMaxFileSize = kMaxInputSize - (6 << 20);
+
+[[noreturn]] void RefuseInput(uint64_t unit_id, const std::string& problem) {
+  throw Error(ErrorCode::kInvalidArgument, fmt::format("--input of unit {}: {}", unit_id, problem));
+}
+
+uint64_t StampFiles(uint64_t unit_id, const FileSelection& selection) {
+  ByteWriter writer;
+  uint64_t size = 0;
+  for (const auto& [target, source_path] : selection.source_paths) {
+    struct stat status{};
+    if (stat(source_path.c_str(), &status) != 0 || access(source_path.c_str(), R_OK) != 0)
+      RefuseInput(unit_id, fmt::format("{}: {}", source_path, std::strerror(errno)));
+    writer.WriteString(target);
+    for (const int64_t value :
+         {int64_t{status.st_size}, int64_t{status.st_mtim.tv_sec}, int64_t{status.st_mtim.tv_nsec}})
+      writer.WriteVarint(value);
+    size += status.st_size + target.size();
+  }
+  if (size > kMaxFileSize) {
+    RefuseInput(unit_id,
+                fmt::format("its files have {}; the limit is {} MiB. Use --shared-input for files that "
+                            "members have in common",
+                            FormatSize(size), kMaxFileSize >> 20));
+  }
+  return ComputeChecksum(writer.bytes());
+}
+
+}  // namespace
+
+MemberInputOption ParseMemberInputOption(const std::string& text) {
+  int brace_depth = 0;
+  for (size_t index = text.size(); index-- > 0;) {
+    brace_depth += (text[index] == '}') - (text[index] == '{');
+    if (text[index] == ':' && brace_depth <= 0) return {text.substr(0, index), text.substr(index + 1)};
+  }
+  return {text, ""};
+}
+
+fs::path GetDefaultTarget(const fs::path& source) {
+  fs::path path = source.lexically_normal();
+  if (!path.has_filename()) path = path.parent_path();
+  return path.empty() || path.is_absolute() || *path.begin() == ".." ? path.filename() : path;
+}
+
+MemberInput UnpackMemberInput(const MemberDefinition& definition, ByteView packed) {
+  const SharedBytes bytes(nullptr, packed);
+  return definition.member_inputs.empty() ? MemberInput{bytes} : Deserialize<MemberInput>(bytes);
+}
+
+MemberInputReader::MemberInputReader(const TableJob& job) : job_(job) {
+  const auto parse_template = [&](const std::string& text) {
+    return TextTemplate(text, TextTemplate::Syntax::kBraces, "--input " + text, job.definition.column_names);
+  };
+  for (const MemberInputOption& option : job.definition.member_inputs) {
+    inputs_.push_back({parse_template(option.source)});
+    if (!option.target.empty()) inputs_.back().target = parse_template(option.target);
+  }
+  for (const InputFile& file : job.definition.templates) template_targets_.insert(file.target);
+}
+
+FileSelection MemberInputReader::SelectFiles(uint64_t unit_id) const {
+  std::vector<std::string_view> cells;
+  SplitPackedRow(job_.members.GetPackedRow(unit_id), cells);
+  FileSelection selection;
+  for (const Input& input : inputs_) {
+    const std::string source = input.source.Render(unit_id, cells);
+    const fs::path path = fs::path(job_.working_directory) / source;
+    const fs::path target =
+        input.target ? fs::path(input.target->Render(unit_id, cells)) : GetDefaultTarget(source);
+    std::error_code error;
+    const fs::file_type type = fs::status(path, error).type();
+    FileSelection tree;
+    if (type == fs::file_type::regular) {
+      tree.source_paths.emplace(NormalizeScratchPath(target.string(), "--input"), path);
+      if (template_targets_.contains(tree.source_paths.begin()->first))
+        RefuseInput(unit_id, fmt::format("a template also has the target {}", target.string()));
+    } else if (type == fs::file_type::directory && !source.empty()) {
+      NormalizeScratchPath((target / "*").string(), "--input");
+      if (!SelectTree(path, target, kMaxEntryCount, tree))
+        RefuseInput(unit_id, fmt::format("{} has more than {} entries", source, kMaxEntryCount));
+    } else {
+      RefuseInput(unit_id,
+                  fmt::format("{}: {}", source, error ? error.message() : "expected a file or a directory"));
+    }
+    selection.directories.merge(tree.directories);
+    selection.source_paths.merge(tree.source_paths);
+    if (!tree.source_paths.empty())
+      RefuseInput(unit_id, fmt::format("two files have the target {}", tree.source_paths.begin()->first));
+  }
+  return selection;
+}
+
+uint64_t MemberInputReader::ComputeStamp(uint64_t unit_id) const {
+  return StampFiles(unit_id, SelectFiles(unit_id));
+}
+
+Bytes MemberInputReader::PackInput(uint64_t unit_id) const {
+  const ByteView row = AsBytes(job_.members.GetPackedRow(unit_id));
+  if (inputs_.empty()) return {row.begin(), row.end()};
+  const FileSelection selection = SelectFiles(unit_id);
+  MemberInput input{{nullptr, row}, selection.directories};
+  for (const auto& [target, source_path] : selection.source_paths) {
+    Bytes contents;
+    ReadBlocks(source_path, 0, [&](ByteView block) {
+      if (contents.size() <= kMaxFileSize) contents.insert(contents.end(), block.begin(), block.end());
+    });
+    input.files.push_back({target, access(source_path.c_str(), X_OK) == 0, std::move(contents)});
+  }
+  // The stamp is taken last, so that it also shows a change during the reads.
+  if (StampFiles(unit_id, selection) != job_.input_stamps.at(unit_id)) {
+    throw Error(ErrorCode::kCorruption,
+                fmt::format("--input of unit {}: {} was modified after the run started", unit_id,
+                            input.files.size() == 1 ? selection.source_paths.begin()->second : "a file"));
+  }
+  return Serialize(input);
+}
+
+}  // namespace metacomm

@@ -1,0 +1,56 @@
+// The input of one unit: a row and, with --input, the member's own files from the master's host.
+#pragma once
+
+#include "table/input/text_template.h"
+#include "table/member/staging/named_files.h"
+
+namespace metacomm {
+
+struct MemberInput {
+  struct File {
+    std::string target;
+    bool is_executable = false;
+    SharedBytes contents;
+    METACOMM_FIELDS(target, is_executable, contents)
+  };
+  SharedBytes packed_row;
+  std::set<std::string> directories;
+  std::vector<File> files;
+  METACOMM_FIELDS(packed_row, directories, files)
+};
+
+// Splits "SOURCE[:TARGET]". Without a TARGET, the result has an empty one.
+MemberInputOption ParseMemberInputOption(const std::string& text);
+// Returns `source` if it lies below the working directory, and otherwise its name.
+std::filesystem::path GetDefaultTarget(const std::filesystem::path& source);
+
+// The result refers to `packed`.
+MemberInput UnpackMemberInput(const MemberDefinition& definition, ByteView packed);
+
+// Reads the members' files on the master's host.
+class MemberInputReader {
+ public:
+  // `job` must outlive this object.
+  explicit MemberInputReader(const TableJob& job);
+
+  // Returns a checksum of the names, sizes and times of the member's files. Throws kInvalidArgument if one is
+  // missing or has an invalid target, or if they are too large.
+  uint64_t ComputeStamp(uint64_t unit_id) const;
+  // Throws kCorruption if the files differ from their stamp in the job, and other errors if they cannot be
+  // read.
+  Bytes PackInput(uint64_t unit_id) const;
+
+ private:
+  struct Input {
+    TextTemplate source;
+    std::optional<TextTemplate> target;
+  };
+
+  FileSelection SelectFiles(uint64_t unit_id) const;
+
+  const TableJob& job_;
+  std::vector<Input> inputs_;
+  std::set<std::string> template_targets_;
+};
+
+}  // namespace metacomm

@@ -1,0 +1,107 @@
+#include "table/member/staging/member_stager.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+namespace metacomm {
+namespace {
+
+std::array<int64_t, 4> ReadAttributes(const std::string& path) {
+  struct stat status{};
+  stat(path.c_str(), &status);
+  return {static_cast<int64_t>(status.st_ino), status.st_size, status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
+}
+
+}  // namespace
+
+MemberStager::MemberStager(const MemberDefinition& definition, const std::string& site_name,
+                           std::filesystem::path working_directory, const FileCache* cache,
+                           uint64_t revision_key)
+    : definition_(definition),
+      working_directory_(std::move(working_directory)),
+      cache_(cache),
+      pinned_files_(definition, site_name, working_directory_, cache, revision_key),
+      argument_templates_(ParseCommandTemplate(definition.command, definition.column_names)) {
+  argument_templates_.erase(argument_templates_.begin());
+  for (const InputFile& file : definition.templates) {
+    file_templates_.emplace_back(AsText(file.contents), TextTemplate::Syntax::kFile, file.target,
+                                 definition.column_names);
+  }
+}
+
+void MemberStager::StoreCommonFiles() {
+  pinned_files_.PinFiles();
+  for (const InputFile& file : definition_.shared_inputs) {
+    if (!file.is_inline()) cache_->StoreFile(file);
+  }
+}
+
+MemberStager::CommandLine MemberStager::StageMember(uint64_t unit_id, std::span<const std::string_view> cells,
+                                                    const MemberInput& input, ScratchDirectory& scratch) {
+  pinned_files_.PinFiles();
+  const CommandFiles& files = command_files();
+  // The more specific a file is to the member, the earlier it takes its target.
+  for (size_t index = 0; index < file_templates_.size(); ++index) {
+    const InputFile& file = definition_.templates[index];
+    scratch.AddContents(file.target, AsBytes(file_templates_[index].Render(unit_id, cells)),
+                        file.is_executable);
+  }
+  for (const MemberInput::File& file : input.files)
+    scratch.AddContents(file.target, file.contents, file.is_executable);
+  for (const InputFile& file : definition_.shared_inputs) scratch.AddInputFile(file);
+  for (const InputFile& file : files.staged) scratch.AddInputFile(file);
+  for (const auto* directories : {&input.directories, &definition_.shared_directories, &files.directories}) {
+    for (const std::string& target : *directories) scratch.AddDirectory(target);
+  }
+
+  CommandLine command{files.executable, files.program};
+  for (const TextTemplate& argument : argument_templates_) {
+    const std::string& word = command.arguments.emplace_back(argument.Render(unit_id, cells));
+    if (!argument.has_placeholders() || scratch.HasTarget(word)) continue;
+    FileSelection selection;
+    SelectMemberFiles(word, working_directory_, selection);
+    for (const auto& [target, source_path] : selection.source_paths) scratch.AddCopy(target, source_path);
+    for (const std::string& target : selection.directories) scratch.AddDirectory(target);
+  }
+  for (size_t index = 0; index < command.arguments.size(); ++index) {
+    if (index >= files.program.size() && argument_templates_[index - files.program.size()].has_placeholders())
+      continue;
+    const auto replacement = files.replaced_words.find(command.arguments[index]);
+    if (replacement != files.replaced_words.end()) command.arguments[index] = replacement->second;
+  }
+  SelectExecutable(command, scratch);
+  return command;
+}
+
+// An installed executable runs where it is for as long as it is the pinned version.
+void MemberStager::SelectExecutable(CommandLine& command, ScratchDirectory& scratch) {
+  const CommandFiles& files = command_files();
+  if (!files.installed_executable) {
+    const InputFile* file = definition_.FindInputFile(command.executable);
+    const std::string target = std::filesystem::path(command.executable).lexically_normal();
+    if (const auto staged = std::ranges::find(files.staged, target, &InputFile::target);
+        file == nullptr && staged != files.staged.end()) {
+      file = &*staged;
+    }
+    if (file != nullptr) command.executable_digest = file->sha256;
+    return;
+  }
+  const InputFile& pinned = *files.installed_executable;
+  command.executable_digest = pinned.sha256;
+  if (const auto attributes = ReadAttributes(files.executable); attributes != executable_attributes_) {
+    is_executable_original_ = access(files.executable.c_str(), R_OK | X_OK) == 0 &&
+                              InputFileDescriber().DescribeFile(files.executable, "").sha256 == pinned.sha256;
+    executable_attributes_ = attributes;
+  }
+  if (is_executable_original_) return;
+  scratch.AddInputFile(pinned);
+  command.executable = pinned.target;
+  command.is_relocated = true;
+}
+
+bool MemberStager::HasExecutableChanged() const {
+  return is_executable_original_ && ReadAttributes(command_files().executable) != executable_attributes_;
+}
+
+}  // namespace metacomm

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "table/member/staging/member_inputs.h"
+#include "table/member/staging/pinned_files.h"
+#include "table/member/staging/scratch_directory.h"
+
+namespace metacomm {
+
+// Gives each attempt its own input files, and a command line that refers only to those.
+class MemberStager {
+ public:
+  struct CommandLine {
+    std::string executable;  // Absolute, or relative to the scratch directory.
+    std::vector<std::string> arguments;
+    std::string executable_digest;  // The SHA-256, if the file is readable.
+    // The installed executable has changed during the run, so this is its pinned copy.
+    bool is_relocated = false;
+  };
+
+  // `definition` and `cache` must outlive this object. See PinnedFiles for the other parameters.
+  MemberStager(const MemberDefinition& definition, const std::string& site_name,
+               std::filesystem::path working_directory, const FileCache* cache, uint64_t revision_key);
+
+  // Puts the files that all members get into the cache, unless they are there. Throws kSystem.
+  void StoreCommonFiles();
+  const CommandFiles& command_files() const { return pinned_files_.files(); }
+
+  // Throws kSystem or filesystem_error, and kInvalidArgument for what cannot be staged on any host.
+  CommandLine StageMember(uint64_t unit_id, std::span<const std::string_view> cells, const MemberInput& input,
+                          ScratchDirectory& scratch);
+  // Whether the installed executable that StageMember named was changed afterwards.
+  bool HasExecutableChanged() const;
+
+ private:
+  void SelectExecutable(CommandLine& command, ScratchDirectory& scratch);
+
+  const MemberDefinition& definition_;
+  const std::filesystem::path working_directory_;
+  const FileCache* cache_;
+  PinnedFiles pinned_files_;
+  std::vector<TextTemplate> argument_templates_, file_templates_;
+  // The attributes of the installed executable when its contents were last compared with the pinned ones.
+  std::optional<std::array<int64_t, 4>> executable_attributes_;
+  bool is_executable_original_ = false;
+};
+
+}  // namespace metacomm

@@ -1,0 +1,345 @@
+#include "table/member/staging/named_files.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "table/input/text.h"
+#include "table/input/text_template.h"
+#include "table/member/staging/checked_file.h"
+#include "table/output/output_declaration.h"
+
+namespace metacomm {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A file comes with the outermost directory around it that is within these limits.
+struct DirectoryLimits {
+  size_t entry_count;
+  uint64_t size;
+};
+constexpr DirectoryLimits kCommonLimits = {1000, uint64_t{1} << 30};
+// These files are not cached, so each attempt copies all of them.
+constexpr DirectoryLimits kMemberLimits = {100, 16 << 20};
+constexpr size_t kMaxNamedEntryCount = 100'000;
+// Below it are the scripts from outside the working directory.
+constexpr std::string_view kExternalDirectory = ".metacomm-scripts";
+
+bool IsRegularFile(const fs::path& path) {
+  std::error_code error;
+  return fs::is_regular_file(path, error);
+}
+
+bool IsBelow(const fs::path& relative_path) {
+  return !relative_path.empty() && relative_path.is_relative() && *relative_path.begin() != ".." &&
+         relative_path != ".";
+}
+
+fs::path NormalizePath(const fs::path& path) {
+  const fs::path normal_path = path.lexically_normal();
+  return normal_path.has_filename() ? normal_path : normal_path.parent_path();
+}
+
+// Returns the word, and the value of "--option=value" or "key=value".
+std::vector<std::string> ListPathCandidates(const std::string& word) {
+  const size_t equals = word.find('=');
+  if (equals == std::string::npos) return {word};
+  return {word, word.substr(equals + 1)};
+}
+
+bool SelectSmallDirectory(const fs::path& source, const fs::path& target, DirectoryLimits limits,
+                          FileSelection& selection) {
+  FileSelection tree;
+  if (!SelectTree(source, target, limits.entry_count, tree)) return false;
+  uint64_t size = 0;
+  for (const auto& [file_target, source_path] : tree.source_paths) size += fs::file_size(source_path);
+  if (size > limits.size) return false;
+  selection.source_paths.merge(tree.source_paths);
+  selection.directories.merge(tree.directories);
+  return true;
+}
+
+// A path that does not exist may be the prefix of a model's files, or an output in an existing directory.
+void SelectRelativePath(const std::string& word, const fs::path& working_directory, DirectoryLimits limits,
+                        FileSelection& selection) {
+  const fs::path path = NormalizePath(word);
+  if (!IsBelow(path)) return;
+  fs::path target;
+  for (const fs::path& component : path) {
+    target /= component;
+    const fs::path source = working_directory / target;
+    std::error_code error;
+    if (!fs::exists(source, error)) return;
+    if (target == path) {
+      if (SelectTree(source, target, kMaxNamedEntryCount, selection)) return;
+      throw Error(
+          ErrorCode::kInvalidArgument,
+          fmt::format("the directory {} has more than {} entries, too many to copy for each member; give "
+                      "its absolute path if members only read it, or use --input",
+                      word, kMaxNamedEntryCount));
+    }
+    if (!fs::is_directory(source, error) || SelectSmallDirectory(source, target, limits, selection)) return;
+    selection.directories.insert(target);
+  }
+}
+
+bool IsScript(const fs::path& path) {
+  static const std::set<std::string> kExtensions = {".py", ".sh", ".bash", ".csh", ".r",   ".pl",
+                                                    ".jl", ".m",  ".rb",   ".js",  ".tcl", ".lua"};
+  return IsRegularFile(path) && access(path.c_str(), R_OK) == 0 &&
+         (kExtensions.contains(ToLowerCase(path.extension().string())) ||
+          AsText(MapFile(path)).starts_with("#!"));
+}
+
+// Such a program finds its libraries or resources from the place in which it is installed.
+bool IsInstalledBinary(const fs::path& path) {
+  if (fs::is_symlink(path) || access(path.c_str(), R_OK) != 0) return true;
+  const SharedBytes contents = MapFile(path);
+  return std::ranges::any_of(std::array{"$ORIGIN", "${ORIGIN}"}, [&](const char* token) {
+    return memmem(contents.data(), contents.size(), token, std::strlen(token)) != nullptr;
+  });
+}
+
+// Returns the identifiers on the lines that have an import.
+std::set<std::string> ListImportedNames(const fs::path& path) {
+  std::set<std::string> names;
+  const SharedBytes contents = MapFile(path);
+  for (const std::string_view line : SplitText(AsText(contents), '\n')) {
+    if (line.find("import") == std::string_view::npos) continue;
+    std::string identifiers(line.substr(0, line.find('#')));
+    std::ranges::replace_if(
+        identifiers, [](unsigned char byte) { return std::isalnum(byte) == 0 && byte != '_' && byte < 128; },
+        ' ');
+    for (const std::string_view name : SplitText(identifiers, ' ')) names.emplace(name);
+  }
+  return names;
+}
+
+// Adds the modules and packages in `source_directory` that the selected Python files import, transitively.
+void SelectPythonModules(const fs::path& source_directory, const fs::path& target_directory,
+                         std::vector<std::string> unread_paths, FileSelection& selection) {
+  std::multimap<std::string, fs::path> candidates;
+  for (const fs::directory_entry& entry : fs::directory_iterator(source_directory)) {
+    const std::string name = entry.path().filename();
+    if (name.ends_with(".py") || name.ends_with(".so") || entry.is_directory())
+      candidates.emplace(name.substr(0, entry.is_directory() ? name.size() : name.find('.')), entry.path());
+  }
+  while (!unread_paths.empty()) {
+    const std::set<std::string> names = ListImportedNames(unread_paths.back());
+    unread_paths.pop_back();
+    for (const std::string& name : names) {
+      while (const auto candidate = candidates.extract(name)) {
+        FileSelection tree;
+        const fs::path& source = candidate.mapped();
+        const size_t unread_count = unread_paths.size();
+        if (!SelectTree(source, target_directory / source.filename(), kMaxNamedEntryCount, tree)) continue;
+        for (const auto& [target, source_path] : tree.source_paths) {
+          if (target.ends_with(".py")) unread_paths.push_back(source_path);
+        }
+        if (unread_paths.size() > unread_count || !fs::is_directory(source))
+          selection.source_paths.merge(tree.source_paths);
+      }
+    }
+  }
+}
+
+class NamedFileFinder {
+ public:
+  NamedFileFinder(const MemberDefinition& definition, fs::path working_directory)
+      : definition_(definition), working_directory_(NormalizePath(working_directory)) {}
+
+  void AddExecutable(const std::string& word) {
+    files_.executable = word;
+    files_.is_executable_found = true;
+    if (definition_.FindInputFile(word) != nullptr) return;
+    const bool has_directory = word.find('/') != std::string::npos;
+    const std::optional<std::string> path = FindExecutable(word, working_directory_);
+    files_.is_executable_found = path.has_value();
+    files_.executable = path.value_or(has_directory ? (working_directory_ / word).string() : word);
+    if (!path || !has_directory) return;
+    const fs::path relative_path = NormalizePath(*path).lexically_relative(working_directory_);
+    if (IsScript(*path)) {
+      if (const std::optional<std::string> target = AddScript(word)) files_.executable = *target;
+    } else if (IsBelow(relative_path) && !IsInstalledBinary(*path)) {
+      files_.staged.source_paths.emplace(relative_path, *path);
+      files_.executable = "./" + relative_path.string();
+    }
+    files_.replaced_words[word] = files_.executable;
+  }
+
+  void AddArgument(const std::string& word) {
+    if (definition_.FindInputFile(word) == nullptr && IsScript(working_directory_ / word)) {
+      if (const std::optional<std::string> target = AddScript(word)) {
+        if (!IsBelow(NormalizePath(word))) files_.replaced_words[word] = *target;
+        return;
+      }
+    }
+    AddPath(word);
+  }
+
+  void AddPath(const std::string& word) {
+    for (const std::string& path : ListPathCandidates(word)) {
+      if (!IsDeclared(path)) SelectRelativePath(path, working_directory_, kCommonLimits, files_.staged);
+    }
+  }
+
+  // For `python -m NAME`.
+  void AddPythonModule(const std::string& name) {
+    const std::string module = name.substr(0, name.find('.'));
+    FileSelection tree;
+    for (const std::string& path : {module, module + ".py"})
+      SelectRelativePath(path, working_directory_, kCommonLimits, tree);
+    std::vector<std::string> paths;
+    for (const auto& [target, source_path] : tree.source_paths) {
+      if (target.ends_with(".py")) paths.push_back(source_path);
+    }
+    files_.staged.source_paths.merge(tree.source_paths);
+    SelectPythonModules(working_directory_, "", std::move(paths), files_.staged);
+  }
+
+  NamedFiles TakeFiles() {
+    std::erase_if(files_.staged.source_paths, [&](const auto& entry) { return IsDeclared(entry.first); });
+    return std::move(files_);
+  }
+
+ private:
+  // Whether the member gets this path in another way, or must write it.
+  bool IsDeclared(const std::string& path) {
+    if (declared_paths_.empty()) {
+      declared_paths_.insert(definition_.failure_files.begin(), definition_.failure_files.end());
+      declared_paths_.insert(definition_.shared_directories.begin(), definition_.shared_directories.end());
+      for (const auto* inputs : {&definition_.templates, &definition_.shared_inputs}) {
+        for (const InputFile& file : *inputs) declared_paths_.insert(file.target);
+      }
+      for (const MemberInputOption& input : definition_.member_inputs) declared_paths_.insert(input.target);
+      for (const OutputDeclaration& output : ParseOutputDeclarations(definition_.outputs))
+        declared_paths_.insert(output.file);
+    }
+    return declared_paths_.contains(NormalizePath(path));
+  }
+
+  // Returns the script's path in the scratch directory, or nullopt if it is installed and runs where it is.
+  std::optional<std::string> AddScript(const std::string& word) {
+    const fs::path source = NormalizePath(working_directory_ / word);
+    const fs::path directory = source.parent_path();
+    fs::path target = source.lexically_relative(working_directory_);
+    if (directory.filename() == "bin" && !IsBelow(NormalizePath(word))) return std::nullopt;
+    if (IsBelow(target)) {
+      SelectRelativePath(target, working_directory_, kCommonLimits, files_.staged);
+    } else {
+      CheckShadowedTargets(source);
+      target = fs::path(kExternalDirectory) / std::to_string(external_count_++) / source.filename();
+      files_.staged.source_paths.emplace(target, source);
+      if (!IsBelow(working_directory_.lexically_relative(directory)))
+        SelectSmallDirectory(directory, target.parent_path(), kCommonLimits, files_.staged);
+    }
+    const SharedBytes contents = MapFile(source);
+    if (source.extension() == ".py" ||
+        AsText(contents).substr(0, AsText(contents).find('\n')).find("python") != std::string_view::npos) {
+      SelectPythonModules(fs::canonical(source).parent_path(), target.parent_path(), {source}, files_.staged);
+    }
+    return "./" + target.string();
+  }
+
+  // A script that reads its own directory would get the unfilled file there.
+  void CheckShadowedTargets(const fs::path& script) const {
+    std::vector<std::string> targets;
+    for (const InputFile& file : definition_.templates) targets.push_back(file.target);
+    for (const MemberInputOption& input : definition_.member_inputs) targets.push_back(input.target);
+    for (const std::string& target : targets) {
+      if (!IsRegularFile(script.parent_path() / target)) continue;
+      throw Error(
+          ErrorCode::kInvalidArgument,
+          fmt::format("{0} may read the file {1} beside it instead of the member's own; use --shared-input "
+                      "{2}:. and the command ./{3}",
+                      script.string(), target, script.parent_path().string(), script.filename().string()));
+    }
+  }
+
+  const MemberDefinition& definition_;
+  const fs::path working_directory_;
+  NamedFiles files_;
+  std::set<std::string> declared_paths_;
+  size_t external_count_ = 0;
+};
+
+}  // namespace
+
+bool SelectTree(const fs::path& source, const fs::path& target, size_t max_entry_count,
+                FileSelection& selection) {
+  const size_t max_size = selection.source_paths.size() + selection.directories.size() + max_entry_count;
+  std::vector<std::pair<fs::path, fs::path>> unlisted_directories;
+  const auto add_entry = [&](const fs::directory_entry& entry, const fs::path& entry_target) {
+    std::error_code error;
+    if (entry.is_regular_file(error)) {
+      selection.source_paths.emplace(NormalizePath(entry_target), entry.path());
+    } else if (entry.is_directory(error) && !IsRegularFile(entry.path() / "table.bin")) {
+      if (NormalizePath(entry_target) != ".") selection.directories.insert(NormalizePath(entry_target));
+      unlisted_directories.emplace_back(entry.path(), entry_target);
+    }
+    return selection.source_paths.size() + selection.directories.size() <= max_size;
+  };
+  add_entry(fs::directory_entry(source), target);
+  while (!unlisted_directories.empty()) {
+    const auto [directory, directory_target] = unlisted_directories.back();
+    unlisted_directories.pop_back();
+    for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
+      if (!add_entry(entry, directory_target / entry.path().filename())) return false;
+    }
+  }
+  return true;
+}
+
+std::optional<std::string> FindExecutable(const std::string& name, const fs::path& working_directory) {
+  const char* search_path = std::getenv("PATH");
+  if (search_path == nullptr) search_path = "/usr/bin:/bin";
+  for (const std::string_view directory :
+       SplitText(name.find('/') != std::string::npos ? "" : search_path, ':')) {
+    const fs::path path = working_directory / directory / name;
+    if (access(path.c_str(), X_OK) == 0 && fs::is_regular_file(path)) return path.string();
+  }
+  return std::nullopt;
+}
+
+std::vector<std::string> GetSiteProgram(const MemberDefinition& definition, const std::string& site_name) {
+  const auto program = definition.site_programs.find(site_name);
+  return program != definition.site_programs.end() ? program->second : std::vector{definition.command[0]};
+}
+
+NamedFiles FindNamedFiles(const MemberDefinition& definition, const std::string& site_name,
+                          const fs::path& working_directory) {
+  std::vector<std::string> words = GetSiteProgram(definition, site_name);
+  const std::vector<TextTemplate> arguments =
+      ParseCommandTemplate(definition.command, definition.column_names);
+  for (const TextTemplate& argument : std::span(arguments).subspan(1)) {
+    if (!argument.has_placeholders()) words.push_back(argument.prefix());
+  }
+  NamedFileFinder finder(definition, working_directory);
+  finder.AddExecutable(words[0]);
+  for (size_t index = 1; index < words.size(); ++index) {
+    if (words[index - 1] == "-m" && fs::path(words[0]).filename().string().starts_with("python")) {
+      finder.AddPythonModule(words[index]);
+    } else {
+      finder.AddArgument(words[index]);
+    }
+  }
+  for (const std::string_view word : SplitText(definition.check_command, ' ')) {
+    if (IsBelow(NormalizePath(word))) finder.AddArgument(std::string(word));
+  }
+  NamedFiles files = finder.TakeFiles();
+  // Python rewrites these files by itself.
+  std::erase_if(files.staged.source_paths,
+                [](const auto& entry) { return entry.first.find("__pycache__/") != std::string::npos; });
+  return files;
+}
+
+void SelectMemberFiles(const std::string& argument, const fs::path& working_directory,
+                       FileSelection& selection) {
+  for (const std::string& path : ListPathCandidates(argument))
+    SelectRelativePath(path, working_directory, kMemberLimits, selection);
+}
+
+}  // namespace metacomm

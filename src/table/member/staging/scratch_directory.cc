@@ -1,0 +1,105 @@
+#include "table/member/staging/scratch_directory.h"
+
+#include <fnmatch.h>
+
+#include <algorithm>
+
+namespace metacomm {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Copying this much takes about as long as linking and checking.
+constexpr uint64_t kMaxCopiedSize = 64 << 10;
+// The same where a hard link is impossible. Through a symbolic link, a program does not find the files beside
+// it.
+constexpr uint64_t kMaxCopiedSizeAcrossFileSystems = 4 << 20;
+
+}  // namespace
+
+void ScratchDirectory::ReserveOutput(const std::string& target) {
+  const size_t wildcard = target.find_first_of("*?[");
+  outputs_.insert(target);
+  if (wildcard != std::string::npos) output_globs_.push_back(target);
+  CreateParentDirectories(target.substr(0, wildcard));
+}
+
+bool ScratchDirectory::IsReserved(const std::string& target) const {
+  return std::ranges::any_of(outputs_, [&](const std::string& output) {
+    return target.starts_with(output) && (target.size() == output.size() || target[output.size()] == '/');
+  });
+}
+
+void ScratchDirectory::RecordOutputMatch(const std::string& target) {
+  const auto is_match = [&](const std::string& glob) {
+    return fnmatch(glob.c_str(), target.c_str(), FNM_PATHNAME | FNM_LEADING_DIR) == 0;
+  };
+  if (std::ranges::none_of(output_globs_, is_match)) return;
+  const std::string path = path_ + '/' + target;
+  // The member may write within the same tick of the clock. A link already has an old time.
+  const fs::file_time_type old_time = fs::file_time_type::clock::now() - 1h;
+  if (fs::last_write_time(path) > old_time) fs::last_write_time(path, old_time);
+  output_matches_.emplace_back(path, fs::last_write_time(path));
+}
+
+void ScratchDirectory::RemoveUnchangedOutputs() const {
+  for (const auto& [path, time] : output_matches_) {
+    std::error_code is_missing;
+    if (fs::last_write_time(path, is_missing) == time) fs::remove(path);
+  }
+}
+
+void ScratchDirectory::AddDirectory(const std::string& target) {
+  if (!files_.contains(target) && directories_.insert(target).second)
+    fs::create_directories(path_ + '/' + target);
+}
+
+void ScratchDirectory::CreateParentDirectories(const std::string& target) {
+  if (const size_t slash = target.rfind('/'); slash != std::string::npos)
+    AddDirectory(target.substr(0, slash));
+}
+
+bool ScratchDirectory::ClaimTarget(const std::string& target) {
+  if (!files_.insert(target).second) return false;
+  CreateParentDirectories(target);
+  return true;
+}
+
+void ScratchDirectory::AddContents(const std::string& target, ByteView contents, bool is_executable) {
+  if (ClaimTarget(target)) WriteNewFile(path_ + '/' + target, contents, is_executable);
+}
+
+void ScratchDirectory::AddCopy(const std::string& target, const std::string& source_path) {
+  if (IsReserved(target) || !ClaimTarget(target)) return;
+  CopyToNewFile(OpenForReading(source_path), path_ + '/' + target, access(source_path.c_str(), X_OK) == 0);
+  RecordOutputMatch(target);
+}
+
+void ScratchDirectory::AddInputFile(const InputFile& file) {
+  if (IsReserved(file.target) || !ClaimTarget(file.target)) return;
+  PlaceInputFile(file);
+  RecordOutputMatch(file.target);
+}
+
+void ScratchDirectory::PlaceInputFile(const InputFile& file) {
+  const std::string path = path_ + '/' + file.target;
+  const bool is_small = file.size <= kMaxCopiedSize;
+  if (file.is_inline() && (is_small || cache_ == nullptr))
+    return WriteNewFile(path, file.contents, file.is_executable);
+  if (cache_ == nullptr) return CopyToNewFile(OpenForReading(file.source_path), path, file.is_executable);
+  const FileCache::Entry entry = cache_->StoreFile(file);
+  if (entry.is_linkable) linked_files_.push_back(&file);
+  if (entry.is_linkable && !is_small) {
+    if (link(entry.path.c_str(), path.c_str()) == 0) return;
+    if (file.size > kMaxCopiedSizeAcrossFileSystems) return fs::create_symlink(entry.path, path);
+  }
+  CopyToNewFile(OpenForReading(entry.path), path, file.is_executable);
+}
+
+bool ScratchDirectory::HasModifiedLink() const {
+  return std::ranges::any_of(linked_files_, [&](const InputFile* file) {
+    return !FileCache::IsIntact(*file, cache_->GetPath(*file));
+  });
+}
+
+}  // namespace metacomm

@@ -1,0 +1,52 @@
+// The input files of one attempt.
+#pragma once
+
+#include <filesystem>
+#include <set>
+
+#include "table/member/staging/file_cache.h"
+
+namespace metacomm {
+
+// Fills an empty directory. Every `target` is relative to it, and its parent directories are created. Of two
+// files with one target, the first is used. Failures throw kSystem or std::filesystem::filesystem_error.
+class ScratchDirectory {
+ public:
+  // Without a `cache`, large files are copied from their source_path.
+  ScratchDirectory(std::string path, const FileCache* cache) : path_(std::move(path)), cache_(cache) {}
+
+  // The member must write `target`, so AddCopy and AddInputFile add nothing there or below it. If it is a
+  // glob, what they add is subject to RemoveUnchangedOutputs.
+  void ReserveOutput(const std::string& target);
+  void AddDirectory(const std::string& target);
+  void AddContents(const std::string& target, ByteView contents, bool is_executable);
+  void AddCopy(const std::string& target, const std::string& source_path);
+  // A large file is a link to the cache's copy, until some member modifies that. `file` must outlive this
+  // object.
+  void AddInputFile(const InputFile& file);
+
+  bool HasTarget(const std::string& target) const {
+    return files_.contains(target) || outputs_.contains(target);
+  }
+  // Removes the added files that match the glob of an output, unless the member has written them.
+  void RemoveUnchangedOutputs() const;
+  // Whether this or another member has modified a linked file. The attempt may then have read wrong data.
+  bool HasModifiedLink() const;
+
+ private:
+  // Returns false if the target is taken.
+  bool ClaimTarget(const std::string& target);
+  void CreateParentDirectories(const std::string& target);
+  bool IsReserved(const std::string& target) const;
+  void PlaceInputFile(const InputFile& file);
+  void RecordOutputMatch(const std::string& target);
+
+  std::string path_;
+  const FileCache* cache_;
+  std::set<std::string> files_, directories_, outputs_;
+  std::vector<std::string> output_globs_;
+  std::vector<const InputFile*> linked_files_;
+  std::vector<std::pair<std::string, std::filesystem::file_time_type>> output_matches_;
+};
+
+}  // namespace metacomm

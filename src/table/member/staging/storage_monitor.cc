@@ -1,0 +1,108 @@
+#include "table/member/staging/storage_monitor.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+
+#include <array>
+#include <cstring>
+#include <filesystem>
+
+#include "base/file_descriptor.h"
+
+namespace metacomm {
+namespace {
+
+namespace fs = std::filesystem;
+using SystemClock = std::chrono::system_clock;
+
+// Returns the errno value of a failed write, or 0. statvfs does not show quotas.
+int TryWrite(const std::string& directory) {
+  static constexpr std::array<char, 16 << 10> kBlock{};
+  const std::string path = directory + "/.metacomm-probe";
+  const int file = open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600);
+  if (file < 0) return errno;
+  const ssize_t size = write(file, kBlock.data(), kBlock.size());
+  int error_number = size < 0 ? errno : std::cmp_less(size, kBlock.size()) ? ENOSPC : 0;
+  if (close(file) != 0) error_number = errno;
+  unlink(path.c_str());
+  return error_number;
+}
+
+}  // namespace
+
+bool StorageMonitor::BeginAttempt() {
+  // The marker is created while there is space for it.
+  if (start_time_ == SystemClock::time_point()) {
+    std::error_code error;
+    fs::create_directories(fs::path(marker_path_).parent_path(), error);
+    const FileDescriptor marker(open(marker_path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
+    const std::array<timespec, 2> epoch{};
+    if (marker) futimens(marker.get(), epoch.data());
+  }
+  probe_time_ = GetMonotonicTime();
+  const bool needs_probe = !start_probe_time_ || probe_time_ - *start_probe_time_ >= 1s || fault_ || HasMarkerChanged();
+  start_time_ = SystemClock::now();
+  fault_.reset();
+  if (!needs_probe) return true;
+  start_probe_time_ = probe_time_;
+  ProbeScratchDirectory();
+  return !fault_;
+}
+
+void StorageMonitor::ProbeDirectory(const std::string& directory) {
+  const int error_number = TryWrite(directory);
+  // The member may have removed its directory, or changed its mode.
+  if (error_number == 0 || error_number == ENOENT || error_number == EACCES) return;
+  RecordFault(fmt::format("cannot write to {}: {}", fs::path(directory).parent_path().string(),
+                          std::strerror(error_number)));
+}
+
+bool StorageMonitor::ProbeStorage(Duration max_age) {
+  if (fault_ || GetMonotonicTime() - probe_time_ < max_age) return fault_.has_value();
+  for (const std::string& directory : directories_.ListUsedPaths()) ProbeDirectory(directory);
+  probe_time_ = GetMonotonicTime();
+  return fault_.has_value();
+}
+
+void StorageMonitor::ProbeScratchDirectory() { ProbeDirectory(directories_.private_path()); }
+
+void StorageMonitor::RecordFault(std::string description) {
+  if (!fault_) fault_ = std::move(description);
+  // A file server's clock may differ from this host's.
+  std::array<timespec, 2> times{};
+  clock_gettime(CLOCK_REALTIME, &times[1]);
+  utimensat(AT_FDCWD, marker_path_.c_str(), times.data(), 0);
+}
+
+bool StorageMonitor::HasMarkerChanged() const {
+  struct stat status{};
+  if (stat(marker_path_.c_str(), &status) != 0) return false;
+  const auto fault_time = SystemClock::from_time_t(status.st_mtim.tv_sec) + Duration(status.st_mtim.tv_nsec);
+  return fault_time >= start_time_ && fault_time <= SystemClock::now();
+}
+
+std::optional<std::string> StorageMonitor::FindFault() const {
+  if (fault_ || !HasMarkerChanged() || directories_.ListUsedPaths().empty()) return fault_;
+  return "another worker of this host found the scratch file system full or its quota exceeded";
+}
+
+bool StorageMonitor::IsAttemptOversized() const {
+  for (const std::string& directory : directories_.ListUsedPaths()) {
+    struct statvfs file_system{};
+    if (statvfs(directory.c_str(), &file_system) != 0) continue;
+    uint64_t size = 0;
+    std::error_code error;
+    for (fs::recursive_directory_iterator entry(directory, error), end; entry != end;
+         entry.increment(error)) {
+      struct stat status{};
+      if (lstat(entry->path().c_str(), &status) == 0 && status.st_nlink == 1)
+        size += status.st_blocks * S_BLKSIZE;
+    }
+    if (size > uint64_t{file_system.f_blocks} * file_system.f_frsize / 2) return true;
+  }
+  return false;
+}
+
+}  // namespace metacomm

@@ -1,0 +1,131 @@
+#include "table/member/staging/worker_directories.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <array>
+#include <climits>
+#include <csignal>
+#include <random>
+
+#include "base/error.h"
+#include "table/input/text.h"
+#include "table/member/staging/checked_file.h"
+
+namespace metacomm {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kScratchName = "member";
+
+// A worker's directory is named by this prefix, its process id, "-" and a random suffix. Other hosts and
+// users may share the parent directory.
+std::string GetDirectoryPrefix() { return fmt::format("metacomm-{}@{}.", geteuid(), GetLocalHostName()); }
+
+void RemoveAbandonedDirectories(const fs::path& root) {
+  const std::string prefix = GetDirectoryPrefix();
+  std::error_code is_missing;
+  for (const fs::directory_entry& entry : fs::directory_iterator(root, is_missing)) {
+    const std::string name = entry.path().filename();
+    if (!name.starts_with(prefix)) continue;
+    const auto pid = ParseNumber<pid_t>(SplitText(std::string_view(name).substr(prefix.size()), '-')[0]);
+    if (pid > 0 && kill(*pid, 0) != 0 && errno == ESRCH) RemoveDirectoryTree(entry.path());
+  }
+}
+
+// A batch job may inherit a TMPDIR that exists only on the host that submitted it.
+fs::path GetTemporaryRoot() {
+  const char* path = std::getenv("TMPDIR");
+  return path != nullptr && access(path, W_OK) == 0 ? fs::absolute(path) : "/tmp";
+}
+
+void CreateNewDirectory(const std::string& path) {
+  if (mkdir(path.c_str(), S_IRWXU) != 0) ThrowSystemError("create the directory " + path);
+}
+
+// Removes the entries other than `kept_name`. Returns false unless the directory is then as it was created.
+bool ClearDirectory(const std::string& path, std::string_view kept_name) {
+  const FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+  struct stat status{};
+  if (!directory || fstat(directory.get(), &status) != 0 || (status.st_mode & ACCESSPERMS) != S_IRWXU)
+    return false;
+  alignas(dirent64) std::array<char, 8192> entries;
+  ssize_t size = 0;
+  while ((size = getdents64(directory.get(), entries.data(), entries.size())) > 0) {
+    for (ssize_t offset = 0; offset < size;) {
+      const auto* entry = reinterpret_cast<const dirent64*>(&entries[offset]);
+      offset += entry->d_reclen;
+      const std::string_view name = entry->d_name;
+      if (name == "." || name == ".." || name == kept_name ||
+          unlinkat(directory.get(), entry->d_name, 0) == 0)
+        continue;
+      RemoveDirectoryTree(fmt::format("{}/{}", path, name));
+      if (fstatat(directory.get(), entry->d_name, &status, AT_SYMLINK_NOFOLLOW) == 0) return false;
+    }
+  }
+  return size == 0;
+}
+
+}  // namespace
+
+std::string GetLocalHostName() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  gethostname(name.data(), name.size() - 1);
+  return name.data();
+}
+
+WorkerDirectories::WorkerDirectories(const fs::path& scratch_root) : unused_time_{time(nullptr) - 60, 0} {
+  const fs::path temporary_root = GetTemporaryRoot();
+  RemoveAbandonedDirectories(scratch_root);
+  RemoveAbandonedDirectories(temporary_root);
+  const std::string name = fmt::format("{}{}-{:x}", GetDirectoryPrefix(), getpid(), std::random_device()());
+  private_path_ = scratch_root / name;
+  scratch_path_ = scratch_root / name / kScratchName;
+  temporary_path_ = temporary_root / (name + "t");
+}
+
+bool WorkerDirectories::IsUnused(const std::string& path) const {
+  struct stat status{};
+  return lstat(path.c_str(), &status) == 0 && status.st_mtim.tv_sec == unused_time_.tv_sec &&
+         (status.st_mode & ACCESSPERMS) == S_IRWXU;
+}
+
+bool WorkerDirectories::MarkUnused(const std::string& path) const {
+  const timespec times[] = {unused_time_, unused_time_};
+  return utimensat(AT_FDCWD, path.c_str(), times, 0) == 0;
+}
+
+void WorkerDirectories::PrepareAttempt() {
+  if (std::exchange(is_prepared_, false)) return;
+  RemoveAll();
+  fs::create_directories(fs::path(private_path_).parent_path());
+  for (const std::string* path : {&private_path_, &scratch_path_, &temporary_path_})
+    CreateNewDirectory(*path);
+  for (const std::string* path : {&private_path_, &scratch_path_, &temporary_path_}) MarkUnused(*path);
+}
+
+std::vector<std::string> WorkerDirectories::ListUsedPaths() const {
+  std::vector<std::string> paths;
+  if (!IsUnused(scratch_path_) || !IsUnused(private_path_)) paths.push_back(private_path_);
+  if (!IsUnused(temporary_path_)) paths.push_back(temporary_path_);
+  return paths;
+}
+
+// The directories are reused, because removing and creating them takes several journalled operations.
+void WorkerDirectories::ClearAttempt() {
+  const auto clear = [&](const std::string& path, std::string_view kept_name) {
+    return IsUnused(path) || (ClearDirectory(path, kept_name) && MarkUnused(path));
+  };
+  is_prepared_ = clear(private_path_, kScratchName) && clear(scratch_path_, {}) && clear(temporary_path_, {});
+  if (!is_prepared_) RemoveAll();
+}
+
+void WorkerDirectories::RemoveAll() const {
+  RemoveDirectoryTree(private_path_);
+  RemoveDirectoryTree(temporary_path_);
+}
+
+}  // namespace metacomm

@@ -1,0 +1,46 @@
+// The directories in which a worker's attempts run, one attempt at a time.
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+namespace metacomm {
+
+// Failures throw kSystem or std::filesystem::filesystem_error.
+class WorkerDirectories {
+ public:
+  // Chooses new names below `scratch_root` and the system's directory for temporary files, and removes what
+  // dead workers of this host have left there.
+  explicit WorkerDirectories(const std::filesystem::path& scratch_root);
+  WorkerDirectories(const WorkerDirectories&) = delete;
+  WorkerDirectories& operator=(const WorkerDirectories&) = delete;
+  ~WorkerDirectories() { RemoveAll(); }
+
+  // Creates the directories unless they exist, empty.
+  void PrepareAttempt();
+  // Returns private_path() and temporary_path(), unless the attempt has certainly created nothing below them.
+  std::vector<std::string> ListUsedPaths() const;
+  // Removes everything that the attempt has left. Ignores failures, which the next PrepareAttempt reports.
+  void ClearAttempt();
+  void RemoveAll() const;
+
+  // The parent of scratch_path(), which no other worker uses.
+  const std::string& private_path() const { return private_path_; }
+  const std::string& scratch_path() const { return scratch_path_; }
+  // For TMPDIR. It is not below private_path(), which may be too long for the name of a socket.
+  const std::string& temporary_path() const { return temporary_path_; }
+
+ private:
+  bool IsUnused(const std::string& path) const;
+  bool MarkUnused(const std::string& path) const;
+
+  // The modification time of a directory in which nothing was created.
+  const timespec unused_time_;
+  std::string private_path_, scratch_path_, temporary_path_;
+  bool is_prepared_ = false;
+};
+
+// The host's name, for files in directories that hosts may share.
+std::string GetLocalHostName();
+
+}  // namespace metacomm

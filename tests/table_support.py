@@ -1,0 +1,29 @@
+"""Helpers for the tests of table runs."""
+
+
+def start_table(workspace, table, *command, options=(), **settings):
+    workspace.write_file("members.csv", table)
+    worker_options = [] if "configuration" in settings else ["--workers", 2]
+    return workspace.start_job(
+        *command, options=["--table", "members.csv", *worker_options, *options], **settings
+    )
+
+
+def run_table(workspace, table, *command, expected_status=0, **settings):
+    job = start_table(workspace, table, *command, **settings)
+    job.wait_for_exit(expected_status)
+    return job
+
+
+def list_column(job, name, *options):
+    return [row[name] for row in job.export_rows(*options)]
+
+
+def format_numbered_table(row_count):
+    return "x\n" + "".join(f"{index}\n" for index in range(row_count))
+
+
+def find_processes(workspace, name):
+    return [
+        process for process in workspace.find_live_processes() if process.as_dict(["name"])["name"] == name
+    ]

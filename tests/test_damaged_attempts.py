@@ -1,0 +1,74 @@
+"""An attempt that a signal or a full file system has damaged is neither saved nor charged to its member."""
+
+import signal
+
+import pytest
+from harness import SOURCE_DIRECTORY, wait_until
+from table_support import find_processes, format_numbered_table, list_column, run_table, start_table
+
+
+def write_strict_configuration(workspace):
+    return workspace.write_configuration([{"name": "home", "workers": 1}], max_attempts=1)
+
+
+@pytest.mark.parametrize(
+    ("signal_number", "trap", "victims"),
+    [
+        (signal.SIGTERM, "exit 0", ["worker", "model"]),
+        (signal.SIGTERM, "exit 1", ["worker", "model"]),
+        (signal.SIGTERM, "exit 0", ["reaper", "model"]),
+        (signal.SIGUSR2, "exit 0", ["reaper", "model"]),
+        (signal.SIGTERM, "-", ["model"]),
+        (signal.SIGHUP, "-", ["model"]),
+        (signal.SIGKILL, "-", ["sleep"]),
+    ],
+)
+def test_outside_signal(workspace, signal_number, trap, victims):
+    marker = workspace.write_file("hold", "")
+    script = f"trap '{trap}' TERM USR2; echo {{x}}; "
+    script += f"if [ -e {marker} ]; then sleep 1000 & wait $! || exit; fi; echo end"
+    job = start_table(
+        workspace, "x\n1\n", "sh", "-c", script, configuration=write_strict_configuration(workspace)
+    )
+    sleeper = wait_until(lambda: find_processes(workspace, "sleep"))[0]
+    marker.unlink()
+    processes = dict(zip(["sleep", "model", "reaper", "worker"], [sleeper, *sleeper.parents()], strict=False))
+    for name in victims:
+        processes[name].send_signal(signal_number)
+    job.wait_for_exit()
+    assert list_column(job, "stdout") == ["1\nend\n"]
+
+
+@pytest.mark.parametrize("is_delayed", [False, True], ids=["write", "close"])
+@pytest.mark.parametrize("writer", ["worker", "model"])
+def test_exceeded_quota(workspace, writer, is_delayed):
+    source = SOURCE_DIRECTORY / "tests/programs/storage_faults.c"
+    workspace.run_command("cc", "-shared", "-fPIC", source, "-o", "storage_faults.so")
+    flag = workspace.directory / "quota_exceeded"
+    marker = workspace.write_file("first_attempt", "")
+    scratch = workspace.directory.resolve() / "scratch"
+    environment = {
+        "LD_PRELOAD": str(workspace.directory / "storage_faults.so"),
+        "ASAN_OPTIONS": "verify_asan_link_order=0",
+        "QUOTA_DIRECTORY": str(scratch),
+        "QUOTA_FLAG": str(flag),
+    } | ({"QUOTA_IS_DELAYED": "1"} if is_delayed else {})
+    options = ["--scratch-directory", scratch]
+    script = f"exec 2> /dev/null; mv {marker} {flag}; /bin/echo {{x}} > state; cat state; true"
+    if writer == "worker":
+        workspace.write_file("state.tpl", "{x}\n")
+        options += ["--template", "state.tpl"]
+        script = f"cat state; if [ -e {marker} ]; then mv {marker} {flag}; fi"
+    settings = {"configuration": write_strict_configuration(workspace), "environment": environment}
+    job = start_table(workspace, format_numbered_table(3), "sh", "-c", script, options=options, **settings)
+    wait_until(lambda: flag.exists() and flag.stat().st_size >= 4, description="injected errors")
+    flag.unlink()
+    job.wait_for_exit()
+    assert list_column(job, "stdout") == ["0\n", "1\n", "2\n"]
+
+
+def test_reported_write_error_is_not_saved(workspace):
+    marker = workspace.write_file("full", "")
+    script = f"if rm {marker}; then /bin/echo {{x}} > /dev/full; else echo {{x}}; fi; true"
+    settings = {"configuration": write_strict_configuration(workspace), "environment": {"LC_ALL": "C"}}
+    assert list_column(run_table(workspace, "x\n1\n", "sh", "-c", script, **settings), "stdout") == ["1\n"]

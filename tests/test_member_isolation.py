@@ -1,0 +1,188 @@
+"""A member has its own files and processes, and the version of the code that its run started with."""
+
+import os
+import shutil
+import sys
+
+import psutil
+import pytest
+from harness import wait_until
+from table_support import find_processes, format_numbered_table, list_column, run_table, start_table
+
+
+def format_waiting_script(directory, count):
+    """Returns shell commands that wait until `count` members have reached them."""
+    condition = f"[ $(ls {directory} | grep -c arrived-) -ge {count} ]"
+    return f"touch {directory}/arrived-$METACOMM_UNIT_ID; until {condition}; do sleep 0.02; done"
+
+
+@pytest.mark.parametrize(
+    "path", ["$(dirname $0)/work", "catchment/old", "../work", "$TMPDIR/work", "$TMP/work"]
+)
+def test_concurrent_members_write_their_own_file(workspace, path):
+    workspace.environment["TMP"] = str(workspace.directory)
+    workspace.write_file("catchment/old", "old\n")
+    wait = format_waiting_script(workspace.directory, 2)
+    workspace.write_file("catchment/run.sh", f"echo $1 > {path}; {wait}; cat {path}\n")
+    options = ["--scratch-directory", workspace.directory / "scratch"]
+    job = run_table(workspace, format_numbered_table(2), "sh", "catchment/run.sh", "{x}", options=options)
+    assert list_column(job, "stdout") == ["0\n", "1\n"]
+    assert sorted(os.listdir(workspace.directory / "catchment")) == ["old", "run.sh"]
+    assert (workspace.directory / "catchment/old").read_text() == "old\n"
+
+
+def test_attempt_sees_nothing_of_the_previous_one(workspace):
+    script = 'ls -A . .. "$TMPDIR" | grep -c left; '
+    script += 'mkdir -p left/deep; touch ../left "$TMPDIR/left"; chmod 0 left .'
+    configuration = workspace.write_configuration([{"name": "home", "workers": 1}])
+    job = run_table(workspace, format_numbered_table(3), "sh", "-c", script, configuration=configuration)
+    assert list_column(job, "stdout") == ["0\n"] * 3
+
+
+@pytest.mark.parametrize(
+    "command", [["./run.sh"], ["{directory}/run.sh"], [sys.executable, "run.py"], ["./binary"]]
+)
+def test_program_that_reads_its_own_directory_gets_the_filled_template(workspace, command):
+    workspace.write_file("input", "99\n")
+    workspace.write_file("input.tpl", "{x}\n")
+    workspace.write_file("run.sh", '#!/bin/sh\ncat "$(dirname "$(readlink -f "$0")")/input"\n', 0o755)
+    workspace.write_file("run.py", "import reader\n")
+    workspace.write_file(
+        "reader.py",
+        "import pathlib\npath = pathlib.Path(__file__).resolve().with_name('input')\n"
+        "print(path.read_text(), end='')\n",
+    )
+    source = workspace.write_file(
+        "binary.c",
+        '#include <stdlib.h>\n'
+        'int main(void) { return system("cat $(dirname $(readlink /proc/$PPID/exe))/input"); }',
+    )
+    workspace.run_command("cc", source, "-o", "binary")
+    command = [word.format(directory=workspace.directory) for word in command]
+    job = run_table(workspace, "x\n1\n2\n", *command, options=["--template", "input.tpl"])
+    assert list_column(job, "stdout") == ["1\n", "2\n"]
+
+
+def test_script_in_another_directory(workspace, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("model")
+    (directory / "factor").write_text("3")
+    (directory / "run.sh").write_text('cd "$(dirname "$0")"; echo $(($1 * $(cat factor))) > work; cat work')
+    job = run_table(workspace, "x\n1\n2\n", "sh", directory / "run.sh", "{x}")
+    assert list_column(job, "stdout") == ["3\n", "6\n"]
+    assert not (directory / "work").exists()
+
+    workspace.write_file("factor.tpl", "{x}")
+    settings = {"options": ["--template", "factor.tpl"], "output": "second", "expected_status": 2}
+    job = run_table(workspace, "x\n1\n", "sh", directory / "run.sh", "2", **settings)
+    assert "may read the file factor beside it" in job.read_output()
+
+
+def test_paths_in_cells_and_options(workspace):
+    for index in range(3):
+        workspace.write_file(f"cases/{index}/name", f"cases/{index}/value")
+        workspace.write_file(f"cases/{index}/value", f"{index}0")
+    workspace.write_file("offset", "+1")
+    table = "file\n" + "".join(f"cases/{index}/name\n" for index in range(3))
+    script = 'cat "$(cat "$1")" "${2#--offset=}"; rm "$1"'
+    job = run_table(workspace, table, "sh", "-c", script, "sh", "{file}", "--offset=offset")
+    assert list_column(job, "stdout") == ["00+1", "10+1", "20+1"]
+    assert (workspace.directory / "cases/0/name").exists()
+
+
+def test_used_model_directory(workspace):
+    workspace.write_file("model/input.tpl", "{x}\n")
+    workspace.write_file("model/input", "old input\n")
+    workspace.write_file("model/result", "old result\n")
+    workspace.write_file("model/old.csv", "old table\n")
+    workspace.write_file("model/listing", "old listing\n" * 20_000)
+    (workspace.directory / "model/empty").mkdir()
+    wait = format_waiting_script(workspace.directory, 2)
+    script = f"cat input > listing; {wait}; cp listing empty/copy; "
+    script += "cat empty/copy old.csv; [ {x} = 2 ] || touch result"
+    options = ["--shared-input", "model:.", "--template", "model/input.tpl:input", "--output-file", "result"]
+    job = run_table(
+        workspace, format_numbered_table(4), "sh", "-c", script, options=options, expected_status=1
+    )
+    assert list_column(job, "stdout", "--status", "saved") == [f"{x}\nold table\n" for x in (0, 1, 3)]
+    assert list_column(job, "error")[2] == "output result is missing"
+
+
+def test_large_input_is_stored_once_until_a_member_writes_it(workspace):
+    workspace.write_file("forcing", "x" * 100_000)
+    script = "if [ {x} = 2 ]; then echo >> forcing; fi; stat -c '%h %s' forcing"
+    configuration = workspace.write_configuration([{"name": "home", "workers": 1}], max_attempts=1)
+    settings = {"options": ["--shared-input", "forcing"], "configuration": configuration}
+    job = run_table(workspace, format_numbered_table(4), "sh", "-c", script, **settings)
+    assert list_column(job, "stdout") == ["2 100000\n", "2 100000\n", "1 100001\n", "1 100000\n"]
+
+
+@pytest.mark.parametrize("kind", ["script", "module", "installed"])
+def test_edit_in_place_does_not_reach_a_running_job(workspace, kind):
+    gate = workspace.directory / "gate"
+    wait = f"while [ $METACOMM_UNIT_ID != 0 -a ! -e {gate} ]; do sleep 0.02; done"
+    path = workspace.write_file(
+        "bin/tool" if kind == "installed" else "tool", f"#!/bin/sh\n{wait}\necho old\n", 0o755
+    )
+    command = [path]
+    if kind == "module":
+        path = workspace.write_file("constants.py", "VERSION = 'old'\n")
+        workspace.write_file(
+            "model.py", f"import os, constants\nos.system('{wait}')\nprint(constants.VERSION)\n"
+        )
+        command = [sys.executable, "model.py"]
+    job = start_table(workspace, format_numbered_table(8), *command)
+    job.wait_for_saved_count(1)
+    path.write_text(path.read_text().replace("old", "new"))
+    job.kill_process("worker")
+    gate.touch()
+    job.wait_for_exit()
+    assert list_column(job, "stdout") == ["old\n"] * 8
+
+
+def test_descendants_in_other_sessions_end_with_the_attempt(workspace):
+    shutil.copy(shutil.which("sleep"), workspace.directory / "daemon")
+    script = (
+        f"pgrep -c -f '^{workspace.directory}/daemon'; setsid {workspace.directory}/daemon 1000 & sleep {{x}}"
+    )
+    configuration = workspace.write_configuration([{"name": "home", "workers": 1}], max_attempts=1)
+    settings = {"options": ["--timeout", "5s"], "configuration": configuration, "expected_status": 1}
+    job = run_table(workspace, "x\n1000\n0\n0\n", "sh", "-c", script, **settings)
+    assert list_column(job, "stdout", "--status", "saved") == ["0\n", "0\n"]
+    assert list_column(job, "error")[0].startswith("timeout")
+
+
+@pytest.mark.parametrize("victim_index", [0, 1], ids=["reaper", "worker"])
+def test_descendant_in_another_session_ends_with_its_worker(workspace, victim_index):
+    marker = workspace.write_file("hold", "")
+    script = f"if [ -e {marker} ]; then setsid sleep 1000 & wait; fi; echo done"
+    configuration = workspace.write_configuration([{"name": "home", "workers": 1}], max_attempts=1)
+    job = start_table(workspace, "x\n1\n2\n", "sh", "-c", f"{script} {{x}}", configuration=configuration)
+    sleeper = wait_until(lambda: find_processes(workspace, "sleep"))[0]
+    marker.unlink()
+    with job.pause_process("master"):
+        [parent for parent in sleeper.parents() if "table-rank" in parent.cmdline()][victim_index].kill()
+        wait_until(lambda: not psutil.pid_exists(sleeper.pid), description="the descendant's death")
+    job.wait_for_exit()
+    assert list_column(job, "stdout") == ["done 1\n", "done 2\n"]
+
+
+def test_output_of_a_process_substitution_is_complete(workspace):
+    script = "echo {x} > >(sleep 0.2; cat > result)"
+    job = run_table(
+        workspace, "x\n7\n", "bash", "-c", script, options=["--output-column", "result,shape=scalar"]
+    )
+    assert list_column(job, "result") == ["7"]
+
+
+def test_long_standard_output_stays_out_of_memory(workspace):
+    script = "head -c 200000000 /dev/zero; "
+    script += "awk '/RssAnon/ { print $2 }' /proc/$(ps -o ppid= $PPID | tr -d ' ')/status > kilobytes"
+    options = [
+        "--output-column",
+        "kilobytes,shape=scalar",
+        "--output-file",
+        "-,size=200000000",
+        "--discard-stdout",
+    ]
+    options += ["--check", "[ $(wc -c) = 200000000 ] && [ $(cat kilobytes) -lt 100000 ]"]
+    run_table(workspace, "x\n1\n", "sh", "-c", script, options=options)
