@@ -54,7 +54,7 @@ def test_program_that_reads_its_own_directory_gets_the_filled_template(workspace
     )
     source = workspace.write_file(
         "binary.c",
-        '#include <stdlib.h>\n'
+        "#include <stdlib.h>\n"
         'int main(void) { return system("cat $(dirname $(readlink /proc/$PPID/exe))/input"); }',
     )
     workspace.run_command("cc", source, "-o", "binary")

@@ -162,6 +162,8 @@ std::function<void(RunOptions& options)> AddTableOptions(CLI::App& command) {
       ->check(CLI::Range(1, INT32_MAX).description(""));
   add_flag("--round-to-field", request.format.rounds_to_field,
            "Round a number that is too wide for its field in a template");
+  add_option("--text-column", request.format.text_columns, "NAME",
+             "Pass this column on as written, even if it looks like numbers");
   add_option("--table-encoding", request.format.encoding, "NAME", "Such as windows-1252; default: UTF-8");
   return [arguments, table](RunOptions& options) {
     if (!table->empty()) ConfigureTableRun(*arguments, options);

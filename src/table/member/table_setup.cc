@@ -35,6 +35,20 @@ void CheckOutputs(MemberDefinition& definition) {
   for (std::string& file : definition.failure_files) file = NormalizeScratchPath(file, "--failure-file");
 }
 
+std::vector<ParameterUses::Text> ListLiteralOptions(const MemberDefinition& definition) {
+  std::vector<ParameterUses::Text> texts = {{"--check", definition.check_command},
+                                            {"--scratch-directory", definition.scratch_directory}};
+  for (const std::string& file : definition.failure_files) texts.push_back({"--failure-file", file});
+  for (const InputFile& file : definition.templates)
+    texts.push_back({"the target of --template", file.target});
+  for (const InputFile& file : definition.shared_inputs)
+    texts.push_back({"the target of --shared-input", file.target});
+  for (const auto& [site_name, program] : definition.site_programs) {
+    for (const std::string& word : program) texts.push_back({"the program of site " + site_name, word});
+  }
+  return texts;
+}
+
 // A log that cannot be read is left to the master, which may repair it from a replica and checks the job too.
 std::optional<std::string> ReadStoredAttributes(const std::string& output_directory) {
   try {
@@ -74,6 +88,7 @@ TableJob BuildTableJob(const TableRequest& request) {
     for (const std::string* path : {&input.source, &input.target})
       uses.paths.push_back({"--input " + *path, *path});
   }
+  uses.literals = ListLiteralOptions(definition);
   ParsedTable table = ReadParameterTable(contents, request.table_path, request.format, uses);
   definition.column_names = table.members.column_names();
   for (const std::string& warning : table.warnings) fmt::print(stderr, "metacomm: warning: {}\n", warning);

@@ -25,7 +25,7 @@ struct SpawnRequest {
 struct ExitReport {
   int wait_status = 0;
   bool was_killed = false;  // By KillCommand, before the command itself had ended.
-  int error_number = 0;  // If not zero, the command did not start.
+  int error_number = 0;     // If not zero, the command did not start.
   // A signal that the reaper got meanwhile. A batch system sends it to the command too.
   int outside_signal = 0;
 };

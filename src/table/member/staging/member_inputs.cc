@@ -69,8 +69,9 @@ MemberInput UnpackMemberInput(const MemberDefinition& definition, ByteView packe
 }
 
 MemberInputReader::MemberInputReader(const TableJob& job) : job_(job) {
+  const NameIndex columns(job.definition.column_names);
   const auto parse_template = [&](const std::string& text) {
-    return TextTemplate(text, TextTemplate::Syntax::kBraces, "--input " + text, job.definition.column_names);
+    return TextTemplate(text, TextTemplate::Syntax::kBraces, "--input " + text, columns);
   };
   for (const MemberInputOption& option : job.definition.member_inputs) {
     inputs_.push_back({parse_template(option.source)});

@@ -21,12 +21,12 @@ MemberStager::MemberStager(const MemberDefinition& definition, const std::string
     : definition_(definition),
       working_directory_(std::move(working_directory)),
       cache_(cache),
-      pinned_files_(definition, site_name, working_directory_, cache, revision_key),
-      argument_templates_(ParseCommandTemplate(definition.command, definition.column_names)) {
+      pinned_files_(definition, site_name, working_directory_, cache, revision_key) {
+  const NameIndex columns(definition.column_names);
+  argument_templates_ = ParseCommandTemplate(definition.command, columns);
   argument_templates_.erase(argument_templates_.begin());
   for (const InputFile& file : definition.templates) {
-    file_templates_.emplace_back(AsText(file.contents), TextTemplate::Syntax::kFile, file.target,
-                                 definition.column_names);
+    file_templates_.emplace_back(AsText(file.contents), TextTemplate::Syntax::kFile, file.target, columns);
   }
 }
 

@@ -42,7 +42,8 @@ bool StorageMonitor::BeginAttempt() {
     if (marker) futimens(marker.get(), epoch.data());
   }
   probe_time_ = GetMonotonicTime();
-  const bool needs_probe = !start_probe_time_ || probe_time_ - *start_probe_time_ >= 1s || fault_ || HasMarkerChanged();
+  const bool needs_probe =
+      !start_probe_time_ || probe_time_ - *start_probe_time_ >= 1s || fault_ || HasMarkerChanged();
   start_time_ = SystemClock::now();
   fault_.reset();
   if (!needs_probe) return true;
