@@ -16,11 +16,10 @@ constexpr uint64_t kUnitIdLimit = uint64_t{1} << 62;
 void DiscardDependentOutcomes(ResultLog& log, const LogDirectory& directory, bool accepts_loss,
                               bool has_rounds) {
   const LogState& state = log.state();
-  const bool has_new_gaps = std::ranges::none_of(state.generations.generations(),
-                                                 [&](const Generation& generation) {
-                                                   return generation.record.gap_count >= state.gap_count;
-                                                 }) &&
-                            state.gap_count > 0;
+  uint64_t handled_gap_count = 0;
+  for (const Generation& generation : state.generations.generations())
+    handled_gap_count = std::max(handled_gap_count, generation.record.gap_count);
+  const bool has_new_gaps = state.gap_count > handled_gap_count;
   if (!has_new_gaps && !accepts_loss) return;
   RangeSet kept_units = state.saved_units;
   kept_units.Insert(state.failed_units);

@@ -1,0 +1,55 @@
+"""The output directory is on a small file system that fills up."""
+
+import contextlib
+import os
+
+import pytest
+from launcher_support import finish_job, hold_unit
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system needs root")
+
+UNIT_COUNT = 300
+WORD_COUNT = 2000
+
+
+@pytest.fixture
+def small_disk(workspace):
+    directory = workspace.directory / "disk"
+    directory.mkdir()
+    workspace.run_command("mount", "-t", "tmpfs", "-o", "size=96m", "none", directory)
+    yield directory
+    workspace.kill_live_processes()
+    workspace.run_command("umount", "--lazy", directory)
+
+
+def fill_disk(directory):
+    path = directory / "filler"
+    with contextlib.suppress(OSError), path.open("ab", buffering=0) as file:
+        while True:
+            file.write(bytes(1 << 16))
+    return path
+
+
+def is_waiting_for_space(status):
+    return status["state"] == "stalled" and "no space is left" in status["message"]
+
+
+@pytest.mark.parametrize("replica_count", [0, 2])
+def test_job_waits_for_space_and_goes_on(workspace, compile_program, small_disk, replica_count):
+    program = compile_program("programs/scheduling_probe.c")
+    configuration = workspace.write_configuration([{"name": "x86", "workers": 1}], log_replicas=replica_count)
+    first_hold_path, last_hold_path = hold_unit(workspace, 50), hold_unit(workspace, UNIT_COUNT - 1)
+    job = workspace.start_job(
+        program, UNIT_COUNT, 1, WORD_COUNT, configuration=configuration, output="disk/output"
+    )
+    job.wait_for_saved_count(1)
+    filler_path = fill_disk(small_disk)
+    first_hold_path.unlink()
+    job.wait_for_status(is_waiting_for_space)
+    master = job.kill_process("master")
+    job.wait_for_status(
+        lambda status: status["incarnation"] > master["incarnation"] and is_waiting_for_space(status)
+    )
+    filler_path.unlink()
+    job.wait_for_status(lambda status: status["state"] == "running")
+    finish_job(job, last_hold_path)

@@ -1,0 +1,47 @@
+"""Two masters of one job without replicas. Only the gateways can tell them apart."""
+
+import shutil
+
+from launcher_support import finish_job, hold_unit
+from test_manual_start import create_job_directory, start_master, start_role
+
+UNIT_COUNT = 20
+
+
+def start_job_with_held_unit(workspace, program, unit_id):
+    create_job_directory(workspace, [{"name": "home", "address": "127.0.0.1", "workers": 1}])
+    hold_path = hold_unit(workspace, unit_id)
+    for index in (0, 1):
+        start_role(workspace, "gateway", "--index", index)
+    start_role(workspace, "worker", "--", *program)
+    job = start_master(workspace, program, "first")
+    job.wait_for_saved_count(unit_id)
+    return job, hold_path
+
+
+def copy_output_directory(job, name):
+    with job.pause_process("master"):
+        shutil.copytree(job.output_directory, job.output_directory.with_name(name))
+
+
+def test_moved_master_fences_the_old_one(workspace, compile_program):
+    program = [compile_program("programs/scheduling_probe.c"), UNIT_COUNT, 120, 4]
+    first_job, hold_path = start_job_with_held_unit(workspace, program, 5)
+    copy_output_directory(first_job, "second")
+    second_job = start_master(workspace, program, "second")
+    first_job.wait_for_exit(3)
+    assert "another master has taken over" in first_job.read_output()
+    finish_job(second_job, hold_path)
+
+
+def test_master_with_an_old_log_does_not_displace_the_current_one(workspace, compile_program):
+    program = [compile_program("programs/scheduling_probe.c"), UNIT_COUNT, 120, 4]
+    last_hold_path = hold_unit(workspace, 10)
+    first_job, hold_path = start_job_with_held_unit(workspace, program, 5)
+    copy_output_directory(first_job, "second")
+    hold_path.unlink()
+    first_job.wait_for_saved_count(10)
+    second_job = start_master(workspace, program, "second")
+    second_job.wait_for_exit(3)
+    assert "lacks results that were acknowledged" in second_job.read_output()
+    finish_job(first_job, last_hold_path)
