@@ -51,6 +51,9 @@ int mc_create_record_type(size_t record_size, const mc_field* fields, size_t fie
 int mc_set_field_shape(MPI_Datatype record_type, const char* field_name, const size_t* shape,
                        size_t dimension_count);
 int mc_set_field_units(MPI_Datatype record_type, const char* field_name, const char* units);
+/* Makes the worker round a float or double field of each result to the nearest multiple of `step`, which
+   compresses far better. Call it before `record_type` is used. */
+int mc_set_field_precision(MPI_Datatype record_type, const char* field_name, double step);
 
 /* Running */
 

@@ -32,6 +32,13 @@ void SetFieldUnits(const char* field_name, const char* units) {
   detail::Check(mc_set_field_units(detail::GetDatatype<Record>(), field_name, units));
 }
 
+// Rounds a float or double field of each result to the nearest multiple of `step`. Call it before `Record` is
+// used.
+template <typename Record>
+void SetFieldPrecision(const char* field_name, double step) {
+  detail::Check(mc_set_field_precision(detail::GetDatatype<Record>(), field_name, step));
+}
+
 // In compute_result: the value that the master's make_shared_input returned.
 template <typename SharedInput>
 const SharedInput& GetSharedInput() {

@@ -1,7 +1,9 @@
 """Jobs in which ranks from `make build-cross` run under qemu-user beside native ones."""
 
 import os
+from fractions import Fraction
 
+import numpy
 import pytest
 from harness import SOURCE_DIRECTORY
 
@@ -88,6 +90,20 @@ def test_rounds_and_variable_length_fields_with_a_big_endian_master(workspace, b
     assert "handled every round" in run_mixed_job(workspace, commands, "ppc32", ["run"], expected_status=1)
     for command in commands.values():
         workspace.run_command(*command, "read", "output")
+
+
+def test_declared_precision_is_exact_on_every_abi(workspace, build_commands):
+    commands = build_commands("declared_precision.c")
+    sites = [{"name": abi, "workers": 1, "program": command} for abi, command in commands.items()]
+    sites.append({"name": "stand_in", "workers": 1, "abi": "ppc32"})
+    job = workspace.run_job(*commands["x86_64"], configuration=workspace.write_configuration(sites))
+    dataset = job.export_dataset()
+    assert len(set(dataset.site.values)) == len(sites)
+    for name, step in {"level": 0.001, "depth": 0.01}.items():
+        values = dataset.exact.values.astype(dataset[name].dtype).ravel().tolist()
+        expected = [float(round(Fraction(value) / Fraction(step)) * Fraction(step)) for value in values]
+        assert (dataset[name].values.ravel() == numpy.array(expected, dataset[name].dtype)).all()
+        assert dataset[name].precision == step
 
 
 @pytest.mark.parametrize("abi", ["ppc32", "aarch64"])

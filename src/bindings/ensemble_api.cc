@@ -6,6 +6,7 @@
 
 #include "bindings/api_error.h"
 #include "bindings/record_api.h"
+#include "datatype/precision.h"
 #include "ensemble/ensemble.h"
 #include "mpi/runtime/runtime.h"
 #include "wire/job_description.h"
@@ -213,7 +214,9 @@ class EnsembleAdapter {
                  callback_state.GetMessage("compute_result returned " + std::to_string(status))};
     } else {
       try {
+        const size_t initial_size = output.size();
         result_.Pack(output);
+        RoundToPrecision(*result_.packed_type(), std::span(output).subspan(initial_size));
       } catch (const Error& error) {
         outcome = {error.code() == ErrorCode::kConversion ? Kind::kRefusal : Kind::kFailure,
                    std::string("result refused: ") + error.what()};

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "bindings/api_error.h"
+#include "datatype/precision.h"
 #include "mpi/datatype/datatype.h"
 
 namespace metacomm {
@@ -94,5 +95,13 @@ int mc_set_field_units(MPI_Datatype record_type, const char* field_name, const c
   return GuardApiCall([&] {
     CheckNotNull(units, "units");
     return ChangeField(record_type, field_name, [&](MemoryField& field) { field.units = units; });
+  });
+}
+
+int mc_set_field_precision(MPI_Datatype record_type, const char* field_name, double step) {
+  return GuardApiCall([&] {
+    if (!IsValidPrecision(step))
+      throw Error(ErrorCode::kInvalidArgument, "step must be from 1e-200 to 1e200");
+    return ChangeField(record_type, field_name, [&](MemoryField& field) { field.precision = step; });
   });
 }

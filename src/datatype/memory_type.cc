@@ -154,7 +154,7 @@ MemoryTypePtr MemoryType::MakeStruct(std::vector<MemoryField> fields) {
   std::vector<Field> packed_fields;
   for (const MemoryField& field : fields) {
     type.AddPart(RequireType(field.type), field.offset, 1, 0);
-    packed_fields.push_back({field.name, field.type->packed_type_, field.units});
+    packed_fields.push_back({field.name, field.type->packed_type_, field.units, field.precision});
   }
   if (!type.is_resized_) {
     const auto alignment = static_cast<int64_t>(type.alignment_);

@@ -19,6 +19,7 @@ struct MemoryField {
   int64_t offset = 0;
   MemoryTypePtr type;
   std::string units;
+  double precision = 0;
 };
 
 // `count` consecutive elements, the first at `offset` bytes.

@@ -1,16 +1,21 @@
 #include "datatype/type.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
+#include <charconv>
 #include <set>
 
 #include "base/byte_stream.h"
 #include "base/checksum.h"
+#include "datatype/precision.h"
 
 namespace metacomm {
 namespace {
 
-constexpr uint8_t kTypeFormatVersion = 1;
+// Version 2 adds the annotations of fields. A type without any has version 1, and so keeps its id.
+constexpr uint8_t kPlainVersion = 1;
+constexpr uint8_t kAnnotatedVersion = 2;
 
 [[noreturn]] void ThrowInvalidType(const std::string& reason) {
   throw Error(ErrorCode::kInvalidArgument, "invalid type: " + reason);
@@ -31,7 +36,39 @@ bool IsValidFormat(CType c_type, ScalarFormat format) {
   return std::has_single_bit(format.size) && format.size <= (format.is_byte() ? 1 : 8);
 }
 
-void WriteType(const Type& type, ByteWriter& writer) {
+void CheckAnnotations(const Field& field) {
+  const Type* scalar = field.type.get();
+  while (scalar->element()) scalar = scalar->element().get();
+  const bool is_scalar = scalar->kind() == Type::Kind::kScalar;
+  if (std::bit_cast<uint64_t>(field.precision) != 0 &&
+      !(IsValidPrecision(field.precision) && is_scalar && CanHavePrecision(scalar->format())))
+    ThrowInvalidType("field '" + field.name +
+                     "': a precision must be from 1e-200 to 1e200, and needs the type float or double");
+  if (!field.missing_value.empty() && (!is_scalar || field.missing_value.size() != scalar->format().size))
+    ThrowInvalidType("field '" + field.name + "': the missing value does not have the field's type");
+}
+
+void WriteAnnotations(const Field& field, ByteWriter& writer) {
+  writer.WriteFixed(std::bit_cast<uint64_t>(field.precision));
+  writer.WriteString(AsText(field.missing_value));
+  writer.WriteVarint(field.attributes.size());
+  for (const auto& [key, text] : field.attributes) {
+    writer.WriteString(key);
+    writer.WriteString(text);
+  }
+}
+
+void ReadAnnotations(ByteReader& reader, Field& field) {
+  field.precision = std::bit_cast<double>(reader.ReadFixed<uint64_t>());
+  const std::string missing_value(reader.ReadString());
+  field.missing_value.assign(missing_value.begin(), missing_value.end());
+  for (uint64_t count = reader.ReadVarint(); count > 0; --count) {
+    const std::string key(reader.ReadString());
+    field.attributes[key] = reader.ReadString();
+  }
+}
+
+void WriteType(const Type& type, uint8_t version, ByteWriter& writer) {
   if (writer.bytes().size() > kMaxTypeDescriptionSize) return;  // Type::Finish refuses this type.
   writer.WriteFixed(static_cast<uint8_t>(type.kind()));
   switch (type.kind()) {
@@ -46,20 +83,21 @@ void WriteType(const Type& type, ByteWriter& writer) {
       for (const uint64_t length : type.shape()) writer.WriteVarint(length);
       [[fallthrough]];
     case Type::Kind::kVariableArray:
-      WriteType(*type.element(), writer);
+      WriteType(*type.element(), version, writer);
       break;
     case Type::Kind::kRecord:
       writer.WriteVarint(type.fields().size());
       for (const Field& field : type.fields()) {
         writer.WriteString(field.name);
         writer.WriteString(field.units);
-        WriteType(*field.type, writer);
+        if (version == kAnnotatedVersion) WriteAnnotations(field, writer);
+        WriteType(*field.type, version, writer);
       }
       break;
   }
 }
 
-TypePtr ReadType(ByteReader& reader, size_t depth) {
+TypePtr ReadType(ByteReader& reader, uint8_t version, size_t depth) {
   if (depth > kMaxTypeDepth) ThrowInvalidType("nesting exceeds " + std::to_string(kMaxTypeDepth) + " levels");
   switch (static_cast<Type::Kind>(reader.ReadFixed<uint8_t>())) {
     case Type::Kind::kScalar: {
@@ -71,7 +109,7 @@ TypePtr ReadType(ByteReader& reader, size_t depth) {
     case Type::Kind::kArray: {
       std::vector<uint64_t> shape(reader.ReadVarint(kMaxDimensionCount));
       for (uint64_t& length : shape) length = reader.ReadVarint();
-      return Type::MakeArray(ReadType(reader, depth + 1), std::move(shape));
+      return Type::MakeArray(ReadType(reader, version, depth + 1), std::move(shape));
     }
     case Type::Kind::kRecord: {
       std::vector<Field> fields;
@@ -79,12 +117,13 @@ TypePtr ReadType(ByteReader& reader, size_t depth) {
         Field& field = fields.emplace_back();
         field.name = reader.ReadString();
         field.units = reader.ReadString();
-        field.type = ReadType(reader, depth + 1);
+        if (version == kAnnotatedVersion) ReadAnnotations(reader, field);
+        field.type = ReadType(reader, version, depth + 1);
       }
       return Type::MakeRecord(std::move(fields));
     }
     case Type::Kind::kVariableArray:
-      return Type::MakeVariableArray(ReadType(reader, depth + 1));
+      return Type::MakeVariableArray(ReadType(reader, version, depth + 1));
   }
   ThrowInvalidType("unknown kind");
 }
@@ -94,6 +133,7 @@ TypePtr ReadType(ByteReader& reader, size_t depth) {
 TypePtr Type::Finish(Type&& type) {
   if (type.depth_ > kMaxTypeDepth)
     ThrowInvalidType("nesting exceeds " + std::to_string(kMaxTypeDepth) + " levels");
+  if (type.element_) type.has_annotations_ = type.element_->has_annotations_;
   const Bytes description = SerializeType(type);
   if (description.size() > kMaxTypeDescriptionSize) {
     ThrowInvalidType("its description exceeds " + std::to_string(kMaxTypeDescriptionSize) + " bytes");
@@ -161,6 +201,9 @@ TypePtr Type::MakeRecord(std::vector<Field> fields) {
       ThrowInvalidType("a record exceeds " + std::to_string(kMaxPackedSize) + " bytes");
     type.scalar_count_ += field.type->scalar_count();
     type.has_fixed_size_ &= field.type->has_fixed_size();
+    CheckAnnotations(field);
+    type.has_annotations_ |= field.type->has_annotations_ || field.precision > 0 ||
+                             !field.missing_value.empty() || !field.attributes.empty();
     type.depth_ = std::max(type.depth_, field.type->depth_ + 1);
   }
   type.fields_ = std::move(fields);
@@ -184,8 +227,9 @@ std::string Type::GetFieldName(size_t index) const {
 
 Bytes SerializeType(const Type& type) {
   ByteWriter writer;
-  writer.WriteFixed(kTypeFormatVersion);
-  WriteType(type, writer);
+  const uint8_t version = type.has_annotations() ? kAnnotatedVersion : kPlainVersion;
+  writer.WriteFixed(version);
+  WriteType(type, version, writer);
   return writer.TakeBytes();
 }
 
@@ -195,11 +239,10 @@ TypePtr ParseType(ByteView description) {
       ThrowInvalidType("its description exceeds " + std::to_string(kMaxTypeDescriptionSize) + " bytes");
     }
     ByteReader reader(description);
-    if (const auto version = reader.ReadFixed<uint8_t>(); version != kTypeFormatVersion) {
-      ThrowInvalidType("format version is " + std::to_string(version) + "; expected " +
-                       std::to_string(kTypeFormatVersion));
-    }
-    TypePtr type = ReadType(reader, 1);
+    const auto version = reader.ReadFixed<uint8_t>();
+    if (version != kPlainVersion && version != kAnnotatedVersion)
+      ThrowInvalidType("format version is " + std::to_string(version) + "; expected 1 or 2");
+    TypePtr type = ReadType(reader, version, 1);
     if (type->id() != ComputeChecksum(description)) ThrowInvalidType("its description is not canonical");
     return type;
   } catch (const Error& error) {
@@ -212,7 +255,8 @@ bool HaveSameSignature(const Type& left, const Type& right) {
     return false;
   if (left.element()) return HaveSameSignature(*left.element(), *right.element());
   return std::ranges::equal(left.fields(), right.fields(), [](const Field& first, const Field& second) {
-    return first.name == second.name && HaveSameSignature(*first.type, *second.type);
+    return first.name == second.name && first.precision == second.precision &&
+           HaveSameSignature(*first.type, *second.type);
   });
 }
 
@@ -237,6 +281,10 @@ std::string DescribeType(const Type& type) {
     if (text.size() > 1) text += ", ";
     if (!field.name.empty()) text += field.name + ": ";
     text += DescribeType(*field.type);
+    if (field.precision == 0) continue;
+    std::array<char, 32> digits{};
+    text.append(" with precision ")
+        .append(digits.data(), std::to_chars(digits.begin(), digits.end(), field.precision).ptr);
   }
   return text + "}";
 }

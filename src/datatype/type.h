@@ -2,6 +2,7 @@
 // (docs/conversion.md).
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -25,6 +26,10 @@ struct Field {
   std::string name;  // Empty for the members of an MPI struct type; otherwise unique in its record.
   TypePtr type;
   std::string units;
+  // These two need a type of scalars, or of arrays of them.
+  double precision = 0;  // If not zero, results were rounded to its multiples (precision.h).
+  Bytes missing_value;   // If not empty, the packed scalar that marks an element without a value.
+  std::map<std::string, std::string> attributes;  // Describe the values for export.
 };
 
 // Immutable and thread-safe. The factories throw kInvalidArgument for an invalid type or one past the limits.
@@ -45,6 +50,8 @@ class Type {
   uint64_t id() const { return id_; }
   // False if the type contains a variable-length array.
   bool has_fixed_size() const { return has_fixed_size_; }
+  // True if the type contains a field with a precision, a missing value or attributes.
+  bool has_annotations() const { return has_annotations_; }
   // Packed bytes and scalars (a complex number is one) of a value whose variable-length arrays are empty.
   uint64_t size() const { return size_; }
   uint64_t scalar_count() const { return scalar_count_; }
@@ -71,6 +78,7 @@ class Type {
   CType c_type_ = CType::kByte;
   ScalarFormat format_;
   bool has_fixed_size_ = true;
+  bool has_annotations_ = false;
   size_t depth_ = 1;
   uint64_t id_ = 0;
   uint64_t size_ = 0;
@@ -85,7 +93,7 @@ Bytes SerializeType(const Type& type);
 // Throws kProtocol if the description is malformed, past the limits or of another format version.
 TypePtr ParseType(ByteView description);
 
-// True for the same structure, shapes, field names and C types, whatever the ABI and the units.
+// True for the same structure, shapes, field names, C types and precisions, whatever the ABI and the units.
 bool HaveSameSignature(const Type& left, const Type& right);
 // For messages, for example "{id: long, flow: float[365], name: char[]}".
 std::string DescribeType(const Type& type);

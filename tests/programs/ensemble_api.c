@@ -206,6 +206,8 @@ static void check_invalid_usage(mc_ensemble ensemble) {
   CHECK(is_refused_field((mc_field){NULL, 4, MPI_INT, 1}, "fields[1].name"));
   CHECK(mc_set_field_shape(ensemble.result_type, "depth", (size_t[]){4, 2}, 2) == MC_ERR_INVALID_ARGUMENT);
   CHECK(mc_set_field_units(ensemble.result_type, "height", "m") == MC_ERR_NOT_FOUND);
+  CHECK(mc_set_field_precision(ensemble.result_type, "depth", 0) == MC_ERR_INVALID_ARGUMENT);
+  CHECK(mc_set_field_precision(ensemble.result_type, "total", 1) == MC_ERR_INVALID_ARGUMENT);
   CHECK(mc_open_results("missing", &results) == MC_ERR_NOT_FOUND && results == NULL);
   CHECK(mc_run_ensemble(&ensemble) == MC_ERR_INVALID_ARGUMENT && strstr(mc_get_last_error(), "metacomm run"));
   ensemble.compute_result = NULL;

@@ -27,7 +27,7 @@ contains
     compute_result = merge(1, 0, c_associated(context))
     if (unit_id == 3) compute_result = mc_set_failure_message("the solver diverged")
     output%label = ["w", "e", "i", "r"]
-    output%depth(3, 1) = input
+    output%depth(3, 1) = input + 0.0004_c_double
     output%peaks = mc_array(mc_allocate(4_c_size_t * input), input)
     call c_f_pointer(output%peaks%data, peaks, [input])
     peaks = 0.5
@@ -61,6 +61,7 @@ program fortran_ensemble
       mc_describe_variable_field("peaks", sample, sample%peaks, MPI_REAL)], ensemble%result_type) /= 0) then
     error stop mc_get_last_error()
   end if
+  if (mc_set_field_precision(ensemble%result_type, "depth", 0.001) /= 0) error stop mc_get_last_error()
   ensemble%unit_count = 10
   ensemble%input_type = MPI_INTEGER
   ensemble%make_input = c_funloc(make_input)
@@ -73,7 +74,7 @@ program fortran_ensemble
   if (mc_get_unit_counts(results, counts) /= 0) error stop mc_get_last_error()
   if (mc_read_result(results, 8_c_int64_t, ensemble%result_type, sample) /= 0) error stop mc_get_last_error()
   if (mc_read_field(results, 7_c_int64_t, "depth[0]", MPI_REAL8, 3_c_size_t, column) /= 0) error stop mc_get_last_error()
-  if (counts%saved_count /= 9 .or. sample%label(4) /= "r" .or. nint(column(3)) /= 7) error stop "check failed: values"
+  if (counts%saved_count /= 9 .or. sample%label(4) /= "r" .or. column(3) /= 7) error stop "check failed: values"
   if (mc_read_result(results, 3_c_int64_t, ensemble%result_type, sample) == MC_ERR_UNIT_FAILED) then
     if (index(mc_get_last_error(), "the solver diverged") > 0) print "(a)", "passed"
   end if

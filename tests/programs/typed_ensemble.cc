@@ -44,7 +44,7 @@ Result ComputeResult(const Input& input) {
   result.labels[1] = std::to_string(input.index);
   result.gauges.assign(input.index, {"outlet", int64_t{1} << 40});
   result.rows = {{}, {1, -2}};
-  result.phase = {1, -2};
+  result.phase = {1, -2.1};
   return result;
 }
 
@@ -61,6 +61,7 @@ void CheckResult(uint64_t unit_id, const Result& result) {
 
 int main(int /*argc*/, char** argv) {
   mc::SetFieldUnits<Result>("depth", "m");
+  mc::SetFieldPrecision<Result>("phase", 0.5);
   int result_count = 0;
   std::string failure_message;
   mc::Ensemble<Input, Result, std::vector<float>> ensemble;

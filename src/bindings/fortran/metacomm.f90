@@ -46,7 +46,11 @@ module metacomm
 
   public :: mc_describe_field, mc_describe_variable_field, mc_create_record_type, mc_run_ensemble, mc_allocate, &
     mc_get_shared_input, mc_set_failure_message, mc_get_last_error, mc_open_results, mc_get_unit_counts, &
-    mc_read_result, mc_read_field, mc_close_results
+    mc_read_result, mc_read_field, mc_close_results, mc_set_field_precision
+
+  interface mc_set_field_precision
+    module procedure set_double_precision, set_single_precision
+  end interface
 
   interface
     integer(c_int) function mc_run_ensemble(ensemble) bind(C)
@@ -89,6 +93,12 @@ module metacomm
       import
       integer(c_int), value :: record_type
       character(kind=c_char), intent(in) :: name(*), units(*)
+    end function
+    integer(c_int) function set_field_precision(record_type, name, step) bind(C, name="mc_set_field_precision")
+      import
+      integer(c_int), value :: record_type
+      character(kind=c_char), intent(in) :: name(*)
+      real(c_double), value :: step
     end function
     integer(c_int) function set_failure_message(message) bind(C, name="mc_set_failure_message")
       import
@@ -198,6 +208,28 @@ contains
         end if
       end associate
     end do
+  end function
+
+  integer function set_double_precision(record_type, name, step)
+    integer, intent(in) :: record_type
+    character(len=*), intent(in) :: name
+    real(c_double), intent(in) :: step
+
+    set_double_precision = set_field_precision(record_type, trim(name) // c_null_char, step)
+  end function
+
+  ! The literal 0.001 means the same step as in C, not the nearest single-precision number.
+  integer function set_single_precision(record_type, name, step)
+    integer, intent(in) :: record_type
+    character(len=*), intent(in) :: name
+    real(c_float), intent(in) :: step
+    character(len=16) :: text
+    real(c_double) :: decimal_step
+
+    write (text, "(es16.5)") step
+    read (text, *) decimal_step
+    if (transfer(real(decimal_step, c_float), 0_c_int32_t) /= transfer(step, 0_c_int32_t)) decimal_step = step
+    set_single_precision = set_double_precision(record_type, name, decimal_step)
   end function
 
   integer function mc_set_failure_message(message)
