@@ -48,7 +48,7 @@ Section: science
 Priority: optional
 Installed-Size: $(du --summarize --block-size=1K root | cut -f 1)
 Depends: $dependencies
-Recommends: g++, libnetcdf19
+Recommends: g++, libnetcdf19, libtiff6
 Suggests: gfortran, libfabric1, openssh-client
 Description: fault-tolerant message passing across unlike clusters
  Runs ensembles, tables of unmodified executables and MPI programs across

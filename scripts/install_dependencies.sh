@@ -13,6 +13,7 @@ build_packages=(
   libfmt-dev
   libnetcdf-dev
   libssl-dev
+  libtiff-dev
   libtomlplusplus-dev
   libxxhash-dev
   libzstd-dev
@@ -30,6 +31,7 @@ test_packages=(
   chromium-driver
   g++-aarch64-linux-gnu
   g++-powerpc-linux-gnu
+  gdal-bin
   groff-base
   gfortran-aarch64-linux-gnu
   gfortran-powerpc-linux-gnu

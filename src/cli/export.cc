@@ -69,9 +69,19 @@ CommandAction DefineExport(CLI::App& command) {
       ->check(CLI::IsMember({"saved", "failed"}));
   AddUnitFilterOptions(command, options->filter);
   command.add_flag("--provenance", options->csv.includes_provenance,
-                   "CSV: add the site, host and rank of each unit");
+                   "CSV: add the site, host, rank and revision of each unit");
   command.add_flag("--raw-text", options->csv.keeps_raw_text,
                    "CSV: put no apostrophe before text that a spreadsheet would evaluate");
+  const std::map<std::string, RaggedStorage> storages = {{"padded", RaggedStorage::kPadded},
+                                                         {"contiguous", RaggedStorage::kContiguous}};
+  command
+      .add_option_function<std::string>(
+          "--ragged",
+          [options, storages](const std::string& name) {
+            options->netcdf.ragged_storage = storages.at(name);
+          },
+          "NetCDF: how arrays of different lengths are stored; default: padded unless that wastes much space")
+      ->check(CLI::IsMember({"padded", "contiguous"}));
   auto* series = command.add_option("--time-series", options->netcdf.time_series,
                                     "NetCDF: the fields whose first dimension is time");
   auto* start = command.add_option("--time-start", options->netcdf.time_start,

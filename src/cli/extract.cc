@@ -1,10 +1,11 @@
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <filesystem>
 
 #include "cli/unit_filter_options.h"
-#include "datatype/packed_value.h"
-#include "table/output/output_declaration.h"
+#include "table/output/file_set.h"
+#include "table/output/output_collector.h"
 
 namespace metacomm {
 namespace {
@@ -16,7 +17,8 @@ struct ExtractOptions {
   std::vector<std::string> field_names;
 };
 
-// Maps the names of the selected result fields that hold files to the paths of those files.
+// Maps the names of the selected result fields that hold files to the paths of those files, which may
+// have placeholders.
 std::map<std::string, std::string> ListFiles(const RunResults& results,
                                              const std::vector<std::string>& field_names) {
   const MemberDefinition& definition = results.RequireTableJob("extract").definition;
@@ -43,13 +45,29 @@ int ExtractFiles(const ExtractOptions& options) {
   RunResults results(options.output_directory);
   const auto files = ListFiles(results, options.field_names);
   const RangeSet units = SelectUnits(results, options.filter);
+  const MemberTable& members = results.table_job()->members;
+  const NameIndex columns(members.column_names());
+  std::map<std::string, TextTemplate> path_templates;
+  for (const auto& [field_name, file] : files)
+    path_templates.try_emplace(field_name, file, TextTemplate::Syntax::kBraces, "output " + field_name,
+                               columns);
+  std::vector<std::string_view> cells;
   results.reader().ScanResults(units, [&](uint64_t unit_id, const StoredResult& result) {
-    for (const auto& [field_name, file] : files) {
-      const auto path = std::filesystem::path(options.target_directory) / std::to_string(unit_id) / file;
+    const auto write_file = [&](std::string_view file, ByteView contents) {
+      const auto path = std::filesystem::path(options.target_directory) / std::to_string(unit_id) /
+                        NormalizeScratchPath(file, "extract");
+      std::filesystem::create_directories(path.parent_path());
+      ReplaceFile(path, AsText(contents), {.is_durable = false});
+    };
+    SplitPackedRow(members.GetPackedRow(unit_id), cells);
+    for (const auto& [field_name, path_template] : path_templates) {
       const PackedValue field =
           LocateField(results.GetLayout(result.type_id).type(), result.bytes, field_name);
-      std::filesystem::create_directories(path.parent_path());
-      ReplaceFile(path, AsText(field.bytes.subspan(kArrayLengthSize)), {.is_durable = false});
+      if (field.type->kind() != Type::Kind::kRecord) {
+        write_file(path_template.Render(unit_id, cells), field.bytes.subspan(kArrayLengthSize));
+        continue;
+      }
+      for (const auto& [file, contents] : UnpackFileSet(field.bytes)) write_file(file, contents);
     }
   });
   fmt::print(stderr, "Extracted the files of {} units into {}.\n", units.size(), options.target_directory);

@@ -21,10 +21,12 @@ void ReportDifferences(RunResults& results, uint64_t unit_id, const TypePtr& typ
   const TypePtr& saved_type = results.GetLayout(saved.type_id).type();
   std::string differences;
   for (const Field& field : type->fields()) {
-    const PackedValue saved_field = LocateField(saved_type, saved.bytes, field.name);
+    const bool is_saved = std::ranges::count(saved_type->fields(), field.name, &Field::name) > 0;
+    const PackedValue saved_field =
+        is_saved ? LocateField(saved_type, saved.bytes, field.name) : PackedValue{field.type};
     if (std::ranges::equal(saved_field.bytes, LocateField(type, result, field.name).bytes)) continue;
     differences += (differences.empty() ? "" : ", ") + field.name;
-    if (saved_field.type->id() != field.type->id()) differences += " (saved in another ABI)";
+    if (saved_field.type->id() != field.type->id()) differences += " (saved in another ABI or shape)";
   }
   fmt::print(stderr, "metacomm: compared with the result saved from site {}: {}\n",
              results.GetSiteName(saved.site),
@@ -72,7 +74,7 @@ int RerunMember(const RerunOptions& options) {
     return 1;
   }
   if (results.state().saved_units.Contains(options.unit_id)) {
-    ReportDifferences(results, options.unit_id, MakeResultType(job.definition, options.site_name), result);
+    ReportDifferences(results, options.unit_id, outcome.result_type, result);
   }
   return 0;
 }

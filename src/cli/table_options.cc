@@ -39,8 +39,12 @@ void AssignOutputAbis(const std::vector<std::string>& assignments, const Config&
     }
     definition.output_abis[site_name] = assignment.substr(equals + 1);
   }
-  if (std::ranges::count(definition.outputs, OutputKind::kArray, &OutputOption::kind) == 0) return;
-  // Such a site may run an emulator or a native program, and the wrong byte order would go unnoticed.
+  const auto may_be_raw = [](const OutputDeclaration& output) {
+    return output.kind == OutputKind::kArray && output.has_declared_type &&
+           output.format.value_or(ArrayFormat::kRaw) == ArrayFormat::kRaw;
+  };
+  if (std::ranges::none_of(ParseOutputDeclarations(definition.outputs), may_be_raw)) return;
+  // Such a site may run a native program that writes another format, which its ELF header would not show.
   for (const SiteConfig& site : config.sites) {
     if (site.program.empty() || ParseAbi(site.abi) == GetNativeAbi() ||
         definition.output_abis.contains(site.name))

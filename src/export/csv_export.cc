@@ -1,5 +1,9 @@
 #include "export/csv_export.h"
 
+#include <fmt/format.h>
+
+#include <algorithm>
+
 #include "datatype/scalar.h"
 #include "export/selection.h"
 #include "table/input/text.h"
@@ -42,14 +46,19 @@ class CsvFormatter {
     if (options.includes_provenance && digest_index) variable_indices_.push_back(*digest_index);
     for (const size_t index : variable_indices_) {
       result_column_count_ += CountColumns(results.job_layout().variables()[index]);
+      const auto is_rounded = [&](const auto& entry) {
+        return entry.second.variables()[index].precision > 0;
+      };
+      if (std::ranges::any_of(results.layouts(), is_rounded)) rounded_indices_.push_back(index);
     }
+    result_column_count_ += rounded_indices_.size();
   }
 
   std::string FormatHeader() const {
     NameAllocator names;
     for (const char* name : {"unit_id", "status", "error"}) names.AllocateName(name, "");
     if (options_.includes_provenance) {
-      for (const char* name : {"site", "host", "rank"}) names.AllocateName(name, "");
+      for (const char* name : {"site", "host", "rank", "revision"}) names.AllocateName(name, "");
     }
     std::string header = "unit_id,status";
     if (const TableJob* job = results_.table_job()) {
@@ -64,7 +73,10 @@ class CsvFormatter {
         AppendCell(names.AllocateName(name, "result."), header);
       }
     }
-    return header + (options_.includes_provenance ? ",site,host,rank,error\n" : ",error\n");
+    for (const size_t index : rounded_indices_)
+      AppendCell(names.AllocateName(results_.job_layout().variables()[index].name + ".precision", "result."),
+                 header);
+    return header + (options_.includes_provenance ? ",site,host,rank,revision,error\n" : ",error\n");
   }
 
   std::string FormatBlock(const UnitBlock& block) const {
@@ -83,6 +95,8 @@ class CsvFormatter {
         for (const size_t index : variable_indices_) {
           AppendVariable(outcome.layout->variables()[index], parts[index], output);
         }
+        for (const size_t index : rounded_indices_)
+          output += fmt::format(",{}", outcome.layout->variables()[index].precision);
       } else {
         output.append(result_column_count_, ',');
       }
@@ -90,6 +104,7 @@ class CsvFormatter {
         AppendCell(outcome.site, output);
         AppendCell(outcome.host, output);
         AppendCell(outcome.layout ? std::to_string(outcome.rank) : "", output);
+        AppendCell(std::to_string(outcome.revision), output);
       }
       AppendCell(outcome.failure_message, output);
       output += '\n';
@@ -107,6 +122,7 @@ class CsvFormatter {
                       std::string& output) const {
     if (variable.is_text) {
       for (const ByteView part : parts) AppendCell(EncodeAsText(part), output);
+      output.append(variable.GetElementCount() - parts.size(), ',');
       return;
     }
     if (variable.is_ragged && variable.c_type == CType::kByte) {
@@ -127,7 +143,7 @@ class CsvFormatter {
   }
 
   const RunResults& results_;
-  std::vector<size_t> variable_indices_;
+  std::vector<size_t> variable_indices_, rounded_indices_;
   CsvOptions options_;
   uint64_t result_column_count_ = 0;
 };

@@ -4,9 +4,9 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
-#include "export/netcdf_file.h"
-#include "export/netcdf_variable.h"
+#include "export/netcdf_parameters.h"
 #include "export/selection.h"
 #include "table/input/text.h"
 
@@ -15,15 +15,8 @@ namespace {
 
 constexpr size_t kChunkElementCount = 1 << 18;
 constexpr size_t kMinChunkLength = 16;
-// Leaves room below NC_MAX_NAME for prefixes and suffixes.
-constexpr size_t kMaxNameSize = 200;
 
-// CF names have letters, digits and underscores, and start with a letter.
-std::string MakeCfName(std::string name) {
-  name.resize(std::min(name.size(), kMaxNameSize));
-  std::ranges::replace_if(name, [](unsigned char byte) { return std::isalnum(byte) == 0; }, '_');
-  return std::isalpha(name[0]) != 0 ? name : "v_" + name;
-}
+using Rows = VariablePlan::Rows;
 
 void CheckTimeStart(const std::string& text) {
   for (const char* format : {"%Y-%m-%d", "%Y-%m-%d %H:%M", "%Y-%m-%d %T", "%Y-%m-%dT%H:%M", "%Y-%m-%dT%T"}) {
@@ -47,38 +40,41 @@ class NetcdfExporter {
   void ExportUnits() {
     WriteGlobalAttributes();
     realization_dimension_ = file_.DefineDimension("realization", contents_.units.size());
-    DefineVariables(
-        DescribeOutcomeVariables(!contents_.units.Intersect(results_.state().failed_units).empty()));
+    const bool has_failures = !contents_.units.Intersect(results_.state().failed_units).empty();
+    for (NetcdfVariable& variable : DescribeOutcomeVariables(has_failures))
+      DefineVariable(std::move(variable), {});
     constexpr int8_t kStatusValues[] = {0, 1};
     file_.SetAttribute(variables_[1].id, "flag_values", NC_BYTE, std::size(kStatusValues), kStatusValues);
-    if (!options_.time_series.empty()) DefineTimeAxis();
-    DefineVariables(DescribeParameterVariables(results_));
-    for (const size_t index : contents_.variable_indices)
-      DefineVariables(DescribeResultVariables(results_, index));
-    if (const auto index = FindExecutableDigestVariable(results_)) {
-      DefineVariables(DescribeResultVariables(results_, *index));
-    }
+    // Dimensions and coordinates come first, so that they keep their names.
+    const std::vector<VariablePlan> plans = PlanResultVariables();
+    if (const TableJob* job = results_.table_job()) DefineParameters(job->members);
+    for (const VariablePlan& plan : plans) DefineResultVariables(plan);
+    WriteConstants();
 
     ProcessUnitBlocks(results_, contents_.units, [this](const UnitBlock& block) {
-      return
-          [this, first_row = block.first_row, row_count = block.outcomes.size(), slabs = BuildSlabs(block)] {
-            for (size_t index = 0; index < slabs.size(); ++index) {
-              WriteSlab(variables_[index], first_row, row_count, slabs[index]);
-            }
-          };
+      return [this, pieces = BuildPieces(block)] {
+        for (size_t index = 0; index < pieces.size(); ++index) WritePiece(variables_[index], pieces[index]);
+      };
     });
     for (const DefinedVariable& variable : variables_) DeclareMissingValue(variable);
-    if (!options_.time_series.empty()) WriteTimeAxis();
     file_.Close();
   }
 
  private:
   struct DefinedVariable {
     NetcdfVariable description;
+    Rows rows = Rows::kPerUnit;
     int id = 0;
-    std::optional<uint64_t> ragged_length;  // The greatest so far.
+    uint64_t padded_length = 0;   // Of the ragged dimension of a result variable.
+    uint64_t written_length = 0;  // Of the first dimension.
     bool has_fill_values = false;
     bool is_maskable = true;
+  };
+
+  // A slab and the lengths of its dimensions.
+  struct Piece {
+    Slab slab;
+    std::vector<size_t> shape;
   };
 
   void WriteGlobalAttributes() {
@@ -104,8 +100,11 @@ class NetcdfExporter {
     }
   }
 
-  void DefineTimeAxis() {
+  // Returns the indices of the exported variables that are time series.
+  std::set<size_t> ListTimeSeries() const {
+    if (options_.time_series.empty()) return {};
     CheckTimeStart(options_.time_start);
+    std::set<size_t> indices;
     std::optional<uint64_t> length;
     for (const size_t index : SelectVariables(results_, options_.time_series)) {
       const ResultVariable& variable = results_.job_layout().variables()[index];
@@ -119,121 +118,171 @@ class NetcdfExporter {
                                                      " differs from that of the other series");
       }
       length = variable_length;
-      time_variable_indices_.insert(index);
+      if (std::ranges::count(contents_.variable_indices, index) > 0) indices.insert(index);
     }
-    time_length_ = length.value_or(0);
-    time_dimension_ = file_.DefineDimension(names_.AllocateName("time", ""), time_length_);
+    return indices;
   }
 
-  void WriteTimeAxis() {
-    for (const DefinedVariable& variable : variables_) {
-      if (IsTimeSeries(variable.description))
-        time_length_ = std::max(time_length_, variable.ragged_length.value_or(0));
-    }
-    const int id = file_.DefineVariable("time", NC_DOUBLE, {time_dimension_});
+  int DefineTimeAxis(uint64_t length) {
+    const int dimension_id = file_.DefineDimension(names_.AllocateName("time", ""), length);
+    const int id = file_.DefineVariable("time", NC_DOUBLE, {dimension_id});
     file_.SetAttribute(id, "standard_name", "time");
     file_.SetAttribute(id, "units", "seconds since " + options_.time_start);
     file_.SetAttribute(id, "calendar", "proleptic_gregorian");
     file_.SetAttribute(id, "axis", "T");
-    std::vector<double> seconds(time_length_);
+    std::vector<double> seconds(length);
     for (size_t index = 0; index < seconds.size(); ++index)
       seconds[index] = index * ToSeconds(options_.time_step);
     if (!seconds.empty()) file_.WriteValues(id, {0}, {seconds.size()}, seconds.data());
+    return dimension_id;
   }
 
-  bool IsTimeSeries(const NetcdfVariable& variable) const {
-    return variable.result_variable_index && time_variable_indices_.contains(*variable.result_variable_index);
-  }
-
-  std::vector<int> DefineDimensions(const NetcdfVariable& variable, const std::string& name) {
-    std::vector<uint64_t> lengths = variable.shape;
-    if (variable.is_ragged) lengths.insert(lengths.begin(), NC_UNLIMITED);
-    std::vector<int> ids = {realization_dimension_};
-    for (size_t index = 0; index < lengths.size(); ++index) {
-      if (index == 0 && IsTimeSeries(variable)) {
-        ids.push_back(time_dimension_);
-        continue;
-      }
-      const std::string suffix = lengths.size() > 1 ? fmt::format("_index{}", index) : "_index";
-      ids.push_back(file_.DefineDimension(names_.AllocateName(name + suffix, "dimension_"), lengths[index]));
+  std::vector<VariablePlan> PlanResultVariables() {
+    const std::set<size_t> time_series = ListTimeSeries();
+    ExportContents contents = contents_;
+    if (const auto index = FindExecutableDigestVariable(results_))
+      contents.variable_indices.push_back(*index);
+    DimensionPlanner planner(results_, contents, options_.ragged_storage, file_, names_);
+    uint64_t time_length = 0;
+    for (const size_t index : time_series) time_length = std::max(time_length, planner.GetFirstLength(index));
+    const int time_dimension = time_series.empty() ? 0 : DefineTimeAxis(time_length);
+    std::vector<VariablePlan> plans;
+    for (const size_t index : contents.variable_indices) {
+      const size_t first_index = plans.size();
+      const bool is_series = time_series.contains(index);
+      std::ranges::move(planner.PlanVariable(index, is_series ? std::optional(time_dimension) : std::nullopt),
+                        std::back_inserter(plans));
+      if (is_series) plans[first_index].survey.maximum_length = time_length;
     }
-    return ids;
+    return plans;
   }
 
-  // Fits the chunks to the first saved result, so that results of that length waste no space.
-  std::vector<size_t> ChooseChunkShape(const NetcdfVariable& variable) {
-    if (!variable.is_ragged) return {};
-    std::vector<size_t> shape = {1, kMinChunkLength};
-    for (const uint64_t length : variable.shape) shape.push_back(std::max<uint64_t>(length, 1));
+  // A chunk takes its whole size once any element of it is written. So it has about the mean length, and has
+  // few rows if some are much longer.
+  std::vector<size_t> ChooseChunkShape(const NetcdfVariable& variable, const VariableSurvey& survey) const {
+    const uint64_t unit_count = std::max<uint64_t>(contents_.units.size(), 1);
+    const uint64_t saved_count =
+        std::max<uint64_t>(contents_.units.Intersect(results_.state().saved_units).size(), 1);
+    const uint64_t length = std::clamp<uint64_t>(
+        survey.maximum_length, 1, std::max(2 * survey.total_length / saved_count, uint64_t{kMinChunkLength}));
+    std::vector<size_t> shape = {1, length};
+    for (const uint64_t dimension_length : variable.shape)
+      shape.push_back(std::max<uint64_t>(dimension_length, 1));
     const size_t element_count =
         std::accumulate(shape.begin() + 2, shape.end(), size_t{1}, std::multiplies());
-    if (const RangeSet saved = contents_.units.Intersect(results_.state().saved_units);
-        !saved.empty() && variable.type != NC_CHAR) {
-      const StoredResult result = results_.reader().ReadResult(saved.front());
-      const ResultLayout& layout = results_.GetLayout(result.type_id);
-      VariableParts parts;
-      layout.SplitResult(result.bytes, parts);
-      const size_t index = *variable.result_variable_index;
-      shape[1] = std::max<size_t>(shape[1], layout.variables()[index].GetRaggedLength(parts[index]));
-    }
     shape[1] = std::clamp<size_t>(kChunkElementCount / element_count, 1, shape[1]);
-    shape[0] = std::clamp<size_t>(kChunkElementCount / element_count / shape[1], 1,
-                                  std::max<uint64_t>(contents_.units.size(), 1));
+    shape[0] = std::clamp<size_t>(kChunkElementCount / element_count / shape[1], 1, unit_count);
+    if (length < survey.maximum_length)
+      shape[0] = std::min<size_t>(shape[0], std::max<size_t>(4, 1024 / element_count / shape[1]));
     return shape;
   }
 
-  void DefineVariables(std::vector<NetcdfVariable> descriptions) {
-    std::vector<int> result_dimensions;
-    for (NetcdfVariable& variable : descriptions) {
-      const std::string name = names_.AllocateName(MakeCfName(variable.name), variable.collision_prefix);
-      const bool shares_dimensions = variable.result_variable_index && variable.type != NC_CHAR;
-      if (shares_dimensions && result_dimensions.empty())
-        result_dimensions = DefineDimensions(variable, name);
-      const int id = file_.DefineVariable(
-          name, variable.type, shares_dimensions ? result_dimensions : DefineDimensions(variable, name),
-          ChooseChunkShape(variable));
-      for (const auto& [key, text] : variable.attributes)
-        file_.SetAttribute(id, key, EscapeUnprintable(text));
-      if (variable.result_variable_index && IsFloat(variable.type)) {
-        file_.SetAttribute(id, "_FillValue", variable.type, 1, GetFillValue(variable.type).data());
+  // The last dimension of an NC_CHAR variable grows with its strings, and is not in `plan`.
+  int DefineVariable(NetcdfVariable variable, const VariablePlan& plan) {
+    const std::string name = plan.name.empty()
+                                 ? names_.AllocateName(MakeCfName(variable.name), variable.collision_prefix)
+                                 : plan.name;
+    std::vector<int> dimension_ids = plan.dimension_ids;
+    std::vector<size_t> chunk_shape;
+    if (plan.rows == Rows::kPerUnit) dimension_ids.insert(dimension_ids.begin(), realization_dimension_);
+    if (variable.type == NC_CHAR) {
+      dimension_ids.push_back(
+          file_.DefineDimension(names_.AllocateName(name + "_index", "dimension_"), NC_UNLIMITED));
+      chunk_shape = ChooseChunkShape(variable, {.maximum_length = kMinChunkLength});
+    } else if (variable.is_ragged && plan.rows == Rows::kPerUnit) {
+      chunk_shape = ChooseChunkShape(variable, plan.survey);
+    }
+    const int id = file_.DefineVariable(name, variable.type, dimension_ids, chunk_shape);
+    for (const auto& [key, text] : variable.attributes)
+      file_.SetAttribute(id, key.c_str(), EscapeUnprintable(text));
+    if (!variable.fill_value.empty() && (plan.rows != Rows::kConstant || dimension_ids.size() > 1))
+      file_.SetAttribute(id, "_FillValue", variable.type, 1, variable.fill_value.data());
+    if (variable.precision > 0) file_.SetAttribute(id, "precision", NC_DOUBLE, 1, &variable.precision);
+    variables_.push_back({std::move(variable), plan.rows, id, plan.survey.maximum_length});
+    return id;
+  }
+
+  void DefineParameters(const MemberTable& members) {
+    ParameterVariables parameters = DescribeParameterVariables(members);
+    for (auto& [dimension_name, column_names, variable] : parameters.matrices) {
+      const std::string name = names_.AllocateName(dimension_name, "dimension_");
+      const int dimension_id = file_.DefineDimension(name, column_names.size());
+      const int id = file_.DefineVariable(name, NC_STRING, {dimension_id});
+      file_.SetAttribute(id, "long_name", "column of the parameter table");
+      file_.WriteValues(id, {0}, {column_names.size()}, static_cast<const void*>(column_names.data()));
+      DefineVariable(std::move(variable), {.dimension_ids = {dimension_id}});
+    }
+    for (NetcdfVariable& variable : parameters.columns) DefineVariable(std::move(variable), {});
+  }
+
+  void DefineResultVariables(VariablePlan plan) {
+    const bool is_coordinate = !plan.name.empty();
+    for (NetcdfVariable& variable : DescribeResultVariables(results_, plan.variable_index)) {
+      if (variable.result_variable_index) {
+        if (!plan.coordinate_names.empty())
+          variable.attributes.emplace_back("coordinates", plan.coordinate_names);
+        DefineVariable(std::move(variable), plan);
+        plan.name.clear();
+      } else if (!is_coordinate || !variable.is_length) {
+        if (variable.is_length && plan.rows == Rows::kContiguous)
+          variable.attributes.emplace_back("sample_dimension", plan.sample_dimension);
+        DefineVariable(std::move(variable), {});
       }
-      variables_.push_back({std::move(variable), id});
     }
   }
 
-  static bool IsFloat(nc_type type) { return type == NC_FLOAT || type == NC_DOUBLE; }
-
-  std::vector<Slab> BuildSlabs(const UnitBlock& block) const {
-    std::vector<VariableParts> parts(block.outcomes.size());
-    for (size_t row = 0; row < parts.size(); ++row) {
-      const UnitOutcome& outcome = block.outcomes[row];
-      if (outcome.layout) outcome.layout->SplitResult(outcome.result, parts[row]);
+  // Returns a piece for each variable; that of a constant is empty.
+  std::vector<Piece> BuildPieces(const UnitBlock& block) const {
+    const BlockRows rows(results_, block);
+    std::vector<Piece> pieces(variables_.size());
+    for (size_t index = 0; index < pieces.size(); ++index) {
+      if (variables_[index].rows != Rows::kConstant) pieces[index] = BuildPiece(variables_[index], rows);
     }
-    std::vector<Slab> slabs;
-    slabs.reserve(variables_.size());
-    for (const DefinedVariable& variable : variables_)
-      slabs.push_back(variable.description.build_slab(block, parts));
-    return slabs;
+    return pieces;
   }
 
-  void WriteSlab(DefinedVariable& variable, uint64_t first_row, size_t row_count, const Slab& slab) {
+  static Piece BuildPiece(const DefinedVariable& variable, const BlockRows& rows) {
+    const NetcdfVariable& description = variable.description;
+    Piece piece{description.build_slab(rows)};
+    if (variable.rows == Rows::kContiguous) {
+      piece.shape = {RemovePadding(rows, description.result_variable_index.value(), piece.slab)};
+    } else {
+      if (variable.rows == Rows::kPerUnit) piece.shape = {rows.outcomes.size()};
+      if (description.is_ragged) piece.shape.push_back(piece.slab.ragged_length);
+      piece.slab.has_fill_values |=
+          description.is_ragged && piece.slab.ragged_length != variable.padded_length;
+    }
+    piece.shape.insert(piece.shape.end(), description.shape.begin(), description.shape.end());
+    return piece;
+  }
+
+  void WriteConstants() {
+    const auto is_constant = [](const DefinedVariable& variable) { return variable.rows == Rows::kConstant; };
+    if (std::ranges::none_of(variables_, is_constant)) return;
+    const uint64_t unit_id = contents_.units.Intersect(results_.state().saved_units).front();
+    ProcessUnitBlocks(results_, RangeSet::Of(unit_id), [&](const UnitBlock& block) {
+      return [&, block] {
+        const BlockRows rows(results_, block);
+        for (DefinedVariable& variable : variables_) {
+          if (is_constant(variable)) WritePiece(variable, BuildPiece(variable, rows));
+        }
+      };
+    });
+  }
+
+  void WritePiece(DefinedVariable& variable, const Piece& piece) {
+    const Slab& slab = piece.slab;
     variable.has_fill_values |= slab.has_fill_values;
     variable.is_maskable &= slab.is_maskable;
-    std::vector<size_t> shape = {row_count};
-    if (variable.description.is_ragged) {
-      shape.push_back(slab.ragged_length);
-      variable.has_fill_values |= variable.ragged_length.value_or(slab.ragged_length) != slab.ragged_length;
-      variable.ragged_length = std::max(variable.ragged_length.value_or(0), slab.ragged_length);
-    }
+    std::vector<size_t> start(piece.shape.size());
+    if (!start.empty())
+      start[0] = std::exchange(variable.written_length, variable.written_length + piece.shape[0]);
+    if (!slab.numbers.empty()) return file_.WriteValues(variable.id, start, piece.shape, slab.numbers.data());
     // An unwritten string is empty.
-    if (slab.numbers.empty() && std::ranges::all_of(slab.strings, &std::string::empty)) return;
-    shape.insert(shape.end(), variable.description.shape.begin(), variable.description.shape.end());
-    std::vector<size_t> start(shape.size());
-    start[0] = first_row;
-    if (!slab.numbers.empty()) return file_.WriteValues(variable.id, start, shape, slab.numbers.data());
+    if (std::ranges::all_of(slab.strings, &std::string::empty)) return;
     std::vector<const char*> strings(slab.strings.size());
     std::ranges::transform(slab.strings, strings.begin(), &std::string::c_str);
-    file_.WriteValues(variable.id, start, shape, static_cast<const void*>(strings.data()));
+    file_.WriteValues(variable.id, start, piece.shape, static_cast<const void*>(strings.data()));
   }
 
   // Readers convert an integer variable with a missing value to floats. So it is declared last, and only
@@ -241,11 +290,10 @@ class NetcdfExporter {
   void DeclareMissingValue(const DefinedVariable& variable) {
     const NetcdfVariable& description = variable.description;
     const bool is_text = description.type == NC_STRING || description.type == NC_CHAR;
-    if (is_text || IsFloat(description.type) || !description.result_variable_index) return;
+    if (is_text || !description.fill_value.empty() || !description.result_variable_index) return;
     const bool is_opaque =
         results_.job_layout().variables()[*description.result_variable_index].c_type == CType::kByte;
-    const bool may_end_before_time_axis = IsTimeSeries(description) && description.is_ragged;
-    if ((variable.has_fill_values || may_end_before_time_axis) && variable.is_maskable && !is_opaque) {
+    if (variable.has_fill_values && variable.is_maskable && !is_opaque) {
       file_.SetAttribute(variable.id, "missing_value", description.type, 1,
                          GetFillValue(description.type).data());
     }
@@ -258,9 +306,6 @@ class NetcdfExporter {
   NameAllocator names_;
   std::vector<DefinedVariable> variables_;
   int realization_dimension_ = 0;
-  int time_dimension_ = 0;
-  uint64_t time_length_ = 0;
-  std::set<size_t> time_variable_indices_;
 };
 
 }  // namespace

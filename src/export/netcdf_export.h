@@ -1,6 +1,6 @@
 #pragma once
 
-#include "export/unit_blocks.h"
+#include "export/netcdf_dimensions.h"
 
 namespace metacomm {
 
@@ -9,6 +9,7 @@ struct NetcdfOptions {
   std::vector<std::string> time_series;
   std::string time_start;  // "YYYY-MM-DD", optionally followed by " hh:mm" or " hh:mm:ss".
   Duration time_step{};
+  RaggedStorage ragged_storage = RaggedStorage::kAutomatic;
 };
 
 // Writes a NetCDF-4 file that follows the CF conventions (docs/results.md).

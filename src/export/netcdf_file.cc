@@ -1,44 +1,14 @@
 #include "export/netcdf_file.h"
 
-#include <dlfcn.h>
 #include <fmt/format.h>
 
-#include <cstdlib>
 #include <filesystem>
 #include <utility>
 
 #include "base/error.h"
+#include "table/output/formats/shared_library.h"
 
 namespace metacomm {
-namespace {
-
-// The functions used here have had the same signatures in all these versions.
-constexpr int kNewestLibraryVersion = 24;
-constexpr int kOldestLibraryVersion = 7;
-
-void* LoadLibrary() {
-  if (const char* path = std::getenv("METACOMM_NETCDF_LIBRARY")) {
-    if (void* library = dlopen(path, RTLD_NOW)) return library;
-    throw Error(ErrorCode::kSystem, fmt::format("METACOMM_NETCDF_LIBRARY: {}", dlerror()));
-  }
-  for (int version = kNewestLibraryVersion; version >= kOldestLibraryVersion; --version) {
-    if (void* library = dlopen(fmt::format("libnetcdf.so.{}", version).c_str(), RTLD_NOW)) return library;
-  }
-  throw Error(
-      ErrorCode::kSystem,
-      "NetCDF export needs libnetcdf: install it (Debian: libnetcdf19), or set METACOMM_NETCDF_LIBRARY "
-      "to its path");
-}
-
-void* FindSymbol(const char* name) {
-  static void* const library = LoadLibrary();
-  if (void* symbol = dlsym(library, name)) return symbol;
-  throw Error(ErrorCode::kSystem, fmt::format("libnetcdf has no function {}", name));
-}
-
-#define NETCDF_FUNCTION(name) reinterpret_cast<decltype(&(name))>(FindSymbol(#name))
-
-}  // namespace
 
 NetcdfFile::NetcdfFile(std::string path) : path_(std::move(path)) {
   // An absolute path, because the library interprets some relative ones as URLs.

@@ -1,5 +1,4 @@
-// A NetCDF-4 file being written. libnetcdf is loaded on first use: it needs about 45 other libraries, which
-// workers and gateways should neither load nor require.
+// A NetCDF-4 file being written. libnetcdf is loaded on first use.
 #pragma once
 
 #include <netcdf.h>

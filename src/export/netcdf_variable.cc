@@ -1,5 +1,7 @@
 #include "export/netcdf_variable.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 #include <cstring>
@@ -7,6 +9,7 @@
 
 #include "datatype/scalar.h"
 #include "table/input/text.h"
+#include "table/output/output_collector.h"
 
 namespace metacomm {
 namespace {
@@ -39,13 +42,21 @@ auto VisitNumberType(nc_type type, Function&& function) {
   }
 }
 
+template <typename Number>
+Bytes GetBytes(Number value) {
+  Bytes bytes(sizeof value);
+  std::memcpy(bytes.data(), &value, sizeof value);
+  return bytes;
+}
+
 // The native format that holds every value of the variable from every ABI in the log. Not for wide floats.
 ScalarFormat ChooseStoredFormat(const RunResults& results, size_t variable_index) {
   ScalarFormat stored = results.job_layout().variables()[variable_index].format;
   for (const auto& [type_id, layout] : results.layouts()) {
     const ScalarFormat format = layout.variables()[variable_index].format;
     stored.size = std::max(stored.size, format.size);
-    if (format.encoding != stored.encoding) stored = {Encoding::kSigned, 8};
+    if (format.encoding != stored.encoding)
+      stored = {format.is_float() || stored.is_float() ? Encoding::kBinary64 : Encoding::kSigned, 8};
   }
   stored.byte_order = stored.size > 1 ? GetNativeAbi().byte_order : ByteOrder::kBig;
   return stored;
@@ -58,17 +69,28 @@ nc_type GetNetcdfType(ScalarFormat format) {
   return kTypes[format.encoding == Encoding::kSigned][std::countr_zero(format.size)];
 }
 
+uint64_t GetRaggedLength(const UnitOutcome& outcome, const VariableParts& parts, size_t variable_index) {
+  return outcome.layout ? outcome.layout->variables()[variable_index].GetRaggedLength(parts[variable_index])
+                        : 0;
+}
+
 // Sets slab.ragged_length, and returns the number of elements in each row.
-uint64_t MeasureRows(const ResultVariable& variable, size_t variable_index, const UnitBlock& block,
-                     const std::vector<VariableParts>& parts, Slab& slab) {
+uint64_t MeasureRows(const ResultVariable& variable, size_t variable_index, const BlockRows& rows,
+                     Slab& slab) {
   if (!variable.is_ragged) return variable.GetElementCount();
-  for (size_t row = 0; row < parts.size(); ++row) {
-    if (const ResultLayout* layout = block.outcomes[row].layout) {
-      const uint64_t length = layout->variables()[variable_index].GetRaggedLength(parts[row][variable_index]);
-      slab.ragged_length = std::max(slab.ragged_length, length);
-    }
-  }
+  for (size_t row = 0; row < rows.parts.size(); ++row)
+    slab.ragged_length =
+        std::max(slab.ragged_length, GetRaggedLength(rows.outcomes[row], rows.parts[row], variable_index));
   return slab.ragged_length * variable.GetElementCount();
+}
+
+// Also converts an integer to a double, if that is exact.
+bool ConvertElement(ScalarFormat format, const uint8_t* source, ScalarFormat stored_format, uint8_t* output) {
+  if (format.is_float() || stored_format.encoding != Encoding::kBinary64)
+    return ConvertScalar(format, source, stored_format, output);
+  const std::optional<double> value = ReadDouble(format, source);
+  if (value) std::memcpy(output, &*value, sizeof(double));
+  return value.has_value();
 }
 
 template <typename Number>
@@ -81,7 +103,7 @@ void ConvertNumbers(ScalarFormat format, ByteView part, ScalarFormat stored_form
     }
   } else {
     for (size_t offset = 0; offset < part.size(); offset += format.size, output += sizeof(Number)) {
-      if (!ConvertScalar(format, &part[offset], stored_format, output)) {
+      if (!ConvertElement(format, &part[offset], stored_format, output)) {
         throw Error(ErrorCode::kConversion, "a value of the format " + GetFormatName(format) +
                                                 " does not fit " + GetFormatName(stored_format));
       }
@@ -103,24 +125,61 @@ bool AreMaskable(std::span<const Number> values, Number fill_value) {
   }
 }
 
+// Returns the missing value of `variable` as a Number.
+template <typename Number, typename Convert>
+std::optional<Number> ConvertMissingValue(const ResultVariable& variable, const Convert& convert) {
+  if (variable.missing_value.empty()) return std::nullopt;
+  Number marker{};
+  convert(variable.format, variable.missing_value, &marker);
+  return marker;
+}
+
+// Returns the declared missing value. Floats have NaN unless all layouts declare the same.
+template <typename Number, typename Convert>
+std::optional<Number> ChooseFillValue(const RunResults& results, size_t variable_index,
+                                      const Convert& convert) {
+  std::optional<Number> chosen =
+      ConvertMissingValue<Number>(results.job_layout().variables()[variable_index], convert);
+  for (const auto& [type_id, layout] : results.layouts()) {
+    const std::optional<Number> marker =
+        ConvertMissingValue<Number>(layout.variables()[variable_index], convert);
+    if (std::is_floating_point_v<Number> && (!marker || marker != chosen))
+      return std::numeric_limits<Number>::quiet_NaN();
+    if (!chosen) chosen = marker;
+  }
+  return chosen;
+}
+
 // Builds the slab of a numeric result variable. convert(format, part, output) stores the scalars of one part.
 template <typename Number, typename Convert>
 SlabBuilder MakeNumberBuilder(const ResultVariable& variable, size_t variable_index, Number fill_value,
-                              Convert convert) {
-  return [=](const UnitBlock& block, const std::vector<VariableParts>& parts) {
+                              bool is_declared, Convert convert) {
+  return [=](const BlockRows& rows) {
+    const std::vector<VariableParts>& parts = rows.parts;
     Slab slab;
-    const uint64_t row_size = MeasureRows(variable, variable_index, block, parts, slab);
+    const uint64_t row_size = MeasureRows(variable, variable_index, rows, slab);
     slab.numbers.resize(row_size * parts.size() * sizeof(Number));
     for (size_t row = 0; row < parts.size(); ++row) {
       const std::span<Number> values(reinterpret_cast<Number*>(slab.numbers.data()) + row * row_size,
                                      row_size);
       size_t count = 0;
-      if (const ResultLayout* layout = block.outcomes[row].layout) {
+      if (const ResultLayout* layout = rows.outcomes[row].layout) {
         const ScalarFormat format = layout->variables()[variable_index].format;
         for (const ByteView part : parts[row][variable_index]) {
           convert(format, part, values.data() + count);
           count += part.size() / format.size;
         }
+        const std::optional<Number> marker =
+            ConvertMissingValue<Number>(layout->variables()[variable_index], convert);
+        if (std::is_integral_v<Number> && is_declared && marker != fill_value &&
+            std::ranges::count(values.first(count), fill_value) > 0) {
+          throw Error(
+              ErrorCode::kConversion,
+              fmt::format(
+                  "unit {} has the value {} in {}, which is the missing value of other units; export as CSV",
+                  rows.outcomes[row].unit_id, fill_value, variable.name));
+        }
+        if (marker && marker != fill_value) std::ranges::replace(values.first(count), *marker, fill_value);
       }
       slab.is_maskable = slab.is_maskable && AreMaskable<Number>(values.first(count), fill_value);
       slab.has_fill_values |= count < row_size;
@@ -132,12 +191,13 @@ SlabBuilder MakeNumberBuilder(const ResultVariable& variable, size_t variable_in
 
 // Builds the slab of a text variable, or the exact decimal text of a numeric one.
 SlabBuilder MakeStringBuilder(const ResultVariable& variable, size_t variable_index) {
-  return [=](const UnitBlock& block, const std::vector<VariableParts>& parts) {
+  return [=](const BlockRows& rows) {
+    const std::vector<VariableParts>& parts = rows.parts;
     Slab slab;
-    const uint64_t row_size = MeasureRows(variable, variable_index, block, parts, slab);
+    const uint64_t row_size = MeasureRows(variable, variable_index, rows, slab);
     slab.strings.resize(row_size * parts.size());
     for (size_t row = 0; row < parts.size(); ++row) {
-      const ResultLayout* layout = block.outcomes[row].layout;
+      const ResultLayout* layout = rows.outcomes[row].layout;
       if (!layout) continue;
       const ScalarFormat format = layout->variables()[variable_index].format;
       size_t index = row * row_size;
@@ -171,31 +231,54 @@ NetcdfVariable DescribeScalarVariable(std::string name, nc_type type, std::strin
                                       GetValue get_value) {
   NetcdfVariable variable{
       .name = std::move(name), .type = type, .attributes = {{"long_name", std::move(long_name)}}};
-  variable.build_slab = [get_value](const UnitBlock& block, const std::vector<VariableParts>& parts) {
+  variable.build_slab = [get_value](const BlockRows& rows) {
     Slab slab;
-    for (size_t row = 0; row < parts.size(); ++row) {
-      auto value = get_value(block.outcomes[row], parts[row]);
-      if constexpr (std::is_arithmetic_v<decltype(value)>) {
-        const auto* bytes = reinterpret_cast<const uint8_t*>(&value);
-        slab.numbers.insert(slab.numbers.end(), bytes, bytes + sizeof value);
-      } else {
-        slab.strings.push_back(std::move(value));
-      }
-    }
+    for (size_t row = 0; row < rows.parts.size(); ++row)
+      slab.AppendValue(get_value(rows.outcomes[row], rows.parts[row]));
     return slab;
   };
   return variable;
 }
 
-// Turns a variable with one short string per unit into a char array, which readers join into strings again.
-// HDF5 takes about 5 microseconds for each variable-length string (journal/netcdf-export.md).
+// Returns the attributes that all layouts agree on, and appends a variable for each of the others.
+std::map<std::string, std::string> UniteAttributes(const RunResults& results, size_t variable_index,
+                                                   std::vector<NetcdfVariable>& variables) {
+  const auto list_attributes = [variable_index](const ResultLayout& layout) {
+    const ResultVariable& variable = layout.variables()[variable_index];
+    std::map<std::string, std::string> attributes = variable.attributes;
+    attributes.erase(kDimensionsAttribute);
+    attributes.erase(kCoordinateOfAttribute);
+    if (!variable.units.empty()) attributes["units"] = variable.units;
+    if (variable.precision > 0) attributes["precision"] = fmt::format("{}", variable.precision);
+    return attributes;
+  };
+  std::map<std::string, std::string> common = list_attributes(results.job_layout());
+  std::set<std::string> varying_keys;
+  for (const auto& [type_id, layout] : results.layouts()) {
+    std::vector<std::pair<std::string, std::string>> differences;
+    std::ranges::set_symmetric_difference(common, list_attributes(layout), std::back_inserter(differences));
+    for (const auto& [key, text] : differences) varying_keys.insert(key);
+  }
+  const std::string& name = results.job_layout().variables()[variable_index].name;
+  for (const std::string& key : varying_keys) {
+    common.erase(key);
+    variables.push_back(DescribeScalarVariable(
+        fmt::format("{}_{}", name, key), NC_STRING, fmt::format("{} of {}", key, name),
+        [=](const UnitOutcome& outcome, const VariableParts&) {
+          return outcome.layout ? EscapeUnprintable(list_attributes(*outcome.layout)[key]) : "";
+        }));
+  }
+  return common;
+}
+
+}  // namespace
+
 void StoreAsCharacters(NetcdfVariable& variable) {
   variable.type = NC_CHAR;
   variable.is_ragged = true;
   variable.attributes.emplace_back("_Encoding", "utf-8");
-  variable.build_slab = [build_strings = std::move(variable.build_slab)](
-                            const UnitBlock& block, const std::vector<VariableParts>& parts) {
-    const std::vector<std::string> strings = build_strings(block, parts).strings;
+  variable.build_slab = [build_strings = std::move(variable.build_slab)](const BlockRows& rows) {
+    const std::vector<std::string> strings = build_strings(rows).strings;
     Slab slab{.ragged_length = 1};
     for (const std::string& text : strings)
       slab.ragged_length = std::max<uint64_t>(slab.ragged_length, text.size());
@@ -206,38 +289,37 @@ void StoreAsCharacters(NetcdfVariable& variable) {
   };
 }
 
-// Identifiers with leading zeros, such as the gauge number 07152000, and integers that a double would round
-// stay text.
-std::vector<nc_type> InferColumnTypes(const MemberTable& members) {
-  std::vector<nc_type> types(members.column_names().size(), NC_INT64);
-  std::vector<bool> has_long_integer(types.size());
-  std::vector<std::string_view> cells;
-  for (uint64_t row = 0; row < members.row_count(); ++row) {
-    SplitPackedRow(members.GetPackedRow(row), cells);
-    for (size_t column = 0; column < types.size(); ++column) {
-      const std::string_view cell = cells[column];
-      if (types[column] == NC_STRING) continue;
-      const bool is_integer = cell.find_first_not_of("+-0123456789") == std::string_view::npos;
-      if (is_integer && cell.size() > std::numeric_limits<double>::digits10) has_long_integer[column] = true;
-      if (is_integer && (!ParseNumber<int64_t>(cell) || (cell.size() > 1 && cell[0] == '0'))) {
-        types[column] = NC_STRING;
-      } else if (!is_integer) {
-        types[column] = ParseNumber<double>(cell) ? NC_DOUBLE : NC_STRING;
-      }
-      if (types[column] == NC_DOUBLE && has_long_integer[column]) types[column] = NC_STRING;
-    }
+BlockRows::BlockRows(const RunResults& results, const UnitBlock& block)
+    : outcomes(block.outcomes), parts(outcomes.size()), cells(outcomes.size()) {
+  for (size_t row = 0; row < outcomes.size(); ++row) {
+    if (outcomes[row].layout) outcomes[row].layout->SplitResult(outcomes[row].result, parts[row]);
+    if (const TableJob* job = results.table_job())
+      SplitPackedRow(job->members.GetPackedRow(outcomes[row].unit_id), cells[row]);
   }
-  return types;
 }
 
-}  // namespace
+uint64_t RemovePadding(const BlockRows& rows, size_t variable_index, Slab& slab) {
+  uint64_t total_length = 0;
+  const auto compact = [&](auto& values) {
+    if (values.empty()) return;
+    const size_t unit_size = values.size() / rows.outcomes.size() / slab.ragged_length;
+    for (size_t row = 0; row < rows.outcomes.size(); ++row) {
+      const uint64_t length = GetRaggedLength(rows.outcomes[row], rows.parts[row], variable_index);
+      const auto source = values.begin() + row * slab.ragged_length * unit_size;
+      if (row * slab.ragged_length != total_length)
+        std::move(source, source + length * unit_size, values.begin() + total_length * unit_size);
+      total_length += length;
+    }
+    values.resize(total_length * unit_size);
+  };
+  compact(slab.numbers);
+  compact(slab.strings);
+  slab.has_fill_values = false;
+  return total_length;
+}
 
 Bytes GetFillValue(nc_type type) {
-  return VisitNumberType(type, [](auto value) {
-    Bytes bytes(sizeof value);
-    std::memcpy(bytes.data(), &value, sizeof value);
-    return bytes;
-  });
+  return VisitNumberType(type, [](auto value) { return GetBytes(value); });
 }
 
 std::vector<NetcdfVariable> DescribeOutcomeVariables(bool has_failures) {
@@ -256,7 +338,9 @@ std::vector<NetcdfVariable> DescribeOutcomeVariables(bool has_failures) {
           "host", NC_STRING, "host that ran the unit",
           [](const UnitOutcome& outcome, Parts) { return EscapeUnprintable(outcome.host); }),
       DescribeScalarVariable("rank", NC_UINT, "worker that computed the result; 0 for a failed unit",
-                             [](const UnitOutcome& outcome, Parts) { return uint32_t{outcome.rank}; })};
+                             [](const UnitOutcome& outcome, Parts) { return uint32_t{outcome.rank}; }),
+      DescribeScalarVariable("revision", NC_UINT, "revision of the experiment that gave the outcome",
+                             [](const UnitOutcome& outcome, Parts) { return outcome.revision; })};
   variables[0].attributes.insert(variables[0].attributes.end(),
                                  {{"standard_name", "realization"}, {"units", "1"}});
   variables[1].attributes.emplace_back("flag_meanings", "saved failed");
@@ -270,78 +354,59 @@ std::vector<NetcdfVariable> DescribeOutcomeVariables(bool has_failures) {
   return variables;
 }
 
-std::vector<NetcdfVariable> DescribeParameterVariables(const RunResults& results) {
-  std::vector<NetcdfVariable> variables;
-  if (!results.table_job()) return variables;
-  const MemberTable& members = results.table_job()->members;
-  const std::vector<nc_type> types = InferColumnTypes(members);
-  for (size_t column = 0; column < types.size(); ++column) {
-    const auto describe_column = [&](auto parse_cell) {
-      const std::string& name = members.column_names()[column];
-      return DescribeScalarVariable(
-          name, types[column], name,
-          [&members, column, parse_cell](const UnitOutcome& outcome, const VariableParts&) {
-            return parse_cell(members.GetCell(outcome.unit_id, column));
-          });
-    };
-    if (types[column] == NC_INT64) {
-      variables.push_back(describe_column([](std::string_view cell) { return *ParseNumber<int64_t>(cell); }));
-    } else if (types[column] == NC_DOUBLE) {
-      variables.push_back(describe_column([](std::string_view cell) { return *ParseNumber<double>(cell); }));
-    } else {
-      variables.push_back(describe_column([](std::string_view cell) { return std::string(cell); }));
-      StoreAsCharacters(variables.back());
-    }
-    variables.back().collision_prefix = "parameter_";
-    variables.back().attributes.emplace_back("comment", "column of the parameter table");
-  }
-  return variables;
-}
-
 std::vector<NetcdfVariable> DescribeResultVariables(const RunResults& results, size_t variable_index) {
   const ResultVariable& source = results.job_layout().variables()[variable_index];
+  std::vector<NetcdfVariable> variables(1);
+  std::map<std::string, std::string> attributes = UniteAttributes(results, variable_index, variables);
+  attributes.try_emplace("long_name",
+                         source.name.substr(source.IsCoordinate() ? source.name.find('.') + 1 : 0));
+  if (!source.IsCoordinate()) attributes["ancillary_variables"] = "status";
   NetcdfVariable variable{.name = source.name,
-                          .attributes = {{"long_name", source.name}, {"ancillary_variables", "status"}},
                           .result_variable_index = variable_index,
                           .is_ragged = source.is_ragged,
-                          .shape = source.shape};
-  if (!source.units.empty()) variable.attributes.emplace_back("units", source.units);
+                          .shape = source.shape,
+                          .precision = attributes.erase("precision") > 0 ? source.precision : 0};
   const bool is_wide_float = std::ranges::any_of(results.layouts(), [&](const auto& entry) {
     return entry.second.variables()[variable_index].format.encoding > Encoding::kBinary64;
   });
-
-  std::vector<NetcdfVariable> variables = {variable};
+  if (is_wide_float) {
+    NetcdfVariable& rounded = variables.emplace_back(variable);
+    rounded.name += "_rounded";
+    rounded.type = NC_DOUBLE;
+    auto rounded_attributes = attributes;
+    rounded_attributes["long_name"] += " rounded to double";
+    rounded.attributes.assign(rounded_attributes.begin(), rounded_attributes.end());
+    rounded.fill_value = GetFillValue(NC_DOUBLE);
+    rounded.build_slab = MakeNumberBuilder(source, variable_index, double{NAN}, true, RoundToDoubles);
+    attributes["comment"] = "exact decimal value of a float that is wider than double";
+  }
+  if (source.is_text || is_wide_float) attributes.erase("units");  // CF has units only for numbers.
+  variable.attributes.assign(attributes.begin(), attributes.end());
   if (source.is_text || is_wide_float) {
-    variables[0].build_slab = MakeStringBuilder(source, variable_index);
-    if (!source.units.empty()) variables[0].attributes.pop_back();  // CF has units only for numbers.
-    const bool has_bounded_size = source.is_nul_padded || is_wide_float;
-    if (has_bounded_size && !source.is_ragged && source.shape.empty()) StoreAsCharacters(variables[0]);
+    variable.build_slab = MakeStringBuilder(source, variable_index);
+    const bool has_bounded_size = (source.is_nul_padded && !source.IsCoordinate()) || is_wide_float;
+    if (has_bounded_size && !source.is_ragged && source.shape.empty()) StoreAsCharacters(variable);
   } else {
     const ScalarFormat stored_format = ChooseStoredFormat(results, variable_index);
-    variables[0].type = GetNetcdfType(stored_format);
-    variables[0].build_slab = VisitNumberType(variables[0].type, [&]<typename Number>(Number fill_value) {
-      return MakeNumberBuilder(
-          source, variable_index, fill_value, [=](ScalarFormat format, ByteView part, Number* output) {
-            ConvertNumbers<Number>(format, part, stored_format, reinterpret_cast<uint8_t*>(output));
-          });
+    variable.type = GetNetcdfType(stored_format);
+    variable.build_slab = VisitNumberType(variable.type, [&]<typename Number>(Number default_fill_value) {
+      const auto convert = [=](ScalarFormat format, ByteView part, Number* output) {
+        ConvertNumbers<Number>(format, part, stored_format, reinterpret_cast<uint8_t*>(output));
+      };
+      const std::optional<Number> fill_value = ChooseFillValue<Number>(results, variable_index, convert);
+      if (fill_value) variable.fill_value = GetBytes(*fill_value);
+      return MakeNumberBuilder(source, variable_index, fill_value.value_or(default_fill_value),
+                               fill_value.has_value(), convert);
     });
   }
-  if (is_wide_float) {
-    variables[0].attributes.emplace_back("comment",
-                                         "exact decimal value of a float that is wider than double");
-    variable.name += "_rounded";
-    variable.type = NC_DOUBLE;
-    variable.attributes[0].second += " rounded to double";
-    variable.build_slab = MakeNumberBuilder(source, variable_index, double{NAN}, RoundToDoubles);
-    variables.push_back(variable);
-  }
+  variables[0] = std::move(variable);
   if (source.is_ragged) {
-    variables.push_back(DescribeScalarVariable(
-        source.name + "_length", NC_INT64, "length of " + source.name,
-        [variable_index](const UnitOutcome& outcome, const VariableParts& parts) -> int64_t {
-          if (!outcome.layout) return 0;
-          return outcome.layout->variables()[variable_index].GetRaggedLength(parts[variable_index]);
-        }));
+    variables.push_back(
+        DescribeScalarVariable(source.name + "_length", NC_INT64, "length of " + source.name,
+                               [variable_index](const UnitOutcome& outcome, const VariableParts& parts) {
+                                 return static_cast<int64_t>(GetRaggedLength(outcome, parts, variable_index));
+                               }));
+    variables.back().is_length = true;
   }
   return variables;
 }

@@ -16,35 +16,60 @@ struct Slab {
   // False if a reader that masks the integer fill value, and so converts to double, would change a real
   // value.
   bool is_maskable = true;
+
+  void AppendValue(std::string text) { strings.push_back(std::move(text)); }
+  template <typename Number>
+  void AppendValue(Number value) {
+    const auto* bytes = reinterpret_cast<const uint8_t*>(&value);
+    numbers.insert(numbers.end(), bytes, bytes + sizeof value);
+  }
 };
 
-// `parts` has an element for each outcome of the block; that of a failed unit is empty.
-using SlabBuilder = std::function<Slab(const UnitBlock& block, const std::vector<VariableParts>& parts)>;
+// The units of a block, taken apart once for all variables.
+struct BlockRows {
+  BlockRows(const RunResults& results, const UnitBlock& block);
+
+  const std::vector<UnitOutcome>& outcomes;
+  std::vector<VariableParts> parts;                  // Empty for a failed unit.
+  std::vector<std::vector<std::string_view>> cells;  // Of a table run.
+};
+
+using SlabBuilder = std::function<Slab(const BlockRows& rows)>;
 
 // Its dimensions are the realization, the ragged dimension if it has one, and `shape`.
 struct NetcdfVariable {
   std::string name;  // Not yet a valid or unique NetCDF name.
   std::string collision_prefix = "result_";
   nc_type type = NC_STRING;
-  std::vector<std::pair<const char*, std::string>> attributes;
+  std::vector<std::pair<std::string, std::string>> attributes;
   // For the values of a result variable: its index. Variables with equal indices share their dimensions.
   std::optional<size_t> result_variable_index;
   bool is_ragged = false;  // For NC_CHAR, that dimension is the length of the strings.
   std::vector<uint64_t> shape;
+  Bytes fill_value;  // One element of `type`, if it is declared as _FillValue.
+  double precision = 0;
+  bool is_length = false;  // Of a ragged variable.
   SlabBuilder build_slab;
 };
 
 // One element of `type` with the fill value: NaN for floats, and NetCDF's default for integers.
 Bytes GetFillValue(nc_type type);
 
+// Turns a variable with one short string per unit into a char array, which readers join into strings again.
+// HDF5 takes about 5 microseconds for each variable-length string (journal/netcdf-export.md).
+void StoreAsCharacters(NetcdfVariable& variable);
+
+// Removes the padding from a slab of the ragged result variable `variable_index`, and returns the sum of its
+// lengths.
+uint64_t RemovePadding(const BlockRows& rows, size_t variable_index, Slab& slab);
+
 // The builders in the following variables refer to `results`.
 
 // The realization coordinate, then the status, the provenance and, if there are failures, their messages.
 std::vector<NetcdfVariable> DescribeOutcomeVariables(bool has_failures);
-// One variable per table column: integer, double or string, whichever holds all its cells.
-std::vector<NetcdfVariable> DescribeParameterVariables(const RunResults& results);
 // The values, in a type that holds those of every ABI in the log. A float wider than double gives its exact
-// decimal text and "<name>_rounded". A ragged variable also gives "<name>_length".
+// decimal text and "<name>_rounded". A ragged variable also gives "<name>_length". An attribute
+// that differs between units gives "<name>_<attribute>".
 std::vector<NetcdfVariable> DescribeResultVariables(const RunResults& results, size_t variable_index);
 
 }  // namespace metacomm

@@ -1,8 +1,12 @@
 #include "export/result_layout.h"
 
+#include <fmt/ranges.h>
+
+#include <algorithm>
 #include <numeric>
 
 #include "base/byte_stream.h"
+#include "table/output/output_collector.h"
 
 namespace metacomm {
 namespace {
@@ -31,6 +35,8 @@ ByteView TakeBytes(ByteView& packed, uint64_t size) {
 
 }  // namespace
 
+bool ResultVariable::IsCoordinate() const { return attributes.contains(kCoordinateOfAttribute); }
+
 uint64_t ResultVariable::GetElementCount() const { return MultiplyDimensions(shape); }
 
 std::string ResultVariable::GetElementName(uint64_t element_index) const {
@@ -56,6 +62,32 @@ ResultLayout::ResultLayout(TypePtr type) : type_(std::move(type)) {
   root_ = BuildNode(*type_, std::move(variable));
 }
 
+ResultLayout::ResultLayout(const ResultLayout& layout, std::vector<ResultVariable> common_variables)
+    : type_(layout.type_), variables_(std::move(common_variables)), root_(layout.root_) {
+  std::vector<size_t> new_indices;
+  for (ResultVariable own : layout.variables_) {
+    const auto common = std::ranges::find_if(variables_, [&](const ResultVariable& variable) {
+      return variable.name == own.name && variable.is_text == own.is_text;
+    });
+    new_indices.push_back(common - variables_.begin());
+    if (common->is_ragged && common->shape.empty() && own.shape.size() + (own.is_ragged ? 1 : 0) > 1) {
+      own.attributes["shape"] = fmt::format("{}{}", own.is_ragged ? "Nx" : "", fmt::join(own.shape, "x"));
+      own.attributes.erase(kDimensionsAttribute);
+    }
+    own.is_ragged = common->is_ragged;
+    own.shape = common->shape;
+    own.name_parts = common->name_parts;
+    *common = std::move(own);
+  }
+  RenumberVariables(new_indices, root_);
+}
+
+void ResultLayout::RenumberVariables(const std::vector<size_t>& new_indices, Node& node) {
+  if (node.variable_index) node.variable_index = new_indices[*node.variable_index];
+  if (node.count_variable_index) node.count_variable_index = new_indices[*node.count_variable_index];
+  for (Node& child : node.children) RenumberVariables(new_indices, child);
+}
+
 size_t ResultLayout::AddVariable(const Type& scalar, ResultVariable variable) {
   variable.c_type = scalar.c_type();
   variable.format = scalar.format();
@@ -72,6 +104,9 @@ ResultLayout::Node ResultLayout::BuildNode(const Type& type, ResultVariable vari
       ResultVariable member = variable;
       AppendFieldName(member, type.GetFieldName(index));
       if (!field.units.empty()) member.units = field.units;
+      member.precision = field.precision;
+      member.missing_value = field.missing_value;
+      member.attributes = field.attributes;
       node.children.push_back(BuildNode(*field.type, std::move(member)));
     }
     return node;
@@ -92,6 +127,8 @@ ResultLayout::Node ResultLayout::BuildNode(const Type& type, ResultVariable vari
       ResultVariable counts = variable;
       AppendFieldName(counts, "count");
       counts.units.clear();
+      counts.precision = 0;
+      counts.missing_value.clear();
       const ScalarFormat format{Encoding::kUnsigned, kArrayLengthSize, ByteOrder::kBig};
       node.count_variable_index = AddVariable(*Type::MakeScalar(CType::kUint32, format), std::move(counts));
     }

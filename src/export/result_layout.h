@@ -23,7 +23,13 @@ struct ResultVariable {
   bool is_text = false;
   bool is_nul_padded = false;   // The strings have a fixed capacity.
   std::vector<uint64_t> shape;  // A complex scalar adds a dimension of 2.
+  // As in Field. The missing value has `format`.
+  double precision = 0;
+  Bytes missing_value;
+  std::map<std::string, std::string> attributes;
 
+  // True for a coordinate of another variable, from a file that describes itself.
+  bool IsCoordinate() const;
   uint64_t GetElementCount() const;  // The product of `shape`.
   // "reaches[2].length", for an index below GetElementCount().
   std::string GetElementName(uint64_t element_index) const;
@@ -35,10 +41,13 @@ struct ResultVariable {
 // Each part of a text variable is one string.
 using VariableParts = std::vector<std::vector<ByteView>>;
 
-// Immutable. Types with the same signature give the same variables, apart from `format` and `units`.
+// Immutable. Types with the same signature give the same variables, apart from their formats and annotations.
 class ResultLayout {
  public:
   explicit ResultLayout(TypePtr type);
+  // Has the names and shapes of `common_variables`, from UniteVariables. One that `layout` lacks has no
+  // parts.
+  ResultLayout(const ResultLayout& layout, std::vector<ResultVariable> common_variables);
 
   const TypePtr& type() const { return type_; }
   // A variable-length array inside another array also has a variable "<name>.count" with its lengths.
@@ -61,6 +70,7 @@ class ResultLayout {
   // `variable` has the name, units and dimensions of the enclosing fields and arrays.
   Node BuildNode(const Type& type, ResultVariable variable);
   size_t AddVariable(const Type& scalar, ResultVariable variable);
+  static void RenumberVariables(const std::vector<size_t>& new_indices, Node& node);
   void SplitNode(const Node& node, ByteView& packed, VariableParts& parts) const;
 
   TypePtr type_;

@@ -3,6 +3,11 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <set>
+
+#include "export/variable_union.h"
+
 namespace metacomm {
 namespace {
 
@@ -23,12 +28,15 @@ RunResults::RunResults(const std::string& output_directory)
     : output_directory_(output_directory), reader_(OpenReader(output_directory)) {
   const JobRecord& job = *state().job;
   const TypePtr job_type = ParseType(job.result_type);
-  job_layout_ = &layouts_.emplace(job_type->id(), job_type).first->second;
+  const bool is_table_run = AreTableJobAttributes(job.attributes);
   for (const auto& [type_id, description] : state().types) {
     const TypePtr type = ParseType(description);
-    if (HaveSameSignature(*type, *job_type)) layouts_.emplace(type_id, type);
+    if (is_table_run || HaveSameSignature(*type, *job_type)) layouts_.emplace(type_id, type);
   }
-  if (AreTableJobAttributes(job.attributes)) {
+  if (is_table_run) UniteLayouts();
+  job_layout_ = is_table_run && !layouts_.empty() ? &layouts_.begin()->second
+                                                  : &layouts_.emplace(job_type->id(), job_type).first->second;
+  if (is_table_run) {
     table_job_ = LoadTableJob(output_directory);
     if (!table_job_) {
       throw Error(
@@ -43,6 +51,23 @@ RunResults::RunResults(const std::string& output_directory)
       site_names_.push_back(site.name);
     }
   }
+}
+
+void RunResults::UniteLayouts() {
+  const auto is_like_first = [&](const auto& entry) {
+    return HaveSameSignature(*entry.second.type(), *layouts_.begin()->second.type());
+  };
+  if (std::ranges::all_of(layouts_, is_like_first)) return;
+  // The type of a result that was discarded must not shape the export.
+  std::set<uint64_t> type_ids;
+  std::vector<ResultLayout> used_layouts;
+  reader_->ScanResults(state().saved_units, [&](uint64_t, const StoredResult& result) {
+    if (type_ids.insert(result.type_id).second) used_layouts.push_back(layouts_.at(result.type_id));
+  });
+  const std::vector<ResultVariable> variables = UniteVariables(used_layouts);
+  layouts_.clear();
+  for (const ResultLayout& layout : used_layouts)
+    layouts_.try_emplace(layout.type()->id(), layout, variables);
 }
 
 const TableJob& RunResults::RequireTableJob(std::string_view command) const {

@@ -23,7 +23,8 @@ class RunResults {
   // Throws kInvalidArgument, naming `command`, unless this is a table run.
   const TableJob& RequireTableJob(std::string_view command) const;
 
-  // The layout of the master's result type. Every other layout has the same variables.
+  // The layout of the master's result type or, in a table run, of one of the results. Every other layout has
+  // variables of the same names and shapes; in a table run, their scalar types and annotations may differ.
   const ResultLayout& job_layout() const { return *job_layout_; }
   // By type id; includes job_layout().
   const std::map<uint64_t, ResultLayout>& layouts() const { return layouts_; }
@@ -32,6 +33,8 @@ class RunResults {
   std::string GetSiteName(SiteIndex site) const;
 
  private:
+  void UniteLayouts();
+
   std::string output_directory_;
   std::unique_ptr<ResultReader> reader_;
   std::optional<TableJob> table_job_;

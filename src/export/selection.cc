@@ -38,7 +38,8 @@ std::optional<long double> ParseIntegerOrDouble(std::string_view text) {
   return ParseNumber<double>(text);
 }
 
-// Calls visit_value for each saved unit among `units`, with NaN where the result has no element at `path`.
+// Calls visit_value for each saved unit among `units`, with NaN where the result has no element at `path`, or
+// a missing value.
 void ScanField(RunResults& results, const RangeSet& units, const std::string& path,
                const std::function<void(uint64_t unit_id, long double value)>& visit_value) {
   const bool is_record = results.job_layout().type()->kind() == Type::Kind::kRecord;
@@ -58,6 +59,11 @@ void ScanField(RunResults& results, const RangeSet& units, const std::string& pa
     if (field.type->kind() != Type::Kind::kScalar || field.type->component_count() != 1) {
       RefuseOption(
           fmt::format("field '{}' has the type {}; expected one number", path, DescribeType(*field.type)));
+    }
+    for (const ResultVariable& variable : results.GetLayout(result.type_id).variables()) {
+      if (!variable.missing_value.empty() && variable.name == path.substr(0, path.find('[')) &&
+          std::ranges::equal(variable.missing_value, field.bytes))
+        return visit_value(unit_id, NAN);
     }
     const ScalarFormat format = field.type->format();
     const bool is_single_precision = format.is_float() && format.size == sizeof(float);
@@ -161,8 +167,11 @@ std::vector<size_t> SelectVariables(const RunResults& results, const std::vector
   std::vector<size_t> indices;
   std::vector<std::string> unmatched_names = field_names;
   std::vector<std::string_view> available_names;
+  const std::optional<size_t> digest_index = FindExecutableDigestVariable(results);
   for (size_t index = 0; index < variables.size(); ++index) {
-    if (index == FindExecutableDigestVariable(results)) continue;
+    if (index == digest_index ||
+        (variables[index].IsCoordinate() && std::ranges::count(field_names, variables[index].name) == 0))
+      continue;
     const std::string_view name = available_names.emplace_back(variables[index].name);
     const auto selects = [&](const std::string& field) {
       return name == field || name.starts_with(field + '.');

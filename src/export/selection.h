@@ -20,6 +20,7 @@ RangeSet SelectUnits(RunResults& results, const UnitFilter& filter);
 
 // Returns indices into job_layout().variables(), in ascending order. A name selects the variable of that
 // name and those nested in it. No names select all variables that are not provenance.
+// A coordinate is selected only by its whole name.
 std::vector<size_t> SelectVariables(const RunResults& results, const std::vector<std::string>& field_names);
 
 // The variable with the digest of a table run's executable.

@@ -77,11 +77,18 @@ void ProcessUnitBlocks(RunResults& results, const RangeSet& units, const BlockCo
     failures.push_back({.unit_id = unit_id,
                         .failure_message = EscapeUnprintable(SplitText(failure.message, '\n').front()),
                         .site = failure.site,
-                        .host = failure.host});
+                        .host = failure.host,
+                        .revision = results.state().generations.GetUnitRevision(unit_id)});
   });
+  const auto get_row_size = [job = results.table_job()](uint64_t unit_id) {
+    return job ? job->members.GetPackedRow(unit_id).size() +
+                     job->members.column_names().size() * sizeof(std::string_view)
+               : 0;
+  };
   const auto append_failures_before = [&](uint64_t unit_id) {
     for (; !failures.empty() && failures.front().unit_id < unit_id; failures.pop_front()) {
-      pipeline.AppendOutcome(std::move(failures.front()), results.job_layout().type()->size());
+      const uint64_t size = results.job_layout().type()->size() + get_row_size(failures.front().unit_id);
+      pipeline.AppendOutcome(std::move(failures.front()), size);
     }
   };
   results.reader().ScanResults(units, [&](uint64_t unit_id, const StoredResult& result) {
@@ -93,8 +100,9 @@ void ProcessUnitBlocks(RunResults& results, const RangeSet& units, const BlockCo
                             .result = Bytes(bytes.begin(), bytes.end()),
                             .site = results.GetSiteName(result.site),
                             .host = result.host,
-                            .rank = result.rank},
-                           bytes.size());
+                            .rank = result.rank,
+                            .revision = results.state().generations.GetUnitRevision(unit_id)},
+                           bytes.size() + get_row_size(unit_id));
   });
   append_failures_before(UINT64_MAX);
   pipeline.Finish();

@@ -21,6 +21,7 @@ struct UnitOutcome {
   std::string site;
   std::string host;
   Rank rank = kMasterRank;  // kMasterRank for a failed unit.
+  uint32_t revision = 1;
 };
 
 struct UnitBlock {

@@ -61,7 +61,7 @@ int RunTableMaster(const ProcessContext& context) {
   }
   EnsembleDefinition ensemble = DefineByteInputs();
   ensemble.unit_count = job->members.row_count();
-  ensemble.result_type = MakeResultType(job->definition, "");
+  ensemble.result_type = MakeResultType(job->definition);
   ensemble.attributes = FormatJobAttributes(*job);
   ensemble.check_attributes = [&](const std::string& attributes, uint64_t) {
     CheckJobAttributes(*job, attributes);
@@ -85,7 +85,7 @@ int RunTableWorker(const ProcessContext& context, const RankArgument& argument) 
   std::string reported_problem;
 
   EnsembleDefinition ensemble = DefineByteInputs();
-  ensemble.result_type = MakeResultType(argument.output_definition, site_name);
+  ensemble.result_type = MakeResultType(argument.output_definition);
   ensemble.accept_shared_input = [&](const TypePtr&, ByteView packed) {
     auto definition = Deserialize<MemberDefinition>(SharedBytes::Copy(packed.subspan(kArrayLengthSize)));
     const fs::path data_directory = fs::absolute(context.data_directory);

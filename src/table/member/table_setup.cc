@@ -25,7 +25,7 @@ constexpr size_t kMaxFailureFileCount = 16;
 
 void CheckOutputs(MemberDefinition& definition) {
   for (const auto& [site_name, abi] : definition.output_abis) ParseAbi(abi);
-  if (const uint64_t size = MakeResultType(definition, "")->size(); size > kMaxResultSize) {
+  if (const uint64_t size = MakeResultType(definition)->size(); size > kMaxResultSize) {
     RefuseRequest(fmt::format("the declared outputs have {}; the limit is {}", FormatSize(size),
                               FormatSize(kMaxResultSize)));
   }

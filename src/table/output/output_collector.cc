@@ -6,88 +6,157 @@
 
 #include "base/file_system.h"
 #include "base/quantity.h"
+#include "datatype/precision.h"
+#include "table/output/array_reader.h"
+#include "table/output/file_set.h"
+#include "table/output/producer_abi.h"
 #include "wire/result_batch.h"
 
 namespace metacomm {
 namespace {
 
-Abi GetOutputAbi(const MemberDefinition& definition, const std::string& site_name) {
-  const auto abi = definition.output_abis.find(site_name);
-  return abi != definition.output_abis.end() ? ParseAbi(abi->second) : GetNativeAbi();
+namespace fs = std::filesystem;
+
+Field MakeStandardOutputField() {
+  return {std::string(kStandardOutputField), Type::MakeVariableArray(Type::MakeScalar(CType::kChar, Abi{}))};
 }
 
-ExecutionOutcome MakeFailure(std::string message) {
-  return {ExecutionOutcome::Kind::kFailure, std::move(message)};
+Field MakeDigestField() {
+  return {std::string(kExecutableDigestField),
+          Type::MakeArray(Type::MakeScalar(CType::kChar, Abi{}), {kExecutableDigestSize})};
+}
+
+void CheckResultSize(uint64_t size) {
+  if (size > kMaxResultSize)
+    throw InvalidOutput(fmt::format("makes the outputs exceed the limit of {}", FormatSize(kMaxResultSize)));
+}
+
+void CheckFileSize(const OutputDeclaration& declaration, uint64_t size) {
+  if (!declaration.has_variable_length && size != CountElements(declaration.shape))
+    throw InvalidOutput(fmt::format("has {} bytes; expected {}", size, CountElements(declaration.shape)));
+}
+
+Field PackArray(std::string name, const TypedArray& array, Bytes& output) {
+  if (array.has_variable_length) PackVariableArray(array.shape[0], {}, output);
+  output.insert(output.end(), array.elements.begin(), array.elements.end());
+  Field field{std::move(name), array.MakeType(), array.units, 0, array.missing_value, array.attributes};
+  if (!array.dimension_names.empty())
+    field.attributes[kDimensionsAttribute] = fmt::format("{}", fmt::join(array.dimension_names, "/"));
+  return field;
 }
 
 }  // namespace
 
-TypePtr MakeResultType(const MemberDefinition& definition, const std::string& site_name) {
-  const Abi abi = GetOutputAbi(definition, site_name);
-  const TypePtr character = Type::MakeScalar(CType::kChar, abi);
+TypePtr MakeResultType(const MemberDefinition& definition) {
   std::vector<Field> fields;
-  if (!definition.discards_standard_output) {
-    fields.push_back({std::string(kStandardOutputField), Type::MakeVariableArray(character)});
-  }
-  for (const OutputDeclaration& output : ParseOutputDeclarations(definition.outputs)) {
-    fields.push_back({output.name, output.MakeType(abi), output.units});
-  }
-  fields.push_back(
-      {std::string(kExecutableDigestField), Type::MakeArray(character, {kExecutableDigestSize})});
+  if (!definition.discards_standard_output) fields.push_back(MakeStandardOutputField());
+  for (const OutputDeclaration& output : ParseOutputDeclarations(definition.outputs))
+    fields.push_back(output.MakeField());
+  fields.push_back(MakeDigestField());
   return Type::MakeRecord(std::move(fields));
 }
 
 OutputCollector::OutputCollector(const MemberDefinition& definition, const std::string& site_name)
     : declarations_(ParseOutputDeclarations(definition.outputs)),
-      abi_(GetOutputAbi(definition, site_name)),
       requires_finite_values_(definition.requires_finite_values),
-      saves_standard_output_(!definition.discards_standard_output) {}
+      saves_standard_output_(!definition.discards_standard_output) {
+  if (const auto abi = definition.output_abis.find(site_name); abi != definition.output_abis.end())
+    producer_abi_ = ParseAbi(abi->second);
+  const NameIndex columns(definition.column_names);
+  for (const OutputDeclaration& output : declarations_)
+    path_templates_.emplace_back(output.file, TextTemplate::Syntax::kBraces, "output " + output.name,
+                                 columns);
+}
 
 bool OutputCollector::NeedsStandardOutput() const {
   return saves_standard_output_ || std::ranges::count(declarations_, OutputDeclaration::kStandardOutputFile,
                                                       &OutputDeclaration::file) > 0;
 }
 
-std::vector<std::string> OutputCollector::ListPaths(uint64_t, std::span<const std::string_view>) const {
+std::string OutputCollector::RenderPath(size_t index, uint64_t unit_id,
+                                        std::span<const std::string_view> cells) const {
+  return NormalizeScratchPath(path_templates_[index].Render(unit_id, cells),
+                              "output " + declarations_[index].name);
+}
+
+std::vector<std::string> OutputCollector::ListPaths(uint64_t unit_id,
+                                                    std::span<const std::string_view> cells) const {
   std::vector<std::string> paths;
-  for (const OutputDeclaration& declaration : declarations_) {
-    if (declaration.file != OutputDeclaration::kStandardOutputFile) paths.push_back(declaration.file);
+  for (size_t index = 0; index < declarations_.size(); ++index) {
+    if (declarations_[index].file == OutputDeclaration::kStandardOutputFile) continue;
+    paths.push_back(RenderPath(index, unit_id, cells));
   }
   return paths;
 }
 
-bool OutputCollector::IsOutputPath(uint64_t unit_id, std::span<const std::string_view> cells,
-                                   const std::string& path) const {
-  return std::ranges::count(ListPaths(unit_id, cells), path) > 0;
+void OutputCollector::CollectOutput(const OutputDeclaration& declaration, const std::string& path,
+                                    const FinishedAttempt& attempt, std::vector<Field>& fields,
+                                    Bytes& output) {
+  std::string file_contents;
+  std::string_view contents = attempt.standard_output;
+  if (declaration.file != OutputDeclaration::kStandardOutputFile) {
+    const std::vector<std::string> paths = ListMatchingFiles(attempt.scratch_path, path);
+    if (paths.empty())
+      throw InvalidOutput(fs::is_directory(attempt.scratch_path / path) ? "is a directory without files"
+                                                                        : "is missing");
+    uint64_t size = 0;
+    for (const std::string& file : paths) size += fs::file_size(attempt.scratch_path / file);
+    CheckResultSize(size + output.size());
+    if (declaration.kind == OutputKind::kFile && paths[0] != path) {
+      CheckFileSize(declaration, size);
+      fields.push_back({declaration.name, MakeFileSetType()});
+      return PackFileSet(attempt.scratch_path, paths, output);
+    }
+    if (paths.size() > 1) throw InvalidOutput(fmt::format("matches {} files; expected one", paths.size()));
+    contents = file_contents = ReadFile(attempt.scratch_path / paths[0]);
+  }
+  if (declaration.kind == OutputKind::kFile) {
+    CheckFileSize(declaration, contents.size());
+    fields.push_back(declaration.MakeField());
+    return PackVariableArray(contents.size(), AsBytes(contents), output);
+  }
+  const TypedArray array = ReadOutputArray(declaration, contents, [&] {
+    if (!producer_abi_)
+      producer_abi_ = FindProducerAbi(attempt.scratch_path, attempt.executable, attempt.arguments);
+    return *producer_abi_;
+  });
+  if (requires_finite_values_) CheckFiniteValues(declaration, array);
+  fields.emplace_back(PackArray(declaration.name, array, output)).precision = declaration.precision;
+  for (const TypedArray& coordinate : array.coordinates) {
+    fields.emplace_back(PackArray(declaration.name + '.' + coordinate.name, coordinate, output))
+        .attributes[kCoordinateOfAttribute] = declaration.name;
+  }
 }
 
 ExecutionOutcome OutputCollector::CollectOutputs(const FinishedAttempt& attempt, Bytes& output) {
   const size_t initial_size = output.size();
-  const ExecutionOutcome size_failure =
-      MakeFailure(fmt::format("the outputs exceed the limit of {}", FormatSize(kMaxResultSize)));
-  if (saves_standard_output_) {
-    PackVariableArray(attempt.standard_output.size(), AsBytes(attempt.standard_output), output);
-  }
-  for (const OutputDeclaration& declaration : declarations_) {
-    const bool is_standard_output = declaration.file == OutputDeclaration::kStandardOutputFile;
-    std::string file_contents;
-    if (!is_standard_output) {
-      const std::filesystem::path path = attempt.scratch_path / declaration.file;
-      std::error_code error;
-      const uint64_t size = std::filesystem::file_size(path, error);
-      if (error) return MakeFailure(fmt::format("output {} is missing", declaration.file));
-      if (size + output.size() - initial_size > kMaxResultSize) return size_failure;
-      file_contents = ReadFile(path);
+  std::vector<Field> fields;
+  std::string subject = "the standard output";
+  try {
+    if (saves_standard_output_) {
+      CheckResultSize(attempt.standard_output.size());
+      fields.push_back(MakeStandardOutputField());
+      PackVariableArray(attempt.standard_output.size(), AsBytes(attempt.standard_output), output);
     }
-    const std::string problem =
-        PackOutput(declaration, abi_, requires_finite_values_,
-                   is_standard_output ? attempt.standard_output : file_contents, output);
-    if (problem.empty()) continue;
-    return MakeFailure(fmt::format(
-        "{} {}", is_standard_output ? "the standard output" : "output " + declaration.file, problem));
+    for (size_t index = 0; index < declarations_.size(); ++index) {
+      const std::string path = RenderPath(index, attempt.unit_id, attempt.cells);
+      subject = declarations_[index].file == OutputDeclaration::kStandardOutputFile
+                    ? "the standard output"
+                    : "output " + EscapeUnprintable(path);
+      CollectOutput(declarations_[index], path, attempt, fields, output);
+    }
+    fields.push_back(MakeDigestField());
+    output.insert(output.end(), attempt.executable_digest.begin(), attempt.executable_digest.end());
+    CheckResultSize(output.size() - initial_size);
+  } catch (const InvalidOutput& problem) {
+    return {ExecutionOutcome::Kind::kFailure, subject + ' ' + problem.what()};
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kNotFound) throw;
+    return {ExecutionOutcome::Kind::kRefusal, fmt::format("cannot read {}: {}", subject, error.what())};
   }
-  output.insert(output.end(), attempt.executable_digest.begin(), attempt.executable_digest.end());
-  return output.size() - initial_size > kMaxResultSize ? size_failure : ExecutionOutcome{};
+  const TypePtr type = Type::MakeRecord(std::move(fields));
+  RoundToPrecision(*type, std::span(output).subspan(initial_size));
+  return {.result_type = type};
 }
 
 }  // namespace metacomm

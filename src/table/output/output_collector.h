@@ -5,6 +5,7 @@
 #include <span>
 
 #include "ensemble/ensemble.h"
+#include "table/input/text_template.h"
 #include "table/output/output_declaration.h"
 
 namespace metacomm {
@@ -12,9 +13,14 @@ namespace metacomm {
 // The number of hexadecimal digits of the executable's SHA-256 that a result records.
 constexpr size_t kExecutableDigestSize = 16;
 
-// The type in which the workers of `site_name` pack their results: the standard output, the declared outputs
-// and the digest of the executable.
-TypePtr MakeResultType(const MemberDefinition& definition, const std::string& site_name);
+// Keys of Field::attributes. The others are attributes of the same name in NetCDF.
+constexpr const char* kDimensionsAttribute = "dimensions";  // Their names, with "/" between them.
+constexpr const char* kCoordinateOfAttribute =
+    "coordinate_of";  // The field, "NAME", whose coordinate "NAME.x" is.
+
+// The job's result type: the standard output, the declared outputs and the digest of the executable. Each
+// result has its own type, in which the member's files may refine those of the outputs, and add coordinates.
+TypePtr MakeResultType(const MemberDefinition& definition);
 
 // An attempt whose command has exited with status 0.
 struct FinishedAttempt {
@@ -34,18 +40,22 @@ class OutputCollector {
 
   // Whether the standard output is saved or parsed.
   bool NeedsStandardOutput() const;
-  // The paths of a member's outputs, relative to its scratch directory.
+  // The paths or globs of a member's outputs, relative to its scratch directory. Throws kInvalidArgument if a
+  // cell leads out of that directory.
   std::vector<std::string> ListPaths(uint64_t unit_id, std::span<const std::string_view> cells) const;
-  // Whether the file at `path`, in normal form, would be collected.
-  bool IsOutputPath(uint64_t unit_id, std::span<const std::string_view> cells, const std::string& path) const;
 
-  // Appends the packed result to `output`. Otherwise the outcome has a message of one line, and the appended
-  // bytes are unspecified. The caller must pass on the whole outcome, also that of a success.
+  // On success, appends the packed result to `output`, and returns its type. Otherwise the outcome has a
+  // message of one line, and the appended bytes are unspecified. Throws if the file system fails.
   ExecutionOutcome CollectOutputs(const FinishedAttempt& attempt, Bytes& output);
 
  private:
+  std::string RenderPath(size_t index, uint64_t unit_id, std::span<const std::string_view> cells) const;
+  void CollectOutput(const OutputDeclaration& declaration, const std::string& path,
+                     const FinishedAttempt& attempt, std::vector<Field>& fields, Bytes& output);
+
   std::vector<OutputDeclaration> declarations_;
-  Abi abi_;
+  std::vector<TextTemplate> path_templates_;
+  std::optional<Abi> producer_abi_;  // Declared, or found at its first use.
   bool requires_finite_values_;
   bool saves_standard_output_;
 };

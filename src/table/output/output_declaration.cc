@@ -3,20 +3,27 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
 #include <filesystem>
-#include <numeric>
 #include <ranges>
 #include <set>
 
-#include "datatype/scalar.h"
+#include "datatype/precision.h"
 #include "table/input/text.h"
-#include "table/output/text_reader.h"
+#include "table/output/typed_array.h"
 
 namespace metacomm {
 namespace {
 
 constexpr const char* kOptionNames[] = {"--output-file", "--output-array", "--output-column"};
+
+std::vector<std::string_view> ListKeys(OutputKind kind) {
+  if (kind == OutputKind::kFile) return {"size"};
+  if (kind == OutputKind::kArray)
+    return {"format",    "variable",    "type",    "shape",  "units",   "missing",
+            "precision", "coordinates", "records", "offset", "trailer", "row_header"};
+  return {"column", "type",      "shape",   "units",  "missing", "precision",
+          "skip",   "delimiter", "decimal", "widths", "ragged"};
+}
 
 class DeclarationParser {
  public:
@@ -25,14 +32,13 @@ class DeclarationParser {
   OutputDeclaration ParseDeclaration() {
     const std::vector<std::string_view> parts = SplitText(option_.text, ',');
     const size_t equals = parts[0].find('=');
-    const std::string_view file = parts[0].substr(equals + 1);
+    std::string_view file = parts[0].substr(equals + 1);
+    if (file.size() > 1 && file.ends_with('/')) file.remove_suffix(1);
     declaration_.kind = option_.kind;
     declaration_.file = NormalizeScratchPath(file, GetOptionName());
     if (option_.kind == OutputKind::kColumn) declaration_.c_type = CType::kDouble;
     for (const std::string_view setting : std::span(parts).subspan(1)) ParseSetting(setting);
-    if (option_.kind == OutputKind::kArray && declaration_.c_type == CType::kByte) {
-      Refuse("expected the element type, such as type=float");
-    }
+    CheckSettings();
     declaration_.name = equals != std::string_view::npos ? parts[0].substr(0, equals) : DeriveName();
     if (declaration_.name.empty() || std::isdigit(static_cast<unsigned char>(declaration_.name[0])) != 0 ||
         std::ranges::any_of(declaration_.name, IsInvalidInName)) {
@@ -51,9 +57,11 @@ class DeclarationParser {
   const char* GetOptionName() const { return kOptionNames[static_cast<size_t>(option_.kind)]; }
 
   std::string DeriveName() const {
-    const bool has_column_name = !declaration_.column.empty() && !ParseNumber<uint64_t>(declaration_.column);
-    if (!has_column_name && declaration_.file == OutputDeclaration::kStandardOutputFile) return "values";
-    std::string name = has_column_name ? declaration_.column : declaration_.file;
+    std::string name = declaration_.variable.empty() && !ParseNumber<uint64_t>(declaration_.column)
+                           ? declaration_.column
+                           : declaration_.variable;
+    if (name.empty())
+      name = declaration_.file == OutputDeclaration::kStandardOutputFile ? "values" : declaration_.file;
     std::ranges::replace_if(name, IsInvalidInName, '_');
     return std::isdigit(static_cast<unsigned char>(name[0])) != 0 ? "output_" + name : name;
   }
@@ -69,11 +77,7 @@ class DeclarationParser {
     const size_t equals = setting.find('=');
     const std::string_view key = setting.substr(0, equals);
     const std::string_view value = setting.substr(equals + 1);
-    const std::vector<std::string_view> keys_by_kind[] = {
-        {"size"},
-        {"type", "shape", "units", "offset", "trailer"},
-        {"column", "type", "shape", "units", "skip", "missing", "delimiter", "decimal", "widths", "ragged"}};
-    const auto& keys = keys_by_kind[static_cast<size_t>(option_.kind)];
+    const std::vector<std::string_view> keys = ListKeys(option_.kind);
     if (equals == std::string_view::npos || value.empty() || std::ranges::count(keys, key) == 0) {
       Refuse(fmt::format("expected KEY=VALUE instead of '{}', with one of the keys {}", setting,
                          fmt::join(keys, ", ")));
@@ -83,9 +87,69 @@ class DeclarationParser {
     if (key == "units") declaration_.units = value;
     if (key == "offset" || key == "skip") declaration_.header_size = ParseCount(value, 0);
     if (key == "trailer") declaration_.trailer_size = ParseCount(value, 0);
+    if (key == "missing") declaration_.missing_value = value;
+    if (key == "precision") {
+      declaration_.precision = ParseNumber<double>(value).value_or(0);
+      if (!IsValidPrecision(declaration_.precision))
+        Refuse(fmt::format("precision={} is not a positive number such as 0.001", value));
+    }
+    option_.kind == OutputKind::kArray ? ParseArraySetting(key, value) : ParseTextSetting(key, value);
+  }
+
+  void ParseArraySetting(std::string_view key, std::string_view value) {
+    using enum ArrayFormat;
+    if (key == "format") {
+      declaration_.format = ParseChoice<ArrayFormat>(key, value,
+                                                     {{"raw", kRaw},
+                                                      {"fortran", kFortran},
+                                                      {"npy", kNpy},
+                                                      {"netcdf", kNetcdf},
+                                                      {"esri_ascii", kEsriAscii},
+                                                      {"geotiff", kGeotiff},
+                                                      {"modflow", kModflow}});
+    }
+    if (key == "variable") declaration_.variable = value;
+    if (key == "coordinates")
+      declaration_.saves_coordinates = ParseChoice<bool>(key, value, {{"yes", true}, {"no", false}});
+    if (key == "row_header") declaration_.row_header_size = ParseCount(value, 1);
+    if (key != "records") return;
+    const std::vector<std::string_view> bounds = SplitText(value, ':');
+    RecordSelection& records = declaration_.records;
+    records.first = ParseCount(bounds[0], 1);
+    if (bounds.size() == 1 || !bounds[1].empty())
+      records.last = ParseCount(bounds[bounds.size() == 1 ? 0 : 1], records.first);
+    if (bounds.size() > 2) records.step = ParseCount(bounds[2], 1);
+    if (bounds.size() > 3) Refuse("expected records=FIRST[:[LAST][:STEP]]");
+    selects_records_ = true;
+  }
+
+  void ImplyFormat(bool is_implied, ArrayFormat format, const char* problem) {
+    if (is_implied && declaration_.format.value_or(format) != format) Refuse(problem);
+    if (is_implied) declaration_.format = format;
+  }
+
+  void CheckSettings() {
+    OutputDeclaration& output = declaration_;
+    ImplyFormat(!output.variable.empty(), ArrayFormat::kNetcdf, "variable needs format=netcdf");
+    ImplyFormat(selects_records_, ArrayFormat::kFortran, "records needs format=fortran");
+    ImplyFormat(output.row_header_size > 0, ArrayFormat::kRaw, "row_header needs format=raw");
+    if ((output.format == ArrayFormat::kRaw || output.format == ArrayFormat::kFortran) &&
+        !output.has_declared_type)
+      Refuse("expected the element type, such as type=float");
+    if (output.row_header_size > 0 && (output.shape.empty() || output.c_type == CType::kLongDouble))
+      Refuse("row_header needs a shape with rows, such as Nx40x50, and a type other than long_double");
+    if (!output.field_widths.empty() && !output.column.empty() && !ParseNumber<uint64_t>(output.column))
+      Refuse("with widths, select the column by number, and omit the header with skip");
+    const ScalarFormat format =
+        GetScalarFormat(output.c_type == CType::kByte ? CType::kDouble : output.c_type, Abi{});
+    if (!output.missing_value.empty() && !ParseElement(format, output.missing_value))
+      Refuse(fmt::format("missing={} is not a number of the output's type", output.missing_value));
+    if (output.precision > 0 && !CanHavePrecision(format)) Refuse("precision needs the type float or double");
+  }
+
+  void ParseTextSetting(std::string_view key, std::string_view value) {
     if (key == "column") declaration_.column = value;
     if (key == "column" && ParseNumber<int64_t>(value)) ParseCount(value, 1);
-    if (key == "missing") declaration_.missing_value = value;
     if (key == "ragged")
       declaration_.allows_ragged_rows = ParseChoice<bool>(key, value, {{"yes", true}, {"no", false}});
     if (key == "decimal")
@@ -112,6 +176,7 @@ class DeclarationParser {
     const std::vector<std::string_view> lengths = SplitText(text, 'x');
     declaration_.has_variable_length = lengths[0] == "N";
     declaration_.shape.clear();
+    declaration_.has_declared_shape = true;
     if (text == "scalar") return;
     for (const std::string_view length :
          std::span(lengths).subspan(declaration_.has_variable_length ? 1 : 0)) {
@@ -136,51 +201,17 @@ class DeclarationParser {
 
   const OutputOption& option_;
   OutputDeclaration declaration_;
+  bool selects_records_ = false;
 };
-
-// Text is parsed by the worker, so its values have the worker's format.
-ScalarFormat GetElementFormat(const OutputDeclaration& declaration, const Abi& abi) {
-  return GetScalarFormat(declaration.c_type, declaration.kind == OutputKind::kArray ? abi : GetNativeAbi());
-}
-
-// Returns the elements without the padding that an x87 value has in memory and in files.
-Bytes ReadBinaryElements(const OutputDeclaration& declaration, const Abi& abi, std::string_view contents) {
-  const uint64_t omitted_size = declaration.header_size + declaration.trailer_size;
-  const ScalarFormat format = GetElementFormat(declaration, abi);
-  const size_t stride = format.encoding != Encoding::kX87 ? format.size : abi.pointer_size == 4 ? 12 : 16;
-  if (contents.size() < omitted_size || (contents.size() - omitted_size) % stride != 0) {
-    throw InvalidOutput(fmt::format("has {} bytes; expected {} plus a multiple of {}", contents.size(),
-                                    omitted_size, stride));
-  }
-  const ByteView source = AsBytes(contents.substr(declaration.header_size, contents.size() - omitted_size));
-  if (stride == format.size) return {source.begin(), source.end()};
-  Bytes elements;
-  for (size_t offset = 0; offset < source.size(); offset += stride) {
-    elements.insert(elements.end(), &source[offset], &source[offset] + format.size);
-  }
-  return elements;
-}
-
-void CheckFiniteValues(ScalarFormat format, ByteView elements) {
-  for (size_t offset = 0; format.is_float() && offset < elements.size(); offset += format.size) {
-    const std::optional<double> value = ReadDouble(format, &elements[offset]);
-    if (value && std::isfinite(*value)) continue;
-    std::string text;
-    AppendScalarText(format, &elements[offset], text);
-    if (text.find('n') == std::string::npos)
-      continue;  // Not "nan", "inf" or "invalid": only wider than double.
-    throw InvalidOutput(
-        fmt::format("has the value {} at index {}; expected finite values", text, offset / format.size));
-  }
-}
 
 }  // namespace
 
-TypePtr OutputDeclaration::MakeType(const Abi& abi) const {
-  TypePtr type = Type::MakeScalar(c_type, GetElementFormat(*this, abi));
-  if (kind == OutputKind::kFile) return Type::MakeVariableArray(type);
+Field OutputDeclaration::MakeField() const {
+  const bool is_open = kind == OutputKind::kArray && !has_declared_type;
+  TypePtr type = Type::MakeScalar(is_open ? CType::kDouble : c_type, GetNativeAbi());
+  if (kind == OutputKind::kFile) return {name, Type::MakeVariableArray(type)};
   if (!shape.empty()) type = Type::MakeArray(type, shape);
-  return has_variable_length ? Type::MakeVariableArray(type) : type;
+  return {name, has_variable_length ? Type::MakeVariableArray(type) : type, units, precision};
 }
 
 std::vector<OutputDeclaration> ParseOutputDeclarations(const std::vector<OutputOption>& options) {
@@ -197,9 +228,11 @@ std::vector<OutputDeclaration> ParseOutputDeclarations(const std::vector<OutputO
 
 std::string DescribeOutputOption(OutputKind kind) {
   constexpr const char* kDescriptions[] = {
-      "Save this file as it is", "Save binary numbers; keys: type, shape, units, offset, trailer",
-      "Save numbers from text (- is the standard output); keys: column, type, shape, units, skip"};
-  return kDescriptions[static_cast<size_t>(kind)];
+      "Save a file, a directory or the matches of a glob as they are",
+      "Save an array from NetCDF, .npy, ESRI ASCII, GeoTIFF, MODFLOW, Fortran records or raw numbers",
+      "Save numbers from text (- is the standard output)"};
+  return fmt::format("{}; keys: {}", kDescriptions[static_cast<size_t>(kind)],
+                     fmt::join(ListKeys(kind), ", "));
 }
 
 std::string NormalizeScratchPath(std::string_view path, std::string_view option) {
@@ -211,35 +244,6 @@ std::string NormalizeScratchPath(std::string_view path, std::string_view option)
         fmt::format("{}: '{}' is not the relative path of a file in the scratch directory", option, path));
   }
   return normal_path;
-}
-
-std::string PackOutput(const OutputDeclaration& declaration, const Abi& abi, bool requires_finite_values,
-                       std::string_view contents, Bytes& output) {
-  try {
-    Bytes converted;
-    if (declaration.kind == OutputKind::kArray) converted = ReadBinaryElements(declaration, abi, contents);
-    if (declaration.kind == OutputKind::kColumn) converted = ReadTextArray(declaration, contents).elements;
-    const bool is_file = declaration.kind == OutputKind::kFile;
-    const ByteView elements = is_file ? AsBytes(contents) : converted;
-    const ScalarFormat format = GetElementFormat(declaration, abi);
-    const uint64_t count = elements.size() / format.size;
-    const uint64_t row_size =
-        std::accumulate(declaration.shape.begin(), declaration.shape.end(), uint64_t{1}, std::multiplies());
-    if (declaration.has_variable_length ? count % row_size != 0 : count != row_size) {
-      throw InvalidOutput(fmt::format("has {} {}; expected {}{}", count, is_file ? "bytes" : "values",
-                                      declaration.has_variable_length ? "a multiple of " : "", row_size));
-    }
-    if (count == 0 && !is_file) throw InvalidOutput("has no values");
-    if (requires_finite_values) CheckFiniteValues(format, elements);
-    if (is_file || declaration.has_variable_length) {
-      PackVariableArray(is_file ? count : count / row_size, elements, output);
-    } else {
-      output.insert(output.end(), elements.begin(), elements.end());
-    }
-    return "";
-  } catch (const InvalidOutput& problem) {
-    return problem.what();
-  }
 }
 
 void PackVariableArray(uint64_t length, ByteView elements, Bytes& output) {

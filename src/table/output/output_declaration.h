@@ -1,5 +1,4 @@
-// The declared outputs of a table run: their syntax, their types, and their collection
-// (docs/table-outputs.md).
+// The declared outputs of a table run: their syntax and their types (docs/table-outputs.md).
 #pragma once
 
 #include "datatype/type.h"
@@ -7,10 +6,20 @@
 
 namespace metacomm {
 
+enum class ArrayFormat : uint8_t { kRaw, kFortran, kNpy, kNetcdf, kEsriAscii, kGeotiff, kModflow };
+
+// Records of a Fortran file, numbered from 1.
+struct RecordSelection {
+  uint64_t first = 1;
+  std::optional<uint64_t> last;
+  uint64_t step = 1;
+};
+
 struct OutputDeclaration {
   OutputKind kind = OutputKind::kFile;
   std::string name;  // Of the result field.
-  std::string file;  // Relative to the scratch directory, or kStandardOutputFile.
+  std::string file;  // Relative to the scratch directory, or kStandardOutputFile. May have placeholders and
+                     // wildcards.
   CType c_type = CType::kByte;
   bool has_variable_length = true;  // A leading dimension of any length precedes `shape`.
   std::vector<uint64_t> shape;
@@ -18,8 +27,16 @@ struct OutputDeclaration {
   uint64_t header_size = 0;  // kArray: bytes to omit. kColumn: lines to omit.
   uint64_t trailer_size = 0;
   std::string column;  // kColumn: a name, a number from 1, or empty for every number in the file.
-  bool has_declared_type = false;
+  bool has_declared_type = false, has_declared_shape = false;
+  double precision = 0;
   std::string missing_value;  // A number, or empty.
+
+  // kArray.
+  std::optional<ArrayFormat> format;  // Detected if absent.
+  std::string variable;
+  RecordSelection records;
+  uint64_t row_header_size = 0;
+  bool saves_coordinates = true;
 
   // kColumn. An absent value is detected.
   std::optional<char> delimiter, decimal_mark;
@@ -28,8 +45,8 @@ struct OutputDeclaration {
 
   static constexpr std::string_view kStandardOutputFile = "-";
 
-  // `abi` is that of the program that writes the file.
-  TypePtr MakeType(const Abi& abi) const;
+  // The field as far as the declaration determines it. A file that describes itself refines it.
+  Field MakeField() const;
 };
 
 // Parses every "[NAME=]FILE[,KEY=VALUE...]". Throws kInvalidArgument.
@@ -41,11 +58,6 @@ std::string DescribeOutputOption(OutputKind kind);
 // Returns `path` in normal form. Throws kInvalidArgument, naming `option`, if it leaves the scratch
 // directory.
 std::string NormalizeScratchPath(std::string_view path, std::string_view option);
-
-// Appends the packed value of declaration.MakeType(abi), given the file's contents. Returns what is wrong
-// with them, or an empty string.
-std::string PackOutput(const OutputDeclaration& declaration, const Abi& abi, bool requires_finite_values,
-                       std::string_view contents, Bytes& output);
 
 // Appends a packed variable-length array of `length` elements.
 void PackVariableArray(uint64_t length, ByteView elements, Bytes& output);

@@ -214,12 +214,10 @@ class TextReading {
     if (!value && (cell.empty() || cell == "NA")) {
       if (array_.missing_value.empty())
         RefuseCell(cell, "; declare missing=nan or missing=VALUE to save an empty cell as a missing value");
-      array_.elements.insert(array_.elements.end(), array_.missing_value.begin(), array_.missing_value.end());
-      return;
+      return array_.AppendElements(AsText(array_.missing_value));
     }
     if (!value) RefuseCell(cell, fmt::format("; expected a number of type {}", GetCTypeName(array_.c_type)));
-    const auto* bytes = reinterpret_cast<const uint8_t*>(&*value);
-    array_.elements.insert(array_.elements.end(), bytes, bytes + array_.format.size);
+    array_.AppendNumber(*value);
   }
 
   void AppendCell(std::string_view cell) {

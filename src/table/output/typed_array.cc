@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "datatype/scalar.h"
 #include "table/input/text.h"
@@ -21,7 +22,79 @@ std::optional<Bytes> ConvertNumber(std::optional<Number> value, CType c_type, Sc
   return element;
 }
 
+template <typename Number>
+void AddNumberCoordinate(const std::string& dimension_name, CType c_type, const std::vector<Number>& values,
+                         TypedArray& array) {
+  TypedArray& coordinate = array.coordinates.emplace_back(MakeEmptyArray(c_type));
+  coordinate.name = dimension_name;
+  coordinate.dimension_names = {dimension_name};
+  coordinate.shape = {values.size()};
+  coordinate.has_variable_length = array.has_variable_length && array.dimension_names[0] == dimension_name;
+  for (const Number value : values) coordinate.AppendNumber(value);
+}
+
+template <typename Float>
+TypedArray UnpackAs(const TypedArray& packed, Float scale, Float offset, CType c_type) {
+  // NetCDF's default fill value, which is finite and far from any unpacked value.
+  constexpr auto kMarker = static_cast<Float>(9.9692099683868690e+36);
+  TypedArray array = MakeEmptyArray(c_type);
+  if (!packed.missing_value.empty()) array.AppendNumber(kMarker);
+  array.missing_value = std::exchange(array.elements, {});
+  for (size_t index = 0; index < packed.GetElementCount(); ++index) {
+    const ByteView element =
+        ByteView(packed.elements).subspan(index * packed.format.size, packed.format.size);
+    const std::optional<double> value = ReadDouble(packed.format, element.data());
+    if (!value) throw InvalidOutput("has a scale factor for integers that a double cannot hold");
+    array.AppendNumber(std::ranges::equal(element, packed.missing_value)
+                           ? kMarker
+                           : static_cast<Float>(*value) * scale + offset);
+  }
+  return array;
+}
+
 }  // namespace
+
+bool TypedArray::ContainsElement(ByteView element) const {
+  for (size_t offset = 0; offset < elements.size(); offset += format.size) {
+    if (elements[offset] == element[0] && std::equal(element.begin(), element.end(), &elements[offset]))
+      return true;
+  }
+  return false;
+}
+
+TypePtr TypedArray::MakeType() const {
+  TypePtr type = Type::MakeScalar(c_type, format);
+  const auto fixed_shape = std::span(shape).subspan(has_variable_length ? 1 : 0);
+  if (!fixed_shape.empty()) type = Type::MakeArray(type, {fixed_shape.begin(), fixed_shape.end()});
+  return has_variable_length ? Type::MakeVariableArray(type) : type;
+}
+
+void TypedArray::AddCoordinate(const std::string& dimension_name, const std::vector<double>& values) {
+  AddNumberCoordinate(dimension_name, CType::kDouble, values, *this);
+}
+
+void TypedArray::AddCoordinate(const std::string& dimension_name, const std::vector<int32_t>& values) {
+  AddNumberCoordinate(dimension_name, CType::kInt32, values, *this);
+}
+
+void TypedArray::AddMissingValue(const Bytes& marker) {
+  if (missing_value.empty()) missing_value = marker;
+  for (size_t offset = 0; marker != missing_value && offset < elements.size(); offset += format.size) {
+    if (std::equal(marker.begin(), marker.end(), &elements[offset]))
+      std::ranges::copy(missing_value, &elements[offset]);
+  }
+}
+
+void TypedArray::UnpackValues(double scale, double offset, CType unpacked_type) {
+  if (scale == 1 && offset == 0) return;
+  TypedArray unpacked = unpacked_type == CType::kFloat ? UnpackAs(*this, static_cast<float>(scale),
+                                                                  static_cast<float>(offset), unpacked_type)
+                                                       : UnpackAs(*this, scale, offset, unpacked_type);
+  c_type = unpacked.c_type;
+  format = unpacked.format;
+  elements = std::move(unpacked.elements);
+  missing_value = std::move(unpacked.missing_value);
+}
 
 TypedArray MakeEmptyArray(CType c_type, ByteOrder byte_order) {
   return {c_type, GetScalarFormat(c_type, {.byte_order = byte_order})};
@@ -36,10 +109,10 @@ std::optional<Bytes> ParseElement(ScalarFormat format, std::string_view text) {
   return ConvertNumber(ParseNumber<uint64_t>(text), CType::kUint64, format);
 }
 
-uint64_t CountElements(std::span<const uint64_t> shape) {
+uint64_t CountElements(std::span<const uint64_t> shape, size_t element_size) {
   uint64_t count = 1;
   for (const uint64_t length : shape) {
-    if (length > kMaxResultSize / count)
+    if (length > kMaxResultSize / element_size / count)
       throw InvalidOutput(
           fmt::format("has the shape {}, which exceeds the limit of a result", fmt::join(shape, "x")));
     count *= std::max<uint64_t>(length, 1);

@@ -22,8 +22,30 @@ struct TypedArray {
   bool has_variable_length = false;  // shape[0] is likely to differ between members.
   Bytes missing_value;               // One element, or empty.
   std::string units;
+  std::map<std::string, std::string> attributes;  // Such as "long_name" and "calendar".
+  std::vector<std::string> dimension_names;       // None, or one for each dimension.
+  std::vector<TypedArray> coordinates;            // Each has a name, and some of these dimensions.
+  std::string name;
 
   uint64_t GetElementCount() const { return elements.size() / format.size; }
+  bool ContainsElement(ByteView element) const;
+  TypePtr MakeType() const;
+
+  void AppendElements(std::string_view packed) {
+    elements.insert(elements.end(), packed.begin(), packed.end());
+  }
+  // For an array in the native format of Number.
+  template <typename Number>
+  void AppendNumber(Number value) {
+    AppendElements({reinterpret_cast<const char*>(&value), format.size});
+  }
+  // Adds the coordinate of one of dimension_names.
+  void AddCoordinate(const std::string& dimension_name, const std::vector<double>& values);
+  void AddCoordinate(const std::string& dimension_name, const std::vector<int32_t>& values);
+  // If the array already has a missing value, that replaces each element that equals `marker`.
+  void AddMissingValue(const Bytes& marker);
+  // Unless that is the identity, replaces each value by value * scale + offset, computed in `unpacked_type`.
+  void UnpackValues(double scale, double offset, CType unpacked_type);
 };
 
 // Returns an array without elements, of an integer type of fixed width, float or double.
@@ -33,7 +55,7 @@ TypedArray MakeEmptyArray(CType c_type, ByteOrder byte_order = kNativeByteOrder)
 // `text` is no number in the range of `format`.
 std::optional<Bytes> ParseElement(ScalarFormat format, std::string_view text);
 
-// The product of `shape`. Throws InvalidOutput if it exceeds the size of any result.
-uint64_t CountElements(std::span<const uint64_t> shape);
+// The product of `shape`. Throws InvalidOutput if so many elements exceed the size of any result.
+uint64_t CountElements(std::span<const uint64_t> shape, size_t element_size = 1);
 
 }  // namespace metacomm

@@ -1,0 +1,188 @@
+#include "export/netcdf_dimensions.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "table/input/text.h"
+#include "table/output/output_collector.h"
+
+namespace metacomm {
+namespace {
+
+// Leaves room below NC_MAX_NAME for prefixes and suffixes.
+constexpr size_t kMaxNameSize = 100;
+// Padded arrays are easier to use, so they are chosen while they are this small, or this close to their data.
+constexpr uint64_t kSmallPaddedSize = 4 << 20;
+constexpr uint64_t kMaxPaddingFactor = 4;
+
+// As in the member's file. There are none unless it names all `count`.
+std::vector<std::string> ListDimensionNames(const ResultVariable& variable, size_t count) {
+  const auto attribute = variable.attributes.find(kDimensionsAttribute);
+  if (attribute == variable.attributes.end()) return {};
+  const std::vector<std::string_view> names = SplitText(attribute->second, '/');
+  return names.size() == count ? std::vector<std::string>(names.begin(), names.end())
+                               : std::vector<std::string>();
+}
+
+std::string GetCoordinateName(const ResultVariable& coordinate) {
+  return coordinate.name.substr(coordinate.name.find('.') + 1);
+}
+
+}  // namespace
+
+std::string MakeCfName(std::string name) {
+  name.resize(std::min(name.size(), 2 * kMaxNameSize));
+  std::ranges::replace_if(name, [](unsigned char byte) { return std::isalnum(byte) == 0; }, '_');
+  return std::isalpha(name[0]) != 0 ? name : "v_" + name;
+}
+
+DimensionPlanner::DimensionPlanner(RunResults& results, const ExportContents& contents, RaggedStorage storage,
+                                   NetcdfFile& file, NameAllocator& names)
+    : variables_(results.job_layout().variables()),
+      unit_count_(contents.units.size()),
+      storage_(storage),
+      file_(file),
+      names_(names) {
+  ExportContents surveyed = contents;
+  for (const size_t index : contents.variable_indices)
+    std::ranges::copy(ListCoordinates(index), std::back_inserter(surveyed.variable_indices));
+  surveys_ = SurveyVariables(results, surveyed);
+}
+
+std::vector<size_t> DimensionPlanner::ListCoordinates(size_t variable_index) const {
+  std::vector<size_t> indices;
+  if (variables_[variable_index].attributes.empty()) return indices;
+  for (size_t index = 0; index < variables_.size(); ++index) {
+    const ResultVariable& variable = variables_[index];
+    if (variable.IsCoordinate() &&
+        variable.attributes.at(kCoordinateOfAttribute) == variables_[variable_index].name)
+      indices.push_back(index);
+  }
+  return indices;
+}
+
+uint64_t DimensionPlanner::GetFirstLength(size_t variable_index) const {
+  const ResultVariable& variable = variables_[variable_index];
+  return variable.is_ragged ? surveys_.at(variable_index).maximum_length : variable.shape[0];
+}
+
+VariablePlan DimensionPlanner::StartPlan(size_t variable_index) const {
+  const ResultVariable& variable = variables_[variable_index];
+  VariablePlan plan{.variable_index = variable_index, .survey = surveys_.at(variable_index)};
+  const uint64_t padded_length = plan.survey.maximum_length * unit_count_;
+  const bool is_wasteful =
+      padded_length > kMaxPaddingFactor * plan.survey.total_length &&
+      padded_length * variable.GetElementCount() * variable.format.size > kSmallPaddedSize;
+  if (variable.is_ragged &&
+      (storage_ == RaggedStorage::kAutomatic ? is_wasteful : storage_ == RaggedStorage::kContiguous))
+    plan.rows = VariablePlan::Rows::kContiguous;
+  return plan;
+}
+
+std::vector<uint64_t> DimensionPlanner::ListLengths(const VariablePlan& plan) const {
+  std::vector<uint64_t> lengths = variables_[plan.variable_index].shape;
+  if (variables_[plan.variable_index].is_ragged)
+    lengths.insert(lengths.begin(), plan.rows == VariablePlan::Rows::kContiguous
+                                        ? plan.survey.total_length
+                                        : plan.survey.maximum_length);
+  return lengths;
+}
+
+DimensionPlanner::Dimension DimensionPlanner::DefineDimension(const std::string& name,
+                                                              const std::string& collision_prefix,
+                                                              uint64_t length) {
+  const std::string unique_name = names_.AllocateName(name, collision_prefix);
+  return {file_.DefineDimension(unique_name, length), unique_name};
+}
+
+DimensionPlanner::Dimension DimensionPlanner::FindSharedDimension(size_t variable_index,
+                                                                  const std::string& name, uint64_t length) {
+  std::optional<uint64_t> checksum;
+  for (const size_t index : ListCoordinates(variable_index)) {
+    if (GetCoordinateName(variables_[index]) == name) checksum = surveys_.at(index).constant_checksum;
+  }
+  const auto [entry, is_new] = shared_dimensions_.try_emplace({name, length, checksum});
+  if (is_new)
+    entry->second =
+        DefineDimension(MakeCfName(name.substr(0, kMaxNameSize)),
+                        MakeCfName(variables_[variable_index].name.substr(0, kMaxNameSize)) + '_', length);
+  return entry->second;
+}
+
+std::vector<VariablePlan> DimensionPlanner::PlanVariable(size_t variable_index,
+                                                         std::optional<int> first_dimension_id) {
+  VariablePlan plan = StartPlan(variable_index);
+  if (first_dimension_id) plan.rows = VariablePlan::Rows::kPerUnit;
+  const std::string stem = MakeCfName(variables_[variable_index].name);
+  const std::vector<uint64_t> lengths = ListLengths(plan);
+  const std::vector<std::string> names = ListDimensionNames(variables_[variable_index], lengths.size());
+  DimensionMap dimensions;
+  for (size_t index = 0; index < lengths.size(); ++index) {
+    Dimension dimension;
+    if (index == 0 && first_dimension_id) {
+      dimension.id = *first_dimension_id;
+    } else if (index == 0 && plan.rows == VariablePlan::Rows::kContiguous) {
+      dimension = DefineDimension(stem + "_sample", "dimension_", lengths[0]);
+      plan.sample_dimension = dimension.name;
+    } else if (names.empty() || dimensions.contains({names[index], lengths[index]})) {
+      dimension = DefineDimension(stem + (lengths.size() > 1 ? fmt::format("_index{}", index) : "_index"),
+                                  "dimension_", lengths[index]);
+    } else {
+      dimension = FindSharedDimension(variable_index, names[index], lengths[index]);
+    }
+    plan.dimension_ids.push_back(dimension.id);
+    if (!names.empty()) dimensions.try_emplace({names[index], lengths[index]}, dimension);
+  }
+  std::vector<VariablePlan> plans(1);
+  for (const size_t index : ListCoordinates(variable_index)) {
+    if (auto coordinate = PlanCoordinate(index, dimensions, plan)) plans.push_back(std::move(*coordinate));
+  }
+  plans[0] = std::move(plan);
+  return plans;
+}
+
+std::optional<VariablePlan> DimensionPlanner::PlanCoordinate(size_t index, const DimensionMap& dimensions,
+                                                             VariablePlan& owner) {
+  const ResultVariable& variable = variables_[index];
+  const std::string name = GetCoordinateName(variable);
+  VariablePlan plan = StartPlan(index);
+  if (variable.is_ragged) plan.rows = owner.rows;
+  if (plan.survey.constant_checksum && plan.rows == VariablePlan::Rows::kPerUnit)
+    plan.rows = VariablePlan::Rows::kConstant;
+  const std::vector<uint64_t> lengths = ListLengths(plan);
+  const std::vector<std::string> names = ListDimensionNames(variable, lengths.size());
+  const Dimension* last_dimension = nullptr;
+  for (size_t position = 0; position < lengths.size(); ++position) {
+    const auto entry =
+        names.empty() ? dimensions.end() : dimensions.find({names[position], lengths[position]});
+    // The members differ in more than the first length, so this is an array of its own.
+    if (entry == dimensions.end()) return PlanVariable(index, std::nullopt).front();
+    last_dimension = &entry->second;
+    plan.dimension_ids.push_back(last_dimension->id);
+  }
+  if (plan.rows == VariablePlan::Rows::kContiguous) {
+    if (plan.dimension_ids[0] != owner.dimension_ids[0]) return PlanVariable(index, std::nullopt).front();
+    plan.sample_dimension = owner.sample_dimension;
+  }
+
+  const bool is_constant = plan.rows == VariablePlan::Rows::kConstant;
+  const bool is_dimension_coordinate =
+      is_constant && names == std::vector{name} && !last_dimension->name.empty();
+  bool is_new = true;
+  if (is_constant) {
+    std::string& known_name = constant_names_[{name, plan.dimension_ids, *plan.survey.constant_checksum}];
+    is_new = known_name.empty();
+    if (is_new)
+      known_name = is_dimension_coordinate ? last_dimension->name
+                                           : names_.AllocateName(MakeCfName(name), "coordinate_");
+    plan.name = known_name;
+  } else {
+    plan.name = names_.AllocateName(MakeCfName(variable.name), "coordinate_");
+  }
+  if (!is_dimension_coordinate)
+    owner.coordinate_names += (owner.coordinate_names.empty() ? "" : " ") + plan.name;
+  return is_new ? std::optional(std::move(plan)) : std::nullopt;
+}
+
+}  // namespace metacomm

@@ -1,0 +1,19 @@
+// What an export must know about all its results before it writes the first.
+#pragma once
+
+#include "export/unit_blocks.h"
+
+namespace metacomm {
+
+struct VariableSurvey {
+  // Of the ragged dimension, over the saved units.
+  uint64_t maximum_length = 0, total_length = 0;
+  // For a coordinate whose values and attributes are the same in all saved units: a checksum of both.
+  std::optional<uint64_t> constant_checksum;
+};
+
+// Returns an entry for each of `contents.variable_indices`. Reads the results only if a variable is ragged or
+// is a coordinate.
+std::map<size_t, VariableSurvey> SurveyVariables(RunResults& results, const ExportContents& contents);
+
+}  // namespace metacomm

@@ -1,0 +1,51 @@
+#include "export/variable_union.h"
+
+#include <algorithm>
+
+#include "table/output/output_collector.h"
+
+namespace metacomm {
+namespace {
+
+void MakeRagged(ResultVariable& variable) {
+  if (!variable.is_ragged && !variable.shape.empty()) variable.shape.erase(variable.shape.begin());
+  variable.is_ragged = true;
+}
+
+void WidenVariable(ResultVariable other, ResultVariable& variable) {
+  if (variable.is_ragged == other.is_ragged && variable.shape == other.shape) return;
+  if (variable.is_text) {
+    // Missing strings are empty.
+    variable.shape = {std::max(variable.GetElementCount(), other.GetElementCount())};
+    variable.name_parts = {variable.name, ""};
+    return;
+  }
+  MakeRagged(variable);
+  MakeRagged(other);
+  if (variable.shape == other.shape) return;
+  variable.shape.clear();
+  variable.attributes.erase(kDimensionsAttribute);
+}
+
+}  // namespace
+
+std::vector<ResultVariable> UniteVariables(std::span<const ResultLayout> layouts) {
+  std::vector<ResultVariable> variables;
+  std::vector<size_t> layout_counts;
+  std::map<std::pair<std::string, bool>, size_t> indices;
+  for (const ResultLayout& layout : layouts) {
+    for (const ResultVariable& variable : layout.variables()) {
+      const auto [entry, is_new] = indices.try_emplace({variable.name, variable.is_text}, variables.size());
+      if (is_new) variables.push_back(variable);
+      layout_counts.resize(variables.size());
+      ++layout_counts[entry->second];
+      WidenVariable(variable, variables[entry->second]);
+    }
+  }
+  for (size_t index = 0; index < variables.size(); ++index) {
+    if (layout_counts[index] < layouts.size() && !variables[index].is_text) MakeRagged(variables[index]);
+  }
+  return variables;
+}
+
+}  // namespace metacomm

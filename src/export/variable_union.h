@@ -1,0 +1,14 @@
+// The results of a table run may differ in type, because each member's files describe their own arrays.
+#pragma once
+
+#include <span>
+
+#include "export/result_layout.h"
+
+namespace metacomm {
+
+// Returns variables that hold those of all `layouts`, matched by name. One that is absent from a layout, or
+// whose first length differs, is ragged. If other lengths differ too, it has only the ragged dimension.
+std::vector<ResultVariable> UniteVariables(std::span<const ResultLayout> layouts);
+
+}  // namespace metacomm

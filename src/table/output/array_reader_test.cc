@@ -1,0 +1,99 @@
+#include "table/output/array_reader.h"
+
+#include <fmt/ranges.h>
+#include <gmock/gmock.h>
+
+#include "datatype/scalar.h"
+
+namespace metacomm {
+namespace {
+
+using namespace std::string_literals;
+using testing::HasSubstr;
+
+// Returns "SHAPE: VALUES", or the problem.
+std::string ReadToText(const std::string& keys, const std::string& contents,
+                       const char* abi_name = "x86_64") {
+  const OutputDeclaration declaration = ParseOutputDeclarations({{OutputKind::kArray, "f" + keys}}).front();
+  try {
+    const TypedArray array = ReadOutputArray(declaration, contents, [&] { return ParseAbi(abi_name); });
+    CheckFiniteValues(declaration, array);
+    std::string text = fmt::format("{}:", fmt::join(array.shape, "x"));
+    for (size_t offset = 0; offset < array.elements.size(); offset += array.format.size)
+      AppendScalarText(array.format, &array.elements[offset], text += ' ');
+    return text;
+  } catch (const InvalidOutput& problem) {
+    return problem.what();
+  }
+}
+
+// A big-endian record of fewer than 128 bytes.
+std::string MakeRecord(const std::string& contents) {
+  const std::string marker = "\0\0\0"s + static_cast<char>(contents.size());
+  return marker + contents + marker;
+}
+
+std::string MakeNpyFile(const std::string& header, const std::string& data) {
+  return "\x93NUMPY\1\0"s + static_cast<char>(header.size()) + '\0' + header + data;
+}
+
+const std::string kOne = "\x3f\x80\0\0"s, kTwo = "\x40\0\0\0"s;
+
+TEST(ArrayReaderTest, RawArraysHaveTheProducersFormat) {
+  EXPECT_EQ(ReadToText(",type=long,offset=1,trailer=2", "h\0\0\1\0\xff\xff\xff\xfett"s, "ppc32"),
+            "2: 256 -2");
+  EXPECT_EQ(ReadToText(",type=long,shape=scalar", "\0\0\0\0\1\0\0\0"s), ": 4294967296");
+  EXPECT_EQ(ReadToText(",type=long_double", "\0\0\0\0\0\0\0\xc0\xff\x3fpp"s, "i686"), "1: 1.5");
+  EXPECT_EQ(ReadToText(",type=int8,shape=Nx2,row_header=1", "h\1\2h\3\4"), "2x2: 1 2 3 4");
+  EXPECT_EQ(ReadToText(",type=float", std::string(16, '\0')), "4: 0 0 0 0");
+  EXPECT_THAT(ReadToText(",type=float", "12345"), HasSubstr("has 5 bytes"));
+  EXPECT_THAT(ReadToText(",type=int8,shape=Nx2", "123"), HasSubstr("expected a multiple of 2"));
+  EXPECT_THAT(ReadToText(",type=float", "\x7f\x80\0\0"s, "ppc32"), HasSubstr("value inf at index 0"));
+  EXPECT_EQ(ReadToText(",type=float,missing=nan", "\x7f\xc0\0\0"s, "ppc32"), "1: nan");
+  EXPECT_THAT(ReadToText(",type=float", ""), HasSubstr("has no values"));
+  EXPECT_THAT(ReadToText("", "1234"), HasSubstr("does not describe the type"));
+}
+
+TEST(ArrayReaderTest, FortranMarkersAreNeverValues) {
+  const std::string records = MakeRecord(kOne + kTwo) + MakeRecord(kTwo + kOne);
+  EXPECT_EQ(ReadToText(",type=float", records), "2x2: 1 2 2 1");
+  EXPECT_EQ(ReadToText(",type=float,records=2", records), "2: 2 1");
+  EXPECT_EQ(ReadToText(",type=float,records=2::2",
+                       MakeRecord("abc") + MakeRecord(kOne) + MakeRecord("def") + MakeRecord(kTwo)),
+            "2: 1 2");
+  EXPECT_EQ(ReadToText(",type=float,format=fortran,offset=4", records), "2: 2 1");
+  EXPECT_EQ(ReadToText(",type=float,offset=4,trailer=4", MakeRecord(kOne)), "1: 1");
+  EXPECT_THAT(ReadToText(",type=float,offset=4,trailer=4", records),
+              HasSubstr("markers of 2 Fortran records"));
+  EXPECT_THAT(ReadToText(",type=int32", records), HasSubstr("format=fortran"));
+  EXPECT_EQ(ReadToText(",type=int32,format=raw", MakeRecord("\0\0\0\7"s), "ppc32"), "3: 4 7 4");
+  EXPECT_THAT(ReadToText(",type=float,format=fortran", records.substr(0, 28)),
+              HasSubstr("markers do not match"));
+}
+
+TEST(ArrayReaderTest, DeclarationMustAgreeWithTheHeader) {
+  const std::string file =
+      MakeNpyFile("{'descr': '|i1', 'fortran_order': True, 'shape': (2, 3)}", "\1\4\2\5\3\6");
+  EXPECT_EQ(ReadToText("", file), "2x3: 1 2 3 4 5 6");
+  EXPECT_EQ(ReadToText(",shape=N", file), "6: 1 2 3 4 5 6");
+  EXPECT_THAT(ReadToText(",shape=3x2", file), HasSubstr("has the shape 2x3; expected 3x2"));
+  EXPECT_THAT(ReadToText(",type=float", file), HasSubstr("with the type int8_t, not float"));
+  EXPECT_THAT(ReadToText(",type=int8,offset=66", file), HasSubstr("read by its header"));
+  EXPECT_THAT(ReadToText(",precision=1", file), HasSubstr("precision needs float or double"));
+  EXPECT_THAT(ReadToText(",format=netcdf", file), HasSubstr("is not a NetCDF file"));
+  EXPECT_THAT(ReadToText("", file + file), HasSubstr("which describes 6"));
+}
+
+TEST(ArrayReaderTest, OtherFormatsAreNotRawNumbers) {
+  EXPECT_THAT(ReadToText(",type=float", "PK\3\4abcd"), HasSubstr("zip archive"));
+  EXPECT_THAT(ReadToText(",type=float", "1.5 2.5 3.5 4.5\n"), HasSubstr("--output-column"));
+}
+
+TEST(ArrayReaderTest, EsriGridFollowsItsHeader) {
+  const std::string header = "NCOLS 2\r\nnrows 2\r\nxllcenter 10\r\nyllcenter 0\r\ncellsize 0,5\r\n";
+  EXPECT_EQ(ReadToText("", header + "1 2,5 3\r\n4\r\n"), "2x2: 1 2.5 3 4");
+  EXPECT_THAT(ReadToText("", header + "1 2 3\r\n"), HasSubstr("has 3 values, but its ESRI ASCII header"));
+}
+
+}  // namespace
+}  // namespace metacomm

@@ -1,0 +1,31 @@
+// The readers of files that describe their own arrays (docs/table-outputs.md). Each throws InvalidOutput for
+// a file that is damaged or that it does not support.
+#pragma once
+
+#include "table/output/output_declaration.h"
+#include "table/output/typed_array.h"
+
+namespace metacomm {
+
+bool IsNpyFile(std::string_view contents);
+TypedArray ReadNpyArray(const OutputDeclaration& declaration, std::string_view contents);
+
+bool IsEsriAsciiGrid(std::string_view contents);
+TypedArray ReadEsriAsciiGrid(const OutputDeclaration& declaration, std::string_view contents);
+
+// Heads, drawdowns and concentrations of MODFLOW, without record markers.
+bool IsModflowFile(std::string_view contents);
+TypedArray ReadModflowArray(const OutputDeclaration& declaration, std::string_view contents);
+
+// These two readers load their libraries on first use, and throw kNotFound if the host lacks them.
+bool IsNetcdfFile(std::string_view contents);
+TypedArray ReadNetcdfVariable(const OutputDeclaration& declaration, std::string_view contents);
+
+bool IsTiffFile(std::string_view contents);
+TypedArray ReadGeotiffImage(const OutputDeclaration& declaration, std::string_view contents);
+
+// Returns the contents of each record of a sequential unformatted file of Fortran, whose markers have 4 or 8
+// bytes. Returns none unless the markers account for the whole file.
+std::vector<std::string_view> SplitFortranRecords(std::string_view contents, ByteOrder byte_order);
+
+}  // namespace metacomm

@@ -1,0 +1,329 @@
+#include <fmt/format.h>
+#include <netcdf.h>
+#include <netcdf_mem.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+
+#include "datatype/scalar.h"
+#include "table/input/text.h"
+#include "table/output/formats/array_formats.h"
+#include "table/output/formats/shared_library.h"
+
+namespace metacomm {
+namespace {
+
+constexpr std::string_view kHdf5Signature = "\x89HDF\r\n\x1a\n";
+// The library reads a classic file in blocks, which may reach beyond its end.
+constexpr size_t kPaddingSize = 16 << 10;
+// Types repeat in memory and in the log, so a long attribute is left out.
+constexpr size_t kMaxAttributeSize = 8 << 10;
+
+using Name = std::array<char, NC_MAX_NAME + 1>;
+
+void CheckStatus(int status) {
+  if (status == NC_NOERR) return;
+  throw InvalidOutput(
+      fmt::format("is an incomplete or damaged NetCDF file: {}", NETCDF_FUNCTION(nc_strerror)(status)));
+}
+
+std::optional<CType> FindElementType(nc_type type, bool is_unsigned) {
+  const std::map<nc_type, CType> c_types = {{NC_BYTE, is_unsigned ? CType::kUint8 : CType::kInt8},
+                                            {NC_SHORT, is_unsigned ? CType::kUint16 : CType::kInt16},
+                                            {NC_INT, is_unsigned ? CType::kUint32 : CType::kInt32},
+                                            {NC_UBYTE, CType::kUint8},
+                                            {NC_USHORT, CType::kUint16},
+                                            {NC_UINT, CType::kUint32},
+                                            {NC_INT64, CType::kInt64},
+                                            {NC_UINT64, CType::kUint64},
+                                            {NC_FLOAT, CType::kFloat},
+                                            {NC_DOUBLE, CType::kDouble},
+                                            {NC_CHAR, CType::kChar},
+                                            {NC_STRING, CType::kChar}};
+  return c_types.contains(type) ? std::optional(c_types.at(type)) : std::nullopt;
+}
+
+struct Variable {
+  int group_id = 0;
+  int id = 0;
+
+  nc_type GetType() const {
+    nc_type type = NC_NAT;
+    CheckStatus(NETCDF_FUNCTION(nc_inq_vartype)(group_id, id, &type));
+    return type;
+  }
+
+  std::vector<int> ListDimensions() const {
+    int count = 0;
+    CheckStatus(NETCDF_FUNCTION(nc_inq_varndims)(group_id, id, &count));
+    std::vector<int> ids(count);
+    CheckStatus(NETCDF_FUNCTION(nc_inq_vardimid)(group_id, id, ids.data()));
+    return ids;
+  }
+
+  // The type is NC_NAT if the attribute is absent.
+  std::pair<nc_type, size_t> DescribeAttribute(const char* name) const {
+    std::pair<nc_type, size_t> description;
+    if (NETCDF_FUNCTION(nc_inq_att)(group_id, id, name, &description.first, &description.second) != NC_NOERR)
+      return {NC_NAT, 0};
+    return description;
+  }
+
+  std::string ReadText(const char* name) const {
+    const auto [type, length] = DescribeAttribute(name);
+    std::string text;
+    if (type == NC_CHAR) {
+      text.resize(length);
+      CheckStatus(NETCDF_FUNCTION(nc_get_att_text)(group_id, id, name, text.data()));
+    } else if (type == NC_STRING && length == 1) {
+      char* value = nullptr;
+      CheckStatus(NETCDF_FUNCTION(nc_get_att_string)(group_id, id, name, &value));
+      text = value != nullptr ? value : "";
+      NETCDF_FUNCTION(nc_free_string)(1, &value);
+    }
+    return text.size() > kMaxAttributeSize ? "" : text.substr(0, text.find('\0'));
+  }
+
+  std::vector<double> ReadDoubles(const char* name) const {
+    const auto [type, length] = DescribeAttribute(name);
+    if (FindElementType(type, false).value_or(CType::kChar) == CType::kChar) return {};
+    std::vector<double> values(length);
+    CheckStatus(NETCDF_FUNCTION(nc_get_att_double)(group_id, id, name, values.data()));
+    return values;
+  }
+
+  // Returns the elements of `format` that the attribute denotes, whatever its own type.
+  std::vector<Bytes> ReadMarkers(const char* name, ScalarFormat format) const {
+    const auto [type, length] = DescribeAttribute(name);
+    std::vector<Bytes> markers;
+    if (type == GetType()) {
+      Bytes values(length * format.size);
+      CheckStatus(NETCDF_FUNCTION(nc_get_att)(group_id, id, name, values.data()));
+      for (size_t offset = 0; offset < values.size(); offset += format.size)
+        markers.emplace_back(&values[offset], &values[offset] + format.size);
+      return markers;
+    }
+    std::vector<std::string> texts = {ReadText(name)};
+    for (const double value : ReadDoubles(name)) texts.push_back(fmt::format("{}", value));
+    for (const std::string& text : texts) {
+      if (auto marker = ParseElement(format, TrimWhitespace(text))) markers.push_back(std::move(*marker));
+    }
+    return markers;
+  }
+};
+
+class NetcdfReader {
+ public:
+  explicit NetcdfReader(std::string_view contents)
+      : size_(contents.size()), is_classic_(contents.starts_with("CDF")) {
+    image_.reserve(size_ + kPaddingSize);
+    image_.assign(contents).resize(size_ + (is_classic_ ? kPaddingSize : 0));
+    CheckStatus(NETCDF_FUNCTION(nc_open_mem)("output", NC_NOWRITE, image_.size(), image_.data(), &file_id_));
+  }
+  NetcdfReader(const NetcdfReader&) = delete;
+  NetcdfReader& operator=(const NetcdfReader&) = delete;
+  ~NetcdfReader() { close_file_(file_id_); }
+
+  TypedArray ReadVariable(const OutputDeclaration& declaration) {
+    const Variable variable = SelectVariable(declaration.variable);
+    if (FindElementType(variable.GetType(), false).value_or(CType::kChar) == CType::kChar)
+      throw InvalidOutput(fmt::format("has a NetCDF variable {} that does not hold numbers",
+                                      QuoteText(declaration.variable)));
+    TypedArray array = ReadArray(variable);
+    if (const auto mapping = FindVariable(variable.group_id, variable.ReadText("grid_mapping"))) {
+      for (const char* name : {"spatial_ref", "crs_wkt"}) {
+        if (const std::string text = mapping->ReadText(name); !text.empty()) array.attributes["crs"] = text;
+      }
+    }
+    if (declaration.saves_coordinates) AddCoordinates(variable, array);
+    return array;
+  }
+
+ private:
+  // Also searches the enclosing groups.
+  static std::optional<Variable> FindVariable(int group_id, const std::string& name) {
+    for (Variable variable{group_id}; !name.empty();) {
+      if (NETCDF_FUNCTION(nc_inq_varid)(variable.group_id, name.c_str(), &variable.id) == NC_NOERR)
+        return variable;
+      if (NETCDF_FUNCTION(nc_inq_grp_parent)(variable.group_id, &variable.group_id) != NC_NOERR) break;
+    }
+    return std::nullopt;
+  }
+
+  static std::string GetDimensionName(int group_id, int dimension_id) {
+    Name name{};
+    CheckStatus(NETCDF_FUNCTION(nc_inq_dimname)(group_id, dimension_id, name.data()));
+    return name.data();
+  }
+
+  static bool IsUnlimited(int group_id, int dimension_id) {
+    do {
+      int count = 0;
+      CheckStatus(NETCDF_FUNCTION(nc_inq_unlimdims)(group_id, &count, nullptr));
+      std::vector<int> ids(count);
+      CheckStatus(NETCDF_FUNCTION(nc_inq_unlimdims)(group_id, &count, ids.data()));
+      if (std::ranges::count(ids, dimension_id) > 0) return true;
+    } while (NETCDF_FUNCTION(nc_inq_grp_parent)(group_id, &group_id) == NC_NOERR);
+    return false;
+  }
+
+  // An empty `path` selects the only variable with dimensions that is not the coordinate of one.
+  Variable SelectVariable(const std::string& path) const {
+    Variable variable{file_id_};
+    std::vector<std::string_view> parts = SplitText(path, '/');
+    const std::string name(parts.back());
+    for (const std::string_view group : std::span(parts).first(parts.size() - 1)) {
+      if (!group.empty() && NETCDF_FUNCTION(nc_inq_grp_ncid)(variable.group_id, std::string(group).c_str(),
+                                                             &variable.group_id) != NC_NOERR)
+        throw InvalidOutput("has no NetCDF group " + QuoteText(group));
+    }
+    if (!name.empty() &&
+        NETCDF_FUNCTION(nc_inq_varid)(variable.group_id, name.c_str(), &variable.id) == NC_NOERR)
+      return variable;
+    int count = 0;
+    CheckStatus(NETCDF_FUNCTION(nc_inq_nvars)(variable.group_id, &count));
+    std::vector<std::string> names;
+    std::vector<int> data_ids;
+    for (variable.id = 0; variable.id < count; ++variable.id) {
+      Name buffer{};
+      CheckStatus(NETCDF_FUNCTION(nc_inq_varname)(variable.group_id, variable.id, buffer.data()));
+      names.emplace_back(buffer.data());
+      const std::vector<int> dimensions = variable.ListDimensions();
+      const bool is_coordinate =
+          dimensions.size() == 1 && GetDimensionName(variable.group_id, dimensions[0]) == names.back();
+      if (!is_coordinate && variable.ReadText("grid_mapping_name").empty()) data_ids.push_back(variable.id);
+    }
+    if (name.empty() && data_ids.size() == 1) return {variable.group_id, data_ids[0]};
+    names.resize(std::min<size_t>(names.size(), 50));
+    throw InvalidOutput(
+        EscapeUnprintable(fmt::format("{}; declare variable=NAME with one of: {}",
+                                      name.empty() ? "is a NetCDF file with several variables"
+                                                   : "has no NetCDF variable " + QuoteText(name),
+                                      fmt::join(names, ", "))));
+  }
+
+  // The library does not notice that a classic file is too short, so the values must not depend on the
+  // padding.
+  void ReadElements(const Variable& variable, Bytes& elements) {
+    CheckStatus(NETCDF_FUNCTION(nc_get_var)(variable.group_id, variable.id, elements.data()));
+    if (!is_classic_) return;
+    Bytes repeated(elements.size());
+    std::ranges::for_each(std::span(image_).subspan(size_),
+                          [](char& byte) { byte = static_cast<char>(~byte); });
+    CheckStatus(NETCDF_FUNCTION(nc_get_var)(variable.group_id, variable.id, repeated.data()));
+    if (repeated != elements) throw InvalidOutput("is an incomplete NetCDF file: it ends within its values");
+  }
+
+  // As characters with a last dimension of the longest string's size.
+  static void ReadStrings(const Variable& variable, TypedArray& array) {
+    std::vector<char*> pointers(CountElements(array.shape));
+    CheckStatus(NETCDF_FUNCTION(nc_get_var_string)(variable.group_id, variable.id, pointers.data()));
+    std::vector<std::string> strings;
+    size_t size = 1;
+    for (const char* pointer : pointers)
+      size = std::max(size, strings.emplace_back(pointer != nullptr ? pointer : "").size());
+    NETCDF_FUNCTION(nc_free_string)(pointers.size(), pointers.data());
+    array.shape.push_back(size);
+    for (std::string& text : strings) array.AppendElements(text.append(size - text.size(), '\0'));
+  }
+
+  TypedArray ReadArray(const Variable& variable) {
+    const nc_type type = variable.GetType();
+    TypedArray array =
+        MakeEmptyArray(FindElementType(type, ToLowerCase(variable.ReadText("_Unsigned")) == "true").value());
+    const std::vector<int> dimensions = variable.ListDimensions();
+    for (const int dimension : dimensions) {
+      size_t length = 0;
+      CheckStatus(NETCDF_FUNCTION(nc_inq_dimlen)(variable.group_id, dimension, &length));
+      array.shape.push_back(length);
+      array.dimension_names.push_back(GetDimensionName(variable.group_id, dimension));
+    }
+    array.units = variable.ReadText("units");
+    for (const char* name : {"long_name", "standard_name", "calendar", "axis", "positive", "cell_methods"}) {
+      if (const std::string text = variable.ReadText(name); !text.empty()) array.attributes[name] = text;
+    }
+    if (type == NC_STRING) {
+      ReadStrings(variable, array);
+      return array;
+    }
+    // A classic file has all its values, so a longer shape is a damaged header.
+    const uint64_t size = CountElements(array.shape, array.format.size) * array.format.size;
+    if (is_classic_ && size > size_)
+      throw InvalidOutput("is an incomplete NetCDF file: it ends within its values");
+    array.elements.resize(size);
+    if (size > 0) ReadElements(variable, array.elements);
+    if (type == NC_CHAR) {
+      if (!array.dimension_names.empty()) array.dimension_names.pop_back();
+      return array;
+    }
+    array.has_variable_length = !dimensions.empty() && IsUnlimited(variable.group_id, dimensions[0]);
+    DeclareMissingValues(variable, array);
+    const std::vector<double> scale = variable.ReadDoubles("scale_factor"),
+                              offset = variable.ReadDoubles("add_offset");
+    const bool is_single =
+        variable.DescribeAttribute(scale.empty() ? "add_offset" : "scale_factor").first == NC_FLOAT &&
+        array.format.size < 4;
+    array.UnpackValues(scale.empty() ? 1 : scale[0], offset.empty() ? 0 : offset[0],
+                       is_single ? CType::kFloat : CType::kDouble);
+    return array;
+  }
+
+  static void DeclareMissingValues(const Variable& variable, TypedArray& array) {
+    std::vector<Bytes> markers = variable.ReadMarkers("_FillValue", array.format);
+    const bool has_fill_value = !markers.empty();
+    for (Bytes& marker : variable.ReadMarkers("missing_value", array.format))
+      markers.push_back(std::move(marker));
+    // Elements that were never written have the default fill value, which bytes do not reserve.
+    Bytes default_marker(array.format.size);
+    int is_unfilled = 1;
+    if (!has_fill_value && array.format.size > 1 &&
+        variable.DescribeAttribute("_FillValue").first == NC_NAT && variable.ReadText("_Unsigned").empty())
+      CheckStatus(NETCDF_FUNCTION(nc_inq_var_fill)(variable.group_id, variable.id, &is_unfilled,
+                                                   default_marker.data()));
+    if (is_unfilled == 0 && array.ContainsElement(default_marker)) markers.push_back(default_marker);
+    for (const Bytes& marker : markers) array.AddMissingValue(marker);
+  }
+
+  void AddCoordinates(const Variable& variable, TypedArray& array) {
+    std::vector<std::string> names = array.dimension_names;
+    const std::string auxiliary_names = variable.ReadText("coordinates");
+    for (const std::string_view name : SplitText(auxiliary_names, ' ')) names.emplace_back(name);
+    for (const std::string& name : names) {
+      const auto source = FindVariable(variable.group_id, name);
+      if (!source || !FindElementType(source->GetType(), false) ||
+          std::ranges::count(array.coordinates, name, &TypedArray::name) > 0)
+        continue;
+      TypedArray coordinate = ReadArray(*source);
+      coordinate.name = name;
+      const bool has_same_dimensions =
+          std::ranges::all_of(coordinate.dimension_names, [&](const std::string& dimension) {
+            return std::ranges::count(array.dimension_names, dimension) > 0;
+          });
+      const bool is_text_list =
+          coordinate.c_type == CType::kChar && (coordinate.shape.size() == 1 || coordinate.shape.size() == 2);
+      if (has_same_dimensions && !coordinate.elements.empty() &&
+          (coordinate.c_type != CType::kChar || is_text_list))
+        array.coordinates.push_back(std::move(coordinate));
+    }
+  }
+
+  decltype(&nc_close) close_file_ = NETCDF_FUNCTION(nc_close);
+  std::string image_;
+  size_t size_;
+  bool is_classic_;
+  int file_id_ = -1;
+};
+
+}  // namespace
+
+bool IsNetcdfFile(std::string_view contents) {
+  return contents.starts_with(kHdf5Signature) || contents.starts_with("CDF\1") ||
+         contents.starts_with("CDF\2") || contents.starts_with("CDF\5");
+}
+
+TypedArray ReadNetcdfVariable(const OutputDeclaration& declaration, std::string_view contents) {
+  return NetcdfReader(contents).ReadVariable(declaration);
+}
+
+}  // namespace metacomm
