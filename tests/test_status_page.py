@@ -85,11 +85,17 @@ def test_page_follows_a_death_and_a_cut_and_keeps_the_history(workspace, compile
     wait_until(lambda: len(get_texts(browser, ".site.connected, .link.up")) == 6)
     assert get_texts(browser, "#state") == ["running"]
     wait_for_text(browser, '.site[data-name="legacy"]', "ppc32")
+    wait_for_text(browser, "#master", job.get_status()["master_host"])
+    wait_for_text(browser, '.link[data-sites="x86 arm"] [data-label="Throughput"]', "kb/s")
+    wait_for_text(
+        browser, '.link[data-sites="x86 arm"] [data-label="Compression"]', "\N{MULTIPLICATION SIGN}"
+    )
 
     job.kill_process("worker", site="arm")
     wait_until(lambda: get_texts(browser, "#deaths") == ["1"])
     workspace.run_metacomm("testbed", "cut", job.output_directory, "legacy")
-    wait_for_text(browser, '.site.unreachable[data-name="legacy"]', "unreachable for")
+    wait_for_text(browser, "#outages", "Site legacy has been unreachable since")
+    assert get_texts(browser, '.site.unreachable[data-name="legacy"] .stale')[0] == "2"
     wait_until(lambda: len(get_texts(browser, ".link.down")) == 2 and get_texts(browser, "#rate-chart .cut"))
     metrics = get_metrics(url)
     assert metrics["metacomm_site_connected", "legacy"] == 0
@@ -100,10 +106,12 @@ def test_page_follows_a_death_and_a_cut_and_keeps_the_history(workspace, compile
     workspace.run_metacomm("testbed", "heal", job.output_directory, "legacy")
     finish_job(job, hold_path)
     wait_for_text(browser, "#state", "complete")
+    assert browser.find_element("id", "duration").text.endswith(" s")
+    assert set(get_texts(browser, '[data-label="Backlog"]')) == {"0 B"}
     assert browser.get_log("browser") == []
     server.terminate()
     assert server.wait(60) == 0
-    wait_for_text(browser, "#connection-error:not([hidden])", "out of date")
+    wait_for_text(browser, "#connection-error:not([hidden])", "Its data is from")
 
     _, url = start_server(workspace, job.output_directory)
     open_page(browser, url)
@@ -116,7 +124,7 @@ def test_page_follows_a_death_and_a_cut_and_keeps_the_history(workspace, compile
 
 
 def test_failures_are_grouped_and_text_stays_text(workspace, browser):
-    workspace.write_file("members.csv", "status\n3\n3\n0\n4\n3\n")
+    workspace.write_file("members.csv", "status,name\n3,<u>a\n3,b\n0,c\n4,d\n3,e\n")
     workspace.write_file("message", MARKUP)
     command = ["sh", "-c", 'cat "$0" >&2; exit "$1"', workspace.directory / "message", "{status}"]
     options = ["--table", "members.csv", "--workers", 2]
@@ -129,9 +137,51 @@ def test_failures_are_grouped_and_text_stays_text(workspace, browser):
     assert get_texts(browser, "#directory")[0].endswith("/<i>output")
     assert "Excluded hosts: n1, n2" in get_texts(browser, "#hosts")[0]
     browser.find_element("css selector", "summary").click()
-    assert "Units: 0-1,4" in browser.find_element("css selector", "details[open]").text
-    assert get_texts(browser, "img, i, pre b") == []
+    wait_until(lambda: get_texts(browser, "details[open] td:nth-child(1)") == ["0", "1", "4"])
+    assert get_texts(browser, "details[open] td:nth-child(3)") == ["<u>a", "b", "e"]
+    assert get_texts(browser, "img, i, u, pre b") == []
     assert browser.get_log("browser") == []
+
+
+def test_large_group_of_failures_is_listed_in_pages(workspace, browser):
+    workspace.write_file("members.csv", "row\n" + "".join(f"r{index}\n" for index in range(520)))
+    configuration = workspace.write_configuration([{"name": "a", "workers": 4}], max_attempts=1)
+    options = ["--table", "members.csv"]
+    job = workspace.run_job("false", "{row}", configuration=configuration, options=options, expected_status=1)
+    open_page(browser, start_server(workspace, job.output_directory)[1])
+    wait_for_text(browser, "summary", "520 units")
+    browser.find_element("css selector", "summary").click()
+    wait_for_text(browser, "details button", "20 left")
+    browser.find_element("css selector", "details button").click()
+    wait_until(lambda: get_texts(browser, "details td:nth-child(2)") == [f"r{index}" for index in range(520)])
+
+
+def test_eight_sites_are_readable_on_a_phone_and_a_lost_server_is_not_running(
+    workspace, compile_program, browser
+):
+    sites = [{"name": f"long-name-of-site-{index}", "workers": 1, "gateways": 1} for index in range(8)]
+    hold_path = hold_unit(workspace)
+    configuration = workspace.write_configuration(sites)
+    job = workspace.start_job(
+        compile_program("programs/scheduling_probe.c"), 16, 0, 1, configuration=configuration
+    )
+    wait_for_workers(job, 8)
+    server, url = start_server(workspace, job.output_directory)
+    phone = {"width": 375, "height": 700, "deviceScaleFactor": 1, "mobile": True}
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", phone)
+    try:
+        open_page(browser, url)
+        wait_until(lambda: len(get_texts(browser, ".node.connected")) == 8)
+        script = """return [...document.querySelectorAll("td, svg text")]
+            .map((element) => [element.textContent, element.getBoundingClientRect()])
+            .filter(([text, box]) => text && (box.height < 12 || box.left < 0 || box.right > 375))"""
+        assert browser.execute_script(script) == []
+    finally:
+        browser.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
+    server.terminate()
+    wait_for_text(browser, "#state", "unknown")
+    assert get_texts(browser, "#rate, #eta") == ["\N{EN DASH}"] * 2
+    finish_job(job, hold_path)
 
 
 def test_server_answers_only_reads_for_loopback_names(workspace, compile_program, prefix):
@@ -166,6 +216,8 @@ def test_job_data_needs_the_token(workspace, compile_program):
             assert send_request(url, f"{path}?token={wrong_token}", token="")[0] == 401
         assert send_request(url, path)[0] == 200
         assert send_request(url, f"{path}?token={get_token(url)}", token="")[0] == 200
+
+    assert send_request(url, "/failed_units.json?group=0&first_unit=0", token="")[0] == 401
 
     workspace.environment["METACOMM_STATUS_TOKEN"] = "a-token-for-prometheus"
     assert get_token(start_server(workspace, "output")[1]) == "a-token-for-prometheus"

@@ -140,8 +140,13 @@ struct JobStatus {
   std::vector<std::string> quarantined_hosts;
   std::vector<SiteStatus> sites;
   std::vector<RunningUnitStatus> running_units;  // Oldest first.
+  std::string previous_master_host;              // Of the master before this one.
+  // Conditions that need attention but do not stop the job, one sentence each.
+  std::vector<std::string> warnings;
+  std::string disk_warning;  // Empty unless the log's disk is full, or will be.
 
   // ReadJobStatus adds these.
+  bool is_current = true;  // False while a master that should report does not.
   JobMode mode = JobMode::kUnknown;
   std::optional<int> exit_status;
   std::optional<double> started_at, ended_at;  // Of the latest run.
@@ -160,9 +165,18 @@ struct JobStatus {
                        quarantined_hosts,
                        sites,
                        running_units,
+                       previous_master_host, warnings, disk_warning, is_current,
                        mode, exit_status, started_at, ended_at, output_directory, master_site, excluded_hosts,
                        links, supervisor, processes, agents)
   // clang-format on
+};
+
+// The conditions that `notify` has reported.
+struct NotifiedConditions {
+  bool is_stalled = false, is_disk_low = false;
+  std::set<std::string> unreachable_sites;
+  std::string master_host;
+  METACOMM_JSON_FIELDS(NotifiedConditions, is_stalled, is_disk_low, unreachable_sites, master_host)
 };
 
 // run_status.json, which the supervisor writes.
@@ -172,13 +186,14 @@ struct RunStatus {
   std::optional<SupervisorStatus> supervisor;
   uint64_t master_incarnation = 0;
   std::optional<double> started_at;
+  NotifiedConditions notified;
   // Set once the run has ended.
   std::optional<double> ended_at;
   std::optional<int> exit_status;
   int rank_exit_status = 0;
   std::string message;
-  METACOMM_JSON_FIELDS(RunStatus, version, mode, supervisor, master_incarnation, started_at, ended_at,
-                       exit_status, rank_exit_status, message)
+  METACOMM_JSON_FIELDS(RunStatus, version, mode, supervisor, master_incarnation, started_at, notified,
+                       ended_at, exit_status, rank_exit_status, message)
 };
 
 // processes.json, which the supervisor writes.

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "status/job_events.h"
 #include "status/metrics.h"
 #include "status/rate_window.h"
 #include "status/status_derivation.h"
@@ -96,6 +97,33 @@ TEST_F(JobStatusTest, MetricsOmitUnknownValuesAndEscapeLabels) {
   EXPECT_THAT(text, HasSubstr(R"(metacomm_link_up{site="a",peer="c"} 0)"));
   EXPECT_THAT(text, Not(HasSubstr(R"(metacomm_link_up{site="b")")));
   EXPECT_THAT(text, Not(HasSubstr("\nmetacomm_eta_seconds")));
+}
+
+TEST_F(JobStatusTest, EachConditionIsOneEventUntilItHasEnded) {
+  NotifiedConditions notified;
+  const auto list_events = [&](double unix_time, uint64_t available_size = 1000) {
+    JobStatus status = DeriveAt(unix_time);
+    CheckDiskSpace(available_size, 1000, status);
+    std::vector<std::string> names;
+    for (const JobEvent& event : DetectEvents(status, notified)) names.push_back(event.event);
+    return names;
+  };
+  using testing::ElementsAre;
+  EXPECT_THAT(list_events(100), ElementsAre("site_unreachable"));
+  EXPECT_THAT(list_events(101), ElementsAre());
+  EXPECT_THAT(list_events(120, 10), ElementsAre("disk_low", "stalled"));
+  EXPECT_THAT(list_events(121, 10), ElementsAre());
+  master_.master_host = "n2";
+  master_.sites[1].state = SiteState::kConnected;
+  EXPECT_THAT(list_events(100), ElementsAre("master_moved", "site_connected"));
+  // The other 9 results will not fit.
+  master_.saved_count = 1;
+  master_.saved_bytes = 100;
+  EXPECT_THAT(list_events(120, 800), ElementsAre("disk_low", "stalled"));
+  // A supervisor on the new master's host has seen nothing before.
+  notified = {};
+  master_.previous_master_host = "n1";
+  EXPECT_THAT(list_events(100), ElementsAre("master_moved"));
 }
 
 TEST(RateWindowTest, BurstAfterAPauseIsSpreadOverThePause) {

@@ -96,6 +96,7 @@ JobStatus DeriveJobStatus(const JobDescription& job, JobStatus status, const Run
   const double silence = std::max(unix_time - status.updated_at, 0.0);
   const bool is_active = !has_ended && status.state != JobState::kStarting;
   const bool has_rates = is_active && silence < kRateExpirySeconds;
+  status.is_current = has_rates || !is_active || run.mode == JobMode::kMpi;
   if (!has_rates) status.rate = 0;
   if (!has_rates || status.state == JobState::kStalled) status.eta_seconds.reset();
   if (!is_active) {
@@ -119,6 +120,19 @@ JobStatus DeriveJobStatus(const JobDescription& job, JobStatus status, const Run
                                       is_active && silence < kMasterSilenceSeconds));
   }
   return status;
+}
+
+void CheckDiskSpace(uint64_t available_size, uint64_t capacity, JobStatus& status) {
+  if (HasEnded(status.state) || !status.disk_warning.empty()) return;
+  const auto remaining_count =
+      static_cast<double>(status.unit_count - status.saved_count - status.failed_count);
+  const double needed_size = remaining_count * static_cast<double>(status.saved_bytes) /
+                             static_cast<double>(std::max<uint64_t>(status.saved_count, 1));
+  const auto available = static_cast<double>(available_size);
+  if (available >= std::max(needed_size, std::min(static_cast<double>(capacity) / 20, 1e9))) return;
+  status.disk_warning = fmt::format(
+      "the file system of the output directory has {} free, and the remaining results need about {}",
+      FormatSize(available), FormatSize(needed_size));
 }
 
 JobStatus MarkSitesStoppedIfEnded(JobStatus status) {

@@ -14,6 +14,10 @@ constexpr double kMasterSilenceSeconds = 10;
 JobStatus DeriveJobStatus(const JobDescription& job, JobStatus status, const RunStatus& run,
                           bool is_supervised, double unix_time);
 
+// Sets disk_warning, unless the master has, if the log's file system has too little space for the rest of the
+// run.
+void CheckDiskSpace(uint64_t available_size, uint64_t capacity, JobStatus& status);
+
 // After a run, `status --json` keeps each site's last state and worker count. Displays show it as stopped.
 JobStatus MarkSitesStoppedIfEnded(JobStatus status);
 

@@ -21,6 +21,7 @@ StatusHistory::StatusHistory(const Json& document) {
 
 void StatusHistory::Accumulate(const Sample& source, uint64_t part_count, Sample& target) {
   target.time = source.time;
+  target.is_stalled |= source.is_stalled;
   for (const auto& [name, site] : source.sites) {
     SiteSample& total = target.sites[name];
     total.rate += site.rate / static_cast<double>(part_count);
@@ -30,7 +31,7 @@ void StatusHistory::Accumulate(const Sample& source, uint64_t part_count, Sample
 }
 
 bool StatusHistory::AddObservation(const JobStatus& status, double time) {
-  Sample observation{.time = time};
+  Sample observation{.time = time, .is_stalled = status.state == JobState::kStalled || !status.is_current};
   for (const SiteStatus& site : status.sites) {
     const bool is_unreachable = site.state == SiteState::kUnreachable;
     observation.sites[site.name] = {site.rate, site.backlog_bytes, is_unreachable};

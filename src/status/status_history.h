@@ -18,8 +18,9 @@ class StatusHistory {
 
   // `time` is in Unix seconds. Returns true if Format has changed.
   bool AddObservation(const JobStatus& status, double time);
-  // {version, sample_seconds, samples: [{time, sites: {NAME: {rate, backlog_bytes, is_unreachable}}}]}.
-  // A sample has its end time, the mean rate, the highest backlog, and whether the site was ever unreachable.
+  // {version, sample_seconds, samples: [{time, is_stalled, sites: {NAME: {rate, backlog_bytes,
+  // is_unreachable}}}]}. A sample has its end time, the mean rate, the highest backlog, and whether the job
+  // was ever stalled or the site unreachable.
   Json Format() const;
 
  private:
@@ -27,12 +28,13 @@ class StatusHistory {
     double rate = 0;
     uint64_t backlog_bytes = 0;
     bool is_unreachable = false;
-    NLOHMANN_DEFINE_TYPE_INTRUSIVE(SiteSample, rate, backlog_bytes, is_unreachable)
+    METACOMM_JSON_FIELDS(SiteSample, rate, backlog_bytes, is_unreachable)
   };
   struct Sample {
     double time = 0;
     std::map<std::string, SiteSample> sites;
-    NLOHMANN_DEFINE_TYPE_INTRUSIVE(Sample, time, sites)
+    bool is_stalled = false;
+    METACOMM_JSON_FIELDS(Sample, time, sites, is_stalled)
   };
 
   // Adds `source` to `target`, as one of `part_count` equal parts.

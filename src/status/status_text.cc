@@ -83,6 +83,8 @@ std::string FormatStatusReport(const JobStatus& status) {
   std::string text = "state: " + state;
   if (!status.message.empty() && status.message != state) text += " (" + status.message + ")";
   text += "\n";
+  if (!status.disk_warning.empty()) text += "warning: " + status.disk_warning + "\n";
+  for (const std::string& warning : status.warnings) text += "warning: " + warning + "\n";
   if (status.ended_at && status.started_at) {
     text += fmt::format("ended at {}, after {}\n", FormatUnixTime(*status.ended_at),
                         FormatSeconds(std::max(*status.ended_at - *status.started_at, 0.0)));

@@ -22,6 +22,7 @@ constexpr const char* kTextType = "text/plain; charset=utf-8";
 constexpr const char* kJsonType = "application/json";
 // A browser keeps up to six connections open, and each occupies a thread.
 constexpr size_t kThreadCount = 16;
+constexpr size_t kShownRunningUnitCount = 5;
 
 // A page of another origin can resolve its own name to the loopback address, but cannot change this header.
 // Any port is accepted, because an ssh tunnel may have another.
@@ -91,10 +92,10 @@ void RestrictAccess(httplib::Server& server, const std::string& token) {
 }
 
 void AddRoute(httplib::Server& server, const std::string& pattern, const char* content_type,
-              const std::function<std::string()>& get_content) {
-  server.Get(pattern, [=](const httplib::Request&, httplib::Response& response) {
+              const std::function<std::string(const httplib::Request&)>& get_content) {
+  server.Get(pattern, [=](const httplib::Request& request, httplib::Response& response) {
     try {
-      response.set_content(get_content(), content_type);
+      response.set_content(get_content(request), content_type);
     } catch (const std::exception& exception) {
       response.status = 503;
       response.set_content(std::string(exception.what()) + "\n", kTextType);
@@ -110,15 +111,25 @@ void ServeStatus(const Path& directory, int port) {
   RestrictAccess(server, token);
   for (const PageFile& file : kPageFiles) {
     AddRoute(server, file.path == "/status.html" ? "/" : std::string(file.path), file.content_type,
-             [&file] { return std::string(file.contents); });
+             [&file](const auto&) { return std::string(file.contents); });
   }
-  AddRoute(server, R"(/status\.json)", kJsonType,
-           [&] { return FormatJson(MarkSitesStoppedIfEnded(ReadJobStatus(directory))); });
-  AddRoute(server, R"(/history\.json)", kJsonType,
-           [&] { return FormatJson(StatusHistory(ReadJsonFile(directory / kStatusHistoryFile)).Format()); });
-  AddRoute(server, R"(/failures\.json)", kJsonType, [&] { return FormatJson(failures.GetGroups()); });
+  AddRoute(server, R"(/status\.json)", kJsonType, [&](const auto&) {
+    JobStatus status = MarkSitesStoppedIfEnded(ReadJobStatus(directory));
+    status.running_units.resize(std::min(status.running_units.size(), kShownRunningUnitCount));
+    for (SiteStatus& site : status.sites) site.links.clear();  // The page uses status.links.
+    return FormatJson(status);
+  });
+  AddRoute(server, R"(/failed_units\.json)", kJsonType, [&](const httplib::Request& request) {
+    return FormatJson(failures.GetUnits(std::stoull(request.get_param_value("group")),
+                                        std::stoull(request.get_param_value("first_unit"))));
+  });
+  AddRoute(server, R"(/history\.json)", kJsonType, [&](const auto&) {
+    return FormatJson(StatusHistory(ReadJsonFile(directory / kStatusHistoryFile)).Format());
+  });
+  AddRoute(server, R"(/failures\.json)", kJsonType,
+           [&](const auto&) { return FormatJson(failures.GetGroups()); });
   AddRoute(server, "/metrics", "text/plain; version=0.0.4; charset=utf-8",
-           [&] { return FormatMetrics(MarkSitesStoppedIfEnded(ReadJobStatus(directory))); });
+           [&](const auto&) { return FormatMetrics(MarkSitesStoppedIfEnded(ReadJobStatus(directory))); });
 
   const int bound_port = port == 0 ? server.bind_to_any_port(kLoopbackAddress)
                          : server.bind_to_port(kLoopbackAddress, port) ? port

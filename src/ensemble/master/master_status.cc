@@ -133,7 +133,8 @@ std::string MasterStatus::Format(JobState job_state, const std::string& message,
                    .conversion_refusal_count = conversion_refusal_count,
                    .first_saved_at = first_saved_at_,
                    .last_saved_at = last_saved_at_,
-                   .sites = previous_status_.sites};
+                   .sites = previous_status_.sites,
+                   .previous_master_host = previous_status_.master_host};
   if (state != nullptr) {
     status.unit_count = state->job ? state->job->unit_count : 0;
     status.saved_count = state->saved_units.size();

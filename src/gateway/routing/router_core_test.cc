@@ -280,7 +280,7 @@ TEST(RouterCoreTest, SurvivorTakesTheShareOfKilledGateway) {
   ExpectFullLinkWithShortQueue(workload);
 }
 
-TEST(RouterCoreTest, PausedGatewayIsUnreachableButConvictsNobody) {
+TEST(RouterCoreTest, PausedGatewayIsUnreachableButDeclaresNobodyUnreachable) {
   Workload workload(2);
   workload.links.RunFor(1s);
   int change_count = 0;
@@ -292,6 +292,32 @@ TEST(RouterCoreTest, PausedGatewayIsUnreachableButConvictsNobody) {
   workload.links.RunFor(21s);
   EXPECT_TRUE(workload.links.GetCore({1, 1}).IsReachable(kSender));
   EXPECT_EQ(change_count, 0);
+}
+
+TEST(RouterCoreTest, IdleLinkCarriesLittleButItsCutIsNoticedWithTheNextMessage) {
+  Workload workload(3);
+  workload.links.RunFor(5s);
+  const uint64_t frame_count = workload.links.GetPath(1, 0).frame_count;
+  workload.links.RunFor(20s);
+  // Each of the four sessions has a probe and an echo every 2 s.
+  EXPECT_LE(workload.links.GetPath(1, 0).frame_count - frame_count, 4 * 2 * 10);
+  workload.links.GetPath(0, 1).is_cut = true;
+  workload.Send(kSender, kReceiver, TrafficClass::kControl, 10);
+  workload.Send(kSender, {0, 1}, TrafficClass::kControl, 10);
+  workload.links.RunFor(4s);
+  EXPECT_TRUE(workload.links.GetStatistics(kSender, 0).is_detoured);
+  workload.ExpectAllDelivered();
+}
+
+TEST(RouterCoreTest, SiteAmongManyFindsADetourOverTheBackbone) {
+  Workload workload(24, 1);
+  workload.links.RunFor(2s);
+  workload.SetCut(0, 12, true);
+  workload.SetCut(5, 17, true);
+  workload.Send({12, 0}, kReceiver, TrafficClass::kControl, 10);
+  workload.Send({17, 0}, {5, 0}, TrafficClass::kMessage, 10);
+  workload.links.RunFor(5s);
+  workload.ExpectAllDelivered();
 }
 
 TEST(RouterCoreTest, DetourReplacesCutLinkAndSharesTheRelayFairly) {

@@ -113,7 +113,7 @@ TEST_F(RankServerTest, DeclaresASilentRankDeadAndAcceptsItsReturn) {
   }
 }
 
-TEST_F(RankServerTest, LeavesAPausedGatewayWhichConvictsNobody) {
+TEST_F(RankServerTest, LeavesAPausedGatewayWhichDeclaresNobodyDead) {
   const auto worker = Connect(worker_context_);
   {
     const auto lock = gateways_[0]->Pause();

@@ -1,0 +1,44 @@
+// The tables of the sites and of their running units.
+import { createBadge, createHtml, createRow, createSwatch, getElement, setText } from "./dom.js";
+import { UNKNOWN, formatDuration, formatNumber, formatSize, formatTime } from "./format.js";
+
+function describeOutage(site) {
+  return `Site ${site.name} has been unreachable since ${formatTime(site.last_contact_at)} ` +
+    `(${formatDuration(site.last_contact_seconds)}). Unless its hosts are down too, it keeps computing the units ` +
+    "that it has, and holds their results until it is back. Its values in italics are from that time.";
+}
+
+function createSiteRow(site, index, status) {
+  const isStale = site.state === "unreachable" || !status.is_current;
+  const markReported = (text) => createHtml("span", isStale ? { class: "stale", title: "As last reported" } : {}, text);
+  const role = [site.name === status.master_site && "master", !site.abi.includes("=") && site.abi].filter(Boolean);
+  return createRow("sites", { class: `site ${site.state}`, "data-name": site.name }, [
+    createHtml("span", { class: "name" }, createSwatch(index), site.name, " ", createHtml("small", {}, role.join(" · "))),
+    status.is_current || site.state !== "connected" ? createBadge(site.state) : createBadge("unknown"),
+    ...[site.worker_count, site.running_count, site.queued_count].map(formatNumber).map(markReported),
+    formatNumber(site.saved_count),
+    site.state === "connected" && status.is_current ? formatNumber(site.rate) : UNKNOWN,
+    markReported(site.mean_unit_seconds ? formatDuration(site.mean_unit_seconds) : UNKNOWN),
+    markReported(formatSize(site.backlog_bytes)),
+  ]);
+}
+
+export function renderSites(status) {
+  getElement("sites").replaceChildren(...status.sites.map((site, index) => createSiteRow(site, index, status)));
+  getElement("outages").replaceChildren(...status.sites
+    .filter((site) => site.state === "unreachable")
+    .map((site) => createHtml("p", { class: "notice" }, describeOutage(site))));
+  const formatHosts = (hosts) => hosts.join(", ") || "none";
+  setText(
+    "hosts",
+    `Quarantined hosts: ${formatHosts(status.quarantined_hosts)} · Excluded hosts: ${formatHosts(status.excluded_hosts)}` +
+      ` · Conversions refused: ${formatNumber(status.conversion_refusal_count)}`,
+  );
+}
+
+export function renderRunningUnits({ running_units: units, running_count: count }) {
+  getElement("running-details").hidden = units.length === 0;
+  setText("running-note", count > units.length ? `of ${formatNumber(count)}; “metacomm status --running” lists more` : "");
+  getElement("running").replaceChildren(...units.map((unit) =>
+    createRow("running", {}, [`${unit.unit_id}`, unit.site, unit.host, formatDuration(unit.age_seconds)])));
+}
