@@ -1,7 +1,6 @@
 #include "table/input/table_job.h"
 
 #include <fmt/format.h>
-#include <openssl/sha.h>
 
 #include <filesystem>
 #include <nlohmann/json.hpp>
@@ -86,12 +85,6 @@ const InputFile* MemberDefinition::FindInputFile(const std::string& path) const 
       return &*file;
   }
   return nullptr;
-}
-
-std::string ComputeSha256(ByteView bytes) {
-  std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
-  SHA256(bytes.data(), bytes.size(), digest.data());
-  return fmt::format("{:02x}", fmt::join(digest, ""));
 }
 
 void StoreTableJob(const TableJob& job, const std::string& output_directory) {

@@ -95,9 +95,6 @@ struct TableJob {
 constexpr std::string_view kStandardOutputField = "stdout";
 constexpr std::string_view kExecutableDigestField = "executable_sha256";
 
-// Returns the digest in hexadecimal.
-std::string ComputeSha256(ByteView bytes);
-
 // Replaces `output_directory`/table.bin durably.
 void StoreTableJob(const TableJob& job, const std::string& output_directory);
 // Returns nullopt if the file does not exist. Throws kCorruption if it is damaged or of a later version.

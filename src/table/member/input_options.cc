@@ -5,6 +5,7 @@
 
 #include <cstring>
 
+#include "table/input/sha256_digest.h"
 #include "table/member/staging/file_cache.h"
 #include "table/member/staging/member_inputs.h"
 #include "table/output/output_declaration.h"
@@ -48,7 +49,8 @@ class InputOptionReader {
       RefuseOption("--template", source, fmt::format("the templates exceed {} MiB", kMaxTemplateSize >> 20));
     const std::string contents = ReadUserFile(source, "--template");
     definition_.templates.push_back({NormalizeScratchPath(target.string(), "--template"),
-                                     access(source.c_str(), X_OK) == 0, ComputeSha256(AsBytes(contents)),
+                                     access(source.c_str(), X_OK) == 0,
+                                     Sha256Digest(AsBytes(contents)).FormatDigest(),
                                      SharedBytes::Copy(AsBytes(contents)), contents.size()});
     ClaimTarget("--template", source, definition_.templates.back().target);
     template_targets_.insert(definition_.templates.back().target);

@@ -7,6 +7,7 @@
 #include "base/quantity.h"
 #include "result_log/reader/result_reader.h"
 #include "table/input/parameter_table.h"
+#include "table/input/sha256_digest.h"
 #include "table/member/input_options.h"
 #include "table/member/staging/member_inputs.h"
 #include "table/member/staging/pinned_files.h"
@@ -77,7 +78,7 @@ TableJob BuildTableJob(const TableRequest& request) {
   CheckOutputs(definition);
 
   const std::string contents = ReadUserFile(request.table_path, "--table");
-  job.table_sha256 = ComputeSha256(AsBytes(contents));
+  job.table_sha256 = Sha256Digest(AsBytes(contents)).FormatDigest();
   ParameterUses uses{definition.command};
   for (size_t index = 0; index < request.templates.size(); ++index)
     uses.templates.push_back({request.templates[index], AsText(definition.templates[index].contents)});

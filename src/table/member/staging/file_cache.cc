@@ -2,11 +2,11 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <openssl/evp.h>
 #include <sys/stat.h>
 
 #include <filesystem>
 
+#include "table/input/sha256_digest.h"
 #include "table/member/staging/worker_directories.h"
 
 namespace metacomm {
@@ -18,21 +18,6 @@ constexpr uint64_t kMaxInlineFileSize = 64 << 10;
 constexpr uint64_t kMaxInlineSize = 8 << 20;
 // Marks an intact copy: any write changes the modification time. 2000-01-01.
 constexpr timespec kIntactTime = {946'684'800, 0};
-
-class Sha256Digest {
- public:
-  Sha256Digest() { METACOMM_CHECK(EVP_DigestInit_ex(context_.get(), EVP_sha256(), nullptr) == 1); }
-
-  void AddBlock(ByteView block) { EVP_DigestUpdate(context_.get(), block.data(), block.size()); }
-  std::string FormatDigest() {
-    std::array<uint8_t, 32> digest{};
-    EVP_DigestFinal_ex(context_.get(), digest.data(), nullptr);
-    return fmt::format("{:02x}", fmt::join(digest, ""));
-  }
-
- private:
-  std::unique_ptr<EVP_MD_CTX, void (*)(EVP_MD_CTX*)> context_{EVP_MD_CTX_new(), EVP_MD_CTX_free};
-};
 
 mode_t GetMode(const InputFile& file) { return file.is_executable ? 0755 : 0644; }
 
