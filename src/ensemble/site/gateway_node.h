@@ -7,7 +7,7 @@ namespace metacomm {
 
 // The ensemble protocol of one gateway, without I/O. It elects the site's dispatcher, keeps the site's state
 // mirrored, selects the path to the master, and passes each message to the relay or the dispatcher.
-// Call Flush after each group of other calls, and Tick about every kTickInterval. A kProtocol exception
+// Call Flush after each group of other calls, and Tick within kTickInterval of them. A kProtocol exception
 // concerns only the message being handled. Times are on the process's RunningClock.
 class GatewayNode {
  public:

@@ -13,8 +13,6 @@ namespace metacomm {
 namespace {
 
 constexpr Duration kTickInterval = 50ms;
-// While every session is complete.
-constexpr Duration kIdleTickInterval = 250ms;
 // A data stream has failed if the priority stream receives for this many keepalive intervals longer than it
 // does.
 constexpr int kMissedKeepaliveCount = 3;
@@ -177,7 +175,7 @@ void LinkManager::HandleTick() {
       DialStreams(id, now);
     }
   }
-  StartTickTimer(is_idle ? kIdleTickInterval : kTickInterval);
+  StartTickTimer(is_idle ? keepalive_interval_ / 4 : kTickInterval);
 }
 
 // Probes cover only the priority stream, and a relay or firewall may drop any one connection without notice.
@@ -470,13 +468,18 @@ void LinkManager::Send(GatewayId neighbor, Lane lane, LinkFrameType type, ByteVi
   // The priority stream goes first in any case, so that a probe is not sent behind later data.
   if (lane == Lane::kData) FindStream(neighbor, Lane::kPriority, false)->Flush();
   stream->Send(type, header, payload);
-  if (lane == Lane::kData || !stream->HasRoom()) stream->Flush();
+  if (lane == Lane::kData || !stream->HasRoom()) {
+    stream->Flush();
+  } else if (unflushed_neighbors_.empty() || unflushed_neighbors_.back() != neighbor) {
+    unflushed_neighbors_.push_back(neighbor);
+  }
 }
 
 void LinkManager::Flush() {
-  for (const auto& [id, neighbor] : neighbors_) {
-    if (neighbor.IsOpen()) neighbor.streams[0]->Flush();
+  for (const GatewayId id : unflushed_neighbors_) {
+    if (TlsStream* stream = FindStream(id, Lane::kPriority, false)) stream->Flush();
   }
+  unflushed_neighbors_.clear();
 }
 
 }  // namespace metacomm

@@ -97,6 +97,7 @@ class LinkManager final : public LinkLayer {
   std::map<GatewayId, Neighbor> neighbors_;
   std::map<uint64_t, Attempt> attempts_;  // By order of start.
   uint64_t next_attempt_id_ = 0;
+  std::vector<GatewayId> unflushed_neighbors_;  // Their priority streams have queued frames.
   bool is_accept_suspended_ = false;
   TimePoint refusal_log_time_ = TimePoint::min();
   std::optional<EventLoop::TimerId> tick_timer_;

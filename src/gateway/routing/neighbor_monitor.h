@@ -20,6 +20,7 @@ class NeighborMonitor {
   Duration GetHeartbeatInterval() const { return is_own_site_ ? 100ms : 250ms; }
   // Call when a probe is due, whether or not it can be sent.
   void ExpectEcho(TimePoint running_time) { expected_since_ = expected_since_.value_or(running_time); }
+  bool IsEchoExpected() const { return expected_since_.has_value(); }
   bool IsSilent(TimePoint running_time) const {
     return expected_since_ &&
            running_time - *expected_since_ > (is_own_site_ ? 850ms : 1s + 2 * round_trip_time_);

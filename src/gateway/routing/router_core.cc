@@ -20,6 +20,7 @@ RouterCore::RouterCore(const JobDescription& job, GatewayId own_id, Incarnation 
       links_(links),
       routing_table_(own_id),
       sites_(job.sites.size()),
+      schedule_(job.sites.size()),
       clock_(kMaxClockStep, now) {
   const std::vector<bool> is_backbone = FindBackboneSites(job, own_id.site);
   for (size_t site = 0; site < sites_.size(); ++site) {
@@ -51,7 +52,13 @@ RouterCore::Site& RouterCore::GetRemoteSite(SiteIndex site) {
   if (site >= sites_.size() || site == own_id_.site) {
     throw Error(ErrorCode::kProtocol, "site " + std::to_string(site) + " is not a remote site of the job");
   }
+  schedule_[site].is_busy = true;
   return sites_[site];
+}
+
+void RouterCore::MarkChannelsBusy(Gateway& peer) {
+  peer.has_busy_channel = schedule_[peer.id.site].is_busy = true;
+  if (peer.route.next_hop) schedule_[peer.route.next_hop->site].is_busy = true;
 }
 
 void RouterCore::SendMessage(GatewayId peer, Service service, TrafficClass traffic_class, ByteView header,
@@ -59,7 +66,7 @@ void RouterCore::SendMessage(GatewayId peer, Service service, TrafficClass traff
   Gateway& gateway = GetGateway(peer);
   if (!gateway.channels) return;
   gateway.channels->Send(service, traffic_class, header, std::move(payload));
-  gateway.has_busy_channel = true;
+  MarkChannelsBusy(gateway);
 }
 
 size_t RouterCore::GetQueuedSize(GatewayId peer, TrafficClass traffic_class) const {
@@ -105,7 +112,7 @@ void RouterCore::HandleSessionOpened(GatewayId id, Incarnation incarnation, Dura
   ForEachGateway([&](Gateway& peer) {
     if (peer.route.next_hop != id) return;
     peer.channels->HandlePathChange(now);
-    peer.has_busy_channel = true;
+    MarkChannelsBusy(peer);
   });
 }
 
@@ -118,7 +125,7 @@ void RouterCore::HandleSessionClosed(GatewayId id, TimePoint now) {
 
 void RouterCore::CheckLiveness(TimePoint now) {
   clock_.Update(now);
-  ForEachGateway([&](Gateway& neighbor) {
+  ForEachDueGateway([&](Gateway& neighbor) {
     if (!neighbor.is_up || !neighbor.monitor->IsSilent(clock_.GetTime())) return;
     links_.RequestNewSession(neighbor.id);
     SetLinkState(neighbor, false, now);
@@ -160,19 +167,21 @@ void RouterCore::ApplyRoutes(TimePoint now) {
       new_sessions.push_back(peer.id);
     } else if (route.next_hop && route.next_hop != peer.route.next_hop) {
       peer.channels->HandlePathChange(now);
-      peer.has_busy_channel = true;
+      MarkChannelsBusy(peer);
     }
     if (route.next_hop.has_value() != peer.route.next_hop.has_value())
       reachability_changes.push_back(peer.id);
     peer.route = route;
   });
   are_sources_stale_ = true;
+  for (SiteSchedule& schedule : schedule_) schedule.is_busy = true;
   for (const GatewayId peer : new_sessions) handlers_.on_session(peer);
   for (const GatewayId peer : reachability_changes) handlers_.on_reachability_changed(peer);
 }
 
 void RouterCore::HandleFrame(GatewayId id, LinkFrameType type, const SharedBytes& frame, TimePoint now) {
   Gateway& neighbor = GetGateway(id);
+  schedule_[id.site].is_busy = true;
   sites_[id.site].received_size += frame.size();
   neighbor.monitor->RecordReceived(frame.size());
   switch (type) {
@@ -255,7 +264,7 @@ void RouterCore::HandleChannelPacket(const Packet& packet, TimePoint now) {
     throw Error(ErrorCode::kProtocol, "a rank's packet is addressed to a gateway");
   Gateway& peer = GetGateway(packet.source.gateway());
   if (!peer.channels) return;
-  peer.has_busy_channel = true;
+  MarkChannelsBusy(peer);
   const TrafficClass traffic_class = peer.channels->HandlePacket(packet.payload, now);
   while (std::optional<PeerChannels::Message> message = peer.channels->Receive(traffic_class)) {
     handlers_.on_message(peer.id, message->service, traffic_class, std::move(message->body));
@@ -286,6 +295,7 @@ void RouterCore::RoutePacket(Packet packet, bool is_spare) {
     next_hop = packet.destination.gateway();
   }
   if (!next_hop) return;
+  schedule_[next_hop->site].is_busy = true;
   size_since_limit_check_ += PacketQueue::GetAccountedSize(packet);
   const size_t level = is_spare ? kSpareLevel : static_cast<size_t>(packet.traffic_class);
   GetGateway(*next_hop).queues[level].Push(std::move(packet));

@@ -53,6 +53,8 @@ class RouterCore {
   // Sends what is due and calls on_writable. Returns the time of the next call.
   TimePoint Transmit(TimePoint now);
 
+  // Whether the statistics of the link to `site` may have changed since `time`.
+  bool HasBeenServed(SiteIndex site, TimePoint time) const { return schedule_[site].served_at >= time; }
   GatewayId own_id() const { return own_id_; }
   size_t GetTotalQueuedSize() const;
 
@@ -100,16 +102,32 @@ class RouterCore {
     bool has_been_saturated = false;
   };
 
+  // Transmit serves only the sites that are due, so that its cost does not grow with the idle ones.
+  struct SiteSchedule {
+    TimePoint due_time, served_at;
+    bool is_busy = true;  // It is due in every call.
+  };
+
   // These throw kProtocol if the job has no such gateway or site.
   Gateway& GetGateway(GatewayId id);
   const Gateway& GetGateway(GatewayId id) const;
-  Site& GetRemoteSite(SiteIndex site);
+  Site& GetRemoteSite(SiteIndex site);  // Also makes it due.
   template <typename Function>
   void ForEachGateway(Function&& function) {
     for (Site& site : sites_) {
       for (Gateway& gateway : site.gateways) function(gateway);
     }
   }
+  template <typename Function>
+  void ForEachDueGateway(Function&& function) {
+    for (const SiteIndex site : due_sites_) {
+      for (Gateway& gateway : sites_[site].gateways) function(gateway);
+    }
+  }
+  void MarkChannelsBusy(Gateway& peer);
+  void ListDueSites(TimePoint now);
+  void UpdateBudgets(Duration lateness, TimePoint now);
+  void ScheduleDueSites(TimePoint now);
 
   void HandleEcho(Gateway& neighbor, const ProbeEcho& echo, TimePoint now);
   void HandleDetourRequest(Gateway& neighbor, const DetourRequest& request, TimePoint now);
@@ -151,6 +169,8 @@ class RouterCore {
   LinkLayer& links_;
   RoutingTable routing_table_;
   std::vector<Site> sites_;
+  std::vector<SiteSchedule> schedule_;
+  TimePoint spare_use_expiry_;  // The latest of any site.
   Handlers handlers_;
   std::vector<Packet> local_packets_;
   size_t size_since_limit_check_ = 0;
@@ -160,6 +180,7 @@ class RouterCore {
   bool are_sources_stale_ = false;
   size_t round_count_ = 0;
   // Set by Transmit.
+  std::vector<SiteIndex> due_sites_;
   TimePoint deadline_;
   size_t round_size_ = 0;
 };

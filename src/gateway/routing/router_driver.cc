@@ -53,8 +53,12 @@ void RouterDriver::Transmit() {
   const Duration delay = std::exchange(is_modified_, false) ? 0s : std::max<Duration>(deadline - now, 0s);
   timer_ = scheduler_.StartTimer(delay, [this] { ModifyCore(); });
   if (now < statistics_time_ + kStatisticsInterval) return;
+  for (size_t site = 0; site < statistics_.size(); ++site) {
+    // The error of a link that is down changes without any frame.
+    const bool is_direct = statistics_[site].is_up && !statistics_[site].is_detoured;
+    if (!is_direct || core_.HasBeenServed(site, statistics_time_)) UpdateStatistics(site);
+  }
   statistics_time_ = now;
-  for (size_t site = 0; site < statistics_.size(); ++site) UpdateStatistics(site);
 }
 
 void RouterDriver::UpdateStatistics(SiteIndex site) {

@@ -1,5 +1,7 @@
 // The link scheduler of RouterCore: strict priority between levels; within a level, equal bytes for the
 // channels and the packet queues that use one link.
+#include <algorithm>
+
 #include "gateway/routing/router_core.h"
 
 namespace metacomm {
@@ -34,46 +36,82 @@ TimePoint RouterCore::Transmit(TimePoint now) {
   const Duration lateness = round_count_ > 0 ? now - deadline_ : 0s;
   deadline_ = now + kIdleTransmitInterval;
   round_size_ = 0;
+  ListDueSites(now);
   CheckLiveness(now);
   AnnounceRoutes(now);
   DeliverLocalPackets();
-  for (Site& site : sites_) {
-    if (site.budget.IsInUse(now)) {
-      site.budget.controller().RecordStall(lateness, now);
-      LowerDeadline(now + kBusyTransmitInterval);
-    }
-    site.budget.Refill(now);
-    if (!site.budget.IsSaturated(now)) continue;
-    site.has_been_saturated = true;
-    if (site.budget.controller().capacity() >= kMaxRateForSpareUse) continue;
-    site.spare_use_expiry = now + kSpareUseDuration;
-    are_sources_stale_ |= !std::exchange(site.has_spare_sources, true);
-  }
+  ListDueSites(now);
+  UpdateBudgets(lateness, now);
   if (std::exchange(are_sources_stale_, false)) ListSources();
-  ForEachGateway([&](Gateway& neighbor) { SendProbes(neighbor, false, now); });
+  ForEachDueGateway([&](Gateway& neighbor) { SendProbes(neighbor, false, now); });
   for (size_t level = 0; level < kLevelCount; ++level) {
     if (level == static_cast<size_t>(TrafficClass::kBulk)) {
-      ForEachGateway([&](Gateway& peer) { SendAcknowledgements(peer, now); });
+      ForEachDueGateway([&](Gateway& peer) { SendAcknowledgements(peer, now); });
       links_.Flush();
-      ForEachGateway([&](Gateway& neighbor) {
+      ForEachDueGateway([&](Gateway& neighbor) {
         if (now - neighbor.spare_served_at > kMaxSpareStarvation)
           TransmitQueuedPacket(neighbor, kSpareLevel, now);
       });
     }
     // The order of the sites rotates, so that kMaxRoundSize starves none.
-    for (size_t count = 0; count < sites_.size(); ++count)
-      TransmitLevel(sites_[(round_count_ + count) % sites_.size()], level, now);
+    for (size_t count = 0; count < due_sites_.size(); ++count)
+      TransmitLevel(sites_[due_sites_[(round_count_ + count) % due_sites_.size()]], level, now);
   }
   ++round_count_;
-  for (size_t site = 0; site < sites_.size(); ++site) SendUsage(site, now);
+  for (const SiteIndex site : due_sites_) SendUsage(site, now);
   links_.Flush();
-  ForEachGateway([&](Gateway& peer) {
-    peer.has_busy_channel = peer.has_busy_channel && !peer.channels->IsIdle(now);
-    if (peer.has_busy_channel)
-      LowerDeadline(std::min(peer.channels->GetDeadline(now), now + kBusyTransmitInterval));
+  ScheduleDueSites(now);
+  ForEachDueGateway([&](Gateway& peer) {
     if (std::exchange(peer.has_transmitted, false)) handlers_.on_writable(peer.id);
   });
   return round_size_ >= kMaxRoundSize ? now : deadline_;
+}
+
+void RouterCore::ListDueSites(TimePoint now) {
+  due_sites_.clear();
+  for (size_t site = 0; site < schedule_.size(); ++site) {
+    const SiteSchedule& schedule = schedule_[site];
+    // Any site may be the relay of spare traffic.
+    if (schedule.is_busy || now >= schedule.due_time || now < spare_use_expiry_) due_sites_.push_back(site);
+  }
+}
+
+void RouterCore::UpdateBudgets(Duration lateness, TimePoint now) {
+  for (const SiteIndex index : due_sites_) {
+    Site& site = sites_[index];
+    if (site.budget.IsInUse(now)) site.budget.controller().RecordStall(lateness, now);
+    site.budget.Refill(now);
+    if (!site.budget.IsSaturated(now)) continue;
+    site.has_been_saturated = true;
+    if (site.budget.controller().capacity() >= kMaxRateForSpareUse) continue;
+    site.spare_use_expiry = spare_use_expiry_ = now + kSpareUseDuration;
+    are_sources_stale_ |= !std::exchange(site.has_spare_sources, true);
+  }
+}
+
+void RouterCore::ScheduleDueSites(TimePoint now) {
+  for (const SiteIndex index : due_sites_) {
+    const Site& site = sites_[index];
+    SiteSchedule& schedule =
+        schedule_[index] = {.due_time = TimePoint::max(), .served_at = now, .is_busy = false};
+    bool has_work = site.budget.IsInUse(now) || site.offerer.GetUserCount(now) > 0;
+    for (const Gateway& neighbor : site.gateways) {
+      has_work = has_work || !std::ranges::all_of(neighbor.queues, &PacketQueue::empty);
+      if (!neighbor.monitor) continue;
+      const bool is_idle = neighbor.is_up && index != own_id_.site && !neighbor.monitor->IsEchoExpected();
+      schedule.due_time = std::min(schedule.due_time,
+                                   is_idle ? neighbor.monitor->probed_at() + site.idle_probe_interval : now);
+    }
+    schedule.due_time = std::min(schedule.due_time, site.budget.GetUsageDeadline());
+    schedule.is_busy = has_work;
+    if (has_work) LowerDeadline(now + kBusyTransmitInterval);
+  }
+  ForEachDueGateway([&](Gateway& peer) {
+    peer.has_busy_channel = peer.has_busy_channel && !peer.channels->IsIdle(now);
+    if (!peer.has_busy_channel) return;
+    MarkChannelsBusy(peer);
+    LowerDeadline(std::min(peer.channels->GetDeadline(now), now + kBusyTransmitInterval));
+  });
 }
 
 void RouterCore::SendFrame(Gateway& neighbor, Lane lane, LinkFrameType type, ByteView header,

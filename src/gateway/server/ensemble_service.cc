@@ -1,10 +1,13 @@
 #include "gateway/server/ensemble_service.h"
 
+#include <algorithm>
+
 #include "ensemble/site/gateway_node.h"
 #include "ensemble/site/gateway_storage.h"
 #include "gateway/server/compression_stage.h"
 #include "gateway/server/link_totals.h"
 #include "liveness/running_clock.h"
+#include "transport/timer.h"
 #include "wire/process_record.h"
 
 namespace metacomm {
@@ -13,7 +16,8 @@ namespace {
 // The router's queue of results is refilled up to this size.
 constexpr size_t kBulkQueueSize = size_t{256} << 10;
 constexpr size_t kEncoderQueueSize = size_t{3} << 20;
-constexpr Duration kMaxClockStep = 400ms;
+constexpr Duration kMaxTickInterval = 100ms;
+constexpr Duration kMaxClockStep = 4 * kMaxTickInterval;
 
 // Whether the message goes from a sender to a receiver on the result path. A credit request follows the
 // batches through the decoder, so that a slow decoder holds back the sender.
@@ -74,13 +78,7 @@ class EnsembleService::Implementation : private GatewayEnvironment {
                 [this](GatewayId gateway) { node_.HandleReachabilityChange(gateway, BeginEvent()); },
             .on_writable = [this](GatewayId) { BeginEvent(); },
         });
-    scheduler.StartPeriodicTimer(GatewayNode::kTickInterval, [this] {
-      const TimePoint now = BeginEvent();
-      if (clock_.Update(scheduler_.GetTime()) > 0s) node_.HandlePause(now);
-      node_.Tick(now);
-      UpdateEncoders(now);
-      if (node_.is_finished()) ProcessRecord::Attach().SetFinished();
-    });
+    BeginEvent();
   }
 
   ~Implementation() override { node_.relay().SpoolBatchesBefore(TimePoint::max()); }
@@ -95,8 +93,34 @@ class EnsembleService::Implementation : private GatewayEnvironment {
 
   TimePoint GetRunningTime() const { return clock_.GetTime(scheduler_.GetTime()); }
 
+  void StartTickTimer(Duration interval) {
+    tick_interval_ = interval;
+    tick_timer_.Start(interval, [this] { Tick(); });
+  }
+
+  // While nothing happens, the ticks become rarer.
+  void Tick() {
+    const bool is_active =
+        std::exchange(has_had_event_, false) || std::ranges::any_of(streams_, [](const auto& entry) {
+          return entry.second.encoder && entry.second.encoder->GetPendingSize() > 0;
+        });
+    StartTickTimer(is_active ? GatewayNode::kTickInterval : std::min(4 * tick_interval_, kMaxTickInterval));
+    const bool was_paused = clock_.Update(scheduler_.GetTime()) > 0s;
+    const TimePoint now = clock_.GetTime();
+    if (was_paused) node_.HandlePause(now);
+    node_.Tick(now);
+    node_.Flush(now);
+    UpdateEncoders(now);
+    if (node_.is_finished()) ProcessRecord::Attach().SetFinished();
+  }
+
   // Schedules a flush after the current round of events, and returns the time.
   TimePoint BeginEvent() {
+    if (tick_interval_ > GatewayNode::kTickInterval) {
+      StartTickTimer(GatewayNode::kTickInterval);
+    } else {
+      has_had_event_ = true;
+    }
     if (!std::exchange(is_flush_scheduled_, true)) {
       scheduler_.Defer([this] {
         is_flush_scheduled_ = false;
@@ -222,6 +246,9 @@ class EnsembleService::Implementation : private GatewayEnvironment {
   GatewayStorage storage_;  // After construction, used only by storage tasks.
   GatewayNode node_;
   bool is_flush_scheduled_ = false;
+  Timer tick_timer_{scheduler_};
+  Duration tick_interval_ = kMaxTickInterval;
+  bool has_had_event_ = false;  // Since the tick timer started.
   std::map<GatewayId, Stream> streams_;
   std::function<void(std::function<void()>)> submit_storage_task_;
 };
