@@ -29,8 +29,8 @@ std::set<HolderIndex> LogReplicator::GetAbsentVoters(const HolderSet& holder_set
   std::set<HolderIndex> absent_voters;
   for (const auto& [index, follower] : followers_) {
     // A log that has had no replicas, or does not name them, says nothing about the first ones.
-    const bool is_voter = holder_set.voters.contains(index) || holder_set.previous_voters.contains(index) ||
-                          (holder_set.voters.size() <= 1 && index < kVoterCount);
+    const bool is_voter =
+        holder_set.HasIndex(index) || (holder_set.voters.size() <= 1 && index < kVoterCount);
     if (is_voter && !follower.summary) absent_voters.insert(index);
   }
   return absent_voters;
@@ -51,8 +51,7 @@ bool LogReplicator::MayRestartVoting(const HolderSet& holder_set) const {
   return HasHeardAllVoters(holder_set) && std::ranges::all_of(followers_, [&](const auto& entry) {
            const auto& [index, follower] = entry;
            return !follower.summary || follower.answered_probe >= confirming_probe_ ||
-                  (IsSilent(index) && !holder_set.voters.contains(index) &&
-                   !holder_set.previous_voters.contains(index));
+                  (IsSilent(index) && !holder_set.HasIndex(index));
          });
 }
 
@@ -120,14 +119,16 @@ void LogReplicator::AppendHolderSet(const HolderSet& holder_set) {
 
 // Every copy is kept current. A spare gets one only while fewer than kVoterCount are in use.
 bool LogReplicator::NeedsCopy(HolderIndex index) const {
-  const HolderTokens& voters = store_.state().holder_set.voters;
-  if (index < kVoterCount || voters.contains(index) || followers_.at(index).summary->history.end_position > 0)
+  const HolderSet& holder_set = store_.state().holder_set;
+  if (index < kVoterCount || holder_set.HasIndex(index) ||
+      followers_.at(index).summary->history.end_position > 0)
     return true;
-  return 1 + std::ranges::count_if(followers_,
-                                   [&](const auto& entry) {
-                                     return (entry.second.is_started || voters.contains(entry.first)) &&
-                                            !IsSilent(entry.first);
-                                   }) <
+  return 1 + std::ranges::count_if(
+                 followers_,
+                 [&](const auto& entry) {
+                   return (entry.second.is_started || holder_set.voters.contains(entry.first)) &&
+                          !IsSilent(entry.first);
+                 }) <
          kVoterCount;
 }
 

@@ -26,6 +26,7 @@ struct HolderSet {
   bool operator==(const HolderSet&) const = default;
   METACOMM_FIELDS(voters, previous_voters, needs_all_previous_voters)
 
+  bool HasIndex(HolderIndex index) const { return voters.contains(index) || previous_voters.contains(index); }
   bool HasVoter(HolderIndex index, uint64_t token) const;
   // Returns the highest value that a quorum has reached. `get_value` returns 0 for an absent voter.
   uint64_t GetQuorumValue(const std::function<uint64_t(HolderIndex, uint64_t token)>& get_value) const;
