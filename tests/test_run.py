@@ -128,7 +128,10 @@ def test_second_run_on_the_same_directory_is_refused(held_job):
 
 def test_resume_with_another_unit_count_is_refused(workspace, program):
     run_locally(workspace, *program)
-    assert "unit_count 50" in run_locally(workspace, program[0], 51, 1, 4, expected_status=2).stderr
+    assert (
+        "unit_count (51 instead of 50)"
+        in run_locally(workspace, program[0], 51, 1, 4, expected_status=2).stderr
+    )
     run_locally(workspace, *program)
 
 

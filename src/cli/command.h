@@ -20,4 +20,9 @@ struct CommandRegistration {
 // Adds the positional words "PROGRAM ARGUMENT...". Those that follow "--" are stored exactly as given.
 CLI::Option* AddProgramOption(CLI::App& command, std::vector<std::string>& program);
 
+inline void AddAcceptChangesOption(CLI::App& command, bool& accepts_changes) {
+  command.add_flag("--accept-changes", accepts_changes,
+                   "Resume with another program, arguments or inputs, as the next revision");
+}
+
 }  // namespace metacomm

@@ -37,13 +37,6 @@ CommandAction DefineResume(CLI::App& command) {
       "No longer paused. A job that is not running resumes with its `metacomm run` command.");
 }
 
-CommandAction DefineRetry(CLI::App& command) {
-  return DefineChange(
-      command,
-      [](Json& control) { control["retry_generation"] = control["retry_generation"].get<uint64_t>() + 1; },
-      "The failed units will run again: now if the job is running, otherwise when it is resumed.");
-}
-
 CommandAction DefineRecover(CLI::App& command) {
   return DefineChange(
       command, [](Json& control) { control["recover"] = true; },
@@ -88,7 +81,6 @@ CommandAction DefineExclude(CLI::App& command) {
 const CommandRegistration kPause("pause", "Start no more units until resume", DefinePause);
 const CommandRegistration kResume("resume", "Undo pause", DefineResume);
 const CommandRegistration kCancel("cancel", "Stop a job, keeping its saved results", DefineCancel);
-const CommandRegistration kRetry("retry", "Run the failed units again", DefineRetry);
 const CommandRegistration kExclude("exclude", "Give no more units to some hosts", DefineExclude);
 const CommandRegistration kRecover("recover", "Recompute acknowledged results that the log has lost",
                                    DefineRecover);

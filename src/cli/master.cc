@@ -7,6 +7,7 @@ CommandAction DefineMaster(CLI::App& command) {
   const auto options = std::make_shared<ManualStartOptions>();
   AddManualOptions(command, *options, "--output", "Output directory");
   command.get_option("--output")->required();
+  AddAcceptChangesOption(command, options->accepts_changes);
   AddProgramOption(command, options->program);
   return [options] {
     if (options->job.empty()) options->job = options->directory;

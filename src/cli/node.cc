@@ -8,6 +8,7 @@ CommandAction DefineNode(CLI::App& command) {
   AddManualOptions(command, *options, "--output", "The output directory on master_host; local data elsewhere")
       ->required();
   command.get_option("--output")->required();
+  AddAcceptChangesOption(command, options->accepts_changes);
   AddProgramOption(command, options->program);
   return [options] { return StartNode(*options); };
 }

@@ -33,6 +33,7 @@ std::function<RunOptions()> AddJobOptions(CLI::App& command) {
       ->check(CLI::Range(0, 200'000))
       ->excludes(config, job);
   command.add_option("--faults", options.fault_schedule, "Fault schedule to inject")->type_name("FILE");
+  AddAcceptChangesOption(command, options.accepts_changes);
   command.add_flag("--quiet", options.is_quiet, "Show no progress");
   AddProgramOption(command, options.program);
   return [arguments, apply_table_options = AddTableOptions(command)] {

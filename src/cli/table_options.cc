@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include "base/quantity.h"
+#include "launcher/supervisor/control.h"
 #include "table/member/staging/named_files.h"
 #include "table/member/table_rank.h"
+#include "table/member/table_resume.h"
 #include "table/member/table_setup.h"
 #include "table/output/output_declaration.h"
 
@@ -91,9 +93,12 @@ void ConfigureTableRun(const TableArguments& arguments, RunOptions& options) {
 
   for (SiteConfig& site : options.config.sites) site.program.clear();
   options.program = {"metacomm", kRankCommand, FormatTableRankArgument(*job)};
-  options.prepare = [job, program = options.program,
-                     may_append = arguments.may_append](const Path& directory) {
-    InstallTableJob(*job, directory, may_append);
+  options.prepare = [job, program = options.program, may_append = arguments.may_append,
+                     accepts_changes = options.accepts_changes](const Path& directory) {
+    const auto retry_rows = [&](const RangeSet& rows) {
+      AddRetryRequest(directory, {.unit_ranges = rows.ranges()}, 0);
+    };
+    InstallTableJob(*job, directory, {may_append, accepts_changes, retry_rows});
     // For workers that are started by hand.
     ReplaceFile(directory / "table_program", fmt::format("{}\n", fmt::join(program, " ")));
   };

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "datatype/type.h"
+#include "ensemble/identity/fingerprint.h"
 
 namespace metacomm {
 
@@ -32,11 +33,21 @@ struct EnsembleDefinition {
   // differ.
   TypePtr input_type, shared_input_type, result_type;
 
+  // The fingerprint has the process's arguments, executable, script and libraries and the shared input,
+  // unless this is set.
+  bool has_custom_fingerprint = false;
+  std::string shared_input_digest;  // Optional. Stands for a shared input whose bytes vary.
+  // Optional; they add components. A worker calls them after accept_shared_input, and again if a unit loads a
+  // library. The files, by component name, are digested and pinned. Names that start with kModulePrefix must
+  // have the same value in every process, and other names in the workers of one site.
+  std::function<Fingerprint()> describe_code;
+  std::function<std::map<std::string, std::string>()> list_code_files;
+
   // Master.
-  // Stored with the job. A resume is refused unless `check_attributes` accepts the stored attributes (it
-  // throws kInvalidArgument) or, without that callback, they and unit_count are equal.
+  // Stored with the job. `compare_attributes` returns the differences that a new revision may have, and
+  // throws kInvalidArgument for others. Without it, a resume needs equal attributes and the same unit_count.
   std::string attributes;
-  std::function<void(const std::string& stored_attributes, uint64_t stored_unit_count)> check_attributes;
+  std::function<std::vector<std::string>(const std::string& stored_attributes)> compare_attributes;
   std::function<void(Bytes& output)> make_shared_input;             // Optional. Appends the packed value.
   std::function<void(uint64_t unit_id, Bytes& output)> make_input;  // Appends the packed input.
   // Optional, both or neither. Called once per unit, after its outcome is durable.

@@ -16,21 +16,6 @@ namespace {
   throw Error(ErrorCode::kInvalidArgument, message);
 }
 
-RangeSet ParseUnitList(std::string_view text, uint64_t unit_count) {
-  RangeSet units;
-  for (const std::string_view range : SplitText(text, ',')) {
-    const std::vector<std::string_view> bounds = SplitText(range, '-');
-    const auto first = ParseNumber<uint64_t>(TrimWhitespace(bounds.front()));
-    const auto last = ParseNumber<uint64_t>(TrimWhitespace(bounds.back()));
-    if (bounds.size() > 2 || !first || !last || *first > *last || *last >= unit_count) {
-      RefuseOption(
-          fmt::format("--units: '{}' is not a unit id below {} or a range such as 0-99", range, unit_count));
-    }
-    units.Insert(*first, *last + 1);
-  }
-  return units;
-}
-
 // A long double holds both 64-bit integers and doubles exactly.
 std::optional<long double> ParseIntegerOrDouble(std::string_view text) {
   if (const auto value = ParseNumber<int64_t>(text)) return *value;
@@ -191,6 +176,21 @@ std::optional<size_t> FindExecutableDigestVariable(const RunResults& results) {
   const auto variable = std::ranges::find(variables, kExecutableDigestField, &ResultVariable::name);
   if (!results.table_job() || variable == variables.end()) return std::nullopt;
   return variable - variables.begin();
+}
+
+RangeSet ParseUnitList(std::string_view text, uint64_t unit_count) {
+  RangeSet units;
+  for (const std::string_view range : SplitText(text, ',')) {
+    const std::vector<std::string_view> bounds = SplitText(range, '-');
+    const auto first = ParseNumber<uint64_t>(TrimWhitespace(bounds.front()));
+    const auto last = ParseNumber<uint64_t>(TrimWhitespace(bounds.back()));
+    if (bounds.size() > 2 || !first || !last || *first > *last || *last >= unit_count) {
+      RefuseOption(
+          fmt::format("--units: '{}' is not a unit id below {} or a range such as 0-99", range, unit_count));
+    }
+    units.Insert(*first, *last + 1);
+  }
+  return units;
 }
 
 std::string FormatUnitList(const RangeSet& units, size_t maximum_range_count) {

@@ -26,6 +26,8 @@ std::vector<size_t> SelectVariables(const RunResults& results, const std::vector
 // The variable with the digest of a table run's executable.
 std::optional<size_t> FindExecutableDigestVariable(const RunResults& results);
 
+// Parses a UnitFilter::unit_list.
+RangeSet ParseUnitList(std::string_view text, uint64_t unit_count);
 // The inverse of UnitFilter::unit_list, with "..." after `maximum_range_count` ranges.
 std::string FormatUnitList(const RangeSet& units, size_t maximum_range_count = SIZE_MAX);
 

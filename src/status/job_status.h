@@ -138,6 +138,8 @@ struct JobStatus {
   double rate = 0;  // Saved units per second.
   std::optional<double> eta_seconds, first_saved_at, last_saved_at;
   std::vector<std::string> quarantined_hosts;
+  uint32_t revision = 1;
+  std::vector<std::string> rejected_workers;  // Why the latest one of each site was turned away.
   std::vector<SiteStatus> sites;
   std::vector<RunningUnitStatus> running_units;  // Oldest first.
   std::string previous_master_host;              // Of the master before this one.
@@ -163,6 +165,7 @@ struct JobStatus {
                        duplicate_count, reissue_count, worker_death_count, conversion_refusal_count,
                        rate, eta_seconds, first_saved_at, last_saved_at,
                        quarantined_hosts,
+                       revision, rejected_workers,
                        sites,
                        running_units,
                        previous_master_host, warnings, disk_warning, is_current,

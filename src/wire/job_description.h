@@ -42,6 +42,7 @@ struct SiteDescription {
   std::string abi;      // Declared ABI of stand-in ranks, in the syntax of ParseAbi; empty for native ranks.
   std::string address;  // Where its ranks listen; empty for the address from which they reach a gateway.
   std::vector<GatewayDescription> gateways;
+  uint32_t program_word_count = 0;  // Of its `program` setting.
 };
 
 // The gateways of `dialing_site` dial those of `listening_site`.

@@ -11,6 +11,13 @@ namespace metacomm {
 
 enum class ProcessMode : uint8_t { kUnknown, kMpi, kEnsemble };
 
+// Why a rank exits by its own decision.
+enum class ExitReason : uint8_t {
+  kNone,
+  kRestart,   // It must be started again, which is no failure.
+  kRejected,  // The master has turned it away, because it runs another program.
+};
+
 // Why a master has ended, if another host's master would not have.
 enum class MasterFault : uint8_t { kNone, kFenced, kDiskError };
 
@@ -43,6 +50,7 @@ class ProcessRecord {
   void SetFinished() { page_[kFinishedOffset] = 1; }
   // MPI_Abort or a fatal MPI error: when this rank exits, the launcher stops every other rank.
   void SetAborted() { page_[kAbortedOffset] = 1; }
+  void SetExitReason(ExitReason reason) { page_[kExitReasonOffset] = static_cast<uint8_t>(reason); }
 
   void SetMasterFault(MasterFault fault) { page_[kMasterFaultOffset] = static_cast<uint8_t>(fault); }
   // A master calls this several times a second while it serves.
@@ -67,6 +75,7 @@ class ProcessRecord {
   std::optional<uint64_t> GetRunningUnit() const;
   bool IsFinished() const { return page_[kFinishedOffset] != 0; }
   bool IsAborted() const { return page_[kAbortedOffset] != 0; }
+  ExitReason GetExitReason() const { return static_cast<ExitReason>(page_[kExitReasonOffset]); }
   MasterFault GetMasterFault() const { return static_cast<MasterFault>(page_[kMasterFaultOffset]); }
   uint8_t GetHeartbeatCount() const { return page_[kHeartbeatOffset]; }  // 0 only before the first.
 
@@ -78,6 +87,7 @@ class ProcessRecord {
     kFinishedOffset,
     kAbortedOffset,
     kRunningOffset,
+    kExitReasonOffset,
     kUnitOffset = 8,
     kHeartbeatOffset = 16,
     kMasterFaultOffset,

@@ -112,17 +112,19 @@ void MasterCallbacks::HandleLoggedOutcomes(const RangeSet& saved_units, const Ra
   });
 }
 
-void MasterCallbacks::RunRound(uint64_t unit_count) {
+void MasterCallbacks::RunRound(uint64_t unit_count, const std::function<bool()>& continue_audit) {
   Modify([&] { open_unit_count_ = unit_count; });
-  while (true) {
+  for (bool is_auditing = true;;) {
     ServeInputRequests();
+    is_auditing = is_auditing && continue_audit();
     std::unique_lock lock(mutex_);
     const auto has_logged_outcomes = [&] {
       return (!logged_units_.empty() && logged_units_.front() < unit_count) ||
              (!failed_units_.empty() && failed_units_.front() < unit_count);
     };
     const auto has_work = [&] {
-      return is_interrupted_ || !queued_results_.empty() || (is_replay_allowed_ && has_logged_outcomes());
+      return is_auditing || is_interrupted_ || !queued_results_.empty() ||
+             (is_replay_allowed_ && has_logged_outcomes());
     };
     changed_.wait(lock, [&] { return has_work() || ended_unit_count_ == unit_count; });
     if (!has_work()) return;

@@ -33,8 +33,11 @@ class MasterCallbacks {
   void Abort(std::exception_ptr error);
 
   // ---- On the callback thread. ----
-  // Returns when each unit below `unit_count` has an outcome that has been handled.
-  void RunRound(uint64_t unit_count);
+  // Returns when each unit below `unit_count` has an outcome that has been handled. Meanwhile, it calls
+  // `continue_audit` until that returns false.
+  void RunRound(uint64_t unit_count, const std::function<bool()>& continue_audit);
+  // Makes the inputs that are waiting, and throws after Abort.
+  void ServeInputRequests();
 
  private:
   struct QueuedResults {
@@ -45,7 +48,6 @@ class MasterCallbacks {
 
   template <typename Function>
   void Modify(Function&& change);
-  void ServeInputRequests();
   void HandleQueuedResults(const std::deque<QueuedResults>& results);
   void HandleLoggedOutcomes(const RangeSet& saved_units, const RangeSet& failed_units);
 

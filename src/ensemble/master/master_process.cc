@@ -4,93 +4,21 @@
 #include <future>
 
 #include "base/allocator_tuning.h"
-#include "base/checksum.h"
 #include "base/task_thread.h"
 #include "ensemble/ensemble_roles.h"
+#include "ensemble/identity/process_code.h"
+#include "ensemble/master/experiment_guard.h"
+#include "ensemble/master/job_reconciliation.h"
 #include "ensemble/master/loss_recovery.h"
 #include "ensemble/master/master_callbacks.h"
 #include "ensemble/master/master_status.h"
+#include "ensemble/master/run_stopped.h"
 #include "wire/process_record.h"
 
 namespace metacomm {
 namespace {
 
 constexpr Duration kStatusInterval = 200ms;
-constexpr uint64_t kMaxUnitCount = uint64_t{1} << 40;
-
-// The run ends in the state `run_state`.
-class RunStopped : public Error {
- public:
-  RunStopped(JobState run_state, ErrorCode code, const std::string& message)
-      : Error(code, message), run_state(run_state) {}
-  JobState run_state;
-};
-
-[[noreturn]] void Refuse(const std::string& message) {
-  throw RunStopped(JobState::kRefused, ErrorCode::kInvalidArgument, message);
-}
-
-void CheckUnitCount(uint64_t unit_count) {
-  if (unit_count > kMaxUnitCount)
-    Refuse(fmt::format("unit_count {} exceeds the limit of {}", unit_count, kMaxUnitCount));
-}
-
-void CheckSignature(const char* name, ByteView stored_description, const Type& type) {
-  const TypePtr stored_type = ParseType(stored_description);
-  if (HaveSameSignature(*stored_type, type)) return;
-  Refuse(fmt::format("the output directory belongs to a job with the {} type {}, and this program has {}",
-                     name, DescribeType(*stored_type), DescribeType(type)));
-}
-
-// Returns the job record to store. Refuses to resume another job.
-JobRecord ReconcileJob(const std::optional<JobRecord>& stored, const EnsembleDefinition& ensemble) {
-  CheckUnitCount(ensemble.unit_count);
-  JobRecord job{ensemble.unit_count,
-                ensemble.attributes,
-                SerializeType(*ensemble.input_type),
-                SerializeType(*ensemble.result_type),
-                {ensemble.unit_count}};
-  if (!stored) return job;
-  const uint64_t first_round_count =
-      stored->round_ends.empty() ? stored->unit_count : stored->round_ends.front();
-  if (ensemble.check_attributes) {
-    try {
-      ensemble.check_attributes(stored->attributes, first_round_count);
-    } catch (const Error& error) {
-      Refuse(error.what());
-    }
-  } else if (stored->attributes != ensemble.attributes) {
-    Refuse(
-        "the output directory belongs to another kind of job, or to one with another table or shared input");
-  }
-  if (ensemble.check_attributes ? ensemble.unit_count < first_round_count
-                                : ensemble.unit_count != first_round_count) {
-    Refuse(fmt::format("the output directory belongs to a job with unit_count {}, and this run has {}",
-                       first_round_count, ensemble.unit_count));
-  }
-  CheckSignature("input", stored->input_type, *ensemble.input_type);
-  CheckSignature("result", stored->result_type, *ensemble.result_type);
-  if (stored->round_ends.size() > 1) {
-    job.unit_count = stored->unit_count;
-    job.round_ends = stored->round_ends;
-  }
-  return job;
-}
-
-EnsembleDescription DescribeEnsemble(const EnsembleDefinition& ensemble) {
-  EnsembleDescription description{.input_type = SerializeType(*ensemble.input_type),
-                                  .result_type = SerializeType(*ensemble.result_type)};
-  if (ensemble.shared_input_type && ensemble.make_shared_input) {
-    description.shared_input_type = SerializeType(*ensemble.shared_input_type);
-    Bytes shared_input;
-    ensemble.make_shared_input(shared_input);
-    if (shared_input.size() > kMaxInputSize)
-      Refuse(fmt::format("the shared input has {} bytes; the limit is 256 MiB", shared_input.size()));
-    description.tail = std::move(shared_input);
-  }
-  description.hash = ComputeChecksum(description.tail, ComputeChecksum(Serialize(description))) | 1;
-  return description;
-}
 
 class MasterProcess : private MasterEnvironment {
  public:
@@ -100,9 +28,13 @@ class MasterProcess : private MasterEnvironment {
   uint64_t Run() {
     try {
       Start();
-      RunRounds();
+      RunRoundsOrHandleChange();
       StopProgressThread();
       WaitForWriteBack();
+    } catch (const RestartRequired& restart) {
+      StopProgressThread();
+      log_.reset();
+      RestartProcess(restart.what());
     } catch (const std::exception& exception) {
       StopProgressThread();
       const auto* stop = dynamic_cast<const RunStopped*>(&exception);
@@ -133,24 +65,29 @@ class MasterProcess : private MasterEnvironment {
   void Start() {
     control_ = ReadOperatorControl(context_.output_directory);
     const auto on_commit = [this](uint64_t sequence, const CommitPoint& point) {
+      if (node_) guard_->HandleCommit(sequence);
       if (node_) Update([&](TimePoint now) { node_->HandleCommit(sequence, point, now); });
     };
     log_ = ResultLog::Open(loop_, context_,
                            {on_commit, [](const Error& error) { throw error; },
                             [this](const std::string& cause) { ReportOpeningWait(cause); }},
                            control_.accepts_loss);
-    log_->AppendJob(ReconcileJob(log_->state().job, ensemble_));
+    EnsembleDescription description = DescribeEnsemble(ensemble_);
+    guard_.emplace(context_, ensemble_, description, *log_, control_.acceptance_id);
     DiscardDependentOutcomes(*log_, LogDirectory(GetPosixFileSystem(), context_.data_directory),
                              control_.accepts_loss, static_cast<bool>(ensemble_.plan_next_round));
+    guard_->ApplyRetries(control_.retries);
     job_ = log_->state().job.value();
-    node_.emplace(context_.job, *log_, DescribeEnsemble(ensemble_), static_cast<MasterEnvironment&>(*this),
+    node_.emplace(context_.job, *log_, std::move(description), static_cast<MasterEnvironment&>(*this),
                   control_.accepts_loss, GetMonotonicTime());
+    guard_->Start(*node_, *this);
     ApplyControl(control_);
     callbacks_.emplace(
         ensemble_, context_.data_directory, log_->state(),
         [this](InputRequest request, std::vector<InputBlock> inputs, Duration production_time) {
           loop_.Post(
               [this, request = std::move(request), inputs = std::move(inputs), production_time]() mutable {
+                guard_->RecordInputs(inputs);
                 Update([&](TimePoint) { node_->HandleInputs(request, std::move(inputs), production_time); });
               });
         });
@@ -161,8 +98,11 @@ class MasterProcess : private MasterEnvironment {
                 [this](size_t index) { Update([&](TimePoint) { node_->HandleDisconnected(index); }); },
             .on_frame =
                 [this](size_t index, FrameType type, const SharedBytes& frame) {
-                  if (type == FrameType::kEnsemble)
-                    Update([&](TimePoint now) { node_->HandleMessage(index, DecodeMessage(frame), now); });
+                  if (type != FrameType::kEnsemble) return;
+                  const Message message = DecodeMessage(frame);
+                  Update([&](TimePoint now) {
+                    if (!guard_->HandleMessage(index, message)) node_->HandleMessage(index, message, now);
+                  });
                 },
             .on_fatal_error =
                 [](const Error& error) {
@@ -189,25 +129,41 @@ class MasterProcess : private MasterEnvironment {
       throw RunStopped(JobState::kCancelled, ErrorCode::kSystem, "the run was cancelled");
   }
 
+  void RunRoundsOrHandleChange() {
+    try {
+      RunRounds();
+    } catch (const InputsChanged& change) {
+      StopProgressThread();
+      guard_->HandleChangedInputs(change);
+    }
+  }
+
   // A restarted master asks plan_next_round again for each stored round, after it has handled the outcomes of
   // the earlier rounds, so that the program rebuilds the state from which it makes inputs.
   void RunRounds() {
     JobRecord job = job_;
     for (size_t round = 0;; ++round) {
       const uint64_t unit_count = job.round_ends[round];
-      loop_.Post([this, job, unit_count] {
+      const uint64_t first_unit = round == 0 ? 0 : job.round_ends[round - 1];
+      const auto continue_audit =
+          guard_->StartInputAudit(first_unit, unit_count, [this](uint64_t unit_id, Bytes& output) {
+            callbacks_->ServeInputRequests();
+            ensemble_.make_input(unit_id, output);
+          });
+      loop_.Post([this, job, first_unit, unit_count] {
         log_->AppendJob(job);
+        guard_->HandleRoundStart(first_unit);
         open_unit_count_ = unit_count;
         is_round_open_ = true;
         Update([&](TimePoint) { node_->scheduler().OpenUnits(unit_count); });
       });
-      callbacks_->RunRound(unit_count);
+      callbacks_->RunRound(unit_count, continue_audit);
       const uint64_t added_count = ensemble_.plan_next_round ? ensemble_.plan_next_round(unit_count) : 0;
       if (round + 1 < job.round_ends.size()) {
         const uint64_t stored_count = job.round_ends[round + 1] - unit_count;
         if (added_count == stored_count) continue;
-        Refuse(fmt::format("round {} had {} units before the restart, and the program now plans {}",
-                           round + 1, stored_count, added_count));
+        throw InputsChanged({unit_count, INT64_MAX}, fmt::format("round {} ({} units instead of {})",
+                                                                 round + 2, added_count, stored_count));
       }
       if (added_count == 0) return;
       CheckUnitCount(added_count);
@@ -241,27 +197,11 @@ class MasterProcess : private MasterEnvironment {
     if (control.is_cancelled)
       throw RunStopped(JobState::kCancelled, ErrorCode::kSystem, "the run was cancelled");
     node_->scheduler().SetControl(control.is_paused || log_->IsDiskFull(), control.excluded_hosts);
-    // Later rounds were planned from the outcomes that handle_result saw, so those must stay as they are:
-    // with rounds, a retry covers only the last one, and only before this master has handled anything.
-    const bool may_retry = !callbacks_ || (is_round_open_ && !ensemble_.plan_next_round);
-    if (control.retry_generation <= std::max(status_.retry_generation, retry_generation_) || !may_retry)
-      return;
-    const std::vector<uint64_t>& round_ends = job_.round_ends;
-    retry_generation_ = control.retry_generation;
-    const RangeSet earlier_rounds(0, round_ends.size() > 1 ? round_ends[round_ends.size() - 2] : 0);
-    retry_sequence_ =
-        node_->BeginGeneration({.revision = log_->state().generations.GetRevision(),
-                                .discarded_units = log_->state().failed_units.Subtract(earlier_rounds),
-                                .request_id = retry_generation_});
-    if (const RangeSet& remaining = log_->state().failed_units; !remaining.empty()) {
-      LogMessage(fmt::format("{} failed units are not retried, because later rounds were planned from them",
-                             remaining.size()));
-    }
+    if (is_round_open_) guard_->ApplyRetries(control.retries);
   }
 
   std::string FormatStatus(JobState run_state, const std::string& message) {
-    if (retry_generation_ != 0 && log_->commit_point().position >= retry_sequence_)
-      status_.retry_generation = retry_generation_;
+    if (guard_) status_.rejected_workers = guard_->ListRejections();
     if (ensemble_.get_conversion_refusal_count)
       status_.conversion_refusal_count = ensemble_.get_conversion_refusal_count();
     return status_.Format(run_state, message, node_ ? &*node_ : nullptr, log_ ? &log_->state() : nullptr);
@@ -331,11 +271,11 @@ class MasterProcess : private MasterEnvironment {
   MasterStatus status_;
   OperatorControl control_;
   std::unique_ptr<ResultLog> log_;
+  std::optional<ExperimentGuard> guard_;
   std::optional<MasterNode> node_;
   std::optional<MasterCallbacks> callbacks_;
   std::optional<SiteClient> client_;
   uint64_t open_unit_count_ = 0;
-  uint64_t retry_generation_ = 0, retry_sequence_ = 0;  // Of the latest retry by this master.
   TimePoint next_wait_report_time_;
   bool has_waited_ = false;
   bool is_round_open_ = false;

@@ -26,9 +26,12 @@ OperatorControl ReadOperatorControl(const std::string& output_directory) {
   const std::string path = output_directory + "/control.json";
   try {
     const Json control = Json::parse(ReadFileIfExists(path).value_or("{}"));
-    return {control.value("paused", false), control.value("cancelled", false),
-            control.value("recover", false), control.value("excluded_hosts", std::set<std::string>()),
-            control.value("retry_generation", uint64_t{0})};
+    return {control.value("paused", false),
+            control.value("cancelled", false),
+            control.value("recover", false),
+            control.value("excluded_hosts", std::set<std::string>()),
+            control.value("retries", std::vector<RetryRequest>()),
+            control.value("acceptance_id", uint64_t{0})};
   } catch (const Json::exception& error) {
     throw Error(ErrorCode::kInvalidArgument, path + ": " + error.what());
   }
@@ -42,7 +45,6 @@ MasterStatus::MasterStatus(const ProcessContext& context) : context_(context) {
         Json::accept(latest) ? latest : ReadFileIfExists(GetSyncedStatusPath(context)).value_or("{}"));
     previous_status_ = previous.get<JobStatus>();
     counters_ = previous.get<CarriedCounters>();
-    retry_generation = counters_.retry_generation;
     previous_reissue_count_ = counters_.master_reissue_count;
     last_saved_at_ = previous_status_.last_saved_at;
   } catch (const Json::exception&) {
@@ -140,6 +142,7 @@ std::string MasterStatus::Format(JobState job_state, const std::string& message,
     status.saved_count = state->saved_units.size();
     status.failed_count = state->failed_units.size();
     status.saved_bytes = state->saved_size;
+    status.revision = state->generations.GetRevision();
   }
   if (node != nullptr) AddSchedulerStatus(*node, status);
   status.reissue_count = counters_.master_reissue_count;
@@ -147,7 +150,7 @@ std::string MasterStatus::Format(JobState job_state, const std::string& message,
     status.worker_death_count += counters.first;
     status.reissue_count += counters.second;
   }
-  counters_.retry_generation = retry_generation;
+  status.rejected_workers = rejected_workers;
   Json document = status;
   document.update(counters_);
   return document.dump(-1, ' ', false, Json::error_handler_t::replace);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "ensemble/master/master_node.h"
+#include "ensemble/master/retry_request.h"
 #include "status/job_status.h"
 #include "status/rate_window.h"
 
@@ -13,7 +14,8 @@ struct OperatorControl {
   bool is_cancelled = false;
   bool accepts_loss = false;
   std::set<std::string> excluded_hosts;
-  uint64_t retry_generation = 0;
+  std::vector<RetryRequest> retries;
+  uint64_t acceptance_id = 0;  // Identifies the latest start if it had --accept-changes.
 };
 
 // Returns the defaults if the file does not exist.
@@ -32,16 +34,15 @@ class MasterStatus {
   // A synced copy is written every few seconds, and with `must_sync`. May run beside the other methods.
   void Write(const std::string& contents, bool must_sync);
 
-  uint64_t retry_generation = 0;  // The latest that has been applied.
+  std::vector<std::string> rejected_workers;
   uint64_t conversion_refusal_count = 0;
 
  private:
   // The keys of master_status.json that only the next master reads.
   struct CarriedCounters {
-    uint64_t retry_generation = 0;
     uint64_t master_reissue_count = 0;
     std::map<std::string, std::pair<uint64_t, uint64_t>> dispatcher_counters;  // Deaths and re-issues.
-    METACOMM_JSON_FIELDS(CarriedCounters, retry_generation, master_reissue_count, dispatcher_counters)
+    METACOMM_JSON_FIELDS(CarriedCounters, master_reissue_count, dispatcher_counters)
   };
 
   SiteStatus BuildSiteStatus(size_t index, const LeaseScheduler& scheduler, TimePoint now);

@@ -5,6 +5,7 @@
 #include <utility>
 #include <variant>
 
+#include "ensemble/protocol/admission.h"
 #include "ensemble/protocol/input_store.h"
 #include "wire/result_batch.h"
 
@@ -289,7 +290,7 @@ using Message =
                  CommitCheck, WorkerAttach, WorkerProgress, Assignment, UnitReturn, EnsembleDescription,
                  SiteHello, SiteReport, UnitClaim, AttemptReport, Lease, Recall, Guidance, SessionRejection,
                  SiteEnvelope, GatewayState, LeaseMirror, BacklogUpdate, EnsembleEnd, CompressionFailure,
-                 MasterCheck, MasterEpoch>;
+                 MasterCheck, MasterEpoch, AdmissionRequest, AdmissionVerdict>;
 
 // The encoding is `header` followed by `tail`, which is not copied.
 struct EncodedMessage {

@@ -20,6 +20,11 @@ GatewayNode::GatewayNode(const ProcessContext& context, GatewayEnvironment& envi
       id_{context.site, static_cast<uint16_t>(context.rank)},
       environment_(environment),
       relay_(context, environment, std::move(state)),
+      admissions_(environment,
+                  [this](const AdmissionRequest& request) {
+                    if (portal_master_connection_ != 0)
+                      SendToMaster({id_, context_.incarnation, kAdmissionSessionIndex}, request);
+                  }),
       start_time_(now),
       earliest_election_time_(now) {}
 
@@ -69,11 +74,14 @@ void GatewayNode::HandleClientDisconnected(uint64_t connection, TimePoint now) {
   }
   workers_.erase(connection);
   relay_.RemoveSender(connection);
+  admissions_.RemoveWorker(connection);
   if (dispatcher_) dispatcher_->HandleWorkerDisconnected(connection, now);
 }
 
 void GatewayNode::HandleClientMessage(uint64_t connection, Message message, TimePoint now) {
   if (const auto worker = workers_.find(connection); worker != workers_.end()) {
+    if (const auto* request = std::get_if<AdmissionRequest>(&message))
+      return admissions_.HandleRequest(connection, *request);
     if (relay_.HandleSenderMessage(connection, message, now) || !dispatcher_) return;
     dispatcher_->HandleWorkerMessage(connection, worker->second, message, now);
   } else if (const auto* master = std::get_if<MasterEpoch>(&message)) {
@@ -157,6 +165,12 @@ void GatewayNode::HandleGatewayMessage(GatewayId gateway, Message message, TimeP
   }
 }
 
+void GatewayNode::SendToMaster(const SessionId& session, const Message& message) {
+  const Peer next_hop = portal_ == id_ ? Peer(state_.master_connection) : Peer(portal_.value());
+  environment_.Send(next_hop, TrafficClass::kControl,
+                    SiteEnvelope{session, true, false, EncodeMessage(message).Join()});
+}
+
 void GatewayNode::RouteEnvelope(const SiteEnvelope& envelope, TimePoint now) {
   const TrafficClass traffic_class = envelope.is_bulk ? TrafficClass::kBulk : TrafficClass::kControl;
   if (envelope.is_for_master) {
@@ -164,6 +178,9 @@ void GatewayNode::RouteEnvelope(const SiteEnvelope& envelope, TimePoint now) {
   } else if (envelope.session.gateway != id_) {
     if (gateways_.contains(envelope.session.gateway))
       environment_.Send(envelope.session.gateway, traffic_class, envelope);
+  } else if (envelope.session.index == kAdmissionSessionIndex) {
+    const Message message = DecodeMessage(envelope.tail);
+    if (const auto* verdict = std::get_if<AdmissionVerdict>(&message)) admissions_.HandleVerdict(*verdict);
   } else if (dispatcher_) {
     const uint64_t previous_hash = site_state_.ensemble().hash;
     dispatcher_->HandleMasterMessage(envelope.session, DecodeMessage(envelope.tail), now);
@@ -212,11 +229,7 @@ void GatewayNode::RunElection(TimePoint now) {
   state_.is_dispatcher = true;
   ++state_.term;
   LogMessage(fmt::format("gateway {} is the site's dispatcher in term {}", id_.index, state_.term));
-  const auto send_to_master = [this](const SessionId& session, const Message& message) {
-    const Peer next_hop = portal_ == id_ ? Peer(state_.master_connection) : Peer(portal_.value());
-    environment_.Send(next_hop, TrafficClass::kControl,
-                      SiteEnvelope{session, true, false, EncodeMessage(message).Join()});
-  };
+  const auto send_to_master = std::bind_front(&GatewayNode::SendToMaster, this);
   dispatcher_.emplace(context_, state_.term, site_state_, environment_, send_to_master, now);
   dispatcher_->ResetSession(portal_master_connection_ != 0, now);
   if (is_mirror_stale_) dispatcher_->HandlePause(now);
@@ -301,6 +314,7 @@ void GatewayNode::SelectPortal(TimePoint now) {
   portal_master_connection_ = connection;
   if (portal_ == id_) relay_.SetReceiver(connection != 0 ? std::optional<Peer>(connection) : std::nullopt);
   if (dispatcher_) dispatcher_->ResetSession(connection != 0, now);
+  admissions_.ResendRequests();
 }
 
 void GatewayNode::SetPortal(std::optional<GatewayId> portal, TimePoint now) {

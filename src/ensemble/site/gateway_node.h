@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ensemble/site/admission_relay.h"
 #include "ensemble/site/result_relay.h"
 #include "ensemble/site/site_dispatcher.h"
 
@@ -54,6 +55,7 @@ class GatewayNode {
   uint64_t GetMasterConnection(GatewayId gateway);
   void SelectPortal(TimePoint now);
   void SetPortal(std::optional<GatewayId> portal, TimePoint now);
+  void SendToMaster(const SessionId& session, const Message& message);
   void RouteEnvelope(const SiteEnvelope& envelope, TimePoint now);
   void HandleGatewayState(GatewayId gateway, const GatewayState& state, TimePoint now);
 
@@ -61,6 +63,7 @@ class GatewayNode {
   const GatewayId id_;
   GatewayEnvironment& environment_;
   ResultRelay relay_;
+  AdmissionRelay admissions_;
   SiteState site_state_;
   bool is_mirror_stale_ = false;  // No snapshot has arrived since this process was paused.
   std::optional<SiteDispatcher> dispatcher_;

@@ -6,14 +6,17 @@
 #include <thread>
 
 #include "ensemble/ensemble_roles.h"
+#include "ensemble/identity/process_code.h"
 #include "ensemble/worker/drain_signal.h"
-#include "ensemble/worker/worker_node.h"
+#include "ensemble/worker/worker_admission.h"
 #include "wire/process_record.h"
 
 namespace metacomm {
 namespace {
 
 constexpr size_t kMaxFailureMessageSize = size_t{16} << 10;
+// After a unit, at most this often, a worker checks whether the program has loaded a library.
+constexpr Duration kLibraryCheckInterval = 1ms;
 
 [[noreturn]] void ExitWithError(const std::string& message) {
   LogMessage(message);
@@ -41,16 +44,28 @@ class WorkerProcess : private WorkerEnvironment {
   WorkerProcess(const ProcessContext& context, const EnsembleDefinition& ensemble)
       : ensemble_(ensemble),
         node_(context, ensemble.result_type ? SerializeType(*ensemble.result_type) : Bytes(), *this),
-        client_(
-            loop_, context, ClientRole::kWorker,
-            {.on_connected = [this](size_t index) { Update([&] { node_.HandleConnected(index); }); },
-             .on_disconnected = [this](size_t index) { Update([&] { node_.HandleDisconnected(index); }); },
-             .on_frame =
-                 [this](size_t index, FrameType type, const SharedBytes& frame) {
-                   if (type == FrameType::kEnsemble)
-                     Update([&] { node_.HandleMessage(index, DecodeMessage(frame)); });
-                 },
-             .on_fatal_error = [](const Error& error) { ExitWithError(error.what()); }}) {
+        admission_(*this, context.host, code_.pin().ReadRevision()),
+        client_(loop_, context, ClientRole::kWorker,
+                {.on_connected =
+                     [this](size_t index) {
+                       admission_.HandleConnected(index);
+                       Update([&] { node_.HandleConnected(index); });
+                     },
+                 .on_disconnected =
+                     [this](size_t index) {
+                       admission_.HandleDisconnected(index);
+                       Update([&] { node_.HandleDisconnected(index); });
+                     },
+                 .on_frame =
+                     [this](size_t index, FrameType type, const SharedBytes& frame) {
+                       if (type != FrameType::kEnsemble) return;
+                       Message message = DecodeMessage(frame);
+                       Update([&] {
+                         if (!admission_.HandleMessage(message))
+                           node_.HandleMessage(index, std::move(message));
+                       });
+                     },
+                 .on_fatal_error = [](const Error& error) { ExitWithError(error.what()); }}) {
     WatchDrainSignal();
   }
 
@@ -95,10 +110,13 @@ class WorkerProcess : private WorkerEnvironment {
       // The running unit is a duplicate whose result is no longer needed.
       if (is_computing_) _exit(0);
     }
-    if (!is_computing_ && HasWorkOrEnd()) work_available_.notify_one();
+    if (is_awaiting_verdict_ || (!is_computing_ && HasWorkOrEnd())) work_available_.notify_one();
   }
 
-  bool HasWorkOrEnd() const { return node_.CanStartUnit() || node_.is_finished() || node_.IsDrained(); }
+  bool HasWorkOrEnd() const {
+    return node_.CanStartUnit() || admission_.IsRequiredFor(node_.ensemble().hash) || node_.is_finished() ||
+           node_.IsDrained();
+  }
 
   void ScheduleTick() {
     if (is_tick_scheduled_ || !node_.NeedsTick()) return;
@@ -139,6 +157,41 @@ class WorkerProcess : private WorkerEnvironment {
     return outcome;
   }
 
+  // Presents the fingerprint, and returns true once it is admitted, or false if the description has changed
+  // or the worker ends first. Does not return if it is turned away.
+  bool RequestAdmission(std::unique_lock<std::mutex>& lock, uint64_t ensemble_hash) {
+    loop_.RunInline([&] { admission_.PresentFingerprint(ensemble_hash, code_.fingerprint()); });
+    is_awaiting_verdict_ = true;
+    work_available_.wait(lock, [&] {
+      return admission_.verdict() || node_.ensemble().hash != ensemble_hash || node_.is_finished() ||
+             node_.IsDrained();
+    });
+    is_awaiting_verdict_ = false;
+    if (!admission_.verdict()) return false;
+    const AdmissionVerdict verdict = *admission_.verdict();
+    if (verdict.kind == AdmissionVerdict::Kind::kAdmitted) {
+      lock.unlock();
+      code_.PinFiles(verdict.revision);
+      lock.lock();
+      return true;
+    }
+    node_.BeginDrain();
+    FlushFromComputeThread();
+    if (verdict.kind == AdmissionVerdict::Kind::kOutdated) {
+      code_.pin().RemoveCopies(admission_.pinned_revision());
+      RestartProcess(verdict.message);
+    }
+    record_.SetExitReason(ExitReason::kRejected);
+    ExitWithError(verdict.message);
+  }
+
+  // Whether the unit that has just ended loaded code that the fingerprint lacked.
+  bool HasGainedCode(TimePoint now) {
+    if (now < next_library_check_time_) return false;
+    next_library_check_time_ = now + kLibraryCheckInterval;
+    return code_.HasLoadedLibrary() && code_.UpdateFingerprint();
+  }
+
   void ComputeUnits() {
     uint64_t description_hash = 0;
     Bytes result;
@@ -155,8 +208,15 @@ class WorkerProcess : private WorkerEnvironment {
         const EnsembleDescription description = node_.ensemble();
         lock.unlock();
         AcceptDescription(description);
+        code_.UpdateFingerprint();
         lock.lock();
         description_hash = description.GetContentHash();
+        now = GetMonotonicTime();
+        continue;
+      }
+      const uint64_t ensemble_hash = node_.ensemble().hash;
+      if (admission_.IsRequiredFor(ensemble_hash)) {
+        RequestAdmission(lock, ensemble_hash);
         now = GetMonotonicTime();
         continue;
       }
@@ -165,9 +225,12 @@ class WorkerProcess : private WorkerEnvironment {
       is_computing_ = true;
       lock.unlock();
       result.clear();
-      const ExecutionOutcome outcome = Execute(unit, result);
+      ExecutionOutcome outcome = Execute(unit, result);
       now = GetMonotonicTime();
+      const bool has_gained_code = HasGainedCode(now);
       lock.lock();
+      if (has_gained_code && !RequestAdmission(lock, node_.ensemble().hash))
+        outcome = {ExecutionOutcome::Kind::kInterruption, "the job changed while the unit was running"};
       is_computing_ = false;
       if (outcome.kind == ExecutionOutcome::Kind::kSuccess) {
         if (outcome.result_type) node_.SetResultType(*outcome.result_type);
@@ -188,15 +251,19 @@ class WorkerProcess : private WorkerEnvironment {
 
   const EnsembleDefinition& ensemble_;
   ProcessRecord& record_ = ProcessRecord::Attach();
+  ProcessCode code_{ensemble_};
+  TimePoint next_library_check_time_;
   TypePtr input_type_;
   std::optional<std::string> shared_input_refusal_;
 
   // The loop's mutex guards the members below.
   EventLoop loop_;
   WorkerNode node_;
+  WorkerAdmission admission_;
   SiteClient client_;
   std::condition_variable work_available_;
   bool is_computing_ = false;
+  bool is_awaiting_verdict_ = false;
   bool is_tick_scheduled_ = false;
 };
 

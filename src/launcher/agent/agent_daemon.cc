@@ -71,6 +71,16 @@ FileDescriptor TakeStandardInput(const Path& directory) {
   return fifo;
 }
 
+// Removes the pinned code of earlier launches, and returns the directory for that of `session`.
+Path PrepareCodeDirectory(const Path& directory, uint64_t session) {
+  const Path code_directory = directory / kCodeDirectory / std::to_string(session);
+  std::error_code ignored;  // Other agents may be removing the same directories.
+  for (const auto& entry : std::filesystem::directory_iterator(code_directory.parent_path(), ignored)) {
+    if (entry.path().filename() < code_directory.filename()) std::filesystem::remove_all(entry, ignored);
+  }
+  return code_directory;
+}
+
 class AgentDaemon {
  public:
   AgentDaemon(const Path& directory, const std::string& name)
@@ -141,9 +151,10 @@ class AgentDaemon {
               if (is_reporting_) supervisor_->Send(AgentMessageType::kState, state);
             },
         .on_output = [this](int stream, std::string_view text) { SendOutput({stream, std::string(text)}); }};
-    agent_.emplace(
-        loop_, NodeAgentOptions{request.plan, directory_ / kJobDirectory, directory_, master_input_.get()},
-        std::move(callbacks));
+    agent_.emplace(loop_,
+                   NodeAgentOptions{request.plan, directory_ / kJobDirectory, directory_, master_input_.get(),
+                                    false, PrepareCodeDirectory(directory_, request.session)},
+                   std::move(callbacks));
     session_ = request.session;
     removes_directory_ = request.is_temporary && request.plan.is_remote;
   }

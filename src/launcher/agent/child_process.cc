@@ -20,10 +20,17 @@ namespace {
 
 bool IsContextVariable(std::string_view assignment) {
   constexpr std::string_view kPrefix = "METACOMM_";
-  constexpr std::array<std::string_view, 9> kNames = {
-      "JOB_DIRECTORY",    "SITE", "RANK",           "INDEX",
-      "INCARNATION",      "HOST", "DATA_DIRECTORY", "OUTPUT_DIRECTORY",
-      "RECORD_DESCRIPTOR"};
+  constexpr std::array<std::string_view, 11> kNames = {"JOB_DIRECTORY",
+                                                       "SITE",
+                                                       "RANK",
+                                                       "INDEX",
+                                                       "INCARNATION",
+                                                       "HOST",
+                                                       "DATA_DIRECTORY",
+                                                       "OUTPUT_DIRECTORY",
+                                                       "CODE_DIRECTORY",
+                                                       "LAUNCH_SCRIPT",
+                                                       "RECORD_DESCRIPTOR"};
   if (!assignment.starts_with(kPrefix)) return false;
   assignment.remove_prefix(kPrefix.size());
   return std::ranges::count(kNames, assignment.substr(0, assignment.find('='))) != 0;
@@ -77,7 +84,10 @@ pid_t SpawnProcess(const SpawnOptions& options) {
   arguments.push_back(nullptr);
   std::vector<char*> variables;
   for (char** variable = environ; *variable != nullptr; ++variable) {
-    if (!IsContextVariable(*variable)) variables.push_back(*variable);
+    const std::string_view prefix(*variable, std::strcspn(*variable, "=") + 1);
+    const auto has_same_name = [&](const std::string& assignment) { return assignment.starts_with(prefix); };
+    if (!IsContextVariable(*variable) && std::ranges::none_of(options.variables, has_same_name))
+      variables.push_back(*variable);
   }
   for (const std::string& variable : options.variables)
     variables.push_back(const_cast<char*>(variable.c_str()));

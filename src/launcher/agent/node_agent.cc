@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "ensemble/identity/code_pin.h"
 #include "launcher/agent/restart_policy.h"
 #include "launcher/config/job_files.h"
 #include "launcher/config/layout.h"
@@ -31,6 +32,21 @@ Path GetDataDirectory(const NodeAgentOptions& options, ProcessRole role, uint32_
       return options.directory / "replicas" / std::to_string(index);
     default:
       return {};
+  }
+}
+
+// Keeps the code of a rank, or of an allocation's ranks, as it was when the launch began.
+void UsePinnedCode(const NodeAgentOptions& agent, ProcessRole role, SpawnOptions& options) {
+  const CodePin pin(agent.code_directory /
+                    (role == ProcessRole::kMaster ? "master" : "site-" + agent.plan.site));
+  if (role == ProcessRole::kAllocation) {
+    pin.PinCommand(GetAllocationRankCommand(options.command), options.working_directory);
+    options.variables.push_back(fmt::format("{}={}", kCodeDirectoryVariable, agent.code_directory.string()));
+  } else if (IsRank(role)) {
+    if (options.command.front() != GetExecutablePath())
+      pin.PinCommand(options.command, options.working_directory);
+    for (std::string& variable : pin.PrepareCommand(options.command, options.working_directory))
+      options.variables.push_back(std::move(variable));
   }
 }
 
@@ -125,6 +141,7 @@ SpawnOptions NodeAgent::MakeSpawnOptions(const Process& process) const {
     options.variables.push_back("METACOMM_OUTPUT_DIRECTORY=" + options_.directory.string());
     options.input = options_.master_input;
   }
+  UsePinnedCode(options_, state.role, options);
   return options;
 }
 
@@ -190,11 +207,13 @@ void NodeAgent::HandleChildExit(pid_t pid, ExitCode exit) {
     pipe->Flush(process.state.role == ProcessRole::kMaster);
   }
   ProcessState& state = process.state;
-  state.failure = exit.Describe();
+  const ExitReason reason = process.record ? process.record->GetExitReason() : ExitReason::kNone;
+  state.failure = reason == ExitReason::kRestart ? "asked to be restarted" : exit.Describe();
   if (IsRank(state.role) && state.mode == ProcessMode::kUnknown && exit.signal == 0) {
     state.failure += " without calling mc_run_ensemble or MPI_Init";
   }
-  if (const std::string line = GetLastLine(process.pipes.back()->tail()); !line.empty()) {
+  if (const std::string line = GetLastLine(process.pipes.back()->tail());
+      !line.empty() && reason != ExitReason::kRestart) {
     state.failure += "; its last error output was: " + line;
   }
   FinishIncarnation(process, exit);
@@ -209,6 +228,7 @@ void NodeAgent::FinishIncarnation(Process& process, ExitCode exit) {
   if (process.record) {
     state.is_finished = process.record->IsFinished();
     state.is_aborted = process.record->IsAborted();
+    summary.exit_reason = process.record->GetExitReason();
     summary.was_running_unit = process.record->GetRunningUnit().has_value();
   }
   if (state.role == ProcessRole::kMaster) summary.has_saved_results = ReadMasterStatus(state);
@@ -249,8 +269,9 @@ void NodeAgent::ReportExitToGateways(const Process& process) {
   notice.is_finished = state.is_finished;
   const bool has_drained =
       state.mode == ProcessMode::kEnsemble && state.exit.IsSuccess() && !notice.running_unit;
-  notice.is_requested =
-      directive_.stop_stage != StopStage::kRunning || state.exit.signal == SIGTERM || has_drained;
+  notice.is_requested = (process.record && process.record->GetExitReason() != ExitReason::kNone) ||
+                        directive_.stop_stage != StopStage::kRunning || state.exit.signal == SIGTERM ||
+                        has_drained;
   if (!process.pipes.empty()) notice.error_output = process.pipes.back()->tail();
   site_client_->ReportExit(notice);
   site_client_->Flush();

@@ -19,6 +19,7 @@ struct NodeAgentOptions {
   // Passes the output of every process to on_output. Otherwise, only that of the master, MPI ranks and the
   // fault schedule is passed, and the rest goes to logs/<agent name>.log.
   bool shows_all_output = false;
+  Path code_directory;  // For pinned code. The agents of one launch may share it.
 };
 
 class NodeAgent {

@@ -25,7 +25,11 @@ bool HasFailedToStart(const ProcessState& state, const IncarnationSummary& summa
 bool WasKilled(const ExitCode& exit) { return exit.signal == SIGKILL || exit.signal == SIGTERM; }
 
 void CountFailure(ProcessState& state, const IncarnationSummary& summary) {
-  if (!WasKilled(state.exit) && HasFailedToStart(state, summary)) {
+  if (summary.exit_reason == ExitReason::kRejected) {
+    state.failure_count = std::max(state.failure_count + 1, kMaximumFailureCount);
+  } else if (summary.exit_reason == ExitReason::kRestart) {
+    state.failure_count = 0;
+  } else if (!WasKilled(state.exit) && HasFailedToStart(state, summary)) {
     ++state.failure_count;
   } else {
     state.failure_count = 0;

@@ -5,9 +5,13 @@
 
 namespace metacomm {
 
+// Failures in a row after which a process is taken to be unable to start. They span about 1.5 s.
+constexpr uint32_t kMaximumFailureCount = 5;
+
 // What the agent saw of one incarnation, beyond its ProcessState.
 struct IncarnationSummary {
   Duration lifetime{};
+  ExitReason exit_reason = ExitReason::kNone;
   bool was_running_unit = false;
   bool has_started_tasks = false;  // Allocation.
   bool has_saved_results = false;  // Master: the saved count changed.

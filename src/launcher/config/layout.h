@@ -16,6 +16,7 @@ constexpr const char* kControlFile = "control.json";
 
 // Locks, sockets and other files that only a running job needs. Mode 0700.
 constexpr const char* kRunDirectory = "run";
+constexpr const char* kCodeDirectory = "run/code";  // Has the pinned code of each launch, by session.
 constexpr const char* kLaunchPlanFile = "run/launch_plan";
 constexpr const char* kLauncherLockFile = "run/launcher.lock";
 constexpr const char* kSupervisorLockFile = "run/supervisor.lock";

@@ -58,6 +58,11 @@ CommandLine MakeAllocationCommand(const SiteConfig& site, const CommandLine& ran
   return command;
 }
 
+CommandLine GetAllocationRankCommand(const CommandLine& allocation_command) {
+  const auto separator = std::ranges::search(allocation_command, CommandLine{"allocation-task", "--"});
+  return UnescapeRankCommand({separator.end(), allocation_command.end()});
+}
+
 std::string FormatTaskMessage(uint32_t task_index, AgentMessageType type, ByteView body) {
   std::string lines;
   do {

@@ -9,6 +9,8 @@ namespace metacomm {
 
 // The command that requests the allocation of `site` and runs `rank_command` on its nodes.
 CommandLine MakeAllocationCommand(const SiteConfig& site, const CommandLine& rank_command);
+// The inverse of MakeAllocationCommand.
+CommandLine GetAllocationRankCommand(const CommandLine& allocation_command);
 // Restores `rank_command` from the arguments that a task receives.
 CommandLine UnescapeRankCommand(CommandLine command);
 

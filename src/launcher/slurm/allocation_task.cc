@@ -2,6 +2,7 @@
 
 #include <sys/epoll.h>
 
+#include "ensemble/identity/code_pin.h"
 #include "launcher/agent/node_agent.h"
 #include "launcher/slurm/allocation.h"
 
@@ -25,7 +26,8 @@ NodeAgentOptions PlanTask(uint32_t task_index, const CommandLine& rank_command) 
                .host = host,
                .ranges = {DivideWorkers(site, GetSlurmVariable("SLURM_NTASKS"), task_index, rank_command)}},
       .job_directory = context.job_directory,
-      .directory = Path(context.job_directory).parent_path()};
+      .directory = Path(context.job_directory).parent_path(),
+      .code_directory = GetCodeDirectory()};
 }
 
 }  // namespace

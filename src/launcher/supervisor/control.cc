@@ -22,13 +22,13 @@ bool WaitUntil(Duration timeout, const std::function<bool()>& condition) {
   return true;
 }
 
+}  // namespace
+
 void CheckOutputDirectory(const Path& path) {
   if (!std::filesystem::exists(path / kJobDirectory / kJobFile)) {
     throw Error(ErrorCode::kInvalidArgument, path.string() + " is not the output directory of a job");
   }
 }
-
-}  // namespace
 
 void UpdateControl(const Path& output_directory, const std::function<void(Json&)>& change) {
   CheckOutputDirectory(output_directory);
@@ -39,9 +39,12 @@ void UpdateControl(const Path& output_directory, const std::function<void(Json&)
     throw Error(ErrorCode::kSystem,
                 "timeout while waiting for " + (output_directory / kControlLockFile).string());
   }
-  Json control = {{"version", 1},          {"paused", false},
-                  {"cancelled", false},    {"excluded_hosts", Json::array()},
-                  {"retry_generation", 0}, {"recover", false}};
+  Json control = {{"version", 1},
+                  {"paused", false},
+                  {"cancelled", false},
+                  {"excluded_hosts", Json::array()},
+                  {"retries", Json::array()},
+                  {"recover", false}};
   control.update(ReadJsonFile(output_directory / kControlFile));
   change(control);
   ReplaceFile(output_directory / kControlFile, FormatJson(control));
@@ -53,6 +56,35 @@ void ClearControlFlags(const Path& output_directory, const std::vector<std::stri
     if (stored.value(key, false))
       UpdateControl(output_directory, [&](Json& control) { control[key] = false; });
   }
+}
+
+void PrepareControl(const Path& output_directory, bool accepts_changes) {
+  ClearControlFlags(output_directory, {"cancelled"});
+  const Json stored = ReadJsonFile(output_directory / kControlFile);
+  // Release 0.1.0 counted the requests for a retry in control.json, and those applied in master_status.json.
+  if (stored.value("retry_generation", 0) >
+      ReadJsonFile(output_directory / kMasterStatusFile).value("retry_generation", 0))
+    AddRetryRequest(output_directory, {}, 0);
+  if (!std::filesystem::exists(output_directory / kJobDirectory / kJobFile) ||
+      !(accepts_changes || stored.contains("acceptance_id") || stored.contains("retry_generation"))) {
+    return;
+  }
+  UpdateControl(output_directory, [&](Json& control) {
+    control.erase("retry_generation");
+    control.erase("acceptance_id");
+    if (accepts_changes) control["acceptance_id"] = GetUnixMicroseconds();
+  });
+}
+
+void AddRetryRequest(const Path& output_directory, RetryRequest request, uint64_t applied_id) {
+  UpdateControl(output_directory, [&](Json& control) {
+    auto requests = control["retries"].get<std::vector<RetryRequest>>();
+    request.id =
+        std::max({GetUnixMicroseconds(), applied_id + 1, requests.empty() ? 0 : requests.back().id + 1});
+    std::erase_if(requests, [&](const RetryRequest& other) { return other.id <= applied_id; });
+    requests.push_back(request);
+    control["retries"] = requests;
+  });
 }
 
 bool CancelJob(const Path& output_directory) {

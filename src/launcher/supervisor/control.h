@@ -4,16 +4,25 @@
 
 #include <functional>
 
+#include "ensemble/master/retry_request.h"
 #include "launcher/config/host.h"
 
 namespace metacomm {
 
+// Throws kInvalidArgument if `path` is not the output directory of a job.
+void CheckOutputDirectory(const Path& path);
+
 // Lets `change` edit the document, in which every key is present, and stores it. Concurrent calls take turns.
-// Throws kInvalidArgument if `output_directory` is not the output directory of a job.
 void UpdateControl(const Path& output_directory, const std::function<void(Json&)>& change);
 
 // Resets those of the Boolean `keys` that are set.
 void ClearControlFlags(const Path& output_directory, const std::vector<std::string>& keys);
+
+// Before a launch: ends a cancellation, and says whether its master may begin a revision.
+void PrepareControl(const Path& output_directory, bool accepts_changes);
+
+// Files `request` under a new id, and drops those up to `applied_id`, which the log has.
+void AddRetryRequest(const Path& output_directory, RetryRequest request, uint64_t applied_id);
 
 // Stops the job and waits until its processes have exited. Returns false if it was not running.
 bool CancelJob(const Path& output_directory);

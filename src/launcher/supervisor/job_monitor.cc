@@ -4,11 +4,11 @@
 
 #include <algorithm>
 
+#include "launcher/agent/restart_policy.h"
+
 namespace metacomm {
 namespace {
 
-// Failures in a row after which a process is taken to be unable to start. They span about 1.5 s.
-constexpr uint32_t kMaximumFailureCount = 5;
 // Attempts to reach an agent that span at least a minute.
 constexpr uint32_t kUnreachableFailureCount = 12;
 constexpr uint32_t kMaximumWarningsPerGroup = 5;

@@ -43,7 +43,7 @@ class ForegroundRun {
                  : is_in_output_directory   ? job_directory_.parent_path()
                                             : job_directory_ / "data";
     if (HaveRole(plans_, ProcessRole::kMaster)) {
-      TakeOutputDirectory();
+      TakeOutputDirectory(options);
     } else if (is_in_output_directory) {
       FollowRun(job_directory_.parent_path());
     }
@@ -53,7 +53,9 @@ class ForegroundRun {
     AdoptOrphans();
     for (size_t index = 0; index < plans_.size(); ++index) {
       agents_.emplace_back(
-          loop_, NodeAgentOptions{plans_[index], job_directory_, directory_, STDIN_FILENO, true},
+          loop_,
+          NodeAgentOptions{plans_[index], job_directory_, directory_, STDIN_FILENO, true,
+                           code_directory_.path()},
           NodeAgent::Callbacks{
               [this, index](const ProcessState& state) { monitor_.UpdateProcess(index, state); },
               [](int stream, std::string_view text) { WriteAll(stream, text); }});
@@ -71,7 +73,7 @@ class ForegroundRun {
   }
 
  private:
-  void TakeOutputDirectory() {
+  void TakeOutputDirectory(const ManualStartOptions& options) {
     launcher_lock_ = LockOutputDirectory(directory_);
     supervisor_lock_ = TryLockFile(directory_ / kSupervisorLockFile);
     if (!supervisor_lock_) {
@@ -79,7 +81,7 @@ class ForegroundRun {
     }
     WriteJobFiles(directory_ / kJobDirectory, ReadJobFiles(job_directory_, true));
     std::filesystem::remove(directory_ / kLaunchPlanFile);
-    ClearControlFlags(directory_, {"cancelled"});
+    PrepareControl(directory_, options.accepts_changes);
     status_writer_.emplace(directory_);
   }
 
@@ -103,6 +105,7 @@ class ForegroundRun {
 
   Path job_directory_;
   Path directory_;
+  TemporaryDirectory code_directory_;
   std::vector<AgentPlan> plans_;
   JobMonitor monitor_;
   EventLoop loop_;

@@ -12,6 +12,7 @@ struct ManualStartOptions {
   std::string site;
   std::string host;  // The name under which this host is reported; empty for its host name.
   CommandLine program;
+  bool accepts_changes = false;
 };
 
 // Each of these returns an exit status of `metacomm run`, when its ranks have ended or on SIGINT or SIGTERM.

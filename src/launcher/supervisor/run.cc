@@ -32,7 +32,7 @@ LaunchPlan PrepareLaunch(const RunOptions& options, PortReservation& reservation
     WriteJobFiles(directory / kJobDirectory, ReadJobFiles(options.job_directory, true));
   }
   if (options.prepare) options.prepare(directory);
-  ClearControlFlags(directory, {"cancelled"});
+  PrepareControl(directory, options.accepts_changes);
   for (const char* name : {kRunStatusFile, kProcessesFile}) std::filesystem::remove(directory / name);
   for (const char* name : {kStandardOutputFile, kStandardErrorFile}) {
     std::error_code is_missing;
@@ -85,6 +85,9 @@ class Launcher {
                     fmt::format("a job with another program or configuration is running in {0}; repeat its "
                                 "command to reattach, or end it with `metacomm cancel {0}`",
                                 directory_.string()));
+      }
+      if (options_.accepts_changes) {
+        console_->PrintMessage("a running job keeps its revision; cancel it first to accept other changes");
       }
       console_->PrintMessage("reattached to the job that is running in " + directory_.string());
     }

@@ -15,8 +15,9 @@ struct RunOptions : LaunchRequest {
   // Optional. Called with the job's status several times a second, until it returns true and so interrupts
   // the job. Such a run has no standard input, and shows nothing.
   std::function<bool(const JobStatus& status)> should_stop;
-  bool is_quiet = false;    // No progress and no summary of a successful run.
-  bool is_mpiexec = false;  // The ranks need not call the library, and the exit status is a rank's.
+  bool accepts_changes = false;  // A resume that differs continues as the next revision.
+  bool is_quiet = false;         // No progress and no summary of a successful run.
+  bool is_mpiexec = false;       // The ranks need not call the library, and the exit status is a rank's.
 };
 
 // Returns the exit status. Throws kInvalidArgument for invalid usage, before anything is started.

@@ -75,6 +75,8 @@ class Supervisor {
     Advance();
     loop_.Run();
     KillChildren();
+    std::error_code ignored;
+    std::filesystem::remove_all(output_directory_ / kCodeDirectory / std::to_string(plan_.session), ignored);
     status_writer_.Finish(monitor_);
     if (IsAbandoned()) std::filesystem::remove_all(output_directory_);
     return monitor_.outcome()->exit_status;

@@ -158,6 +158,18 @@ uint64_t LogMaster::AppendGeneration(GenerationRecord record) {
   return FinishAppend();
 }
 
+uint64_t LogMaster::AppendFingerprint(const FingerprintRecord& record) {
+  const auto stored = state().fingerprints.find(record.site);
+  if (stored == state().fingerprints.end() || stored->second != record)
+    store_.Append(RecordType::kFingerprint, Serialize(record));
+  return FinishAppend();
+}
+
+uint64_t LogMaster::AppendInputs(const InputsRecord& record) {
+  store_.Append(RecordType::kInputs, Serialize(record));
+  return FinishAppend();
+}
+
 bool LogMaster::Contains(const CommitPoint& point) const {
   if (point.position == 0) return true;
   if (point.position > commit_point().position || !store_.GetHistory().Contains(point)) return false;

@@ -43,6 +43,8 @@ class LogMaster : public ResultLog {
   uint64_t AppendAttempts(uint64_t unit_id, AttemptCounts counts) override;
   uint64_t AppendFailure(const UnitFailure& failure) override;
   uint64_t AppendGeneration(GenerationRecord record) override;
+  uint64_t AppendFingerprint(const FingerprintRecord& record) override;
+  uint64_t AppendInputs(const InputsRecord& record) override;
   const LogState& state() const override { return store_.state(); }
   bool Contains(const CommitPoint& point) const override;
   CommitPoint commit_point() const override { return store_.commit_point(); }

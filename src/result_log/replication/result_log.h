@@ -58,6 +58,9 @@ class ResultLog {
   virtual uint64_t AppendFailure(const UnitFailure& failure) = 0;
   // Begins a generation. Sets record.id to one that no master has used, even if its record was lost.
   virtual uint64_t AppendGeneration(GenerationRecord record) = 0;
+  // Idempotent; the latest record of each site applies.
+  virtual uint64_t AppendFingerprint(const FingerprintRecord& record) = 0;
+  virtual uint64_t AppendInputs(const InputsRecord& record) = 0;
 
   // Includes records that are appended but not yet saved. Its end_position is the latest sequence number.
   virtual const LogState& state() const = 0;

@@ -78,6 +78,7 @@ void ApplyGeneration(const Record& record, LogState& state) {
   const uint64_t saved_count = state.saved_units.size();
   state.saved_units.Erase(generation.discarded_units);
   state.failed_units.Erase(generation.discarded_units);
+  state.inputs.ForgetUnits(generation.discarded_units);
   if (state.saved_units.size() < saved_count)
     state.saved_size = state.saved_size / saved_count * state.saved_units.size();
   for (const auto& [begin, end] : generation.discarded_units.ranges()) {
@@ -88,6 +89,13 @@ void ApplyGeneration(const Record& record, LogState& state) {
     state.job->round_ends.resize(generation.round_count);
     state.job->unit_count = state.job->round_ends.back();
   }
+}
+
+void ApplyInputs(const Record& record, LogState& state) {
+  const auto inputs = Deserialize<InputsRecord>(record.body);
+  state.inputs.ForgetUnits(inputs.forgotten_units);
+  if (!state.job) return;
+  for (const InputHash& hash : inputs.hashes) state.inputs.AddHash(hash, state.job->round_ends);
 }
 
 // Bodies that the state keeps are copied, so that they do not retain a large read buffer.
@@ -124,6 +132,13 @@ void ApplyBody(const Record& record, const ResultBatch* batch, LogState& state, 
     case RecordType::kHolderSet:
       state.holder_set = Deserialize<HolderSet>(record.body);
       return;
+    case RecordType::kFingerprint: {
+      const auto fingerprint = Deserialize<FingerprintRecord>(record.body);
+      state.fingerprints[fingerprint.site] = fingerprint;
+      return;
+    }
+    case RecordType::kInputs:
+      return ApplyInputs(record, state);
     case RecordType::kGap:
       ++state.gap_count;
       return;

@@ -8,6 +8,7 @@
 
 #include "result_log/storage/generation_history.h"
 #include "result_log/storage/holder_set.h"
+#include "result_log/storage/input_ledger.h"
 #include "wire/result_batch.h"
 
 namespace metacomm {
@@ -18,6 +19,16 @@ struct JobRecord {
   SharedBytes input_type, result_type;  // Serialized types.
   std::vector<uint64_t> round_ends;
   METACOMM_FIELDS(unit_count, attributes, input_type, result_type, round_ends)
+};
+
+// What the master, or the workers of one site, compute with in one revision.
+struct FingerprintRecord {
+  std::string site;  // The site's name, or empty for the master.
+  uint32_t revision = 0;
+  uint64_t acceptance_id = 0;  // Of the latest `--accept-changes` start in which it was in use.
+  std::map<std::string, std::string> components;
+  bool operator==(const FingerprintRecord&) const = default;
+  METACOMM_FIELDS(site, revision, acceptance_id, components)
 };
 
 struct AttemptCounts {
@@ -73,8 +84,11 @@ struct LogState {
   GenerationHistory generations;
   HolderSet holder_set;
   uint64_t gap_count = 0;
+  std::map<std::string, FingerprintRecord> fingerprints;  // The latest, by FingerprintRecord::site.
+  InputLedger inputs;
   METACOMM_FIELDS(job_id, end_position, chained_hash, epochs, job, types, saved_units, failed_units,
-                  saved_size, attempts, partial_results, generations, holder_set, gap_count)
+                  saved_size, attempts, partial_results, generations, holder_set, gap_count, fingerprints,
+                  inputs)
 
   bool HasOutcome(uint64_t unit_id) const {
     return saved_units.Contains(unit_id) || failed_units.Contains(unit_id);

@@ -29,6 +29,8 @@ enum class RecordType : uint32_t {
   kSpoolEntry = 11,
   kHolderSet = 12,
   kGeneration = 13,
+  kFingerprint = 14,
+  kInputs = 15,
 };
 
 struct RecordHeader {

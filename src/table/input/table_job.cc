@@ -120,7 +120,7 @@ std::string FormatJobAttributes(const TableJob& job) {
 
 bool AreTableJobAttributes(const std::string& attributes) { return attributes.starts_with(kAttributePrefix); }
 
-uint64_t CheckJobAttributes(const TableJob& job, const std::string& stored_attributes) {
+AttributeComparison CompareJobAttributes(const TableJob& job, const std::string& stored_attributes) {
   if (!AreTableJobAttributes(stored_attributes)) RefuseResume("it was started without --table");
   Json stored = Json::parse(stored_attributes);
   const uint64_t row_count = stored.at("row_count");
@@ -130,15 +130,38 @@ uint64_t CheckJobAttributes(const TableJob& job, const std::string& stored_attri
   }
   Json current = BuildAttributes(job, row_count);
   for (Json* attributes : {&stored, &current}) attributes->emplace("inputs", Json::array());
+  AttributeComparison comparison{row_count};
   for (const auto& [key, value] : current.items()) {
-    if (stored.at(key) == value) continue;
-    if (key == "row_checksum") {
-      RefuseResume(
-          fmt::format("the {} rows of its table differ from those of {}", row_count, job.table_path));
+    const Json& stored_value = stored.at(key);
+    if (stored_value == value) continue;
+    if (key == "columns" || key == "outputs") {
+      RefuseResume(fmt::format("it has {} {}, not {}", key, stored_value.dump(), value.dump()));
+    } else if (key == "row_checksum") {
+      comparison.stored_row_checksum = stored_value;
+      comparison.differences.push_back(
+          fmt::format("rows (the {} rows of its table differ from those of {})", row_count, job.table_path));
+    } else if (value.is_object()) {
+      Json files = stored_value;
+      files.update(value);
+      for (const auto& [target, digest] : files.items()) {
+        if (stored_value.value(target, "") == value.value(target, "")) continue;
+        comparison.differences.push_back(fmt::format("{} {}{}",
+                                                     key == "templates" ? "template" : "shared input", target,
+                                                     !value.contains(target)         ? " (removed)"
+                                                     : stored_value.contains(target) ? ""
+                                                                                     : " (added)"));
+      }
+    } else {
+      comparison.differences.push_back(
+          fmt::format("{} ({} instead of {})", key, value.dump(), stored_value.dump()));
     }
-    RefuseResume(fmt::format("it has {} {}, not {}", key, stored.at(key).dump(), value.dump()));
   }
-  return row_count;
+  return comparison;
+}
+
+void CheckJobAttributes(const TableJob& job, const std::string& stored_attributes) {
+  const std::vector<std::string> differences = CompareJobAttributes(job, stored_attributes).differences;
+  if (!differences.empty()) RefuseResume("table.bin differs from the log in its " + differences.front());
 }
 
 }  // namespace metacomm

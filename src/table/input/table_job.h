@@ -88,7 +88,10 @@ struct TableJob {
   MemberDefinition definition;
   MemberTable members;
   std::vector<uint64_t> input_stamps;  // With member inputs, one per row; see MemberInputReader.
-  METACOMM_FIELDS(table_path, table_sha256, working_directory, definition, members, input_stamps)
+  // Of the rows in the log, if they differ and `metacomm run` has requested a retry of those that do.
+  std::string replaced_row_checksum;
+  METACOMM_FIELDS(table_path, table_sha256, working_directory, definition, members, input_stamps,
+                  replaced_row_checksum)
 };
 
 // Result fields that every table run has, apart from its declared outputs.
@@ -103,8 +106,16 @@ std::optional<TableJob> LoadTableJob(const std::string& output_directory);
 // The job attributes for the result log: JSON with everything that determines the results.
 std::string FormatJobAttributes(const TableJob& job);
 bool AreTableJobAttributes(const std::string& attributes);
+
+struct AttributeComparison {
+  uint64_t stored_row_count = 0;
+  std::string stored_row_checksum;  // Set if those rows differ.
+  std::vector<std::string> differences;
+};
+// Lists what a new revision may change; added rows are no difference. Throws kInvalidArgument for other
+// differences.
+AttributeComparison CompareJobAttributes(const TableJob& job, const std::string& stored_attributes);
 // Throws kInvalidArgument unless `job` is the job of `stored_attributes`, or that job with more rows.
-// Returns the stored row count.
-uint64_t CheckJobAttributes(const TableJob& job, const std::string& stored_attributes);
+void CheckJobAttributes(const TableJob& job, const std::string& stored_attributes);
 
 }  // namespace metacomm

@@ -1,13 +1,16 @@
 #include "table/member/table_rank.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <charconv>
 #include <thread>
 #include <utility>
 
 #include "base/checksum.h"
+#include "ensemble/identity/code_pin.h"
 #include "table/member/member_runner.h"
+#include "table/member/table_resume.h"
 #include "wire/job_description.h"
 
 namespace metacomm {
@@ -34,7 +37,7 @@ RankArgument ParseRankArgument(std::string_view text) {
 // The input comes from MemberInputReader, and the shared input is a serialized MemberDefinition.
 EnsembleDefinition DefineByteInputs() {
   const TypePtr bytes = Type::MakeVariableArray(Type::MakeScalar(CType::kByte, GetNativeAbi()));
-  return {.input_type = bytes, .shared_input_type = bytes};
+  return {.input_type = bytes, .shared_input_type = bytes, .has_custom_fingerprint = true};
 }
 
 // A file server may be away for a while. After that, the master stops, and the run can be resumed.
@@ -63,9 +66,8 @@ int RunTableMaster(const ProcessContext& context) {
   ensemble.unit_count = job->members.row_count();
   ensemble.result_type = MakeResultType(job->definition);
   ensemble.attributes = FormatJobAttributes(*job);
-  ensemble.check_attributes = [&](const std::string& attributes, uint64_t) {
-    CheckJobAttributes(*job, attributes);
-  };
+  ensemble.compare_attributes = std::bind_front(ListTableDifferences, std::cref(*job));
+  ensemble.describe_code = [&] { return DescribeTableCode(*job); };
   ensemble.make_shared_input = [&](Bytes& output) {
     const Bytes definition = Serialize(job->definition);
     PackVariableArray(definition.size(), definition, output);
@@ -83,6 +85,9 @@ int RunTableWorker(const ProcessContext& context, const RankArgument& argument) 
   // RunEnsemble calls exit, which then removes the runner's directories.
   static std::optional<MemberRunner> runner;
   std::string reported_problem;
+  std::vector<std::string> site_program;
+  // A restarted worker uses the pinned files, and a resumed run the current ones.
+  const uint64_t launch_key = ComputeChecksum(AsBytes(GetCodeDirectory().native()));
 
   EnsembleDefinition ensemble = DefineByteInputs();
   ensemble.result_type = MakeResultType(argument.output_definition);
@@ -95,9 +100,18 @@ int RunTableWorker(const ProcessContext& context, const RankArgument& argument) 
                                                       ? data_directory
                                                       : fs::absolute(definition.scratch_directory),
                                   .cache = FileCache(data_directory.parent_path() / "shared-inputs"),
-                                  .revision_key = ComputeChecksum(packed)};
+                                  .revision_key = ComputeChecksum(packed, launch_key)};
+    const auto program = definition.site_programs.find(site_name);
+    if (program != definition.site_programs.end()) site_program = program->second;
     runner.emplace(std::move(definition), std::move(options));
     runner->PrepareHost();
+  };
+  ensemble.describe_code = [&] {
+    Fingerprint fingerprint = DescribeCommandCode(runner->ListPinnedDigests(), !site_program.empty());
+    // The first word is a path, whose contents count instead.
+    fingerprint["arguments of the site's program"] =
+        fmt::to_string(std::span(site_program).subspan(site_program.empty() ? 0 : 1));
+    return fingerprint;
   };
   ensemble.compute_result = [&](uint64_t unit_id, const TypePtr&, ByteView input, Bytes& output) {
     ExecutionOutcome outcome = runner->RunMember(unit_id, input.subspan(kArrayLengthSize), output);

@@ -5,13 +5,13 @@
 #include <algorithm>
 
 #include "base/quantity.h"
-#include "result_log/reader/result_reader.h"
 #include "table/input/parameter_table.h"
 #include "table/input/sha256_digest.h"
 #include "table/member/input_options.h"
 #include "table/member/staging/member_inputs.h"
 #include "table/member/staging/pinned_files.h"
 #include "table/output/output_collector.h"
+#include "wire/result_batch.h"
 
 namespace metacomm {
 namespace {
@@ -48,17 +48,6 @@ std::vector<ParameterUses::Text> ListLiteralOptions(const MemberDefinition& defi
     for (const std::string& word : program) texts.push_back({"the program of site " + site_name, word});
   }
   return texts;
-}
-
-// A log that cannot be read is left to the master, which may repair it from a replica and checks the job too.
-std::optional<std::string> ReadStoredAttributes(const std::string& output_directory) {
-  try {
-    const ResultReader reader(output_directory);
-    if (reader.state().job) return reader.state().job->attributes;
-  } catch (const Error&) {
-    return std::nullopt;
-  }
-  return std::nullopt;
 }
 
 }  // namespace
@@ -101,18 +90,6 @@ TableJob BuildTableJob(const TableRequest& request) {
       job.input_stamps.push_back(reader.ComputeStamp(row));
   }
   return job;
-}
-
-void InstallTableJob(const TableJob& job, const std::string& output_directory, bool may_append) {
-  if (const auto attributes = ReadStoredAttributes(output_directory)) {
-    const uint64_t row_count = CheckJobAttributes(job, *attributes);
-    if (row_count < job.members.row_count() && !may_append) {
-      RefuseRequest(
-          fmt::format("{} has {} rows, but the run in {} has {}; add --append to run the new rows too",
-                      job.table_path, job.members.row_count(), output_directory, row_count));
-    }
-  }
-  StoreTableJob(job, output_directory);
 }
 
 }  // namespace metacomm

@@ -20,8 +20,4 @@ struct TableRequest {
 // Prints warnings to standard error. Throws kInvalidArgument.
 TableJob BuildTableJob(const TableRequest& request);
 
-// Stores `job` for the master. Throws kInvalidArgument, and changes nothing, if the log in `output_directory`
-// belongs to another job, or to this job with fewer rows unless `may_append`.
-void InstallTableJob(const TableJob& job, const std::string& output_directory, bool may_append);
-
 }  // namespace metacomm

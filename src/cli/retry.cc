@@ -1,0 +1,90 @@
+// `metacomm retry`: files a request that the master applies (docs/revisions.md).
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <iostream>
+
+#include "cli/command.h"
+#include "ensemble/master/retry_request.h"
+#include "export/selection.h"
+#include "launcher/supervisor/control.h"
+
+namespace metacomm {
+namespace {
+
+struct RetryArguments {
+  std::string directory;
+  std::optional<std::string> unit_list;
+  RetryRequest request;
+};
+
+bool AskForConfirmation(const std::string& question) {
+  if (isatty(STDIN_FILENO) == 0) return false;
+  fmt::print(stderr, "{} [y/N] ", question);
+  std::string answer;
+  return std::getline(std::cin, answer) && (answer == "y" || answer == "yes");
+}
+
+// Decides whether `request` may discard rounds, and returns what it discards.
+GenerationRecord ConfirmRetry(const LogState& state, RetryRequest& request) {
+  const RetryPlan plan = PlanRetry(state, request);
+  if (plan.skipped_units.empty()) return plan.generation;
+  RetryRequest confirmed_request = request;
+  confirmed_request.may_discard_rounds = true;
+  GenerationRecord generation = PlanRetry(state, confirmed_request).generation;
+  const std::vector<uint64_t>& round_ends = state.job.value().round_ends;
+  const std::string consequence = fmt::format(
+      "units {} belong to earlier rounds; retrying them discards the {} rounds after round {}, with {} units",
+      FormatUnitList(plan.skipped_units, 10), round_ends.size() - generation.round_count,
+      generation.round_count, round_ends.back() - round_ends[generation.round_count - 1]);
+  if (AskForConfirmation(consequence + ". Discard them?")) {
+    request = confirmed_request;
+    return generation;
+  }
+  if (request.unit_ranges || request.revision)
+    throw Error(ErrorCode::kInvalidArgument, consequence + "; add --yes to confirm that");
+  fmt::print("Not retried without --yes: {}.\n", consequence);
+  return plan.generation;
+}
+
+int RunRetry(RetryArguments arguments) {
+  CheckOutputDirectory(arguments.directory);
+  const RunResults results(arguments.directory);
+  const LogState& state = results.state();
+  RetryRequest& request = arguments.request;
+  if (arguments.unit_list)
+    request.unit_ranges = ParseUnitList(*arguments.unit_list, results.unit_count()).ranges();
+  if (request.revision > state.generations.GetRevision()) {
+    throw Error(ErrorCode::kInvalidArgument, fmt::format("--revision {}: the job's latest revision is {}",
+                                                         *request.revision, state.generations.GetRevision()));
+  }
+  const RangeSet units = ConfirmRetry(state, request).discarded_units;
+  if (units.empty()) {
+    std::puts("No unit is retried.");
+    return 0;
+  }
+  AddRetryRequest(arguments.directory, request, state.generations.GetRequestId());
+  fmt::print(
+      "{} saved and {} failed units will run again: now if the job is running, otherwise when it is "
+      "resumed.\n",
+      units.Intersect(state.saved_units).size(), units.Intersect(state.failed_units).size());
+  return 0;
+}
+
+CommandAction DefineRetry(CLI::App& command) {
+  const auto arguments = std::make_shared<RetryArguments>();
+  command.add_option("directory", arguments->directory, "Output directory")->required();
+  command.add_option("--units", arguments->unit_list, "These units, saved ones too, such as 0-99,250")
+      ->type_name("LIST");
+  command.add_option("--revision", arguments->request.revision, "The units of this revision, saved ones too")
+      ->type_name("N")
+      ->check(CLI::Range(1, INT32_MAX).description(""));
+  command.add_flag("--yes", arguments->request.may_discard_rounds,
+                   "Discard the rounds that were planned from those units, without asking");
+  return [arguments] { return RunRetry(*arguments); };
+}
+
+const CommandRegistration kRetry("retry", "Run failed or selected units again", DefineRetry);
+
+}  // namespace
+}  // namespace metacomm

@@ -1,0 +1,185 @@
+#include "ensemble/identity/code_pin.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <fstream>
+#include <functional>
+#include <set>
+#include <sstream>
+
+#include "base/error.h"
+#include "base/file_descriptor.h"
+#include "base/file_system.h"
+#include "ensemble/identity/fingerprint.h"
+
+namespace metacomm {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kCopiesDirectory = "files";
+constexpr const char* kRevisionFile = "revision";
+constexpr std::string_view kPartialSuffix = ".partial-copy";
+
+fs::path ResolvePath(const fs::path& path, const fs::path& working_directory) {
+  std::error_code error;
+  // An agent ignores a working directory that does not exist.
+  const fs::path base = fs::is_directory(working_directory, error) ? working_directory : fs::path(".");
+  return (fs::canonical(base, error) / path).lexically_normal();
+}
+
+std::optional<ScriptArgument> FindScriptArgument(const std::vector<std::string>& command,
+                                                 const fs::path& working_directory,
+                                                 const std::function<bool(const fs::path&)>& is_file) {
+  constexpr std::array<std::string_view, 15> kInterpreters = {"python", "pypy", "R",    "Rscript", "julia",
+                                                              "octave", "perl", "ruby", "node",    "java",
+                                                              "lua",    "sh",   "bash", "dash",    "zsh"};
+  std::string name = fs::path(command.at(0)).filename();
+  name.erase(name.find_last_not_of("0123456789.") + 1);
+  if (std::ranges::find(kInterpreters, name) == kInterpreters.end()) return std::nullopt;
+  for (size_t index = 1; index < command.size() && command[index] != "-c" && command[index] != "-m";
+       ++index) {
+    std::string_view word = command[index];
+    if (constexpr std::string_view kFileOption = "--file="; word.starts_with(kFileOption))
+      word.remove_prefix(kFileOption.size());
+    const fs::path path = ResolvePath(word, working_directory);
+    if (!word.starts_with('-') && is_file(path)) return ScriptArgument{index, path};
+  }
+  return std::nullopt;
+}
+
+bool IsRegularFile(const fs::path& path) {
+  std::error_code error;
+  return fs::is_regular_file(path, error);
+}
+
+// Returns the command's script or, without one, its executable.
+std::optional<ScriptArgument> FindCodeArgument(const std::vector<std::string>& command,
+                                               const fs::path& working_directory,
+                                               const std::function<bool(const fs::path&)>& is_file) {
+  if (auto script = FindScriptArgument(command, working_directory, is_file)) return script;
+  const char* search_path = command[0].find('/') == std::string::npos ? std::getenv("PATH") : ".";
+  std::istringstream directories(search_path != nullptr ? search_path : "");
+  for (std::string directory; std::getline(directories, directory, ':');) {
+    const fs::path path = ResolvePath(fs::path(directory) / command[0], working_directory);
+    if (is_file(path)) return ScriptArgument{0, path};
+  }
+  return std::nullopt;
+}
+
+bool HasInterpreterLine(const fs::path& path) {
+  std::ifstream file(path);
+  return file.get() == '#' && file.get() == '!';
+}
+
+// A copy has the modification time of its original.
+bool HasSameContents(const fs::path& original, const fs::path& copy) {
+  std::error_code error;
+  return fs::file_size(original, error) == fs::file_size(copy, error) &&
+         (fs::last_write_time(original, error) == fs::last_write_time(copy, error) ||
+          ComputeFileDigest(original) == ComputeFileDigest(copy));
+}
+
+}  // namespace
+
+fs::path GetCodeDirectory() {
+  const char* directory = std::getenv(kCodeDirectoryVariable);
+  return directory != nullptr ? directory : "";
+}
+
+bool IsSystemPath(const fs::path& path) {
+  const std::string& text = path.native();
+  return text.starts_with("/lib/") || text.starts_with("/lib64/") || text.starts_with("/bin/") ||
+         (text.starts_with("/usr/") && !text.starts_with("/usr/local/") && !text.starts_with("/usr/src/"));
+}
+
+std::optional<ScriptArgument> FindScript(const std::vector<std::string>& command,
+                                         const fs::path& working_directory) {
+  return FindScriptArgument(command, working_directory, IsRegularFile);
+}
+
+fs::path CodePin::GetCopyPath(const fs::path& path) const {
+  return directory_ / kCopiesDirectory / path.lexically_normal().relative_path();
+}
+
+void CodePin::PinFile(const fs::path& path) const {
+  const fs::path copy = GetCopyPath(path);
+  if (directory_.empty() || path.native().starts_with(directory_.native()) || IsRegularFile(copy)) return;
+  const fs::path partial_copy = copy.native() + std::string(kPartialSuffix);
+  try {
+    fs::create_directories(copy.parent_path());
+    // Of the processes that share the directory, the one that creates this file makes the copy.
+    if (!FileDescriptor(open(partial_copy.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600))) return;
+    const fs::file_time_type modification_time = fs::last_write_time(path);
+    fs::copy_file(path, partial_copy, fs::copy_options::overwrite_existing);
+    fs::last_write_time(partial_copy, modification_time);
+    fs::rename(partial_copy, copy);
+  } catch (const fs::filesystem_error& error) {
+    unlink(partial_copy.c_str());
+    LogMessage("cannot keep a copy of " + path.string() + ": " + error.code().message());
+  }
+}
+
+void CodePin::PinCommand(const std::vector<std::string>& command, const fs::path& working_directory) const {
+  const auto code = FindCodeArgument(command, working_directory, IsRegularFile);
+  if (code && !IsSystemPath(code->path)) PinFile(code->path);
+}
+
+std::vector<std::string> CodePin::PrepareCommand(std::vector<std::string>& command,
+                                                 const fs::path& working_directory) const {
+  std::vector<std::string> variables = {std::string(kCodeDirectoryVariable) + "=" + directory_.string()};
+  bool has_changed_file = false;
+  std::set<std::string> library_directories;
+  const fs::path root = directory_ / kCopiesDirectory;
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry(root, error), end; entry != end; entry.increment(error)) {
+    const fs::path& copy = entry->path();
+    if (!entry->is_regular_file(error) || copy.native().ends_with(kPartialSuffix)) continue;
+    has_changed_file = has_changed_file || !HasSameContents("/" / copy.lexically_relative(root), copy);
+    if (copy.filename().native().find(".so") != std::string::npos)
+      library_directories.insert(copy.parent_path());
+  }
+  auto code = FindCodeArgument(command, working_directory, [&](const fs::path& path) {
+    return IsRegularFile(path) || IsRegularFile(GetCopyPath(path));
+  });
+  if (has_changed_file && code && IsRegularFile(GetCopyPath(code->path))) {
+    code->path = GetCopyPath(code->path);
+    command[code->index] = code->path;
+  }
+  if (code && (code->index > 0 || HasInterpreterLine(code->path)))
+    variables.push_back(std::string(kLaunchScriptVariable) + "=" + code->path.string());
+  if (!has_changed_file || library_directories.empty()) return variables;
+  std::string search_path;
+  for (const std::string& directory : library_directories) search_path += ":" + directory;
+  if (const char* inherited_path = std::getenv("LD_LIBRARY_PATH"))
+    search_path.append(":").append(inherited_path);
+  variables.push_back("LD_LIBRARY_PATH=" + search_path.substr(1));
+  return variables;
+}
+
+uint32_t CodePin::ReadRevision() const {
+  uint32_t revision = 0;
+  if (!directory_.empty()) std::ifstream(directory_ / kRevisionFile) >> revision;
+  return revision;
+}
+
+void CodePin::WriteRevision(uint32_t revision) const {
+  if (directory_.empty() || ReadRevision() >= revision) return;
+  try {
+    std::error_code error;
+    fs::create_directories(directory_, error);
+    ReplaceFile(directory_ / kRevisionFile, std::to_string(revision), {.is_durable = false});
+  } catch (const Error& error) {
+    LogMessage(error.what());
+  }
+}
+
+void CodePin::RemoveCopies(uint32_t revision) const {
+  std::error_code error;
+  if (!directory_.empty() && ReadRevision() == revision) fs::remove_all(directory_, error);
+}
+
+}  // namespace metacomm

@@ -1,0 +1,36 @@
+// What a process computes with, as named components (docs/revisions.md).
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace metacomm {
+
+// From a component's name, such as "library libmodel.so", to its digest or text.
+using Fingerprint = std::map<std::string, std::string>;
+
+constexpr const char* kArgumentsComponent = "arguments";  // Each argument is followed by a zero byte.
+constexpr const char* kExecutableComponent = "executable";
+constexpr const char* kScriptComponent = "script";
+constexpr const char* kModulePrefix = "module ";
+
+std::string ComputeDigest(ByteView bytes);
+// Returns the digest of the file's contents, or "unreadable".
+std::string ComputeFileDigest(const std::string& path);
+
+// Returns one phrase for each component that both have with different values. Processes load different
+// libraries and modules, so a component that only one has is no difference.
+std::vector<std::string> ListDifferences(const Fingerprint& expected, const Fingerprint& actual);
+
+// The message for a resume that has `differences` from `revision`.
+std::string FormatRefusal(const std::vector<std::string>& differences, uint32_t revision);
+
+// Returns whether the values of kArgumentsComponent are equal once at most the given numbers of leading
+// arguments are removed.
+bool HaveSameTrailingArguments(std::string_view left, size_t left_leading_count, std::string_view right,
+                               size_t right_leading_count);
+
+}  // namespace metacomm

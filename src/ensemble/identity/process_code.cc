@@ -1,0 +1,181 @@
+#include "ensemble/identity/process_code.h"
+
+#include <link.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "base/clock.h"
+#include "wire/process_record.h"
+
+namespace metacomm {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Precedes the name of an installed Python package in a path.
+constexpr std::string_view kPackagesMarker = "-packages/";
+
+Duration ConvertTime(const timespec& time) { return time.tv_sec * 1s + time.tv_nsec * 1ns; }
+
+Duration ReadClock(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return ConvertTime(time);
+}
+
+// Whether the file was written while this process was running. A time in the future is a file server's clock.
+bool WasWrittenSinceStart(const fs::path& path) {
+  constexpr int kFieldsBeforeStartTime = 19;  // After the command name (proc_pid_stat(5)).
+  std::string line;
+  std::getline(std::ifstream("/proc/self/stat"), line);
+  std::istringstream fields(line.substr(line.rfind(')') + 1));
+  for (int index = 0; index < kFieldsBeforeStartTime; ++index) fields >> line;
+  int64_t start_ticks = 0;
+  struct stat status{};
+  if (!(fields >> start_ticks) || start_ticks == 0 || stat(path.c_str(), &status) != 0) return false;
+  const Duration process_age =
+      ReadClock(CLOCK_BOOTTIME) - Duration(1s) / sysconf(_SC_CLK_TCK) * (start_ticks + 1);
+  const Duration file_age = ReadClock(CLOCK_REALTIME) - ConvertTime(status.st_mtim);
+  return file_age >= 0s && file_age < process_age;
+}
+
+std::vector<std::string> ReadCommandLine() {
+  std::ifstream file("/proc/self/cmdline");
+  std::vector<std::string> command;
+  for (std::string word; std::getline(file, word, '\0');) command.push_back(word);
+  if (command.empty()) throw Error(ErrorCode::kSystem, "cannot read /proc/self/cmdline");
+  return command;
+}
+
+uint64_t GetLibraryLoadCount() {
+  uint64_t count = 0;
+  dl_iterate_phdr(
+      [](dl_phdr_info* object, size_t, void* result) {
+        *static_cast<uint64_t*>(result) = object->dlpi_adds;
+        return 1;
+      },
+      &count);
+  return count;
+}
+
+std::vector<std::string> ListLibraries() {
+  std::vector<std::string> paths;
+  dl_iterate_phdr(
+      [](dl_phdr_info* object, size_t, void* result) {
+        // The executable and the kernel's vDSO have no directory.
+        if (std::string_view(object->dlpi_name).find('/') != std::string_view::npos)
+          static_cast<std::vector<std::string>*>(result)->emplace_back(object->dlpi_name);
+        return 0;
+      },
+      &paths);
+  return paths;
+}
+
+// Whether the process has mapped a file with the name of `path` that has since been replaced.
+bool IsMappedFileDeleted(const fs::path& path) {
+  std::error_code error;
+  const std::string suffix = " " + fs::weakly_canonical(path, error).string() + " (deleted)";
+  std::ifstream mappings("/proc/self/maps");
+  for (std::string line; std::getline(mappings, line);) {
+    if (line.ends_with(suffix)) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+void RestartProcess(const std::string& reason) {
+  LogMessage("restarting, because " + reason);
+  std::fflush(nullptr);
+  ProcessRecord::Attach().SetExitReason(ExitReason::kRestart);
+  _exit(3);
+}
+
+void ProcessCode::AddFile(const std::string& name, const fs::path& path) {
+  if (fingerprint_.contains(name)) return;
+  fingerprint_[name] = ComputeFileDigest(path);
+  // Installed software is large, and nobody edits it in place.
+  struct stat status{};
+  const std::string& text = path.native();
+  if (stat(text.c_str(), &status) == 0 && status.st_uid == geteuid() &&
+      text.find(kPackagesMarker) == std::string::npos &&
+      (interpreter_prefix_.empty() || !text.starts_with(interpreter_prefix_))) {
+    files_to_pin_.push_back(path);
+  }
+}
+
+void ProcessCode::AddCommand() {
+  const std::vector<std::string> command = ReadCommandLine();
+  // The program may have changed its directory, but the agent has resolved the script of its own command.
+  std::optional<ScriptArgument> script = FindScript(command, ".");
+  const char* launch_script = std::getenv(kLaunchScriptVariable);
+  for (size_t index = 1; !script && launch_script != nullptr && index < command.size(); ++index) {
+    if (fs::path(command[index]).filename() == fs::path(launch_script).filename())
+      script = {index, launch_script};
+  }
+  std::string& arguments = fingerprint_[kArgumentsComponent];
+  for (size_t index = script ? script->index + 1 : 1; index < command.size(); ++index)
+    arguments += command[index] + '\0';
+
+  std::error_code error;
+  const fs::path executable = fs::read_symlink("/proc/self/exe", error);
+  if (script) {
+    if (WasWrittenSinceStart(script->path))
+      RestartProcess(script->path.string() + " was edited during the start");
+    interpreter_prefix_ = executable.parent_path().parent_path() / "";
+    AddFile(kScriptComponent, script->path);
+    if (!IsSystemPath(executable)) fingerprint_["interpreter"] = ComputeFileDigest("/proc/self/exe");
+  } else {
+    fingerprint_[kExecutableComponent] = ComputeFileDigest("/proc/self/exe");
+  }
+  if (launch_script != nullptr && !(script && fs::equivalent(script->path, launch_script, error)))
+    AddFile("launch script", launch_script);
+}
+
+void ProcessCode::AddLibraries() {
+  for (const std::string& library : ListLibraries()) {
+    const fs::path path = fs::absolute(library).lexically_normal();
+    if (IsSystemPath(path) || path.filename().native().starts_with("libmetacomm")) continue;
+    const size_t marker = path.native().rfind(kPackagesMarker);
+    const std::string name =
+        "library " + (marker == std::string::npos ? path.filename().string()
+                                                  : path.string().substr(marker + kPackagesMarker.size()));
+    if (fingerprint_.contains(name)) continue;
+    const bool is_new_file = WasWrittenSinceStart(path);
+    if (is_new_file && IsMappedFileDeleted(path))
+      RestartProcess(path.string() + " was replaced after it was loaded");
+    // The products of a just-in-time compiler have other names in each process.
+    std::error_code error;
+    const bool is_temporary = path.native().starts_with((fs::temp_directory_path(error) / "").native()) ||
+                              path.native().find("/.cache/") != std::string::npos;
+    if (fs::exists(path, error) && !(is_new_file && is_temporary)) AddFile(name, path);
+  }
+}
+
+bool ProcessCode::UpdateFingerprint() {
+  const size_t previous_size = fingerprint_.size();
+  library_load_count_ = GetLibraryLoadCount();
+  if (!ensemble_.has_custom_fingerprint) {
+    if (!fingerprint_.contains(kArgumentsComponent)) AddCommand();
+    AddLibraries();
+  }
+  if (ensemble_.list_code_files) {
+    for (const auto& [name, path] : ensemble_.list_code_files()) AddFile(name, fs::absolute(path));
+  }
+  if (ensemble_.describe_code) {
+    for (const auto& [name, value] : ensemble_.describe_code()) fingerprint_[name] = value;
+  }
+  return fingerprint_.size() > previous_size;
+}
+
+bool ProcessCode::HasLoadedLibrary() const { return GetLibraryLoadCount() != library_load_count_; }
+
+void ProcessCode::PinFiles(uint32_t revision) {
+  for (const fs::path& path : std::exchange(files_to_pin_, {})) pin_.PinFile(path);
+  pin_.WriteRevision(revision);
+}
+
+}  // namespace metacomm

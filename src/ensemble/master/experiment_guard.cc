@@ -1,0 +1,178 @@
+#include "ensemble/master/experiment_guard.h"
+
+#include <fmt/format.h>
+
+#include "ensemble/identity/process_code.h"
+#include "ensemble/master/job_reconciliation.h"
+#include "ensemble/master/run_stopped.h"
+#include "result_log/reader/verification.h"
+
+namespace metacomm {
+namespace {
+
+// A restarted master checks inputs for this long before it leases units, and checks the others meanwhile.
+constexpr Duration kAuditSampleTime = 1s;
+constexpr Duration kAuditStepTime = 10ms;
+
+}  // namespace
+
+ExperimentGuard::ExperimentGuard(const ProcessContext& context, const EnsembleDefinition& ensemble,
+                                 const EnsembleDescription& description, ResultLog& log,
+                                 uint64_t acceptance_id)
+    : ensemble_(ensemble),
+      log_(log),
+      description_hash_(description.GetContentHash()),
+      revisions_(context.job, log, acceptance_id, std::bind_front(&ExperimentGuard::BeginGeneration, this)) {
+  ProcessCode code(ensemble);
+  code.UpdateFingerprint();
+  Fingerprint fingerprint = code.fingerprint();
+  if (!ensemble.shared_input_digest.empty()) {
+    fingerprint["shared input"] = ensemble.shared_input_digest;
+  } else if (!ensemble.has_custom_fingerprint) {
+    fingerprint["shared input"] =
+        description.shared_input_type.empty() ? "none" : ComputeDigest(description.tail);
+  }
+  const LogState& state = log.state();
+  std::vector<std::string> differences = revisions_.ListMasterDifferences(fingerprint);
+  const JobRecord job = ReconcileJob(state.job, ensemble, differences);
+  if (!differences.empty()) {
+    if (!revisions_.accepts_master_changes())
+      RefuseRun(FormatRefusal(differences, state.generations.GetRevision()));
+    revisions_.BeginRevision();
+    // Without rounds, the saved results stand for themselves, whatever inputs the new revision makes.
+    if (!ensemble.plan_next_round) log.AppendInputs({.forgotten_units = {0, job.unit_count}});
+  }
+  log.AppendJob(job);
+  revisions_.RecordMaster(fingerprint);
+  code.PinFiles(state.generations.GetRevision());
+}
+
+void ExperimentGuard::BeginGeneration(const GenerationRecord& generation) {
+  if (node_ != nullptr) {
+    node_->BeginGeneration(generation);
+  } else {
+    log_.AppendGeneration(generation);
+  }
+}
+
+void ExperimentGuard::ApplyRetries(const std::vector<RetryRequest>& requests) {
+  const LogState& state = log_.state();
+  for (const RetryRequest& request : requests) {
+    if (request.id <= state.generations.GetRequestId()) continue;
+    const RetryPlan plan = PlanRetry(state, request);
+    const RangeSet& units = plan.generation.discarded_units;
+    // A result may follow a failure of the same unit, unless a round is being planned from the failure.
+    const bool changes_handled_outcomes =
+        ensemble_.plan_next_round ? !units.empty()
+                                  : ensemble_.handle_result && !units.Intersect(state.saved_units).empty();
+    if (node_ != nullptr && changes_handled_outcomes)
+      throw RestartRequired("`metacomm retry` discards outcomes that the program has handled");
+    if (!plan.skipped_units.empty()) {
+      LogMessage(fmt::format("{} units are not retried, because later rounds were planned from them",
+                             plan.skipped_units.size()));
+    }
+    BeginGeneration(plan.generation);
+  }
+}
+
+void ExperimentGuard::Start(MasterNode& node, MasterEnvironment& environment) {
+  node_ = &node;
+  environment_ = &environment;
+  const LogState& state = log_.state();
+  earlier_inputs_ = state.inputs;
+  const uint64_t unit_count = state.job.value().unit_count;
+  if (state.epochs.size() > 1 && state.saved_units.size() + state.failed_units.size() >= unit_count)
+    unstored_round_start_ = unit_count;
+}
+
+bool ExperimentGuard::HandleMessage(uint16_t gateway_index, const Message& message) {
+  const auto* envelope = std::get_if<SiteEnvelope>(&message);
+  if (envelope == nullptr || envelope->session.index != kAdmissionSessionIndex) return false;
+  const Message contents = DecodeMessage(envelope->tail);
+  const auto* request = std::get_if<AdmissionRequest>(&contents);
+  if (request == nullptr) ThrowUnexpectedMessage(contents, "a gateway");
+  EnsembleDescription current{.hash = description_hash_};
+  current.SetGeneration(log_.state().generations.GetGeneration());
+  // The worker asks again when it gets the current description.
+  if (request->ensemble_hash != current.hash) return true;
+  const AdmissionVerdict verdict = revisions_.CheckWorker(envelope->session.gateway.site, *request);
+  pending_verdicts_.push_back({log_.state().end_position, gateway_index,
+                               SiteEnvelope{envelope->session, false, false, EncodeMessage(verdict).Join()}});
+  HandleCommit(log_.commit_point().position);
+  return true;
+}
+
+void ExperimentGuard::HandleCommit(uint64_t sequence) {
+  for (; !pending_verdicts_.empty() && pending_verdicts_.front().sequence <= sequence;
+       pending_verdicts_.pop_front())
+    environment_->Send(pending_verdicts_.front().gateway_index, pending_verdicts_.front().envelope);
+}
+
+void ExperimentGuard::RecordInputs(const std::vector<InputBlock>& inputs) {
+  if (ensemble_.input_type->has_fixed_size() && ensemble_.input_type->size() == 0) return;
+  InputsRecord record;
+  for (const InputBlock& block : inputs) {
+    const RangeSet units = log_.state().inputs.SelectUnrecorded(block.first_unit, block.GetEndUnit());
+    recorded_units_.Insert(units);
+    for (const auto& [begin, end] : units.ranges()) {
+      InputHash& hash = record.hashes.emplace_back(InputHash{begin, end});
+      for (uint64_t unit_id = begin; unit_id < end; ++unit_id)
+        hash.sum += HashInput(unit_id, block.GetInput(unit_id));
+    }
+  }
+  if (!record.hashes.empty()) log_.AppendInputs(record);
+}
+
+void ExperimentGuard::HandleRoundStart(uint64_t first_unit) {
+  if (first_unit == 0 || first_unit != unstored_round_start_) return;
+  // That round may have had other inputs, and their hashes were lost with it.
+  BeginGeneration(PlanDiscard(log_.state(), {first_unit, INT64_MAX}));
+}
+
+std::vector<std::string> ExperimentGuard::ListRejections() const {
+  std::vector<std::string> rejections;
+  for (const auto& [site, rejection] : revisions_.rejections()) rejections.push_back(rejection);
+  return rejections;
+}
+
+std::function<bool()> ExperimentGuard::StartInputAudit(uint64_t begin, uint64_t end,
+                                                       InputAudit::InputFunction make_input) const {
+  const auto check_entries = [audit =
+                                  std::make_shared<InputAudit>(earlier_inputs_.ListHashes(begin, end),
+                                                               std::move(make_input))](Duration duration) {
+    audit->CheckEntries(duration);
+    if (const RangeSet& units = audit->changed_units(); !units.empty())
+      throw InputsChanged(units, "inputs (among units " + FormatUnitIds(units) + ")");
+    return !audit->IsFinished();
+  };
+  // To accept changes, it must know all of them.
+  check_entries(revisions_.accepts_master_changes() ? Duration::max() : kAuditSampleTime);
+  return [check_entries] { return check_entries(kAuditStepTime); };
+}
+
+void ExperimentGuard::HandleChangedInputs(const InputsChanged& change) {
+  node_ = nullptr;
+  const LogState& state = log_.state();
+  if (!revisions_.accepts_master_changes()) {
+    // What this master has leased may have changed too, and nothing else would show that.
+    if (!recorded_units_.empty()) BeginGeneration(PlanDiscard(state, recorded_units_));
+    RefuseRun(FormatRefusal({change.what()}, state.generations.GetRevision()) +
+              (ensemble_.plan_next_round ? ", which computes those units and all later rounds again" : ""));
+  }
+  revisions_.BeginRevision();
+  if (ensemble_.plan_next_round) {
+    // The program pairs each result with the input that it has planned.
+    GenerationRecord generation = PlanDiscard(state, change.units);
+    const std::vector<uint64_t>& round_ends = state.job.value().round_ends;
+    if (change.units.back() + 1 == INT64_MAX)
+      generation.round_count =
+          std::ranges::upper_bound(round_ends, change.units.front()) - round_ends.begin();
+    BeginGeneration(generation);
+  } else {
+    log_.AppendInputs({.forgotten_units = change.units});
+  }
+  throw RestartRequired(
+      fmt::format("revision {} has other {}", state.generations.GetRevision(), change.what()));
+}
+
+}  // namespace metacomm

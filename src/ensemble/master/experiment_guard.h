@@ -1,0 +1,81 @@
+#pragma once
+
+#include <deque>
+
+#include "ensemble/ensemble.h"
+#include "ensemble/master/input_audit.h"
+#include "ensemble/master/master_node.h"
+#include "ensemble/master/retry_request.h"
+#include "ensemble/master/revision_keeper.h"
+
+namespace metacomm {
+
+// The program makes other inputs for `units`. If they end at INT64_MAX, it no longer plans their rounds.
+class InputsChanged : public Error {
+ public:
+  InputsChanged(RangeSet units, const std::string& difference)
+      : Error(ErrorCode::kInvalidArgument, difference), units(std::move(units)) {}
+  RangeSet units;
+};
+
+// The master must start again, so that the program forgets the outcomes that it has handled.
+class RestartRequired : public Error {
+ public:
+  explicit RestartRequired(const std::string& reason) : Error(ErrorCode::kSystem, reason) {}
+};
+
+// The part of the master that keeps the results of one job to one experiment: it checks the master's program
+// and inputs, admits workers, and applies retries (docs/revisions.md). Refusals throw RunStopped.
+class ExperimentGuard {
+ public:
+  // Checks this program against the log, and stores the job.
+  ExperimentGuard(const ProcessContext& context, const EnsembleDefinition& ensemble,
+                  const EnsembleDescription& description, ResultLog& log, uint64_t acceptance_id);
+
+  // Applies the requests that the log lacks. After Start, it may throw RestartRequired instead.
+  void ApplyRetries(const std::vector<RetryRequest>& requests);
+  // From now on, the program may have handled outcomes.
+  void Start(MasterNode& node, MasterEnvironment& environment);
+
+  // ---- On the progress thread. ----
+  // Returns false unless `message` is an admission request.
+  bool HandleMessage(uint16_t gateway_index, const Message& message);
+  void HandleCommit(uint64_t sequence);
+  void RecordInputs(const std::vector<InputBlock>& inputs);
+  // The log's job includes the round that begins with `first_unit`, and its units are about to be opened.
+  void HandleRoundStart(uint64_t first_unit);
+  std::vector<std::string> ListRejections() const;
+
+  // ---- On the callback thread. ----
+  // Checks a sample of the inputs that earlier masters made for the round [begin, end). Returns a function
+  // that checks some more, and returns whether any are left. Both throw InputsChanged.
+  std::function<bool()> StartInputAudit(uint64_t begin, uint64_t end,
+                                        InputAudit::InputFunction make_input) const;
+
+  // ---- After the progress thread has ended. ----
+  // Appends what follows from `change`. Throws RestartRequired if it is accepted, and refuses otherwise.
+  [[noreturn]] void HandleChangedInputs(const InputsChanged& change);
+
+ private:
+  struct PendingVerdict {
+    uint64_t sequence = 0;
+    uint16_t gateway_index = 0;
+    SiteEnvelope envelope;
+  };
+
+  void BeginGeneration(const GenerationRecord& generation);
+
+  const EnsembleDefinition& ensemble_;
+  ResultLog& log_;
+  const uint64_t description_hash_;  // Without the generation.
+  RevisionKeeper revisions_;
+  MasterNode* node_ = nullptr;
+  MasterEnvironment* environment_ = nullptr;
+  std::deque<PendingVerdict> pending_verdicts_;
+  InputLedger earlier_inputs_;  // As of Start; constant afterwards.
+  RangeSet recorded_units_;     // This master has made their first inputs.
+  // The first unit of a round that the previous master may have leased without having stored it.
+  std::optional<uint64_t> unstored_round_start_;
+};
+
+}  // namespace metacomm

@@ -1,0 +1,29 @@
+// The requests of `metacomm retry`, which wait in control.json until a master applies them.
+#pragma once
+
+#include "result_log/storage/log_state.h"
+#include "status/json_fields.h"
+
+namespace metacomm {
+
+struct RetryRequest {
+  uint64_t id = 0;  // Ascending. The log has the latest one that was applied.
+  // It selects the units that meet both conditions or, with neither, the failed units.
+  std::optional<std::map<uint64_t, uint64_t>> unit_ranges;
+  std::optional<uint32_t> revision;
+  bool may_discard_rounds = false;
+  METACOMM_JSON_FIELDS(RetryRequest, id, unit_ranges, revision, may_discard_rounds)
+};
+
+struct RetryPlan {
+  GenerationRecord generation;
+  RangeSet skipped_units;  // Selected, but later rounds depend on them and may not be discarded.
+};
+
+// `state` must have a job.
+RetryPlan PlanRetry(const LogState& state, const RetryRequest& request);
+
+// Returns the record that discards `units` and, because they were planned from them, all later rounds.
+GenerationRecord PlanDiscard(const LogState& state, RangeSet units);
+
+}  // namespace metacomm

@@ -1,0 +1,102 @@
+#include "ensemble/master/revision_keeper.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+namespace metacomm {
+
+RevisionKeeper::RevisionKeeper(const JobDescription& job, ResultLog& log, uint64_t acceptance_id,
+                               GenerationFunction begin_generation)
+    : job_(job), log_(log), acceptance_id_(acceptance_id), begin_generation_(std::move(begin_generation)) {
+  if (acceptance_id == 0) return;
+  for (const auto& [site, record] : log.state().fingerprints) {
+    if (record.acceptance_id == acceptance_id) used_components_[site] = record.components;
+  }
+  accepts_master_changes_ = !used_components_.contains("");
+}
+
+const FingerprintRecord* RevisionKeeper::FindRecord(const std::string& site) const {
+  const auto& records = log_.state().fingerprints;
+  const auto record = records.find(site);
+  return record != records.end() && record->second.revision == GetRevision() ? &record->second : nullptr;
+}
+
+void RevisionKeeper::AddComponents(const std::string& site, Fingerprint components) {
+  used_components_[site].insert(components.begin(), components.end());
+  if (const FingerprintRecord* record = FindRecord(site))
+    components.insert(record->components.begin(), record->components.end());
+  log_.AppendFingerprint({site, GetRevision(), acceptance_id_, std::move(components)});
+}
+
+std::vector<std::string> RevisionKeeper::ListMasterDifferences(const Fingerprint& fingerprint) const {
+  const FingerprintRecord* master = FindRecord("");
+  return master != nullptr ? ListDifferences(master->components, fingerprint) : std::vector<std::string>();
+}
+
+void RevisionKeeper::RecordMaster(const Fingerprint& fingerprint) { AddComponents("", fingerprint); }
+
+void RevisionKeeper::BeginRevision() {
+  if (std::exchange(has_begun_revision_, true)) return;
+  begin_generation_({.revision = GetRevision() + 1, .request_id = log_.state().generations.GetRequestId()});
+  LogMessage(fmt::format("continuing as revision {}", GetRevision()));
+  // Code that is already in use in this start belongs to the new revision too.
+  for (const auto& [site, components] : used_components_)
+    log_.AppendFingerprint({site, GetRevision(), acceptance_id_, components});
+}
+
+// Another site has its own build of the executable, and a login node may have other builds of the libraries
+// than the compute nodes have.
+std::vector<std::string> RevisionKeeper::CompareWithMaster(SiteIndex site,
+                                                           const Fingerprint& fingerprint) const {
+  const FingerprintRecord* master = FindRecord("");
+  if (master == nullptr) return {};
+  const uint32_t master_word_count = job_.sites[job_.master_site].program_word_count;
+  const uint32_t site_word_count = job_.sites[site].program_word_count;
+  const bool has_other_program = site != job_.master_site && master_word_count + site_word_count > 0;
+  Fingerprint common_components = master->components;
+  std::erase_if(common_components, [&](const auto& component) {
+    const auto& [name, value] = component;
+    if (name == kArgumentsComponent) {
+      return has_other_program && fingerprint.contains(name) &&
+             HaveSameTrailingArguments(value, std::max(master_word_count, 1U) - 1, fingerprint.at(name),
+                                       std::max(site_word_count, 1U) - 1);
+    }
+    if (name == kScriptComponent || name.starts_with(kModulePrefix)) return has_other_program;
+    return name != kExecutableComponent || site != job_.master_site;
+  });
+  return ListDifferences(common_components, fingerprint);
+}
+
+AdmissionVerdict RevisionKeeper::CheckWorker(SiteIndex site, const AdmissionRequest& request) {
+  using Kind = AdmissionVerdict::Kind;
+  const std::string& site_name = job_.sites.at(site).name;
+  const FingerprintRecord* record = FindRecord(site_name);
+  std::vector<std::string> differences = CompareWithMaster(site, request.fingerprint);
+  const bool agrees_with_master = differences.empty();
+  if (agrees_with_master && record != nullptr)
+    differences = ListDifferences(record->components, request.fingerprint);
+  // Code that outlived its revision must not define the next one.
+  if (request.pinned_revision != 0 && request.pinned_revision != GetRevision() &&
+      (record == nullptr || !differences.empty())) {
+    return {request.ComputeId(), Kind::kOutdated, GetRevision(),
+            fmt::format("the job has moved on to revision {}", GetRevision())};
+  }
+  const auto used = used_components_.find(site_name);
+  const bool accepts_changes =
+      agrees_with_master && acceptance_id_ != 0 &&
+      (used == used_components_.end() || ListDifferences(used->second, request.fingerprint).empty());
+  if (!differences.empty() && !accepts_changes) {
+    const bool is_first = !rejections_.contains(site);
+    rejections_[site] = fmt::format(
+        "a worker of site {} on host {} was turned away, because it differs from revision {} in: {}",
+        site_name, request.host, GetRevision(), fmt::join(differences, "; "));
+    if (is_first) LogMessage(rejections_[site]);
+    return {request.ComputeId(), Kind::kRejected, GetRevision(),
+            rejections_[site] + ". Restore that, or stop the job and start it with --accept-changes"};
+  }
+  if (!differences.empty()) BeginRevision();
+  AddComponents(site_name, request.fingerprint);
+  return {request.ComputeId(), Kind::kAdmitted, GetRevision()};
+}
+
+}  // namespace metacomm

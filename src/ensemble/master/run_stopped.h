@@ -1,0 +1,20 @@
+#pragma once
+
+#include "base/error.h"
+#include "status/job_status.h"
+
+namespace metacomm {
+
+// The run ends in the state `run_state`.
+class RunStopped : public Error {
+ public:
+  RunStopped(JobState run_state, ErrorCode code, const std::string& message)
+      : Error(code, message), run_state(run_state) {}
+  JobState run_state;
+};
+
+[[noreturn]] inline void RefuseRun(const std::string& message) {
+  throw RunStopped(JobState::kRefused, ErrorCode::kInvalidArgument, message);
+}
+
+}  // namespace metacomm

@@ -1,0 +1,39 @@
+// The messages by which the master admits a worker's program. Any gateway of the worker's site passes them
+// on.
+#pragma once
+
+#include "base/serialization.h"
+#include "ensemble/identity/fingerprint.h"
+
+namespace metacomm {
+
+// The SessionId::index of their SiteEnvelope. No dispatcher's session has it.
+constexpr uint64_t kAdmissionSessionIndex = 0;
+
+struct AdmissionRequest {
+  uint64_t ensemble_hash = 0;  // A verdict holds for one description.
+  Fingerprint fingerprint;
+  uint32_t pinned_revision = 0;  // In which this code was admitted before, or 0.
+  std::string host;
+  bool is_admitted = false;  // Tells a gateway the verdict that another one has passed on.
+  METACOMM_FIELDS(ensemble_hash, fingerprint, pinned_revision, host, is_admitted)
+
+  // Equal for requests that get the same verdict at one site.
+  uint64_t ComputeId() const;
+};
+
+struct AdmissionVerdict {
+  enum class Kind : uint8_t {
+    kAdmitted,
+    kRejected,
+    kOutdated,  // The worker has the code of an earlier revision, and must start again from the current
+                // files.
+  };
+  uint64_t request_id = 0;
+  Kind kind = Kind::kAdmitted;
+  uint32_t revision = 0;
+  std::string message;
+  METACOMM_FIELDS(request_id, kind, revision, message)
+};
+
+}  // namespace metacomm

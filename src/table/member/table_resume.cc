@@ -1,0 +1,98 @@
+#include "table/member/table_resume.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "result_log/reader/result_reader.h"
+#include "result_log/reader/verification.h"
+#include "table/member/staging/pinned_files.h"
+
+namespace metacomm {
+namespace {
+
+// A log that cannot be read is left to the master, which may repair it from a replica and checks the job too.
+std::optional<LogState> ReadLogState(const std::string& output_directory) {
+  try {
+    const ResultReader reader(output_directory);
+    return reader.state().job ? std::optional(reader.state()) : std::nullopt;
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+RangeSet FindChangedRows(const TableJob& job, const std::string& output_directory,
+                         uint64_t stored_row_count) {
+  const std::optional<TableJob> previous = LoadTableJob(output_directory);
+  if (!previous || previous->members.row_count() < stored_row_count) {
+    throw Error(
+        ErrorCode::kInvalidArgument,
+        "the changed rows are unknown without table.bin; run the original command once to rewrite it");
+  }
+  RangeSet rows;
+  for (uint64_t row = 0; row < stored_row_count; ++row) {
+    if (job.members.GetPackedRow(row) != previous->members.GetPackedRow(row)) rows.Insert(row);
+  }
+  return rows;
+}
+
+}  // namespace
+
+Fingerprint DescribeCommandCode(const std::map<std::string, std::string>& digests, bool is_site_program) {
+  constexpr std::array<std::string_view, 6> kScriptExtensions = {".py", ".sh", ".R", ".jl", ".pl", ".m"};
+  Fingerprint fingerprint;
+  for (const auto& [name, digest] : digests) {
+    const bool is_script =
+        name.starts_with("file ") &&
+        std::ranges::any_of(kScriptExtensions, [&](auto extension) { return name.ends_with(extension); });
+    const char* prefix = is_site_program ? "site's " : is_script ? kModulePrefix : "";
+    fingerprint[prefix + name] = digest.substr(0, 16);
+  }
+  return fingerprint;
+}
+
+Fingerprint DescribeTableCode(const TableJob& job) {
+  const MemberDefinition& definition = job.definition;
+  Fingerprint fingerprint = DescribeCommandCode(ListDigests(definition.command_files), false);
+  fingerprint["output ABIs"] = fmt::to_string(definition.output_abis);
+  return fingerprint;
+}
+
+std::vector<std::string> ListTableDifferences(const TableJob& job, const std::string& stored_attributes) {
+  AttributeComparison comparison = CompareJobAttributes(job, stored_attributes);
+  // Without a retry, saved results would be exported beside other parameters than their own.
+  if (!comparison.stored_row_checksum.empty() && comparison.stored_row_checksum != job.replaced_row_checksum)
+    CheckJobAttributes(job, stored_attributes);
+  return std::move(comparison.differences);
+}
+
+void InstallTableJob(const TableJob& job, const std::string& output_directory,
+                     const TableResumeOptions& options) {
+  const std::optional<LogState> state = ReadLogState(output_directory);
+  if (!state) return StoreTableJob(job, output_directory);
+  auto [row_count, row_checksum, differences] = CompareJobAttributes(job, state->job->attributes);
+  if (const auto master = state->fingerprints.find(""); master != state->fingerprints.end())
+    std::ranges::move(ListDifferences(master->second.components, DescribeTableCode(job)),
+                      std::back_inserter(differences));
+  if (!differences.empty() && !options.accepts_changes) {
+    throw Error(ErrorCode::kInvalidArgument,
+                FormatRefusal(differences, state->generations.GetRevision()) +
+                    (row_checksum.empty() ? "" : ", which computes the changed rows again"));
+  }
+  if (row_count < job.members.row_count() && !options.may_append && !options.accepts_changes) {
+    throw Error(ErrorCode::kInvalidArgument,
+                fmt::format("{} has {} rows, but the run in {} has {}; add --append to run the new rows too",
+                            job.table_path, job.members.row_count(), output_directory, row_count));
+  }
+  if (row_checksum.empty()) return StoreTableJob(job, output_directory);
+  const RangeSet rows = FindChangedRows(job, output_directory, row_count);
+  options.retry_rows(rows);
+  fmt::print(stderr, "metacomm: the rows of units {} have changed, and are computed again\n",
+             FormatUnitIds(rows));
+  TableJob revised_job = job;
+  revised_job.replaced_row_checksum = row_checksum;
+  StoreTableJob(revised_job, output_directory);
+}
+
+}  // namespace metacomm

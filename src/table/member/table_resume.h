@@ -1,0 +1,34 @@
+// Compares a table run with the one that its output directory holds (docs/revisions.md).
+#pragma once
+
+#include <functional>
+
+#include "base/range_set.h"
+#include "ensemble/identity/fingerprint.h"
+#include "table/input/table_job.h"
+
+namespace metacomm {
+
+// Returns the components for the digests of the files that a command names. `is_site_program` is whether a
+// site's own program is part of that command; otherwise its scripts must be the same at every site.
+Fingerprint DescribeCommandCode(const std::map<std::string, std::string>& digests, bool is_site_program);
+
+// The master's fingerprint: what determines the results, apart from the job attributes.
+Fingerprint DescribeTableCode(const TableJob& job);
+
+// EnsembleDefinition::compare_attributes of the master.
+std::vector<std::string> ListTableDifferences(const TableJob& job, const std::string& stored_attributes);
+
+struct TableResumeOptions {
+  bool may_append = false;
+  bool accepts_changes = false;
+  // Durably requests that these rows run again.
+  std::function<void(const RangeSet& rows)> retry_rows;
+};
+
+// Stores `job` for the master. Throws kInvalidArgument, and changes nothing, if the log in `output_directory`
+// differs in a way that `options` do not allow.
+void InstallTableJob(const TableJob& job, const std::string& output_directory,
+                     const TableResumeOptions& options);
+
+}  // namespace metacomm

@@ -1,0 +1,63 @@
+"""`metacomm retry` of saved units and of earlier rounds."""
+
+import pytest
+from revision_support import UNIT_COUNT, Probe, export_column
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_saved_units_are_replaced_and_handled_once(workspace, is_running):
+    probe = Probe(workspace, "external")
+    job = probe.start_held(UNIT_COUNT - 1) if is_running else probe.run()
+    probe.change(100)
+    output = workspace.run_metacomm("retry", "output", "--units", "1-3,11").stdout
+    assert output.startswith(f"{3 if is_running else 4} saved and 0 failed units")
+    if is_running:
+        # Unit 11 has read the old value, and delivers it after the retry.
+        job.wait_for_status(lambda _: "100" in [row["external"] for row in job.export_rows()])
+        probe.release()
+        job.wait_for_exit()
+    else:
+        job = probe.run()
+    assert export_column(job, "external") == [1, 100, 100, 100, *[1] * 7, 100]
+    assert "handled sum: 408" in job.read_output()
+    job.verify_results()
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_retry_of_an_earlier_round_discards_the_later_ones_after_confirmation(workspace, is_running):
+    probe = Probe(workspace, "external", round_count=3)
+    job = probe.start_held(3 * UNIT_COUNT - 1) if is_running else probe.run()
+    probe.change(2)
+    refusal = workspace.run_metacomm("retry", "output", "--units", 0, expected_status=2)
+    assert "the 2 rounds after round 1, with 24 units; add --yes" in refusal.stderr
+    workspace.run_metacomm("retry", "output", "--units", 0, "--yes")
+    if is_running:
+        job.wait_for_status(lambda _: "2" in [row["external"] for row in job.export_rows()])
+        probe.release()
+        job.wait_for_exit()
+    else:
+        job = probe.run()
+    assert export_column(job, "input") == [1] * UNIT_COUNT + [14] * UNIT_COUNT + [38] * UNIT_COUNT
+    assert export_column(job, "external") == [2] + [1] * 11 + [2] * 24
+    assert "handled sum: 61" in job.read_output()
+
+
+def test_request_is_applied_once(workspace):
+    probe = Probe(workspace, "external")
+    probe.run()
+    workspace.run_metacomm("retry", "output", "--units", 0)
+    for value in (2, 3):
+        probe.change(value)
+        job = probe.run()
+        for path in job.output_directory.glob("master_status*.json"):
+            path.unlink()
+    assert export_column(job, "external") == [2] + [1] * 11
+
+
+def test_unknown_unit_or_revision_is_refused(workspace):
+    Probe(workspace).run()
+    assert "below 12" in workspace.run_metacomm("retry", "output", "--units", 12, expected_status=2).stderr
+    assert (
+        "revision is 1"
+        in workspace.run_metacomm("retry", "output", "--revision", 2, expected_status=2).stderr
+    )
