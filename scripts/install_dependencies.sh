@@ -22,6 +22,7 @@ build_packages=(
   nlohmann-json3-dev
   pkg-config
   python3
+  python3-cloudpickle
 )
 packaging_packages=(
   dpkg-dev
@@ -47,11 +48,14 @@ test_packages=(
   openssh-server
   python3-matplotlib
   python3-netcdf4
+  python3-pip
   python3-prometheus-client
   python3-psutil
   python3-pytest
   python3-pytest-xdist
+  python3-scipy
   python3-selenium
+  python3-venv
   python3-xarray
   qemu-user
   slurm-client

@@ -1,7 +1,7 @@
 # Each directory depends only on those listed before it (docs/architecture.md).
 set(rank_directories base datatype wire liveness status channel transport result_log spool ensemble messaging mpi
                      bindings)
-set(host_directories codec gateway table export testbed launcher)
+set(host_directories codec gateway table export summary testbed launcher)
 
 # Sets `output` to the sources of the given directories, without tests, fuzz targets and other executables.
 function(find_sources output)
@@ -53,6 +53,7 @@ add_library(metacomm_host STATIC ${host_sources})
 target_link_libraries(metacomm_host PUBLIC metacomm OpenSSL::SSL zstd)
 
 add_subdirectory(status_server)
+add_subdirectory(python_reader)
 
 find_sources(cli_sources cli)
 add_executable(metacomm_cli ${cli_sources})

@@ -34,7 +34,8 @@ endfunction()
 
 if(has_shared_libraries)
   # Its own calls stay inside it although the process has another MPI library, and its threads outlive dlclose.
-  add_shared_library(metacomm $<TARGET_PROPERTY:metacomm,INTERFACE_LINK_LIBRARIES> -Wl,-Bsymbolic-functions
+  # It must not load the system's libstdc++ into an interpreter whose packages need a newer one.
+  add_shared_library(metacomm $<TARGET_PROPERTY:metacomm,INTERFACE_LINK_LIBRARIES> -static-libstdc++ -Wl,-Bsymbolic-functions
                      -Wl,-z,nodelete -Wl,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/tools/exported_symbols.map)
   set(package_run_path "-Wl,-rpath,\${prefix}/lib")
 endif()

@@ -24,9 +24,9 @@ struct FailureOptions {
 std::vector<std::pair<std::string, std::string_view>> ListParameters(const RunResults& results,
                                                                      uint64_t unit_id) {
   std::vector<std::pair<std::string, std::string_view>> parameters;
-  if (const TableJob* job = results.table_job()) {
-    for (const std::string& name : job->members.column_names()) {
-      parameters.emplace_back(name, job->members.GetCell(unit_id, parameters.size()));
+  if (const MemberTable* members = results.GetMembers()) {
+    for (const std::string& name : members->column_names()) {
+      parameters.emplace_back(name, members->GetCell(unit_id, parameters.size()));
     }
   }
   return parameters;

@@ -61,8 +61,8 @@ class CsvFormatter {
       for (const char* name : {"site", "host", "rank", "revision"}) names.AllocateName(name, "");
     }
     std::string header = "unit_id,status";
-    if (const TableJob* job = results_.table_job()) {
-      for (const std::string& name : job->members.column_names()) {
+    if (const MemberTable* members = results_.GetMembers()) {
+      for (const std::string& name : members->column_names()) {
         AppendCell(names.AllocateName(name, "parameter."), header);
       }
     }
@@ -86,8 +86,8 @@ class CsvFormatter {
     for (const UnitOutcome& outcome : block.outcomes) {
       output += std::to_string(outcome.unit_id);
       output += outcome.layout ? ",saved" : ",failed";
-      if (const TableJob* job = results_.table_job()) {
-        SplitPackedRow(job->members.GetPackedRow(outcome.unit_id), cells);
+      if (const MemberTable* members = results_.GetMembers()) {
+        SplitPackedRow(members->GetPackedRow(outcome.unit_id), cells);
         for (const std::string_view cell : cells) AppendCell(cell, output);
       }
       if (outcome.layout) {

@@ -38,7 +38,7 @@ std::string MakeCfName(std::string name) {
 }
 
 DimensionPlanner::DimensionPlanner(RunResults& results, const ExportContents& contents, RaggedStorage storage,
-                                   NetcdfFile& file, NameAllocator& names)
+                                   DatasetWriter& file, NameAllocator& names)
     : variables_(results.job_layout().variables()),
       unit_count_(contents.units.size()),
       storage_(storage),

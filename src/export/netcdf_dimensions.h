@@ -3,7 +3,7 @@
 
 #include <tuple>
 
-#include "export/netcdf_file.h"
+#include "export/dataset_writer.h"
 #include "export/result_survey.h"
 
 namespace metacomm {
@@ -32,7 +32,7 @@ std::string MakeCfName(std::string name);
 class DimensionPlanner {
  public:
   DimensionPlanner(RunResults& results, const ExportContents& contents, RaggedStorage storage,
-                   NetcdfFile& file, NameAllocator& names);
+                   DatasetWriter& file, NameAllocator& names);
 
   uint64_t GetFirstLength(size_t variable_index) const;
   // Defines the dimensions that are new. Returns the plan of the variable, then those of its coordinates that
@@ -58,7 +58,7 @@ class DimensionPlanner {
   const std::vector<ResultVariable>& variables_;
   uint64_t unit_count_;
   RaggedStorage storage_;
-  NetcdfFile& file_;
+  DatasetWriter& file_;
   NameAllocator& names_;
   std::map<size_t, VariableSurvey> surveys_;
   // The third element is the checksum of the dimension's constant coordinate.

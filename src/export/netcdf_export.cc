@@ -6,6 +6,7 @@
 #include <numeric>
 #include <utility>
 
+#include "export/netcdf_file.h"
 #include "export/netcdf_parameters.h"
 #include "export/selection.h"
 #include "table/input/text.h"
@@ -34,10 +35,10 @@ void CheckTimeStart(const std::string& text) {
 class NetcdfExporter {
  public:
   NetcdfExporter(RunResults& results, const ExportContents& contents, const NetcdfOptions& options,
-                 const std::string& path)
-      : results_(results), contents_(contents), options_(options), file_(path) {}
+                 DatasetWriter& file, NameAllocator& names)
+      : results_(results), contents_(contents), options_(options), file_(file), names_(names) {}
 
-  void ExportUnits() {
+  void DefineDataset() {
     WriteGlobalAttributes();
     realization_dimension_ = file_.DefineDimension("realization", contents_.units.size());
     const bool has_failures = !contents_.units.Intersect(results_.state().failed_units).empty();
@@ -47,17 +48,51 @@ class NetcdfExporter {
     file_.SetAttribute(variables_[1].id, "flag_values", NC_BYTE, std::size(kStatusValues), kStatusValues);
     // Dimensions and coordinates come first, so that they keep their names.
     const std::vector<VariablePlan> plans = PlanResultVariables();
-    if (const TableJob* job = results_.table_job()) DefineParameters(job->members);
+    if (const MemberTable* members = results_.GetMembers()) DefineParameters(*members);
     for (const VariablePlan& plan : plans) DefineResultVariables(plan);
     WriteConstants();
+  }
 
+  void WriteUnits() {
     ProcessUnitBlocks(results_, contents_.units, [this](const UnitBlock& block) {
       return [this, pieces = BuildPieces(block)] {
         for (size_t index = 0; index < pieces.size(); ++index) WritePiece(variables_[index], pieces[index]);
       };
     });
     for (const DefinedVariable& variable : variables_) DeclareMissingValue(variable);
-    file_.Close();
+  }
+
+  std::vector<DeferredVariable> DeferUnits() {
+    const bool has_failures = !contents_.units.Intersect(results_.state().failed_units).empty();
+    std::vector<DeferredVariable> deferred;
+    for (DefinedVariable& variable : variables_) {
+      if (variable.rows == Rows::kConstant) continue;
+      variable.has_fill_values = has_failures || variable.description.is_ragged;
+      const bool is_masked = DeclareMissingValue(variable);
+      deferred.push_back({variable.id, std::move(variable.description), is_masked});
+    }
+    return deferred;
+  }
+
+  std::vector<VariablePlan> DefineSharedCoordinates() {
+    WriteGlobalAttributes();
+    DimensionPlanner planner(results_, contents_, options_.ragged_storage, file_, names_);
+    std::vector<VariablePlan> field_plans;
+    for (const size_t index : contents_.variable_indices) {
+      const std::vector<VariablePlan> plans = planner.PlanVariable(index, std::nullopt);
+      VariablePlan& field_plan = field_plans.emplace_back(plans.front());
+      std::vector<std::string_view> coordinate_names = SplitText(plans.front().coordinate_names, ' ');
+      for (const VariablePlan& plan : std::span(plans).subspan(1)) {
+        if (plan.rows == Rows::kConstant) {
+          DefineResultVariables(plan);
+        } else {
+          std::erase(coordinate_names, plan.name);
+        }
+      }
+      field_plan.coordinate_names = fmt::to_string(fmt::join(coordinate_names, " "));
+    }
+    WriteConstants();
+    return field_plans;
   }
 
  private:
@@ -79,7 +114,7 @@ class NetcdfExporter {
 
   void WriteGlobalAttributes() {
     const auto set_attribute = [&](const char* name, const std::string& text) {
-      file_.SetAttribute(NC_GLOBAL, name, EscapeUnprintable(text));
+      file_.SetText(NC_GLOBAL, name, EscapeUnprintable(text));
     };
     const auto set_count = [&](const char* name, uint64_t count) {
       file_.SetAttribute(NC_GLOBAL, name, NC_UINT64, 1, &count);
@@ -125,11 +160,11 @@ class NetcdfExporter {
 
   int DefineTimeAxis(uint64_t length) {
     const int dimension_id = file_.DefineDimension(names_.AllocateName("time", ""), length);
-    const int id = file_.DefineVariable("time", NC_DOUBLE, {dimension_id});
-    file_.SetAttribute(id, "standard_name", "time");
-    file_.SetAttribute(id, "units", "seconds since " + options_.time_start);
-    file_.SetAttribute(id, "calendar", "proleptic_gregorian");
-    file_.SetAttribute(id, "axis", "T");
+    const int id = file_.DefineVariable("time", NC_DOUBLE, {dimension_id}, {});
+    file_.SetText(id, "standard_name", "time");
+    file_.SetText(id, "units", "seconds since " + options_.time_start);
+    file_.SetText(id, "calendar", "proleptic_gregorian");
+    file_.SetText(id, "axis", "T");
     std::vector<double> seconds(length);
     for (size_t index = 0; index < seconds.size(); ++index)
       seconds[index] = index * ToSeconds(options_.time_step);
@@ -194,7 +229,7 @@ class NetcdfExporter {
     }
     const int id = file_.DefineVariable(name, variable.type, dimension_ids, chunk_shape);
     for (const auto& [key, text] : variable.attributes)
-      file_.SetAttribute(id, key.c_str(), EscapeUnprintable(text));
+      file_.SetText(id, key.c_str(), EscapeUnprintable(text));
     if (!variable.fill_value.empty() && (plan.rows != Rows::kConstant || dimension_ids.size() > 1))
       file_.SetAttribute(id, "_FillValue", variable.type, 1, variable.fill_value.data());
     if (variable.precision > 0) file_.SetAttribute(id, "precision", NC_DOUBLE, 1, &variable.precision);
@@ -207,8 +242,8 @@ class NetcdfExporter {
     for (auto& [dimension_name, column_names, variable] : parameters.matrices) {
       const std::string name = names_.AllocateName(dimension_name, "dimension_");
       const int dimension_id = file_.DefineDimension(name, column_names.size());
-      const int id = file_.DefineVariable(name, NC_STRING, {dimension_id});
-      file_.SetAttribute(id, "long_name", "column of the parameter table");
+      const int id = file_.DefineVariable(name, NC_STRING, {dimension_id}, {});
+      file_.SetText(id, "long_name", "column of the parameter table");
       file_.WriteValues(id, {0}, {column_names.size()}, static_cast<const void*>(column_names.data()));
       DefineVariable(std::move(variable), {.dimension_ids = {dimension_id}});
     }
@@ -233,7 +268,7 @@ class NetcdfExporter {
 
   // Returns a piece for each variable; that of a constant is empty.
   std::vector<Piece> BuildPieces(const UnitBlock& block) const {
-    const BlockRows rows(results_, block);
+    const BlockRows rows(block, results_.GetMembers());
     std::vector<Piece> pieces(variables_.size());
     for (size_t index = 0; index < pieces.size(); ++index) {
       if (variables_[index].rows != Rows::kConstant) pieces[index] = BuildPiece(variables_[index], rows);
@@ -262,7 +297,7 @@ class NetcdfExporter {
     const uint64_t unit_id = contents_.units.Intersect(results_.state().saved_units).front();
     ProcessUnitBlocks(results_, RangeSet::Of(unit_id), [&](const UnitBlock& block) {
       return [&, block] {
-        const BlockRows rows(results_, block);
+        const BlockRows rows(block);
         for (DefinedVariable& variable : variables_) {
           if (is_constant(variable)) WritePiece(variable, BuildPiece(variable, rows));
         }
@@ -287,23 +322,23 @@ class NetcdfExporter {
 
   // Readers convert an integer variable with a missing value to floats. So it is declared last, and only
   // where it is needed and changes no real value.
-  void DeclareMissingValue(const DefinedVariable& variable) {
+  bool DeclareMissingValue(const DefinedVariable& variable) {
     const NetcdfVariable& description = variable.description;
     const bool is_text = description.type == NC_STRING || description.type == NC_CHAR;
-    if (is_text || !description.fill_value.empty() || !description.result_variable_index) return;
+    if (is_text || !description.fill_value.empty() || !description.result_variable_index) return false;
     const bool is_opaque =
         results_.job_layout().variables()[*description.result_variable_index].c_type == CType::kByte;
-    if (variable.has_fill_values && variable.is_maskable && !is_opaque) {
-      file_.SetAttribute(variable.id, "missing_value", description.type, 1,
-                         GetFillValue(description.type).data());
-    }
+    if (!variable.has_fill_values || !variable.is_maskable || is_opaque) return false;
+    file_.SetAttribute(variable.id, "missing_value", description.type, 1,
+                       GetFillValue(description.type).data());
+    return true;
   }
 
   RunResults& results_;
   const ExportContents& contents_;
   const NetcdfOptions& options_;
-  NetcdfFile file_;
-  NameAllocator names_;
+  DatasetWriter& file_;
+  NameAllocator& names_;
   std::vector<DefinedVariable> variables_;
   int realization_dimension_ = 0;
 };
@@ -312,7 +347,27 @@ class NetcdfExporter {
 
 void ExportNetcdf(RunResults& results, const ExportContents& contents, const NetcdfOptions& options,
                   const std::string& path) {
-  NetcdfExporter(results, contents, options, path).ExportUnits();
+  NetcdfFile file(path);
+  NameAllocator names;
+  NetcdfExporter exporter(results, contents, options, file, names);
+  exporter.DefineDataset();
+  exporter.WriteUnits();
+  file.Close();
+}
+
+std::vector<DeferredVariable> DefineDataset(RunResults& results, const ExportContents& contents,
+                                            DatasetWriter& writer) {
+  const NetcdfOptions options{.ragged_storage = RaggedStorage::kPadded};
+  NameAllocator names;
+  NetcdfExporter exporter(results, contents, options, writer, names);
+  exporter.DefineDataset();
+  return exporter.DeferUnits();
+}
+
+std::vector<VariablePlan> DefineSharedCoordinates(RunResults& results, const ExportContents& contents,
+                                                  DatasetWriter& writer, NameAllocator& names) {
+  const NetcdfOptions options{.ragged_storage = RaggedStorage::kPadded};
+  return NetcdfExporter(results, contents, options, writer, names).DefineSharedCoordinates();
 }
 
 }  // namespace metacomm

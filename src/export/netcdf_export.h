@@ -1,6 +1,7 @@
 #pragma once
 
 #include "export/netcdf_dimensions.h"
+#include "export/netcdf_variable.h"
 
 namespace metacomm {
 
@@ -15,5 +16,21 @@ struct NetcdfOptions {
 // Writes a NetCDF-4 file that follows the CF conventions (docs/results.md).
 void ExportNetcdf(RunResults& results, const ExportContents& contents, const NetcdfOptions& options,
                   const std::string& path);
+
+// A variable with a row for each unit, whose values have not been written.
+struct DeferredVariable {
+  int id = 0;
+  NetcdfVariable description;
+  bool is_masked = false;  // It has integers and a missing value, so every slab must be maskable.
+};
+
+// Writes what ExportNetcdf does, with padded arrays, apart from the values of the units.
+std::vector<DeferredVariable> DefineDataset(RunResults& results, const ExportContents& contents,
+                                            DatasetWriter& writer);
+
+// Writes the global attributes, the fields' dimensions, and the coordinates that all units have in common.
+// Returns a plan for each field.
+std::vector<VariablePlan> DefineSharedCoordinates(RunResults& results, const ExportContents& contents,
+                                                  DatasetWriter& writer, NameAllocator& names);
 
 }  // namespace metacomm

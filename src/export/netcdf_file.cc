@@ -46,10 +46,6 @@ int NetcdfFile::DefineVariable(const std::string& name, nc_type type, const std:
   return variable_id;
 }
 
-void NetcdfFile::SetAttribute(int variable_id, const char* name, std::string_view text) {
-  SetAttribute(variable_id, name, NC_CHAR, text.size(), text.data());
-}
-
 void NetcdfFile::SetAttribute(int variable_id, const char* name, nc_type type, size_t count,
                               const void* values) {
   CheckStatus(NETCDF_FUNCTION(nc_put_att)(file_id_, variable_id, name, type, count, values),

@@ -63,6 +63,12 @@ NetcdfVariable DescribeColumns(std::string name, nc_type type, std::vector<size_
 
 }  // namespace
 
+std::vector<nc_type> InferColumnTypes(const MemberTable& members) {
+  std::vector<nc_type> types;
+  for (const ColumnProfile& profile : ProfileColumns(members)) types.push_back(profile.type);
+  return types;
+}
+
 ParameterVariables DescribeParameterVariables(const MemberTable& members) {
   const std::vector<std::string>& names = members.column_names();
   const std::vector<ColumnProfile> profiles = ProfileColumns(members);

@@ -18,6 +18,9 @@ struct ParameterVariables {
   std::vector<ParameterMatrix> matrices;
 };
 
+// NC_INT64, NC_DOUBLE or NC_STRING for each column.
+std::vector<nc_type> InferColumnTypes(const MemberTable& members);
+
 // The result refers to `members`.
 ParameterVariables DescribeParameterVariables(const MemberTable& members);
 

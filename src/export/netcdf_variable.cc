@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <cstring>
+#include <numeric>
 #include <utility>
 
 #include "datatype/scalar.h"
@@ -13,34 +14,6 @@
 
 namespace metacomm {
 namespace {
-
-// Calls function(fill_value) with the C++ type of the numeric `type`.
-template <typename Function>
-auto VisitNumberType(nc_type type, Function&& function) {
-  switch (type) {
-    case NC_BYTE:
-      return function(int8_t{NC_FILL_BYTE});
-    case NC_UBYTE:
-      return function(uint8_t{NC_FILL_UBYTE});
-    case NC_SHORT:
-      return function(int16_t{NC_FILL_SHORT});
-    case NC_USHORT:
-      return function(uint16_t{NC_FILL_USHORT});
-    case NC_INT:
-      return function(int32_t{NC_FILL_INT});
-    case NC_UINT:
-      return function(uint32_t{NC_FILL_UINT});
-    case NC_INT64:
-      return function(int64_t{NC_FILL_INT64});
-    case NC_UINT64:
-      return function(uint64_t{NC_FILL_UINT64});
-    case NC_FLOAT:
-      return function(std::numeric_limits<float>::quiet_NaN());
-    default:
-      METACOMM_CHECK(type == NC_DOUBLE);
-      return function(std::numeric_limits<double>::quiet_NaN());
-  }
-}
 
 template <typename Number>
 Bytes GetBytes(Number value) {
@@ -289,13 +262,19 @@ void StoreAsCharacters(NetcdfVariable& variable) {
   };
 }
 
-BlockRows::BlockRows(const RunResults& results, const UnitBlock& block)
+BlockRows::BlockRows(const UnitBlock& block, const MemberTable* members)
     : outcomes(block.outcomes), parts(outcomes.size()), cells(outcomes.size()) {
   for (size_t row = 0; row < outcomes.size(); ++row) {
     if (outcomes[row].layout) outcomes[row].layout->SplitResult(outcomes[row].result, parts[row]);
-    if (const TableJob* job = results.table_job())
-      SplitPackedRow(job->members.GetPackedRow(outcomes[row].unit_id), cells[row]);
+    if (members != nullptr) SplitPackedRow(members->GetPackedRow(outcomes[row].unit_id), cells[row]);
   }
+}
+
+uint64_t CountElements(const BlockRows& rows, size_t row, const NetcdfVariable& variable) {
+  const uint64_t count =
+      std::accumulate(variable.shape.begin(), variable.shape.end(), uint64_t{1}, std::multiplies());
+  if (!variable.is_ragged) return count;
+  return count * GetRaggedLength(rows.outcomes[row], rows.parts[row], variable.result_variable_index.value());
 }
 
 uint64_t RemovePadding(const BlockRows& rows, size_t variable_index, Slab& slab) {

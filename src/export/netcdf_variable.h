@@ -27,11 +27,11 @@ struct Slab {
 
 // The units of a block, taken apart once for all variables.
 struct BlockRows {
-  BlockRows(const RunResults& results, const UnitBlock& block);
+  explicit BlockRows(const UnitBlock& block, const MemberTable* members = nullptr);
 
   const std::vector<UnitOutcome>& outcomes;
   std::vector<VariableParts> parts;                  // Empty for a failed unit.
-  std::vector<std::vector<std::string_view>> cells;  // Of a table run.
+  std::vector<std::vector<std::string_view>> cells;  // Of `members`.
 };
 
 using SlabBuilder = std::function<Slab(const BlockRows& rows)>;
@@ -51,6 +51,37 @@ struct NetcdfVariable {
   bool is_length = false;  // Of a ragged variable.
   SlabBuilder build_slab;
 };
+
+// Calls function(fill_value) with the C++ type of the numeric `type`.
+template <typename Function>
+auto VisitNumberType(nc_type type, Function&& function) {
+  switch (type) {
+    case NC_BYTE:
+      return function(int8_t{NC_FILL_BYTE});
+    case NC_UBYTE:
+      return function(uint8_t{NC_FILL_UBYTE});
+    case NC_SHORT:
+      return function(int16_t{NC_FILL_SHORT});
+    case NC_USHORT:
+      return function(uint16_t{NC_FILL_USHORT});
+    case NC_INT:
+      return function(int32_t{NC_FILL_INT});
+    case NC_UINT:
+      return function(uint32_t{NC_FILL_UINT});
+    case NC_INT64:
+      return function(int64_t{NC_FILL_INT64});
+    case NC_UINT64:
+      return function(uint64_t{NC_FILL_UINT64});
+    case NC_FLOAT:
+      return function(std::numeric_limits<float>::quiet_NaN());
+    default:
+      METACOMM_CHECK(type == NC_DOUBLE);
+      return function(std::numeric_limits<double>::quiet_NaN());
+  }
+}
+
+// The number of elements that one unit has of a variable that is not of type NC_CHAR, without padding.
+uint64_t CountElements(const BlockRows& rows, size_t row, const NetcdfVariable& variable);
 
 // One element of `type` with the fill value: NaN for floats, and NetCDF's default for integers.
 Bytes GetFillValue(nc_type type);

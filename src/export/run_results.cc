@@ -6,6 +6,9 @@
 #include <algorithm>
 #include <set>
 
+#include "datatype/scalar.h"
+#include "ensemble/master/result_type_selector.h"
+#include "export/unit_blocks.h"
 #include "export/variable_union.h"
 
 namespace metacomm {
@@ -22,12 +25,45 @@ std::unique_ptr<ResultReader> OpenReader(const std::string& output_directory) {
               output_directory + " has no result log; expected the --output directory of an ensemble run");
 }
 
+// A float keeps a decimal point, so that its column is not taken for one of integers.
+std::string FormatCell(const Type& type, ByteView value) {
+  if (type.element()) return EncodeAsText(value.subspan(kArrayLengthSize));
+  std::string text;
+  AppendScalarText(type.format(), value.data(), text);
+  return type.format().is_float() && text.find_first_of(".en") == std::string::npos ? text + ".0" : text;
+}
+
+MemberTable TabulateRows(const python::CallRows& rows, uint64_t row_count) {
+  const std::vector<Field>& fields = rows.type()->fields();
+  std::vector<size_t> columns;
+  std::vector<std::string> names;
+  for (size_t index = 0; index < fields.size(); ++index) {
+    const Type& type = *fields[index].type;
+    const bool is_number = type.kind() == Type::Kind::kScalar && type.component_count() == 1;
+    if (!is_number && !(type.element() && type.element()->c_type() == CType::kChar)) continue;
+    columns.push_back(index);
+    names.push_back(fields[index].name);
+  }
+  MemberTable members(std::move(names));
+  std::vector<std::string> texts(columns.size());
+  std::vector<std::string_view> cells(columns.size());
+  for (uint64_t row = 0; row < row_count; ++row) {
+    for (size_t index = 0; index < columns.size(); ++index)
+      cells[index] = texts[index] =
+          FormatCell(*fields[columns[index]].type, rows.GetCell(row, columns[index]));
+    members.AppendRow(cells);
+  }
+  return members;
+}
+
 }  // namespace
 
 RunResults::RunResults(const std::string& output_directory)
     : output_directory_(output_directory), reader_(OpenReader(output_directory)) {
   const JobRecord& job = *state().job;
-  const TypePtr job_type = ParseType(job.result_type);
+  TypePtr job_type = ParseType(job.result_type);
+  if (job_type->id() == MakeUndeterminedType()->id() && !state().saved_units.empty())
+    job_type = ParseType(state().types.at(reader_->ReadResult(state().saved_units.front()).type_id));
   const bool is_table_run = AreTableJobAttributes(job.attributes);
   for (const auto& [type_id, description] : state().types) {
     const TypePtr type = ParseType(description);
@@ -68,6 +104,22 @@ void RunResults::UniteLayouts() {
   layouts_.clear();
   for (const ResultLayout& layout : used_layouts)
     layouts_.try_emplace(layout.type()->id(), layout, variables);
+}
+
+const python::CallRows* RunResults::GetCallRows() const {
+  std::call_once(call_rows_flag_, [this] {
+    const auto call = python::ReadCall(python::GetCallPath(output_directory_, 0));
+    if (call && call->is_table && call->row_count == unit_count()) call_rows_.emplace(*call);
+  });
+  return call_rows_ ? &*call_rows_ : nullptr;
+}
+
+const MemberTable* RunResults::GetMembers() const {
+  if (table_job_) return &table_job_->members;
+  std::call_once(call_members_flag_, [this] {
+    if (const python::CallRows* rows = GetCallRows()) call_members_ = TabulateRows(*rows, unit_count());
+  });
+  return call_members_ && !call_members_->column_names().empty() ? &*call_members_ : nullptr;
 }
 
 const TableJob& RunResults::RequireTableJob(std::string_view command) const {

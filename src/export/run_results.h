@@ -1,7 +1,9 @@
 #pragma once
 
 #include <map>
+#include <mutex>
 
+#include "bindings/python/stored_call.h"
 #include "export/result_layout.h"
 #include "result_log/reader/result_reader.h"
 #include "table/input/table_job.h"
@@ -20,6 +22,10 @@ class RunResults {
   uint64_t unit_count() const { return state().job->unit_count; }
   // Null unless this is a table run. Otherwise it has a row for each unit.
   const TableJob* table_job() const { return table_job_ ? &*table_job_ : nullptr; }
+  // The rows of metacomm.map, or null. They are read at the first call.
+  const python::CallRows* GetCallRows() const;
+  // The table of a table run, or those columns of metacomm.map that have one number or string; or null.
+  const MemberTable* GetMembers() const;
   // Throws kInvalidArgument, naming `command`, unless this is a table run.
   const TableJob& RequireTableJob(std::string_view command) const;
 
@@ -41,6 +47,9 @@ class RunResults {
   std::map<uint64_t, ResultLayout> layouts_;
   const ResultLayout* job_layout_ = nullptr;
   std::vector<std::string> site_names_;
+  mutable std::once_flag call_rows_flag_, call_members_flag_;
+  mutable std::optional<python::CallRows> call_rows_;
+  mutable std::optional<MemberTable> call_members_;
 };
 
 }  // namespace metacomm

@@ -80,17 +80,17 @@ class Condition {
 
   RangeSet FilterUnits(RunResults& results, const RangeSet& units) const {
     RangeSet matches;
-    const TableJob* job = results.table_job();
+    const MemberTable* members = results.GetMembers();
     const auto& variables = results.job_layout().variables();
     const bool is_field = std::ranges::count(variables, name_, &ResultVariable::name) > 0;
     const auto column_index =
-        job && !is_field ? NameIndex(job->members.column_names()).FindName(name_) : std::nullopt;
+        members && !is_field ? NameIndex(members->column_names()).FindName(name_) : std::nullopt;
     if (!number_ && (!column_index || operator_.find_first_of("<>") == 0)) {
       RefuseOption(fmt::format("--where '{}': '{}' is not a number", text_, operand_));
     }
     if (column_index) {
       units.ForEach([&](uint64_t unit_id) {
-        const std::string_view cell = job->members.GetCell(unit_id, *column_index);
+        const std::string_view cell = members->GetCell(unit_id, *column_index);
         const auto value = number_ ? ParseIntegerOrDouble(cell) : std::nullopt;
         const auto text_order =
             cell == operand_ ? std::partial_ordering::equivalent : std::partial_ordering::unordered;

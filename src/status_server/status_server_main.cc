@@ -11,6 +11,7 @@
 #include "status/metrics.h"
 #include "status/status_derivation.h"
 #include "status/status_history.h"
+#include "status_server/ensemble_plot.h"
 #include "status_server/failure_summary.h"
 #include "wire/hmac.h"
 
@@ -128,6 +129,11 @@ void ServeStatus(const Path& directory, int port) {
   });
   AddRoute(server, R"(/failures\.json)", kJsonType,
            [&](const auto&) { return FormatJson(failures.GetGroups()); });
+  AddRoute(server, R"(/ensemble\.json)", kJsonType, [&](const httplib::Request& request) {
+    return FormatJson(BuildEnsemblePlot(
+        directory, {request.get_param_value("field"), std::stoull(request.get_param_value("layer")),
+                    std::stod(request.get_param_value("threshold"))}));
+  });
   AddRoute(server, "/metrics", "text/plain; version=0.0.4; charset=utf-8",
            [&](const auto&) { return FormatMetrics(MarkSitesStoppedIfEnded(ReadJobStatus(directory))); });
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/checksum.h"
+#include "ensemble/master/result_type_selector.h"
 #include "ensemble/master/run_stopped.h"
 
 namespace metacomm {
@@ -15,6 +16,10 @@ std::optional<std::string> CompareSignatures(const char* name, ByteView stored_d
   const TypePtr stored_type = ParseType(stored_description);
   if (HaveSameSignature(*stored_type, type)) return std::nullopt;
   return fmt::format("{} type ({} instead of {})", name, DescribeType(type), DescribeType(*stored_type));
+}
+
+Bytes SerializeResultType(const EnsembleDefinition& ensemble) {
+  return SerializeType(*(ensemble.result_type ? ensemble.result_type : MakeUndeterminedType()));
 }
 
 }  // namespace
@@ -30,7 +35,7 @@ JobRecord ReconcileJob(const std::optional<JobRecord>& stored, const EnsembleDef
   JobRecord job{ensemble.unit_count,
                 ensemble.attributes,
                 SerializeType(*ensemble.input_type),
-                SerializeType(*ensemble.result_type),
+                SerializeResultType(ensemble),
                 {ensemble.unit_count}};
   if (!stored) return job;
   if (ensemble.compare_attributes) {
@@ -53,7 +58,10 @@ JobRecord ReconcileJob(const std::optional<JobRecord>& stored, const EnsembleDef
         fmt::format("unit_count ({} instead of {})", ensemble.unit_count, first_round_count));
   if (auto difference = CompareSignatures("input", stored->input_type, *ensemble.input_type))
     differences.push_back(std::move(*difference));
-  if (const auto difference = CompareSignatures("result", stored->result_type, *ensemble.result_type)) {
+  if (!ensemble.result_type) {
+    job.result_type = stored->result_type;
+  } else if (const auto difference =
+                 CompareSignatures("result", stored->result_type, *ensemble.result_type)) {
     RefuseRun(
         fmt::format("this program differs from the job in the output directory in its {}; all results of "
                     "a job have one type, so use another --output",
@@ -68,7 +76,7 @@ JobRecord ReconcileJob(const std::optional<JobRecord>& stored, const EnsembleDef
 
 EnsembleDescription DescribeEnsemble(const EnsembleDefinition& ensemble) {
   EnsembleDescription description{.input_type = SerializeType(*ensemble.input_type),
-                                  .result_type = SerializeType(*ensemble.result_type)};
+                                  .result_type = SerializeResultType(ensemble)};
   if (ensemble.shared_input_type && ensemble.make_shared_input) {
     description.shared_input_type = SerializeType(*ensemble.shared_input_type);
     Bytes shared_input;

@@ -123,6 +123,16 @@ uint64_t MasterNode::BeginGeneration(const GenerationRecord& generation) {
   return sequence;
 }
 
+void MasterNode::ReplaceByFailures(const RangeSet& units, const std::string& message) {
+  const GenerationHistory& history = log_.state().generations;
+  BeginGeneration(
+      {.revision = history.GetRevision(), .discarded_units = units, .request_id = history.GetRequestId()});
+  units.ForEach([&](uint64_t unit_id) {
+    const UnitFailure failure{.unit_id = unit_id, .message = message, .attempt_count = 1};
+    HandleFailureAppended(log_.AppendFailure(failure), failure);
+  });
+}
+
 void MasterNode::HandleFailureAppended(uint64_t sequence, const UnitFailure& failure) {
   ++uncommitted_failed_count_;
   pending_records_.push_back({.sequence = sequence, .failure = std::make_unique<UnitFailure>(failure)});

@@ -38,6 +38,8 @@ class MasterNode : private LeaseScheduler::Environment {
   // Begins a generation, and runs its discarded units again. Returns the sequence number at which that is
   // durable.
   uint64_t BeginGeneration(const GenerationRecord& generation);
+  // Discards the results of `units`, and records that they have failed.
+  void ReplaceByFailures(const RangeSet& units, const std::string& message);
 
   void Flush(TimePoint now);
   void Tick(TimePoint now);

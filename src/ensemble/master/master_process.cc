@@ -12,6 +12,7 @@
 #include "ensemble/master/loss_recovery.h"
 #include "ensemble/master/master_callbacks.h"
 #include "ensemble/master/master_status.h"
+#include "ensemble/master/result_type_selector.h"
 #include "ensemble/master/run_stopped.h"
 #include "wire/process_record.h"
 
@@ -150,8 +151,11 @@ class MasterProcess : private MasterEnvironment {
             callbacks_->ServeInputRequests();
             ensemble_.make_input(unit_id, output);
           });
-      loop_.Post([this, job, first_unit, unit_count] {
+      loop_.Post([this, job, first_unit, unit_count]() mutable {
+        job.result_type = log_->state().job->result_type;
         log_->AppendJob(job);
+        if (!ensemble_.result_type)
+          type_selector_.emplace(RangeSet(first_unit, unit_count), log_->state(), context_.data_directory);
         guard_->HandleRoundStart(first_unit);
         open_unit_count_ = unit_count;
         is_round_open_ = true;
@@ -186,6 +190,7 @@ class MasterProcess : private MasterEnvironment {
       is_verified_ = true;
       callbacks_->AllowReplay();
     }
+    if (type_selector_ && is_verified_) type_selector_->CheckResults(*log_, *node_, GetMonotonicTime());
     if (is_round_open_ && is_verified_ && node_->HasAllOutcomes(open_unit_count_)) {
       is_round_open_ = false;
       callbacks_->SetRoundEnded(open_unit_count_);
@@ -257,6 +262,7 @@ class MasterProcess : private MasterEnvironment {
   void MakeInputs(InputRequest request) override { callbacks_->RequestInputs(std::move(request)); }
   void HandleSaved(const ResultBatch& batch, const RangeSet& units) override {
     status_.RecordSave();
+    if (type_selector_) type_selector_->AddResults(batch.type_id, units);
     callbacks_->AddResults(batch, units, log_->state());
   }
   void HandleFailed(const UnitFailure& failure) override { callbacks_->AddFailure(failure.unit_id); }
@@ -274,6 +280,7 @@ class MasterProcess : private MasterEnvironment {
   std::optional<ExperimentGuard> guard_;
   std::optional<MasterNode> node_;
   std::optional<MasterCallbacks> callbacks_;
+  std::optional<ResultTypeSelector> type_selector_;  // Of the open round, if no result type is declared.
   std::optional<SiteClient> client_;
   uint64_t open_unit_count_ = 0;
   TimePoint next_wait_report_time_;

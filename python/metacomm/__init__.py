@@ -1,0 +1,26 @@
+"""Durable ensembles across unlike clusters: `map` and `Pool` compute, and `open` reads any run."""
+
+from __future__ import annotations
+
+import os
+
+from .errors import Error, RefusedError, StoppedError, UnitsFailedError
+from .pool import Pool, map
+from .results import Field, Results
+
+__all__ = [
+    "Error",
+    "Field",
+    "Pool",
+    "RefusedError",
+    "Results",
+    "StoppedError",
+    "UnitsFailedError",
+    "map",
+    "open",
+]
+
+
+def open(output_directory: str | os.PathLike[str]) -> Results:
+    """Returns the results that a run has saved so far. Values are read when they are indexed."""
+    return Results(output_directory)

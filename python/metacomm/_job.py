@@ -1,0 +1,113 @@
+"""The job that computes a Pool's calls: one that this process starts, or the one whose rank 0 it is."""
+
+from __future__ import annotations
+
+import ctypes
+import json
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+from pathlib import Path
+from typing import IO
+
+from ._library import COMMAND_PATH, ERROR_UNIT_FAILED, SUCCESS, check_status, library, make_error
+from .errors import Error, RefusedError, StoppedError
+
+EXIT_INVALID_USAGE = 2
+PR_SET_PDEATHSIG = 1
+
+
+class LaunchedJob:
+    """`metacomm run`, as a child of this process."""
+
+    def __init__(self, output_directory: Path, options: list[str]) -> None:
+        self.output_directory = output_directory
+        self.options = options
+        self.process: subprocess.Popen[bytes] | None = None
+        self.messages: IO[bytes]
+
+    def is_detached_job_running(self) -> bool:
+        if not (self.output_directory / "job").exists():
+            return False
+        command = [COMMAND_PATH, "status", str(self.output_directory), "--json"]
+        output = subprocess.run(command, capture_output=True).stdout
+        return bool(output and json.loads(output).get("processes"))
+
+    def start(self) -> None:
+        command = [COMMAND_PATH, "run", "--quiet", "--output", str(self.output_directory), *self.options]
+        set_process_option = ctypes.CDLL(None).prctl
+        self.messages = tempfile.TemporaryFile()
+        self.process = subprocess.Popen(
+            [*command, "--", sys.executable, "-m", "metacomm._rank"],
+            stdin=subprocess.DEVNULL,
+            stdout=self.messages,
+            stderr=self.messages,
+            start_new_session=True,
+            # If this process is killed, the job goes on, and the same script can reattach to it.
+            preexec_fn=lambda: set_process_option(PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL)),
+        )
+
+    def is_running(self) -> bool:
+        return self.process is not None and self.process.poll() is None
+
+    def wait_for_end(self) -> Error | None:
+        """Returns the reason if the job has not computed all of its calls. Its messages are in the error."""
+        if self.process is None:
+            return None
+        status = self.process.wait()
+        self.process = None
+        with self.messages:
+            self.messages.seek(0)
+            text = self.messages.read().decode(errors="replace").strip()
+        if status in (SUCCESS, ERROR_UNIT_FAILED, -signal.SIGKILL):
+            return None
+        return RefusedError(text) if status == EXIT_INVALID_USAGE else StoppedError(text)
+
+    def stop(self) -> None:
+        if self.process is not None:
+            self.process.send_signal(signal.SIGINT)
+        self.wait_for_end()
+
+
+class EnclosingJob:
+    """The job of `metacomm run -- python SCRIPT`, whose master runs on a thread of this process."""
+
+    has_started = False
+
+    def __init__(self) -> None:
+        self.output_directory = Path(os.environ["METACOMM_OUTPUT_DIRECTORY"])
+        self.thread = threading.Thread(target=self.run_master, daemon=True)
+        self.error: Error | None = None
+
+    def accepts_changes(self) -> bool:
+        value = ctypes.c_int()
+        check_status(library.mc_python_run_accepts_changes(bytes(self.output_directory), ctypes.byref(value)))
+        return bool(value)
+
+    def run_master(self) -> None:
+        status = library.mc_python_run_master(ctypes.c_double(0))
+        if status not in (SUCCESS, ERROR_UNIT_FAILED):
+            self.error = make_error(status, library.mc_get_last_error())
+
+    def is_detached_job_running(self) -> bool:
+        return False
+
+    def start(self) -> None:
+        if EnclosingJob.has_started:
+            raise Error("under `metacomm run`, a script has one call of metacomm.map or one metacomm.Pool")
+        EnclosingJob.has_started = True
+        self.thread.start()
+
+    def is_running(self) -> bool:
+        return self.thread.is_alive()
+
+    def wait_for_end(self) -> Error | None:
+        if self.thread.is_alive():
+            self.thread.join()
+        return self.error
+
+    def stop(self) -> None:
+        """The master ends with this process."""

@@ -1,0 +1,147 @@
+"""The user's own modules. Their source travels with a function, so a run keeps its version of them."""
+
+from __future__ import annotations
+
+import ast
+import dataclasses
+import functools
+import hashlib
+import importlib.abc
+import importlib.machinery
+import importlib.util
+import sys
+import sysconfig
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import Any
+
+EXTENSION_SUFFIX = ".so"
+
+
+@dataclasses.dataclass
+class ModuleSet:
+    sources: dict[str, tuple[str, bytes]] = dataclasses.field(default_factory=dict)  # By name: path and text.
+    extension_digests: dict[str, str] = dataclasses.field(default_factory=dict)  # By path.
+    digests: dict[str, str] = dataclasses.field(default_factory=dict)  # Components of the fingerprint.
+
+
+def compute_digest(data: bytes) -> str:
+    return hashlib.sha256(data).hexdigest()
+
+
+@functools.cache
+def read_module_file(path: Path) -> bytes:
+    """Reads each file once, since a later edit does not change the module that this process has imported."""
+    return path.read_bytes()
+
+
+@functools.cache
+def find_imports(source: bytes) -> frozenset[str]:
+    try:
+        nodes = list(ast.walk(ast.parse(source)))
+    except SyntaxError:  # Such a file of a package fails where it is imported, if it ever is.
+        return frozenset()
+    names = {alias.name for node in nodes if isinstance(node, ast.Import) for alias in node.names}
+    return frozenset(
+        names | {node.module or "" for node in nodes if isinstance(node, ast.ImportFrom) and not node.level}
+    )
+
+
+@functools.cache
+def find_installed_version(name: str, location: Path) -> str | None:
+    """Returns None for a module of the user's, and an empty string if the version is not known."""
+    if metadata := sorted(location.parent.glob(f"{name.lower()}-*.dist-info")):
+        return metadata[-1].stem
+    is_system = location.is_relative_to(sysconfig.get_path("stdlib"))
+    return "" if is_system or {"site-packages", "dist-packages"} & set(location.parts) else None
+
+
+def list_module_files(name: str, location: Path) -> Iterator[tuple[str, Path]]:
+    if not location.is_dir():
+        yield name, location
+        return
+    for path in sorted(location.rglob("*")):
+        parts = path.relative_to(location).with_name(path.name.partition(".")[0] or path.name).parts
+        if path.suffix in (".py", EXTENSION_SUFFIX) and all(map(str.isidentifier, parts)):
+            yield ".".join((name, *parts)).removesuffix(".__init__"), path
+
+
+def collect_modules(names: Iterable[str]) -> ModuleSet:
+    """Returns the user's modules that can be reached from the modules `names` through import statements."""
+    modules = ModuleSet()
+    pending_names = list(names)
+    visited_names = {"", "__main__", "metacomm", "cloudpickle", *sys.builtin_module_names}
+    while pending_names:
+        name = pending_names.pop().partition(".")[0]
+        if name in visited_names:
+            continue
+        visited_names.add(name)
+        spec = (
+            getattr(sys.modules[name], "__spec__", None)
+            if name in sys.modules
+            else importlib.util.find_spec(name)
+        )
+        if spec is None or not (spec.has_location or spec.submodule_search_locations):
+            continue
+        for location in map(Path, spec.submodule_search_locations or [str(spec.origin)]):
+            if (version := find_installed_version(name, location)) is not None:
+                modules.digests |= {f"package {name}": version} if version else {}
+                continue
+            for module_name, path in list_module_files(name, location):
+                contents = read_module_file(path)
+                modules.digests[f"module {module_name}"] = digest = compute_digest(contents)
+                if path.suffix == ".py":
+                    modules.sources[module_name] = (str(path), contents)
+                    pending_names += find_imports(contents)
+                else:
+                    modules.extension_digests[str(path)] = digest
+    return modules
+
+
+class SourceLoader(importlib.abc.SourceLoader):
+    def __init__(self, path: str, source: bytes) -> None:
+        self.path = path
+        self.source = source
+
+    def get_filename(self, fullname: str | None = None) -> str:
+        return self.path
+
+    def get_data(self, path: str) -> bytes:
+        return self.source if path == self.path else Path(path).read_bytes()
+
+    def get_resource_reader(self, fullname: str) -> Any:
+        file_loader: Any = importlib.machinery.SourceFileLoader(fullname, self.path)
+        return file_loader.get_resource_reader(fullname)
+
+
+class SourceFinder(importlib.abc.MetaPathFinder):
+    """Imports modules from the source that came with a function."""
+
+    def __init__(self) -> None:
+        self.sources: dict[str, tuple[str, bytes]] = {}
+
+    def find_spec(self, fullname: str, path: Any = None, target: Any = None) -> Any:
+        if fullname in self.sources:
+            loader = SourceLoader(*self.sources[fullname])
+            return importlib.util.spec_from_file_location(fullname, loader.path, loader=loader)
+        if not any(name.startswith(fullname + ".") for name in self.sources):
+            return None
+        # A package without __init__.py.
+        spec = importlib.machinery.PathFinder.find_spec(fullname, path)
+        return spec or importlib.machinery.ModuleSpec(fullname, None, is_package=True)
+
+
+source_finder = SourceFinder()
+
+
+def install_modules(modules: ModuleSet) -> None:
+    """On a worker: makes imports give these modules. Raises ImportError if a compiled one was rebuilt."""
+    for path, digest in modules.extension_digests.items():
+        if Path(path).exists() and compute_digest(Path(path).read_bytes()) != digest:
+            raise ImportError(f"{path} has changed since the run started")
+    if source_finder not in sys.meta_path:
+        sys.meta_path.insert(0, source_finder)
+    if not modules.sources.items() <= source_finder.sources.items():
+        source_finder.sources |= modules.sources
+        for name in modules.sources:
+            sys.modules.pop(name, None)

@@ -1,0 +1,27 @@
+"""The program of every rank of a job that metacomm.map or a Pool has started."""
+
+import ctypes
+import faulthandler
+import os
+import sys
+
+from ._library import ERROR_UNIT_FAILED, SUCCESS, library
+
+# An idle Pool releases its hosts after this time. Its next call starts the job again.
+IDLE_SECONDS = 600.0
+
+
+def run_rank() -> int:
+    faulthandler.enable()
+    if os.environ["METACOMM_RANK"] != "0":
+        from ._worker import run_worker
+
+        run_worker()
+    status = library.mc_python_run_master(ctypes.c_double(IDLE_SECONDS))
+    if status not in (SUCCESS, ERROR_UNIT_FAILED):
+        print(library.mc_get_last_error().decode(errors="replace"), file=sys.stderr)
+    return status
+
+
+if __name__ == "__main__":
+    sys.exit(run_rank())

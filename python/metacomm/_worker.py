@@ -1,0 +1,105 @@
+"""A worker: calls the user's function for each unit."""
+
+from __future__ import annotations
+
+import ctypes
+import errno
+import json
+import sys
+import traceback
+from collections.abc import Callable
+from typing import Any, NoReturn
+
+from ._function import unpack_function
+from ._library import ComputeFunction, PrepareFunction, check_status, library
+from ._values import (
+    Encoder,
+    Schema,
+    describe_schema,
+    infer_schema,
+    make_decoder,
+    make_encoder,
+    merge_schemas,
+    parse_schema,
+)
+
+# The library keeps 16 KiB of a message, and the end of a traceback matters most.
+MAX_TRACEBACK_LENGTH = 12000
+HOST_ERROR_NUMBERS = (errno.ENOSPC, errno.EDQUOT)
+
+is_worker = False
+
+
+def report_exception(error: BaseException) -> None:
+    """The first line, by which failures are grouped, has the type and message of the exception."""
+    summary = f"{type(error).__name__}: {error}".partition("\n")[0]
+    frames = error.__traceback__ and error.__traceback__.tb_next
+    details = "".join(traceback.format_exception(type(error), error, frames))[-MAX_TRACEBACK_LENGTH:]
+    is_host_fault = isinstance(error, OSError) and error.errno in HOST_ERROR_NUMBERS
+    message = f"{summary}\n{details}".replace("\0", "\\0").encode(errors="backslashreplace")
+    library.mc_python_set_failure(message, is_host_fault)
+
+
+class Call:
+    """The function of one call, with the types of its inputs and results."""
+
+    def __init__(self, header: dict[str, Any], packed_function: bytes, shared_inputs: memoryview) -> None:
+        self.decode_row = make_decoder(parse_schema(header["input_schema"]))
+        self.is_table = header["is_table"]
+        self.shared = make_decoder(parse_schema(header["shared_schema"]), False)(shared_inputs, 0)[0]
+        self.options = header["result_options"]
+        self.result_types: dict[Schema, tuple[int, Encoder]] = {}
+        self.function: Callable[..., Any] = unpack_function(packed_function)
+
+    def register_result_type(self, schema: Schema) -> tuple[int, Encoder]:
+        declared_schema = parse_schema(self.options["schema"]) or schema
+        if merge_schemas(declared_schema, schema) != declared_schema:
+            raise TypeError(
+                f"the result has the type {describe_schema(schema)}, and result_type is "
+                f"{describe_schema(declared_schema)}"
+            )
+        type_index = ctypes.c_size_t()
+        description = json.dumps(self.options | {"schema": declared_schema}).encode()
+        check_status(library.mc_python_register_result_type(description, ctypes.byref(type_index)))
+        self.result_types[schema] = result_type = type_index.value, make_encoder(declared_schema)
+        return result_type
+
+
+class Worker:
+    def __init__(self) -> None:
+        self.call: Call | None = None
+        self.call_arguments: tuple[dict[str, Any], bytes, memoryview]
+
+    def prepare_call(self, header: bytes, function: Any, shared_inputs: Any) -> None:
+        self.call = None
+        self.call_arguments = json.loads(header), bytes(function[0].get_view()), shared_inputs[0].get_view()
+
+    def compute_result(self, address: int, size: int) -> None:
+        try:
+            if (call := self.call) is None:
+                call = self.call = Call(*self.call_arguments)
+            row = call.decode_row(ctypes.string_at(address, size), 0)[0]
+            if call.is_table:
+                result = call.function(**row, **call.shared)
+            else:
+                result = call.function(row["item"], **call.shared)
+            schema = infer_schema(result)
+            type_index, encode = call.result_types.get(schema) or call.register_result_type(schema)
+            packed = encode(result)
+            check_status(library.mc_python_set_result(type_index, packed, len(packed)))
+        except BaseException as error:
+            report_exception(error)
+
+
+def run_worker() -> NoReturn:
+    global is_worker
+    is_worker = True
+    # The library ends the process without finalizing the interpreter.
+    sys.stdout.reconfigure(line_buffering=True)  # type: ignore[attr-defined]
+    worker = Worker()
+    check_status(
+        library.mc_python_run_worker(
+            PrepareFunction(worker.prepare_call), ComputeFunction(worker.compute_result)
+        )
+    )
+    raise AssertionError("mc_python_run_worker returned")

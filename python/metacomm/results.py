@@ -1,0 +1,415 @@
+"""The results of a run of any interface, read on demand."""
+
+from __future__ import annotations
+
+import array
+import bisect
+import decimal
+import functools
+import importlib.util
+import math
+import operator
+import os
+from collections.abc import Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from ._reader import Reader
+from ._values import decode_column, parse_schema
+from .errors import Error, UnitsFailedError
+
+if TYPE_CHECKING:
+    import numpy
+    import pandas
+    import xarray
+
+# The most that is read at once where only a part of each unit's array is selected.
+BLOCK_SIZE = 64 << 20
+ARRAY_TYPE_CODES = {"float32": "f", "float64": "d", "bool": "?"} | {
+    f"{sign}int{bits}": code.upper() if sign else code
+    for sign in ("", "u")
+    for bits, code in ((8, "b"), (16, "h"), (32, "i"), (64, "q"))
+}
+
+
+class UnitRanges:
+    """A set of unit ids, as ascending boundaries: begin, end, begin, end, ..."""
+
+    def __init__(self, boundaries: list[int]) -> None:
+        self.boundaries = boundaries
+        self.ranges = list(map(range, boundaries[::2], boundaries[1::2]))
+
+    def __len__(self) -> int:
+        return sum(map(len, self.ranges))
+
+    def __contains__(self, unit_id: int) -> bool:
+        return bisect.bisect_right(self.boundaries, unit_id) % 2 == 1
+
+    def find_members(self, unit_ids: numpy.ndarray) -> numpy.ndarray:
+        import numpy
+
+        return numpy.searchsorted(self.boundaries, unit_ids, side="right") % 2 == 1
+
+    def to_array(self) -> numpy.ndarray:
+        import numpy
+
+        return numpy.concatenate([numpy.arange(part.start, part.stop) for part in [range(0), *self.ranges]])
+
+
+class Field:
+    """One result field of all units. It is indexed like a NumPy array whose first index is the unit id.
+
+    One unit without a result raises an error. Among several, it has NaN if the field has floats, None if it
+    has objects, and otherwise the array is masked. The field's missing value, if any, is treated likewise.
+    """
+
+    def __init__(self, results: Results, description: dict[str, Any]) -> None:
+        self._results = results
+        self._description = description
+        self.name: str = description["name"]
+        self.units: str = description["units"]
+        self._kind = description["kind"]
+        self._is_ragged = description["is_ragged"]
+        # The library describes a complex number as a last dimension of 2.
+        self._is_complex = description["is_complex"] and self._kind == "number"
+        self._unit_shape = tuple(description["shape"][: -1 if self._is_complex else None])
+        self.shape: tuple[int, ...] = (results.unit_count, *(() if self._is_ragged else self._unit_shape))
+        self.ndim = len(self.shape)
+        self._is_scalar = not self._unit_shape and not self._is_ragged
+
+    @property
+    def dtype(self) -> numpy.dtype[Any]:
+        """`object` for text, files, arrays of variable length, and floats that are wider than float64."""
+        import numpy
+
+        is_object = self._kind != "number" or self._is_ragged
+        return (
+            numpy.dtype(object)
+            if is_object
+            else self._convert_numbers(numpy.empty(0, self._description["dtype"])).dtype
+        )
+
+    def __len__(self) -> int:
+        return self.shape[0]
+
+    def __repr__(self) -> str:
+        return f"<metacomm.Field {self.name!r}, shape {self.shape}>"
+
+    def __iter__(self) -> Iterator[Any]:
+        block_length = self._get_block_length() if importlib.util.find_spec("numpy") else 0
+        for first in range(0, len(self), block_length or len(self)):
+            yield from self[first : first + (block_length or len(self))]
+
+    def __array__(self, dtype: Any = None, copy: bool | None = None) -> numpy.ndarray:
+        import numpy
+
+        values = self[:]
+        if numpy.ma.is_masked(values):
+            raise Error(
+                f"the integer field {self.name} has missing values; index it with [:] for a masked array"
+            )
+        return numpy.asarray(values, dtype)
+
+    def __getitem__(self, key: Any) -> Any:
+        if importlib.util.find_spec("numpy") is None:
+            return self._read_without_numpy(key)
+        import numpy
+
+        keys = key if isinstance(key, tuple) else (key,)
+        if not keys or keys[0] is Ellipsis:
+            indexed_count = sum(item is not None for item in keys[1:])
+            keys = keys[1:] if indexed_count == self.ndim else (slice(None), *keys)
+        unit_key, element_keys = keys[0], keys[1:]
+        if isinstance(unit_key, (int, numpy.integer)):
+            value = self._read_rows(numpy.array([self._results._check_unit(int(unit_key))]))[0]
+            return value[element_keys] if element_keys else value
+        unit_ids = self._select_unit_ids(unit_key)
+        if not all(
+            item is None or item is Ellipsis or isinstance(item, (int, slice)) for item in element_keys
+        ):
+            rows_key = unit_key if unit_key is None else numpy.arange(unit_ids.size).reshape(unit_ids.shape)
+            return self._read_rows(unit_ids.ravel())[
+                (slice(None) if isinstance(unit_key, slice) else rows_key, *element_keys)
+            ]
+        values = self._read_selection(unit_ids.ravel(), element_keys)
+        return values.reshape(unit_ids.shape + values.shape[1:])
+
+    def _select_unit_ids(self, key: Any) -> numpy.ndarray:
+        import numpy
+
+        if isinstance(key, slice):
+            return numpy.arange(*key.indices(len(self)))
+        indices = numpy.asarray(key)
+        if indices.dtype == bool and indices.shape == (len(self),):
+            return numpy.flatnonzero(indices)
+        if indices.size and (
+            indices.dtype.kind not in "iu" or indices.min() < -len(self) or indices.max() >= len(self)
+        ):
+            raise IndexError(f"the first index must be a slice, a mask or unit ids below {len(self)}")
+        return indices.astype("i8") % max(len(self), 1)
+
+    def _get_block_length(self) -> int:
+        return (
+            max(BLOCK_SIZE // (self.dtype.itemsize * math.prod(self.shape[1:]) or 1), 1)
+            if self.dtype != object
+            else 256
+        )
+
+    def _read_selection(self, unit_ids: numpy.ndarray, element_keys: tuple[Any, ...]) -> numpy.ndarray:
+        import numpy
+
+        if all(item is Ellipsis or item == slice(None) for item in element_keys):
+            return self._read_rows(unit_ids)[(slice(None), *element_keys)]
+        step = self._get_block_length()
+        blocks = [
+            self._read_rows(unit_ids[first : first + step])[(slice(None), *element_keys)].copy()
+            for first in range(0, max(len(unit_ids), 1), step)
+        ]
+        return (numpy.ma if any(map(numpy.ma.isMaskedArray, blocks)) else numpy).concatenate(blocks)
+
+    def _read_rows(self, unit_ids: numpy.ndarray) -> numpy.ndarray:
+        import numpy
+
+        is_saved = self._results._saved_units.find_members(unit_ids)
+        saved_ids, row_indices = unit_ids[is_saved].astype("u8"), None
+        if not (saved_ids[1:] > saved_ids[:-1]).all():
+            saved_ids, row_indices = numpy.unique(saved_ids, return_inverse=True)
+        reader, variable_index = self._results._reader, self._description["index"]
+        if self.dtype == object:
+            rows = numpy.empty((len(saved_ids), *self.shape[1:]), object)
+            for index, parts in enumerate(reader.read_parts(variable_index, saved_ids.tolist())):
+                rows[index] = self._decode_parts(parts)
+        else:
+            rows = numpy.empty((len(saved_ids), *self._description["shape"]), self._description["dtype"])
+            reader.read_numbers(variable_index, saved_ids, rows)
+            rows = self._convert_numbers(rows).reshape(len(saved_ids), *self._unit_shape)
+        rows = rows if row_indices is None else rows[row_indices]
+        if is_saved.all():
+            return rows
+        shape = (len(unit_ids), *self.shape[1:])
+        if self.dtype.kind in "fcO":
+            all_rows = numpy.full(shape, None if self.dtype == object else numpy.nan, self.dtype)
+        else:
+            all_rows = numpy.ma.masked_all(shape, self.dtype)
+        all_rows[is_saved] = rows
+        return all_rows
+
+    def _convert_numbers(self, values: numpy.ndarray) -> numpy.ndarray:
+        """Marks the missing values, and restores the booleans and complex numbers that NetCDF lacks."""
+        import numpy
+
+        if self._description["is_boolean"]:
+            return values != 0
+        if fill_bytes := bytes(self._description["fill_value"]):
+            fill_value = numpy.frombuffer(fill_bytes, values.dtype)[0]
+            if values.dtype.kind != "f":
+                return numpy.ma.masked_equal(values, fill_value)
+            if not numpy.isnan(fill_value):
+                values[values == fill_value] = numpy.nan
+        return values.view(f"c{2 * values.itemsize}") if self._is_complex else values
+
+    def _decode_parts(self, parts: list[memoryview]) -> Any:
+        if self._kind == "bytes":
+            return bytes(parts[0])
+        if self._kind == "number":
+            import numpy
+
+            values = numpy.frombuffer(parts[0], self._description["dtype"])
+            return self._convert_numbers(values).reshape(-1, *self._unit_shape)
+        texts = [str(part, "utf-8", "surrogateescape") for part in parts]
+        items: list[Any] = [text if self._kind == "text" else parse_wide_float(text) for text in texts]
+        if self._is_scalar:
+            return items[0]
+        import numpy
+
+        return numpy.array(items, object).reshape((-1,) * self._is_ragged + self._unit_shape)
+
+    def _read_without_numpy(self, key: int | slice) -> Any:
+        """Returns a scalar, or a list of them."""
+        if self._is_complex or not (self._is_scalar or self._kind == "bytes"):
+            raise ImportError(f"the field {self.name} needs NumPy")
+        unit_ids = (
+            range(len(self))[key]
+            if isinstance(key, slice)
+            else [self._results._check_unit(operator.index(key))]
+        )
+        saved_ids = sorted(unit_id for unit_id in unit_ids if unit_id in self._results._saved_units)
+        type_code = (
+            ARRAY_TYPE_CODES["bool" if self._description["is_boolean"] else self._description["dtype"]]
+            if self._kind == "number"
+            else None
+        )
+        values = {
+            unit_id: parts[0].cast(type_code)[0] if type_code else self._decode_parts(parts)  # type: ignore[call-overload]
+            for unit_id, parts in zip(
+                saved_ids,
+                self._results._reader.read_parts(self._description["index"], saved_ids),
+                strict=True,
+            )
+        }
+        return list(map(values.get, unit_ids)) if isinstance(key, slice) else values[unit_ids[0]]
+
+
+def parse_wide_float(text: str) -> decimal.Decimal:
+    return decimal.Decimal("nan" if "(" in text else text)
+
+
+class Table(Mapping[str, Any]):
+    """The columns of a run's table, by name. Each is a NumPy array with one row for each unit."""
+
+    def __init__(self, reader: Reader, names: list[str], row_count: int) -> None:
+        self._reader = reader
+        self._indices = {name: index for index, name in enumerate(names)}
+        self._row_count = row_count
+
+    def __getitem__(self, name: str) -> Any:
+        schema, data = self._reader.send_request("read_column", column=self._indices[name])
+        return decode_column(parse_schema(schema), data, self._row_count)
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._indices)
+
+    def __len__(self) -> int:
+        return len(self._indices)
+
+
+class Results(Mapping[str, Field]):
+    """The fields of the results that were saved when this object was made."""
+
+    def __init__(self, output_directory: str | os.PathLike[str]) -> None:
+        self.output_directory = Path(output_directory).expanduser().absolute()
+        self._reader = Reader(self.output_directory)
+        self._description = self._reader.send_request("describe_run")[0]
+        self._saved_units = UnitRanges(self._description["saved_units"])
+        self._failed_units = UnitRanges(self._description["failed_units"])
+        self.unit_count: int = self._description["unit_count"]
+        self.saved_count = len(self._saved_units)
+        self.failed_count = len(self._failed_units)
+        self.table = Table(self._reader, self._description["columns"], self.unit_count)
+        self._fields = {field["name"]: Field(self, field) for field in self._description["fields"]}
+
+    def __getitem__(self, name: str) -> Field:
+        if name not in self._fields:
+            raise KeyError(f"the results have no field {name!r}; they have {', '.join(self._fields)}")
+        return self._fields[name]
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._fields)
+
+    def __len__(self) -> int:
+        return len(self._fields)
+
+    def __repr__(self) -> str:
+        counts = f"{self.saved_count} of {self.unit_count} saved, {self.failed_count} failed"
+        return f"<metacomm.Results of {self.output_directory}: {counts}; fields {', '.join(self)}>"
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A copy in another process, such as a Dask worker, opens the directory again."""
+        return Results, (self.output_directory,)
+
+    @functools.cached_property
+    def _dataset_description(self) -> dict[str, Any]:
+        return self._reader.send_request("describe_dataset")[0]
+
+    @property
+    def saved_units(self) -> numpy.ndarray:
+        """The ids of the units with a result, in ascending order."""
+        return self._saved_units.to_array()
+
+    @functools.cached_property
+    def failures(self) -> dict[int, str]:
+        """The message of each failed unit."""
+        return dict(self._reader.send_request("read_failures")[0])
+
+    def _list_ended_units(self) -> numpy.ndarray:
+        import numpy
+
+        return numpy.union1d(self.saved_units, self._failed_units.to_array())
+
+    def _check_unit(self, unit_id: int) -> int:
+        """Returns the non-negative id of a saved unit."""
+        if not -self.unit_count <= unit_id < self.unit_count:
+            raise IndexError(f"unit {unit_id} is out of range for {self.unit_count} units")
+        unit_id %= self.unit_count
+        if unit_id in self._failed_units:
+            message = self.failures[unit_id]
+            raise UnitsFailedError(f"unit {unit_id} has failed: {message}", {unit_id: message}, self)
+        if unit_id not in self._saved_units:
+            raise Error(f"unit {unit_id} has no result yet")
+        return unit_id
+
+    def summarize(
+        self,
+        field: str,
+        *,
+        quantiles: Sequence[float] = (),
+        exceedance: Sequence[float] = (),
+        unit_ids: Sequence[int] | None = None,
+    ) -> dict[str, numpy.ndarray]:
+        """Returns the statistics of `metacomm summarize` for each element of `field`, over the saved units.
+
+        The keys are count, mean, standard_deviation, minimum, maximum, quantile (for each of `quantiles`, in
+        percent) and exceedance (the share of the values above each threshold in `exceedance`).
+        """
+        import numpy
+
+        ids = array.array("Q", () if unit_ids is None else self[field]._select_unit_ids(unit_ids).tolist())
+        reply, data = self._reader.send_request(
+            "summarize",
+            ids,
+            field=field,
+            percentiles=list(map(float, quantiles)),
+            thresholds=list(map(float, exceedance)),
+            has_unit_ids=unit_ids is not None,
+            temporary_directory=str(self.output_directory.parent),
+        )
+        summary, offset = {}, 0
+        for name, dtype, shape in reply:
+            summary[name] = numpy.frombuffer(data, dtype, math.prod(shape), offset).reshape(shape)
+            offset += summary[name].nbytes
+        return summary
+
+    def to_xarray(self, **options: Any) -> xarray.Dataset:
+        """Returns the dataset of a NetCDF export, without writing one. Values are read on demand.
+
+        `options`, such as `chunks`, are those of `xarray.open_dataset`.
+        """
+        import xarray
+
+        from .xarray_backend import MetacommBackend
+
+        return xarray.open_dataset(self, engine=MetacommBackend, **options)  # type: ignore[arg-type]
+
+    def to_pandas(self, fields: Sequence[str] | None = None) -> pandas.DataFrame:
+        """Returns a row for each unit with an outcome: its status, its table row, its fields and its error.
+
+        The default `fields` are those with one value for each unit. An array field has an array in each cell.
+        """
+        import numpy
+        import pandas
+
+        unit_ids = self._list_ended_units()
+        status = numpy.where(self._saved_units.find_members(unit_ids), "saved", "failed")
+        columns: dict[str, Any] = {"status": status}
+
+        def add_column(name: str, prefix: str, values: Any) -> None:
+            while name in columns or name == "error":
+                name = prefix + name
+            if values.ndim > 1:
+                values = list(values)
+            elif numpy.ma.isMaskedArray(values):
+                array_type = (
+                    pandas.arrays.BooleanArray if values.dtype == bool else pandas.arrays.IntegerArray
+                )
+                values = array_type(values.filled(0), numpy.ma.getmaskarray(values))
+            columns[name] = values
+
+        for name, column in self.table.items():
+            add_column(name, "parameter.", column[unit_ids])
+        for name in [name for name in self if self[name]._is_scalar] if fields is None else fields:
+            add_column(name, "result.", self[name][unit_ids])
+        if self.failed_count:
+            columns["error"] = [
+                self.failures.get(unit_id, "").partition("\n")[0] for unit_id in unit_ids.tolist()
+            ]
+        return pandas.DataFrame(columns, index=pandas.Index(unit_ids, name="unit_id"))

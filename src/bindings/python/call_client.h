@@ -1,0 +1,45 @@
+#pragma once
+
+#include "bindings/python/stored_call.h"
+#include "result_log/reader/result_reader.h"
+
+namespace metacomm::python {
+
+// The side of a Python program that makes calls: it stores their inputs and reads their outcomes.
+class CallClient {
+ public:
+  struct Progress {
+    uint64_t saved_count = 0, failed_count = 0;
+    bool has_ended = false;  // Each unit has its final outcome.
+  };
+  struct Outcomes {
+    TypePtr type;  // Native; null if no unit is saved.
+    Bytes values;  // Of the saved units, in order.
+    std::map<uint64_t, std::string> failures;
+  };
+
+  explicit CallClient(std::string output_directory) : output_directory_(std::move(output_directory)) {}
+
+  // Removes the calls that the log has no round for, so that the program may replace them. No job may be
+  // running.
+  void DiscardUnstartedCalls();
+  // Stores a new call, or compares a repeated one with the stored one. Throws kInvalidArgument, listing the
+  // differences, if it has other inputs or, unless `accepts_changes`, other code or shared inputs.
+  void StoreCall(uint64_t first_unit_id, const StoredCall& call, bool accepts_changes);
+  // Tells the master whether to wait for further calls.
+  void SetClosed(bool is_closed);
+
+  Progress GetProgress(const RangeSet& units);
+  // Uses the snapshot of the latest GetProgress, which must have reported the end.
+  Outcomes ReadOutcomes(const RangeSet& units, bool reads_values);
+
+ private:
+  // Returns the number of units in the log's rounds, after extending the snapshot.
+  uint64_t RefreshLog();
+  bool HaveOneResultType(const RangeSet& units);
+
+  std::string output_directory_;
+  std::optional<ResultReader> reader_;
+};
+
+}  // namespace metacomm::python

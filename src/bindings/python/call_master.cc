@@ -1,0 +1,116 @@
+// The master of a Python run: each stored call is a round.
+#include <unistd.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "bindings/api_error.h"
+#include "bindings/python/call_protocol.h"
+#include "bindings/python/python_api.h"
+#include "ensemble/ensemble.h"
+#include "wire/job_description.h"
+
+namespace metacomm::python {
+namespace {
+
+class CallMaster {
+ public:
+  CallMaster(std::string output_directory, Duration idle_timeout)
+      : output_directory_(std::move(output_directory)), idle_timeout_(idle_timeout) {
+    const std::string path = GetCallPath(output_directory_, 0);
+    std::optional<StoredCall> call = ReadCall(path);
+    if (!call) throw Error(ErrorCode::kInvalidArgument, "the master's host cannot find " + path);
+    first_call_ = std::move(*call);
+    rows_.emplace(first_call_);
+  }
+
+  EnsembleDefinition MakeDefinition() {
+    EnsembleDefinition ensemble;
+    ensemble.unit_count = first_call_.row_count;
+    ensemble.attributes = kJobAttributes;
+    // The master of a launched job runs none of the user's code.
+    ensemble.has_custom_fingerprint = idle_timeout_ > 0s;
+    ensemble.shared_input_digest = ComputeDigest(first_call_.shared_inputs);
+    ensemble.describe_code = [this] {
+      Fingerprint fingerprint = {{"Python result options", first_call_.definition.result_options}};
+      for (const auto& [name, digest] : first_call_.code_digests) fingerprint["Python " + name] = digest;
+      return fingerprint;
+    };
+    ensemble.input_type = first_call_.is_table ? rows_->type() : MakeBlobType();
+    ensemble.shared_input_type =
+        Type::MakeRecord({{"definition", MakeBlobType()}, {"values", ParseType(first_call_.shared_type)}});
+    ensemble.make_shared_input = [this](Bytes& output) {
+      AppendBlob(Serialize(first_call_.definition), output);
+      const ByteView values = first_call_.shared_inputs;
+      output.insert(output.end(), values.begin(), values.end());
+    };
+    ensemble.make_input = std::bind_front(&CallMaster::MakeInput, this);
+    if (!first_call_.is_table) ensemble.plan_next_round = std::bind_front(&CallMaster::WaitForCall, this);
+    return ensemble;
+  }
+
+ private:
+  void MakeInput(uint64_t unit_id, Bytes& output) {
+    if (first_call_.is_table) return rows_->AppendRow(unit_id, output);
+    // A late request may name a unit of an earlier round.
+    const uint64_t first_unit_id = *std::prev(std::ranges::upper_bound(first_unit_ids_, unit_id));
+    if (first_unit_id != loaded_unit_id_) LoadCall(first_unit_id);
+    Bytes row;
+    rows_->AppendRow(unit_id - first_unit_id, row);
+    AppendBlob(Serialize(PoolInput{changed_definition_, std::move(row)}), output);
+  }
+
+  // Returns the row count.
+  uint64_t LoadCall(uint64_t first_unit_id) {
+    const std::string path = GetCallPath(output_directory_, first_unit_id);
+    std::optional<StoredCall> call = ReadCall(path);
+    if (!call) throw Error(ErrorCode::kSystem, path + " was removed");
+    rows_.emplace(*call);
+    loaded_unit_id_ = first_unit_id;
+    CallDefinition& definition = call->definition;
+    if (call->code_digests == first_call_.code_digests) definition.function = {};
+    const bool is_unchanged =
+        definition.function.empty() &&
+        std::ranges::equal(definition.input_type.view(), first_call_.definition.input_type.view());
+    changed_definition_ = is_unchanged ? Bytes() : Serialize(definition);
+    return call->row_count;
+  }
+
+  uint64_t WaitForCall(uint64_t first_unit_id) {
+    const std::string path = GetCallPath(output_directory_, first_unit_id);
+    const TimePoint start_time = GetMonotonicTime();
+    while (true) {
+      const Duration idle_time = GetMonotonicTime() - start_time;
+      const bool has_ended = access(GetClosedMarkerPath(output_directory_).c_str(), F_OK) == 0 ||
+                             (idle_timeout_ > 0s && idle_time > idle_timeout_);
+      if (access(path.c_str(), F_OK) == 0) break;
+      if (has_ended) return 0;
+      std::this_thread::sleep_for(std::clamp<Duration>(idle_time / 16, 200us, 100ms));
+    }
+    first_unit_ids_.push_back(first_unit_id);
+    return LoadCall(first_unit_id);
+  }
+
+  const std::string output_directory_;
+  const Duration idle_timeout_;
+  StoredCall first_call_;
+  std::vector<uint64_t> first_unit_ids_ = {0};
+  // Of the one call that is in memory.
+  uint64_t loaded_unit_id_ = 0;
+  std::optional<CallRows> rows_;
+  SharedBytes changed_definition_;
+};
+
+}  // namespace
+}  // namespace metacomm::python
+
+using namespace metacomm;
+
+int mc_python_run_master(double idle_seconds) {
+  return GuardApiCall([&] {
+    const auto idle_timeout =
+        std::chrono::duration_cast<Duration>(std::chrono::duration<double>(idle_seconds));
+    python::CallMaster master(LoadProcessContext().output_directory, idle_timeout);
+    return RunEnsemble(master.MakeDefinition()) == 0 ? MC_SUCCESS : MC_ERR_UNIT_FAILED;
+  });
+}

@@ -1,0 +1,34 @@
+// How calls travel in an ensemble. The shared input has the first call's definition and the shared inputs.
+// The input of metacomm.map is its row. That of a Pool is a PoolInput, since its calls may differ in type.
+#pragma once
+
+#include "bindings/python/stored_call.h"
+
+namespace metacomm::python {
+
+struct PoolInput {
+  // A serialized CallDefinition, or empty for that of the first call. An empty function is the first call's.
+  SharedBytes definition;
+  SharedBytes row;
+  METACOMM_FIELDS(definition, row)
+};
+
+// The type of a serialized value, such as a PoolInput.
+inline TypePtr MakeBlobType() { return Type::MakeVariableArray(Type::MakeScalar(CType::kByte, Abi())); }
+
+inline void AppendBlob(ByteView blob, Bytes& output) {
+  ByteWriter length;
+  length.WriteFixed(static_cast<uint32_t>(blob.size()));
+  output.insert(output.end(), length.bytes().begin(), length.bytes().end());
+  output.insert(output.end(), blob.begin(), blob.end());
+}
+
+// Returns the blob at the start of `packed`, and moves `packed` past it.
+inline ByteView TakeBlob(ByteView& packed) {
+  ByteReader reader(packed);
+  const ByteView blob = reader.ReadRaw(reader.ReadFixed<uint32_t>());
+  packed = reader.remaining();
+  return blob;
+}
+
+}  // namespace metacomm::python

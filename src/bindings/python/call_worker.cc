@@ -1,0 +1,131 @@
+// A worker of a Python run: converts inputs to the native format, and results to the declared ABI.
+#include <algorithm>
+#include <deque>
+#include <nlohmann/json.hpp>
+
+#include "bindings/api_error.h"
+#include "bindings/python/call_protocol.h"
+#include "bindings/python/python_api.h"
+#include "bindings/python/schema.h"
+#include "datatype/precision.h"
+#include "ensemble/ensemble.h"
+#include "mpi/datatype/datatype.h"
+
+namespace metacomm::python {
+namespace {
+
+using Json = nlohmann::json;
+
+class CallWorker {
+ public:
+  CallWorker(mc_python_prepare_function prepare, mc_python_compute_function compute)
+      : prepare_(prepare), compute_(compute) {}
+
+  EnsembleDefinition MakeDefinition() {
+    EnsembleDefinition ensemble;
+    ensemble.accept_shared_input = std::bind_front(&CallWorker::AcceptSharedInput, this);
+    ensemble.compute_result = std::bind_front(&CallWorker::ComputeResult, this);
+    return ensemble;
+  }
+
+  size_t RegisterResultType(const Json& options) {
+    result_converters_.emplace_back(ParseResultType(options), mpi::GetDeclaredAbi());
+    return result_converters_.size() - 1;
+  }
+
+  void SetResult(size_t type_index, ByteView value) {
+    AbiConverter& converter = result_converters_.at(type_index);
+    const ByteView converted = converter.Convert(value);
+    output_->assign(converted.begin(), converted.end());
+    RoundToPrecision(*converter.type(), *output_);
+    outcome_ = ExecutionOutcome{.result_type = converter.type()};
+  }
+
+  void SetOutcome(ExecutionOutcome outcome) { outcome_ = std::move(outcome); }
+
+ private:
+  void AcceptSharedInput(const TypePtr& type, ByteView packed) {
+    first_definition_ = Deserialize<CallDefinition>(SharedBytes::Copy(TakeBlob(packed)));
+    AbiConverter converter(type->fields().at(1).type, GetNativeAbi());
+    shared_type_ = converter.type();
+    shared_inputs_ = SharedBytes::Copy(converter.Convert(packed));
+    input_converter_.reset();
+  }
+
+  void PrepareCall(ByteView changed_definition, bool is_table) {
+    changed_definition_ = SharedBytes::Copy(changed_definition);
+    CallDefinition definition =
+        changed_definition.empty() ? first_definition_ : Deserialize<CallDefinition>(changed_definition_);
+    if (definition.function.empty()) definition.function = first_definition_.function;
+    input_converter_.emplace(ParseType(definition.input_type), GetNativeAbi());
+    const Json header = {{"input_schema", FormatSchema(*input_converter_->type())},
+                         {"shared_schema", FormatSchema(*shared_type_)},
+                         {"result_options", Json::parse(definition.result_options)},
+                         {"is_table", is_table}};
+    const mc_array function = MakeArray(definition.function), shared_inputs = MakeArray(shared_inputs_);
+    prepare_(header.dump().c_str(), &function, &shared_inputs);
+  }
+
+  ExecutionOutcome ComputeResult(uint64_t /*unit_id*/, const TypePtr& type, ByteView packed, Bytes& output) {
+    const bool is_table = type->kind() == Type::Kind::kRecord;
+    const PoolInput input =
+        is_table ? PoolInput{.row = {nullptr, packed}} : Deserialize<PoolInput>({nullptr, TakeBlob(packed)});
+    if (!input_converter_ || !std::ranges::equal(input.definition.view(), changed_definition_.view()))
+      PrepareCall(input.definition, is_table);
+    const ByteView row = input_converter_->Convert(input.row);
+    output_ = &output;
+    outcome_.reset();
+    compute_(row.data(), row.size());
+    if (outcome_) return std::move(*outcome_);
+    return {ExecutionOutcome::Kind::kFailure, "the Python worker could not report the outcome"};
+  }
+
+  const mc_python_prepare_function prepare_;
+  const mc_python_compute_function compute_;
+  CallDefinition first_definition_;
+  TypePtr shared_type_;
+  SharedBytes shared_inputs_;
+  SharedBytes changed_definition_;
+  std::optional<AbiConverter> input_converter_;  // Unset until a call is prepared.
+  std::deque<AbiConverter> result_converters_;
+  Bytes* output_ = nullptr;
+  std::optional<ExecutionOutcome> outcome_;
+};
+
+CallWorker* running_worker = nullptr;
+
+}  // namespace
+}  // namespace metacomm::python
+
+using namespace metacomm;
+using namespace metacomm::python;
+
+int mc_python_run_worker(mc_python_prepare_function prepare, mc_python_compute_function compute) {
+  return GuardApiCall([&] {
+    running_worker = new CallWorker(prepare, compute);
+    RunEnsemble(running_worker->MakeDefinition());
+    return MC_SUCCESS;
+  });
+}
+
+int mc_python_register_result_type(const char* options, size_t* type_index) {
+  return GuardApiCall([&] {
+    *type_index = running_worker->RegisterResultType(Json::parse(options));
+    return MC_SUCCESS;
+  });
+}
+
+int mc_python_set_result(size_t type_index, const uint8_t* value, size_t size) {
+  return GuardApiCall([&] {
+    running_worker->SetResult(type_index, {value, size});
+    return MC_SUCCESS;
+  });
+}
+
+int mc_python_set_failure(const char* message, int is_host_fault) {
+  return GuardApiCall([&] {
+    using Kind = ExecutionOutcome::Kind;
+    running_worker->SetOutcome({is_host_fault != 0 ? Kind::kHostFault : Kind::kFailure, message});
+    return MC_SUCCESS;
+  });
+}

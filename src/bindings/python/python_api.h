@@ -1,0 +1,64 @@
+// The functions that the Python client calls through ctypes (docs/internals/python-client.md). They are not a
+// public interface. Each returns MC_SUCCESS or an MC_ERR_ code. Values are packed in the native byte order,
+// and types are JSON (schema.h). A `reply` is valid until the calling thread's next call.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "base/bytes.h"
+#include "metacomm.h"
+
+namespace metacomm::python {
+
+class CallClient;
+
+inline ByteView GetView(const mc_array& array) {
+  return {static_cast<const uint8_t*>(array.data), array.length};
+}
+inline mc_array MakeArray(ByteView bytes) { return {const_cast<uint8_t*>(bytes.data()), bytes.size()}; }
+// The text is valid until the calling thread's next call. Invalid UTF-8 is replaced.
+mc_array MakeJsonReply(const nlohmann::json& json);
+
+}  // namespace metacomm::python
+
+extern "C" {
+
+// ---- The process that makes the calls. ----
+
+int mc_python_open_client(const char* output_directory, metacomm::python::CallClient** client);
+void mc_python_close_client(metacomm::python::CallClient* client);
+// CallClient::DiscardUnstartedCalls.
+int mc_python_discard_unstarted_calls(metacomm::python::CallClient* client);
+// CallClient::StoreCall. `parts` has the function, the shared inputs, and then each column.
+int mc_python_store_call(metacomm::python::CallClient* client, const char* header, const mc_array* parts,
+                         size_t part_count, int accepts_changes);
+// Whether the running `metacomm run` has --accept-changes.
+int mc_python_run_accepts_changes(const char* output_directory, int* accepts_changes);
+// CallClient::SetClosed.
+int mc_python_set_closed(metacomm::python::CallClient* client, int is_closed);
+// CallClient::GetProgress, as JSON.
+int mc_python_get_progress(metacomm::python::CallClient* client, uint64_t first_unit_id, uint64_t unit_count,
+                           mc_array* reply);
+// CallClient::ReadOutcomes. reply[0] is JSON with `schema` and `failures`, and reply[1] has the values.
+int mc_python_read_outcomes(metacomm::python::CallClient* client, uint64_t first_unit_id, uint64_t unit_count,
+                            int reads_values, mc_array* reply);
+
+// ---- Ranks. ----
+
+// Serves the stored calls until the client is closed, or no call has come for `idle_seconds` if that is not
+// 0.
+int mc_python_run_master(double idle_seconds);
+
+// Precedes the first unit of each call. `header` is JSON with `input_schema`, `shared_schema`,
+// `result_options` and `is_table`. The buffers stay valid until the next time.
+using mc_python_prepare_function = void (*)(const char* header, const mc_array* function,
+                                            const mc_array* shared_inputs);
+// Must call mc_python_set_result or mc_python_set_failure.
+using mc_python_compute_function = void (*)(const void* input, size_t size);
+// Exits the process at the end of the ensemble.
+int mc_python_run_worker(mc_python_prepare_function prepare, mc_python_compute_function compute);
+// `options` is the argument of ParseResultType.
+int mc_python_register_result_type(const char* options, size_t* type_index);
+int mc_python_set_result(size_t type_index, const uint8_t* value, size_t size);
+int mc_python_set_failure(const char* message, int is_host_fault);
+}

@@ -1,0 +1,78 @@
+#include "bindings/python/stored_call.h"
+
+#include <fmt/format.h>
+
+#include "base/checksum.h"
+#include "base/file_system.h"
+#include "datatype/packed_value.h"
+
+namespace metacomm::python {
+namespace {
+
+constexpr uint32_t kCallFormatVersion = 1;
+
+}  // namespace
+
+std::string GetCallDirectory(const std::string& output_directory) { return output_directory + "/calls"; }
+
+std::string GetCallPath(const std::string& output_directory, uint64_t first_unit_id) {
+  return fmt::format("{}/{:016x}.call", GetCallDirectory(output_directory), first_unit_id);
+}
+
+std::string GetClosedMarkerPath(const std::string& output_directory) {
+  return GetCallDirectory(output_directory) + "/closed";
+}
+
+void WriteCall(const std::string& path, const StoredCall& call) {
+  ByteWriter writer;
+  writer.WriteFixed(kCallFormatVersion);
+  WriteValue(writer, call);
+  writer.WriteFixed(ComputeChecksum(writer.bytes()));
+  GetPosixFileSystem().CreateDirectories(GetParentDirectory(path));
+  ReplaceFile(path, AsText(writer.bytes()));
+}
+
+std::optional<StoredCall> ReadCall(const std::string& path) {
+  std::optional<std::string> contents = ReadFileIfExists(path);
+  if (!contents) return std::nullopt;
+  const auto owner = std::make_shared<const std::string>(std::move(*contents));
+  const SharedBytes file(owner, AsBytes(*owner));
+  const size_t size = file.size() - sizeof(uint64_t);
+  if (file.size() < sizeof(uint32_t) + sizeof(uint64_t) ||
+      LoadBigEndian<uint64_t>(file.data() + size) != ComputeChecksum(file.view().first(size))) {
+    throw Error(ErrorCode::kCorruption, path + " is damaged");
+  }
+  if (const auto version = LoadBigEndian<uint32_t>(file.data()); version != kCallFormatVersion) {
+    throw Error(ErrorCode::kCorruption,
+                fmt::format("{} has format version {}; expected {}", path, version, kCallFormatVersion));
+  }
+  return Deserialize<StoredCall>(file.Slice(sizeof(uint32_t), size - sizeof(uint32_t)));
+}
+
+CallRows::CallRows(const StoredCall& call)
+    : type_(ParseType(call.definition.input_type)), columns_(call.columns), offsets_(columns_.size()) {
+  for (size_t index = 0; index < columns_.size(); ++index) {
+    const Type& type = *type_->fields().at(index).type;
+    if (type.has_fixed_size()) continue;
+    std::vector<size_t>& offsets = offsets_[index] = {0};
+    while (offsets.size() <= call.row_count)
+      offsets.push_back(offsets.back() + MeasureValue(type, columns_[index].view().subspan(offsets.back())));
+  }
+}
+
+ByteView CallRows::GetCell(uint64_t row_index, size_t column_index) const {
+  const ByteView column = columns_[column_index];
+  if (const std::vector<size_t>& offsets = offsets_[column_index]; !offsets.empty())
+    return column.subspan(offsets[row_index], offsets[row_index + 1] - offsets[row_index]);
+  const size_t size = type_->fields()[column_index].type->size();
+  return column.subspan(row_index * size, size);
+}
+
+void CallRows::AppendRow(uint64_t row_index, Bytes& output) const {
+  for (size_t index = 0; index < columns_.size(); ++index) {
+    const ByteView cell = GetCell(row_index, index);
+    output.insert(output.end(), cell.begin(), cell.end());
+  }
+}
+
+}  // namespace metacomm::python

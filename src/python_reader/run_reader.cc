@@ -1,0 +1,203 @@
+#include "python_reader/run_reader.h"
+
+#include <algorithm>
+
+#include "bindings/python/call_protocol.h"
+#include "bindings/python/schema.h"
+#include "export/netcdf_export.h"
+#include "export/netcdf_parameters.h"
+#include "export/selection.h"
+#include "launcher/config/host.h"
+#include "python_reader/dataset_recorder.h"
+#include "summary/field_summary.h"
+#include "table/input/text.h"
+
+namespace metacomm {
+namespace {
+
+std::vector<uint64_t> ListBoundaries(const RangeSet& units) {
+  std::vector<uint64_t> boundaries;
+  for (const auto& [begin, end] : units.ranges()) boundaries.insert(boundaries.end(), {begin, end});
+  return boundaries;
+}
+
+void AppendBytes(ByteView bytes, Bytes& output) { output.insert(output.end(), bytes.begin(), bytes.end()); }
+
+template <typename Number>
+ByteView GetBytes(std::span<const Number> values) {
+  return {reinterpret_cast<const uint8_t*>(values.data()), values.size_bytes()};
+}
+
+// Returns the strings of one unit, or one part with its numbers.
+std::vector<ByteView> GetParts(const NetcdfVariable& variable, const BlockRows& rows, const Slab& slab,
+                               size_t row) {
+  const size_t row_count = rows.outcomes.size();
+  if (variable.type == NC_STRING) {
+    const auto strings = std::span(slab.strings).subspan(row * slab.strings.size() / row_count);
+    std::vector<ByteView> parts(CountElements(rows, row, variable));
+    std::ranges::transform(strings.first(parts.size()), parts.begin(), AsBytes);
+    return parts;
+  }
+  const size_t row_size = slab.numbers.size() / row_count;
+  const ByteView bytes = ByteView(slab.numbers).subspan(row * row_size, row_size);
+  if (variable.type == NC_CHAR) return {{bytes.begin(), std::ranges::find(bytes, 0)}};
+  return {bytes.first(CountElements(rows, row, variable) * GetFillValue(variable.type).size())};
+}
+
+}  // namespace
+
+RunReader::RunReader(const std::string& output_directory) : results_(output_directory) {}
+
+const RangeSet& RunReader::CheckOutcomes(const RangeSet& units) const {
+  const RangeSet missing =
+      units.Subtract(results_.state().saved_units).Subtract(results_.state().failed_units);
+  if (missing.empty()) return units;
+  throw Error(ErrorCode::kNotFound, "unit " + std::to_string(missing.front()) + " has no outcome");
+}
+
+const MemberTable* RunReader::GetMembers(const ReadableVariable& variable) const {
+  return variable.description.result_variable_index ? nullptr : results_.GetMembers();
+}
+
+RunReader::Json RunReader::DescribeRun() {
+  Json fields = Json::array();
+  for (const size_t index : SelectVariables(results_, {})) {
+    const ResultVariable& source = results_.job_layout().variables()[index];
+    NetcdfVariable variable = DescribeResultVariables(results_, index).front();
+    const bool is_file = source.c_type == CType::kByte && source.is_ragged && source.shape.empty();
+    const std::string dtype = GetDtypeName(variable.type);
+    fields.push_back({{"name", source.name},
+                      {"index", variables_.size()},
+                      {"kind", source.is_text      ? "text"
+                               : is_file           ? "bytes"
+                               : dtype == "object" ? "decimal"
+                                                   : "number"},
+                      {"dtype", dtype},
+                      {"is_boolean", source.format.encoding == Encoding::kBool},
+                      {"is_complex", GetComponentCount(source.c_type) == 2},
+                      {"is_ragged", source.is_ragged},
+                      {"shape", source.shape},
+                      {"units", source.units},
+                      {"fill_value", variable.fill_value}});
+    variables_.push_back({std::move(variable), source.is_text});
+  }
+  std::vector<std::string> column_names;
+  if (const TableJob* job = results_.table_job()) {
+    column_names = job->members.column_names();
+  } else if (const TypePtr type = ParseType(results_.state().job->input_type);
+             results_.state().job->attributes == python::kJobAttributes) {
+    for (const Field& field : type->fields()) column_names.push_back(field.name);
+  }
+  return {{"unit_count", results_.unit_count()},
+          {"saved_units", ListBoundaries(results_.state().saved_units)},
+          {"failed_units", ListBoundaries(results_.state().failed_units)},
+          {"columns", column_names},
+          {"fields", fields}};
+}
+
+RunReader::Json RunReader::DescribeDataset() {
+  const ExportContents contents{SelectUnits(results_, {}), SelectVariables(results_, {})};
+  DatasetRecorder recorder;
+  for (DeferredVariable& variable : DefineDataset(results_, contents, recorder)) {
+    recorder.document()["variables"][variable.id]["index"] = variables_.size();
+    variables_.push_back({std::move(variable.description), false, variable.is_masked});
+  }
+  return std::move(recorder.document());
+}
+
+RunReader::Json RunReader::ReadFailures() {
+  std::map<uint64_t, std::string> messages;
+  results_.state().failed_units.ForEach(
+      [&](uint64_t unit_id) { messages[unit_id] = results_.reader().ReadFailure(unit_id).message; });
+  return messages;
+}
+
+RunReader::Reply RunReader::ReadColumn(size_t column_index) {
+  Bytes data;
+  if (const python::CallRows* rows = results_.GetCallRows()) {
+    python::AbiConverter converter(rows->type()->fields().at(column_index).type, GetNativeAbi());
+    for (uint64_t row = 0; row < results_.unit_count(); ++row)
+      AppendBytes(converter.Convert(rows->GetCell(row, column_index)), data);
+    return {python::FormatSchema(*converter.type()), std::move(data)};
+  }
+  const MemberTable& members = results_.RequireTableJob("reading a column").members;
+  if (column_types_.empty()) column_types_ = InferColumnTypes(members);
+  const nc_type type = column_types_.at(column_index);
+  Slab numbers;
+  for (uint64_t row = 0; row < results_.unit_count(); ++row) {
+    const std::string_view cell = members.GetCell(row, column_index);
+    if (type == NC_INT64) numbers.AppendValue(ParseNumber<int64_t>(cell).value());
+    if (type == NC_DOUBLE) numbers.AppendValue(ParseNumber<double>(cell).value());
+    if (type == NC_STRING) python::AppendBlob(AsBytes(cell), data);
+  }
+  if (type == NC_STRING) return {Json::array({"vector", "char"}), std::move(data)};
+  return {type == NC_INT64 ? "int64_t" : "double", std::move(numbers.numbers)};
+}
+
+RunReader::Reply RunReader::ReadParts(size_t index, const RangeSet& units) {
+  const ReadableVariable& variable = variables_.at(index);
+  const NetcdfVariable& description = variable.description;
+  Reply reply{Json::array()};
+  ProcessUnitBlocks(results_, CheckOutcomes(units), [&](const UnitBlock& block) {
+    const BlockRows rows(block, GetMembers(variable));
+    const Slab slab = variable.is_raw_text ? Slab() : description.build_slab(rows);
+    std::vector<std::vector<size_t>> sizes(block.outcomes.size());
+    Bytes data;
+    for (size_t row = 0; row < sizes.size(); ++row) {
+      for (const ByteView part : variable.is_raw_text ? rows.parts[row][*description.result_variable_index]
+                                                      : GetParts(description, rows, slab, row)) {
+        sizes[row].push_back(part.size());
+        AppendBytes(part, data);
+      }
+    }
+    return [&reply, sizes = std::move(sizes), data = std::move(data)] {
+      for (const std::vector<size_t>& unit_sizes : sizes) reply.document.push_back(unit_sizes);
+      AppendBytes(data, reply.data);
+    };
+  });
+  return reply;
+}
+
+void RunReader::ReadNumbers(size_t index, const RangeSet& units, uint64_t row_size, uint8_t* rows) {
+  const ReadableVariable& variable = variables_.at(index);
+  ProcessUnitBlocks(results_, CheckOutcomes(units), [&](const UnitBlock& block) {
+    const Slab slab = variable.description.build_slab(BlockRows(block, GetMembers(variable)));
+    if (variable.is_masked && !slab.is_maskable) {
+      throw Error(ErrorCode::kConversion, "xarray would change the integers of " + variable.description.name +
+                                              " by masking its missing values; read them with metacomm.open");
+    }
+    const size_t size = slab.numbers.size() / block.outcomes.size();
+    METACOMM_CHECK(size <= row_size);
+    for (size_t row = 0; row < block.outcomes.size(); ++row)
+      std::copy_n(slab.numbers.data() + row * size, size, rows + (block.first_row + row) * row_size);
+    return [] {};
+  });
+}
+
+RunReader::Reply RunReader::Summarize(const Json& request, const RangeSet& units) {
+  const StatisticsOptions options{.probabilities = ConvertPercentiles(request.at("percentiles")),
+                                  .thresholds = request.at("thresholds"),
+                                  .temporary_directory = request.at("temporary_directory"),
+                                  .thread_count = GetProcessorCount()};
+  const FieldSummary summary =
+      SummarizeField(results_, request.at("has_unit_ids") ? units : results_.state().saved_units,
+                     FindNumericVariable(results_, request.at("field")), options);
+  Reply reply{Json::array()};
+  const auto add_statistic = [&]<typename Number>(const char* name, const std::vector<Number>& values,
+                                                  std::vector<uint64_t> shape = {}) {
+    shape.insert(shape.end(), summary.shape.begin(), summary.shape.end());
+    reply.document.push_back(Json::array({name, std::is_integral_v<Number> ? "int64" : "float64", shape}));
+    AppendBytes(GetBytes(std::span(values)), reply.data);
+  };
+  const ElementStatistics& statistics = summary.statistics;
+  add_statistic("count", statistics.count);
+  add_statistic("mean", statistics.mean);
+  add_statistic("standard_deviation", statistics.standard_deviation);
+  add_statistic("minimum", statistics.minimum);
+  add_statistic("maximum", statistics.maximum);
+  add_statistic("quantile", statistics.quantiles, {options.probabilities.size()});
+  add_statistic("exceedance", summary.exceedance, {options.thresholds.size()});
+  return reply;
+}
+
+}  // namespace metacomm

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "export/netcdf_variable.h"
+
+namespace metacomm {
+
+// Answers the requests of python/metacomm/_reader.py from a snapshot of an output directory. Values are read
+// by the code of the NetCDF export, so both give the same. Use an object on one thread at a time.
+class RunReader {
+ public:
+  using Json = nlohmann::json;
+  struct Reply {
+    Json document;
+    Bytes data;
+  };
+
+  explicit RunReader(const std::string& output_directory);
+
+  // The counts, the table's column names, and the fields. A field's `index` names it in further requests.
+  Json DescribeRun();
+  // The NetCDF export's definitions (DatasetRecorder). A variable without `values` has an `index`.
+  Json DescribeDataset();
+  Json ReadFailures();
+  // The schema of the column, and its packed values.
+  Reply ReadColumn(size_t column_index);
+  // For each unit, the sizes of its strings or of its numbers, which follow each other in the data.
+  Reply ReadParts(size_t index, const RangeSet& units);
+  // Stores a row of `row_size` bytes for each unit. Shorter rows keep their remaining bytes.
+  void ReadNumbers(size_t index, const RangeSet& units, uint64_t row_size, uint8_t* rows);
+  // The name, dtype and shape of each statistic, whose values follow each other in the data.
+  Reply Summarize(const Json& request, const RangeSet& units);
+
+ private:
+  struct ReadableVariable {
+    NetcdfVariable description;
+    bool is_raw_text = false;  // Is read as it was saved, and not as printable text.
+    bool is_masked = false;    // Its integers become floats.
+  };
+
+  const RangeSet& CheckOutcomes(const RangeSet& units) const;
+  // Null unless the variable may need the table.
+  const MemberTable* GetMembers(const ReadableVariable& variable) const;
+
+  RunResults results_;
+  std::vector<ReadableVariable> variables_;
+  std::vector<nc_type> column_types_;
+};
+
+}  // namespace metacomm

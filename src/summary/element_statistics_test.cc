@@ -1,0 +1,98 @@
+#include "summary/element_statistics.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <random>
+
+namespace metacomm {
+namespace {
+
+constexpr size_t kElementCount = 37;
+
+// The elements differ in kind: mostly dry, all missing, constant, tied, of either sign, with a large offset.
+template <typename Real>
+Real DrawValue(size_t element, std::mt19937_64& random) {
+  const double uniform = std::uniform_real_distribution()(random);
+  switch (element % 8) {
+    case 0:
+      return uniform < 0.8 ? (uniform < 0.4 ? -0.0 : 0.0) : uniform - 0.8;
+    case 1:
+      return NAN;
+    case 2:
+      return 0.1;
+    case 3:
+      return std::floor(uniform * 3) / 10;
+    case 4:
+      return uniform < 0.3 ? -NAN : std::normal_distribution()(random);
+    case 5:
+      return 1e6 + uniform;
+    case 6:
+      return uniform < 0.5 ? -0.0 : -uniform;
+    default:
+      return std::exp(40 * (uniform - 0.5));
+  }
+}
+
+template <typename Real>
+void CompareWithSorting(size_t member_count, size_t memory_limit) {
+  SCOPED_TRACE(testing::Message() << member_count << " members, memory_limit " << memory_limit);
+  std::mt19937_64 random(member_count);
+  std::vector<Real> rows(member_count * kElementCount);
+  for (size_t index = 0; index < rows.size(); ++index)
+    rows[index] = DrawValue<Real>(index % kElementCount, random);
+  const StatisticsOptions options{{0.95, 0, 0.05, 0.5, 1}, {0.1, 0}, testing::TempDir(), memory_limit, 3};
+  const auto read_members = [&](uint64_t first, uint64_t count, Real* output) {
+    std::copy_n(&rows[first * kElementCount], count * kElementCount, output);
+  };
+  const ElementStatistics statistics =
+      ComputeElementStatistics<Real>({member_count, kElementCount, 1 << 18, read_members}, options);
+
+  for (size_t element = 0; element < kElementCount; ++element) {
+    SCOPED_TRACE(element);
+    std::vector<Real> values;
+    for (size_t index = element; index < rows.size(); index += kElementCount) {
+      if (!std::isnan(rows[index])) values.push_back(rows[index]);
+    }
+    ASSERT_EQ(statistics.count[element], values.size());
+    if (values.empty()) {
+      EXPECT_TRUE(std::isnan(statistics.mean[element]) && std::isnan(statistics.minimum[element]) &&
+                  std::isnan(statistics.quantiles[element]));
+      continue;
+    }
+    std::ranges::sort(values);
+    EXPECT_EQ(statistics.minimum[element], values.front());
+    EXPECT_EQ(statistics.maximum[element], values.back());
+    const long double mean = std::accumulate(values.begin(), values.end(), 0.0L) / values.size();
+    long double squares = 0;
+    for (const Real value : values) squares += (value - mean) * (value - mean);
+    const double deviation = std::sqrt(squares / values.size());
+    EXPECT_NEAR(statistics.mean[element], mean, 1e-12 * (std::abs(mean) + deviation));
+    EXPECT_NEAR(statistics.standard_deviation[element], deviation, 1e-7 * deviation + 1e-13);
+    for (size_t index = 0; index < options.probabilities.size(); ++index) {
+      const double position = options.probabilities[index] * static_cast<double>(values.size() - 1);
+      const double lower = values[std::floor(position)], upper = values[std::ceil(position)];
+      EXPECT_EQ(statistics.quantiles[index * kElementCount + element],
+                std::lerp(lower, upper, position - std::floor(position)));
+    }
+    for (size_t index = 0; index < options.thresholds.size(); ++index) {
+      const auto first_above = std::ranges::upper_bound(values, static_cast<Real>(options.thresholds[index]));
+      EXPECT_EQ(statistics.exceedance_counts[index * kElementCount + element], values.end() - first_above);
+    }
+  }
+}
+
+TEST(ElementStatisticsTest, EqualsSortingWhateverTheMemoryLimit) {
+  for (const size_t member_count : {0, 1, 2, 50, 3001}) {
+    // In memory; in files that are read by tiles; in files of which not even one element fits in memory.
+    for (const size_t memory_limit : {1 << 26, 300'000, 8'000}) {
+      CompareWithSorting<float>(member_count, memory_limit);
+      CompareWithSorting<double>(member_count, memory_limit);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace metacomm

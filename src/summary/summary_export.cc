@@ -1,0 +1,75 @@
+#include "summary/summary_export.h"
+
+#include <cmath>
+
+#include "export/netcdf_export.h"
+#include "export/netcdf_file.h"
+
+namespace metacomm {
+namespace {
+
+// Returns the id of the dimension, unless `values` is empty.
+std::optional<int> DefineAxis(NetcdfFile& file, NameAllocator& names, const char* name, const char* long_name,
+                              const std::vector<double>& values) {
+  if (values.empty()) return std::nullopt;
+  const std::string unique_name = names.AllocateName(name, "summary_");
+  const int dimension_id = file.DefineDimension(unique_name, values.size());
+  const int id = file.DefineVariable(unique_name, NC_DOUBLE, {dimension_id}, {});
+  file.SetText(id, "long_name", long_name);
+  file.WriteValues(id, {0}, {values.size()}, values.data());
+  return dimension_id;
+}
+
+}  // namespace
+
+void ExportSummaries(RunResults& results, const RangeSet& units, const std::vector<size_t>& variable_indices,
+                     const StatisticsOptions& options, const std::string& path) {
+  NetcdfFile file(path);
+  const ExportContents contents{units.Intersect(results.state().saved_units), variable_indices};
+  NameAllocator names;
+  const auto quantile_dimension =
+      DefineAxis(file, names, "quantile", "probability of the quantile", options.probabilities);
+  const auto threshold_dimension =
+      DefineAxis(file, names, "threshold", "threshold of exceedance", options.thresholds);
+  const uint64_t member_count = contents.units.size();
+  file.SetAttribute(NC_GLOBAL, "member_count", NC_UINT64, 1, &member_count);
+
+  for (const VariablePlan& plan : DefineSharedCoordinates(results, contents, file, names)) {
+    const FieldSummary summary = SummarizeField(results, contents.units, plan.variable_index, options);
+    const std::string& field_name = results.job_layout().variables()[plan.variable_index].name;
+    const auto write_statistic = [&]<typename Number>(
+                                     const std::string& name, const std::vector<Number>& values,
+                                     const std::string& units_text, std::optional<int> axis = {}) {
+      std::vector<int> dimension_ids = plan.dimension_ids;
+      std::vector<size_t> shape(summary.shape.begin(), summary.shape.end());
+      if (axis) {
+        dimension_ids.insert(dimension_ids.begin(), *axis);
+        shape.insert(shape.begin(),
+                     axis == quantile_dimension ? options.probabilities.size() : options.thresholds.size());
+      }
+      constexpr bool kIsCount = std::is_integral_v<Number>;
+      const int id = file.DefineVariable(names.AllocateName(MakeCfName(field_name) + '_' + name, "summary_"),
+                                         kIsCount ? NC_INT64 : NC_DOUBLE, dimension_ids, {});
+      file.SetText(id, "long_name", name + " of " + field_name + " over the members");
+      if (!units_text.empty()) file.SetText(id, "units", units_text);
+      if (!plan.coordinate_names.empty()) file.SetText(id, "coordinates", plan.coordinate_names);
+      const double fill_value = NAN;
+      if (!kIsCount) file.SetAttribute(id, "_FillValue", NC_DOUBLE, 1, &fill_value);
+      if (!values.empty()) file.WriteValues(id, std::vector<size_t>(shape.size()), shape, values.data());
+    };
+    const ElementStatistics& statistics = summary.statistics;
+    write_statistic("count", statistics.count, "1");
+    write_statistic("mean", statistics.mean, summary.units);
+    write_statistic("standard_deviation", statistics.standard_deviation, summary.units);
+    write_statistic("minimum", statistics.minimum, summary.units);
+    write_statistic("maximum", statistics.maximum, summary.units);
+    if (quantile_dimension)
+      write_statistic("quantile", statistics.quantiles, summary.units, quantile_dimension);
+    if (!threshold_dimension) continue;
+    write_statistic("exceedance", summary.exceedance, "1", threshold_dimension);
+    write_statistic("exceedance_count", statistics.exceedance_counts, "1", threshold_dimension);
+  }
+  file.Close();
+}
+
+}  // namespace metacomm
