@@ -1,7 +1,9 @@
 #include "base/file_system.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 
 #include <algorithm>
@@ -9,11 +11,14 @@
 #include <cerrno>
 #include <climits>
 #include <filesystem>
+#include <random>
 
 #include "base/checksum.h"
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "base/large_buffer.h"
+#include "base/pinned_directory.h"
+#include "base/process_lock.h"
 #include "base/serialization.h"
 
 namespace metacomm {
@@ -23,6 +28,7 @@ namespace {
 // (journal/log-speed.md).
 constexpr size_t kMinDirectWriteSize = size_t{512} << 10;
 constexpr size_t kDirectBufferSize = size_t{8} << 20;
+constexpr std::string_view kTemporaryMarker = ".tmp";
 
 // Consumes a sequence of byte ranges from the front.
 class PartCursor {
@@ -53,7 +59,8 @@ class PosixFile : public File {
   PosixFile(FileDescriptor descriptor, std::string path, OpenMode mode)
       : descriptor_(std::move(descriptor)), path_(std::move(path)) {
     if (mode == OpenMode::kWriteDirect)
-      direct_descriptor_ = FileDescriptor(open(path_.c_str(), O_WRONLY | O_DIRECT | O_CLOEXEC));
+      direct_descriptor_ =
+          FileDescriptor(open(ResolvePinnedPath(path_).c_str(), O_WRONLY | O_DIRECT | O_CLOEXEC));
   }
 
   size_t Read(uint64_t offset, std::span<uint8_t> buffer) override {
@@ -68,6 +75,7 @@ class PosixFile : public File {
   }
 
   void WriteParts(uint64_t offset, std::span<const ByteView> parts) override {
+    ProcessLock::WaitForWritePermission();
     PartCursor cursor(parts);
     if (direct_descriptor_ && cursor.remaining_size() >= kMinDirectWriteSize) WriteDirect(offset, cursor);
     WriteBuffered(offset, cursor, cursor.remaining_size());
@@ -79,6 +87,7 @@ class PosixFile : public File {
   }
 
   void Truncate(uint64_t size) override {
+    ProcessLock::WaitForWritePermission();
     if (ftruncate(descriptor_.get(), size) != 0) ThrowSystemError("truncate " + path_);
   }
 
@@ -91,6 +100,7 @@ class PosixFile : public File {
   bool TryLock() override {
     struct flock lock = {.l_type = F_WRLCK, .l_whence = SEEK_SET};
     if (fcntl(descriptor_.get(), F_OFD_SETLK, &lock) == 0) return true;
+    if (errno == ENOSYS || errno == ENOLCK || errno == EOPNOTSUPP) return true;
     if (errno != EAGAIN && errno != EACCES) ThrowSystemError("lock " + path_);
     return false;
   }
@@ -167,7 +177,8 @@ class PosixFileSystem : public FileSystem {
  public:
   std::unique_ptr<File> OpenFile(const std::string& path, OpenMode mode) override {
     const int flags = O_CLOEXEC | (mode == OpenMode::kRead ? O_RDONLY : O_RDWR | O_CREAT);
-    FileDescriptor descriptor(open(path.c_str(), flags, mode == OpenMode::kWritePrivate ? 0600 : 0666));
+    FileDescriptor descriptor(
+        open(ResolvePinnedPath(path).c_str(), flags, mode == OpenMode::kWritePrivate ? 0600 : 0666));
     if (descriptor) return std::make_unique<PosixFile>(std::move(descriptor), path, mode);
     if (mode == OpenMode::kRead && (errno == ENOENT || errno == ENOTDIR)) return nullptr;
     ThrowSystemError("open " + path);
@@ -176,8 +187,8 @@ class PosixFileSystem : public FileSystem {
   std::vector<std::string> ListDirectory(const std::string& path) override {
     std::vector<std::string> names;
     std::error_code error;
-    for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end;
-         entry.increment(error)) {
+    for (std::filesystem::directory_iterator entry(ResolvePinnedPath(path), error), end;
+         !error && entry != end; entry.increment(error)) {
       names.push_back(entry->path().filename());
     }
     if (error && error != std::errc::no_such_file_or_directory && error != std::errc::not_a_directory) {
@@ -190,9 +201,9 @@ class PosixFileSystem : public FileSystem {
   // Another process may have created an ancestor without syncing it, so every level is synced.
   void CreateDirectories(const std::string& path) override {
     std::error_code error;
-    std::filesystem::create_directories(path, error);
+    std::filesystem::create_directories(ResolvePinnedPath(path), error);
     std::filesystem::path directory;
-    if (!error) directory = std::filesystem::canonical(path, error);
+    if (!error) directory = std::filesystem::canonical(ResolvePinnedPath(path), error);
     if (error) throw Error(ErrorCode::kSystem, "create directory " + path + ": " + error.message());
     while (directory.has_relative_path()) {
       directory = directory.parent_path();
@@ -202,18 +213,21 @@ class PosixFileSystem : public FileSystem {
   }
 
   void RemoveFile(const std::string& path) override {
-    if (unlink(path.c_str()) != 0 && errno != ENOENT) ThrowSystemError("remove " + path);
+    ProcessLock::WaitForWritePermission();
+    if (unlink(ResolvePinnedPath(path).c_str()) != 0 && errno != ENOENT) ThrowSystemError("remove " + path);
   }
 
   void RenameFile(const std::string& old_path, const std::string& new_path) override {
-    if (rename(old_path.c_str(), new_path.c_str()) != 0) {
+    ProcessLock::WaitForWritePermission();
+    if (rename(ResolvePinnedPath(old_path).c_str(), ResolvePinnedPath(new_path).c_str()) != 0) {
       ThrowSystemError("rename " + old_path + " to " + new_path);
     }
   }
 
   // EINVAL means that the file system has no directory sync.
   void SyncDirectory(const std::string& path) override {
-    const FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    const FileDescriptor descriptor(
+        open(ResolvePinnedPath(path).c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
     if (!descriptor || (fsync(descriptor.get()) != 0 && errno != EINVAL)) {
       ThrowSystemError("sync directory " + path);
     }
@@ -250,22 +264,27 @@ std::string ReadFile(const std::string& path, FileSystem& file_system) {
 
 void ReplaceFile(const std::string& path, std::string_view contents, ReplaceOptions options,
                  FileSystem& file_system) {
-  // The lock reserves a temporary name, and a file that a crashed writer left behind is reused.
-  std::string temporary_path;
-  std::unique_ptr<File> file;
-  for (int index = 0; !file; ++index) {
-    temporary_path = path + ".tmp" + std::to_string(index);
-    file =
+  const std::string temporary_path = MakeTemporaryPath(path);
+  try {
+    const auto file =
         file_system.OpenFile(temporary_path, options.is_private ? OpenMode::kWritePrivate : OpenMode::kWrite);
-    const auto named_file = file->TryLock() ? file_system.OpenFile(temporary_path, OpenMode::kRead) : nullptr;
-    if (!named_file || named_file->GetIdentity() != file->GetIdentity()) file.reset();
+    file->Truncate(0);
+    file->Write(0, AsBytes(contents));
+    if (options.is_durable) file->Sync();
+    file_system.RenameFile(temporary_path, path);
+  } catch (const Error&) {
+    file_system.RemoveFile(temporary_path);
+    throw;
   }
-  file->Truncate(0);
-  file->Write(0, AsBytes(contents));
-  if (options.is_durable) file->Sync();
-  file_system.RenameFile(temporary_path, path);
   if (options.is_durable) file_system.SyncDirectory(GetParentDirectory(path));
 }
+
+std::string MakeTemporaryPath(const std::string& path) {
+  static const uint64_t process_key = std::random_device()();
+  return fmt::format("{}{}{:08x}-{}", path, kTemporaryMarker, process_key, syscall(SYS_gettid));
+}
+
+bool IsTemporaryPath(const std::string& path) { return path.find(kTemporaryMarker) != std::string::npos; }
 
 std::string GetParentDirectory(const std::string& path) {
   const std::string parent = std::filesystem::path(path).parent_path();

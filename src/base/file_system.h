@@ -33,7 +33,8 @@ class Storage {
 
 class File : public Storage {
  public:
-  // Takes an exclusive lock until this object is destroyed. Returns false if another File holds it.
+  // Takes an exclusive lock until this object is destroyed. Returns false if another File holds it. A cluster
+  // file system may keep locks per host, or have none and so always grant them; see ProcessLock.
   virtual bool TryLock() = 0;
   virtual bool IsLockedByOther() = 0;
   // Returns a nonzero value that survives a rename or a reboot, and differs for a copy of the file.
@@ -64,7 +65,7 @@ class FileSystem {
   virtual void SyncDirectory(const std::string& path) = 0;
 };
 
-// Thread-safe.
+// Thread-safe. Paths below a pinned directory (pinned_directory.h) are relative to its descriptor.
 FileSystem& GetPosixFileSystem();
 
 // Returns the contents of a regular file, or nullopt if it does not exist.
@@ -82,6 +83,11 @@ struct ReplaceOptions {
 // the last one wins.
 void ReplaceFile(const std::string& path, std::string_view contents, ReplaceOptions options = {},
                  FileSystem& file_system = GetPosixFileSystem());
+
+// Returns a sibling of `path` that no other thread, process or host uses.
+std::string MakeTemporaryPath(const std::string& path);
+// Whether a file name is from MakeTemporaryPath. A process that is killed may leave such a file behind.
+bool IsTemporaryPath(const std::string& path);
 
 // Returns the directory part of `path`, or "." if it has none.
 std::string GetParentDirectory(const std::string& path);

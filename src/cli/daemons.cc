@@ -1,15 +1,15 @@
-// The daemons that `metacomm run` starts. They are not listed in the help.
+// The daemons and queries that `metacomm run` starts. They are not listed in the help.
 #include "cli/command.h"
 #include "launcher/agent/agent_daemon.h"
+#include "launcher/config/layout.h"
 #include "launcher/slurm/allocation_task.h"
 #include "launcher/supervisor/supervisor.h"
+#include "result_log/replication/stored_runs.h"
 
 namespace metacomm {
 namespace {
 
-struct AgentArguments {
-  std::string name;
-  std::string directory;
+struct AgentArguments : AgentOptions {
   bool is_daemon = false;
 };
 
@@ -18,9 +18,24 @@ CommandAction DefineAgent(CLI::App& command) {
   command.group("");
   command.add_option("--name", arguments->name)->required();
   command.add_option("--directory", arguments->directory)->required();
+  command.add_option("--output-of-run", arguments->output_run_id);
   command.add_flag("--daemon", arguments->is_daemon);
-  return [arguments] {
-    return (arguments->is_daemon ? RunAgentDaemon : RunAgentRelay)(arguments->directory, arguments->name);
+  return [arguments] { return (arguments->is_daemon ? RunAgentDaemon : RunAgentRelay)(*arguments); };
+}
+
+CommandAction DefineStoredRuns(CLI::App& command) {
+  const auto site_directory = std::make_shared<Path>();
+  const auto job_id = std::make_shared<uint64_t>();
+  command.group("");
+  command.add_option("site_directory", *site_directory)->required();
+  command.add_option("job_id", *job_id)->required();
+  return [site_directory, job_id] {
+    for (const std::string& name : GetPosixFileSystem().ListDirectory(*site_directory)) {
+      const Path directory = *site_directory / name / kReplicasDirectory;
+      if (access(directory.c_str(), R_OK) != 0) continue;  // It may be another user's.
+      std::fputs(FormatStoredRuns(ListStoredRuns(directory, *job_id)).c_str(), stdout);
+    }
+    return 0;
   };
 }
 
@@ -41,6 +56,8 @@ CommandAction DefineAllocationTask(CLI::App& command) {
 const CommandRegistration kAllocationTask("allocation-task", "Run the workers of one Slurm node",
                                           DefineAllocationTask);
 const CommandRegistration kAgent("agent", "Connect to the node agent of this host", DefineAgent);
+const CommandRegistration kStoredRuns("stored-runs", "List the runs that have replicas on this host",
+                                      DefineStoredRuns);
 const CommandRegistration kSupervisor("supervisor", "Supervise the agents of a run", DefineSupervisor);
 
 }  // namespace

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cli/command.h"
+#include "launcher/ownership/run_binding.h"
 #include "launcher/supervisor/manual_start.h"
 
 namespace metacomm {
@@ -16,18 +17,26 @@ inline CLI::Option* AddManualOptions(
   return job->type_name("DIR");
 }
 
+inline void AddAdoptOption(CLI::App& command, bool& adopts_run) {
+  command.add_flag("--adopt", adopts_run,
+                   "Let an empty output directory take a stopped run's log from its replicas");
+}
+
 // Defines `gateway` or `replica`. With --job it supervises the same command without options, which its agent
 // gives a ProcessContext and which calls `run`.
 inline CommandAction DefineService(CLI::App& command, ProcessRole role,
-                                   std::function<int(const ProcessContext&)> run) {
+                                   std::function<int(const ProcessContext&)> run,
+                                   const RunSource& source = {}) {
   const auto options = std::make_shared<ManualStartOptions>();
   const auto index = std::make_shared<uint32_t>(0);
   auto* job = AddManualOptions(command, *options);
   if (std::getenv("METACOMM_INDEX") == nullptr) job->required();
   if (role == ProcessRole::kGateway) command.add_option("--site", options->site, "The name of its site");
   command.add_option("--index", *index, "Which one it is, from 0");
-  return [options, index, role, run = std::move(run)] {
-    return options->job.empty() ? run(LoadProcessContext()) : StartService(*options, role, *index);
+  return [options, index, role, source, run = std::move(run)] {
+    if (!options->job.empty()) return StartService(*options, role, *index);
+    const auto context = BindToRun(LoadProcessContext(), role == ProcessRole::kGateway, source);
+    return context ? run(*context) : 0;
   };
 }
 

@@ -8,6 +8,7 @@ CommandAction DefineMaster(CLI::App& command) {
   AddManualOptions(command, *options, "--output", "Output directory");
   command.get_option("--output")->required();
   AddAcceptChangesOption(command, options->accepts_changes);
+  AddAdoptOption(command, options->adopts_run);
   AddProgramOption(command, options->program);
   return [options] {
     if (options->job.empty()) options->job = options->directory;

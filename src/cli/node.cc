@@ -9,6 +9,7 @@ CommandAction DefineNode(CLI::App& command) {
       ->required();
   command.get_option("--output")->required();
   AddAcceptChangesOption(command, options->accepts_changes);
+  AddAdoptOption(command, options->adopts_run);
   AddProgramOption(command, options->program);
   return [options] { return StartNode(*options); };
 }

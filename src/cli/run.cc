@@ -2,6 +2,7 @@
 
 #include "base/quantity.h"
 #include "cli/command.h"
+#include "cli/manual_options.h"
 #include "cli/table_options.h"
 #include "launcher/config/job_files.h"
 #include "launcher/config/layout.h"
@@ -27,7 +28,7 @@ std::function<RunOptions()> AddJobOptions(CLI::App& command) {
   command.add_option("--output", options.output_directory, "Output directory")->type_name("DIR");
   auto* job =
       command
-          .add_option("--job", arguments->job_path, "Take over the id and credentials of this job directory")
+          .add_option("--job", arguments->job_path, "Use the addresses and credentials of this job directory")
           ->type_name("DIR");
   command.add_option("--workers", arguments->worker_count, "Without --config; default: one per processor")
       ->check(CLI::Range(0, 200'000))
@@ -54,7 +55,13 @@ std::function<RunOptions()> AddJobOptions(CLI::App& command) {
 CommandAction DefineRun(CLI::App& command) {
   auto get_options = AddJobOptions(command);
   command.get_option("--output")->required();
-  return [get_options = std::move(get_options)] { return RunJob(get_options()); };
+  const auto adopts_run = std::make_shared<bool>(false);
+  AddAdoptOption(command, *adopts_run);
+  return [adopts_run, get_options = std::move(get_options)] {
+    RunOptions options = get_options();
+    options.adopts_run = *adopts_run;
+    return RunJob(options);
+  };
 }
 
 CommandAction DefinePreflight(CLI::App& command) {

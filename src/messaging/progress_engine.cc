@@ -2,7 +2,7 @@
 
 #include <sched.h>
 
-#include "transport/background_thread.h"
+#include "base/background_thread.h"
 
 namespace metacomm {
 namespace {

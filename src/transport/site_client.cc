@@ -88,6 +88,13 @@ class SiteClient::Implementation {
 
   void HandleConnected(size_t index) {
     Gateway& gateway = gateways_[index];
+    // A rank that was started without a run computes only for the first one that it meets.
+    RunIdentity& run = credentials_.identity.run;
+    if (run.ConflictsWith(gateway.connection->GetPeer().run)) {
+      return HandleClosed(index, Error(ErrorCode::kProtocol, "the gateways serve different runs"));
+    }
+    if (run.id == 0 && credentials_.identity.role != ClientRole::kAgent)
+      run = gateway.connection->GetPeer().run;
     gateway.is_connected = true;
     gateway.has_refused = false;
     gateway.redial_delay = kMinRedialDelay;
@@ -155,7 +162,7 @@ class SiteClient::Implementation {
 
   EventScheduler& scheduler_;
   const Dialer dialer_;
-  const Credentials credentials_;
+  Credentials credentials_;
   const Callbacks callbacks_;
   const LivenessTiming timing_;
   RunningClock clock_;

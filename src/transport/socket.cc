@@ -9,7 +9,7 @@
 #include <algorithm>
 #include <cstring>
 
-#include "transport/background_thread.h"
+#include "base/background_thread.h"
 
 namespace metacomm {
 namespace {

@@ -6,7 +6,7 @@
 namespace metacomm {
 
 // Checked in every handshake. Increase it with any incompatible change to a frame or packet.
-constexpr uint16_t kProtocolVersion = 1;
+constexpr uint16_t kProtocolVersion = 2;
 
 enum class FrameType : uint8_t {
   kHandshake = 1,            // wire/handshake.h; never passed to a frame handler.
@@ -19,6 +19,7 @@ enum class FrameType : uint8_t {
   kReplication = 8,          // Between the master and a log replica.
   kStreamOffer = 9,          // Between two ranks: the description of a StreamOffer, or empty.
   kEnsembleEnd = 10,         // Master to replica; empty.
+  kStoredRuns = 11,          // From a replica that serves no run yet: a list of StoredRun.
 };
 
 }  // namespace metacomm

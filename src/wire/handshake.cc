@@ -42,7 +42,8 @@ std::string ToPrintableText(ByteView bytes) {
 Credentials MakeCredentials(const ProcessContext& context, ClientRole role) {
   return {context.job.job_id,
           context.secret,
-          {role, context.site, context.rank, context.incarnation, context.host.substr(0, kMaxHostSize)}};
+          {role, context.site, context.rank, context.incarnation, context.host.substr(0, kMaxHostSize),
+           context.run}};
 }
 
 Handshake::Handshake(Side side, Credentials credentials)
@@ -81,6 +82,9 @@ void Handshake::HandleMessage(const SharedBytes& message) {
 void Handshake::HandleGreeting(const SharedBytes& message) {
   auto greeting = Deserialize<Greeting>(message);
   if (greeting.job_id != credentials_.job_id) Refuse("the two processes belong to different jobs");
+  if (greeting.identity.run.ConflictsWith(credentials_.identity.run)) {
+    Refuse("the two processes belong to different runs of one job directory; stop those of the earlier run");
+  }
   if (greeting.identity.role > ClientRole::kReplica) Refuse("the greeting has an unknown role");
   peer_ = std::move(greeting.identity);
   if (const auto& expected = credentials_.expected_peer;

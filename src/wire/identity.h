@@ -14,7 +14,8 @@ struct ClientIdentity {
   Rank rank = 0;  // The index for a gateway or replica.
   Incarnation incarnation = 0;
   std::string host;
-  METACOMM_FIELDS(role, site, rank, incarnation, host)
+  RunIdentity run;
+  METACOMM_FIELDS(role, site, rank, incarnation, host, run)
 };
 
 // One start of a rank.

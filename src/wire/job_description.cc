@@ -140,6 +140,7 @@ SiteIndex JobDescription::GetSiteIndex(std::string_view name) const {
 ProcessContext LoadProcessContext() {
   ProcessContext context;
   context.job_directory = GetRequiredVariable("METACOMM_JOB_DIRECTORY");
+  if (const std::string run = GetVariable("METACOMM_RUN"); !run.empty()) context.run = ParseRunIdentity(run);
   context.job = ParseJobDescription(ReadJobFile(context.job_directory + "/job.json"));
   context.secret = ReadJobFile(context.job_directory + "/secret");
   if (context.secret.empty()) {
@@ -153,6 +154,7 @@ ProcessContext LoadProcessContext() {
   context.host = GetVariable("METACOMM_HOST");
   context.data_directory = GetVariable("METACOMM_DATA_DIRECTORY");
   context.output_directory = GetVariable("METACOMM_OUTPUT_DIRECTORY");
+  if (!context.output_directory.empty()) PinOutputDirectory(context.output_directory, context.run.id);
   return context;
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/serialization.h"
+#include "wire/run_identity.h"
 
 namespace metacomm {
 
@@ -68,7 +69,7 @@ struct MpiReissueRules {
 };
 
 struct JobDescription {
-  uint64_t job_id = 0;  // Random; constant for the life of an output directory.
+  uint64_t job_id = 0;  // Random; constant for the life of a job directory.
   SiteIndex master_site = 0;
   Duration reissue_timeout = 30s;
   Duration site_autonomy = 1h;
@@ -106,9 +107,11 @@ struct ProcessContext {
   std::string host;              // METACOMM_HOST.
   std::string data_directory;    // METACOMM_DATA_DIRECTORY: the log, spool or scratch space of this process.
   std::string output_directory;  // METACOMM_OUTPUT_DIRECTORY; master only.
+  RunIdentity run;               // METACOMM_RUN.
 };
 
-// Throws kInvalidArgument, with advice to use `metacomm run`, if the variables are not set.
+// Throws kInvalidArgument, with advice to use `metacomm run`, if the variables are not set. Pins the
+// output directory, and throws kFenced if another run has taken its path.
 ProcessContext LoadProcessContext();
 
 }  // namespace metacomm

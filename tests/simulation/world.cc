@@ -46,7 +46,8 @@ ProcessContext World::MakeContext(SiteIndex site, Rank rank) {
           .rank = rank,
           .incarnation = processes.size() + 1,
           .host = fmt::format("host{}", rank / workers_per_host),
-          .data_directory = "gateway"};
+          .data_directory = "gateway",
+          .run = {job.job_id}};
 }
 
 void World::StartAll() {

@@ -4,6 +4,8 @@
 #include <future>
 
 #include "base/allocator_tuning.h"
+#include "base/pinned_directory.h"
+#include "base/process_lock.h"
 #include "base/task_thread.h"
 #include "ensemble/ensemble_roles.h"
 #include "ensemble/identity/process_code.h"
@@ -56,13 +58,17 @@ class MasterProcess : private MasterEnvironment {
     const uint64_t failed_count = log_->state().failed_units.size();
     WriteFinalStatus(failed_count == 0 ? JobState::kComplete : JobState::kFailed, "");
     record_.SetFinished();
-    for (size_t index = 0; index < client_->GetGatewayCount(); ++index) Send(index, EnsembleEnd{});
-    client_->Flush();
-    log_->AnnounceEnd();
+    AnnounceEnd();
     return failed_count;
   }
 
  private:
+  void AnnounceEnd() {
+    for (size_t index = 0; index < client_->GetGatewayCount(); ++index) Send(index, EnsembleEnd{});
+    client_->Flush();
+    log_->AnnounceEnd();
+  }
+
   void Start() {
     control_ = ReadOperatorControl(context_.output_directory);
     const auto on_commit = [this](uint64_t sequence, const CommitPoint& point) {
@@ -222,6 +228,12 @@ class MasterProcess : private MasterEnvironment {
                            : wait.empty()     ? JobState::kRunning
                                               : JobState::kStalled;
     file_thread_.Submit([this, contents = FormatStatus(state, wait)] {
+      if (HasLostOutputDirectory(context_.output_directory, context_.run.id)) {
+        return loop_.Post([this] {
+          AnnounceEnd();  // Manually started processes have no supervisor to stop them.
+          _exit(3);
+        });
+      }
       status_.Write(contents, false);
       std::optional<OperatorControl> control;
       try {
@@ -297,6 +309,11 @@ class MasterProcess : private MasterEnvironment {
 
 uint64_t RunMaster(const ProcessContext& context, const EnsembleDefinition& ensemble) {
   RetainFreedBuffers();
+  const auto lock = ProcessLock::TryAcquire(context.output_directory + "/run/master.owner");
+  if (!lock) throw Error(ErrorCode::kFenced, context.output_directory + " is in use by another master");
+  lock->FenceWrites();
+  GetPosixFileSystem().CreateDirectories(context.data_directory);
+  PinDirectory(context.data_directory);
   return MasterProcess(context, ensemble).Run();
 }
 

@@ -21,6 +21,8 @@ class LinkLayer {
     // A kProtocol exception closes the session.
     std::function<void(GatewayId, LinkFrameType, const SharedBytes&)> on_frame;
     std::function<void()> on_writable;
+    // For a context without a run. If it is set, no session is opened and no other handler is called.
+    std::function<void(const RunIdentity&)> on_run_found;
   };
 
   virtual ~LinkLayer() = default;

@@ -53,11 +53,8 @@ const GatewayDescription& GetOwnDescription(const ProcessContext& context) {
 LinkManager::LinkManager(EventLoop& loop, const ProcessContext& context)
     : loop_(loop),
       job_(context.job),
-      hello_{kProtocolVersion,
-             job_.job_id,
-             {context.site, static_cast<uint16_t>(context.rank)},
-             context.incarnation,
-             IsBbrAllowed()},
+      hello_{kProtocolVersion,    job_.job_id,    {context.site, static_cast<uint16_t>(context.rank)},
+             context.incarnation, IsBbrAllowed(), context.run},
       keepalive_interval_(std::clamp<Duration>(job_.reissue_timeout / 6, 500ms, 5s)),
       tls_context_(context.job_directory),
       listener_(ListenOn(GetOwnDescription(context).link_address)) {
@@ -313,6 +310,11 @@ LinkHello LinkManager::ParseHello(const SharedBytes& frame, std::optional<Gatewa
                 fmt::format("the peer belongs to another job: job id {:x}, expected {:x}", hello.job_id,
                             job_.job_id));
   }
+  if (hello.run.ConflictsWith(hello_.run)) {
+    throw Error(ErrorCode::kProtocol,
+                fmt::format("the peer belongs to another run: run id {:016x}, expected {:016x}", hello.run.id,
+                            hello_.run.id));
+  }
   const auto neighbor = neighbors_.find(hello.gateway);
   const bool is_expected = dialed_neighbor ? hello.gateway == *dialed_neighbor
                                            : neighbor != neighbors_.end() && !neighbor->second.dial_address;
@@ -332,6 +334,10 @@ void LinkManager::HandleAttemptFrame(uint64_t attempt_id, LinkFrameType type, co
   }
   if (!attempt.hello) {
     attempt.hello = ParseHello(frame, attempt.dialed_neighbor);
+    const RunIdentity& run = attempt.hello->run;
+    if (handlers_.on_run_found && run.id != 0) handlers_.on_run_found(run);
+    // The stream stays open, so that a peer without a run gets this side's hello.
+    if (handlers_.on_run_found || run.id != hello_.run.id) return;
     if (attempt.dialed_neighbor) AssignDialedStream(attempt_id);
     return;
   }

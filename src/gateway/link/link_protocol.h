@@ -29,7 +29,8 @@ struct LinkHello {
   GatewayId gateway;
   Incarnation incarnation = 0;
   bool has_bbr = false;
-  METACOMM_FIELDS(protocol_version, job_id, gateway, incarnation, has_bbr)
+  RunIdentity run;
+  METACOMM_FIELDS(protocol_version, job_id, gateway, incarnation, has_bbr, run)
 };
 
 // The dialer's second frame. A higher session_number replaces the session; stream 0 is the priority stream.

@@ -45,7 +45,7 @@ class EnsembleService::Implementation : private GatewayEnvironment {
         rank_server_(rank_server),
         clock_(kMaxClockStep, scheduler.GetTime()),
         link_totals_(scheduler, context, router),
-        storage_(disk.file_system, context.data_directory, context.job.job_id),
+        storage_(disk.file_system, context.data_directory, context.run.id),
         node_(context, *this, storage_.ReadState(), GetRunningTime()),
         submit_storage_task_(std::move(disk.submit_task)) {
     storage_.RecoverBatches(node_.relay());

@@ -22,7 +22,7 @@ constexpr Duration kStartTimeout = 60s;
 constexpr size_t kMaximumQueuedOutput = 4 << 20;
 
 Path GetLockPath(const Path& directory, const std::string& name) {
-  return directory / kRunDirectory / (name + ".lock");
+  return directory / kRunDirectory / (name + kLockExtension);
 }
 
 // Reaches the socket through a descriptor of its directory, because sun_path holds only 107 bytes.
@@ -63,7 +63,7 @@ class SocketPath {
 };
 
 FileDescriptor TakeStandardInput(const Path& directory) {
-  const Path path = directory / kStandardInputFifo;
+  const Path path = ResolvePinnedPath(directory / kStandardInputFifo);
   // Opened without blocking: if the launcher has gone, the master reads the end of the file.
   FileDescriptor fifo(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   if (fifo) SetNonBlocking(fifo.get(), false);
@@ -83,9 +83,9 @@ Path PrepareCodeDirectory(const Path& directory, uint64_t session) {
 
 class AgentDaemon {
  public:
-  AgentDaemon(const Path& directory, const std::string& name)
+  AgentDaemon(const Path& directory, const std::string& name, const ProcessLock& lock)
       : directory_(directory),
-        lock_path_(GetLockPath(directory, name)),
+        lock_(lock),
         socket_path_(directory, name),
         listener_(socket_path_.Listen()),
         signals_(
@@ -151,10 +151,11 @@ class AgentDaemon {
               if (is_reporting_) supervisor_->Send(AgentMessageType::kState, state);
             },
         .on_output = [this](int stream, std::string_view text) { SendOutput({stream, std::string(text)}); }};
-    agent_.emplace(loop_,
-                   NodeAgentOptions{request.plan, directory_ / kJobDirectory, directory_, master_input_.get(),
-                                    false, PrepareCodeDirectory(directory_, request.session)},
-                   std::move(callbacks));
+    agent_.emplace(
+        loop_,
+        NodeAgentOptions{request.plan, request.run, directory_ / kJobDirectory, directory_,
+                         master_input_.get(), false, PrepareCodeDirectory(directory_, request.session)},
+        std::move(callbacks));
     session_ = request.session;
     removes_directory_ = request.is_temporary && request.plan.is_remote;
   }
@@ -186,7 +187,7 @@ class AgentDaemon {
 
   // Ends a daemon that no supervisor will stop.
   void StopIfAbandoned() {
-    if (access(lock_path_.c_str(), F_OK) != 0 && errno == ENOENT) return Stop();
+    if (!lock_.IsHeld()) return Stop();
     const TimePoint now = GetMonotonicTime();
     if (IsAttached()) last_attached_time_ = now;
     const Duration detached_time = now - last_attached_time_;
@@ -206,7 +207,7 @@ class AgentDaemon {
   }
 
   Path directory_;
-  Path lock_path_;
+  const ProcessLock& lock_;
   SocketPath socket_path_;
   FileDescriptor listener_;
   EventLoop loop_;
@@ -222,19 +223,36 @@ class AgentDaemon {
   std::optional<NodeAgent> agent_;
 };
 
-FileDescriptor ConnectToDaemon(const Path& directory, const std::string& name) {
+// Returns the canonical path.
+Path PinAgentDirectory(const AgentOptions& options) {
+  if (options.output_run_id != 0) {
+    PinOutputDirectory(options.directory, options.output_run_id);
+    return options.directory;
+  }
+  std::filesystem::create_directories(options.directory / kLogsDirectory);
+  CreatePrivateDirectory(options.directory / kRunDirectory);
+  Path directory = std::filesystem::canonical(options.directory);
+  PinDirectory(directory);
+  return directory;
+}
+
+FileDescriptor ConnectToDaemon(const AgentOptions& options) {
+  const Path directory = PinAgentDirectory(options);
+  const std::string& name = options.name;
   const SocketPath socket_path(directory, name);
   const Path log_path = directory / kLogsDirectory / (name + ".log");
   const TimePoint deadline = GetMonotonicTime() + kStartTimeout;
   for (pid_t daemon = 0; GetMonotonicTime() < deadline; std::this_thread::sleep_for(2ms)) {
     if (FileDescriptor connection = socket_path.Connect()) return connection;
-    if (daemon == 0 && !IsAgentRunning(directory, name)) {
+    const std::optional<LockHolder> holder = FindLockHolder(GetLockPath(directory, name));
+    if (daemon == 0 && !(holder && holder->is_local)) {
       const FileDescriptor log = OpenFile(log_path, O_WRONLY | O_CREAT | O_APPEND);
-      daemon = SpawnProcess(
-          {.command = {GetExecutablePath(), "agent", "--daemon", "--name", name, "--directory", directory},
-           .output = log.get(),
-           .error = log.get(),
-           .is_daemon = true});
+      daemon =
+          SpawnProcess({.command = {GetExecutablePath(), "agent", "--daemon", "--name", name, "--directory",
+                                    directory, "--output-of-run", std::to_string(options.output_run_id)},
+                        .output = log.get(),
+                        .error = log.get(),
+                        .is_daemon = true});
     } else if (daemon != 0 && waitpid(daemon, nullptr, WNOHANG) != 0) {
       throw Error(ErrorCode::kSystem, "the agent cannot start: " + GetLastLine(ReadFile(log_path)));
     }
@@ -251,12 +269,10 @@ void CopyUntilClosed(int source, int destination) {
 
 }  // namespace
 
-int RunAgentRelay(const Path& directory, const std::string& name) {
+int RunAgentRelay(const AgentOptions& options) {
   CloseInheritedDescriptors();
   signal(SIGPIPE, SIG_IGN);
-  std::filesystem::create_directories(directory / kLogsDirectory);
-  CreatePrivateDirectory(directory / kRunDirectory);
-  const FileDescriptor connection = ConnectToDaemon(std::filesystem::canonical(directory), name);
+  const FileDescriptor connection = ConnectToDaemon(options);
   std::thread([descriptor = connection.get()] {
     CopyUntilClosed(STDIN_FILENO, descriptor);
     shutdown(descriptor, SHUT_WR);
@@ -265,10 +281,15 @@ int RunAgentRelay(const Path& directory, const std::string& name) {
   _exit(0);  // The other thread may be blocked in read.
 }
 
-int RunAgentDaemon(const Path& directory, const std::string& name) {
-  const FileDescriptor lock = TryLockFile(GetLockPath(directory, name));
-  if (!lock) throw Error(ErrorCode::kSystem, "another agent is named " + name);
-  AgentDaemon(directory, name).Run();
+int RunAgentDaemon(const AgentOptions& options) {
+  const Path directory = PinAgentDirectory(options);
+  const Path lock_path = GetLockPath(directory, options.name);
+  const auto lock = ProcessLock::TryAcquire(lock_path);
+  if (!lock) {
+    throw Error(ErrorCode::kSystem, fmt::format("another agent is named {}: {}", options.name,
+                                                FindLockHolder(lock_path).value_or(LockHolder()).Describe()));
+  }
+  AgentDaemon(directory, options.name, *lock).Run();
   return 0;
 }
 

@@ -6,12 +6,19 @@
 
 namespace metacomm {
 
+struct AgentOptions {
+  std::string name;
+  Path directory;
+  // If nonzero, `directory` must be the output directory of this run. Otherwise it is created if needed.
+  uint64_t output_run_id = 0;
+};
+
 // Starts the daemon unless it is running, and copies between it and standard input and output until either
 // side closes.
-int RunAgentRelay(const Path& directory, const std::string& name);
+int RunAgentRelay(const AgentOptions& options);
 
 // Returns when the daemon's processes have been stopped.
-int RunAgentDaemon(const Path& directory, const std::string& name);
+int RunAgentDaemon(const AgentOptions& options);
 
 bool IsAgentRunning(const Path& directory, const std::string& name);
 

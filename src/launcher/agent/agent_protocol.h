@@ -9,7 +9,7 @@
 namespace metacomm {
 
 constexpr std::string_view kGreetingPrefix = "metacomm agent protocol ";
-constexpr std::string_view kGreeting = "metacomm agent protocol 1\n";
+constexpr std::string_view kGreeting = "metacomm agent protocol 2\n";
 
 enum class AgentMessageType : uint8_t {
   kHello,      // From the agent, first: AgentHello.
@@ -28,11 +28,12 @@ struct AgentHello {
 // An agent of an older session stops its processes and exits. One of this session reports their states.
 struct StartRequest {
   uint64_t session = 0;
+  RunIdentity run;
   AgentPlan plan;
   JobFiles files;
   Directive directive;
   bool is_temporary = false;  // A remote agent removes its directory when it exits.
-  METACOMM_FIELDS(session, plan, files, directive, is_temporary)
+  METACOMM_FIELDS(session, run, plan, files, directive, is_temporary)
 };
 
 struct ProcessOutput {

@@ -20,7 +20,8 @@ namespace {
 
 bool IsContextVariable(std::string_view assignment) {
   constexpr std::string_view kPrefix = "METACOMM_";
-  constexpr std::array<std::string_view, 11> kNames = {"JOB_DIRECTORY",
+  constexpr std::array<std::string_view, 12> kNames = {"RUN",
+                                                       "JOB_DIRECTORY",
                                                        "SITE",
                                                        "RANK",
                                                        "INDEX",

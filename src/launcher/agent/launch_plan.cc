@@ -10,7 +10,7 @@
 namespace metacomm {
 namespace {
 
-constexpr std::string_view kPlanHeader = "metacomm launch plan 1\n";
+constexpr std::string_view kPlanHeader = "metacomm launch plan 2\n";
 // An agent holds two descriptors per process, so it fits a limit of 1024. Agents also start in parallel.
 constexpr uint32_t kMaximumWorkersPerAgent = 256;
 
@@ -18,16 +18,15 @@ void Append(CommandLine& command, const CommandLine& words) {
   command.insert(command.end(), words.begin(), words.end());
 }
 
-CommandLine MakeRelayCommand(const SiteConfig& site, const std::string& host, const std::string& name,
-                             const Path& directory) {
-  CommandLine command =
-      MakeSiteCommand(site, !host.empty(), {"agent", "--name", name, "--directory", directory});
-  if (host.empty()) return command;
-  // ssh keeps the first value of an option, so those of ssh_command take precedence.
-  CommandLine ssh_command = site.ssh_command;
-  Append(ssh_command, {"-T", "-oBatchMode=yes", "-oConnectTimeout=15", "-oServerAliveInterval=15", host,
-                       "exec " + FormatShellCommand(command)});
-  return ssh_command;
+CommandLine MakeRelayCommand(const LaunchRequest& request, const SiteConfig& site, const std::string& host,
+                             const AgentPlan& agent) {
+  CommandLine arguments = {"agent", "--name", agent.name, "--directory"};
+  if (agent.is_remote) {
+    arguments.push_back(GetSiteDirectory(site) / fmt::format("{}-{:016x}", site.name, request.run.id));
+  } else {
+    Append(arguments, {request.output_directory, "--output-of-run", std::to_string(request.run.id)});
+  }
+  return MakeHostCommand(site, host, arguments);
 }
 
 // Plans the agents of one site. An empty host is the host of `metacomm run`.
@@ -97,12 +96,9 @@ class SitePlanner {
                     .working_directory = site_.working_directory};
     if (agent.working_directory.empty()) agent.working_directory = std::filesystem::current_path();
     if (site_.launcher == LauncherKind::kManual && !host.empty()) return agent;
-    // The master's agent always uses the output directory. A relative directory is below the remote home.
+    // The master's agent always uses the output directory.
     if (host.empty() && index_ == job_.master_site) agent.is_remote = false;
-    const Path directory = !agent.is_remote ? request_.output_directory
-                                            : Path(site_.directory.empty() ? ".metacomm" : site_.directory) /
-                                                  fmt::format("{}-{:016x}", site_.name, job_.job_id);
-    agent.relay_command = MakeRelayCommand(site_, host, name, directory);
+    agent.relay_command = MakeRelayCommand(request_, site_, host, agent);
     return agent;
   }
 
@@ -115,10 +111,9 @@ class SitePlanner {
 };
 
 AgentPlan PlanTestbedAgent(const LaunchRequest& request) {
-  const std::string name = "+testbed";  // No site has this name.
   const Path& directory = request.output_directory;
-  AgentPlan agent{
-      .name = name, .host = GetHostName(), .relay_command = MakeRelayCommand({}, "", name, directory)};
+  AgentPlan agent{.name = "+testbed", .host = GetHostName()};  // No site has this name.
+  agent.relay_command = MakeRelayCommand(request, {}, "", agent);
   if (std::ranges::any_of(request.config.links,
                           [](const auto& link) { return link.emulation.has_value(); })) {
     agent.ranges.push_back(
@@ -171,6 +166,20 @@ CommandLine MakeSiteCommand(const SiteConfig& site, bool is_remote, const Comman
   return command;
 }
 
+CommandLine MakeHostCommand(const SiteConfig& site, const std::string& host, const CommandLine& arguments) {
+  CommandLine command = MakeSiteCommand(site, !host.empty(), arguments);
+  if (host.empty()) return command;
+  // ssh keeps the first value of an option, so those of ssh_command take precedence.
+  CommandLine ssh_command = site.ssh_command;
+  Append(ssh_command, {"-T", "-oBatchMode=yes", "-oConnectTimeout=15", "-oServerAliveInterval=15", host,
+                       "exec " + FormatShellCommand(command)});
+  return ssh_command;
+}
+
+Path GetSiteDirectory(const SiteConfig& site) {
+  return site.directory.empty() ? ".metacomm" : site.directory;
+}
+
 std::string FormatShellCommand(const CommandLine& command) {
   std::string text;
   for (const std::string& word : command) {
@@ -198,8 +207,7 @@ void WriteLaunchPlan(const Path& output_directory, const LaunchPlan& plan) {
 }
 
 std::optional<LaunchPlan> ReadLaunchPlan(const Path& output_directory) {
-  if (!std::filesystem::exists(output_directory / kLaunchPlanFile)) return std::nullopt;
-  const std::string text = ReadFile(output_directory / kLaunchPlanFile);
+  const std::string text = ReadFileIfExists(output_directory / kLaunchPlanFile).value_or("");
   if (!text.starts_with(kPlanHeader)) return std::nullopt;
   return Deserialize<LaunchPlan>(SharedBytes::Copy(AsBytes(text).subspan(kPlanHeader.size())));
 }

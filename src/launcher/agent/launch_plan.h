@@ -54,6 +54,7 @@ struct LaunchRequest {
   Config config;
   Path output_directory;  // Absolute.
   CommandLine program;
+  RunIdentity run;
   Path fault_schedule;  // Optional.
   // Nobody resumes the job, so it ends with its launcher, and its directories are removed.
   bool is_temporary = false;
@@ -68,6 +69,11 @@ ProcessRange DivideWorkers(const SiteDescription& site, uint32_t part_count, uin
                            const CommandLine& command);
 // Returns `<command_prefix> metacomm <arguments>`, for another host of the site if `is_remote`.
 CommandLine MakeSiteCommand(const SiteConfig& site, bool is_remote, const CommandLine& arguments);
+// Returns the command that runs `metacomm <arguments>` on `host`, which is empty for this host.
+CommandLine MakeHostCommand(const SiteConfig& site, const std::string& host, const CommandLine& arguments);
+// The directory, on the hosts of `site`, that has one subdirectory for each run. It may be relative to the
+// home.
+Path GetSiteDirectory(const SiteConfig& site);
 // Quotes each word for a POSIX shell.
 std::string FormatShellCommand(const CommandLine& command);
 
@@ -76,13 +82,14 @@ std::vector<AgentPlan> PlanAgents(const LaunchRequest& request, const JobDescrip
 // What `metacomm run` hands to the supervisor, in DIR/run/launch_plan.
 struct LaunchPlan {
   uint64_t session = 0;  // The Unix time of the launch in microseconds. An agent serves one session.
+  RunIdentity run;
   uint64_t request_checksum = 0;
   bool is_mpiexec = false;
   bool is_temporary = false;
   bool has_manual_sites = false;
   std::vector<uint16_t> reserved_ports;
   std::vector<AgentPlan> agents;  // Without those that are started manually.
-  METACOMM_FIELDS(session, request_checksum, is_mpiexec, is_temporary, has_manual_sites, reserved_ports,
+  METACOMM_FIELDS(session, run, request_checksum, is_mpiexec, is_temporary, has_manual_sites, reserved_ports,
                   agents)
 };
 

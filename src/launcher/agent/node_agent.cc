@@ -29,7 +29,7 @@ Path GetDataDirectory(const NodeAgentOptions& options, ProcessRole role, uint32_
     case ProcessRole::kGateway:
       return options.directory / "gateways" / fmt::format("{}-{}", options.plan.site, index);
     case ProcessRole::kReplica:
-      return options.directory / "replicas" / std::to_string(index);
+      return options.directory / kReplicasDirectory / std::to_string(index);
     default:
       return {};
   }
@@ -95,7 +95,8 @@ NodeAgent::NodeAgent(EventLoop& loop, NodeAgentOptions options, Callbacks callba
                                  .job_directory = options_.job_directory,
                                  .site = job_.GetSiteIndex(plan.site),
                                  .incarnation = GetUnixMicroseconds(),
-                                 .host = plan.host};
+                                 .host = plan.host,
+                                 .run = options_.run};
     site_client_ = std::make_unique<SiteClient>(loop_, context, ClientRole::kAgent, SiteClient::Callbacks{});
   }
   loop_.StartPeriodicTimer(100ms, [this] {
@@ -131,8 +132,8 @@ SpawnOptions NodeAgent::MakeSpawnOptions(const Process& process) const {
   SpawnOptions options{
       .command = process.range->command,
       .variables = {"METACOMM_JOB_DIRECTORY=" + options_.job_directory.string(),
-                    "METACOMM_SITE=" + options_.plan.site, "METACOMM_HOST=" + options_.plan.host,
-                    "METACOMM_DATA_DIRECTORY=" + state.data_directory,
+                    "METACOMM_RUN=" + FormatRunIdentity(options_.run), "METACOMM_SITE=" + options_.plan.site,
+                    "METACOMM_HOST=" + options_.plan.host, "METACOMM_DATA_DIRECTORY=" + state.data_directory,
                     fmt::format("METACOMM_{}={}", IsRank(state.role) ? "RANK" : "INDEX", state.index),
                     fmt::format("METACOMM_INCARNATION={}", state.incarnation)},
       .working_directory = options_.plan.working_directory};
@@ -160,6 +161,10 @@ void NodeAgent::StartProcess(Process& process) {
            .has_run = state.has_run,
            .failure_count = state.failure_count};
   try {
+    if (IsService(state.role) && options_.run.id != 0) {
+      state.data_directory = ClaimDataDirectory(GetDataDirectory(options_, state.role, state.index),
+                                                {job_.job_id, options_.run});
+    }
     SpawnOptions options = MakeSpawnOptions(process);
     FileDescriptor record_file;
     FileDescriptor allocation_input;
@@ -173,9 +178,6 @@ void NodeAgent::StartProcess(Process& process) {
       process.record->SetHolderIndex(state.role == ProcessRole::kReplica ? state.index + 1 : 0);
       options.inherited_descriptor = record_file.get();
       options.variables.push_back(fmt::format("METACOMM_RECORD_DESCRIPTOR={}", record_file.get()));
-    }
-    if (!IsRank(state.role) && !state.data_directory.empty()) {
-      GetPosixFileSystem().CreateDirectories(state.data_directory);
     }
     std::array<Pipe, 2> pipes;
     options.output = pipes[0].write_end.get();
@@ -395,7 +397,7 @@ void NodeAgent::WriteLog(const ProcessState& state, std::string_view text) {
   }
   if (options_.shows_all_output) return callbacks_.on_output(STDERR_FILENO, lines);
   // Errors are ignored: a full disk must not stop the supervision.
-  const Path path = options_.directory / kLogsDirectory / (options_.plan.name + ".log");
+  const Path path = ResolvePinnedPath(options_.directory / kLogsDirectory / (options_.plan.name + ".log"));
   if (log_ && lseek(log_.get(), 0, SEEK_END) > kMaximumLogSize) {
     std::ignore = rename(path.c_str(), (path.string() + ".1").c_str());
     log_ = {};

@@ -13,6 +13,7 @@ namespace metacomm {
 
 struct NodeAgentOptions {
   AgentPlan plan;
+  RunIdentity run;
   Path job_directory;
   Path directory;  // For data directories and logs: the output directory, or a site's directory.
   int master_input = -1;

@@ -7,19 +7,20 @@
 #include <sys/resource.h>
 
 #include <fstream>
+#include <sstream>
 
 #include "base/error.h"
 
 namespace metacomm {
 
 FileDescriptor OpenFile(const Path& path, int flags, mode_t mode) {
-  FileDescriptor file(open(path.c_str(), flags | O_CLOEXEC, mode));
+  FileDescriptor file(open(ResolvePinnedPath(path).c_str(), flags | O_CLOEXEC, mode));
   if (!file) ThrowSystemError("cannot open " + path.string());
   return file;
 }
 
 Json ReadJsonFile(const Path& path) {
-  std::ifstream file(path);
+  std::ifstream file(ResolvePinnedPath(path));
   Json document = Json::parse(file, nullptr, false);
   return document.is_object() ? document : Json::object();
 }
@@ -48,8 +49,8 @@ void WriteStatusFile(const Path& path, const Json& document) {
 }
 
 void CreatePrivateDirectory(const Path& path) {
-  std::filesystem::create_directories(path);
-  std::filesystem::permissions(path, std::filesystem::perms::owner_all);
+  std::filesystem::create_directories(ResolvePinnedPath(path));
+  std::filesystem::permissions(ResolvePinnedPath(path), std::filesystem::perms::owner_all);
 }
 
 TemporaryDirectory::TemporaryDirectory() {
@@ -63,25 +64,17 @@ TemporaryDirectory::~TemporaryDirectory() {
   std::filesystem::remove_all(path_, ignored);
 }
 
-FileDescriptor TryLockFile(const Path& path) {
-  FileDescriptor file = OpenFile(path, O_RDWR | O_CREAT);
-  struct flock lock{.l_type = F_WRLCK};
-  if (fcntl(file.get(), F_SETLK, &lock) == 0) return file;
-  if (errno != EACCES && errno != EAGAIN) ThrowSystemError("cannot lock " + path.string());
-  return {};
-}
-
-std::optional<pid_t> FindLockHolder(const Path& path) {
-  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  struct flock lock{.l_type = F_WRLCK};
-  if (!file || fcntl(file.get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) return std::nullopt;
-  return lock.l_pid;
-}
-
-std::string GetHostName() {
-  char name[256] = {};
-  if (gethostname(name, sizeof name - 1) != 0) ThrowSystemError("gethostname");
-  return name;
+std::optional<Path> FindInSearchPath(const std::string& name) {
+  const char* search_path = std::getenv("PATH");
+  const bool has_directory = name.find('/') != std::string::npos;
+  std::istringstream directories(has_directory            ? "."
+                                 : search_path != nullptr ? search_path
+                                                          : "/bin:/usr/bin");
+  for (std::string directory; std::getline(directories, directory, ':');) {
+    Path path = Path(directory) / name;
+    if (access(path.c_str(), X_OK) == 0 && std::filesystem::is_regular_file(path)) return path;
+  }
+  return std::nullopt;
 }
 
 std::string GetExecutablePath() {

@@ -1,4 +1,5 @@
-// Small files, locks and the identity of this host. Failures throw kSystem with the path.
+// Small files, and the properties of this host. Paths may be below a pinned directory. Failures throw kSystem
+// with the path.
 #pragma once
 
 #include <sys/types.h>
@@ -10,6 +11,8 @@
 
 #include "base/file_descriptor.h"
 #include "base/file_system.h"
+#include "base/pinned_directory.h"
+#include "base/process_lock.h"
 
 namespace metacomm {
 
@@ -42,12 +45,8 @@ class TemporaryDirectory {
   Path path_;
 };
 
-// Returns a descriptor that holds an exclusive lock, or an invalid one if another process holds it.
-FileDescriptor TryLockFile(const Path& path);
-// Returns the id of the process that holds the lock. The caller must not be that process.
-std::optional<pid_t> FindLockHolder(const Path& path);
-
-std::string GetHostName();
+// Returns the file that execvp would execute.
+std::optional<Path> FindInSearchPath(const std::string& name);
 // The path of the running metacomm executable.
 std::string GetExecutablePath();
 uint64_t GetUnixMicroseconds();

@@ -46,25 +46,4 @@ void WriteJobFiles(const Path& job_directory, const JobFiles& files) {
   }
 }
 
-FileDescriptor LockOutputDirectory(const Path& output_directory) {
-  FileDescriptor lock;
-  try {
-    GetPosixFileSystem().CreateDirectories(output_directory / kLogsDirectory);
-    if (access(output_directory.c_str(), W_OK) != 0) ThrowSystemError("access");
-    CreatePrivateDirectory(output_directory / kRunDirectory);
-    lock = TryLockFile(output_directory / kLauncherLockFile);
-  } catch (const std::exception& error) {
-    throw Error(ErrorCode::kInvalidArgument, fmt::format("cannot write to the output directory {}: {}",
-                                                         output_directory.string(), error.what()));
-  }
-  if (!lock) {
-    throw Error(
-        ErrorCode::kInvalidArgument,
-        fmt::format("the output directory {} is in use by another run (process {}); a log has one master",
-                    output_directory.string(),
-                    FindLockHolder(output_directory / kLauncherLockFile).value_or(0)));
-  }
-  return lock;
-}
-
 }  // namespace metacomm

@@ -1,4 +1,4 @@
-// Finding, reading and copying job directories, and locking output directories.
+// Finding, reading and copying job directories.
 #pragma once
 
 #include <map>
@@ -19,9 +19,5 @@ using JobFiles = std::map<std::string, std::string>;
 JobFiles ReadJobFiles(const Path& job_directory, bool is_complete);
 // Throws kInvalidArgument if `job_directory` has the files of a job with another id.
 void WriteJobFiles(const Path& job_directory, const JobFiles& files);
-
-// Creates the output directory and takes the lock that keeps other launchers out of it. Throws
-// kInvalidArgument if it is not writable or is in use.
-FileDescriptor LockOutputDirectory(const Path& output_directory);
 
 }  // namespace metacomm

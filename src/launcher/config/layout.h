@@ -5,6 +5,7 @@ namespace metacomm {
 
 constexpr const char* kResultLogDirectory = "log";
 constexpr const char* kJobDirectory = "job";
+constexpr const char* kReplicasDirectory = "replicas";
 constexpr const char* kLogsDirectory = "logs";
 constexpr const char* kStandardOutputFile = "logs/stdout.log";
 constexpr const char* kStandardErrorFile = "logs/stderr.log";
@@ -18,9 +19,10 @@ constexpr const char* kControlFile = "control.json";
 constexpr const char* kRunDirectory = "run";
 constexpr const char* kCodeDirectory = "run/code";  // Has the pinned code of each launch, by session.
 constexpr const char* kLaunchPlanFile = "run/launch_plan";
-constexpr const char* kLauncherLockFile = "run/launcher.lock";
-constexpr const char* kSupervisorLockFile = "run/supervisor.lock";
-constexpr const char* kControlLockFile = "run/control.lock";
+constexpr const char* kLockExtension = ".owner";
+constexpr const char* kLauncherLock = "run/launcher.owner";
+constexpr const char* kSupervisorLock = "run/supervisor.owner";
+constexpr const char* kControlLock = "run/control.owner";
 constexpr const char* kStandardInputFifo = "run/stdin";
 
 // In a job directory.

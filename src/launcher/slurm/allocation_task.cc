@@ -25,6 +25,7 @@ NodeAgentOptions PlanTask(uint32_t task_index, const CommandLine& rank_command) 
                .site = site.name,
                .host = host,
                .ranges = {DivideWorkers(site, GetSlurmVariable("SLURM_NTASKS"), task_index, rank_command)}},
+      .run = context.run,
       .job_directory = context.job_directory,
       .directory = Path(context.job_directory).parent_path(),
       .code_directory = GetCodeDirectory()};

@@ -64,7 +64,7 @@ void Console::ShowProgress() {
   const TimePoint now = GetMonotonicTime();
   next_progress_time_ =
       now + (is_terminal_ ? 250ms : std::clamp<Duration>((now - start_time_) / 10, 2s, 60s));
-  if (access((output_directory_ / kJobDirectory / kJobFile).c_str(), R_OK) != 0) return;
+  if (access(ResolvePinnedPath(output_directory_ / kJobDirectory / kJobFile).c_str(), R_OK) != 0) return;
   const JobStatus status = ReadJobStatus(output_directory_);
   if (status.mode != JobMode::kEnsemble) return;
   const std::string line = FormatProgress(status);

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "launcher/config/layout.h"
+#include "launcher/ownership/output_directory.h"
 #include "launcher/supervisor/status_reader.h"
 #include "launcher/supervisor/supervisor.h"
 
@@ -33,11 +34,12 @@ void CheckOutputDirectory(const Path& path) {
 void UpdateControl(const Path& output_directory, const std::function<void(Json&)>& change) {
   CheckOutputDirectory(output_directory);
   CreatePrivateDirectory(output_directory / kRunDirectory);
-  FileDescriptor lock;
-  if (!WaitUntil(
-          10s, [&] { return static_cast<bool>(lock = TryLockFile(output_directory / kControlLockFile)); })) {
+  std::unique_ptr<ProcessLock> lock;
+  if (!WaitUntil(10s, [&] {
+        return (lock = ProcessLock::TryAcquire(output_directory / kControlLock)) != nullptr;
+      })) {
     throw Error(ErrorCode::kSystem,
-                "timeout while waiting for " + (output_directory / kControlLockFile).string());
+                "timeout while waiting for " + (output_directory / kControlLock).string());
   }
   Json control = {{"version", 1},
                   {"paused", false},
@@ -89,9 +91,12 @@ void AddRetryRequest(const Path& output_directory, RetryRequest request, uint64_
 
 bool CancelJob(const Path& output_directory) {
   CheckOutputDirectory(output_directory);
-  const auto has_stopped = [&] { return !FindLockHolder(output_directory / kSupervisorLockFile); };
+  const auto has_stopped = [&] { return !FindLockHolder(output_directory / kSupervisorLock); };
   if (has_stopped()) {
     if (!FindLivePlan(output_directory)) return false;
+    if (const std::optional<LockHolder> owner = FindOwnerOnOtherHost(output_directory)) {
+      throw Error(ErrorCode::kInvalidArgument, "the job has no supervisor; cancel it on host " + owner->host);
+    }
     StartSupervisor(std::filesystem::canonical(output_directory));  // Only it can reach every agent.
     WaitUntil(kMasterCancelTimeout, [&] { return !has_stopped(); });
   }

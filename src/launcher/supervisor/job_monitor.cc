@@ -190,6 +190,13 @@ void JobMonitor::End(const JobOutcome& outcome) {
   if (!outcome_) outcome_ = outcome;
 }
 
+void JobMonitor::EndWithoutDrain(const JobOutcome& outcome, Duration linger) {
+  options_.drain_timeout = 0s;
+  options_.linger = linger;
+  always_lingers_ = true;
+  End(outcome);
+}
+
 void JobMonitor::Interrupt() {
   if (end_time_) options_.drain_timeout = options_.linger = 0s;
   End({kExitInterrupted, kInterruptionMessage});
@@ -213,7 +220,8 @@ Directive JobMonitor::Advance(TimePoint now) {
   const Duration elapsed = now - *end_time_;
   const bool has_drained =
       IsDrained() || elapsed >= (is_interrupted ? options_.drain_timeout : kFinalDrainTimeout);
-  const bool has_lingered = outcome_->exit_status > kExitFailure || elapsed >= options_.linger;
+  const bool has_lingered =
+      (outcome_->exit_status > kExitFailure && !always_lingers_) || elapsed >= options_.linger;
   directive_.stop_stage = std::max(
       directive_.stop_stage, has_drained && has_lingered ? StopStage::kTerminating : StopStage::kDraining);
   return directive_;

@@ -38,6 +38,8 @@ class JobMonitor {
   void RecordAgentReplacement(size_t agent_index);
   // Starts the stop. The first outcome is kept.
   void End(const JobOutcome& outcome);
+  // Like End, but workers get no time to deliver their results. The other processes stop after `linger`.
+  void EndWithoutDrain(const JobOutcome& outcome, Duration linger = 0s);
   // A second interruption skips the drain.
   void Interrupt();
 
@@ -81,6 +83,7 @@ class JobMonitor {
   std::optional<JobOutcome> outcome_;
   std::optional<JobOutcome> first_rank_failure_;
   std::optional<TimePoint> end_time_;
+  bool always_lingers_ = false;
   uint64_t revision_ = 1;
   uint64_t checked_revision_ = 0;
   std::vector<std::string> warnings_;

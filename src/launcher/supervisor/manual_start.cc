@@ -8,6 +8,8 @@
 #include "launcher/agent/node_agent.h"
 #include "launcher/config/job_files.h"
 #include "launcher/config/layout.h"
+#include "launcher/ownership/output_directory.h"
+#include "launcher/ownership/run_selection.h"
 #include "launcher/supervisor/control.h"
 #include "launcher/supervisor/status_reader.h"
 #include "launcher/supervisor/status_writer.h"
@@ -23,6 +25,7 @@ bool HaveRole(const std::vector<AgentPlan>& agents, ProcessRole role) {
   return std::ranges::any_of(agents, [&](const AgentPlan& agent) { return HasRole(agent, role); });
 }
 
+// The last plan has the master, if any has.
 class ForegroundRun {
  public:
   ForegroundRun(const ManualStartOptions& options, std::vector<AgentPlan> plans)
@@ -54,7 +57,7 @@ class ForegroundRun {
     for (size_t index = 0; index < plans_.size(); ++index) {
       agents_.emplace_back(
           loop_,
-          NodeAgentOptions{plans_[index], job_directory_, directory_, STDIN_FILENO, true,
+          NodeAgentOptions{plans_[index], run_, job_directory_, directory_, STDIN_FILENO, true,
                            code_directory_.path()},
           NodeAgent::Callbacks{
               [this, index](const ProcessState& state) { monitor_.UpdateProcess(index, state); },
@@ -63,7 +66,7 @@ class ForegroundRun {
     loop_.StartPeriodicTimer(20ms, [this] { Advance(); });
     loop_.Run();
     KillChildren();
-    if (status_writer_) {
+    if (status_writer_ && !DescribeDirectoryLoss(directory_, *supervisor_lock_)) {
       status_writer_->Finish(monitor_);
       if (monitor_.mode() == ProcessMode::kEnsemble) LogMessage(FormatSummary(ReadJobStatus(directory_)));
     }
@@ -74,20 +77,31 @@ class ForegroundRun {
 
  private:
   void TakeOutputDirectory(const ManualStartOptions& options) {
-    launcher_lock_ = LockOutputDirectory(directory_);
-    supervisor_lock_ = TryLockFile(directory_ / kSupervisorLockFile);
+    directory_ = launcher_lock_.emplace(directory_).path();
+    supervisor_lock_ = ProcessLock::TryAcquire(directory_ / kSupervisorLock);
     if (!supervisor_lock_) {
       throw Error(ErrorCode::kInvalidArgument, "another master is running in " + directory_.string());
     }
     WriteJobFiles(directory_ / kJobDirectory, ReadJobFiles(job_directory_, true));
     std::filesystem::remove(directory_ / kLaunchPlanFile);
     PrepareControl(directory_, options.accepts_changes);
+    const Config config = LoadConfig(job_directory_ / kConfigFile);
+    run_ = SelectRun(directory_, {.config = config,
+                                  .master_command = plans_.back().ranges.front().command,
+                                  .adopts_run = options.adopts_run});
     status_writer_.emplace(directory_);
   }
 
   // Ends with the `metacomm run` that this process joins, whose ports the next run may not have.
   void FollowRun(const Path& output_directory) {
+    PinDirectory(output_directory);
+    run_ = ReadRunFile(output_directory).value_or(RunFile()).run;
     loop_.StartPeriodicTimer(500ms, [this, output_directory] {
+      if (HasPinnedDirectoryMoved(output_directory) ||
+          (run_.id != 0 && HasLostOutputDirectory(output_directory, run_.id))) {
+        return monitor_.EndWithoutDrain(
+            {kExitInterrupted, output_directory.string() + " was removed or renamed"});
+      }
       const RunStatus run = ReadRunStatus(output_directory);
       if (!run.exit_status || !std::filesystem::exists(output_directory / kLaunchPlanFile)) return;
       monitor_.End({*run.exit_status <= kExitFailure ? kExitSuccess : kExitInterrupted,
@@ -96,10 +110,12 @@ class ForegroundRun {
   }
 
   void Advance() {
+    const auto loss = supervisor_lock_ ? DescribeDirectoryLoss(directory_, *supervisor_lock_) : std::nullopt;
+    if (loss) monitor_.EndWithoutDrain({kExitInterrupted, *loss}, kRemovalLinger);
     const Directive directive = monitor_.Advance(GetMonotonicTime());
     for (NodeAgent& agent : agents_) agent.ApplyDirective(directive);
     monitor_.TakeWarnings();  // The agents show every exit here.
-    if (status_writer_) status_writer_->Update(monitor_);
+    if (status_writer_ && !loss) status_writer_->Update(monitor_);
     if (std::ranges::all_of(agents_, &NodeAgent::IsStopped)) loop_.Stop();
   }
 
@@ -110,8 +126,9 @@ class ForegroundRun {
   JobMonitor monitor_;
   EventLoop loop_;
   SignalHandler signals_;
-  FileDescriptor launcher_lock_;
-  FileDescriptor supervisor_lock_;
+  RunIdentity run_;  // Without one, each process learns it from its peers.
+  std::optional<OutputDirectoryLock> launcher_lock_;
+  std::unique_ptr<ProcessLock> supervisor_lock_;
   std::optional<StatusWriter> status_writer_;
   std::list<NodeAgent> agents_;
 };

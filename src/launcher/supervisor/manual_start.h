@@ -10,7 +10,8 @@ struct ManualStartOptions {
   Path job;        // A job directory, or an output directory.
   Path directory;  // For data and logs; the output directory on the master's host. May be empty.
   std::string site;
-  std::string host;  // The name under which this host is reported; empty for its host name.
+  std::string host;         // The name under which this host is reported; empty for its host name.
+  bool adopts_run = false;  // --adopt.
   CommandLine program;
   bool accepts_changes = false;
 };

@@ -8,6 +8,8 @@
 #include "base/quantity.h"
 #include "launcher/config/job_directory.h"
 #include "launcher/config/layout.h"
+#include "launcher/ownership/output_directory.h"
+#include "launcher/ownership/run_selection.h"
 #include "launcher/supervisor/console.h"
 #include "launcher/supervisor/control.h"
 #include "launcher/supervisor/job_monitor.h"
@@ -26,11 +28,12 @@ uint64_t ComputeRequestChecksum(const RunOptions& options) {
   return ComputeChecksum(Serialize(options.program), ComputeChecksum(AsBytes(options.config.text)));
 }
 
-LaunchPlan PrepareLaunch(const RunOptions& options, PortReservation& reservation) {
+LaunchPlan PrepareLaunch(RunOptions options, PortReservation& reservation) {
   const Path& directory = options.output_directory;
   if (!options.job_directory.empty()) {
     WriteJobFiles(directory / kJobDirectory, ReadJobFiles(options.job_directory, true));
   }
+  const bool may_share_job = std::filesystem::exists(directory / kJobDirectory / kJobFile);
   if (options.prepare) options.prepare(directory);
   PrepareControl(directory, options.accepts_changes);
   for (const char* name : {kRunStatusFile, kProcessesFile}) std::filesystem::remove(directory / name);
@@ -40,9 +43,13 @@ LaunchPlan PrepareLaunch(const RunOptions& options, PortReservation& reservation
   }
   const PreparedJob prepared = PrepareJobDirectory(directory / kJobDirectory, options.config, reservation);
   if (!prepared.emulated_links.empty()) WriteEmulatorConfiguration(directory, prepared.emulated_links);
+  const CommandLine master_command =
+      GetRankCommand(options.config.sites[options.config.master_site], options.program);
+  options.run = SelectRun(directory, {options.config, master_command, may_share_job, options.adopts_run});
 
   const uint64_t previous_session = ReadLaunchPlan(directory).value_or(LaunchPlan()).session;
   LaunchPlan plan{.session = std::max(previous_session + 1, GetUnixMicroseconds()),
+                  .run = options.run,
                   .request_checksum = ComputeRequestChecksum(options),
                   .is_mpiexec = options.is_mpiexec,
                   .is_temporary = options.is_temporary,
@@ -58,8 +65,9 @@ LaunchPlan PrepareLaunch(const RunOptions& options, PortReservation& reservation
 // The foreground process of a run. The job does not depend on it.
 class Launcher {
  public:
-  explicit Launcher(const RunOptions& options)
+  Launcher(const RunOptions& options, const ProcessLock& lock)
       : options_(options),
+        lock_(lock),
         directory_(options.output_directory),
         signals_(
             loop_, [this] { ++interruption_count_; },
@@ -91,7 +99,7 @@ class Launcher {
       }
       console_->PrintMessage("reattached to the job that is running in " + directory_.string());
     }
-    if (!FindLockHolder(directory_ / kSupervisorLockFile)) supervisor_child_ = StartSupervisor(directory_);
+    if (!FindLockHolder(directory_ / kSupervisorLock)) supervisor_child_ = StartSupervisor(directory_);
     loop_.StartPeriodicTimer(20ms, [this] { Poll(); });
     if (options_.should_stop) {
       loop_.StartPeriodicTimer(100ms, [this] {
@@ -101,6 +109,10 @@ class Launcher {
     }
     loop_.Run();
     console_->Finish();
+    if (const std::optional<std::string> loss = DescribeDirectoryLoss(directory_, lock_)) {
+      console_->PrintMessage(*loss);
+      return kExitInterrupted;
+    }
     unlink((directory_ / kStandardInputFifo).c_str());  // It remains if no agent was started.
     return ReportOutcome();
   }
@@ -108,11 +120,16 @@ class Launcher {
  private:
   void Poll() {
     if (has_ended_) return;
+    if (DescribeDirectoryLoss(directory_, lock_)) {
+      has_ended_ = supervisor_child_ == 0;
+      if (has_ended_) loop_.Stop();
+      return;
+    }
     console_->Update();
     if (options_.is_mpiexec && console_->is_output_closed())
       interruption_count_ = std::max(interruption_count_, 1);
     if (supervisor_child_ != 0 && forwarded_count_ == interruption_count_) return;
-    const std::optional<pid_t> supervisor = FindLockHolder(directory_ / kSupervisorLockFile);
+    const std::optional<LockHolder> supervisor = FindLockHolder(directory_ / kSupervisorLock);
     if (supervisor && forwarded_count_ < interruption_count_) {
       if (!InterruptSupervisor(directory_)) return;
       if (forwarded_count_++ == 0) console_->PrintMessage("stopping");
@@ -167,6 +184,7 @@ class Launcher {
   }
 
   const RunOptions& options_;
+  const ProcessLock& lock_;
   const Path& directory_;
   TimePoint start_time_ = GetMonotonicTime();
   EventLoop loop_;
@@ -189,9 +207,9 @@ int RunJob(RunOptions options) {
     LoadFaultSchedule(options.fault_schedule);
     options.fault_schedule = std::filesystem::absolute(options.fault_schedule);
   }
-  const FileDescriptor lock = LockOutputDirectory(options.output_directory);
-  options.output_directory = std::filesystem::canonical(options.output_directory);
-  return Launcher(options).Run();
+  const OutputDirectoryLock directory(options.output_directory);
+  options.output_directory = directory.path();
+  return Launcher(options, directory.lock()).Run();
 }
 
 }  // namespace metacomm

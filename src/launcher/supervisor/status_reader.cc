@@ -44,7 +44,7 @@ RunStatus ReadRunStatus(const Path& output_directory) {
 
 JobStatus ReadJobStatus(const Path& output_directory, bool includes_processes) {
   const JobDescription job = ReadJobDescription(FindJobDirectory(output_directory));
-  const bool is_supervised = FindLockHolder(output_directory / kSupervisorLockFile).has_value();
+  const bool is_supervised = FindLockHolder(output_directory / kSupervisorLock).has_value();
   const RunStatus run = ReadRunStatus(output_directory);
   JobStatus status =
       DeriveJobStatus(job, ConvertOrDefault<JobStatus>(ReadJsonFile(output_directory / kMasterStatusFile)),

@@ -14,6 +14,7 @@
 #include "launcher/agent/restart_policy.h"
 #include "launcher/config/layout.h"
 #include "launcher/config/port_reservation.h"
+#include "launcher/ownership/output_directory.h"
 #include "launcher/supervisor/status_reader.h"
 #include "launcher/supervisor/status_writer.h"
 
@@ -49,8 +50,11 @@ struct AgentLink {
 
 class Supervisor {
  public:
-  Supervisor(const Path& output_directory, LaunchPlan plan)
+  Supervisor(const Path& output_directory, const ProcessLock& lock, LaunchPlan plan)
       : output_directory_(output_directory),
+        lock_(lock),
+        rank_files_(ReadJobFiles(output_directory / kJobDirectory, false)),
+        gateway_files_(ReadJobFiles(output_directory / kJobDirectory, true)),
         plan_(std::move(plan)),
         monitor_(plan_.agents, {.mode = plan_.is_mpiexec ? ProcessMode::kMpi : ProcessMode::kUnknown,
                                 .linger = plan_.has_manual_sites ? 1s : 0s}),
@@ -63,9 +67,6 @@ class Supervisor {
     for (const uint16_t port : plan_.reserved_ports) reservation_.ReservePort(port);
     loop_.StartPeriodicTimer(10ms, [this] { Advance(); });
     loop_.StartPeriodicTimer(1s, [this] {
-      if (access((output_directory_ / kSupervisorLockFile).c_str(), F_OK) != 0 && errno == ENOENT) {
-        monitor_.End({kExitInterrupted, "the output directory was removed"});
-      }
       if (IsAbandoned()) monitor_.End({kExitInterrupted, "the launcher has died"});
     });
   }
@@ -77,18 +78,28 @@ class Supervisor {
     KillChildren();
     std::error_code ignored;
     std::filesystem::remove_all(output_directory_ / kCodeDirectory / std::to_string(plan_.session), ignored);
-    status_writer_.Finish(monitor_);
+    if (lock_.IsHeld()) status_writer_.Finish(monitor_);
     if (IsAbandoned()) std::filesystem::remove_all(output_directory_);
     return monitor_.outcome()->exit_status;
   }
 
  private:
   bool IsAbandoned() const {
-    return plan_.is_temporary && !FindLockHolder(output_directory_ / kLauncherLockFile);
+    return plan_.is_temporary && !FindLockHolder(output_directory_ / kLauncherLock);
+  }
+
+  void CheckDirectory(TimePoint now) {
+    if (now < next_directory_check_time_) return;
+    next_directory_check_time_ = now + 100ms;
+    const std::optional<std::string> loss = DescribeDirectoryLoss(output_directory_, lock_);
+    if (loss)
+      monitor_.EndWithoutDrain({kExitInterrupted, *loss}, plan_.has_manual_sites ? kRemovalLinger : 0s);
+    has_lost_directory_ = loss.has_value();
   }
 
   void Advance() {
     const TimePoint now = GetMonotonicTime();
+    CheckDirectory(now);
     const Directive directive = monitor_.Advance(now);
     if (std::exchange(directive_, directive) != directive) {
       for (AgentLink& link : links_) {
@@ -97,7 +108,7 @@ class Supervisor {
     }
     for (const std::string& warning : monitor_.TakeWarnings()) PrintMessage(warning);
     ManageLinks(now);
-    status_writer_.Update(monitor_);
+    if (!has_lost_directory_) status_writer_.Update(monitor_);
 
     if (directive.stop_stage < StopStage::kTerminating) return;
     if (!stop_deadline_) stop_deadline_ = now + kStopTimeout;
@@ -121,7 +132,7 @@ class Supervisor {
       // Nothing runs on a host that was never reached.
       const bool is_unneeded = monitor_.outcome() && link.agent_pid == 0 && link.failure_count > 0;
       if (!link.IsActive()) {
-        link.is_stopped |= is_unneeded;
+        link.is_stopped |= is_unneeded || (has_lost_directory_ && !plan_.agents[link.index].is_remote);
         if (!link.is_stopped && now >= link.attempt_time) due_links.push_back(&link);
       } else if (link.relay_pid == 0) {
         if (!link.stream->IsOpen()) FinishAttempt(link, now);
@@ -215,16 +226,20 @@ class Supervisor {
     if (link.agent_pid != 0 && hello.session != plan_.session) monitor_.RecordAgentReplacement(link.index);
     link.agent_pid = hello.pid;
     status_writer_.SetAgent(agent, hello.pid);
-    StartRequest request{.session = plan_.session, .plan = agent, .is_temporary = plan_.is_temporary};
+    StartRequest request{
+        .session = plan_.session, .run = plan_.run, .plan = agent, .is_temporary = plan_.is_temporary};
     request.directive = monitor_.Advance(GetMonotonicTime());
-    if (agent.is_remote) {
-      request.files = ReadJobFiles(output_directory_ / kJobDirectory, HasRole(agent, ProcessRole::kGateway));
-    }
+    if (agent.is_remote) request.files = HasRole(agent, ProcessRole::kGateway) ? gateway_files_ : rank_files_;
     link.stream->Send(AgentMessageType::kStart, request);
     link.has_hello = true;
   }
 
   Path output_directory_;
+  const ProcessLock& lock_;
+  bool has_lost_directory_ = false;
+  TimePoint next_directory_check_time_;
+  const JobFiles rank_files_;
+  const JobFiles gateway_files_;
   LaunchPlan plan_;
   PortReservation reservation_;
   JobMonitor monitor_;
@@ -241,14 +256,16 @@ class Supervisor {
 int RunSupervisor(const Path& output_directory) {
   CloseInheritedDescriptors();
   RaiseDescriptorLimit();
-  // Never closed, so that the lock shows when this process has exited.
-  static const auto* lock = new FileDescriptor(TryLockFile(output_directory / kSupervisorLockFile));
+  PinDirectory(output_directory);
   std::optional<LaunchPlan> plan = ReadLaunchPlan(output_directory);
-  if (!*lock || !plan) {
+  if (plan) PinOutputDirectory(output_directory, plan->run.id);
+  const auto lock = plan ? ProcessLock::TryAcquire(output_directory / kSupervisorLock) : nullptr;
+  if (!lock) {
     throw Error(ErrorCode::kInvalidArgument,
                 output_directory.string() + (plan ? " has another supervisor" : " has no launch plan"));
   }
-  return Supervisor(output_directory, std::move(*plan)).Run();
+  lock->KeepUntilExit();
+  return Supervisor(output_directory, *lock, std::move(*plan)).Run();
 }
 
 pid_t StartSupervisor(const Path& output_directory) {
@@ -262,14 +279,15 @@ pid_t StartSupervisor(const Path& output_directory) {
 }
 
 bool InterruptSupervisor(const Path& output_directory) {
-  const std::optional<pid_t> pid = FindLockHolder(output_directory / kSupervisorLockFile);
+  const std::optional<LockHolder> holder = FindLockHolder(output_directory / kSupervisorLock);
+  const std::optional<pid_t> pid = holder && holder->is_local ? std::optional(holder->pid) : std::nullopt;
   return pid && ReadRunStatus(output_directory).supervisor == SupervisorStatus{GetHostName(), *pid} &&
          kill(*pid, SIGTERM) == 0;
 }
 
 std::optional<LaunchPlan> FindLivePlan(const Path& output_directory) {
   std::optional<LaunchPlan> plan = ReadLaunchPlan(output_directory);
-  if (!plan || FindLockHolder(output_directory / kSupervisorLockFile)) return plan;
+  if (!plan || FindLockHolder(output_directory / kSupervisorLock)) return plan;
   const bool has_agents = std::ranges::any_of(plan->agents, [&](const AgentPlan& agent) {
     return !agent.is_remote && IsAgentRunning(output_directory, agent.name);
   });

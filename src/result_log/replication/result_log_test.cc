@@ -20,7 +20,7 @@ class ResultLogTest : public testing::Test {
  protected:
   ResultLogTest() {
     METACOMM_CHECK(mkdtemp(directory_.data()) != nullptr);
-    context_.job.job_id = 9;
+    context_.run.id = 9;
     context_.secret = "secret";
     context_.data_directory = directory_ + "/log";
   }

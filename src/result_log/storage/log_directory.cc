@@ -143,6 +143,9 @@ std::unique_ptr<File> LockDirectory(FileSystem& file_system, const std::string& 
   file_system.CreateDirectories(directory);
   auto lock = file_system.OpenFile(directory + "/lock", OpenMode::kWrite);
   if (!lock->TryLock()) throw Error(ErrorCode::kFenced, directory + " is in use by another " + owner);
+  for (const std::string& name : file_system.ListDirectory(directory)) {
+    if (IsTemporaryPath(name)) file_system.RemoveFile((directory + "/").append(name));
+  }
   return lock;
 }
 

@@ -1,6 +1,6 @@
 #include "result_log/storage/thread_executor.h"
 
-#include "transport/background_thread.h"
+#include "base/background_thread.h"
 
 namespace metacomm {
 

@@ -1,0 +1,162 @@
+#include "launcher/ownership/run_selection.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "base/checksum.h"
+#include "launcher/agent/child_process.h"
+#include "launcher/agent/launch_plan.h"
+#include "launcher/config/job_files.h"
+#include "launcher/config/layout.h"
+#include "launcher/ownership/service_probe.h"
+#include "result_log/reader/result_reader.h"
+#include "result_log/storage/log_directory.h"
+
+namespace metacomm {
+namespace {
+
+// A run whose output directory was just removed ends well within these times. It must not be joined, and must
+// not cause a refusal.
+constexpr Duration kJoinDelay = 3s;
+constexpr Duration kRefusalDelay = 5s;
+constexpr Duration kReplicaTimeout = 60s;
+
+// The path of the executable does not count, since it may differ on the master's next host.
+uint64_t ComputeCommandDigest(const CommandLine& command) {
+  const auto path = command.front() == kMetacommCommand ? std::nullopt : FindInSearchPath(command.front());
+  const std::string executable = path && access(path->c_str(), R_OK) == 0 ? ReadFile(*path) : "";
+  const CommandLine arguments(command.begin() + 1, command.end());
+  return ComputeChecksum(Serialize(arguments), ComputeChecksum(AsBytes(executable))) | 1;
+}
+
+bool HasLog(const Path& output_directory) {
+  return !ListSegments(GetPosixFileSystem(), output_directory / kResultLogDirectory, ".log").empty();
+}
+
+std::optional<RunIdentity> FindStoredRun(const Path& output_directory, uint64_t job_id) {
+  if (const auto file = ReadRunFile(output_directory)) return file->run;
+  if (HasLog(output_directory)) {
+    const auto promise =
+        LogDirectory(GetPosixFileSystem(), output_directory / kResultLogDirectory).ReadPromise();
+    return RunIdentity{promise ? promise->job_id : ResultReader(output_directory).state().job_id};
+  }
+  // Release 0.1.0 wrote no run file, and its run id is the job id.
+  if (std::filesystem::exists(output_directory / kRunDirectory / "supervisor.lock"))
+    return RunIdentity{job_id};
+  return std::nullopt;
+}
+
+class RunSelector {
+ public:
+  RunSelector(const Path& output_directory, const RunRequest& request)
+      : output_directory_(output_directory),
+        request_(request),
+        context_{.job = ReadJobDescription(output_directory / kJobDirectory),
+                 .secret = ReadFile(output_directory / kJobDirectory / kSecretFile),
+                 .host = GetHostName()},
+        command_digest_(ComputeCommandDigest(request.master_command)),
+        stored_run_(FindStoredRun(output_directory, context_.job.job_id)) {}
+
+  RunIdentity Select() const {
+    const RunIdentity run{SelectRunId(), command_digest_};
+    WriteRunFile(output_directory_, {context_.job.job_id, run});
+    return run;
+  }
+
+ private:
+  bool HasSameCommand(const RunIdentity& run) const {
+    return run.command_digest == command_digest_ || run.command_digest == 0;
+  }
+
+  uint64_t SelectRunId() const {
+    if (stored_run_ && stored_run_->id != 0 && HasLog(output_directory_)) return stored_run_->id;
+    if (const std::optional<RunIdentity> run = FindRunToJoin()) return run->id;
+    if (request_.adopts_run) return FindRunToAdopt();
+    // The log is lost, or was never written. Replicas and spools may hold results of the earlier command.
+    if (stored_run_ && stored_run_->id != 0 && HasSameCommand(*stored_run_)) return stored_run_->id;
+    return GenerateRandomNumber() | 1;
+  }
+
+  std::optional<RunIdentity> FindRunToJoin() const {
+    if (!request_.may_share_job) return std::nullopt;
+    for (const TimePoint start_time = GetMonotonicTime();; std::this_thread::sleep_for(100ms)) {
+      const std::vector<ServiceAnswer> answers = ProbeServices(context_);
+      const auto live =
+          std::ranges::find_if(answers, [](const auto& answer) { return answer.peer.run.id != 0; });
+      if (live == answers.end()) return std::nullopt;
+      const RunIdentity& run = live->peer.run;
+      const bool may_join = request_.adopts_run || HasSameCommand(run);
+      const bool is_own = stored_run_ && stored_run_->id == run.id;
+      const Duration elapsed = GetMonotonicTime() - start_time;
+      if (may_join && (is_own || elapsed > kJoinDelay)) return run;
+      if (elapsed < kRefusalDelay) continue;
+      throw Error(
+          ErrorCode::kInvalidArgument,
+          fmt::format("run {:016x} of this job directory is live on host {}, and has another program or "
+                      "other arguments; stop its processes, or use other ports",
+                      run.id, live->peer.host));
+    }
+  }
+
+  std::vector<StoredRun> ListRunsOfReplicas() const {
+    const Config& config = request_.config;
+    const SiteConfig& site = config.sites[config.master_site];
+    if (site.launcher == LauncherKind::kManual) return AskManualReplicas();
+    std::vector<StoredRun> runs;
+    for (const std::string& host : config.replica_hosts) {
+      const CommandLine arguments = {"stored-runs", GetSiteDirectory(site),
+                                     std::to_string(context_.job.job_id)};
+      const CommandResult result = RunCommand(MakeHostCommand(site, host, arguments), "", kReplicaTimeout);
+      if (!result.exit.IsSuccess()) {
+        throw Error(ErrorCode::kInvalidArgument,
+                    fmt::format("--adopt cannot list the runs on replica host {}: {}", host, result.output));
+      }
+      std::ranges::copy(ParseStoredRuns(result.output), std::back_inserter(runs));
+    }
+    return runs;
+  }
+
+  std::vector<StoredRun> AskManualReplicas() const {
+    for (const TimePoint deadline = GetMonotonicTime() + kReplicaTimeout; GetMonotonicTime() < deadline;
+         std::this_thread::sleep_for(100ms)) {
+      std::vector<StoredRun> runs;
+      size_t replica_count = 0;
+      for (const ServiceAnswer& answer : ProbeServices(context_)) {
+        replica_count += answer.peer.role == ClientRole::kReplica;
+        std::ranges::copy(answer.stored_runs, std::back_inserter(runs));
+      }
+      if (replica_count == context_.job.replicas.size()) return runs;
+    }
+    throw Error(ErrorCode::kInvalidArgument,
+                "--adopt needs both replicas; start them, and repeat the command");
+  }
+
+  // The latest run with this command, or else the latest one.
+  uint64_t FindRunToAdopt() const {
+    const std::vector<StoredRun> runs = ListRunsOfReplicas();
+    const auto best = std::ranges::max_element(runs, {}, [this](const StoredRun& stored) {
+      return std::tuple(stored_run_ && stored_run_->id == stored.run.id, HasSameCommand(stored.run),
+                        stored.epoch);
+    });
+    if (best != runs.end()) return best->run.id;
+    if (stored_run_ && stored_run_->id != 0) return stored_run_->id;
+    throw Error(ErrorCode::kInvalidArgument,
+                "--adopt found no run of this job directory on the replicas; omit it to start a new run");
+  }
+
+  const Path& output_directory_;
+  const RunRequest& request_;
+  const ProcessContext context_;
+  const uint64_t command_digest_;
+  const std::optional<RunIdentity> stored_run_;
+};
+
+}  // namespace
+
+RunIdentity SelectRun(const Path& output_directory, const RunRequest& request) {
+  return RunSelector(output_directory, request).Select();
+}
+
+}  // namespace metacomm

@@ -1,0 +1,20 @@
+// Decides which run an output directory belongs to: its own, a live one, an adopted one or a new one.
+#pragma once
+
+#include "launcher/config/config.h"
+#include "launcher/config/host.h"
+
+namespace metacomm {
+
+struct RunRequest {
+  const Config& config;
+  CommandLine master_command;
+  bool may_share_job = true;  // False if the job directory was just created, so that no other run has it.
+  bool adopts_run = false;    // --adopt.
+};
+
+// Call with `output_directory` locked and its job directory written. Stores and returns the run. Throws
+// kInvalidArgument if another experiment is live at the job's addresses, or if there is no run to adopt.
+RunIdentity SelectRun(const Path& output_directory, const RunRequest& request);
+
+}  // namespace metacomm

@@ -1,0 +1,23 @@
+// The runs whose logs a replica's host has, from which `--adopt` chooses.
+#pragma once
+
+#include <vector>
+
+#include "wire/run_identity.h"
+
+namespace metacomm {
+
+struct StoredRun {
+  RunIdentity run;
+  uint64_t epoch = 0;  // Of its last master, and so about the Unix time of that start in milliseconds.
+  METACOMM_FIELDS(run, epoch)
+};
+
+// Lists the runs of the job `job_id` in the subdirectories of `replicas_directory`.
+std::vector<StoredRun> ListStoredRuns(const std::string& replicas_directory, uint64_t job_id);
+
+// One line per run. The parser skips other lines, such as those of a login script.
+std::string FormatStoredRuns(const std::vector<StoredRun>& runs);
+std::vector<StoredRun> ParseStoredRuns(const std::string& text);
+
+}  // namespace metacomm
