@@ -1,4 +1,5 @@
 if(METACOMM_BUILD_TESTS)
+  add_subdirectory(scheduling)
   add_subdirectory(simulation)
   add_executable(transcode_arrays programs/transcode_arrays.cc)
   target_link_libraries(transcode_arrays PRIVATE metacomm_host)

@@ -15,6 +15,7 @@ struct RunArguments {
   RunOptions options;
   std::string config_path;
   std::string job_path;
+  std::string unit_timeout;
   uint32_t worker_count = GetProcessorCount();
 };
 
@@ -34,6 +35,9 @@ std::function<RunOptions()> AddJobOptions(CLI::App& command) {
       ->check(CLI::Range(0, 200'000))
       ->excludes(config, job);
   command.add_option("--faults", options.fault_schedule, "Fault schedule to inject")->type_name("FILE");
+  command
+      .add_option("--unit-timeout", arguments->unit_timeout, "End an attempt after this time, as a failure")
+      ->type_name("DURATION");
   AddAcceptChangesOption(command, options.accepts_changes);
   command.add_flag("--quiet", options.is_quiet, "Show no progress");
   AddProgramOption(command, options.program);
@@ -47,6 +51,12 @@ std::function<RunOptions()> AddJobOptions(CLI::App& command) {
     options.config = config_path.empty()
                          ? ParseConfig(FormatLocalConfig(arguments->worker_count), "--workers")
                          : LoadConfig(config_path);
+    if (!arguments->unit_timeout.empty()) {
+      options.config.unit_timeout = ParseDuration(arguments->unit_timeout);
+      if (*options.config.unit_timeout < kMinUnitTimeout)
+        throw Error(ErrorCode::kInvalidArgument,
+                    "--unit-timeout must be at least " + FormatDuration(kMinUnitTimeout));
+    }
     apply_table_options(options);
     return options;
   };

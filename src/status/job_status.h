@@ -102,6 +102,13 @@ struct RunningUnitStatus {
   METACOMM_JSON_FIELDS(RunningUnitStatus, unit_id, site, host, age_seconds)
 };
 
+// A worker that gets only probes, because it fails units that others do not.
+struct QuarantinedWorkerStatus {
+  uint64_t rank = 0;
+  std::string site, host, reason;
+  METACOMM_JSON_FIELDS(QuarantinedWorkerStatus, rank, site, host, reason)
+};
+
 struct SupervisorStatus {
   std::string host;
   int pid = 0;
@@ -137,7 +144,8 @@ struct JobStatus {
   uint64_t duplicate_count = 0, reissue_count = 0, worker_death_count = 0, conversion_refusal_count = 0;
   double rate = 0;  // Saved units per second.
   std::optional<double> eta_seconds, first_saved_at, last_saved_at;
-  std::vector<std::string> quarantined_hosts;
+  std::vector<std::string> quarantined_hosts;  // Those of quarantined_workers.
+  std::vector<QuarantinedWorkerStatus> quarantined_workers;
   uint32_t revision = 1;
   std::vector<std::string> rejected_workers;  // Why the latest one of each site was turned away.
   std::vector<SiteStatus> sites;
@@ -164,7 +172,7 @@ struct JobStatus {
                        unit_count, saved_count, failed_count, running_count, saved_bytes,
                        duplicate_count, reissue_count, worker_death_count, conversion_refusal_count,
                        rate, eta_seconds, first_saved_at, last_saved_at,
-                       quarantined_hosts,
+                       quarantined_hosts, quarantined_workers,
                        revision, rejected_workers,
                        sites,
                        running_units,

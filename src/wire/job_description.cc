@@ -89,6 +89,7 @@ std::string FormatJobDescription(const JobDescription& job) {
                                    {"master_site", job.master_site},
                                    {"reissue_timeout_ns", job.reissue_timeout.count()},
                                    {"site_autonomy_ns", job.site_autonomy.count()},
+                                   {"unit_timeout_ns", job.unit_timeout.value_or(0s).count()},
                                    {"max_attempts", job.max_attempts},
                                    {"spool_size_limit", job.spool_size_limit},
                                    {"compression", job.compression},
@@ -112,6 +113,8 @@ JobDescription ParseJobDescription(std::string_view text) {
     document.at("master_site").get_to(job.master_site);
     job.reissue_timeout = Duration(document.at("reissue_timeout_ns").get<int64_t>());
     job.site_autonomy = Duration(document.at("site_autonomy_ns").get<int64_t>());
+    if (const Duration timeout(document.value("unit_timeout_ns", int64_t{0})); timeout > 0s)
+      job.unit_timeout = timeout;
     document.at("max_attempts").get_to(job.max_attempts);
     document.at("spool_size_limit").get_to(job.spool_size_limit);
     document.at("compression").get_to(job.compression);

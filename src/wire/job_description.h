@@ -72,7 +72,8 @@ struct JobDescription {
   uint64_t job_id = 0;  // Random; constant for the life of a job directory.
   SiteIndex master_site = 0;
   Duration reissue_timeout = 30s;
-  Duration site_autonomy = 1h;
+  Duration site_autonomy = 12h;
+  std::optional<Duration> unit_timeout;
   uint32_t max_attempts = 3;
   uint64_t spool_size_limit = uint64_t{16} << 30;  // Bytes per gateway.
   bool compression = true;

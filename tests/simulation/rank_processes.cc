@@ -68,10 +68,10 @@ void WorkerProcess::EndUnit(uint64_t unit_id, ByteView input, uint64_t execution
   running_unit.reset();
   if (behaviour == Behaviour::kFails ||
       (behaviour == Behaviour::kFailsOnce && world_.history.GetExecutionCount(unit_id) == 1)) {
-    node_.FailUnit(ReturnReason::kFailure, "the model failed", now());
+    node_.FailUnit(ReturnReason::kFailure, "the model failed");
   } else if (behaviour == Behaviour::kFitsNoSite ||
              (behaviour == Behaviour::kFitsOneSite && context.site != world_.workload.widest_site)) {
-    node_.FailUnit(ReturnReason::kRefusal, "the value is too large", now());
+    node_.FailUnit(ReturnReason::kRefusal, "the value is too large");
   } else {
     Bytes result = world_.workload.MakeResult(unit_id, input, execution_id);
     computed_units.Insert(unit_id);
@@ -85,11 +85,11 @@ MasterProcess::MasterProcess(World& world, ProcessContext context) : RankProcess
   // The master's clock, from which it derives a lower bound of its epoch, may have stepped either way.
   cluster.replication_options.minimum_epoch = 1 + world.events.Draw(50);
   cluster.StartMaster(kMasterNode, [this](uint64_t sequence, CommitPoint point) {
-    if (node_) node_->HandleCommit(sequence, point, now());
+    if (node_) node_->HandleCommit(sequence, point);
   });
   StartPeriodicTimer(10ms, [this] {
+    clock_.Update(now());
     RunLog();
-    if (node_) node_->Tick(now());
   });
 }
 
@@ -125,7 +125,8 @@ void MasterProcess::StartNode(LogMaster& log) {
   log.AppendJob({.unit_count = world_.workload.unit_count});
   // A master on a host with another ABI describes the ensemble differently.
   const EnsembleDescription ensemble{.hash = world_.checks_disks ? 1 : 1 + world_.events.Draw(2)};
-  node_.emplace(context.job, log, ensemble, static_cast<MasterEnvironment&>(*this), false, now());
+  node_.emplace(context.job, log, ensemble, static_cast<MasterEnvironment&>(*this), false,
+                clock_.GetTime(now()));
   node_->scheduler().OpenUnits(world_.workload.unit_count);
   StartConnections();
 }
@@ -136,7 +137,7 @@ void MasterProcess::HandleMessage(uint16_t gateway_index, Message message) {
   if (const auto* results = std::get_if<Results>(&message)) {
     received_units_[{gateway_index, results->batch_id}] = ParseResultBatch(results->tail).units;
   }
-  node_->HandleMessage(gateway_index, message, now());
+  node_->HandleMessage(gateway_index, message, clock_.GetTime(now()));
 }
 
 void MasterProcess::HandleDisconnected(uint16_t gateway_index) { node_->HandleDisconnected(gateway_index); }
@@ -159,7 +160,8 @@ void MasterProcess::MakeInputs(InputRequest request) {
     const auto make_input = [&](uint64_t unit_id, Bytes& output) {
       world_.workload.MakeInput(unit_id, output);
     };
-    node_->HandleInputs(request, MakeInputBlocks(request.units, make_input), 100ns * request.units.size());
+    node_->HandleInputs(request, MakeInputBlocks(request.units, make_input, request.size_limit),
+                        100ns * request.units.size(), clock_.GetTime(now()));
   });
 }
 
@@ -183,7 +185,7 @@ void MasterProcess::HandleFailed(const UnitFailure& failure) {
 }
 
 void MasterProcess::Flush() {
-  if (node_) node_->Flush(now());
+  if (node_) node_->Flush(clock_.GetTime(now()));
 }
 
 }  // namespace metacomm::simulation

@@ -6,6 +6,7 @@
 #include "ensemble/master/master_node.h"
 #include "ensemble/worker/worker_node.h"
 #include "gateway/server/ensemble_service.h"
+#include "liveness/running_clock.h"
 #include "site_connection.h"
 #include "testing/simulated_log_cluster.h"
 #include "testing/simulated_network.h"
@@ -97,6 +98,7 @@ class MasterProcess : public RankProcess, private MasterEnvironment {
   void StartNode(LogMaster& log);
   void RecordHandled(const RangeSet& units);
 
+  RunningClock clock_{SchedulerTimings().report_interval, now()};
   std::optional<MasterNode> node_;
   std::map<std::pair<uint16_t, uint64_t>, RangeSet> received_units_;  // By gateway and batch id.
   RangeSet handled_units_;

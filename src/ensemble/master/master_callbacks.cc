@@ -76,7 +76,7 @@ void MasterCallbacks::ServeInputRequests() {
     is_interrupted_ = !input_requests_.empty();
     lock.unlock();
     const TimePoint start_time = GetMonotonicTime();
-    std::vector<InputBlock> inputs = MakeInputBlocks(request.units, ensemble_.make_input);
+    std::vector<InputBlock> inputs = MakeInputBlocks(request.units, ensemble_.make_input, request.size_limit);
     handle_inputs_(std::move(request), std::move(inputs), GetMonotonicTime() - start_time);
   }
 }

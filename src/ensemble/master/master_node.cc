@@ -10,7 +10,6 @@ namespace {
 // With the gateways' outstanding credit, this bounds the master's buffers.
 constexpr size_t kMaxUncommittedSize = size_t{24} << 20;
 constexpr uint32_t kMaxCreditGrant = uint32_t{4} << 20;
-constexpr Duration kPauseThreshold = 400ms;
 
 }  // namespace
 
@@ -20,8 +19,8 @@ MasterNode::MasterNode(const JobDescription& job, ResultLog& log, EnsembleDescri
       environment_(environment),
       accepts_loss_(accepts_loss),
       gateways_(job.sites.at(job.master_site).gateways.size()),
-      tick_time_(now),
-      scheduler_(job, log, std::move(ensemble), *this, now) {}
+
+      scheduler_(job, log.state(), std::move(ensemble), *this, now) {}
 
 void MasterNode::HandleDisconnected(uint16_t gateway_index) {
   Gateway& gateway = gateways_.at(gateway_index);
@@ -47,7 +46,6 @@ void MasterNode::HandleMessage(uint16_t gateway_index, const Message& message, T
           [&](const MasterCheck& check) { HandleMasterCheck(gateway_index, check); },
           [&](const SiteEnvelope& envelope) {
             scheduler_.HandleSiteMessage(gateway_index, envelope.session, DecodeMessage(envelope.tail), now);
-            needs_balance_ = true;
           },
           [&](const auto&) { ThrowUnexpectedMessage(message, "a gateway"); },
       },
@@ -55,9 +53,8 @@ void MasterNode::HandleMessage(uint16_t gateway_index, const Message& message, T
 }
 
 void MasterNode::HandleInputs(const InputRequest& request, std::vector<InputBlock> inputs,
-                              Duration production_time) {
-  scheduler_.HandleInputs(request, std::move(inputs), production_time);
-  needs_balance_ = true;
+                              Duration production_time, TimePoint now) {
+  scheduler_.HandleInputs(request, std::move(inputs), production_time, now);
 }
 
 void MasterNode::HandleMasterCheck(uint16_t gateway_index, const MasterCheck& check) {
@@ -97,6 +94,10 @@ void MasterNode::HandleResults(uint16_t gateway_index, const Results& results) {
     gateway.acknowledgement.incomplete_batches.Insert(results.batch_id);
     return;
   }
+  if (!batch->fragment || batch->fragment->offset == 0) {
+    scheduler_.RecordResults(batch->units.size(),
+                             batch->fragment ? batch->fragment->result_size : results.tail.size());
+  }
   ResultLog::AppendOutcome outcome = log_.AppendBatch(results.tail, *batch);
   duplicate_count_ += outcome.duplicate_count;
   uncommitted_saved_count_ += outcome.new_units.size();
@@ -119,7 +120,6 @@ uint64_t MasterNode::BeginGeneration(const GenerationRecord& generation) {
   }
   const uint64_t sequence = log_.AppendGeneration(generation);
   scheduler_.HandleGeneration(units);
-  needs_balance_ = true;
   return sequence;
 }
 
@@ -129,28 +129,29 @@ void MasterNode::ReplaceByFailures(const RangeSet& units, const std::string& mes
       {.revision = history.GetRevision(), .discarded_units = units, .request_id = history.GetRequestId()});
   units.ForEach([&](uint64_t unit_id) {
     const UnitFailure failure{.unit_id = unit_id, .message = message, .attempt_count = 1};
-    HandleFailureAppended(log_.AppendFailure(failure), failure);
+    AppendFailure(failure);
   });
 }
 
-void MasterNode::HandleFailureAppended(uint64_t sequence, const UnitFailure& failure) {
+void MasterNode::AppendFailure(const UnitFailure& failure) {
+  const uint64_t sequence = log_.AppendFailure(failure);
   ++uncommitted_failed_count_;
   pending_records_.push_back({.sequence = sequence, .failure = std::make_unique<UnitFailure>(failure)});
 }
 
-void MasterNode::HandleCommit(uint64_t sequence, const CommitPoint& point, TimePoint now) {
+void MasterNode::HandleCommit(uint64_t sequence, const CommitPoint& point) {
   for (; !pending_records_.empty() && pending_records_.front().sequence <= sequence;
        pending_records_.pop_front()) {
     const PendingRecord& record = pending_records_.front();
     if (record.failure) {
       --uncommitted_failed_count_;
-      scheduler_.Release(RangeSet::Of(record.failure->unit_id));
+      scheduler_.HandleOutcomes(RangeSet::Of(record.failure->unit_id), std::nullopt);
       environment_.HandleFailed(*record.failure);
       continue;
     }
     if (!record.new_units.empty()) {
       uncommitted_saved_count_ -= record.new_units.size();
-      scheduler_.HandleSaved(record.new_units, record.batch.site, record.batch.host, now);
+      scheduler_.HandleOutcomes(record.new_units, record.batch.site);
       environment_.HandleSaved(record.batch, record.new_units);
     }
     Gateway& gateway = gateways_[record.gateway_index];
@@ -171,13 +172,7 @@ void MasterNode::Flush(TimePoint now) {
                         CreditGrant{std::min(std::exchange(gateway.requested_credit, 0), kMaxCreditGrant)});
     }
   }
-  if (std::exchange(needs_balance_, false)) scheduler_.Balance(now);
-}
-
-void MasterNode::Tick(TimePoint now) {
-  const Duration elapsed = now - std::exchange(tick_time_, now);
-  if (elapsed > kPauseThreshold) scheduler_.HandlePause(elapsed, now);
-  needs_balance_ = true;
+  scheduler_.ScheduleUnits(now);
 }
 
 uint64_t MasterNode::GetFailedCount() const {

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "ensemble/master/lease_scheduler.h"
+#include "result_log/replication/result_log.h"
 
 namespace metacomm {
 
@@ -19,8 +20,8 @@ class MasterEnvironment {
 };
 
 // The master's protocol, without I/O: it appends results to the log, acknowledges them once they are durable,
-// and drives the LeaseScheduler. Call Flush after each group of other calls, and Tick about every
-// kTickInterval.
+// and drives the LeaseScheduler. Call Flush after each group of other calls, and about every kTickInterval.
+// Times are on the process's RunningClock.
 class MasterNode : private LeaseScheduler::Environment {
  public:
   static constexpr Duration kTickInterval = 10ms;
@@ -33,8 +34,9 @@ class MasterNode : private LeaseScheduler::Environment {
   // Throws kProtocol for a malformed message, kFenced if a later master has run, and kCorruption if the log
   // lacks what a gateway saw acknowledged.
   void HandleMessage(uint16_t gateway_index, const Message& message, TimePoint now);
-  void HandleInputs(const InputRequest& request, std::vector<InputBlock> inputs, Duration production_time);
-  void HandleCommit(uint64_t sequence, const CommitPoint& point, TimePoint now);
+  void HandleInputs(const InputRequest& request, std::vector<InputBlock> inputs, Duration production_time,
+                    TimePoint now);
+  void HandleCommit(uint64_t sequence, const CommitPoint& point);
   // Begins a generation, and runs its discarded units again. Returns the sequence number at which that is
   // durable.
   uint64_t BeginGeneration(const GenerationRecord& generation);
@@ -42,7 +44,6 @@ class MasterNode : private LeaseScheduler::Environment {
   void ReplaceByFailures(const RangeSet& units, const std::string& message);
 
   void Flush(TimePoint now);
-  void Tick(TimePoint now);
 
   // Whether each unit below `unit_count` has a durable outcome that has been reported to the environment.
   bool HasAllOutcomes(uint64_t unit_count) const;
@@ -72,7 +73,10 @@ class MasterNode : private LeaseScheduler::Environment {
 
   void SendToSite(uint16_t portal, const SessionId& session, const Message& message) override;
   void MakeInputs(InputRequest request) override { environment_.MakeInputs(std::move(request)); }
-  void HandleFailureAppended(uint64_t sequence, const UnitFailure& failure) override;
+  void AppendAttempts(uint64_t unit_id, AttemptCounts counts) override {
+    log_.AppendAttempts(unit_id, counts);
+  }
+  void AppendFailure(const UnitFailure& failure) override;
   void HandleResults(uint16_t gateway_index, const Results& results);
   void HandleMasterCheck(uint16_t gateway_index, const MasterCheck& check);
   void CheckCommitPoint(uint16_t gateway_index, const CommitPoint& point);
@@ -84,8 +88,6 @@ class MasterNode : private LeaseScheduler::Environment {
   std::deque<PendingRecord> pending_records_;
   uint64_t uncommitted_saved_count_ = 0, uncommitted_failed_count_ = 0;
   uint64_t duplicate_count_ = 0;
-  TimePoint tick_time_;
-  bool needs_balance_ = false;
   LeaseScheduler scheduler_;
 };
 

@@ -16,6 +16,7 @@
 #include "ensemble/master/master_status.h"
 #include "ensemble/master/result_type_selector.h"
 #include "ensemble/master/run_stopped.h"
+#include "liveness/running_clock.h"
 #include "wire/process_record.h"
 
 namespace metacomm {
@@ -73,7 +74,7 @@ class MasterProcess : private MasterEnvironment {
     control_ = ReadOperatorControl(context_.output_directory);
     const auto on_commit = [this](uint64_t sequence, const CommitPoint& point) {
       if (node_) guard_->HandleCommit(sequence);
-      if (node_) Update([&](TimePoint now) { node_->HandleCommit(sequence, point, now); });
+      if (node_) Update([&](TimePoint) { node_->HandleCommit(sequence, point); });
     };
     log_ = ResultLog::Open(loop_, context_,
                            {on_commit, [](const Error& error) { throw error; },
@@ -86,7 +87,7 @@ class MasterProcess : private MasterEnvironment {
     guard_->ApplyRetries(control_.retries);
     job_ = log_->state().job.value();
     node_.emplace(context_.job, *log_, std::move(description), static_cast<MasterEnvironment&>(*this),
-                  control_.accepts_loss, GetMonotonicTime());
+                  control_.accepts_loss, GetRunningTime());
     guard_->Start(*node_, *this);
     ApplyControl(control_);
     callbacks_.emplace(
@@ -95,7 +96,9 @@ class MasterProcess : private MasterEnvironment {
           loop_.Post(
               [this, request = std::move(request), inputs = std::move(inputs), production_time]() mutable {
                 guard_->RecordInputs(inputs);
-                Update([&](TimePoint) { node_->HandleInputs(request, std::move(inputs), production_time); });
+                Update([&](TimePoint now) {
+                  node_->HandleInputs(request, std::move(inputs), production_time, now);
+                });
               });
         });
     client_.emplace(
@@ -116,7 +119,7 @@ class MasterProcess : private MasterEnvironment {
                   throw RunStopped(JobState::kError, ErrorCode::kSystem, error.what());
                 }});
     loop_.StartPeriodicTimer(MasterNode::kTickInterval,
-                             [this] { Update([&](TimePoint now) { node_->Tick(now); }); });
+                             [this] { Update([&](TimePoint) { clock_.Update(GetMonotonicTime()); }); });
     loop_.StartPeriodicTimer(kStatusInterval, [this] { ExchangeFiles(); });
     progress_thread_ = std::thread([this] {
       try {
@@ -186,12 +189,14 @@ class MasterProcess : private MasterEnvironment {
   template <typename Function>
   void Update(Function&& change) {
     if (!std::exchange(is_flush_scheduled_, true)) loop_.Defer([this] { Flush(); });
-    change(GetMonotonicTime());
+    change(GetRunningTime());
   }
+
+  TimePoint GetRunningTime() const { return clock_.GetTime(GetMonotonicTime()); }
 
   void Flush() {
     is_flush_scheduled_ = false;
-    node_->Flush(GetMonotonicTime());
+    node_->Flush(GetRunningTime());
     if (!is_verified_ && log_->IsVerified()) {
       is_verified_ = true;
       callbacks_->AllowReplay();
@@ -215,7 +220,8 @@ class MasterProcess : private MasterEnvironment {
     if (guard_) status_.rejected_workers = guard_->ListRejections();
     if (ensemble_.get_conversion_refusal_count)
       status_.conversion_refusal_count = ensemble_.get_conversion_refusal_count();
-    return status_.Format(run_state, message, node_ ? &*node_ : nullptr, log_ ? &log_->state() : nullptr);
+    return status_.Format(run_state, message, node_ ? &*node_ : nullptr, log_ ? &log_->state() : nullptr,
+                          GetRunningTime());
   }
 
   // Writes the status and reads the operator's settings. A slow file system must not stall the progress
@@ -286,6 +292,7 @@ class MasterProcess : private MasterEnvironment {
 
   // While the progress thread runs, only it uses the members below, apart from the thread-safe calls.
   EventLoop loop_;
+  RunningClock clock_{SchedulerTimings().report_interval, GetMonotonicTime()};
   MasterStatus status_;
   OperatorControl control_;
   std::unique_ptr<ResultLog> log_;

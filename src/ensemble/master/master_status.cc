@@ -60,36 +60,37 @@ void MasterStatus::RecordSave() {
 
 SiteStatus MasterStatus::BuildSiteStatus(size_t index, const LeaseScheduler& scheduler, TimePoint now) {
   const JobDescription& job = context_.job;
-  const LeaseScheduler::Site& site = scheduler.sites()[index];
+  const SiteRecord& site = scheduler.sites()[index];
   const auto previous = std::ranges::find(previous_status_.sites, job.sites[index].name, &SiteStatus::name);
   SiteStatus status =
       previous != previous_status_.sites.end() ? *previous : SiteStatus{job.sites[index].name};
-  const SiteReport& report = site.report;
+  const SiteLoad& load = site.load;
+  const Duration unit_time = scheduler.GetUnitTime(index);
   status.saved_count += site.saved_count;
-  status.rate = site_rates_[index].AddSample(
-      site.saved_count, std::clamp<Duration>(2 * report.unit_time, kMinRateWindow, 1h), now);
-  if (!site.was_heard) {
+  status.rate = site_rates_[index].AddSample(site.saved_count,
+                                             std::clamp<Duration>(2 * unit_time, kMinRateWindow, 1h), now);
+  if (site.contact == SiteContact::kWaiting) {
     const bool is_lost = status.state == SiteState::kUnreachable ||
-                         (status.last_contact_at && now - start_time_ > kReconnectionTimeout);
+                         (status.last_contact_at && now - site.contact_time > kReconnectionTimeout);
     status.last_contact_seconds =
-        status.last_contact_at ? GetUnixTime() - *status.last_contact_at : ToSeconds(now - start_time_);
+        status.last_contact_at ? GetUnixTime() - *status.last_contact_at : ToSeconds(now - site.contact_time);
     status.state = is_lost ? SiteState::kUnreachable : SiteState::kWaiting;
     if (is_lost && !HasEnded(previous_status_.state)) return status;
     status.worker_count = status.running_count = status.queued_count = 0;
     status.links.clear();
     return status;
   }
-  status.state = scheduler.IsReachable(site, now) ? SiteState::kConnected : SiteState::kUnreachable;
+  status.state = site.contact == SiteContact::kConnected ? SiteState::kConnected : SiteState::kUnreachable;
   status.last_contact_seconds = ToSeconds(now - site.contact_time);
   status.last_contact_at = GetUnixTime() - status.last_contact_seconds;
-  status.worker_count = report.worker_count;
-  status.running_count = report.running_count;
-  status.queued_count = report.queued_count;
-  status.backlog_count = report.backlog_count;
-  status.backlog_bytes = report.backlog_size;
-  status.mean_unit_seconds = ToSeconds(report.unit_time);
+  status.worker_count = load.worker_count;
+  status.running_count = load.running_count;
+  status.queued_count = site.leases[LeaseState::kQueued].size();
+  status.backlog_count = load.backlog_count;
+  status.backlog_bytes = load.backlog_size;
+  status.mean_unit_seconds = ToSeconds(unit_time);
   status.links.clear();
-  for (const LinkReport& link : report.links) {
+  for (const LinkReport& link : site.links) {
     if (link.peer >= job.sites.size()) continue;
     status.links.push_back({job.sites[link.peer].name, link.is_up, link.is_detoured,
                             ToSeconds(link.round_trip_time), link.sent_bytes, link.received_bytes,
@@ -100,8 +101,7 @@ SiteStatus MasterStatus::BuildSiteStatus(size_t index, const LeaseScheduler& sch
   return status;
 }
 
-void MasterStatus::AddSchedulerStatus(const MasterNode& node, JobStatus& status) {
-  const TimePoint now = GetMonotonicTime();
+void MasterStatus::AddSchedulerStatus(const MasterNode& node, JobStatus& status, TimePoint now) {
   const LeaseScheduler& scheduler = node.scheduler();
   status.saved_count = node.GetSavedCount();
   status.failed_count = node.GetFailedCount();
@@ -116,16 +116,28 @@ void MasterStatus::AddSchedulerStatus(const MasterNode& node, JobStatus& status)
       counters_.dispatcher_counters[fmt::format("{}-{}-{}", index, key.first, key.second)] = {
           counters.death_count, counters.reissue_count};
     }
+    for (const QuarantinedWorkers& workers : scheduler.sites()[index].quarantined_workers) {
+      status.quarantined_hosts.push_back(workers.host);
+      workers.ranks.ForEach([&](uint64_t rank) {
+        status.quarantined_workers.push_back({rank, site.name, workers.host, workers.reason});
+      });
+    }
   }
-  for (const auto& [host, end_time] : scheduler.quarantine().hosts())
-    status.quarantined_hosts.push_back(host.second);
+  for (const RunningUnit& unit : scheduler.ListRunningUnits(now))
+    status.running_units.push_back(
+        {unit.unit_id, status.sites[unit.site].name, unit.host, ToSeconds(unit.age)});
+  if (std::optional<std::string> cause = scheduler.GetStallCause();
+      cause && status.state == JobState::kRunning) {
+    status.state = JobState::kStalled;
+    status.message = std::move(*cause);
+  }
   if (status.rate > 0)
     status.eta_seconds =
         static_cast<double>(status.unit_count - status.saved_count - status.failed_count) / status.rate;
 }
 
 std::string MasterStatus::Format(JobState job_state, const std::string& message, const MasterNode* node,
-                                 const LogState* state) {
+                                 const LogState* state, TimePoint now) {
   JobStatus status{.incarnation = context_.incarnation,
                    .updated_at = GetUnixTime(),
                    .state = job_state,
@@ -144,7 +156,7 @@ std::string MasterStatus::Format(JobState job_state, const std::string& message,
     status.saved_bytes = state->saved_size;
     status.revision = state->generations.GetRevision();
   }
-  if (node != nullptr) AddSchedulerStatus(*node, status);
+  if (node != nullptr) AddSchedulerStatus(*node, status, now);
   status.reissue_count = counters_.master_reissue_count;
   for (const auto& [key, counters] : counters_.dispatcher_counters) {
     status.worker_death_count += counters.first;

@@ -29,7 +29,7 @@ class MasterStatus {
   void RecordSave();
   // `node` and `state` are null until the log is open.
   std::string Format(JobState job_state, const std::string& message, const MasterNode* node,
-                     const LogState* state);
+                     const LogState* state, TimePoint now);
   // Logs a failure instead of throwing: the run does not depend on the file.
   // A synced copy is written every few seconds, and with `must_sync`. May run beside the other methods.
   void Write(const std::string& contents, bool must_sync);
@@ -46,10 +46,10 @@ class MasterStatus {
   };
 
   SiteStatus BuildSiteStatus(size_t index, const LeaseScheduler& scheduler, TimePoint now);
-  void AddSchedulerStatus(const MasterNode& node, JobStatus& status);
+  void AddSchedulerStatus(const MasterNode& node, JobStatus& status, TimePoint now);
 
   const ProcessContext& context_;
-  const TimePoint start_time_ = GetMonotonicTime();
+
   JobStatus previous_status_;  // The last one of the previous master.
   CarriedCounters counters_;
   uint64_t previous_reissue_count_ = 0;

@@ -28,17 +28,20 @@ struct InputBlock {
 
 RangeSet GetUnits(const std::vector<InputBlock>& blocks);
 
-// Calls make_input(unit_id, Bytes& output) for each of `units`.
+// Calls make_input(unit_id, Bytes& output) for `units` in ascending order, until the inputs exceed
+// `size_limit`.
 template <typename Function>
-std::vector<InputBlock> MakeInputBlocks(const RangeSet& units, Function&& make_input) {
+std::vector<InputBlock> MakeInputBlocks(const RangeSet& units, Function&& make_input,
+                                        uint64_t size_limit = UINT64_MAX) {
   std::vector<InputBlock> blocks;
+  uint64_t total_size = 0;
   for (const auto& [begin, end] : units.ranges()) {
-    for (uint64_t unit_id = begin; unit_id < end;) {
+    for (uint64_t unit_id = begin; unit_id < end && total_size <= size_limit;) {
       InputBlock& block = blocks.emplace_back();
       block.first_unit = unit_id;
       Bytes payload;
       bool is_uniform = true;
-      for (; unit_id < end && payload.size() < (size_t{1} << 20); ++unit_id) {
+      for (; unit_id < end && total_size <= size_limit && payload.size() < (size_t{1} << 20); ++unit_id) {
         const size_t offset = payload.size();
         make_input(unit_id, payload);
         const size_t size = payload.size() - offset;
@@ -46,6 +49,7 @@ std::vector<InputBlock> MakeInputBlocks(const RangeSet& units, Function&& make_i
           throw Error(ErrorCode::kInvalidArgument, "the input of unit " + std::to_string(unit_id) + " has " +
                                                        std::to_string(size) + " bytes; the limit is 256 MiB");
         }
+        total_size += size;
         block.end_offsets.push_back(payload.size());
         is_uniform = is_uniform && size == block.end_offsets.front();
       }

@@ -23,20 +23,19 @@ Message DecodeAlternative(size_t tag, ByteReader& reader, const SharedBytes& byt
 
 }  // namespace
 
-bool AttemptRecord::IsExhausted(uint32_t max_attempts) const {
-  // Losses are rarely the unit's fault, but one that exhausts its host's memory must also end.
-  const uint64_t max_losses = std::max<uint64_t>(12, uint64_t{4} * max_attempts);
-  return failure_count >= max_attempts || loss_count >= max_losses;
-}
-
 void AttemptRecord::Merge(const AttemptRecord& other) {
   if (other.failure_count > failure_count || other.loss_count > loss_count || message.empty()) {
     host = other.host;
     message = other.message;
+    awaits_evidence = other.awaits_evidence;
+  } else if (other.failure_count == failure_count && other.loss_count == loss_count) {
+    awaits_evidence = awaits_evidence && other.awaits_evidence;
   }
   failure_count = std::max(failure_count, other.failure_count);
   loss_count = std::max(loss_count, other.loss_count);
+  failed_ranks.Insert(other.failed_ranks);
   failed_hosts.insert(other.failed_hosts.begin(), other.failed_hosts.end());
+  has_silent_copy = has_silent_copy || other.has_silent_copy;
 }
 
 uint64_t Lease::GetSize() const {

@@ -1,6 +1,7 @@
 // The messages of the ensemble protocol (docs/internals/ensemble-protocol.md).
 #pragma once
 
+#include <algorithm>
 #include <set>
 #include <utility>
 #include <variant>
@@ -67,17 +68,26 @@ struct CommitCheck {
 // The first message to a dispatcher, or after a reconnection.
 struct WorkerAttach {
   uint64_t ensemble_hash = 0;
-  RangeSet units;  // Queued, running, or with a result that is not yet sent.
-  METACOMM_FIELDS(ensemble_hash, units)
+  RangeSet units;            // Queued, running, or with a result that is not yet sent.
+  RangeSet delivered_units;  // Their results are sent and not yet acknowledged.
+  RangeSet saved_units;      // The latest whose results were acknowledged.
+  Duration running_time{};   // Of the running unit.
+  METACOMM_FIELDS(ensemble_hash, units, delivered_units, saved_units, running_time)
 };
 
 struct WorkerProgress {
   uint32_t requested_count = 0;  // If nonzero, one Assignment of at most this many units answers it.
   RangeSet delivered_units;      // Their results were sent to a gateway.
-  uint32_t executed_count = 0;   // Since the previous message.
+  uint32_t executed_count = 0;   // Successes since the previous message.
   Duration execution_time{};
+  Duration running_time{};  // Of the running unit.
   bool is_draining = false;
-  METACOMM_FIELDS(requested_count, delivered_units, executed_count, execution_time, is_draining)
+  METACOMM_FIELDS(requested_count, delivered_units, executed_count, execution_time, running_time, is_draining)
+};
+
+// The worker abandons its running unit unless that ends at once, and exits when its results are safe.
+struct WorkerStop {
+  METACOMM_FIELDS()
 };
 
 struct Assignment {
@@ -88,7 +98,7 @@ struct Assignment {
 
 enum class ReturnReason : uint8_t { kUnstarted, kFailure, kRefusal, kHostFault, kInterruption };
 
-// From a worker to the dispatcher, and from the dispatcher to the master.
+// From a worker: units that it will not deliver.
 struct UnitReturn {
   RangeSet units;
   ReturnReason reason = ReturnReason::kUnstarted;
@@ -116,28 +126,32 @@ struct EnsembleDescription {
 
 // ---- Between a dispatcher and the master, inside a SiteEnvelope. ----
 
+// An execution that ends through no fault of its unit counts as this fraction of a failure.
+constexpr uint32_t kLossesPerFailure = 4;
+
+// Losses are rarely the unit's fault, but one that exhausts its host's memory must also end.
+constexpr uint32_t GetMaxLossCount(uint32_t max_attempts) {
+  return kLossesPerFailure * std::max(max_attempts, 3U);
+}
+
 struct AttemptRecord {
   uint32_t failure_count = 0;  // Executions that failed or crashed.
-  uint32_t loss_count = 0;     // Executions that ended because their worker was killed or fell silent.
+  uint32_t loss_count = 0;     // Executions that were killed, fell silent, or met a fault of their host.
+  RangeSet failed_ranks;
   std::set<std::string> failed_hosts;
-  std::string host, message;  // Of the latest attempt.
-  METACOMM_FIELDS(failure_count, loss_count, failed_hosts, host, message)
+  std::string host, message;     // Of the latest attempt.
+  bool awaits_evidence = false;  // One attempt is left, and no other unit has succeeded since the latest.
+  bool has_silent_copy = false;  // A worker that was taken for dead may still deliver.
+  METACOMM_FIELDS(failure_count, loss_count, failed_ranks, failed_hosts, host, message, awaits_evidence,
+                  has_silent_copy)
 
-  bool IsExhausted(uint32_t max_attempts) const;
-  // Keeps the higher counts, and the message of the record that is further along.
+  bool IsExhausted(uint32_t max_attempts) const {
+    return failure_count >= max_attempts || loss_count >= GetMaxLossCount(max_attempts);
+  }
+  // Keeps the higher counts, and the description of the record that is further along.
   void Merge(const AttemptRecord& other);
 };
 using AttemptMap = std::map<uint64_t, AttemptRecord>;
-
-// Opens a session. The master replaces its view of the site's leases with `units`.
-struct SiteHello {
-  uint64_t term = 0;
-  uint64_t ensemble_hash = 0;
-  RangeSet units;
-  AttemptMap attempts;
-  uint64_t generation = 0;  // Of `attempts`.
-  METACOMM_FIELDS(term, ensemble_hash, units, attempts, generation)
-};
 
 struct LinkReport {
   SiteIndex peer = 0;
@@ -150,61 +164,102 @@ struct LinkReport {
                   compression_percentage)
 };
 
-struct SiteReport {
+// The state of a site at one time.
+struct SiteLoad {
   uint32_t worker_count = 0;
+  uint32_t usable_count = 0;  // The workers that are not suspected of failing every unit.
+  uint32_t idle_count = 0;    // Of those.
   uint32_t running_count = 0;
-  uint32_t idle_count = 0;  // Workers that would start a unit at once.
-  uint64_t leased_count = 0, queued_count = 0, assigned_count = 0, backlog_count = 0;
-  uint64_t backlog_size = 0;
-  Duration unit_time{};       // Zero until a unit has ended.
-  double rate = 0;            // Units per second that the site can compute and transmit; zero if unknown.
-  uint64_t lease_size = 0;    // Bytes of leases received in this session.
-  uint64_t recall_count = 0;  // Recalls answered in this session.
+  uint32_t trusted_running_count = 0;  // Running workers whose previous execution did not fail.
+  uint64_t leased_count = 0, assigned_count = 0;
+  uint64_t backlog_count = 0, backlog_size = 0;  // Of the results that its gateways hold.
+  Duration backlog_delay{};                      // Until the master has them.
+  std::optional<double> result_capacity;         // Bytes per second to the master, if known.
+  Duration round_trip_time{};
+  uint64_t received_size = 0;  // Bytes of leases and shared input in this session.
+  uint64_t input_capacity = 0, missing_shared_size = 0;
   uint64_t death_count = 0, reissue_count = 0;  // Since the dispatcher's term began.
-  RangeSet overdue_units;
-  std::vector<LinkReport> links;
-  METACOMM_FIELDS(worker_count, running_count, idle_count, leased_count, queued_count, assigned_count,
-                  backlog_count, backlog_size, unit_time, rate, lease_size, recall_count, death_count,
-                  reissue_count, overdue_units, links)
+  bool is_paused = false;
+  bool needs_evidence = false;  // Units or workers wait for any unit to succeed.
+  bool has_control_unit = false;
+  METACOMM_FIELDS(worker_count, usable_count, idle_count, running_count, trusted_running_count, leased_count,
+                  assigned_count, backlog_count, backlog_size, backlog_delay, result_capacity,
+                  round_trip_time, received_size, input_capacity, missing_shared_size, death_count,
+                  reissue_count, is_paused, needs_evidence, has_control_unit)
 };
 
-// Units that the site has computed without a lease that its dispatcher knows of.
-struct UnitClaim {
+// The units of a worker that has not finished one for a report interval. It runs the first.
+struct ExecutionReport {
   RangeSet units;
-  METACOMM_FIELDS(units)
+  std::string host;
+  Duration age{};
+  METACOMM_FIELDS(units, host, age)
 };
 
-struct AttemptReport {
-  uint64_t unit_id = 0;
-  AttemptRecord record;
-  uint64_t generation = 0;
-  METACOMM_FIELDS(unit_id, record, generation)
+struct QuarantinedWorkers {
+  std::string host;
+  RangeSet ranks;
+  std::string reason;
+  bool operator==(const QuarantinedWorkers&) const = default;
+  METACOMM_FIELDS(host, ranks, reason)
+};
+
+// The fields after `load` are changes since the previous report of the session.
+struct SiteReport {
+  SiteLoad load;
+  RangeSet claimed_units;  // The site has them without a Lease in this session.
+  RangeSet queued_units, dequeued_units;
+  RangeSet returned_units;
+  uint64_t generation = 0;  // Of refused_units and `attempts`.
+  RangeSet refused_units;
+  std::string refusal_message;
+  AttemptMap attempts;
+  uint64_t executed_count = 0;
+  Duration execution_time{};
+  std::map<uint64_t, ExecutionReport> executions;  // By an id that is unique in the session.
+  RangeSet ended_executions;
+  std::optional<std::vector<QuarantinedWorkers>> quarantined_workers;
+  std::optional<std::vector<LinkReport>> links;
+  METACOMM_FIELDS(load, claimed_units, queued_units, dequeued_units, returned_units, generation,
+                  refused_units, refusal_message, attempts, executed_count, execution_time, executions,
+                  ended_executions, quarantined_workers, links)
+};
+
+// Opens a session. The master replaces its view of the site's leases with report.claimed_units.
+struct SiteHello {
+  uint64_t term = 0;
+  uint64_t ensemble_hash = 0;
+  SiteReport report;
+  METACOMM_FIELDS(term, ensemble_hash, report)
+};
+
+enum class LeaseKind : uint8_t {
+  kOriginal,
+  kCopy,     // Run the units even if the site is running them.
+  kControl,  // Not a lease, but the input of a saved unit, with which the site can test its workers.
 };
 
 struct Lease {
-  bool is_duplicate = false;  // Run the units again even if the site is running them.
+  LeaseKind kind = LeaseKind::kOriginal;
   std::vector<InputBlock> inputs;
   AttemptMap attempts;
-  METACOMM_FIELDS(is_duplicate, inputs, attempts)
+  METACOMM_FIELDS(kind, inputs, attempts)
 
   // The size that counts toward the window of leases in transit.
   uint64_t GetSize() const;
 };
 
-// Asks for the last `count` unstarted units, and those of `units` that are unstarted.
-struct Recall {
-  uint64_t count = 0;
-  RangeSet units;
-  METACOMM_FIELDS(count, units)
-};
-
-// Sent periodically.
-struct Guidance {
-  RangeSet released_units;  // They have a durable outcome.
-  Duration remaining_time{};
+// From the master, on change and as its heartbeat.
+struct SiteDirective {
+  RangeSet finished_units;  // They have a durable outcome.
+  RangeSet recalled_units;  // To be returned unless they have started.
+  Duration unit_time{};     // The estimates for this site.
+  uint64_t result_size = 0;
   bool is_paused = false;
+  bool requires_evidence = true;  // False in a run in which no unit is known to succeed.
   std::set<std::string> excluded_hosts;
-  METACOMM_FIELDS(released_units, remaining_time, is_paused, excluded_hosts)
+  METACOMM_FIELDS(finished_units, recalled_units, unit_time, result_size, is_paused, requires_evidence,
+                  excluded_hosts)
 };
 
 // The master does not know this session.
@@ -246,11 +301,12 @@ struct GatewayState {
 struct LeaseMirror {
   bool is_snapshot = false;
   RangeSet changed_units;
-  RangeSet leased_units, queued_units;  // Subsets of changed_units.
+  std::map<uint8_t, RangeSet>
+      units_by_state;  // By UnitState. A changed unit without one is no longer leased.
   std::vector<InputBlock> inputs;
   AttemptMap attempts;
   uint64_t ensemble_hash = 0;  // Of the description to which `inputs` and `attempts` belong.
-  METACOMM_FIELDS(is_snapshot, changed_units, leased_units, queued_units, inputs, attempts, ensemble_hash)
+  METACOMM_FIELDS(is_snapshot, changed_units, units_by_state, inputs, attempts, ensemble_hash)
 };
 
 // From each gateway to the site's other gateways: the site's results that it holds.
@@ -288,9 +344,9 @@ struct EnsembleEnd {
 using Message =
     std::variant<TypeDefinition, Results, CompressedResults, CreditRequest, CreditGrant, BatchAcknowledgement,
                  CommitCheck, WorkerAttach, WorkerProgress, Assignment, UnitReturn, EnsembleDescription,
-                 SiteHello, SiteReport, UnitClaim, AttemptReport, Lease, Recall, Guidance, SessionRejection,
-                 SiteEnvelope, GatewayState, LeaseMirror, BacklogUpdate, EnsembleEnd, CompressionFailure,
-                 MasterCheck, MasterEpoch, AdmissionRequest, AdmissionVerdict>;
+                 SiteHello, SiteReport, WorkerStop, Lease, SiteDirective, SessionRejection, SiteEnvelope,
+                 GatewayState, LeaseMirror, BacklogUpdate, EnsembleEnd, CompressionFailure, MasterCheck,
+                 MasterEpoch, AdmissionRequest, AdmissionVerdict>;
 
 // The encoding is `header` followed by `tail`, which is not copied.
 struct EncodedMessage {

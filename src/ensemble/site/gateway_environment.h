@@ -16,16 +16,20 @@ struct PersistentGatewayState {
   METACOMM_FIELDS(commit_point, types)
 };
 
-class GatewayEnvironment {
+class DispatcherEnvironment {
  public:
-  virtual ~GatewayEnvironment() = default;
+  virtual ~DispatcherEnvironment() = default;
 
   // Ordered per peer and traffic class. A connection has a single order.
   virtual void Send(const Peer& peer, TrafficClass traffic_class, const Message& message) = 0;
+  virtual std::vector<LinkReport> GetLinkReports() = 0;
+};
+
+class GatewayEnvironment : public DispatcherEnvironment {
+ public:
   // Whether the queue of bulk messages to `peer` is short.
   virtual bool CanSendBulk(const Peer& peer) = 0;
   virtual bool IsReachable(GatewayId gateway) = 0;
-  virtual std::vector<LinkReport> GetLinkReports() = 0;
 
   // Storage operations run in the background, in the order of the calls.
   virtual void WriteState(const PersistentGatewayState& state) = 0;

@@ -155,7 +155,7 @@ void GatewayNode::HandleGatewayMessage(GatewayId gateway, Message message, TimeP
   } else if (const auto* mirror = std::get_if<LeaseMirror>(&message); mirror != nullptr && is_sibling) {
     if (dispatcher_ || FindOtherDispatcher() != gateway) return;
     site_state_.ApplyMirror(*mirror);
-    if (mirror->is_snapshot) is_mirror_stale_ = false;
+
     state_.term = gateways_[gateway].state->term;
   } else if (auto* ensemble = std::get_if<EnsembleDescription>(&message); ensemble != nullptr && is_sibling) {
     if (!dispatcher_ && FindOtherDispatcher() == gateway) site_state_.SetEnsemble(std::move(*ensemble));
@@ -232,7 +232,7 @@ void GatewayNode::RunElection(TimePoint now) {
   const auto send_to_master = std::bind_front(&GatewayNode::SendToMaster, this);
   dispatcher_.emplace(context_, state_.term, site_state_, environment_, send_to_master, now);
   dispatcher_->ResetSession(portal_master_connection_ != 0, now);
-  if (is_mirror_stale_) dispatcher_->HandlePause(now);
+
   PublishState();
   ForEachReachableSibling([&](GatewayId sibling, const OtherGateway&) { SendMirrorSnapshot(sibling); });
 }
@@ -332,15 +332,11 @@ void GatewayNode::Flush(TimePoint now) {
     share_time_ = now;
     ShareChanges();
   }
-  if (dispatcher_) dispatcher_->Flush(now);
+  if (dispatcher_) dispatcher_->DispatchUnits(now);
 }
 
 // The siblings only seem silent. A stale mirror must not displace the dispatcher.
-void GatewayNode::HandlePause(TimePoint now) {
-  earliest_election_time_ = now + kStartupWait;
-  is_mirror_stale_ = true;
-  if (dispatcher_) dispatcher_->HandlePause(now);
-}
+void GatewayNode::HandlePause(TimePoint now) { earliest_election_time_ = now + kStartupWait; }
 
 void GatewayNode::Tick(TimePoint now) {
   RunElection(now);
@@ -357,7 +353,6 @@ void GatewayNode::Tick(TimePoint now) {
     prune_time_ = now;
     site_state_.Prune();
   }
-  if (dispatcher_) dispatcher_->Tick(now);
 }
 
 }  // namespace metacomm

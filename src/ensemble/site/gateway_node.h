@@ -65,7 +65,7 @@ class GatewayNode {
   ResultRelay relay_;
   AdmissionRelay admissions_;
   SiteState site_state_;
-  bool is_mirror_stale_ = false;  // No snapshot has arrived since this process was paused.
+
   std::optional<SiteDispatcher> dispatcher_;
 
   std::unordered_map<uint64_t, ClientIdentity> workers_;

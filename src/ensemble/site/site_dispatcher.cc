@@ -2,92 +2,53 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
-#include <csignal>
-#include <cstring>
+#include <cmath>
 
 namespace metacomm {
 namespace {
 
-constexpr Duration kReportInterval = 50ms;
-constexpr Duration kMinReportInterval = 2ms;
-constexpr Duration kSessionRetryDelay = 200ms;
-constexpr Duration kStaleGuidanceTime = 500ms;
-// The master sends guidance ten times a second.
-constexpr Duration kMasterSilenceTimeout = 2s;
-// A unit is a straggler after the longer of this time and this multiple of the mean.
-constexpr Duration kMinOverdueTime = 1s;
-constexpr int kOverdueFactor = 3;
-constexpr size_t kMaxOverdueCount = 256;
-constexpr size_t kMaxRetryScanCount = 64;
-// A worker may have died silently while it waited. If it does not confirm a re-issue, another also gets it.
-constexpr Duration kConfirmationTimeout = 200ms;
+// The results that may wait for a path about which nothing is known.
+constexpr double kMinResultWindowSize = 2 << 20;
 
-// Whether the process ended by its own doing. These signals come from an operator or the system instead.
-bool IsCrash(const ExitNotice& notice) {
-  return notice.signal != SIGKILL && notice.signal != SIGTERM && notice.signal != SIGINT &&
-         notice.signal != SIGHUP;
-}
-
-std::string DescribeDeath(const std::optional<ExitNotice>& notice, Duration reissue_timeout) {
-  if (!notice) {
-    return fmt::format("the worker was silent for two thirds of reissue_timeout ({:g} s)",
-                       ToSeconds(reissue_timeout));
-  }
-  std::string text = notice->signal != 0
-                         ? fmt::format("the worker was terminated by signal {} ({})", notice->signal,
-                                       strsignal(notice->signal))
-                         : fmt::format("the worker exited with status {}", notice->exit_status);
-  return notice->error_output.empty() ? text : text + "\n" + notice->error_output;
+RangeSet SelectFirst(const RangeSet& units, uint64_t count) {
+  RangeSet selection;
+  for (auto range = units.ranges().begin(); selection.size() < count; ++range)
+    selection.Insert(range->first, std::min(range->second, range->first + count - selection.size()));
+  return selection;
 }
 
 }  // namespace
 
+using enum UnitState;
+
 SiteDispatcher::SiteDispatcher(const ProcessContext& context, uint64_t term, SiteState& state,
-                               GatewayEnvironment& environment, SendFunction send_to_master, TimePoint now)
+                               DispatcherEnvironment& environment, MasterSession::SendFunction send_to_master,
+                               TimePoint now, const SchedulerTimings& timings)
     : context_(context),
-      term_(term),
-      orphan_grace_(std::min<Duration>(context.job.reissue_timeout / 4, 2s)),
+      timings_(timings),
+      settling_time_(std::min(context.job.reissue_timeout / 4, timings.restart_time)),
       state_(state),
       environment_(environment),
-      send_to_master_(std::move(send_to_master)),
-      session_{{context.site, static_cast<uint16_t>(context.rank)}, context.incarnation, term << 32} {
-  const RangeSet held_units = state_.GetHeldUnits();
-  state_.AddLease(held_units);
-  state_.Dequeue(held_units);
+      pool_(directive_, timings_),
+      session_(context, term, state, pool_, environment, timings_, std::move(send_to_master)),
+      result_path_(timings_),
+      worker_presence_time_(now) {
+  timings_.Validate();
+  state_.SetState(state_.GetHeldUnits(), kStarted);
+  state_.SetState(state_.leases()[kUnaccounted], kStarted);
   // A snapshot may have been cut short.
-  state_.Dequeue(state_.queued_units().Subtract(state_.inputs().units()));
-  FindOrphans(now);
+  state_.SetState(state_.GetWaitingUnits().Subtract(state_.inputs().units()), kReturning);
+  state_.leases()[kAwaitingEvidence].ForEach([&](uint64_t unit_id) { unexplained_failures_[unit_id] = now; });
 }
 
 void SiteDispatcher::HandleWorkerMessage(uint64_t connection, const ClientIdentity& identity,
                                          const Message& message, TimePoint now) {
-  if (const auto* attach = std::get_if<WorkerAttach>(&message)) {
-    Worker& worker = pool_.Attach(connection, identity, now);
-    // A worker that was taken for dead may share its units with their new workers.
-    duplicated_units_.Insert(attach->units.Subtract(worker.units));
-    worker.units = attach->units;
-    Unqueue(worker.units);
-    const uint64_t hash = state_.ensemble().hash;
-    if (hash != 0 && hash != attach->ensemble_hash)
-      environment_.Send(connection, TrafficClass::kBulk, state_.ensemble());
-    is_report_due_ = true;
-    return;
-  }
   // Without a record, the message was meant for an earlier dispatcher on this gateway.
   Worker* worker = pool_.FindWorker(connection);
-  if (const auto* progress = std::get_if<WorkerProgress>(&message)) {
-    if (worker == nullptr) return;
-    if (progress->executed_count > 0) {
-      if (model_.GetUnitTime() == Duration::zero()) is_report_due_ = true;
-      model_.RecordExecutions(progress->executed_count, progress->execution_time);
-      worker->host->consecutive_failure_count = 0;
-    }
-    worker->units.Erase(progress->delivered_units);
-    unconfirmed_.erase(worker->id);
-    worker->progress_time = now;
-    if (progress->is_draining) pool_.SetDraining(*worker);
-    if (progress->requested_count > 0) pool_.AddRequest(*worker, progress->requested_count);
+  if (const auto* attach = std::get_if<WorkerAttach>(&message)) {
+    HandleAttach(pool_.Attach(connection, identity), *attach, now);
+  } else if (const auto* progress = std::get_if<WorkerProgress>(&message)) {
+    if (worker != nullptr) HandleProgress(*worker, *progress, now);
   } else if (const auto* unit_return = std::get_if<UnitReturn>(&message)) {
     if (worker != nullptr) HandleReturn(*worker, *unit_return, now);
   } else {
@@ -95,390 +56,256 @@ void SiteDispatcher::HandleWorkerMessage(uint64_t connection, const ClientIdenti
   }
 }
 
-void SiteDispatcher::HandleReturn(Worker& worker, const UnitReturn& unit_return, TimePoint now) {
-  const RangeSet units = unit_return.units.Intersect(worker.units);
-  worker.units.Erase(units);
-  if (units.empty()) return;
-  if (unit_return.generation != state_.ensemble().generation) {
-    Reissue(SelectAbandoned(units));
-  } else if (unit_return.reason == ReturnReason::kFailure) {
-    RecordAttempt(units.front(), worker, true, unit_return.message, now);
-  } else if (unit_return.reason == ReturnReason::kInterruption) {
-    RecordAttempt(units.front(), worker, false, unit_return.message, now);
-  } else if (unit_return.reason == ReturnReason::kHostFault) {
-    pool_.RecordFailure(*worker.host, now);
-    Reissue(SelectAbandoned(units));
-  } else if (unit_return.reason == ReturnReason::kRefusal) {
-    refused_units_.Insert(SelectAbandoned(units));
-    refusal_message_ = unit_return.message;
-    ReturnParkedUnits();
-  } else {
-    state_.Enqueue(SelectAbandoned(units).Intersect(state_.inputs().units()));
-  }
+// The workers know what they have done since this gateway's mirror was last current.
+void SiteDispatcher::HandleAttach(Worker& worker, const WorkerAttach& attach, TimePoint now) {
+  worker.units = attach.units;
+  pool_.SetStartTime(worker, now - attach.running_time);
+  state_.SetState(attach.saved_units.Intersect(state_.leases().units()), kReturning);
+  state_.SetState(attach.delivered_units.Intersect(state_.leases().units()), kStarted);
+  ClaimUnits(worker.units);
+  const uint64_t hash = state_.ensemble().hash;
+  if (hash != 0 && hash != attach.ensemble_hash)
+    environment_.Send(*worker.connection, TrafficClass::kBulk, state_.ensemble());
+  is_check_due_ = true;
 }
 
-void SiteDispatcher::HandleWorkerDeath(const ProcessId& id, const std::optional<ExitNotice>& notice,
-                                       TimePoint now) {
-  Worker* worker = pool_.FindWorker(id);
-  if (worker == nullptr) return;
-  RangeSet units = state_.SubtractHeld(std::exchange(worker->units, {}));
-  const bool is_orderly = worker->is_draining || (notice && (notice->is_requested || notice->is_finished));
-  if (!is_orderly) {
-    ++report_.death_count;
-    const std::string description = DescribeDeath(notice, context_.job.reissue_timeout);
-    LogMessage(fmt::format("rank {} on host {} died with {} units: {}", id.rank, worker->host->name,
-                           units.size(), description.substr(0, description.find('\n'))));
-    // Without a notice, the running unit is most likely the first one.
-    std::optional<uint64_t> running_unit = notice ? notice->running_unit : std::nullopt;
-    if (!notice && !units.empty()) running_unit = units.front();
-    if (running_unit && units.Contains(*running_unit)) {
-      units.Erase(*running_unit);
-      RecordAttempt(*running_unit, *worker, notice && IsCrash(*notice), description, now);
-    }
+void SiteDispatcher::HandleProgress(Worker& worker, const WorkerProgress& progress, TimePoint now) {
+  if (progress.executed_count > 0) {
+    // The master waits for the first duration, and units may wait for any success.
+    is_check_due_ = is_check_due_ || success_start_time_ == TimePoint() || !unexplained_failures_.empty();
+    success_start_time_ =
+        std::max(success_start_time_, now - progress.execution_time / progress.executed_count);
+    session_.pending_report().executed_count += progress.executed_count;
+    session_.pending_report().execution_time += progress.execution_time;
+    pool_.RecordSuccess(worker);
   }
-  pool_.Remove(id);
-  Reissue(units);
-  is_report_due_ = true;
+  if (!progress.delivered_units.empty() && state_.inputs().units().Contains(progress.delivered_units.back()))
+    state_.SetControlUnit(progress.delivered_units.back());
+  load_.assigned_count -= std::min(load_.assigned_count, progress.delivered_units.size());
+  worker.units.Erase(progress.delivered_units);
+  worker.unconfirmed_units = {};
+  worker.is_draining = worker.is_draining || progress.is_draining;
+  pool_.SetStartTime(worker, now - progress.running_time);
+  pool_.AddRequest(worker, progress.requested_count);
+  is_check_due_ = is_check_due_ || (worker.units.empty() && state_.leases()[kQueued].empty());
 }
 
-void SiteDispatcher::RecordAttempt(uint64_t unit_id, Worker& worker, bool is_failure,
-                                   const std::string& message, TimePoint now) {
-  if (!state_.leased_units().Contains(unit_id)) return;
-  AttemptRecord& record = state_.ModifyAttempts(unit_id);
-  record.host = worker.host->name;
-  record.message = message;
-  if (is_failure) {
-    ++record.failure_count;
-    record.failed_hosts.insert(record.host);
-    pool_.RecordFailure(*worker.host, now);
-  } else {
-    ++record.loss_count;
-  }
-  SendToMaster(AttemptReport{unit_id, record, state_.ensemble().generation});
-  const RangeSet units = SelectAbandoned(RangeSet::Of(unit_id));
-  const uint32_t max_attempts = context_.job.max_attempts;
-  // The master gives the last attempt to another site if there is one, in case this site is at fault.
-  const bool moves =
-      is_failure && record.failure_count + 1 == max_attempts && context_.job.HasWorkersOutside(context_.site);
-  if (record.IsExhausted(max_attempts) || moves) {
-    report_.reissue_count += moves ? units.size() : 0;
-    parked_units_.Insert(units);
-    ReturnParkedUnits();
-  } else {
-    Reissue(is_failure ? units : RangeSet::Of(unit_id));
-  }
-}
-
-RangeSet SiteDispatcher::SelectAbandoned(const RangeSet& units) const {
-  RangeSet abandoned = state_.SubtractHeld(units.Intersect(state_.leased_units()));
-  if (abandoned.Intersect(duplicated_units_).empty()) return abandoned;
-  for (const auto& [id, worker] : pool_.workers()) abandoned.Erase(worker.units);
-  for (const RangeSet* queue : {&state_.queued_units(), &urgent_units_, &retry_units_})
-    abandoned.Erase(*queue);
-  return abandoned;
-}
-
-// Another worker that has one of the units does not count: it may be the straggler, or silently dead.
-void SiteDispatcher::Reissue(const RangeSet& candidates) {
-  const RangeSet units = state_.SubtractHeld(candidates.Intersect(state_.leased_units()));
-  Unqueue(units);
-  RangeSet runnable = units.Intersect(state_.inputs().units());
-  parked_units_.Insert(units.Subtract(runnable));
-  report_.reissue_count += runnable.size();
-  for (const auto& [begin, end] : units.ranges()) {
-    for (auto entry = state_.attempts().lower_bound(begin);
-         entry != state_.attempts().end() && entry->first < end; ++entry) {
-      if (!runnable.Contains(entry->first)) continue;
-      runnable.Erase(entry->first);
-      (entry->second.IsExhausted(context_.job.max_attempts) ? parked_units_ : retry_units_)
-          .Insert(entry->first);
-    }
-  }
-  urgent_units_.Insert(runnable);
-  ReturnParkedUnits();
-}
-
-void SiteDispatcher::Unqueue(const RangeSet& units) {
-  state_.Dequeue(units);
-  for (RangeSet* set :
-       {&urgent_units_, &retry_units_, &parked_units_, &refused_units_, &suspected_orphans_}) {
-    if (!set->empty()) set->Erase(units);
-  }
-}
-
-void SiteDispatcher::Release(const RangeSet& units) {
-  Unqueue(units);
-  state_.RemoveLease(units);
+void SiteDispatcher::ClaimUnits(const RangeSet& units) {
+  session_.pending_report().claimed_units.Insert(units.Subtract(state_.leases().units()));
+  state_.SetState(units, kStarted);
 }
 
 void SiteDispatcher::HandleBacklogUpdate(const BacklogUpdate& update) {
-  model_.RecordBacklogUpdate(update);
-  Unqueue(update.added_units);
-  Release(update.saved_units);
-  const RangeSet unknown_units =
-      update.added_units.Subtract(update.removed_units).Subtract(state_.leased_units());
-  if (unknown_units.empty()) return;
-  state_.AddLease(unknown_units);
-  SendToMaster(UnitClaim{unknown_units});
+  delivered_size_ += update.removed_size;
+  ClaimUnits(update.added_units.Subtract(update.removed_units));
+  state_.RemoveLease(update.saved_units);
 }
 
-void SiteDispatcher::SendToMaster(const Message& message) {
-  if (has_session_) send_to_master_(session_, message);
+RangeSet SiteDispatcher::SelectUnfinished(const RangeSet& units) const {
+  return state_.SubtractHeld(units.Intersect(state_.leases().units()));
 }
 
-void SiteDispatcher::ReturnToMaster(const RangeSet& units, ReturnReason reason, const std::string& message) {
-  if (units.empty()) return;
-  SendToMaster(UnitReturn{units, reason, message, state_.ensemble().generation});
-  Release(RangeSet(units));
+// Another worker that has one of the units does not count: it may hang, or be silently dead.
+void SiteDispatcher::ReissueUnits(const RangeSet& candidates) {
+  const RangeSet units = SelectUnfinished(candidates);
+  load_.reissue_count += units.size();
+  state_.SetState(units, kReissued);
+  for (const auto& [begin, end] : units.ranges()) {
+    for (auto entry = state_.attempts().lower_bound(begin);
+         entry != state_.attempts().end() && entry->first < end; ++entry) {
+      ScheduleRetry(entry->first, check_time_);
+    }
+  }
 }
 
-void SiteDispatcher::ReturnParkedUnits() {
-  if (!has_session_) return;
-  ReturnToMaster(parked_units_, ReturnReason::kFailure);
-  ReturnToMaster(refused_units_, ReturnReason::kRefusal, refusal_message_);
+// This one rule repairs every lost message, worker record and spool.
+void SiteDispatcher::ReissueUnaccountedUnits(TimePoint now) {
+  accounting_time_ = now;
+  pool_.RemoveDetachedBefore(now - context_.job.reissue_timeout);
+  const RangeSet assigned_units = pool_.GetAssignedUnits();
+  const RangeSet previous_units = state_.leases()[kUnaccounted];
+  const RangeSet lost_units = state_.SubtractHeld(previous_units.Subtract(assigned_units));
+  state_.SetState(state_.SubtractHeld(state_.leases()[kStarted].Subtract(assigned_units)), kUnaccounted);
+  state_.SetState(previous_units, kStarted);
+  if (lost_units.empty()) return;
+  LogMessage(fmt::format("re-issuing {} units that no worker or gateway of the site has", lost_units.size()));
+  ReissueUnits(lost_units);
 }
 
 void SiteDispatcher::ResetSession(bool has_path, TimePoint now) {
-  has_session_ = false;
-  session_start_time_ = has_path ? std::optional(now) : std::nullopt;
-}
-
-bool SiteDispatcher::IsMasterResponsive(TimePoint now) const {
-  return has_session_ && now - guidance_time_ < kMasterSilenceTimeout;
+  session_.Reset(has_path ? std::optional(now) : std::nullopt);
+  is_check_due_ = true;
 }
 
 void SiteDispatcher::HandleMasterMessage(const SessionId& session, Message message, TimePoint now) {
-  if (!has_session_ || session != session_) return;
+  if (!session_.AcceptMessage(session, now)) return;
   std::visit(Overloaded{
                  [&](EnsembleDescription& ensemble) { HandleDescription(std::move(ensemble), now); },
-                 [&](const Lease& lease) { HandleLease(lease); },
-                 [&](const Recall& recall) { HandleRecall(recall, now); },
-                 [&](Guidance& guidance) {
-                   Release(guidance.released_units);
-                   pool_.SetExcludedHosts(std::move(guidance.excluded_hosts));
-                   // Guidance that arrives at once may have been sent before the pause.
-                   if (stale_since_ && now - *stale_since_ > kStaleGuidanceTime) stale_since_.reset();
-                   guidance_ = std::move(guidance);
-                   guidance_time_ = now;
-                 },
-                 [&](const SessionRejection&) { ResetSession(true, now + kSessionRetryDelay); },
+                 [&](const Lease& lease) { HandleLease(lease, now); },
+                 [&](SiteDirective& directive) { HandleDirective(std::move(directive), now); },
+                 [&](const SessionRejection&) { session_.Reset(now + timings_.report_interval); },
                  [&](const auto&) { ThrowUnexpectedMessage(message, "the master"); },
              },
              message);
 }
 
 void SiteDispatcher::HandleDescription(EnsembleDescription ensemble, TimePoint now) {
+  session_.RecordTransfer(ensemble.tail.size());
+  is_check_due_ = true;
   if (ensemble.hash == state_.ensemble().hash) return;
   const bool is_new_generation =
       state_.ensemble().hash != 0 && ensemble.generation != state_.ensemble().generation;
   state_.SetEnsemble(std::move(ensemble));
-  urgent_units_ = retry_units_ = {};
-  RangeSet unstarted_units = state_.SubtractHeld(state_.leased_units());
   for (const auto& [id, worker] : pool_.workers()) {
-    unstarted_units.Erase(worker.units);
     if (worker.connection) environment_.Send(*worker.connection, TrafficClass::kBulk, state_.ensemble());
   }
   if (!is_new_generation) return;
-  // Acknowledgements and releases of the previous generation may have ended leases on retried units, so the
+  // Acknowledgements and directives of the previous generation may have ended leases on retried units, so the
   // master needs a new snapshot of the leases.
-  Release(unstarted_units);
+  state_.RemoveLease(state_.SubtractHeld(state_.leases().units()).Subtract(pool_.GetAssignedUnits()));
   ResetSession(true, now);
 }
 
-void SiteDispatcher::HandleLease(const Lease& lease) {
-  report_.lease_size += lease.GetSize();
-  is_report_due_ = true;
+void SiteDispatcher::HandleLease(const Lease& lease, TimePoint now) {
+  session_.RecordTransfer(lease.GetSize());
+  is_check_due_ = true;
   const RangeSet units = GetUnits(lease.inputs);
-  RangeSet new_units =
-      lease.is_duplicate ? state_.SubtractHeld(units) : units.Subtract(state_.leased_units());
-  if (lease.is_duplicate) duplicated_units_.Insert(new_units);
-  state_.ClearAttempts(units.Subtract(state_.leased_units()));
-  state_.AddLease(units, lease.inputs);
+  state_.AddInputs(lease.inputs);
+  if (lease.kind == LeaseKind::kControl && !units.empty()) return state_.SetControlUnit(units.front());
+  const RangeSet new_units = units.Subtract(state_.leases().units());
+  state_.ClearAttempts(new_units);
+  const RangeSet queued_units = lease.kind == LeaseKind::kCopy
+                                    ? state_.SubtractHeld(units.Subtract(state_.GetWaitingUnits()))
+                                    : new_units;
+  state_.SetState(queued_units, kQueued);
+  session_.pending_report().queued_units.Insert(units);
   for (const auto& [unit_id, record] : lease.attempts) {
-    if (!new_units.Contains(unit_id)) continue;
+    if (!queued_units.Contains(unit_id)) continue;
     state_.ModifyAttempts(unit_id).Merge(record);
-    new_units.Erase(unit_id);
-    retry_units_.Insert(unit_id);
+    ScheduleRetry(unit_id, now);
   }
-  state_.Enqueue(new_units);
 }
 
-void SiteDispatcher::HandleRecall(const Recall& recall, TimePoint now) {
+void SiteDispatcher::HandleDirective(SiteDirective directive, TimePoint now) {
+  is_check_due_ = is_check_due_ || !directive.recalled_units.empty() ||
+                  directive.is_paused != directive_.is_paused ||
+                  directive.requires_evidence != directive_.requires_evidence;
+  state_.RemoveLease(directive.finished_units);
   // A site keeps its units while its only workers restart.
-  const bool has_lost_workers = now - worker_presence_time_ >= orphan_grace_;
-  RangeSet units = state_.TakeLastQueued(report_.worker_count > 0 || has_lost_workers ? recall.count : 0);
-  // A re-issued unit starts sooner here than after a round trip, unless no worker is left.
-  for (RangeSet* queue : {&urgent_units_, &retry_units_}) {
-    if (has_lost_workers && report_.worker_count == 0)
-      units.Insert(queue->TakeLast(recall.count - units.size()));
-  }
-  units.Insert(recall.units.Intersect(state_.queued_units()));
-  // The queued copy of a unit that is also running here is dropped, and the lease kept.
-  Unqueue(units);
-  ReturnToMaster(SelectAbandoned(units));
-  ++report_.recall_count;
-  is_report_due_ = true;
+  if (load_.worker_count > 0 || now - worker_presence_time_ >= settling_time_)
+    state_.SetState(directive.recalled_units.Intersect(state_.GetWaitingUnits()), kReturning);
+  directive_ = std::move(directive);
 }
 
-std::optional<uint64_t> SiteDispatcher::FindRetryFor(const Worker& worker) const {
-  size_t scan_count = 0;
-  for (const auto& [begin, end] : retry_units_.ranges()) {
-    for (uint64_t unit_id = begin; unit_id < end; ++unit_id) {
-      const auto record = state_.attempts().find(unit_id);
-      if (record == state_.attempts().end() || pool_.MayRetryOn(*worker.host, record->second.failed_hosts))
-        return unit_id;
-      if (++scan_count == kMaxRetryScanCount) return std::nullopt;
-    }
-  }
-  return std::nullopt;
+// A computed unit cannot be recalled, so a site computes no further ahead than keeps the path of its results
+// busy.
+uint64_t SiteDispatcher::CountStartableUnits(TimePoint now) const {
+  if (!session_.IsMasterResponsive(now)) return UINT64_MAX;
+  const double window_size =
+      result_path_.GetWindowSize(directive_.unit_time + timings_.GetResponseTime(session_.round_trip_time()));
+  const double backlog_size =
+      static_cast<double>(state_.GetBacklogSize()) - static_cast<double>(outage_backlog_size_);
+  const double result_size = std::max(static_cast<double>(directive_.result_size), 1.0);
+  const double free_size =
+      result_path_.GetCapacity()
+          ? window_size - backlog_size - static_cast<double>(load_.assigned_count) * result_size
+          : std::max(window_size, kMinResultWindowSize) - backlog_size;
+  return static_cast<uint64_t>(std::clamp(std::ceil(free_size / result_size), 0.0, 1e15));
+}
+
+void SiteDispatcher::AssignUnits(Worker& worker, const RangeSet& units, bool is_urgent, TimePoint now) {
+  if (worker.units.empty()) pool_.SetStartTime(worker, now);
+  worker.requested_count = 0;
+  worker.units.Insert(units);
+  worker.unconfirmed_units = is_urgent ? units : RangeSet();
+  worker.assignment_time = now;
+  load_.assigned_count += units.size();
+  state_.SetState(units.Intersect(state_.leases().units()), kStarted);
+  environment_.Send(*worker.connection, TrafficClass::kBulk,
+                    Assignment{is_urgent, state_.inputs().Select(units)});
 }
 
 // Returns whether units remain to be assigned.
-bool SiteDispatcher::AssignTo(Worker& worker, TimePoint now) {
-  if (pool_.IsExcluded(*worker.host) || now < worker.host->backoff_end) return true;
-  RangeSet units;
-  if (const std::optional<uint64_t> unit_id = FindRetryFor(worker)) {
-    units.Insert(*unit_id);
-    retry_units_.Erase(*unit_id);
-  }
-  // Near the end of the queue, no worker takes more than its share.
-  const auto get_share = [&](const RangeSet& queue) {
-    return std::clamp<uint64_t>(queue.size() / pool_.workers().size(), 1, worker.requested_count);
-  };
-  if (units.empty()) units = urgent_units_.TakeFirst(get_share(urgent_units_));
-  const bool is_urgent = !units.empty();
-  const bool may_start = model_.AllowsBacklog(state_.GetBacklogSize());
-  if (!is_urgent && may_start) {
-    // Another dispatcher may have worked through the front of a stale queue.
-    const uint64_t count = get_share(state_.queued_units());
-    units = stale_since_ ? state_.TakeLastQueued(count) : state_.TakeFirstQueued(count);
-  }
-  if (!units.empty()) {
-    if (worker.units.empty()) worker.progress_time = now;
-    worker.requested_count = 0;
-    // A worker may get the duplicate of its own unit only in a race; it then runs the unit twice.
-    worker.units.Insert(units);
-    if (is_urgent) unconfirmed_[worker.id] = {units, now + kConfirmationTimeout};
-    environment_.Send(*worker.connection, TrafficClass::kBulk,
-                      Assignment{is_urgent, state_.inputs().Select(units)});
-    if (state_.queued_units().empty()) is_report_due_ = true;
-  }
-  return !retry_units_.empty() || !urgent_units_.empty() || (may_start && !state_.queued_units().empty());
-}
-
-void SiteDispatcher::AssignUnits(TimePoint now) {
-  if (guidance_.is_paused || (state_.queued_units().empty() && urgent_units_.empty() && retry_units_.empty()))
-    return;
-  pool_.ServeRequests([&](Worker& worker) { return AssignTo(worker, now); });
-}
-
-void SiteDispatcher::FindOrphans(TimePoint now) {
-  next_orphan_check_ = now + orphan_grace_;
-  pool_.RemoveDetachedBefore(now - context_.job.reissue_timeout);
-  RangeSet orphans = state_.SubtractHeld(state_.leased_units().Subtract(state_.queued_units()));
-  for (const RangeSet* set : {&urgent_units_, &retry_units_, &parked_units_, &refused_units_})
-    orphans.Erase(*set);
-  for (const auto& [id, worker] : pool_.workers()) orphans.Erase(worker.units);
-  const RangeSet confirmed = orphans.Intersect(suspected_orphans_);
-  suspected_orphans_ = orphans.Subtract(confirmed);
-  duplicated_units_ = duplicated_units_.Intersect(state_.leased_units());
-  if (confirmed.empty()) return;
-  LogMessage(fmt::format("re-issuing {} units that no worker or gateway of the site has", confirmed.size()));
-  Reissue(confirmed);
-}
-
-void SiteDispatcher::ReissueUnconfirmed(TimePoint now) {
-  std::erase_if(unconfirmed_, [&](const auto& entry) {
-    const auto& [units, deadline] = entry.second;
-    if (now < deadline) return false;
-    if (const Worker* worker = pool_.FindWorker(entry.first)) {
-      const RangeSet open_units = units.Intersect(worker->units);
-      duplicated_units_.Insert(open_units);
-      Reissue(open_units);
-    }
+bool SiteDispatcher::AssignNextUnits(Worker& worker, TimePoint now) {
+  const auto& leases = state_.leases();
+  const bool is_urgent = !leases[kReissued].empty();
+  const RangeSet& queue = leases[is_urgent ? kReissued : kQueued];
+  const uint64_t startable_count = std::min(queue.size(), is_urgent ? UINT64_MAX : CountStartableUnits(now));
+  if (startable_count == 0 && leases[kRetry].empty()) return false;
+  if (!pool_.IsAvailable(worker) || pool_.IsSuspect(worker) || AssignRetry(worker, now) ||
+      startable_count == 0)
     return true;
-  });
+  // Near the end of the queue, no worker takes more than its share.
+  const uint64_t count =
+      std::clamp<uint64_t>(queue.size() / pool_.workers().size(), 1, worker.requested_count);
+  AssignUnits(worker, SelectFirst(queue, std::min(count, startable_count)), is_urgent, now);
+  is_check_due_ = is_check_due_ || leases[kQueued].empty();
+  return true;
 }
 
-void SiteDispatcher::HandlePause(TimePoint now) {
-  stale_since_ = now;
-  unconfirmed_.clear();
-  suspected_orphans_ = {};
-  next_orphan_check_ = now + orphan_grace_;
+// Its agent starts it again.
+void SiteDispatcher::StopWorker(Worker& worker) {
+  worker.is_draining = true;
+  environment_.Send(*worker.connection, TrafficClass::kBulk, WorkerStop{});
 }
 
-void SiteDispatcher::SendReport(TimePoint now) {
-  const Duration mean_time = model_.GetUnitTime();
-  const Duration overdue_time = std::max(kMinOverdueTime, kOverdueFactor * mean_time);
-  const bool may_start = model_.AllowsBacklog(state_.GetBacklogSize());
-  SiteReport& report = report_;
-  report.worker_count = report.idle_count = report.assigned_count = 0;
-  report.overdue_units = {};
-  double busy_seconds = 0;
-  size_t busy_count = 0;
-  for (const auto& [id, worker] : pool_.workers()) {
-    report.assigned_count += worker.units.size();
-    if (!worker.connection || worker.is_draining || pool_.IsExcluded(*worker.host)) continue;
-    ++report.worker_count;
-    if (worker.units.empty()) {
-      report.idle_count += may_start && now >= worker.host->backoff_end;
-      continue;
-    }
-    ++busy_count;
-    busy_seconds += ToSeconds(now - worker.progress_time);
-    if (mean_time > Duration::zero() && now - worker.progress_time > overdue_time && may_start &&
-        report.overdue_units.size() < kMaxOverdueCount) {
-      report.overdue_units.Insert(worker.units.front());
-    }
+void SiteDispatcher::CheckWorker(Worker& worker, TimePoint now) {
+  // A worker may have died silently while it waited, so another also gets what it does not confirm.
+  if (!worker.unconfirmed_units.empty() && now - worker.assignment_time >= timings_.report_interval)
+    ReissueUnits(std::exchange(worker.unconfirmed_units, {}).Intersect(worker.units));
+  if (!pool_.IsAvailable(worker)) return;
+  if (worker.units.empty()) return AssignProbe(worker, now);
+  // A copy that has lost is ended, unless a restart would take longer.
+  const Duration age = now - worker.start_time;
+  const Duration remaining_time =
+      FromSeconds(EstimateRemainingSeconds(ToSeconds(directive_.unit_time), age, timings_.jitter_allowance));
+  if (remaining_time <= timings_.restart_time || worker.is_running_control ||
+      !worker.units.Intersect(state_.leases().units()).empty()) {
+    return;
   }
-  if (report.worker_count > 0) worker_presence_time_ = now;
-  report.running_count = busy_count;
-  report.leased_count = state_.leased_units().size();
-  report.queued_count = state_.queued_units().size() + urgent_units_.size() + retry_units_.size();
-  report.backlog_count = state_.GetBacklogCount();
-  report.backlog_size = state_.GetBacklogSize();
-  report.unit_time = mean_time;
-  report.rate = 0;
-  if (mean_time > Duration::zero()) {
-    // While units wait, workers that are stuck in long units make the site slower than its mean suggests.
-    const double age_seconds =
-        busy_count > 0 && report.queued_count > 0 ? busy_seconds / report.worker_count : 0;
-    report.rate = report.worker_count / std::max(ToSeconds(mean_time), age_seconds > 0.5 ? age_seconds : 0);
-    report.rate = std::min(report.rate, model_.GetTransmitRate().value_or(report.rate));
-  }
-  report.links = environment_.GetLinkReports();
-  SendToMaster(report);
-  report_time_ = now;
-  is_report_due_ = false;
+  StopWorker(worker);
+  if (age <= directive_.unit_time) return;
+  // Otherwise a site that is slow or hangs would never have a duration.
+  ++session_.pending_report().executed_count;
+  session_.pending_report().execution_time += age + remaining_time;
 }
 
-void SiteDispatcher::Flush(TimePoint now) {
-  if (session_start_time_ && now >= *session_start_time_) {
-    session_start_time_.reset();
-    has_session_ = true;
-    ++session_.index;
-    report_.lease_size = report_.recall_count = 0;
-    guidance_time_ = now;
-    state_.Prune();
-    SendToMaster(SiteHello{term_, state_.ensemble().hash, state_.leased_units(), state_.attempts(),
-                           state_.ensemble().generation});
-    ReturnParkedUnits();
-    SendReport(now);
-  }
-  AssignUnits(now);
-  // A report takes time in proportion to the number of workers.
-  const Duration min_interval = kMinReportInterval + 5us * pool_.workers().size();
-  const Duration interval = is_report_due_ ? min_interval : std::max(kReportInterval, 4 * min_interval);
-  if (IsMasterResponsive(now) && now - report_time_ >= interval) SendReport(now);
-}
+TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
+  const uint64_t backlog_size = state_.GetBacklogSize();
+  result_path_.Update(backlog_size, std::exchange(delivered_size_, 0), session_.round_trip_time(), now);
+  if (!directive_.is_paused)
+    pool_.ServeRequests([&](Worker& worker) { return AssignNextUnits(worker, now); });
+  const TimePoint due_time = check_time_ + (is_check_due_ ? timings_.GetMinInterval(pool_.workers().size())
+                                                          : timings_.report_interval);
+  if (now < due_time) return due_time;
+  check_time_ = now;
+  is_check_due_ = false;
+  if (now >= accounting_time_ + settling_time_) ReissueUnaccountedUnits(now);
+  ReleaseLastAttempts(now);
+  for (auto& [id, worker] : pool_.workers()) CheckWorker(worker, now);
 
-void SiteDispatcher::Tick(TimePoint now) {
-  model_.Advance(now, state_.GetBacklogSize(),
-                 IsMasterResponsive(now) ? std::optional(guidance_.remaining_time) : std::nullopt);
-  ReissueUnconfirmed(now);
-  if (now >= next_orphan_check_) FindOrphans(now);
-  // A master that has dropped this session answers a report with a rejection.
-  if (has_session_ && now - report_time_ >= kMasterSilenceTimeout) SendReport(now);
+  const bool is_outage = !session_.IsMasterResponsive(now);
+  outage_backlog_size_ = is_outage ? backlog_size : std::min(outage_backlog_size_, backlog_size);
+
+  if (is_outage && backlog_size > 0) result_path_.RestartSample(now);
+  load_ = {.backlog_count = state_.GetBacklogCount(),
+           .backlog_size = backlog_size,
+           .backlog_delay = FromSeconds(result_path_.EstimateDelay(backlog_size, now)),
+           .result_capacity = result_path_.GetCapacity(),
+           .input_capacity = state_.GetInputCapacity(),
+           .missing_shared_size = state_.GetMissingSharedSize(),
+           .death_count = load_.death_count,
+           .reissue_count = load_.reissue_count,
+           .is_paused = directive_.is_paused,
+           .needs_evidence = !state_.leases()[kAwaitingEvidence].empty(),
+           .has_control_unit = state_.control_unit().has_value()};
+  pool_.CountWorkers(load_);
+  if (load_.worker_count > 0) worker_presence_time_ = now;
+  session_.SendReport(load_, now);
+  const bool has_urgent_units = !state_.leases()[kRetry].empty() || !state_.leases()[kReissued].empty();
+  if (has_urgent_units && !directive_.is_paused)
+    pool_.ServeRequests([&](Worker& worker) { return AssignNextUnits(worker, now); });
+  return now + timings_.report_interval;
 }
 
 }  // namespace metacomm

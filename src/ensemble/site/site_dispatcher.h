@@ -1,23 +1,18 @@
 #pragma once
 
-#include "ensemble/site/gateway_environment.h"
-#include "ensemble/site/site_state.h"
-#include "ensemble/site/throughput_model.h"
-#include "ensemble/site/worker_pool.h"
+#include "ensemble/protocol/transfer_model.h"
+#include "ensemble/site/master_session.h"
 
 namespace metacomm {
 
-// Hands a site's leased units to its workers and re-issues them, with or without contact to the master. One
-// gateway of a site has a dispatcher; a new one starts from the mirrored SiteState.
-//
-// Each leased unit is queued, assigned to a worker, held as a result by a gateway, or parked for the master.
-// One that is none of these for a grace period is an orphan and is queued again, whatever was lost.
+// Hands a site's leased units to its workers, re-issues them, and decides whether a unit or a worker is to
+// blame for a failure, with or without contact to the master (docs/internals/scheduling.md). One gateway of a
+// site has a dispatcher; a new one starts from the mirrored SiteState. `now` is the process's running time.
 class SiteDispatcher {
  public:
-  using SendFunction = std::function<void(const SessionId& session, const Message& message)>;
-
   SiteDispatcher(const ProcessContext& context, uint64_t term, SiteState& state,
-                 GatewayEnvironment& environment, SendFunction send_to_master, TimePoint now);
+                 DispatcherEnvironment& environment, MasterSession::SendFunction send_to_master,
+                 TimePoint now, const SchedulerTimings& timings = {});
 
   // Handles WorkerAttach, WorkerProgress and UnitReturn.
   void HandleWorkerMessage(uint64_t connection, const ClientIdentity& identity, const Message& message,
@@ -31,67 +26,61 @@ class SiteDispatcher {
   void ResetSession(bool has_path, TimePoint now);
   void HandleMasterMessage(const SessionId& session, Message message, TimePoint now);
 
-  void Flush(TimePoint now);
-  void Tick(TimePoint now);
-  // This process did not run for a while: what seems overdue may only be unread, and its state may be stale.
-  void HandlePause(TimePoint now);
+  // Assigns units and reports to the master. Call it after each group of other calls, and when the returned
+  // time has come.
+  TimePoint DispatchUnits(TimePoint now);
 
  private:
   using Worker = WorkerPool::Worker;
 
+  // site_dispatcher.cc: leases and assignments.
+  void HandleAttach(Worker& worker, const WorkerAttach& attach, TimePoint now);
+  void HandleProgress(Worker& worker, const WorkerProgress& progress, TimePoint now);
   void HandleDescription(EnsembleDescription ensemble, TimePoint now);
-  void HandleLease(const Lease& lease);
-  void HandleRecall(const Recall& recall, TimePoint now);
+  void HandleLease(const Lease& lease, TimePoint now);
+  void HandleDirective(SiteDirective directive, TimePoint now);
+  void ClaimUnits(const RangeSet& units);
+  // Returns those of `units` that are leased and whose results no gateway holds.
+  RangeSet SelectUnfinished(const RangeSet& units) const;
+  void ReissueUnits(const RangeSet& units);
+  void ReissueUnaccountedUnits(TimePoint now);
+  uint64_t CountStartableUnits(TimePoint now) const;
+  bool AssignNextUnits(Worker& worker, TimePoint now);
+  void AssignUnits(Worker& worker, const RangeSet& units, bool is_urgent, TimePoint now);
+  void StopWorker(Worker& worker);
+  void CheckWorker(Worker& worker, TimePoint now);
+
+  // site_dispatcher_blame.cc: failures and the evidence for them.
   void HandleReturn(Worker& worker, const UnitReturn& unit_return, TimePoint now);
-  void RecordAttempt(uint64_t unit_id, Worker& worker, bool is_failure, const std::string& message,
+  void RecordFailure(Worker& worker, uint64_t unit_id, ReturnReason reason, const std::string& message,
                      TimePoint now);
-  // Returns those of `units` that are leased and that nothing at this site is working on.
-  RangeSet SelectAbandoned(const RangeSet& units) const;
-  void Reissue(const RangeSet& candidates);
-  void Unqueue(const RangeSet& units);
-  void Release(const RangeSet& units);
-  void ReturnToMaster(const RangeSet& units, ReturnReason reason = ReturnReason::kUnstarted,
-                      const std::string& message = {});
-  void ReturnParkedUnits();
-  void SendToMaster(const Message& message);
-  void AssignUnits(TimePoint now);
-  std::optional<uint64_t> FindRetryFor(const Worker& worker) const;
-  bool AssignTo(Worker& worker, TimePoint now);
-  void ReissueUnconfirmed(TimePoint now);
-  void FindOrphans(TimePoint now);
-  void SendReport(TimePoint now);
-  bool IsMasterResponsive(TimePoint now) const;
+  void ScheduleRetry(uint64_t unit_id, TimePoint now);
+  void ReleaseLastAttempts(TimePoint now);
+  bool AssignRetry(Worker& worker, TimePoint now);
+  void AssignProbe(Worker& worker, TimePoint now);
 
   const ProcessContext& context_;
-  const uint64_t term_;
-  const Duration orphan_grace_;
+  const SchedulerTimings timings_;
+  // How long messages inside the site can take to account for a unit or a restarted worker.
+  const Duration settling_time_;
   SiteState& state_;
-  GatewayEnvironment& environment_;
-  SendFunction send_to_master_;
+  DispatcherEnvironment& environment_;
+  SiteDirective directive_;
   WorkerPool pool_;
-  ThroughputModel model_;
+  MasterSession session_;
+  TransferModel result_path_;
+  uint64_t delivered_size_ = 0;  // Since result_path_ was updated.
 
-  RangeSet urgent_units_;      // Re-issued; they precede the queue.
-  RangeSet retry_units_;       // Blamed for an attempt; they precede everything and run one at a time.
-  RangeSet duplicated_units_;  // May be at more than one worker.
-  RangeSet parked_units_, refused_units_;  // To be returned when the master is reachable.
-  std::string refusal_message_;
-  // Re-issued units that a worker has not confirmed, with the deadline.
-  std::map<ProcessId, std::pair<RangeSet, TimePoint>> unconfirmed_;
-  RangeSet suspected_orphans_;
-  TimePoint next_orphan_check_;
+  SiteLoad load_;                     // As of check_time_, apart from assigned_count and the counters.
+  uint64_t outage_backlog_size_ = 0;  // What remains of the results that an outage has left.
+  TimePoint check_time_, accounting_time_;
+  TimePoint worker_presence_time_;
+  bool is_check_due_ = true;
 
-  SessionId session_;
-  bool has_session_ = false;
-  std::optional<TimePoint> session_start_time_;  // When to send the next SiteHello.
-  TimePoint guidance_time_;
-  std::optional<TimePoint>
-      stale_since_;  // From a pause until the master has released what was saved meanwhile.
-  Guidance guidance_;
-  SiteReport report_;
-  TimePoint report_time_;
-  TimePoint worker_presence_time_;  // Of the latest report with a worker.
-  bool is_report_due_ = false;
+  // Units that have failed, and when, after the latest successful execution started.
+  std::map<uint64_t, TimePoint> unexplained_failures_;
+  TimePoint success_start_time_;
+  TimePoint next_control_time_;
 };
 
 }  // namespace metacomm

@@ -2,53 +2,39 @@
 
 namespace metacomm {
 
+using enum UnitState;
+
 void SiteState::SetEnsemble(EnsembleDescription ensemble) {
   if (ensemble.hash == ensemble_.hash) return;
   if (ensemble.generation != ensemble_.generation) attempts_ = pending_mirror_.attempts = {};
   // A master with another ABI packs its inputs differently.
   ensemble_ = std::move(ensemble);
   inputs_ = {};
+  control_unit_.reset();
   pending_mirror_.inputs.clear();
-  Dequeue(RangeSet(queued_units_));
+  SetState(GetWaitingUnits(), kReturning);
 }
 
-void SiteState::AddLease(const RangeSet& units, const std::vector<InputBlock>& inputs) {
-  leased_units_.Insert(units);
-  pending_mirror_.changed_units.Insert(units);
+void SiteState::AddInputs(const std::vector<InputBlock>& inputs) {
   for (const InputBlock& block : inputs) {
     inputs_.Insert(block);
     pending_mirror_.inputs.push_back(block);
   }
 }
 
+void SiteState::SetState(RangeSet units, UnitState state) {
+  if (units.empty()) return;
+  pending_mirror_.changed_units.Insert(units);
+  leases_.SetState(units, state);
+  if (state >= kStarted) return;
+  units.Erase(inputs_.units());
+  if (!units.empty()) leases_.SetState(units, kReturning);
+}
+
 void SiteState::RemoveLease(const RangeSet& units) {
-  const RangeSet leased = units.Intersect(leased_units_);
-  leased_units_.Erase(leased);
-  queued_units_.Erase(leased);
-  pending_mirror_.changed_units.Insert(leased);
-}
-
-void SiteState::Enqueue(const RangeSet& units) {
-  queued_units_.Insert(units);
-  pending_mirror_.changed_units.Insert(units);
-}
-
-void SiteState::Dequeue(const RangeSet& units) {
-  const RangeSet queued = units.Intersect(queued_units_);
-  queued_units_.Erase(queued);
-  pending_mirror_.changed_units.Insert(queued);
-}
-
-RangeSet SiteState::TakeFirstQueued(uint64_t count) {
-  RangeSet units = queued_units_.TakeFirst(count);
-  pending_mirror_.changed_units.Insert(units);
-  return units;
-}
-
-RangeSet SiteState::TakeLastQueued(uint64_t count) {
-  RangeSet units = queued_units_.TakeLast(count);
-  pending_mirror_.changed_units.Insert(units);
-  return units;
+  const RangeSet leased_units = units.Intersect(leases_.units());
+  leases_.Erase(leased_units);
+  pending_mirror_.changed_units.Insert(leased_units);
 }
 
 AttemptRecord& SiteState::ModifyAttempts(uint64_t unit_id) {
@@ -61,43 +47,45 @@ void SiteState::ClearAttempts(const RangeSet& units) {
     attempts_.erase(attempts_.lower_bound(begin), attempts_.lower_bound(end));
 }
 
+void SiteState::DescribeLeases(const RangeSet& units, LeaseMirror& mirror) const {
+  mirror.ensemble_hash = ensemble_.hash;
+  for (uint8_t state = 0; state < static_cast<uint8_t>(kCount); ++state) {
+    RangeSet state_units = leases_[UnitState{state}].Intersect(units);
+    if (!state_units.empty()) mirror.units_by_state[state] = std::move(state_units);
+  }
+}
+
 std::optional<LeaseMirror> SiteState::TakeMirrorUpdate() {
   if (pending_mirror_.changed_units.empty() && pending_mirror_.attempts.empty()) return std::nullopt;
   LeaseMirror mirror = std::exchange(pending_mirror_, {});
-  mirror.ensemble_hash = ensemble_.hash;
-  mirror.leased_units = mirror.changed_units.Intersect(leased_units_);
-  mirror.queued_units = mirror.changed_units.Intersect(queued_units_);
+  DescribeLeases(mirror.changed_units, mirror);
   for (auto& [unit_id, record] : mirror.attempts) record = attempts_[unit_id];
   return mirror;
 }
 
 std::vector<LeaseMirror> SiteState::GetMirrorSnapshot() const {
-  std::vector<LeaseMirror> messages(1);
+  // The leases come first, so that the receiver does not prune the inputs as they arrive.
+  std::vector<LeaseMirror> messages = {{.is_snapshot = true, .attempts = attempts_}};
+  DescribeLeases(leases_.units(), messages.front());
   size_t size = 0;
-  for (InputBlock& block : inputs_.Select(leased_units_)) {
+  for (InputBlock& block : inputs_.Select(leases_.units())) {
     size += block.payload.size();
     messages.back().inputs.push_back(std::move(block));
     if (size < (size_t{1} << 20)) continue;
-    messages.emplace_back();
+    messages.push_back({.ensemble_hash = ensemble_.hash});
     size = 0;
   }
-  for (LeaseMirror& message : messages) message.ensemble_hash = ensemble_.hash;
-  // The leases come first, so that the receiver does not prune the inputs as they arrive.
-  LeaseMirror& first = messages.front();
-  first.is_snapshot = true;
-  first.leased_units = leased_units_;
-  first.queued_units = queued_units_;
-  first.attempts = attempts_;
   return messages;
 }
 
 void SiteState::ApplyMirror(const LeaseMirror& mirror) {
   pending_mirror_ = {};
-  if (mirror.is_snapshot) leased_units_ = queued_units_ = {};
-  leased_units_.Erase(mirror.changed_units);
-  leased_units_.Insert(mirror.leased_units);
-  queued_units_.Erase(mirror.changed_units);
-  queued_units_.Insert(mirror.queued_units);
+  if (mirror.is_snapshot) leases_ = {};
+  leases_.Erase(mirror.changed_units);
+  for (const auto& [state, units] : mirror.units_by_state) {
+    if (UnitState{state} >= kCount) throw Error(ErrorCode::kProtocol, "a lease mirror has an unknown state");
+    leases_.SetState(units, UnitState{state});
+  }
   if (mirror.ensemble_hash != ensemble_.hash) return;
   for (const InputBlock& block : mirror.inputs) inputs_.Insert(block);
   for (const auto& [unit_id, record] : mirror.attempts) attempts_[unit_id] = record;
@@ -112,8 +100,10 @@ void SiteState::ApplyBacklogUpdate(uint16_t gateway_index, const BacklogUpdate& 
 }
 
 void SiteState::Prune() {
-  inputs_.Prune(leased_units_);
-  std::erase_if(attempts_, [&](const auto& entry) { return !leased_units_.Contains(entry.first); });
+  RangeSet live_units = leases_.units();
+  if (control_unit_) live_units.Insert(*control_unit_);
+  inputs_.Prune(live_units);
+  std::erase_if(attempts_, [&](const auto& entry) { return !leases_.units().Contains(entry.first); });
 }
 
 RangeSet SiteState::SubtractHeld(RangeSet units) const {
@@ -137,6 +127,12 @@ uint64_t SiteState::GetBacklogCount() const {
   uint64_t count = 0;
   for (const auto& [index, backlog] : backlogs_) count += backlog.units.size();
   return count;
+}
+
+RangeSet SiteState::GetWaitingUnits() const {
+  RangeSet units = leases_[kQueued];
+  for (const UnitState state : {kRetry, kReissued, kAwaitingEvidence}) units.Insert(leases_[state]);
+  return units;
 }
 
 }  // namespace metacomm

@@ -1,24 +1,39 @@
 #pragma once
 
 #include "ensemble/protocol/messages.h"
+#include "ensemble/protocol/unit_table.h"
 
 namespace metacomm {
+
+// The state of a unit that a site has leased.
+enum class UnitState : uint8_t {
+  kRetry,             // Has a charged attempt. Runs first, and alone.
+  kReissued,          // Its worker or result was lost. Runs before the queue.
+  kQueued,            // Waits for a worker.
+  kAwaitingEvidence,  // Has one attempt left, which must wait until another unit has succeeded.
+  kStarted,           // A worker has it, or a gateway has its result.
+  kUnaccounted,       // Started, but neither had it at the latest check.
+  kReturning,         // Goes back to the master with the next report.
+  kRefused,           // Likewise, because its input or result does not fit this site's ABI.
+  kCount
+};
 
 // What every gateway of a site knows, so that any of them can become the dispatcher: the site's leases, which
 // the dispatcher changes and the others mirror, and the results that each gateway holds.
 class SiteState {
  public:
   // ---- Changes by the dispatcher. ----
+  // Drops all inputs, which belong to one description, and with another generation the attempts.
   void SetEnsemble(EnsembleDescription ensemble);
-  void AddLease(const RangeSet& units, const std::vector<InputBlock>& inputs = {});
-  // Ends the lease on `units`.
+  void AddInputs(const std::vector<InputBlock>& inputs);
+  // Adds a lease on `units`, or changes their state. A unit that waits for a worker and has no input is
+  // returned instead.
+  void SetState(RangeSet units, UnitState state);
   void RemoveLease(const RangeSet& units);
-  void Enqueue(const RangeSet& units);
-  void Dequeue(const RangeSet& units);
-  RangeSet TakeFirstQueued(uint64_t count);
-  RangeSet TakeLastQueued(uint64_t count);
   AttemptRecord& ModifyAttempts(uint64_t unit_id);
   void ClearAttempts(const RangeSet& units);
+  // The input of this unit is kept after its lease has ended.
+  void SetControlUnit(std::optional<uint64_t> unit_id) { control_unit_ = unit_id; }
   // Returns the changes since the previous call.
   std::optional<LeaseMirror> TakeMirrorUpdate();
   // Returns the whole state of the leases, in messages of bounded size.
@@ -36,12 +51,19 @@ class SiteState {
   RangeSet GetHeldUnits() const;
   uint64_t GetBacklogSize() const;
   uint64_t GetBacklogCount() const;
+  // The leased units that no worker has started.
+  RangeSet GetWaitingUnits() const;
+  // The bytes of inputs that the site can hold.
+  uint64_t GetInputCapacity() const { return uint64_t{96} << 20; }
+  // The bytes of shared input that the site must fetch before it can start a unit.
+  uint64_t GetMissingSharedSize() const { return 0; }
 
   const EnsembleDescription& ensemble() const { return ensemble_; }
-  const RangeSet& leased_units() const { return leased_units_; }
-  const RangeSet& queued_units() const { return queued_units_; }
+  const UnitTable<UnitState>& leases() const { return leases_; }
   const InputStore& inputs() const { return inputs_; }
   const AttemptMap& attempts() const { return attempts_; }
+  // A unit that has succeeded. Running it again shows whether a failure is the worker's or the unit's.
+  std::optional<uint64_t> control_unit() const { return control_unit_; }
 
  private:
   struct Backlog {
@@ -49,11 +71,13 @@ class SiteState {
     uint64_t size = 0;
   };
 
+  void DescribeLeases(const RangeSet& units, LeaseMirror& mirror) const;
+
   EnsembleDescription ensemble_;
-  RangeSet leased_units_;
-  RangeSet queued_units_;  // Leased, with an input, and never started.
+  UnitTable<UnitState> leases_;
   InputStore inputs_;
   AttemptMap attempts_;
+  std::optional<uint64_t> control_unit_;
   LeaseMirror pending_mirror_;
   std::map<uint16_t, Backlog> backlogs_;
 };

@@ -1,37 +1,21 @@
 #include "ensemble/site/worker_pool.h"
 
-#include <algorithm>
+#include <fmt/format.h>
+
+#include <unordered_set>
 
 namespace metacomm {
-namespace {
-
-// A host with this many failures in a row is avoided for retries, and then slowed down.
-constexpr uint32_t kSuspectFailureCount = 3;
-constexpr uint32_t kBackoffFailureCount = 8;
-constexpr Duration kMaxBackoff = 2s;
-
-}  // namespace
 
 void WorkerPool::SetConnection(Worker& worker, std::optional<uint64_t> connection) {
-  if (worker.connection) {
-    workers_by_connection_.erase(*worker.connection);
-    worker.host->worker_count -= !worker.is_draining;
-  }
+  if (worker.connection) workers_by_connection_.erase(*worker.connection);
   worker.connection = connection;
   worker.requested_count = 0;
-  if (connection) {
-    workers_by_connection_[*connection] = &worker;
-    worker.host->worker_count += !worker.is_draining;
-  }
+  if (connection) workers_by_connection_[*connection] = &worker;
 }
 
-WorkerPool::Worker& WorkerPool::Attach(uint64_t connection, const ClientIdentity& identity, TimePoint now) {
+WorkerPool::Worker& WorkerPool::Attach(uint64_t connection, const ClientIdentity& identity) {
   const ProcessId id{identity.rank, identity.incarnation};
-  Worker& worker = workers_[id];
-  if (worker.host == nullptr)
-    worker.host = &hosts_.try_emplace(identity.host, Host{identity.host}).first->second;
-  worker.id = id;
-  worker.progress_time = now;
+  Worker& worker = workers_.try_emplace(id, Worker{id, identity.host, &health_[id.rank]}).first->second;
   SetConnection(worker, connection);
   return worker;
 }
@@ -39,7 +23,7 @@ WorkerPool::Worker& WorkerPool::Attach(uint64_t connection, const ClientIdentity
 void WorkerPool::Detach(uint64_t connection, TimePoint now) {
   if (Worker* worker = FindWorker(connection)) {
     SetConnection(*worker, std::nullopt);
-    worker->progress_time = now;
+    SetStartTime(*worker, now);
   }
 }
 
@@ -60,44 +44,110 @@ void WorkerPool::Remove(const ProcessId& id) {
 
 void WorkerPool::RemoveDetachedBefore(TimePoint time) {
   std::erase_if(workers_, [&](const auto& entry) {
-    return !entry.second.connection && entry.second.progress_time < time;
+    return !entry.second.connection && entry.second.start_time < time;
   });
 }
 
-void WorkerPool::SetDraining(Worker& worker) {
-  if (!std::exchange(worker.is_draining, true)) --worker.host->worker_count;
-  worker.requested_count = 0;
+void WorkerPool::SetStartTime(Worker& worker, TimePoint time) {
+  worker.start_time = time;
+  worker.execution_id = ++execution_count_;
 }
 
 void WorkerPool::AddRequest(Worker& worker, uint32_t count) {
-  if (worker.is_draining || std::exchange(worker.requested_count, count) != 0) return;
-  if (worker.units.empty()) {
-    waiting_.push_front(worker.id);
-  } else {
-    waiting_.push_back(worker.id);
+  if (count == 0 || std::exchange(worker.requested_count, count) != 0) return;
+  waiting_.insert(worker.units.empty() ? waiting_.begin() : waiting_.end(), worker.id);
+}
+
+void WorkerPool::RecordSuccess(Worker& worker) {
+  Health& health = *worker.health;
+  // The units were at fault after all, so the next probe comes twice as late.
+  const bool was_false_alarm =
+      worker.is_running_control && IsSuspect(worker) && health.failed_probe_count == 0;
+  if (health.failure_score > 0) health = {.failure_limit = health.failure_limit * (was_false_alarm ? 2 : 1)};
+  worker.is_running_control = worker.has_failed = false;
+}
+
+bool WorkerPool::RecordFailure(Worker& worker, ReturnReason reason, const std::string& message,
+                               TimePoint now) {
+  Health& health = *worker.health;
+  const bool is_probe = std::exchange(worker.is_running_control, false) || IsSuspect(worker);
+  worker.has_failed = true;
+  health.reason = message.substr(0, message.find('\n'));
+  health.is_host_fault = reason == ReturnReason::kHostFault;
+  health.failure_score += reason == ReturnReason::kInterruption ? 1.0 / kLossesPerFailure : 1;
+  if (!is_probe) return false;
+  health.failure_score = std::max(health.failure_score, health.failure_limit);
+  health.next_probe_time = now + GetBackoff(health);
+  if (++health.failed_probe_count == 1)
+    LogMessage(
+        fmt::format("rank {} on host {} is quarantined: {}", worker.id.rank, worker.host, health.reason));
+  return true;
+}
+
+Duration WorkerPool::GetBackoff(const Health& health) const {
+  return std::min(timings_.report_interval * (1 << std::min(health.failed_probe_count, 16U)),
+                  timings_.silence_timeout);
+}
+
+bool WorkerPool::IsAvailable(const Worker& worker) const {
+  return worker.connection && !worker.is_draining && !directive_.excluded_hosts.contains(worker.host);
+}
+
+bool WorkerPool::IsSuspect(const Worker& worker) const {
+  const Health& health = *worker.health;
+  // Even in a run in which nothing has succeeded, a host gets some time to recover.
+  return health.failure_score >= health.failure_limit &&
+         (directive_.requires_evidence ||
+          (health.is_host_fault && GetBackoff(health) < timings_.silence_timeout));
+}
+
+bool WorkerPool::IsSuitableFor(const Worker& worker, const AttemptRecord& record, TimePoint now) const {
+  // The better workers may all hang.
+  const bool has_waited =
+      worker.units.empty() && now - worker.start_time > 2 * directive_.unit_time + timings_.jitter_allowance;
+  if (has_waited || record.failed_ranks.empty() || trusted_count_ == 0) return true;
+  return worker.health->failure_score == 0 &&
+         (!record.failed_ranks.Contains(worker.id.rank) || trusted_count_ <= record.failed_ranks.size()) &&
+         (!record.failed_hosts.contains(worker.host) || trusted_host_count_ <= record.failed_hosts.size());
+}
+
+void WorkerPool::CountWorkers(SiteLoad& load) {
+  std::unordered_set<std::string_view> trusted_hosts;
+  trusted_count_ = 0;
+  for (const auto& [id, worker] : workers_) {
+    const bool is_running = worker.connection && !worker.units.empty();
+    load.running_count += is_running;
+    load.assigned_count += worker.units.size();
+    if (!IsAvailable(worker)) continue;
+    ++load.worker_count;
+    load.needs_evidence = load.needs_evidence || worker.health->failure_score >= worker.health->failure_limit;
+    if (IsSuspect(worker)) continue;
+    ++load.usable_count;
+    load.idle_count += !is_running;
+    if (worker.health->failure_score > 0) continue;
+    ++trusted_count_;
+    trusted_hosts.insert(worker.host);
+    load.trusted_running_count += is_running;
   }
+  trusted_host_count_ = trusted_hosts.size();
 }
 
-void WorkerPool::RecordFailure(Host& host, TimePoint now) {
-  if (++host.consecutive_failure_count < kBackoffFailureCount) return;
-  // If every host fails, the units are at fault and nothing is gained by waiting.
-  const bool has_better_host = std::ranges::any_of(hosts_, [&](const auto& entry) {
-    return entry.second.worker_count > 0 && entry.second.consecutive_failure_count < kSuspectFailureCount;
-  });
-  const uint32_t exponent = std::min<uint32_t>(host.consecutive_failure_count - kBackoffFailureCount, 10);
-  if (has_better_host) host.backoff_end = now + std::min<Duration>(10ms * (1 << exponent), kMaxBackoff);
+std::vector<QuarantinedWorkers> WorkerPool::ListQuarantinedWorkers() const {
+  std::map<std::string_view, QuarantinedWorkers> hosts;
+  for (const auto& [id, worker] : workers_) {
+    if (worker.health->failed_probe_count == 0 || !IsSuspect(worker)) continue;
+    hosts.try_emplace(worker.host, QuarantinedWorkers{worker.host, {}, worker.health->reason})
+        .first->second.ranks.Insert(id.rank);
+  }
+  std::vector<QuarantinedWorkers> list;
+  for (auto& [host, workers] : hosts) list.push_back(std::move(workers));
+  return list;
 }
 
-bool WorkerPool::MayRetryOn(const Host& host, const std::set<std::string>& failed_hosts) const {
-  const auto get_penalty = [&](const Host& candidate) {
-    return 2 * failed_hosts.contains(candidate.name) +
-           (candidate.consecutive_failure_count >= kSuspectFailureCount);
-  };
-  const int penalty = get_penalty(host);
-  return failed_hosts.empty() || penalty == 0 || std::ranges::none_of(hosts_, [&](const auto& entry) {
-           return entry.second.worker_count > 0 && !IsExcluded(entry.second) &&
-                  get_penalty(entry.second) < penalty;
-         });
+RangeSet WorkerPool::GetAssignedUnits() const {
+  RangeSet units;
+  for (const auto& [id, worker] : workers_) units.Insert(worker.units);
+  return units;
 }
 
 }  // namespace metacomm

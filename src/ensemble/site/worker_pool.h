@@ -4,30 +4,48 @@
 #include <unordered_map>
 
 #include "ensemble/protocol/messages.h"
+#include "ensemble/protocol/scheduler_timings.h"
 #include "wire/identity.h"
 
 namespace metacomm {
 
-// A dispatcher's record of its site's workers: their units, their requests and the health of their hosts.
+// This many failures with no success between them are no longer taken for the units' fault.
+constexpr uint32_t kSuspectFailureCount = 4;
+
+// A dispatcher's record of its site's workers: their units, their requests and their health.
 class WorkerPool {
  public:
-  struct Host {
-    std::string name;
-    uint32_t worker_count = 0;  // Connected and not draining.
-    uint32_t consecutive_failure_count = 0;
-    TimePoint backoff_end;
+  // Of one rank, across its restarts. A suspect worker runs only probes, whose failures are charged to no
+  // unit. It is quarantined from its first failed probe until a probe succeeds.
+  struct Health {
+    double failure_score = 0;  // Since its latest success.
+    double failure_limit = kSuspectFailureCount;
+    uint32_t failed_probe_count = 0;
+    TimePoint next_probe_time;
+    std::string reason;
+    bool is_host_fault = false;
   };
   struct Worker {
     ProcessId id;
-    Host* host = nullptr;
+    std::string host;
+    Health* health = nullptr;
     std::optional<uint64_t> connection;
     RangeSet units;  // Assigned and not yet delivered or returned.
     uint32_t requested_count = 0;
+    uint64_t execution_id = 0;   // Changes with start_time.
+    TimePoint start_time;        // Of its running unit, its idle time, or its disconnection.
+    RangeSet unconfirmed_units;  // Re-issued to it at assignment_time.
+    TimePoint assignment_time;
     bool is_draining = false;
-    TimePoint progress_time;  // When it last reported, received work while idle, or lost its connection.
+    bool is_running_control = false;
+    bool has_failed = false;  // This process's latest execution did.
   };
 
-  Worker& Attach(uint64_t connection, const ClientIdentity& identity, TimePoint now);
+  // `directive` and `timings` must outlive the pool.
+  WorkerPool(const SiteDirective& directive, const SchedulerTimings& timings)
+      : directive_(directive), timings_(timings) {}
+
+  Worker& Attach(uint64_t connection, const ClientIdentity& identity);
   void Detach(uint64_t connection, TimePoint now);
   // Return null for an unknown worker.
   Worker* FindWorker(uint64_t connection);
@@ -35,8 +53,8 @@ class WorkerPool {
   void Remove(const ProcessId& id);
   // Removes the workers that have had no connection since before `time`.
   void RemoveDetachedBefore(TimePoint time);
+  void SetStartTime(Worker& worker, TimePoint time);
 
-  void SetDraining(Worker& worker);
   void AddRequest(Worker& worker, uint32_t count);
   // Offers each waiting worker, idle ones first, to `serve`, which returns false to stop. A worker waits
   // until its requested_count is cleared.
@@ -53,22 +71,34 @@ class WorkerPool {
     waiting_.insert(waiting_.begin(), unserved.begin(), unserved.end());
   }
 
-  void RecordFailure(Host& host, TimePoint now);
-  void SetExcludedHosts(std::set<std::string> hosts) { excluded_hosts_ = std::move(hosts); }
-  bool IsExcluded(const Host& host) const { return excluded_hosts_.contains(host.name); }
-  // Whether `host` may run a unit that has already failed on `failed_hosts`: no better host has workers.
-  bool MayRetryOn(const Host& host, const std::set<std::string>& failed_hosts) const;
+  void RecordSuccess(Worker& worker);
+  // Returns whether the execution was a probe.
+  bool RecordFailure(Worker& worker, ReturnReason reason, const std::string& message, TimePoint now);
+  // Connected, not draining, and not on a host that the operator has excluded.
+  bool IsAvailable(const Worker& worker) const;
+  bool IsSuspect(const Worker& worker) const;
+  // Whether no other worker is worth waiting for, for a unit with this record.
+  bool IsSuitableFor(const Worker& worker, const AttemptRecord& record, TimePoint now) const;
 
-  const std::map<ProcessId, Worker>& workers() const { return workers_; }
+  // Fills in the counts of workers, and updates those that IsSuitableFor uses.
+  void CountWorkers(SiteLoad& load);
+  std::vector<QuarantinedWorkers> ListQuarantinedWorkers() const;
+  RangeSet GetAssignedUnits() const;
+  std::map<ProcessId, Worker>& workers() { return workers_; }
 
  private:
   void SetConnection(Worker& worker, std::optional<uint64_t> connection);
+  Duration GetBackoff(const Health& health) const;
 
+  const SiteDirective& directive_;
+  const SchedulerTimings& timings_;
   std::map<ProcessId, Worker> workers_;
   std::unordered_map<uint64_t, Worker*> workers_by_connection_;
-  std::map<std::string, Host> hosts_;
-  std::set<std::string> excluded_hosts_;
+  std::map<Rank, Health> health_;
   std::deque<ProcessId> waiting_;
+  uint64_t execution_count_ = 0;
+  // Of the workers whose latest execution did not fail.
+  size_t trusted_count_ = 0, trusted_host_count_ = 0;
 };
 
 }  // namespace metacomm

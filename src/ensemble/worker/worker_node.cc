@@ -1,5 +1,7 @@
 #include "ensemble/worker/worker_node.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "base/checksum.h"
@@ -17,11 +19,14 @@ constexpr size_t kTargetBatchSize = size_t{256} << 10;
 constexpr size_t kResultBufferSize = size_t{1536} << 10;
 // A large result may keep a part of its own size in transit, to cover the master's sync.
 constexpr size_t kMaxLargeResultBufferSize = size_t{32} << 20;
+// A worker remembers this many batches of saved units for a dispatcher whose mirror is old: 12 s or more.
+constexpr size_t kMaxSavedRangeCount = 128;
 
 }  // namespace
 
 WorkerNode::WorkerNode(const ProcessContext& context, SharedBytes result_type, WorkerEnvironment& environment)
     : environment_(environment),
+      unit_timeout_(context.job.unit_timeout),
       batch_prototype_{ComputeChecksum(result_type), context.site, context.rank, context.incarnation,
                        context.host},
       types_{{batch_prototype_.type_id, std::move(result_type)}},
@@ -52,7 +57,10 @@ void WorkerNode::SelectDispatcher() {
   is_request_pending_ = false;
   progress_.delivered_units = {};
   progress_.is_draining = is_draining_;
-  if (dispatcher_) environment_.Send(*dispatcher_, WorkerAttach{ensemble_.hash, undelivered_units_});
+  if (!dispatcher_) return;
+  WorkerAttach attach{ensemble_.hash, undelivered_units_, {}, saved_units_, running_time_};
+  for (const auto& [batch_id, entry] : outbox_.entries()) attach.delivered_units.Insert(entry.units);
+  environment_.Send(*dispatcher_, attach);
 }
 
 // Workers spread over the gateways by rank. One that had to move returns when it has nothing to send again.
@@ -98,6 +106,11 @@ void WorkerNode::HandleMessage(uint16_t gateway_index, Message message) {
                    }
                    if (is_draining_ || is_stalled_) ReturnQueuedUnits();
                  },
+                 [&](const WorkerStop&) {
+                   if (dispatcher_ != gateway_index) return;
+                   BeginDrain();
+                   stop_tick_count_ = 0;
+                 },
                  [&](const CreditGrant& grant) {
                    if (relay_ == gateway_index) outbox_.AddCredit(grant.size);
                  },
@@ -112,8 +125,12 @@ void WorkerNode::HandleAcknowledgement(const BatchAcknowledgement& acknowledgeme
   const RangeSet retained(outbox_.entries().begin()->first, outbox_.entries().rbegin()->first + 1);
   spooled_batches_.Insert(acknowledgement.spooled_batches.Intersect(retained));
   spooled_batches_.Erase(acknowledgement.finished_batches);
-  acknowledgement.finished_batches.Intersect(retained).ForEach(
-      [&](uint64_t batch_id) { outbox_.Remove(batch_id); });
+  acknowledgement.finished_batches.Intersect(retained).ForEach([&](uint64_t batch_id) {
+    const std::optional<ResultOutbox::Entry> entry = outbox_.Remove(batch_id);
+    if (entry && !acknowledgement.incomplete_batches.Contains(batch_id)) saved_units_.Insert(entry->units);
+  });
+  while (saved_units_.ranges().size() > kMaxSavedRangeCount)
+    saved_units_.Erase(0, saved_units_.ranges().begin()->second);
   ReleaseSpooledBatches();
 }
 
@@ -149,19 +166,20 @@ std::optional<WorkerNode::Unit> WorkerNode::StartUnit(TimePoint now) {
   return unit;
 }
 
-void WorkerNode::EndExecution(TimePoint now) {
-  running_unit_.reset();
+uint64_t WorkerNode::EndExecution() {
   is_stalled_ = false;
+  running_time_ = {};
+  return *std::exchange(running_unit_, std::nullopt);
+}
+
+void WorkerNode::FinishUnit(Bytes& result, TimePoint now) {
+  if (!running_unit_) return;
+  const uint64_t unit_id = EndExecution();
   ++progress_.executed_count;
   progress_.execution_time += now - start_time_;
   const double seconds = std::max(ToSeconds(now - start_time_), 1e-8);
   const double weight = 1.0 / std::max<uint32_t>(batch_unit_count_, 4);
   unit_seconds_ = unit_seconds_ == 0 ? seconds : unit_seconds_ + weight * (seconds - unit_seconds_);
-}
-
-void WorkerNode::FinishUnit(Bytes& result, TimePoint now) {
-  const uint64_t unit_id = running_unit_.value();
-  EndExecution(now);
   result_size_ = result.size();
   if (!open_units_.empty() &&
       (unit_id <= open_units_.back() || open_payload_.size() + result.size() > kMaxBatchPayloadSize)) {
@@ -182,19 +200,22 @@ void WorkerNode::FinishUnit(Bytes& result, TimePoint now) {
   }
 }
 
-void WorkerNode::FailUnit(ReturnReason reason, const std::string& message, TimePoint now) {
-  const uint64_t unit_id = running_unit_.value();
-  EndExecution(now);
+void WorkerNode::FailUnit(ReturnReason reason, const std::string& message) {
+  if (!running_unit_) return;
+  const uint64_t unit_id = EndExecution();
   CloseBatch();
-  // A failed unit says nothing of how long a successful one takes.
-  --progress_.executed_count;
-  progress_.execution_time -= now - start_time_;
-  if (reason == ReturnReason::kFailure) batch_unit_count_ = 1;
   undelivered_units_.Erase(unit_id);
-  if (dispatcher_)
+  needs_flush_ = true;
+  if (dispatcher_) {
+    // The dispatcher must learn of successes and failures in their order.
+    if (progress_.executed_count > 0) environment_.Send(*dispatcher_, std::exchange(progress_, {}));
     environment_.Send(*dispatcher_,
                       UnitReturn{RangeSet::Of(unit_id), reason, message, batch_prototype_.generation});
-  needs_flush_ = true;
+  }
+  if (reason == ReturnReason::kRefusal) return;
+  // If this worker is broken, it must not fail a whole batch.
+  batch_unit_count_ = 1;
+  ReturnQueuedUnits();
 }
 
 void WorkerNode::SetResultType(const Type& type) {
@@ -262,9 +283,17 @@ bool WorkerNode::IsDrained() const {
 
 void WorkerNode::Tick(TimePoint now) {
   if (!running_unit_) return;
+  running_time_ = now - start_time_;
   if (now - open_time_ >= 2 * kBatchDuration) CloseBatch();
+  // Nothing but the end of the process can interrupt the program's code.
+  if (stop_tick_count_ && ++*stop_tick_count_ > 1) return FailUnit(ReturnReason::kUnstarted, "");
+  if (unit_timeout_ && running_time_ > *unit_timeout_) {
+    FailUnit(ReturnReason::kFailure,
+             fmt::format("the attempt exceeded unit_timeout ({:g} s)", ToSeconds(*unit_timeout_)));
+    return BeginDrain();
+  }
   // Prefetched units must not wait behind an unusually long one.
-  if (now - start_time_ > std::max<Duration>(kBatchDuration, FromSeconds(3 * unit_seconds_))) {
+  if (running_time_ > std::max<Duration>(kBatchDuration, FromSeconds(3 * unit_seconds_))) {
     is_stalled_ = true;
     ReturnQueuedUnits();
   }
@@ -306,8 +335,10 @@ void WorkerNode::Flush() {
       is_request_pending_ = true;
       batch_unit_count_ = progress_.requested_count;
     }
+    progress_.running_time = running_time_;
     environment_.Send(*dispatcher_, std::exchange(progress_, {}));
   }
+  progress_.requested_count = 0;
   needs_flush_ = false;
 }
 

@@ -32,11 +32,11 @@ class WorkerNode {
   // input.
   std::optional<Unit> StartUnit(TimePoint now);
   bool CanStartUnit() const;
-  // Ends the running unit. May move from `result`.
+  // These end the running unit, unless Tick has abandoned it. FinishUnit may move from `result`.
   void FinishUnit(Bytes& result, TimePoint now);
+  void FailUnit(ReturnReason reason, const std::string& message);
   // For the results of the following calls of FinishUnit.
   void SetResultType(const Type& type);
-  void FailUnit(ReturnReason reason, const std::string& message, TimePoint now);
   // Returns the unstarted units and takes no more.
   void BeginDrain();
 
@@ -45,12 +45,13 @@ class WorkerNode {
   bool needs_flush() const { return needs_flush_; }
   // Must be called about every kTickInterval while NeedsTick.
   void Tick(TimePoint now);
-  bool NeedsTick() const { return running_unit_ && (queued_count_ > 0 || !open_units_.empty()); }
+  bool NeedsTick() const { return running_unit_.has_value(); }
   static constexpr Duration kTickInterval = 250ms;
 
   const EnsembleDescription& ensemble() const { return ensemble_; }
   bool is_finished() const { return is_finished_; }
-  // Whether a drain has ended: no unit runs and each result is saved or spooled.
+  // Whether the process must exit: it drains, its unit has ended or is abandoned, and each result is saved or
+  // spooled.
   bool IsDrained() const;
 
  private:
@@ -67,7 +68,8 @@ class WorkerNode {
   void SelectDispatcher();
   void SelectRelay();
   void HandleAcknowledgement(const BatchAcknowledgement& acknowledgement);
-  void EndExecution(TimePoint now);
+  // Returns the unit that was running.
+  uint64_t EndExecution();
   void CloseBatch();
   void InsertBatch(const ResultBatch& batch);
   bool IsBufferFull() const;
@@ -77,6 +79,7 @@ class WorkerNode {
   uint32_t GetRequestCount() const;
 
   WorkerEnvironment& environment_;
+  const std::optional<Duration> unit_timeout_;
   ResultBatch batch_prototype_;
   TypeRegistry types_;
   std::vector<Gateway> gateways_;
@@ -97,8 +100,10 @@ class WorkerNode {
   std::optional<uint64_t> running_unit_;
   SharedBytes running_payload_;  // Owns the running unit's input.
   TimePoint start_time_;
-  bool is_stalled_ = false;  // The running unit has taken far longer than expected.
-  RangeSet undelivered_units_;
+  Duration running_time_{};             // As of the latest tick.
+  std::optional<int> stop_tick_count_;  // Since a WorkerStop.
+  bool is_stalled_ = false;             // The running unit has taken far longer than expected.
+  RangeSet undelivered_units_, saved_units_;
 
   double unit_seconds_ = 0;                  // Moving average; zero before the first unit.
   size_t input_size_ = 0, result_size_ = 0;  // Of the latest unit.

@@ -110,6 +110,12 @@ class WorkerProcess : private WorkerEnvironment {
       // The running unit is a duplicate whose result is no longer needed.
       if (is_computing_) _exit(0);
     }
+    if (is_computing_ && node_.IsDrained()) {
+      // The node has abandoned the running unit, so the agent must not report it as a crash.
+      record_.ClearRunningUnit();
+      client_.Flush();
+      _exit(0);
+    }
     if (is_awaiting_verdict_ || (!is_computing_ && HasWorkOrEnd())) work_available_.notify_one();
   }
 
@@ -236,7 +242,7 @@ class WorkerProcess : private WorkerEnvironment {
         if (outcome.result_type) node_.SetResultType(*outcome.result_type);
         node_.FinishUnit(result, now);
       } else {
-        node_.FailUnit(GetReturnReason(outcome.kind), outcome.message.substr(0, kMaxFailureMessageSize), now);
+        node_.FailUnit(GetReturnReason(outcome.kind), outcome.message.substr(0, kMaxFailureMessageSize));
       }
     }
     FlushFromComputeThread();

@@ -291,12 +291,14 @@ Config ParseConfig(std::string_view text, const std::string& file_name) {
   const toml::table document = ParseToml(text, file_name);
   const ConfigTable root(
       document, "",
-      {"master_site", "reissue_timeout", "site_autonomy", "max_attempts", "log_replicas", "replica_hosts",
-       "master_host", "spool_size", "compression", "site", "link", "portable_bytes"});
+      {"master_site", "reissue_timeout", "site_autonomy", "unit_timeout", "max_attempts", "log_replicas",
+       "replica_hosts", "master_host", "spool_size", "compression", "site", "link", "portable_bytes"});
   Config config;
   config.text = text;
   config.reissue_timeout = ParseBoundedDuration(root, "reissue_timeout", config.reissue_timeout, 100ms);
   config.site_autonomy = ParseBoundedDuration(root, "site_autonomy", config.site_autonomy, 100ms);
+  if (root.Contains("unit_timeout"))
+    config.unit_timeout = ParseBoundedDuration(root, "unit_timeout", {}, kMinUnitTimeout);
   config.max_attempts = root.GetInteger("max_attempts", config.max_attempts, 1, 1'000'000);
   config.spool_size_limit = root.GetParsed("spool_size", config.spool_size_limit, ParseSize);
   if (config.spool_size_limit < 1'000'000) root.Reject("spool_size", "must be at least 1MB");

@@ -62,11 +62,14 @@ struct LinkConfig {
   std::optional<EmulationConfig> emulation;
 };
 
+constexpr Duration kMinUnitTimeout = 100ms;
+
 struct Config {
   std::string text;  // The file's content.
   SiteIndex master_site = 0;
   Duration reissue_timeout = 30s;
-  Duration site_autonomy = 1h;
+  Duration site_autonomy = 12h;
+  std::optional<Duration> unit_timeout;
   uint32_t max_attempts = 3;
   uint64_t spool_size_limit = uint64_t{16} << 30;
   bool compression = true;

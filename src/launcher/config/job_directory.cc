@@ -63,6 +63,7 @@ PreparedJob DescribeJob(const Config& config, uint64_t job_id, PortReservation& 
                                .master_site = config.master_site,
                                .reissue_timeout = config.reissue_timeout,
                                .site_autonomy = config.site_autonomy,
+                               .unit_timeout = config.unit_timeout,
                                .max_attempts = config.max_attempts,
                                .spool_size_limit = config.spool_size_limit,
                                .compression = config.compression}};

@@ -63,8 +63,7 @@ ExecutionOutcome DescribeStartFailure(const std::string& executable, int error_n
   using Kind = ExecutionOutcome::Kind;
   const std::string message = fmt::format("cannot execute {}: {}", executable, std::strerror(error_number));
   if (error_number == ENOEXEC)
-    return {Kind::kRefusal, message + " (another architecture, or a script without #!)"};
-  if (error_number == ENOENT) return {Kind::kRefusal, message};
+    return {Kind::kHostFault, message + " (another architecture, or a script without #!)"};
   return {error_number == E2BIG ? Kind::kFailure : Kind::kHostFault, message};
 }
 

@@ -1,0 +1,88 @@
+#include "ensemble/master/attempt_tracker.h"
+
+namespace metacomm {
+namespace {
+
+// A copy that hangs, or whose worker is silent, is awaited for this many unit times or reissue timeouts.
+constexpr int kCopyWaitFactor = 4;
+
+}  // namespace
+
+AttemptTracker::AttemptTracker(const JobDescription& job, const LogState& log,
+                               const std::vector<SiteRecord>& sites)
+    : job_(job), sites_(sites) {
+  for (const auto& [unit_id, counts] : log.attempts) {
+    attempts_[unit_id].record = {.failure_count = counts.failure_count, .loss_count = counts.loss_count};
+    DeferIfNeeded(unit_id, attempts_[unit_id].record);
+  }
+}
+
+void AttemptTracker::DeferIfNeeded(uint64_t unit_id, const AttemptRecord& record) {
+  if (record.IsExhausted(job_.max_attempts) || record.loss_count + 1 == GetMaxLossCount(job_.max_attempts))
+    deferred_units_.Insert(unit_id);
+}
+
+std::optional<AttemptCounts> AttemptTracker::MergeRecord(SiteIndex site, uint64_t unit_id,
+                                                         const AttemptRecord& record, TimePoint now) {
+  UnitAttempts& attempts = attempts_[unit_id];
+  const AttemptCounts previous{attempts.record.failure_count, attempts.record.loss_count};
+  attempts.record.Merge(record);
+  const AttemptCounts counts{attempts.record.failure_count, attempts.record.loss_count};
+  if (counts == previous && attempts.site) return std::nullopt;
+  attempts.site = site;
+  attempts.time = now;
+
+  DeferIfNeeded(unit_id, attempts.record);
+  return counts;
+}
+
+void AttemptTracker::EraseRecords(const RangeSet& units) {
+  if (attempts_.empty()) return;
+  deferred_units_.Erase(units);
+  for (const auto& [begin, end] : units.ranges())
+    attempts_.erase(attempts_.lower_bound(begin), attempts_.lower_bound(end));
+}
+
+AttemptMap AttemptTracker::SelectRecords(const RangeSet& units) const {
+  AttemptMap records;
+  for (const auto& [begin, end] : units.ranges()) {
+    for (auto entry = attempts_.lower_bound(begin); entry != attempts_.end() && entry->first < end; ++entry)
+      records[entry->first] = entry->second.record;
+  }
+  return records;
+}
+
+RangeSet AttemptTracker::TakeUnitsToRunLast() {
+  RangeSet units;
+  deferred_units_.ForEach([&](uint64_t unit_id) {
+    if (!attempts_.at(unit_id).record.IsExhausted(job_.max_attempts)) units.Insert(unit_id);
+  });
+  deferred_units_.Erase(units);
+  return units;
+}
+
+std::vector<UnitFailure> AttemptTracker::FindFailures(bool has_other_work, Duration unit_time,
+                                                      TimePoint now) const {
+  std::vector<UnitFailure> failures;
+  deferred_units_.ForEach([&](uint64_t unit_id) {
+    const auto& [record, site_index, time] = attempts_.at(unit_id);
+    if (!record.IsExhausted(job_.max_attempts)) return;
+    const bool was_killed = record.failure_count < job_.max_attempts;
+    const bool has_copy =
+        (was_killed && record.has_silent_copy) || std::ranges::any_of(sites_, [&](const SiteRecord& site) {
+          return site.contact == SiteContact::kConnected && site.leases.units().Contains(unit_id);
+        });
+    if ((was_killed && has_other_work) ||
+        (has_copy && now < time + kCopyWaitFactor * std::max(unit_time, job_.reissue_timeout))) {
+      return;
+    }
+    failures.push_back({unit_id,
+                        record.message.empty() ? "the unit used up its attempts before the master restarted"
+                                               : record.message,
+                        site_index ? job_.sites[*site_index].name : "", record.host,
+                        record.failure_count + record.loss_count});
+  });
+  return failures;
+}
+
+}  // namespace metacomm

@@ -1,0 +1,294 @@
+#include "ensemble/master/lease_planner.h"
+
+#include <cmath>
+
+namespace metacomm {
+namespace {
+
+// A site holds this part of its share in advance. The rest absorbs errors in the estimates.
+constexpr double kAdvanceShare = 0.8;
+// It gets that in this many steps, so that all sites work through the unit ids side by side.
+constexpr uint64_t kAdvanceStepCount = 16;
+// Averages cover about this many units of each worker.
+constexpr double kAveragingCount = 16;
+// In a site's mean, the whole job's mean counts as this many units.
+constexpr double kJobMeanWeight = 0.1;
+// The inputs in transit on a path about which nothing is known: 2 s at 256 kb/s.
+constexpr double kMinInputWindowSize = 64 << 10;
+// What a gateway needs for a unit besides its input.
+constexpr double kUnitOverheadSize = 16;
+// One request for inputs is made while the previous one is sent.
+constexpr uint32_t kMaxInputRequestCount = 2;
+
+uint64_t SubtractOrZero(uint64_t left, uint64_t right) { return left - std::min(left, right); }
+
+// Returns the least time for which `count_saved_within` reaches `unit_count`.
+template <typename Function>
+double FindFinishSeconds(uint64_t unit_count, const Function& count_saved_within) {
+  if (unit_count == 0) return 0;
+  double lower = 1e-6, upper = 1e10;
+  while (upper > lower * (1 + 1e-6)) {
+    const double middle = std::sqrt(lower * upper);
+    (count_saved_within(middle) >= unit_count ? upper : lower) = middle;
+  }
+  return upper;
+}
+
+}  // namespace
+
+// One site during one plan.
+struct LeasePlanner::Candidate {
+  const SiteRecord* site;
+  SiteIndex index;
+  SiteForecast forecast;
+  RangeSet excluded_units;
+  uint64_t unstarted_count = 0;   // Leased to it.
+  uint64_t acceptable_count = 0;  // Of the job's unstarted units.
+  uint64_t needed_count = 0;  // With fewer unstarted units, it could be idle before the next lease arrives.
+  uint64_t lease_limit = 0;
+  SitePlan plan;
+
+  uint64_t GetShare(double finish_seconds) const {
+    return std::min(forecast.CountSavedWithin(finish_seconds), acceptable_count);
+  }
+};
+
+LeasePlanner::LeasePlanner(const std::vector<SiteRecord>& sites, const SchedulerTimings& timings)
+    : sites_(sites),
+      timings_(timings),
+      site_unit_seconds_(sites.size()),
+      assumed_unit_time_(timings.restart_time) {}
+
+// Work anywhere ages every average, so a site that gets no units returns to the job's mean and is tried
+// again.
+void LeasePlanner::RecordExecutions(SiteIndex site, uint64_t count, Duration total_time) {
+  if (count == 0) return;
+  double worker_count = 1;
+  for (const SiteRecord& record : sites_) worker_count += record.load.usable_count;
+  const double span =
+      kAveragingCount * std::max(unit_seconds_.GetMean(), ToSeconds(timings_.report_interval));
+  const double decay = 1 / (1 + ToSeconds(total_time) / (span * worker_count));
+  const auto apply_decay = [&](MovingAverage& average) {
+    average = {average.count * decay, average.total * decay};
+  };
+  for (MovingAverage* average : {&unit_seconds_, &input_size_, &result_size_}) apply_decay(*average);
+  std::ranges::for_each(site_unit_seconds_, apply_decay);
+  unit_seconds_.Add(count, ToSeconds(total_time));
+  site_unit_seconds_[site].Add(count, ToSeconds(total_time));
+}
+
+void LeasePlanner::RecordInputs(uint64_t count, uint64_t total_size, Duration production_time) {
+  input_size_.Add(count, total_size);
+  input_production_time_ = std::max<Duration>(production_time / count, 1ns);
+}
+
+void LeasePlanner::RecordReturn(const RangeSet& units) {
+  for (CopyGroup& group : copy_groups_) group.units.Erase(units);
+}
+
+UnitCosts LeasePlanner::EstimateCosts(SiteIndex site) const {
+  const double job_seconds =
+      unit_seconds_.count > 0 ? unit_seconds_.GetMean() : ToSeconds(assumed_unit_time_);
+  const MovingAverage& own = site_unit_seconds_[site];
+  const double seconds = (own.total + kJobMeanWeight * job_seconds) / (own.count + kJobMeanWeight);
+  return {std::max(seconds, 1e-9), input_size_.GetMean(), result_size_.GetMean()};
+}
+
+// Returns the sites in the order in which they would save one more unit.
+std::vector<LeasePlanner::Candidate> LeasePlanner::ListCandidates(TimePoint now) {
+  for (const SiteRecord& site : sites_) {
+    if (unit_seconds_.count > 0 || site.executions.empty()) continue;
+    const Duration age = now - site.executions.begin()->second.start_time;
+    assumed_unit_time_ = std::max(assumed_unit_time_, std::min(2 * age, timings_.max_assumed_unit_time));
+  }
+  std::vector<Candidate> candidates;
+  for (const SiteRecord& site : sites_) {
+    const auto index = static_cast<SiteIndex>(candidates.size());
+    Candidate& candidate = candidates.emplace_back(
+        Candidate{&site, index, SiteForecast(site, EstimateCosts(index), timings_, now), site.refused_units});
+    if (!site.IsActive()) continue;
+    candidate.unstarted_count = site.leases.units().size() - site.leases[LeaseState::kStarted].size();
+    candidate.needed_count = std::max<uint64_t>(
+        candidate.forecast.CountNeededFor(timings_.GetResponseTime(site.load.round_trip_time)),
+        site.load.idle_count);
+    ApplyInputLimits(candidate);
+  }
+  std::ranges::stable_sort(
+      candidates, {}, [](const Candidate& candidate) { return candidate.forecast.GetFirstSaveSeconds(); });
+  ExcludeLastAttempts(candidates);
+  return candidates;
+}
+
+// Bounds a lease by the path's window, the site's storage, and the time that other sites wait for make_input.
+void LeasePlanner::ApplyInputLimits(Candidate& candidate) const {
+  const SiteRecord& site = *candidate.site;
+  const double window_size =
+      std::max(kMinInputWindowSize,
+               site.input_path.GetWindowSize(timings_.GetResponseTime(site.load.round_trip_time)));
+  const double unit_size = input_size_.GetMean() + kUnitOverheadSize;
+  const double request_size = window_size / kMaxInputRequestCount;
+  // Inputs that exceed the window fill the path only if a second one is on its way.
+  const bool has_room = static_cast<double>(site.GetUnconfirmedSize()) +
+                                site.input_request_count * std::max(request_size, unit_size) <=
+                            request_size ||
+                        (site.input_path.GetCapacity() &&
+                         site.transfers.size() + site.input_request_count < kMaxInputRequestCount);
+  if (!has_room || site.input_request_count >= kMaxInputRequestCount) return;
+  const uint64_t storage_limit =
+      std::max<uint64_t>(static_cast<uint64_t>(static_cast<double>(site.load.input_capacity) / unit_size),
+                         site.load.usable_count + 1);
+  candidate.plan.size_limit = static_cast<uint64_t>(request_size);
+  candidate.lease_limit = std::min(
+      {static_cast<uint64_t>(std::ceil(request_size / unit_size)),
+       SubtractOrZero(storage_limit + site.load.backlog_count / 2, site.leases.units().size()),
+       std::max<uint64_t>(timings_.report_interval / kAdvanceStepCount / input_production_time_, 1)});
+}
+
+// A unit's last attempt goes to a site that has saved others and, among those, to one where it did not fail.
+void LeasePlanner::ExcludeLastAttempts(std::vector<Candidate>& candidates) const {
+  RangeSet last_attempt_units;
+  for (const SiteRecord& site : sites_) last_attempt_units.Insert(site.failed_units);
+  if (last_attempt_units.empty()) return;
+  for (Candidate& candidate : candidates) {
+    const bool has_saved = candidate.site->saved_count > 0;
+    // It does not wait for a site whose workers hang.
+    const double max_seconds =
+        4 * candidate.forecast.GetFirstSaveSeconds() + ToSeconds(timings_.restart_time);
+    for (const Candidate& other : candidates) {
+      const bool has_other_saved = other.site->saved_count > 0;
+      if (&other == &candidate || other.forecast.GetFirstSaveSeconds() >= max_seconds ||
+          has_other_saved < has_saved)
+        continue;
+      const RangeSet& units =
+          has_other_saved == has_saved ? candidate.site->failed_units : last_attempt_units;
+      candidate.excluded_units.Insert(units.Subtract(other.site->refused_units));
+    }
+  }
+}
+
+std::vector<LeasePlanner::SitePlan> LeasePlanner::PlanLeases(RangeSet unleased_units,
+                                                             const RangeSet& exhausted_units,
+                                                             Duration autonomy, TimePoint now) {
+  std::vector<Candidate> candidates = ListCandidates(now);
+  RangeSet unstarted_units = unleased_units;
+  for (const SiteRecord& site : sites_) {
+    if (!site.IsActive()) continue;
+    unstarted_units.Insert(site.leases[LeaseState::kInTransit]);
+    unstarted_units.Insert(site.leases[LeaseState::kQueued]);
+  }
+  for (Candidate& candidate : candidates)
+    candidate.acceptable_count =
+        unstarted_units.size() - unstarted_units.Intersect(candidate.excluded_units).size();
+  // If each unit goes where it would be saved soonest, the last one is saved at this time.
+  const double finish_seconds = FindFinishSeconds(unstarted_units.size(), [&](double seconds) {
+    uint64_t count = 0;
+    for (const Candidate& candidate : candidates) count += candidate.GetShare(seconds);
+    return count;
+  });
+
+  const Candidate* short_candidate = nullptr;
+  for (Candidate& candidate : candidates) {
+    const uint64_t share = candidate.GetShare(finish_seconds);
+    const uint64_t required_count = std::min(share, candidate.needed_count);
+    const uint64_t target_count =
+        std::max(required_count, std::min(static_cast<uint64_t>(kAdvanceShare * static_cast<double>(share)),
+                                          candidate.forecast.CountNeededFor(autonomy)));
+    const uint64_t deficit = SubtractOrZero(target_count, candidate.unstarted_count);
+    const uint64_t step_count = 1 + target_count / kAdvanceStepCount;
+    if (candidate.unstarted_count >= required_count && deficit < step_count) continue;
+    RangeSet available_units = unleased_units.Subtract(candidate.excluded_units);
+    const bool is_short = candidate.unstarted_count < std::max(required_count, target_count / 2);
+    if (available_units.empty() && is_short && short_candidate == nullptr) short_candidate = &candidate;
+    if (!available_units.empty()) candidate.needed_count = 0;
+    candidate.plan.leased_units = available_units.TakeFirst(
+        std::min({deficit, std::max(required_count, step_count), candidate.lease_limit}));
+    unleased_units.Erase(candidate.plan.leased_units);
+  }
+
+  bool is_recalling = false;
+  for (Candidate& candidate : candidates) {
+    if (short_candidate == nullptr || !candidate.site->IsActive()) continue;
+    const double recall_seconds = ToSeconds(candidate.site->load.round_trip_time);
+    const uint64_t excess_count = SubtractOrZero(
+        candidate.unstarted_count, candidate.forecast.CountSavedWithin(finish_seconds + recall_seconds));
+    candidate.plan.recalled_units = candidate.site->leases[LeaseState::kQueued]
+                                        .Subtract(short_candidate->excluded_units)
+                                        .TakeLast(excess_count);
+    is_recalling = is_recalling || !candidate.plan.recalled_units.empty();
+  }
+  if (!is_recalling) PlanCopies(candidates, exhausted_units, now);
+
+  std::vector<SitePlan> plans(sites_.size());
+  for (Candidate& candidate : candidates) plans[candidate.index] = std::move(candidate.plan);
+  return plans;
+}
+
+void LeasePlanner::PlanCopies(std::vector<Candidate>& candidates, RangeSet ineligible_units, TimePoint now) {
+  const auto count_idle = [](const Candidate& candidate) {
+    return std::min(SubtractOrZero(candidate.needed_count, candidate.unstarted_count), candidate.lease_limit);
+  };
+  const auto first_idle = std::ranges::find_if(candidates, count_idle);
+  if (first_idle == candidates.end()) return;
+  const double allowance = ToSeconds(timings_.jitter_allowance);
+  std::vector<SiteForecast::CopyEstimate> late_copies;
+  RangeSet leased_units;
+  for (const Candidate& candidate : candidates) {
+    leased_units.Insert(candidate.site->leases.units());
+    for (SiteForecast::CopyEstimate& copy : candidate.forecast.EstimateCopies()) {
+      if (copy.save_seconds > first_idle->forecast.GetFirstSaveSeconds() + allowance) {
+        late_copies.push_back(std::move(copy));
+      } else {
+        ineligible_units.Insert(copy.units);
+      }
+    }
+  }
+  std::erase_if(copy_groups_, [&](CopyGroup& group) {
+    group.units = group.units.Intersect(leased_units);
+    if (now < group.next_copy_time) ineligible_units.Insert(group.units);
+    return group.units.empty();
+  });
+  // A unit is as late as its earliest copy.
+  std::ranges::stable_sort(late_copies, {}, &SiteForecast::CopyEstimate::save_seconds);
+  for (SiteForecast::CopyEstimate& copy : late_copies) {
+    copy.units.Erase(ineligible_units);
+    ineligible_units.Insert(copy.units);
+  }
+
+  for (Candidate& candidate : candidates) {
+    RangeSet units;
+    for (auto copy = late_copies.rbegin(); copy != late_copies.rend() && units.size() < count_idle(candidate);
+         ++copy) {
+      if (copy->units.empty()) continue;
+      const uint64_t sooner_count = SubtractOrZero(
+          candidate.forecast.CountSavedWithin(copy->save_seconds - allowance), candidate.unstarted_count);
+      const uint64_t count = SubtractOrZero(std::min(sooner_count, count_idle(candidate)), units.size());
+      if (count == 0) break;
+      // A site works upward, so its last units are the least likely to have been computed.
+      const RangeSet copied_units = copy->units.Subtract(candidate.site->refused_units).TakeLast(count);
+      copy->units.Erase(copied_units);
+      units.Insert(copied_units);
+    }
+    if (units.empty()) continue;
+    RecordCopies(units, candidate.forecast.GetFirstSaveSeconds() + allowance, now);
+    candidate.plan.leased_units = std::move(units);
+    candidate.plan.kind = LeaseKind::kCopy;
+  }
+}
+
+// Each further copy of a unit waits twice as long.
+void LeasePlanner::RecordCopies(const RangeSet& units, double save_seconds, TimePoint now) {
+  std::vector<CopyGroup> groups = {{units, 1}};
+  for (CopyGroup& group : copy_groups_) {
+    RangeSet copied_units = group.units.Intersect(units);
+    if (copied_units.empty()) continue;
+    group.units.Erase(copied_units);
+    groups.front().units.Erase(copied_units);
+    groups.push_back({std::move(copied_units), group.copy_count + 1});
+  }
+  for (CopyGroup& group : groups) {
+    group.next_copy_time = now + FromSeconds(std::min(std::ldexp(save_seconds, group.copy_count), 1e9));
+    copy_groups_.push_back(std::move(group));
+  }
+}
+
+}  // namespace metacomm

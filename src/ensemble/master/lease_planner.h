@@ -1,0 +1,70 @@
+#pragma once
+
+#include "ensemble/master/site_forecast.h"
+
+namespace metacomm {
+
+// The scheduling rule (docs/internals/scheduling.md): a unit runs where it would be saved soonest. Another
+// copy starts only on capacity that would otherwise be idle, and only if it would be saved sooner than every
+// existing copy.
+class LeasePlanner {
+ public:
+  struct SitePlan {
+    RangeSet leased_units;
+    LeaseKind kind = LeaseKind::kOriginal;
+    uint64_t size_limit = 0;  // Of the inputs of leased_units.
+    RangeSet recalled_units;
+  };
+
+  // `sites` and `timings` must outlive the planner.
+  LeasePlanner(const std::vector<SiteRecord>& sites, const SchedulerTimings& timings);
+
+  void RecordExecutions(SiteIndex site, uint64_t count, Duration total_time);
+  void RecordInputs(uint64_t count, uint64_t total_size, Duration production_time);
+  void RecordResults(uint64_t count, uint64_t total_size) { result_size_.Add(count, total_size); }
+  // A site has given back `units`, so nothing is gained by waiting for its copies.
+  void RecordReturn(const RangeSet& units);
+
+  // Returns what to do at each site. A site gets units for up to `autonomy` in advance. `exhausted_units` get
+  // no further copy.
+  std::vector<SitePlan> PlanLeases(RangeSet unleased_units, const RangeSet& exhausted_units,
+                                   Duration autonomy, TimePoint now);
+  UnitCosts EstimateCosts(SiteIndex site) const;
+  // Zero until a unit has ended at `site`.
+  Duration GetMeasuredUnitTime(SiteIndex site) const {
+    return FromSeconds(site_unit_seconds_[site].GetMean());
+  }
+
+ private:
+  struct MovingAverage {
+    double count = 0, total = 0;
+    void Add(uint64_t added_count, auto added_total) {
+      count += static_cast<double>(added_count);
+      total += static_cast<double>(added_total);
+    }
+    double GetMean() const { return count > 0 ? total / count : 0; }
+  };
+  struct Candidate;
+  // Units whose latest copy was started together.
+  struct CopyGroup {
+    RangeSet units;
+    int copy_count = 0;
+    TimePoint next_copy_time;
+  };
+
+  std::vector<Candidate> ListCandidates(TimePoint now);
+  void ExcludeLastAttempts(std::vector<Candidate>& candidates) const;
+  void ApplyInputLimits(Candidate& candidate) const;
+  void PlanCopies(std::vector<Candidate>& candidates, RangeSet ineligible_units, TimePoint now);
+  void RecordCopies(const RangeSet& units, double save_seconds, TimePoint now);
+
+  const std::vector<SiteRecord>& sites_;
+  const SchedulerTimings& timings_;
+  MovingAverage unit_seconds_, input_size_, result_size_;
+  std::vector<MovingAverage> site_unit_seconds_;
+  Duration assumed_unit_time_;                        // Until a unit has ended.
+  Duration input_production_time_ = Duration::max();  // Per unit.
+  std::vector<CopyGroup> copy_groups_;
+};
+
+}  // namespace metacomm

@@ -1,0 +1,123 @@
+#include "ensemble/master/site_forecast.h"
+
+#include <cmath>
+
+namespace metacomm {
+namespace {
+
+constexpr double kInfinity = std::numeric_limits<double>::infinity();
+// A backlog of results is estimated in this many parts.
+constexpr uint64_t kBacklogPartCount = 16;
+
+// Returns how many periods of `period` seconds fit into `seconds`.
+double CountPeriods(double seconds, double period) {
+  return period > 0 ? std::floor(seconds / period) : std::copysign(kInfinity, seconds);
+}
+
+}  // namespace
+
+SiteForecast::SiteForecast(const SiteRecord& site, const UnitCosts& costs, const SchedulerTimings& timings,
+                           TimePoint now)
+    : site_(&site),
+      timings_(&timings),
+      // An execution that the site has not reported as ended ages only until the next report is due.
+      now_(std::min(now, site.contact_time + timings.heartbeat_interval)),
+      unit_seconds_(costs.seconds),
+      latency_seconds_(ToSeconds(site.load.round_trip_time) / 2),
+      input_seconds_(costs.input_size / site.input_path.GetCapacity().value_or(kInfinity)),
+      result_seconds_(costs.result_size / site.load.result_capacity.value_or(kInfinity)),
+      input_delay_(latency_seconds_ +
+                   site.input_path.EstimateDelay(site.GetUnconfirmedSize(), site.contact_time)),
+      result_delay_(ToSeconds(site.load.backlog_delay)) {
+  const SiteLoad& load = site.load;
+  if (!site.IsActive() || load.missing_shared_size > 0) return;
+  std::vector<double> ready_seconds;
+  for (const auto& [id, execution] : site.executions)
+    ready_seconds.push_back(EstimateRemainingTime(execution));
+  // Any other busy worker has started less than a report interval ago, and may have a batch of short units.
+  const size_t busy_count = load.usable_count - std::min(load.idle_count, load.usable_count);
+  const double batch_seconds =
+      unit_seconds_ * static_cast<double>(load.assigned_count) / std::max<double>(load.running_count, 1);
+  const double age_seconds = std::min(unit_seconds_, ToSeconds(timings.report_interval)) / 2;
+  ready_seconds.resize(busy_count, std::max(batch_seconds - age_seconds, 0.0));
+  std::ranges::sort(ready_seconds);
+  for (const double seconds : ready_seconds) {
+    if (seconds <= unit_seconds_) result_delay_ = std::max(result_delay_, seconds) + result_seconds_;
+  }
+  ready_seconds.insert(ready_seconds.begin(), load.usable_count - busy_count, 0);
+
+  const auto queued_count = static_cast<double>(site.leases[LeaseState::kQueued].size());
+  const double leased_count = queued_count + static_cast<double>(site.leases[LeaseState::kInTransit].size());
+  double position = 0, sent_seconds = result_delay_;
+  for (const double seconds : ready_seconds) {
+    const double arrival_seconds =
+        ++position <= queued_count ? 0 : input_delay_ + (position - leased_count) * input_seconds_;
+    sent_seconds =
+        std::max(sent_seconds, std::max(seconds, arrival_seconds) + unit_seconds_) + result_seconds_;
+    first_save_seconds_.push_back(sent_seconds + latency_seconds_);
+  }
+}
+
+double SiteForecast::EstimateRemainingTime(const SiteRecord::Execution& execution) const {
+  return EstimateRemainingSeconds(unit_seconds_, now_ - execution.start_time, timings_->jitter_allowance);
+}
+
+double SiteForecast::GetFirstSaveSeconds() const {
+  return first_save_seconds_.empty() ? kInfinity : first_save_seconds_.front();
+}
+
+uint64_t SiteForecast::CountSavedWithin(double seconds) const {
+  if (seconds < GetFirstSaveSeconds()) return 0;
+  double worker_limit = 0;
+  for (const double first_seconds : first_save_seconds_) {
+    if (first_seconds > seconds) break;
+    worker_limit += 1 + CountPeriods(seconds - first_seconds, unit_seconds_);
+  }
+  const double result_limit = 1 + CountPeriods(seconds - GetFirstSaveSeconds(), result_seconds_);
+  const double last_arrival_seconds = seconds - latency_seconds_ - result_seconds_ - unit_seconds_;
+  const double input_limit =
+      static_cast<double>(site_->leases[LeaseState::kQueued].size()) +
+      std::max(0.0, static_cast<double>(site_->leases[LeaseState::kInTransit].size()) +
+                        CountPeriods(last_arrival_seconds - input_delay_, input_seconds_));
+  return static_cast<uint64_t>(std::min({worker_limit, result_limit, input_limit, 1e15}));
+}
+
+uint64_t SiteForecast::CountNeededFor(Duration duration) const {
+  const double unit_latency =
+      input_delay_ + input_seconds_ + unit_seconds_ + result_seconds_ + latency_seconds_;
+  return CountSavedWithin(unit_latency + ToSeconds(duration));
+}
+
+std::vector<SiteForecast::CopyEstimate> SiteForecast::EstimateCopies() const {
+  const SiteRecord& site = *site_;
+  if (site.contact != SiteContact::kConnected) return {{kInfinity, site.leases.units()}};
+  if (!site.session) return {{0, site.leases.units()}};
+  // A queued unit that would be saved sooner elsewhere is recalled instead.
+  std::vector<CopyEstimate> copies = {{0, site.leases[LeaseState::kQueued]}};
+  const double sending_seconds = result_seconds_ + latency_seconds_;
+  RangeSet requested_units = site.leases[LeaseState::kInTransit];
+  for (const SiteRecord::Transfer& transfer : site.transfers) {
+    const double delay =
+        site.input_path.EstimateDelay(transfer.end_offset - site.load.received_size, site.contact_time);
+    copies.push_back({delay + unit_seconds_ + sending_seconds, transfer.units.Intersect(requested_units)});
+    requested_units.Erase(transfer.units);
+  }
+  copies.push_back({0, std::move(requested_units)});
+
+  const double backlog_seconds = ToSeconds(site.load.backlog_delay);
+  RangeSet backlog = site.leases[LeaseState::kStarted];
+  for (const auto& [id, execution] : site.executions) {
+    copies.push_back({std::max(EstimateRemainingTime(execution), backlog_seconds) + sending_seconds,
+                      execution.units.Intersect(site.leases.units())});
+    backlog.Erase(execution.units);
+  }
+  // Results are sent in about the order of their ids.
+  const uint64_t total_count = backlog.size();
+  while (!backlog.empty()) {
+    const double share = static_cast<double>(backlog.size()) / static_cast<double>(total_count);
+    copies.push_back({share * backlog_seconds, backlog.TakeLast(1 + total_count / kBacklogPartCount)});
+  }
+  return copies;
+}
+
+}  // namespace metacomm

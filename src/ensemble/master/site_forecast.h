@@ -1,0 +1,47 @@
+#pragma once
+
+#include "ensemble/master/site_record.h"
+
+namespace metacomm {
+
+// The expected costs of one unit at one site.
+struct UnitCosts {
+  double seconds = 0;
+  double input_size = 0, result_size = 0;
+};
+
+// Predicts when a site's units would be saved, in seconds from now. A unit passes three queues: the path of
+// the inputs, the workers, and the path of the results.
+class SiteForecast {
+ public:
+  struct CopyEstimate {
+    double save_seconds;
+    RangeSet units;
+  };
+
+  // `site` and `timings` must outlive the forecast.
+  SiteForecast(const SiteRecord& site, const UnitCosts& costs, const SchedulerTimings& timings,
+               TimePoint now);
+
+  // Returns how many units that have not started, leased or not, the site could save within `seconds`.
+  uint64_t CountSavedWithin(double seconds) const;
+  // Returns how many such units the site needs in order to be busy for `duration` after a lease arrives.
+  uint64_t CountNeededFor(Duration duration) const;
+  // Infinite without workers.
+  double GetFirstSaveSeconds() const;
+  // Covers every unit that the site holds, those with several copies once for each.
+  std::vector<CopyEstimate> EstimateCopies() const;
+
+ private:
+  double EstimateRemainingTime(const SiteRecord::Execution& execution) const;
+
+  const SiteRecord* site_;
+  const SchedulerTimings* timings_;
+  TimePoint now_;
+  double unit_seconds_, latency_seconds_;
+  double input_seconds_, result_seconds_;   // For which one unit occupies each path.
+  double input_delay_, result_delay_;       // Until each path has delivered what it already has to.
+  std::vector<double> first_save_seconds_;  // Of each worker's next unit, ascending.
+};
+
+}  // namespace metacomm

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <deque>
+
+#include "ensemble/protocol/messages.h"
+#include "ensemble/protocol/transfer_model.h"
+#include "ensemble/protocol/unit_table.h"
+
+namespace metacomm {
+
+enum class SiteContact : uint8_t { kWaiting, kConnected, kUnreachable };
+
+// Where a site's copy of a unit is. kStarted includes a result on its way to the master.
+enum class LeaseState : uint8_t { kInTransit, kQueued, kStarted, kCount };
+
+struct DispatcherCounters {
+  uint64_t death_count = 0, reissue_count = 0;
+};
+
+// What the master knows about one site.
+struct SiteRecord {
+  struct Execution {
+    RangeSet units;
+    std::string host;
+    TimePoint start_time;
+  };
+  // A message that the site has not confirmed.
+  struct Transfer {
+    RangeSet units;
+    uint64_t end_offset = 0;  // The value of sent_size after it.
+  };
+
+  explicit SiteRecord(const SchedulerTimings& timings) : input_path(timings) {}
+
+  bool IsActive() const { return session && contact == SiteContact::kConnected; }
+  uint64_t GetUnconfirmedSize() const { return sent_size - load.received_size; }
+
+  SiteContact contact = SiteContact::kWaiting;
+  TimePoint contact_time;
+  std::optional<SessionId> session;
+  uint16_t portal = 0;
+  uint64_t term = 0;
+
+  // As reported.
+  SiteLoad load;
+  std::map<uint64_t, Execution> executions;
+  std::vector<LinkReport> links;
+  std::vector<QuarantinedWorkers> quarantined_workers;
+  // The latest counters of each dispatcher that the site has had, by its incarnation and term.
+  std::map<std::pair<Incarnation, uint64_t>, DispatcherCounters> counters;
+  uint64_t saved_count = 0;
+
+  UnitTable<LeaseState> leases;
+  RangeSet refused_units;  // Their inputs or results do not fit this site's ABI.
+  RangeSet failed_units;   // They have one attempt left, and the previous one was here.
+
+  uint32_t input_request_count = 0;  // Requests whose inputs are being made.
+  uint64_t sent_size = 0;            // In this session.
+  std::deque<Transfer> transfers;
+  TransferModel input_path;
+
+  SiteDirective directive;  // The latest one, with the units to announce in the next.
+  TimePoint directive_time;
+  RangeSet recalled_units;  // Since the latest heartbeat.
+};
+
+}  // namespace metacomm

@@ -1,0 +1,51 @@
+// Every duration that the scheduler uses. All are in the process's running time, which excludes its pauses.
+#pragma once
+
+#include <algorithm>
+
+#include "base/clock.h"
+#include "base/error.h"
+
+namespace metacomm {
+
+struct SchedulerTimings {
+  // Between two reports of a site, or two plans of the master, if workers wait for them. Both take time in
+  // proportion to the number of workers, so each worker adds `interval_per_worker`.
+  Duration min_interval = 2ms;
+  Duration interval_per_worker = 4us;
+  // Between other reports of a change. A worker confirms a re-issued unit within this time.
+  Duration report_interval = 200ms;
+  // Between messages of a site and the master when nothing changes.
+  Duration heartbeat_interval = 1s;
+  // A delay that load alone can cause. An estimate must exceed another by this much to justify a copy.
+  Duration jitter_allowance = 600ms;
+  // How long a process takes to start, to restart, or to fail over.
+  Duration restart_time = 3s;
+  // After this silence, plus two round trips, a site's copies are not expected to arrive. It is independent
+  // of reissue_timeout, because several failovers in a row must not pass for a cut.
+  Duration silence_timeout = 10s;
+  // The assumed duration of a unit is at most this until one has ended.
+  Duration max_assumed_unit_time = 10min;
+
+  void Validate() const {
+    METACOMM_CHECK(min_interval < report_interval && report_interval < jitter_allowance);
+    METACOMM_CHECK(report_interval < heartbeat_interval && 2 * heartbeat_interval < restart_time);
+    METACOMM_CHECK(jitter_allowance < restart_time && 2 * restart_time < silence_timeout);
+  }
+
+  Duration GetMinInterval(size_t worker_count) const {
+    return min_interval + interval_per_worker * worker_count;
+  }
+  // The longest time in which a request is answered over a path without a queue.
+  Duration GetResponseTime(Duration round_trip_time) const { return 2 * round_trip_time + jitter_allowance; }
+};
+
+// Returns the seconds that an activity still needs, if it was expected to take `expected_seconds`. Once it is
+// overdue by more than `allowance`, the estimate grows with its age.
+inline double EstimateRemainingSeconds(double expected_seconds, Duration age, Duration allowance) {
+  constexpr double kOverdueFactor = 3;
+  return std::max({expected_seconds - ToSeconds(age), 0.0,
+                   kOverdueFactor * (ToSeconds(age - allowance) - expected_seconds)});
+}
+
+}  // namespace metacomm

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+
+#include "ensemble/protocol/scheduler_timings.h"
+
+namespace metacomm {
+
+// Estimates the capacity of one direction between a site and the master from the bytes that it confirms.
+// Only a path that has had a queue has a known capacity; the rate of any other is a lower bound.
+class TransferModel {
+ public:
+  explicit TransferModel(const SchedulerTimings& timings) : timings_(&timings) {}
+
+  // `delivered_size` bytes were confirmed since the previous call, and `pending_size` are now unconfirmed.
+  void Update(uint64_t pending_size, uint64_t delivered_size, Duration round_trip_time, TimePoint now);
+  // Discards the current measurement, because an outage says nothing about the capacity.
+  void RestartSample(TimePoint now);
+
+  // In bytes per second.
+  std::optional<double> GetCapacity() const { return is_saturated_ ? std::optional(rate_) : std::nullopt; }
+  // Returns the unconfirmed bytes that keep the path busy, and reveal a higher capacity, if a byte is
+  // confirmed `latency` after the decision to send it.
+  double GetWindowSize(Duration latency) const { return 2 * rate_ * ToSeconds(latency); }
+  // Returns the seconds until the first `size` of the unconfirmed bytes have arrived.
+  double EstimateDelay(uint64_t size, TimePoint now) const;
+
+ private:
+  void RecordSample(Duration duration, bool had_queue);
+
+  const SchedulerTimings* timings_;
+  uint64_t pending_size_ = 0;
+  TimePoint busy_start_time_, progress_time_;
+  TimePoint sample_start_time_;
+  uint64_t sample_size_ = 0;
+  uint64_t sample_target_size_ = 0;  // Unconfirmed at sample_start_time_.
+  double rate_ = 0;
+  std::optional<double> unconfirmed_capacity_;
+  bool is_saturated_ = false;
+};
+
+}  // namespace metacomm

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "ensemble/site/gateway_environment.h"
+#include "ensemble/site/site_state.h"
+#include "ensemble/site/worker_pool.h"
+
+namespace metacomm {
+
+// A dispatcher's session with the master. Its first report is a snapshot, and each later one has what
+// changed.
+class MasterSession {
+ public:
+  using SendFunction = std::function<void(const SessionId& session, const Message& message)>;
+
+  // The references must outlive the session.
+  MasterSession(const ProcessContext& context, uint64_t term, SiteState& state, WorkerPool& pool,
+                DispatcherEnvironment& environment, const SchedulerTimings& timings, SendFunction send);
+
+  // Ends the session. The next one begins at `start_time`.
+  void Reset(std::optional<TimePoint> start_time);
+  // Returns false for a message of an earlier session.
+  bool AcceptMessage(const SessionId& session, TimePoint now);
+  bool IsMasterResponsive(TimePoint now) const;
+  // Sends pending_report(), completed from the site's state and `load`, unless it says nothing new and no
+  // heartbeat is due. Ends the leases on the units that it returns.
+  void SendReport(SiteLoad load, TimePoint now);
+
+  void RecordTransfer(uint64_t size) { received_size_ += size; }
+  SiteReport& pending_report() { return report_; }
+  Duration round_trip_time() const { return round_trip_time_; }
+
+ private:
+  void DescribeChanges(TimePoint now);
+
+  const ProcessContext& context_;
+  const uint64_t term_;
+  SiteState& state_;
+  WorkerPool& pool_;
+  DispatcherEnvironment& environment_;
+  const SchedulerTimings& timings_;
+  SendFunction send_;
+
+  SessionId id_;
+  std::optional<TimePoint> start_time_;
+  bool is_open_ = false;
+  TimePoint contact_time_, report_time_, link_report_time_;
+  Duration round_trip_time_{};
+  uint64_t received_size_ = 0;
+  SiteReport report_;
+  // What the master has been told.
+  SiteLoad reported_load_;
+  RangeSet reported_queue_, reported_executions_;
+  std::optional<std::vector<QuarantinedWorkers>> reported_quarantine_;
+};
+
+}  // namespace metacomm

@@ -1,0 +1,12 @@
+add_library(scheduling_model STATIC job_model.cc job_shape.cc makespan_bound.cc site_model.cc)
+target_link_libraries(scheduling_model PUBLIC metacomm_testing)
+
+add_executable(shape_sweep shape_sweep.cc)
+target_link_libraries(shape_sweep PRIVATE scheduling_model)
+add_test(NAME shape_sweep COMMAND shape_sweep --shape-count 200)
+
+file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
+find_package(GTest REQUIRED)
+add_executable(scheduling_test ${test_sources})
+target_link_libraries(scheduling_test PRIVATE scheduling_model GTest::gmock GTest::gtest_main)
+add_test(NAME scheduling_test COMMAND scheduling_test)

@@ -1,0 +1,96 @@
+// A job on a simulated clock, with the production LeaseScheduler, SiteDispatcher and WorkerNode. Links,
+// relays and the log only count bytes, so a job with gigabytes of data or days of work takes milliseconds.
+#pragma once
+
+#include "ensemble/master/lease_scheduler.h"
+#include "job_shape.h"
+#include "testing/simulated_process.h"
+
+namespace metacomm::scheduling {
+
+using simulation::EventQueue;
+class SiteModel;
+
+// One start of a unit.
+struct Execution {
+  uint64_t unit_id = 0;
+  uint64_t attempt_index = 0;  // Among those of the unit.
+  SiteIndex site = 0;
+  uint32_t worker_index = 0;
+  uint32_t restart_count = 0;  // Of the worker.
+  double time = 0;
+};
+
+enum class Ending : uint8_t { kSuccess, kFailure, kRefusal, kHostFault, kCrash, kKill, kFreeze, kHang };
+
+struct Behaviour {
+  Ending ending = Ending::kSuccess;
+  std::optional<double> seconds;  // By default the unit's own for a success, and a millisecond otherwise.
+};
+
+struct ModelOptions {
+  JobDescription job;  // Without sites.
+  // Multiplies every timing of the scheduler, so that a long job has fewer heartbeats.
+  double timing_scale = 1;
+  std::function<Behaviour(const Execution&)> get_behaviour = [](const Execution&) { return Behaviour{}; };
+};
+
+// Calls a function at the earliest time that has been requested since the previous call.
+class Alarm {
+ public:
+  Alarm(EventQueue& events, std::function<void()> action) : events_(events), action_(std::move(action)) {}
+  void RequestAt(TimePoint time);
+
+ private:
+  EventQueue& events_;
+  std::function<void()> action_;
+  TimePoint time_ = TimePoint::max();
+};
+
+class JobModel : private LeaseScheduler::Environment {
+ public:
+  JobModel(JobShape shape, ModelOptions options = {});
+  ~JobModel() override;
+
+  // Returns whether every unit has an outcome by `time`.
+  bool RunUntil(double time);
+  // Replaces the master, which keeps only its log.
+  void RestartMaster();
+
+  double GetTime() const { return ToSeconds(events.now() - start_time_); }
+  TimePoint ToTimePoint(double time) const { return start_time_ + FromSeconds(time); }
+  LeaseScheduler& scheduler() { return *scheduler_; }
+  SiteModel& GetSite(size_t index) { return *sites_[index]; }
+
+  // For SiteModel.
+  void HandleSiteMessage(const SessionId& session, const Message& message);
+  // `units` is empty for all but the last fragment of a result.
+  void SaveResults(SiteIndex site, const RangeSet& units);
+  Behaviour StartExecution(Execution execution);
+
+  const JobShape shape;
+  const ModelOptions options;
+  const SchedulerTimings timings;
+  JobDescription job;
+  EventQueue events{0};
+  LogState log;
+  std::vector<Execution> executions;
+  std::vector<uint32_t> execution_counts;  // By unit.
+  std::vector<UnitFailure> failures;
+
+ private:
+  void SendToSite(uint16_t portal, const SessionId& session, const Message& message) override;
+  void MakeInputs(InputRequest request) override;
+  void AppendAttempts(uint64_t unit_id, AttemptCounts counts) override { log.attempts[unit_id] = counts; }
+  void AppendFailure(const UnitFailure& failure) override;
+  void CommitOutcomes(const RangeSet& units, std::optional<SiteIndex> site);
+  void ScheduleUnits();
+
+  const TimePoint start_time_ = events.now();
+  std::optional<LeaseScheduler> scheduler_;
+  Alarm alarm_{events, [this] { ScheduleUnits(); }};
+  std::vector<std::unique_ptr<SiteModel>> sites_;
+  uint64_t open_unit_count_ = 0, outcome_count_ = 0;
+};
+
+}  // namespace metacomm::scheduling

@@ -1,0 +1,56 @@
+// The sites, work and faults of a modelled job. Times are in seconds since its processes started.
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <string>
+#include <vector>
+
+namespace metacomm::scheduling {
+
+constexpr double kNever = std::numeric_limits<double>::infinity();
+// From the arrival of a result until it is durable.
+constexpr double kCommitSeconds = 0.002;
+// From the exit of a worker until its successor asks for a unit.
+constexpr double kRestartSeconds = 0.3;
+
+struct SiteShape {
+  struct Kill {
+    uint32_t worker_index;
+    double time;
+  };
+
+  uint32_t worker_count = 4;
+  double slowdown = 1;  // Of its workers, relative to UnitShape::seconds.
+  // Of each direction between the site and the master. The default is the network inside a site.
+  double bytes_per_second = 1.25e9;
+  double delay = 50e-6;
+  double cut_start = kNever, cut_end = kNever;
+  std::vector<Kill> kills;  // In the order of time.
+};
+
+struct UnitShape {
+  double seconds = 1;
+  uint64_t input_size = 8, result_size = 8;
+  bool operator==(const UnitShape&) const = default;
+};
+
+struct JobShape {
+  std::vector<SiteShape> sites;  // The first has the master.
+  std::vector<UnitShape> units;
+  uint64_t round_count = 1;  // Divides the number of units.
+  uint64_t shared_input_size = 0;
+
+  uint64_t GetRoundSize() const { return units.size() / round_count; }
+  bool HasEqualUnits() const;
+  UnitShape GetMeanUnit() const;
+  std::string Describe() const;
+};
+
+// A site behind the lab's link of 20 Mb/s and 80 ms.
+inline SiteShape MakeRemoteSite(uint32_t worker_count) { return {worker_count, 1, 2.5e6, 0.08}; }
+
+// Returns the shape that `seed` selects from the ranges in docs/internals/scheduling.md.
+JobShape DrawShape(uint64_t seed);
+
+}  // namespace metacomm::scheduling

@@ -1,0 +1,86 @@
+// Runs seeded random jobs, and compares each makespan with a bound (docs/internals/scheduling.md).
+#include <fmt/format.h>
+
+#include <CLI/App.hpp>
+#include <CLI/Config.hpp>
+#include <CLI/Formatter.hpp>
+
+#include "job_model.h"
+#include "makespan_bound.h"
+
+namespace metacomm::scheduling {
+namespace {
+
+// Starting the processes takes this long, whatever the schedule. It is added to the makespan and the bound.
+constexpr double kLaunchSeconds = 0.5;
+// A longer job runs with slower timings, in proportion.
+constexpr double kUnscaledSeconds = 1200;
+
+struct ShapeOutcome {
+  double share = 0;  // Of the bound.
+  double executions_per_unit = 0;
+  bool is_valid = false;
+};
+
+ShapeOutcome RunShape(uint64_t seed, double report_share, bool prints_executions) {
+  const JobShape shape = DrawShape(seed);
+  const double bound = ComputeReferenceMakespan(shape);
+  JobModel model(shape, {.timing_scale = std::max(1.0, bound / kUnscaledSeconds)});
+  const bool has_ended = model.RunUntil(std::min(100 + 20 * bound, 4e9));
+  const double share = (kLaunchSeconds + bound) / (kLaunchSeconds + model.GetTime());
+  const ShapeOutcome outcome{
+      std::min(share, 1.0),
+      static_cast<double>(model.executions.size()) / static_cast<double>(shape.units.size()),
+      has_ended && model.failures.empty() && (share <= 1 + 1e-6 || !shape.HasEqualUnits())};
+  if (share < report_share || !outcome.is_valid) {
+    fmt::print("seed {}: {:.1f}%{} ({:.4g} s, bound {:.4g} s), {:.2f} executions per unit; {}\n", seed,
+               100 * share, outcome.is_valid ? "" : " INVALID", model.GetTime(), bound,
+               outcome.executions_per_unit, shape.Describe());
+  }
+  for (const Execution& execution : prints_executions ? model.executions : std::vector<Execution>()) {
+    fmt::print("{:.3f} s: unit {} ({:.3g} s), attempt {}, site {}, worker {}\n", execution.time,
+               execution.unit_id, shape.units[execution.unit_id].seconds, execution.attempt_index,
+               execution.site, execution.worker_index);
+  }
+  return outcome;
+}
+
+}  // namespace
+}  // namespace metacomm::scheduling
+
+int main(int argument_count, char** arguments) {
+  using namespace metacomm::scheduling;
+  CLI::App application("Compares the makespans of random modelled jobs with their bounds.");
+  uint64_t first_seed = 0, shape_count = 2000;
+  double report_share = 0, min_median = 0, min_share = 0;
+  bool prints_executions = false;
+  application.add_option("--first-seed", first_seed);
+  application.add_option("--shape-count", shape_count)->check(CLI::PositiveNumber);
+  application.add_option("--report-below", report_share, "Describe each shape below this share of its bound");
+  application.add_option("--min-median", min_median, "Fail if the median share is lower");
+  application.add_option("--min-share", min_share, "Fail if any share is lower");
+  application.add_flag("--executions", prints_executions, "Print every execution");
+  CLI11_PARSE(application, argument_count, arguments);
+  if (std::freopen("/dev/null", "w", stderr) == nullptr) return 2;
+
+  std::vector<double> shares, execution_ratios;
+  bool is_valid = true;
+  for (uint64_t seed = first_seed; seed < first_seed + shape_count; ++seed) {
+    const ShapeOutcome outcome = RunShape(seed, std::max(report_share, min_share), prints_executions);
+    shares.push_back(outcome.share);
+    execution_ratios.push_back(outcome.executions_per_unit);
+    is_valid = is_valid && outcome.is_valid;
+  }
+  std::ranges::sort(shares);
+  std::ranges::sort(execution_ratios);
+  const auto get_percentage = [&](size_t percentile) { return 100 * shares[shape_count * percentile / 100]; };
+  fmt::print(
+      "{} shapes, share of the bound: median {:.1f}%, 10th percentile {:.1f}%, 1st {:.1f}%, worst {:.1f}%; "
+      "{} below 80%\n",
+      shape_count, get_percentage(50), get_percentage(10), get_percentage(1), get_percentage(0),
+      std::ranges::lower_bound(shares, 0.8) - shares.begin());
+  fmt::print("executions per unit: median {:.3f}, 90th percentile {:.2f}, worst {:.2f}\n",
+             execution_ratios[shape_count / 2], execution_ratios[shape_count * 9 / 10],
+             execution_ratios.back());
+  return is_valid && shares[shape_count / 2] >= min_median && shares.front() >= min_share ? 0 : 1;
+}

@@ -1,0 +1,247 @@
+#include "site_model.h"
+
+#include <csignal>
+
+namespace metacomm::scheduling {
+namespace {
+
+constexpr Duration kSiteDelay = 20us;
+// Packet and frame headers, and the acknowledgement.
+constexpr uint64_t kMessageOverheadSize = 100;
+// WorkerNode requests no more units than have results of this size. The model's own results are empty.
+constexpr uint64_t kMaxRequestedResultSize = 512 << 10;
+
+uint64_t GetEncodedSize(const Message& message) {
+  if (const auto* lease = std::get_if<Lease>(&message)) return lease->GetSize();
+  const EncodedMessage encoded = EncodeMessage(message);
+  return encoded.header.size() + encoded.tail.size();
+}
+
+}  // namespace
+
+double LinkModel::GetSendEnd(double start, uint64_t size) const {
+  const double seconds = static_cast<double>(size) / site_.bytes_per_second;
+  if (start + seconds <= site_.cut_start || start >= site_.cut_end) return start + seconds;
+  return site_.cut_end + seconds - std::max(0.0, site_.cut_start - start);
+}
+
+void LinkModel::Send(TrafficClass traffic_class, uint64_t size, std::function<void()> deliver) {
+  size += kMessageOverheadSize;
+  bulk_end_ = GetSendEnd(std::max(bulk_end_, model_.GetTime()), size);
+  double end = bulk_end_;
+  if (traffic_class == TrafficClass::kControl) {
+    end = control_end_ = GetSendEnd(std::max(control_end_, model_.GetTime()), size);
+    control_size_ += size;
+  }
+  if (end < 4e9) model_.events.ScheduleAt(model_.ToTimePoint(end + site_.delay), std::move(deliver));
+}
+
+class SiteModel::Worker : private WorkerEnvironment {
+ public:
+  Worker(SiteModel& site, uint32_t worker_index, uint32_t restart_count)
+      : execution{.site = site.context_.site, .worker_index = worker_index, .restart_count = restart_count},
+        connection(site.processes_.size()),
+        identity{ClientRole::kWorker, execution.site,
+                 site.model_.job.sites[execution.site].first_rank + worker_index, restart_count + 1,
+                 "host" + std::to_string(worker_index / 4)},
+        site_(site),
+        model_(site.model_),
+        node_({.job = model_.job, .site = execution.site, .rank = identity.rank, .host = identity.host},
+              SharedBytes::Copy(AsBytes("type")), *this) {
+    node_.HandleConnected(0);
+    Deliver(GatewayState{.is_dispatcher = true, .term = 1});
+  }
+
+  void Deliver(const Message& message) {
+    Post(kSiteDelay, [this, message] {
+      node_.HandleMessage(0, message);
+      if (std::holds_alternative<WorkerStop>(message)) ScheduleTicks();
+    });
+  }
+
+  Execution execution;
+  const uint64_t connection;
+  const ClientIdentity identity;
+  bool is_alive = true, is_computing = false;
+
+ private:
+  void Send(uint16_t, const Message& message) override {
+    model_.events.Schedule(kSiteDelay, [this, message] { site_.HandleWorkerMessage(*this, message); });
+  }
+
+  void Post(Duration delay, std::function<void()> action) {
+    model_.events.Schedule(delay, [this, action = std::move(action)] {
+      if (is_alive) action();
+      if (is_alive && !is_computing) StartUnit();
+      if (is_alive) node_.Flush();
+      if (is_alive && node_.IsDrained())
+        site_.EndWorker(execution.worker_index, ExitNotice{.is_requested = true});
+    });
+  }
+
+  // Only the first ticks after a change have any effect, unless there is a timeout.
+  void ScheduleTicks() {
+    if (std::exchange(remaining_tick_count_, 3) == 0) Post(WorkerNode::kTickInterval, [this] { Tick(); });
+  }
+
+  void Tick() {
+    node_.Tick(model_.events.now());
+    if (!model_.job.unit_timeout) --remaining_tick_count_;
+    if (remaining_tick_count_ > 0) Post(WorkerNode::kTickInterval, [this] { Tick(); });
+  }
+
+  void StartUnit() {
+    const std::optional<WorkerNode::Unit> unit = node_.StartUnit(model_.events.now());
+    if (!unit) return;
+    is_computing = true;
+    execution.unit_id = unit->id;
+    ScheduleTicks();
+    const Behaviour behaviour = model_.StartExecution(execution);
+    if (behaviour.ending != Ending::kHang)
+      Post(FromSeconds(*behaviour.seconds), [this, behaviour] { EndUnit(behaviour.ending); });
+  }
+
+  void EndUnit(Ending ending) {
+    if (ending == Ending::kFreeze) return site_.EndWorker(execution.worker_index, std::nullopt);
+    if (ending == Ending::kCrash || ending == Ending::kKill)
+      return site_.EndWorker(execution.worker_index,
+                             ExitNotice{.signal = ending == Ending::kCrash ? SIGSEGV : SIGKILL});
+    is_computing = false;
+    Bytes result(1);
+    if (ending == Ending::kSuccess) return node_.FinishUnit(result, model_.events.now());
+    node_.FailUnit(ending == Ending::kFailure   ? ReturnReason::kFailure
+                   : ending == Ending::kRefusal ? ReturnReason::kRefusal
+                                                : ReturnReason::kHostFault,
+                   "the scripted cause\nand its details");
+  }
+
+  SiteModel& site_;
+  JobModel& model_;
+  WorkerNode node_;
+  int remaining_tick_count_ = 0;
+};
+
+SiteModel::SiteModel(JobModel& model, SiteIndex index)
+    : model_(model),
+      shape_(model.shape.sites[index]),
+      context_{.job = model.job, .site = index, .incarnation = 1},
+      downlink_(model, shape_),
+      uplink_(model, shape_),
+      dispatcher_(
+          context_, 1, state_, *this,
+          [this](const SessionId& session, const Message& message) {
+            uplink_.Send(TrafficClass::kControl, GetEncodedSize(message),
+                         [this, session, message] { model_.HandleSiteMessage(session, message); });
+          },
+          model.events.now(), model.timings),
+      alarm_(model.events, [this] { DispatchUnits(); }),
+      workers_(shape_.worker_count) {
+  for (uint32_t worker_index = 0; worker_index < shape_.worker_count; ++worker_index)
+    StartWorker(worker_index, 0);
+  for (const SiteShape::Kill& kill : shape_.kills) {
+    model.events.ScheduleAt(model.ToTimePoint(kill.time),
+                            [this, kill] { EndWorker(kill.worker_index, ExitNotice{.signal = SIGKILL}); });
+  }
+}
+
+SiteModel::~SiteModel() = default;
+
+void SiteModel::ResetSession() {
+  dispatcher_.ResetSession(true, model_.events.now());
+  alarm_.RequestAt(model_.events.now() + 4 * kSiteDelay);
+}
+
+void SiteModel::StartWorker(uint32_t worker_index, uint32_t restart_count) {
+  auto worker = std::make_unique<Worker>(*this, worker_index, restart_count);
+  workers_[worker_index] = processes_.emplace_back(std::move(worker)).get();
+}
+
+void SiteModel::EndWorker(uint32_t worker_index, std::optional<ExitNotice> notice) {
+  Worker& worker = *workers_[worker_index];
+  if (!std::exchange(worker.is_alive, false)) return;
+  if (notice && !notice->is_requested && worker.is_computing) notice->running_unit = worker.execution.unit_id;
+  model_.events.Schedule(notice ? 1ms : model_.job.reissue_timeout * 2 / 3, [this, &worker, notice] {
+    dispatcher_.HandleWorkerDisconnected(worker.connection, model_.events.now());
+    dispatcher_.HandleWorkerDeath({worker.identity.rank, worker.identity.incarnation}, notice,
+                                  model_.events.now());
+    DispatchUnits();
+  });
+  if (!notice) return;
+  model_.events.Schedule(FromSeconds(kRestartSeconds), [this, &worker] {
+    StartWorker(worker.execution.worker_index, worker.execution.restart_count + 1);
+  });
+}
+
+void SiteModel::SendFromMaster(const SessionId& session, const Message& message) {
+  const bool is_bulk =
+      std::holds_alternative<Lease>(message) || std::holds_alternative<EnsembleDescription>(message);
+  const uint64_t size = GetEncodedSize(message);
+  downlink_.Send(is_bulk ? TrafficClass::kBulk : TrafficClass::kControl, size,
+                 [this, session, message, size] {
+                   if (std::holds_alternative<Lease>(message)) received_input_size_ += size;
+                   dispatcher_.HandleMasterMessage(session, message, model_.events.now());
+                   DispatchUnits();
+                 });
+}
+
+void SiteModel::HandleWorkerMessage(Worker& worker, const Message& message) {
+  if (const auto* results = std::get_if<Results>(&message)) return RelayResults(worker, *results);
+  if (std::holds_alternative<CreditRequest>(message)) return worker.Deliver(CreditGrant{1 << 30});
+  if (std::holds_alternative<TypeDefinition>(message)) return;
+  Message limited = message;
+  if (auto* progress = std::get_if<WorkerProgress>(&limited)) {
+    const uint64_t result_size = model_.shape.units[worker.execution.unit_id].result_size;
+    progress->requested_count = std::min<uint64_t>(
+        progress->requested_count, std::max<uint64_t>(kMaxRequestedResultSize / result_size, 1));
+  }
+  dispatcher_.HandleWorkerMessage(worker.connection, worker.identity, limited, model_.events.now());
+  DispatchUnits();
+}
+
+void SiteModel::RelayResults(Worker& worker, const Results& results) {
+  const RangeSet units = ParseResultBatch(results.tail).units;
+  uint64_t total_size = 0;
+  units.ForEach([&](uint64_t unit_id) { total_size += model_.shape.units[unit_id].result_size; });
+  UpdateBacklog({.added_units = units, .added_size = total_size});
+  for (uint64_t offset = 0; offset < total_size; offset += kMaxBatchPayloadSize) {
+    const uint64_t size = std::min<uint64_t>(total_size - offset, kMaxBatchPayloadSize);
+    const RangeSet ended_units = offset + size == total_size ? units : RangeSet();
+    const auto acknowledge = [this, &worker, batch_id = results.batch_id, ended_units, size] {
+      if (!ended_units.empty()) worker.Deliver(BatchAcknowledgement{RangeSet::Of(batch_id)});
+      UpdateBacklog({.removed_units = ended_units, .saved_units = ended_units, .removed_size = size});
+    };
+    uplink_.Send(TrafficClass::kBulk, size, [=, this, count = units.size()] {
+      if (offset == 0) model_.scheduler().RecordResults(count, total_size);
+      model_.SaveResults(context_.site, ended_units);
+      model_.events.Schedule(FromSeconds(kCommitSeconds),
+                             [=, this] { downlink_.Send(TrafficClass::kControl, 0, acknowledge); });
+    });
+  }
+}
+
+void SiteModel::UpdateBacklog(BacklogUpdate update) {
+  update.backlog_size = backlog_size_ += update.added_size - update.removed_size;
+  max_backlog_size_ = std::max(max_backlog_size_, backlog_size_);
+  state_.ApplyBacklogUpdate(0, update);
+  dispatcher_.HandleBacklogUpdate(update);
+  DispatchUnits();
+}
+
+void SiteModel::DispatchUnits() {
+  const TimePoint now = model_.events.now();
+  alarm_.RequestAt(dispatcher_.DispatchUnits(now));
+  if (now < prune_time_) return;
+  prune_time_ = now + model_.timings.heartbeat_interval;
+  state_.TakeMirrorUpdate();
+  state_.Prune();
+}
+
+void SiteModel::Send(const Peer& peer, TrafficClass, const Message& message) {
+  processes_[std::get<uint64_t>(peer)]->Deliver(message);
+}
+
+std::vector<LinkReport> SiteModel::GetLinkReports() {
+  return {{.peer = 0, .is_up = true, .round_trip_time = FromSeconds(2 * shape_.delay)}};
+}
+
+}  // namespace metacomm::scheduling

@@ -1,0 +1,67 @@
+#pragma once
+
+#include "ensemble/site/site_dispatcher.h"
+#include "ensemble/worker/worker_node.h"
+#include "job_model.h"
+
+namespace metacomm::scheduling {
+
+// One direction of a site's reliable channel to the master. Control messages overtake bulk ones.
+class LinkModel {
+ public:
+  LinkModel(JobModel& model, const SiteShape& site) : model_(model), site_(site) {}
+
+  void Send(TrafficClass traffic_class, uint64_t size, std::function<void()> deliver);
+  uint64_t control_size() const { return control_size_; }
+
+ private:
+  // Returns when `size` bytes that can start at `start` have been sent.
+  double GetSendEnd(double start, uint64_t size) const;
+
+  JobModel& model_;
+  const SiteShape& site_;
+  double bulk_end_ = 0, control_end_ = 0;
+  uint64_t control_size_ = 0;
+};
+
+// A site with one gateway, which never fails, and its workers.
+class SiteModel : private DispatcherEnvironment {
+ public:
+  SiteModel(JobModel& model, SiteIndex index);
+  ~SiteModel() override;
+
+  void SendFromMaster(const SessionId& session, const Message& message);
+  void ResetSession();
+  // Without a notice, the worker's death is noticed by its silence, and it does not restart.
+  void EndWorker(uint32_t worker_index, std::optional<ExitNotice> notice);
+
+  const LinkModel& uplink() const { return uplink_; }
+  uint64_t received_input_size() const { return received_input_size_; }
+  uint64_t max_backlog_size() const { return max_backlog_size_; }
+
+ private:
+  class Worker;
+
+  void StartWorker(uint32_t worker_index, uint32_t restart_count);
+  void HandleWorkerMessage(Worker& worker, const Message& message);
+  void RelayResults(Worker& worker, const Results& results);
+  void UpdateBacklog(BacklogUpdate update);
+  void DispatchUnits();
+
+  void Send(const Peer& peer, TrafficClass traffic_class, const Message& message) override;
+  std::vector<LinkReport> GetLinkReports() override;
+
+  JobModel& model_;
+  const SiteShape& shape_;
+  const ProcessContext context_;
+  LinkModel downlink_, uplink_;
+  SiteState state_;
+  SiteDispatcher dispatcher_;
+  Alarm alarm_;
+  std::vector<std::unique_ptr<Worker>> processes_;  // By connection. Dead ones stay.
+  std::vector<Worker*> workers_;                    // By worker index.
+  uint64_t backlog_size_ = 0, max_backlog_size_ = 0, received_input_size_ = 0;
+  TimePoint prune_time_;
+};
+
+}  // namespace metacomm::scheduling
