@@ -14,6 +14,7 @@ class Probe:
         self.part = part
         self.round_count = round_count
         self.argument = 1
+        self.prefix = []
         self.options = ["--workers", 2]
         self.flags = {
             "library": ["-DHAS_LIBRARY", "-L.", "-lversion", "-Wl,-rpath,$ORIGIN"],
@@ -54,7 +55,7 @@ class Probe:
         ]
 
     def start(self, *options):
-        return self.workspace.start_job(*self.get_command(), options=[*self.options, *options])
+        return self.workspace.start_job(*self.prefix, *self.get_command(), options=[*self.options, *options])
 
     def run(self, *options, expected_status=0):
         job = self.start(*options)

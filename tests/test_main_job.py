@@ -72,7 +72,9 @@ def test_interrupted_run_leaves_no_process_and_resumes(workspace, typed_ensemble
     saved_rows = job.export_rows("--provenance")
 
     workspace.run_job(typed_ensemble, 2001, 0, configuration=configuration, expected_status=2)
-    job = workspace.run_job(typed_ensemble, 2000, 0, configuration=configuration)
+    job = workspace.run_job(
+        typed_ensemble, 2000, 0, configuration=configuration, options=["--accept-changes"]
+    )
     job.verify_results()
     rows = job.export_rows("--provenance")
     assert saved_rows and all(rows[int(row["unit_id"])] == row for row in saved_rows)

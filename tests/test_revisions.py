@@ -44,9 +44,12 @@ def test_restored_program_resumes_as_the_same_revision(workspace):
     assert list(probe.run().export_dataset()["revision"]) == [1] * UNIT_COUNT
 
 
-@pytest.mark.parametrize("part", ["version", "library", "wrapper"])
-def test_running_job_keeps_its_code_after_a_rebuild(workspace, part):
+@pytest.mark.parametrize(
+    ("part", "prefix"), [("version", []), ("version", ["env", "A=1"]), ("library", []), ("wrapper", [])]
+)
+def test_running_job_keeps_its_code_after_a_rebuild(workspace, part, prefix):
     probe = Probe(workspace, part)
+    probe.prefix = prefix
     job = probe.start_held()
     probe.change(2)
     for rank in (1, 2):

@@ -31,13 +31,13 @@ fs::path ResolvePath(const fs::path& path, const fs::path& working_directory) {
   return (fs::canonical(base, error) / path).lexically_normal();
 }
 
-std::optional<ScriptArgument> FindScriptArgument(const std::vector<std::string>& command,
+std::optional<ScriptArgument> FindScriptArgument(std::span<const std::string> command,
                                                  const fs::path& working_directory,
                                                  const std::function<bool(const fs::path&)>& is_file) {
   constexpr std::array<std::string_view, 15> kInterpreters = {"python", "pypy", "R",    "Rscript", "julia",
                                                               "octave", "perl", "ruby", "node",    "java",
                                                               "lua",    "sh",   "bash", "dash",    "zsh"};
-  std::string name = fs::path(command.at(0)).filename();
+  std::string name = fs::path(command.front()).filename();
   name.erase(name.find_last_not_of("0123456789.") + 1);
   if (std::ranges::find(kInterpreters, name) == kInterpreters.end()) return std::nullopt;
   for (size_t index = 1; index < command.size() && command[index] != "-c" && command[index] != "-m";
@@ -56,23 +56,30 @@ bool IsRegularFile(const fs::path& path) {
   return fs::is_regular_file(path, error);
 }
 
-// Returns the command's script or, without one, its executable.
-std::optional<ScriptArgument> FindCodeArgument(const std::vector<std::string>& command,
-                                               const fs::path& working_directory,
-                                               const std::function<bool(const fs::path&)>& is_file) {
-  if (auto script = FindScriptArgument(command, working_directory, is_file)) return script;
-  const char* search_path = command[0].find('/') == std::string::npos ? std::getenv("PATH") : ".";
-  std::istringstream directories(search_path != nullptr ? search_path : "");
-  for (std::string directory; std::getline(directories, directory, ':');) {
-    const fs::path path = ResolvePath(fs::path(directory) / command[0], working_directory);
-    if (is_file(path)) return ScriptArgument{0, path};
-  }
-  return std::nullopt;
+bool HasPrefix(const fs::path& path, std::string_view prefix) {
+  std::string start(prefix.size(), 0);
+  return std::ifstream(path).read(start.data(), std::ssize(start)) && start == prefix;
 }
 
-bool HasInterpreterLine(const fs::path& path) {
-  std::ifstream file(path);
-  return file.get() == '#' && file.get() == '!';
+// Returns the user's script or executable. It may follow a system command such as env, numactl or qemu-ppc.
+std::optional<ScriptArgument> FindCodeArgument(const std::vector<std::string>& command,
+                                               const fs::path& working_directory,
+                                               const std::function<fs::path(const fs::path&)>& select_file) {
+  const auto is_file = [&](const fs::path& path) { return IsRegularFile(select_file(path)); };
+  for (size_t index = 0; index < command.size(); ++index) {
+    if (auto script = FindScriptArgument(std::span(command).subspan(index), working_directory, is_file))
+      return ScriptArgument{index + script->index, script->path};
+    const char* search_path = command[index].find('/') == std::string::npos ? std::getenv("PATH") : ".";
+    std::istringstream directories(search_path != nullptr ? search_path : "");
+    for (std::string directory; std::getline(directories, directory, ':');) {
+      const fs::path path = ResolvePath(fs::path(directory) / command[index], working_directory);
+      const fs::path file = select_file(path);
+      if (!IsRegularFile(file) || access(file.c_str(), X_OK) != 0) continue;
+      if (!IsSystemPath(path) && (index == 0 || HasPrefix(file, "\177ELF"))) return ScriptArgument{index, path};
+      break;
+    }
+  }
+  return std::nullopt;
 }
 
 // A copy has the modification time of its original.
@@ -124,7 +131,7 @@ void CodePin::PinFile(const fs::path& path) const {
 }
 
 void CodePin::PinCommand(const std::vector<std::string>& command, const fs::path& working_directory) const {
-  const auto code = FindCodeArgument(command, working_directory, IsRegularFile);
+  const auto code = FindCodeArgument(command, working_directory, std::identity());
   if (code && !IsSystemPath(code->path)) PinFile(code->path);
 }
 
@@ -143,13 +150,13 @@ std::vector<std::string> CodePin::PrepareCommand(std::vector<std::string>& comma
       library_directories.insert(copy.parent_path());
   }
   auto code = FindCodeArgument(command, working_directory, [&](const fs::path& path) {
-    return IsRegularFile(path) || IsRegularFile(GetCopyPath(path));
+    return IsRegularFile(GetCopyPath(path)) ? GetCopyPath(path) : path;
   });
   if (has_changed_file && code && IsRegularFile(GetCopyPath(code->path))) {
     code->path = GetCopyPath(code->path);
     command[code->index] = code->path;
   }
-  if (code && (code->index > 0 || HasInterpreterLine(code->path)))
+  if (code && !HasPrefix(code->path, "\177ELF"))
     variables.push_back(std::string(kLaunchScriptVariable) + "=" + code->path.string());
   if (!has_changed_file || library_directories.empty()) return variables;
   std::string search_path;
