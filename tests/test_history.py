@@ -10,6 +10,8 @@ from history.ensemble_checks import ENSEMBLE_CHECKS
 from history.message_checks import MESSAGE_CHECKS
 from history.record import find_violations
 from history.scenarios import run_ensemble_scenario, run_message_scenario
+from history.user_checks import USER_CHECKS
+from history.user_scenario import VERSION_COUNT, run_user_scenario
 
 FIRST_SEED = int(os.environ.get("METACOMM_FIRST_SEED", 0))
 SEEDS = range(FIRST_SEED, FIRST_SEED + int(os.environ.get("METACOMM_SEED_COUNT", 5)))
@@ -35,3 +37,11 @@ def test_ensemble_history_keeps_every_promise(workspace, compile_program, seed):
 def test_message_history_keeps_every_promise(workspace, compile_program, seed):
     client = compile_program("history/message_client.c")
     assert_no_violations(run_message_scenario(workspace, client, seed, DURATION), MESSAGE_CHECKS)
+
+
+@pytest.mark.parametrize("seed", SEEDS[:2] if len(SEEDS) <= 5 else SEEDS)
+def test_user_history_never_mixes_experiments(workspace, compile_program, seed):
+    clients = [
+        compile_program("history/user_client.c", f"-DVERSION={index + 1}") for index in range(VERSION_COUNT)
+    ]
+    assert_no_violations(run_user_scenario(workspace, clients, seed, DURATION), USER_CHECKS)

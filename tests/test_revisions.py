@@ -1,7 +1,7 @@
 """A job returns the results of one experiment, or says which revision computed each."""
 
 import pytest
-from harness import Job
+from harness import Job, wait_until
 from revision_support import HELD_UNIT, UNIT_COUNT, Probe, export_column
 
 TWO_REVISIONS = [1] * HELD_UNIT + [2] * (UNIT_COUNT - HELD_UNIT)
@@ -45,11 +45,12 @@ def test_restored_program_resumes_as_the_same_revision(workspace):
 
 
 @pytest.mark.parametrize(
-    ("part", "prefix"), [("version", []), ("version", ["env", "A=1"]), ("library", []), ("wrapper", [])]
+    ("part", "command_prefix"),
+    [("version", []), ("version", ["env", "A=1"]), ("library", []), ("wrapper", [])],
 )
-def test_running_job_keeps_its_code_after_a_rebuild(workspace, part, prefix):
+def test_running_job_keeps_its_code_after_a_rebuild(workspace, part, command_prefix):
     probe = Probe(workspace, part)
-    probe.prefix = prefix
+    probe.prefix = command_prefix
     job = probe.start_held()
     probe.change(2)
     for rank in (1, 2):
@@ -202,3 +203,21 @@ def test_changed_table_run_needs_a_revision(workspace, name, contents, differenc
     job = run_table(workspace, "--accept-changes")
     assert [row["stdout"] for row in job.export_rows()] == ["1s1t1i", "1s2t2i", expected_output]
     assert export_column(job, "revision") == [1, 1, 2]
+
+
+def test_worker_restarts_with_its_pinned_script_while_its_site_is_cut_off(workspace):
+    probe = Probe(workspace, "wrapper")
+    sites = [{"name": "home", "workers": 0}, {"name": "remote", "workers": 1}]
+    links = [{"sites": ["home", "remote"], "emulate": {"delay": "5ms"}}]
+    probe.options = ["--config", workspace.write_configuration(sites, links)]
+    job = probe.start_held()
+    workspace.run_metacomm("testbed", "cut", "output", "remote")
+    probe.change(2)
+    killed_worker = job.kill_process("worker")
+    probe.release()
+    spools = job.output_directory / "gateways"
+    wait_until(lambda: list(spools.glob("remote-*/**/*.spool")), description="a result of the new worker")
+    assert job.find_processes("worker")[0]["pid"] != killed_worker["pid"]
+    workspace.run_metacomm("testbed", "heal", "output", "remote")
+    job.wait_for_exit()
+    assert export_column(job, "argument") == [1] * UNIT_COUNT

@@ -1,9 +1,11 @@
 """The Slurm launcher, against a real Slurm."""
 
+import psutil
 import pytest
 from cluster_services import SlurmCluster
 from harness import wait_until
 from launcher_support import assign_ports, wait_for_workers
+from revision_support import UNIT_COUNT, Probe, export_column
 
 
 @pytest.fixture
@@ -81,3 +83,17 @@ def test_mpi_program_runs_in_one_allocation(workspace, cluster, compile_program)
     job = workspace.run_job(program, configuration=write_configuration(workspace))
     assert job.read_output().count("rank 3 of 4 at batch has 6") == 1
     wait_until(lambda: not cluster.list_jobs())
+
+
+def test_next_allocation_runs_the_program_that_the_job_started_with(workspace, cluster):
+    probe = Probe(workspace, "version")
+    probe.options = ["--config", write_configuration(workspace)]
+    job = probe.start_held()
+    probe.change(2)
+    [first_id] = cluster.list_jobs()
+    first_workers = job.find_processes("worker")
+    workspace.run_command("scancel", "--signal=KILL", first_id)
+    wait_until(lambda: not any(psutil.pid_exists(entry["pid"]) for entry in first_workers))
+    probe.release()
+    job.wait_for_exit()
+    assert export_column(job, "version") == [1] * UNIT_COUNT

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "datatype/scalar.h"
+#include "ensemble/master/master_status.h"
 #include "ensemble/master/result_type_selector.h"
 #include "export/unit_blocks.h"
 #include "export/variable_union.h"
@@ -14,9 +15,21 @@
 namespace metacomm {
 namespace {
 
+void WarnOfPendingRetry(const std::string& output_directory, const LogState& state) {
+  if (access((output_directory + "/control.json").c_str(), R_OK) != 0) return;
+  const std::vector<RetryRequest> requests = ReadOperatorControl(output_directory).retries;
+  if (!requests.empty() && requests.back().id > state.generations.GetRequestId()) {
+    fmt::print(
+        stderr,
+        "metacomm: warning: {} still has the outcomes that `metacomm retry` discards when the job runs\n",
+        output_directory);
+  }
+}
+
 std::unique_ptr<ResultReader> OpenReader(const std::string& output_directory) {
   try {
     auto reader = std::make_unique<ResultReader>(output_directory);
+    WarnOfPendingRetry(output_directory, reader->state());
     if (reader->state().job) return reader;
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kNotFound) throw;

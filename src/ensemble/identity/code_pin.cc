@@ -75,7 +75,8 @@ std::optional<ScriptArgument> FindCodeArgument(const std::vector<std::string>& c
       const fs::path path = ResolvePath(fs::path(directory) / command[index], working_directory);
       const fs::path file = select_file(path);
       if (!IsRegularFile(file) || access(file.c_str(), X_OK) != 0) continue;
-      if (!IsSystemPath(path) && (index == 0 || HasPrefix(file, "\177ELF"))) return ScriptArgument{index, path};
+      if (!IsSystemPath(path) && (index == 0 || HasPrefix(file, "\177ELF")))
+        return ScriptArgument{index, path};
       break;
     }
   }

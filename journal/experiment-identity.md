@@ -1,0 +1,64 @@
+# Keeping a job to one experiment
+
+## Problem
+
+A result was identified by job id and unit id. Five scripts showed a silent mixture with status 0: a resume with other
+arguments or another script, a shared input edited before a master crash, a table's executable replaced during the run,
+and added workers of another program. Saved units could not be recomputed at all. Options without figures were rejected
+on paper.
+
+## Where the generation lives
+
+| Option | Outcome |
+|---|---|
+| A generation per unit in leases, mirrors, assignments and every set of the scheduler | Doubles the scheduler's state. |
+| A generation in each input block | A site that holds an old input for a retried unit recomputes it after each rejection, for ever, unless it also learns which inputs are void. |
+| Any batch of an older generation is discarded | A retry of one unit would throw away a cut-off site's spool and every 10-hour unit in progress. |
+| One generation for the job, in the ensemble description; the log knows which units each one discarded | Chosen. Sites already drop their inputs when the description changes. |
+
+The price is that a retry sends the shared input and the queued inputs again. A batch of generation 0 has the bytes of
+format version 1, because the generation is a trailer.
+
+Generation ids come from the epoch. With a counter, a master that lost an uncommitted record would reuse the id, and
+accept results of the lost revision's code.
+
+The index has one entry per run of units, with no end. A retry in the middle of a run breaks that. Adding ends would
+have grown every index by a third, so a reader splits the runs when it loads the index.
+
+## Hashes of inputs
+
+| Option | Outcome |
+|---|---|
+| In each result batch | At least 4 incompressible bytes per batch on the slow link. The log removes duplicates from a batch, which invalidates its hash. A check must read every batch of a 2 TB log. |
+| Logged by the master when it makes a lease | Chosen: nothing on the wire, and the checkpoint has all of them. |
+| The same, with the lease held until the commit | Adds a sync to each round, and ties the lease rate to the disk's latency. |
+
+Without the wait, a crash can lose the hashes of the last leases. Inputs that changed for those units alone would go
+unnoticed. The realistic case is a new round that is planned at random, and a generation closes it.
+
+Checking every input before the first lease could take hours with bulky inputs, and a crash may cost minutes. Hence a
+sample of one second, and the rest in the background.
+
+## Who admits a worker
+
+The site's record could travel in the description, but each first attach would then resend the shared input and void all
+leases. The dispatcher alone would forget verdicts at a failover during a cut. So every gateway asks and remembers.
+
+We first let a site differ once per `--accept-changes`. A test with a plug-in failed: the worker was admitted before it
+loaded the library, and was then turned away. Acceptance is now per component.
+
+Requiring equal sets of libraries would turn away hosts that load another kernel of a math library, so only shared names
+are compared.
+
+## Pinning
+
+| Option | Outcome |
+|---|---|
+| Keep a descriptor of the executable, and execute that | Does not survive a new Slurm allocation, and covers no script or library. |
+| Always run a copy | Changes `argv[0]`, `$ORIGIN` and `__file__` for every program, edited or not. |
+| Run the original until it changes, then a copy in a mirror of its path | Chosen. It differs from a plain start only where the worker would otherwise be turned away. |
+
+## Retry of results that the program has seen
+
+Calling `handle_result` a second time would count the unit twice in the program's sums. The master restarts instead,
+which is a path that every fault test already takes.
