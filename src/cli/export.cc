@@ -6,7 +6,7 @@
 #include "base/quantity.h"
 #include "cli/unit_filter_options.h"
 #include "export/csv_export.h"
-#include "export/netcdf_export.h"
+#include "export/netcdf/netcdf_export.h"
 #include "export/output_file.h"
 
 namespace metacomm {

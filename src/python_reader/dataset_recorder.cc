@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-#include "export/netcdf_variable.h"
+#include "export/netcdf/netcdf_variable.h"
 
 namespace metacomm {
 namespace {

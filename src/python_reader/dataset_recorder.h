@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "export/dataset_writer.h"
+#include "export/netcdf/dataset_writer.h"
 
 namespace metacomm {
 

@@ -4,8 +4,8 @@
 
 #include "bindings/python/call_protocol.h"
 #include "bindings/python/schema.h"
-#include "export/netcdf_export.h"
-#include "export/netcdf_parameters.h"
+#include "export/netcdf/netcdf_export.h"
+#include "export/netcdf/netcdf_parameters.h"
 #include "export/selection.h"
 #include "launcher/config/host.h"
 #include "python_reader/dataset_recorder.h"

@@ -6,8 +6,8 @@
 #include <cmath>
 #include <cstring>
 
-#include "export/netcdf_variable.h"
-#include "export/result_survey.h"
+#include "export/netcdf/netcdf_variable.h"
+#include "export/netcdf/result_survey.h"
 #include "export/selection.h"
 
 namespace metacomm {

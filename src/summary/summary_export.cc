@@ -2,8 +2,8 @@
 
 #include <cmath>
 
-#include "export/netcdf_export.h"
-#include "export/netcdf_file.h"
+#include "export/netcdf/netcdf_export.h"
+#include "export/netcdf/netcdf_file.h"
 
 namespace metacomm {
 namespace {

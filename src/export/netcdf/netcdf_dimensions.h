@@ -3,8 +3,8 @@
 
 #include <tuple>
 
-#include "export/dataset_writer.h"
-#include "export/result_survey.h"
+#include "export/netcdf/dataset_writer.h"
+#include "export/netcdf/result_survey.h"
 
 namespace metacomm {
 

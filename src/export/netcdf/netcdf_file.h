@@ -1,7 +1,7 @@
 // A NetCDF-4 file being written. libnetcdf is loaded on first use.
 #pragma once
 
-#include "export/dataset_writer.h"
+#include "export/netcdf/dataset_writer.h"
 
 namespace metacomm {
 

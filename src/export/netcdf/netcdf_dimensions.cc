@@ -1,4 +1,4 @@
-#include "export/netcdf_dimensions.h"
+#include "export/netcdf/netcdf_dimensions.h"
 
 #include <fmt/format.h>
 
@@ -121,8 +121,10 @@ std::vector<VariablePlan> DimensionPlanner::PlanVariable(size_t variable_index,
   for (size_t index = 0; index < lengths.size(); ++index) {
     Dimension dimension;
     if (index == 0 && first_dimension_id) {
-      dimension.id = *first_dimension_id;
-    } else if (index == 0 && plan.rows == VariablePlan::Rows::kContiguous) {
+      plan.dimension_ids.push_back(*first_dimension_id);
+      continue;
+    }
+    if (index == 0 && plan.rows == VariablePlan::Rows::kContiguous) {
       dimension = DefineDimension(stem + "_sample", "dimension_", lengths[0]);
       plan.sample_dimension = dimension.name;
     } else if (names.empty() || dimensions.contains({names[index], lengths[index]})) {
@@ -167,8 +169,7 @@ std::optional<VariablePlan> DimensionPlanner::PlanCoordinate(size_t index, const
   }
 
   const bool is_constant = plan.rows == VariablePlan::Rows::kConstant;
-  const bool is_dimension_coordinate =
-      is_constant && names == std::vector{name} && !last_dimension->name.empty();
+  const bool is_dimension_coordinate = is_constant && names == std::vector{name};
   bool is_new = true;
   if (is_constant) {
     std::string& known_name = constant_names_[{name, plan.dimension_ids, *plan.survey.constant_checksum}];

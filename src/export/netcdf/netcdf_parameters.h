@@ -1,7 +1,7 @@
 // The variables of a NetCDF export that hold the table of a table run.
 #pragma once
 
-#include "export/netcdf_variable.h"
+#include "export/netcdf/netcdf_variable.h"
 
 namespace metacomm {
 

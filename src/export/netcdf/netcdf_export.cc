@@ -1,4 +1,4 @@
-#include "export/netcdf_export.h"
+#include "export/netcdf/netcdf_export.h"
 
 #include <fmt/chrono.h>
 
@@ -6,8 +6,8 @@
 #include <numeric>
 #include <utility>
 
-#include "export/netcdf_file.h"
-#include "export/netcdf_parameters.h"
+#include "export/netcdf/netcdf_file.h"
+#include "export/netcdf/netcdf_parameters.h"
 #include "export/selection.h"
 #include "table/input/text.h"
 

@@ -1,4 +1,4 @@
-#include "export/netcdf_file.h"
+#include "export/netcdf/netcdf_file.h"
 
 #include <fmt/format.h>
 

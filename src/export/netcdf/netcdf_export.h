@@ -1,7 +1,7 @@
 #pragma once
 
-#include "export/netcdf_dimensions.h"
-#include "export/netcdf_variable.h"
+#include "export/netcdf/netcdf_dimensions.h"
+#include "export/netcdf/netcdf_variable.h"
 
 namespace metacomm {
 

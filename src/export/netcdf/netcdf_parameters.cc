@@ -1,4 +1,4 @@
-#include "export/netcdf_parameters.h"
+#include "export/netcdf/netcdf_parameters.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "export/netcdf_variable.h"
+#include "export/netcdf/netcdf_variable.h"
 
 #include <fmt/format.h>
 

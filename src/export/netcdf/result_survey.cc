@@ -1,4 +1,4 @@
-#include "export/result_survey.h"
+#include "export/netcdf/result_survey.h"
 
 #include <algorithm>
 
