@@ -32,6 +32,16 @@ other in the reader's memory.
 Finding the longest would read the log twice. An unlimited dimension needs one pass, and chunks that are never written
 take no space: a 600 MB and a 10-byte result gave a file of 600.4 MB.
 
+That held only for few units. A chunk spanned up to 16,384 rows, so one array of 100,000 doubles among 1,999 of 10 touched
+every chunk, and 1 MB of results gave 1.6 GB. Chunks of 4 rows bound the file at about ten times its data, but a reader still
+expands it to 1.6 GB. CF's contiguous ragged array has neither cost, but xarray cannot index it by unit. So the export now does
+read the log twice if a field is ragged, and keeps the padded form unless that is both large and mostly padding.
+
+## Wide tables
+
+A variable for each of 20,633 columns made the export 40 times the table's size. As one variable with a `parameter` dimension it
+is about half of it. Up to 256 columns keep their own variables, because `results.roughness` is what users write.
+
 ## Pipeline
 
 One thread reads and writes, and blocks of 4 MB are converted in parallel between the two. Filling is off for contiguous

@@ -92,13 +92,13 @@ def test_rounds_and_variable_length_fields_with_a_big_endian_master(workspace, b
         workspace.run_command(*command, "read", "output")
 
 
-def test_declared_precision_is_exact_on_every_abi(workspace, build_commands):
+@pytest.mark.parametrize("abi", [*ABIS, "stand_in"])
+def test_declared_precision_is_exact_on_every_abi(workspace, build_commands, abi):
     commands = build_commands("declared_precision.c")
-    sites = [{"name": abi, "workers": 1, "program": command} for abi, command in commands.items()]
-    sites.append({"name": "stand_in", "workers": 1, "abi": "ppc32"})
+    setting = {"program": commands[abi]} if abi in ABIS else {"abi": "ppc32"}
+    sites = [{"name": "master", "workers": 0}, {"name": "remote", "workers": 1} | setting]
     job = workspace.run_job(*commands["x86_64"], configuration=workspace.write_configuration(sites))
     dataset = job.export_dataset()
-    assert len(set(dataset.site.values)) == len(sites)
     for name, step in {"level": 0.001, "depth": 0.01}.items():
         values = dataset.exact.values.astype(dataset[name].dtype).ravel().tolist()
         expected = [float(round(Fraction(value) / Fraction(step)) * Fraction(step)) for value in values]

@@ -162,6 +162,26 @@ class Benchmarks:
         print(f"{row_count} rows of 8 numbers, {path.stat().st_size / 1e6:.0f} MB")
         compare_contenders({"read and check": measure_rate}, "thousand rows/s", self._arguments.repeats)
 
+    def measure_wide_table(self) -> None:
+        """A whole run of pyEMU's size, with its long names and 17 digits, and the export of that run."""
+        generator = random.Random(self._arguments.seed)
+        row_count, column_count = 50, 20_633
+        names = [
+            f"pname:hk_inst:0_ptype:gr_pstyle:m_i:{index // 150}_j:{index % 150}"
+            for index in range(column_count)
+        ]
+        rows = [[repr(generator.lognormvariate(0, 3)) for _ in names] for _ in range(row_count)]
+        table, exported = self._directory / "members.csv", self._directory / "results.nc"
+        table.write_text("".join(",".join(row) + "\n" for row in [names, *rows]))
+        (self._directory / "input.tpl").write_text("ptf ~\n" + "".join(f"~ {name} ~\n" for name in names))
+        export = [self._metacomm, "export", "output", "--output", exported]
+        contenders: dict[str, Callable[[], float]] = {
+            "run": partial(self._run_locally, "--table", table, "--template", "input.tpl", "--", "true"),
+            "export": partial(time_command, *export, directory=self._directory),
+        }
+        compare_contenders(contenders, "s", self._arguments.repeats)
+        print(f"table: {table.stat().st_size / 1e6:.1f} MB; export: {exported.stat().st_size / 1e6:.1f} MB")
+
     def measure_export(self) -> None:
         """Each contender reads the log from the disk, and its output is synced."""
         self._run_locally("--", self._options.get_program("flood_ensemble"), "--members", 50_000)
@@ -194,6 +214,7 @@ SCENARIOS = {
     "swmm-local": Benchmarks.measure_local_swmm,
     "swmm-sites": Benchmarks.measure_three_sites,
     "table-load": Benchmarks.measure_table_load,
+    "wide-table": Benchmarks.measure_wide_table,
     "export": Benchmarks.measure_export,
 }
 

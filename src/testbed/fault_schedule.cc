@@ -1,7 +1,6 @@
 #include "testbed/fault_schedule.h"
 
 #include <fmt/format.h>
-#include <toml++/toml.h>
 
 #include <charconv>
 #include <csignal>
@@ -11,6 +10,7 @@
 
 #include "base/error.h"
 #include "base/quantity.h"
+#include "base/toml_library.h"
 
 namespace metacomm {
 namespace {

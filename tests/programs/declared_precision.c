@@ -1,6 +1,5 @@
-/* Each result has values that depend only on unit_id % 4, once exact and once with a declared precision. */
+/* Each result has values once exact and once with a declared precision. */
 #include <metacomm.h>
-#include <unistd.h>
 
 enum { kValueCount = 64 };
 
@@ -14,15 +13,14 @@ static int compute_result(uint64_t unit_id, const void* input, void* output, voi
   (void)input, (void)context;
   for (int index = 0; index < kValueCount; ++index) {
     /* Every other value is next to a tie. */
-    result->exact[index] = result->level[index] = (index * 997 - 9000 + (int)(unit_id % 4)) / 2000.0;
+    result->exact[index] = result->level[index] = (index * 997 - 9000 + (int)unit_id) / 2000.0;
     result->depth[index] = (float)result->exact[index];
   }
-  usleep(20000);
   return 0;
 }
 
 int main(void) {
-  mc_ensemble ensemble = {.compute_result = compute_result, .unit_count = 200};
+  mc_ensemble ensemble = {.compute_result = compute_result, .unit_count = 4};
   const mc_field fields[] = {{"exact", offsetof(Result, exact), MPI_DOUBLE, kValueCount},
                              {"level", offsetof(Result, level), MPI_DOUBLE, kValueCount},
                              {"depth", offsetof(Result, depth), MPI_FLOAT, kValueCount}};

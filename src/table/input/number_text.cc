@@ -160,6 +160,12 @@ std::optional<std::string> RoundToField(std::string_view cell, size_t width) {
   return std::nullopt;
 }
 
+bool IsTotalsLabel(std::string_view text) {
+  if (text.empty() || text[0] <= '9') return false;
+  const std::string label = ToLowerCase(text.substr(0, text.size() - (text.ends_with(':') ? 1 : 0)));
+  return label == "total" || label == "totals" || label == "grand total";
+}
+
 bool IsMissingValueMarker(std::string_view text) {
   constexpr std::string_view kMarkers[] = {"nan",  "inf",     "infinity", "na",    "n/a",    "null",
                                            "#n/a", "#div/0!", "#value!",  "#num!", "#name?", "#ref!"};

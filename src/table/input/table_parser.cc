@@ -48,7 +48,8 @@ struct ColumnProfile {
   std::optional<uint64_t> point_row, comma_row;  // A number with only that decimal mark.
   std::optional<uint64_t> ambiguous_comma_row;   // Such as "1,234".
   std::optional<uint64_t> list_row;              // Such as "128,256" or "100 200".
-  bool has_certain_groups = false;               // Such as "1,200.5" or "1 000".
+  std::optional<uint64_t> numeric_text_row;  // Text that may be meant as a number, such as "0.o3" or "(5)".
+  bool has_certain_groups = false;           // Such as "1,200.5" or "1 000".
   bool is_declared_text = false;
 
   bool is_numeric() const { return text_count == 0 && number_count > bare_exponent_count; }
@@ -133,7 +134,8 @@ class TableParser {
       const std::vector<std::string_view>& cells = reader.cells();
       const bool is_comment = cells[0].starts_with("# ") ||
                               (cells[0] == "#" && layout_.delimiter == kWhitespaceDelimiter) ||
-                              (cells[0].starts_with('#') && reader.filled_count() == 1 && column_count > 1);
+                              (cells[0].starts_with('#') && reader.filled_count() == 1 && column_count > 1 &&
+                               !IsMissingValueMarker(cells[0]));
       if (is_comment || reader.line_number() == layout_.header_line) continue;
       // In a table of one column, "" is a member with an empty cell.
       if (reader.filled_count() == 0 && (column_count > 1 || reader.line_number() < layout_.header_line))
@@ -208,6 +210,9 @@ class TableParser {
       if (format_.decimal_mark == ',' && NormalizeNumber(cell, '.', buffer_))
         return record_row(profile.point_row);
       ++profile.text_count;
+      if (std::ranges::any_of(cell,
+                              [](unsigned char byte) { return std::isdigit(byte) != 0 || byte >= 0x80; }))
+        record_row(profile.numeric_text_row);
       return record_row(profile.text_row);
     }
     ++profile.number_count;
@@ -251,9 +256,7 @@ class TableParser {
 
   void CheckTotalsRow() const {
     const uint64_t row = table_.members.row_count() - 1;
-    const std::string label = ToLowerCase(table_.members.GetCell(row, 0));
-    if (row > 0 && profiles_.size() > 1 &&
-        (label == "total" || label == "totals" || label == "grand total")) {
+    if (row > 0 && profiles_.size() > 1 && IsTotalsLabel(table_.members.GetCell(row, 0))) {
       RefuseValue(row, 0, "marks a row of totals; remove it, or rename the member");
     }
   }
@@ -266,13 +269,25 @@ class TableParser {
       if (profile.missing_value_row && (profile.number_count > 0 || profile.text_count == 0)) {
         RefuseValue(*profile.missing_value_row, column, "is not a finite number");
       }
-      if (profile.text_row && profile.number_count >= kMinNumbersPerStrayText * profile.text_count) {
-        table_.warnings.push_back(
-            table_.DescribeCell(*profile.text_row, column) +
-            QuoteText(table_.members.GetCell(*profile.text_row, column)) +
-            " is not a number like most of its column, so the column is passed on as written");
-      }
+      if (profile.text_row) CheckMixedColumn(column);
     }
+  }
+
+  // A column with any text is passed on as written, so none of its cells may need to be rewritten.
+  void CheckMixedColumn(size_t column) {
+    const ColumnProfile& profile = profiles_[column];
+    const std::string remedy = "; correct it, or pass the column on as written with --text-column " +
+                               QuoteText(table_.members.column_names()[column]);
+    const std::optional<uint64_t> mistyped_row = profile.numeric_text_row;
+    if (mistyped_row && profile.number_count > profile.text_count)
+      RefuseValue(*mistyped_row, column, "is not a number like most of its column" + remedy);
+    if (!mistyped_row && profile.comma_row && layout_.delimiter != ',')
+      RefuseValue(*profile.text_row, column, "is text in a column with decimal commas" + remedy);
+    if (profile.number_count < kMinNumbersPerStrayText * profile.text_count) return;
+    table_.warnings.push_back(
+        table_.DescribeCell(*profile.text_row, column) +
+        QuoteText(table_.members.GetCell(*profile.text_row, column)) +
+        " is not a number like most of its column, so the column is passed on as written");
   }
 
   // Returns the position of the first cell of a numeric column at which `member` is set.

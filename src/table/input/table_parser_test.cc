@@ -130,9 +130,18 @@ TEST(TableParserTest, EmptyCellNeverDropsAMember) {
   EXPECT_EQ(ParseToText("\nx\r\r\n1\r\r\n3\r\r\n\n", {"x"}), "x|\n1|\n3|");
 }
 
+TEST(TableParserTest, RefusesTextThatHidesANumber) {
+  for (const std::string cell : {"0.o3", "(1.5)", "1.5-", "12%"})
+    EXPECT_THAT(ParseToText("a\n1\n" + cell + "\n2\n", {"a"}),
+                HasSubstr("row 2, column 1 (a): '" + cell + "' is not a number"));
+  EXPECT_THAT(ParseToText("a;b\n0,5;1\nauto;2\n", {"a"}),
+              HasSubstr("'auto' is text in a column with decimal commas"));
+  EXPECT_EQ(ParseToText("a\n1\n2\n2b\n", {"a"}, {.text_columns = {"a"}}), "a|\n1|\n2|\n2b|");
+}
+
 TEST(TableParserTest, WarnsOfTextAmongNumbers) {
-  EXPECT_THAT(ParseTable("a\n1\n0.o3\n2\n3\n", "t.csv", {}, {"a"}).warnings,
-              testing::ElementsAre(HasSubstr("row 2, column 1 (a): '0.o3' is not a number")));
+  EXPECT_THAT(ParseTable("a\n1\nauto\n2\n3\n", "t.csv", {}, {"a"}).warnings,
+              testing::ElementsAre(HasSubstr("row 2, column 1 (a): 'auto' is not a number")));
 }
 
 }  // namespace

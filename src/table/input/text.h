@@ -59,6 +59,10 @@ class NameIndex {
 template <typename Number>
 std::optional<Number> ParseNumber(std::string_view text) {
   if (text.starts_with('+') && !text.starts_with("+-")) text.remove_prefix(1);
+  // For long double, libstdc++ 12 reads text such as "n" up to a NUL, beyond the end of the view.
+  const std::conditional_t<std::is_same_v<Number, long double>, std::string, std::string_view> terminated(
+      text);
+  text = terminated;
   Number value{};
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
   if (error != std::errc() || end != text.data() + text.size()) return std::nullopt;

@@ -21,8 +21,8 @@ std::vector<std::string_view> ListKeys(OutputKind kind) {
   if (kind == OutputKind::kArray)
     return {"format",    "variable",    "type",    "shape",  "units",   "missing",
             "precision", "coordinates", "records", "offset", "trailer", "row_header"};
-  return {"column", "type",      "shape",   "units",  "missing", "precision",
-          "skip",   "delimiter", "decimal", "widths", "ragged"};
+  return {"column", "type",   "shape",     "units",   "missing", "precision",
+          "skip",   "footer", "delimiter", "decimal", "widths",  "ragged"};
 }
 
 class DeclarationParser {
@@ -86,7 +86,7 @@ class DeclarationParser {
     if (key == "type") ParseElementType(value);
     if (key == "units") declaration_.units = value;
     if (key == "offset" || key == "skip") declaration_.header_size = ParseCount(value, 0);
-    if (key == "trailer") declaration_.trailer_size = ParseCount(value, 0);
+    if (key == "trailer" || key == "footer") declaration_.trailer_size = ParseCount(value, 0);
     if (key == "missing") declaration_.missing_value = value;
     if (key == "precision") {
       declaration_.precision = ParseNumber<double>(value).value_or(0);

@@ -18,7 +18,10 @@ constexpr uint64_t kMaxRepeatedCount = kMaxResultSize / 32;
 
 bool IsDigit(char byte) { return byte >= '0' && byte <= '9'; }
 
-bool IsComment(const RecordReader& reader) { return reader.cells()[0].starts_with('#'); }
+// "#DIV/0!" is a cell.
+bool IsComment(const RecordReader& reader) {
+  return reader.cells()[0].starts_with('#') && !IsMissingValueMarker(reader.cells()[0]);
+}
 
 // The first byte of `delimiters` that the first row has.
 char FindDelimiter(std::string_view text, std::string_view delimiters) {

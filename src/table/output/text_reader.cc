@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
+#include <ranges>
 #include <utility>
 
 #include "table/input/number_text.h"
@@ -15,31 +17,38 @@ namespace {
 
 constexpr size_t kNotFound = std::string_view::npos;
 
-// Without leading and trailing zeros.
-std::string GetSignificantDigits(std::string_view number) {
-  std::string digits;
-  for (const char byte : number) {
-    if (byte > '9') break;
-    if (byte > '0' || (byte == '0' && !digits.empty())) digits += byte;
-  }
-  digits.resize(digits.find_last_not_of('0') + 1);
-  return digits;
+// The mantissa from its first to its last digit that is not zero. It may have a decimal point.
+std::string_view GetSignificantPart(std::string_view number) {
+  const auto is_significant = [](char byte) { return byte > '0'; };
+  number = {number.begin(), std::ranges::find_if(number, [](char byte) { return byte > '9'; })};
+  number = {std::ranges::find_if(number, is_significant), number.end()};
+  return {number.begin(), std::find_if(number.rbegin(), number.rend(), is_significant).base()};
+}
+
+bool HaveSameDigits(std::string_view left, std::string_view right) {
+  const auto get_digits = [](std::string_view text) {
+    return text | std::views::filter([](char byte) { return byte != '.'; });
+  };
+  return std::ranges::equal(get_digits(left), get_digits(right));
 }
 
 // True if printing `value` gives all the digits of `number` again.
 bool KeepsDigits(std::string_view number, double value) {
   constexpr size_t kSafeDigitCount = std::numeric_limits<double>::digits10;
+  constexpr size_t kMaxDigitCount = 767;  // Of any double's complete expansion.
   if (!std::isfinite(value) || (number.size() <= kSafeDigitCount && std::isnormal(value))) return true;
-  const std::string digits = GetSignificantDigits(number);
-  if (digits.empty() || (digits.size() <= kSafeDigitCount && std::isnormal(value))) return true;
-  std::string buffer(digits.size() + 32, '\0');
-  const auto has_same_digits = [&](auto... precision) {
-    const char* end = std::to_chars(buffer.data(), buffer.data() + buffer.size(), value,
-                                    std::chars_format::scientific, precision...)
-                          .ptr;
-    return GetSignificantDigits({buffer.data(), end}) == digits;
+  const std::string_view digits = GetSignificantPart(number);
+  const size_t digit_count = digits.size() - (digits.find('.') != kNotFound ? 1 : 0);
+  if (digit_count == 0 || (digit_count <= kSafeDigitCount && std::isnormal(value))) return true;
+  std::array<char, kMaxDigitCount + 16> buffer;
+  const auto prints_digits = [&](auto... precision) {
+    const char* end =
+        std::to_chars(buffer.begin(), buffer.end(), value, std::chars_format::scientific, precision...).ptr;
+    return HaveSameDigits(GetSignificantPart({buffer.data(), end}), digits);
   };
-  return has_same_digits() || has_same_digits(static_cast<int>(digits.size() - 1));
+  // The shortest text that identifies a double is not always its nearest one of that length.
+  return digit_count <= kMaxDigitCount &&
+         (prints_digits(static_cast<int>(digit_count - 1)) || prints_digits());
 }
 
 // Checks that the rows of a file without a selected column are equally long, or are equally long rows that
@@ -134,6 +143,9 @@ class TextReading {
         throw InvalidOutput(fmt::format("has {} cells on line {}; expected {}", cells.size(),
                                         reader_.line_number(), *first_cell_count));
       }
+      if (!array_.elements.empty() && IsTotalsLabel(cells[0]) && !declaration_.allows_ragged_rows)
+        RefuseCell(cells[0],
+                   ", which marks a row of totals; omit it with footer=LINES, or keep it with ragged=yes");
       AppendCell(cells[*layout_.column_index]);
     }
   }
@@ -287,6 +299,10 @@ TypedArray ReadTextArray(const OutputDeclaration& declaration, std::string_view 
   }
   text = RemoveFileMarks(text);
   for (uint64_t count = declaration.header_size; count > 0 && !text.empty(); --count) TakeLine(text);
+  for (uint64_t count = declaration.trailer_size; count > 0 && !text.empty(); --count) {
+    text = text.substr(0, text.find_last_not_of(" \t\r\n") + 1);
+    text = text.substr(0, text.find_last_of("\r\n") + 1);
+  }
   const std::vector<TextLayout> layouts = ListTextLayouts(declaration, text);
   if (layouts.size() > 1) return ReadTabbedText(declaration, layouts[0], layouts[1], text);
   return TextReading(declaration, layouts[0], text).ReadArray();

@@ -65,6 +65,13 @@ TEST(TextReaderTest, NeverReadsAnotherColumn) {
        {",column=2", "1\t\t7\n2\t\t8\n", "empty cell"}});
 }
 
+TEST(TextReaderTest, NeitherAddsNorDropsARow) {
+  ExpectValues({{",column=q,footer=2", "t,q\n1,2\n\nTotal,2\nend\n\n", "2"},
+                {",column=q,ragged=yes", "t,q\n1,2\nTotal,2\n", "2 2"}});
+  ExpectProblems({{",column=q", "t,q\n1,2\nTotal,2\n", "'Total' on line 3, which marks a row of totals"},
+                  {"", "#DIV/0!,1.5\n2,3.5\n", "'#DIV/0!' on line 1"}});
+}
+
 TEST(TextReaderTest, CommaHasOneMeaning) {
   ExpectValues({{",column=2", "01.01.2020\t2,5\n02.01.2020\t3,125\n", "2.5 3.125"},
                 {",column=q", "t;q\n1;1.200,5\n", "1200.5"},

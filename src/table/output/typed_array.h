@@ -1,6 +1,7 @@
 // An array as the readers of all output formats return it.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <stdexcept>
@@ -37,7 +38,9 @@ struct TypedArray {
   // For an array in the native format of Number.
   template <typename Number>
   void AppendNumber(Number value) {
-    AppendElements({reinterpret_cast<const char*>(&value), format.size});
+    const auto* bytes = reinterpret_cast<const uint8_t*>(&value);
+    elements.resize(elements.size() + format.size);
+    std::copy_n(bytes, std::min<size_t>(format.size, sizeof value), elements.end() - format.size);
   }
   // Adds the coordinate of one of dimension_names.
   void AddCoordinate(const std::string& dimension_name, const std::vector<double>& values);
