@@ -1,7 +1,6 @@
 #include <fmt/format.h>
 
-#include <cmath>
-
+#include "base/allocator_tuning.h"
 #include "cli/unit_filter_options.h"
 #include "export/output_file.h"
 #include "launcher/config/host.h"
@@ -19,6 +18,7 @@ struct SummarizeOptions {
 };
 
 int RunSummarize(SummarizeOptions options) {
+  RetainFreedBuffers();
   StatisticsOptions& statistics = options.statistics;
   statistics.probabilities = ConvertPercentiles(options.percentiles);
   statistics.thread_count = GetProcessorCount();

@@ -78,6 +78,14 @@ double SumTerms(std::span<const Real> values, Term term) {
   return sum;
 }
 
+// A counter as wide as the values lets the compiler vectorize. A block has fewer than 2^32 members.
+template <typename Real, typename Predicate>
+uint64_t CountValues(std::span<const Real> values, Predicate predicate) {
+  SortKey<Real> count = 0;
+  for (const Real value : values) count += predicate(value) ? 1 : 0;
+  return count;
+}
+
 template <typename Real>
 class StatisticsBuilder {
  public:
@@ -166,8 +174,7 @@ class StatisticsBuilder {
 
   // Until Build ends, `mean` has the sums, and `standard_deviation` the sums of squared deviations.
   void AccumulateValues(uint64_t element, std::span<const Real> values) {
-    const auto count =
-        static_cast<uint64_t>(std::ranges::count_if(values, [](Real value) { return !std::isnan(value); }));
+    const uint64_t count = CountValues(values, [](Real value) { return !std::isnan(value); });
     if (count == 0) return;
     const auto sum_terms = [&](auto term) {
       if (count == values.size()) return SumTerms(values, term);
@@ -197,7 +204,7 @@ class StatisticsBuilder {
     for (size_t index = 0; index < options_.thresholds.size(); ++index) {
       const auto threshold = static_cast<Real>(options_.thresholds[index]);
       statistics_.exceedance_counts[index * element_count_ + element] +=
-          std::ranges::count_if(values, [=](Real value) { return value > threshold; });
+          CountValues(values, [=](Real value) { return value > threshold; });
     }
   }
 
@@ -227,6 +234,7 @@ class StatisticsBuilder {
 
   // The file of a part has each block in turn, and within a block, the values of each element in turn.
   void SelectFromFile(uint64_t part) {
+    const TemporaryFile file = std::move(files_[part]);  // Freeing its pages takes time too.
     const uint64_t member_count = source_.member_count;
     const uint64_t part_begin = part * part_size_, part_width = GetPartEnd(part) - part_begin;
     const uint64_t tile_width = std::min(thread_capacity_ / member_count, part_width);
@@ -240,7 +248,7 @@ class StatisticsBuilder {
       }
     };
     const auto read_values = [&](uint64_t index, Real* values, uint64_t count) {
-      files_[part].Read(index * sizeof(Real), std::as_writable_bytes(std::span(values, count)));
+      file.Read(index * sizeof(Real), std::as_writable_bytes(std::span(values, count)));
       return std::span<const Real>(values, count);
     };
     for (uint64_t column = 0; column < part_width; ++column) {
