@@ -32,3 +32,15 @@ The queue was empty, so this shows no queue wait.
 
 `tests/test_slurm_launcher.py` uses `scancel` in place of the time limit, which cannot be below a minute. It also sets
 the allocation's first node down; the allocation goes on.
+
+## Allocations that outlived their job
+
+Slurm keeps a job whose `srun` was killed together with the child that `srun` forks to clean up, as when the submit host
+fails. It was billed until its time limit, beside the job that replaced it.
+
+| Option | Outcome |
+|---|---|
+| Record the job id, and cancel it later | The id of a pending job appears only in a message of `srun`, and an agent can die before it has stored it. |
+| Cancel by a name that is unique to the run, before each request and when the agent ends | Chosen. It needs no state, and covers pending jobs. |
+| A task releases the job when `srun` falls silent | Alone, it gives up a place in the queue for a short outage, although the workers could go on. |
+| The same, once the task has no gateway or no work either | Chosen, for a submit host that never returns. |

@@ -45,7 +45,7 @@ test_packages=(
   munge
   netcdf-bin
   openssh-client
-  openssh-server
+  openssh-server tcsh
   python3-matplotlib
   python3-netcdf4
   python3-pip

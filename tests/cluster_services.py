@@ -14,24 +14,26 @@ class SshServer:
 
     HOSTS = [f"127.0.0.{number}" for number in range(2, 7)]
 
-    def __init__(self, workspace):
+    def __init__(self, workspace, *settings, name="ssh"):
+        """`settings` are lines of sshd_config that take precedence."""
         self.workspace = workspace
-        self.directory = workspace.directory / "ssh"
+        self.directory = workspace.directory / name
         self.directory.mkdir()
-        for name in ("host_key", "user_key"):
-            workspace.run_command("ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", self.directory / name)
+        for key in ("host_key", "user_key"):
+            workspace.run_command("ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", self.directory / key)
         port = find_free_ports(1)
         workspace.write_file(
-            "ssh/sshd_config",
-            "".join(f"ListenAddress {host}:{port}\n" for host in self.HOSTS)
+            f"{name}/sshd_config",
+            "".join(f"{line}\n" for line in settings)
+            + "".join(f"ListenAddress {host}:{port}\n" for host in self.HOSTS)
             + f"HostKey {self.directory}/host_key\nAuthorizedKeysFile {self.directory}/user_key.pub\n"
             + "PidFile none\nStrictModes no\nPasswordAuthentication no\nKbdInteractiveAuthentication no\n"
             + f"UsePAM {'yes' if os.geteuid() == 0 else 'no'}\n"
             + f"SetEnv {TEST_ID_VARIABLE}={workspace.environment[TEST_ID_VARIABLE]} HOME={self.directory}\n",
         )
-        workspace.write_file("ssh/known_hosts", "server " + (self.directory / "host_key.pub").read_text())
+        workspace.write_file(f"{name}/known_hosts", "server " + (self.directory / "host_key.pub").read_text())
         client_configuration = workspace.write_file(
-            "ssh/ssh_config",
+            f"{name}/ssh_config",
             f"Port {port}\nIdentityFile {self.directory}/user_key\nIdentitiesOnly yes\nIdentityAgent none\n"
             f"HostKeyAlias server\nUserKnownHostsFile {self.directory}/known_hosts\n",
         )
@@ -44,6 +46,9 @@ class SshServer:
         command = ["/usr/sbin/sshd", "-D", "-e", "-f", self.directory / "sshd_config"]
         process = self.process = self.workspace.start_command(*command)
         wait_until(lambda: process.log_path.read_text().count("Server listening") == len(self.HOSTS))
+
+    def count_log_lines(self, text):
+        return self.process.log_path.read_text().count(text)
 
     def stop(self):
         self.process.terminate()

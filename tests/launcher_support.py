@@ -4,6 +4,7 @@ import contextlib
 import random
 import socket
 
+import psutil
 from harness import wait_until
 
 PORT_COUNT_PER_SITE = 50
@@ -26,6 +27,15 @@ def assign_ports(sites):
     return [
         site | {"first_port": first_port + index * PORT_COUNT_PER_SITE} for index, site in enumerate(sites)
     ]
+
+
+def find_processes_named(workspace, *prefixes):
+    processes = []
+    for process in workspace.find_live_processes():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if process.name().startswith(prefixes):
+                processes.append(process)
+    return processes
 
 
 def hold_unit(workspace, unit_id=0):

@@ -288,3 +288,12 @@ def test_second_host_takes_over_from_a_frozen_one_which_then_writes_nothing(
     wait_until(lambda: not workspace.find_live_processes())
     assert read_files(second_job.output_directory / "log") == log_files
     assert second_job.get_status()["state"] == "complete"
+
+
+def test_stale_file_handles_are_opened_again(workspace, program, compile_program):
+    library = compile_program("programs/stale_handles.c", "-shared", "-fPIC", compiler="cc")
+    workspace.environment["LD_PRELOAD"] = str(library)
+    job = workspace.run_job(*program, options=["--workers", 2])
+    status = job.get_status()
+    assert (status["state"], status["saved_count"], status["exit_status"]) == ("complete", UNIT_COUNT, 0)
+    assert "Stale" not in "".join(path.read_text() for path in job.output_directory.glob("logs/*"))

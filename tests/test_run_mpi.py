@@ -118,3 +118,34 @@ def test_killed_mpiexec_leaves_no_process_or_directory(workspace, program):
     process.kill()
     wait_until(lambda: not workspace.find_live_processes())
     assert list(directory.iterdir()) == []
+
+
+def test_ranks_on_other_hosts_do_not_bind_the_address_of_the_head_node(workspace, compile_program):
+    """The ranks get a job description whose `address`, from TEST-NET-1, is on no interface of this host."""
+    script = """
+        copy=job-$METACOMM_RANK && cp -r "$METACOMM_JOB_DIRECTORY" $copy
+        sed -i 's/"address": ""/"address": "192.0.2.1"/' $copy/job.json && grep -q 192.0.2.1 $copy/job.json
+        METACOMM_JOB_DIRECTORY=$PWD/$copy exec "$0"
+    """
+    program = compile_program("programs/launcher_mpi.c")
+    completed = workspace.run_command(
+        "mpiexec.metacomm", "-n", 3, "--transport", "tcp", "sh", "-ec", script, program
+    )
+    assert "rank 2 of 3" in completed.stdout
+
+
+def test_provider_without_ip_addresses_is_chosen_and_reported(workspace, compile_program):
+    library = compile_program("programs/mock_fabric.c", "-shared", "-fPIC", "-ldl", compiler="cc")
+    (workspace.directory / "libfabric.so.1").symlink_to(library)
+    real_library = workspace.run_command("cc", "-print-file-name=libfabric.so.1").stdout.strip()
+    variables = {
+        "LD_LIBRARY_PATH": str(workspace.directory),
+        "REAL_LIBFABRIC": real_library,
+        "FI_PROVIDER": "shm",
+    }
+    program = compile_program("programs/launcher_mpi.c")
+    completed = workspace.run_command(
+        "mpiexec.metacomm", "-n", 3, "--transport", "ofi", program, environment=variables
+    )
+    assert "rank 2 of 3" in completed.stdout
+    assert completed.stderr.count("uses the libfabric provider shm") == 1

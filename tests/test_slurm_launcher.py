@@ -1,10 +1,13 @@
 """The Slurm launcher, against a real Slurm."""
 
+import contextlib
+import signal
+
 import psutil
 import pytest
 from cluster_services import SlurmCluster
 from harness import wait_until
-from launcher_support import assign_ports, wait_for_workers
+from launcher_support import assign_ports, find_processes_named, finish_job, hold_unit, wait_for_workers
 from revision_support import UNIT_COUNT, Probe, export_column
 
 
@@ -18,14 +21,25 @@ def cluster(workspace):
     return SlurmCluster(workspace)
 
 
-def write_configuration(workspace, *options):
-    slurm = {"nodes": 2, "options": ["--time=10", *options]}
+def write_configuration(workspace, *options, **slurm_settings):
+    slurm = {"nodes": 2, "options": ["--time=10", *options]} | slurm_settings
     site = {"name": "batch", "launcher": "slurm", "workers": 3, "address": "127.0.0.1", "slurm": slurm}
-    return workspace.write_configuration(assign_ports([{"name": "home", "workers": 0}, site]), max_attempts=1)
+    sites = assign_ports([{"name": "home", "workers": 0}, site])
+    return workspace.write_configuration(sites, max_attempts=1, reissue_timeout="5s")
+
+
+def kill_at_once(processes):
+    """No process gets to react to the death of another, as when their host fails."""
+    for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+        for process in processes:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.send_signal(signal_number)
 
 
 def test_allocation_is_renewed_and_outlives_a_failed_node(workspace, cluster, program):
-    job = workspace.start_job(program[0], 1_000_000, 20, 4, configuration=write_configuration(workspace))
+    # Units keep running through both faults: 3 workers need over 2 minutes for these.
+    delay_path = workspace.write_file("slow", "")
+    job = workspace.start_job(program[0], 2000, 0, 4, configuration=write_configuration(workspace))
     job.wait_for_saved_count(1)
     wait_for_workers(job, 3)
     [first_id] = cluster.list_jobs()
@@ -48,8 +62,8 @@ def test_allocation_is_renewed_and_outlives_a_failed_node(workspace, cluster, pr
     assert cluster.list_jobs() == [second_id]
     status = job.wait_for_saved_count(job.get_status()["saved_count"] + 10)
     assert status["failed_count"] == 0
-    job.process.terminate()
-    job.wait_for_exit(3)
+    finish_job(job, delay_path)
+    assert job.get_status()["saved_count"] == 2000
     wait_until(lambda: not cluster.list_jobs())
 
 
@@ -97,3 +111,59 @@ def test_next_allocation_runs_the_program_that_the_job_started_with(workspace, c
     probe.release()
     job.wait_for_exit()
     assert export_column(job, "version") == [1] * UNIT_COUNT
+
+
+@pytest.mark.parametrize("options", [[], ["--hold", "--job-name=flood"]], ids=["running", "pending"])
+@pytest.mark.parametrize("kills_agent", [False, True])
+def test_allocation_of_a_killed_srun_is_released(workspace, cluster, program, options, kills_agent):
+    hold_unit(workspace)
+    job = workspace.start_job(*program, configuration=write_configuration(workspace, *options))
+    [first_id] = wait_until(cluster.list_jobs)
+    status = job.wait_for_status(
+        lambda status: len(status["agents"]) == 2 and (options or status["saved_count"])
+    )
+    agents = [psutil.Process(agent["pid"]) for agent in status["agents"] if agent["site"] == "batch"]
+    kill_at_once(find_processes_named(workspace, "srun") + (agents if kills_agent else []))
+    wait_until(lambda: (job_ids := cluster.list_jobs()) and first_id not in job_ids)
+    assert len(cluster.list_jobs()) == 1
+
+    job.process.terminate()
+    kill_at_once(find_processes_named(workspace, "srun"))
+    job.wait_for_exit(3)
+    wait_until(lambda: not cluster.list_jobs())
+
+
+def test_allocation_releases_itself_when_the_submit_host_fails(workspace, cluster, program):
+    hold_unit(workspace)
+    job = workspace.start_job(*program, configuration=write_configuration(workspace))
+    wait_for_workers(job, 3)
+    launcher = psutil.Process(job.process.pid)
+    kill_at_once([launcher, *launcher.children(recursive=True)])
+    assert cluster.list_jobs()
+    wait_until(lambda: not cluster.list_jobs())
+
+
+def test_members_get_neither_the_job_step_nor_the_limits_of_the_submit_host(workspace, cluster):
+    workspace.write_file("table.csv", "x\n1\n")
+    arguments = ["--config", write_configuration(workspace), "--output", "output", "--table", "table.csv"]
+    command = ["metacomm", "run", *arguments, "--", "sh", "-c", "ulimit -t; env"]
+    workspace.run_command("prlimit", "--cpu=1234:", *command)
+    workspace.run_metacomm("extract", "output", "--output", "files")
+    limit, *assignments = (workspace.directory / "files/0/stdout").read_text().splitlines()
+    assert limit == "unlimited"
+    names = {assignment.split("=")[0] for assignment in assignments}
+    assert "SLURM_JOB_ID" in names
+    assert not names & {"SLURM_STEP_ID", "SLURM_STEPID", "SLURM_PROCID", "SLURM_NODELIST", "SLURM_JOBID"}
+
+
+def test_small_allocations_start_as_they_are_granted(workspace, cluster, program):
+    workspace.run_command("scontrol", "update", "NodeName=node[2-3]", "State=DRAIN", "Reason=test")
+    hold_path = hold_unit(workspace)
+    configuration = write_configuration(workspace, "--exclusive", nodes=3, nodes_per_allocation=1)
+    job = workspace.start_job(*program, configuration=configuration)
+    wait_for_workers(job, 1)
+    wait_until(lambda: len(cluster.list_jobs()) == 3)
+    workspace.run_command("scontrol", "update", "NodeName=node2", "State=RESUME")
+    wait_for_workers(job, 2)
+    finish_job(job, hold_path)
+    wait_until(lambda: not cluster.list_jobs())

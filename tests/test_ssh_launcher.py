@@ -5,7 +5,14 @@ import shutil
 import pytest
 from cluster_services import SshServer
 from harness import wait_until
-from launcher_support import assign_ports, finish_job, hold_unit, wait_for_restart, wait_for_workers
+from launcher_support import (
+    assign_ports,
+    find_processes_named,
+    finish_job,
+    hold_unit,
+    wait_for_restart,
+    wait_for_workers,
+)
 
 
 @pytest.fixture
@@ -27,10 +34,6 @@ def configuration(workspace, server):
         ),
     ]
     return workspace.write_configuration(assign_ports(sites))
-
-
-def find_processes_named(workspace, *names):
-    return [process for process in workspace.find_live_processes() if process.name().startswith(names)]
 
 
 def test_job_runs_on_its_hosts_and_outlives_the_ssh_connections(workspace, server, configuration, program):
@@ -87,3 +90,51 @@ def test_mpi_output_and_exit_status_cross_ssh(workspace, configuration, compile_
         "mpiexec.metacomm", "--config", configuration, program, "fail", expected_status=5
     )
     assert "rank 5 of 6 at away has 15" in completed.stdout
+
+
+def write_jump_configuration(workspace, login, server, route):
+    """Returns an ssh_config in which `server` serves the hosts n*, which `route` reaches through `login`."""
+    sections = {"login": login.command[2].read_text(), "n*": server.command[2].read_text() + route}
+    text = "".join(f"Host {name}\nHostName 127.0.0.2\n{lines}\n" for name, lines in sections.items())
+    return workspace.write_file("jump_config", text)
+
+
+@pytest.mark.parametrize("executable", ["ssh", "/usr/bin/ssh"])
+@pytest.mark.parametrize("route", ["ProxyJump login", "ProxyCommand ssh -F jump_config -W %h:%p login"])
+def test_jump_host_that_rejects_the_key_gets_three_attempts_and_no_password(
+    workspace, server, program, executable, route
+):
+    settings = ["AuthorizedKeysFile /dev/null", "PasswordAuthentication yes", "LogLevel VERBOSE"]
+    login = SshServer(workspace, *settings, name="login")
+    command = [executable, "-F", write_jump_configuration(workspace, login, server, route)]
+    site = server.describe_site("away", hosts=["n[1-20]"], ssh_command=command, address="127.0.0.1")
+    job = workspace.run_job(
+        *program, configuration=workspace.write_configuration(assign_ports([site])), expected_status=2
+    )
+    assert "ssh authentication failed" in job.read_output()
+    assert "Permission denied (publickey,password)" in job.read_output()
+    assert login.count_log_lines("Failed password") == login.count_log_lines("Failed none") == 0
+    assert 3 <= login.count_log_lines("Connection from") <= 6  # More than 3 only if a handshake takes 3 s.
+
+
+def test_hosts_share_one_connection_to_the_jump_host(workspace, program):
+    login, server = SshServer(workspace, name="login"), SshServer(workspace, "MaxStartups 100")
+    command = ["ssh", "-F", write_jump_configuration(workspace, login, server, "ProxyJump login")]
+    site = server.describe_site("away", hosts=["n[1-16]"], ssh_command=command, address="127.0.0.1")
+    hold_path = hold_unit(workspace)
+    job = workspace.start_job(*program, configuration=workspace.write_configuration(assign_ports([site])))
+    wait_for_workers(job, 16)
+    assert login.count_log_lines("Accepted publickey") <= 4  # More than 1 only if a handshake takes 3 s.
+    finish_job(job, hold_path)
+    wait_until(
+        lambda: set(find_processes_named(workspace, "ssh")) <= set(find_processes_named(workspace, "sshd"))
+    )
+
+
+@pytest.mark.parametrize("shell", ["tcsh", "bash"])
+def test_login_shell_passes_special_characters_unchanged(workspace, program, shell):
+    server = SshServer(workspace, f'ForceCommand {shell} -c "$SSH_ORIGINAL_COMMAND"')
+    directory = workspace.directory / "it's !1 \\ $HOME"
+    site = server.describe_site("home", hosts=["127.0.0.2"], directory=directory)
+    workspace.run_job(*program, configuration=workspace.write_configuration(assign_ports([site])))
+    assert list(directory.glob("home-*/gateways"))

@@ -10,6 +10,7 @@
 #include <array>
 #include <cerrno>
 #include <climits>
+#include <cstring>
 #include <filesystem>
 #include <random>
 
@@ -234,15 +235,7 @@ class PosixFileSystem : public FileSystem {
   }
 };
 
-}  // namespace
-
-FileSystem& GetPosixFileSystem() {
-  // Never destroyed, because background threads may use it during exit.
-  static auto* file_system = new PosixFileSystem;
-  return *file_system;
-}
-
-std::optional<std::string> ReadFileIfExists(const std::string& path, FileSystem& file_system) {
+std::optional<std::string> ReadFileOnce(const std::string& path, FileSystem& file_system) {
   const auto file = file_system.OpenFile(path, OpenMode::kRead);
   if (!file) return std::nullopt;
   // Files in /proc report size 0, so reading continues until a short read.
@@ -252,6 +245,27 @@ std::optional<std::string> ReadFileIfExists(const std::string& path, FileSystem&
     if (size < contents.size()) {
       contents.resize(size);
       return contents;
+    }
+  }
+}
+
+}  // namespace
+
+FileSystem& GetPosixFileSystem() {
+  // Never destroyed, because background threads may use it during exit.
+  static auto* file_system = new PosixFileSystem;
+  return *file_system;
+}
+
+std::optional<std::string> ReadFileIfExists(const std::string& path, FileSystem& file_system) {
+  // On NFS, a read fails with ESTALE if another host has replaced the file since it was opened.
+  constexpr int kMaxAttemptCount = 10;
+  for (int attempt_count = 1;; ++attempt_count) {
+    try {
+      return ReadFileOnce(path, file_system);
+    } catch (const Error& error) {
+      const bool is_stale = std::string_view(error.what()).ends_with(std::strerror(ESTALE));
+      if (!is_stale || attempt_count == kMaxAttemptCount) throw;
     }
   }
 }

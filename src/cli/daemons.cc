@@ -48,9 +48,13 @@ CommandAction DefineSupervisor(CLI::App& command) {
 
 CommandAction DefineAllocationTask(CLI::App& command) {
   const auto program = std::make_shared<CommandLine>();
+  const auto share = std::make_shared<AllocationShare>();
   command.group("");
+  command.add_option("--job-name", share->job_name)->required();
+  command.add_option("--first-rank", share->first_rank)->required();
+  command.add_option("--count", share->worker_count)->required();
   AddProgramOption(command, *program);
-  return [program] { return RunAllocationTask(*program); };
+  return [share, program] { return RunAllocationTask(*share, *program); };
 }
 
 const CommandRegistration kAllocationTask("allocation-task", "Run the workers of one Slurm node",

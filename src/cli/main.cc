@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "cli/command.h"
+#include "launcher/ssh/ssh_wrapper.h"
 
 namespace metacomm {
 namespace {
@@ -71,6 +72,7 @@ CommandRegistration::CommandRegistration(const char* name, const char* descripti
 
 int main(int argument_count, char** arguments) {
   try {
+    metacomm::ExecuteSshIfWrapper(argument_count, arguments);
     return metacomm::RunCommandLine(argument_count, arguments);
   } catch (const std::exception& exception) {
     std::fprintf(stderr, "metacomm: %s\n", exception.what());

@@ -7,6 +7,7 @@
 #include <regex>
 
 #include "cli/command.h"
+#include "launcher/ssh/ssh_wrapper.h"
 #include "launcher/supervisor/run.h"
 
 namespace metacomm {

@@ -6,6 +6,7 @@
 
 #include "messaging/peer_link.h"
 #include "messaging/progress_engine.h"
+#include "transport/socket.h"
 
 namespace metacomm {
 namespace {
@@ -43,7 +44,12 @@ class Messenger::Implementation {
                      receiver,
                      {context.rank, context.incarnation},
                      GetMaxDirectLinkCount()},
-        engine_(loop_, *transport_, [this](const std::exception& error) { Fail(error.what()); }) {}
+        engine_(loop_, *transport_, [this](const std::exception& error) { Fail(error.what()); }) {
+    const SiteDescription& site = context.job.sites[context.site];
+    const std::string choice = transport_->DescribeChoice();
+    if (!choice.empty() && context.rank == site.first_rank)
+      LogMessage("site " + site.name + " uses " + choice);
+  }
 
   std::mutex& mutex() { return loop_.mutex(); }
   ProgressEngine& engine() { return engine_; }
@@ -85,7 +91,12 @@ class Messenger::Implementation {
   std::string GetListeningHost() const {
     const std::string& address = context_.job.sites.at(context_.site).address;
     // Peers cannot dial a wildcard address.
-    return address.empty() || address == "0.0.0.0" || address == "::" ? uplink_.GetLocalHost() : address;
+    if (address.empty() || address == "0.0.0.0" || address == "::") return uplink_.GetLocalHost();
+    try {
+      return GetLocalAddress(ListenOn({address, 0}).get()).host;
+    } catch (const Error&) {
+      return uplink_.GetLocalHost();  // The address is that of another host, such as the site's head node.
+    }
   }
 
   void ReportAbort(int exit_status, const std::string& reason) {

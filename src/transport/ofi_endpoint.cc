@@ -87,16 +87,31 @@ Handle<Object> OpenObject(const std::string& operation, Function&& function) {
   return Handle<Object>(object);
 }
 
+bool HasIpAddresses(const fi_info& info) {
+  return info.addr_format == FI_SOCKADDR || info.addr_format == FI_SOCKADDR_IN ||
+         info.addr_format == FI_SOCKADDR_IN6;
+}
+
+// libfabric lists the best provider first. One with addresses of its own, such as cxi or efa, does not accept
+// an IP address as its source, whereas the others need `host` to choose among the interfaces.
 Handle<fi_info> FindProvider(const std::string& host) {
   const Handle<fi_info> hints(GetLibrary().duplicate_info(nullptr));
   hints->caps = FI_MSG;
   hints->mode = FI_CONTEXT | FI_CONTEXT2;
   hints->ep_attr->type = FI_EP_RDM;
   hints->ep_attr->max_msg_size = OfiEndpoint::kMaxDatagramSize;
-  hints->domain_attr->mr_mode = FI_MR_LOCAL | FI_MR_VIRT_ADDR | FI_MR_ALLOCATED | FI_MR_PROV_KEY;
+  hints->domain_attr->mr_mode =
+      FI_MR_LOCAL | FI_MR_VIRT_ADDR | FI_MR_ALLOCATED | FI_MR_PROV_KEY | FI_MR_ENDPOINT;
   hints->domain_attr->threading = FI_THREAD_DOMAIN;
   hints->domain_attr->resource_mgmt = FI_RM_ENABLED;
   fi_info* list = nullptr;
+  if (GetLibrary().get_info(kApiVersion, nullptr, nullptr, 0, hints.get(), &list) == 0) {
+    const Handle<fi_info> candidates(std::exchange(list, nullptr));
+    for (const fi_info* info = candidates.get(); info != nullptr && !HasIpAddresses(*info);
+         info = info->next) {
+      if ((info->caps & FI_REMOTE_COMM) != 0) return Handle<fi_info>(GetLibrary().duplicate_info(info));
+    }
+  }
   CheckStatus(GetLibrary().get_info(kApiVersion, host.c_str(), nullptr, FI_SOURCE, hints.get(), &list),
               "no libfabric provider for address " + host + " (check FI_PROVIDER)");
   return Handle<fi_info>(list);
@@ -133,6 +148,8 @@ class FabricEndpoint final : public OfiEndpoint {
   }
 
   std::string GetProviderName() const override { return info_->fabric_attr->prov_name; }
+
+  std::string GetDomainName() const override { return info_->domain_attr->name; }
 
   Bytes GetAddress() const override {
     Bytes address(kMaxAddressSize);
@@ -214,6 +231,10 @@ class FabricEndpoint final : public OfiEndpoint {
         return fi_mr_reg(domain_.get(), buffer.bytes.data(), buffer.bytes.size(), FI_SEND | FI_RECV, 0,
                          buffers_.size(), 0, result, nullptr);
       });
+      if ((info_->domain_attr->mr_mode & FI_MR_ENDPOINT) != 0) {
+        CheckStatus(fi_mr_bind(buffer.region.get(), &endpoint_->fid, 0), "fi_mr_bind");
+        CheckStatus(fi_mr_enable(buffer.region.get()), "fi_mr_enable");
+      }
       buffer.descriptor = fi_mr_desc(buffer.region.get());
     }
     return &buffer;

@@ -23,6 +23,7 @@ class OfiEndpoint {
 
   // Two endpoints can communicate only if their providers are equal.
   virtual std::string GetProviderName() const = 0;
+  virtual std::string GetDomainName() const = 0;  // The network interface.
   virtual Bytes GetAddress() const = 0;
   // Throws kSystem.
   virtual PeerHandle AddPeer(ByteView address) = 0;
@@ -39,8 +40,8 @@ class OfiEndpoint {
   virtual bool TryWait() = 0;
 };
 
-// Uses the first provider that can bind `host`; FI_PROVIDER restricts the choice. Throws kSystem
-// if there is none, or no libfabric.
+// Uses libfabric's first choice, on the interface of `host` if that provider has IP addresses. FI_PROVIDER
+// restricts the choice. Throws kSystem if there is none, or no libfabric.
 std::unique_ptr<OfiEndpoint> OpenOfiEndpoint(const std::string& host, OfiEndpoint::Handlers handlers);
 
 }  // namespace metacomm

@@ -169,6 +169,10 @@ class OfiTransport final : public Transport {
 
   ~OfiTransport() override { loop_.Unwatch(endpoint_->GetWaitDescriptor()); }
 
+  std::string DescribeChoice() const override {
+    return "the libfabric provider " + endpoint_->GetProviderName() + " on " + endpoint_->GetDomainName();
+  }
+
   std::unique_ptr<StreamOffer> MakeOffer() override {
     return std::make_unique<OfiOffer>(std::make_unique<OfiStream>(loop_, *endpoint_, streams_));
   }

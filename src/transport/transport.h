@@ -42,6 +42,9 @@ class Transport {
   virtual std::unique_ptr<StreamOffer> MakeOffer() { return nullptr; }
   virtual std::unique_ptr<StreamOffer> AnswerOffer(ByteView /*description*/) { return nullptr; }
 
+  // What was chosen at run time, for the user; empty if there was no choice.
+  virtual std::string DescribeChoice() const { return ""; }
+
   // Whether some stream makes progress through Poll rather than through the loop's descriptors.
   virtual bool NeedsPolling() const { return false; }
   // Returns whether anything happened.

@@ -2,9 +2,9 @@
 
 #include <charconv>
 #include <cstdlib>
-#include <fstream>
-#include <iterator>
 #include <nlohmann/json.hpp>
+
+#include "base/file_system.h"
 
 namespace metacomm {
 
@@ -59,12 +59,6 @@ Unsigned GetIntegerVariable(const char* name) {
     throw Error(ErrorCode::kInvalidArgument, std::string(name) + " is not a valid integer: " + text);
   }
   return value;
-}
-
-std::string ReadJobFile(const std::string& path) {
-  std::ifstream file(path, std::ios::binary);
-  if (!file) ThrowSystemError("cannot read " + path);
-  return {std::istreambuf_iterator<char>(file), {}};
 }
 
 }  // namespace
@@ -144,8 +138,8 @@ ProcessContext LoadProcessContext() {
   ProcessContext context;
   context.job_directory = GetRequiredVariable("METACOMM_JOB_DIRECTORY");
   if (const std::string run = GetVariable("METACOMM_RUN"); !run.empty()) context.run = ParseRunIdentity(run);
-  context.job = ParseJobDescription(ReadJobFile(context.job_directory + "/job.json"));
-  context.secret = ReadJobFile(context.job_directory + "/secret");
+  context.job = ParseJobDescription(ReadFile(context.job_directory + "/job.json"));
+  context.secret = ReadFile(context.job_directory + "/secret");
   if (context.secret.empty()) {
     throw Error(ErrorCode::kInvalidArgument,
                 context.job_directory + "/secret is empty; copy the job directory again");

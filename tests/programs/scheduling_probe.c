@@ -2,7 +2,7 @@
  * "unit rank site time" to the file `starts` at each execution, and the master checks every result.
  * A file in the working directory changes the behaviour: `hold-UNIT` blocks that unit while it exists,
  * `spin-UNIT` does so on the CPU, `broken-SITE` fails every unit at that site, and `crash-UNIT` aborts the
- * worker that runs the unit. */
+ * worker that runs the unit. While `slow` exists, each unit takes 200 ms longer. */
 #include <fcntl.h>
 #include <metacomm.h>
 #include <stdio.h>
@@ -45,6 +45,7 @@ static int compute_result(uint64_t unit_id, const void* input, void* result, voi
   if (has_marker("crash", unit_name)) abort();
   while (has_marker("hold", unit_name)) usleep(10000);
   while (has_marker("spin", unit_name)) continue;
+  if (access("slow", F_OK) == 0) usleep(200000);
   if (unit_milliseconds > 0) usleep(1000 * unit_milliseconds);
   for (size_t index = 0; index < word_count; ++index)
     ((uint64_t*)result)[index] = mix_bits(*(const uint64_t*)input + index);

@@ -5,7 +5,8 @@
 #include <algorithm>
 
 #include "launcher/config/layout.h"
-#include "launcher/slurm/allocation.h"
+#include "launcher/slurm/slurm_commands.h"
+#include "launcher/ssh/ssh_wrapper.h"
 
 namespace metacomm {
 namespace {
@@ -75,7 +76,12 @@ class SitePlanner {
   void AddAllocation(const CommandLine& rank_command) {
     if (site_.worker_count == 0) return;
     const std::string& host = site_.slurm.submit_host;
-    AddRange(host, {ProcessRole::kAllocation, 0, 1, MakeAllocationCommand(site_, rank_command)});
+    uint32_t index = 0;
+    for (const auto& share :
+         DivideAllocations(site_, request_.run.id, job_.sites[index_].first_rank, site_.worker_count)) {
+      AddRange(host, {ProcessRole::kAllocation, index++, 1, MakeAllocationCommand(site_, share, rank_command),
+                      MakeReleaseCommand(site_, share)});
+    }
     AddRange(host, DivideWorkers(job_.sites[index_], 1, 0, {}));
   }
 
@@ -167,27 +173,12 @@ CommandLine MakeSiteCommand(const SiteConfig& site, bool is_remote, const Comman
 }
 
 CommandLine MakeHostCommand(const SiteConfig& site, const std::string& host, const CommandLine& arguments) {
-  CommandLine command = MakeSiteCommand(site, !host.empty(), arguments);
-  if (host.empty()) return command;
-  // ssh keeps the first value of an option, so those of ssh_command take precedence.
-  CommandLine ssh_command = site.ssh_command;
-  Append(ssh_command, {"-T", "-oBatchMode=yes", "-oConnectTimeout=15", "-oServerAliveInterval=15", host,
-                       "exec " + FormatShellCommand(command)});
-  return ssh_command;
+  const CommandLine command = MakeSiteCommand(site, !host.empty(), arguments);
+  return host.empty() ? command : MakeSshCommand(site, host, command);
 }
 
 Path GetSiteDirectory(const SiteConfig& site) {
   return site.directory.empty() ? ".metacomm" : site.directory;
-}
-
-std::string FormatShellCommand(const CommandLine& command) {
-  std::string text;
-  for (const std::string& word : command) {
-    text += text.empty() ? "'" : " '";
-    for (const char character : word) text += character == '\'' ? R"('\'')" : std::string(1, character);
-    text += '\'';
-  }
-  return text;
 }
 
 std::vector<AgentPlan> PlanAgents(const LaunchRequest& request, const JobDescription& job) {

@@ -16,7 +16,7 @@ enum class ProcessRole : uint8_t {
   kReplica,
   kLinkEmulator,
   kFaultSchedule,
-  kAllocation,  // Keeps one Slurm allocation, which runs a site's workers.
+  kAllocation,  // Keeps one Slurm allocation, which runs some or all of a site's workers.
 };
 
 const char* GetRoleName(ProcessRole role);
@@ -33,8 +33,9 @@ struct ProcessRange {
   ProcessRole role = ProcessRole::kWorker;
   uint32_t first_index = 0;
   uint32_t count = 1;
-  CommandLine command;  // Empty for workers that the allocation of the same agent starts.
-  METACOMM_FIELDS(role, first_index, count, command)
+  CommandLine command;          // Empty for workers that the allocation of the same agent starts.
+  CommandLine release_command;  // Of an allocation; runs when the agent ends.
+  METACOMM_FIELDS(role, first_index, count, command, release_command)
 };
 
 struct AgentPlan {
@@ -74,8 +75,6 @@ CommandLine MakeHostCommand(const SiteConfig& site, const std::string& host, con
 // The directory, on the hosts of `site`, that has one subdirectory for each run. It may be relative to the
 // home.
 Path GetSiteDirectory(const SiteConfig& site);
-// Quotes each word for a POSIX shell.
-std::string FormatShellCommand(const CommandLine& command);
 
 std::vector<AgentPlan> PlanAgents(const LaunchRequest& request, const JobDescription& job);
 

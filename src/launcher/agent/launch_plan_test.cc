@@ -4,6 +4,7 @@
 
 #include "launcher/agent/child_process.h"
 #include "launcher/config/job_directory.h"
+#include "launcher/ssh/ssh_wrapper.h"
 
 namespace metacomm {
 namespace {
@@ -49,6 +50,16 @@ TEST(LaunchPlanTest, PutsTheCommandPrefixBeforeTheAgent) {
 TEST(LaunchPlanTest, ShellCommandKeepsEachWordLiteral) {
   const std::string command = FormatShellCommand({"printf", "%s|", "a b", "$HOME", "it's", "", "`x`;\n*"});
   EXPECT_EQ(RunCommand({"sh", "-c", command}, "", 60s).output, "a b|$HOME|it's||`x`;\n*|");
+}
+
+TEST(LaunchPlanTest, ReplicaOnAnotherHostDoesNotUseTheAddressOfTheHeadNode) {
+  PortReservation reservation;
+  const Config config = ParseConfig(
+      R"(site = [{ name = "a", launcher = "ssh", hosts = ["n1"], gateway_hosts = ["head"], address = "head-ib" }])",
+      "job.toml");
+  const JobDescription job = DescribeJob(config, 1, reservation).job;
+  EXPECT_EQ(job.replicas.at(0).host, "n1");
+  EXPECT_EQ(job.replicas.at(1).host, "head-ib");
 }
 
 TEST(LaunchPlanTest, DialsPublicAddressesOnFixedPorts) {

@@ -11,6 +11,7 @@
 #include "launcher/agent/restart_policy.h"
 #include "launcher/config/job_files.h"
 #include "launcher/config/layout.h"
+#include "launcher/slurm/slurm_commands.h"
 
 namespace metacomm {
 namespace {
@@ -71,9 +72,9 @@ NodeAgent::NodeAgent(EventLoop& loop, NodeAgentOptions options, Callbacks callba
     : loop_(loop),
       options_(std::move(options)),
       callbacks_(std::move(callbacks)),
-      job_(ReadJobDescription(options_.job_directory)),
-      allocation_(callbacks_) {
+      job_(ReadJobDescription(options_.job_directory)) {
   RaiseDescriptorLimit();
+  RemoveJobStepVariables();
   const AgentPlan& plan = options_.plan;
   bool needs_gateways = false;
   for (const ProcessRange& range : plan.ranges) {
@@ -86,6 +87,7 @@ NodeAgent::NodeAgent(EventLoop& loop, NodeAgentOptions options, Callbacks callba
                        .index = index,
                        .host = plan.host,
                        .data_directory = GetDataDirectory(options_, range.role, index)};
+      if (range.role == ProcessRole::kAllocation) allocations_.emplace(index, callbacks_);
       QueueStart(process);
     }
   }
@@ -102,9 +104,21 @@ NodeAgent::NodeAgent(EventLoop& loop, NodeAgentOptions options, Callbacks callba
   loop_.StartPeriodicTimer(100ms, [this] {
     for (const auto& [pid, process] : running_processes_) ReadRecord(*process);
   });
+  loop_.StartPeriodicTimer(kAllocationHeartbeatInterval, [this] {
+    for (auto& [index, allocation] : allocations_) allocation.SendHeartbeat();
+  });
 }
 
-NodeAgent::~NodeAgent() = default;
+// An srun that was killed, also with an earlier agent, has left its job behind.
+NodeAgent::~NodeAgent() {
+  for (const ProcessRange& range : options_.plan.ranges) {
+    try {
+      if (!range.release_command.empty()) RunCommand(range.release_command, "", kTerminationTimeout);
+    } catch (const Error& error) {
+      LogMessage(error.what());
+    }
+  }
+}
 
 void NodeAgent::QueueStart(Process& process) {
   if (start_queue_.empty()) loop_.StartTimer(0s, [this] { StartQueuedProcesses(); });
@@ -169,7 +183,7 @@ void NodeAgent::StartProcess(Process& process) {
     FileDescriptor record_file;
     FileDescriptor allocation_input;
     if (state.role == ProcessRole::kAllocation) {
-      allocation_input = allocation_.Begin(directive_);
+      allocation_input = allocations_.at(state.index).Begin(directive_);
       options.input = allocation_input.get();
     }
     if (IsRank(state.role) || IsService(state.role)) {
@@ -235,9 +249,10 @@ void NodeAgent::FinishIncarnation(Process& process, ExitCode exit) {
   }
   if (state.role == ProcessRole::kMaster) summary.has_saved_results = ReadMasterStatus(state);
   if (state.role == ProcessRole::kAllocation) {
-    allocation_.End();
-    summary.has_started_tasks = allocation_.HasStarted();
-    state.is_finished = allocation_.HasFinished();
+    Allocation& allocation = allocations_.at(state.index);
+    allocation.End();
+    summary.has_started_tasks = allocation.HasStarted();
+    state.is_finished = allocation.HasFinished();
   }
   CountFailure(state, summary);
   // The gateways have not seen a rank that never called the library, but MPI ranks wait for it.
@@ -314,7 +329,7 @@ void NodeAgent::ReadRecord(Process& process) {
 void NodeAgent::SetJobMode(ProcessMode mode) {
   if (mode <= directive_.mode) return;
   directive_.mode = mode;
-  allocation_.SendDirective(directive_);
+  for (auto& [index, allocation] : allocations_) allocation.SendDirective(directive_);
   for (const auto& process : processes_) {
     for (const auto& pipe : process->pipes) pipe->Flush(false);
     if (process->is_waiting_for_mode) ScheduleRestart(*process);
@@ -325,12 +340,12 @@ void NodeAgent::ApplyDirective(const Directive& directive) {
   SetJobMode(directive.mode);
   if (directive.stop_stage <= directive_.stop_stage) return;
   directive_.stop_stage = directive.stop_stage;
-  allocation_.SendDirective(directive_);
+  for (auto& [index, allocation] : allocations_) allocation.SendDirective(directive_);
   for (const auto& process : processes_) {
     const ProcessState& state = process->state;
     if (state.pid == 0) {
       if (!state.has_ended) ScheduleRestart(*process);
-    } else if (state.role == ProcessRole::kAllocation && allocation_.HasStarted() &&
+    } else if (state.role == ProcessRole::kAllocation && allocations_.at(state.index).HasStarted() &&
                directive.stop_stage == StopStage::kDraining) {
       continue;  // A signal would make srun kill the tasks, which drain by themselves.
     } else if (const int signal = GetStopSignal(directive.stop_stage, state.role)) {
@@ -345,7 +360,7 @@ void NodeAgent::ApplyDirective(const Directive& directive) {
 
 void NodeAgent::ReportAllStates() {
   for (const auto& process : processes_) callbacks_.on_state(process->state);
-  allocation_.ReportAllStates();
+  for (const auto& [index, allocation] : allocations_) allocation.ReportAllStates();
 }
 
 void NodeAgent::SetOutputPaused(bool is_paused) {
@@ -361,6 +376,13 @@ bool NodeAgent::IsStopped() const {
          GetMonotonicTime() > last_exit_time_ + 100ms;
 }
 
+bool NodeAgent::IsConnectedToGateway() const {
+  for (size_t index = 0; site_client_ && index < site_client_->GetGatewayCount(); ++index) {
+    if (site_client_->IsConnected(index)) return true;
+  }
+  return false;
+}
+
 bool NodeAgent::HaveRanksEnded() const {
   return has_ranks() && std::ranges::all_of(processes_, [](const auto& process) {
            return !IsRank(process->state.role) || process->state.has_ended;
@@ -370,7 +392,7 @@ bool NodeAgent::HaveRanksEnded() const {
 bool NodeAgent::RouteOutput(Process& process, int stream, std::string_view text, bool is_forced) {
   const ProcessRole role = process.state.role;
   if (role == ProcessRole::kAllocation && stream == STDOUT_FILENO) {
-    allocation_.HandleOutput(text);
+    allocations_.at(process.state.index).HandleOutput(text);
     return true;
   }
   bool is_shown =

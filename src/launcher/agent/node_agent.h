@@ -29,6 +29,7 @@ class NodeAgent {
 
   // Starts the processes from the loop, a few in each round.
   NodeAgent(EventLoop& loop, NodeAgentOptions options, Callbacks callbacks);
+  // Releases its Slurm allocations.
   ~NodeAgent();
 
   // Call for each child that exits; unknown ids are ignored.
@@ -43,6 +44,7 @@ class NodeAgent {
   bool IsStopped() const;
   // Whether it has ranks, and each has ended.
   bool HaveRanksEnded() const;
+  bool IsConnectedToGateway() const;
   bool has_ranks() const { return site_client_ != nullptr; }
   const JobDescription& job() const { return job_; }
 
@@ -69,7 +71,7 @@ class NodeAgent {
   JobDescription job_;
   Directive directive_;
   std::unique_ptr<SiteClient> site_client_;
-  Allocation allocation_;  // Unused unless the plan has one.
+  std::map<uint32_t, Allocation> allocations_;  // By index.
   std::vector<std::unique_ptr<Process>> processes_;
   std::unordered_map<pid_t, Process*> running_processes_;
   std::deque<Process*> start_queue_;

@@ -121,9 +121,12 @@ void ParsePlacement(const ConfigTable& table, SiteConfig& site) {
   site.metacomm_path = ParsePath(table, "metacomm_path");
   site.ssh_command = table.GetStrings("ssh_command", site.ssh_command);
   if (site.ssh_command.empty()) table.Reject("ssh_command", "must not be empty");
-  if (const auto slurm = table.GetTable("slurm", {"submit_host", "nodes", "options"})) {
+  if (const auto slurm =
+          table.GetTable("slurm", {"submit_host", "nodes", "nodes_per_allocation", "options"})) {
     site.slurm = {.submit_host = ParseHost(*slurm, "submit_host"),
                   .node_count = slurm->GetInteger("nodes", 1, 1, std::max(site.worker_count, 1U)),
+                  .nodes_per_allocation =
+                      slurm->GetInteger("nodes_per_allocation", kMaximumWorkerCount, 1, kMaximumWorkerCount),
                   .options = ParseSlurmOptions(*slurm)};
   }
 

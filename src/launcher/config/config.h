@@ -22,6 +22,7 @@ enum class LauncherKind : uint8_t { kLocal, kSsh, kSlurm, kManual };
 struct SlurmConfig {
   std::string submit_host;  // Reached with ssh; empty for the host of `metacomm run`.
   uint32_t node_count = 1;
+  uint32_t nodes_per_allocation = UINT32_MAX;
   CommandLine options;  // Passed to srun.
 };
 

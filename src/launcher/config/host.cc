@@ -6,7 +6,6 @@
 #include <sys/random.h>
 #include <sys/resource.h>
 
-#include <fstream>
 #include <sstream>
 
 #include "base/error.h"
@@ -20,9 +19,12 @@ FileDescriptor OpenFile(const Path& path, int flags, mode_t mode) {
 }
 
 Json ReadJsonFile(const Path& path) {
-  std::ifstream file(ResolvePinnedPath(path));
-  Json document = Json::parse(file, nullptr, false);
-  return document.is_object() ? document : Json::object();
+  try {
+    Json document = Json::parse(ReadFileIfExists(path).value_or(""), nullptr, false);
+    return document.is_object() ? document : Json::object();
+  } catch (const Error&) {
+    return Json::object();
+  }
 }
 
 bool WriteAll(int descriptor, std::string_view data) {
@@ -53,8 +55,8 @@ void CreatePrivateDirectory(const Path& path) {
   std::filesystem::permissions(ResolvePinnedPath(path), std::filesystem::perms::owner_all);
 }
 
-TemporaryDirectory::TemporaryDirectory() {
-  std::string path = std::filesystem::temp_directory_path() / "metacomm-XXXXXX";
+TemporaryDirectory::TemporaryDirectory(const Path& parent) {
+  std::string path = parent / "metacomm-XXXXXX";
   if (mkdtemp(path.data()) == nullptr) ThrowSystemError("cannot create " + path);
   path_ = path;
 }

@@ -20,7 +20,7 @@ using Path = std::filesystem::path;
 using Json = nlohmann::json;
 
 FileDescriptor OpenFile(const Path& path, int flags, mode_t mode = 0666);
-// Returns an empty object if the file is missing or is not a JSON object.
+// Returns an empty object if the file is missing, cannot be read or is not a JSON object.
 Json ReadJsonFile(const Path& path);
 // Returns false on an error, with errno set.
 bool WriteAll(int descriptor, std::string_view data);
@@ -32,10 +32,11 @@ void WriteStatusFile(const Path& path, const Json& document);
 // Creates the directory, with mode 0700, and its parents.
 void CreatePrivateDirectory(const Path& path);
 
-// A new private directory below $TMPDIR or /tmp, which is removed with its contents on destruction.
+// A new private directory, by default below $TMPDIR or /tmp, which is removed with its contents on
+// destruction.
 class TemporaryDirectory {
  public:
-  TemporaryDirectory();
+  explicit TemporaryDirectory(const Path& parent = std::filesystem::temp_directory_path());
   TemporaryDirectory(const TemporaryDirectory&) = delete;
   TemporaryDirectory& operator=(const TemporaryDirectory&) = delete;
   ~TemporaryDirectory();

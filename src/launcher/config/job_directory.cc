@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "gateway/link/credentials.h"
 #include "launcher/config/layout.h"
 
@@ -13,9 +15,11 @@ constexpr const char* kLoopbackAddress = "127.0.0.1";
 // The address of a gateway or replica, whose host is hosts[index] unless the site is local.
 SocketAddress AssignAddress(const SiteConfig& site, const std::vector<std::string>& hosts, uint32_t index,
                             uint16_t port_offset, PortReservation& reservation) {
-  const std::string host = !site.address.empty() ? site.address
-                           : hosts.empty()       ? kLoopbackAddress
-                                                 : hosts[index];
+  // A replica on another host cannot listen on the address of a head node.
+  const bool has_address =
+      !site.address.empty() && (hosts.empty() || site.address.starts_with("127.") ||
+                                std::ranges::count(site.gateway_hosts, hosts[index]) != 0);
+  const std::string host = has_address ? site.address : hosts.empty() ? kLoopbackAddress : hosts[index];
   if (site.first_port == 0) return {host, reservation.ReserveFreePort()};
   return {host, static_cast<uint16_t>(site.first_port + port_offset + index)};
 }

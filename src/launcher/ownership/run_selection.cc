@@ -11,6 +11,7 @@
 #include "launcher/config/job_files.h"
 #include "launcher/config/layout.h"
 #include "launcher/ownership/service_probe.h"
+#include "launcher/ssh/ssh_wrapper.h"
 #include "result_log/reader/result_reader.h"
 #include "result_log/storage/log_directory.h"
 
@@ -108,7 +109,8 @@ class RunSelector {
     for (const std::string& host : config.replica_hosts) {
       const CommandLine arguments = {"stored-runs", GetSiteDirectory(site),
                                      std::to_string(context_.job.job_id)};
-      const CommandResult result = RunCommand(MakeHostCommand(site, host, arguments), "", kReplicaTimeout);
+      const CommandResult result =
+          RunCommand(SshWrapper().WrapCommand(MakeHostCommand(site, host, arguments)), "", kReplicaTimeout);
       if (!result.exit.IsSuccess()) {
         throw Error(ErrorCode::kInvalidArgument,
                     fmt::format("--adopt cannot list the runs on replica host {}: {}", host, result.output));

@@ -17,51 +17,7 @@ constexpr std::string_view kLineMarker = "metacomm-task-1";
 // Slurm forwards output in pieces of at most 1024 bytes.
 constexpr size_t kBytesPerLine = 480;
 
-// The word ":" starts another component of a heterogeneous job, even among the arguments of srun's command.
-// So a word that has only colons gets one more.
-bool HasOnlyColons(const std::string& word) {
-  return !word.empty() && word.find_first_not_of(':') == std::string::npos;
-}
-
 }  // namespace
-
-CommandLine UnescapeRankCommand(CommandLine command) {
-  for (std::string& word : command) {
-    if (HasOnlyColons(word)) word.pop_back();
-  }
-  return command;
-}
-
-CommandLine MakeAllocationCommand(const SiteConfig& site, const CommandLine& rank_command) {
-  const uint32_t node_count = site.slurm.node_count;
-  // Without --no-kill, --kill-on-bad-exit=0 and --wait=0, one failed node or task would end the allocation.
-  // --input and --output override SLURM_STDINMODE and SLURM_STDOUTMODE.
-  CommandLine command = {"srun",
-                         "--job-name=metacomm-" + site.name,
-                         fmt::format("--nodes={}", node_count),
-                         fmt::format("--ntasks={}", node_count),
-                         "--ntasks-per-node=1",
-                         fmt::format("--cpus-per-task={}", (site.worker_count + node_count - 1) / node_count),
-                         "--no-kill",
-                         "--kill-on-bad-exit=0",
-                         "--wait=0",
-                         "--mpi=none",
-                         "--input=all",
-                         "--output=all",
-                         "--export=ALL"};
-  const CommandLine task_command =
-      MakeSiteCommand(site, !site.slurm.submit_host.empty(), {"allocation-task", "--"});
-  for (const CommandLine* words : {&site.slurm.options, &task_command}) {
-    command.insert(command.end(), words->begin(), words->end());
-  }
-  for (const std::string& word : rank_command) command.push_back(HasOnlyColons(word) ? word + ':' : word);
-  return command;
-}
-
-CommandLine GetAllocationRankCommand(const CommandLine& allocation_command) {
-  const auto separator = std::ranges::search(allocation_command, CommandLine{"allocation-task", "--"});
-  return UnescapeRankCommand({separator.end(), allocation_command.end()});
-}
 
 std::string FormatTaskMessage(uint32_t task_index, AgentMessageType type, ByteView body) {
   std::string lines;
@@ -103,6 +59,7 @@ void TaskMessageParser::Parse(std::string_view text, const Handler& handle_messa
 FileDescriptor Allocation::Begin(const Directive& directive) {
   Pipe pipe;
   input_ = std::move(pipe.write_end);
+  SetNonBlocking(input_.get());
   parser_ = {};
   has_started_ = false;
   SendDirective(directive);
@@ -120,7 +77,13 @@ void Allocation::HandleOutput(std::string_view text) {
 
 void Allocation::SendDirective(const Directive& directive) {
   directive_ = directive;
-  WriteAll(input_.get(), FormatTaskMessage(0, AgentMessageType::kDirective, Serialize(directive)));
+  // A full pipe drops the whole line, which a heartbeat repeats.
+  const std::string line = FormatTaskMessage(0, AgentMessageType::kDirective, Serialize(directive));
+  std::ignore = write(input_.get(), line.data(), line.size());
+}
+
+void Allocation::SendHeartbeat() {
+  if (has_started_) SendDirective(directive_);
 }
 
 void Allocation::UpdateState(ProcessState state) {

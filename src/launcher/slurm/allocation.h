@@ -1,18 +1,15 @@
-// Workers inside a Slurm allocation. The agent on the submit host runs one `srun`, which requests the nodes
-// and starts `metacomm allocation-task` on each. Directives go to the tasks over srun's standard input; their
-// process states and output come back over its standard output. Nothing connects to a compute node.
+// Workers inside a Slurm allocation. For each, the agent on the submit host runs one `srun`, which requests
+// the nodes and starts `metacomm allocation-task` on each. Directives go to the tasks over srun's standard
+// input; their process states and output come back over its standard output. Nothing connects to a compute
+// node.
 #pragma once
 
 #include "launcher/agent/agent_protocol.h"
 
 namespace metacomm {
 
-// The command that requests the allocation of `site` and runs `rank_command` on its nodes.
-CommandLine MakeAllocationCommand(const SiteConfig& site, const CommandLine& rank_command);
-// The inverse of MakeAllocationCommand.
-CommandLine GetAllocationRankCommand(const CommandLine& allocation_command);
-// Restores `rank_command` from the arguments that a task receives.
-CommandLine UnescapeRankCommand(CommandLine command);
+// The agent repeats its directive this often, which shows the tasks that srun is alive.
+constexpr Duration kAllocationHeartbeatInterval = 1s;
 
 // Encodes one message of a task as lines that are short enough for srun to keep whole.
 std::string FormatTaskMessage(uint32_t task_index, AgentMessageType type, ByteView body);
@@ -37,6 +34,8 @@ class Allocation {
   FileDescriptor Begin(const Directive& directive);
   void HandleOutput(std::string_view text);
   void SendDirective(const Directive& directive);
+  // Call every kAllocationHeartbeatInterval.
+  void SendHeartbeat();
   // Call when srun has exited. Reports the workers that were still running as killed.
   void End();
   void ReportAllStates() const;

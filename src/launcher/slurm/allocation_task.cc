@@ -5,71 +5,131 @@
 #include "ensemble/identity/code_pin.h"
 #include "launcher/agent/node_agent.h"
 #include "launcher/slurm/allocation.h"
+#include "liveness/running_clock.h"
 
 namespace metacomm {
 namespace {
 
-uint32_t GetSlurmVariable(const char* name) {
+constexpr Duration kTickInterval = 20ms;
+constexpr size_t kMaximumQueuedOutput = 4 << 20;
+
+std::string GetSlurmVariable(const char* name) {
   const char* text = std::getenv(name);
   if (text == nullptr) throw Error(ErrorCode::kInvalidArgument, std::string(name) + " is not set");
-  return std::strtoul(text, nullptr, 10);
+  return text;
 }
 
-NodeAgentOptions PlanTask(uint32_t task_index, const CommandLine& rank_command) {
+NodeAgentOptions PlanTask(const AllocationShare& share, uint32_t task_index,
+                          const CommandLine& rank_command) {
   const ProcessContext context = LoadProcessContext();
-  const SiteDescription& site = context.job.sites[context.site];
+  const std::string& site_name = context.job.sites[context.site].name;
   const char* node_name = std::getenv("SLURMD_NODENAME");
   const std::string host = node_name == nullptr ? GetHostName() : node_name;
-  return {
-      .plan = {.name = site.name + "@" + host + "+task",
-               .site = site.name,
-               .host = host,
-               .ranges = {DivideWorkers(site, GetSlurmVariable("SLURM_NTASKS"), task_index, rank_command)}},
-      .run = context.run,
-      .job_directory = context.job_directory,
-      .directory = Path(context.job_directory).parent_path(),
-      .code_directory = GetCodeDirectory()};
+  const ProcessRange workers =
+      DivideWorkers({.first_rank = share.first_rank, .worker_count = share.worker_count},
+                    std::stoul(GetSlurmVariable("SLURM_NTASKS")), task_index, rank_command);
+  return {.plan = {.name = site_name + "@" + host + "+task",
+                   .site = site_name,
+                   .host = host,
+                   .ranges = {workers}},
+          .run = context.run,
+          .job_directory = context.job_directory,
+          .directory = Path(context.job_directory).parent_path(),
+          .code_directory = GetCodeDirectory()};
 }
+
+// Slurm does not end a job whose srun has died. Its workers are still of use while they reach a gateway, so a
+// task releases it only when it has neither srun nor work.
+class AllocationTask {
+ public:
+  AllocationTask(const AllocationShare& share, const CommandLine& rank_command)
+      // The name does not match a job of the user, in which srun has only started a step.
+      : release_command_{"scancel", "--quiet", "--name=" + share.job_name, GetSlurmVariable("SLURM_JOB_ID")},
+        task_index_(std::stoul(GetSlurmVariable("SLURM_PROCID"))),
+        signals_(
+            loop_, [this] { HandleTermination(); },
+            [this](pid_t pid, ExitCode exit) { agent_.HandleChildExit(pid, exit); }),
+        agent_(loop_, PlanTask(share, task_index_, UnescapeRankCommand(rank_command)),
+               {[this](const ProcessState& state) { SendMessage(AgentMessageType::kState, state); },
+                [this](int stream, std::string_view text) {
+                  SendMessage(AgentMessageType::kOutput, ProcessOutput{stream, std::string(text)});
+                }}) {}
+
+  void Run() {
+    SetNonBlocking(STDOUT_FILENO);
+    loop_.Watch(STDIN_FILENO, EPOLLIN, [this](uint32_t) { ReadDirectives(); });
+    loop_.StartPeriodicTimer(kTickInterval, [this] { Tick(); });
+    AdoptOrphans();
+    loop_.Run();
+    KillChildren();
+    if (!is_abandoned_) return static_cast<void>(WriteAll(STDOUT_FILENO, output_));
+    RunCommand(release_command_, "", 5min);
+  }
+
+ private:
+  template <typename Message>
+  void SendMessage(AgentMessageType type, const Message& message) {
+    output_ += FormatTaskMessage(task_index_, type, Serialize(message));
+    FlushOutput();
+  }
+
+  void FlushOutput() {
+    const ssize_t size = output_.empty() ? 0 : write(STDOUT_FILENO, output_.data(), output_.size());
+    output_.erase(0, std::max<ssize_t>(size, 0));
+  }
+
+  void ReadDirectives() {
+    char buffer[4096];
+    const ssize_t size = read(STDIN_FILENO, buffer, sizeof buffer);
+    if (size <= 0) return loop_.Unwatch(STDIN_FILENO);
+    parser_.Parse({buffer, static_cast<size_t>(size)}, [this](AgentMessageType, const SharedBytes& body) {
+      const auto directive = Deserialize<Directive>(body);
+      directive_time_ = clock_.GetTime();
+      may_exit_ |= agent_.IsStopped() || directive.stop_stage != StopStage::kRunning;
+      agent_.ApplyDirective(directive);
+    });
+  }
+
+  // Slurm is ending the job.
+  void HandleTermination() {
+    may_exit_ = true;
+    agent_.ApplyDirective({.stop_stage = StopStage::kDraining});
+    loop_.StartTimer(kBatchDrainTimeout,
+                     [this] { agent_.ApplyDirective({.stop_stage = StopStage::kTerminating}); });
+  }
+
+  void Tick() {
+    clock_.Update(GetMonotonicTime());
+    FlushOutput();
+    agent_.SetOutputPaused(output_.size() > kMaximumQueuedOutput);
+    const TimePoint now = clock_.GetTime();
+    if (agent_.IsConnectedToGateway()) gateway_time_ = now;
+    const Duration timeout =
+        std::max<Duration>(agent_.job().reissue_timeout, 5 * kAllocationHeartbeatInterval);
+    const bool has_ended = agent_.HaveRanksEnded();
+    is_abandoned_ |= now - directive_time_ > timeout && (has_ended || now - gateway_time_ > timeout);
+    if (has_ended || is_abandoned_) agent_.ApplyDirective({.stop_stage = StopStage::kTerminating});
+    if (agent_.IsStopped() && (may_exit_ || is_abandoned_)) loop_.Stop();
+  }
+
+  const CommandLine release_command_;
+  const uint32_t task_index_;
+  EventLoop loop_;
+  SignalHandler signals_;
+  std::string output_;  // Queued, since nothing reads it once srun has died.
+  TaskMessageParser parser_;
+  NodeAgent agent_;
+  RunningClock clock_{1s, GetMonotonicTime()};
+  TimePoint directive_time_ = clock_.GetTime();
+  TimePoint gateway_time_ = clock_.GetTime();
+  bool may_exit_ = false;  // Slurm or the agent of srun will release the allocation.
+  bool is_abandoned_ = false;
+};
 
 }  // namespace
 
-int RunAllocationTask(const CommandLine& rank_command) {
-  const uint32_t task_index = GetSlurmVariable("SLURM_PROCID");
-  const auto send_message = [&](AgentMessageType type, const auto& message) {
-    WriteAll(STDOUT_FILENO, FormatTaskMessage(task_index, type, Serialize(message)));
-  };
-  EventLoop loop;
-  NodeAgent agent(loop, PlanTask(task_index, UnescapeRankCommand(rank_command)),
-                  {[&](const ProcessState& state) { send_message(AgentMessageType::kState, state); },
-                   [&](int stream, std::string_view text) {
-                     send_message(AgentMessageType::kOutput, ProcessOutput{stream, std::string(text)});
-                   }});
-  const auto stop = [&] {
-    agent.ApplyDirective({.stop_stage = StopStage::kDraining});
-    loop.StartTimer(kBatchDrainTimeout,
-                    [&] { agent.ApplyDirective({.stop_stage = StopStage::kTerminating}); });
-  };
-  const SignalHandler signals(loop, stop,
-                              [&](pid_t pid, ExitCode exit) { agent.HandleChildExit(pid, exit); });
-  TaskMessageParser parser;
-  loop.Watch(STDIN_FILENO, EPOLLIN, [&](uint32_t) {
-    char buffer[4096];
-    const ssize_t size = read(STDIN_FILENO, buffer, sizeof buffer);
-    if (size <= 0) {
-      loop.Unwatch(STDIN_FILENO);
-      return stop();
-    }
-    parser.Parse({buffer, static_cast<size_t>(size)}, [&](AgentMessageType, const SharedBytes& body) {
-      agent.ApplyDirective(Deserialize<Directive>(body));
-    });
-  });
-  loop.StartPeriodicTimer(20ms, [&] {
-    if (agent.HaveRanksEnded()) agent.ApplyDirective({.stop_stage = StopStage::kTerminating});
-    if (agent.IsStopped()) loop.Stop();
-  });
-  AdoptOrphans();
-  loop.Run();
-  KillChildren();
+int RunAllocationTask(const AllocationShare& share, const CommandLine& rank_command) {
+  AllocationTask(share, rank_command).Run();
   return 0;
 }
 

@@ -1,11 +1,12 @@
+// The process that srun starts on each node of an allocation. It is the agent of that node's workers.
 #pragma once
 
-#include "launcher/config/config.h"
+#include "launcher/slurm/slurm_commands.h"
 
 namespace metacomm {
 
-// The agent of one node of a Slurm allocation (launcher/slurm/allocation.h). It runs that node's share of the
-// site's workers until they have ended, or until SIGTERM, a directive or the end of its input stops them.
-int RunAllocationTask(const CommandLine& rank_command);
+// `share.node_count` is not used. Releases the allocation if the job has ended without srun. Returns the exit
+// status.
+int RunAllocationTask(const AllocationShare& share, const CommandLine& rank_command);
 
 }  // namespace metacomm

@@ -51,7 +51,7 @@ std::string JobMonitor::Describe(const Entry& entry) {
 void JobMonitor::Warn(const Entry& entry) {
   if (entry.state.role == ProcessRole::kAllocation && entry.state.failure_count == 0) {
     warnings_.push_back(
-        fmt::format("the Slurm allocation of site {} has ended (requesting another)", entry.agent->site));
+        fmt::format("a Slurm allocation of site {} has ended (requesting another)", entry.agent->site));
   } else if (++warning_counts_[{entry.state.role, entry.agent->site}] <= kMaximumWarningsPerGroup) {
     warnings_.push_back(Describe(entry) + (entry.state.has_ended ? "" : " (restarting it)"));
   }

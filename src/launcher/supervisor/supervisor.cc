@@ -8,6 +8,7 @@
 #include <csignal>
 #include <deque>
 
+#include "base/quantity.h"
 #include "launcher/agent/agent_daemon.h"
 #include "launcher/agent/agent_protocol.h"
 #include "launcher/agent/output_pipe.h"
@@ -15,6 +16,8 @@
 #include "launcher/config/layout.h"
 #include "launcher/config/port_reservation.h"
 #include "launcher/ownership/output_directory.h"
+#include "launcher/ssh/site_access.h"
+#include "launcher/ssh/ssh_wrapper.h"
 #include "launcher/supervisor/status_reader.h"
 #include "launcher/supervisor/status_writer.h"
 
@@ -22,11 +25,11 @@ namespace metacomm {
 namespace {
 
 // Limits on the ssh handshakes in progress. A jump host drops some beyond ten by default, so retries stay
-// below that. An attempt that is older than kHandshakeDuration is waiting for a silent host, and does not
-// count.
+// below that.
 constexpr size_t kMaximumHandshakeCount = 64;
 constexpr size_t kMaximumHandshakeCountForRetry = 8;
-constexpr Duration kHandshakeDuration = 3s;
+// After this many rejections by a site that was never reached, the run ends.
+constexpr uint32_t kMaximumRejectionCount = 3;
 constexpr Duration kHelloTimeout = 120s;
 // From the order to terminate. Agents kill their processes well before this.
 constexpr Duration kStopTimeout = 10s;
@@ -40,6 +43,8 @@ struct AgentLink {
   std::string failure;
   TimePoint attempt_time;  // Of the current attempt, or of the next one.
   uint32_t failure_count = 0;
+  SiteAccess* access = nullptr;  // Null unless the relay is ssh.
+  uint32_t rejection_count = 0;
   pid_t agent_pid = 0;  // 0 until an agent has answered.
   bool has_hello = false;
   bool is_attached = false;  // It has reported states on this connection.
@@ -63,7 +68,11 @@ class Supervisor {
             loop_, [this] { monitor_.Interrupt(); },
             [this](pid_t pid, ExitCode exit) { HandleChildExit(pid, exit); }),
         links_(plan_.agents.size()) {
-    for (size_t index = 0; index < links_.size(); ++index) links_[index].index = index;
+    for (size_t index = 0; index < links_.size(); ++index) {
+      const AgentPlan& agent = plan_.agents[index];
+      links_[index].index = index;
+      if (IsSshCommand(agent.relay_command)) links_[index].access = &site_accesses_[agent.site];
+    }
     for (const uint16_t port : plan_.reserved_ports) reservation_.ReservePort(port);
     loop_.StartPeriodicTimer(10ms, [this] { Advance(); });
     loop_.StartPeriodicTimer(1s, [this] {
@@ -130,14 +139,16 @@ class Supervisor {
     std::vector<AgentLink*> due_links;
     for (AgentLink& link : links_) {
       // Nothing runs on a host that was never reached.
-      const bool is_unneeded = monitor_.outcome() && link.agent_pid == 0 && link.failure_count > 0;
+      const bool is_unneeded =
+          monitor_.outcome() && link.agent_pid == 0 &&
+          (link.failure_count > 0 || (link.access && link.access->rejection_count() > 0));
       if (!link.IsActive()) {
         link.is_stopped |= is_unneeded || (has_lost_directory_ && !plan_.agents[link.index].is_remote);
         if (!link.is_stopped && now >= link.attempt_time) due_links.push_back(&link);
       } else if (link.relay_pid == 0) {
         if (!link.stream->IsOpen()) FinishAttempt(link, now);
       } else if (!link.has_hello) {
-        handshake_count += now < link.attempt_time + kHandshakeDuration;
+        handshake_count += now < link.attempt_time + SiteAccess::kHandshakeDuration;
         if (!is_unneeded && now < link.attempt_time + kHelloTimeout) continue;
         link.failure = "timeout while waiting for the agent";
         kill(-link.relay_pid, SIGKILL);
@@ -147,6 +158,7 @@ class Supervisor {
     for (AgentLink* link : due_links) {
       const size_t limit = link->failure_count == 0 ? kMaximumHandshakeCount : kMaximumHandshakeCountForRetry;
       if (handshake_count >= limit && plan_.agents[link->index].is_remote) continue;
+      if (link->access && !link->access->MayStartAttempt(now)) continue;
       StartRelay(*link, now);
       ++handshake_count;
     }
@@ -155,16 +167,18 @@ class Supervisor {
   void StartRelay(AgentLink& link, TimePoint now) {
     link.attempt_time = now;
     link.failure.clear();
+    if (link.access) link.access->StartAttempt(now);
     try {
       int ends[2];
       if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0) ThrowSystemError("socketpair");
       FileDescriptor own_end(ends[0]);
       const FileDescriptor relay_end(ends[1]);
       Pipe errors;
-      link.relay_pid = SpawnProcess({.command = plan_.agents[link.index].relay_command,
-                                     .input = relay_end.get(),
-                                     .output = relay_end.get(),
-                                     .error = errors.write_end.get()});
+      link.relay_pid =
+          SpawnProcess({.command = ssh_wrapper_.WrapCommand(plan_.agents[link.index].relay_command),
+                        .input = relay_end.get(),
+                        .output = relay_end.get(),
+                        .error = errors.write_end.get()});
       link.relay_errors.emplace(loop_, std::move(errors.read_end),
                                 [](std::string_view, bool) { return true; });
       link.stream.emplace(loop_, std::move(own_end), AgentStream::Side::kSupervisor,
@@ -184,6 +198,7 @@ class Supervisor {
     if (link == links_.end()) return;
     link->relay_pid = 0;
     link->relay_errors->ReadRemainder();
+    if (link->failure.empty()) link->failure = FindAuthenticationFailure(link->relay_errors->tail());
     if (link->failure.empty()) link->failure = GetLastLine(link->relay_errors->tail());
     if (link->failure.empty()) {
       link->failure = plan_.agents[link->index].relay_command.front() + " " + exit.Describe();
@@ -198,9 +213,28 @@ class Supervisor {
       monitor_.RecordAgentFailure(link.index, ++link.failure_count, link.failure);
     }
     link.attempt_time = now + GetRestartDelay(link.failure_count);
+    if (link.access) RecordSshOutcome(link, now);
     link.has_hello = link.is_attached = false;
     link.stream.reset();
     link.relay_errors.reset();
+  }
+
+  void RecordSshOutcome(AgentLink& link, TimePoint now) {
+    SiteAccess& access = *link.access;
+    if (link.has_hello) return access.RecordDisconnection();
+    if (FindAuthenticationFailure(link.failure).empty()) return access.RecordFailure();
+    link.attempt_time = now + GetRejectionDelay(++link.rejection_count);
+    const uint32_t previous_count = access.rejection_count();
+    access.RecordRejection(now);
+    if (access.rejection_count() == previous_count || monitor_.outcome()) return;
+    const AgentPlan& agent = plan_.agents[link.index];
+    const std::string message = fmt::format("ssh authentication failed on the way to host {} of site {}: {}",
+                                            agent.host, agent.site, link.failure);
+    if (!access.has_succeeded() && access.rejection_count() >= kMaximumRejectionCount) {
+      return monitor_.End({kExitInvalidUsage, message});
+    }
+    PrintMessage(fmt::format("{} (next attempt at this site in {})", message,
+                             FormatDuration(GetRejectionDelay(access.rejection_count()))));
   }
 
   void HandleMessage(AgentLink& link, AgentMessageType type, const SharedBytes& body) {
@@ -231,6 +265,8 @@ class Supervisor {
     request.directive = monitor_.Advance(GetMonotonicTime());
     if (agent.is_remote) request.files = HasRole(agent, ProcessRole::kGateway) ? gateway_files_ : rank_files_;
     link.stream->Send(AgentMessageType::kStart, request);
+    if (link.access && !link.has_hello) link.access->RecordSuccess(GetMonotonicTime());
+    link.rejection_count = 0;
     link.has_hello = true;
   }
 
@@ -248,6 +284,8 @@ class Supervisor {
   std::optional<TimePoint> stop_deadline_;
   EventLoop loop_;
   SignalHandler signals_;
+  SshWrapper ssh_wrapper_;
+  std::map<std::string, SiteAccess> site_accesses_;
   std::deque<AgentLink> links_;
 };
 

@@ -1,0 +1,157 @@
+#include "launcher/slurm/slurm_commands.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+
+#include "launcher/agent/launch_plan.h"
+#include "launcher/ssh/ssh_wrapper.h"
+
+namespace metacomm {
+namespace {
+
+// The word ":" starts another component of a heterogeneous job, even among the arguments of srun's command.
+// So a word that has only colons gets one more.
+bool HasOnlyColons(const std::string& word) {
+  return !word.empty() && word.find_first_not_of(':') == std::string::npos;
+}
+
+// The last value of an option, in any of the forms "-J x", "-Jx", "--job-name x" and "--job-name=x".
+std::optional<std::string> FindOption(const CommandLine& options, const std::string& short_name,
+                                      const std::string& long_name) {
+  std::optional<std::string> value;
+  for (size_t index = 0; index < options.size(); ++index) {
+    const std::string& word = options[index];
+    if (word == short_name || word == long_name) {
+      if (++index < options.size()) value = options[index];
+    } else if (word.starts_with(long_name + "=")) {
+      value = word.substr(long_name.size() + 1);
+    } else if (word.starts_with(short_name)) {
+      value = word.substr(short_name.size());
+    }
+  }
+  return value;
+}
+
+}  // namespace
+
+std::vector<AllocationShare> DivideAllocations(const SiteConfig& site, uint64_t run_id, Rank first_rank,
+                                               uint32_t worker_count) {
+  const SlurmConfig& slurm = site.slurm;
+  const std::string prefix = FindOption(slurm.options, "-J", "--job-name").value_or("metacomm-" + site.name);
+  const SiteDescription workers{.first_rank = first_rank, .worker_count = worker_count};
+  std::vector<AllocationShare> shares;
+  for (uint32_t node = 0; node < slurm.node_count; ++node) {
+    const ProcessRange range = DivideWorkers(workers, slurm.node_count, node, {});
+    if (node % slurm.nodes_per_allocation == 0) {
+      shares.push_back(
+          {fmt::format("{}-{:016x}-{}", prefix, run_id, range.first_index), 0, range.first_index});
+    }
+    ++shares.back().node_count;
+    shares.back().worker_count += range.count;
+  }
+  return shares;
+}
+
+CommandLine MakeAllocationCommand(const SiteConfig& site, const AllocationShare& share,
+                                  const CommandLine& rank_command) {
+  const uint32_t workers_per_node = (share.worker_count + share.node_count - 1) / share.node_count;
+  const std::string script =
+      FormatShellCommand(MakeReleaseCommand(site, share)) + R"( < /dev/null; exec "$@")";
+  // Without --no-kill, --kill-on-bad-exit=0 and --wait=0, one failed node or task would end the allocation.
+  // --input and --output override SLURM_STDINMODE and SLURM_STDOUTMODE. By default, srun would pass on the
+  // resource limits of the login node.
+  CommandLine command = {"sh",
+                         "-c",
+                         script,
+                         "sh",
+                         "srun",
+                         fmt::format("--nodes={}", share.node_count),
+                         fmt::format("--ntasks={}", share.node_count),
+                         "--ntasks-per-node=1",
+                         fmt::format("--cpus-per-task={}", workers_per_node),
+                         "--no-kill",
+                         "--kill-on-bad-exit=0",
+                         "--wait=0",
+                         "--mpi=none",
+                         "--input=all",
+                         "--output=all",
+                         "--export=ALL",
+                         "--propagate=NONE"};
+  const CommandLine name_option = {"--job-name=" + share.job_name};
+  const CommandLine task_command =
+      MakeSiteCommand(site, !site.slurm.submit_host.empty(),
+                      {"allocation-task", name_option[0], fmt::format("--first-rank={}", share.first_rank),
+                       fmt::format("--count={}", share.worker_count), "--"});
+  for (const CommandLine* words : {&site.slurm.options, &name_option, &task_command}) {
+    command.insert(command.end(), words->begin(), words->end());
+  }
+  for (const std::string& word : rank_command) command.push_back(HasOnlyColons(word) ? word + ':' : word);
+  return command;
+}
+
+CommandLine MakeReleaseCommand(const SiteConfig& site, const AllocationShare& share) {
+  CommandLine command = {"scancel", "--quiet", "--name=" + share.job_name};
+  if (const auto clusters = FindOption(site.slurm.options, "-M", "--clusters")) {
+    command.push_back("--clusters=" + *clusters);
+  }
+  return command;
+}
+
+CommandLine GetAllocationRankCommand(const CommandLine& allocation_command) {
+  const auto task_word = std::ranges::find(allocation_command, "allocation-task");
+  return UnescapeRankCommand(
+      {std::find(task_word, allocation_command.end(), "--") + 1, allocation_command.end()});
+}
+
+CommandLine UnescapeRankCommand(CommandLine command) {
+  for (std::string& word : command) {
+    if (HasOnlyColons(word)) word.pop_back();
+  }
+  return command;
+}
+
+void RemoveJobStepVariables() {
+  if (std::getenv("SLURM_STEP_ID") == nullptr) return;
+  // SLURM_JOB_ID stays, because scripts name directories by it. Launchers look for the older SLURM_JOBID.
+  constexpr std::array<std::string_view, 27> kPrefixes = {"PMI_",
+                                                          "PMIX_",
+                                                          "SLURM_PMI",
+                                                          "SLURM_MPI_TYPE",
+                                                          "SLURM_STEP",
+                                                          "SLURM_SRUN_COMM_",
+                                                          "SLURM_LAUNCH_NODE_",
+                                                          "SLURM_PROCID=",
+                                                          "SLURM_LOCALID=",
+                                                          "SLURM_NODEID=",
+                                                          "SLURM_GTIDS=",
+                                                          "SLURM_TASK_PID=",
+                                                          "SLURM_NTASKS",
+                                                          "SLURM_NPROCS=",
+                                                          "SLURM_TASKS_PER_NODE=",
+                                                          "SLURM_JOBID=",
+                                                          "SLURM_NODELIST=",
+                                                          "SLURM_JOB_NODELIST=",
+                                                          "SLURM_NNODES=",
+                                                          "SLURM_JOB_NUM_NODES=",
+                                                          "SLURM_JOB_CPUS_PER_NODE=",
+                                                          "SLURM_CPUS_ON_NODE=",
+                                                          "SLURM_CPUS_PER_TASK=",
+                                                          "SLURM_TRES_PER_TASK=",
+                                                          "SLURM_CPU_BIND",
+                                                          "SLURM_MEM_BIND",
+                                                          "SLURM_DISTRIBUTION="};
+  std::vector<std::string> names;
+  for (char** variable = environ; *variable != nullptr; ++variable) {
+    const std::string_view assignment = *variable;
+    if (std::ranges::any_of(kPrefixes,
+                            [&](std::string_view prefix) { return assignment.starts_with(prefix); })) {
+      names.emplace_back(assignment.substr(0, assignment.find('=')));
+    }
+  }
+  for (const std::string& name : names) unsetenv(name.c_str());
+}
+
+}  // namespace metacomm

@@ -1,0 +1,101 @@
+#include "launcher/ssh/ssh_wrapper.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "launcher/agent/child_process.h"
+
+namespace metacomm {
+namespace {
+
+constexpr const char* kBatchOption = "-oBatchMode=yes";
+constexpr const char* kExecutableVariable = "METACOMM_SSH_EXECUTABLE";
+constexpr const char* kDirectoryVariable = "METACOMM_SSH_DIRECTORY";
+
+// ssh keeps the first value of an option.
+CommandLine GetCommonOptions() { return {kBatchOption, "-oConnectTimeout=15", "-oServerAliveInterval=15"}; }
+
+void Append(CommandLine& command, const CommandLine& words) {
+  command.insert(command.end(), words.begin(), words.end());
+}
+
+// A user's own shared connection may be the only way past a second factor.
+bool HasControlPath(const std::string& executable, const CommandLine& arguments) {
+  CommandLine query = {executable, "-G"};
+  Append(query, arguments);
+  const CommandResult result = RunCommand(query, "", 10s);
+  return !result.exit.IsSuccess() || result.output.find("\ncontrolpath ") != std::string::npos;
+}
+
+}  // namespace
+
+CommandLine MakeSshCommand(const SiteConfig& site, const std::string& host,
+                           const CommandLine& remote_command) {
+  CommandLine command = site.ssh_command;
+  command.emplace_back("-T");
+  Append(command, GetCommonOptions());
+  Append(command, {host, "exec " + FormatShellCommand(remote_command)});
+  return command;
+}
+
+bool IsSshCommand(const CommandLine& command) { return std::ranges::count(command, kBatchOption) != 0; }
+
+std::string FormatShellCommand(const CommandLine& command) {
+  std::string text;
+  for (const std::string& word : command) {
+    text += text.empty() ? "'" : " '";
+    // Inside single quotes, csh still expands '!' and fish '\'.
+    for (const char character : word) {
+      const bool is_special = character == '\'' || character == '!' || character == '\\';
+      text += is_special ? fmt::format(R"('\{}')", character) : std::string(1, character);
+    }
+    text += '\'';
+  }
+  return text;
+}
+
+CommandLine SshWrapper::WrapCommand(CommandLine command) {
+  if (!IsSshCommand(command)) return command;
+  const bool is_ssh = Path(command.front()).filename() == "ssh";
+  const std::optional<Path> executable = FindInSearchPath(is_ssh ? command.front() : "ssh");
+  if (!executable) return command;
+  if (!directory_) {
+    directory_.emplace("/tmp");  // $TMPDIR may be too long for the name of a socket.
+    std::filesystem::create_symlink(GetExecutablePath(), directory_->path() / "ssh");
+  }
+  // ssh starts the ssh for a jump host by the name with which it was started itself.
+  if (is_ssh) command.front() = "ssh";
+  const std::string directory = directory_->path();
+  const char* search_path = std::getenv("PATH");
+  CommandLine wrapped = {
+      "env", fmt::format("PATH={}:{}", directory, search_path ? search_path : "/usr/bin:/bin"),
+      fmt::format("{}={}", kExecutableVariable, std::filesystem::absolute(*executable).string()),
+      fmt::format("{}={}", kDirectoryVariable, directory)};
+  Append(wrapped, command);
+  return wrapped;
+}
+
+void ExecuteSshIfWrapper(int argument_count, char** arguments) {
+  const char* executable = std::getenv(kExecutableVariable);
+  const char* directory = std::getenv(kDirectoryVariable);
+  if (executable == nullptr || directory == nullptr || Path(arguments[0]).filename() != "ssh") return;
+  const CommandLine given(arguments + 1, arguments + argument_count);
+  CommandLine command = {"ssh"};
+  if (!IsSshCommand(given)) {
+    Append(command, GetCommonOptions());
+    // Forwardings share a connection without limit, whereas sshd allows only 10 sessions on one.
+    if (std::ranges::count(given, "-W") != 0 && !HasControlPath(executable, given)) {
+      Append(command,
+             {"-oControlMaster=auto", fmt::format("-oControlPath={}/%C", directory), "-oControlPersist=30"});
+    }
+  }
+  Append(command, given);
+  std::vector<char*> words;
+  for (std::string& word : command) words.push_back(word.data());
+  words.push_back(nullptr);
+  execv(executable, words.data());
+  ThrowSystemError(fmt::format("cannot execute {}", executable));
+}
+
+}  // namespace metacomm
