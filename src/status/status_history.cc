@@ -34,7 +34,8 @@ bool StatusHistory::AddObservation(const JobStatus& status, double time) {
   Sample observation{.time = time, .is_stalled = status.state == JobState::kStalled || !status.is_current};
   for (const SiteStatus& site : status.sites) {
     const bool is_unreachable = site.state == SiteState::kUnreachable;
-    observation.sites[site.name] = {site.rate, site.backlog_bytes, is_unreachable};
+    observation.sites[site.name] = {site.rate, is_unreachable || !status.is_current ? 0 : site.backlog_bytes,
+                                    is_unreachable};
     if (!is_unreachable) continue;
     // The master waits some seconds before it reports that.
     const double contact_time = time - site.last_contact_seconds;

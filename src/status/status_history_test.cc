@@ -12,7 +12,8 @@ JobStatus MakeStatus(double rate, uint64_t backlog_bytes, SiteState state = Site
 TEST(StatusHistoryTest, LongJobKeepsMeanRatePeakBacklogAndShortCut) {
   StatusHistory history(Json::object());
   for (int second = 0; second < 4096; ++second) {
-    history.AddObservation(second == 100 ? MakeStatus(0, 5000, SiteState::kUnreachable) : MakeStatus(32, 10),
+    history.AddObservation(second == 100 ? MakeStatus(0, 9000, SiteState::kUnreachable)
+                                         : MakeStatus(32, second == 101 ? 5000 : 10),
                            second);
   }
   const Json document = history.Format();
