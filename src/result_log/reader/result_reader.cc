@@ -7,8 +7,8 @@
 #include <unordered_map>
 #include <utility>
 
-#include "base/large_buffer.h"
 #include "result_log/reader/log_snapshot.h"
+#include "result_log/reader/position_reader.h"
 #include "result_log/storage/log_replay.h"
 
 namespace metacomm {
@@ -21,12 +21,6 @@ constexpr size_t kCacheEntryOverhead = 512;
 constexpr uint64_t kPrefetchBlockSize = uint64_t{256} << 10;
 constexpr size_t kPrefetchBlockCount = 128;
 constexpr size_t kMaxPrefetchEntryCount = 65536;
-constexpr size_t kPrefetchFragmentCount = 32;
-constexpr size_t kPageSize = 4096;
-
-StoredResult DescribeResult(const ResultBatch& batch) {
-  return {batch.type_id, {}, batch.site, batch.rank, batch.incarnation, batch.host};
-}
 
 // A parsed batch record with random access to its results.
 class IndexedBatch {
@@ -109,19 +103,19 @@ class Prefetcher {
 class ResultReader::Implementation {
  public:
   explicit Implementation(std::shared_ptr<const LogSnapshot> snapshot)
-      : snapshot_(std::move(snapshot)), segments_(snapshot_->directory().OpenSegments()) {}
+      : snapshot_(std::move(snapshot)), reader_(snapshot_->directory(), snapshot_->state().end_position) {}
 
   const std::shared_ptr<const LogSnapshot>& snapshot() const { return snapshot_; }
 
   void ScanResults(const RangeSet& units, const ResultVisitor& visit_result) {
     const LogIndex& index = snapshot_->GetIndex();
     const RangeSet saved_units = units.Intersect(snapshot_->state().saved_units);
-    Prefetcher prefetcher(segments_);
+    Prefetcher prefetcher(reader_.segments());
     for (const auto& [begin, end] : saved_units.ranges()) {
       auto [entry, next_entry] = index.FindResult(begin);
       const auto end_entry = end - begin == 1 ? next_entry : index.FindResult(end - 1).second;
       for (uint64_t unit_id = begin; unit_id < end; entry = next_entry) {
-        if (entry == end_entry) ThrowIndexError(unit_id);
+        if (entry == end_entry) reader_.ThrowIndexError(unit_id);
         next_entry = std::find_if(
             entry, end_entry, [&](const LogIndex::Entry& other) { return other.unit_id != entry->unit_id; });
         if (end - begin > 1) prefetcher.Advance(entry, end_entry);
@@ -129,13 +123,13 @@ class ResultReader::Implementation {
         if (batch->batch().fragment) {
           std::vector<uint64_t> positions;
           for (; entry != next_entry; ++entry) positions.push_back(entry->position);
-          visit_result(unit_id, ReadFragments(unit_id, positions));
+          visit_result(unit_id, reader_.ReadFragments(unit_id, positions));
           ++unit_id;
         } else {
           // A retry may have replaced a part of the batch's run.
           const uint64_t run_end = next_entry == end_entry ? end : next_entry->unit_id;
           const uint64_t next_unit_id = batch->VisitRun(unit_id, run_end, visit_result);
-          if (next_unit_id == unit_id) ThrowIndexError(unit_id);
+          if (next_unit_id == unit_id) reader_.ThrowIndexError(unit_id);
           unit_id = next_unit_id;
         }
       }
@@ -143,9 +137,9 @@ class ResultReader::Implementation {
   }
 
   UnitFailure ReadFailure(uint64_t unit_id, uint64_t position) {
-    if (position == UINT64_MAX) ThrowIndexError(unit_id);
-    auto failure = Deserialize<UnitFailure>(ReadRecord(position, RecordType::kFailure).body);
-    if (failure.unit_id != unit_id) ThrowIndexError(unit_id);
+    if (position == UINT64_MAX) reader_.ThrowIndexError(unit_id);
+    auto failure = Deserialize<UnitFailure>(reader_.ReadRecord(position, RecordType::kFailure).body);
+    if (failure.unit_id != unit_id) reader_.ThrowIndexError(unit_id);
     return failure;
   }
 
@@ -153,7 +147,7 @@ class ResultReader::Implementation {
     const LogState& state = snapshot_->state();
     LogState fragment_state;  // Replays the records that complete or discard large results.
     std::map<uint64_t, uint64_t> failure_positions;
-    RecordScanner scanner(segments_, 0, state.end_position);
+    RecordScanner scanner(reader_.segments(), 0, state.end_position);
     while (const auto record = scanner.ReadRecord()) {
       IndexBuilder completed_fragments;
       if (record->header.type == RecordType::kFailure) {
@@ -182,65 +176,21 @@ class ResultReader::Implementation {
   }
 
  private:
-  [[noreturn]] void ThrowIndexError(uint64_t unit_id) const {
-    throw Error(
-        ErrorCode::kCorruption,
-        fmt::format("the index in {} does not match the log for unit {}; delete the file `checkpoint` "
-                    "there to have it rebuilt",
-                    snapshot_->directory().path(), unit_id));
-  }
-
-  Record ReadRecord(uint64_t position, RecordType type) {
-    // Neighbouring records tend to have similar sizes, so one read usually suffices.
-    auto record = RecordScanner(segments_, position, snapshot_->state().end_position, kAnyHash, read_size_)
-                      .ReadRecord();
-    if (!record || record->header.type != type) snapshot_->ThrowDamageError(position);
-    read_size_ = record->GetEndPosition() - position + kRecordHeaderSize;
-    return std::move(*record);
-  }
-
   std::shared_ptr<IndexedBatch> GetBatch(uint64_t position) {
     if (const auto entry = cache_.find(position); entry != cache_.end()) return entry->second;
-    const size_t previous_read_size = read_size_;
-    auto batch =
-        std::make_shared<IndexedBatch>(ParseResultBatch(ReadRecord(position, RecordType::kBatch).body));
+    const size_t previous_read_size = reader_.read_size();
+    auto batch = std::make_shared<IndexedBatch>(
+        ParseResultBatch(reader_.ReadRecord(position, RecordType::kBatch).body));
     if (batch->batch().units.size() == 1) return batch;
     cache_[position] = batch;
-    cache_order_.emplace_back(position, std::max(previous_read_size, read_size_) + kCacheEntryOverhead);
+    cache_order_.emplace_back(position,
+                              std::max(previous_read_size, reader_.read_size()) + kCacheEntryOverhead);
     cache_size_ += cache_order_.back().second;
     for (; cache_size_ > kCacheSize; cache_order_.pop_front()) {
       cache_size_ -= cache_order_.front().second;
       cache_.erase(cache_order_.front().first);
     }
     return batch;
-  }
-
-  StoredResult ReadFragments(uint64_t unit_id, const std::vector<uint64_t>& positions) {
-    StoredResult result;
-    std::shared_ptr<uint8_t[]> buffer;
-    RangeSet copied_bytes;
-    size_t prefetched_count = 0;
-    for (size_t index = 0; index < positions.size(); ++index) {
-      for (; prefetched_count < std::min(positions.size(), index + kPrefetchFragmentCount);
-           ++prefetched_count) {
-        segments_.StartPrefetch(positions[prefetched_count], kMaxBatchPayloadSize + kPageSize);
-      }
-      const ResultBatch batch = ParseResultBatch(ReadRecord(positions[index], RecordType::kBatch).body);
-      if (!batch.fragment || batch.units.front() != unit_id) ThrowIndexError(unit_id);
-      const Fragment& fragment = *batch.fragment;
-      if (!buffer) {
-        if (fragment.result_size > positions.size() * uint64_t{kMaxBatchPayloadSize})
-          ThrowIndexError(unit_id);
-        buffer = AllocateLargeBuffer(fragment.result_size);
-        result = DescribeResult(batch);
-        result.bytes = SharedBytes(buffer, {buffer.get(), static_cast<size_t>(fragment.result_size)});
-      }
-      if (fragment.result_size != result.bytes.size()) ThrowIndexError(unit_id);
-      std::copy_n(batch.payload.data(), batch.payload.size(), buffer.get() + fragment.offset);
-      copied_bytes.Insert(fragment.offset, fragment.offset + batch.payload.size());
-    }
-    if (copied_bytes.size() != result.bytes.size()) ThrowIndexError(unit_id);
-    return result;
   }
 
   void VisitCompletedResult(IndexBuilder& fragments, const ResultVisitor& visit_result) {
@@ -250,12 +200,11 @@ class ResultReader::Implementation {
     std::vector<uint64_t> positions;
     for (const LogIndex::Entry& entry : index.results()) positions.push_back(entry.position);
     const uint64_t unit_id = index.results().front().unit_id;
-    visit_result(unit_id, ReadFragments(unit_id, positions));
+    visit_result(unit_id, reader_.ReadFragments(unit_id, positions));
   }
 
   std::shared_ptr<const LogSnapshot> snapshot_;
-  SegmentedStorage segments_;
-  size_t read_size_ = kRecordHeaderSize;
+  PositionReader reader_;
   std::unordered_map<uint64_t, std::shared_ptr<IndexedBatch>> cache_;  // By position.
   std::deque<std::pair<uint64_t, size_t>> cache_order_;                // Positions and sizes, oldest first.
   size_t cache_size_ = 0;
