@@ -126,7 +126,9 @@ VerificationReport VerifyLog(const LogDirectory& directory) {
     if (record->position < checkpoint_position && scanner.position() >= checkpoint_position &&
         report.damaged_ranges.empty()) {
       LogState expected_state = bounds.checkpoint.state;
-      expected_state.gap_count = report.state.gap_count;  // Version 1 did not count them.
+      // Version 1 did not count these.
+      expected_state.gap_count = report.state.gap_count;
+      expected_state.site_saved_counts = report.state.site_saved_counts;
       report.is_checkpoint_consistent = Serialize(report.state) == Serialize(expected_state);
     }
   }

@@ -2,9 +2,26 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <utility>
 
 namespace metacomm {
+namespace {
+
+bool HasSameDefinition(const JobRecord& left, const JobRecord& right) {
+  return left.attributes == right.attributes &&
+         std::ranges::equal(left.input_type.view(), right.input_type.view()) &&
+         std::ranges::equal(left.result_type.view(), right.result_type.view());
+}
+
+// A whole job record for each round would make the log grow with the square of the round count.
+bool AddsOneRound(const JobRecord& stored, const JobRecord& job) {
+  return job.round_ends.size() == stored.round_ends.size() + 1 && job.unit_count == job.round_ends.back() &&
+         std::equal(stored.round_ends.begin(), stored.round_ends.end(), job.round_ends.begin()) &&
+         HasSameDefinition(stored, job);
+}
+
+}  // namespace
 
 LogMaster::LogMaster(Environment environment, LogOptions log_options,
                      const ReplicationOptions& replication_options, LogCallbacks callbacks, TimePoint now)
@@ -101,12 +118,17 @@ uint64_t LogMaster::FinishAppend() {
 
 ResultLog::AppendOutcome LogMaster::AppendBatch(const SharedBytes& encoded, const ResultBatch& parsed) {
   const RangeSet stale_units = state().generations.SelectStaleUnits(parsed.units, parsed.generation);
-  AppendOutcome outcome{.has_stale_units = !stale_units.empty()};
+  AppendOutcome outcome{.has_stale_units = !stale_units.empty(), .positions = {state().end_position}};
   if (parsed.fragment) {
     const uint64_t unit_id = parsed.units.front();
     if (state().HasOutcome(unit_id) || outcome.has_stale_units) {
       outcome.duplicate_count = parsed.fragment->offset == 0 ? 1 : 0;
-    } else if (!HasFragment(state(), parsed)) {
+    } else if (const PartialResult* partial = FindPartialResult(state(), parsed);
+               partial == nullptr || !partial->positions.contains(parsed.fragment->offset)) {
+      if (partial != nullptr &&
+          uint64_t{partial->positions.size() + 1} * kMaxBatchPayloadSize >= parsed.fragment->result_size) {
+        for (const auto& [offset, position] : partial->positions) outcome.positions.push_back(position);
+      }
       store_.Append(RecordType::kBatch, encoded, &parsed);
       if (state().saved_units.Contains(unit_id)) outcome.new_units = parsed.units;
     }
@@ -134,8 +156,12 @@ uint64_t LogMaster::AppendType(uint64_t type_id, ByteView description) {
 }
 
 uint64_t LogMaster::AppendJob(const JobRecord& job) {
-  Bytes body = Serialize(job);
-  if (!state().job || Serialize(*state().job) != body) store_.Append(RecordType::kJob, std::move(body));
+  if (state().job && AddsOneRound(*state().job, job)) {
+    store_.Append(RecordType::kRound, Serialize(RoundRecord{job.round_ends.size() - 1, job.unit_count}));
+  } else if (!state().job || !HasSameDefinition(*state().job, job) ||
+             state().job->unit_count != job.unit_count || state().job->round_ends != job.round_ends) {
+    store_.Append(RecordType::kJob, Serialize(job));
+  }
   return FinishAppend();
 }
 

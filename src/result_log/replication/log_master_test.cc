@@ -1,4 +1,5 @@
 // Appending, deduplication and reading, without replicas.
+#include "result_log/reader/position_reader.h"
 #include "testing/test_cluster.h"
 
 namespace metacomm {
@@ -97,6 +98,35 @@ TEST_F(LogMasterTest, SavesLargeResultFromOneExecutionAcrossRestarts) {
   EXPECT_TRUE(GetLog().state().partial_results.empty());
   cluster_.RunUntilIdle();
   EXPECT_TRUE(ReadResult(4) == AsText(MakeTestResult(4, 2, kLargeSize)));
+}
+
+TEST_F(LogMasterTest, ReturnedPositionsLocateResultsWhichAreCountedBySite) {
+  ResultLog::AppendOutcome large;
+  for (const ResultBatch& fragment : MakeTestFragments(3, 1, kLargeSize))
+    large = AppendTestBatch(GetLog(), fragment);
+  ResultBatch batch = MakeTestBatch({2, 6}, 1, 10);
+  batch.site = 4;
+  const ResultLog::AppendOutcome small = AppendTestBatch(GetLog(), batch);
+  cluster_.RunUntilIdle();
+  PositionReader reader(LogDirectory(GetDisk(), "log"), small.sequence);
+  EXPECT_TRUE(AsText(reader.ReadFragments(3, large.positions).bytes) ==
+              AsText(MakeTestResult(3, 1, kLargeSize)));
+  EXPECT_EQ(ParseResultBatch(reader.ReadRecord(small.positions.at(0), RecordType::kBatch).body).units,
+            small.new_units);
+  RestartAfterPowerLoss();
+  EXPECT_EQ(GetLog().state().site_saved_counts, (std::map<SiteIndex, uint64_t>{{1, 1}, {4, 3}}));
+}
+
+TEST_F(LogMasterTest, LogGrowsLinearlyWithTheRounds) {
+  JobRecord job;
+  while (job.unit_count < 2000) {
+    job.round_ends.push_back(++job.unit_count);
+    GetLog().AppendJob(job);
+  }
+  EXPECT_LT(GetLog().state().end_position, 2000 * 40);
+  cluster_.RunUntilIdle();
+  RestartAfterPowerLoss();
+  EXPECT_EQ(Serialize(*GetLog().state().job), Serialize(job));
 }
 
 TEST_F(LogMasterTest, ScansAgreeInUnitOrderAndLogOrder) {

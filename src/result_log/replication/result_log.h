@@ -41,6 +41,8 @@ class ResultLog {
     RangeSet new_units;            // Completed by this batch; by a fragment if it was the last missing one.
     uint64_t duplicate_count = 0;  // Discarded results. A large result counts at its first fragment.
     bool has_stale_units = false;  // Some results were discarded because of the batch's generation.
+    // If new_units is not empty: the position of their record, or those of all fragments of a large result.
+    std::vector<uint64_t> positions;
   };
 
   // Each Append returns a sequence number at which its contents, or their first copy, are saved. Sequence

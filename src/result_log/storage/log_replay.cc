@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 namespace metacomm {
 namespace {
@@ -41,6 +42,7 @@ void ApplyFragment(const ResultBatch& batch, uint64_t position, LogState& state,
     index.AddEntry(IndexEntryKind::kResult, unit_id, fragment_position);
   }
   state.saved_size += fragment.result_size;
+  ++state.site_saved_counts[batch.site];
   MarkSaved(unit_id, unit_id + 1, state);
 }
 
@@ -51,6 +53,7 @@ void ApplyBatch(const ResultBatch& batch, uint64_t position, LogState& state, In
     MarkSaved(begin, end, state);
   }
   state.saved_size += batch.payload.size();
+  state.site_saved_counts[batch.site] += batch.units.size();
 }
 
 void ApplyEpoch(const Record& record, LogState& state) {
@@ -79,8 +82,13 @@ void ApplyGeneration(const Record& record, LogState& state) {
   state.saved_units.Erase(generation.discarded_units);
   state.failed_units.Erase(generation.discarded_units);
   state.inputs.ForgetUnits(generation.discarded_units);
-  if (state.saved_units.size() < saved_count)
+  if (state.saved_units.size() < saved_count) {
     state.saved_size = state.saved_size / saved_count * state.saved_units.size();
+    const double kept_share =
+        static_cast<double>(state.saved_units.size()) / static_cast<double>(saved_count);
+    for (auto& [site, count] : state.site_saved_counts)
+      count = std::llround(static_cast<double>(count) * kept_share);
+  }
   for (const auto& [begin, end] : generation.discarded_units.ranges()) {
     EraseUnits(state.attempts, begin, end);
     EraseUnits(state.partial_results, begin, end);
@@ -96,6 +104,15 @@ void ApplyInputs(const Record& record, LogState& state) {
   state.inputs.ForgetUnits(inputs.forgotten_units);
   if (!state.job) return;
   for (const InputHash& hash : inputs.hashes) state.inputs.AddHash(hash, state.job->round_ends);
+}
+
+void ApplyRound(const Record& record, LogState& state) {
+  const auto round = Deserialize<RoundRecord>(record.body);
+  // After a gap, the job or an earlier round may be missing.
+  if (!state.job || round.round_index > state.job->round_ends.size()) return;
+  state.job->round_ends.resize(round.round_index);
+  state.job->round_ends.push_back(round.end_unit);
+  state.job->unit_count = round.end_unit;
 }
 
 // Bodies that the state keeps are copied, so that they do not retain a large read buffer.
@@ -127,6 +144,8 @@ void ApplyBody(const Record& record, const ResultBatch* batch, LogState& state, 
       for (const auto& [begin, end] : units.ranges()) EraseUnits(state.attempts, begin, end);
       return;
     }
+    case RecordType::kRound:
+      return ApplyRound(record, state);
     case RecordType::kGeneration:
       return ApplyGeneration(record, state);
     case RecordType::kHolderSet:
@@ -157,12 +176,12 @@ Bytes EncodeEpochRecord(uint64_t job_id, uint64_t epoch) {
   return writer.TakeBytes();
 }
 
-bool HasFragment(const LogState& state, const ResultBatch& batch) {
+const PartialResult* FindPartialResult(const LogState& state, const ResultBatch& batch) {
   const auto partials = state.partial_results.find(batch.units.front());
-  return partials != state.partial_results.end() &&
-         std::any_of(partials->second.begin(), partials->second.end(), [&](const PartialResult& partial) {
-           return IsSameExecution(partial, batch) && partial.positions.contains(batch.fragment->offset);
-         });
+  if (partials == state.partial_results.end()) return nullptr;
+  const auto partial = std::ranges::find_if(
+      partials->second, [&](const PartialResult& other) { return IsSameExecution(other, batch); });
+  return partial == partials->second.end() ? nullptr : &*partial;
 }
 
 void ApplyRecord(const Record& record, const ResultBatch* batch, LogState& state, IndexBuilder& index) {

@@ -19,11 +19,18 @@ struct AttemptsRecord {
   METACOMM_FIELDS(unit_id, counts)
 };
 
+struct RoundRecord {
+  uint64_t round_index = 0;
+  uint64_t end_unit = 0;
+  METACOMM_FIELDS(round_index, end_unit)
+};
+
 constexpr uint64_t kEpochRecordSize = kRecordHeaderSize + 20;
 Bytes EncodeEpochRecord(uint64_t job_id, uint64_t epoch);
 
-// Returns true if `state` has this fragment of this execution. `batch` must be a fragment.
-bool HasFragment(const LogState& state, const ResultBatch& batch);
+// Returns the stored fragments of the execution of `batch`, which must be a fragment, or null if there are
+// none.
+const PartialResult* FindPartialResult(const LogState& state, const ResultBatch& batch);
 
 // Applies the record at state.end_position. `batch` is the parsed body of a kBatch record, or null to parse
 // it here. Throws kCorruption for a malformed body, and kInvalidArgument for another version or job.

@@ -31,6 +31,7 @@ enum class RecordType : uint32_t {
   kGeneration = 13,
   kFingerprint = 14,
   kInputs = 15,
+  kRound = 16,
 };
 
 struct RecordHeader {
