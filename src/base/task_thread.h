@@ -3,8 +3,10 @@
 #include <condition_variable>
 #include <deque>
 #include <functional>
+#include <future>
 #include <mutex>
-#include <thread>
+
+#include "base/background_thread.h"
 
 namespace metacomm {
 
@@ -12,7 +14,7 @@ namespace metacomm {
 // all of them.
 class TaskThread {
  public:
-  TaskThread() : thread_([this] { RunTasks(); }) {}
+  TaskThread() : thread_(StartBackgroundThread([this] { RunTasks(); })) {}
   ~TaskThread() {
     Submit({});
     thread_.join();
@@ -24,6 +26,13 @@ class TaskThread {
       tasks_.push_back(std::move(task));
     }
     task_available_.notify_one();
+  }
+
+  // Returns once the tasks that were submitted before have run.
+  void WaitForTasks() {
+    const auto completion = std::make_shared<std::promise<void>>();
+    Submit([completion] { completion->set_value(); });
+    completion->get_future().wait();
   }
 
  private:

@@ -1,11 +1,11 @@
 #pragma once
 
 #include <array>
-#include <condition_variable>
 #include <deque>
-#include <thread>
+#include <mutex>
 
 #include "base/event_loop.h"
+#include "base/task_thread.h"
 #include "result_log/storage/executor.h"
 
 namespace metacomm {
@@ -13,7 +13,7 @@ namespace metacomm {
 // Has one thread per queue, and runs completions on an EventLoop.
 class ThreadExecutor : public Executor {
  public:
-  explicit ThreadExecutor(EventLoop& loop);
+  explicit ThreadExecutor(EventLoop& loop) : loop_(loop) {}
   ~ThreadExecutor() override { Stop(); }
 
   void Submit(Queue queue, std::function<void()> task, Completion completion) override;
@@ -23,13 +23,10 @@ class ThreadExecutor : public Executor {
 
  private:
   struct Worker {
-    std::deque<std::pair<std::function<void()>, Completion>> tasks;  // The first one may be running.
-    std::deque<std::function<void()>> completions;
-    std::condition_variable changed;
-    std::thread thread;
+    std::deque<std::function<void()>> completions;  // Guarded by mutex_.
+    std::optional<TaskThread> thread{std::in_place};
   };
 
-  void RunTasks(Worker& worker);
   // Returns false if the worker has no completion.
   bool RunCompletion(Worker& worker);
 
@@ -37,7 +34,7 @@ class ThreadExecutor : public Executor {
   std::mutex mutex_;
   std::array<Worker, kQueueCount> workers_;
   // Shared with posted callbacks, which may outlive this object.
-  std::shared_ptr<bool> is_stopped_ = std::make_shared<bool>(false);
+  std::shared_ptr<std::atomic<bool>> is_stopped_ = std::make_shared<std::atomic<bool>>(false);
 };
 
 }  // namespace metacomm
