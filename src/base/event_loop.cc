@@ -16,7 +16,7 @@ EventLoop::EventLoop()
   Watch(wake_event_.get(), EPOLLIN, [this](uint32_t) { RunPosted(); });
 }
 
-void EventLoop::Control(int operation, int descriptor, uint32_t events) {
+void EventLoop::UpdateEpoll(int operation, int descriptor, uint32_t events) {
   epoll_event event{};
   event.events = events;
   // The generation identifies an event of a closed descriptor whose number was reused in the same round.
@@ -27,10 +27,10 @@ void EventLoop::Control(int operation, int descriptor, uint32_t events) {
 void EventLoop::Watch(int descriptor, uint32_t events, std::function<void(uint32_t)> handler) {
   watchers_[descriptor] =
       std::make_shared<Watcher>(Watcher{static_cast<uint32_t>(next_id_++), std::move(handler)});
-  Control(EPOLL_CTL_ADD, descriptor, events);
+  UpdateEpoll(EPOLL_CTL_ADD, descriptor, events);
 }
 
-void EventLoop::SetEvents(int descriptor, uint32_t events) { Control(EPOLL_CTL_MOD, descriptor, events); }
+void EventLoop::SetEvents(int descriptor, uint32_t events) { UpdateEpoll(EPOLL_CTL_MOD, descriptor, events); }
 
 void EventLoop::Unwatch(int descriptor) {
   if (watchers_.erase(descriptor) != 0) epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);

@@ -54,7 +54,7 @@ class EventLoop final : public EventScheduler {
     std::function<void(uint32_t)> handler;
   };
 
-  void Control(int operation, int descriptor, uint32_t events);
+  void UpdateEpoll(int operation, int descriptor, uint32_t events);
   void RunPosted();
 
   std::mutex mutex_;

@@ -122,8 +122,8 @@ TEST(ResumableStreamTest, RefusesAPathThatStartsPastAGap) {
   sender.stream.RequestAcknowledgement();
   ExchangeUntilIdle(sender, receiver);
   sender.StartPath(100);
-  Side stranger;
-  EXPECT_THROW(ExchangeUntilIdle(sender, stranger), Error);
+  Side foreign_peer;
+  EXPECT_THROW(ExchangeUntilIdle(sender, foreign_peer), Error);
 }
 
 }  // namespace

@@ -58,7 +58,7 @@ size_t ColumnLayout::FindDominantColumn() const {
 }
 
 template <typename MoveBytes>
-void ColumnLayout::Walk(const Node& node, const MoveBytes& move_bytes) const {
+void ColumnLayout::VisitColumns(const Node& node, const MoveBytes& move_bytes) const {
   uint64_t count = node.count;
   if (node.is_variable) {
     const uint64_t length =
@@ -71,13 +71,13 @@ void ColumnLayout::Walk(const Node& node, const MoveBytes& move_bytes) const {
     return;
   }
   for (; count > 0; --count) {
-    for (const Node& child : node.children) Walk(child, move_bytes);
+    for (const Node& child : node.children) VisitColumns(child, move_bytes);
   }
 }
 
 void ColumnLayout::Split(ByteView result, std::vector<Bytes>& columns) const {
   ByteReader reader(result);
-  Walk(root_, [&](size_t column_index, uint64_t size) {
+  VisitColumns(root_, [&](size_t column_index, uint64_t size) {
     const ByteView bytes = reader.ReadRaw(size);
     columns[column_index].insert(columns[column_index].end(), bytes.begin(), bytes.end());
     return bytes;
@@ -85,7 +85,7 @@ void ColumnLayout::Split(ByteView result, std::vector<Bytes>& columns) const {
 }
 
 void ColumnLayout::Join(std::vector<ByteReader>& columns, Bytes& output) const {
-  Walk(root_, [&](size_t column_index, uint64_t size) {
+  VisitColumns(root_, [&](size_t column_index, uint64_t size) {
     const ByteView bytes = columns[column_index].ReadRaw(size);
     output.insert(output.end(), bytes.begin(), bytes.end());
     return bytes;

@@ -44,7 +44,7 @@ class ColumnLayout {
   Node AddNode(const Type& type, uint64_t repeat_count, uint64_t row_length);
   // Calls move_bytes(column_index, size), which returns the moved bytes, in packed order.
   template <typename MoveBytes>
-  void Walk(const Node& node, const MoveBytes& move_bytes) const;
+  void VisitColumns(const Node& node, const MoveBytes& move_bytes) const;
 
   std::vector<Column> columns_;
   Node root_;

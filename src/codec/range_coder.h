@@ -83,13 +83,13 @@ class RangeEncoder {
 
   bool CodeBit(BitModel& model, bool bit) {
     const uint64_t bound = (range_ >> kProbabilityBits) * model.probability();
-    Narrow(bit ? 0 : bound, bit ? bound : range_ - bound);
+    NarrowRange(bit ? 0 : bound, bit ? bound : range_ - bound);
     model.Update(bit);
     return bit;
   }
   int CodeSymbol(SymbolModel& model, int symbol) {
     const uint64_t unit = range_ >> kProbabilityBits;
-    Narrow(unit * model.GetStart(symbol), unit * (model.GetStart(symbol + 1) - model.GetStart(symbol)));
+    NarrowRange(unit * model.GetStart(symbol), unit * (model.GetStart(symbol + 1) - model.GetStart(symbol)));
     model.Update(symbol);
     return symbol;
   }
@@ -124,7 +124,7 @@ class RangeEncoder {
     for (size_t index = words_.size(); ++words_[--index] == 0;) {
     }
   }
-  void Narrow(uint64_t start, uint64_t size) {
+  void NarrowRange(uint64_t start, uint64_t size) {
     AddToLow(start);
     range_ = size;
     if (range_ >> 32 != 0) return;
@@ -163,7 +163,7 @@ class RangeDecoder {
   bool CodeBit(BitModel& model, bool) {
     const uint64_t bound = (range_ >> kProbabilityBits) * model.probability();
     const bool bit = code_ < bound;
-    Narrow(bit ? 0 : bound, bit ? bound : range_ - bound);
+    NarrowRange(bit ? 0 : bound, bit ? bound : range_ - bound);
     model.Update(bit);
     return bit;
   }
@@ -171,7 +171,7 @@ class RangeDecoder {
     const uint64_t unit = range_ >> kProbabilityBits;
     const int symbol =
         model.FindSymbol(static_cast<int32_t>(std::min<uint64_t>(code_ / unit, 1 << kProbabilityBits)));
-    Narrow(unit * model.GetStart(symbol), unit * (model.GetStart(symbol + 1) - model.GetStart(symbol)));
+    NarrowRange(unit * model.GetStart(symbol), unit * (model.GetStart(symbol + 1) - model.GetStart(symbol)));
     model.Update(symbol);
     return symbol;
   }
@@ -199,7 +199,7 @@ class RangeDecoder {
     raw_position_ += width;
     return bits & ((uint64_t{1} << width) - 1);
   }
-  void Narrow(uint64_t start, uint64_t size) {
+  void NarrowRange(uint64_t start, uint64_t size) {
     code_ -= start;
     range_ = size;
     if (range_ >> 32 != 0) return;

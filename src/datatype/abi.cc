@@ -70,7 +70,7 @@ constexpr std::array<std::pair<std::string_view, Abi>, 5> kProfiles{{
     {"i686", {ByteOrder::kLittle, 4, 4, 4, Encoding::kX87, true}},
 }};
 
-std::string_view Trim(std::string_view text) {
+std::string_view TrimSpaces(std::string_view text) {
   const size_t begin = text.find_first_not_of(' ');
   if (begin == std::string_view::npos) return {};
   return text.substr(begin, text.find_last_not_of(' ') + 1 - begin);
@@ -146,8 +146,8 @@ Abi ParseAbi(std::string_view text) {
                   "invalid ABI '" + std::string(text) +
                       "': expected ppc32, x86_64, aarch64, s390x, i686 or a list of key=value");
     }
-    const std::string_view key = Trim(item.substr(0, separator));
-    SetProperty(abi, key, Trim(item.substr(separator + 1)));
+    const std::string_view key = TrimSpaces(item.substr(0, separator));
+    SetProperty(abi, key, TrimSpaces(item.substr(separator + 1)));
     if (!keys.insert(key).second) {
       throw Error(ErrorCode::kInvalidArgument, "invalid ABI: duplicate key '" + std::string(key) + "'");
     }

@@ -44,23 +44,24 @@ class FlattenedConversion {
         memory_type_(memory_type),
         declared_abi_(declared_abi),
         packed_(packed) {
-    Enter(source_type, packed.size() / source_type.size());
+    EnterType(source_type, packed.size() / source_type.size());
   }
 
   uint64_t scalar_count() const { return scalar_count_; }
 
-  void Fill(const MemoryType& type, StridedAddress memory, uint64_t count) {
+  void FillMemory(const MemoryType& type, StridedAddress memory, uint64_t count) {
     if (type.data_size() == 0) return;
     if (type.kind() == MemoryType::Kind::kScalar) return FillScalars(type, memory, count);
     const auto stride = static_cast<ptrdiff_t>(type.stride());
     for (; count > 0 && !packed_.empty(); --count, memory.address += memory.stride) {
       if (type.kind() == MemoryType::Kind::kStrided)
-        Fill(*type.element(), {memory.address, stride}, type.element_count());
+        FillMemory(*type.element(), {memory.address, stride}, type.element_count());
       for (const MemoryBlock& block : type.blocks()) {
-        Fill(*type.element(), {memory.address + static_cast<uintptr_t>(block.offset), stride}, block.count);
+        FillMemory(*type.element(), {memory.address + static_cast<uintptr_t>(block.offset), stride},
+                   block.count);
       }
       for (const MemoryField& field : type.fields()) {
-        Fill(*field.type, {memory.address + static_cast<uintptr_t>(field.offset), 0}, 1);
+        FillMemory(*field.type, {memory.address + static_cast<uintptr_t>(field.offset), 0}, 1);
       }
     }
   }
@@ -73,7 +74,7 @@ class FlattenedConversion {
     size_t field_index = 0;
   };
 
-  void Enter(const Type& type, uint64_t count) {
+  void EnterType(const Type& type, uint64_t count) {
     if (type.size() != 0) stack_.push_back({&StripArray(type), count * GetRepeatCount(type)});
   }
 
@@ -86,7 +87,7 @@ class FlattenedConversion {
       } else if (frame.type->kind() == Type::Kind::kScalar) {
         return frame;
       } else if (frame.field_index < frame.type->fields().size()) {
-        Enter(*frame.type->fields()[frame.field_index++].type, 1);
+        EnterType(*frame.type->fields()[frame.field_index++].type, 1);
       } else {
         frame = {frame.type, frame.count - 1};
       }
@@ -170,9 +171,9 @@ void ThrowTypeMismatch(const Type& source, const Type& destination) {
 uint64_t RunFlattened(Pass pass, const Type& source_type, ByteView packed, const MemoryType& memory_type,
                       void* destination, size_t capacity, const Abi& declared_abi) {
   FlattenedConversion conversion(pass, source_type, packed, memory_type, declared_abi);
-  conversion.Fill(memory_type,
-                  {reinterpret_cast<uintptr_t>(destination), static_cast<ptrdiff_t>(memory_type.extent())},
-                  capacity);
+  conversion.FillMemory(
+      memory_type, {reinterpret_cast<uintptr_t>(destination), static_cast<ptrdiff_t>(memory_type.extent())},
+      capacity);
   return conversion.scalar_count();
 }
 

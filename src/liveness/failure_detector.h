@@ -1,7 +1,7 @@
 // One gateway's judgement of which ranks of its site are alive. No I/O.
 //
 // A gateway that has not heard a rank for a while asks the site's other gateways, and counts their answers
-// as signs of life. A rank that none of them has heard for LivenessTiming::rank_timeout is dead. No verdict
+// as signs of life. A rank that none of them has heard for LivenessTiming::rank_timeout is dead. No decision
 // waits for an answer, so a dead or paused gateway delays nothing.
 #pragma once
 

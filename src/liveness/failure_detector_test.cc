@@ -87,7 +87,7 @@ TEST_F(FailureDetectorTest, MeetsTheBoundWhenTheOtherGatewayDiesAtAnyMoment) {
   EXPECT_EQ(gateways_[0].dead, std::vector{kVictim});
 }
 
-TEST_F(FailureDetectorTest, ConvictsNobodyAfterItsOwnPauses) {
+TEST_F(FailureDetectorTest, DeclaresNobodyDeadAfterItsOwnPauses) {
   gateways_[1].is_running = false;
   std::mt19937 random(1);
   for (int count = 0; count < 200; ++count) {
@@ -103,7 +103,7 @@ TEST_F(FailureDetectorTest, ConvictsNobodyAfterItsOwnPauses) {
   EXPECT_EQ(CountDeaths(), 0U);
 }
 
-TEST_F(FailureDetectorTest, ConvictsNobodyWhileItIsIsolated) {
+TEST_F(FailureDetectorTest, DeclaresNobodyDeadWhileItIsIsolated) {
   are_gateways_connected_ = false;
   lone_connectivity_ = Connectivity::kNone;
   gateways_[0].heard = {};
@@ -133,7 +133,7 @@ TEST_F(FailureDetectorTest, LearnsFromItsPeerAfterARestart) {
   EXPECT_EQ(gateways_[0].dead, std::vector{kVictim});
 }
 
-TEST_F(FailureDetectorTest, ConvictsARankThatIsKnownOnlyByItsNumber) {
+TEST_F(FailureDetectorTest, DeclaresDeadARankThatIsKnownOnlyByItsNumber) {
   for (const Rank rank : {kVictim.rank, Rank{7}}) gateways_[0].detector->MonitorRank(rank);
   RunFor(kDetectionBound);
   EXPECT_EQ(gateways_[0].dead, (std::vector{ProcessId{7, 0}}));

@@ -101,7 +101,7 @@ bool ProgressEngine::YieldProcessor(Lock& lock, TimePoint now) {
 }
 
 // Returns true when `is_done`, and false when it is time to sleep.
-bool ProgressEngine::Spin(Lock& lock, const std::function<bool()>& is_done) {
+bool ProgressEngine::SpinForEvents(Lock& lock, const std::function<bool()>& is_done) {
   TimePoint sleep_time = TimePoint::max();
   TimePoint yield_time = TimePoint::max();
   for (uint32_t count = 1;; ++count) {
@@ -124,7 +124,7 @@ bool ProgressEngine::Spin(Lock& lock, const std::function<bool()>& is_done) {
   }
 }
 
-void ProgressEngine::Sleep(Lock& lock) {
+void ProgressEngine::WaitForEvents(Lock& lock) {
   try {
     loop_.RunOnce(lock, transport_.PrepareToSleep());
     transport_.FinishSleep();
@@ -144,9 +144,9 @@ void ProgressEngine::WaitUntil(Lock& lock, const std::function<bool()>& is_done)
       continue;
     }
     const PollerRole role(*this);
-    if (Spin(lock, is_done)) return;
+    if (SpinForEvents(lock, is_done)) return;
     is_caller_sleeping_ = true;
-    Sleep(lock);
+    WaitForEvents(lock);
     is_caller_sleeping_ = false;
     is_caller_active_.store(true, kRelaxed);
     if (is_background_parked_.exchange(0) != 0) is_background_parked_.notify_one();
@@ -167,7 +167,7 @@ void ProgressEngine::RunBackgroundThread() {
     }
     while (!has_poller_ && follower_count_ == 0 && !is_stopping_ && !is_caller_active_.load(kRelaxed)) {
       const PollerRole role(*this);
-      Sleep(lock);
+      WaitForEvents(lock);
     }
   }
 }

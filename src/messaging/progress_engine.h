@@ -29,9 +29,9 @@ class ProgressEngine {
   class PollerRole;
 
   bool PollOnce(Lock& lock, bool runs_loop);
-  bool Spin(Lock& lock, const std::function<bool()>& is_done);
+  bool SpinForEvents(Lock& lock, const std::function<bool()>& is_done);
   bool YieldProcessor(Lock& lock, TimePoint now);
-  void Sleep(Lock& lock);
+  void WaitForEvents(Lock& lock);
   void RunBackgroundThread();
 
   EventLoop& loop_;

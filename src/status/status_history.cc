@@ -19,7 +19,7 @@ StatusHistory::StatusHistory(const Json& document) {
   }
 }
 
-void StatusHistory::Accumulate(const Sample& source, uint64_t part_count, Sample& target) {
+void StatusHistory::AccumulateSample(const Sample& source, uint64_t part_count, Sample& target) {
   target.time = source.time;
   target.is_stalled |= source.is_stalled;
   for (const auto& [name, site] : source.sites) {
@@ -43,14 +43,14 @@ bool StatusHistory::AddObservation(const JobStatus& status, double time) {
       if (sample.time > contact_time) sample.sites[site.name].is_unreachable = true;
     }
   }
-  Accumulate(observation, sample_seconds_, pending_sample_);
+  AccumulateSample(observation, sample_seconds_, pending_sample_);
   if (++pending_seconds_ < sample_seconds_) return false;
   pending_seconds_ = 0;
   samples_.push_back(std::exchange(pending_sample_, {}));
   if (samples_.size() >= kMaximumSampleCount) {
     std::vector<Sample> merged_samples(samples_.size() / 2);
     for (size_t index = 0; index < 2 * merged_samples.size(); ++index) {
-      Accumulate(samples_[index], 2, merged_samples[index / 2]);
+      AccumulateSample(samples_[index], 2, merged_samples[index / 2]);
     }
     samples_ = std::move(merged_samples);
     sample_seconds_ *= 2;

@@ -38,7 +38,7 @@ class StatusHistory {
   };
 
   // Adds `source` to `target`, as one of `part_count` equal parts.
-  static void Accumulate(const Sample& source, uint64_t part_count, Sample& target);
+  static void AccumulateSample(const Sample& source, uint64_t part_count, Sample& target);
 
   uint64_t sample_seconds_ = 1;
   std::vector<Sample> samples_;

@@ -97,15 +97,15 @@ TEST_F(ConnectionTest, ReportsAWrongSecret) {
   EXPECT_FALSE(server_.connection);
 }
 
-TEST_F(ConnectionTest, DropsAStrangerAndKeepsServing) {
-  const FileDescriptor stranger(socket(AF_INET, SOCK_STREAM, 0));
+TEST_F(ConnectionTest, DropsAForeignPeerAndKeepsServing) {
+  const FileDescriptor foreign_peer(socket(AF_INET, SOCK_STREAM, 0));
   const sockaddr_in address{AF_INET, htons(port_), {htonl(INADDR_LOOPBACK)}};
-  ASSERT_EQ(connect(stranger.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
+  ASSERT_EQ(connect(foreign_peer.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
   // A header that announces one byte more than a handshake may have.
   const FrameHeader header = EncodeFrameHeader(FrameType::kHandshake, kMaxHandshakeSize + 1);
-  ASSERT_EQ(write(stranger.get(), header.data(), header.size()), 5);
+  ASSERT_EQ(write(foreign_peer.get(), header.data(), header.size()), 5);
   char byte = 0;
-  EXPECT_TRUE(RunUntil(loop_, [&] { return recv(stranger.get(), &byte, 1, MSG_DONTWAIT) == 0; }, 5s));
+  EXPECT_TRUE(RunUntil(loop_, [&] { return recv(foreign_peer.get(), &byte, 1, MSG_DONTWAIT) == 0; }, 5s));
   Connect();
 }
 

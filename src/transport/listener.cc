@@ -48,7 +48,7 @@ class Listener::Implementation {
         if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) SuspendAccepting();
         return;
       }
-      // Dropping the oldest keeps idle strangers from locking out the job's own processes.
+      // Dropping the oldest keeps idle unauthenticated peers from locking out the job's own processes.
       if (pending_.size() >= max_pending_count_) pending_.erase(pending_.begin());
       const uint64_t id = next_id_++;
       Connection::Handlers handlers;

@@ -18,7 +18,7 @@ const sockaddr* AsSockaddr(const ResolvedAddress& address) {
   return reinterpret_cast<const sockaddr*>(&address.storage);
 }
 
-std::vector<ResolvedAddress> Resolve(const SocketAddress& address, int flags, std::string& error) {
+std::vector<ResolvedAddress> ResolveAddress(const SocketAddress& address, int flags, std::string& error) {
   const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* list = nullptr;
   const int status = getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &list);
@@ -85,11 +85,11 @@ struct Resolver::Lookup {
 Resolver::Resolver(EventLoop& loop, const SocketAddress& address, Handler handler)
     : loop_(loop), lookup_(std::make_shared<Lookup>()) {
   if (!lookup_->done_event) ThrowSystemError("cannot create an event descriptor");
-  lookup_->addresses = Resolve(address, AI_NUMERICHOST, lookup_->error);
+  lookup_->addresses = ResolveAddress(address, AI_NUMERICHOST, lookup_->error);
   if (lookup_->addresses.empty()) {
     StartBackgroundThread([lookup = lookup_, address] {
       const std::lock_guard lock(lookup->mutex);
-      lookup->addresses = Resolve(address, 0, lookup->error);
+      lookup->addresses = ResolveAddress(address, 0, lookup->error);
       eventfd_write(lookup->done_event.get(), 1);
     }).detach();
   } else {
@@ -107,7 +107,7 @@ Resolver::~Resolver() { loop_.Unwatch(lookup_->done_event.get()); }
 
 FileDescriptor ListenOn(const SocketAddress& address) {
   std::string error;
-  for (const ResolvedAddress& candidate : Resolve(address, 0, error)) {
+  for (const ResolvedAddress& candidate : ResolveAddress(address, 0, error)) {
     FileDescriptor result = CreateSocket(candidate);
     if (bind(result.get(), AsSockaddr(candidate), candidate.size) == 0 &&
         listen(result.get(), INT32_MAX) == 0) {

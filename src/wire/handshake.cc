@@ -57,10 +57,10 @@ Handshake::Handshake(Side side, Credentials credentials)
 
 void Handshake::HandleMessage(const SharedBytes& message) {
   ByteReader reader(message);
-  if (reader.ReadFixed<uint32_t>() != kMagic) Refuse("the handshake does not use the metacomm protocol");
+  if (reader.ReadFixed<uint32_t>() != kMagic) RefusePeer("the handshake does not use the metacomm protocol");
   if (const auto version = reader.ReadFixed<uint16_t>(); version != kProtocolVersion) {
-    Refuse("protocol version " + std::to_string(version) + " differs from version " +
-           std::to_string(kProtocolVersion) + "; install the same metacomm release on every host");
+    RefusePeer("protocol version " + std::to_string(version) + " differs from version " +
+               std::to_string(kProtocolVersion) + "; install the same metacomm release on every host");
   }
   const auto kind = static_cast<MessageKind>(reader.ReadFixed<uint8_t>());
   if (kind == MessageKind::kRefusal) {
@@ -75,23 +75,24 @@ void Handshake::HandleMessage(const SharedBytes& message) {
   } else if (state_ == State::kAwaitingProof && kind == MessageKind::kProof) {
     HandleProof(reader.remaining());
   } else {
-    Refuse("unexpected handshake message of kind " + std::to_string(static_cast<int>(kind)));
+    RefusePeer("unexpected handshake message of kind " + std::to_string(static_cast<int>(kind)));
   }
 }
 
 void Handshake::HandleGreeting(const SharedBytes& message) {
   auto greeting = Deserialize<Greeting>(message);
-  if (greeting.job_id != credentials_.job_id) Refuse("the two processes belong to different jobs");
+  if (greeting.job_id != credentials_.job_id) RefusePeer("the two processes belong to different jobs");
   if (greeting.identity.run.ConflictsWith(credentials_.identity.run)) {
-    Refuse("the two processes belong to different runs of one job directory; stop those of the earlier run");
+    RefusePeer(
+        "the two processes belong to different runs of one job directory; stop those of the earlier run");
   }
-  if (greeting.identity.role > ClientRole::kReplica) Refuse("the greeting has an unknown role");
+  if (greeting.identity.role > ClientRole::kReplica) RefusePeer("the greeting has an unknown role");
   peer_ = std::move(greeting.identity);
   if (const auto& expected = credentials_.expected_peer;
       expected && (peer_.role != expected->role || peer_.rank != expected->rank ||
                    peer_.site != expected->site.value_or(peer_.site))) {
-    Refuse("the address belongs to another process of the job, with rank or index " +
-           std::to_string(peer_.rank) + " at site " + std::to_string(peer_.site));
+    RefusePeer("the address belongs to another process of the job, with rank or index " +
+               std::to_string(peer_.rank) + " at site " + std::to_string(peer_.site));
   }
   state_ = State::kAwaitingProof;
   output_ = side_ == Side::kDialer ? EncodeMessage(MessageKind::kProof, ComputeProof(side_)) : greeting_;
@@ -99,7 +100,7 @@ void Handshake::HandleGreeting(const SharedBytes& message) {
 
 void Handshake::HandleProof(ByteView proof) {
   if (!AreDigestsEqual(proof, ComputeProof(side_ == Side::kDialer ? Side::kListener : Side::kDialer))) {
-    Refuse("wrong job secret");
+    RefusePeer("wrong job secret");
   }
   state_ = State::kComplete;
   // The listener proves itself last, so a stranger obtains nothing that depends on the secret.
@@ -112,7 +113,7 @@ Bytes Handshake::ComputeProof(Side side) const {
   return ComputeHmac(AsBytes(credentials_.secret), message);
 }
 
-void Handshake::Refuse(const std::string& cause) {
+void Handshake::RefusePeer(const std::string& cause) {
   output_ = EncodeMessage(MessageKind::kRefusal, AsBytes(cause));
   throw Error(ErrorCode::kProtocol, cause);
 }

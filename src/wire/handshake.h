@@ -51,7 +51,7 @@ class Handshake {
   void HandleGreeting(const SharedBytes& message);
   void HandleProof(ByteView proof);
   Bytes ComputeProof(Side side) const;
-  [[noreturn]] void Refuse(const std::string& cause);
+  [[noreturn]] void RefusePeer(const std::string& cause);
 
   Side side_;
   Credentials credentials_;

@@ -82,11 +82,11 @@ void ResultRelay::RemoveSender(const Peer& peer) {
   workers_to_acknowledge_.erase(peer);
 }
 
-uint64_t ResultRelay::InsertBatch(const SharedBytes& encoded, Custody custody) {
+uint64_t ResultRelay::InsertBatch(const SharedBytes& encoded, HeldBatch held) {
   const ResultBatch batch = ParseResultBatch(encoded);
   ResultOutbox::Entry entry = ResultOutbox::MakeEntry(encoded, batch);
-  custody.is_local = batch.site == site_;
-  if (custody.is_local) {
+  held.is_local = batch.site == site_;
+  if (held.is_local) {
     backlog_update_.added_units.Insert(entry.units);
     backlog_update_.removed_units.Erase(entry.units);
     backlog_update_.added_size += entry.size;
@@ -94,31 +94,31 @@ uint64_t ResultRelay::InsertBatch(const SharedBytes& encoded, Custody custody) {
     is_backlog_changed_ = true;
   }
   const uint64_t batch_id = outbox_.Insert(std::move(entry));
-  custody_.emplace_hint(custody_.end(), batch_id, custody);
+  held_batches_.emplace_hint(held_batches_.end(), batch_id, held);
   return batch_id;
 }
 
-BatchAcknowledgement* ResultRelay::FindAcknowledgement(const Custody& custody, uint32_t size) {
-  const auto sender = senders_.find(custody.sender);
-  if (sender == senders_.end() || sender->second.id != custody.sender_id) return nullptr;
+BatchAcknowledgement* ResultRelay::FindAcknowledgement(const HeldBatch& held, uint32_t size) {
+  const auto sender = senders_.find(held.sender);
+  if (sender == senders_.end() || sender->second.id != held.sender_id) return nullptr;
   sender->second.acknowledged_size += size;
-  const bool may_wait = std::holds_alternative<uint64_t>(custody.sender) &&
+  const bool may_wait = std::holds_alternative<uint64_t>(held.sender) &&
                         sender->second.acknowledged_size < kPromptAcknowledgementSize;
-  (may_wait ? workers_to_acknowledge_ : senders_to_acknowledge_).insert(custody.sender);
+  (may_wait ? workers_to_acknowledge_ : senders_to_acknowledge_).insert(held.sender);
   return &sender->second.acknowledgement;
 }
 
 void ResultRelay::RemoveBatch(uint64_t batch_id, bool is_complete) {
-  const auto node = custody_.extract(batch_id);
+  const auto node = held_batches_.extract(batch_id);
   if (!node) return;
-  const Custody& custody = node.mapped();
+  const HeldBatch& held = node.mapped();
   const ResultOutbox::Entry entry = outbox_.Remove(batch_id).value();
-  if (custody.is_spooled || batch_id < next_batch_to_spool_) batches_to_release_.Insert(batch_id);
-  if (BatchAcknowledgement* acknowledgement = FindAcknowledgement(custody, entry.size)) {
-    acknowledgement->finished_batches.Insert(custody.sender_batch_id);
-    if (!is_complete) acknowledgement->incomplete_batches.Insert(custody.sender_batch_id);
+  if (held.is_spooled || batch_id < next_batch_to_spool_) batches_to_release_.Insert(batch_id);
+  if (BatchAcknowledgement* acknowledgement = FindAcknowledgement(held, entry.size)) {
+    acknowledgement->finished_batches.Insert(held.sender_batch_id);
+    if (!is_complete) acknowledgement->incomplete_batches.Insert(held.sender_batch_id);
   }
-  if (custody.is_local) {
+  if (held.is_local) {
     backlog_update_.removed_units.Insert(entry.units);
     // The master's guidance also releases the units that this drops.
     if (std::exchange(backlog_update_.generation, entry.generation) != entry.generation)
@@ -131,8 +131,8 @@ void ResultRelay::RemoveBatch(uint64_t batch_id, bool is_complete) {
 }
 
 RangeSet ResultRelay::SelectRetained(const RangeSet& batch_ids) const {
-  if (custody_.empty()) return {};
-  return batch_ids.Intersect({custody_.begin()->first, custody_.rbegin()->first + 1});
+  if (held_batches_.empty()) return {};
+  return batch_ids.Intersect({held_batches_.begin()->first, held_batches_.rbegin()->first + 1});
 }
 
 void ResultRelay::SetReceiver(std::optional<Peer> receiver) {
@@ -178,8 +178,8 @@ bool ResultRelay::HandleReceiverMessage(const Peer& receiver, const Message& mes
 
 void ResultRelay::SpoolBatchesBefore(TimePoint time) {
   std::vector<std::pair<uint64_t, SharedBytes>> batches;
-  for (auto next = custody_.lower_bound(next_batch_to_spool_);
-       next != custody_.end() && next->second.arrival_time < time; ++next) {
+  for (auto next = held_batches_.lower_bound(next_batch_to_spool_);
+       next != held_batches_.end() && next->second.arrival_time < time; ++next) {
     if (!next->second.is_spooled)
       batches.emplace_back(next->first, outbox_.entries().at(next->first).encoded);
     next_batch_to_spool_ = next->first + 1;
@@ -191,18 +191,18 @@ void ResultRelay::SpoolBatchesBefore(TimePoint time) {
 
 void ResultRelay::HandleSpoolWritten(const RangeSet& batch_ids) {
   batch_ids.ForEach([&](uint64_t batch_id) {
-    const auto entry = custody_.find(batch_id);
-    if (entry == custody_.end()) {
+    const auto entry = held_batches_.find(batch_id);
+    if (entry == held_batches_.end()) {
       batches_to_release_.Insert(batch_id);
       return;
     }
-    Custody& custody = entry->second;
-    custody.is_spooled = true;
+    HeldBatch& held = entry->second;
+    held.is_spooled = true;
     const bool is_next_to_send = batch_id >= outbox_.next_batch_to_send() && batch_id < next_batch_to_read_;
     if (!is_next_to_send) outbox_.SetEncoded(batch_id, {});
-    if (!std::holds_alternative<uint64_t>(custody.sender)) return;
-    if (BatchAcknowledgement* acknowledgement = FindAcknowledgement(custody, kPromptAcknowledgementSize)) {
-      acknowledgement->spooled_batches.Insert(custody.sender_batch_id);
+    if (!std::holds_alternative<uint64_t>(held.sender)) return;
+    if (BatchAcknowledgement* acknowledgement = FindAcknowledgement(held, kPromptAcknowledgementSize)) {
+      acknowledgement->spooled_batches.Insert(held.sender_batch_id);
     }
   });
 }
@@ -214,7 +214,7 @@ void ResultRelay::HandleSpoolWriteFailed(const RangeSet& batch_ids, TimePoint no
 }
 
 void ResultRelay::HandleSpoolRead(uint64_t batch_id, SharedBytes encoded) {
-  if (!custody_.contains(batch_id)) return;
+  if (!held_batches_.contains(batch_id)) return;
   if (encoded.empty()) {
     RemoveBatch(batch_id, false);
   } else {
@@ -242,7 +242,7 @@ void ResultRelay::GrantCredit() {
   // With an empty outbox a grant is always possible, so unused credit cannot block the site.
   while (!credit_requests_.empty() &&
          (outbox_.memory_size() + worker_credit_ < kMemoryBudget || outbox_.entries().empty()) &&
-         outbox_.total_size() < spool_size_limit_ && custody_.size() < kMaxBatchCount) {
+         outbox_.total_size() < spool_size_limit_ && held_batches_.size() < kMaxBatchCount) {
     auto [peer, size] = credit_requests_.front();
     credit_requests_.pop_front();
     const auto sender = senders_.find(peer);
@@ -288,9 +288,9 @@ void ResultRelay::Tick(TimePoint now) {
   if (now < next_spool_time_) return;
   next_spool_time_ = now + kSpoolInterval;
   if (!batches_to_release_.empty()) environment_.ReleaseSpool(std::exchange(batches_to_release_, {}));
-  const auto oldest = custody_.lower_bound(next_batch_to_spool_);
+  const auto oldest = held_batches_.lower_bound(next_batch_to_spool_);
   if (now >= next_state_write_ ||
-      (oldest != custody_.end() && oldest->second.arrival_time < now - kSpoolDelay)) {
+      (oldest != held_batches_.end() && oldest->second.arrival_time < now - kSpoolDelay)) {
     next_state_write_ = now + kStateWriteInterval;
     SpoolBatchesBefore(now - kSpoolDelay);
   }
@@ -305,7 +305,7 @@ std::optional<BacklogUpdate> ResultRelay::TakeBacklogUpdate() {
 BacklogUpdate ResultRelay::GetBacklogSnapshot() const {
   BacklogUpdate snapshot{.is_snapshot = true, .backlog_size = backlog_size_};
   for (const auto& [batch_id, entry] : outbox_.entries()) {
-    if (custody_.at(batch_id).is_local) snapshot.added_units.Insert(entry.units);
+    if (held_batches_.at(batch_id).is_local) snapshot.added_units.Insert(entry.units);
   }
   return snapshot;
 }

@@ -52,7 +52,7 @@ class ResultRelay {
     BatchAcknowledgement acknowledgement;
     uint64_t acknowledged_size = 0;  // Of the batches in `acknowledgement`.
   };
-  struct Custody {
+  struct HeldBatch {
     Peer sender;
     uint64_t sender_id = 0, sender_batch_id = 0;
     TimePoint arrival_time;
@@ -61,9 +61,9 @@ class ResultRelay {
   };
 
   Sender& GetSender(const Peer& peer);
-  uint64_t InsertBatch(const SharedBytes& encoded, Custody custody);
+  uint64_t InsertBatch(const SharedBytes& encoded, HeldBatch held);
   void RemoveBatch(uint64_t batch_id, bool is_complete);
-  BatchAcknowledgement* FindAcknowledgement(const Custody& custody, uint32_t size);
+  BatchAcknowledgement* FindAcknowledgement(const HeldBatch& held, uint32_t size);
   RangeSet SelectRetained(const RangeSet& batch_ids) const;
   void GrantCredit();
   void ReadAhead();
@@ -85,7 +85,7 @@ class ResultRelay {
 
   std::optional<Peer> receiver_;
   ResultOutbox outbox_;
-  std::map<uint64_t, Custody> custody_;
+  std::map<uint64_t, HeldBatch> held_batches_;
   uint64_t next_batch_to_spool_ = 0;
   TimePoint next_spool_time_;
   uint64_t next_batch_to_read_ = 0;

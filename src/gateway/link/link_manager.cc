@@ -255,7 +255,7 @@ void LinkManager::AcceptStreams() {
       if (is_accept_suspended_) loop_.SetEvents(listener_.get(), 0);
       return;
     }
-    // Dropping the oldest keeps idle strangers from locking out the job's own gateways.
+    // Dropping the oldest keeps idle unauthenticated peers from locking out the job's own gateways.
     const auto is_accepted = [](const auto& entry) { return !entry.second.dialed_neighbor; };
     if (static_cast<size_t>(std::ranges::count_if(attempts_, is_accepted)) >= kMaxAcceptedAttemptCount) {
       attempts_.erase(std::ranges::find_if(attempts_, is_accepted));

@@ -1,5 +1,5 @@
 // Flow control of bulk traffic through a relay. No I/O. The sender asks repeatedly, and the relay answers
-// with a rate that keeps its queue short, so little data is stranded there when the route changes.
+// with a rate that keeps its queue short, so little data is left there when the route changes.
 #pragma once
 
 #include "gateway/rate/link_budget.h"

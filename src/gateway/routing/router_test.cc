@@ -236,9 +236,9 @@ TEST_F(RouterTest, DialerRefusesCertificateOfAnotherAuthority) {
   AddSite("a", 1);
   AddSite("b", 1);
   AddLink(0, 1);
-  const Gateway& stranger = StartGateway({1, 0}, CreateOtherCredentials());
+  const Gateway& foreign_peer = StartGateway({1, 0}, CreateOtherCredentials());
   EXPECT_THAT(WaitForLinkError(StartGateway({0, 0}), 1), HasSubstr("credentials are not those of this job"));
-  EXPECT_TRUE(stranger.session_counts.empty());
+  EXPECT_TRUE(foreign_peer.session_counts.empty());
 }
 
 TEST_F(RouterTest, RefusesAnotherJobWithTheSameCredentials) {

@@ -7,17 +7,19 @@ namespace metacomm {
 void ThreadExecutor::Submit(Queue queue, std::function<void()> task, Completion completion) {
   if (*is_stopped_) return;
   Worker& worker = workers_[static_cast<size_t>(queue)];
-  worker.thread->Submit([this, &worker, task = std::move(task), completion = std::move(completion)]() mutable {
-    if (*is_stopped_) return;
-    std::optional<Error> error = RunTask(std::exchange(task, nullptr));
-    {
-      const std::lock_guard lock(mutex_);
-      worker.completions.emplace_back([completion = std::move(completion), error = std::move(error)] { completion(error); });
-    }
-    loop_.Post([this, &worker, is_stopped = is_stopped_] {
-      if (!*is_stopped) RunCompletion(worker);
-    });
-  });
+  worker.thread->Submit(
+      [this, &worker, task = std::move(task), completion = std::move(completion)]() mutable {
+        if (*is_stopped_) return;
+        std::optional<Error> error = RunTask(std::exchange(task, nullptr));
+        {
+          const std::lock_guard lock(mutex_);
+          worker.completions.emplace_back(
+              [completion = std::move(completion), error = std::move(error)] { completion(error); });
+        }
+        loop_.Post([this, &worker, is_stopped = is_stopped_] {
+          if (!*is_stopped) RunCompletion(worker);
+        });
+      });
 }
 
 void ThreadExecutor::Drain(Queue queue) {
