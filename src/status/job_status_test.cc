@@ -126,6 +126,17 @@ TEST_F(JobStatusTest, EachConditionIsOneEventUntilItHasEnded) {
   EXPECT_THAT(list_events(100), ElementsAre("master_moved"));
 }
 
+TEST_F(JobStatusTest, SitesAddUpToTheSavedCount) {
+  JobStatus status = DeriveAt(100);
+  const auto apportion = [&](uint64_t saved_count, const std::vector<uint64_t>& counts) {
+    status.saved_count = saved_count;
+    ApportionSavedCount(counts, status);
+    return std::vector{status.sites[0].saved_count, status.sites[1].saved_count, status.sites[2].saved_count};
+  };
+  EXPECT_THAT(apportion(100'000'003, {100'000'000, 0, 3}), testing::ElementsAre(100'000'000, 0, 3));
+  EXPECT_THAT(apportion(10, {4, 4, 4}), testing::ElementsAre(3, 4, 3));
+}
+
 TEST(RateWindowTest, BurstAfterAPauseIsSpreadOverThePause) {
   RateWindow window;
   for (int second = 0; second < 100; ++second) {

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+#include <numeric>
+
 #include "base/quantity.h"
 
 namespace metacomm {
@@ -120,6 +123,26 @@ JobStatus DeriveJobStatus(const JobDescription& job, JobStatus status, const Run
                                       is_active && silence < kMasterSilenceSeconds));
   }
   return status;
+}
+
+std::vector<uint64_t> ListSiteSavedCounts(const std::map<SiteIndex, uint64_t>& counts, size_t site_count) {
+  std::vector<uint64_t> list(site_count);
+  for (const auto& [site, count] : counts) {
+    if (site < site_count) list[site] = count;
+  }
+  return list;
+}
+
+void ApportionSavedCount(const std::vector<uint64_t>& counts, JobStatus& status) {
+  uint64_t remaining_weight = std::reduce(counts.begin(), counts.end());
+  uint64_t remaining_count = status.saved_count;
+  for (size_t index = 0; index < counts.size(); ++index) {
+    const double share =
+        static_cast<double>(counts[index]) / static_cast<double>(std::max<uint64_t>(remaining_weight, 1));
+    remaining_count -= status.sites[index].saved_count =
+        std::llround(share * static_cast<double>(remaining_count));
+    remaining_weight -= counts[index];
+  }
 }
 
 void CheckDiskSpace(uint64_t available_size, uint64_t capacity, JobStatus& status) {

@@ -171,7 +171,8 @@ void MasterProcess::RecordHandled(const RangeSet& units) {
   handled_units_.Insert(units);
 }
 
-void MasterProcess::HandleSaved(const ResultBatch& batch, const RangeSet& units) {
+void MasterProcess::HandleSaved(const ResultBatch& batch, const RangeSet& units,
+                                const std::vector<uint64_t>& /*positions*/) {
   RecordHandled(units);
   if (batch.fragment) return;
   batch.ForEachResult([&](uint64_t unit_id, ByteView result) {

@@ -91,7 +91,8 @@ class MasterProcess : public RankProcess, private MasterEnvironment {
  private:
   void Send(uint16_t gateway_index, const Message& message) override;
   void MakeInputs(InputRequest request) override;
-  void HandleSaved(const ResultBatch& batch, const RangeSet& units) override;
+  void HandleSaved(const ResultBatch& batch, const RangeSet& units,
+                   const std::vector<uint64_t>& positions) override;
   void HandleFailed(const UnitFailure& failure) override;
   void HandleDisconnected(uint16_t gateway_index) override;
   void Flush() override;

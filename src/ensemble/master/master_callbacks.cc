@@ -1,9 +1,13 @@
 #include "ensemble/master/master_callbacks.h"
 
+#include "result_log/reader/position_reader.h"
+
 namespace metacomm {
 namespace {
 
-constexpr size_t kMaxQueuedSize = size_t{8} << 20;
+// Up to the first size the queue holds the results themselves, and up to the second their positions.
+constexpr size_t kMaxQueuedPayloadSize = size_t{8} << 20;
+constexpr size_t kMaxQueuedSize = size_t{24} << 20;
 constexpr size_t kQueueEntrySize = 256;
 
 const TypePtr& GetType(std::map<uint64_t, TypePtr>& cache, const LogState& state, uint64_t type_id) {
@@ -25,7 +29,7 @@ MasterCallbacks::MasterCallbacks(const EnsembleDefinition& ensemble, std::string
 }
 
 template <typename Function>
-void MasterCallbacks::Modify(Function&& change) {
+void MasterCallbacks::ModifyQueues(Function&& change) {
   {
     const std::lock_guard lock(mutex_);
     change();
@@ -35,36 +39,51 @@ void MasterCallbacks::Modify(Function&& change) {
 }
 
 void MasterCallbacks::RequestInputs(InputRequest request) {
-  Modify([&] { input_requests_.push_back(std::move(request)); });
+  ModifyQueues([&] { input_requests_.push_back(std::move(request)); });
 }
 
-void MasterCallbacks::AddResults(const ResultBatch& batch, const RangeSet& units, const LogState& state) {
+void MasterCallbacks::AddResults(const ResultBatch& batch, const RangeSet& units,
+                                 const std::vector<uint64_t>& positions, const LogState& state) {
   if (!ensemble_.handle_result) return;
   const TypePtr& type = GetType(live_types_, state, batch.type_id);
-  Modify([&] {
-    if (batch.fragment || queued_size_ > kMaxQueuedSize || units.back() >= open_unit_count_) {
+  ModifyQueues([&] {
+    if (queued_size_ > kMaxQueuedSize || units.back() >= open_unit_count_) {
       logged_units_.Insert(units);
+      is_reader_stale_ = true;
+    } else if (batch.fragment || queued_size_ > kMaxQueuedPayloadSize) {
+      queued_size_ += kQueueEntrySize + sizeof(uint64_t) * positions.size();
+      queued_outcomes_.push_back({units, type, std::nullopt, positions});
     } else {
       queued_size_ += kQueueEntrySize + batch.payload.size();
-      queued_results_.push_back({batch, units, type});
+      queued_outcomes_.push_back({units, type, batch});
     }
   });
 }
 
-void MasterCallbacks::AddFailure(uint64_t unit_id) {
-  if (ensemble_.handle_result) Modify([&] { failed_units_.Insert(unit_id); });
+void MasterCallbacks::AddFailure(const UnitFailure& failure) {
+  if (!ensemble_.handle_result) return;
+  ModifyQueues([&] {
+    if (queued_size_ > kMaxQueuedSize || failure.unit_id >= open_unit_count_) {
+      failed_units_.Insert(failure.unit_id);
+      is_reader_stale_ = true;
+    } else {
+      queued_size_ += kQueueEntrySize + failure.message.size();
+      queued_outcomes_.push_back(
+          {.units = RangeSet::Of(failure.unit_id), .failure_message = failure.message});
+    }
+  });
 }
 
 void MasterCallbacks::AllowReplay() {
-  Modify([&] { is_replay_allowed_ = true; });
+  ModifyQueues([&] { is_replay_allowed_ = true; });
 }
 
 void MasterCallbacks::SetRoundEnded(uint64_t unit_count) {
-  Modify([&] { ended_unit_count_ = unit_count; });
+  ModifyQueues([&] { ended_unit_count_ = unit_count; });
 }
 
 void MasterCallbacks::Abort(std::exception_ptr error) {
-  Modify([&] { error_ = std::move(error); });
+  ModifyQueues([&] { error_ = std::move(error); });
 }
 
 void MasterCallbacks::ServeInputRequests() {
@@ -81,21 +100,41 @@ void MasterCallbacks::ServeInputRequests() {
   }
 }
 
-void MasterCallbacks::HandleQueuedResults(const std::deque<QueuedResults>& results) {
-  for (const QueuedResults& queued : results) {
-    const bool is_whole = queued.units.size() == queued.batch.units.size();
-    queued.batch.ForEachResult([&](uint64_t unit_id, ByteView result) {
-      if (is_whole || queued.units.Contains(unit_id)) ensemble_.handle_result(unit_id, queued.type, result);
+void MasterCallbacks::HandleQueuedOutcomes(const std::deque<QueuedOutcomes>& outcomes) {
+  std::optional<PositionReader> reader;
+  for (const QueuedOutcomes& queued : outcomes) {
+    if (!queued.type) {
+      ensemble_.handle_failure(queued.units.front(), queued.failure_message);
       ServeInputRequests();
+      continue;
+    }
+    const auto handle_result = [&](uint64_t unit_id, ByteView result) {
+      ensemble_.handle_result(unit_id, queued.type, result);
+      ServeInputRequests();
+    };
+    if (!queued.batch && !reader) reader.emplace(LogDirectory(GetPosixFileSystem(), log_directory_));
+    if (queued.positions.size() > 1) {
+      handle_result(queued.units.front(),
+                    reader->ReadFragments(queued.units.front(), queued.positions).bytes);
+      continue;
+    }
+    const ResultBatch batch =
+        queued.batch
+            ? *queued.batch
+            : ParseResultBatch(reader->ReadRecord(queued.positions.front(), RecordType::kBatch).body);
+    const bool is_whole = queued.units.size() == batch.units.size();
+    batch.ForEachResult([&](uint64_t unit_id, ByteView result) {
+      if (is_whole || queued.units.Contains(unit_id)) handle_result(unit_id, result);
     });
   }
 }
 
-void MasterCallbacks::HandleLoggedOutcomes(const RangeSet& saved_units, const RangeSet& failed_units) {
-  if (reader_) {
-    reader_->Refresh();
-  } else {
+void MasterCallbacks::HandleLoggedOutcomes(const RangeSet& saved_units, const RangeSet& failed_units,
+                                           bool is_reader_stale) {
+  if (!reader_) {
     reader_.emplace(GetPosixFileSystem(), log_directory_);
+  } else if (is_reader_stale) {
+    reader_->Refresh();
   }
   const LogState& state = reader_->state();
   METACOMM_CHECK(saved_units.Subtract(state.saved_units).empty());
@@ -113,7 +152,7 @@ void MasterCallbacks::HandleLoggedOutcomes(const RangeSet& saved_units, const Ra
 }
 
 void MasterCallbacks::RunRound(uint64_t unit_count, const std::function<bool()>& continue_audit) {
-  Modify([&] { open_unit_count_ = unit_count; });
+  ModifyQueues([&] { open_unit_count_ = unit_count; });
   for (bool is_auditing = true;;) {
     ServeInputRequests();
     is_auditing = is_auditing && continue_audit();
@@ -123,21 +162,23 @@ void MasterCallbacks::RunRound(uint64_t unit_count, const std::function<bool()>&
              (!failed_units_.empty() && failed_units_.front() < unit_count);
     };
     const auto has_work = [&] {
-      return is_auditing || is_interrupted_ || !queued_results_.empty() ||
+      return is_auditing || is_interrupted_ || !queued_outcomes_.empty() ||
              (is_replay_allowed_ && has_logged_outcomes());
     };
     changed_.wait(lock, [&] { return has_work() || ended_unit_count_ == unit_count; });
     if (!has_work()) return;
-    const std::deque<QueuedResults> results = std::exchange(queued_results_, {});
+    const std::deque<QueuedOutcomes> outcomes = std::exchange(queued_outcomes_, {});
     queued_size_ = 0;
     const RangeSet readable_units(0, is_replay_allowed_ ? unit_count : 0);
     const RangeSet saved_units = logged_units_.Intersect(readable_units);
     const RangeSet failed_units = failed_units_.Intersect(readable_units);
     logged_units_.Erase(readable_units);
     failed_units_.Erase(readable_units);
+    const bool reads_log = !saved_units.empty() || !failed_units.empty();
+    const bool is_reader_stale = reads_log && std::exchange(is_reader_stale_, false);
     lock.unlock();
-    HandleQueuedResults(results);
-    if (!saved_units.empty() || !failed_units.empty()) HandleLoggedOutcomes(saved_units, failed_units);
+    HandleQueuedOutcomes(outcomes);
+    if (reads_log) HandleLoggedOutcomes(saved_units, failed_units, is_reader_stale);
   }
 }
 

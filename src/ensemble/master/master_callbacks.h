@@ -11,8 +11,9 @@
 namespace metacomm {
 
 // Runs the master's user callbacks on one thread, while the progress thread adds work. Inputs come first, so
-// that slow result handling or a long replay never holds up dispatch. Outcomes that do not fit a bounded
-// queue, and those of earlier masters, are read from the log.
+// that slow result handling or a long replay never holds up dispatch. Results that are large or do not fit a
+// bounded queue are read from their positions in the log. Outcomes beyond a second bound, and those of
+// earlier masters, are found through the log's index.
 class MasterCallbacks {
  public:
   using InputHandler = std::function<void(InputRequest, std::vector<InputBlock>, Duration production_time)>;
@@ -23,8 +24,9 @@ class MasterCallbacks {
 
   // ---- On the progress thread. ----
   void RequestInputs(InputRequest request);
-  void AddResults(const ResultBatch& batch, const RangeSet& units, const LogState& state);
-  void AddFailure(uint64_t unit_id);
+  void AddResults(const ResultBatch& batch, const RangeSet& units, const std::vector<uint64_t>& positions,
+                  const LogState& state);
+  void AddFailure(const UnitFailure& failure);
   // The log has been verified, so earlier outcomes may be read.
   void AllowReplay();
   // Each unit below `unit_count` has a durable outcome, and it has been added.
@@ -40,16 +42,18 @@ class MasterCallbacks {
   void ServeInputRequests();
 
  private:
-  struct QueuedResults {
-    ResultBatch batch;
+  struct QueuedOutcomes {
     RangeSet units;
-    TypePtr type;
+    TypePtr type;                      // Null for a failure.
+    std::optional<ResultBatch> batch;  // If it is empty, the results are read from `positions`.
+    std::vector<uint64_t> positions;
+    std::string failure_message;
   };
 
   template <typename Function>
-  void Modify(Function&& change);
-  void HandleQueuedResults(const std::deque<QueuedResults>& results);
-  void HandleLoggedOutcomes(const RangeSet& saved_units, const RangeSet& failed_units);
+  void ModifyQueues(Function&& change);
+  void HandleQueuedOutcomes(const std::deque<QueuedOutcomes>& outcomes);
+  void HandleLoggedOutcomes(const RangeSet& saved_units, const RangeSet& failed_units, bool is_reader_stale);
 
   const EnsembleDefinition& ensemble_;
   const std::string log_directory_;
@@ -62,9 +66,10 @@ class MasterCallbacks {
   std::condition_variable changed_;
   std::atomic<bool> is_interrupted_ = false;  // An input request or an error is waiting.
   std::deque<InputRequest> input_requests_;
-  std::deque<QueuedResults> queued_results_;
+  std::deque<QueuedOutcomes> queued_outcomes_;
   size_t queued_size_ = 0;
   RangeSet logged_units_, failed_units_;  // Saved and failed units to read from the log.
+  bool is_reader_stale_ = true;           // Some of them were added after reader_ was refreshed.
   bool is_replay_allowed_ = false;
   uint64_t open_unit_count_ = 0;
   std::optional<uint64_t> ended_unit_count_;

@@ -104,7 +104,8 @@ void MasterNode::HandleResults(uint16_t gateway_index, const Results& results) {
   const bool is_complete =
       !outcome.has_stale_units && (!batch->fragment || state.HasOutcome(batch->units.front()));
   pending_records_.push_back({outcome.sequence, gateway_index, gateway.connection_count, results.batch_id,
-                              is_complete, std::move(*batch), std::move(outcome.new_units)});
+                              is_complete, std::move(*batch), std::move(outcome.new_units),
+                              std::move(outcome.positions)});
 }
 
 uint64_t MasterNode::BeginGeneration(const GenerationRecord& generation) {
@@ -152,7 +153,7 @@ void MasterNode::HandleCommit(uint64_t sequence, const CommitPoint& point) {
     if (!record.new_units.empty()) {
       uncommitted_saved_count_ -= record.new_units.size();
       scheduler_.HandleOutcomes(record.new_units, record.batch.site);
-      environment_.HandleSaved(record.batch, record.new_units);
+      environment_.HandleSaved(record.batch, record.new_units, record.positions);
     }
     Gateway& gateway = gateways_[record.gateway_index];
     if (gateway.connection_count != record.connection_count) continue;

@@ -13,8 +13,10 @@ class MasterEnvironment {
   virtual void Send(uint16_t gateway_index, const Message& message) = 0;
   // Ends in MasterNode::HandleInputs. Requests are answered in order.
   virtual void MakeInputs(InputRequest request) = 0;
-  // `units` of `batch` are now durable. For a fragment, the whole result is.
-  virtual void HandleSaved(const ResultBatch& batch, const RangeSet& units) = 0;
+  // `units` of `batch` are now durable. For a fragment, the whole result is. `positions` are those of
+  // ResultLog::AppendOutcome.
+  virtual void HandleSaved(const ResultBatch& batch, const RangeSet& units,
+                           const std::vector<uint64_t>& positions) = 0;
   // The failure is now durable.
   virtual void HandleFailed(const UnitFailure& failure) = 0;
 };
@@ -68,6 +70,7 @@ class MasterNode : private LeaseScheduler::Environment {
     bool is_complete = true;
     ResultBatch batch;
     RangeSet new_units;
+    std::vector<uint64_t> positions;
     std::unique_ptr<UnitFailure> failure;  // If set, the record is this failure and not a batch.
   };
 

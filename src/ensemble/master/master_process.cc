@@ -278,12 +278,13 @@ class MasterProcess : private MasterEnvironment {
     SendEnsembleMessage(*client_, gateway_index, message);
   }
   void MakeInputs(InputRequest request) override { callbacks_->RequestInputs(std::move(request)); }
-  void HandleSaved(const ResultBatch& batch, const RangeSet& units) override {
+  void HandleSaved(const ResultBatch& batch, const RangeSet& units,
+                   const std::vector<uint64_t>& positions) override {
     status_.RecordSave();
     if (type_selector_) type_selector_->AddResults(batch.type_id, units);
-    callbacks_->AddResults(batch, units, log_->state());
+    callbacks_->AddResults(batch, units, positions, log_->state());
   }
-  void HandleFailed(const UnitFailure& failure) override { callbacks_->AddFailure(failure.unit_id); }
+  void HandleFailed(const UnitFailure& failure) override { callbacks_->AddFailure(failure); }
 
   const ProcessContext& context_;
   const EnsembleDefinition& ensemble_;

@@ -2,7 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <numeric>
+
 #include "base/file_system.h"
+#include "status/status_derivation.h"
 
 namespace metacomm {
 namespace {
@@ -66,7 +70,6 @@ SiteStatus MasterStatus::BuildSiteStatus(size_t index, const LeaseScheduler& sch
       previous != previous_status_.sites.end() ? *previous : SiteStatus{job.sites[index].name};
   const SiteLoad& load = site.load;
   const Duration unit_time = scheduler.GetUnitTime(index);
-  status.saved_count += site.saved_count;
   status.rate = site_rates_[index].AddSample(site.saved_count,
                                              std::clamp<Duration>(2 * unit_time, kMinRateWindow, 1h), now);
   if (site.contact == SiteContact::kWaiting) {
@@ -94,7 +97,7 @@ SiteStatus MasterStatus::BuildSiteStatus(size_t index, const LeaseScheduler& sch
     if (link.peer >= job.sites.size()) continue;
     status.links.push_back({job.sites[link.peer].name, link.is_up, link.is_detoured,
                             ToSeconds(link.round_trip_time), link.sent_bytes, link.received_bytes,
-                            link_rates_[{index, link.peer}].AddSample(link.sent_bytes, kMinRateWindow, now)});
+                            static_cast<double>(link.sent_bytes_per_second)});
     if (link.compression_percentage > 0)
       status.links.back().compression_ratio = static_cast<double>(link.compression_percentage) / 100;
   }
@@ -136,6 +139,19 @@ void MasterStatus::AddSchedulerStatus(const MasterNode& node, JobStatus& status,
         static_cast<double>(status.unit_count - status.saved_count - status.failed_count) / status.rate;
 }
 
+void MasterStatus::SetSiteSavedCounts(const LogState& state, JobStatus& status) {
+  std::vector<uint64_t> counts = ListSiteSavedCounts(state.site_saved_counts, status.sites.size());
+  if (!uncounted_results_) {
+    uncounted_results_.emplace(counts.size());
+    const bool is_incomplete = std::reduce(counts.begin(), counts.end()) < state.saved_units.size();
+    // BuildSiteStatus has left the previous master's counts in `status`.
+    for (size_t index = 0; is_incomplete && index < counts.size(); ++index)
+      (*uncounted_results_)[index] = std::max(status.sites[index].saved_count, counts[index]) - counts[index];
+  }
+  std::ranges::transform(counts, *uncounted_results_, counts.begin(), std::plus());
+  ApportionSavedCount(counts, status);
+}
+
 std::string MasterStatus::Format(JobState job_state, const std::string& message, const MasterNode* node,
                                  const LogState* state, TimePoint now) {
   JobStatus status{.incarnation = context_.incarnation,
@@ -157,6 +173,7 @@ std::string MasterStatus::Format(JobState job_state, const std::string& message,
     status.revision = state->generations.GetRevision();
   }
   if (node != nullptr) AddSchedulerStatus(*node, status, now);
+  if (node != nullptr) SetSiteSavedCounts(*state, status);
   status.reissue_count = counters_.master_reissue_count;
   for (const auto& [key, counters] : counters_.dispatcher_counters) {
     status.worker_death_count += counters.first;

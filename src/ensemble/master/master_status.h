@@ -46,6 +46,7 @@ class MasterStatus {
   };
 
   SiteStatus BuildSiteStatus(size_t index, const LeaseScheduler& scheduler, TimePoint now);
+  void SetSiteSavedCounts(const LogState& state, JobStatus& status);
   void AddSchedulerStatus(const MasterNode& node, JobStatus& status, TimePoint now);
 
   const ProcessContext& context_;
@@ -55,7 +56,8 @@ class MasterStatus {
   uint64_t previous_reissue_count_ = 0;
   std::optional<double> first_saved_at_, last_saved_at_;
   std::map<size_t, RateWindow> site_rates_;
-  std::map<std::pair<size_t, SiteIndex>, RateWindow> link_rates_;
+  // By site: the results that a log of format version 1 has not counted.
+  std::optional<std::vector<uint64_t>> uncounted_results_;
   TimePoint next_sync_time_;
 };
 

@@ -157,11 +157,11 @@ struct LinkReport {
   SiteIndex peer = 0;
   bool is_up = false, is_detoured = false;
   Duration round_trip_time{};
-  uint64_t sent_bytes = 0, received_bytes = 0;
+  uint64_t sent_bytes = 0, received_bytes = 0, sent_bytes_per_second = 0;
   uint64_t compression_percentage =
       0;  // The size of the results sent, relative to their compressed size; 0 if none.
   METACOMM_FIELDS(peer, is_up, is_detoured, round_trip_time, sent_bytes, received_bytes,
-                  compression_percentage)
+                  sent_bytes_per_second, compression_percentage)
 };
 
 // The state of a site at one time.

@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kStartupWait = 1s;
 // How long the preferred portal may lag behind another in getting a connection to the master.
 constexpr Duration kPortalWait = 300ms;
+constexpr size_t kMaxMirroredInputSize = 64 << 10;
 constexpr Duration kShareInterval = 2ms;
 constexpr Duration kPruneInterval = 250ms;
 
@@ -99,7 +100,10 @@ void GatewayNode::HandleClientMessage(uint64_t connection, Message message, Time
 
 void GatewayNode::HandleRankDeath(const ProcessId& id, const std::optional<ExitNotice>& notice,
                                   TimePoint now) {
-  if (!dispatcher_) return;
+  if (!dispatcher_) {
+    if (!FindOtherDispatcher()) unreported_deaths_.emplace_back(id, notice);
+    return;
+  }
   // Results that the worker sent before it died must not be computed again.
   ShareChanges();
   dispatcher_->HandleWorkerDeath(id, notice, now);
@@ -208,6 +212,7 @@ void GatewayNode::RunElection(TimePoint now) {
     return state.term > state_.term || (state.term == state_.term && sibling < id_);
   };
   if (const std::optional<GatewayId> other = FindOtherDispatcher()) {
+    unreported_deaths_.clear();
     if (dispatcher_ && is_better(*other, *gateways_[*other].state)) {
       dispatcher_.reset();
       state_.is_dispatcher = false;
@@ -232,15 +237,27 @@ void GatewayNode::RunElection(TimePoint now) {
   const auto send_to_master = std::bind_front(&GatewayNode::SendToMaster, this);
   dispatcher_.emplace(context_, state_.term, site_state_, environment_, send_to_master, now);
   dispatcher_->ResetSession(portal_master_connection_ != 0, now);
+  for (const auto& [id, notice] : std::exchange(unreported_deaths_, {}))
+    dispatcher_->HandleWorkerDeath(id, notice, now);
 
   PublishState();
   ForEachReachableSibling([&](GatewayId sibling, const OtherGateway&) { SendMirrorSnapshot(sibling); });
 }
 
+// At the master's site, a new dispatcher returns the units whose inputs it lacks, and gets them again at
+// once. Copying large ones to every gateway would cost more than all the rest of their path.
+LeaseMirror GatewayNode::OmitLargeInputs(LeaseMirror mirror) const {
+  if (id_.site != context_.job.master_site) return mirror;
+  std::erase_if(mirror.inputs, [](const InputBlock& block) {
+    return block.payload.size() / block.unit_count > kMaxMirroredInputSize;
+  });
+  return mirror;
+}
+
 void GatewayNode::SendMirrorSnapshot(GatewayId sibling) {
   environment_.Send(sibling, TrafficClass::kControl, site_state_.ensemble());
-  for (const LeaseMirror& mirror : site_state_.GetMirrorSnapshot())
-    environment_.Send(sibling, TrafficClass::kControl, mirror);
+  for (LeaseMirror& mirror : site_state_.GetMirrorSnapshot())
+    environment_.Send(sibling, TrafficClass::kControl, OmitLargeInputs(std::move(mirror)));
 }
 
 void GatewayNode::ApplyBacklogUpdate(uint16_t gateway_index, BacklogUpdate update) {
@@ -262,7 +279,7 @@ void GatewayNode::ShareChanges() {
     share(std::move(*update));
   }
   if (std::optional<LeaseMirror> mirror = site_state_.TakeMirrorUpdate(); mirror && dispatcher_)
-    share(std::move(*mirror));
+    share(OmitLargeInputs(std::move(*mirror)));
 }
 
 void GatewayNode::PublishState() {

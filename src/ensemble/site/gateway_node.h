@@ -45,6 +45,7 @@ class GatewayNode {
   void ForEachReachableSibling(Function&& function);
   std::optional<GatewayId> FindOtherDispatcher();
   void RunElection(TimePoint now);
+  LeaseMirror OmitLargeInputs(LeaseMirror mirror) const;
   void SendMirrorSnapshot(GatewayId sibling);
   void ShareChanges();
   void ApplyBacklogUpdate(uint16_t gateway_index, BacklogUpdate update);
@@ -67,6 +68,8 @@ class GatewayNode {
   SiteState site_state_;
 
   std::optional<SiteDispatcher> dispatcher_;
+  // Those that occurred while the site had no dispatcher.
+  std::vector<std::pair<ProcessId, std::optional<ExitNotice>>> unreported_deaths_;
 
   std::unordered_map<uint64_t, ClientIdentity> workers_;
   std::map<GatewayId, OtherGateway> gateways_;

@@ -54,7 +54,11 @@ void SiteDispatcher::HandleReturn(Worker& worker, const UnitReturn& unit_return,
 void SiteDispatcher::HandleWorkerDeath(const ProcessId& id, const std::optional<ExitNotice>& notice,
                                        TimePoint now) {
   Worker* worker = pool_.FindWorker(id);
-  if (worker == nullptr) return;
+  if (worker == nullptr) {
+    // It died together with an earlier dispatcher. ReissueUnaccountedUnits finds its units.
+    if (id.rank != kMasterRank && (!notice || notice->is_lost)) ++load_.death_count;
+    return;
+  }
   RangeSet units = std::exchange(worker->units, {});
   if (!worker->is_running_control) units = state_.SubtractHeld(std::move(units));
   if (worker->connection) pool_.Detach(*worker->connection, now);

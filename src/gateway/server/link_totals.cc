@@ -6,13 +6,24 @@ LinkTotals::LinkTotals(EventScheduler& scheduler, const ProcessContext& context,
     : context_(context),
       router_(router),
       totals_(context.job.sites.size()),
+      rate_windows_(totals_.size()),
+      sending_rates_(totals_.size()),
       own_counts_(totals_),
       shared_counts_(totals_) {
   router.SetHandlers(Service::kLinkTotals,
                      {.on_message = [this](GatewayId, TrafficClass, const SharedBytes& message) {
                        AddIncrements(Deserialize<std::map<SiteIndex, Counts>>(message));
                      }});
-  scheduler.StartPeriodicTimer(1s, [this] { ShareIncrements(); });
+  scheduler.StartPeriodicTimer(1s, [this, &scheduler] {
+    ShareIncrements();
+    UpdateRates(scheduler.GetTime());
+  });
+}
+
+void LinkTotals::UpdateRates(TimePoint now) {
+  for (size_t site = 0; site < totals_.size(); ++site)
+    sending_rates_[site] =
+        static_cast<uint64_t>(rate_windows_[site].AddSample(totals_[site].sent_bytes, 5s, now));
 }
 
 void LinkTotals::RecordCompression(SiteIndex site, uint64_t size, uint64_t compressed_size) {
@@ -65,6 +76,7 @@ std::vector<LinkReport> LinkTotals::GetReports() const {
         reports.emplace_back(LinkReport{site, link.is_up, link.is_detoured, link.round_trip_time});
     report.sent_bytes = total.sent_bytes;
     report.received_bytes = total.received_bytes;
+    report.sent_bytes_per_second = sending_rates_[site];
     if (total.compressed_result_bytes > 0)
       report.compression_percentage = 100 * total.result_bytes / total.compressed_result_bytes;
   }

@@ -2,6 +2,7 @@
 
 #include "ensemble/protocol/messages.h"
 #include "gateway/routing/router.h"
+#include "status/rate_window.h"
 
 namespace metacomm {
 
@@ -24,11 +25,14 @@ class LinkTotals {
   };
 
   void ShareIncrements();
+  void UpdateRates(TimePoint now);
   void AddIncrements(const std::map<SiteIndex, Counts>& increments);
 
   const ProcessContext& context_;
   Router& router_;
   std::vector<Counts> totals_;  // By site.
+  std::vector<RateWindow> rate_windows_;
+  std::vector<uint64_t> sending_rates_;
   // This gateway's counts since it started, and their values at the last ShareIncrements.
   std::vector<Counts> own_counts_, shared_counts_;
 };

@@ -12,9 +12,11 @@ StoredResult DescribeResult(const ResultBatch& batch);
 // Reads saved records whose positions are known, without a snapshot or an index. Damage throws kCorruption.
 class PositionReader {
  public:
-  // The records end at or before `end_position`.
-  PositionReader(const LogDirectory& directory, uint64_t end_position)
-      : directory_(directory), segments_(directory.OpenSegments()), end_position_(end_position) {}
+  // Reads no further than `end_position`, or than the log now reaches.
+  PositionReader(const LogDirectory& directory, uint64_t end_position = UINT64_MAX)
+      : directory_(directory),
+        segments_(directory.OpenSegments()),
+        end_position_(std::min(end_position, segments_.GetSize())) {}
 
   Record ReadRecord(uint64_t position, RecordType type);
   // Joins the fragments of a large result.
