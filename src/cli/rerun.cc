@@ -5,6 +5,7 @@
 #include "export/run_results.h"
 #include "table/input/text.h"
 #include "table/member/member_runner.h"
+#include "table/member/staging/stored_inputs.h"
 
 namespace metacomm {
 namespace {
@@ -57,10 +58,12 @@ int RerunMember(const RerunOptions& options) {
   const MemberInputReader reader(current_job);
   if (!job.input_stamps.empty())
     current_job.input_stamps[options.unit_id] = reader.ComputeStamp(options.unit_id);
-  MemberRunner runner(job.definition, {.site_name = options.site_name,
-                                       .working_directory = current_job.working_directory,
-                                       .scratch_root = std::filesystem::absolute(scratch_path).parent_path(),
-                                       .kept_directory = std::filesystem::absolute(scratch_path)});
+  UseStoredInputFiles(current_job.definition, options.output_directory);
+  MemberRunner runner(current_job.definition,
+                      {.site_name = options.site_name,
+                       .working_directory = current_job.working_directory,
+                       .scratch_root = std::filesystem::absolute(scratch_path).parent_path(),
+                       .kept_directory = std::filesystem::absolute(scratch_path)});
   Bytes result;
   const ExecutionOutcome outcome =
       runner.RunMember(options.unit_id, reader.PackInput(options.unit_id), result);

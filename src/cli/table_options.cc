@@ -5,6 +5,7 @@
 #include "base/quantity.h"
 #include "launcher/supervisor/control.h"
 #include "table/member/staging/named_files.h"
+#include "table/member/staging/stored_inputs.h"
 #include "table/member/table_rank.h"
 #include "table/member/table_resume.h"
 #include "table/member/table_setup.h"
@@ -99,6 +100,7 @@ void ConfigureTableRun(const TableArguments& arguments, RunOptions& options) {
       AddRetryRequest(directory, {.unit_ranges = rows.ranges()}, 0);
     };
     InstallTableJob(*job, directory, {may_append, accepts_changes, retry_rows});
+    StoreInputFiles(job->definition, directory);
     // For workers that are started by hand.
     ReplaceFile(directory / "table_program", fmt::format("{}\n", fmt::join(program, " ")));
   };

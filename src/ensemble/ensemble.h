@@ -25,6 +25,17 @@ struct ExecutionOutcome {
   TypePtr result_type;  // Of a success, if the ensemble declares none.
 };
 
+// A file that workers read in chunks, because it is too large to be part of the shared input.
+struct SharedFile {
+  uint64_t size = 0;
+  bool is_prefetched = true;              // Each site fetches it before its first unit, and keeps it.
+  std::function<std::string()> get_path;  // Called on another thread. May throw.
+};
+// Passes a SharedFile from `offset` on to `consume`, in blocks. Waits while the master is out of reach, and
+// throws kSystem if the master cannot read the file.
+using SharedFileReader = std::function<void(const std::string& digest, uint64_t size, uint64_t offset,
+                                            const std::function<void(ByteView)>& consume)>;
+
 // A callback that throws stops the master resumably, or ends the worker.
 struct EnsembleDefinition {
   uint64_t unit_count = 0;
@@ -48,7 +59,8 @@ struct EnsembleDefinition {
   // throws kInvalidArgument for others. Without it, a resume needs equal attributes and the same unit_count.
   std::string attributes;
   std::function<std::vector<std::string>(const std::string& stored_attributes)> compare_attributes;
-  std::function<void(Bytes& output)> make_shared_input;             // Optional. Appends the packed value.
+  std::function<void(Bytes& output)> make_shared_input;  // Optional. Appends the packed value.
+  std::map<std::string, SharedFile> shared_files;        // By the digest of their contents, in hexadecimal.
   std::function<void(uint64_t unit_id, Bytes& output)> make_input;  // Appends the packed input.
   // Optional, both or neither. Called once per unit, after its outcome is durable.
   std::function<void(uint64_t unit_id, const TypePtr& type, ByteView result)> handle_result;
@@ -58,6 +70,7 @@ struct EnsembleDefinition {
   std::function<uint64_t()> get_conversion_refusal_count;  // Optional; for the summary. Must be thread-safe.
 
   // Worker.
+  std::function<void(SharedFileReader reader)> accept_shared_file_reader;  // Optional. Called first.
   // Optional. Called before the first unit. If it throws kConversion, this site refuses every unit.
   std::function<void(const TypePtr& type, ByteView shared_input)> accept_shared_input;
   // Appends the packed result to `output`. `type` is the master's input type.

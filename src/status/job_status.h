@@ -78,11 +78,12 @@ struct SiteStatus {
   double last_contact_seconds = 0;
   // As the site reported them at last_contact_at.
   uint64_t worker_count = 0, running_count = 0, queued_count = 0, backlog_count = 0, backlog_bytes = 0;
+  uint64_t shared_input_bytes = 0, received_shared_input_bytes = 0;  // Of the large files of a table run.
   double mean_unit_seconds = 0;
   std::vector<PeerLinkStatus> links;
   METACOMM_JSON_FIELDS(SiteStatus, name, abi, state, saved_count, rate, last_contact_at, last_contact_seconds,
                        worker_count, running_count, queued_count, backlog_count, backlog_bytes,
-                       mean_unit_seconds, links)
+                       shared_input_bytes, received_shared_input_bytes, mean_unit_seconds, links)
 };
 
 // A configured link, as the connected sites at its ends report it.

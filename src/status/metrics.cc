@@ -82,6 +82,10 @@ void AddSiteMetrics(const std::vector<SiteStatus>& sites, MetricWriter& writer) 
   add_metric("site_saved_units", &SiteStatus::saved_count, "Saved results from the site.");
   add_metric("site_units_per_second", &SiteStatus::rate, "Recent rate of saved results from the site.");
   add_metric("site_backlog_bytes", &SiteStatus::backlog_bytes, "Results at the site that are not yet saved.");
+  add_metric("site_shared_input_bytes", &SiteStatus::shared_input_bytes,
+             "Large shared inputs that the site needs.");
+  add_metric("site_received_shared_input_bytes", &SiteStatus::received_shared_input_bytes,
+             "Those that it has.");
   add_metric("site_last_contact_seconds", &SiteStatus::last_contact_seconds,
              "Time since the master heard from the site.");
 }

@@ -28,6 +28,16 @@ std::string FormatRateAndEta(const JobStatus& status) {
                      eta_seconds < 1e9 ? FormatSeconds(eta_seconds) : "unknown");
 }
 
+bool IsReceivingSharedInputs(const SiteStatus& site) {
+  return site.received_shared_input_bytes < site.shared_input_bytes;
+}
+
+std::string FormatSharedInputProgress(const SiteStatus& site) {
+  return fmt::format("{} of {} of shared inputs",
+                     FormatSize(static_cast<double>(site.received_shared_input_bytes)),
+                     FormatSize(static_cast<double>(site.shared_input_bytes)));
+}
+
 std::string FormatSiteTable(const std::vector<SiteStatus>& sites) {
   constexpr std::string_view kRow = "{:<12} {:<12} {:>8} {:>8} {:>8} {:>11} {:>10} {:>10}\n";
   std::string text =
@@ -37,6 +47,8 @@ std::string FormatSiteTable(const std::vector<SiteStatus>& sites) {
     text += fmt::format(kRow, site.name, GetStatusName(site.state), site.worker_count, site.running_count,
                         site.queued_count, site.saved_count, FormatRate(site.rate),
                         FormatSize(static_cast<double>(site.backlog_bytes)));
+    if (IsReceivingSharedInputs(site))
+      notes += fmt::format("site {} has received {}\n", site.name, FormatSharedInputProgress(site));
     if (site.state == SiteState::kUnreachable && site.last_contact_at) {
       notes += fmt::format("site {} is shown as it last reported, at {} ({} ago)\n", site.name,
                            FormatUnixTime(*site.last_contact_at), FormatSeconds(site.last_contact_seconds));
@@ -66,6 +78,7 @@ std::string FormatProgress(const JobStatus& status) {
   for (const SiteStatus& site : status.sites) {
     line += fmt::format(" | {}: {}", site.name,
                         site.state != SiteState::kConnected ? GetStatusName(site.state)
+                        : IsReceivingSharedInputs(site)     ? FormatSharedInputProgress(site)
                         : site.worker_count == 1            ? "1 worker"
                                                             : fmt::format("{} workers", site.worker_count));
   }

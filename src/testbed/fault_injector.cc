@@ -84,6 +84,8 @@ class FaultInjector {
  private:
   double ReadSavedFraction() const {
     const Json status = ReadJsonObject(output_directory_ + "/master_status.json");
+    // A master that is starting does not know its units yet.
+    if (!status.value("unit_count", Json()).is_number()) return 0;
     return status.value("saved_count", 0.0) / std::max(status.value("unit_count", 0.0), 1.0);
   }
 

@@ -85,6 +85,9 @@ EnsembleDescription DescribeEnsemble(const EnsembleDefinition& ensemble) {
       RefuseRun(fmt::format("the shared input has {} bytes; the limit is 256 MiB", shared_input.size()));
     description.tail = std::move(shared_input);
   }
+  for (const auto& [digest, file] : ensemble.shared_files) {
+    if (file.is_prefetched) description.shared_files[digest] = file.size;
+  }
   description.hash = ComputeChecksum(description.tail, ComputeChecksum(Serialize(description))) | 1;
   return description;
 }

@@ -9,6 +9,7 @@
 #include "base/task_thread.h"
 #include "ensemble/ensemble_roles.h"
 #include "ensemble/identity/process_code.h"
+#include "ensemble/input/shared_file_server.h"
 #include "ensemble/master/experiment_guard.h"
 #include "ensemble/master/job_reconciliation.h"
 #include "ensemble/master/loss_recovery.h"
@@ -110,6 +111,8 @@ class MasterProcess : private MasterEnvironment {
                 [this](size_t index, FrameType type, const SharedBytes& frame) {
                   if (type != FrameType::kEnsemble) return;
                   const Message message = DecodeMessage(frame);
+                  if (const auto* request = std::get_if<SharedChunkRequest>(&message))
+                    return SendSharedChunk(index, request->id);
                   Update([&](TimePoint now) {
                     if (!guard_->HandleMessage(index, message)) node_->HandleMessage(index, message, now);
                   });
@@ -277,6 +280,11 @@ class MasterProcess : private MasterEnvironment {
   void Send(uint16_t gateway_index, const Message& message) override {
     SendEnsembleMessage(*client_, gateway_index, message);
   }
+  void SendSharedChunk(uint16_t gateway_index, const SharedChunkId& id) {
+    shared_files_.ReadChunk(id, [this, gateway_index](const SharedChunk& chunk) {
+      loop_.Post([this, gateway_index, chunk] { Send(gateway_index, chunk); });
+    });
+  }
   void MakeInputs(InputRequest request) override { callbacks_->RequestInputs(std::move(request)); }
   void HandleSaved(const ResultBatch& batch, const RangeSet& units,
                    const std::vector<uint64_t>& positions) override {
@@ -309,6 +317,7 @@ class MasterProcess : private MasterEnvironment {
   bool is_verified_ = false;
   bool is_flush_scheduled_ = false;
   bool is_exchanging_files_ = false;
+  SharedFileServer shared_files_{ensemble_.shared_files};
   TaskThread file_thread_;
   std::thread progress_thread_;
 };

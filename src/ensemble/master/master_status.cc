@@ -91,6 +91,9 @@ SiteStatus MasterStatus::BuildSiteStatus(size_t index, const LeaseScheduler& sch
   status.queued_count = site.leases[LeaseState::kQueued].size();
   status.backlog_count = load.backlog_count;
   status.backlog_bytes = load.backlog_size;
+  status.shared_input_bytes = load.shared_size;
+  status.received_shared_input_bytes =
+      load.shared_size - std::min(load.missing_shared_size, load.shared_size);
   status.mean_unit_seconds = ToSeconds(unit_time);
   status.links.clear();
   for (const LinkReport& link : site.links) {

@@ -30,7 +30,8 @@ SiteForecast::SiteForecast(const SiteRecord& site, const UnitCosts& costs, const
                    site.input_path.EstimateDelay(site.GetUnconfirmedSize(), site.contact_time)),
       result_delay_(ToSeconds(site.load.backlog_delay)) {
   const SiteLoad& load = site.load;
-  if (!site.IsActive() || load.missing_shared_size > 0) return;
+  // Hosts may have the shared files that a gateway has lost.
+  if (!site.IsActive() || (load.missing_shared_size > 0 && load.running_count == 0)) return;
   std::vector<double> ready_seconds;
   for (const auto& [id, execution] : site.executions)
     ready_seconds.push_back(EstimateRemainingTime(execution));

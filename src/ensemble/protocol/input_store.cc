@@ -48,9 +48,21 @@ RangeSet GetUnits(const std::vector<InputBlock>& blocks) {
   return units;
 }
 
+void InputStore::InsertResident(const InputBlock& block, const RangeSet& units) {
+  for (const auto& [begin, end] : units.ranges())
+    resident_size_ += (blocks_[begin] = block.Slice(begin, end)).payload.size();
+  resident_units_.Insert(units);
+}
+
+InputStore::BlockMap::iterator InputStore::EraseResident(BlockMap::iterator block) {
+  resident_units_.Erase(block->first, block->second.GetEndUnit());
+  resident_size_ -= block->second.payload.size();
+  return blocks_.erase(block);
+}
+
 void InputStore::Insert(const InputBlock& block) {
   const RangeSet missing = RangeSet(block.first_unit, block.GetEndUnit()).Subtract(units_);
-  for (const auto& [begin, end] : missing.ranges()) blocks_[begin] = block.Slice(begin, end);
+  InsertResident(block, missing);
   units_.Insert(missing);
 }
 
@@ -58,22 +70,45 @@ std::vector<InputBlock> InputStore::Select(const RangeSet& units) const {
   std::vector<InputBlock> selection;
   const RangeSet stored = units.Intersect(units_);
   for (const auto& [begin, end] : stored.ranges()) {
-    for (auto block = std::prev(blocks_.upper_bound(begin)); block != blocks_.end() && block->first < end;
-         ++block) {
-      selection.push_back(
-          block->second.Slice(std::max(begin, block->first), std::min(end, block->second.GetEndUnit())));
+    auto block = blocks_.upper_bound(begin);
+    if (resident_units_.Contains(begin)) --block;
+    for (uint64_t unit_id = begin; unit_id < end; unit_id = selection.back().GetEndUnit()) {
+      if (block != blocks_.end() && block->first <= unit_id) {
+        selection.push_back(block->second.Slice(unit_id, std::min(end, block->second.GetEndUnit())));
+        ++block;
+      } else {
+        const uint64_t count = (block == blocks_.end() ? end : std::min(end, block->first)) - unit_id;
+        selection.push_back({.first_unit = unit_id,
+                             .unit_count = static_cast<uint32_t>(std::min<uint64_t>(count, UINT32_MAX)),
+                             .is_placeholder = true});
+      }
     }
   }
   return selection;
 }
 
 void InputStore::Prune(const RangeSet& live_units) {
-  std::erase_if(blocks_, [&](const auto& entry) {
-    const RangeSet block_units(entry.first, entry.second.GetEndUnit());
-    if (!block_units.Intersect(live_units).empty()) return false;
-    units_.Erase(block_units);
-    return true;
-  });
+  for (auto block = blocks_.begin(); block != blocks_.end();) {
+    const bool is_live = !RangeSet(block->first, block->second.GetEndUnit()).Intersect(live_units).empty();
+    block = is_live ? std::next(block) : EraseResident(block);
+  }
+  units_ = units_.Intersect(live_units);
+  units_.Insert(resident_units_);
+}
+
+void InputStore::Evict(uint64_t begin, uint64_t end) {
+  auto block = blocks_.upper_bound(begin);
+  if (resident_units_.Contains(begin)) --block;
+  while (block != blocks_.end() && block->first < end) {
+    const InputBlock evicted = block->second;
+    block = EraseResident(block);
+    InsertResident(evicted, RangeSet(evicted.first_unit, evicted.GetEndUnit()).Subtract({begin, end}));
+  }
+}
+
+void InputStore::Restore(const InputBlock& block) {
+  InsertResident(block,
+                 RangeSet(block.first_unit, block.GetEndUnit()).Intersect(units_).Subtract(resident_units_));
 }
 
 }  // namespace metacomm

@@ -16,6 +16,7 @@ struct InputBlock {
   uint32_t unit_count = 0;
   std::vector<uint32_t> end_offsets;  // One per unit, or empty if all inputs have the same size.
   SharedBytes payload;
+  bool is_placeholder = false;  // The inputs are only on the gateway's disk. Such a block is never sent.
   METACOMM_FIELDS(first_unit, unit_count, end_offsets, payload)
 
   uint64_t GetEndUnit() const { return first_unit + unit_count; }
@@ -61,20 +62,39 @@ std::vector<InputBlock> MakeInputBlocks(const RangeSet& units, Function&& make_i
   return blocks;
 }
 
+// Each stored input is resident in memory, or else in the gateway's InputSpool.
 class InputStore {
  public:
   // Keeps the parts of `block` that the store lacks. A unit's input is the same each time it is made.
   void Insert(const InputBlock& block);
-  // Returns the stored inputs of `units`, in ascending order.
+  // Returns the stored inputs of `units`, in ascending order, with placeholders for those that are not
+  // resident.
   std::vector<InputBlock> Select(const RangeSet& units) const;
   // Frees the blocks that have none of `live_units`.
   void Prune(const RangeSet& live_units);
 
+  // ---- For the spool. ----
+  void AddSpooled(const RangeSet& units) { units_.Insert(units); }
+  // Has no effect on resident units.
+  void EraseSpooled(const RangeSet& units) { units_.Erase(units.Subtract(resident_units_)); }
+  // Frees the memory of the units [begin, end).
+  void Evict(uint64_t begin, uint64_t end);
+  // Makes the stored units of `block` resident.
+  void Restore(const InputBlock& block);
+
   const RangeSet& units() const { return units_; }
+  const RangeSet& resident_units() const { return resident_units_; }
+  uint64_t resident_size() const { return resident_size_; }
 
  private:
-  std::map<uint64_t, InputBlock> blocks_;  // By first unit.
-  RangeSet units_;
+  using BlockMap = std::map<uint64_t, InputBlock>;  // By first unit.
+
+  void InsertResident(const InputBlock& block, const RangeSet& units);
+  BlockMap::iterator EraseResident(BlockMap::iterator block);
+
+  BlockMap blocks_;
+  RangeSet units_, resident_units_;
+  uint64_t resident_size_ = 0;
 };
 
 }  // namespace metacomm

@@ -8,6 +8,7 @@
 
 #include "ensemble/protocol/admission.h"
 #include "ensemble/protocol/input_store.h"
+#include "ensemble/protocol/shared_file_messages.h"
 #include "wire/result_batch.h"
 
 namespace metacomm {
@@ -113,8 +114,9 @@ struct EnsembleDescription {
   uint64_t hash = 0;        // Of the other fields. Not zero.
   uint64_t generation = 0;  // Changes with each retry and revision.
   SharedBytes input_type, shared_input_type, result_type;
-  SharedBytes tail;  // The packed shared input.
-  METACOMM_FIELDS(hash, generation, input_type, shared_input_type, result_type)
+  SharedBytes tail;              // The packed shared input.
+  SharedFileSizes shared_files;  // Every host needs them before its first unit.
+  METACOMM_FIELDS(hash, generation, input_type, shared_input_type, result_type, shared_files)
 
   // The hash of everything except the generation.
   uint64_t GetContentHash() const { return hash - 2 * generation; }
@@ -177,15 +179,15 @@ struct SiteLoad {
   std::optional<double> result_capacity;         // Bytes per second to the master, if known.
   Duration round_trip_time{};
   uint64_t received_size = 0;  // Bytes of leases and shared input in this session.
-  uint64_t input_capacity = 0, missing_shared_size = 0;
+  uint64_t input_capacity = 0, shared_size = 0, missing_shared_size = 0;
   uint64_t death_count = 0, reissue_count = 0;  // Since the dispatcher's term began.
   bool is_paused = false;
   bool needs_evidence = false;  // Units or workers wait for any unit to succeed.
   bool has_control_unit = false;
   METACOMM_FIELDS(worker_count, usable_count, idle_count, running_count, trusted_running_count, leased_count,
                   assigned_count, backlog_count, backlog_size, backlog_delay, result_capacity,
-                  round_trip_time, received_size, input_capacity, missing_shared_size, death_count,
-                  reissue_count, is_paused, needs_evidence, has_control_unit)
+                  round_trip_time, received_size, input_capacity, shared_size, missing_shared_size,
+                  death_count, reissue_count, is_paused, needs_evidence, has_control_unit)
 };
 
 // The units of a worker that has not finished one for a report interval. It runs the first.
@@ -309,6 +311,19 @@ struct LeaseMirror {
   METACOMM_FIELDS(is_snapshot, changed_units, units_by_state, inputs, attempts, ensemble_hash)
 };
 
+// From a gateway to its site's dispatcher. One InputCopy answers it, with the first few of `units`, or none.
+struct InputCopyRequest {
+  uint64_t ensemble_hash = 0;
+  RangeSet units;
+  METACOMM_FIELDS(ensemble_hash, units)
+};
+
+struct InputCopy {
+  uint64_t ensemble_hash = 0;
+  std::vector<InputBlock> inputs;
+  METACOMM_FIELDS(ensemble_hash, inputs)
+};
+
 // From each gateway to the site's other gateways: the site's results that it holds.
 struct BacklogUpdate {
   bool is_snapshot = false;
@@ -346,7 +361,8 @@ using Message =
                  CommitCheck, WorkerAttach, WorkerProgress, Assignment, UnitReturn, EnsembleDescription,
                  SiteHello, SiteReport, WorkerStop, Lease, SiteDirective, SessionRejection, SiteEnvelope,
                  GatewayState, LeaseMirror, BacklogUpdate, EnsembleEnd, CompressionFailure, MasterCheck,
-                 MasterEpoch, AdmissionRequest, AdmissionVerdict>;
+                 MasterEpoch, AdmissionRequest, AdmissionVerdict, InputCopyRequest, InputCopy,
+                 SharedChunkRequest, SharedChunk>;
 
 // The encoding is `header` followed by `tail`, which is not copied.
 struct EncodedMessage {

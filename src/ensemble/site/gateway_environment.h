@@ -1,13 +1,10 @@
 // What the ensemble protocol of a gateway needs from its process, or from a simulator.
 #pragma once
 
+#include "ensemble/input/input_environment.h"
 #include "ensemble/protocol/result_outbox.h"
-#include "wire/packet.h"
 
 namespace metacomm {
-
-// A connection from a rank of this site, or another gateway.
-using Peer = std::variant<uint64_t, GatewayId>;
 
 // Stored beside the spool.
 struct PersistentGatewayState {
@@ -25,8 +22,9 @@ class DispatcherEnvironment {
   virtual std::vector<LinkReport> GetLinkReports() = 0;
 };
 
-class GatewayEnvironment : public DispatcherEnvironment {
+class GatewayEnvironment : public DispatcherEnvironment, public InputEnvironment {
  public:
+  void Send(const Peer& peer, TrafficClass traffic_class, const Message& message) override = 0;
   // Whether the queue of bulk messages to `peer` is short.
   virtual bool CanSendBulk(const Peer& peer) = 0;
   virtual bool IsReachable(GatewayId gateway) = 0;

@@ -26,6 +26,10 @@ GatewayNode::GatewayNode(const ProcessContext& context, GatewayEnvironment& envi
                     if (portal_master_connection_ != 0)
                       SendToMaster({id_, context_.incarnation, kAdmissionSessionIndex}, request);
                   }),
+      inputs_(context, site_state_, environment,
+              [this](uint64_t connection, const UnitReturn& unit_return, TimePoint time) {
+                if (workers_.contains(connection)) HandleClientMessage(connection, unit_return, time);
+              }),
       start_time_(now),
       earliest_election_time_(now) {}
 
@@ -76,6 +80,7 @@ void GatewayNode::HandleClientDisconnected(uint64_t connection, TimePoint now) {
   workers_.erase(connection);
   relay_.RemoveSender(connection);
   admissions_.RemoveWorker(connection);
+  inputs_.HandlePeerReset(connection);
   if (dispatcher_) dispatcher_->HandleWorkerDisconnected(connection, now);
 }
 
@@ -83,6 +88,7 @@ void GatewayNode::HandleClientMessage(uint64_t connection, Message message, Time
   if (const auto worker = workers_.find(connection); worker != workers_.end()) {
     if (const auto* request = std::get_if<AdmissionRequest>(&message))
       return admissions_.HandleRequest(connection, *request);
+    if (inputs_.HandleMessage(connection, message)) return;
     if (relay_.HandleSenderMessage(connection, message, now) || !dispatcher_) return;
     dispatcher_->HandleWorkerMessage(connection, worker->second, message, now);
   } else if (const auto* master = std::get_if<MasterEpoch>(&message)) {
@@ -93,7 +99,8 @@ void GatewayNode::HandleClientMessage(uint64_t connection, Message message, Time
     RouteEnvelope(*envelope, now);
   } else if (std::holds_alternative<EnsembleEnd>(message)) {
     state_.is_finished = true;
-  } else if (!relay_.HandleReceiverMessage(connection, message)) {
+  } else if (!relay_.HandleReceiverMessage(connection, message) &&
+             !inputs_.HandleMessage(connection, message)) {
     ThrowUnexpectedMessage(message, "the master");
   }
 }
@@ -112,6 +119,7 @@ void GatewayNode::HandleRankDeath(const ProcessId& id, const std::optional<ExitN
 void GatewayNode::HandleGatewaySession(GatewayId gateway, TimePoint now) {
   gateways_[gateway] = {};
   relay_.RemoveSender(gateway);
+  inputs_.HandlePeerReset(gateway);
   if (portal_ == gateway) SetPortal(std::nullopt, now);
   HandleReachabilityChange(gateway, now);
 }
@@ -164,7 +172,7 @@ void GatewayNode::HandleGatewayMessage(GatewayId gateway, Message message, TimeP
   } else if (auto* ensemble = std::get_if<EnsembleDescription>(&message); ensemble != nullptr && is_sibling) {
     if (!dispatcher_ && FindOtherDispatcher() == gateway) site_state_.SetEnsemble(std::move(*ensemble));
   } else if (!relay_.HandleReceiverMessage(gateway, message) &&
-             !relay_.HandleSenderMessage(gateway, message, now)) {
+             !relay_.HandleSenderMessage(gateway, message, now) && !inputs_.HandleMessage(gateway, message)) {
     ThrowUnexpectedMessage(message, "a gateway");
   }
 }
@@ -235,7 +243,7 @@ void GatewayNode::RunElection(TimePoint now) {
   ++state_.term;
   LogMessage(fmt::format("gateway {} is the site's dispatcher in term {}", id_.index, state_.term));
   const auto send_to_master = std::bind_front(&GatewayNode::SendToMaster, this);
-  dispatcher_.emplace(context_, state_.term, site_state_, environment_, send_to_master, now);
+  dispatcher_.emplace(context_, state_.term, site_state_, inputs_, send_to_master, now);
   dispatcher_->ResetSession(portal_master_connection_ != 0, now);
   for (const auto& [id, notice] : std::exchange(unreported_deaths_, {}))
     dispatcher_->HandleWorkerDeath(id, notice, now);
@@ -345,6 +353,11 @@ void GatewayNode::SetPortal(std::optional<GatewayId> portal, TimePoint now) {
 void GatewayNode::Flush(TimePoint now) {
   PublishState();
   relay_.Flush();
+  std::optional<Peer> upstream = portal_;
+  if (portal_ == id_)
+    upstream = state_.master_connection != 0 ? std::optional<Peer>(state_.master_connection) : std::nullopt;
+  inputs_.SetRoute(dispatcher_.has_value(), dispatcher_ ? std::nullopt : FindOtherDispatcher(), upstream);
+  inputs_.Flush(now);
   if (now >= share_time_ + kShareInterval) {
     share_time_ = now;
     ShareChanges();
@@ -369,6 +382,7 @@ void GatewayNode::Tick(TimePoint now) {
   if (now >= prune_time_ + kPruneInterval) {
     prune_time_ = now;
     site_state_.Prune();
+    inputs_.UpdateSpool(now);
   }
 }
 

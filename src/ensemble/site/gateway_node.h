@@ -3,6 +3,7 @@
 #include "ensemble/site/admission_relay.h"
 #include "ensemble/site/result_relay.h"
 #include "ensemble/site/site_dispatcher.h"
+#include "ensemble/site/site_inputs.h"
 
 namespace metacomm {
 
@@ -33,6 +34,7 @@ class GatewayNode {
   void HandlePause(TimePoint now);
 
   ResultRelay& relay() { return relay_; }
+  SiteInputs& inputs() { return inputs_; }
   bool is_finished() const { return state_.is_finished; }
 
  private:
@@ -66,6 +68,7 @@ class GatewayNode {
   ResultRelay relay_;
   AdmissionRelay admissions_;
   SiteState site_state_;
+  SiteInputs inputs_;
 
   std::optional<SiteDispatcher> dispatcher_;
   // Those that occurred while the site had no dispatcher.

@@ -293,6 +293,7 @@ TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
            .backlog_delay = FromSeconds(result_path_.EstimateDelay(backlog_size, now)),
            .result_capacity = result_path_.GetCapacity(),
            .input_capacity = state_.GetInputCapacity(),
+           .shared_size = state_.GetSharedSize(),
            .missing_shared_size = state_.GetMissingSharedSize(),
            .death_count = load_.death_count,
            .reissue_count = load_.reissue_count,

@@ -10,6 +10,8 @@ void SiteState::SetEnsemble(EnsembleDescription ensemble) {
   // A master with another ABI packs its inputs differently.
   ensemble_ = std::move(ensemble);
   inputs_ = {};
+  shared_size_ = 0;
+  for (const auto& [digest, size] : ensemble_.shared_files) shared_size_ += size;
   control_unit_.reset();
   pending_mirror_.inputs.clear();
   SetState(GetWaitingUnits(), kReturning);
@@ -68,7 +70,7 @@ std::vector<LeaseMirror> SiteState::GetMirrorSnapshot() const {
   std::vector<LeaseMirror> messages = {{.is_snapshot = true, .attempts = attempts_}};
   DescribeLeases(leases_.units(), messages.front());
   size_t size = 0;
-  for (InputBlock& block : inputs_.Select(leases_.units())) {
+  for (InputBlock& block : inputs_.Select(leases_.units().Intersect(inputs_.resident_units()))) {
     size += block.payload.size();
     messages.back().inputs.push_back(std::move(block));
     if (size < (size_t{1} << 20)) continue;

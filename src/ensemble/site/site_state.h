@@ -36,7 +36,7 @@ class SiteState {
   void SetControlUnit(std::optional<uint64_t> unit_id) { control_unit_ = unit_id; }
   // Returns the changes since the previous call.
   std::optional<LeaseMirror> TakeMirrorUpdate();
-  // Returns the whole state of the leases, in messages of bounded size.
+  // Returns the whole state of the leases, with the resident inputs, in messages of bounded size.
   std::vector<LeaseMirror> GetMirrorSnapshot() const;
 
   // ---- On every gateway. ----
@@ -54,13 +54,19 @@ class SiteState {
   // The leased units that no worker has started.
   RangeSet GetWaitingUnits() const;
   // The bytes of inputs that the site can hold.
-  uint64_t GetInputCapacity() const { return uint64_t{96} << 20; }
+  uint64_t GetInputCapacity() const { return input_capacity_; }
   // The bytes of shared input that the site must fetch before it can start a unit.
-  uint64_t GetMissingSharedSize() const { return 0; }
+  uint64_t GetMissingSharedSize() const { return missing_shared_size_; }
+  uint64_t GetSharedSize() const { return shared_size_; }
+  void SetInputSizes(uint64_t capacity, uint64_t missing_shared_size) {
+    input_capacity_ = capacity;
+    missing_shared_size_ = missing_shared_size;
+  }
 
   const EnsembleDescription& ensemble() const { return ensemble_; }
   const UnitTable<UnitState>& leases() const { return leases_; }
   const InputStore& inputs() const { return inputs_; }
+  InputStore& mutable_inputs() { return inputs_; }
   const AttemptMap& attempts() const { return attempts_; }
   // A unit that has succeeded. Running it again shows whether a failure is the worker's or the unit's.
   std::optional<uint64_t> control_unit() const { return control_unit_; }
@@ -76,6 +82,7 @@ class SiteState {
   EnsembleDescription ensemble_;
   UnitTable<UnitState> leases_;
   InputStore inputs_;
+  uint64_t input_capacity_ = uint64_t{96} << 20, shared_size_ = 0, missing_shared_size_ = 0;
   AttemptMap attempts_;
   std::optional<uint64_t> control_unit_;
   LeaseMirror pending_mirror_;

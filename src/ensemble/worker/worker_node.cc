@@ -104,7 +104,7 @@ void WorkerNode::HandleMessage(uint16_t gateway_index, Message message) {
                      undelivered_units_.Insert(first_unit, block.GetEndUnit());
                      position = std::next(queue_.insert(position, {std::move(block), first_unit}));
                    }
-                   if (is_draining_ || is_stalled_) ReturnQueuedUnits();
+                   if (!CanTakeUnits()) ReturnQueuedUnits();
                  },
                  [&](const WorkerStop&) {
                    if (dispatcher_ != gateway_index) return;
@@ -301,7 +301,7 @@ void WorkerNode::Tick(TimePoint now) {
 
 // Returns how many units to request now.
 uint32_t WorkerNode::GetRequestCount() const {
-  if (is_request_pending_ || is_draining_ || is_stalled_ || queued_count_ > batch_unit_count_ / 2) return 0;
+  if (is_request_pending_ || !CanTakeUnits() || queued_count_ > batch_unit_count_ / 2) return 0;
   if (large_result_ || IsBufferFull()) return 0;
   if (unit_seconds_ == 0 || unit_seconds_ > ToSeconds(kMaxPrefetchedUnitTime)) {
     return running_unit_ || queued_count_ > 0 ? 0 : 1;

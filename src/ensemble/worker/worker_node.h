@@ -37,6 +37,11 @@ class WorkerNode {
   void FailUnit(ReturnReason reason, const std::string& message);
   // For the results of the following calls of FinishUnit.
   void SetResultType(const Type& type);
+  // The worker has the shared files of the description with this content hash. Until then it takes no unit.
+  void SetPreparedHash(uint64_t content_hash) {
+    prepared_hash_ = content_hash;
+    needs_flush_ = true;
+  }
   // Returns the unstarted units and takes no more.
   void BeginDrain();
 
@@ -77,6 +82,10 @@ class WorkerNode {
   void CutFragments();
   void ReturnQueuedUnits();
   uint32_t GetRequestCount() const;
+  bool CanTakeUnits() const {
+    return !is_draining_ && !is_stalled_ &&
+           (ensemble_.shared_files.empty() || ensemble_.GetContentHash() == prepared_hash_);
+  }
 
   WorkerEnvironment& environment_;
   const std::optional<Duration> unit_timeout_;
@@ -86,6 +95,7 @@ class WorkerNode {
   std::optional<uint16_t> dispatcher_, relay_;
   uint64_t dispatcher_term_ = 0;
   EnsembleDescription ensemble_;
+  uint64_t prepared_hash_ = 0;
   bool is_finished_ = false;
   bool is_draining_ = false;
   bool needs_flush_ = false;

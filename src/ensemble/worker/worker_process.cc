@@ -7,6 +7,7 @@
 
 #include "ensemble/ensemble_roles.h"
 #include "ensemble/identity/process_code.h"
+#include "ensemble/input/shared_file_client.h"
 #include "ensemble/worker/drain_signal.h"
 #include "ensemble/worker/worker_admission.h"
 #include "wire/process_record.h"
@@ -45,15 +46,18 @@ class WorkerProcess : private WorkerEnvironment {
       : ensemble_(ensemble),
         node_(context, ensemble.result_type ? SerializeType(*ensemble.result_type) : Bytes(), *this),
         admission_(*this, context.host, code_.pin().ReadRevision()),
+        shared_files_(loop_, context.rank, std::bind_front(&WorkerProcess::Send, this)),
         client_(loop_, context, ClientRole::kWorker,
                 {.on_connected =
                      [this](size_t index) {
                        admission_.HandleConnected(index);
+                       shared_files_.HandleConnected(index);
                        Update([&] { node_.HandleConnected(index); });
                      },
                  .on_disconnected =
                      [this](size_t index) {
                        admission_.HandleDisconnected(index);
+                       shared_files_.HandleDisconnected(index);
                        Update([&] { node_.HandleDisconnected(index); });
                      },
                  .on_frame =
@@ -61,12 +65,14 @@ class WorkerProcess : private WorkerEnvironment {
                        if (type != FrameType::kEnsemble) return;
                        Message message = DecodeMessage(frame);
                        Update([&] {
-                         if (!admission_.HandleMessage(message))
+                         if (!admission_.HandleMessage(message) && !shared_files_.HandleMessage(message))
                            node_.HandleMessage(index, std::move(message));
                        });
                      },
                  .on_fatal_error = [](const Error& error) { ExitWithError(error.what()); }}) {
     WatchDrainSignal();
+    if (ensemble.accept_shared_file_reader)
+      ensemble.accept_shared_file_reader(std::bind_front(&SharedFileClient::ReadFile, &shared_files_));
   }
 
   [[noreturn]] void Run() {
@@ -212,11 +218,16 @@ class WorkerProcess : private WorkerEnvironment {
       if (node_.is_finished() || node_.IsDrained()) break;
       if (node_.ensemble().GetContentHash() != description_hash) {
         const EnsembleDescription description = node_.ensemble();
+        // Fetching shared files may take hours, which neither a drain nor the end of the run waits for.
+        is_computing_ = !description.shared_files.empty();
         lock.unlock();
         AcceptDescription(description);
         code_.UpdateFingerprint();
         lock.lock();
+        is_computing_ = false;
         description_hash = description.GetContentHash();
+        node_.SetPreparedHash(description_hash);
+        FlushFromComputeThread();
         now = GetMonotonicTime();
         continue;
       }
@@ -266,6 +277,7 @@ class WorkerProcess : private WorkerEnvironment {
   EventLoop loop_;
   WorkerNode node_;
   WorkerAdmission admission_;
+  SharedFileClient shared_files_;
   SiteClient client_;
   std::condition_variable work_available_;
   bool is_computing_ = false;

@@ -45,10 +45,12 @@ class EnsembleService::Implementation : private GatewayEnvironment {
         rank_server_(rank_server),
         clock_(kMaxClockStep, scheduler.GetTime()),
         link_totals_(scheduler, context, router),
+        file_system_(disk.file_system),
         storage_(disk.file_system, context.data_directory, context.run.id),
         node_(context, *this, storage_.ReadState(), GetRunningTime()),
         submit_storage_task_(std::move(disk.submit_task)) {
     storage_.RecoverBatches(node_.relay());
+    node_.inputs().RecoverInputs(file_system_);
     rank_server.SetCallbacks({
         .on_connected =
             [this](ClientId client, const ClientIdentity& identity) {
@@ -205,6 +207,17 @@ class EnsembleService::Implementation : private GatewayEnvironment {
 
   std::vector<LinkReport> GetLinkReports() override { return link_totals_.GetReports(); }
 
+  void RunStorageTask(StorageTask task) override {
+    submit_storage_task_([this, task = std::move(task)] {
+      if (std::function<void()> complete = task(file_system_)) {
+        scheduler_.Post([this, complete = std::move(complete)] {
+          BeginEvent();
+          complete();
+        });
+      }
+    });
+  }
+
   void WriteState(const PersistentGatewayState& state) override {
     submit_storage_task_([this, state] { storage_.WriteState(state); });
   }
@@ -243,6 +256,7 @@ class EnsembleService::Implementation : private GatewayEnvironment {
   RankServer& rank_server_;
   RunningClock clock_;
   LinkTotals link_totals_;
+  FileSystem& file_system_;
   GatewayStorage storage_;  // After construction, used only by storage tasks.
   GatewayNode node_;
   bool is_flush_scheduled_ = false;

@@ -8,6 +8,11 @@ function describeOutage(site) {
     "that it has, and holds their results until it is back. Its values in italics are from that time.";
 }
 
+function describeTransfer(site) {
+  return `Site ${site.name} has received ${formatSize(site.received_shared_input_bytes)} of ` +
+    `${formatSize(site.shared_input_bytes)} of shared inputs. It starts computing when it has them all.`;
+}
+
 function createSiteRow(site, index, status) {
   const isStale = site.state === "unreachable" || !status.is_current;
   const markReported = (text) => createHtml("span", isStale ? { class: "stale", title: "As last reported" } : {}, text);
@@ -25,9 +30,11 @@ function createSiteRow(site, index, status) {
 
 export function renderSites(status) {
   getElement("sites").replaceChildren(...status.sites.map((site, index) => createSiteRow(site, index, status)));
-  getElement("outages").replaceChildren(...status.sites
-    .filter((site) => site.state === "unreachable")
-    .map((site) => createHtml("p", { class: "notice" }, describeOutage(site))));
+  const notices = [
+    ...status.sites.filter((site) => site.state === "unreachable").map(describeOutage),
+    ...status.sites.filter((site) => site.received_shared_input_bytes < site.shared_input_bytes).map(describeTransfer),
+  ];
+  getElement("outages").replaceChildren(...notices.map((text) => createHtml("p", { class: "notice" }, text)));
   const formatHosts = (hosts) => hosts.join(", ") || "none";
   setText(
     "hosts",

@@ -8,8 +8,10 @@
 #include <utility>
 
 #include "base/checksum.h"
+#include "base/pinned_directory.h"
 #include "ensemble/identity/code_pin.h"
 #include "table/member/member_runner.h"
+#include "table/member/staging/stored_inputs.h"
 #include "table/member/table_resume.h"
 #include "wire/job_description.h"
 
@@ -69,9 +71,13 @@ int RunTableMaster(const ProcessContext& context) {
   ensemble.compare_attributes = std::bind_front(ListTableDifferences, std::cref(*job));
   ensemble.describe_code = [&] { return DescribeTableCode(*job); };
   ensemble.make_shared_input = [&](Bytes& output) {
-    const Bytes definition = Serialize(job->definition);
+    // The originals may change, so workers get the shared inputs from the master's copies.
+    MemberDefinition worker_definition = job->definition;
+    for (InputFile& file : worker_definition.shared_inputs) file.source_path.clear();
+    const Bytes definition = Serialize(worker_definition);
     PackVariableArray(definition.size(), definition, output);
   };
+  ensemble.shared_files = ListSharedFiles(job->definition, context.output_directory);
   const MemberInputReader input_reader(*job);
   ensemble.make_input = [&](uint64_t unit_id, Bytes& output) {
     const Bytes input = PackInputWithRetries(input_reader, unit_id);
@@ -84,6 +90,10 @@ int RunTableWorker(const ProcessContext& context, const RankArgument& argument) 
   const std::string& site_name = context.job.sites.at(context.site).name;
   // RunEnsemble calls exit, which then removes the runner's directories.
   static std::optional<MemberRunner> runner;
+  const fs::path data_directory = fs::absolute(context.data_directory);
+  if (const fs::path agent_directory = data_directory.parent_path().parent_path();
+      fs::exists(agent_directory))
+    PinDirectory(agent_directory);
   std::string reported_problem;
   std::vector<std::string> site_program;
   // A restarted worker uses the pinned files, and a resumed run the current ones.
@@ -91,16 +101,21 @@ int RunTableWorker(const ProcessContext& context, const RankArgument& argument) 
 
   EnsembleDefinition ensemble = DefineByteInputs();
   ensemble.result_type = MakeResultType(argument.output_definition);
+  FileCache::Source read_from_master;
+  ensemble.accept_shared_file_reader = [&](const SharedFileReader& reader) {
+    read_from_master = [reader](const InputFile& file, uint64_t offset, const BlockConsumer& consume) {
+      reader(file.sha256, file.size, offset, consume);
+    };
+  };
   ensemble.accept_shared_input = [&](const TypePtr&, ByteView packed) {
     auto definition = Deserialize<MemberDefinition>(SharedBytes::Copy(packed.subspan(kArrayLengthSize)));
-    const fs::path data_directory = fs::absolute(context.data_directory);
-    MemberRunner::Options options{.site_name = site_name,
-                                  .working_directory = fs::current_path(),
-                                  .scratch_root = definition.scratch_directory.empty()
-                                                      ? data_directory
-                                                      : fs::absolute(definition.scratch_directory),
-                                  .cache = FileCache(data_directory.parent_path() / "shared-inputs"),
-                                  .revision_key = ComputeChecksum(packed, launch_key)};
+    MemberRunner::Options options{
+        .site_name = site_name,
+        .working_directory = fs::current_path(),
+        .scratch_root = definition.scratch_directory.empty() ? data_directory
+                                                             : fs::absolute(definition.scratch_directory),
+        .cache = FileCache(data_directory.parent_path() / "shared-inputs" / site_name, read_from_master),
+        .revision_key = ComputeChecksum(packed, launch_key)};
     const auto program = definition.site_programs.find(site_name);
     if (program != definition.site_programs.end()) site_program = program->second;
     runner.emplace(std::move(definition), std::move(options));
@@ -129,11 +144,11 @@ int RunTableWorker(const ProcessContext& context, const RankArgument& argument) 
 
 std::string FormatTableRankArgument(const TableJob& job) {
   const MemberDefinition& definition = job.definition;
-  const RankArgument argument{
-      ComputeChecksum(Serialize(definition), ComputeChecksum(AsBytes(FormatJobAttributes(job)))),
-      {.output_abis = definition.output_abis,
-       .outputs = definition.outputs,
-       .discards_standard_output = definition.discards_standard_output}};
+  const RankArgument argument{ComputeChecksum(Serialize(std::pair(definition, job.input_stamps)),
+                                              ComputeChecksum(AsBytes(FormatJobAttributes(job)))),
+                              {.output_abis = definition.output_abis,
+                               .outputs = definition.outputs,
+                               .discards_standard_output = definition.discards_standard_output}};
   return fmt::format("{:02x}", fmt::join(Serialize(argument), ""));
 }
 

@@ -60,10 +60,6 @@ TableJob BuildTableJob(const TableRequest& request) {
   for (const std::string& text : request.member_inputs)
     definition.member_inputs.push_back(ParseMemberInputOption(text));
   ReadInputOptions(request.templates, request.shared_inputs, definition);
-  for (InputFile& file : definition.shared_inputs) {  // INTERIM
-    if (!file.is_inline())
-      file.contents = SharedBytes::Copy(AsBytes(ReadUserFile(file.source_path, "--shared-input")));
-  }
   CheckOutputs(definition);
 
   const std::string contents = ReadUserFile(request.table_path, "--table");

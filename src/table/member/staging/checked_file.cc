@@ -11,6 +11,7 @@
 #include <filesystem>
 
 #include "base/error.h"
+#include "base/pinned_directory.h"
 
 namespace metacomm {
 
@@ -82,9 +83,11 @@ SharedBytes MapFile(const std::string& path) {
           {static_cast<const uint8_t*>(address), size}};
 }
 
+void CreateCommonDirectory(const std::string& path) { fs::create_directories(ResolvePinnedPath(path)); }
+
 FileDescriptor LockDirectory(const std::string& path) {
   std::error_code error;
-  fs::create_directories(path, error);
+  fs::create_directories(ResolvePinnedPath(path), error);
   // NFS locks only a file that is open for writing.
   FileDescriptor file(open((path + "/lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0666));
   while (flock(file.get(), LOCK_EX) != 0) {

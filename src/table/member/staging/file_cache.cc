@@ -141,7 +141,8 @@ void FileCache::WriteCopy(const InputFile& file, const std::string& partial_path
   for (int count = 0; count < 2 && remote_source_; ++count) {
     if (CompleteCopy(file, partial_path, remote_source_)) return;
   }
-  throw Error(ErrorCode::kSystem, fmt::format("{} has changed since the run started", file.source_path));
+  throw Error(ErrorCode::kSystem,
+              fmt::format("no copy of {} has the contents that the run started with", file.target));
 }
 
 }  // namespace metacomm

@@ -10,6 +10,7 @@
 #include <filesystem>
 
 #include "base/file_descriptor.h"
+#include "base/pinned_directory.h"
 
 namespace metacomm {
 namespace {
@@ -36,7 +37,7 @@ bool StorageMonitor::BeginAttempt() {
   // The marker is created while there is space for it.
   if (start_time_ == SystemClock::time_point()) {
     std::error_code error;
-    fs::create_directories(fs::path(marker_path_).parent_path(), error);
+    fs::create_directories(ResolvePinnedPath(fs::path(marker_path_).parent_path()), error);
     const FileDescriptor marker(open(marker_path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
     const std::array<timespec, 2> epoch{};
     if (marker) futimens(marker.get(), epoch.data());

@@ -101,7 +101,7 @@ bool WorkerDirectories::MarkUnused(const std::string& path) const {
 void WorkerDirectories::PrepareAttempt() {
   if (std::exchange(is_prepared_, false)) return;
   RemoveAll();
-  fs::create_directories(fs::path(private_path_).parent_path());
+  CreateCommonDirectory(fs::path(private_path_).parent_path());
   for (const std::string* path : {&private_path_, &scratch_path_, &temporary_path_})
     CreateNewDirectory(*path);
   for (const std::string* path : {&private_path_, &scratch_path_, &temporary_path_}) MarkUnused(*path);

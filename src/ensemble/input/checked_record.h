@@ -1,0 +1,25 @@
+// Records with a checksum, for data that is not synced because the master can send it again.
+#pragma once
+
+#include <functional>
+
+#include "base/file_system.h"
+
+namespace metacomm {
+
+constexpr uint64_t kRecordHeaderSize = 8;
+
+// Writes the checksum of `key` and `body`, and then `body`. Returns false, and logs why, if that fails.
+bool WriteCheckedRecord(FileSystem& file_system, const std::string& path, uint64_t offset, uint64_t key,
+                        ByteView body);
+// Reads a body that ends after `max_size` bytes or with the file. Returns nullopt if it is missing or
+// damaged, or has another key.
+std::optional<SharedBytes> ReadCheckedRecord(FileSystem& file_system, const std::string& path,
+                                             uint64_t offset, uint64_t key, uint64_t max_size = UINT32_MAX);
+
+// Returns false, and logs the error, if `operation` throws.
+bool TryStorageOperation(const std::function<void()>& operation);
+// The bytes that the file system of `path` has left, or UINT64_MAX / 2 if that is unknown.
+uint64_t GetAvailableSize(const std::string& path);
+
+}  // namespace metacomm

@@ -1,0 +1,188 @@
+#include "ensemble/input/shared_file_relay.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/quantity.h"
+#include "ensemble/input/checked_record.h"
+
+namespace metacomm {
+namespace {
+
+// Fills a link of 400 Mb/s at a round trip of 160 ms. What is in transit is lost when a gateway restarts.
+constexpr uint64_t kWindowSize = 8 << 20;
+constexpr uint64_t kMinRequestCost = 16 << 10;
+constexpr uint64_t kChunkStride = kRecordHeaderSize + kSharedChunkSize;
+// After the master or the disk has failed.
+constexpr Duration kPrefetchPause = 10s;
+
+uint64_t GetChunkKey(const SharedChunkId& id) { return ComputeChecksum(AsBytes(id.digest), id.index); }
+
+// Removes other files, and returns the stored bytes of each of `sizes`. A chunk below the end of its file
+// that is missing or damaged shows when it is read.
+SharedFileSizes ListStoredSizes(FileSystem& file_system, const std::string& directory,
+                                const SharedFileSizes& sizes) {
+  SharedFileSizes stored_sizes;
+  if (!sizes.empty()) file_system.CreateDirectories(directory);
+  for (const std::string& name : file_system.ListDirectory(directory)) {
+    const std::string path = fmt::format("{}/{}", directory, name);
+    const auto size = sizes.find(name);
+    if (size == sizes.end()) {
+      file_system.RemoveFile(path);
+    } else if (const std::unique_ptr<File> file = file_system.OpenFile(path, OpenMode::kRead)) {
+      const bool is_complete =
+          file->GetSize() >= size->second + CountSharedChunks(size->second) * kRecordHeaderSize;
+      stored_sizes[name] = is_complete ? size->second : file->GetSize() / kChunkStride * kSharedChunkSize;
+    }
+  }
+  return stored_sizes;
+}
+
+}  // namespace
+
+void SharedFileRelay::SetFiles(const SharedFileSizes& sizes) {
+  if (sizes == sizes_) return;
+  sizes_ = sizes;
+  files_.clear();
+  incomplete_files_.clear();
+  missing_size_ = 0;
+  for (const auto& [digest, size] : sizes) {
+    if (digest.find_first_not_of("0123456789abcdef") != std::string::npos)
+      throw Error(ErrorCode::kProtocol, "the digest of a shared file is not hexadecimal");
+    missing_size_ += size;
+  }
+  environment_.RunStorageTask([this, sizes](FileSystem& file_system) {
+    SharedFileSizes stored_sizes;
+    TryStorageOperation([&] { stored_sizes = ListStoredSizes(file_system, directory_, sizes); });
+    return [this, sizes, stored_sizes, available_size = GetAvailableSize(directory_)]() mutable {
+      if (sizes != sizes_) return;
+      missing_size_ = 0;
+      for (const auto& [digest, size] : sizes) {
+        const StoredFile& file =
+            files_[digest] = {size, {CountSharedChunks(stored_sizes[digest]), CountSharedChunks(size)}};
+        missing_size_ += size - stored_sizes[digest];
+        if (!file.missing_chunks.empty()) incomplete_files_.insert(digest);
+      }
+      is_storing_ = missing_size_ <= available_size / 2;
+      if (is_storing_) return;
+      LogMessage(
+          fmt::format("{} has {} free, too little for {} of shared inputs; each host fetches them itself",
+                      directory_, FormatSize(available_size), FormatSize(missing_size_)));
+      incomplete_files_.clear();
+    };
+  });
+}
+
+void SharedFileRelay::SetUpstream(const std::optional<Peer>& upstream) {
+  if (std::exchange(upstream_, upstream) != upstream) ResendRequests();
+}
+
+void SharedFileRelay::HandlePeerReset(const Peer& peer) {
+  for (auto& [id, peers] : requests_) peers.erase(peer);
+  if (upstream_ == peer) ResendRequests();
+}
+
+void SharedFileRelay::ResendRequests() {
+  if (!upstream_) return;
+  for (const auto& [id, peers] : requests_)
+    environment_.Send(*upstream_, TrafficClass::kControl, SharedChunkRequest{id});
+}
+
+bool SharedFileRelay::HandleMessage(const Peer& peer, const Message& message) {
+  if (const auto* request = std::get_if<SharedChunkRequest>(&message)) {
+    HandleRequest(peer, request->id);
+  } else if (const auto* chunk = std::get_if<SharedChunk>(&message)) {
+    HandleChunk(*chunk);
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void SharedFileRelay::RequestChunk(const SharedChunkId& id, const std::optional<Peer>& requester) {
+  const auto [request, is_new] = requests_.try_emplace(id);
+  if (requester) request->second.insert(*requester);
+  if (is_new && upstream_) environment_.Send(*upstream_, TrafficClass::kControl, SharedChunkRequest{id});
+}
+
+// A request that arrives while the directory is being read tries the disk too.
+void SharedFileRelay::HandleRequest(const Peer& peer, const SharedChunkId& id) {
+  const auto file = files_.find(id.digest);
+  if (!sizes_.contains(id.digest) || (file != files_.end() && file->second.missing_chunks.Contains(id.index)))
+    return RequestChunk(id, peer);
+  environment_.RunStorageTask([this, peer, id](FileSystem& file_system) {
+    return [this, peer, id,
+            contents = ReadCheckedRecord(file_system, directory_ + '/' + id.digest, id.index * kChunkStride,
+                                         GetChunkKey(id), kSharedChunkSize)] {
+      if (contents) return environment_.Send(peer, TrafficClass::kBulk, SharedChunk{id, *contents});
+      SetChunkMissing(id);
+      RequestChunk(id, peer);
+    };
+  });
+}
+
+void SharedFileRelay::SetChunkMissing(const SharedChunkId& id) {
+  const auto file = files_.find(id.digest);
+  if (file == files_.end() || id.index >= CountSharedChunks(file->second.size) ||
+      file->second.missing_chunks.Contains(id.index)) {
+    return;
+  }
+  file->second.missing_chunks.Insert(id.index);
+  missing_size_ += file->second.GetChunkSize(id.index);
+  incomplete_files_.insert(id.digest);
+}
+
+void SharedFileRelay::HandleChunk(const SharedChunk& chunk) {
+  const auto request = requests_.extract(chunk.id);
+  if (!request) return;
+  for (const Peer& peer : request.mapped()) environment_.Send(peer, TrafficClass::kBulk, chunk);
+  if (chunk.tail.empty()) {
+    should_pause_ = true;
+  } else if (incomplete_files_.contains(chunk.id.digest)) {
+    StoreChunk(chunk);
+  }
+}
+
+// A later read of the chunk runs after this write, so it counts as stored at once.
+void SharedFileRelay::StoreChunk(const SharedChunk& chunk) {
+  StoredFile& file = files_.at(chunk.id.digest);
+  if (!file.missing_chunks.Contains(chunk.id.index)) return;
+  file.missing_chunks.Erase(chunk.id.index);
+  missing_size_ -= file.GetChunkSize(chunk.id.index);
+  if (file.missing_chunks.empty()) incomplete_files_.erase(chunk.id.digest);
+  writing_size_ += chunk.tail.size();
+  environment_.RunStorageTask([this, chunk](FileSystem& file_system) {
+    const bool is_written =
+        WriteCheckedRecord(file_system, directory_ + '/' + chunk.id.digest, chunk.id.index * kChunkStride,
+                           GetChunkKey(chunk.id), chunk.tail);
+    return [this, id = chunk.id, size = chunk.tail.size(), is_written] {
+      writing_size_ -= size;
+      is_storing_ = is_written;
+      if (is_written) return;
+      should_pause_ = true;
+      SetChunkMissing(id);
+    };
+  });
+}
+
+void SharedFileRelay::PrefetchChunks(TimePoint now) {
+  if (std::exchange(should_pause_, false)) prefetch_time_ = now + kPrefetchPause;
+  if (now < prefetch_time_ || !upstream_) return;
+  // With a failing disk, one chunk shows whether it works again.
+  const uint64_t window_size = is_storing_ ? kWindowSize : 1;
+  uint64_t size = writing_size_;
+  for (const std::string& digest : incomplete_files_) {
+    const StoredFile& file = files_.at(digest);
+    for (const auto& [begin, end] : file.missing_chunks.ranges()) {
+      for (uint64_t index = begin; index < end; ++index) {
+        if (size >= window_size) return;
+        size += std::max(file.GetChunkSize(index), kMinRequestCost);
+        RequestChunk({digest, index}, std::nullopt);
+      }
+    }
+  }
+}
+
+}  // namespace metacomm

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <functional>
+
+#include "base/task_thread.h"
+#include "ensemble/ensemble.h"
+#include "ensemble/protocol/shared_file_messages.h"
+
+namespace metacomm {
+
+// Reads chunks of shared files for the master, on a thread of its own.
+class SharedFileServer {
+ public:
+  using ChunkHandler = std::function<void(SharedChunk chunk)>;
+
+  // `files` must outlive this object.
+  explicit SharedFileServer(const std::map<std::string, SharedFile>& files) : files_(files) {}
+
+  // Calls `handle_chunk` on that thread.
+  void ReadChunk(const SharedChunkId& id, ChunkHandler handle_chunk);
+
+ private:
+  const std::map<std::string, SharedFile>& files_;
+  std::optional<TaskThread> thread_;
+};
+
+}  // namespace metacomm

@@ -1,0 +1,19 @@
+// The master's copies of a run's large input files, in the output directory.
+#pragma once
+
+#include "ensemble/ensemble.h"
+#include "table/input/table_job.h"
+
+namespace metacomm {
+
+// Copies the large shared inputs and files of the command, and removes earlier copies. Throws kSystem.
+void StoreInputFiles(const MemberDefinition& definition, const std::string& output_directory);
+
+// A copy that is missing is made again when it is needed, if the original is unchanged.
+std::map<std::string, SharedFile> ListSharedFiles(const MemberDefinition& definition,
+                                                  const std::string& output_directory);
+
+// Makes the copies the source_path of the shared inputs. Throws kSystem.
+void UseStoredInputFiles(MemberDefinition& definition, const std::string& output_directory);
+
+}  // namespace metacomm
