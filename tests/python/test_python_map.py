@@ -110,6 +110,20 @@ def test_exceptions_and_crashes_fail_only_their_units(run_script):
     """)
 
 
+def test_unit_timeout_fails_only_the_unit_that_hangs(run_script):
+    run_script("""
+        def simulate(index):
+            time.sleep(1000 if index == 7 else 0)
+            return index
+
+        try:
+            metacomm.map(simulate, {"index": range(20)}, output="output", workers=4, unit_timeout=3)
+        except metacomm.UnitsFailedError as error:
+            failures = error.failures
+        assert list(failures) == [7] and "unit_timeout" in failures[7], failures
+    """)
+
+
 def test_lowest_successful_unit_fixes_the_result_type(workspace, run_script):
     run_script("""
         def simulate(index):
