@@ -95,6 +95,21 @@ def test_netcdf_file_is_never_raw_numbers(workspace):
     assert "declare variable=NAME with one of: time, basin_name, count" in list_errors(job)[0]
 
 
+def test_site_without_the_library_refuses_the_member(workspace):
+    path = write_netcdf(workspace.directory / "model.nc", "NETCDF4")
+    workspace.write_file("members.csv", "x\n1\n")
+    options = ["--table", "members.csv", "--output-array", "result,variable=flow"]
+    job = workspace.run_job(
+        "cp",
+        path,
+        "result",
+        options=options,
+        environment={"METACOMM_NETCDF_LIBRARY": "absent.so"},
+        expected_status=1,
+    )
+    assert "refused the unit: cannot read output result: METACOMM_NETCDF_LIBRARY" in list_errors(job)[0]
+
+
 def test_npy_arrays_of_any_type_and_order(workspace):
     grid = numpy.arange(24).reshape(2, 3, 4) - 5
     arrays = [

@@ -1,5 +1,6 @@
 /* Each result has values once exact and once with a declared precision. */
 #include <metacomm.h>
+#include <stdio.h>
 
 enum { kValueCount = 64 };
 
@@ -29,5 +30,7 @@ int main(void) {
       mc_set_field_precision(ensemble.result_type, "depth", 0.01) != MC_SUCCESS) {
     return 2;
   }
-  return mc_run_ensemble(&ensemble);
+  const int status = mc_run_ensemble(&ensemble);
+  if (status != MC_SUCCESS) fprintf(stderr, "%s\n", mc_get_last_error());
+  return status;
 }

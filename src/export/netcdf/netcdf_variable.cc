@@ -201,7 +201,7 @@ void RoundToDoubles(ScalarFormat format, ByteView part, double* output) {
 // A variable with one value per unit. get_value(outcome, parts) returns a std::string or a number of `type`.
 template <typename GetValue>
 NetcdfVariable DescribeScalarVariable(std::string name, nc_type type, std::string long_name,
-                                      GetValue get_value) {
+                                      const GetValue& get_value) {
   NetcdfVariable variable{
       .name = std::move(name), .type = type, .attributes = {{"long_name", std::move(long_name)}}};
   variable.build_slab = [get_value](const BlockRows& rows) {

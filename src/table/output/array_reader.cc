@@ -51,6 +51,11 @@ const char* DescribeOtherFormat(const OutputDeclaration& declaration, std::strin
   for (const auto& [signature, description] : kSignatures) {
     if (contents.starts_with(signature)) return description;
   }
+  // Two integers precede the name of the first flow.
+  for (const std::string_view name : {"FLOW-JA-FACE", "STO-SS", "STORAGE", "CONSTANT HEAD"}) {
+    if (contents.size() > 24 && TrimWhitespace(contents.substr(8, 16)) == name)
+      return "a budget file of MODFLOW";
+  }
   const bool is_text =
       contents.size() >= 16 && contents.ends_with('\n') && std::ranges::all_of(contents, [](char byte) {
         return (byte >= ' ' && byte <= '~') || (byte >= '\t' && byte <= '\r');
@@ -165,6 +170,13 @@ TypedArray ReadUndescribedArray(const OutputDeclaration& declaration, std::strin
       description != nullptr && !has_margins)
     throw InvalidOutput(fmt::format("is {}; save it with --output-file, or declare format=raw", description));
   if (file.records.empty()) return ReadRawArray(declaration, contents, get_abi);
+  const auto differs_from_first = [&](std::string_view record) {
+    return record.size() != file.records[0].size();
+  };
+  if (!has_margins && std::ranges::any_of(file.records, differs_from_first))
+    throw InvalidOutput(
+        "has Fortran records of different sizes, which may be headers; select some with records, or all with "
+        "format=fortran");
   // As a float, a marker would be a tiny number that equals the distance to its twin. As an integer, it may
   // be a value.
   if (!has_margins && !GetScalarFormat(declaration.c_type, {}).is_integer())

@@ -65,6 +65,9 @@ TEST(ArrayReaderTest, FortranMarkersAreNeverValues) {
   EXPECT_EQ(ReadToText(",type=float,offset=4,trailer=4", MakeRecord(kOne)), "1: 1");
   EXPECT_THAT(ReadToText(",type=float,offset=4,trailer=4", records),
               HasSubstr("markers of 2 Fortran records"));
+  EXPECT_THAT(ReadToText(",type=float", MakeRecord("HEAD") + records),
+              HasSubstr("records of different sizes"));
+  EXPECT_EQ(ReadToText(",type=float,format=fortran", MakeRecord(kOne) + records), "5: 1 1 2 2 1");
   EXPECT_THAT(ReadToText(",type=int32", records), HasSubstr("format=fortran"));
   EXPECT_EQ(ReadToText(",type=int32,format=raw", MakeRecord("\0\0\0\7"s), "ppc32"), "3: 4 7 4");
   EXPECT_THAT(ReadToText(",type=float,format=fortran", records.substr(0, 28)),
@@ -86,12 +89,15 @@ TEST(ArrayReaderTest, DeclarationMustAgreeWithTheHeader) {
 
 TEST(ArrayReaderTest, OtherFormatsAreNotRawNumbers) {
   EXPECT_THAT(ReadToText(",type=float", "PK\3\4abcd"), HasSubstr("zip archive"));
+  EXPECT_THAT(ReadToText(",type=double", "\1\0\0\0\1\0\0\0    FLOW-JA-FACE12345678"s),
+              HasSubstr("budget file"));
   EXPECT_THAT(ReadToText(",type=float", "1.5 2.5 3.5 4.5\n"), HasSubstr("--output-column"));
 }
 
 TEST(ArrayReaderTest, EsriGridFollowsItsHeader) {
   const std::string header = "NCOLS 2\r\nnrows 2\r\nxllcenter 10\r\nyllcenter 0\r\ncellsize 0,5\r\n";
   EXPECT_EQ(ReadToText("", header + "1 2,5 3\r\n4\r\n"), "2x2: 1 2.5 3 4");
+  EXPECT_EQ(ReadToText(",missing=-1", header + "NODATA_value -9\n1 -9 -1 4\n"), "2x2: 1 -1 -1 4");
   EXPECT_THAT(ReadToText("", header + "1 2 3\r\n"), HasSubstr("has 3 values, but its ESRI ASCII header"));
 }
 

@@ -170,7 +170,8 @@ void CellReader::AppendCell(std::string_view cell) {
   const std::string_view value = cell.substr(offset + 1);
   const uint64_t count = ParseNumber<uint32_t>(cell.substr(0, offset)).value_or(0);
   if (count == 0 || value.empty() || value.starts_with('*')) return cells_.push_back(cell);
-  if ((repeated_count_ += count) > kMaxRepeatedCount) {
+  repeated_count_ += count;
+  if (repeated_count_ > kMaxRepeatedCount) {
     throw InvalidOutput(fmt::format("has {} on line {}; repeat counts may give {} values in all",
                                     QuoteText(cell), line_number(), kMaxRepeatedCount));
   }

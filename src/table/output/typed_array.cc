@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "datatype/scalar.h"
@@ -78,10 +79,12 @@ void TypedArray::AddCoordinate(const std::string& dimension_name, const std::vec
 }
 
 void TypedArray::AddMissingValue(const Bytes& marker) {
-  if (missing_value.empty()) missing_value = marker;
-  for (size_t offset = 0; marker != missing_value && offset < elements.size(); offset += format.size) {
-    if (std::equal(marker.begin(), marker.end(), &elements[offset]))
-      std::ranges::copy(missing_value, &elements[offset]);
+  const Bytes previous = std::exchange(missing_value, marker);
+  if (previous.empty() || previous == marker || std::isnan(ReadDouble(format, previous.data()).value_or(0)))
+    return;
+  for (size_t offset = 0; offset < elements.size(); offset += format.size) {
+    if (std::equal(previous.begin(), previous.end(), &elements[offset]))
+      std::ranges::copy(marker, &elements[offset]);
   }
 }
 

@@ -45,7 +45,8 @@ struct TypedArray {
   // Adds the coordinate of one of dimension_names.
   void AddCoordinate(const std::string& dimension_name, const std::vector<double>& values);
   void AddCoordinate(const std::string& dimension_name, const std::vector<int32_t>& values);
-  // If the array already has a missing value, that replaces each element that equals `marker`.
+  // Makes `marker` the missing value. It replaces the elements that have the previous one, unless that is
+  // NaN.
   void AddMissingValue(const Bytes& marker);
   // Unless that is the identity, replaces each value by value * scale + offset, computed in `unpacked_type`.
   void UnpackValues(double scale, double offset, CType unpacked_type);
