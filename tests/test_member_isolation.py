@@ -186,3 +186,22 @@ def test_long_standard_output_stays_out_of_memory(workspace):
     ]
     options += ["--check", "[ $(wc -c) = 200000000 ] && [ $(cat kilobytes) -lt 100000 ]"]
     run_table(workspace, "x\n1\n", "sh", "-c", script, options=options)
+
+
+@pytest.mark.parametrize(
+    ("site_settings", "environment", "expected"),
+    [
+        ({}, {}, "1 1"),
+        ({"cores_per_worker": 3}, {}, "3 3"),
+        ({"cores_per_worker": 3}, {"MKL_NUM_THREADS": "2"}, "3 2"),
+        ({"cores_per_worker": 3}, {"OMP_NUM_THREADS": "5"}, "5"),
+    ],
+)
+def test_thread_count(workspace, site_settings, environment, expected):
+    inherited = {name: value for name, value in workspace.environment.items() if "_NUM_THREADS" not in name}
+    workspace.environment = inherited | environment
+    configuration = workspace.write_configuration([{"name": "home", "workers": 1} | site_settings])
+    script = "echo $OMP_NUM_THREADS $MKL_NUM_THREADS"
+    job = run_table(workspace, "x\n1\n", "sh", "-c", script, configuration=configuration)
+    assert list_column(job, "stdout") == [expected + "\n"]
+    assert "identical" in workspace.run_metacomm("rerun", "output", 0).stderr

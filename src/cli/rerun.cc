@@ -1,8 +1,11 @@
 #include <fmt/ranges.h>
 
+#include "base/thread_variables.h"
 #include "cli/command.h"
 #include "datatype/packed_value.h"
 #include "export/run_results.h"
+#include "launcher/config/job_files.h"
+#include "launcher/config/layout.h"
 #include "table/input/text.h"
 #include "table/member/member_runner.h"
 #include "table/member/staging/stored_inputs.h"
@@ -34,6 +37,20 @@ void ReportDifferences(RunResults& results, uint64_t unit_id, const TypePtr& typ
              differences.empty() ? "identical" : "differences in " + differences);
 }
 
+// The order of a parallel sum depends on it, so it is that of the site that saved the member.
+uint32_t GetThreadCount(RunResults& results, const RerunOptions& options) {
+  const Path job_directory = Path(options.output_directory) / kJobDirectory;
+  if (!std::filesystem::exists(job_directory / kJobFile)) return 1;
+  const JobDescription job = ReadJobDescription(job_directory);
+  SiteIndex site = job.master_site;
+  if (!options.site_name.empty()) {
+    site = job.GetSiteIndex(options.site_name);
+  } else if (results.state().saved_units.Contains(options.unit_id)) {
+    site = results.reader().ReadResult(options.unit_id).site;
+  }
+  return site < job.sites.size() ? job.sites[site].cores_per_worker : 1;
+}
+
 int RerunMember(const RerunOptions& options) {
   RunResults results(options.output_directory);
   const TableJob& job = results.RequireTableJob("rerun");
@@ -63,7 +80,8 @@ int RerunMember(const RerunOptions& options) {
                       {.site_name = options.site_name,
                        .working_directory = current_job.working_directory,
                        .scratch_root = std::filesystem::absolute(scratch_path).parent_path(),
-                       .kept_directory = std::filesystem::absolute(scratch_path)});
+                       .kept_directory = std::filesystem::absolute(scratch_path),
+                       .variables = ListThreadVariables(GetThreadCount(results, options))});
   Bytes result;
   const ExecutionOutcome outcome =
       runner.RunMember(options.unit_id, reader.PackInput(options.unit_id), result);

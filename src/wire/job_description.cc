@@ -10,8 +10,8 @@ namespace metacomm {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SocketAddress, host, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GatewayDescription, site_address, link_address)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SiteDescription, name, program_word_count, first_rank,
-                                                worker_count, transport, abi, address, gateways)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SiteDescription, name, cores_per_worker, program_word_count,
+                                                first_rank, worker_count, transport, abi, address, gateways)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkDescription, dialing_site, listening_site, dial_addresses)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MpiReissueRules, task_tags, result_tags, stop_tags, persistent_tags,
                                    has_persistent_broadcasts, task_message_count, result_message_count,

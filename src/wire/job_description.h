@@ -43,6 +43,7 @@ struct SiteDescription {
   std::string abi;      // Declared ABI of stand-in ranks, in the syntax of ParseAbi; empty for native ranks.
   std::string address;  // Where its ranks listen; empty for the address from which they reach a gateway.
   std::vector<GatewayDescription> gateways;
+  uint32_t cores_per_worker = 1;
   uint32_t program_word_count = 0;  // Of its `program` setting.
 };
 

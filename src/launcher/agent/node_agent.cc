@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "base/thread_variables.h"
 #include "ensemble/identity/code_pin.h"
 #include "launcher/agent/restart_policy.h"
 #include "launcher/config/job_files.h"
@@ -155,6 +156,10 @@ SpawnOptions NodeAgent::MakeSpawnOptions(const Process& process) const {
   if (state.role == ProcessRole::kMaster) {
     options.variables.push_back("METACOMM_OUTPUT_DIRECTORY=" + options_.directory.string());
     options.input = options_.master_input;
+  }
+  if (IsRank(state.role)) {
+    const uint32_t thread_count = job_.sites[job_.GetSiteIndex(options_.plan.site)].cores_per_worker;
+    std::ranges::move(ListThreadVariables(thread_count), std::back_inserter(options.variables));
   }
   UsePinnedCode(options_, state.role, options);
   return options;

@@ -169,6 +169,7 @@ SiteConfig ParseSite(const ConfigTable& table, SiteIndex index) {
   site.link_listen_address = ParseHost(table, "link_listen_address");
   site.is_dial_only = table.GetBoolean("dial_only", false);
   site.worker_count = table.GetInteger("workers", 0, 0, kMaximumWorkerCount);
+  site.cores_per_worker = table.GetInteger("cores_per_worker", 1, 1, 4096);
   ParsePlacement(table, site);
   if (!table.Contains("workers")) {
     if (site.hosts.empty()) table.Reject("workers", "each site needs a number of workers, which may be 0");
@@ -309,11 +310,27 @@ Config ParseConfig(std::string_view text, const std::string& file_name) {
   config.has_portable_bytes = root.GetBoolean("portable_bytes", false);
   config.master_host = ParseHost(root, "master_host");
 
-  const std::vector<ConfigTable> site_tables = root.GetTables(
-      "site", {"name",      "launcher",      "workers",        "gateways",          "transport",
-               "abi",       "program",       "command_prefix", "working_directory", "address",
-               "hosts",     "gateway_hosts", "first_port",     "public_addresses",  "link_listen_address",
-               "dial_only", "directory",     "metacomm_path",  "ssh_command",       "slurm"});
+  const std::vector<ConfigTable> site_tables = root.GetTables("site", {"name",
+                                                                       "launcher",
+                                                                       "workers",
+                                                                       "cores_per_worker",
+                                                                       "gateways",
+                                                                       "transport",
+                                                                       "abi",
+                                                                       "program",
+                                                                       "command_prefix",
+                                                                       "working_directory",
+                                                                       "address",
+                                                                       "hosts",
+                                                                       "gateway_hosts",
+                                                                       "first_port",
+                                                                       "public_addresses",
+                                                                       "link_listen_address",
+                                                                       "dial_only",
+                                                                       "directory",
+                                                                       "metacomm_path",
+                                                                       "ssh_command",
+                                                                       "slurm"});
   if (site_tables.empty() || site_tables.size() > kMaximumSiteCount) {
     root.Reject("site", fmt::format("expected 1 to {} [[site]] tables", kMaximumSiteCount));
   }

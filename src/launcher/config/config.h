@@ -30,6 +30,7 @@ struct SiteConfig {
   std::string name;
   LauncherKind launcher = LauncherKind::kLocal;
   uint32_t worker_count = 0;
+  uint32_t cores_per_worker = 1;
   uint32_t gateway_count = 2;
   std::string transport = "tcp";
   std::string abi;      // In the syntax of ParseAbi; empty for native ranks.

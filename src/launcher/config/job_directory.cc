@@ -27,6 +27,7 @@ SocketAddress AssignAddress(const SiteConfig& site, const std::vector<std::strin
 SiteDescription DescribeSite(const SiteConfig& site, Rank first_rank, PortReservation& reservation) {
   SiteDescription description{site.name,      first_rank, site.worker_count,
                               site.transport, site.abi,   site.address};
+  description.cores_per_worker = site.cores_per_worker;
   description.program_word_count = site.program.size();
   for (uint32_t index = 0; index < site.gateway_count; ++index) {
     GatewayDescription gateway{AssignAddress(site, site.gateway_hosts, index, kSitePortOffset, reservation),

@@ -21,6 +21,7 @@ master_site = "local"
 [[site]]
 name = "local"
 workers = {}
+#cores_per_worker = 1      # threads of each worker
 #gateways = 2
 #transport = "tcp"         # tcp, shm or ofi
 

@@ -71,7 +71,7 @@ CommandLine MakeAllocationCommand(const SiteConfig& site, const AllocationShare&
                          fmt::format("--nodes={}", share.node_count),
                          fmt::format("--ntasks={}", share.node_count),
                          "--ntasks-per-node=1",
-                         fmt::format("--cpus-per-task={}", workers_per_node),
+                         fmt::format("--cpus-per-task={}", workers_per_node * site.cores_per_worker),
                          "--no-kill",
                          "--kill-on-bad-exit=0",
                          "--wait=0",

@@ -51,6 +51,7 @@ MemberRunner::MemberRunner(MemberDefinition definition, Options options)
   process.working_directory =
       options_.kept_directory.empty() ? directories_.scratch_path() : options_.kept_directory.string();
   process.environment = ListInheritedVariables();
+  std::ranges::copy(options_.variables, std::back_inserter(process.environment));
   process.environment.push_back("METACOMM_SITE=" + options_.site_name);
   process.environment.push_back("PWD=" + process.working_directory);
   for (const std::string_view name : kTemporaryVariables) {

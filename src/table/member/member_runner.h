@@ -21,6 +21,7 @@ class MemberRunner {
     uint64_t revision_key = 0;  // See PinnedFiles.
     // If not empty, the only attempt runs in this new directory, which is kept.
     std::filesystem::path kept_directory;
+    std::vector<std::string> variables;  // "NAME=VALUE", beside those of this process.
   };
 
   MemberRunner(MemberDefinition definition, Options options);
