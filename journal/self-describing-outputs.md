@@ -39,4 +39,5 @@ the summaries would silently use the integers.
 `rint(x / step) * step` in doubles is not the specified value: the division can round to a tie, which is common for values
 printed with one more decimal. `x - remainder(x, step)` is exact but is a library call for each value. The worker uses the
 first, and settles ties, also that of the conversion to `float`, with the sign of an `fma`. The unit test compares it with
-`remainder`, and the end-to-end test with exact fractions on x86-64, ppc32 and aarch64.
+`remainder`, and the end-to-end test with exact fractions on x86-64, ppc32 and aarch64. That test found that
+`fesetenv(FE_DFL_ENV)`, used at first to shield the rounding from a model's modes, is an illegal instruction under `qemu-ppc`.

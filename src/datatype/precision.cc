@@ -81,12 +81,14 @@ void VisitValues(const Type& type, uint64_t count, const Field* field, std::span
 
 void RoundToPrecision(const Type& type, std::span<uint8_t> packed) {
   if (!type.has_annotations()) return;
-  // A model may have changed the rounding mode, or may trap exceptions or flush subnormal numbers to zero.
+  // A model may have changed the rounding mode, or may trap exceptions. glibc's fesetenv for PowerPC has an
+  // instruction that qemu rejects.
   std::fenv_t environment;
-  std::fegetenv(&environment);
-  std::fesetenv(FE_DFL_ENV);
+  std::feholdexcept(&environment);
+  std::fesetround(FE_TONEAREST);
   VisitValues(type, 1, nullptr, packed);
-  std::fesetenv(&environment);
+  std::feclearexcept(FE_ALL_EXCEPT);
+  std::feupdateenv(&environment);
 }
 
 }  // namespace metacomm
