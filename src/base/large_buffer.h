@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 
@@ -16,6 +17,13 @@ inline std::shared_ptr<uint8_t[]> AllocateLargeBuffer(size_t size) {
   if (address == MAP_FAILED) ThrowSystemError("allocate " + std::to_string(size) + " bytes");
   madvise(address, size, MADV_HUGEPAGE);
   return {static_cast<uint8_t*>(address), [size](uint8_t* bytes) { munmap(bytes, size); }};
+}
+
+// Returns uninitialized memory. malloc would map a large buffer in small pages each time.
+inline std::shared_ptr<uint8_t[]> AllocateBuffer(size_t size) {
+  constexpr size_t kMinLargeSize = size_t{4} << 20;
+  if (size >= kMinLargeSize) return AllocateLargeBuffer(size);
+  return std::make_shared_for_overwrite<uint8_t[]>(std::max<size_t>(size, 1));
 }
 
 }  // namespace metacomm

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/byte_stream.h"
+#include "base/large_buffer.h"
 
 namespace metacomm {
 namespace {
@@ -43,7 +44,7 @@ std::optional<Frame> FrameParser::Parse(ByteView& input, size_t max_size) {
     if (content_size_ > max_size) {
       throw Error(ErrorCode::kProtocol, "malformed frame: " + DescribeExcess(content_size_, max_size));
     }
-    content_ = std::make_shared_for_overwrite<uint8_t[]>(std::max<size_t>(content_size_, 1));
+    content_ = AllocateBuffer(content_size_);
     filled_size_ = 0;
   }
   if (!Fill(input)) return std::nullopt;

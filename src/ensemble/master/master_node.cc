@@ -31,7 +31,9 @@ void MasterNode::HandleDisconnected(uint16_t gateway_index) {
 void MasterNode::SendToSite(uint16_t portal, const SessionId& session, const Message& message) {
   const bool is_bulk =
       std::holds_alternative<Lease>(message) || std::holds_alternative<EnsembleDescription>(message);
-  environment_.Send(portal, SiteEnvelope{session, false, is_bulk, EncodeMessage(message).Join()});
+  EncodedMessage encoded = EncodeMessage(message);
+  environment_.Send(
+      portal, SiteEnvelope{session, false, is_bulk, std::move(encoded.tail), std::move(encoded.header)});
 }
 
 void MasterNode::HandleMessage(uint16_t gateway_index, const Message& message, TimePoint now) {

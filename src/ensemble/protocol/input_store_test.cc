@@ -44,5 +44,17 @@ TEST(InputStoreTest, MessageWithInconsistentOffsetsIsRefused) {
   EXPECT_THROW(DecodeMessage(EncodeMessage(lease).Join()), Error);
 }
 
+TEST(InputStoreTest, LargeInputsSurviveEncodingAndASingleOneIsNotCopied) {
+  const auto make_block = [](uint64_t unit_id, size_t size) {
+    return InputBlock{unit_id, 1, {}, Bytes(size, static_cast<uint8_t>(unit_id))};
+  };
+  const Assignment single{.inputs = {make_block(1, 5'000'000)}};
+  EXPECT_EQ(EncodeMessage(single).tail.data(), single.inputs[0].payload.data());
+  const Assignment mixed{.inputs = {make_block(1, 5'000'000), make_block(2, 7), make_block(3, 300'000)}};
+  const SharedBytes encoded = EncodeMessage(mixed).Join();
+  EXPECT_TRUE(Serialize(std::get<Assignment>(DecodeMessage(encoded))) == Serialize(mixed));
+  EXPECT_THROW(DecodeMessage(encoded.Slice(0, encoded.size() - 1)), Error);
+}
+
 }  // namespace
 }  // namespace metacomm

@@ -1,9 +1,55 @@
 #include "ensemble/protocol/messages.h"
 
 #include <algorithm>
+#include <array>
+#include <utility>
+
+#include "base/large_buffer.h"
 
 namespace metacomm {
 namespace {
+
+// An input block of this size is written with an empty payload. The sizes of such blocks follow the message's
+// fields, and their payloads form its tail, so that a single one is sent without a copy.
+constexpr size_t kMinDetachedPayloadSize = 256 << 10;
+using DetachedSizes = std::map<uint64_t, uint64_t>;  // By block index.
+
+bool IsDetached(const InputBlock& block) { return block.payload.size() >= kMinDetachedPayloadSize; }
+
+SharedBytes ConcatenateParts(std::span<const SharedBytes> parts) {
+  if (parts.size() == 1) return parts.front();
+  size_t size = 0;
+  for (const SharedBytes& part : parts) size += part.size();
+  const std::shared_ptr<uint8_t[]> buffer = AllocateBuffer(size);
+  uint8_t* end = buffer.get();
+  for (const SharedBytes& part : parts) end = std::copy_n(part.data(), part.size(), end);
+  return {buffer, {buffer.get(), size}};
+}
+
+// Returns the tail.
+template <typename MessageWithInputs>
+SharedBytes WriteWithDetachedPayloads(ByteWriter& writer, MessageWithInputs message) {
+  DetachedSizes sizes;
+  std::vector<SharedBytes> payloads;
+  for (size_t index = 0; index < message.inputs.size(); ++index) {
+    if (IsDetached(message.inputs[index]))
+      sizes[index] = payloads.emplace_back(std::exchange(message.inputs[index].payload, {})).size();
+  }
+  WriteValue(writer, message);
+  WriteValue(writer, sizes);
+  return ConcatenateParts(payloads);
+}
+
+void ReadDetachedPayloads(ByteReader& reader, const SharedBytes& bytes, std::vector<InputBlock>& inputs) {
+  if (reader.remaining().empty()) return;
+  DetachedSizes sizes;
+  ReadValue(reader, bytes, sizes);
+  for (const auto& [index, size] : sizes) {
+    if (index >= inputs.size() || size > reader.remaining().size())
+      throw Error(ErrorCode::kProtocol, "malformed ensemble message: a detached input does not exist");
+    inputs[index].payload = bytes.Slice(reader.ReadRaw(size));
+  }
+}
 
 template <size_t kIndex = 0>
 Message DecodeAlternative(size_t tag, ByteReader& reader, const SharedBytes& bytes) {
@@ -15,6 +61,7 @@ Message DecodeAlternative(size_t tag, ByteReader& reader, const SharedBytes& byt
     ReadValue(reader, bytes, message);
     if constexpr (requires { message.tail; }) message.tail = bytes.Slice(reader.remaining());
     if constexpr (requires { message.inputs; }) {
+      ReadDetachedPayloads(reader, bytes, message.inputs);
       for (const InputBlock& block : message.inputs) block.Validate();
     }
     return message;
@@ -45,8 +92,8 @@ uint64_t Lease::GetSize() const {
 }
 
 SharedBytes EncodedMessage::Join() && {
-  header.insert(header.end(), tail.data(), tail.data() + tail.size());
-  return std::move(header);
+  if (tail.empty()) return std::move(header);
+  return ConcatenateParts(std::array<SharedBytes, 2>{std::move(header), tail});
 }
 
 EncodedMessage EncodeMessage(const Message& message) {
@@ -56,7 +103,14 @@ EncodedMessage EncodeMessage(const Message& message) {
   SharedBytes tail;
   std::visit(
       [&](const auto& alternative) {
+        if constexpr (requires { alternative.inputs; }) {
+          if (std::ranges::any_of(alternative.inputs, IsDetached)) {
+            tail = WriteWithDetachedPayloads(writer, alternative);
+            return;
+          }
+        }
         WriteValue(writer, alternative);
+        if constexpr (requires { alternative.tail_prefix; }) writer.WriteRaw(alternative.tail_prefix);
         if constexpr (requires { alternative.tail; }) tail = alternative.tail;
       },
       message);

@@ -283,6 +283,8 @@ struct SiteEnvelope {
   bool is_for_master = false;
   bool is_bulk = false;
   SharedBytes tail;  // The encoded message.
+  // Only at a sender: the start of the encoded message, which the receiver finds at the start of `tail`.
+  Bytes tail_prefix;
   METACOMM_FIELDS(session, is_for_master, is_bulk)
 };
 
