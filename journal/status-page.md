@@ -19,7 +19,28 @@ The first screenshot shaded only 2 s of a 12 s cut, because the master reports a
 its last contact. Samples are now marked back to that contact. The last report of such a site also still says that its
 links are up, so the diagram uses only the reports of connected sites.
 
-Link throughput is not shown: a site reports the byte counts of one of its gateways, which would understate the link.
+Link throughput was first left out, because a site reported the bytes of only one of its gateways. They now exchange
+their counts once a second.
+
+After a stopped master resumed, the results that had waited gave a spike that flattened the chart. The pause now stays
+in the rate's interval for one more window, and the axis ends at twice the usual rate, which covers healed cuts too.
+
+## Counts by site
+
+The master added to the counts in its predecessor's status file, and so lost up to 200 ms of results at each kill, and
+all of them with a disk. The log's state now has a count for each site. A set of units for each site would make `retry`
+exact too, but interleaved leases would put millions of ranges into each checkpoint. Discarded results are deducted in
+proportion instead, so the sites always add up to the total.
+
+## The token
+
+Jupyter turns its token into a cookie. A browser sends a cookie to every port of the host, so another user's server on a
+login node would get it. The page keeps the token in its URL, and sends it as a header.
+
+## Who notifies
+
+The master cannot report its own stop, so the supervisor compares the derived status with the conditions that it has
+reported. Those are in `run_status.json`, so a new supervisor neither repeats nor misses one.
 
 ## Where the server lives
 

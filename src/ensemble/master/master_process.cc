@@ -231,7 +231,7 @@ class MasterProcess : private MasterEnvironment {
   // thread.
   void ExchangeFiles() {
     record_.CountHeartbeat();
-    if (std::exchange(is_exchanging_files_, true)) return;
+    if (!status_.IsDue() || std::exchange(is_exchanging_files_, true)) return;
     const std::string wait = log_->DescribeWait();
     const JobState state = control_.is_paused ? JobState::kPaused
                            : wait.empty()     ? JobState::kRunning

@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kMinRateWindow = 5s;
 constexpr Duration kSyncInterval = 5s;
+constexpr Duration kMaxFormatInterval = 1500ms;
 // How long a restarted master waits for a site that its predecessor knew, before it shows it as unreachable.
 constexpr Duration kReconnectionTimeout = 10s;
 
@@ -157,6 +158,7 @@ void MasterStatus::SetSiteSavedCounts(const LogState& state, JobStatus& status) 
 
 std::string MasterStatus::Format(JobState job_state, const std::string& message, const MasterNode* node,
                                  const LogState* state, TimePoint now) {
+  const TimePoint start_time = GetMonotonicTime();
   JobStatus status{.incarnation = context_.incarnation,
                    .updated_at = GetUnixTime(),
                    .state = job_state,
@@ -185,7 +187,9 @@ std::string MasterStatus::Format(JobState job_state, const std::string& message,
   status.rejected_workers = rejected_workers;
   Json document = status;
   document.update(counters_);
-  return document.dump(-1, ' ', false, Json::error_handler_t::replace);
+  std::string contents = document.dump(-1, ' ', false, Json::error_handler_t::replace);
+  next_format_time_ = start_time + std::min(20 * (GetMonotonicTime() - start_time), kMaxFormatInterval);
+  return contents;
 }
 
 void MasterStatus::Write(const std::string& contents, bool must_sync) {

@@ -27,6 +27,8 @@ class MasterStatus {
   explicit MasterStatus(const ProcessContext& context);
 
   void RecordSave();
+  // False for a while after a slow Format: thousands of running units or links must not occupy the master.
+  bool IsDue() const { return GetMonotonicTime() >= next_format_time_; }
   // `node` and `state` are null until the log is open.
   std::string Format(JobState job_state, const std::string& message, const MasterNode* node,
                      const LogState* state, TimePoint now);
@@ -58,7 +60,7 @@ class MasterStatus {
   std::map<size_t, RateWindow> site_rates_;
   // By site: the results that a log of format version 1 has not counted.
   std::optional<std::vector<uint64_t>> uncounted_results_;
-  TimePoint next_sync_time_;
+  TimePoint next_format_time_, next_sync_time_;
 };
 
 }  // namespace metacomm

@@ -85,9 +85,10 @@ void SiteInputs::UpdateSpool(TimePoint now) {
   if (state_.inputs().resident_size() <= InputSpool::kMemoryCapacity) RequestMissingInputs();
 }
 
-// A mirror's snapshot has only the inputs that the dispatcher has in memory.
+// A mirror's snapshot has only the inputs that the dispatcher has in memory. At the master's site, large ones
+// are left out on purpose.
 void SiteInputs::RequestMissingInputs() {
-  if (!dispatcher_ || is_copy_pending_) return;
+  if (!dispatcher_ || is_copy_pending_ || is_master_site_) return;
   RangeSet units = state_.GetWaitingUnits().Subtract(state_.inputs().units());
   if (units.empty()) return;
   is_copy_pending_ = true;

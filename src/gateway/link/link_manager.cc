@@ -91,7 +91,13 @@ void LinkManager::AddNeighbors() {
   const std::vector<bool> is_backbone = FindBackboneSites(job_, own_id.site);
   for (auto& [id, neighbor] : neighbors_) {
     neighbor.is_backbone = is_backbone[id.site];
-    neighbor.down_since = GetMonotonicTime();
+    neighbor.first_dial_time = GetMonotonicTime();
+    // With many sites, the handshakes that the job does not wait for follow those that it does.
+    const bool is_urgent =
+        id.site == own_id.site || id.site == job_.master_site || own_id.site == job_.master_site;
+    if (!is_urgent && job_.sites.size() > kMaxFullBackboneSiteCount)
+      neighbor.first_dial_time += kTickInterval * static_cast<int>(job_.sites.size());
+    neighbor.down_since = neighbor.first_dial_time;
   }
 }
 
@@ -156,13 +162,14 @@ void LinkManager::HandleTick() {
     if (now - neighbor.retired_at > kRetirementDelay) neighbor.retired_streams.clear();
     if (neighbor.IsOpen() && !neighbor.is_stale) CheckDataStreams(id, now);
     if (!neighbor.dial_address) {
-      if (!neighbor.IsOpen() && !neighbor.is_outage_logged)
+      if (!neighbor.IsOpen() && !neighbor.is_outage_logged && neighbor.is_backbone)
         RecordError(id, "no connection has arrived", false);
       continue;
     }
     if (neighbor.IsOpen() && !neighbor.is_stale && neighbor.streams.size() >= neighbor.GetTargetStreamCount())
       continue;
     is_idle = false;
+    if (now < neighbor.first_dial_time) continue;
     if (neighbor.is_backbone || neighbor.has_carried_data) {
       // After a failure the first attempts follow each other closely, since a gateway restarts quickly.
       if (now - neighbor.dialed_at >= kDialInterval || now - neighbor.down_since < 2 * kDialInterval)

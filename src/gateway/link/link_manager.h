@@ -34,7 +34,7 @@ class LinkManager final : public LinkLayer {
     std::unique_ptr<Resolver> resolver;
     std::vector<ResolvedAddress> resolved_addresses;
     TimePoint resolved_at;
-    TimePoint dialed_at;
+    TimePoint first_dial_time, dialed_at;
     uint64_t attempt_count = 0;
 
     // The session. Its streams are indexed as in LinkJoin, and may arrive in any order.

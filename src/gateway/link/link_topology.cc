@@ -4,7 +4,7 @@ namespace metacomm {
 namespace {
 
 // In the cyclic order of the sites, each has backbone links with this many on either side.
-constexpr size_t kMaxBackboneDistance = 4;
+constexpr size_t kMaxBackboneDistance = kMaxFullBackboneSiteCount / 2;
 
 }  // namespace
 

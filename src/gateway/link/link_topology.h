@@ -4,9 +4,11 @@
 
 namespace metacomm {
 
-// For each site, whether its link with `own_site` is a backbone link: one that can carry detours. With 9
-// sites or fewer, every link is. With more, the others cost almost nothing while they are idle: they have one
-// stream and exchange no routes (journal/idle-links.md). The relation is symmetric.
+constexpr size_t kMaxFullBackboneSiteCount = 9;
+
+// For each site, whether its link with `own_site` is a backbone link: one that can carry detours. Up to
+// kMaxFullBackboneSiteCount sites, every link is. With more, the others cost almost nothing while they are
+// idle: they have one stream and exchange no routes (journal/idle-links.md). The relation is symmetric.
 std::vector<bool> FindBackboneSites(const JobDescription& job, SiteIndex own_site);
 
 }  // namespace metacomm

@@ -1,0 +1,48 @@
+# What an idle link and an idle gateway cost
+
+Three symptoms had one cause: every gateway did constant work for every other gateway. 32 nearly idle gateways used
+2 cores, 64 sites hardly started, and probes and reports took over a quarter of an idle 256 kb/s link. The opposite
+fault existed too: data streams had no traffic at all while idle, so a relay could drop one unnoticed, and the site then
+stalled for ever.
+
+All figures are single runs on a shared 32-core machine with a load of 20 to 80, where one wake-up of a cold process
+costs about 100 us. Each site has two gateways and one worker, with units of 1 s.
+
+| Step | CPU of 32 gateways | CPU of 128 gateways | Wake-ups per gateway and second |
+|---|---|---|---|
+| Probes only with traffic or every few seconds; incremental routes, announced over backbone links only | 0.76 cores | 7.2 cores | 245 |
+| The router serves only due sites; ticks slow from 10 to 100 ms while nothing happens (built with `-O1`) | 0.63 | | 152 |
+| The scheduler reports on changes, and otherwise once a second | 0.36 | 1.5 | 104 |
+
+I first expected the probes to be nearly all of it. After they were gone, the profile showed wake-ups, and loops over
+all sites in each of them.
+
+## When to probe
+
+| Option | Verdict |
+|---|---|
+| A longer fixed interval | Delays the detection of a cut on a busy link. |
+| An interval from the measured capacity | An idle link has no measurement. |
+| A packet takes a probe with it, and silence counts from the oldest unanswered probe | Chosen. A cut is found as fast as before whenever there is something to send, and the probe shares the packet's TLS record. |
+
+Acknowledgements must take a probe too. Otherwise, in a one-way cut, the receiver keeps sending them into the cut.
+
+With the scheduler's rarer reports, an idle 256 kb/s link went from 26% and 28% in its two directions to 3.4% and 3.6%,
+counting TCP/IP headers and TCP's own acknowledgements.
+
+## Many sites
+
+A change of one session sent the whole list of links to every neighbor, and each receiver recomputed every route: the
+fourth power of the gateway count at start-up.
+
+| Option | Verdict |
+|---|---|
+| No default links between most sites | MPI traffic would share the master's links, and `preflight` could not check the others. |
+| Dial on demand | The status could not tell an unused link from a broken one. |
+| All links, but only a *backbone* exchanges routes and opens its data streams early | Chosen. With 9 sites or fewer every link is on it. |
+
+## Dropped data streams
+
+TCP keepalives were there already, but a relay answers them itself. A probe with an echo on each stream would need a
+timeout that suits a full queue. The receiver instead compares each data stream with the priority stream: if only the
+latter receives, the former is lost. A cut and a pause silence both, so they need no special case.
