@@ -9,7 +9,8 @@ import pytest
 from history.ensemble_checks import ENSEMBLE_CHECKS
 from history.message_checks import MESSAGE_CHECKS
 from history.record import find_violations
-from history.scenarios import run_ensemble_scenario, run_message_scenario
+from history.reissue_checks import REISSUE_CHECKS
+from history.scenarios import run_ensemble_scenario, run_message_scenario, run_reissue_scenario
 from history.user_checks import USER_CHECKS
 from history.user_scenario import VERSION_COUNT, run_user_scenario
 
@@ -45,3 +46,9 @@ def test_user_history_never_mixes_experiments(workspace, compile_program, seed):
         compile_program("history/user_client.c", f"-DVERSION={index + 1}") for index in range(VERSION_COUNT)
     ]
     assert_no_violations(run_user_scenario(workspace, clients, seed, DURATION), USER_CHECKS)
+
+
+@pytest.mark.parametrize("seed", SEEDS[::3])
+def test_reissue_history_keeps_every_promise(workspace, compile_program, seed):
+    client = compile_program("history/reissue_client.c")
+    assert_no_violations(run_reissue_scenario(workspace, client, seed, DURATION), REISSUE_CHECKS)

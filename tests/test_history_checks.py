@@ -3,10 +3,10 @@
 import copy
 
 import pytest
-from history import ensemble_checks, message_checks
+from history import ensemble_checks, message_checks, reissue_checks
 from history.ensemble_checks import CONVERSION, SUCCESS, UNIT_FAILED, get_final_reads
 from history.record import find_violations
-from history.scenarios import run_ensemble_scenario, run_message_scenario
+from history.scenarios import run_ensemble_scenario, run_message_scenario, run_reissue_scenario
 from history.value_model import can_hold
 
 
@@ -121,6 +121,37 @@ def report_live_rank_as_failed(history):
     add_copy(history, find_event(history, "send"), kind="peer_error", status="peer_failed")
 
 
+def repeat_answer(history):
+    add_copy(history, find_event(history, "answer"))
+
+
+def answer_from_old_generation(history):
+    history.select("answer")[-1].generation -= 1
+
+
+def mix_two_executions(history):
+    find_event(history, "answer").part_pids[1] += 1
+
+
+def repeat_answered_task(history):
+    add_copy(history, find_event(history, "rank_start"), process="late", time=history.events[-1].time + 60)
+    add_copy(history, find_event(history, "execution"), process="late")
+
+
+def omit_restart(history):
+    time = history.events[0].time - 60
+    add_copy(
+        history,
+        history.events[0],
+        kind="fault",
+        action="kill",
+        role="worker",
+        rank=1,
+        time=time,
+        end_time=time,
+    )
+
+
 ENSEMBLE_CASES = [
     (lose_acknowledged_result, ensemble_checks.check_durability),
     (lose_acknowledged_result, ensemble_checks.check_completion),
@@ -147,6 +178,14 @@ MESSAGE_CASES = [
     (write_buffer_of_refused_message, message_checks.check_refusals),
     (report_live_rank_as_failed, message_checks.check_deaths),
 ]
+REISSUE_CASES = [
+    (repeat_answer, reissue_checks.check_answers),
+    (answer_from_old_generation, reissue_checks.check_answers),
+    (mix_two_executions, reissue_checks.check_whole_answers),
+    (repeat_answered_task, reissue_checks.check_no_answered_task_runs_again),
+    (omit_restart, reissue_checks.check_restart_bound),
+    (report_wrong_exit_status, reissue_checks.check_success),
+]
 
 
 @pytest.mark.parametrize(
@@ -154,8 +193,9 @@ MESSAGE_CASES = [
     [
         ("ensemble_client.c", run_ensemble_scenario, 6, ensemble_checks.ENSEMBLE_CHECKS, ENSEMBLE_CASES),
         ("message_client.c", run_message_scenario, 6, message_checks.MESSAGE_CHECKS, MESSAGE_CASES),
+        ("reissue_client.c", run_reissue_scenario, 6, reissue_checks.REISSUE_CHECKS, REISSUE_CASES),
     ],
-    ids=["ensemble", "messages"],
+    ids=["ensemble", "messages", "reissue"],
 )
 def test_every_check_detects_a_doctored_history(
     workspace, compile_program, source, run_scenario, seed, checks, cases

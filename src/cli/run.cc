@@ -6,7 +6,7 @@
 #include "cli/table_options.h"
 #include "launcher/config/job_files.h"
 #include "launcher/config/layout.h"
-#include "launcher/supervisor/preflight.h"
+#include "launcher/preflight/preflight.h"
 
 namespace metacomm {
 namespace {

@@ -35,14 +35,19 @@ class Messenger::Implementation {
         uplink_(context, [this] { loop_.Post([this] { HandleUplinkEvents(); }); }),
         transport_(CreateTransport(context.job.sites.at(context.site).transport, loop_, GetListeningHost())),
         connector_(loop_, *transport_, MakeCredentials(context, ClientRole::kMpiRank), GetListeningHost(),
-                   [this](Rank peer, std::unique_ptr<Stream> stream) {
-                     if (PeerLink* link = FindLink(peer)) link->HandleDirectStream(std::move(stream));
+                   [this](ProcessId peer, std::unique_ptr<Stream> stream) {
+                     PeerLink* link = FindLink(peer.rank);
+                     // A stream to another process of the rank counts as a failed attempt.
+                     if (link && link->GetIncarnation() != 0 && link->GetIncarnation() != peer.incarnation)
+                       stream.reset();
+                     if (link) link->HandleDirectStream(std::move(stream));
                    }),
         environment_{loop_,
                      uplink_,
                      connector_,
                      receiver,
                      {context.rank, context.incarnation},
+                     GetMpiEndpoint(context.job, context.rank, context.site),
                      GetMaxDirectLinkCount()},
         engine_(loop_, *transport_, [this](const std::exception& error) { Fail(error.what()); }) {
     const SiteDescription& site = context.job.sites[context.site];
@@ -61,14 +66,28 @@ class Messenger::Implementation {
 
   // Returns null if `peer` has ended.
   PeerLink* FindOrCreateLink(Rank peer) {
-    if (PeerLink* link = FindLink(peer)) return link;
+    PeerLink* link = FindLink(peer);
+    return link ? link : FindOrReplaceLink(Endpoint::OfRank(peer), 0);
+  }
+
+  // The same for one process of the peer, which replaces an older one.
+  PeerLink* FindOrReplaceLink(Endpoint endpoint, Incarnation incarnation) {
+    const Rank peer = GetRankOfEndpoint(endpoint);
+    PeerLink* link = FindLink(peer);
+    if (link && (link->GetIncarnation() == 0 || link->GetIncarnation() >= incarnation ||
+                 !context_.job.mpi_reissue.is_enabled())) {
+      return link;
+    }
     METACOMM_CHECK(peer != context_.rank);
     if (ended_.Contains(peer)) return nullptr;
-    const bool is_in_same_site = context_.job.GetSiteOfRank(peer) == context_.site;
-    return (links_[peer] = std::make_unique<PeerLink>(environment_, peer, is_in_same_site)).get();
+    const bool is_in_same_site = context_.job.GetSiteOfRank(endpoint.rank()) == context_.site;
+    static_cast<void>(links_.extract(peer));
+    return (links_[peer] = std::make_unique<PeerLink>(environment_, endpoint, incarnation, is_in_same_site))
+        .get();
   }
 
   bool IsDead(Rank rank) const { return dead_.Contains(rank); }
+  bool HasEnded(Rank rank) const { return ended_.Contains(rank); }
 
   void Finalize(Lock& lock) {
     engine_.WaitUntil(lock, [this] {
@@ -76,6 +95,10 @@ class Messenger::Implementation {
       for (const auto& [peer, link] : links_) is_delivered &= link->CheckDelivery();
       return is_delivered;
     });
+    Leave(lock);
+  }
+
+  void Leave(Lock& lock) {
     is_leaving_ = true;
     lock.unlock();
     uplink_.Announce({.finalized = RangeSet::Of(context_.rank)}, kAnnouncementTimeout);
@@ -111,22 +134,26 @@ class Messenger::Implementation {
     const GatewayUplink::Events events = uplink_.TakeEvents();
     if (events.fatal_error) return Fail(events.fatal_error->what());
     if (events.membership.dead.Contains(context_.rank)) {
+      if (context_.rank != kMasterRank && context_.job.mpi_reissue.is_enabled()) {
+        return ReportAbort(0, "a newer process has taken over rank " + std::to_string(context_.rank));
+      }
       return Fail("it was silent for too long, and the job has declared it dead");
     }
-    std::vector<PeerLink*> changed_links;
+    std::vector<Rank> changed_ranks;
     for (const Packet& packet : events.packets) {
-      PeerLink* link = FindOrCreateLink(packet.source.rank());
+      PeerLink* link = FindOrReplaceLink(packet.source, Channel::GetSourceIncarnation(packet.payload));
       if (!link) continue;
       link->HandlePacket(packet.payload);
-      if (changed_links.empty() || changed_links.back() != link) changed_links.push_back(link);
+      if (changed_ranks.empty() || changed_ranks.back() != link->peer())
+        changed_ranks.push_back(link->peer());
     }
     if (events.has_path_changed) {
       for (const auto& [peer, link] : links_) {
         link->HandlePathChange();
-        changed_links.push_back(link.get());
+        changed_ranks.push_back(peer);
       }
     }
-    for (PeerLink* link : changed_links) link->Flush();
+    for (const Rank peer : changed_ranks) FindLink(peer)->Flush();
     HandleMembership(events.membership);
   }
 
@@ -185,6 +212,10 @@ uint64_t Messenger::SendShared(Rank destination, ByteView header, SharedBytes pa
   return link ? link->SendShared(header, std::move(payload)) : 0;
 }
 
+void Messenger::SendCopy(Rank destination, ByteView header, ByteView payload) {
+  if (PeerLink* link = implementation_->FindOrCreateLink(destination)) link->SendCopy(header, payload);
+}
+
 bool Messenger::IsSendComplete(Rank destination, uint64_t ticket) const {
   if (ticket == 0) return true;
   const PeerLink* link = implementation_->FindLink(destination);
@@ -200,12 +231,24 @@ void Messenger::WaitUntil(Lock& lock, const std::function<bool()>& is_done) {
 void Messenger::NotifyWaiters() { implementation_->engine().NotifyWaiters(); }
 bool Messenger::IsDead(Rank rank) const { return implementation_->IsDead(rank); }
 
+bool Messenger::HasEnded(Rank rank) const { return implementation_->HasEnded(rank); }
+
+void Messenger::ExpectProcess(ProcessId process) {
+  implementation_->FindOrReplaceLink(Endpoint::OfRank(process.rank), process.incarnation);
+}
+
+bool Messenger::IsInSameSite(Rank rank) const {
+  const PeerLink* link = implementation_->FindLink(rank);
+  return link && link->is_in_same_site();
+}
+
 bool Messenger::IsDirect(Rank rank) const {
   const PeerLink* link = implementation_->FindLink(rank);
   return link && link->IsDirect();
 }
 
 void Messenger::Finalize(Lock& lock) { implementation_->Finalize(lock); }
+void Messenger::Leave(Lock& lock) { implementation_->Leave(lock); }
 void Messenger::Abort(Lock&, int exit_status) { implementation_->Abort(exit_status); }
 
 }  // namespace metacomm

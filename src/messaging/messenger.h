@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "messaging/message_receiver.h"
+#include "wire/identity.h"
 
 namespace metacomm {
 
@@ -31,6 +32,8 @@ class Messenger {
   // The same for a payload that the messenger keeps alive. Waiting for IsSendComplete is then optional,
   // and bounds the memory of the queue.
   uint64_t SendShared(Rank destination, ByteView header, SharedBytes payload);
+  // The same with a copy of the payload.
+  void SendCopy(Rank destination, ByteView header, ByteView payload);
   // Whether the payload may be reused. This is true at once for up to 64 KiB while less than 8 MiB is queued
   // for `destination`, and for a destination that is dead or finalized.
   bool IsSendComplete(Rank destination, uint64_t ticket) const;
@@ -43,12 +46,22 @@ class Messenger {
   // Makes waiting threads call `is_done` again, after a change that no message caused. Cheap if none waits.
   void NotifyWaiters();
 
+  // With [mpi_reissue], workers do not die: the messages to and from a rank start afresh with its first
+  // message from a newer process, or with this call.
+  void ExpectProcess(ProcessId process);
+  // Whether `rank`, from which a message has arrived, runs at this site.
+  bool IsInSameSite(Rank rank) const;
+
   bool IsDead(Rank rank) const;
+  // Whether it is dead or finalized.
+  bool HasEnded(Rank rank) const;
   // Whether messages to `rank` currently bypass the gateways.
   bool IsDirect(Rank rank) const;
   // Waits until every message sent has been delivered or its destination has ended, then tells the job
   // that this rank's exit is not a death. It is not a barrier. Only the destructor may follow.
   void Finalize(Lock& lock);
+  // The same without the wait.
+  void Leave(Lock& lock);
   // Makes every other rank of every site get HandleAbort. Returns once a gateway has the notice, or after
   // two seconds; the caller then exits. Must not be called from the receiver.
   void Abort(Lock& lock, int exit_status);

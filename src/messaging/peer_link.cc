@@ -12,24 +12,34 @@ constexpr Duration kMaxDialDelay = 10s;
 
 }  // namespace
 
-PeerLink::PeerLink(Environment& environment, Rank peer, bool is_in_same_site)
+PeerLink::PeerLink(Environment& environment, Endpoint endpoint, Incarnation incarnation, bool is_in_same_site)
     : environment_(environment),
-      peer_(peer),
+      endpoint_(endpoint),
+      peer_(GetRankOfEndpoint(endpoint)),
       is_in_same_site_(is_in_same_site),
-      parser_(peer, environment.receiver),
+      parser_(peer_, environment.receiver),
       stream_(parser_, !is_in_same_site),
-      channel_(environment.local.incarnation, 0, {.window_size = kWindowSize}),
+      channel_(environment.local.incarnation, incarnation, {.window_size = kWindowSize}),
       probe_timer_(environment.loop),
       dial_timer_(environment.loop) {
   StartRoutedPath();
-  if (!is_in_same_site || peer > environment.local.rank || environment.direct_link_allowance == 0) return;
-  --environment.direct_link_allowance;
+  if (!is_in_same_site || peer_ > environment.local.rank || !TakeDirectLinkAllowance()) return;
   try {
     channel_.Send(Serialize(RoutedKind::kAddress), Serialize(environment.connector.GetAddress()));
   } catch (const Error& error) {
     environment.direct_link_allowance = 0;
     LogMessage(std::string(error.what()) + "; messages inside the site go through its gateways");
   }
+}
+
+PeerLink::~PeerLink() {
+  if (has_direct_link_allowance_) ++environment_.direct_link_allowance;
+}
+
+bool PeerLink::TakeDirectLinkAllowance() {
+  has_direct_link_allowance_ = environment_.direct_link_allowance > 0;
+  if (has_direct_link_allowance_) --environment_.direct_link_allowance;
+  return has_direct_link_allowance_;
 }
 
 uint64_t PeerLink::SendCopy(ByteView header, ByteView payload) {
@@ -78,8 +88,7 @@ void PeerLink::Flush() {
   const TimePoint now = GetMonotonicTime();
   std::vector<Packet> packets;
   const auto add_packet = [&](TrafficClass traffic_class, Bytes payload) {
-    packets.push_back({Endpoint::OfRank(environment_.local.rank), Endpoint::OfRank(peer_), traffic_class, 0,
-                       std::move(payload)});
+    packets.push_back({environment_.local_endpoint, endpoint_, traffic_class, 0, std::move(payload)});
   };
   if (channel_.HasAcknowledgement()) add_packet(TrafficClass::kControl, channel_.PullAcknowledgement());
   do {
@@ -108,8 +117,7 @@ void PeerLink::HandleRoutedMessage(const SharedBytes& message) {
   ByteReader reader(message);
   const auto kind = static_cast<RoutedKind>(reader.ReadFixed<uint8_t>());
   if (kind == RoutedKind::kAddress) {
-    if (environment_.direct_link_allowance == 0) return;
-    --environment_.direct_link_allowance;
+    if (!TakeDirectLinkAllowance()) return;
     peer_address_ = Deserialize<SocketAddress>(message.Slice(reader.remaining()));
     return ScheduleDial();
   }

@@ -19,10 +19,17 @@ class PeerLink final : private StreamHandler, private ByteWritable {
     StreamConnector& connector;
     MessageReceiver& receiver;
     ProcessId local;
+    Endpoint local_endpoint;
     size_t direct_link_allowance;  // How many more links may use a socket.
   };
 
-  PeerLink(Environment& environment, Rank peer, bool is_in_same_site);
+  // If `incarnation` is 0, the first packet determines it.
+  PeerLink(Environment& environment, Endpoint endpoint, Incarnation incarnation, bool is_in_same_site);
+  ~PeerLink() override;
+
+  Rank peer() const { return peer_; }
+  bool is_in_same_site() const { return is_in_same_site_; }
+  Incarnation GetIncarnation() const { return channel_.GetPeerIncarnation(); }
 
   // These return the stream offset that HasReleased must reach before `payload` is unused.
   uint64_t SendCopy(ByteView header, ByteView payload);
@@ -56,11 +63,13 @@ class PeerLink final : private StreamHandler, private ByteWritable {
   ByteWritable& GetOutputPath() { return direct_ ? static_cast<ByteWritable&>(*direct_) : *this; }
   void WriteOutput() { direct_ ? stream_.Write(*direct_) : Flush(); }
   void StartRoutedPath();
+  bool TakeDirectLinkAllowance();
   void HandleRoutedMessage(const SharedBytes& message);
   void ScheduleDial();
   void ScheduleProbe(TimePoint now);
 
   Environment& environment_;
+  const Endpoint endpoint_;
   const Rank peer_;
   const bool is_in_same_site_;
   MessageParser parser_;
@@ -77,6 +86,7 @@ class PeerLink final : private StreamHandler, private ByteWritable {
   std::optional<SocketAddress> peer_address_;  // Set if this rank dials.
   Timer dial_timer_;
   Duration dial_delay_{};
+  bool has_direct_link_allowance_ = false;
 };
 
 }  // namespace metacomm

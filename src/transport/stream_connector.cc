@@ -42,7 +42,7 @@ SocketAddress StreamConnector::GetAddress() {
 StreamConnector::Attempt& StreamConnector::StartAttempt(Rank peer, bool is_dialer) {
   std::unique_ptr<Attempt>& attempt = attempts_[peer];
   attempt.reset(new Attempt{is_dialer, Timer(loop_)});
-  attempt->timeout.Start(kAttemptTimeout, [this, peer] { Finish(peer, nullptr); });
+  attempt->timeout.Start(kAttemptTimeout, [this, peer] { Finish({peer}, nullptr); });
   return *attempt;
 }
 
@@ -58,7 +58,7 @@ Connection::Handlers StreamConnector::MakeHandlers(Rank peer) {
     if (type != FrameType::kStreamOffer) throw Error(ErrorCode::kProtocol, "expected a stream offer");
     HandleDescription(peer, frame);
   };
-  handlers.on_closed = [this, peer](const Error&) { Finish(peer, nullptr); };
+  handlers.on_closed = [this, peer](const Error&) { Finish({peer}, nullptr); };
   return handlers;
 }
 
@@ -83,6 +83,7 @@ void StreamConnector::HandleDescription(Rank peer, ByteView description) {
     if (!description.empty()) attempt.offer = transport_.AnswerOffer(description);
     SendDescription(*attempt.connection, attempt.offer.get());
   }
+  const Incarnation incarnation = attempt.connection->GetPeer().incarnation;
   FileDescriptor socket = attempt.connection->ReleaseSocket();
   std::unique_ptr<Stream> stream;
   try {
@@ -92,11 +93,11 @@ void StreamConnector::HandleDescription(Rank peer, ByteView description) {
   } catch (const Error& error) {
     LogMessage("cannot open a stream to rank " + std::to_string(peer) + ": " + error.what());
   }
-  Finish(peer, std::move(stream));
+  Finish({peer, incarnation}, std::move(stream));
 }
 
-void StreamConnector::Finish(Rank peer, std::unique_ptr<Stream> stream) {
-  const bool is_dialer = attempts_.extract(peer).mapped()->is_dialer;
+void StreamConnector::Finish(ProcessId peer, std::unique_ptr<Stream> stream) {
+  const bool is_dialer = attempts_.extract(peer.rank).mapped()->is_dialer;
   if (stream || is_dialer) handler_(peer, std::move(stream));
 }
 

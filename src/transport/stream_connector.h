@@ -9,8 +9,8 @@ namespace metacomm {
 // Establishes streams between this rank and others of its site. The listening socket is opened on demand.
 class StreamConnector {
  public:
-  // Receives a stream that is not yet started, or null if a Connect has failed.
-  using Handler = std::function<void(Rank peer, std::unique_ptr<Stream>)>;
+  // Receives a stream that is not yet started, or null, with incarnation 0, if a Connect has failed.
+  using Handler = std::function<void(ProcessId peer, std::unique_ptr<Stream>)>;
 
   StreamConnector(EventLoop& loop, Transport& transport, Credentials credentials, std::string host,
                   Handler handler);
@@ -28,7 +28,7 @@ class StreamConnector {
   Connection::Handlers MakeHandlers(Rank peer);
   void Accept(std::unique_ptr<Connection> connection);
   void HandleDescription(Rank peer, ByteView description);
-  void Finish(Rank peer, std::unique_ptr<Stream> stream);
+  void Finish(ProcessId peer, std::unique_ptr<Stream> stream);
 
   EventLoop& loop_;
   Transport& transport_;

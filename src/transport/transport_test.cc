@@ -18,7 +18,7 @@ struct End final : StreamHandler {
   End(EventLoop& loop, const std::string& transport_name, Rank rank)
       : transport(CreateTransport(transport_name, loop, "127.0.0.1")),
         connector(loop, *transport, {1, "secret", {ClientRole::kMpiRank, 0, rank, rank + 1}}, "127.0.0.1",
-                  [this](Rank, std::unique_ptr<Stream> new_stream) {
+                  [this](ProcessId, std::unique_ptr<Stream> new_stream) {
                     stream = std::move(new_stream);
                     has_failed = !stream;
                     if (stream) stream->Start(*this);

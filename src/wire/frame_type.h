@@ -20,6 +20,8 @@ enum class FrameType : uint8_t {
   kStreamOffer = 9,          // Between two ranks: the description of a StreamOffer, or empty.
   kEnsembleEnd = 10,         // Master to replica; empty.
   kStoredRuns = 11,          // From a replica that serves no run yet: a list of StoredRun.
+  kAgentRanks = 12,          // Agent to gateway: wire/rank_restart.h.
+  kRestartRank = 13,         // Gateway to agent: wire/rank_restart.h.
 };
 
 }  // namespace metacomm

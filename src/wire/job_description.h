@@ -65,6 +65,8 @@ struct MpiReissueRules {
   uint32_t task_message_count = 1;    // 0 for any number.
   uint32_t result_message_count = 0;  // 0 for any number.
   uint32_t prologue_message_count = 0;
+  bool has_stateless_collectives = false;
+  bool is_trial = false;  // Of `metacomm preflight`.
 
   bool is_enabled() const { return !task_tags.empty(); }
 };

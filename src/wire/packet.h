@@ -35,6 +35,15 @@ class Endpoint {
   uint32_t encoded_ = 0;
 };
 
+// An MPI rank that has moved from its own site to the master's has this bit in its endpoint. No site has such
+// a rank, so gateways route its packets to the master's site.
+constexpr Rank kMovedRankFlag = Rank{1} << 30;
+
+inline Endpoint GetMpiEndpoint(const JobDescription& job, Rank rank, SiteIndex site) {
+  return Endpoint::OfRank(job.GetSiteOfRank(rank) == site ? rank : rank | kMovedRankFlag);
+}
+inline Rank GetRankOfEndpoint(Endpoint endpoint) { return endpoint.rank() & ~kMovedRankFlag; }
+
 struct Packet {
   Endpoint source;
   Endpoint destination;

@@ -152,3 +152,29 @@ def run_message_scenario(workspace, client, seed, duration):
     injector.inject_faults(MESSAGE_FAULTS, 2)
     finish_run(injector)
     return History(workspace.directory / "history")
+
+
+def run_reissue_scenario(workspace, client, seed, duration):
+    """Runs a master-worker program with [mpi_reissue]. With an even seed, only workers have faults."""
+    generator = random.Random(seed)
+    table = {"task_tags": [1], "result_tags": [2], "task_messages": 2, "result_messages": 2}
+    if generator.random() < 0.5:
+        table |= {"persistent_tags": [3], "persistent_broadcasts": True}
+    configuration, site_names = write_configuration(
+        workspace, generator, reissue_timeout=f"{REISSUE_TIMEOUT}s", max_attempts=100, mpi_reissue=table
+    )
+    injector = FaultInjector(
+        workspace,
+        lambda: workspace.start_job(client, seed, configuration=configuration),
+        site_names,
+        generator,
+        1.7 * REISSUE_TIMEOUT,
+    )
+    injector.record_event("scenario", reissue_timeout=REISSUE_TIMEOUT)
+    wait_until(lambda: History(workspace.directory / "history").select("answer"))
+    weights = WORKER_FAULTS | (CUTS | GATEWAY_FAULTS | {("pause", "gateway"): 2} if seed % 2 else {})
+    injector.inject_faults(weights, duration)
+    workspace.write_file("stop", "")
+    injector.inject_faults(weights, 2)
+    finish_run(injector)
+    return History(workspace.directory / "history")

@@ -33,7 +33,7 @@ int PMPI_Init_thread(int* /*argc*/, char*** /*argv*/, int required, int* provide
     Dereference(provided) = required;
     InitializeRuntime();
     // A program that may run an ensemble joins the MPI job only when it communicates.
-    if (!MayRunEnsemble()) GetEngine();
+    if (!MayRunEnsemble() || GetProcess().job.mpi_reissue.is_enabled()) GetEngine();
     main_thread = std::this_thread::get_id();
     thread_level = required;
   });

@@ -141,6 +141,11 @@ void Probe(int source, int tag, MPI_Comm comm, int* flag, MPI_Message* handle, M
   std::optional<MpiError> error;
   const auto find_message = [&] {
     message = queue.FindMessage(source, tag);
+    if (message == nullptr && engine.is_reissuing()) {
+      const Stall::Kind kind = flag == nullptr ? Stall::Kind::kExclusive : Stall::Kind::kPoll;
+      engine.ReportStall(lock, kind, context, Lane::kPointToPoint, source, tag);
+      message = queue.FindMessage(source, tag);
+    }
     if (message == nullptr) error = engine.FindProbeError(lock, context, source);
     return message != nullptr || error;
   };

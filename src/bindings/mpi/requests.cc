@@ -36,25 +36,46 @@ class RequestList {
     if (entries_.empty()) return true;
     Engine& engine = GetEngine();
     Engine::Lock lock = engine.AcquireLock();
-    const auto is_reached = [&] {
-      size_t ready_count = 0;
-      bool has_error = false;
-      for (Entry& entry : entries_) {
-        Request& request = entry.call->request;
-        entry.is_complete = entry.is_complete || engine.IsComplete(lock, request);
-        entry.is_interrupted = Engine::IsInterrupted(lock, request);
-        ready_count += entry.is_ready() ? 1 : 0;
-        has_error |= entry.is_interrupted || (entry.is_complete && request.status.MPI_ERROR != MPI_SUCCESS);
+    const Stall::Kind stall_kind = !is_blocking                                 ? Stall::Kind::kPoll
+                                   : goal == Goal::kAll || entries_.size() == 1 ? Stall::Kind::kExclusive
+                                                                                : Stall::Kind::kAnyOf;
+    size_t ready_count = 0;  // With kAll, of the first entries.
+    uint64_t failure_count = 0;
+    const auto scan = [&] {
+      // A pending request ends the scan, so that the total time is linear, unless a later one may have
+      // failed.
+      const bool scans_all = goal == Goal::kAny || failure_count != engine.failure_event_count();
+      failure_count = engine.failure_event_count();
+      for (size_t index = ready_count; index < entries_.size(); ++index) {
+        Entry& entry = entries_[index];
+        entry.Update(engine, lock);
+        if (entry.is_ready() && (goal == Goal::kAny || entry.has_error())) return true;
+        if (entry.is_ready() && index == ready_count) ++ready_count;
+        if (!entry.is_ready() && !scans_all) return false;
       }
-      return has_error || ready_count >= (goal == Goal::kAny ? 1 : entries_.size());
+      return ready_count == entries_.size();
     };
-    if (is_reached()) return true;
-    if (is_blocking) {
+    const auto is_reached = [&] {
+      if (scan()) return true;
+      if (!engine.is_reissuing()) return false;
+      for (const Entry& entry :
+           std::span(entries_).subspan(ready_count, goal == Goal::kAll ? 1 : entries_.size())) {
+        engine.ReportStall(lock, stall_kind, entry.call->request);
+      }
+      return scan();
+    };
+    bool has_reached = is_reached();
+    if (!has_reached && is_blocking) {
       engine.WaitUntil(lock, is_reached);
-      return true;
+      has_reached = true;
+    } else if (!has_reached) {
+      engine.Progress(lock);
+      has_reached = is_reached();
     }
-    engine.Progress(lock);
-    return is_reached();
+    if (has_reached) {
+      for (Entry& entry : std::span(entries_).subspan(ready_count)) entry.Update(engine, lock);
+    }
+    return has_reached;
   }
 
   // After Await: calls report(index, status) for at most `limit` requests that are complete or interrupted.
@@ -71,6 +92,10 @@ class RequestList {
         error_communicator_ = entry.call->communicator;
       }
       report(entry.index, status);
+      if (entry.is_complete && entry.call->request.receipt != 0) {
+        Engine::Lock lock = GetEngine().AcquireLock();
+        GetEngine().ReportConsumption(lock, entry.call->request);
+      }
       if (!entry.is_complete || !must_release) continue;
       entry.call->is_active = false;
       if (!entry.call->restart)
@@ -101,7 +126,13 @@ class RequestList {
     PendingCall* call;
     bool is_complete = false;
     bool is_interrupted = false;
+
     bool is_ready() const { return is_complete || is_interrupted; }
+    bool has_error() const { return is_interrupted || call->request.status.MPI_ERROR != MPI_SUCCESS; }
+    void Update(const Engine& engine, Engine::Lock& lock) {
+      is_complete = is_complete || engine.IsComplete(lock, call->request);
+      is_interrupted = Engine::IsInterrupted(lock, call->request);
+    }
   };
   static constexpr MPI_Status kInterruptedStatus = {MPI_ANY_SOURCE, MPI_ANY_TAG,
                                                     MPIX_ERR_PROC_FAILED_PENDING};

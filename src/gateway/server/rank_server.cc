@@ -3,6 +3,7 @@
 #include <unordered_map>
 
 #include "gateway/routing/router.h"
+#include "gateway/server/rank_restarter.h"
 #include "liveness/failure_detector.h"
 #include "transport/timer.h"
 #include "wire/membership.h"
@@ -25,7 +26,8 @@ struct MembershipMessage {
   LivenessReport liveness;
   std::vector<ExitNotice> exits;
   Membership membership;
-  METACOMM_FIELDS(liveness, exits, membership)
+  std::vector<ProcessId> orphans;  // For the master's site (RankRestarter).
+  METACOMM_FIELDS(liveness, exits, membership, orphans)
 };
 
 }  // namespace
@@ -48,6 +50,7 @@ class RankServer::Implementation {
         if (gateway != own_id_) (site == own_id_.site ? site_peers_ : remote_peers_).push_back(gateway);
       }
     }
+    if (job_.mpi_reissue.is_enabled()) restarter_.emplace(job_, own_id_.site, clock_.GetTime());
     Router::Handlers handlers;
     handlers.on_session = [this](GatewayId peer) {
       SendToGateway(peer,
@@ -74,6 +77,10 @@ class RankServer::Implementation {
     const ClientId id = next_client_id_++;
     if (identity.role != ClientRole::kAgent) {
       if (!detector_.HandleConnection({identity.rank, identity.incarnation}, scheduler_.GetTime())) return;
+      if (IsReissued(identity.rank) && !restarter_->HandleConnection({identity.rank, identity.incarnation})) {
+        connection->Send(FrameType::kMembership, Serialize(Membership{.dead = RangeSet::Of(identity.rank)}));
+        return connection->Flush();
+      }
       const RankKey key = MakeRankKey(identity.role, {identity.rank, identity.incarnation});
       RemoveClient(FindRank(key));
       ranks_[key] = id;
@@ -135,6 +142,8 @@ class RankServer::Implementation {
     return role == ClientRole::kMaster || role == ClientRole::kWorker;
   }
 
+  bool IsReissued(Rank rank) const { return restarter_ && rank != kMasterRank && rank < world_size_; }
+
   // A connection replaces the one with the same key. Two incarnations of a worker or master can both be
   // alive, when a host returns after its ranks were started elsewhere, and must not displace each other.
   using RankKey = std::pair<ClientRole, ProcessId>;
@@ -168,6 +177,7 @@ class RankServer::Implementation {
     const ClientIdentity identity = client->connection->GetPeer();
     const std::unique_ptr<ExitNotice> exit = std::move(client->exit);
     clients_.erase(id);
+    if (restarter_) restarter_->RemoveAgent(id);
     ranks_.erase(MakeRankKey(identity.role, {identity.rank, identity.incarnation}));
     if (IsEnsembleRole(identity.role) && callbacks_.on_disconnected) callbacks_.on_disconnected(id);
     if (exit) ReportDeath({exit->rank, exit->incarnation}, *exit);
@@ -181,7 +191,12 @@ class RankServer::Implementation {
     } else if (type == FrameType::kPacket && identity.role == ClientRole::kMpiRank) {
       RoutePacket(identity.rank, ParsePacket(frame));
     } else if (type == FrameType::kMembership && identity.role == ClientRole::kMpiRank) {
-      UpdateMembership(Deserialize<Membership>(frame));
+      auto update = Deserialize<Membership>(frame);
+      // Only a process that has been replaced believes that its rank is dead.
+      if (IsReissued(identity.rank)) update.dead.Erase(identity.rank);
+      UpdateMembership(update);
+    } else if (type == FrameType::kAgentRanks && identity.role == ClientRole::kAgent && restarter_) {
+      restarter_->SetAgent(id, Deserialize<AgentRanks>(frame));
     } else if (type == FrameType::kExitNotice && identity.role == ClientRole::kAgent) {
       const auto notice = Deserialize<ExitNotice>(frame);
       Send(id, FrameType::kExitAcknowledgement, Serialize(ProcessId{notice.rank, notice.incarnation}), {});
@@ -193,8 +208,7 @@ class RankServer::Implementation {
   }
 
   void RoutePacket(Rank source, Packet packet) {
-    if (packet.source != Endpoint::OfRank(source) || packet.destination.is_gateway() ||
-        packet.destination.rank() >= world_size_) {
+    if (GetRankOfEndpoint(packet.source) != source || GetRankOfEndpoint(packet.destination) >= world_size_) {
       throw Error(ErrorCode::kProtocol,
                   "rank " + std::to_string(source) + " sent a packet with invalid endpoints");
     }
@@ -204,7 +218,7 @@ class RankServer::Implementation {
 
   // Returns false if the destination is not connected to this gateway.
   bool DeliverToClient(const Packet& packet) {
-    const ClientId id = FindRank({ClientRole::kMpiRank, {packet.destination.rank()}});
+    const ClientId id = FindRank({ClientRole::kMpiRank, {GetRankOfEndpoint(packet.destination)}});
     if (id == 0) return false;
     if (GetQueuedSize(id) < (total_backlog_ < kMaxTotalBacklog ? kMaxPacketBacklog : kMinPacketBacklog)) {
       Send(id, FrameType::kPacket, EncodePacketHeader(packet), packet.payload);
@@ -225,7 +239,10 @@ class RankServer::Implementation {
   }
 
   void SendToGateway(GatewayId peer, const MembershipMessage& message) {
-    if (message.liveness.empty() && message.exits.empty() && message.membership.empty()) return;
+    if (message.liveness.empty() && message.exits.empty() && message.membership.empty() &&
+        message.orphans.empty()) {
+      return;
+    }
     router_.SendMessage(peer, Service::kMembership, TrafficClass::kControl, {}, Serialize(message));
   }
 
@@ -235,6 +252,9 @@ class RankServer::Implementation {
       for (const ExitNotice& notice : message.exits) HandleExit(notice);
     }
     UpdateMembership(message.membership);
+    for (const ProcessId& orphan : message.orphans) {
+      if (IsReissued(orphan.rank)) restarter_->HandleOrphan(orphan, clock_.GetTime());
+    }
   }
 
   void HandleExit(const ExitNotice& notice) {
@@ -250,7 +270,12 @@ class RankServer::Implementation {
 
   void ReportDeath(ProcessId process, const std::optional<ExitNotice>& notice) {
     while (const ClientId id = FindProcess(process)) RemoveClient(id);
-    if (!membership_.HasEnded(process.rank) && process.rank < world_size_) {
+    if (IsReissued(process.rank)) {
+      // After MPI_Finalize, a worker is silent but alive.
+      if (!membership_.finalized.Contains(process.rank) && !(notice && notice->is_finished)) {
+        restarter_->HandleDeath(process, notice.has_value(), clock_.GetTime());
+      }
+    } else if (!membership_.HasEnded(process.rank) && process.rank < world_size_) {
       Membership update;
       (notice && notice->is_finished ? update.finalized : update.dead).Insert(process.rank);
       UpdateMembership(update);
@@ -338,6 +363,27 @@ class RankServer::Implementation {
       ReportDeath(process, std::nullopt);
     }
     AnnounceMembership();
+    if (restarter_) RestartRanks();
+  }
+
+  void RestartRanks() {
+    const auto is_reachable = [this](GatewayId peer) { return router_.IsReachable(peer); };
+    restarter_->CheckSites(
+        [&](SiteIndex site) {
+          return std::ranges::any_of(remote_peers_,
+                                     [&](GatewayId peer) { return peer.site == site && is_reachable(peer); });
+        },
+        clock_.GetTime());
+    if (std::ranges::any_of(site_peers_,
+                            [&](GatewayId peer) { return peer < own_id_ && is_reachable(peer); }))
+      return;
+    const RankRestarter::Actions actions = restarter_->TakeActions(clock_.GetTime());
+    for (const auto& [agent, process] : actions.requests)
+      Send(agent, FrameType::kRestartRank, Serialize(process), {});
+    for (const GatewayId peer : remote_peers_) {
+      if (peer.site == job_.master_site && is_reachable(peer))
+        SendToGateway(peer, {.orphans = actions.orphans});
+    }
   }
 
   EventScheduler& scheduler_;
@@ -348,6 +394,7 @@ class RankServer::Implementation {
   const LivenessTiming timing_;
   RunningClock clock_;
   FailureDetector detector_;
+  std::optional<RankRestarter> restarter_;
   Callbacks callbacks_;
   std::vector<GatewayId> site_peers_;
   std::vector<GatewayId> remote_peers_;

@@ -13,6 +13,7 @@
 #include "launcher/config/job_files.h"
 #include "launcher/config/layout.h"
 #include "launcher/slurm/slurm_commands.h"
+#include "wire/rank_restart.h"
 
 namespace metacomm {
 namespace {
@@ -81,16 +82,8 @@ NodeAgent::NodeAgent(EventLoop& loop, NodeAgentOptions options, Callbacks callba
   for (const ProcessRange& range : plan.ranges) {
     if (range.command.empty()) continue;
     needs_gateways |= IsRank(range.role);
-    for (uint32_t index = range.first_index; index - range.first_index < range.count; ++index) {
-      auto& process = *processes_.emplace_back(std::make_unique<Process>());
-      process.range = &range;
-      process.state = {.role = range.role,
-                       .index = index,
-                       .host = plan.host,
-                       .data_directory = GetDataDirectory(options_, range.role, index)};
-      if (range.role == ProcessRole::kAllocation) allocations_.emplace(index, callbacks_);
-      QueueStart(process);
-    }
+    for (uint32_t offset = 0; offset < range.count; ++offset)
+      AddProcess(range, range.role, range.first_index + offset);
   }
   if (needs_gateways) {
     const ProcessContext context{.job = job_,
@@ -100,7 +93,7 @@ NodeAgent::NodeAgent(EventLoop& loop, NodeAgentOptions options, Callbacks callba
                                  .incarnation = GetUnixMicroseconds(),
                                  .host = plan.host,
                                  .run = options_.run};
-    site_client_ = std::make_unique<SiteClient>(loop_, context, ClientRole::kAgent, SiteClient::Callbacks{});
+    site_client_ = std::make_unique<SiteClient>(loop_, context, ClientRole::kAgent, MakeGatewayCallbacks());
   }
   loop_.StartPeriodicTimer(100ms, [this] {
     for (const auto& [pid, process] : running_processes_) ReadRecord(*process);
@@ -119,6 +112,66 @@ NodeAgent::~NodeAgent() {
       LogMessage(error.what());
     }
   }
+}
+
+NodeAgent::Process& NodeAgent::AddProcess(const ProcessRange& range, ProcessRole role, uint32_t index) {
+  Process& process = *processes_.emplace_back(std::make_unique<Process>());
+  process.range = &range;
+  process.state = {.role = role,
+                   .index = index,
+                   .host = options_.plan.host,
+                   .data_directory = GetDataDirectory(options_, role, index),
+                   .is_reissued = role == ProcessRole::kWorker && job_.mpi_reissue.is_enabled()};
+  QueueStart(process);
+  return process;
+}
+
+SiteClient::Callbacks NodeAgent::MakeGatewayCallbacks() {
+  if (!job_.mpi_reissue.is_enabled()) return {};
+  return {.on_connected = [this](size_t) { ReportRanks(); },
+          .on_frame =
+              [this](size_t, FrameType type, const SharedBytes& frame) {
+                if (type == FrameType::kRestartRank) RestartRank(Deserialize<ProcessId>(frame));
+              }};
+}
+
+void NodeAgent::ReportRanks() {
+  AgentRanks report;
+  for (const auto& process : processes_) {
+    if (process->state.is_reissued) report.ranks.Insert(process->state.index);
+  }
+  // Taking over at most doubles the load of a full host.
+  const uint32_t limit = std::max<uint32_t>(report.ranks.size() - adopted_count_, GetProcessorCount());
+  report.spare_count = limit - std::min(limit, adopted_count_);
+  for (size_t index = 0; index < site_client_->GetGatewayCount(); ++index) {
+    site_client_->Send(index, FrameType::kAgentRanks, Serialize(report));
+  }
+}
+
+void NodeAgent::RestartRank(ProcessId dead) {
+  if (directive_.stop_stage != StopStage::kRunning) return;
+  SetJobMode(ProcessMode::kMpi);
+  const auto entry = std::ranges::find_if(processes_, [&](const auto& process) {
+    return process->state.is_reissued && process->state.index == dead.rank;
+  });
+  if (entry == processes_.end()) {
+    const auto& ranges = options_.plan.ranges;
+    const auto range = std::ranges::find_if(
+        ranges, [](const auto& other) { return IsRank(other.role) && !other.command.empty(); });
+    AddProcess(*range, ProcessRole::kWorker, dead.rank).state.incarnation = dead.incarnation;
+    ++adopted_count_;
+    return ReportRanks();
+  }
+  ProcessState& state = (*entry)->state;
+  if (dead.incarnation != 0 && state.incarnation > dead.incarnation) return;
+  if (state.pid != 0) {
+    kill(state.pid, SIGKILL);
+  } else if (state.has_ended) {
+    state.has_ended = state.is_finished = false;
+    QueueStart(**entry);
+  }
+  // The clock of another host may be ahead.
+  minimum_incarnation_ = std::max(minimum_incarnation_, dead.incarnation + 1);
 }
 
 void NodeAgent::QueueStart(Process& process) {
@@ -174,11 +227,12 @@ void NodeAgent::StartProcess(Process& process) {
   process.start_time = GetMonotonicTime();
   state = {.role = state.role,
            .index = state.index,
-           .incarnation = std::max(state.incarnation + 1, GetUnixMicroseconds()),
+           .incarnation = std::max({state.incarnation + 1, GetUnixMicroseconds(), minimum_incarnation_}),
            .host = state.host,
            .data_directory = state.data_directory,
            .has_run = state.has_run,
-           .failure_count = state.failure_count};
+           .failure_count = state.failure_count,
+           .is_reissued = state.is_reissued};
   try {
     if (IsService(state.role) && options_.run.id != 0) {
       state.data_directory = ClaimDataDirectory(GetDataDirectory(options_, state.role, state.index),

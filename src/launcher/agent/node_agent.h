@@ -51,6 +51,11 @@ class NodeAgent {
  private:
   struct Process;
 
+  Process& AddProcess(const ProcessRange& range, ProcessRole role, uint32_t index);
+  // These three serve [mpi_reissue] (wire/rank_restart.h).
+  SiteClient::Callbacks MakeGatewayCallbacks();
+  void ReportRanks();
+  void RestartRank(ProcessId dead);
   void QueueStart(Process& process);
   void StartQueuedProcesses();
   void StartProcess(Process& process);
@@ -75,6 +80,8 @@ class NodeAgent {
   std::vector<std::unique_ptr<Process>> processes_;
   std::unordered_map<pid_t, Process*> running_processes_;
   std::deque<Process*> start_queue_;
+  uint32_t adopted_count_ = 0;
+  Incarnation minimum_incarnation_ = 0;
   TimePoint last_exit_time_;
   uint64_t saved_count_ = 0;
   bool is_output_paused_ = false;

@@ -20,6 +20,7 @@ struct ProcessState {
   bool has_ended = false;                    // It will not be restarted.
   bool has_run = false;                      // Some incarnation got past its start.
   uint32_t failure_count = 0;                // Consecutive incarnations that did not.
+  bool is_reissued = false;  // A worker of a job with [mpi_reissue]. Any agent may take it over.
 
   // About the last exit.
   ExitCode exit;
@@ -29,7 +30,7 @@ struct ProcessState {
   std::optional<JobState> final_state;  // Master: the `state` in master_status.json, if that ends the run.
   std::string final_message;            // Master: its `message`.
 
-  METACOMM_FIELDS(role, index, pid, incarnation, host, data_directory, mode, has_ended, has_run,
+  METACOMM_FIELDS(role, index, pid, incarnation, host, data_directory, mode, has_ended, has_run, is_reissued,
                   failure_count, exit, is_aborted, is_finished, failure, final_state, final_message)
 };
 

@@ -9,6 +9,9 @@ namespace {
 // A process that exits by itself sooner than this, outside a unit, has failed to start.
 constexpr Duration kStartPeriod = 2s;
 
+// An MPI job needs every rank, so it ends after this many failed starts of one.
+constexpr uint32_t kMaximumReissueFailureCount = 5;
+
 bool HasFailedToStart(const ProcessState& state, const IncarnationSummary& summary) {
   if (state.is_finished || summary.was_running_unit) return false;
   if (IsRank(state.role) && state.mode == ProcessMode::kUnknown) return true;
@@ -44,7 +47,11 @@ RestartDecision DecideRestart(const ProcessState& state, const Directive& direct
   if (state.role == ProcessRole::kAllocation && state.is_finished) return RestartDecision::kEnd;
   if (!IsRank(state.role)) return RestartDecision::kRestart;
   const ProcessMode mode = std::max(state.mode, directive.mode);
-  if (mode == ProcessMode::kMpi) return RestartDecision::kEnd;
+  if (mode == ProcessMode::kMpi) {
+    const bool may_continue = state.is_reissued && !state.is_finished && !state.is_aborted &&
+                              state.failure_count < kMaximumReissueFailureCount;
+    return may_continue ? RestartDecision::kRestart : RestartDecision::kEnd;
+  }
   if (state.role == ProcessRole::kMaster) {
     // If it is killed after the last result, the program's own final steps may not have run.
     if (state.exit.signal == SIGKILL) return RestartDecision::kRestart;

@@ -12,6 +12,7 @@
 #include "launcher/config/config_table.h"
 #include "launcher/config/host.h"
 #include "launcher/config/host_list.h"
+#include "launcher/config/mpi_reissue_table.h"
 
 namespace metacomm {
 namespace {
@@ -293,10 +294,10 @@ void ParseReplicas(const ConfigTable& root, Config& config) {
 
 Config ParseConfig(std::string_view text, const std::string& file_name) {
   const toml::table document = ParseToml(text, file_name);
-  const ConfigTable root(
-      document, "",
-      {"master_site", "reissue_timeout", "site_autonomy", "unit_timeout", "max_attempts", "log_replicas",
-       "replica_hosts", "master_host", "spool_size", "compression", "site", "link", "portable_bytes"});
+  const ConfigTable root(document, "",
+                         {"master_site", "reissue_timeout", "site_autonomy", "unit_timeout", "max_attempts",
+                          "log_replicas", "replica_hosts", "master_host", "spool_size", "compression", "site",
+                          "link", "portable_bytes", "mpi_reissue"});
   Config config;
   config.text = text;
   config.reissue_timeout = ParseBoundedDuration(root, "reissue_timeout", config.reissue_timeout, 100ms);
@@ -307,6 +308,7 @@ Config ParseConfig(std::string_view text, const std::string& file_name) {
   config.spool_size_limit = root.GetParsed("spool_size", config.spool_size_limit, ParseSize);
   if (config.spool_size_limit < 1'000'000) root.Reject("spool_size", "must be at least 1MB");
   config.compression = root.GetBoolean("compression", config.compression);
+  config.mpi_reissue = ParseMpiReissueTable(root);
   config.has_portable_bytes = root.GetBoolean("portable_bytes", false);
   config.master_host = ParseHost(root, "master_host");
 

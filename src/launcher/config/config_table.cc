@@ -74,6 +74,18 @@ std::vector<std::string> ConfigTable::GetStrings(std::string_view key,
   return values;
 }
 
+std::vector<int> ConfigTable::GetNonNegativeIntegers(std::string_view key) const {
+  if (!Contains(key)) return {};
+  const toml::array* array = table_[key].as_array();
+  if (array == nullptr) RejectType(key, "an array of integers");
+  std::vector<int> values;
+  for (const toml::node& element : *array) {
+    values.push_back(element.is_integer() ? element.value_or(-1) : -1);
+    if (values.back() < 0) Reject(key, "expected integers from 0 to 2147483647");
+  }
+  return values;
+}
+
 std::optional<ConfigTable> ConfigTable::GetTable(std::string_view key,
                                                  const std::vector<std::string_view>& keys) const {
   if (!Contains(key)) return std::nullopt;

@@ -21,6 +21,7 @@ class ConfigTable {
 
   bool Contains(std::string_view key) const { return table_.contains(key); }
   bool ContainsTable(std::string_view key) const { return table_[key].is_table(); }
+  bool ContainsString(std::string_view key) const { return table_[key].is_string(); }
 
   // These return `fallback` if the key is absent.
   std::string GetString(std::string_view key, const std::string& fallback = "") const;
@@ -29,6 +30,7 @@ class ConfigTable {
   uint32_t GetInteger(std::string_view key, uint32_t fallback, uint32_t minimum, uint32_t maximum) const;
   bool GetBoolean(std::string_view key, bool fallback) const;
   std::vector<std::string> GetStrings(std::string_view key, std::vector<std::string> fallback = {}) const;
+  std::vector<int> GetNonNegativeIntegers(std::string_view key) const;  // Or none.
   // Applies `parse` to a string value.
   template <typename Value, typename Parser>
   Value GetParsed(std::string_view key, Value fallback, Parser parse) const {

@@ -36,7 +36,10 @@ void JobMonitor::ForEachProcessOf(size_t agent_index, Function function) {
   const AgentPlan& agent = agents_[agent_index];
   for (const ProcessRange& range : agent.ranges) {
     Group& group = groups_.at({range.role, agent.site});
-    for (uint32_t offset = 0; offset < range.count; ++offset) function(group.at(range.first_index + offset));
+    for (uint32_t offset = 0; offset < range.count; ++offset) {
+      // Another agent may have taken a rank over.
+      if (Entry& entry = group.at(range.first_index + offset); entry.agent == &agent) function(entry);
+    }
   }
   ++revision_;
 }
@@ -58,9 +61,17 @@ void JobMonitor::Warn(const Entry& entry) {
 }
 
 void JobMonitor::UpdateProcess(size_t agent_index, const ProcessState& state) {
-  const auto group = groups_.find({state.role, agents_[agent_index].site});
+  const auto group = !state.is_reissued
+                         ? groups_.find({state.role, agents_[agent_index].site})
+                         : std::ranges::find_if(groups_, [&](const auto& item) {
+                             return item.first.first == state.role && item.second.contains(state.index);
+                           });
   if (group == groups_.end() || !group->second.contains(state.index)) return;
   Entry& entry = group->second.at(state.index);
+  if (state.is_reissued) {
+    if (state.incarnation < entry.state.incarnation) return;
+    entry.agent = &agents_[agent_index];
+  }
   const bool is_new_exit = state.pid == 0 && state.incarnation != 0 &&
                            (entry.state.pid != 0 || entry.state.incarnation != state.incarnation);
   entry.state = state;
@@ -70,13 +81,15 @@ void JobMonitor::UpdateProcess(size_t agent_index, const ProcessState& state) {
   if (outcome_) return;
 
   if (directive_.mode == ProcessMode::kMpi && IsRank(state.role) && state.has_ended) {
-    const bool has_failed = !state.exit.IsSuccess() || state.is_aborted ||
+    const bool was_killed_when_done = state.is_reissued && state.is_finished && WasKilled(state.exit);
+    const bool has_failed = (!state.exit.IsSuccess() && !was_killed_when_done) || state.is_aborted ||
                             (state.mode == ProcessMode::kMpi && !state.is_finished);
     if (has_failed && !first_rank_failure_) {
       const char* note = state.is_aborted || !state.exit.IsSuccess() ? "" : " (it did not call MPI_Finalize)";
       first_rank_failure_ = {kExitFailure, Describe(entry) + note, GetShellStatus(state.exit)};
     }
-    if (state.is_aborted) End(*first_rank_failure_);
+    if (state.is_aborted || (has_failed && state.is_reissued && !state.is_finished))
+      End(*first_rank_failure_);
   } else if (state.role == ProcessRole::kMaster) {
     CheckMaster(entry);
   }
@@ -129,7 +142,8 @@ void JobMonitor::RecordAgentFailure(size_t agent_index, uint32_t failure_count, 
 void JobMonitor::RecordAgentReplacement(size_t agent_index) {
   ForEachProcessOf(agent_index, [&](Entry& entry) {
     ProcessState& state = entry.state;
-    if (IsRank(state.role) && state.incarnation != 0 && directive_.mode == ProcessMode::kMpi) {
+    if (IsRank(state.role) && !state.is_reissued && state.incarnation != 0 &&
+        directive_.mode == ProcessMode::kMpi) {
       state.failure = "was lost with its agent";
       End({kExitFailure, Describe(entry)});
       directive_.stop_stage = std::max(directive_.stop_stage, StopStage::kDraining);

@@ -2,8 +2,8 @@
 
 namespace metacomm::mpi {
 
-CollectiveCall::CollectiveCall(Communicator& communicator)
-    : communicator_(communicator), engine_(communicator.engine()), tag_(communicator.TakeCollectiveTag()) {
+CollectiveCall::CollectiveCall(Communicator& communicator, CollectiveTag tag)
+    : communicator_(communicator), engine_(communicator.engine()), tag_(static_cast<int>(tag)) {
   Engine::Lock lock = engine_.AcquireLock();
   if (const auto error = engine_.FindError(lock, communicator.context(), Lane::kCollective, MPI_PROC_NULL)) {
     throw MpiError(*error);
@@ -29,6 +29,11 @@ void CollectiveCall::Send(int destination, const Block& block) {
   request.block = block;
   Engine::Lock lock = engine_.AcquireLock();
   engine_.StartSend(lock, request, SendMode::kStandard);
+}
+
+void CollectiveCall::SendToAll(const std::vector<int>& destinations, const Block& block) {
+  Engine::Lock lock = engine_.AcquireLock();
+  engine_.SendToAll(lock, communicator_.context(), destinations, tag_, block);
 }
 
 void CollectiveCall::ReceiveInto(int source, const Buffer& buffer) {

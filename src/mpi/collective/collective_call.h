@@ -8,7 +8,7 @@ namespace metacomm::mpi {
 // The constructor and the methods that wait throw if a member has died or the communicator is revoked.
 class CollectiveCall {
  public:
-  explicit CollectiveCall(Communicator& communicator);
+  explicit CollectiveCall(Communicator& communicator, CollectiveTag tag = CollectiveTag::kData);
   CollectiveCall(const CollectiveCall&) = delete;
   CollectiveCall& operator=(const CollectiveCall&) = delete;
   // Ends the requests that an exception has left.
@@ -17,7 +17,12 @@ class CollectiveCall {
   Communicator& communicator() const { return communicator_; }
   int rank() const { return communicator_.rank(); }
 
+  // Whether ranks must not forward each other's data, because they may be restarted without it.
+  bool is_flat() const { return engine_.is_reissuing(); }
+
   void Send(int destination, const Block& block);
+  // Only if is_flat.
+  void SendToAll(const std::vector<int>& destinations, const Block& block);
   // Finish reports a conversion error.
   void ReceiveInto(int source, const Buffer& buffer);
   // Receives from all `sources` concurrently, and returns the unconverted blocks in the same order.

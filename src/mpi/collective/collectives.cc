@@ -86,6 +86,13 @@ bool IsSmallPart(const Buffer& part) {
 
 // A binomial tree from `source`, which alone passes a block. Returns it on every member.
 Block BroadcastInTeam(CollectiveCall& call, const Team& team, int source, Block block) {
+  if (call.is_flat()) {
+    if (call.rank() != source) return call.Receive(source);
+    Team others = team;
+    std::erase(others, source);
+    call.SendToAll(others, block);
+    return block;
+  }
   const size_t first = FindIndex(team, source);
   const size_t position = (FindIndex(team, call.rank()) + team.size() - first) % team.size();
   const auto get_member = [&](size_t other_position) { return team[(first + other_position) % team.size()]; };
@@ -135,9 +142,24 @@ std::optional<Block> BundleInTeam(CollectiveCall& call, const Team& team, const 
   return std::nullopt;
 }
 
+// The operations of ReduceInTeam, on one rank.
+Block CombineInTreeOrder(const Combiner& combine, std::vector<Block> blocks) {
+  for (size_t distance = 1; distance < blocks.size(); distance *= 2) {
+    for (size_t index = 0; index + distance < blocks.size(); index += 2 * distance) {
+      blocks[index] = combine(blocks[index], blocks[index + distance]);
+    }
+  }
+  return blocks.front();
+}
+
 // A binomial tree in rank order. Returns the result on the team's first member.
 std::optional<Block> ReduceInTeam(CollectiveCall& call, const Team& team, const Combiner& combine,
                                   Block block) {
+  if (call.is_flat()) {
+    if (call.rank() == team.front()) return CombineInTreeOrder(combine, CollectBlocks(call, team, block));
+    call.Send(team.front(), block);
+    return std::nullopt;
+  }
   const size_t position = FindIndex(team, call.rank());
   for (size_t distance = 1; distance < team.size(); distance *= 2) {
     if ((position & distance) != 0) {
@@ -211,13 +233,13 @@ Block PackContribution(const Buffer& buffer, bool must_copy) {
 }
 
 void RunBarrier(Communicator& communicator) {
-  CollectiveCall call(communicator);
+  CollectiveCall call(communicator, CollectiveTag::kBarrier);
   ReduceAtEverySite(call, [](const Block& left, const Block&) { return left; }, {GetByteType()});
   call.Finish();
 }
 
 void RunBroadcast(Communicator& communicator, int root, const Buffer& buffer) {
-  CollectiveCall call(communicator);
+  CollectiveCall call(communicator, CollectiveTag::kBroadcast);
   const Block block = BroadcastBlock(call, root, call.rank() == root ? PackContribution(buffer) : Block());
   call.Finish();
   if (call.rank() == root) return ThrowIfRefused(block);
@@ -287,19 +309,27 @@ void RunScatter(Communicator& communicator, int root, bool is_uniform, const Buf
     for (const Team& team : layout.teams()) {
       std::vector<Block> blocks;
       for (const int rank : team) blocks.push_back(PackContribution(inputs[rank]));
-      if (may_be_bundled(team) && IsSmallPart(inputs[0])) {
+      if (!may_be_bundled(team)) {
+        distribute(team, blocks);
+      } else if (IsSmallPart(inputs[0])) {
         call.Send(team.front(), EncodeBundle(blocks));
       } else {
+        call.Send(team.front(), EncodeBundle(std::vector(team.size(), GetDirectPartMarker())));
         distribute(team, blocks);
       }
     }
-  } else if (may_be_bundled(own_team) && call.rank() == own_team.front()) {
-    own_block = call.Receive(root);
-    if (IsBundle(own_block)) distribute(own_team, DecodeBundle(own_block, own_team.size()));
   } else {
-    // Only one message has this call's tag: the root's or the leader's.
-    call.ReceiveInto(may_be_bundled(own_team) ? MPI_ANY_SOURCE : root, *output);
-    return call.Finish();
+    if (!may_be_bundled(own_team)) {
+      own_block = GetDirectPartMarker();
+    } else if (call.rank() == own_team.front()) {
+      distribute(own_team, DecodeBundle(call.Receive(root), own_team.size()));
+    } else {
+      own_block = call.Receive(own_team.front());
+    }
+    if (IsBundle(own_block)) {
+      call.ReceiveInto(root, *output);
+      return call.Finish();
+    }
   }
   call.Finish();
   if (output) output->Unpack(own_block);

@@ -7,6 +7,9 @@
 
 namespace metacomm::mpi {
 
+// The class of an error that ends the job whatever the error handler is.
+constexpr int kFatalErrorClass = -1;
+
 // An error that an MPI call reports through its error handler.
 class MpiError : public std::runtime_error {
  public:

@@ -6,10 +6,6 @@
 
 namespace metacomm::mpi {
 
-using ContextId = uint64_t;  // Below 2^63.
-constexpr ContextId kWorldContextId = 0;
-constexpr ContextId kSelfContextId = 1;
-
 // The communication state of one communicator. It exists from the first message that names it, which may be
 // before this rank has opened it. Once open, `id`, `group` and `rank` are constant; the rest needs the
 // engine's lock.

@@ -1,7 +1,5 @@
 #include "mpi/engine/engine.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <cstdio>
 
@@ -21,11 +19,6 @@ constexpr Duration kAbortVoteDelay = 2s;
 
 }  // namespace
 
-void ExitProcess(int exit_status) {
-  std::fflush(stdout);
-  _exit(exit_status);
-}
-
 Engine::Engine(const ProcessContext& process, const std::atomic<bool>& is_tolerant)
     : process_(process),
       world_size_(process.job.GetWorldSize()),
@@ -33,14 +26,15 @@ Engine::Engine(const ProcessContext& process, const std::atomic<bool>& is_tolera
       peers_(world_size_),
       is_tolerant_(is_tolerant),
       messenger_(process_, *this) {
-  const Lock lock = AcquireLock();
+  Lock lock = AcquireLock();
   messenger_.Start();
+  if (process_.job.mpi_reissue.is_enabled()) StartReissue(lock);
 }
 
 Engine::~Engine() = default;
 
 Engine::Peer& Engine::CreatePeer(Rank process) {
-  peers_[process] = std::make_unique<Peer>(Peer{.credit = eager_window_, .received_types = {nullptr}});
+  peers_[process] = std::make_unique<Peer>(Peer{.credit = eager_window_});
   return *peers_[process];
 }
 
@@ -94,6 +88,7 @@ std::optional<MpiError> Engine::FindError(Context& context, Lane lane, int rank)
 }
 
 void Engine::FailRequests() {
+  ++failure_event_count_;
   const auto fail_if_affected = [&](Request& request, int rank) {
     const std::optional<MpiError> error = FindError(*request.context, request.lane, rank);
     if (error) request.Fail(*error);
@@ -127,6 +122,7 @@ void Engine::RecordFailure(Context& context, Rank process) {
 }
 
 void Engine::HandlePeerDeath(Rank process) {
+  if (reissue_) return HandleAbort(1, "rank 0 has died, and only workers are restarted");
   dead_processes_.insert(process);
   for (const auto& [id, context] : contexts_) {
     if (context->group) RecordFailure(*context, process);
@@ -144,6 +140,7 @@ void Engine::HandlePeerDeath(Rank process) {
 }
 
 void Engine::Revoke(Context& context) {
+  CheckNotReissuing();
   const Lock lock = AcquireLock();
   context.is_revocation_reported = true;
   if (context.revoker) return;
@@ -170,6 +167,7 @@ void Engine::BroadcastRevocation(Context& context) {
 }
 
 AgreementMessage Engine::Agree(Context& context, uint32_t flag) {
+  CheckNotReissuing();
   Lock lock = AcquireLock();
   const auto failed_ranks = context.failed_ranks.begin();
   context.agreement.Start(
@@ -209,6 +207,7 @@ void Engine::RunAbortVoter(const std::stop_token& stop) {
 
 void Engine::Finalize() {
   Lock lock = AcquireLock();
+  if (reissue_) return reissue_->Finalize(lock);
   Context& world = GetContext(kWorldContextId);
   lock.unlock();
   // All bits are set, so that it does not change a flag on which other ranks are agreeing.
@@ -229,6 +228,8 @@ void Engine::Abort(int exit_status) {
 
 void Engine::HandleAbort(int exit_status, const std::string& reason) {
   LogMessage(reason);
+  // A new process would fare no better.
+  if (reissue_) ProcessRecord::Attach().SetFinished();
   ExitProcess(exit_status);
 }
 

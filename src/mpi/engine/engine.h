@@ -1,5 +1,6 @@
 // MPI's message semantics on a Messenger: matching, flow control, failure notification and revocation.
-// engine.cc has the life cycle and the failure handling, engine_transfer.cc the sends and receives.
+// engine.cc has the life cycle and the failure handling, engine_transfer.cc the sends and receives, and
+// engine_reissue.cc their form in a job with [mpi_reissue].
 #pragma once
 
 #include <atomic>
@@ -7,8 +8,11 @@
 #include <thread>
 
 #include "messaging/messenger.h"
+#include "mpi/common/process_exit.h"
+#include "mpi/datatype/type_dictionary.h"
 #include "mpi/engine/context.h"
 #include "mpi/engine/message_header.h"
+#include "mpi/reissue/endpoint.h"
 
 namespace metacomm::mpi {
 
@@ -17,9 +21,6 @@ enum class SendMode : uint8_t {
   kSynchronous,
   kBuffered,  // Completes at once. The request must have a block that owns its bytes.
 };
-
-// Exits without running exit handlers, which could call MPI or wait for other threads.
-[[noreturn]] void ExitProcess(int exit_status);
 
 // Methods that take a Lock need it held. The others lock by themselves.
 class Engine final : private MessageReceiver {
@@ -38,7 +39,7 @@ class Engine final : private MessageReceiver {
   // Pending requests still complete.
   void CloseContext(Context& context);
 
-  // These report errors in the request.
+  // These report errors in the request, except for fatal ones.
   void StartSend(Lock& lock, Request& request, SendMode mode);
   void StartReceive(Lock& lock, Request& request);
   // Receives a message that TakeMessage returned.
@@ -57,19 +58,34 @@ class Engine final : private MessageReceiver {
   // Waits for completion, as a blocking call does: an interrupted receive fails.
   void Wait(Lock& lock, Request& request) {
     if (!IsComplete(lock, request)) WaitForPending(lock, request);
+    if (request.receipt != 0) ReportConsumption(lock, request);
+  }
+
+  // The rest of this group is for jobs with [mpi_reissue], in which every send is buffered.
+  bool is_reissuing() const { return reissue_ != nullptr; }
+  // Sends one block of a collective operation to several ranks.
+  void SendToAll(Lock& lock, const Context& context, std::span<const int> ranks, int tag, const Block& block);
+  // The program learns that a receive with a receipt is complete.
+  void ReportConsumption(Lock& lock, Request& request);
+  // The program waits for, or has polled for, a message that has not arrived. This may deliver one.
+  void ReportStall(Lock& lock, Stall::Kind kind, const Context& context, Lane lane, int source, int tag);
+  void ReportStall(Lock& lock, Stall::Kind kind, const Request& request) {
+    if (request.state == Request::State::kPosted) {
+      ReportStall(lock, kind, *request.context, request.lane, request.rank, request.tag);
+    }
   }
 
   // The error that ends a probe which has found no message, if any.
   std::optional<MpiError> FindProbeError(Lock& lock, Context& context, int source) const;
 
   void Progress(Lock& lock) noexcept { messenger_.Progress(lock); }
-  // `is_done` must not throw.
-  void WaitUntil(Lock& lock, const std::function<bool()>& is_done) noexcept {
-    messenger_.WaitUntil(lock, is_done);
-  }
+  // `is_done` may throw only fatal errors.
+  void WaitUntil(Lock& lock, const std::function<bool()>& is_done) { messenger_.WaitUntil(lock, is_done); }
 
   // The error that ends an operation with `rank` now, if any. Any failure ends a collective operation.
   std::optional<MpiError> FindError(Lock& lock, Context& context, Lane lane, int rank) const;
+  // Counts the deaths and revocations, which may end any request.
+  uint64_t failure_event_count() const { return failure_event_count_; }
   void Revoke(Context& context);
   // Returns the decision, once this rank has the notice of each failure in it. Works on a revoked context.
   AgreementMessage Agree(Context& context, uint32_t flag);
@@ -88,12 +104,10 @@ class Engine final : private MessageReceiver {
 
   // The state for one other process; it exists only if the two talk.
   struct Peer {
-    int64_t credit = 0;           // The eager bytes that may still be sent.
-    uint64_t consumed_size = 0;   // The credit to return.
-    uint64_t latest_type_id = 0;  // Of the latest message sent.
-    uint32_t latest_type_index = 0;
-    std::unordered_map<uint64_t, uint32_t> sent_type_indices;
-    std::vector<TypePtr> received_types;  // By index; index 0 is the null type of an error block.
+    int64_t credit = 0;          // The eager bytes that may still be sent.
+    uint64_t consumed_size = 0;  // The credit to return.
+    TypeEncoder sent_types;
+    TypeDecoder received_types;
     std::unordered_map<uint64_t, AwaitedPayload> awaited_payloads;  // By transfer id.
 
     // The message that is arriving. Its payload goes to the request's buffer, or else to message.block.
@@ -133,6 +147,10 @@ class Engine final : private MessageReceiver {
   void DeliverMessage(Request& request, Message message);
   void ReturnCredit(const Message& message);
 
+  void StartReissue(Lock& lock);
+  void SendLogged(Request& request, SendMode mode);
+  void CheckNotReissuing() const;
+
   void RecordFailure(Context& context, Rank process);
   void HandleRevocation(Context& context, Rank revoker);
   void BroadcastRevocation(Context& context);
@@ -152,10 +170,12 @@ class Engine final : private MessageReceiver {
   std::deque<std::pair<Bytes, ByteView>> own_messages_;  // Headers and payloads.
 
   std::set<Rank> dead_processes_;
+  uint64_t failure_event_count_ = 0;
   const std::atomic<bool>& is_tolerant_;
   bool is_finalizing_ = false;
   std::set<Rank> abort_voters_;
 
+  std::unique_ptr<ReissueEndpoint> reissue_;
   Messenger messenger_;
   std::jthread abort_voter_;
 };

@@ -12,14 +12,6 @@ using State = Request::State;
 
 // The credit that an unmatched message takes in addition to its payload.
 constexpr uint64_t kMessageOverhead = 128;
-// When a sender has announced this many types to one peer, it reuses the indices.
-constexpr uint32_t kMaxTypeIndex = 4096;
-
-ByteView GetPayload(const Request& request) {
-  if (request.datatype == nullptr) return request.block.bytes;
-  return {static_cast<const uint8_t*>(request.buffer),
-          static_cast<size_t>(request.count * request.datatype->packed_size())};
-}
 
 // ByteReader::ReadVarint, with the common single byte inlined.
 uint64_t ReadField(ByteReader& reader, uint64_t maximum = UINT64_MAX) {
@@ -28,8 +20,6 @@ uint64_t ReadField(ByteReader& reader, uint64_t maximum = UINT64_MAX) {
   reader = ByteReader(bytes.subspan(1));
   return bytes[0];
 }
-
-Lane GetLane(uint64_t address) { return static_cast<Lane>(address % 2); }
 
 void CompleteReceive(Request& request, Block block) {
   request.state = State::kDone;
@@ -65,11 +55,11 @@ void Engine::StartSend(Lock& /*lock*/, Request& request, SendMode mode) {
   if (request.rank == MPI_PROC_NULL) return;
 
   const Rank destination = GetProcess(request);
+  if (reissue_ && destination != process_.rank) return SendLogged(request, mode);
   Peer& peer = GetPeer(destination);
-  const uint32_t type_index = AnnounceType(
-      destination, peer, request.datatype != nullptr ? request.datatype->message_type() : request.block.type);
-  const uint64_t address = context.id * 2 + static_cast<uint64_t>(request.lane);
-  const uint64_t size = GetPayload(request).size();
+  const uint32_t type_index = AnnounceType(destination, peer, request.GetMessageType());
+  const uint64_t address = MakeAddress(context.id, request.lane);
+  const uint64_t size = request.GetPayload().size();
   const auto cost = static_cast<int64_t>(size + kMessageOverhead);
   request.is_offered = cost > peer.credit && mode != SendMode::kBuffered;
   if (request.is_offered || mode == SendMode::kSynchronous) {
@@ -107,26 +97,21 @@ void Engine::DeliverOwnMessages() {
 }
 
 uint32_t Engine::AnnounceType(Rank destination, Peer& peer, const TypePtr& type) {
-  if (!type) return 0;
-  if (peer.latest_type_index != 0 && peer.latest_type_id == type->id()) return peer.latest_type_index;
-  auto entry = peer.sent_type_indices.find(type->id());
-  if (entry == peer.sent_type_indices.end()) {
-    if (peer.sent_type_indices.size() == kMaxTypeIndex) peer.sent_type_indices.clear();
-    entry = peer.sent_type_indices.emplace(type->id(), peer.sent_type_indices.size() + 1).first;
+  const TypeReference reference = peer.sent_types.Encode(type);
+  if (!reference.description.empty()) {
     SendControl(destination,
-                MessageHeader(MessageKind::kType, entry->second).Concatenate(SerializeType(*type)));
+                MessageHeader(MessageKind::kType, reference.index).Concatenate(reference.description));
   }
-  peer.latest_type_id = type->id();
-  return peer.latest_type_index = entry->second;
+  return reference.index;
 }
 
 void Engine::Transmit(Request& request, ByteView header) {
   if (GetProcess(request) == process_.rank) {
-    own_messages_.emplace_back(Bytes(header.begin(), header.end()), GetPayload(request));
+    own_messages_.emplace_back(Bytes(header.begin(), header.end()), request.GetPayload());
     return;
   }
   request.sequence = request.datatype != nullptr || request.block.is_borrowed
-                         ? messenger_.Send(GetProcess(request), header, GetPayload(request))
+                         ? messenger_.Send(GetProcess(request), header, request.GetPayload())
                          : messenger_.SendShared(GetProcess(request), header, request.block.bytes);
   request.is_transmitting = true;
 }
@@ -178,6 +163,10 @@ void Engine::Cancel(Lock& /*lock*/, Request& request) {
     request.status.private_is_cancelled = 1;
     messenger_.NotifyWaiters();
   } else if (request.state == State::kAwaitingPeer && request.is_send) {
+    // A logged message cannot be taken back.
+    if (reissue_ && GetProcess(request) != process_.rank) {
+      return HandleSendAnswer(GetProcess(request), MessageKind::kAccept, request.transfer_id);
+    }
     SendControl(GetProcess(request),
                 MessageHeader(MessageKind::kCancel, request.context->id, request.transfer_id));
     DeliverOwnMessages();
@@ -191,6 +180,7 @@ void Engine::WaitForPending(Lock& lock, Request& request) {
   } state{lock, request};
   // With two captures, std::function does not allocate.
   WaitUntil(lock, [this, &state] {
+    if (reissue_) ReportStall(state.lock, Stall::Kind::kExclusive, state.request);
     return IsComplete(state.lock, state.request) || IsInterrupted(state.lock, state.request);
   });
   if (!IsInterrupted(lock, request)) return;
@@ -200,6 +190,7 @@ void Engine::WaitForPending(Lock& lock, Request& request) {
 
 uint8_t* Engine::BeginMessage(Rank sender, ByteView header, size_t payload_size) {
   try {
+    if (reissue_ && sender != process_.rank) return reissue_->BeginMessage(sender, header, payload_size);
     ByteReader reader(header);
     const auto kind = static_cast<MessageKind>(reader.ReadFixed<uint8_t>());
     if (kind == MessageKind::kEager) return BeginEnvelope(sender, kind, reader, payload_size);
@@ -225,7 +216,7 @@ uint8_t* Engine::BeginEnvelope(Rank sender, MessageKind kind, ByteReader& reader
   Message message{.sender = sender};
   message.source = static_cast<int>(ReadField(reader, world_size_ - 1));
   message.tag = static_cast<int>(ReadField(reader, INT_MAX));
-  const TypePtr& type = peer.received_types[ReadField(reader, peer.received_types.size() - 1)];
+  const TypePtr& type = peer.received_types.GetType(ReadField(reader));
   message.transfer_id = ReadField(reader);
   message.is_offered = kind == MessageKind::kOffer;
   message.size = message.is_offered ? ReadField(reader) : payload_size;
@@ -237,7 +228,7 @@ uint8_t* Engine::BeginEnvelope(Rank sender, MessageKind kind, ByteReader& reader
     MatchMessage(address, std::move(message));
     return nullptr;
   }
-  MatchQueue& queue = GetContext(address / 2).GetQueue(GetLane(address));
+  MatchQueue& queue = GetContext(GetContextId(address)).GetQueue(GetLane(address));
   if (Request* request = queue.TakeReceive(message.source, message.tag)) {
     AcceptMessage(*request, message);
     return BeginPayload(peer, request, type, payload_size);
@@ -269,6 +260,7 @@ uint8_t* Engine::BeginPayload(Peer& peer, Request* request, const TypePtr& type,
 }
 
 void Engine::EndMessage(Rank sender) {
+  if (reissue_ && sender != process_.rank) return reissue_->EndMessage(sender);
   Peer& peer = GetPeer(sender);
   Request* const request = std::exchange(peer.arriving_request, nullptr);
   if (!peer.arriving_message) {
@@ -284,7 +276,7 @@ void Engine::EndMessage(Rank sender) {
 }
 
 void Engine::MatchMessage(uint64_t address, Message message) {
-  Context& context = GetContext(address / 2);
+  Context& context = GetContext(GetContextId(address));
   if (context.revoker) return ReturnCredit(message);
   MatchQueue& queue = context.GetQueue(GetLane(address));
   if (Request* request = queue.TakeReceive(message.source, message.tag)) {
@@ -296,6 +288,11 @@ void Engine::MatchMessage(uint64_t address, Message message) {
 void Engine::AcceptMessage(Request& request, const Message& message) {
   request.status.MPI_SOURCE = message.source;
   request.status.MPI_TAG = message.tag;
+  if (reissue_ && message.sender != process_.rank) {
+    if (message.transfer_id != 0) reissue_->SendAcceptance(message.sender, message.transfer_id);
+    request.receipt = message.receipt;
+    return reissue_->HandleMatch(message.receipt);
+  }
   if (message.transfer_id != 0) {
     SendControl(message.sender, MessageHeader(MessageKind::kAccept, message.transfer_id));
   }
@@ -340,9 +337,8 @@ void Engine::HandleControl(Rank sender, MessageKind kind, ByteReader& reader) {
       peer.credit += static_cast<int64_t>(reader.ReadVarint(kMaxPackedSize));
       return;
     case MessageKind::kType: {
-      const size_t index = reader.ReadVarint(kMaxTypeIndex);
-      peer.received_types.resize(std::max(peer.received_types.size(), index + 1));
-      peer.received_types[index] = ParseType(reader.remaining());
+      const auto index = static_cast<uint32_t>(reader.ReadVarint(kMaxTypeIndex));
+      peer.received_types.Decode({index, {nullptr, reader.remaining()}});
       return;
     }
     case MessageKind::kRevoke:

@@ -17,6 +17,7 @@ struct Message {
   uint64_t transfer_id = 0;  // Nonzero if the sender awaits the match.
   bool is_offered = false;   // The payload is still at the sender.
   Block block;
+  uint64_t receipt = 0;  // Nonzero on a worker with [mpi_reissue].
 };
 
 // Pairs receives with messages in MPI's order: a message takes the earliest matching receive, and a receive

@@ -1,14 +1,12 @@
 #pragma once
 
+#include "mpi/common/address.h"
 #include "mpi/datatype/datatype.h"
 #include "wire/job_description.h"
 
 namespace metacomm::mpi {
 
 struct Context;
-
-// The messages of collective operations never match the program's own.
-enum class Lane : uint8_t { kPointToPoint, kCollective };
 
 constexpr MPI_Status kEmptyStatus = {MPI_ANY_SOURCE, MPI_ANY_TAG, MPI_SUCCESS, 0, 0, 0};
 
@@ -49,8 +47,18 @@ struct Request {
   bool is_transmitting = false;  // The messenger may still read the payload of message `sequence`.
   uint64_t sequence = 0;
   uint64_t transfer_id = 0;
+  uint64_t receipt = 0;  // Of the message that has matched, until Engine::ReportConsumption.
   MPI_Status status = kEmptyStatus;
   std::string error_message;  // If status.MPI_ERROR is set.
+
+  // Of a send.
+  const TypePtr& GetMessageType() const {
+    return datatype != nullptr ? datatype->message_type() : block.type;
+  }
+  ByteView GetPayload() const {
+    if (datatype == nullptr) return block.bytes;
+    return {static_cast<const uint8_t*>(buffer), static_cast<size_t>(count * datatype->packed_size())};
+  }
 
   void Fail(const MpiError& error) {
     status.MPI_ERROR = error.error_class();

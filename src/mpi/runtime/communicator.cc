@@ -1,7 +1,5 @@
 #include "mpi/runtime/communicator.h"
 
-#include <climits>
-
 #include "base/checksum.h"
 
 namespace metacomm::mpi {
@@ -24,8 +22,6 @@ void Communicator::Open(Engine& engine, ContextId id) {
   context_ = engine.OpenContext(id, group_);
 }
 
-int Communicator::TakeCollectiveTag() { return static_cast<int>(collective_count_++ & INT_MAX); }
-
 ContextId Communicator::TakeChildId() { return DeriveContextId(context_->id, false, child_count_++); }
 
 ContextId Communicator::GetShrunkId(uint64_t agreement_instance) const {
@@ -37,8 +33,10 @@ const SiteLayout& Communicator::GetLayout(SiteLayout::Order order) {
   if (!layout) {
     std::vector<SiteIndex> sites;
     sites.reserve(size());
-    for (const Rank process : group()->members())
-      sites.push_back(engine_->process().job.GetSiteOfRank(process));
+    // With [mpi_reissue], every message passes through rank 0, so the sites make no difference.
+    for (const Rank process : group()->members()) {
+      sites.push_back(engine_->is_reissuing() ? 0 : engine_->process().job.GetSiteOfRank(process));
+    }
     layout.emplace(sites, order);
   }
   return *layout;

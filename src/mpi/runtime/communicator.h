@@ -61,8 +61,6 @@ class Communicator {
   }
 
   // The following are collective, and need no communication: every rank derives the same values.
-  // The tag of the next collective operation.
-  int TakeCollectiveTag();
   ContextId TakeChildId();
   // Ranks may disagree about which creations a failure interrupted, but not about agreements.
   ContextId GetShrunkId(uint64_t agreement_instance) const;
@@ -76,7 +74,6 @@ class Communicator {
   const int rank_;
   Engine* engine_ = nullptr;
   std::shared_ptr<Context> context_;
-  uint64_t collective_count_ = 0;
   uint64_t child_count_ = 0;
   std::array<std::optional<SiteLayout>, 2> layouts_;
   std::mutex mutex_;

@@ -182,17 +182,18 @@ std::string DescribeError(int error_class) {
 
 int RaiseError(Communicator* communicator, const char* function, const MpiError& error) {
   RecordError(error);
+  const bool is_fatal = error.error_class() == kFatalErrorClass;
   // The calls are defined by their PMPI_ names.
   std::string location = function + (*function == 'P' ? 1 : 0);
   if (phase == Phase::kRunning) {
     if (communicator == nullptr) communicator = communicators->Get(MPI_COMM_WORLD).get();
     const std::shared_ptr<ErrorHandler> handler = communicator->GetErrorHandler();
-    if (handler->function) handler->function(communicator->handle, error.error_class());
-    if (handler->predefined_handle != MPI_ERRORS_ARE_FATAL) return error.error_class();
+    if (handler->function && !is_fatal) handler->function(communicator->handle, error.error_class());
+    if (handler->predefined_handle != MPI_ERRORS_ARE_FATAL && !is_fatal) return error.error_class();
     location += " on rank " + std::to_string(process->rank);
   }
   std::fprintf(stderr, "metacomm: fatal error in %s: %s\n", location.c_str(),
-               DescribeError(error.error_class()).c_str());
+               is_fatal ? error.what() : DescribeError(error.error_class()).c_str());
   AbortJob(1);
 }
 

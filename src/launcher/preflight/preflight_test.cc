@@ -1,4 +1,4 @@
-#include "launcher/supervisor/preflight.h"
+#include "launcher/preflight/preflight.h"
 
 #include <gmock/gmock.h>
 

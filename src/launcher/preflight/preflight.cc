@@ -1,4 +1,4 @@
-#include "launcher/supervisor/preflight.h"
+#include "launcher/preflight/preflight.h"
 
 #include <fmt/format.h>
 
@@ -9,6 +9,7 @@
 #include "base/quantity.h"
 #include "datatype/scalar.h"
 #include "launcher/config/layout.h"
+#include "launcher/preflight/mpi_preflight.h"
 #include "launcher/supervisor/job_monitor.h"
 #include "launcher/supervisor/status_reader.h"
 #include "result_log/reader/result_reader.h"
@@ -131,7 +132,7 @@ std::optional<SiteTrial> RunTrial(RunOptions options, SiteIndex site, Duration t
         deadline = std::min(deadline, trial.problems.empty() && is_measured ? now : now + kConnectionTimeout);
       }
     }
-    return has_stopped = now >= deadline;
+    return has_stopped = now >= deadline || status.mode == JobMode::kMpi;
   };
   const int exit_status = RunJob(options);
   const std::string message = ReadRunStatus(directory.path()).message;
@@ -241,6 +242,7 @@ int RunPreflight(const RunOptions& options, Duration timeout) {
     }
     std::optional<SiteTrial> trial = RunTrial(options, index, timeout);
     if (!trial) return kExitInterrupted;
+    if (trial->status.mode == JobMode::kMpi) return RunMpiPreflight(options, timeout);
     const auto reference =
         std::ranges::find_if(trials, [](const SiteTrial& other) { return other.result_type != nullptr; });
     fmt::print("{}", FormatTrial(config, *trial, reference == trials.end() ? nullptr : &*reference));

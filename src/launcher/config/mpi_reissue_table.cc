@@ -1,0 +1,49 @@
+#include "launcher/config/mpi_reissue_table.h"
+
+#include <algorithm>
+
+namespace metacomm {
+namespace {
+
+constexpr int kAnyTag = -1;
+constexpr uint32_t kMaximumMessageCount = 1'000'000;
+
+bool IsAny(const ConfigTable& table, std::string_view key) {
+  return table.ContainsString(key) && table.GetChoice(key, {"any"}) == "any";
+}
+
+std::vector<int> ParseRequiredTags(const ConfigTable& table, std::string_view key) {
+  if (IsAny(table, key)) return {kAnyTag};
+  std::vector<int> tags = table.GetNonNegativeIntegers(key);
+  if (tags.empty()) table.Reject(key, R"(expected a list of tags, or "any")");
+  return tags;
+}
+
+uint32_t ParseMessageCount(const ConfigTable& table, std::string_view key, uint32_t fallback) {
+  return IsAny(table, key) ? 0 : table.GetInteger(key, fallback, 1, kMaximumMessageCount);
+}
+
+}  // namespace
+
+MpiReissueRules ParseMpiReissueTable(const ConfigTable& root) {
+  MpiReissueRules rules;
+  const auto table = root.GetTable(
+      "mpi_reissue", {"task_tags", "result_tags", "task_messages", "result_messages", "prologue_messages",
+                      "stop_tags", "persistent_tags", "persistent_broadcasts"});
+  if (!table) return rules;
+  rules.task_tags = ParseRequiredTags(*table, "task_tags");
+  rules.result_tags = ParseRequiredTags(*table, "result_tags");
+  rules.task_message_count = ParseMessageCount(*table, "task_messages", rules.task_message_count);
+  rules.result_message_count = ParseMessageCount(*table, "result_messages", rules.result_message_count);
+  rules.prologue_message_count = table->GetInteger("prologue_messages", 0, 0, kMaximumMessageCount);
+  rules.has_persistent_broadcasts = table->GetBoolean("persistent_broadcasts", false);
+  for (const auto& [key, tags] :
+       {std::pair("stop_tags", &rules.stop_tags), {"persistent_tags", &rules.persistent_tags}}) {
+    *tags = table->GetNonNegativeIntegers(key);
+    const auto common = std::ranges::find_first_of(*tags, rules.task_tags);
+    if (common != tags->end()) table->Reject(key, "tag " + std::to_string(*common) + " is also in task_tags");
+  }
+  return rules;
+}
+
+}  // namespace metacomm

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "launcher/config/config_table.h"
+#include "wire/job_description.h"
+
+namespace metacomm {
+
+// Reads the [mpi_reissue] table of the configuration `root`, if it has one.
+MpiReissueRules ParseMpiReissueTable(const ConfigTable& root);
+
+}  // namespace metacomm

@@ -1,0 +1,65 @@
+#include "mpi/engine/engine.h"
+
+namespace metacomm::mpi {
+
+void Engine::StartReissue(Lock& lock) {
+  // An acceptance for an earlier process of this rank must not complete a send of this one.
+  next_transfer_id_ = process_.incarnation << 10;
+  ReissueEndpoint::Environment environment{
+      process_, messenger_,
+      [this](const Envelope& envelope, const Block& block, Receipt receipt) {
+        MatchMessage(envelope.address, {.sender = envelope.peer,
+                                        .source = envelope.source,
+                                        .tag = envelope.tag,
+                                        .size = block.bytes.size(),
+                                        .transfer_id = envelope.transfer_id,
+                                        .block = block,
+                                        .receipt = receipt});
+        messenger_.NotifyWaiters();
+      },
+      [this](Rank receiver, uint64_t transfer_id) {
+        HandleSendAnswer(receiver, MessageKind::kAccept, transfer_id);
+      }};
+  reissue_ = process_.rank == kMasterRank ? ReissueEndpoint::CreateForMaster(std::move(environment))
+                                          : ReissueEndpoint::CreateForWorker(std::move(environment));
+  reissue_->Start(lock);
+}
+
+void Engine::SendLogged(Request& request, SendMode mode) {
+  const Context& context = *request.context;
+  request.transfer_id = mode == SendMode::kSynchronous ? next_transfer_id_++ : 0;
+  const Envelope envelope{GetProcess(request), MakeAddress(context.id, request.lane), context.rank,
+                          request.tag, request.transfer_id};
+  const Block block = request.datatype == nullptr
+                          ? request.block
+                          : Block{request.GetMessageType(), {nullptr, request.GetPayload()}, true};
+  if (!reissue_->Send(envelope, block)) return;
+  request.state = Request::State::kAwaitingPeer;
+  awaiting_sends_.emplace(request.transfer_id, &request);
+}
+
+void Engine::SendToAll(Lock& /*lock*/, const Context& context, std::span<const int> ranks, int tag,
+                       const Block& block) {
+  std::vector<Rank> destinations;
+  for (const int rank : ranks) destinations.push_back(context.group->members()[rank]);
+  reissue_->SendToAll(destinations, {0, MakeAddress(context.id, Lane::kCollective), context.rank, tag},
+                      block);
+}
+
+void Engine::ReportConsumption(Lock& /*lock*/, Request& request) {
+  reissue_->HandleConsumption(std::exchange(request.receipt, 0));
+}
+
+void Engine::ReportStall(Lock& /*lock*/, Stall::Kind kind, const Context& context, Lane lane, int source,
+                         int tag) {
+  const auto sender =
+      source == MPI_ANY_SOURCE ? std::nullopt : std::optional(context.group->members()[source]);
+  reissue_->HandleStall({kind, MakeAddress(context.id, lane), sender, tag});
+}
+
+void Engine::CheckNotReissuing() const {
+  if (reissue_)
+    throw MpiError(kFatalErrorClass, "a job with [mpi_reissue] has no failures to agree on or revoke");
+}
+
+}  // namespace metacomm::mpi

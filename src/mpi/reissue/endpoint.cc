@@ -1,0 +1,44 @@
+#include "mpi/reissue/endpoint.h"
+
+namespace metacomm::mpi {
+namespace {
+
+// The messenger asks for an acknowledgement of each payload that it does not copy.
+constexpr size_t kMaxCopiedSize = 64 << 10;
+
+}  // namespace
+
+uint8_t* ReissueEndpoint::BeginMessage(Rank sender, ByteView header, size_t payload_size) {
+  const auto storage = std::make_shared_for_overwrite<uint8_t[]>(payload_size + header.size());
+  uint8_t* const header_copy = storage.get() + payload_size;
+  std::ranges::copy(header, header_copy);
+  arriving_messages_[sender] = {{storage, {header_copy, header.size()}},
+                                {storage, {storage.get(), payload_size}}};
+  return storage.get();
+}
+
+void ReissueEndpoint::EndMessage(Rank sender) {
+  auto [header, payload] = std::exchange(arriving_messages_.at(sender), {});
+  HandleMessage(sender, header, std::move(payload));
+}
+
+void ReissueEndpoint::SendToAll(std::span<const Rank> destinations, Envelope envelope, const Block& block) {
+  for (const Rank destination : destinations) {
+    envelope.peer = destination;
+    Send(envelope, block);
+  }
+}
+
+void ReissueEndpoint::Transmit(Rank destination, ByteView header, const Block& block) const {
+  if (block.bytes.size() <= kMaxCopiedSize) {
+    environment_.messenger.SendCopy(destination, header, block.bytes);
+  } else {
+    environment_.messenger.SendShared(destination, header, MakeOwned(block).bytes);
+  }
+}
+
+Block ReissueEndpoint::MakeOwned(const Block& block) {
+  return block.is_borrowed ? Block{block.type, SharedBytes::Copy(block.bytes)} : block;
+}
+
+}  // namespace metacomm::mpi

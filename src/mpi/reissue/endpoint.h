@@ -1,0 +1,61 @@
+// Carries the messages of a job with [mpi_reissue] (docs/internals/mpi-protocol.md). Every message to or from
+// a worker passes through rank 0, which logs it, so that the worker's next process can replay it.
+#pragma once
+
+#include <unordered_map>
+
+#include "messaging/messenger.h"
+#include "mpi/reissue/replay.h"
+
+namespace metacomm::mpi {
+
+// Every method needs the messenger's mutex. Those that a worker's program calls may throw a fatal MpiError.
+class ReissueEndpoint {
+ public:
+  using Lock = Messenger::Lock;
+  struct Environment {
+    const ProcessContext& process;
+    Messenger& messenger;
+    // Passes a message to matching. The receipt is 0 on rank 0.
+    std::function<void(const Envelope&, const Block&, Receipt)> deliver;
+    // A receive of `receiver` has matched a synchronous send of this process.
+    std::function<void(Rank receiver, uint64_t transfer_id)> handle_acceptance;
+  };
+
+  static std::unique_ptr<ReissueEndpoint> CreateForMaster(Environment environment);
+  static std::unique_ptr<ReissueEndpoint> CreateForWorker(Environment environment);
+  virtual ~ReissueEndpoint() = default;
+
+  // As in MessageReceiver. EndMessage throws kProtocol.
+  uint8_t* BeginMessage(Rank sender, ByteView header, size_t payload_size);
+  void EndMessage(Rank sender);
+
+  // A worker waits for its replay.
+  virtual void Start(Lock& /*lock*/) {}
+  // Copies a borrowed block. Returns whether handle_acceptance will follow.
+  virtual bool Send(const Envelope& envelope, const Block& block) = 0;
+  // The same for several destinations; envelope.peer is ignored.
+  virtual void SendToAll(std::span<const Rank> destinations, Envelope envelope, const Block& block);
+  virtual void SendAcceptance(Rank sender, uint64_t transfer_id) = 0;
+  virtual void HandleMatch(Receipt /*receipt*/) {}
+  virtual void HandleConsumption(Receipt /*receipt*/) {}
+  // May deliver messages.
+  virtual void HandleStall(const Stall& stall) = 0;
+  // Returns when every rank has called it.
+  virtual void Finalize(Lock& lock) = 0;
+
+ protected:
+  explicit ReissueEndpoint(Environment environment) : environment_(std::move(environment)) {}
+
+  virtual void HandleMessage(Rank sender, const SharedBytes& header, SharedBytes payload) = 0;
+  void Transmit(Rank destination, ByteView header, const Block& block) const;
+  static Block MakeOwned(const Block& block);
+
+  const Environment environment_;
+
+ private:
+  // Headers and payloads, by sender.
+  std::unordered_map<Rank, std::pair<SharedBytes, SharedBytes>> arriving_messages_;
+};
+
+}  // namespace metacomm::mpi

@@ -1,0 +1,269 @@
+// Rank 0: logs and relays the workers' messages, and hands each new process its replay.
+#include <fmt/format.h>
+
+#include <cstdio>
+
+#include "datatype/packed_value.h"
+#include "datatype/scalar.h"
+#include "mpi/common/process_exit.h"
+#include "mpi/reissue/endpoint.h"
+#include "mpi/reissue/protocol.h"
+#include "mpi/reissue/trial_recorder.h"
+#include "mpi/reissue/worker_log.h"
+#include "wire/process_record.h"
+
+namespace metacomm::mpi {
+namespace {
+
+// A smaller broadcast costs no more than a recipient's entry, and is sent directly.
+constexpr size_t kMinForwardedSize = 64;
+// A log of this many steps shows a table that declares too little.
+constexpr size_t kWarningLogSize = 10'000;
+
+std::string DescribeTask(const Step& task) {
+  constexpr int kShownValueCount = 8;
+  const auto& [type, bytes, is_borrowed] = task.block;
+  std::string values;
+  size_t offset = 0;
+  for (int index = 0; type && index < kShownValueCount && offset < bytes.size(); ++index) {
+    const size_t value_offset = offset % type->size();
+    const Type& scalar =
+        *LocateOffset(*type, bytes.view().subspan(offset - value_offset), value_offset).scalar;
+    values += index == 0 ? ": " : ", ";
+    AppendScalarText(scalar.format(), bytes.data() + offset, values);
+    offset += scalar.format().size;
+  }
+  return fmt::format("the task in its message {} (tag {}, {} bytes{}{})", task.id, task.envelope.tag,
+                     bytes.size(), values, offset < bytes.size() ? ", ..." : "");
+}
+
+class MasterEndpoint final : public ReissueEndpoint {
+ public:
+  explicit MasterEndpoint(Environment environment)
+      : ReissueEndpoint(std::move(environment)), job_(environment_.process.job) {
+    if (job_.mpi_reissue.is_trial) trial_.emplace(environment_.process.output_directory);
+    workers_.reserve(job_.GetWorldSize());
+    for (Rank rank = 0; rank < job_.GetWorldSize(); ++rank) {
+      workers_.push_back(
+          {rank, WorkerLog(job_.mpi_reissue, trial_ ? TrialRecorder::kUsedTaskCount : UINT64_MAX)});
+    }
+  }
+
+  bool Send(const Envelope& envelope, const Block& block) override {
+    AddInput(kMasterRank, envelope, MakeOwned(block));
+    return envelope.transfer_id != 0;
+  }
+
+  // The block crosses each link once.
+  void SendToAll(std::span<const Rank> destinations, Envelope envelope,
+                 const Block& borrowed_block) override {
+    const Block block = MakeOwned(borrowed_block);
+    std::map<SiteIndex, MasterHeader> headers;
+    for (const Rank rank : destinations) {
+      Worker& worker = workers_.at(rank);
+      envelope.peer = kMasterRank;
+      const Step& input = worker.log.AddInput(envelope, block);
+      const SiteIndex site = job_.GetSiteOfRank(rank);
+      if (!worker.process || block.bytes.size() < kMinForwardedSize ||
+          environment_.messenger.IsInSameSite(rank)) {
+        SendStep(worker, input);
+        continue;
+      }
+      MasterHeader& header =
+          headers.try_emplace(site, MasterHeader{MasterHeader::Kind::kBroadcast, 0, input}).first->second;
+      header.recipients.push_back(
+          {{rank, worker.process->incarnation}, worker.process->step_count++, input.id});
+      auto& inputs = worker.process->forwarded_inputs;
+      while (!inputs.empty() && worker.log.FindUnconsumedInput(inputs.front().id) == nullptr)
+        inputs.pop_front();
+      inputs.push_back({header.recipients[0].process.rank, header.recipients.back().position, input.id});
+    }
+    for (auto& [site, header] : headers) {
+      if (block.type) header.type.description = SerializeType(*block.type);
+      Transmit(header.recipients[0].process.rank, Serialize(header), block);
+    }
+  }
+
+  void SendAcceptance(Rank sender, uint64_t transfer_id) override {
+    RelayAcceptance(kMasterRank, {.peer = sender, .transfer_id = transfer_id});
+  }
+
+  void HandleStall(const Stall& stall) override {
+    if (restarted_ranks_.empty() || stall.kind != Stall::Kind::kExclusive) return;
+    const Envelope awaited{.address = stall.address, .tag = stall.tag};
+    if (stall.tag == MPI_ANY_TAG || awaited.HasDeclaredTag(job_.mpi_reissue.result_tags)) return;
+    if (stall.sender) return AnnounceWait(workers_.at(*stall.sender), MessageRole::kOther, true);
+    for (const Rank rank : restarted_ranks_) AnnounceWait(workers_[rank], MessageRole::kOther, false);
+  }
+
+  void Finalize(Lock& lock) override {
+    environment_.messenger.WaitUntil(lock, [&] {
+      for (const Rank rank : restarted_ranks_) AnnounceWait(workers_[rank], MessageRole::kFinalize, true);
+      return finalized_count_ + 1 == workers_.size();
+    });
+    // The workers have all that they need, and wait for this.
+    environment_.messenger.Leave(lock);
+  }
+
+ private:
+  struct ForwardedInput {
+    Rank forwarder;
+    uint64_t position;
+    uint64_t id;
+  };
+  struct Process {
+    Incarnation incarnation = 0;
+    TypeEncoder sent_types;
+    TypeDecoder received_types;
+    uint64_t step_count = 0;
+    uint64_t received_other_count = 0;  // Of the outputs that are not results.
+    std::optional<std::tuple<uint64_t, uint64_t, MessageRole, bool>> announced_wait;
+    std::list<ForwardedInput> forwarded_inputs;
+    std::vector<std::pair<WorkerHeader, Block>> partial_answer;
+  };
+  struct Worker {
+    Rank rank;
+    WorkerLog log;
+    std::unique_ptr<Process> process;  // Null until the first has said hello.
+    uint32_t death_count = 0;          // Since a process last sent something new, or was idle.
+    bool has_finalized = false;
+  };
+
+  void AddInput(Rank sender, Envelope envelope, Block block) {
+    Worker& worker = workers_.at(std::exchange(envelope.peer, sender));
+    SendStep(worker, worker.log.AddInput(envelope, std::move(block)));
+  }
+
+  void SendStep(Worker& worker, const Step& step, std::optional<uint64_t> position = {}) {
+    Process* const process = worker.process.get();
+    if (process == nullptr) return;
+    const MasterHeader header{MasterHeader::Kind::kStep, position ? *position : process->step_count++, step,
+                              process->sent_types.Encode(step.block.type)};
+    Transmit(worker.rank, Serialize(header), step.block);
+  }
+
+  void SendControl(Worker& worker, const MasterHeader& header) {
+    if (worker.process) Transmit(worker.rank, Serialize(header), {});
+  }
+
+  // Lets a worker that counts its tasks make up for the omitted ones.
+  void AnnounceWait(Worker& worker, MessageRole role, bool is_exclusive) {
+    if (worker.has_finalized || !restarted_ranks_.contains(worker.rank)) return;
+    Process& process = *worker.process;
+    const uint64_t count = process.received_other_count;
+    if (process.announced_wait == std::tuple(count, process.step_count, role, is_exclusive)) return;
+    SendStep(worker, {.kind = Step::Kind::kWait, .role = role, .is_ordered = is_exclusive, .count = count});
+    process.announced_wait = {count, process.step_count, role, is_exclusive};
+  }
+
+  void RelayAcceptance(Rank receiver, Envelope envelope) {
+    const Rank sender = std::exchange(envelope.peer, receiver);
+    if (sender == kMasterRank) return environment_.handle_acceptance(receiver, envelope.transfer_id);
+    SendControl(workers_.at(sender),
+                {.kind = MasterHeader::Kind::kAcceptance, .step = {.envelope = envelope}});
+  }
+
+  void HandleMessage(Rank sender, const SharedBytes& encoded, SharedBytes payload) override {
+    auto header = Deserialize<WorkerHeader>(encoded);
+    Worker& worker = workers_.at(sender);
+    if (header.kind == WorkerHeader::Kind::kHello) return HandleHello(worker, header.checksum);
+    if (!worker.process) throw Error(ErrorCode::kProtocol, "the worker has not said hello");
+    if (header.kind == WorkerHeader::Kind::kAcceptance) return RelayAcceptance(sender, header.envelope);
+    Block block{worker.process->received_types.Decode(header.type), std::move(payload)};
+    auto& partial_answer = worker.process->partial_answer;
+    if (header.kind == WorkerHeader::Kind::kPartialOutput) {
+      partial_answer.emplace_back(std::move(header), std::move(block));
+      return;
+    }
+    for (const auto& [part, part_block] : std::exchange(partial_answer, {})) Record(worker, part, part_block);
+    Record(worker, header, block);
+  }
+
+  void Record(Worker& worker, const WorkerHeader& header, const Block& block) {
+    for (const uint64_t id : header.consumed_ids) {
+      const Step* const input = trial_ ? worker.log.FindUnconsumedInput(id) : nullptr;
+      if (input != nullptr) trial_->RecordMessage(worker.rank, true, input->envelope);
+      worker.log.RecordConsumption(id);
+    }
+    if (worker.log.size() >= kWarningLogSize && !std::exchange(has_warned_, true) && !trial_) {
+      LogMessage(fmt::format(
+          "the replay of rank {} has {} steps, and will take memory and time; [mpi_reissue] may need "
+          "task_messages, result_messages, prologue_messages or a persistent key",
+          worker.rank, worker.log.size()));
+    }
+    if (header.kind != WorkerHeader::Kind::kProgress) worker.death_count = 0;
+    if (header.kind == WorkerHeader::Kind::kOutput || header.kind == WorkerHeader::Kind::kPartialOutput) {
+      RecordOutput(worker, header, block);
+    }
+    if (!trial_) return;
+    const bool is_restarted = restarted_ranks_.contains(worker.rank);
+    if (is_restarted && header.kind != WorkerHeader::Kind::kProgress) {
+      trial_->RecordVerdict(header.kind != WorkerHeader::Kind::kDivergence);
+    } else if (trial_->ShouldRestart(worker.log.answer_count())) {
+      SendControl(worker, {.kind = MasterHeader::Kind::kExit});
+    }
+  }
+
+  void RecordOutput(Worker& worker, const WorkerHeader& header, const Block& block) {
+    Envelope envelope = header.envelope;
+    worker.log.RecordOutput(header.role, envelope, header.checksum);
+    if (header.role != MessageRole::kResult) ++worker.process->received_other_count;
+    if (header.role == MessageRole::kFinalize) {
+      finalized_count_ += std::exchange(worker.has_finalized, true) ? 0 : 1;
+      return;
+    }
+    if (trial_) trial_->RecordMessage(worker.rank, false, envelope);
+    if (envelope.peer != kMasterRank) return AddInput(worker.rank, envelope, block);
+    envelope.peer = worker.rank;
+    environment_.deliver(envelope, block, 0);
+  }
+
+  void HandleHello(Worker& worker, Incarnation incarnation) {
+    if (worker.process) HandleDeath(worker);
+    worker.process = std::make_unique<Process>(Process{incarnation});
+    const std::vector<Step> steps = worker.log.MakeReplay();
+    SendControl(worker, {.kind = MasterHeader::Kind::kWelcome,
+                         .position = steps.size(),
+                         .history = {{worker.log.has_started_tasks() && !trial_,
+                                      worker.log.has_dropped_persistent_messages()}}});
+    for (const Step& step : steps) SendStep(worker, step);
+  }
+
+  void HandleDeath(Worker& worker) {
+    restarted_ranks_.insert(worker.rank);
+    const Step* const task = worker.log.FindUnansweredTask();
+    const std::string subject =
+        task != nullptr ? "before it answered " + DescribeTask(*task) : "outside a task";
+    if (++worker.death_count >= job_.max_attempts && !worker.has_finalized) {
+      fmt::print(stderr, "metacomm: rank {} has died {} times (max_attempts) {}\n", worker.rank,
+                 worker.death_count, subject);
+      ProcessRecord::Attach().SetAborted();
+      ExitProcess(1);
+    }
+    fmt::print(stderr, "metacomm: rank {} has died {}, and is restarted\n", worker.rank, subject);
+    for (Worker& other : workers_) {
+      if (!other.process || &other == &worker) continue;
+      std::erase_if(other.process->forwarded_inputs, [&](const ForwardedInput& forwarded) {
+        if (forwarded.forwarder != worker.rank) return false;
+        if (const Step* input = other.log.FindUnconsumedInput(forwarded.id))
+          SendStep(other, *input, forwarded.position);
+        return true;
+      });
+    }
+  }
+
+  const JobDescription& job_;
+  std::vector<Worker> workers_;  // By rank; the first is unused.
+  std::set<Rank> restarted_ranks_;
+  size_t finalized_count_ = 0;
+  bool has_warned_ = false;
+  std::optional<TrialRecorder> trial_;
+};
+
+}  // namespace
+
+std::unique_ptr<ReissueEndpoint> ReissueEndpoint::CreateForMaster(Environment environment) {
+  return std::make_unique<MasterEndpoint>(std::move(environment));
+}
+
+}  // namespace metacomm::mpi

@@ -1,0 +1,191 @@
+#include "mpi/reissue/replay.h"
+
+namespace metacomm::mpi {
+namespace {
+
+// A program that has polled this often without receiving anything is taken to be blocked.
+constexpr uint32_t kBlockingPollCount = 100;
+
+enum ReceiptFlag : uint8_t { kIsTask = 1, kIsReplayed = 2, kFlagCount = 2 };
+
+Receipt MakeReceipt(uint64_t id, bool is_task, bool is_replayed) {
+  return id << kFlagCount | (is_task ? kIsTask : 0) | (is_replayed ? kIsReplayed : 0);
+}
+
+[[noreturn]] void ThrowMisuse(const std::string& reason) {
+  throw MpiError(kFatalErrorClass, "this worker was restarted, and " + reason);
+}
+
+}  // namespace
+
+void Replay::AddStep(Step step) {
+  if (step.kind == Step::Kind::kOutput) {
+    step.id = next_output_key_++;
+    expected_outputs_.push_back(step);
+  }
+  // Rank 0 is no longer waiting.
+  if (wait_) obstacles_.erase(kWaitKey);
+  wait_.reset();
+  if (!withheld_steps_.empty() && withheld_steps_.back().kind == Step::Kind::kWait)
+    withheld_steps_.pop_back();
+  withheld_steps_.push_back(std::move(step));
+  ReleaseSteps();
+}
+
+void Replay::ReleaseSteps() {
+  while (!withheld_steps_.empty()) {
+    const Step& step = withheld_steps_.front();
+    if (!obstacles_.empty() && (step.role == MessageRole::kTask || step.kind == Step::Kind::kGap)) return;
+    Step released = std::move(withheld_steps_.front());
+    withheld_steps_.pop_front();
+    ReleaseStep(std::move(released));
+  }
+}
+
+void Replay::ReleaseStep(Step step) {
+  const bool is_task = step.role == MessageRole::kTask;
+  switch (step.kind) {
+    case Step::Kind::kInput:
+      if (step.is_ordered || (!is_task && !step.is_replayed && omitted_input_count_ > 0))
+        obstacles_[step.id] = false;
+      return deliver_(step, MakeReceipt(step.id, is_task, step.is_replayed));
+    case Step::Kind::kOutput:
+      if (step.role != MessageRole::kResult &&
+          std::ranges::count(expected_outputs_, step.id, &Step::id) != 0) {
+        obstacles_[step.id] = false;
+      }
+      return;
+    case Step::Kind::kFiller:
+      return next_fillers_.push_back(std::move(step));
+    case Step::Kind::kGap:
+      fillers_ = std::exchange(next_fillers_, {});
+      filler_result_count_ = step.checksum;
+      omitted_input_count_ += step.count;
+      return;
+    case Step::Kind::kWait:
+      if (step.count != sent_other_count_) return;
+      wait_ = std::move(step);
+      obstacles_[kWaitKey] = false;
+  }
+}
+
+void Replay::PassObstacle(uint64_t key) {
+  if (obstacles_.erase(key) == 0) return;
+  earlier_omitted_input_count_ += std::exchange(omitted_input_count_, 0);
+  ReleaseSteps();
+}
+
+void Replay::HandleMatch(Receipt receipt) {
+  if (const auto obstacle = obstacles_.find(receipt >> kFlagCount); obstacle != obstacles_.end()) {
+    obstacle->second = true;
+  }
+}
+
+Replay::Consumption Replay::HandleConsumption(Receipt receipt) {
+  const uint64_t id = receipt >> kFlagCount;
+  const bool is_task = (receipt & kIsTask) != 0;
+  poll_count_ = 0;
+  if (is_task) {
+    has_taken_task_ = has_open_task_ = true;
+    has_diverged_ = false;
+    result_count_ = 0;
+  } else if (result_count_ > 0) {
+    has_open_task_ = false;
+  }
+  PassObstacle(id);
+  return {(receipt & kIsReplayed) != 0 ? std::nullopt : std::optional(id), is_task};
+}
+
+bool Replay::DeliverFiller(const Stall& stall) {
+  if (fillers_.empty() || !stall.Matches(fillers_.front().envelope)) return false;
+  // A loop may also count its tasks across obstacles, but a needless filler costs time.
+  uint64_t& count = omitted_input_count_ == 0 && wait_ ? earlier_omitted_input_count_ : omitted_input_count_;
+  if (count == 0) return false;
+  count -= std::min<uint64_t>(count, fillers_.size());
+  suppressed_result_count_ += filler_result_count_;
+  for (const Step& filler : fillers_) deliver_(filler, MakeReceipt(0, true, true));
+  return true;
+}
+
+void Replay::HandleStall(const Stall& stall) {
+  if (obstacles_.empty() || (stall.kind == Stall::Kind::kPoll && ++poll_count_ < kBlockingPollCount)) return;
+  poll_count_ = 0;
+  const bool awaits_withheld_task =
+      !withheld_steps_.empty() && stall.Matches(withheld_steps_.front().envelope);
+  // One call may complete an obstacle together with the task.
+  const bool are_matched = std::ranges::all_of(obstacles_, [](const auto& entry) { return entry.second; });
+  if (!are_matched && DeliverFiller(stall)) return;
+  if (awaits_withheld_task && (are_matched || expected_outputs_.empty())) {
+    while (!withheld_steps_.empty() && !obstacles_.empty()) PassObstacle(obstacles_.rbegin()->first);
+    return;
+  }
+  if (stall.kind != Stall::Kind::kExclusive) return;
+  if (awaits_withheld_task) ThrowMisuse("waits for a task before it has repeated the sends that preceded it");
+  if (wait_ && wait_->is_ordered && stall.sender == kMasterRank &&
+      (wait_->role == MessageRole::kFinalize || history_.has_dropped_persistent_messages)) {
+    ThrowMisuse(
+        "waits for a message that rank 0 will not send; its loop must not count the messages that "
+        "[mpi_reissue] "
+        "declares persistent");
+  }
+}
+
+MessageRole Replay::ClassifyOutput(const Envelope& envelope) const {
+  if (envelope.HasCollectiveTag(CollectiveTag::kBarrier)) return MessageRole::kBarrier;
+  return envelope.HasDeclaredTag(rules_.result_tags) ? MessageRole::kResult : MessageRole::kOther;
+}
+
+bool Replay::SuppressOutput(MessageRole role, const Envelope& envelope, uint64_t checksum) {
+  if (role == MessageRole::kResult && has_open_task_ && suppressed_result_count_ > 0) {
+    --suppressed_result_count_;
+    return true;
+  }
+  const auto expected = std::ranges::find_if(expected_outputs_, [&](const Step& other) {
+    return other.envelope.peer == envelope.peer && other.envelope.address == envelope.address;
+  });
+  if (expected == expected_outputs_.end()) return false;
+  if (expected->role != role || (role != MessageRole::kResult && expected->envelope.tag != envelope.tag)) {
+    ThrowMisuse("does not repeat the sends of its earlier process in their order");
+  }
+  has_diverged_ |= role == MessageRole::kResult && has_open_task_ &&
+                   (expected->checksum != checksum || expected->envelope.tag != envelope.tag);
+  const uint64_t key = expected->id;
+  expected_outputs_.erase(expected);
+  PassObstacle(key);
+  return true;
+}
+
+void Replay::CheckNewOutput(MessageRole role, const Envelope& envelope, uint64_t checksum) const {
+  if (!history_.has_started_tasks || role == MessageRole::kBarrier || role == MessageRole::kFinalize) return;
+  const std::string consequence = ", which may depend on the tasks of its earlier process";
+  if (GetLane(envelope.address) == Lane::kCollective) {
+    ThrowMisuse("contributes to a collective operation after its first task" + consequence);
+  }
+  // A request for work may be repeated at any time.
+  if (role == MessageRole::kResult && opening_checksums_.contains(checksum) && !has_open_task_) return;
+  if (role != MessageRole::kResult || !has_open_task_) {
+    ThrowMisuse("sends rank " + std::to_string(envelope.peer) + " a message with tag " +
+                std::to_string(envelope.tag) + " that is not a declared answer to a task" + consequence);
+  }
+  if (has_diverged_) {
+    ThrowMisuse(
+        "its answer differs from the part that rank 0 has already received; set result_messages in "
+        "[mpi_reissue], "
+        "so that an answer is delivered only once it is complete");
+  }
+}
+
+bool Replay::CheckOutput(MessageRole role, const Envelope& envelope, uint64_t checksum) {
+  const bool is_result = role == MessageRole::kResult;
+  if (is_result && !has_taken_task_) opening_checksums_.insert(checksum);
+  if (is_result && has_open_task_) ++result_count_;
+  if (SuppressOutput(role, envelope, checksum)) return false;
+  CheckNewOutput(role, envelope, checksum);
+  if (is_result) return true;
+  ++sent_other_count_;
+  wait_.reset();
+  PassObstacle(kWaitKey);
+  return true;
+}
+
+}  // namespace metacomm::mpi

@@ -1,0 +1,97 @@
+// Takes one process of a worker through the steps that rank 0 sends it. No I/O.
+//
+// For a worker's first process these are only inputs, which pass at once. A later one also gets what its
+// predecessors consumed and sent, without their answered tasks. It must not take a task before the messages
+// that preceded it, such as the broadcast of that task's generation. If its loop counts tasks, it will not
+// ask for those messages yet; it then repeats an answered task, the filler, for each omitted one.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <list>
+#include <map>
+#include <set>
+
+#include "mpi/reissue/step.h"
+
+namespace metacomm::mpi {
+
+// Names an input for HandleMatch and HandleConsumption; never 0.
+using Receipt = uint64_t;
+
+// The errors of this class are fatal, and say how the program contradicts its [mpi_reissue] table.
+class Replay {
+ public:
+  using Deliverer = std::function<void(const Step& input, Receipt receipt)>;
+  struct History {
+    bool has_started_tasks = false;
+    bool has_dropped_persistent_messages = false;
+    METACOMM_FIELDS(has_started_tasks, has_dropped_persistent_messages)
+  };
+  struct Consumption {
+    std::optional<uint64_t> new_input_id;  // None if rank 0 knows that it is consumed.
+    bool is_task = false;
+  };
+
+  // `deliver` may call HandleMatch.
+  Replay(const MpiReissueRules& rules, const History& history, Deliverer deliver)
+      : rules_(rules), history_(history), deliver_(std::move(deliver)) {}
+
+  void AddStep(Step step);
+  void HandleMatch(Receipt receipt);
+  // The program has seen the completion of the receive.
+  Consumption HandleConsumption(Receipt receipt);
+  // Throws if nothing can end the stall.
+  void HandleStall(const Stall& stall);
+
+  MessageRole ClassifyOutput(const Envelope& envelope) const;
+  // Returns false if the output is suppressed. Throws if it may depend on the omitted tasks.
+  bool CheckOutput(MessageRole role, const Envelope& envelope, uint64_t checksum);
+
+  bool has_repeated_all_outputs() const { return expected_outputs_.empty(); }
+  bool has_open_task() const { return has_open_task_; }
+  bool has_unanswered_task() const { return has_open_task_ && result_count_ == 0; }
+  // The results since the latest task message.
+  uint64_t result_count() const { return result_count_; }
+  // Whether one of them differs from what an earlier process sent.
+  bool has_diverged() const { return has_diverged_; }
+
+ private:
+  // The keys of obstacles_ other than input ids.
+  static constexpr uint64_t kFirstOutputKey = uint64_t{1} << 63;
+  static constexpr uint64_t kWaitKey = UINT64_MAX;
+
+  void ReleaseSteps();
+  void ReleaseStep(Step step);
+  void PassObstacle(uint64_t key);
+  bool DeliverFiller(const Stall& stall);
+  bool SuppressOutput(MessageRole role, const Envelope& envelope, uint64_t checksum);
+  void CheckNewOutput(MessageRole role, const Envelope& envelope, uint64_t checksum) const;
+
+  const MpiReissueRules& rules_;
+  const History history_;
+  const Deliverer deliver_;
+  std::deque<Step> withheld_steps_;
+  // What the program must consume or send before it gets another task; true for an input that has matched.
+  std::map<uint64_t, bool> obstacles_;
+  std::list<Step> expected_outputs_;  // The id is the key of the obstacle.
+  uint64_t next_output_key_ = kFirstOutputKey;
+  std::optional<Step> wait_;  // The kWait that still holds.
+
+  std::vector<Step> fillers_;
+  std::vector<Step> next_fillers_;
+  uint64_t filler_result_count_ = 0;
+  uint64_t omitted_input_count_ = 0;          // Since the program last passed an obstacle.
+  uint64_t earlier_omitted_input_count_ = 0;  // Before that.
+  uint64_t suppressed_result_count_ = 0;      // Of the fillers that have been delivered.
+
+  std::set<uint64_t> opening_checksums_;  // Of the results that precede the first task.
+  uint64_t sent_other_count_ = 0;         // The new outputs that are not results.
+  uint64_t result_count_ = 0;
+  uint32_t poll_count_ = 0;
+  bool has_taken_task_ = false;
+  bool has_open_task_ = false;
+  bool has_diverged_ = false;
+};
+
+}  // namespace metacomm::mpi

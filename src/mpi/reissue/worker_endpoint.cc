@@ -1,0 +1,179 @@
+// A worker: follows its replay, and tells rank 0 what its program consumes and sends.
+#include "base/checksum.h"
+#include "mpi/common/process_exit.h"
+#include "mpi/reissue/endpoint.h"
+#include "mpi/reissue/protocol.h"
+#include "wire/process_record.h"
+
+namespace metacomm::mpi {
+namespace {
+
+// Taking a task shows that the previous one is answered. If that took this long, rank 0 is told at once, so
+// that it is not repeated after a crash; otherwise the next result tells it.
+constexpr Duration kReportedTaskDuration = 20ms;
+constexpr size_t kMaxUnreportedInputCount = 64;
+
+class WorkerEndpoint final : public ReissueEndpoint {
+ public:
+  explicit WorkerEndpoint(Environment environment)
+      : ReissueEndpoint(std::move(environment)), rules_(environment_.process.job.mpi_reissue) {}
+
+  void Start(Lock& lock) override {
+    SendHeader({.kind = WorkerHeader::Kind::kHello, .checksum = environment_.process.incarnation});
+    // From here on, rank 0 counts the crashes, so the agent restarts this rank without a delay.
+    ProcessRecord::Attach().SetRunningUnit(0);
+    environment_.messenger.WaitUntil(lock, [&] {
+      ExitIfJobHasEnded();
+      return replay_ && next_position_ >= replay_size_;
+    });
+  }
+
+  bool Send(const Envelope& envelope, const Block& block) override {
+    return SendOutput(replay_->ClassifyOutput(envelope), envelope, block);
+  }
+
+  void SendAcceptance(Rank sender, uint64_t transfer_id) override {
+    const WorkerHeader header{.kind = WorkerHeader::Kind::kAcceptance,
+                              .envelope = {.peer = sender, .transfer_id = transfer_id}};
+    Transmit(kMasterRank, Serialize(header), {});
+  }
+
+  void HandleMatch(Receipt receipt) override { replay_->HandleMatch(receipt); }
+
+  void HandleConsumption(Receipt receipt) override {
+    const auto [id, is_task] = replay_->HandleConsumption(receipt);
+    if (id) consumed_ids_.push_back(*id);
+    bool is_due = consumed_ids_.size() >= kMaxUnreportedInputCount;
+    if (is_task) {
+      const TimePoint now = GetMonotonicTime();
+      is_due |= id && now - std::exchange(task_time_, now) >= kReportedTaskDuration;
+    }
+    if (is_due) SendHeader({.kind = WorkerHeader::Kind::kProgress});
+  }
+
+  void HandleStall(const Stall& stall) override {
+    ExitIfJobHasEnded();
+    // The answer is shorter than result_messages says, or rank 0 is asked something in its middle.
+    if (has_partial_answer_ && stall.kind != Stall::Kind::kPoll)
+      SendHeader({.kind = WorkerHeader::Kind::kProgress});
+    const uint64_t previous_count = delivery_count_;
+    replay_->HandleStall(stall);
+    if (has_been_idle_ || delivery_count_ != previous_count || !replay_->has_repeated_all_outputs() ||
+        (stall.kind == Stall::Kind::kPoll && replay_->has_unanswered_task())) {
+      return;
+    }
+    has_been_idle_ = true;
+    SendHeader({.kind = WorkerHeader::Kind::kIdle});
+  }
+
+  void Finalize(Lock& lock) override {
+    SendOutput(MessageRole::kFinalize, {.address = UINT64_MAX}, {});
+    environment_.messenger.WaitUntil(lock, [&] { return environment_.messenger.HasEnded(kMasterRank); });
+    environment_.messenger.Leave(lock);
+  }
+
+ private:
+  // Rank 0 has finalized, so an earlier process of this rank has done all of its work.
+  void ExitIfJobHasEnded() const {
+    if (!environment_.messenger.HasEnded(kMasterRank)) return;
+    ProcessRecord::Attach().SetFinished();
+    ExitProcess(0);
+  }
+
+  void SendHeader(WorkerHeader header, const Block& block = {}) {
+    has_partial_answer_ = header.kind == WorkerHeader::Kind::kPartialOutput;
+    header.consumed_ids.swap(consumed_ids_);
+    Transmit(kMasterRank, Serialize(header), block);
+    header.consumed_ids.swap(consumed_ids_);
+    consumed_ids_.clear();
+  }
+
+  bool SendOutput(MessageRole role, Envelope envelope, const Block& block) {
+    const bool is_result = role == MessageRole::kResult;
+    const uint64_t checksum = is_result ? ComputeChecksum(block.bytes) : 0;
+    if (!replay_->CheckOutput(role, envelope, checksum)) {
+      if (rules_.is_trial && replay_->has_diverged()) SendHeader({.kind = WorkerHeader::Kind::kDivergence});
+      return false;
+    }
+    const bool is_partial = is_result && replay_->has_open_task() && rules_.result_message_count > 1 &&
+                            replay_->result_count() % rules_.result_message_count != 0;
+    if (is_partial) envelope.transfer_id = 0;
+    SendHeader({is_partial ? WorkerHeader::Kind::kPartialOutput : WorkerHeader::Kind::kOutput,
+                {},
+                role,
+                envelope,
+                sent_types_.Encode(block.type),
+                checksum},
+               block);
+    return envelope.transfer_id != 0;
+  }
+
+  void HandleMessage(Rank sender, const SharedBytes& encoded, SharedBytes payload) override {
+    auto header = Deserialize<MasterHeader>(encoded);
+    // Until the welcome, rank 0 may still address the previous process.
+    if (sender == kMasterRank && !replay_ && header.kind != MasterHeader::Kind::kWelcome) return;
+    header.step.block = {received_types_.Decode(header.type), std::move(payload)};
+    switch (header.kind) {
+      case MasterHeader::Kind::kWelcome:
+        replay_size_ = header.position;
+        replay_.emplace(rules_, header.history.value(), [this](const Step& input, Receipt receipt) {
+          ++delivery_count_;
+          environment_.deliver(input.envelope, input.block, receipt);
+        });
+        if (auto first = early_steps_.extract(0)) AddStep(0, std::move(first.mapped()));
+        return;
+      case MasterHeader::Kind::kStep:
+        return AddStep(header.position, std::move(header.step));
+      case MasterHeader::Kind::kBroadcast:
+        return HandleBroadcast(std::move(header));
+      case MasterHeader::Kind::kAcceptance:
+        return environment_.handle_acceptance(header.step.envelope.peer, header.step.envelope.transfer_id);
+      default:
+        ExitProcess(1);
+    }
+  }
+
+  void HandleBroadcast(MasterHeader header) {
+    const std::vector<Recipient> recipients = std::move(header.recipients);
+    if (recipients.at(0).process.incarnation != environment_.process.incarnation) return;
+    for (const Recipient& recipient : std::span(recipients).subspan(1)) {
+      header.recipients = {recipient};
+      environment_.messenger.ExpectProcess(recipient.process);
+      Transmit(recipient.process.rank, Serialize(header), header.step.block);
+    }
+    header.step.id = recipients[0].input_id;
+    AddStep(recipients[0].position, std::move(header.step));
+  }
+
+  // A step arrives twice if its forwarder has died.
+  void AddStep(uint64_t position, Step step) {
+    if (position < next_position_) return;
+    if (position > next_position_ || !replay_) {
+      early_steps_.emplace(position, std::move(step));
+      return;
+    }
+    replay_->AddStep(std::move(step));
+    while (auto entry = early_steps_.extract(++next_position_)) replay_->AddStep(std::move(entry.mapped()));
+  }
+
+  const MpiReissueRules& rules_;
+  std::optional<Replay> replay_;
+  uint64_t replay_size_ = 0;
+  uint64_t next_position_ = 0;
+  std::map<uint64_t, Step> early_steps_;  // By position.
+  uint64_t delivery_count_ = 0;
+  TypeEncoder sent_types_;
+  TypeDecoder received_types_;
+  std::vector<uint64_t> consumed_ids_;
+  TimePoint task_time_;
+  bool has_partial_answer_ = false;
+  bool has_been_idle_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<ReissueEndpoint> ReissueEndpoint::CreateForWorker(Environment environment) {
+  return std::make_unique<WorkerEndpoint>(std::move(environment));
+}
+
+}  // namespace metacomm::mpi

@@ -1,0 +1,167 @@
+#include "mpi/reissue/worker_log.h"
+
+namespace metacomm::mpi {
+
+MessageRole WorkerLog::ClassifyInput(const Envelope& envelope) {
+  if (envelope.HasCollectiveTag(CollectiveTag::kBarrier)) return MessageRole::kBarrier;
+  if (envelope.HasDeclaredTag(rules_.persistent_tags) ||
+      (rules_.has_persistent_broadcasts && envelope.peer == kMasterRank &&
+       envelope.HasCollectiveTag(CollectiveTag::kBroadcast))) {
+    return MessageRole::kPersistent;
+  }
+  if (!envelope.HasDeclaredTag(rules_.task_tags) || envelope.HasDeclaredTag(rules_.stop_tags)) {
+    return MessageRole::kOther;
+  }
+  if (prologue_message_count_ == rules_.prologue_message_count) return MessageRole::kTask;
+  ++prologue_message_count_;
+  return MessageRole::kOther;
+}
+
+const Step& WorkerLog::AddInput(const Envelope& envelope, Block block) {
+  Step step{
+      .role = ClassifyInput(envelope), .id = ++input_count_, .envelope = envelope, .block = std::move(block)};
+  return unconsumed_inputs_.emplace_hint(unconsumed_inputs_.end(), input_count_, std::move(step))->second;
+}
+
+const Step* WorkerLog::FindUnconsumedInput(uint64_t id) const {
+  const auto entry = unconsumed_inputs_.find(id);
+  return entry == unconsumed_inputs_.end() ? nullptr : &entry->second;
+}
+
+// A worker may take several tasks before it answers any, so the counts must agree.
+bool WorkerLog::AreOpenTasksAnswered() const {
+  if (!open_tasks_ || open_tasks_->result_count == 0) return false;
+  if (rules_.task_message_count == 0) return true;
+  if (open_tasks_->input_count % rules_.task_message_count != 0) return false;
+  const uint64_t task_count = open_tasks_->input_count / rules_.task_message_count;
+  const uint64_t expected_count = task_count * std::max(rules_.result_message_count, 1U);
+  return task_count == 1 ? open_tasks_->result_count >= expected_count
+                         : open_tasks_->result_count == expected_count;
+}
+
+void WorkerLog::CutOpenTasks() {
+  const OpenTasks tasks = *std::exchange(open_tasks_, std::nullopt);
+  if (++answer_count_ > max_cut_count_ || tasks.has_other_steps) return;
+  std::vector<Step> fillers;
+  for (size_t index = tasks.first_index; index < trace_.size(); ++index) {
+    Step& step = trace_[index].step;
+    if (step.kind == Step::Kind::kInput) fillers.push_back(std::move(step));
+  }
+  trace_.resize(tasks.first_index);
+  if (trace_.empty() || trace_.back().step.kind != Step::Kind::kGap) {
+    DropSupersededSteps();
+    trace_.push_back({{.kind = Step::Kind::kGap}});
+  }
+  Entry& gap = trace_.back();
+  gap.step.count += tasks.input_count;
+  gap.step.checksum = tasks.result_count;
+  gap.fillers = std::move(fillers);
+}
+
+// The steps after the last gap replace earlier ones between two gaps, if both are the same persistent
+// messages.
+void WorkerLog::DropSupersededSteps() {
+  const auto is_gap = [](const Entry& entry) { return entry.step.kind == Step::Kind::kGap; };
+  const auto has_role = [](MessageRole role) {
+    return [role](const Entry& entry) { return entry.step.role == role; };
+  };
+  const auto are_alike = [](const Entry& left_entry, const Entry& right_entry) {
+    const Step& left = left_entry.step;
+    const Step& right = right_entry.step;
+    return left.kind == right.kind && left.role == right.role &&
+           left.envelope.address == right.envelope.address &&
+           (left.role != MessageRole::kPersistent || left.envelope.tag == right.envelope.tag);
+  };
+  const auto latest = std::find_if(trace_.rbegin(), trace_.rend(), is_gap).base();
+  if (std::none_of(latest, trace_.end(), has_role(MessageRole::kPersistent)) ||
+      std::any_of(latest, trace_.end(), has_role(MessageRole::kOther))) {
+    return;
+  }
+  for (auto gap = std::find_if(trace_.begin(), latest, is_gap); gap != latest && gap + 1 != latest;) {
+    const auto next_gap = std::find_if(gap + 1, latest, is_gap);
+    if (std::equal(gap + 1, next_gap, latest, trace_.end(), are_alike)) {
+      trace_.erase(gap + 1, next_gap + 1);
+      has_dropped_persistent_messages_ = true;
+      return;
+    }
+    gap = next_gap;
+  }
+}
+
+void WorkerLog::AppendOtherStep(Step step) {
+  if (AreOpenTasksAnswered()) {
+    CutOpenTasks();
+  } else if (open_tasks_ && open_tasks_->result_count == 0 &&
+             GetLane(step.envelope.address) == Lane::kCollective) {
+    // They were no tasks, but ended a generation or the prologue.
+    open_tasks_.reset();
+  } else if (open_tasks_) {
+    open_tasks_->has_other_steps = true;
+  }
+  trace_.push_back({std::move(step)});
+}
+
+void WorkerLog::RecordConsumption(uint64_t id) {
+  auto input = unconsumed_inputs_.extract(id);
+  if (!input) throw Error(ErrorCode::kProtocol, "input " + std::to_string(id) + " is unknown or consumed");
+  if (input.mapped().role != MessageRole::kTask) return AppendOtherStep(std::move(input.mapped()));
+  has_started_tasks_ = true;
+  if (AreOpenTasksAnswered()) CutOpenTasks();
+  if (!open_tasks_) open_tasks_ = {.first_index = trace_.size()};
+  ++open_tasks_->input_count;
+  trace_.push_back({std::move(input.mapped())});
+}
+
+void WorkerLog::RecordOutput(MessageRole role, const Envelope& envelope, uint64_t checksum) {
+  Step step{.kind = Step::Kind::kOutput, .role = role, .envelope = envelope, .checksum = checksum};
+  if (role != MessageRole::kResult) return AppendOtherStep(std::move(step));
+  trace_.push_back({std::move(step)});
+  if (!open_tasks_) return;
+  ++open_tasks_->result_count;
+  // Otherwise only the next input shows that the answer is complete.
+  if (rules_.result_message_count != 0 && open_tasks_->result_count % rules_.result_message_count == 0 &&
+      AreOpenTasksAnswered()) {
+    CutOpenTasks();
+  }
+}
+
+const Step* WorkerLog::FindUnansweredTask() const {
+  if (open_tasks_ && !AreOpenTasksAnswered()) return &trace_[open_tasks_->first_index].step;
+  for (const auto& [id, input] : unconsumed_inputs_) {
+    if (input.role == MessageRole::kTask) return &input;
+  }
+  return open_tasks_ ? &trace_[open_tasks_->first_index].step : nullptr;
+}
+
+std::vector<Step> WorkerLog::MakeReplay() const {
+  // By id, apart for tasks and other inputs. A program may complete its receives in any order, but they must
+  // match as they did, so no input overtakes an earlier one of its kind.
+  std::array<std::map<uint64_t, const Step*>, 2> remaining;
+  const auto get_remaining = [&](const Step& input) -> auto& {
+    return remaining[input.role == MessageRole::kTask];
+  };
+  for (const Entry& entry : trace_) {
+    if (entry.step.kind == Step::Kind::kInput) get_remaining(entry.step)[entry.step.id] = &entry.step;
+  }
+  for (const auto& [id, input] : unconsumed_inputs_) get_remaining(input)[id] = &input;
+
+  std::vector<Step> steps;
+  for (const auto& [step, fillers] : trace_) {
+    for (const Step& filler : fillers) steps.emplace_back(filler).kind = Step::Kind::kFiller;
+    if (step.kind != Step::Kind::kInput) {
+      steps.push_back(step);
+      continue;
+    }
+    for (auto& inputs = get_remaining(step); !inputs.empty() && inputs.begin()->first <= step.id;) {
+      Step& input = steps.emplace_back(*inputs.extract(inputs.begin()).mapped());
+      input.is_replayed = !unconsumed_inputs_.contains(input.id);
+      input.is_ordered = input.id == step.id && input.role != MessageRole::kTask;
+    }
+  }
+  for (const auto& [id, input] : unconsumed_inputs_) {
+    if (get_remaining(input).contains(id)) steps.push_back(input);
+  }
+  return steps;
+}
+
+}  // namespace metacomm::mpi

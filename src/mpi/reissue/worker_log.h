@@ -1,0 +1,70 @@
+// What rank 0 keeps of one worker so that a new process can continue it. No I/O.
+//
+// The trace has the inputs that the worker's program has consumed and the outputs that it has sent, in
+// program order. Answered tasks are cut from it, and leave a gap. Nothing else is, unless it is declared
+// persistent and has been superseded, so a table that declares too little costs memory and time, but no
+// answer.
+#pragma once
+
+#include <map>
+
+#include "mpi/reissue/step.h"
+
+namespace metacomm::mpi {
+
+class WorkerLog {
+ public:
+  // After `max_cut_count` cuts, answered tasks are kept.
+  explicit WorkerLog(const MpiReissueRules& rules, uint64_t max_cut_count = UINT64_MAX)
+      : rules_(rules), max_cut_count_(max_cut_count) {}
+
+  // `block` must own its bytes. The result is valid until the input is consumed.
+  const Step& AddInput(const Envelope& envelope, Block block);
+  // Returns null if the input has been consumed.
+  const Step* FindUnconsumedInput(uint64_t id) const;
+  // Throws kProtocol if no such input is unconsumed.
+  void RecordConsumption(uint64_t id);
+  void RecordOutput(MessageRole role, const Envelope& envelope, uint64_t checksum);
+
+  // The steps for a new process, unconsumed inputs included.
+  std::vector<Step> MakeReplay() const;
+  // The first message of the oldest task that is not known to be answered, or null.
+  const Step* FindUnansweredTask() const;
+
+  bool has_started_tasks() const { return has_started_tasks_; }
+  bool has_dropped_persistent_messages() const { return has_dropped_persistent_messages_; }
+  uint64_t answer_count() const { return answer_count_; }
+  size_t size() const { return trace_.size(); }
+
+ private:
+  struct Entry {
+    Step step;
+    std::vector<Step> fillers;  // Of a gap.
+  };
+  // The tasks that the worker has taken since it last had none.
+  struct OpenTasks {
+    size_t first_index = 0;  // In the trace.
+    uint64_t input_count = 0;
+    uint64_t result_count = 0;
+    bool has_other_steps = false;
+  };
+
+  MessageRole ClassifyInput(const Envelope& envelope);
+  bool AreOpenTasksAnswered() const;
+  void CutOpenTasks();
+  void AppendOtherStep(Step step);
+  void DropSupersededSteps();
+
+  const MpiReissueRules& rules_;
+  const uint64_t max_cut_count_;
+  std::vector<Entry> trace_;
+  std::map<uint64_t, Step> unconsumed_inputs_;  // By id.
+  std::optional<OpenTasks> open_tasks_;
+  uint64_t input_count_ = 0;
+  uint32_t prologue_message_count_ = 0;
+  uint64_t answer_count_ = 0;
+  bool has_started_tasks_ = false;
+  bool has_dropped_persistent_messages_ = false;
+};
+
+}  // namespace metacomm::mpi

@@ -1,0 +1,158 @@
+"""Re-issue for MPI programs that know nothing of failures (docs/mpi-reissue.md)."""
+
+import signal
+
+import psutil
+import pytest
+from harness import wait_until
+
+TABLE = {"task_tags": [1], "result_tags": [2, 3]}
+PERSISTENT = {"persistent_tags": [4], "persistent_broadcasts": True}
+SUCCESS_LINE = "passed with 7 ranks"
+# There are 24 tasks in a generation.
+CRASHES = ["task:1:1", "task:13:2", "after:20:1", "prologue:2:1", "barrier:4:1", "finalize:5:1"]
+LATE_CRASHES = ["task:60:1", "task:100:2", "after:119:1", "task:143:1", "barrier:4:1"]
+
+
+@pytest.fixture
+def start_job(workspace, compile_program):
+    def start(*arguments, table=None, **settings):
+        configuration = workspace.write_three_site_configuration(
+            mpi_reissue=TABLE | (table or {}), **settings
+        )
+        program = compile_program("programs/mpi/master_worker.c")
+        return workspace.start_job(program, *arguments, configuration=configuration)
+
+    return start
+
+
+def read_executions(workspace):
+    """Returns (task, site) pairs."""
+    path = workspace.directory / "executions"
+    lines = path.read_text().splitlines() if path.exists() else []
+    return [(int(line.split()[0]), line.split()[1]) for line in lines]
+
+
+@pytest.mark.parametrize(
+    ("form", "table", "crashes"),
+    [
+        ("", {}, CRASHES),
+        ("", {"task_tags": "any", "result_tags": "any", "stop_tags": [4]}, CRASHES),
+        ("speaks_first", {}, CRASHES),
+        ("nonblocking split", {}, CRASHES),
+        ("polling synchronous", {}, CRASHES),
+        ("counted", {}, CRASHES),
+        ("long_tasks", {}, CRASHES),
+        ("long_tasks long_answers", {"task_messages": 2}, [*CRASHES, "between:17:1"]),
+        ("long_answers stamped", {"result_messages": 3}, [*CRASHES, "between:17:1"]),
+        ("generations", {}, LATE_CRASHES),
+        ("generations counted", {}, LATE_CRASHES),
+        ("generations speaks_first polling", PERSISTENT, LATE_CRASHES),
+        ("generations nonblocking split", PERSISTENT, LATE_CRASHES),
+        ("generations counted", PERSISTENT, LATE_CRASHES),
+    ],
+)
+def test_master_sees_each_answer_once(workspace, start_job, form, table, crashes):
+    job = start_job(*form.split(), *crashes, table=table, max_attempts=6)
+    job.wait_for_exit(0)
+    assert SUCCESS_LINE in job.read_output()
+    for crash in crashes:
+        point, number, count = crash.split(":")
+        assert (workspace.directory / f"{point}-{number}-{int(count) - 1}").exists()
+
+
+def test_only_the_unanswered_task_runs_again_after_a_crash_during_replay(workspace, start_job):
+    replay_crashes = [f"replay:{rank}:1" for rank in range(1, 7)]
+    job = start_job("task:19:1", *replay_crashes, table={"result_messages": 1})
+    job.wait_for_exit(0)
+    assert sorted(task for task, _ in read_executions(workspace)) == sorted([*range(24), 19])
+    assert len(list(workspace.directory.glob("replay-*"))) == 1
+
+
+def test_task_that_crashes_every_attempt_is_named(workspace, start_job):
+    job = start_job("task:17:100", max_attempts=3)
+    job.wait_for_exit(1)
+    assert "has died 3 times (max_attempts) before it answered the task" in job.read_output()
+    assert "(tag 1, 4 bytes: 17)" in job.read_output()
+    assert [task for task, _ in read_executions(workspace)].count(17) == 3
+
+
+@pytest.mark.parametrize(
+    ("arguments", "table", "call", "reason"),
+    [
+        ("sends_total task:13:1", {}, "MPI_Send", "tag 5 that is not a declared answer"),
+        ("sends_total counted task:13:1", {}, "MPI_Send", "tag 5 that is not a declared answer"),
+        ("sends_total task:13:1", {"result_tags": "any"}, "MPI_Send", "not a declared answer"),
+        ("reduces task:13:1", {}, "MPI_Allreduce", "contributes to a collective operation"),
+        ("long_answers stamped synchronous between:13:1", {}, "MPI_Ssend", "its answer differs"),
+    ],
+)
+def test_misuse_ends_the_job_and_names_the_call(start_job, arguments, table, call, reason):
+    job = start_job(*arguments.split(), table=table)
+    job.wait_for_exit(1)
+    assert f"fatal error in {call} on rank" in job.read_output()
+    assert reason in job.read_output()
+    assert SUCCESS_LINE not in job.read_output()
+
+
+def test_worker_that_dies_in_its_prologue_may_contribute_later(start_job):
+    start_job("reduces", "sends_total", "prologue:3:2").wait_for_exit(0)
+
+
+def test_memory_does_not_grow_with_tasks_or_generations(start_job):
+    start_job("many", "generations", table=PERSISTENT).wait_for_exit(0)
+
+
+def test_silent_worker_is_replaced(start_job):
+    start_job("hang_task:13:1", reissue_timeout="3s").wait_for_exit(0)
+
+
+def test_death_of_rank_0_ends_the_job(workspace, start_job):
+    job = start_job("gated")
+    wait_until(lambda: len(read_executions(workspace)) == 12)
+    job.kill_process("master")
+    job.wait_for_exit(1)
+
+
+@pytest.mark.parametrize("has_lost_gateways", [False, True])
+def test_ranks_of_a_lost_site_move_to_the_masters_site(workspace, start_job, has_lost_gateways):
+    job = start_job("gated", reissue_timeout="3s", site_autonomy="2s" if has_lost_gateways else "1h")
+    wait_until(lambda: len(read_executions(workspace)) == 12)
+    agent = next(agent for agent in job.get_status()["agents"] if agent["site"] == "arm")
+    psutil.Process(agent["pid"]).suspend()
+    for role in ["worker", "gateway"] if has_lost_gateways else ["worker"]:
+        for index in range(2):
+            job.signal_process(role, signal.SIGSTOP, index, site="arm")
+    wait_until(lambda: len(read_executions(workspace)) >= 14)
+    assert {site for _, site in read_executions(workspace)[12:]} == {"x86"}
+    workspace.write_file("gate", "")
+    job.wait_for_exit(0)
+
+
+def test_killed_agent_does_not_end_the_job(workspace, start_job):
+    job = start_job("gated")
+    wait_until(lambda: len(read_executions(workspace)) == 12)
+    psutil.Process(
+        next(agent for agent in job.get_status()["agents"] if agent["site"] == "arm")["pid"]
+    ).kill()
+    wait_until(lambda: len(read_executions(workspace)) >= 14)
+    workspace.write_file("gate", "")
+    job.wait_for_exit(0)
+
+
+@pytest.mark.parametrize(
+    ("form", "expected_text"),
+    [
+        ("", "task_tags = [1]\nresult_tags = [2]\ntask_messages = 1\nresult_messages = 1\n"),
+        ("speaks_first long_tasks", "result_tags = [2, 3]\ntask_messages = 2\nresult_messages = 2\n"),
+        ("stateful", "a fresh process answers a task differently"),
+        ("reduces", "contributes to a reduction"),
+        ("sends_total", "a message with tag 5 that is no answer"),
+    ],
+)
+def test_preflight_proposes_a_table_or_says_why_not(workspace, compile_program, form, expected_text):
+    program = compile_program("programs/mpi/master_worker.c")
+    output = workspace.run_metacomm(
+        "preflight", "--workers", 2, "--", program, "generations", *form.split()
+    ).stdout
+    assert expected_text in output
