@@ -7,6 +7,10 @@ CONFORMANCE_SOURCES = [
     "datatypes.c",
     "collectives.c",
     "communicators.c",
+    "inter_communicators.c",
+    "nonblocking_collectives.c",
+    "topologies.c",
+    "objects.c",
     "bindings_include.f",
     "bindings_module.f90",
     "bindings_f08.f90",
@@ -33,12 +37,31 @@ def compile_source(workspace, source, implementation):
     return workspace.compile_program(f"programs/mpi/{source}", compiler=f"{wrapper}.{implementation}")
 
 
-@pytest.mark.parametrize("source", [*CONFORMANCE_SOURCES, "extensions.c"])
+@pytest.mark.parametrize("source", [*CONFORMANCE_SOURCES, "extensions.c", "bindings_objects.f90"])
 def test_program_passes_across_sites(workspace, source):
     program = compile_source(workspace, source, "metacomm")
     assert SUCCESS_LINE in run_on_three_sites(
         workspace, program, portable_bytes=source in CONFORMANCE_SOURCES
     )
+
+
+@pytest.mark.parametrize("rank_count", [4, 7])
+@pytest.mark.parametrize("source", ["collectives.c", "nonblocking_collectives.c", "topologies.c"])
+def test_program_passes_on_one_host(workspace, compile_program, source, rank_count):
+    program = compile_program(f"programs/mpi/{source}")
+    assert (
+        f"passed with {rank_count} ranks"
+        in workspace.run_command("mpiexec.metacomm", "-n", rank_count, program).stdout
+    )
+
+
+@pytest.mark.parametrize(
+    "source", ["collectives.c", "communicators.c", "inter_communicators.c", "nonblocking_collectives.c"]
+)
+def test_program_passes_through_the_log_of_reissue(workspace, compile_program, source):
+    program = compile_program(f"programs/mpi/{source}")
+    table = {"task_tags": [999], "result_tags": [999]}
+    assert SUCCESS_LINE in run_on_three_sites(workspace, program, portable_bytes=True, mpi_reissue=table)
 
 
 @pytest.mark.parametrize("arguments", [[], ["portable"]])

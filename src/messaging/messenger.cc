@@ -18,6 +18,10 @@ constexpr uint64_t kMaxCopiedQueueSize = 8 << 20;
 constexpr Duration kAnnouncementTimeout = 2s;
 constexpr int kFailureStatus = 1;
 
+bool ShouldCopy(const PeerLink& link, ByteView payload) {
+  return payload.size() <= kMaxCopiedSize && link.GetQueuedSize() < kMaxCopiedQueueSize;
+}
+
 // Direct streams leave half of the process's descriptors to the user's program.
 size_t GetMaxDirectLinkCount() {
   rlimit limit{};
@@ -201,15 +205,15 @@ void Messenger::Start() { implementation_->engine().StartBackgroundPolling(); }
 uint64_t Messenger::Send(Rank destination, ByteView header, ByteView payload) {
   PeerLink* link = implementation_->FindOrCreateLink(destination);
   if (!link) return 0;
-  if (payload.size() <= kMaxCopiedSize && link->GetQueuedSize() < kMaxCopiedQueueSize) {
-    return link->SendCopy(header, payload);
-  }
+  if (ShouldCopy(*link, payload)) return link->SendCopy(header, payload);
   return link->SendShared(header, SharedBytes(nullptr, payload));
 }
 
 uint64_t Messenger::SendShared(Rank destination, ByteView header, SharedBytes payload) {
   PeerLink* link = implementation_->FindOrCreateLink(destination);
-  return link ? link->SendShared(header, std::move(payload)) : 0;
+  if (!link) return 0;
+  return ShouldCopy(*link, payload) ? link->SendCopy(header, payload)
+                                    : link->SendShared(header, std::move(payload));
 }
 
 void Messenger::SendCopy(Rank destination, ByteView header, ByteView payload) {

@@ -22,8 +22,13 @@ add_custom_command(
           --include-directory ${CMAKE_BINARY_DIR}/include --source-directory ${CMAKE_CURRENT_BINARY_DIR}
   DEPENDS generate_bindings.py mpi_table.py ${PROJECT_SOURCE_DIR}/include/mpi.h
   VERBATIM)
-add_library(metacomm_fortran STATIC ${generated_sources} special_calls.cc metacomm.f90)
+add_library(metacomm_fortran STATIC ${generated_sources} array_section.cc attribute_calls.cc special_calls.cc metacomm.f90)
 target_link_libraries(metacomm_fortran PUBLIC metacomm)
+# Other C++ compilers than GNU's lack the header of its array descriptors.
+execute_process(COMMAND ${CMAKE_Fortran_COMPILER} -print-file-name=include/ISO_Fortran_binding.h
+                OUTPUT_VARIABLE descriptor_header OUTPUT_STRIP_TRAILING_WHITESPACE)
+configure_file(${descriptor_header} include/ISO_Fortran_binding.h COPYONLY)
+target_include_directories(metacomm_fortran SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/include)
 set_target_properties(metacomm_fortran PROPERTIES Fortran_MODULE_DIRECTORY ${CMAKE_BINARY_DIR}/include)
 install(TARGETS metacomm_fortran ARCHIVE DESTINATION lib)
 if(has_shared_libraries)

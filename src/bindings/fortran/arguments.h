@@ -8,8 +8,9 @@
 #include "mpi.h"
 
 extern "C" {
-// The common blocks of MPI_BOTTOM and MPI_IN_PLACE, and of MPI_STATUS_IGNORE and MPI_STATUSES_IGNORE.
-extern int metacomm_buffers_[2];
+// The common block of MPI_BOTTOM, MPI_IN_PLACE, MPI_UNWEIGHTED and MPI_WEIGHTS_EMPTY.
+extern int metacomm_buffers_[4];
+// That of MPI_STATUS_IGNORE and MPI_STATUSES_IGNORE.
 extern MPI_Status metacomm_statuses_[2];
 }
 
@@ -24,6 +25,11 @@ namespace metacomm::fortran {
 inline void* TranslateBuffer(void* buffer) {
   if (buffer == &metacomm_buffers_[0]) return MPI_BOTTOM;
   return buffer == &metacomm_buffers_[1] ? MPI_IN_PLACE : buffer;
+}
+
+inline int* TranslateWeights(int* weights) {
+  if (weights == &metacomm_buffers_[2]) return MPI_UNWEIGHTED;
+  return weights == &metacomm_buffers_[3] ? MPI_WEIGHTS_EMPTY : weights;
 }
 
 inline MPI_Status* TranslateStatus(MPI_Status* status) {
@@ -67,7 +73,7 @@ class OutputString {
  private:
   char* variable_;
   size_t length_;
-  char text_[MPI_MAX_ERROR_STRING] = {};  // The largest of the MPI_MAX_ sizes.
+  char text_[MPI_MAX_INFO_VAL + 1] = {};  // The largest of the MPI_MAX_ sizes.
 };
 
 }  // namespace metacomm::fortran

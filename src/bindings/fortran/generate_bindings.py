@@ -10,8 +10,8 @@ from pathlib import Path
 
 from mpi_table import (
     HANDLE_TYPES,
+    PROCEDURE_NAMES,
     SPECIAL_CALLS,
-    STANDARD_NAMES,
     Call,
     Constant,
     Parameter,
@@ -23,6 +23,7 @@ NOTICE = "Generated from mpi.h by generate_bindings.py."
 SCALAR_TYPES = {
     "int": "integer",
     "index": "integer",
+    "weights": "integer",
     "logical": "logical",
     "double": "double precision",
     "string": "character(len=*)",
@@ -32,7 +33,7 @@ SCALAR_TYPES = {
 
 
 def format_c_parameter(parameter: Parameter) -> str:
-    c_types = {"buffer": "void", "string": "char", "logical": "int", "index": "int"}
+    c_types = {"buffer": "void", "string": "char", "logical": "int", "index": "int", "weights": "int"}
     if parameter.dimensions == "3, *":
         return f"int (*{parameter.name})[3]"
     return f"{c_types.get(parameter.kind, parameter.kind)}* {parameter.name}"
@@ -45,6 +46,7 @@ def format_c_argument(parameter: Parameter) -> str:
         "absent": "nullptr",
         "buffer": f"TranslateBuffer({name})",
         "string": f"{string_class}({name}, {name}_length)",
+        "weights": f"TranslateWeights({name})",
         "MPI_Status": f"TranslateStatus({name})",
     }.get(parameter.kind, f"*{name}" if parameter.is_by_value else name)
 
@@ -72,19 +74,51 @@ def format_entry_point(call: Call) -> list[str]:
     ]
 
 
+def format_descriptor_entry_point(call: Call) -> list[str]:
+    """The entry point that the modules use for a call that keeps its buffers."""
+    names = [parameter.name for parameter in call.parameters]
+    comm = "*comm" if "comm" in names else "MPI_COMM_WORLD"
+    parameters = dict(zip(names, map(format_c_parameter, call.parameters), strict=True))
+    arguments = dict(zip(names, map(format_c_argument, call.parameters), strict=True))
+    body = []
+    for name in (parameter.name for parameter in call.parameters if parameter.kind == "buffer"):
+        parameters[name] = f"CFI_cdesc_t* {name}"
+        arguments[name] = f"TranslateBuffer({name}->base_addr)"
+        check = f"RequireContiguous({name}, {comm})"
+        if names[1:3] == ["count", "datatype"]:
+            body.append(f"const ArraySection section({name}, *count, *datatype, {comm});")
+            arguments |= {"count": "section.count", "datatype": "section.datatype"}
+            check = "section.error_code"
+        body.append(f"if (const int error_code = {check}) return ReportError(error_code, ierror);")
+    body.append(f"ReportError({call.c_name}({', '.join(arguments.values())}), ierror);")
+    return [
+        f"[[gnu::weak]] void {call.name.lower()}_fts_({', '.join(parameters.values())}, int* ierror) {{",
+        *(f"  {statement}" for statement in body),
+        "}",
+        f"METACOMM_ADD_ALIASES({call.name.lower()}_fts);",
+    ]
+
+
 def format_entry_points(calls: list[Call]) -> list[str]:
-    lines = [f"// {NOTICE}", '#include "bindings/fortran/arguments.h"', "using namespace metacomm::fortran;"]
-    lines.append('extern "C" {')
+    lines = [
+        f"// {NOTICE}",
+        *(f'#include "bindings/fortran/{name}.h"' for name in ("arguments", "array_section")),
+    ]
+    lines += ["using namespace metacomm::fortran;", 'extern "C" {']
     for call in calls:
         if call.name not in SPECIAL_CALLS:
             lines += format_entry_point(call)
+        if call.keeps_buffers:
+            lines += format_descriptor_entry_point(call)
     return [*lines, "}"]
 
 
-def format_declaration(parameter: Parameter, is_f08: bool) -> list[str]:
+def format_declaration(parameter: Parameter, is_f08: bool, has_descriptors: bool) -> list[str]:
     name, kind, dimensions = parameter.name, parameter.kind, parameter.dimensions
     if kind.endswith("_function"):  # Its arguments are the same pointers in Fortran as in C.
         return [f"external :: {name}"]
+    if kind == "buffer" and has_descriptors:
+        return [f"type(*), dimension(..) :: {name}"]
     if kind == "buffer":
         return [f"!GCC$ ATTRIBUTES NO_ARG_CHECK :: {name}", f"type(*), dimension(*) :: {name}"]
     if kind == "MPI_Status" and not is_f08:
@@ -96,7 +130,11 @@ def format_declaration(parameter: Parameter, is_f08: bool) -> list[str]:
 
 def format_interface(call: Call, is_f08: bool) -> list[str]:
     names = [parameter.name for parameter in call.fortran_parameters]
-    lines = [line for parameter in call.fortran_parameters for line in format_declaration(parameter, is_f08)]
+    lines = [
+        line
+        for parameter in call.fortran_parameters
+        for line in format_declaration(parameter, is_f08, call.keeps_buffers)
+    ]
     symbol = f"{call.name}_f08" if is_f08 else call.name
     keyword = "subroutine" if call.result_type == "int" else "function"
     if keyword == "subroutine":
@@ -105,9 +143,12 @@ def format_interface(call: Call, is_f08: bool) -> list[str]:
     else:
         lines.append(f"{SCALAR_TYPES[call.result_type]} :: {symbol}")
     argument_list = ", &\n".join(names)
+    binding = (
+        f' bind(C, name="{call.name.lower()}_fts_{"f08_" if is_f08 else ""}")' if call.keeps_buffers else ""
+    )
     return [
         f"interface {call.name}" if is_f08 else "interface",
-        f"{keyword} {symbol}({argument_list})",
+        f"{keyword} {symbol}({argument_list}){binding}",
         "import",
         *lines,
         f"end {keyword}",
@@ -124,20 +165,19 @@ def format_constants(constants: list[Constant], is_f08: bool) -> list[str]:
             lines.append(f"type({constant.handle_type}), parameter :: {constant.name} = {handle}")
         else:
             lines.append(f"integer, parameter :: {constant.name} = {constant.value}")
-    procedure_names = {f"MPI_{name}" for name in STANDARD_NAMES.split()} - {
-        constant.name for constant in constants
-    }
     status_type = "type(MPI_Status)" if is_f08 else "integer"
     return [
         *lines,
         "logical, parameter :: MPI_SUBARRAYS_SUPPORTED = .false.",
         "logical, parameter :: MPI_ASYNC_PROTECTS_NONBLOCKING = .false.",
         "integer MPI_BOTTOM, MPI_IN_PLACE",
+        "integer MPI_UNWEIGHTED(1), MPI_WEIGHTS_EMPTY(1)",
         f"{status_type} MPI_STATUS_IGNORE" + ("" if is_f08 else "(MPI_STATUS_SIZE)"),
         f"{status_type} MPI_STATUSES_IGNORE" + ("(1)" if is_f08 else "(MPI_STATUS_SIZE, 1)"),
         "common /metacomm_buffers/ MPI_BOTTOM, MPI_IN_PLACE",
+        "common /metacomm_buffers/ MPI_UNWEIGHTED, MPI_WEIGHTS_EMPTY",
         "common /metacomm_statuses/ MPI_STATUS_IGNORE, MPI_STATUSES_IGNORE",
-        *(f"external {name}" for name in sorted(procedure_names)),
+        *(f"external MPI_{name}" for name in PROCEDURE_NAMES.split()),
     ]
 
 

@@ -1,47 +1,25 @@
-// The entry points whose Fortran semantics differ from C's: attribute values are integers, not pointers.
-#include <mutex>
-#include <set>
-#include <tuple>
+// The entry points whose arguments differ from C's. The names of MPI-1 have addresses in default integers.
+#include <vector>
 
 #include "bindings/fortran/arguments.h"
 
-using namespace metacomm;
-using fortran::ReportError;
+using namespace metacomm::fortran;
 
 static_assert(sizeof(MPI_Status) == 6 * sizeof(MPI_Fint), "MPI_STATUS_SIZE in generate_bindings.py");
 
 namespace {
 
-using CopyCallback = void(MPI_Comm* comm, int* key, MPI_Aint* extra_state, MPI_Aint* value, MPI_Aint* copy,
-                          int* flag, int* ierror);
-using DeleteCallback = void(MPI_Comm* comm, int* key, MPI_Aint* value, MPI_Aint* extra_state, int* ierror);
-// With the program's extra_state.
-using KeyCallbacks = std::tuple<CopyCallback*, DeleteCallback*, MPI_Aint>;
-
-// Returns a permanent copy, since attributes may outlive their key.
-void* InternCallbacks(const KeyCallbacks& callbacks) {
-  static std::mutex mutex;
-  static auto& copies = *new std::set<KeyCallbacks>;
-  const std::lock_guard lock(mutex);
-  return const_cast<KeyCallbacks*>(&*copies.insert(callbacks).first);
-}
-
-int CopyAttribute(MPI_Comm comm, int key, void* callbacks, void* value, void* copy, int* flag) {
-  auto [copy_callback, delete_callback, extra_state] = *static_cast<KeyCallbacks*>(callbacks);
-  auto integer = reinterpret_cast<MPI_Aint>(value);
-  MPI_Aint new_integer = 0;
-  int error_code = MPI_SUCCESS;
-  copy_callback(&comm, &key, &extra_state, &integer, &new_integer, flag, &error_code);
-  *static_cast<void**>(copy) = reinterpret_cast<void*>(new_integer);
+// An address keeps its low 32 bits, so the difference of two is right.
+template <typename Argument, typename Function>
+int GetNarrowAddress(Function* get_address, Argument argument, int* result) {
+  MPI_Aint address = 0;
+  const int error_code = get_address(argument, &address);
+  *result = static_cast<int>(address);
   return error_code;
 }
 
-int DeleteAttribute(MPI_Comm comm, int key, void* value, void* callbacks) {
-  auto [copy_callback, delete_callback, extra_state] = *static_cast<KeyCallbacks*>(callbacks);
-  auto integer = reinterpret_cast<MPI_Aint>(value);
-  int error_code = MPI_SUCCESS;
-  delete_callback(&comm, &key, &integer, &extra_state, &error_code);
-  return error_code;
+std::vector<MPI_Aint> WidenAddresses(const int* addresses, int count) {
+  return {addresses, addresses + std::max(count, 0)};
 }
 
 }  // namespace
@@ -49,55 +27,53 @@ int DeleteAttribute(MPI_Comm comm, int key, void* value, void* callbacks) {
 extern "C" {
 
 // GNU Fortran aligns common blocks for the widest vector registers.
-alignas(64) int metacomm_buffers_[2];
+alignas(64) int metacomm_buffers_[4];
 alignas(64) MPI_Status metacomm_statuses_[2];
 
-void mpi_comm_null_copy_fn_(MPI_Comm*, int*, MPI_Aint*, MPI_Aint*, MPI_Aint*, int* flag, int* ierror) {
-  *flag = 0;
-  *ierror = MPI_SUCCESS;
+[[gnu::weak]] void mpi_address_(void* location, int* address, int* ierror) {
+  ReportError(GetNarrowAddress(MPI_Get_address, TranslateBuffer(location), address), ierror);
 }
+METACOMM_ADD_ALIASES(mpi_address);
 
-void mpi_comm_dup_fn_(MPI_Comm*, int*, MPI_Aint*, const MPI_Aint* value, MPI_Aint* copy, int* flag,
-                      int* ierror) {
-  *copy = *value;
-  *flag = 1;
-  *ierror = MPI_SUCCESS;
+[[gnu::weak]] void mpi_type_extent_(const MPI_Datatype* datatype, int* result, int* ierror) {
+  ReportError(GetNarrowAddress(MPI_Type_extent, *datatype, result), ierror);
 }
+METACOMM_ADD_ALIASES(mpi_type_extent);
 
-void mpi_comm_null_delete_fn_(MPI_Comm*, int*, MPI_Aint*, MPI_Aint*, int* ierror) { *ierror = MPI_SUCCESS; }
+[[gnu::weak]] void mpi_type_lb_(const MPI_Datatype* datatype, int* result, int* ierror) {
+  ReportError(GetNarrowAddress(MPI_Type_lb, *datatype, result), ierror);
+}
+METACOMM_ADD_ALIASES(mpi_type_lb);
 
-[[gnu::weak]] void mpi_comm_create_keyval_(CopyCallback* copy_callback, DeleteCallback* delete_callback,
-                                           int* comm_keyval, const MPI_Aint* extra_state, int* ierror) {
-  ReportError(MPI_Comm_create_keyval(CopyAttribute, DeleteAttribute, comm_keyval,
-                                     InternCallbacks({copy_callback, delete_callback, *extra_state})),
+[[gnu::weak]] void mpi_type_ub_(const MPI_Datatype* datatype, int* result, int* ierror) {
+  ReportError(GetNarrowAddress(MPI_Type_ub, *datatype, result), ierror);
+}
+METACOMM_ADD_ALIASES(mpi_type_ub);
+
+[[gnu::weak]] void mpi_type_hvector_(const int* count, const int* blocklength, const int* stride,
+                                     const MPI_Datatype* oldtype, MPI_Datatype* newtype, int* ierror) {
+  ReportError(MPI_Type_create_hvector(*count, *blocklength, *stride, *oldtype, newtype), ierror);
+}
+METACOMM_ADD_ALIASES(mpi_type_hvector);
+
+[[gnu::weak]] void mpi_type_hindexed_(const int* count, const int* blocklengths, const int* displacements,
+                                      const MPI_Datatype* oldtype, MPI_Datatype* newtype, int* ierror) {
+  ReportError(MPI_Type_create_hindexed(*count, blocklengths, WidenAddresses(displacements, *count).data(),
+                                       *oldtype, newtype),
               ierror);
 }
-METACOMM_ADD_ALIASES(mpi_comm_create_keyval);
+METACOMM_ADD_ALIASES(mpi_type_hindexed);
 
-[[gnu::weak]] void mpi_comm_set_attr_(const MPI_Comm* comm, const int* comm_keyval,
-                                      const MPI_Aint* attribute_val, int* ierror) {
-  ReportError(MPI_Comm_set_attr(*comm, *comm_keyval, reinterpret_cast<void*>(*attribute_val)), ierror);
+[[gnu::weak]] void mpi_type_struct_(const int* count, const int* blocklengths, const int* displacements,
+                                    const MPI_Datatype* types, MPI_Datatype* newtype, int* ierror) {
+  ReportError(MPI_Type_create_struct(*count, blocklengths, WidenAddresses(displacements, *count).data(),
+                                     types, newtype),
+              ierror);
 }
-METACOMM_ADD_ALIASES(mpi_comm_set_attr);
+METACOMM_ADD_ALIASES(mpi_type_struct);
 
-[[gnu::weak]] void mpi_comm_get_attr_(const MPI_Comm* comm, const int* comm_keyval, MPI_Aint* attribute_val,
-                                      int* flag, int* ierror) {
-  void* value = nullptr;
-  *flag = 0;
-  ReportError(MPI_Comm_get_attr(*comm, *comm_keyval, static_cast<void*>(&value), flag), ierror);
-  if (*flag == 0) return;
-  const bool is_predefined = *comm_keyval >= MPI_TAG_UB && *comm_keyval <= MPI_APPNUM;
-  *attribute_val = is_predefined ? *static_cast<int*>(value) : reinterpret_cast<MPI_Aint>(value);
-}
-METACOMM_ADD_ALIASES(mpi_comm_get_attr);
-
-// The older name, whose value is a default INTEGER.
-[[gnu::weak]] void mpi_attr_get_(const MPI_Comm* comm, const int* keyval, int* attribute_val, int* flag,
-                                 int* ierror) {
-  MPI_Aint value = 0;
-  mpi_comm_get_attr_(comm, keyval, &value, flag, ierror);
-  if (*flag != 0) *attribute_val = static_cast<int>(value);
-}
+[[gnu::weak]] void mpi_pcontrol_(const int* level) { MPI_Pcontrol(*level); }
+METACOMM_ADD_ALIASES(mpi_pcontrol);
 
 // Only mpi_f08 has a variable for the address.
 [[gnu::weak]] void mpi_buffer_detach_f08_(void** buffer_addr, int* size, int* ierror) {

@@ -1,28 +1,25 @@
-#include "bindings/mpi/attributes.h"
-
-#include <algorithm>
 #include <climits>
 
 #include "mpi/runtime/runtime.h"
 
-namespace metacomm::mpi {
-namespace {
+using namespace metacomm::mpi;
 
-// Whether the value of `key` is a pointer to an int that the library owns.
-bool IsPredefinedAttributeKey(int key) { return key >= MPI_TAG_UB && key <= MPI_APPNUM; }
+namespace {
 
 HandleTable<AttributeKey>& GetKeyTable() {
   static auto& table = *[] {
     auto* result = new HandleTable<AttributeKey>(HandleKind::kAttributeKey, MPI_ERR_KEYVAL, "attribute key");
-    for (int key = MPI_TAG_UB; key <= MPI_APPNUM; ++key) result->Insert(std::make_shared<AttributeKey>());
+    for (int key = MPI_TAG_UB; key <= MPI_LASTUSEDCODE; ++key)
+      result->Insert(std::make_shared<AttributeKey>());
     return result;
   }();
   return table;
 }
 
-const std::shared_ptr<AttributeKey>& GetUserKey(int key) {
-  if (IsPredefinedAttributeKey(key))
-    throw MpiError(MPI_ERR_KEYVAL, "a predefined attribute cannot be changed");
+bool IsPredefinedKey(int key) { return key >= MPI_TAG_UB && key <= MPI_LASTUSEDCODE; }
+
+AttributeKeyPtr GetUserKey(int key) {
+  if (IsPredefinedKey(key)) throw MpiError(MPI_ERR_KEYVAL, "a predefined attribute cannot be changed");
   return GetKeyTable().Get(key);
 }
 
@@ -40,56 +37,29 @@ int* GetPredefinedAttribute(int key) {
                          0,
                          GetLocalCommunicator(MPI_COMM_WORLD)->size(),
                          GetApplicationNumber()};
-  return &values[key - MPI_TAG_UB];
+  return key == MPI_LASTUSEDCODE ? &GetLastUsedErrorCode() : &values[key - MPI_TAG_UB];
 }
 
-void CheckCallback(int error_code, const char* name) {
-  if (error_code != MPI_SUCCESS)
-    throw MpiError(error_code, std::string("an attribute's ") + name + " callback failed");
-}
-
-std::vector<Attribute> GetAttributes(Communicator& communicator) {
-  return communicator.AccessProperties([](auto& properties) { return properties.attributes; });
-}
-
-std::optional<void*> FindValue(Communicator& communicator, const std::shared_ptr<AttributeKey>& key) {
-  const std::vector<Attribute> attributes = GetAttributes(communicator);
-  const auto attribute = std::ranges::find(attributes, key, &Attribute::key);
-  return attribute == attributes.end() ? std::nullopt : std::optional(attribute->value);
-}
-
-void AddAttribute(Communicator& communicator, const Attribute& attribute) {
-  communicator.AccessProperties([&](auto& properties) { properties.attributes.push_back(attribute); });
-}
-
-void DeleteAttribute(Communicator& communicator, const std::shared_ptr<AttributeKey>& key) {
-  const std::optional<void*> value = FindValue(communicator, key);
-  if (!value) return;
-  if (key->delete_value) CheckCallback(key->delete_value(communicator.handle, key->handle, *value), "delete");
-  communicator.AccessProperties([&](auto& properties) {
-    std::erase_if(properties.attributes, [&](const Attribute& attribute) { return attribute.key == key; });
+int CreateKey(const char* function, const AttributeKey& key, int* handle) {
+  return GuardCall(function, [&] {
+    const auto object = std::make_shared<AttributeKey>(key);
+    Dereference(handle) = object->handle = GetKeyTable().Insert(object);
   });
 }
 
+int FreeKey(const char* function, int* handle) {
+  return GuardCall(function, [&] {
+    GetUserKey(Dereference(handle));
+    GetKeyTable().Remove(std::exchange(*handle, MPI_KEYVAL_INVALID));
+  });
+}
+
+void ReportValue(std::optional<void*> value, void* attribute_val, int* flag) {
+  Dereference(flag) = value.has_value();
+  if (value) Dereference(static_cast<void**>(attribute_val)) = *value;
+}
+
 }  // namespace
-
-void CopyAttributes(Communicator& source, Communicator& destination) {
-  for (const auto& [key, value] : GetAttributes(source)) {
-    std::optional<void*> copy;
-    if (key->copy_value) CheckCallback(key->copy_value(source.handle, key->handle, value, copy), "copy");
-    if (copy) AddAttribute(destination, {key, *copy});
-  }
-}
-
-void DeleteAttributes(Communicator& communicator) {
-  for (auto attributes = GetAttributes(communicator); !attributes.empty(); attributes.pop_back()) {
-    DeleteAttribute(communicator, attributes.back().key);
-  }
-}
-
-}  // namespace metacomm::mpi
-
-using namespace metacomm::mpi;
 
 int MPI_COMM_DUP_FN(MPI_Comm /*oldcomm*/, int /*comm_keyval*/, void* /*extra_state*/, void* attribute_val_in,
                     void* attribute_val_out, int* flag) {
@@ -101,56 +71,56 @@ int MPI_COMM_DUP_FN(MPI_Comm /*oldcomm*/, int /*comm_keyval*/, void* /*extra_sta
 int PMPI_Comm_create_keyval(MPI_Comm_copy_attr_function* comm_copy_attr_fn,
                             MPI_Comm_delete_attr_function* comm_delete_attr_fn, int* comm_keyval,
                             void* extra_state) {
-  return GuardCall(__func__, [&] {
-    AttributeKey key;
-    if (comm_copy_attr_fn != nullptr) {
-      key.copy_value = [=](MPI_Comm comm, int handle, void* value, std::optional<void*>& copy) {
-        void* new_value = nullptr;
-        int flag = 0;
-        const int error_code =
-            comm_copy_attr_fn(comm, handle, extra_state, value, static_cast<void*>(&new_value), &flag);
-        if (flag != 0) copy = new_value;
-        return error_code;
-      };
-    }
-    if (comm_delete_attr_fn != nullptr) {
-      key.delete_value = [=](MPI_Comm comm, int handle, void* value) {
-        return comm_delete_attr_fn(comm, handle, value, extra_state);
-      };
-    }
-    const auto object = std::make_shared<AttributeKey>(std::move(key));
-    Dereference(comm_keyval) = object->handle = GetKeyTable().Insert(object);
-  });
+  return CreateKey(__func__, {MPI_KEYVAL_INVALID, comm_copy_attr_fn, comm_delete_attr_fn, extra_state},
+                   comm_keyval);
 }
 
-int PMPI_Comm_free_keyval(int* comm_keyval) {
-  return GuardCall(__func__, [&] {
-    GetUserKey(Dereference(comm_keyval));
-    GetKeyTable().Remove(std::exchange(*comm_keyval, MPI_KEYVAL_INVALID));
-  });
-}
+int PMPI_Comm_free_keyval(int* comm_keyval) { return FreeKey(__func__, comm_keyval); }
 
 int PMPI_Comm_set_attr(MPI_Comm comm, int comm_keyval, void* attribute_val) {
   return GuardCall(comm, __func__, [&] {
-    const Attribute attribute = {GetUserKey(comm_keyval), attribute_val};
-    DeleteAttribute(*GetLocalCommunicator(comm), attribute.key);
-    AddAttribute(*GetLocalCommunicator(comm), attribute);
+    GetLocalCommunicator(comm)->attributes.Set(comm, GetUserKey(comm_keyval), attribute_val);
   });
 }
 
 int PMPI_Comm_get_attr(MPI_Comm comm, int comm_keyval, void* attribute_val, int* flag) {
   return GuardCall(comm, __func__, [&] {
-    Communicator& communicator = *GetLocalCommunicator(comm);
-    const std::optional<void*> value = IsPredefinedAttributeKey(comm_keyval)
-                                           ? GetPredefinedAttribute(comm_keyval)
-                                           : FindValue(communicator, GetUserKey(comm_keyval));
-    Dereference(flag) = value.has_value();
-    if (value) Dereference(static_cast<void**>(attribute_val)) = *value;
+    const AttributeList& attributes = GetLocalCommunicator(comm)->attributes;
+    ReportValue(IsPredefinedKey(comm_keyval) ? GetPredefinedAttribute(comm_keyval)
+                                             : attributes.Find(GetUserKey(comm_keyval)),
+                attribute_val, flag);
   });
 }
 
 int PMPI_Comm_delete_attr(MPI_Comm comm, int comm_keyval) {
-  return GuardCall(comm, __func__, [&] {
-    DeleteAttribute(*GetLocalCommunicator(comm), std::shared_ptr(GetUserKey(comm_keyval)));
+  return GuardCall(comm, __func__,
+                   [&] { GetLocalCommunicator(comm)->attributes.Delete(comm, GetUserKey(comm_keyval)); });
+}
+
+int PMPI_Type_create_keyval(MPI_Type_copy_attr_function* type_copy_attr_fn,
+                            MPI_Type_delete_attr_function* type_delete_attr_fn, int* type_keyval,
+                            void* extra_state) {
+  return CreateKey(__func__, {MPI_KEYVAL_INVALID, type_copy_attr_fn, type_delete_attr_fn, extra_state},
+                   type_keyval);
+}
+
+int PMPI_Type_free_keyval(int* type_keyval) { return FreeKey(__func__, type_keyval); }
+
+int PMPI_Type_set_attr(MPI_Datatype datatype, int type_keyval, void* attribute_val) {
+  return GuardCall(__func__, [&] {
+    GetDatatypeTable().Get(datatype)->attributes.Set(datatype, GetUserKey(type_keyval), attribute_val);
+  });
+}
+
+int PMPI_Type_get_attr(MPI_Datatype datatype, int type_keyval, void* attribute_val, int* flag) {
+  return GuardCall(__func__, [&] {
+    ReportValue(GetDatatypeTable().Get(datatype)->attributes.Find(GetUserKey(type_keyval)), attribute_val,
+                flag);
+  });
+}
+
+int PMPI_Type_delete_attr(MPI_Datatype datatype, int type_keyval) {
+  return GuardCall(__func__, [&] {
+    GetDatatypeTable().Get(datatype)->attributes.Delete(datatype, GetUserKey(type_keyval));
   });
 }

@@ -1,252 +1,230 @@
-#include "mpi/collective/collectives.h"
-
-#include <climits>
-#include <numeric>
-
-#include "mpi/runtime/runtime.h"
+// The collective calls that move values without combining them.
+#include "bindings/mpi/collective_arguments.h"
+#include "mpi/collective/inter_collectives.h"
 
 using namespace metacomm;
 using namespace metacomm::mpi;
 
 namespace {
 
-// An argument that holds one part for each rank.
-struct PartitionedBuffer {
+// An argument that holds this rank's own part.
+struct OwnPart {
   const void* address;
   MPI_Datatype datatype;
-  int count = 0;  // Of each part, if they are uniform.
-  bool is_uniform = true;
-  const int* counts = nullptr;
-  const int* displacements = nullptr;  // In extents or, with `datatypes`, in bytes.
-  const MPI_Datatype* datatypes = nullptr;
+  int count;
 
-  BufferParts Split(int size) const {
-    BufferParts parts;
-    parts.reserve(size);
-    for (int rank = 0; rank < size; ++rank) {
-      const DatatypePtr& type = GetTransferableDatatype(datatypes != nullptr ? datatypes[rank] : datatype);
-      const int part_count = is_uniform ? count : (&Dereference(counts))[rank];
-      const int64_t displacement = is_uniform ? int64_t{rank} * count : (&Dereference(displacements))[rank];
-      const int64_t offset = displacement * (datatypes != nullptr ? 1 : type->memory_type()->extent());
-      parts.push_back(Buffer(address, part_count, type).Displace(offset));
-    }
-    return parts;
+  Buffer Check() const { return {address, count, datatype}; }
+  // Returns nothing for MPI_IN_PLACE.
+  std::optional<Buffer> Check(bool may_be_in_place) const {
+    return may_be_in_place && address == MPI_IN_PLACE ? std::nullopt : std::optional(Check());
   }
 };
 
-// Returns whether this rank is the root.
-bool CheckRoot(const Communicator& communicator, int root) {
-  if (root < 0 || root >= communicator.size()) ThrowInvalidValue(MPI_ERR_ROOT, "root", root);
-  return root == communicator.rank();
+Transfers AssignToRanks(const BufferParts& parts) {
+  Transfers transfers;
+  for (const Buffer& part : parts) transfers.emplace_back(transfers.size(), part);
+  return transfers;
 }
 
-std::optional<Buffer> MakeOptionalBuffer(const void* address, int count, MPI_Datatype datatype,
-                                         bool may_be_in_place) {
-  if (may_be_in_place && address == MPI_IN_PLACE) return std::nullopt;
-  return Buffer(address, count, datatype);
+// The transfers of a gather or scatter on an inter-communicator: the root's, and those of the other group.
+std::pair<Transfers, Transfers> GetRootedTransfers(const Communicator& communicator, int root,
+                                                   const PartitionedBuffer& parts, const OwnPart& own_part) {
+  if (root == MPI_ROOT) return {AssignToRanks(parts.Split(communicator.peer_count())), {}};
+  return {{}, root == MPI_PROC_NULL ? Transfers() : Transfers{{root, own_part.Check()}}};
 }
 
-int Gather(const char* function, const void* sendbuf, int sendcount, MPI_Datatype sendtype,
-           const PartitionedBuffer& output, int root, MPI_Comm comm) {
-  return GuardCall(comm, function, [&] {
-    Communicator& communicator = *GetCommunicator(comm);
+int Barrier(const CollectiveInvocation& invocation) {
+  return invocation.Run([&](Communicator& communicator, const auto& start) {
+    start([&communicator] { (communicator.is_inter() ? RunInterBarrier : RunBarrier)(communicator); });
+  });
+}
+
+int Broadcast(const CollectiveInvocation& invocation, const OwnPart& values, int root) {
+  return invocation.Run([&](Communicator& communicator, const auto& start) {
+    CheckRoot(communicator, root);
+    if (root == MPI_PROC_NULL) return start([] {});
+    start([&communicator, root, buffer = values.Check()] {
+      (communicator.is_inter() ? RunInterBroadcast : RunBroadcast)(communicator, root, buffer);
+    });
+  });
+}
+
+int Gather(const CollectiveInvocation& invocation, const OwnPart& input, const PartitionedBuffer& output,
+           int root) {
+  return invocation.Run([&](Communicator& communicator, const auto& start) {
     const bool is_root = CheckRoot(communicator, root);
-    RunGather(communicator, root, MakeOptionalBuffer(sendbuf, sendcount, sendtype, is_root),
-              output.Split(is_root ? communicator.size() : 0));
+    if (communicator.is_inter()) {
+      return start([&communicator, transfers = GetRootedTransfers(communicator, root, output, input)] {
+        RunExchange(communicator, transfers.second, transfers.first);
+      });
+    }
+    start([&communicator, root, own_part = input.Check(is_root),
+           parts = output.Split(is_root ? communicator.size() : 0)] {
+      RunGather(communicator, root, own_part, parts);
+    });
   });
 }
 
-int Scatter(const char* function, const PartitionedBuffer& input, void* recvbuf, int recvcount,
-            MPI_Datatype recvtype, int root, MPI_Comm comm) {
-  return GuardCall(comm, function, [&] {
-    Communicator& communicator = *GetCommunicator(comm);
+int Scatter(const CollectiveInvocation& invocation, const PartitionedBuffer& input, const OwnPart& output,
+            int root) {
+  return invocation.Run([&](Communicator& communicator, const auto& start) {
     const bool is_root = CheckRoot(communicator, root);
-    RunScatter(communicator, root, input.is_uniform, input.Split(is_root ? communicator.size() : 0),
-               MakeOptionalBuffer(recvbuf, recvcount, recvtype, is_root));
+    if (communicator.is_inter()) {
+      return start([&communicator, transfers = GetRootedTransfers(communicator, root, input, output)] {
+        RunExchange(communicator, transfers.first, transfers.second);
+      });
+    }
+    start([&communicator, root, is_uniform = input.is_uniform,
+           parts = input.Split(is_root ? communicator.size() : 0), own_part = output.Check(is_root)] {
+      RunScatter(communicator, root, is_uniform, parts, own_part);
+    });
   });
 }
 
-int Allgather(const char* function, const void* sendbuf, int sendcount, MPI_Datatype sendtype,
-              const PartitionedBuffer& output, MPI_Comm comm) {
-  return GuardCall(comm, function, [&] {
-    Communicator& communicator = *GetCommunicator(comm);
-    RunAllgather(communicator, MakeOptionalBuffer(sendbuf, sendcount, sendtype, true),
-                 output.Split(communicator.size()));
+int Allgather(const CollectiveInvocation& invocation, const OwnPart& input, const PartitionedBuffer& output) {
+  return invocation.Run([&](Communicator& communicator, const auto& start) {
+    start([&communicator, own_part = input.Check(!communicator.is_inter()),
+           parts = output.Split(communicator.peer_count())] {
+      if (!communicator.is_inter()) return RunAllgather(communicator, own_part, parts);
+      RunExchange(communicator, AssignToRanks(BufferParts(parts.size(), *own_part)), AssignToRanks(parts));
+    });
   });
 }
 
-int Alltoall(const char* function, const PartitionedBuffer& input, const PartitionedBuffer& output,
-             MPI_Comm comm) {
-  return GuardCall(comm, function, [&] {
-    Communicator& communicator = *GetCommunicator(comm);
-    RunAlltoall(communicator, input.Split(input.address == MPI_IN_PLACE ? 0 : communicator.size()),
-                output.Split(communicator.size()));
+int Alltoall(const CollectiveInvocation& invocation, const PartitionedBuffer& input,
+             const PartitionedBuffer& output) {
+  return invocation.Run([&](Communicator& communicator, const auto& start) {
+    const bool is_in_place = input.address == MPI_IN_PLACE && !communicator.is_inter();
+    start([&communicator, inputs = input.Split(is_in_place ? 0 : communicator.peer_count()),
+           outputs = output.Split(communicator.peer_count())] {
+      if (!communicator.is_inter()) return RunAlltoall(communicator, inputs, outputs);
+      RunExchange(communicator, AssignToRanks(inputs), AssignToRanks(outputs));
+    });
   });
-}
-
-Block PackOperand(const void* sendbuf, const void* recvbuf, int count, MPI_Datatype datatype) {
-  const bool is_in_place = sendbuf == MPI_IN_PLACE || sendbuf == recvbuf;
-  return PackContribution({is_in_place ? recvbuf : sendbuf, count, datatype}, is_in_place);
-}
-
-void ReduceScatter(Communicator& communicator, const void* sendbuf, void* recvbuf,
-                   const std::vector<int>& counts, MPI_Datatype datatype, MPI_Op op) {
-  for (const int count : counts) CheckNonNegative(MPI_ERR_COUNT, "count", count);
-  const int64_t total_count = std::accumulate(counts.begin(), counts.end(), int64_t{0});
-  if (total_count > INT_MAX) ThrowInvalidValue(MPI_ERR_COUNT, "total count", total_count);
-  RunReduceScatter(communicator, Reducer(op, datatype, static_cast<int>(total_count)),
-                   PackOperand(sendbuf, recvbuf, static_cast<int>(total_count), datatype), counts,
-                   {recvbuf, counts[communicator.rank()], datatype});
 }
 
 }  // namespace
 
-int PMPI_Barrier(MPI_Comm comm) {
-  return GuardCall(comm, __func__, [&] { RunBarrier(*GetCommunicator(comm)); });
-}
+int PMPI_Barrier(MPI_Comm comm) { return Barrier({__func__, comm}); }
+
+int PMPI_Ibarrier(MPI_Comm comm, MPI_Request* request) { return Barrier({__func__, comm, request}); }
 
 int PMPI_Bcast(void* buffer, int count, MPI_Datatype datatype, int root, MPI_Comm comm) {
-  return GuardCall(comm, __func__, [&] {
-    Communicator& communicator = *GetCommunicator(comm);
-    CheckRoot(communicator, root);
-    RunBroadcast(communicator, root, {buffer, count, datatype});
-  });
+  return Broadcast({__func__, comm}, {buffer, datatype, count}, root);
+}
+
+int PMPI_Ibcast(void* buffer, int count, MPI_Datatype datatype, int root, MPI_Comm comm,
+                MPI_Request* request) {
+  return Broadcast({__func__, comm, request}, {buffer, datatype, count}, root);
 }
 
 int PMPI_Gather(const void* sendbuf, int sendcount, MPI_Datatype sendtype, void* recvbuf, int recvcount,
                 MPI_Datatype recvtype, int root, MPI_Comm comm) {
-  return Gather(__func__, sendbuf, sendcount, sendtype, {recvbuf, recvtype, recvcount}, root, comm);
+  return Gather({__func__, comm}, {sendbuf, sendtype, sendcount}, {recvbuf, recvtype, recvcount}, root);
+}
+
+int PMPI_Igather(const void* sendbuf, int sendcount, MPI_Datatype sendtype, void* recvbuf, int recvcount,
+                 MPI_Datatype recvtype, int root, MPI_Comm comm, MPI_Request* request) {
+  return Gather({__func__, comm, request}, {sendbuf, sendtype, sendcount}, {recvbuf, recvtype, recvcount},
+                root);
 }
 
 int PMPI_Gatherv(const void* sendbuf, int sendcount, MPI_Datatype sendtype, void* recvbuf,
                  const int recvcounts[], const int displs[], MPI_Datatype recvtype, int root, MPI_Comm comm) {
-  return Gather(__func__, sendbuf, sendcount, sendtype, {recvbuf, recvtype, 0, false, recvcounts, displs},
-                root, comm);
+  return Gather({__func__, comm}, {sendbuf, sendtype, sendcount},
+                {recvbuf, recvtype, 0, false, recvcounts, displs}, root);
+}
+
+int PMPI_Igatherv(const void* sendbuf, int sendcount, MPI_Datatype sendtype, void* recvbuf,
+                  const int recvcounts[], const int displs[], MPI_Datatype recvtype, int root, MPI_Comm comm,
+                  MPI_Request* request) {
+  return Gather({__func__, comm, request}, {sendbuf, sendtype, sendcount},
+                {recvbuf, recvtype, 0, false, recvcounts, displs}, root);
 }
 
 int PMPI_Scatter(const void* sendbuf, int sendcount, MPI_Datatype sendtype, void* recvbuf, int recvcount,
                  MPI_Datatype recvtype, int root, MPI_Comm comm) {
-  return Scatter(__func__, {sendbuf, sendtype, sendcount}, recvbuf, recvcount, recvtype, root, comm);
+  return Scatter({__func__, comm}, {sendbuf, sendtype, sendcount}, {recvbuf, recvtype, recvcount}, root);
+}
+
+int PMPI_Iscatter(const void* sendbuf, int sendcount, MPI_Datatype sendtype, void* recvbuf, int recvcount,
+                  MPI_Datatype recvtype, int root, MPI_Comm comm, MPI_Request* request) {
+  return Scatter({__func__, comm, request}, {sendbuf, sendtype, sendcount}, {recvbuf, recvtype, recvcount},
+                 root);
 }
 
 int PMPI_Scatterv(const void* sendbuf, const int sendcounts[], const int displs[], MPI_Datatype sendtype,
                   void* recvbuf, int recvcount, MPI_Datatype recvtype, int root, MPI_Comm comm) {
-  return Scatter(__func__, {sendbuf, sendtype, 0, false, sendcounts, displs}, recvbuf, recvcount, recvtype,
-                 root, comm);
+  return Scatter({__func__, comm}, {sendbuf, sendtype, 0, false, sendcounts, displs},
+                 {recvbuf, recvtype, recvcount}, root);
+}
+
+int PMPI_Iscatterv(const void* sendbuf, const int sendcounts[], const int displs[], MPI_Datatype sendtype,
+                   void* recvbuf, int recvcount, MPI_Datatype recvtype, int root, MPI_Comm comm,
+                   MPI_Request* request) {
+  return Scatter({__func__, comm, request}, {sendbuf, sendtype, 0, false, sendcounts, displs},
+                 {recvbuf, recvtype, recvcount}, root);
 }
 
 int PMPI_Allgather(const void* sendbuf, int sendcount, MPI_Datatype sendtype, void* recvbuf, int recvcount,
                    MPI_Datatype recvtype, MPI_Comm comm) {
-  return Allgather(__func__, sendbuf, sendcount, sendtype, {recvbuf, recvtype, recvcount}, comm);
+  return Allgather({__func__, comm}, {sendbuf, sendtype, sendcount}, {recvbuf, recvtype, recvcount});
+}
+
+int PMPI_Iallgather(const void* sendbuf, int sendcount, MPI_Datatype sendtype, void* recvbuf, int recvcount,
+                    MPI_Datatype recvtype, MPI_Comm comm, MPI_Request* request) {
+  return Allgather({__func__, comm, request}, {sendbuf, sendtype, sendcount}, {recvbuf, recvtype, recvcount});
 }
 
 int PMPI_Allgatherv(const void* sendbuf, int sendcount, MPI_Datatype sendtype, void* recvbuf,
                     const int recvcounts[], const int displs[], MPI_Datatype recvtype, MPI_Comm comm) {
-  return Allgather(__func__, sendbuf, sendcount, sendtype, {recvbuf, recvtype, 0, false, recvcounts, displs},
-                   comm);
+  return Allgather({__func__, comm}, {sendbuf, sendtype, sendcount},
+                   {recvbuf, recvtype, 0, false, recvcounts, displs});
+}
+
+int PMPI_Iallgatherv(const void* sendbuf, int sendcount, MPI_Datatype sendtype, void* recvbuf,
+                     const int recvcounts[], const int displs[], MPI_Datatype recvtype, MPI_Comm comm,
+                     MPI_Request* request) {
+  return Allgather({__func__, comm, request}, {sendbuf, sendtype, sendcount},
+                   {recvbuf, recvtype, 0, false, recvcounts, displs});
 }
 
 int PMPI_Alltoall(const void* sendbuf, int sendcount, MPI_Datatype sendtype, void* recvbuf, int recvcount,
                   MPI_Datatype recvtype, MPI_Comm comm) {
-  return Alltoall(__func__, {sendbuf, sendtype, sendcount}, {recvbuf, recvtype, recvcount}, comm);
+  return Alltoall({__func__, comm}, {sendbuf, sendtype, sendcount}, {recvbuf, recvtype, recvcount});
+}
+
+int PMPI_Ialltoall(const void* sendbuf, int sendcount, MPI_Datatype sendtype, void* recvbuf, int recvcount,
+                   MPI_Datatype recvtype, MPI_Comm comm, MPI_Request* request) {
+  return Alltoall({__func__, comm, request}, {sendbuf, sendtype, sendcount}, {recvbuf, recvtype, recvcount});
 }
 
 int PMPI_Alltoallv(const void* sendbuf, const int sendcounts[], const int sdispls[], MPI_Datatype sendtype,
                    void* recvbuf, const int recvcounts[], const int rdispls[], MPI_Datatype recvtype,
                    MPI_Comm comm) {
-  return Alltoall(__func__, {sendbuf, sendtype, 0, false, sendcounts, sdispls},
-                  {recvbuf, recvtype, 0, false, recvcounts, rdispls}, comm);
+  return Alltoall({__func__, comm}, {sendbuf, sendtype, 0, false, sendcounts, sdispls},
+                  {recvbuf, recvtype, 0, false, recvcounts, rdispls});
+}
+
+int PMPI_Ialltoallv(const void* sendbuf, const int sendcounts[], const int sdispls[], MPI_Datatype sendtype,
+                    void* recvbuf, const int recvcounts[], const int rdispls[], MPI_Datatype recvtype,
+                    MPI_Comm comm, MPI_Request* request) {
+  return Alltoall({__func__, comm, request}, {sendbuf, sendtype, 0, false, sendcounts, sdispls},
+                  {recvbuf, recvtype, 0, false, recvcounts, rdispls});
 }
 
 int PMPI_Alltoallw(const void* sendbuf, const int sendcounts[], const int sdispls[],
                    const MPI_Datatype sendtypes[], void* recvbuf, const int recvcounts[], const int rdispls[],
                    const MPI_Datatype recvtypes[], MPI_Comm comm) {
-  return Alltoall(__func__, {sendbuf, MPI_DATATYPE_NULL, 0, false, sendcounts, sdispls, sendtypes},
-                  {recvbuf, MPI_DATATYPE_NULL, 0, false, recvcounts, rdispls, recvtypes}, comm);
+  return Alltoall({__func__, comm}, {sendbuf, MPI_DATATYPE_NULL, 0, false, sendcounts, sdispls, sendtypes},
+                  {recvbuf, MPI_DATATYPE_NULL, 0, false, recvcounts, rdispls, recvtypes});
 }
 
-int PMPI_Reduce(const void* sendbuf, void* recvbuf, int count, MPI_Datatype datatype, MPI_Op op, int root,
-                MPI_Comm comm) {
-  return GuardCall(comm, __func__, [&] {
-    Communicator& communicator = *GetCommunicator(comm);
-    const bool is_root = CheckRoot(communicator, root);
-    const Buffer output(is_root ? recvbuf : sendbuf, count, datatype);
-    const auto result = RunReduce(communicator, root, Reducer(op, datatype, count),
-                                  PackOperand(sendbuf, recvbuf, count, datatype));
-    if (result) output.Unpack(*result);
-  });
-}
-
-int PMPI_Allreduce(const void* sendbuf, void* recvbuf, int count, MPI_Datatype datatype, MPI_Op op,
-                   MPI_Comm comm) {
-  return GuardCall(comm, __func__, [&] {
-    const Buffer output(recvbuf, count, datatype);
-    output.Unpack(RunAllreduce(*GetCommunicator(comm), Reducer(op, datatype, count),
-                               PackOperand(sendbuf, recvbuf, count, datatype)));
-  });
-}
-
-int PMPI_Reduce_scatter(const void* sendbuf, void* recvbuf, const int recvcounts[], MPI_Datatype datatype,
-                        MPI_Op op, MPI_Comm comm) {
-  return GuardCall(comm, __func__, [&] {
-    Communicator& communicator = *GetCommunicator(comm);
-    ReduceScatter(communicator, sendbuf, recvbuf,
-                  {recvcounts, &Dereference(recvcounts) + communicator.size()}, datatype, op);
-  });
-}
-
-int PMPI_Reduce_scatter_block(const void* sendbuf, void* recvbuf, int recvcount, MPI_Datatype datatype,
-                              MPI_Op op, MPI_Comm comm) {
-  return GuardCall(comm, __func__, [&] {
-    Communicator& communicator = *GetCommunicator(comm);
-    ReduceScatter(communicator, sendbuf, recvbuf, std::vector(communicator.size(), recvcount), datatype, op);
-  });
-}
-
-int PMPI_Scan(const void* sendbuf, void* recvbuf, int count, MPI_Datatype datatype, MPI_Op op,
-              MPI_Comm comm) {
-  return GuardCall(comm, __func__, [&] {
-    const Buffer output(recvbuf, count, datatype);
-    const Reducer reducer(op, datatype, count);
-    const Block input = PackOperand(sendbuf, recvbuf, count, datatype);
-    const auto prefix = RunExclusiveScan(*GetCommunicator(comm), reducer, input);
-    output.Unpack(prefix ? reducer.Combine(*prefix, input) : input);
-  });
-}
-
-int PMPI_Exscan(const void* sendbuf, void* recvbuf, int count, MPI_Datatype datatype, MPI_Op op,
-                MPI_Comm comm) {
-  return GuardCall(comm, __func__, [&] {
-    const auto prefix = RunExclusiveScan(*GetCommunicator(comm), Reducer(op, datatype, count),
-                                         PackOperand(sendbuf, recvbuf, count, datatype));
-    if (prefix) Buffer(recvbuf, count, datatype).Unpack(*prefix);
-  });
-}
-
-int PMPI_Reduce_local(const void* inbuf, void* inoutbuf, int count, MPI_Datatype datatype, MPI_Op op) {
-  return GuardCall(__func__, [&] {
-    const Buffer output(inoutbuf, count, datatype);
-    output.Unpack(Reducer(op, datatype, count)
-                      .Combine(Buffer(inbuf, count, datatype).PackOrBorrow(), output.PackOrBorrow()));
-  });
-}
-
-int PMPI_Op_create(MPI_User_function* user_fn, int commute, MPI_Op* op) {
-  return GuardCall(__func__, [&] {
-    Dereference(op) = GetOperationTable().Insert(
-        std::make_shared<Operation>(Operation{MPI_OP_NULL, &Dereference(user_fn), commute != 0}));
-  });
-}
-
-int PMPI_Op_commutative(MPI_Op op, int* commute) {
-  return GuardCall(__func__, [&] { Dereference(commute) = GetOperationTable().Get(op)->is_commutative; });
-}
-
-int PMPI_Op_free(MPI_Op* op) {
-  return GuardCall(__func__, [&] {
-    if (GetOperationTable().Get(Dereference(op))->user_function == nullptr) {
-      throw MpiError(MPI_ERR_OP, "a predefined operation cannot be freed");
-    }
-    GetOperationTable().Remove(std::exchange(*op, MPI_OP_NULL));
-  });
+int PMPI_Ialltoallw(const void* sendbuf, const int sendcounts[], const int sdispls[],
+                    const MPI_Datatype sendtypes[], void* recvbuf, const int recvcounts[],
+                    const int rdispls[], const MPI_Datatype recvtypes[], MPI_Comm comm,
+                    MPI_Request* request) {
+  return Alltoall({__func__, comm, request},
+                  {sendbuf, MPI_DATATYPE_NULL, 0, false, sendcounts, sdispls, sendtypes},
+                  {recvbuf, MPI_DATATYPE_NULL, 0, false, recvcounts, rdispls, recvtypes});
 }

@@ -1,6 +1,5 @@
-#include <climits>
-
-#include "bindings/mpi/text.h"
+// The calls that create and free datatypes.
+#include "bindings/mpi/arguments.h"
 
 using namespace metacomm;
 using namespace metacomm::mpi;
@@ -11,23 +10,45 @@ const MemoryTypePtr& GetLayout(MPI_Datatype datatype) {
   return GetDatatypeTable().Get(datatype)->memory_type();
 }
 
+// The arguments of a constructor, in the order of MPI_Type_get_contents. An array is read only after the
+// constructor has checked it.
+template <typename Element>
+struct Array {
+  const Element* elements;
+  int count;
+};
+struct Arguments {
+  int combiner;
+  std::initializer_list<Array<int>> integers;
+  std::initializer_list<Array<MPI_Aint>> addresses;
+  Array<MPI_Datatype> datatypes;
+};
+
+template <typename Element>
+std::vector<Element> Concatenate(std::initializer_list<Array<Element>> arrays) {
+  std::vector<Element> values;
+  for (const auto& [elements, count] : arrays) values.insert(values.end(), elements, elements + count);
+  return values;
+}
+
 template <typename Factory>
-int CreateDatatype(const char* function, MPI_Datatype* newtype, const Factory& make_layout) {
+int CreateDatatype(const char* function, MPI_Datatype* newtype, const Arguments& arguments,
+                   const Factory& make_layout) {
   return GuardCall(function, [&] {
     Dereference(newtype);
-    *newtype = GetDatatypeTable().Insert(std::make_shared<Datatype>(make_layout()));
+    auto datatype = std::make_shared<Datatype>(make_layout());
+    datatype->constructor = {arguments.combiner, Concatenate(arguments.integers),
+                             Concatenate(arguments.addresses)};
+    for (const MPI_Datatype part : Concatenate<MPI_Datatype>({arguments.datatypes})) {
+      datatype->constructor.datatypes.push_back(GetDatatypeTable().Get(part));
+    }
+    *newtype = GetDatatypeTable().Insert(std::move(datatype));
   });
 }
 
 uint64_t CheckCount(int count, const char* parameter = "count") {
   CheckNonNegative(MPI_ERR_COUNT, parameter, count);
   return static_cast<uint64_t>(count);
-}
-
-template <typename Element>
-std::span<const Element> CheckArray(const Element* elements, int count) {
-  if (CheckCount(count) > 0) Dereference(elements);
-  return {elements, static_cast<size_t>(count)};
 }
 
 MemoryTypePtr MakeBlock(MPI_Datatype element, int length) {
@@ -70,11 +91,14 @@ MemoryTypePtr MakeSubarray(std::span<const int> sizes, std::span<const int> subs
 }  // namespace
 
 int PMPI_Type_contiguous(int count, MPI_Datatype oldtype, MPI_Datatype* newtype) {
-  return CreateDatatype(__func__, newtype, [&] { return MakeBlock(oldtype, count); });
+  const Arguments arguments{MPI_COMBINER_CONTIGUOUS, {{&count, 1}}, {}, {&oldtype, 1}};
+  return CreateDatatype(__func__, newtype, arguments, [&] { return MakeBlock(oldtype, count); });
 }
 
 int PMPI_Type_vector(int count, int blocklength, int stride, MPI_Datatype oldtype, MPI_Datatype* newtype) {
-  return CreateDatatype(__func__, newtype, [&] {
+  const Arguments arguments{
+      MPI_COMBINER_VECTOR, {{&count, 1}, {&blocklength, 1}, {&stride, 1}}, {}, {&oldtype, 1}};
+  return CreateDatatype(__func__, newtype, arguments, [&] {
     return MemoryType::MakeStrided(MakeBlock(oldtype, blocklength), CheckCount(count),
                                    stride * GetLayout(oldtype)->extent());
   });
@@ -82,14 +106,20 @@ int PMPI_Type_vector(int count, int blocklength, int stride, MPI_Datatype oldtyp
 
 int PMPI_Type_create_hvector(int count, int blocklength, MPI_Aint stride, MPI_Datatype oldtype,
                              MPI_Datatype* newtype) {
-  return CreateDatatype(__func__, newtype, [&] {
+  const Arguments arguments{
+      MPI_COMBINER_HVECTOR, {{&count, 1}, {&blocklength, 1}}, {{&stride, 1}}, {&oldtype, 1}};
+  return CreateDatatype(__func__, newtype, arguments, [&] {
     return MemoryType::MakeStrided(MakeBlock(oldtype, blocklength), CheckCount(count), stride);
   });
 }
 
 int PMPI_Type_indexed(int count, const int array_of_blocklengths[], const int array_of_displacements[],
                       MPI_Datatype oldtype, MPI_Datatype* newtype) {
-  return CreateDatatype(__func__, newtype, [&] {
+  const Arguments arguments{MPI_COMBINER_INDEXED,
+                            {{&count, 1}, {array_of_blocklengths, count}, {array_of_displacements, count}},
+                            {},
+                            {&oldtype, 1}};
+  return CreateDatatype(__func__, newtype, arguments, [&] {
     return MakeIndexed(oldtype, CheckArray(array_of_blocklengths, count), array_of_displacements,
                        GetLayout(oldtype)->extent());
   });
@@ -98,14 +128,22 @@ int PMPI_Type_indexed(int count, const int array_of_blocklengths[], const int ar
 int PMPI_Type_create_hindexed(int count, const int array_of_blocklengths[],
                               const MPI_Aint array_of_displacements[], MPI_Datatype oldtype,
                               MPI_Datatype* newtype) {
-  return CreateDatatype(__func__, newtype, [&] {
+  const Arguments arguments{MPI_COMBINER_HINDEXED,
+                            {{&count, 1}, {array_of_blocklengths, count}},
+                            {{array_of_displacements, count}},
+                            {&oldtype, 1}};
+  return CreateDatatype(__func__, newtype, arguments, [&] {
     return MakeIndexed(oldtype, CheckArray(array_of_blocklengths, count), array_of_displacements, 1);
   });
 }
 
 int PMPI_Type_create_indexed_block(int count, int blocklength, const int array_of_displacements[],
                                    MPI_Datatype oldtype, MPI_Datatype* newtype) {
-  return CreateDatatype(__func__, newtype, [&] {
+  const Arguments arguments{MPI_COMBINER_INDEXED_BLOCK,
+                            {{&count, 1}, {&blocklength, 1}, {array_of_displacements, count}},
+                            {},
+                            {&oldtype, 1}};
+  return CreateDatatype(__func__, newtype, arguments, [&] {
     return MakeIndexed(oldtype, std::vector(CheckCount(count), blocklength), array_of_displacements,
                        GetLayout(oldtype)->extent());
   });
@@ -113,7 +151,11 @@ int PMPI_Type_create_indexed_block(int count, int blocklength, const int array_o
 
 int PMPI_Type_create_hindexed_block(int count, int blocklength, const MPI_Aint array_of_displacements[],
                                     MPI_Datatype oldtype, MPI_Datatype* newtype) {
-  return CreateDatatype(__func__, newtype, [&] {
+  const Arguments arguments{MPI_COMBINER_HINDEXED_BLOCK,
+                            {{&count, 1}, {&blocklength, 1}},
+                            {{array_of_displacements, count}},
+                            {&oldtype, 1}};
+  return CreateDatatype(__func__, newtype, arguments, [&] {
     return MakeIndexed(oldtype, std::vector(CheckCount(count), blocklength), array_of_displacements, 1);
   });
 }
@@ -121,37 +163,67 @@ int PMPI_Type_create_hindexed_block(int count, int blocklength, const MPI_Aint a
 int PMPI_Type_create_struct(int count, const int array_of_blocklengths[],
                             const MPI_Aint array_of_displacements[], const MPI_Datatype array_of_types[],
                             MPI_Datatype* newtype) {
-  return CreateDatatype(__func__, newtype, [&] {
+  const Arguments arguments{MPI_COMBINER_STRUCT,
+                            {{&count, 1}, {array_of_blocklengths, count}},
+                            {{array_of_displacements, count}},
+                            {array_of_types, count}};
+  return CreateDatatype(__func__, newtype, arguments, [&] {
     const auto lengths = CheckArray(array_of_blocklengths, count);
     const auto displacements = CheckArray(array_of_displacements, count);
     const auto types = CheckArray(array_of_types, count);
     std::vector<MemoryField> fields;
+    std::optional<int64_t> lower_bound, upper_bound;
     for (int index = 0; index < count; ++index) {
-      if (lengths[index] != 0)
-        fields.push_back({"", displacements[index], MakeBlock(types[index], lengths[index])});
+      const int64_t offset = displacements[index];
+      if (types[index] == MPI_LB) {
+        lower_bound = std::min(offset, lower_bound.value_or(offset));
+      } else if (types[index] == MPI_UB) {
+        upper_bound = std::max(offset, upper_bound.value_or(offset));
+      } else if (lengths[index] != 0) {
+        fields.push_back({"", offset, MakeBlock(types[index], lengths[index])});
+      }
     }
-    return MemoryType::MakeStruct(std::move(fields));
+    MemoryTypePtr layout = MemoryType::MakeStruct(std::move(fields));
+    if (!lower_bound && !upper_bound) return layout;
+    const int64_t lower = lower_bound.value_or(layout->lower_bound());
+    return MemoryType::MakeResized(layout, lower,
+                                   upper_bound.value_or(layout->lower_bound() + layout->extent()) - lower);
   });
 }
 
 int PMPI_Type_create_subarray(int ndims, const int array_of_sizes[], const int array_of_subsizes[],
                               const int array_of_starts[], int order, MPI_Datatype oldtype,
                               MPI_Datatype* newtype) {
-  return CreateDatatype(__func__, newtype, [&] {
+  const Arguments arguments{MPI_COMBINER_SUBARRAY,
+                            {{&ndims, 1},
+                             {array_of_sizes, ndims},
+                             {array_of_subsizes, ndims},
+                             {array_of_starts, ndims},
+                             {&order, 1}},
+                            {},
+                            {&oldtype, 1}};
+  return CreateDatatype(__func__, newtype, arguments, [&] {
     return MakeSubarray(CheckArray(array_of_sizes, ndims), CheckArray(array_of_subsizes, ndims),
                         CheckArray(array_of_starts, ndims), order, GetLayout(oldtype));
   });
 }
 
 int PMPI_Type_create_resized(MPI_Datatype oldtype, MPI_Aint lb, MPI_Aint extent, MPI_Datatype* newtype) {
-  return CreateDatatype(__func__, newtype,
+  const Arguments arguments{MPI_COMBINER_RESIZED, {}, {{&lb, 1}, {&extent, 1}}, {&oldtype, 1}};
+  return CreateDatatype(__func__, newtype, arguments,
                         [&] { return MemoryType::MakeResized(GetLayout(oldtype), lb, extent); });
 }
 
 int PMPI_Type_dup(MPI_Datatype oldtype, MPI_Datatype* newtype) {
-  const int error_code = CreateDatatype(__func__, newtype, [&] { return GetLayout(oldtype); });
-  if (error_code != MPI_SUCCESS || !GetDatatypeTable().Get(oldtype)->is_committed()) return error_code;
-  return PMPI_Type_commit(newtype);
+  const Arguments arguments{MPI_COMBINER_DUP, {}, {}, {&oldtype, 1}};
+  const int error_code = CreateDatatype(__func__, newtype, arguments, [&] { return GetLayout(oldtype); });
+  if (error_code != MPI_SUCCESS) return error_code;
+  return GuardCall(__func__, [&] {
+    const Datatype& original = *GetDatatypeTable().Get(oldtype);
+    Datatype& copy = *GetDatatypeTable().Get(*newtype);
+    if (original.is_committed()) copy.Commit();
+    original.attributes.CopyTo(oldtype, copy.attributes, *newtype);
+  });
 }
 
 int PMPI_Type_commit(MPI_Datatype* datatype) {
@@ -163,59 +235,7 @@ int PMPI_Type_free(MPI_Datatype* datatype) {
     if (GetDatatypeTable().Get(Dereference(datatype))->predefined_handle() != MPI_DATATYPE_NULL) {
       throw MpiError(MPI_ERR_TYPE, "a predefined datatype cannot be freed");
     }
+    GetDatatypeTable().Get(*datatype)->attributes.DeleteAll(*datatype);
     GetDatatypeTable().Remove(std::exchange(*datatype, MPI_DATATYPE_NULL));
   });
-}
-
-int PMPI_Type_size(MPI_Datatype datatype, int* size) {
-  return GuardCall(__func__, [&] {
-    const uint64_t data_size = GetLayout(datatype)->data_size();
-    Dereference(size) = data_size > INT_MAX ? MPI_UNDEFINED : static_cast<int>(data_size);
-  });
-}
-
-int PMPI_Type_size_x(MPI_Datatype datatype, MPI_Count* size) {
-  return GuardCall(__func__,
-                   [&] { Dereference(size) = static_cast<MPI_Count>(GetLayout(datatype)->data_size()); });
-}
-
-int PMPI_Type_get_extent(MPI_Datatype datatype, MPI_Aint* lb, MPI_Aint* extent) {
-  return GuardCall(__func__, [&] {
-    Dereference(lb) = static_cast<MPI_Aint>(GetLayout(datatype)->lower_bound());
-    Dereference(extent) = static_cast<MPI_Aint>(GetLayout(datatype)->extent());
-  });
-}
-
-int PMPI_Type_get_true_extent(MPI_Datatype datatype, MPI_Aint* true_lb, MPI_Aint* true_extent) {
-  return GuardCall(__func__, [&] {
-    Dereference(true_lb) = static_cast<MPI_Aint>(GetLayout(datatype)->true_lower_bound());
-    Dereference(true_extent) = static_cast<MPI_Aint>(GetLayout(datatype)->true_extent());
-  });
-}
-
-int PMPI_Type_extent(MPI_Datatype datatype, MPI_Aint* extent) {
-  MPI_Aint lower_bound = 0;
-  return PMPI_Type_get_extent(datatype, &lower_bound, extent);
-}
-
-int PMPI_Type_set_name(MPI_Datatype datatype, const char* type_name) {
-  return GuardCall(__func__, [&] { GetDatatypeTable().Get(datatype)->name = &Dereference(type_name); });
-}
-
-int PMPI_Type_get_name(MPI_Datatype datatype, char* type_name, int* resultlen) {
-  return GuardCall(__func__, [&] {
-    ReportText(GetDatatypeTable().Get(datatype)->name, MPI_MAX_OBJECT_NAME, type_name, resultlen);
-  });
-}
-
-int PMPI_Get_address(const void* location, MPI_Aint* address) {
-  return GuardCall(__func__, [&] { Dereference(address) = reinterpret_cast<MPI_Aint>(location); });
-}
-
-MPI_Aint PMPI_Aint_add(MPI_Aint base, MPI_Aint disp) {
-  return static_cast<MPI_Aint>(static_cast<uintptr_t>(base) + static_cast<uintptr_t>(disp));
-}
-
-MPI_Aint PMPI_Aint_diff(MPI_Aint addr1, MPI_Aint addr2) {
-  return static_cast<MPI_Aint>(static_cast<uintptr_t>(addr1) - static_cast<uintptr_t>(addr2));
 }

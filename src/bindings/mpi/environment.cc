@@ -1,9 +1,8 @@
 // Start, end, inquiry, time, memory and error handlers.
 #include <cstdio>
 
-#include "bindings/mpi/attributes.h"
+#include "bindings/mpi/arguments.h"
 #include "bindings/mpi/ensemble_detection.h"
-#include "bindings/mpi/text.h"
 
 using namespace metacomm;
 using namespace metacomm::mpi;
@@ -12,6 +11,12 @@ namespace {
 
 std::thread::id main_thread;
 int thread_level = MPI_THREAD_SINGLE;
+
+int GetErrorClass(int code) {
+  if (const std::optional<UserErrorCode> user_code = FindUserErrorCode(code)) return user_code->error_class;
+  if (DescribeErrorClass(code) == nullptr) ThrowInvalidValue(MPI_ERR_ARG, "error code", code);
+  return code;
+}
 
 // Each handle of a user's error handler is one reference to it.
 MPI_Errhandler CreateErrorHandlerHandle(const std::shared_ptr<ErrorHandler>& handler) {
@@ -41,8 +46,8 @@ int PMPI_Init_thread(int* /*argc*/, char*** /*argv*/, int required, int* provide
 
 int PMPI_Finalize() {
   return GuardCall(__func__, [] {
-    DeleteAttributes(*GetLocalCommunicator(MPI_COMM_SELF));
-    DeleteAttributes(*GetLocalCommunicator(MPI_COMM_WORLD));
+    for (const MPI_Comm comm : {MPI_COMM_SELF, MPI_COMM_WORLD})
+      GetLocalCommunicator(comm)->attributes.DeleteAll(comm);
     FinalizeRuntime();
   });
 }
@@ -89,6 +94,8 @@ int PMPI_Get_processor_name(char* name, int* resultlen) {
   return GuardCall(__func__, [&] { ReportText(GetProcess().host, MPI_MAX_PROCESSOR_NAME, name, resultlen); });
 }
 
+int PMPI_Pcontrol(int /*level*/, ...) { return MPI_SUCCESS; }
+
 double PMPI_Wtime() { return ToSeconds(GetMonotonicTime().time_since_epoch()); }
 
 double PMPI_Wtick() { return ToSeconds(Duration(1)); }
@@ -107,10 +114,19 @@ int PMPI_Free_mem(void* base) {
 }
 
 int PMPI_Error_class(int errorcode, int* errorclass) {
-  return GuardCall(__func__, [&] {
-    if (DescribeErrorClass(errorcode) == nullptr) ThrowInvalidValue(MPI_ERR_ARG, "error code", errorcode);
-    Dereference(errorclass) = errorcode;
-  });
+  return GuardCall(__func__, [&] { Dereference(errorclass) = GetErrorClass(errorcode); });
+}
+
+int PMPI_Add_error_class(int* errorclass) {
+  return GuardCall(__func__, [&] { Dereference(errorclass) = AddUserErrorCode(std::nullopt); });
+}
+
+int PMPI_Add_error_code(int errorclass, int* errorcode) {
+  return GuardCall(__func__, [&] { Dereference(errorcode) = AddUserErrorCode(GetErrorClass(errorclass)); });
+}
+
+int PMPI_Add_error_string(int errorcode, const char* string) {
+  return GuardCall(__func__, [&] { SetUserErrorText(errorcode, &Dereference(string)); });
 }
 
 int PMPI_Error_string(int errorcode, char* string, int* resultlen) {

@@ -54,7 +54,7 @@ int PMPIX_Comm_failure_get_acked(MPI_Comm comm, MPI_Group* failedgrp) {
 }
 
 int PMPIX_Comm_revoke(MPI_Comm comm) {
-  return GuardCall(comm, __func__, [&] { GetEngine().Revoke(GetCommunicator(comm)->context()); });
+  return GuardCall(comm, __func__, [&] { GetEngine().Revoke(GetIntraCommunicator(comm).context()); });
 }
 
 int PMPIX_Comm_is_revoked(MPI_Comm comm, int* flag) {
@@ -66,7 +66,7 @@ int PMPIX_Comm_is_revoked(MPI_Comm comm, int* flag) {
 int PMPIX_Comm_agree(MPI_Comm comm, int* flag) {
   return GuardCall(comm, __func__, [&] {
     const AgreementMessage decision =
-        GetEngine().Agree(GetCommunicator(comm)->context(), static_cast<uint32_t>(Dereference(flag)));
+        GetEngine().Agree(GetIntraCommunicator(comm).context(), static_cast<uint32_t>(Dereference(flag)));
     *flag = static_cast<int>(decision.flag);
     for (const int rank : decision.failed_ranks) {
       if (decision.acknowledged_ranks.contains(rank)) continue;
@@ -79,7 +79,7 @@ int PMPIX_Comm_agree(MPI_Comm comm, int* flag) {
 int PMPIX_Comm_shrink(MPI_Comm comm, MPI_Comm* newcomm) {
   return GuardCall(comm, __func__, [&] {
     Dereference(newcomm) = MPI_COMM_NULL;
-    Communicator& parent = *GetCommunicator(comm);
+    Communicator& parent = GetIntraCommunicator(comm);
     const AgreementMessage decision = GetEngine().Agree(parent.context(), 0);
     std::vector<Rank> survivors;
     for (int rank = 0; rank < parent.size(); ++rank) {

@@ -1,6 +1,6 @@
 #include "bindings/mpi/groups.h"
 
-#include "mpi/runtime/runtime.h"
+#include "bindings/mpi/arguments.h"
 
 namespace metacomm::mpi {
 
@@ -36,12 +36,6 @@ std::vector<Rank> FilterMembers(const Group& group, const Group& other, bool is_
 namespace {
 
 const Group& GetGroup(MPI_Group group) { return *GetGroupTable().Get(group); }
-
-std::span<const int> CheckRankArray(int count, const int* ranks) {
-  CheckNonNegative(MPI_ERR_ARG, "rank count", count);
-  if (count > 0) Dereference(ranks);
-  return {ranks, static_cast<size_t>(count)};
-}
 
 std::vector<int> ExpandRanges(const Group& group, int count, const int (*ranges)[3]) {
   if (count > 0) Dereference(ranges);
@@ -84,8 +78,8 @@ int PMPI_Group_translate_ranks(MPI_Group group1, int n, const int ranks1[], MPI_
   return GuardCall(__func__, [&] {
     const Group& source = GetGroup(group1);
     const Group& destination = GetGroup(group2);
-    CheckRankArray(n, ranks2);
-    for (const int rank : CheckRankArray(n, ranks1)) {
+    CheckArray(ranks2, n, MPI_ERR_ARG);
+    for (const int rank : CheckArray(ranks1, n, MPI_ERR_ARG)) {
       if (rank != MPI_PROC_NULL && (rank < 0 || rank >= source.size()))
         ThrowInvalidValue(MPI_ERR_RANK, "rank", rank);
       *ranks2++ = rank == MPI_PROC_NULL ? rank : destination.FindRank(source.members()[rank]);
@@ -118,12 +112,12 @@ int PMPI_Group_difference(MPI_Group group1, MPI_Group group2, MPI_Group* newgrou
 
 int PMPI_Group_incl(MPI_Group group, int n, const int ranks[], MPI_Group* newgroup) {
   return CreateGroup(__func__, newgroup,
-                     [&] { return SelectMembers(GetGroup(group), CheckRankArray(n, ranks)); });
+                     [&] { return SelectMembers(GetGroup(group), CheckArray(ranks, n, MPI_ERR_ARG)); });
 }
 
 int PMPI_Group_excl(MPI_Group group, int n, const int ranks[], MPI_Group* newgroup) {
   return CreateGroup(__func__, newgroup,
-                     [&] { return ExcludeMembers(GetGroup(group), CheckRankArray(n, ranks)); });
+                     [&] { return ExcludeMembers(GetGroup(group), CheckArray(ranks, n, MPI_ERR_ARG)); });
 }
 
 int PMPI_Group_range_incl(MPI_Group group, int n, int ranges[][3], MPI_Group* newgroup) {

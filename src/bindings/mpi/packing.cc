@@ -1,5 +1,6 @@
 // The calls that deal in portable sizes (mpi/datatype/portable_form.h).
 #include <climits>
+#include <cstring>
 
 #include "mpi/datatype/portable_form.h"
 #include "mpi/runtime/point_to_point.h"
@@ -74,4 +75,34 @@ int PMPI_Get_elements(const MPI_Status* status, MPI_Datatype datatype, int* coun
     const Type& type = *GetDatatypeTable().Get(datatype)->memory_type()->packed_type();
     Dereference(count) = NarrowCount(CountScalars(type, GetStatusSize(Dereference(status))));
   });
+}
+
+int PMPI_Get_elements_x(const MPI_Status* status, MPI_Datatype datatype, MPI_Count* count) {
+  return GuardCall(__func__, [&] {
+    const Type& type = *GetDatatypeTable().Get(datatype)->memory_type()->packed_type();
+    const std::optional<uint64_t> scalar_count = CountScalars(type, GetStatusSize(Dereference(status)));
+    Dereference(count) = scalar_count ? static_cast<MPI_Count>(*scalar_count) : MPI_UNDEFINED;
+  });
+}
+
+int PMPI_Status_set_elements(MPI_Status* status, MPI_Datatype datatype, int count) {
+  return PMPI_Status_set_elements_x(status, datatype, count);
+}
+
+int PMPI_Status_set_elements_x(MPI_Status* status, MPI_Datatype datatype, MPI_Count count) {
+  return GuardCall(__func__, [&] {
+    CheckNonNegative(MPI_ERR_COUNT, "count", count);
+    SetStatusSize(Dereference(status),
+                  GetPortableSize(*GetDatatypeTable().Get(datatype)->memory_type()->packed_type(), count));
+  });
+}
+
+int PMPI_Status_c2f(const MPI_Status* c_status, MPI_Fint* f_status) {
+  return GuardCall(__func__,
+                   [&] { std::memcpy(&Dereference(f_status), &Dereference(c_status), sizeof(MPI_Status)); });
+}
+
+int PMPI_Status_f2c(const MPI_Fint* f_status, MPI_Status* c_status) {
+  return GuardCall(__func__,
+                   [&] { std::memcpy(&Dereference(c_status), &Dereference(f_status), sizeof(MPI_Status)); });
 }

@@ -11,6 +11,24 @@ HandleTable<PendingCall>& GetRequestTable() {
   return table;
 }
 
+MPI_Request PostOperation(const CommunicatorPtr& communicator, std::function<void()> operation) {
+  const auto call = std::make_shared<PendingCall>(PendingCall{
+      .communicator = communicator, .request = {.state = Request::State::kReceiving}, .is_active = true});
+  const MPI_Request handle = GetRequestTable().Insert(call);
+  call->operation_number = communicator->operations().Post([call, operation = std::move(operation)] {
+    std::optional<MpiError> error;
+    try {
+      operation();
+    } catch (const std::exception&) {
+      error = TranslateException();
+    }
+    if (error && error->error_class() == kFatalErrorClass)
+      RaiseError(nullptr, "a non-blocking collective call", *error);
+    call->communicator->engine().Complete(call->request, error);
+  });
+  return handle;
+}
+
 namespace {
 
 // The arguments of one wait or test call.
@@ -34,6 +52,11 @@ class RequestList {
   // Returns whether `goal` is reached, or a request has an error.
   bool Await(Goal goal, bool is_blocking) {
     if (entries_.empty()) return true;
+    // That saves two thread switches. With other requests, it could delay the report of a failure.
+    if (const PendingCall& call = *entries_[0].call;
+        is_blocking && entries_.size() == 1 && call.operation_number != 0) {
+      call.communicator->operations().RunThrough(call.operation_number);
+    }
     Engine& engine = GetEngine();
     Engine::Lock lock = engine.AcquireLock();
     const Stall::Kind stall_kind = !is_blocking                                 ? Stall::Kind::kPoll
@@ -292,6 +315,10 @@ int PMPI_Request_free(MPI_Request* request) {
     DetachRequest(GetRequestTable().Remove(Dereference(request)));
     *request = MPI_REQUEST_NULL;
   });
+}
+
+int PMPI_Status_set_cancelled(MPI_Status* status, int flag) {
+  return GuardCall(__func__, [&] { Dereference(status).private_is_cancelled = flag != 0; });
 }
 
 int PMPI_Test_cancelled(const MPI_Status* status, int* flag) {

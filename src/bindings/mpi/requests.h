@@ -12,9 +12,13 @@ struct PendingCall {
   CommunicatorPtr communicator;
   Request request;
   bool is_active = false;
-  Starter restart;  // Set for a persistent request.
+  Starter restart;                // Set for a persistent request.
+  uint64_t operation_number = 0;  // Of a collective operation, in the communicator's OperationQueue.
 };
 
 HandleTable<PendingCall>& GetRequestTable();
+
+// Returns the request of a non-blocking collective operation, which calls `operation` in its turn.
+MPI_Request PostOperation(const CommunicatorPtr& communicator, std::function<void()> operation);
 
 }  // namespace metacomm::mpi

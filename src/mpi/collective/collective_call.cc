@@ -2,8 +2,8 @@
 
 namespace metacomm::mpi {
 
-CollectiveCall::CollectiveCall(Communicator& communicator, CollectiveTag tag)
-    : communicator_(communicator), engine_(communicator.engine()), tag_(static_cast<int>(tag)) {
+CollectiveCall::CollectiveCall(Communicator& communicator, int tag)
+    : communicator_(communicator), engine_(communicator.engine()), tag_(tag) {
   Engine::Lock lock = engine_.AcquireLock();
   if (const auto error = engine_.FindError(lock, communicator.context(), Lane::kCollective, MPI_PROC_NULL)) {
     throw MpiError(*error);
@@ -29,6 +29,7 @@ void CollectiveCall::Send(int destination, const Block& block) {
   request.block = block;
   Engine::Lock lock = engine_.AcquireLock();
   engine_.StartSend(lock, request, SendMode::kStandard);
+  if (engine_.IsComplete(lock, request) && request.status.MPI_ERROR == MPI_SUCCESS) requests_.pop_back();
 }
 
 void CollectiveCall::SendToAll(const std::vector<int>& destinations, const Block& block) {
@@ -44,19 +45,32 @@ void CollectiveCall::ReceiveInto(int source, const Buffer& buffer) {
 }
 
 std::vector<Block> CollectiveCall::ReceiveAll(const std::vector<int>& sources) {
-  const size_t first_index = requests_.size();
   Engine::Lock lock = engine_.AcquireLock();
   for (const int source : sources) engine_.StartReceive(lock, AddRequest(source));
   std::vector<Block> blocks;
-  for (size_t index = first_index; index < requests_.size(); ++index) {
-    engine_.Wait(lock, requests_[index]);
-    requests_[index].ThrowIfFailed();
-    blocks.push_back(std::move(requests_[index].block));
+  blocks.reserve(sources.size() + 1);
+  for (auto request = std::prev(requests_.end(), std::ssize(sources)); request != requests_.end();
+       ++request) {
+    engine_.Wait(lock, *request);
+    request->ThrowIfFailed();
+    blocks.push_back(std::move(request->block));
   }
   return blocks;
 }
 
+Block CollectiveCall::Receive(int source) {
+  Request& request = AddRequest(source);
+  Engine::Lock lock = engine_.AcquireLock();
+  engine_.StartReceive(lock, request);
+  engine_.Wait(lock, request);
+  request.ThrowIfFailed();
+  Block block = std::move(request.block);
+  requests_.pop_back();
+  return block;
+}
+
 void CollectiveCall::Finish() {
+  if (requests_.empty()) return;
   {
     Engine::Lock lock = engine_.AcquireLock();
     for (Request& request : requests_) engine_.Wait(lock, request);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory_resource>
+
 #include "mpi/runtime/point_to_point.h"
 
 namespace metacomm::mpi {
@@ -8,7 +10,9 @@ namespace metacomm::mpi {
 // The constructor and the methods that wait throw if a member has died or the communicator is revoked.
 class CollectiveCall {
  public:
-  explicit CollectiveCall(Communicator& communicator, CollectiveTag tag = CollectiveTag::kData);
+  explicit CollectiveCall(Communicator& communicator, CollectiveTag tag = CollectiveTag::kData)
+      : CollectiveCall(communicator, static_cast<int>(tag)) {}
+  CollectiveCall(Communicator& communicator, int tag);
   CollectiveCall(const CollectiveCall&) = delete;
   CollectiveCall& operator=(const CollectiveCall&) = delete;
   // Ends the requests that an exception has left.
@@ -27,7 +31,7 @@ class CollectiveCall {
   void ReceiveInto(int source, const Buffer& buffer);
   // Receives from all `sources` concurrently, and returns the unconverted blocks in the same order.
   std::vector<Block> ReceiveAll(const std::vector<int>& sources);
-  Block Receive(int source) { return std::move(ReceiveAll({source})[0]); }
+  Block Receive(int source);
 
   // Waits for every request, and throws the first error.
   void Finish();
@@ -38,7 +42,10 @@ class CollectiveCall {
   Communicator& communicator_;
   Engine& engine_;
   const int tag_;
-  std::deque<Request> requests_;
+  // Small operations allocate nothing.
+  std::array<std::max_align_t, 4096 / sizeof(std::max_align_t)> request_storage_;
+  std::pmr::monotonic_buffer_resource request_memory_{request_storage_.data(), sizeof request_storage_};
+  std::pmr::list<Request> requests_{&request_memory_};
 };
 
 }  // namespace metacomm::mpi

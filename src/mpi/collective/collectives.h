@@ -15,6 +15,13 @@ using BufferParts = std::vector<Buffer>;
 // the block may refer to the buffer.
 Block PackContribution(const Buffer& buffer, bool must_copy = false);
 
+// An error block tells the other ranks about a refusal; this tells the rank that made it.
+void ThrowIfRefused(const Block& block);
+
+// Direct messages, by the other rank. Those between two ranks match in order. Also for an inter-communicator.
+using Transfers = std::vector<std::pair<int, Buffer>>;
+void RunExchange(Communicator& communicator, const Transfers& sends, const Transfers& receives);
+
 void RunBarrier(Communicator& communicator);
 void RunBroadcast(Communicator& communicator, int root, const Buffer& buffer);
 
@@ -32,10 +39,15 @@ void RunAlltoall(Communicator& communicator, const BufferParts& inputs, const Bu
 // RunReduce returns the result on `root`.
 std::optional<Block> RunReduce(Communicator& communicator, int root, const Reducer& reducer,
                                const Block& input);
-Block RunAllreduce(Communicator& communicator, const Reducer& reducer, const Block& input);
+// `input` may borrow `output`.
+void RunAllreduce(Communicator& communicator, const Reducer& reducer, const Block& input,
+                  const Buffer& output);
 // Returns the reduction over all lower ranks, or nothing on rank 0.
 std::optional<Block> RunExclusiveScan(Communicator& communicator, const Reducer& reducer, const Block& input);
-// Gives each rank its number of values, in `counts`, of the reduction.
+// Gives each rank its number of values, in `counts`, of `total`, which rank 0 has.
+void RunBlockScatter(Communicator& communicator, const std::optional<Block>& total,
+                     const std::vector<int>& counts, const Buffer& output);
+// The same for the reduction.
 void RunReduceScatter(Communicator& communicator, const Reducer& reducer, const Block& input,
                       const std::vector<int>& counts, const Buffer& output);
 

@@ -1,10 +1,23 @@
 #include "mpi/common/error.h"
 
 #include <iterator>
+#include <map>
+#include <mutex>
 
 #include "base/error.h"
 
 namespace metacomm::mpi {
+namespace {
+
+std::mutex user_code_mutex;
+int last_used_code = MPI_ERR_LASTCODE;
+
+std::map<int, UserErrorCode>& GetUserErrorCodes() {
+  static auto& codes = *new std::map<int, UserErrorCode>;
+  return codes;
+}
+
+}  // namespace
 
 void ThrowInvalidValue(int error_class, const char* parameter, long long value) {
   throw MpiError(error_class, std::string("invalid ") + parameter + " " + std::to_string(value));
@@ -54,9 +67,36 @@ const char* DescribeErrorClass(int error_class) {
       "MPIX_ERR_PROC_FAILED: process failure",
       "MPIX_ERR_PROC_FAILED_PENDING: process failure, request still pending",
       "MPIX_ERR_REVOKED: communicator revoked",
+      "MPI_ERR_INFO_KEY: invalid info key",
+      "MPI_ERR_INFO_VALUE: invalid info value",
+      "MPI_ERR_INFO_NOKEY: info key not defined",
+      "MPI_ERR_NOT_SAME: arguments differ between ranks",
+      "MPI_ERR_UNSUPPORTED_OPERATION: unsupported operation",
   };
-  static_assert(std::size(kDescriptions) == MPIX_ERR_REVOKED + 1);
-  return error_class >= 0 && error_class <= MPIX_ERR_REVOKED ? kDescriptions[error_class] : nullptr;
+  static_assert(std::size(kDescriptions) == kErrorClassCount);
+  return error_class >= 0 && error_class < kErrorClassCount ? kDescriptions[error_class] : nullptr;
 }
+
+int AddUserErrorCode(std::optional<int> error_class) {
+  const std::lock_guard lock(user_code_mutex);
+  const int code = ++last_used_code;
+  GetUserErrorCodes()[code] = {error_class.value_or(code)};
+  return code;
+}
+
+void SetUserErrorText(int code, const std::string& text) {
+  const std::lock_guard lock(user_code_mutex);
+  const auto entry = GetUserErrorCodes().find(code);
+  if (entry == GetUserErrorCodes().end()) ThrowInvalidValue(MPI_ERR_ARG, "error code", code);
+  entry->second.text = text;
+}
+
+std::optional<UserErrorCode> FindUserErrorCode(int code) {
+  const std::lock_guard lock(user_code_mutex);
+  const auto entry = GetUserErrorCodes().find(code);
+  return entry == GetUserErrorCodes().end() ? std::nullopt : std::optional(entry->second);
+}
+
+int& GetLastUsedErrorCode() { return last_used_code; }
 
 }  // namespace metacomm::mpi

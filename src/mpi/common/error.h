@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <stdexcept>
 #include <string>
 
@@ -31,7 +32,21 @@ inline void CheckNonNegative(int error_class, const char* parameter, long long v
 // Converts the exception that is being handled.
 MpiError TranslateException();
 
-// The name and meaning of an error class, or null if it is not one.
+constexpr int kErrorClassCount = MPI_ERR_UNSUPPORTED_OPERATION + 1;
+
+// The name and meaning of a predefined error class, or null if it is not one.
 const char* DescribeErrorClass(int error_class);
+
+// The error codes and classes that the program adds. These functions are thread-safe.
+struct UserErrorCode {
+  int error_class = 0;
+  std::string text;
+};
+// Without `error_class`, the new code is a class.
+int AddUserErrorCode(std::optional<int> error_class);
+void SetUserErrorText(int code, const std::string& text);
+std::optional<UserErrorCode> FindUserErrorCode(int code);
+// The value of the attribute MPI_LASTUSEDCODE.
+int& GetLastUsedErrorCode();
 
 }  // namespace metacomm::mpi

@@ -20,6 +20,7 @@ enum class HandleKind : uint8_t {
   kRequest,
   kMessage,
   kAttributeKey,
+  kInfo,
 };
 
 // Maps integer handles to objects. The first insertions get the indices 0, 1, ..., which makes the

@@ -1,7 +1,9 @@
 #include "mpi/datatype/datatype.h"
 
 #include <algorithm>
+#include <cstring>
 
+#include "mpi/datatype/block_storage.h"
 #include "mpi/datatype/portable_form.h"
 
 namespace metacomm::mpi {
@@ -79,11 +81,14 @@ constexpr PredefinedType kPredefinedTypes[] = {
     PAIR(MPI_2REAL, kFloat, kFloat),
     PAIR(MPI_2DOUBLE_PRECISION, kDouble, kDouble),
     PAIR(MPI_2INTEGER, kInt32, kInt32),
+    SCALAR(MPI_LB, kByte),
+    SCALAR(MPI_UB, kByte),
 };
 #undef SCALAR
 #undef PAIR
 
 MemoryTypePtr MakePredefinedLayout(const PredefinedType& type) {
+  if (type.handle == MPI_LB || type.handle == MPI_UB) return MemoryType::MakeStruct({});
   MemoryTypePtr value = MemoryType::MakeScalar(type.c_type);
   if (!type.index_type) return value;
   const MemoryTypePtr index = MemoryType::MakeScalar(*type.index_type);
@@ -177,9 +182,11 @@ void Datatype::Commit() {
 }
 
 Block Datatype::Pack(const void* source, uint64_t count) const {
-  Bytes bytes;
-  packer_->Pack(source, count, bytes);
-  return {message_type(), std::move(bytes)};
+  if (count * packed_size_ > PTRDIFF_MAX) throw std::bad_alloc();
+  const auto size = static_cast<size_t>(count * packed_size_);
+  const auto storage = AllocateBlockStorage(size);
+  packer_->PackInto(source, count, storage.get());
+  return {message_type(), {storage, {storage.get(), size}}};
 }
 
 Block Datatype::PackOrBorrow(const void* source, uint64_t count) const {
@@ -192,6 +199,12 @@ Block Datatype::PackOrBorrow(const void* source, uint64_t count) const {
 uint64_t Datatype::Unpack(const Block& message, void* destination, uint64_t capacity) {
   if (!message.type) throw Error(ErrorCode::kConversion, std::string(AsText(message.bytes)));
   if (message.bytes.empty()) return 0;
+  if (is_identity_ && message.type->id() == message_type()->id() &&
+      message.bytes.size() <= capacity * packed_size_) {
+    std::memmove(destination, message.bytes.data(), message.bytes.size());
+    return portable_size_ == packed_size_ ? message.bytes.size()
+                                          : message.bytes.size() / packed_size_ * portable_size_;
+  }
   if (const std::optional<PackedContent> content = FindPackedContent(*message.type)) {
     return UnpackPackedMessage(message, *content, destination, capacity);
   }

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "datatype/packing.h"
+#include "mpi/common/attribute_list.h"
 #include "mpi/common/handle_table.h"
 #include "mpi/datatype/byte_origin.h"
 
@@ -65,7 +66,17 @@ class Datatype {
   // kConversion or kInvalidArgument (the types do not match) and writes nothing, or MPI_ERR_TRUNCATE.
   uint64_t Unpack(const Block& message, void* destination, uint64_t capacity);
 
+  // The call that made the type, as MPI_Type_get_contents reports it.
+  struct Constructor {
+    int combiner = MPI_COMBINER_NAMED;
+    std::vector<int> integers;
+    std::vector<MPI_Aint> addresses;
+    std::vector<std::shared_ptr<Datatype>> datatypes;
+  };
+
   std::string name;
+  Constructor constructor;
+  AttributeList attributes;
 
  private:
   uint64_t UnpackValues(const TypePtr& source_type, ByteView packed, void* destination, uint64_t capacity);

@@ -1,11 +1,12 @@
 #include "mpi/datatype/reduction.h"
 
 #include <complex>
+#include <cstring>
+
+#include "mpi/datatype/block_storage.h"
 
 namespace metacomm::mpi {
 namespace {
-
-using Kernel = void (*)(const void* left, void* right, size_t count);
 
 // Fortran's REAL(16).
 #if defined(__x86_64__) || defined(__i386__)
@@ -16,11 +17,14 @@ using Real16 = long double;
 
 template <typename Value, typename Function>
 Kernel MakeKernel(Function /*function*/) {
-  return [](const void* left, void* right, size_t count) {
-    const auto* left_values = static_cast<const Value*>(left);
-    auto* right_values = static_cast<Value*>(right);
-    for (size_t index = 0; index < count; ++index) {
-      right_values[index] = static_cast<Value>(Function()(left_values[index], right_values[index]));
+  // The operands may be unaligned, and `result` may be `right`.
+  return [](const uint8_t* left, const uint8_t* right, uint8_t* result, size_t count) {
+    for (size_t offset = 0; offset < count * sizeof(Value); offset += sizeof(Value)) {
+      Value left_value, right_value;
+      std::memcpy(&left_value, left + offset, sizeof(Value));
+      std::memcpy(&right_value, right + offset, sizeof(Value));
+      const auto value = static_cast<Value>(Function()(left_value, right_value));
+      std::memcpy(result + offset, &value, sizeof(Value));
     }
   };
 }
@@ -126,6 +130,8 @@ Kernel FindKernel(MPI_Op op, const Datatype& datatype) {
   switch (datatype.predefined_handle()) {
     case MPI_DATATYPE_NULL:
     case MPI_PACKED:
+    case MPI_LB:
+    case MPI_UB:
       return nullptr;
     case MPI_FLOAT_INT:
       return FindLocationKernel<float>(op);
@@ -150,6 +156,7 @@ Kernel FindKernel(MPI_Op op, const Datatype& datatype) {
 }
 
 MPI_Datatype WidenDatatype(MPI_Datatype datatype) {
+  if (GetTransferableDatatype(datatype)->packed_size() == sizeof(int64_t)) return datatype;
   if (datatype == MPI_LONG || datatype == MPI_AINT) return MPI_INT64_T;
   return datatype == MPI_UNSIGNED_LONG ? MPI_UINT64_T : datatype;
 }
@@ -210,11 +217,21 @@ Reducer::Operand Reducer::LoadOperand(const Block& block) const {
 Block Reducer::Combine(const Block& left, const Block& right) const {
   if (!left.type || count_ == 0) return left;
   if (!right.type) return right;
+  const uint64_t size = count_ * datatype_->packed_size();
+  const auto is_in_memory_form = [&](const Block& block) {
+    return block.type->id() == datatype_->message_type()->id() && block.bytes.size() == size;
+  };
+  if (kernel_ != nullptr && datatype_->is_identity() && is_in_memory_form(left) && is_in_memory_form(right)) {
+    auto storage = AllocateBlockStorage(size);
+    kernel_(left.bytes.data(), right.bytes.data(), storage.get(), count_);
+    const ByteView bytes(storage.get(), size);
+    return {left.type, {std::move(storage), bytes}};
+  }
   try {
     const Operand input = LoadOperand(left);
     const Operand result = LoadOperand(right);
     if (kernel_ != nullptr) {
-      kernel_(input.address, result.address, count_);
+      kernel_(input.address, result.address, result.address, count_);
     } else {
       int count = count_;
       MPI_Datatype handle = handle_;

@@ -16,6 +16,8 @@ struct Operation {
 // Has the predefined operations.
 HandleTable<Operation>& GetOperationTable();
 
+using Kernel = void (*)(const uint8_t* left, const uint8_t* right, uint8_t* result, size_t count);
+
 // Applies an operation to blocks of `count` values, which may come from any ABI.
 //
 // Predefined operations compute long, unsigned long and MPI_Aint in 64 bits on every ABI, so a partial
@@ -24,6 +26,12 @@ class Reducer {
  public:
   // Throws MPI_ERR_OP if `op` is not defined for `datatype`.
   Reducer(MPI_Op op, MPI_Datatype datatype, int count);
+
+  Reducer WithCount(int count) const {
+    Reducer result = *this;
+    result.count_ = count;
+    return result;
+  }
 
   bool is_commutative() const { return operation_.is_commutative; }
   // Whether every architecture computes the same bits from the same operands.
@@ -37,7 +45,6 @@ class Reducer {
     std::shared_ptr<std::max_align_t[]> storage;
     uint8_t* address;
   };
-  using Kernel = void (*)(const void* left, void* right, size_t count);
 
   Operand LoadOperand(const Block& block) const;
 

@@ -45,10 +45,10 @@ Context& Engine::LookUpContext(ContextId id) {
   return *context;
 }
 
-std::shared_ptr<Context> Engine::OpenContext(ContextId id, GroupPtr group) {
+std::shared_ptr<Context> Engine::OpenContext(ContextId id, GroupPtr group, int rank) {
   const Lock lock = AcquireLock();
   Context& context = GetContext(id);
-  context.rank = group->FindRank(process_.rank);
+  context.rank = rank;
   context.group = std::move(group);
   context.agreement.Open(
       context.rank, context.group->size(),
@@ -116,7 +116,8 @@ void Engine::RecordFailure(Context& context, Rank process) {
   const int rank = context.group->FindRank(process);
   if (rank == MPI_UNDEFINED) return;
   context.failed_ranks.push_back(rank);
-  context.agreement.HandleFailure(rank);
+  // An inter-communicator has no agreements.
+  if (context.group->FindRank(process_.rank) != MPI_UNDEFINED) context.agreement.HandleFailure(rank);
   // The revoker may have died before it had told every rank.
   if (context.revoker == process) BroadcastRevocation(context);
 }

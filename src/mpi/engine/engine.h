@@ -34,8 +34,8 @@ class Engine final : private MessageReceiver {
   const ProcessContext& process() const { return process_; }
   Lock AcquireLock() { return Lock(messenger_.mutex()); }
 
-  // `group` must contain this process.
-  std::shared_ptr<Context> OpenContext(ContextId id, GroupPtr group);
+  // `group` has the processes that messages can name, and `rank` is the source of those that this one sends.
+  std::shared_ptr<Context> OpenContext(ContextId id, GroupPtr group, int rank);
   // Pending requests still complete.
   void CloseContext(Context& context);
 
@@ -46,6 +46,8 @@ class Engine final : private MessageReceiver {
   void StartMatchedReceive(Lock& lock, Request& request, Message message);
   // The request then completes whatever other ranks do.
   void Cancel(Lock& lock, Request& request);
+  // Ends a request that stands for other work than one message.
+  void Complete(Request& request, const std::optional<MpiError>& error);
   bool IsComplete(Lock& /*lock*/, const Request& request) const {
     if (request.state != Request::State::kDone) return false;
     return !request.is_transmitting || messenger_.IsSendComplete(GetProcess(request), request.sequence);

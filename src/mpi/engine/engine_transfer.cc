@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <climits>
 
+#include "mpi/datatype/block_storage.h"
 #include "mpi/engine/engine.h"
 
 namespace metacomm::mpi {
@@ -173,6 +174,13 @@ void Engine::Cancel(Lock& /*lock*/, Request& request) {
   }
 }
 
+void Engine::Complete(Request& request, const std::optional<MpiError>& error) {
+  const Lock lock = AcquireLock();
+  request.state = State::kDone;
+  if (error) request.Fail(*error);
+  messenger_.NotifyWaiters();
+}
+
 void Engine::WaitForPending(Lock& lock, Request& request) {
   struct {
     Lock& lock;
@@ -254,7 +262,7 @@ uint8_t* Engine::BeginPayload(Peer& peer, Request* request, const TypePtr& type,
       return static_cast<uint8_t*>(request->buffer);
     }
   }
-  const auto storage = std::make_shared_for_overwrite<uint8_t[]>(payload_size);
+  const auto storage = AllocateBlockStorage(payload_size);
   peer.arriving_message = Message{.block = {type, {storage, ByteView(storage.get(), payload_size)}}};
   return storage.get();
 }

@@ -1,5 +1,7 @@
 #include "mpi/reissue/endpoint.h"
 
+#include "mpi/datatype/block_storage.h"
+
 namespace metacomm::mpi {
 namespace {
 
@@ -9,7 +11,7 @@ constexpr size_t kMaxCopiedSize = 64 << 10;
 }  // namespace
 
 uint8_t* ReissueEndpoint::BeginMessage(Rank sender, ByteView header, size_t payload_size) {
-  const auto storage = std::make_shared_for_overwrite<uint8_t[]>(payload_size + header.size());
+  const auto storage = AllocateBlockStorage(payload_size + header.size());
   uint8_t* const header_copy = storage.get() + payload_size;
   std::ranges::copy(header, header_copy);
   arriving_messages_[sender] = {{storage, {header_copy, header.size()}},
@@ -38,7 +40,10 @@ void ReissueEndpoint::Transmit(Rank destination, ByteView header, const Block& b
 }
 
 Block ReissueEndpoint::MakeOwned(const Block& block) {
-  return block.is_borrowed ? Block{block.type, SharedBytes::Copy(block.bytes)} : block;
+  if (!block.is_borrowed) return block;
+  const auto storage = AllocateBlockStorage(block.bytes.size());
+  std::ranges::copy(block.bytes.view(), storage.get());
+  return {block.type, {storage, {storage.get(), block.bytes.size()}}};
 }
 
 }  // namespace metacomm::mpi

@@ -5,27 +5,44 @@
 namespace metacomm::mpi {
 namespace {
 
-// Two of a rank's first million communicators get the same id with a probability of 5e-8.
-ContextId DeriveContextId(ContextId parent, bool is_shrunk, uint64_t index) {
-  return ComputeChecksum(MessageHeader(MessageKind{}, parent, is_shrunk, index)) >> 1;
-}
+// How a context id derives from its parent's.
+enum Derivation : uint8_t { kChild, kShrunk, kGroupChild, kLocal };
 
 }  // namespace
 
-Communicator::Communicator(GroupPtr group, Rank process, std::shared_ptr<ErrorHandler> error_handler)
+ContextId HashContextId(const std::vector<uint64_t>& values) {
+  return ComputeChecksum(Serialize(values)) >> 1;
+}
+
+Communicator::Communicator(GroupPtr group, GroupPtr remote_group, Rank process,
+                           std::shared_ptr<ErrorHandler> error_handler)
     : group_(std::move(group)),
+      remote_group_(std::move(remote_group)),
       rank_(group_->FindRank(process)),
+      local_(is_inter() ? std::make_unique<Communicator>(group_, nullptr, process, nullptr) : nullptr),
       properties_{.error_handler = std::move(error_handler)} {}
 
 void Communicator::Open(Engine& engine, ContextId id) {
   engine_ = &engine;
-  context_ = engine.OpenContext(id, group_);
+  context_ = engine.OpenContext(id, is_inter() ? remote_group_ : group_, rank_);
+  if (local_) local_->Open(engine, HashContextId({id, kLocal}));
 }
 
-ContextId Communicator::TakeChildId() { return DeriveContextId(context_->id, false, child_count_++); }
+void Communicator::Close() {
+  engine_->CloseContext(*context_);
+  if (local_) local_->Close();
+}
+
+ContextId Communicator::TakeChildId() { return HashContextId({context_->id, kChild, child_count_++}); }
+
+ContextId Communicator::TakeGroupChildId(const Group& group, int tag) {
+  const uint64_t key = ComputeChecksum(Serialize(group.members()), tag);
+  const std::lock_guard lock(mutex_);
+  return HashContextId({context_->id, kGroupChild, key, group_child_counts_[key]++});
+}
 
 ContextId Communicator::GetShrunkId(uint64_t agreement_instance) const {
-  return DeriveContextId(context_->id, true, agreement_instance);
+  return HashContextId({context_->id, kShrunk, agreement_instance});
 }
 
 const SiteLayout& Communicator::GetLayout(SiteLayout::Order order) {

@@ -35,6 +35,12 @@ class Buffer {
     return result;
   }
 
+  Buffer Slice(uint64_t first_index, uint64_t count) const {
+    Buffer result = Displace(static_cast<int64_t>(first_index) * datatype_->memory_type()->extent());
+    result.count_ = count;
+    return result;
+  }
+
   Block Pack() const { return datatype_->Pack(address_, count_); }
   Block PackOrBorrow() const { return datatype_->PackOrBorrow(address_, count_); }
   void Unpack(const Block& block) const { datatype_->Unpack(block, address_, count_); }
@@ -54,7 +60,7 @@ class Buffer {
 };
 
 inline void CheckDestination(const Communicator& communicator, int destination, int tag) {
-  if (destination != MPI_PROC_NULL && (destination < 0 || destination >= communicator.size())) {
+  if (destination != MPI_PROC_NULL && (destination < 0 || destination >= communicator.peer_count())) {
     ThrowInvalidValue(MPI_ERR_RANK, "rank", destination);
   }
   CheckNonNegative(MPI_ERR_TAG, "tag", tag);

@@ -20,17 +20,18 @@ std::atomic<Engine*> engine = nullptr;
 std::atomic<bool> is_communication_forbidden = false;
 std::atomic<bool> is_tolerant = false;
 
-thread_local std::array<std::string, MPIX_ERR_REVOKED + 1> error_details;
+thread_local std::array<std::string, kErrorClassCount> error_details;
 
-Communicator& InsertCommunicator(GroupPtr group, std::shared_ptr<ErrorHandler> error_handler) {
-  const auto communicator =
-      std::make_shared<Communicator>(std::move(group), process->rank, std::move(error_handler));
+Communicator& InsertCommunicator(GroupPtr group, GroupPtr remote_group,
+                                 std::shared_ptr<ErrorHandler> error_handler) {
+  const auto communicator = std::make_shared<Communicator>(std::move(group), std::move(remote_group),
+                                                           process->rank, std::move(error_handler));
   communicator->handle = communicators->Insert(communicator);
   return *communicator;
 }
 
 void AddPredefinedCommunicator(std::vector<Rank> members, const char* name) {
-  InsertCommunicator(std::make_shared<Group>(std::move(members)),
+  InsertCommunicator(std::make_shared<Group>(std::move(members)), nullptr,
                      GetErrorHandlerTable().Get(MPI_ERRORS_ARE_FATAL))
       .AccessProperties([&](auto& properties) { properties.name = name; });
 }
@@ -122,13 +123,20 @@ const CommunicatorPtr& GetCommunicator(MPI_Comm handle) {
   return communicators->Get(handle);
 }
 
+Communicator& GetIntraCommunicator(MPI_Comm handle) {
+  Communicator& communicator = *GetCommunicator(handle);
+  if (communicator.is_inter()) throw MpiError(MPI_ERR_COMM, "the call needs an intra-communicator");
+  return communicator;
+}
+
 const CommunicatorPtr& GetLocalCommunicator(MPI_Comm handle) {
   GetProcess();
   return communicators->Get(handle);
 }
 
-MPI_Comm AddCommunicator(Communicator& parent, ContextId id, GroupPtr group) {
-  Communicator& communicator = InsertCommunicator(std::move(group), parent.GetErrorHandler());
+MPI_Comm AddCommunicator(Communicator& parent, ContextId id, GroupPtr group, GroupPtr remote_group) {
+  Communicator& communicator =
+      InsertCommunicator(std::move(group), std::move(remote_group), parent.GetErrorHandler());
   communicator.Open(parent.engine(), id);
   return communicator.handle;
 }
@@ -136,7 +144,7 @@ MPI_Comm AddCommunicator(Communicator& parent, ContextId id, GroupPtr group) {
 void RemoveCommunicator(MPI_Comm handle) {
   const CommunicatorPtr communicator = communicators->Remove(handle);
   // Any other reference is a request's, which may be persistent and start a receive later.
-  if (communicator.use_count() == 1) GetEngine().CloseContext(communicator->context());
+  if (communicator.use_count() == 1) communicator->Close();
 }
 
 HandleTable<const Group>& GetGroupTable() {
@@ -175,6 +183,7 @@ void RecordError(const MpiError& error) {
 
 std::string DescribeError(int error_class) {
   const char* const description = DescribeErrorClass(error_class);
+  if (const std::optional<UserErrorCode> code = FindUserErrorCode(error_class)) return code->text;
   if (description == nullptr) return "error code " + std::to_string(error_class);
   const std::string& details = error_details[error_class];
   return details.empty() ? description : description + (": " + details);

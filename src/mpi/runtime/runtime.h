@@ -18,14 +18,15 @@ void ForbidCommunication();
 // Records that the program handles errors, so that a death does not end the job by itself.
 void TolerateFailures();
 
-// These four throw unless MPI is initialized and not finalized.
+// These five throw unless MPI is initialized and not finalized.
 const ProcessContext& GetProcess();
 Engine& GetEngine();
 const CommunicatorPtr& GetCommunicator(MPI_Comm handle);
+Communicator& GetIntraCommunicator(MPI_Comm handle);
 // Does not join the job, so the communicator may not be open.
 const CommunicatorPtr& GetLocalCommunicator(MPI_Comm handle);
 // Returns the handle of a new communicator that inherits the error handler of `parent`.
-MPI_Comm AddCommunicator(Communicator& parent, ContextId id, GroupPtr group);
+MPI_Comm AddCommunicator(Communicator& parent, ContextId id, GroupPtr group, GroupPtr remote_group = nullptr);
 void RemoveCommunicator(MPI_Comm handle);
 
 // These have the predefined objects.

@@ -1,0 +1,88 @@
+#include "mpi/collective/inter_collectives.h"
+
+#include <climits>
+
+#include "base/serialization.h"
+#include "mpi/collective/team.h"
+
+namespace metacomm::mpi {
+namespace {
+
+Block SwapBlocks(Communicator& communicator, int peer, int tag, const Block& block) {
+  CollectiveCall call(communicator, tag);
+  call.Send(peer, block);
+  Block result = call.Receive(peer);
+  call.Finish();
+  return result;
+}
+
+Block BroadcastLocally(Communicator& local, int root, Block block) {
+  CollectiveCall call(local, CollectiveTag::kBroadcast);
+  block = BroadcastBlock(call, root, std::move(block));
+  call.Finish();
+  return block;
+}
+
+// Returns the other group's reduction on rank 0.
+std::optional<Block> SwapReductions(Communicator& communicator, const Reducer& reducer, const Block& input) {
+  const std::optional<Block> total = RunReduce(communicator.local(), 0, reducer, input);
+  if (!total) return std::nullopt;
+  return SwapBlocks(communicator, 0, static_cast<int>(CollectiveTag::kData), *total);
+}
+
+}  // namespace
+
+void RunInterBarrier(Communicator& communicator) {
+  RunBarrier(communicator.local());
+  if (communicator.rank() == 0) SwapBlocks(communicator, 0, static_cast<int>(CollectiveTag::kBarrier), {});
+  RunBarrier(communicator.local());
+}
+
+void RunInterBroadcast(Communicator& communicator, int root, const Buffer& buffer) {
+  if (root == MPI_PROC_NULL) return;
+  CollectiveCall call(communicator, CollectiveTag::kBroadcast);
+  if (root != MPI_ROOT) {
+    return buffer.Unpack(
+        BroadcastLocally(communicator.local(), 0, call.rank() == 0 ? call.Receive(root) : Block()));
+  }
+  const Block block = PackContribution(buffer);
+  call.Send(0, block);
+  call.Finish();
+  ThrowIfRefused(block);
+}
+
+void RunInterReduce(Communicator& communicator, int root, const Reducer& reducer, const Buffer& buffer) {
+  if (root == MPI_PROC_NULL) return;
+  CollectiveCall call(communicator);
+  if (root == MPI_ROOT) {
+    call.ReceiveInto(0, buffer);
+  } else if (const auto total = RunReduce(communicator.local(), 0, reducer, PackContribution(buffer))) {
+    call.Send(root, *total);
+  }
+  call.Finish();
+}
+
+void RunInterAllreduce(Communicator& communicator, const Reducer& reducer, const Block& input,
+                       const Buffer& output) {
+  output.Unpack(BroadcastLocally(communicator.local(), 0,
+                                 SwapReductions(communicator, reducer, input).value_or(Block())));
+}
+
+void RunInterReduceScatter(Communicator& communicator, const Reducer& reducer, const Block& input,
+                           const std::vector<int>& counts, const Buffer& output) {
+  RunBlockScatter(communicator.local(), SwapReductions(communicator, reducer, input), counts, output);
+}
+
+std::vector<int64_t> SwapBetweenLeaders(Communicator& local, int leader, Communicator* bridge,
+                                        int remote_leader, int tag, const std::vector<int64_t>& values) {
+  Block block;
+  if (local.rank() == leader) {
+    // Apart from the tags of the bridge's own collective operations.
+    constexpr int kFirstTag = 16;
+    block = SwapBlocks(*bridge, remote_leader, kFirstTag + tag % (INT_MAX - kFirstTag),
+                       {nullptr, Serialize(values)});
+  }
+  return Deserialize<std::vector<int64_t>>(BroadcastLocally(local, leader, block).bytes);
+}
+
+}  // namespace metacomm::mpi

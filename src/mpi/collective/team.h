@@ -1,0 +1,37 @@
+// The steps of collective operations inside one team of a SiteLayout, and between teams.
+#pragma once
+
+#include "mpi/collective/collective_call.h"
+
+namespace metacomm::mpi {
+
+using Order = SiteLayout::Order;
+using Team = std::vector<int>;
+using Combiner = std::function<Block(const Block& left, const Block& right)>;
+
+size_t FindIndex(const Team& team, int rank);
+Team GetLeaders(const SiteLayout& layout);
+// Whether all ranks are at one site, and so few that each may talk to every other.
+bool IsCompact(const CollectiveCall& call);
+
+// A binomial tree from `source`, which alone passes a block. Returns it on every member.
+Block BroadcastInTeam(CollectiveCall& call, const Team& team, int source, Block block);
+// The same for all teams.
+Block BroadcastBlock(CollectiveCall& call, int root, Block block);
+
+// Returns the blocks of `ranks` in order, with `own_block` for this rank if it is among them.
+std::vector<Block> CollectBlocks(CollectiveCall& call, Team ranks, const Block& own_block);
+// The same after sending `own_block` to each of them.
+std::vector<Block> ExchangeBlocks(CollectiveCall& call, const Team& ranks, const Block& own_block);
+// Returns the team's bundle on its first member.
+std::optional<Block> BundleInTeam(CollectiveCall& call, const Team& team, const Block& block);
+
+// These three combine the same operands: those of a binomial tree in rank order.
+Block CombineInTreeOrder(const Combiner& combine, std::vector<Block> blocks);
+// Returns the result on the team's first member.
+std::optional<Block> ReduceInTeam(CollectiveCall& call, const Team& team, const Combiner& combine,
+                                  Block block);
+// By recursive doubling, for a compact communicator. Every rank computes the result.
+Block ReduceOnEveryRank(CollectiveCall& call, const Combiner& combine, Block block);
+
+}  // namespace metacomm::mpi
