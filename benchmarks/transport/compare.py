@@ -1,4 +1,4 @@
-"""Compares the site transports with Open MPI on this host, in alternating runs (docs/internals/transports.md)."""
+"""Compares the site transports with Open MPI and MPICH on this host, in alternating runs."""
 
 import argparse
 import json
@@ -15,18 +15,22 @@ OVERSUBSCRIBED_RANK_COUNT = 16
 OVERSUBSCRIBED_CORE_COUNT = 2
 
 
-def build_commands(prefix: Path, directory: Path, transport: str, mode: str) -> dict[str, list[str]]:
+def build_commands(
+    prefix: Path, directory: Path, transport: str, mode: str, host_rank_count: int
+) -> dict[str, list[str]]:
     """Returns the command line of each implementation that has this transport."""
-    rank_count = str(2 if mode == "pair" else OVERSUBSCRIBED_RANK_COUNT)
+    rank_count = str({"pair": 2, "ring": OVERSUBSCRIBED_RANK_COUNT}.get(mode, host_rank_count))
     cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[-OVERSUBSCRIBED_CORE_COUNT:]))
-    confinement = [] if mode == "pair" else ["taskset", "--cpu-list", cores]
+    confinement = [] if mode != "ring" else ["taskset", "--cpu-list", cores]
     launchers = {"metacomm": [str(prefix / "bin/mpiexec.metacomm"), "--transport", transport]}
     if transport in OPEN_MPI_TRANSPORTS:
         launchers["open_mpi"] = [
             *("mpirun.openmpi", "--allow-run-as-root", "--oversubscribe", "--bind-to", "none"),
             *("--mca", "pml", "ob1", "--mca", "btl", OPEN_MPI_TRANSPORTS[transport]),
-            *("--mca", "btl_tcp_if_include", "lo", "--mca", "mpi_yield_when_idle", str(int(mode != "pair"))),
+            *("--mca", "btl_tcp_if_include", "lo", "--mca", "mpi_yield_when_idle", str(int(mode == "ring"))),
         ]
+    if mode == "host" and transport == "shm":
+        launchers["mpich"] = ["mpiexec.mpich"]
     return {
         name: [*confinement, *launcher, "-n", rank_count, str(directory / name), mode]
         for name, launcher in launchers.items()
@@ -47,8 +51,8 @@ def measure(commands: dict[str, list[str]], run_count: int) -> dict[str, dict[st
 def format_row(transport: str, metric: str, values: dict[str, list[float]]) -> str:
     medians = {name: statistics.median(runs) for name, runs in values.items()}
     cells = [f"{name} {medians[name]:g} ({min(runs):g} to {max(runs):g})" for name, runs in values.items()]
-    if "open_mpi" in medians:
-        cells.append(f"ratio {medians['metacomm'] / medians['open_mpi']:.2f}")
+    if peer_medians := [median for name, median in medians.items() if name != "metacomm"]:
+        cells.append(f"ratio {medians['metacomm'] / min(peer_medians):.2f}")
     return f"{transport} {metric:22} " + "   ".join(f"{cell:34}" for cell in cells).rstrip()
 
 
@@ -56,7 +60,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--prefix", type=Path, default=Path("build"), help="build or installation directory")
     parser.add_argument("--transports", nargs="+", default=["tcp", "shm", "ofi"])
-    parser.add_argument("--modes", nargs="+", choices=["pair", "ring"], default=["pair", "ring"])
+    parser.add_argument("--modes", nargs="+", choices=["pair", "ring", "host"], default=["pair", "ring"])
+    parser.add_argument("--ranks", type=int, default=8, help="of the mode host")
     parser.add_argument("--runs", type=int, default=5)
     arguments = parser.parse_args()
     prefix = arguments.prefix.resolve()
@@ -65,11 +70,12 @@ def main() -> None:
         for name, compiler in {
             "metacomm": prefix / "bin/mpicc.metacomm",
             "open_mpi": "mpicc.openmpi",
+            "mpich": "mpicc.mpich",
         }.items():
             subprocess.run([str(compiler), "-O2", SOURCE_PATH, "-o", directory / name], check=True)
         for transport in arguments.transports:
             for mode in arguments.modes:
-                commands = build_commands(prefix, directory, transport, mode)
+                commands = build_commands(prefix, directory, transport, mode, arguments.ranks)
                 for metric, values in measure(commands, arguments.runs).items():
                     print(format_row(transport, metric, values), flush=True)
 

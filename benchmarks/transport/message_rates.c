@@ -1,13 +1,14 @@
 // Measures messaging inside one site with any MPI, checks every message, and prints one JSON object.
 //   message_rates pair    two ranks: 8-byte latency, 1 MiB ping-pong and 1 MiB streaming bandwidth
-//   message_rates ring    any number of ranks: the time for a token to visit all of them
+//   message_rates host    the microseconds of collective operations and, between two ranks, of many small
+//   sends message_rates ring    any number of ranks: the time for a token to visit all of them
 #include <mpi.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 
-enum { kLargeSize = 1 << 20, kWindowSize = 16, kSampleCount = 21 };
+enum { kLargeSize = 1 << 20, kWindowSize = 16, kRequestCount = 100000, kSampleCount = 21 };
 static const double kSampleSeconds = 0.02;
 
 static int rank;
@@ -57,6 +58,66 @@ static void StreamWindow(size_t size) {
   }
 }
 
+static void WaitForManySends(size_t size) {
+  static MPI_Request requests[kRequestCount];
+  ++sequence;
+  StampMessage(size);
+  for (int index = 0; index < kRequestCount && rank == 1; ++index) {
+    MPI_Isend(send_buffer, (int)size, MPI_BYTE, 0, 0, MPI_COMM_WORLD, &requests[index]);
+  }
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (rank == 1) MPI_Waitall(kRequestCount, requests, MPI_STATUSES_IGNORE);
+  for (int index = 0; index < kRequestCount && rank == 0; ++index) {
+    MPI_Recv(receive_buffer, (int)size, MPI_BYTE, 1, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    CheckMessage(size);
+  }
+}
+
+static void RunBarrier(size_t size) {
+  (void)size;
+  MPI_Barrier(MPI_COMM_WORLD);
+}
+
+static void RunNonblockingBarrier(size_t size) {
+  (void)size;
+  MPI_Request request;
+  MPI_Ibarrier(MPI_COMM_WORLD, &request);
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+}
+
+// The root changes, so that no rank can run ahead.
+static void RunBroadcast(size_t size) {
+  const int root = (int)(++sequence % rank_count);
+  StampMessage(size);
+  MPI_Bcast(rank == root ? send_buffer : receive_buffer, (int)size / 8, MPI_UINT64_T, root, MPI_COMM_WORLD);
+  if (rank != root) CheckMessage(size);
+}
+
+static void RunAllreduce(size_t size) {
+  ++sequence;
+  StampMessage(size);
+  MPI_Allreduce(send_buffer, receive_buffer, (int)size / 8, MPI_UINT64_T, MPI_SUM, MPI_COMM_WORLD);
+  receive_buffer[0] /= rank_count;
+  if (size > 8) receive_buffer[size / 8 - 1] /= rank_count;
+  CheckMessage(size);
+}
+
+static void RunAllgather(size_t size) {
+  ++sequence;
+  StampMessage(size);
+  MPI_Allgather(send_buffer, (int)size / 8, MPI_UINT64_T, receive_buffer, (int)size / 8, MPI_UINT64_T,
+                MPI_COMM_WORLD);
+  CheckMessage(size * rank_count);
+}
+
+static void RunAlltoall(size_t size) {
+  ++sequence;
+  for (int peer = 1; peer <= rank_count; ++peer) StampMessage(size * peer);
+  MPI_Alltoall(send_buffer, (int)size / 8, MPI_UINT64_T, receive_buffer, (int)size / 8, MPI_UINT64_T,
+               MPI_COMM_WORLD);
+  CheckMessage(size * rank_count);
+}
+
 static int CompareDoubles(const void* left, const void* right) {
   return (*(const double*)left > *(const double*)right) - (*(const double*)left < *(const double*)right);
 }
@@ -80,6 +141,25 @@ static double MeasureCall(void (*function)(size_t), size_t size) {
   return samples[kSampleCount / 2] / call_count;
 }
 
+static void MeasureHost(void) {
+  const struct {
+    const char* name;
+    void (*function)(size_t);
+    size_t size;
+    int needs_pair;
+  } cases[] = {{"barrier", RunBarrier, 0, 0},           {"ibarrier", RunNonblockingBarrier, 0, 0},
+               {"bcast_8", RunBroadcast, 8, 0},         {"bcast_1m", RunBroadcast, kLargeSize, 0},
+               {"allreduce_8", RunAllreduce, 8, 0},     {"allreduce_1m", RunAllreduce, kLargeSize, 0},
+               {"allgather_8", RunAllgather, 8, 0},     {"alltoall_8", RunAlltoall, 8, 0},
+               {"stream_16x4k", StreamWindow, 4096, 1}, {"waitall_100000", WaitForManySends, 8, 1}};
+  for (size_t index = 0; index < sizeof cases / sizeof cases[0]; ++index) {
+    if (cases[index].needs_pair && rank_count != 2) continue;
+    const double seconds = MeasureCall(cases[index].function, cases[index].size);
+    if (rank == 0) printf("%s\"%s_us\": %.3f", index == 0 ? "{" : ", ", cases[index].name, seconds * 1e6);
+  }
+  if (rank == 0) puts("}");
+}
+
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
@@ -94,6 +174,8 @@ int main(int argc, char** argv) {
       printf("{\"latency_us\": %.3f, \"ping_pong_mb_s\": %.0f, \"stream_mb_s\": %.0f}\n",
              round_microseconds / 2, ping_pong_rate, stream_rate);
     }
+  } else if (argc == 2 && strcmp(argv[1], "host") == 0) {
+    MeasureHost();
   } else if (rank == 0) {
     printf("{\"oversubscribed_hop_us\": %.3f}\n", round_microseconds / rank_count);
   }

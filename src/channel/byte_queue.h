@@ -20,7 +20,7 @@ class ByteQueue {
   void ForEachPiece(uint64_t offset, Function&& function) const {
     for (auto chunk = std::ranges::upper_bound(chunks_, offset, {}, &Chunk::end_offset);
          chunk != chunks_.end(); ++chunk) {
-      if (!function(chunk->bytes.view().last(chunk->end_offset - offset))) return;
+      if (!function(chunk->GetBytes().last(chunk->end_offset - offset))) return;
       offset = chunk->end_offset;
     }
     if (offset < end_offset_) function(ByteView(tail_).last(end_offset_ - offset));
@@ -35,6 +35,9 @@ class ByteQueue {
   struct Chunk {
     uint64_t end_offset;
     SharedBytes bytes;
+    Bytes tail;  // Instead of `bytes`.
+
+    ByteView GetBytes() const { return tail.empty() ? bytes.view() : tail; }
   };
 
   void SealTail();

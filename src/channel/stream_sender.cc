@@ -9,6 +9,10 @@ using Microseconds = std::chrono::microseconds;
 constexpr uint64_t kInitialCongestionWindow = 1 << 20;
 constexpr uint64_t kMinCongestionWindow = 64 << 10;
 constexpr uint64_t kWindowIncreasePerRoundTrip = 64 << 10;
+// The window exceeds this only on a path that is shown to hold more, since the excess would wait in a queue.
+constexpr uint64_t kMinWindowLimit = 4 << 20;
+// The limit in bandwidth-delay products. It leaves room for a path whose rate is still rising.
+constexpr double kWindowLimitGain = 4;
 constexpr Duration kMinProbeInterval = 25ms;
 constexpr Duration kMaxProbeInterval = 250ms;
 
@@ -21,6 +25,7 @@ StreamSender::StreamSender(const ChannelOptions& options)
       credit_limit_(window_size_),
       congestion_window_(std::clamp(kInitialCongestionWindow, min_congestion_window_, window_size_)),
       slow_start_threshold_(window_size_),
+      window_limit_(std::clamp(kMinWindowLimit, min_congestion_window_, window_size_)),
       probe_interval_(kMinProbeInterval) {}
 
 uint64_t StreamSender::GetSendLimit() const {
@@ -77,19 +82,36 @@ void StreamSender::HandleAcknowledgement(const Acknowledgement& acknowledgement,
   if (acknowledgement.latest_timestamp > acknowledged_timestamp_) {
     acknowledged_timestamp_ = acknowledgement.latest_timestamp;
     round_trip_time_ = now - (*clock_origin_ + Microseconds(acknowledged_timestamp_));
+    min_round_trip_time_ = std::min(min_round_trip_time_, round_trip_time_);
   }
   const uint64_t size = offset - queue_.begin_offset();
-  congestion_window_ += congestion_window_ < slow_start_threshold_
-                            ? size
-                            : size * kWindowIncreasePerRoundTrip / congestion_window_;
-  congestion_window_ = std::min(congestion_window_, window_size_);
+  congestion_window_ +=
+      congestion_window_ < slow_start_threshold_
+          ? size
+          : size * std::max(kWindowIncreasePerRoundTrip, congestion_window_ / 16) / congestion_window_;
   queue_.DiscardUntil(offset);
+  UpdateWindowLimit(now);
+  congestion_window_ = std::min(congestion_window_, window_limit_);
   early_size_ = acknowledgement.ranges.size();
   DetectLosses(acknowledgement);
   if (!lost_.empty()) {
     lost_.Erase(0, offset);
     lost_.Erase(acknowledgement.ranges);
   }
+}
+
+void StreamSender::UpdateWindowLimit(TimePoint now) {
+  const Duration duration = now - round_start_time_;
+  if (duration <= min_round_trip_time_ / 2) return;
+  const auto size = static_cast<double>(queue_.begin_offset() - round_start_offset_);
+  const auto limit =
+      static_cast<uint64_t>(kWindowLimitGain * size * ToSeconds(min_round_trip_time_) / ToSeconds(duration));
+  // Without a queue, a low rate shows only that there was little to send.
+  if (limit > window_limit_ || round_trip_time_ / 3 > min_round_trip_time_) {
+    window_limit_ = std::clamp(std::max(limit, kMinWindowLimit), min_congestion_window_, window_size_);
+  }
+  round_start_time_ = now;
+  round_start_offset_ = queue_.begin_offset();
 }
 
 void StreamSender::DetectLosses(const Acknowledgement& acknowledgement) {

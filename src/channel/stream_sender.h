@@ -38,6 +38,7 @@ class StreamSender {
   uint64_t GetSendLimit() const;
   bool HasSendableData() const { return !lost_.empty() || next_offset_ < GetSendLimit(); }
   uint64_t GetNextTimestamp(TimePoint now);
+  void UpdateWindowLimit(TimePoint now);
   void DetectLosses(const Acknowledgement& acknowledgement);
 
   const uint64_t window_size_;
@@ -47,6 +48,10 @@ class StreamSender {
   uint64_t credit_limit_;
   uint64_t congestion_window_;
   uint64_t slow_start_threshold_;
+  uint64_t window_limit_;  // Of the congestion window, from the measured rate and delay.
+  Duration min_round_trip_time_ = Duration::max();
+  TimePoint round_start_time_;
+  uint64_t round_start_offset_ = 0;
   uint64_t recovery_offset_ = 0;            // Losses of earlier bytes do not shrink the window again.
   std::deque<Transmission> transmissions_;  // Neither acknowledged nor overdue, in order of timestamp.
   RangeSet overdue_;                        // Lost unless an acknowledgement lists it.

@@ -3,7 +3,8 @@
 namespace metacomm {
 namespace {
 
-constexpr uint32_t kWindowSize = 4 << 20;
+// Twice what a link of 1 Gb/s and 80 ms holds. The channel uses only as much as its path needs.
+constexpr uint32_t kWindowSize = 40 << 20;
 constexpr size_t kMaxPacketSize = (16 << 10) - sizeof(PacketHeader);
 // Bytes are copied into the channel only this far ahead of their transmission.
 constexpr size_t kMaxRoutedQueueSize = 256 << 10;

@@ -16,7 +16,7 @@ constexpr Duration kExitDrainTimeout = 40ms;
 // Changes of membership are gathered for this long, since each announcement goes to every MPI rank.
 constexpr Duration kAnnouncementDelay = 5ms;
 // Packets for a rank, or for a gateway that forwards them, are dropped beyond this backlog.
-constexpr size_t kMaxPacketBacklog = 4 << 20;
+constexpr size_t kMaxPacketBacklog = 40 << 20;
 // While all ranks together have more than this queued, each may have only kMinPacketBacklog.
 constexpr uint64_t kMaxTotalBacklog = 128 << 20;
 constexpr size_t kMinPacketBacklog = 256 << 10;

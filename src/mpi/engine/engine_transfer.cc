@@ -13,6 +13,9 @@ using State = Request::State;
 
 // The credit that an unmatched message takes in addition to its payload.
 constexpr uint64_t kMessageOverhead = 128;
+// Such a payload takes little more memory than its offer would, so it is sent even without credit. The send
+// still awaits its match, but the receive needs no round trip.
+constexpr uint64_t kMaxUnofferedSize = 512;
 
 // ByteReader::ReadVarint, with the common single byte inlined.
 uint64_t ReadField(ByteReader& reader, uint64_t maximum = UINT64_MAX) {
@@ -62,8 +65,9 @@ void Engine::StartSend(Lock& /*lock*/, Request& request, SendMode mode) {
   const uint64_t address = MakeAddress(context.id, request.lane);
   const uint64_t size = request.GetPayload().size();
   const auto cost = static_cast<int64_t>(size + kMessageOverhead);
-  request.is_offered = cost > peer.credit && mode != SendMode::kBuffered;
-  if (request.is_offered || mode == SendMode::kSynchronous) {
+  const bool lacks_credit = cost > peer.credit && mode != SendMode::kBuffered;
+  request.is_offered = lacks_credit && size > kMaxUnofferedSize;
+  if (lacks_credit || mode == SendMode::kSynchronous) {
     request.transfer_id = next_transfer_id_++;
     request.state = State::kAwaitingPeer;
     awaiting_sends_.emplace(request.transfer_id, &request);
