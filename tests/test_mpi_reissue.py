@@ -42,6 +42,7 @@ def read_executions(workspace):
         ("nonblocking split", {}, CRASHES),
         ("polling synchronous", {}, CRASHES),
         ("counted", {}, CRASHES),
+        ("reduces", {"stateless_collectives": True}, CRASHES),
         ("long_tasks", {}, CRASHES),
         ("long_tasks long_answers", {"task_messages": 2}, [*CRASHES, "between:17:1"]),
         ("long_answers stamped", {"result_messages": 3}, [*CRASHES, "between:17:1"]),

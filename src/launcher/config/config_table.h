@@ -1,13 +1,12 @@
 // Typed access to one table of a TOML file. Every error names the file, line and key.
 #pragma once
 
-#include <toml++/toml.h>
-
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/error.h"
+#include "base/toml_library.h"
 
 namespace metacomm {
 

@@ -29,7 +29,7 @@ MpiReissueRules ParseMpiReissueTable(const ConfigTable& root) {
   MpiReissueRules rules;
   const auto table = root.GetTable(
       "mpi_reissue", {"task_tags", "result_tags", "task_messages", "result_messages", "prologue_messages",
-                      "stop_tags", "persistent_tags", "persistent_broadcasts"});
+                      "stop_tags", "persistent_tags", "persistent_broadcasts", "stateless_collectives"});
   if (!table) return rules;
   rules.task_tags = ParseRequiredTags(*table, "task_tags");
   rules.result_tags = ParseRequiredTags(*table, "result_tags");
@@ -37,6 +37,7 @@ MpiReissueRules ParseMpiReissueTable(const ConfigTable& root) {
   rules.result_message_count = ParseMessageCount(*table, "result_messages", rules.result_message_count);
   rules.prologue_message_count = table->GetInteger("prologue_messages", 0, 0, kMaximumMessageCount);
   rules.has_persistent_broadcasts = table->GetBoolean("persistent_broadcasts", false);
+  rules.has_stateless_collectives = table->GetBoolean("stateless_collectives", false);
   for (const auto& [key, tags] :
        {std::pair("stop_tags", &rules.stop_tags), {"persistent_tags", &rules.persistent_tags}}) {
     *tags = table->GetNonNegativeIntegers(key);

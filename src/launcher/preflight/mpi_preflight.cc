@@ -90,10 +90,19 @@ int RunMpiPreflight(RunOptions options, Duration timeout) {
     fmt::print("re-issue: the program does not fit\n  reason: {}\n", problem);
     return declared_rules.is_enabled() ? kExitFailure : kExitSuccess;
   }
+  const bool fits = !analysis.has_later_contributions || declared_rules.has_stateless_collectives;
+  if (!fits) {
+    fmt::print(
+        "re-issue: the program does not fit as it stands\n  reason: after its first task, a worker "
+        "contributes to a "
+        "reduction, gather or similar operation. Set stateless_collectives only if those values do not "
+        "depend on "
+        "its tasks, or do not matter, as with timings.\n");
+  }
   fmt::print(
       "re-issue: a used and a fresh process give the same answer. This table fits the messages seen:\n\n{}",
       FormatMpiReissueTable(analysis));
-  return kExitSuccess;
+  return fits || !declared_rules.is_enabled() ? kExitSuccess : kExitFailure;
 }
 
 }  // namespace metacomm

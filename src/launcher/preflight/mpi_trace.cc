@@ -93,15 +93,6 @@ uint32_t FindCommonCount(const std::vector<std::span<const Event>>& groups, cons
              : 0;
 }
 
-std::string DescribeMisuse(Rank rank, const Event& event) {
-  const std::string action =
-      event.kind == "message"
-          ? fmt::format("sends rank {} a message with tag {} that is no answer", event.peer, event.tag)
-          : "contributes to a reduction, gather or similar operation";
-  return fmt::format("after its first task, rank {} {}; a restarted worker would lack the state for that",
-                     rank, action);
-}
-
 // Finds the end of the worker's prologue, and checks what follows.
 void CheckWorker(Rank rank, const WorkerTrace& worker, MpiTraceAnalysis& analysis) {
   MpiReissueRules& rules = analysis.rules;
@@ -119,7 +110,15 @@ void CheckWorker(Rank rank, const WorkerTrace& worker, MpiTraceAnalysis& analysi
   for (const Event& event : std::span(first_result, worker.events.data() + worker.events.size())) {
     analysis.has_later_broadcasts |= event.is_input && event.kind == "broadcast";
     if (event.is_input || event.kind == "barrier" || event.HasTag(rules.result_tags)) continue;
-    if (analysis.problem.empty()) analysis.problem = DescribeMisuse(rank, event);
+    if (event.kind != "message") {
+      analysis.has_later_contributions = true;
+    } else if (analysis.problem.empty()) {
+      analysis.problem = fmt::format(
+          "after its first task, rank {} sends rank {} a message with tag {} that is no answer; a restarted "
+          "worker "
+          "would lack the state for that",
+          rank, event.peer, event.tag);
+    }
   }
 }
 
@@ -163,6 +162,7 @@ std::string FormatMpiReissueTable(const MpiTraceAnalysis& analysis) {
       format_count(rules.result_message_count));
   if (rules.prologue_message_count != 0)
     text += fmt::format("prologue_messages = {}\n", rules.prologue_message_count);
+  if (analysis.has_later_contributions) text += "#stateless_collectives = true\n";
   if (analysis.has_later_broadcasts) {
     text +=
         "#persistent_broadcasts = true   # if each broadcast after the first task replaces the previous "

@@ -8,7 +8,8 @@ namespace metacomm {
 struct MpiTraceAnalysis {
   MpiReissueRules rules;  // Not enabled if no worker has answered enough tasks.
   bool has_later_broadcasts = false;
-  std::string problem;  // Why the program does not fit.
+  bool has_later_contributions = false;  // Of workers, to collective operations.
+  std::string problem;                   // Why the program does not fit.
 };
 
 MpiTraceAnalysis AnalyzeMpiTrace(const std::string& trace);

@@ -159,7 +159,9 @@ void Replay::CheckNewOutput(MessageRole role, const Envelope& envelope, uint64_t
   if (!history_.has_started_tasks || role == MessageRole::kBarrier || role == MessageRole::kFinalize) return;
   const std::string consequence = ", which may depend on the tasks of its earlier process";
   if (GetLane(envelope.address) == Lane::kCollective) {
-    ThrowMisuse("contributes to a collective operation after its first task" + consequence);
+    if (rules_.has_stateless_collectives) return;
+    ThrowMisuse("contributes to a collective operation after its first task" + consequence +
+                "; if it does not, or that does not matter, set stateless_collectives in [mpi_reissue]");
   }
   // A request for work may be repeated at any time.
   if (role == MessageRole::kResult && opening_checksums_.contains(checksum) && !has_open_task_) return;

@@ -2,8 +2,8 @@
 
 #include <utility>
 
-#include "base/clock.h"
 #include "base/background_thread.h"
+#include "base/clock.h"
 
 namespace metacomm::mpi {
 namespace {

@@ -74,11 +74,14 @@ static void test_derived_communicators(void) {
 }
 
 static void test_create_group(void) {
-  MPI_Group group;
+  MPI_Group world_group, group;
   MPI_Comm first, second;
   int value;
   if (side != 0) return;
-  MPI_Comm_group(local, &group);
+  int ranks[16];
+  for (int index = 0; index < local_size; ++index) ranks[index] = get_world_rank(0, index);
+  MPI_Comm_group(MPI_COMM_WORLD, &world_group);
+  MPI_Group_incl(world_group, local_size, ranks, &group);
   MPI_Comm_create_group(MPI_COMM_WORLD, group, 3, &first);
   MPI_Comm_create_group(MPI_COMM_WORLD, group, 3, &second);
   MPI_Request requests[2];
