@@ -22,7 +22,7 @@ SPECIAL_VALUES = [math.nan, math.inf, -math.inf, -0.0, 1e-42, 1e-310, 3e38]
 def build_program(directory, architecture):
     """Returns the command. One translation unit compiles several times faster than eight."""
     compiler, emulator = TOOLCHAINS[architecture]
-    sources = [f"src/codec/{module}.cc" for module in MODULES] + ["tests/programs/transcode_arrays.cc"]
+    sources = [f"src/codec/array/{module}.cc" for module in MODULES] + ["tests/programs/transcode_arrays.cc"]
     program = directory / architecture
     flags = ["-std=c++20", "-O1", "-ffp-contract=off", "-Wno-psabi", "-static", "-Isrc", "-I."]
     subprocess.run(

@@ -4,10 +4,10 @@
 #include <array>
 #include <utility>
 
-#include "codec/delta_codec.h"
-#include "codec/header_codec.h"
-#include "codec/method_backoff.h"
-#include "codec/prediction_codec.h"
+#include "codec/stream/delta_codec.h"
+#include "codec/stream/header_codec.h"
+#include "codec/stream/method_backoff.h"
+#include "codec/stream/prediction_codec.h"
 #include "datatype/packed_value.h"
 
 namespace metacomm {

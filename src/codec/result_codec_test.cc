@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/checksum.h"
-#include "codec/prediction_codec.h"
+#include "codec/stream/prediction_codec.h"
 #include "testing/codec_support.h"
 
 namespace metacomm {

@@ -3,7 +3,7 @@
 #include <iostream>
 #include <iterator>
 
-#include "codec/array_model.h"
+#include "codec/array/array_model.h"
 
 int main(int argc, char** argv) {
   using namespace metacomm;

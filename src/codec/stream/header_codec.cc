@@ -1,8 +1,8 @@
-#include "codec/header_codec.h"
+#include "codec/stream/header_codec.h"
 
 #include <utility>
 
-#include "codec/numerics.h"
+#include "codec/array/numerics.h"
 
 namespace metacomm {
 namespace {

@@ -2,7 +2,7 @@
 // the frame carries its choices.
 #pragma once
 
-#include "codec/array_state.h"
+#include "codec/array/array_state.h"
 
 namespace metacomm {
 

@@ -5,9 +5,9 @@
 #include <deque>
 #include <optional>
 
-#include "codec/lag_filter.h"
-#include "codec/value_mapping.h"
-#include "codec/weight_fit.h"
+#include "codec/array/lag_filter.h"
+#include "codec/array/value_mapping.h"
+#include "codec/array/weight_fit.h"
 
 namespace metacomm {
 

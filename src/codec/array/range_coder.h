@@ -9,7 +9,7 @@
 #include <utility>
 
 #include "base/byte_stream.h"
-#include "codec/numerics.h"
+#include "codec/array/numerics.h"
 
 namespace metacomm {
 

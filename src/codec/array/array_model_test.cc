@@ -1,4 +1,4 @@
-#include "codec/array_model.h"
+#include "codec/array/array_model.h"
 
 #include <gtest/gtest.h>
 

@@ -2,8 +2,8 @@
 // zstd.
 #pragma once
 
-#include "codec/column_layout.h"
-#include "codec/zstd_stream.h"
+#include "codec/stream/column_layout.h"
+#include "codec/stream/zstd_stream.h"
 #include "wire/result_batch.h"
 
 namespace metacomm {

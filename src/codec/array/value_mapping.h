@@ -5,7 +5,7 @@
 #include <span>
 
 #include "base/bytes.h"
-#include "codec/numerics.h"
+#include "codec/array/numerics.h"
 #include "datatype/abi.h"
 
 namespace metacomm {

@@ -3,7 +3,7 @@
 
 #include <array>
 
-#include "codec/numerics.h"
+#include "codec/array/numerics.h"
 
 namespace metacomm {
 

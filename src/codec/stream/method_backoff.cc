@@ -1,4 +1,4 @@
-#include "codec/method_backoff.h"
+#include "codec/stream/method_backoff.h"
 
 #include <zstd.h>
 

@@ -1,4 +1,4 @@
-#include "codec/zstd_stream.h"
+#include "codec/stream/zstd_stream.h"
 
 #include "base/error.h"
 

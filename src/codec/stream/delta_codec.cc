@@ -1,4 +1,4 @@
-#include "codec/delta_codec.h"
+#include "codec/stream/delta_codec.h"
 
 #include <algorithm>
 

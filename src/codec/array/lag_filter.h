@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "codec/numerics.h"
+#include "codec/array/numerics.h"
 
 namespace metacomm {
 

@@ -1,4 +1,4 @@
-#include "codec/weight_fit.h"
+#include "codec/array/weight_fit.h"
 
 #include <algorithm>
 #include <cmath>

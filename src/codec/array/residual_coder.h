@@ -1,8 +1,8 @@
 // Codes a value, given a prediction of it and of its error.
 #pragma once
 
-#include "codec/range_coder.h"
-#include "codec/value_mapping.h"
+#include "codec/array/range_coder.h"
+#include "codec/array/value_mapping.h"
 
 namespace metacomm {
 

@@ -1,4 +1,4 @@
-#include "codec/array_planner.h"
+#include "codec/array/array_planner.h"
 
 #include <algorithm>
 #include <utility>

@@ -4,9 +4,9 @@
 
 #include <map>
 
-#include "codec/array_model.h"
-#include "codec/column_layout.h"
-#include "codec/zstd_stream.h"
+#include "codec/array/array_model.h"
+#include "codec/stream/column_layout.h"
+#include "codec/stream/zstd_stream.h"
 #include "wire/result_batch.h"
 
 namespace metacomm {

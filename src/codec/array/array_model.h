@@ -2,8 +2,8 @@
 // members, and a lag filter on the residual (docs/internals/compression.md).
 #pragma once
 
-#include "codec/array_planner.h"
-#include "codec/range_coder.h"
+#include "codec/array/array_planner.h"
+#include "codec/array/range_coder.h"
 
 namespace metacomm {
 

@@ -1,4 +1,4 @@
-#include "codec/value_mapping.h"
+#include "codec/array/value_mapping.h"
 
 #include <algorithm>
 

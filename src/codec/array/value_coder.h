@@ -2,9 +2,9 @@
 // codes it.
 #pragma once
 
-#include "codec/array_state.h"
-#include "codec/residual_coder.h"
-#include "codec/scale_model.h"
+#include "codec/array/array_state.h"
+#include "codec/array/residual_coder.h"
+#include "codec/array/scale_model.h"
 
 namespace metacomm {
 

@@ -1,4 +1,4 @@
-#include "codec/scale_model.h"
+#include "codec/array/scale_model.h"
 
 namespace metacomm {
 

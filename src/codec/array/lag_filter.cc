@@ -1,4 +1,4 @@
-#include "codec/lag_filter.h"
+#include "codec/array/lag_filter.h"
 
 namespace metacomm {
 namespace {

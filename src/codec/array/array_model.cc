@@ -1,6 +1,6 @@
-#include "codec/array_model.h"
+#include "codec/array/array_model.h"
 
-#include "codec/value_coder.h"
+#include "codec/array/value_coder.h"
 
 namespace metacomm {
 namespace {

@@ -1,4 +1,4 @@
-#include "codec/column_layout.h"
+#include "codec/stream/column_layout.h"
 
 #include <algorithm>
 

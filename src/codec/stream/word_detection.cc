@@ -1,8 +1,8 @@
-#include "codec/word_detection.h"
+#include "codec/stream/word_detection.h"
 
 #include <algorithm>
 
-#include "codec/value_mapping.h"
+#include "codec/array/value_mapping.h"
 
 namespace metacomm {
 namespace {

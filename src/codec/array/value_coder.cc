@@ -1,4 +1,4 @@
-#include "codec/value_coder.h"
+#include "codec/array/value_coder.h"
 
 namespace metacomm {
 namespace {

@@ -1,6 +1,6 @@
-#include "codec/prediction_codec.h"
+#include "codec/stream/prediction_codec.h"
 
-#include "codec/word_detection.h"
+#include "codec/stream/word_detection.h"
 
 namespace metacomm {
 namespace {

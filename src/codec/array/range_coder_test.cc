@@ -1,4 +1,4 @@
-#include "codec/range_coder.h"
+#include "codec/array/range_coder.h"
 
 #include <gtest/gtest.h>
 
