@@ -116,6 +116,10 @@ void ExperimentGuard::RecordInputs(const std::vector<InputBlock>& inputs) {
     recorded_units_.Insert(units);
     for (const auto& [begin, end] : units.ranges()) {
       InputHash& hash = record.hashes.emplace_back(InputHash{begin, end});
+      if (block.end_offsets.empty()) {
+        hash.sum = HashUniformInputs(begin, end - begin, block.Slice(begin, end).payload);
+        continue;
+      }
       for (uint64_t unit_id = begin; unit_id < end; ++unit_id)
         hash.sum += HashInput(unit_id, block.GetInput(unit_id));
     }

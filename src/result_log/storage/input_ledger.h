@@ -16,6 +16,8 @@ struct InputHash {
 };
 
 uint64_t HashInput(uint64_t unit_id, ByteView input);
+// Returns the sum of HashInput for `unit_count` consecutive inputs of equal size.
+uint64_t HashUniformInputs(uint64_t first_unit, uint64_t unit_count, ByteView inputs);
 
 struct InputsRecord {
   RangeSet forgotten_units;  // Applied first.

@@ -33,6 +33,9 @@ TEST(InputLedgerTest, SumDependsOnWhichUnitHasWhichInput) {
   for (const size_t size : {1, 4, 8, 16, 100, 1000}) {
     const Bytes first(size, 1), second(size, 2);
     EXPECT_NE(HashInput(0, first) + HashInput(1, second), HashInput(0, second) + HashInput(1, first));
+    Bytes both = first;
+    both.insert(both.end(), second.begin(), second.end());
+    EXPECT_EQ(HashUniformInputs(7, 2, both), HashInput(7, first) + HashInput(8, second));
   }
 }
 
