@@ -43,6 +43,18 @@ BUGS = [
         "parsed.units.Subtract(state().saved_units)",
         "parsed.units",
     ),
+    (
+        "a late copy replaces a retried result",
+        "result_log/replication/log_master.cc",
+        "outcome.new_units.Erase(stale_units);",
+        "",
+    ),
+    (
+        "a worker labels old results with a new generation",
+        "ensemble/worker/worker_node.cc",
+        "batch.units = std::move(open_units_);",
+        "batch.units = std::move(open_units_); batch.generation = ensemble_.generation;",
+    ),
     ("no sync of the spool", "ensemble/site/gateway_storage.cc", "spool_.Sync();", ""),
     (
         "gateway acknowledges for the master",
@@ -50,7 +62,12 @@ BUGS = [
         "acknowledgement->spooled_batches.Insert(",
         "acknowledgement->finished_batches.Insert(",
     ),
-    ("no retransmission to a new receiver", "ensemble/protocol/result_outbox.cc", "next_batch_to_send_ = 0;", ""),
+    (
+        "no retransmission to a new receiver",
+        "ensemble/protocol/result_outbox.cc",
+        "next_batch_to_send_ = 0;",
+        "",
+    ),
     ("no re-issue of orphaned units", "ensemble/site/site_dispatcher.cc", "Reissue(confirmed);", ""),
     (
         "no re-issue after a death",

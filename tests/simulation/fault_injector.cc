@@ -14,6 +14,20 @@ void FaultInjector::ScheduleFaults(Duration duration, Duration mean_interval) {
   }
 }
 
+void FaultInjector::ScheduleRetries(Duration duration) {
+  for (int count = 0; count < 4; ++count) {
+    ScheduleUndo(events_.DrawDuration(duration), [this] {
+      const uint64_t unit_count = world_.workload.unit_count;
+      const RangeSet open_units = RangeSet(0, unit_count).Subtract(world_.history.acknowledged_units);
+      const uint64_t center =
+          open_units.empty() || events_.Draw(4) == 0 ? events_.Draw(unit_count) : open_units.front();
+      const uint64_t radius = 1 + events_.Draw(1 + unit_count / 8);
+      world_.retry_requests.emplace_back(center - std::min(center, radius),
+                                         std::min(center + radius, unit_count));
+    });
+  }
+}
+
 // From a millisecond to several timeouts, evenly over the orders of magnitude.
 Duration FaultInjector::DrawOutage() {
   return 1ms + events_.DrawDuration(Duration(16s) / (1 << events_.Draw(10)));

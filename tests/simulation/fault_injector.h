@@ -14,6 +14,8 @@ class FaultInjector {
   void ScheduleFaults(Duration duration, Duration mean_interval);
   // The time by which every fault has ended.
   TimePoint end_time() const { return end_time_; }
+  // Requests a few retries within `duration`, mostly of units that are running or in transit.
+  void ScheduleRetries(Duration duration);
 
  private:
   template <typename Map>

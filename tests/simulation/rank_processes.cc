@@ -25,7 +25,7 @@ void WorkerProcess::HandleMessage(uint16_t gateway_index, Message message) {
     acknowledgement->finished_batches.ForEach([&](uint64_t batch_id) {
       const auto batch = sent_batches_.extract(batch_id);
       if (!batch || acknowledgement->incomplete_batches.Contains(batch_id)) return;
-      const RangeSet units = ParseResultBatch(batch.mapped()).units;
+      const RangeSet units = ParseResultBatch(batch.mapped()).units.Subtract(world_.history.retried_units);
       REQUIRE(units.Subtract(world_.history.acknowledged_units).empty(),
               "a gateway acknowledged unit {} before the master", units.front());
       computed_units.Erase(units);
@@ -35,7 +35,8 @@ void WorkerProcess::HandleMessage(uint16_t gateway_index, Message message) {
         sent_batches_.contains(spooled.back())) {
       const SharedBytes& batch = sent_batches_.at(spooled.back());
       const ResultBatch parsed = ParseResultBatch(batch);
-      if (!parsed.fragment && parsed.units.Intersect(world_.history.acknowledged_units).empty())
+      if (!parsed.fragment && parsed.units.Intersect(world_.history.acknowledged_units).empty() &&
+          parsed.units.Intersect(world_.history.retried_units).empty())
         world_.CheckSpooled({context.site, gateway_index}, batch);
     }
   }
@@ -114,10 +115,27 @@ void MasterProcess::RunLog() {
     world_.events.Schedule(100ms, [&world = world_] { world.StartMaster(); });
   } else if (!node_ && node.master->IsReady()) {
     StartNode(*node.master);
+  } else if (node_) {
+    ApplyRetries(*node.master);
+  }
+}
+
+void MasterProcess::ApplyRetries(LogMaster& log) {
+  for (uint64_t id = log.state().generations.GetRequestId() + 1; id <= world_.retry_requests.size(); ++id) {
+    const GenerationRecord generation{.discarded_units = world_.retry_requests[id - 1], .request_id = id};
+    if (node_) {
+      Flush();  // The acknowledgements that precede the retry.
+      node_->BeginGeneration(generation);
+    } else {
+      log.AppendGeneration(generation);
+    }
+    handled_units_.Erase(generation.discarded_units);
+    world_.history.RecordRetry(generation.discarded_units);
   }
 }
 
 void MasterProcess::StartNode(LogMaster& log) {
+  ApplyRetries(log);
   handled_units_ = log.state().saved_units;
   handled_units_.Insert(log.state().failed_units);
   const RangeSet lost_units = world_.history.acknowledged_units.Subtract(handled_units_);

@@ -81,6 +81,7 @@ void RunSeed(uint64_t seed) {
   world.StartAll();
   FaultInjector injector(world, is_mild);
   injector.ScheduleFaults(25s, Duration(2s) / (1 + random.Draw(is_mild ? 1 : 6)));
+  if (seed % 4 == 3) injector.ScheduleRetries(25s);
   // After the faults, the slowest worker alone could redo the remaining work in this time.
   const Duration work_time = workload.unit_time * workload.unit_count * 4 + 200 * workload.unit_time;
   while (!world.master->HasEnded()) {

@@ -70,6 +70,8 @@ void History::RecordResult(uint64_t unit_id, ByteView result) {
   workload_.MakeInput(unit_id, input);
   REQUIRE(std::ranges::equal(result, workload_.MakeResult(unit_id, input, execution_id)),
           "unit {} has a wrong result", unit_id);
+  REQUIRE(!retried_units.Contains(unit_id) || execution_id >= first_valid_executions_[unit_id],
+          "unit {} has a result from before its retry", unit_id);
   REQUIRE(saved_executions_.emplace(unit_id, execution_id).first->second == execution_id,
           "the result of unit {} was replaced", unit_id);
   reissue_deadlines_.erase(unit_id);
@@ -78,6 +80,15 @@ void History::RecordResult(uint64_t unit_id, ByteView result) {
 void History::RecordFailure(uint64_t unit_id, const std::string& message) {
   REQUIRE(workload_.MustFail(unit_id), "the valid unit {} was failed: {}", unit_id, message);
   reissue_deadlines_.erase(unit_id);
+}
+
+void History::RecordRetry(const RangeSet& units) {
+  retried_units.Insert(units);
+  acknowledged_units.Erase(units);
+  units.ForEach([&](uint64_t unit_id) {
+    saved_executions_.erase(unit_id);
+    first_valid_executions_[unit_id] = executed_units_.size();
+  });
 }
 
 void History::PostponeReissue(const RangeSet& units, TimePoint deadline) {

@@ -41,6 +41,8 @@ class History {
   // A master has reported the outcome as durable, or a reader has found it.
   void RecordResult(uint64_t unit_id, ByteView result);
   void RecordFailure(uint64_t unit_id, const std::string& message);
+  // A master has discarded the outcomes of `units`, so only later executions may be saved.
+  void RecordRetry(const RangeSet& units);
   // The unit must start again, or have an outcome, by `deadline`.
   void ExpectReissue(uint64_t unit_id, TimePoint deadline) { reissue_deadlines_.emplace(unit_id, deadline); }
   // The bound starts again for those of `units` that are awaited, because their new worker has died too.
@@ -53,12 +55,14 @@ class History {
   std::map<uint64_t, uint64_t> interruption_counts;  // By unit: executions whose worker died.
   std::map<uint64_t, uint64_t> lost_result_counts;   // By unit: unacknowledged results whose worker died.
   RangeSet acknowledged_units;                       // The master has acknowledged their batches.
+  RangeSet retried_units;
 
  private:
   const Workload& workload_;
   std::vector<uint64_t> executed_units_;  // By execution id.
   std::vector<uint32_t> execution_counts_;
   std::map<uint64_t, uint64_t> saved_executions_;
+  std::map<uint64_t, uint64_t> first_valid_executions_;  // By retried unit.
   std::map<uint64_t, TimePoint> reissue_deadlines_;
 };
 

@@ -97,6 +97,7 @@ class MasterProcess : public RankProcess, private MasterEnvironment {
   void HandleDisconnected(uint16_t gateway_index) override;
   void Flush() override;
   void StartNode(LogMaster& log);
+  void ApplyRetries(LogMaster& log);
   void RecordHandled(const RangeSet& units);
 
   RunningClock clock_{SchedulerTimings().report_interval, now()};
@@ -148,7 +149,8 @@ class World {
   std::map<Rank, WorkerProcess*> workers;
   std::map<GatewayId, GatewayProcess*> gateways;
   MasterProcess* master = nullptr;
-  bool checks_disks = true;  // False once a fault may have destroyed synced data.
+  std::vector<RangeSet> retry_requests;  // As in control.json. A request's id is its index plus 1.
+  bool checks_disks = true;              // False once a fault may have destroyed synced data.
   uint32_t workers_per_host = 2;
   std::vector<std::unique_ptr<Process>> processes;
 
