@@ -36,6 +36,11 @@ have grown every index by a third, so a reader splits the runs when it loads the
 Without the wait, a crash can lose the hashes of the last leases. Inputs that changed for those units alone would go
 unnoticed. The realistic case is a new round that is planned at random, and a generation closes it.
 
+We guessed that hashing would cost nothing. With one call and two divisions per unit, `dispatch` fell from 29.7 to 25.9
+million units a second against release 0.1.0 (medians of 3, scale 0.5; that build also had the new scheduler). With an
+inlined loop for inputs of equal size it is 26.1 against 26.5 (medians of 5; both range over about 25%). `tiny` stayed
+at 118,000 a second.
+
 Checking every input before the first lease could take hours with bulky inputs, and a crash may cost minutes. Hence a
 sample of one second, and the rest in the background.
 
@@ -62,3 +67,8 @@ are compared.
 
 Calling `handle_result` a second time would count the unit twice in the program's sums. The master restarts instead,
 which is a path that every fault test already takes.
+
+## Do the checks find anything?
+
+With stale results accepted, or labelled by the worker's current generation, 7 of the job simulator's first 40 seeds fail
+(10 of them have retries). With the fingerprint checks disabled, 5 of 6 user histories fail.
