@@ -1,11 +1,14 @@
 // Ends the descendants of a process, whichever process group or session they have moved to.
 #pragma once
 
+#include <sys/types.h>
+
 namespace metacomm {
 
 // Makes this process the parent of its orphaned descendants.
 void AdoptOrphans();
-// Kills and reaps the children of this process, and with AdoptOrphans all its descendants.
-void KillChildren();
+// Kills and reaps the children of this process, and with AdoptOrphans all its descendants, except for
+// those for which `is_spared` is true, and theirs.
+void KillChildren(bool (*is_spared)(pid_t) = nullptr);
 
 }  // namespace metacomm

@@ -2,6 +2,7 @@
 #include "cli/command.h"
 #include "launcher/agent/agent_daemon.h"
 #include "launcher/config/layout.h"
+#include "launcher/ownership/rejoin.h"
 #include "launcher/slurm/allocation_task.h"
 #include "launcher/supervisor/supervisor.h"
 #include "result_log/replication/stored_runs.h"
@@ -39,6 +40,13 @@ CommandAction DefineStoredRuns(CLI::App& command) {
   };
 }
 
+CommandAction DefineLiveJobFiles(CLI::App& command) {
+  const auto directory = std::make_shared<std::string>();
+  command.group("");
+  command.add_option("output_directory", *directory)->required();
+  return [directory] { return WriteAll(STDOUT_FILENO, FormatLiveJobFiles(*directory)) ? 0 : 1; };
+}
+
 CommandAction DefineSupervisor(CLI::App& command) {
   const auto directory = std::make_shared<std::string>();
   command.group("");
@@ -62,6 +70,9 @@ const CommandRegistration kAllocationTask("allocation-task", "Run the workers of
 const CommandRegistration kAgent("agent", "Connect to the node agent of this host", DefineAgent);
 const CommandRegistration kStoredRuns("stored-runs", "List the runs that have replicas on this host",
                                       DefineStoredRuns);
+const CommandRegistration kLiveJobFiles("live-job-files",
+                                        "Print the job directory of a run that has a replica on this host",
+                                        DefineLiveJobFiles);
 const CommandRegistration kSupervisor("supervisor", "Supervise the agents of a run", DefineSupervisor);
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "cli/command.h"
 #include "launcher/ssh/ssh_wrapper.h"
+#include "launcher/takeover/holder_directory.h"
 
 namespace metacomm {
 namespace {
@@ -35,13 +36,27 @@ std::vector<std::string> MarkLiteralArguments(int argument_count, char** argumen
   return {words.rbegin(), words.rend()};
 }
 
+// Lets a command that takes an output directory work on the host of any holder of the log. Those that name it
+// DIR only read, and so may use the copy of a run that has stopped.
+void AcceptHolderDirectories(CLI::App& command) {
+  for (const std::string name : {"DIR", "directory"}) {
+    CLI::Option* option = command.get_option_no_throw(name);
+    if (option == nullptr || !option->get_positional() || command.get_group().empty()) continue;
+    const bool only_reads = name == "DIR" || command.get_name() == "status";
+    option->transform(
+        [only_reads](const std::string& path) { return ResolveOutputDirectory(path, only_reads).string(); });
+  }
+}
+
 int RunCommandLine(int argument_count, char** arguments) {
   CLI::App application("Runs one job across unlike clusters.", "metacomm");
   application.set_version_flag("--version", "metacomm " METACOMM_VERSION);
   application.require_subcommand(1);
   std::map<std::string, CommandAction> actions;
   for (const auto& [name, command] : GetCommands()) {
-    actions[name] = command.define(*application.add_subcommand(name, command.description));
+    CLI::App& subcommand = *application.add_subcommand(name, command.description);
+    actions[name] = command.define(subcommand);
+    AcceptHolderDirectories(subcommand);
   }
   try {
     application.parse(MarkLiteralArguments(argument_count, arguments));

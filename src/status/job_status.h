@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "status/json_fields.h"
+#include "status/takeover_status.h"
 
 namespace metacomm {
 
@@ -164,6 +164,7 @@ struct JobStatus {
   std::string output_directory, master_site;
   std::set<std::string> excluded_hosts;
   std::vector<LinkStatus> links;
+  TakeoverStatus takeover;
   std::optional<SupervisorStatus> supervisor;
   std::vector<ProcessStatus> processes;
   std::vector<AgentStatus> agents;
@@ -179,6 +180,7 @@ struct JobStatus {
                        running_units,
                        previous_master_host, warnings, disk_warning, is_current,
                        mode, exit_status, started_at, ended_at, output_directory, master_site, excluded_hosts,
+                       takeover,
                        links, supervisor, processes, agents)
   // clang-format on
 };

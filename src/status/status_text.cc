@@ -91,6 +91,15 @@ std::string FormatSummary(const JobStatus& status) {
                      status.duplicate_count, status.conversion_refusal_count);
 }
 
+std::string FormatTakeover(const TakeoverStatus& takeover) {
+  if (!takeover.is_available) return "master takeover is not available: " + takeover.reason;
+  std::vector<std::string> hosts;
+  for (const HolderStatus& holder : takeover.holders) {
+    if (holder.role == HolderRole::kVoter) hosts.push_back(holder.host);
+  }
+  return fmt::format("master takeover is available, on {}", fmt::join(hosts, " and "));
+}
+
 std::string FormatStatusReport(const JobStatus& status) {
   const std::string state = GetStatusName(status.state);
   std::string text = "state: " + state;
@@ -107,6 +116,7 @@ std::string FormatStatusReport(const JobStatus& status) {
     if (status.state == JobState::kRunning) text += "rate " + FormatRateAndEta(status) + "\n";
     if (!HasEnded(status.state) && !status.master_host.empty())
       text += "master host: " + status.master_host + "\n";
+    if (!HasEnded(status.state)) text += FormatTakeover(status.takeover) + "\n";
     if (!status.quarantined_hosts.empty())
       text += fmt::format("quarantined hosts: {}\n", fmt::join(status.quarantined_hosts, ", "));
     if (status.revision > 1) text += fmt::format("revision: {}\n", status.revision);

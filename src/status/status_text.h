@@ -13,5 +13,7 @@ std::string FormatSummary(const JobStatus& status);
 std::string FormatStatusReport(const JobStatus& status);
 // A table of the running units.
 std::string FormatRunningUnits(const JobStatus& status);
+// Whether the job would survive the loss of the master's host, in one line.
+std::string FormatTakeover(const TakeoverStatus& takeover);
 
 }  // namespace metacomm

@@ -53,8 +53,9 @@ std::optional<uint64_t> ProcessRecord::GetRunningUnit() const {
 void ProcessRecord::SetHolderMemory(const HolderMemory& memory) {
   const int selector = page_[kMemorySelectorOffset] == 0 ? 1 : 0;
   int offset = kMemoryOffset + selector * kMemorySize;
-  for (const uint64_t value : {memory.token, memory.promised_epoch, memory.synced_epoch,
-                               memory.synced_position, static_cast<uint64_t>(memory.is_voter)}) {
+  for (const uint64_t value :
+       {memory.token, memory.promised_epoch, memory.synced_epoch, memory.synced_position,
+        static_cast<uint64_t>(memory.is_voter), memory.run_id}) {
     StoreNumber(offset, value);
     offset += 8;
   }
@@ -63,8 +64,8 @@ void ProcessRecord::SetHolderMemory(const HolderMemory& memory) {
 
 HolderMemory ProcessRecord::GetHolderMemory() const {
   const int offset = kMemoryOffset + (page_[kMemorySelectorOffset] == 0 ? 0 : kMemorySize);
-  return {LoadNumber(offset), LoadNumber(offset + 8), LoadNumber(offset + 16), LoadNumber(offset + 24),
-          LoadNumber(offset + 32) != 0};
+  return {LoadNumber(offset),      LoadNumber(offset + 8),       LoadNumber(offset + 16),
+          LoadNumber(offset + 24), LoadNumber(offset + 32) != 0, LoadNumber(offset + 40)};
 }
 
 uint64_t ProcessRecord::LoadNumber(int offset) const {

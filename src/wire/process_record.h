@@ -29,6 +29,7 @@ struct HolderMemory {
   uint64_t synced_epoch = 0;
   uint64_t synced_position = 0;
   bool is_voter = false;  // According to its own log.
+  uint64_t run_id = 0;
 };
 
 class ProcessRecord {
@@ -63,6 +64,9 @@ class ProcessRecord {
   void SetHolderIndex(uint32_t index) { page_[kHolderIndexOffset] = index + 1; }
   std::optional<uint32_t> GetHolderIndex() const { return LoadIndex(kHolderIndexOffset); }
   void SetMasterIndex(uint32_t index) { page_[kMasterIndexOffset] = index + 1; }
+  // Whether the agent hears that of the origin, whose replica is then about to connect to the master.
+  void SetOriginPresent(bool is_present) { page_[kOriginPresentOffset] = is_present ? 1 : 0; }
+  bool IsOriginPresent() const { return page_[kOriginPresentOffset] != 0; }
   std::optional<uint32_t> GetMasterIndex() const { return LoadIndex(kMasterIndexOffset); }
 
   // Agent side. Creates a zeroed page, and stores in `descriptor` the file that the rank must inherit.
@@ -81,7 +85,7 @@ class ProcessRecord {
 
  private:
   // The rank and the agent may have different ABIs, so fields are single bytes or big-endian.
-  static constexpr int kMemorySize = 40;
+  static constexpr int kMemorySize = 48;
   enum Offset {
     kModeOffset,
     kFinishedOffset,
@@ -93,6 +97,7 @@ class ProcessRecord {
     kMasterFaultOffset,
     kHolderIndexOffset,
     kMasterIndexOffset,
+    kOriginPresentOffset,
     kMemorySelectorOffset,  // Which of the two copies at kMemoryOffset is valid.
     kMemoryOffset = 24,
     kSize = kMemoryOffset + 2 * kMemorySize

@@ -239,7 +239,12 @@ class MasterProcess : private MasterEnvironment {
     file_thread_.Submit([this, contents = FormatStatus(state, wait)] {
       if (HasLostOutputDirectory(context_.output_directory, context_.run.id)) {
         return loop_.Post([this] {
-          AnnounceEnd();  // Manually started processes have no supervisor to stop them.
+          // Manually started processes have no supervisor to stop them. A replica's directory is only a disk.
+          if (record_.GetHolderIndex().value_or(0) == 0) {
+            AnnounceEnd();
+          } else {
+            record_.SetMasterFault(MasterFault::kDiskError);
+          }
           _exit(3);
         });
       }

@@ -8,6 +8,7 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <fstream>
 #include <thread>
 
 #include "base/checksum.h"
@@ -103,7 +104,7 @@ class AgentDaemon {
     AdoptOrphans();
     loop_.Run();
     socket_path_.Remove();
-    KillChildren();
+    KillChildren(IsSupervisorProcess);
     std::error_code ignored;  // Agents on a shared file system remove the same directory.
     if (removes_directory_) std::filesystem::remove_all(directory_, ignored);
   }
@@ -154,7 +155,8 @@ class AgentDaemon {
     agent_.emplace(
         loop_,
         NodeAgentOptions{request.plan, request.run, directory_ / kJobDirectory, directory_,
-                         master_input_.get(), false, PrepareCodeDirectory(directory_, request.session)},
+                         master_input_.get(), false, PrepareCodeDirectory(directory_, request.session),
+                         !request.is_temporary, request.session},
         std::move(callbacks));
     session_ = request.session;
     removes_directory_ = request.is_temporary && request.plan.is_remote;
@@ -291,6 +293,23 @@ int RunAgentDaemon(const AgentOptions& options) {
   }
   AgentDaemon(directory, options.name, *lock).Run();
   return 0;
+}
+
+pid_t StartSupervisor(const Path& output_directory) {
+  const FileDescriptor output =
+      OpenFile(output_directory / kStandardOutputFile, O_WRONLY | O_CREAT | O_APPEND);
+  const FileDescriptor error = OpenFile(output_directory / kStandardErrorFile, O_WRONLY | O_CREAT | O_APPEND);
+  return SpawnProcess({.command = {GetExecutablePath(), "supervisor", output_directory},
+                       .output = output.get(),
+                       .error = error.get(),
+                       .is_daemon = true});
+}
+
+bool IsSupervisorProcess(pid_t pid) {
+  std::ifstream words(fmt::format("/proc/{}/cmdline", pid));
+  std::string executable, command;
+  return std::getline(words, executable, '\0') && std::getline(words, command, '\0') &&
+         command == "supervisor" && executable == GetExecutablePath();
 }
 
 bool IsAgentRunning(const Path& directory, const std::string& name) {

@@ -20,6 +20,11 @@ int RunAgentRelay(const AgentOptions& options);
 // Returns when the daemon's processes have been stopped.
 int RunAgentDaemon(const AgentOptions& options);
 
+// Starts a supervisor as a daemon that is a child of this process. Its output goes to the job's log files.
+pid_t StartSupervisor(const Path& output_directory);
+// Such a child outlives its parent, to record the outcome.
+bool IsSupervisorProcess(pid_t pid);
+
 bool IsAgentRunning(const Path& directory, const std::string& name);
 
 }  // namespace metacomm

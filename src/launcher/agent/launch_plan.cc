@@ -76,22 +76,28 @@ class SitePlanner {
   void AddAllocation(const CommandLine& rank_command) {
     if (site_.worker_count == 0) return;
     const std::string& host = site_.slurm.submit_host;
+    // An agent of its own lets another host request the allocation after a takeover.
+    const bool moves = (host.empty() || host == GetHostName()) && !request_.config.replica_hosts.empty();
     uint32_t index = 0;
     for (const auto& share :
          DivideAllocations(site_, request_.run.id, job_.sites[index_].first_rank, site_.worker_count)) {
-      AddRange(host, {ProcessRole::kAllocation, index++, 1, MakeAllocationCommand(site_, share, rank_command),
-                      MakeReleaseCommand(site_, share)});
+      AddRange(host,
+               {ProcessRole::kAllocation, index++, 1, MakeAllocationCommand(site_, share, rank_command),
+                MakeReleaseCommand(site_, share)},
+               moves ? 1 : 0);
     }
-    AddRange(host, DivideWorkers(job_.sites[index_], 1, 0, {}));
+    AgentPlan& agent = AddRange(host, DivideWorkers(job_.sites[index_], 1, 0, {}), moves ? 1 : 0);
+    if (moves) agent.placement = AgentPlacement::kSupervisorHost;
   }
 
-  void AddRange(std::string host, ProcessRange range, uint32_t part = 0) {
+  AgentPlan& AddRange(std::string host, ProcessRange range, uint32_t part = 0) {
     if (site_.launcher == LauncherKind::kSlurm && host == GetHostName()) host.clear();
     std::string name = host.empty() ? site_.name : fmt::format("{}@{}", site_.name, host);
     if (part > 0) name += fmt::format("+{}", part);
     const auto [entry, is_new] = agent_indexes_.emplace(name, agents_.size());
     if (is_new) agents_.push_back(MakeAgent(name, host));
     agents_[entry->second].ranges.push_back(std::move(range));
+    return agents_[entry->second];
   }
 
   AgentPlan MakeAgent(const std::string& name, const std::string& host) const {
@@ -99,7 +105,8 @@ class SitePlanner {
                     .site = site_.name,
                     .host = host.empty() ? GetHostName() : host,
                     .is_remote = !host.empty() || !site_.directory.empty(),
-                    .working_directory = site_.working_directory};
+                    .working_directory = site_.working_directory,
+                    .placement = host.empty() ? AgentPlacement::kOrigin : AgentPlacement::kFixedHost};
     if (agent.working_directory.empty()) agent.working_directory = std::filesystem::current_path();
     if (site_.launcher == LauncherKind::kManual && !host.empty()) return agent;
     // The master's agent always uses the output directory.
@@ -118,7 +125,9 @@ class SitePlanner {
 
 AgentPlan PlanTestbedAgent(const LaunchRequest& request) {
   const Path& directory = request.output_directory;
-  AgentPlan agent{.name = "+testbed", .host = GetHostName()};  // No site has this name.
+  AgentPlan agent{.name = "+testbed",
+                  .host = GetHostName(),
+                  .placement = AgentPlacement::kOrigin};  // No site has this name.
   agent.relay_command = MakeRelayCommand(request, {}, "", agent);
   if (std::ranges::any_of(request.config.links,
                           [](const auto& link) { return link.emulation.has_value(); })) {
@@ -192,13 +201,24 @@ std::vector<AgentPlan> PlanAgents(const LaunchRequest& request, const JobDescrip
   return agents;
 }
 
+CommandLine MakeOriginRelayCommand(const LaunchRequest& request) {
+  const Config& config = request.config;
+  SiteConfig site = config.sites[config.master_site];
+  site.metacomm_path.clear();
+  return MakeRelayCommand(request, site, config.master_host.empty() ? GetHostName() : config.master_host,
+                          {.name = site.name});
+}
+
 void WriteLaunchPlan(const Path& output_directory, const LaunchPlan& plan) {
   ReplaceFile(output_directory / kLaunchPlanFile, std::string(kPlanHeader).append(AsText(Serialize(plan))),
               {.is_durable = false, .is_private = true});
 }
 
 std::optional<LaunchPlan> ReadLaunchPlan(const Path& output_directory) {
-  const std::string text = ReadFileIfExists(output_directory / kLaunchPlanFile).value_or("");
+  return ParseLaunchPlan(ReadFileIfExists(output_directory / kLaunchPlanFile).value_or(""));
+}
+
+std::optional<LaunchPlan> ParseLaunchPlan(const std::string& text) {
   if (!text.starts_with(kPlanHeader)) return std::nullopt;
   return Deserialize<LaunchPlan>(SharedBytes::Copy(AsBytes(text).subspan(kPlanHeader.size())));
 }

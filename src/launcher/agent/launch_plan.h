@@ -38,6 +38,12 @@ struct ProcessRange {
   METACOMM_FIELDS(role, first_index, count, command, release_command)
 };
 
+enum class AgentPlacement : uint8_t {
+  kFixedHost,
+  kOrigin,          // On the host of the output directory, and so not reached with ssh.
+  kSupervisorHost,  // The same at first, but it moves with the master. It keeps an allocation.
+};
+
 struct AgentPlan {
   std::string name;  // Unique in the job, and valid as a file name.
   std::string site;  // Empty for the testbed's agent.
@@ -46,7 +52,8 @@ struct AgentPlan {
   CommandLine relay_command;  // Starts the agent if needed and connects to it; empty if started manually.
   std::string working_directory;
   std::vector<ProcessRange> ranges;
-  METACOMM_FIELDS(name, site, host, is_remote, relay_command, working_directory, ranges)
+  AgentPlacement placement = AgentPlacement::kFixedHost;
+  METACOMM_FIELDS(name, site, host, is_remote, relay_command, working_directory, ranges, placement)
 };
 
 bool HasRole(const AgentPlan& agent, ProcessRole role);
@@ -78,6 +85,8 @@ Path GetSiteDirectory(const SiteConfig& site);
 
 std::vector<AgentPlan> PlanAgents(const LaunchRequest& request, const JobDescription& job);
 
+CommandLine MakeOriginRelayCommand(const LaunchRequest& request);
+
 // What `metacomm run` hands to the supervisor, in DIR/run/launch_plan.
 struct LaunchPlan {
   uint64_t session = 0;  // The Unix time of the launch in microseconds. An agent serves one session.
@@ -87,13 +96,15 @@ struct LaunchPlan {
   bool is_temporary = false;
   bool has_manual_sites = false;
   std::vector<uint16_t> reserved_ports;
-  std::vector<AgentPlan> agents;  // Without those that are started manually.
+  std::vector<AgentPlan> agents;     // Without those that are started manually.
+  CommandLine origin_relay_command;  // That of the master's agent, for another host of its site.
   METACOMM_FIELDS(session, run, request_checksum, is_mpiexec, is_temporary, has_manual_sites, reserved_ports,
-                  agents)
+                  agents, origin_relay_command)
 };
 
 void WriteLaunchPlan(const Path& output_directory, const LaunchPlan& plan);
 // Returns nullopt if the file is missing or has another version.
 std::optional<LaunchPlan> ReadLaunchPlan(const Path& output_directory);
+std::optional<LaunchPlan> ParseLaunchPlan(const std::string& text);
 
 }  // namespace metacomm

@@ -66,7 +66,7 @@ struct NodeAgent::Process {
   TimePoint start_time;
   bool is_waiting_for_mode = false;
   std::unique_ptr<ProcessRecord> record;
-  HolderMemory holder_memory;
+  std::optional<HolderSlot> holder_slot;
   std::vector<std::unique_ptr<OutputPipe>> pipes;  // Standard output, then standard error.
 };
 
@@ -122,6 +122,7 @@ NodeAgent::Process& NodeAgent::AddProcess(const ProcessRange& range, ProcessRole
                    .host = options_.plan.host,
                    .data_directory = GetDataDirectory(options_, role, index),
                    .is_reissued = role == ProcessRole::kWorker && job_.mpi_reissue.is_enabled()};
+  if (role == ProcessRole::kMaster || role == ProcessRole::kReplica) CreateHolderSlot(process);
   QueueStart(process);
   return process;
 }
@@ -174,6 +175,25 @@ void NodeAgent::RestartRank(ProcessId dead) {
   minimum_incarnation_ = std::max(minimum_incarnation_, dead.incarnation + 1);
 }
 
+void NodeAgent::CreateHolderSlot(Process& process) {
+  HolderSlot::Callbacks callbacks{.on_role_changed =
+                                      [this, &process] {
+                                        if (process.state.pid == 0) return QueueStart(process);
+                                        if (process.holder_slot->GetRole() != process.state.role)
+                                          kill(process.state.pid, SIGKILL);
+                                      },
+                                  .on_master_output = callbacks_.on_output,
+                                  .on_master_command =
+                                      [this](const MasterCommand& master) {
+                                        SpawnOptions options{.command = master.command,
+                                                             .working_directory = master.working_directory};
+                                        if (options.command.front() != kMetacommCommand)
+                                          UsePinnedCode(options_, ProcessRole::kMaster, options);
+                                      }};
+  holder_slots_.push_back(&process.holder_slot.emplace(loop_, options_, job_, *process.range,
+                                                       process.state.data_directory, std::move(callbacks)));
+}
+
 void NodeAgent::QueueStart(Process& process) {
   if (start_queue_.empty()) loop_.StartTimer(0s, [this] { StartQueuedProcesses(); });
   start_queue_.push_back(&process);
@@ -184,6 +204,10 @@ void NodeAgent::StartQueuedProcesses() {
   while (!start_queue_.empty() && GetMonotonicTime() < deadline) {
     Process& process = *start_queue_.front();
     start_queue_.pop_front();
+    // A holder's role can change while it waits for a restart.
+    if (process.holder_slot &&
+        (process.state.pid != 0 || process.state.has_ended || !process.holder_slot->GetRole()))
+      continue;
     const bool is_restart = process.state.incarnation != 0;
     if (directive_.stop_stage == StopStage::kRunning &&
         (!is_restart || DecideRestart(process.state, directive_) == RestartDecision::kRestart)) {
@@ -200,15 +224,19 @@ SpawnOptions NodeAgent::MakeSpawnOptions(const Process& process) const {
   SpawnOptions options{
       .command = process.range->command,
       .variables = {"METACOMM_JOB_DIRECTORY=" + options_.job_directory.string(),
-                    "METACOMM_RUN=" + FormatRunIdentity(options_.run), "METACOMM_SITE=" + options_.plan.site,
-                    "METACOMM_HOST=" + options_.plan.host, "METACOMM_DATA_DIRECTORY=" + state.data_directory,
+                    "METACOMM_RUN=" +
+                        FormatRunIdentity(process.holder_slot ? process.holder_slot->run() : options_.run),
+                    "METACOMM_SITE=" + options_.plan.site, "METACOMM_HOST=" + options_.plan.host,
+                    "METACOMM_DATA_DIRECTORY=" + state.data_directory,
                     fmt::format("METACOMM_{}={}", IsRank(state.role) ? "RANK" : "INDEX", state.index),
                     fmt::format("METACOMM_INCARNATION={}", state.incarnation)},
       .working_directory = options_.plan.working_directory};
+  if (process.holder_slot) process.holder_slot->AdjustCommand(state.role, options);
   if (options.command.front() == kMetacommCommand) options.command.front() = GetExecutablePath();
   if (state.role == ProcessRole::kMaster) {
-    options.variables.push_back("METACOMM_OUTPUT_DIRECTORY=" + options_.directory.string());
-    options.input = options_.master_input;
+    options.variables.push_back("METACOMM_OUTPUT_DIRECTORY=" +
+                                process.holder_slot->GetOutputDirectory().string());
+    if (process.range->role == ProcessRole::kMaster) options.input = options_.master_input;
   }
   if (IsRank(state.role)) {
     const uint32_t thread_count = job_.sites[job_.GetSiteIndex(options_.plan.site)].cores_per_worker;
@@ -222,7 +250,6 @@ void NodeAgent::StartProcess(Process& process) {
   ProcessState& state = process.state;
   for (const auto& pipe : process.pipes) pipe->Flush(true);
   process.pipes.clear();
-  if (process.record) process.holder_memory = process.record->GetHolderMemory();
   process.record.reset();
   process.start_time = GetMonotonicTime();
   state = {.role = state.role,
@@ -234,7 +261,9 @@ void NodeAgent::StartProcess(Process& process) {
            .failure_count = state.failure_count,
            .is_reissued = state.is_reissued};
   try {
-    if (IsService(state.role) && options_.run.id != 0) {
+    if (process.holder_slot) {
+      process.holder_slot->PrepareStart(state);
+    } else if (IsService(state.role) && options_.run.id != 0) {
       state.data_directory = ClaimDataDirectory(GetDataDirectory(options_, state.role, state.index),
                                                 {job_.job_id, options_.run});
     }
@@ -247,8 +276,7 @@ void NodeAgent::StartProcess(Process& process) {
     }
     if (IsRank(state.role) || IsService(state.role)) {
       process.record = std::make_unique<ProcessRecord>(record_file);
-      process.record->SetHolderMemory(process.holder_memory);
-      process.record->SetHolderIndex(state.role == ProcessRole::kReplica ? state.index + 1 : 0);
+      if (process.holder_slot) process.holder_slot->AttachRecord(*process.record);
       options.inherited_descriptor = record_file.get();
       options.variables.push_back(fmt::format("METACOMM_RECORD_DESCRIPTOR={}", record_file.get()));
     }
@@ -306,7 +334,9 @@ void NodeAgent::FinishIncarnation(Process& process, ExitCode exit) {
     summary.exit_reason = process.record->GetExitReason();
     summary.was_running_unit = process.record->GetRunningUnit().has_value();
   }
-  if (state.role == ProcessRole::kMaster) summary.has_saved_results = ReadMasterStatus(state);
+  if (state.role == ProcessRole::kMaster)
+    summary.has_saved_results = ReadMasterStatus(process.holder_slot->GetOutputDirectory(), state);
+  if (process.holder_slot && process.holder_slot->HandleExit(state)) return QueueStart(process);
   if (state.role == ProcessRole::kAllocation) {
     Allocation& allocation = allocations_.at(state.index);
     allocation.End();
@@ -315,15 +345,15 @@ void NodeAgent::FinishIncarnation(Process& process, ExitCode exit) {
   }
   CountFailure(state, summary);
   // The gateways have not seen a rank that never called the library, but MPI ranks wait for it.
-  if (state.mode != ProcessMode::kUnknown) ReportExitToGateways(process);
+  if (state.mode != ProcessMode::kUnknown && site_client_) ReportExitToGateways(process);
   ScheduleRestart(process);
   if (directive_.stop_stage == StopStage::kRunning && !(state.has_ended && exit.IsSuccess())) {
     WriteLog(state, fmt::format("{:%FT%TZ} {}", fmt::gmtime(time(nullptr)), state.failure));
   }
 }
 
-bool NodeAgent::ReadMasterStatus(ProcessState& state) {
-  const auto status = ConvertOrDefault<JobStatus>(ReadJsonFile(options_.directory / kMasterStatusFile));
+bool NodeAgent::ReadMasterStatus(const Path& output_directory, ProcessState& state) {
+  const auto status = ConvertOrDefault<JobStatus>(ReadJsonFile(output_directory / kMasterStatusFile));
   if (status.incarnation != state.incarnation) return false;
   if (HasEnded(status.state)) {
     state.final_state = status.state;
@@ -374,6 +404,7 @@ void NodeAgent::ScheduleRestart(Process& process) {
 
 void NodeAgent::ReadRecord(Process& process) {
   if (!process.record) return;
+  if (process.holder_slot && process.holder_slot->Update(process.state)) callbacks_.on_state(process.state);
   if (IsService(process.state.role) && !process.state.is_finished && process.record->IsFinished()) {
     process.state.is_finished = true;
     callbacks_.on_state(process.state);
@@ -399,6 +430,9 @@ void NodeAgent::ApplyDirective(const Directive& directive) {
   SetJobMode(directive.mode);
   if (directive.stop_stage <= directive_.stop_stage) return;
   directive_.stop_stage = directive.stop_stage;
+  for (HolderSlot* slot : holder_slots_) {
+    if (slot->holder() != nullptr) slot->holder()->Stop(directive.outcome);
+  }
   for (auto& [index, allocation] : allocations_) allocation.SendDirective(directive_);
   for (const auto& process : processes_) {
     const ProcessState& state = process->state;
@@ -463,6 +497,8 @@ bool NodeAgent::RouteOutput(Process& process, int stream, std::string_view text,
   }
   if (is_shown) {
     callbacks_.on_output(stream, text);
+    if (role == ProcessRole::kMaster && process.holder_slot->holder() != nullptr)
+      process.holder_slot->holder()->ForwardMasterOutput(stream, text);
   } else {
     WriteLog(process.state, text);
   }

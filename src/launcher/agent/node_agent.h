@@ -5,6 +5,7 @@
 #include <memory>
 #include <unordered_map>
 
+#include "launcher/agent/holder_slot.h"
 #include "launcher/agent/output_pipe.h"
 #include "launcher/slurm/allocation.h"
 #include "transport/site_client.h"
@@ -21,6 +22,9 @@ struct NodeAgentOptions {
   // fault schedule is passed, and the rest goes to logs/<agent name>.log.
   bool shows_all_output = false;
   Path code_directory;  // For pinned code. The agents of one launch may share it.
+  bool allows_takeover = true;
+  uint64_t session = 0;        // Of the launch plan; 0 for a manual start.
+  CommandLine master_command;  // For a replica that takes over; empty for the command of the first master.
 };
 
 class NodeAgent {
@@ -47,6 +51,7 @@ class NodeAgent {
   bool IsConnectedToGateway() const;
   bool has_ranks() const { return site_client_ != nullptr; }
   const JobDescription& job() const { return job_; }
+  const std::vector<HolderSlot*>& holder_slots() const { return holder_slots_; }
 
  private:
   struct Process;
@@ -56,13 +61,14 @@ class NodeAgent {
   SiteClient::Callbacks MakeGatewayCallbacks();
   void ReportRanks();
   void RestartRank(ProcessId dead);
+  void CreateHolderSlot(Process& process);
   void QueueStart(Process& process);
   void StartQueuedProcesses();
   void StartProcess(Process& process);
   SpawnOptions MakeSpawnOptions(const Process& process) const;
   void FinishIncarnation(Process& process, ExitCode exit);
   // Returns whether the saved count changed.
-  bool ReadMasterStatus(ProcessState& state);
+  bool ReadMasterStatus(const Path& output_directory, ProcessState& state);
   void ReportExitToGateways(const Process& process);
   void ScheduleRestart(Process& process);
   void ReadRecord(Process& process);
@@ -79,6 +85,7 @@ class NodeAgent {
   std::map<uint32_t, Allocation> allocations_;  // By index.
   std::vector<std::unique_ptr<Process>> processes_;
   std::unordered_map<pid_t, Process*> running_processes_;
+  std::vector<HolderSlot*> holder_slots_;
   std::deque<Process*> start_queue_;
   uint32_t adopted_count_ = 0;
   Incarnation minimum_incarnation_ = 0;

@@ -3,6 +3,7 @@
 
 #include "launcher/agent/child_process.h"
 #include "launcher/agent/launch_plan.h"
+#include "launcher/config/job_outcome.h"
 #include "status/job_status.h"
 #include "wire/process_record.h"
 
@@ -30,8 +31,13 @@ struct ProcessState {
   std::optional<JobState> final_state;  // Master: the `state` in master_status.json, if that ends the run.
   std::string final_message;            // Master: its `message`.
 
+  // For a master or replica.
+  std::optional<uint32_t> holder_index;
+  bool is_idle_spare = false;
+
   METACOMM_FIELDS(role, index, pid, incarnation, host, data_directory, mode, has_ended, has_run, is_reissued,
-                  failure_count, exit, is_aborted, is_finished, failure, final_state, final_message)
+                  failure_count, exit, is_aborted, is_finished, failure, final_state, final_message,
+                  holder_index, is_idle_spare)
 };
 
 struct AgentCallbacks {
@@ -61,8 +67,10 @@ struct Directive {
   // The highest mode of any rank: a program that calls both MPI_Init and mc_run_ensemble is an ensemble.
   ProcessMode mode = ProcessMode::kUnknown;
   StopStage stop_stage = StopStage::kRunning;
+  // Set with the stop stage, unless only this host stops, and the job may go on with another master.
+  std::optional<JobOutcome> outcome;
   bool operator==(const Directive&) const = default;
-  METACOMM_FIELDS(mode, stop_stage)
+  METACOMM_FIELDS(mode, stop_stage, outcome)
 };
 
 }  // namespace metacomm

@@ -270,23 +270,32 @@ void ParseLinks(const ConfigTable& root, const std::vector<ConfigTable>& site_ta
   }
 }
 
-void ParseReplicas(const ConfigTable& root, Config& config) {
-  const SiteConfig& site = config.sites[config.master_site];
+void ParseReplicas(const ConfigTable& root, const ConfigTable& site_table, Config& config) {
+  constexpr size_t kMaximumReplicaCount = kTakeoverPortOffset - kReplicaPortOffset;
+  SiteConfig& site = config.sites[config.master_site];
   HostList candidates = ParseHosts(root, "replica_hosts");
-  if (root.Contains("replica_hosts") && (candidates.size() != 2 || site.launcher == LauncherKind::kLocal)) {
-    root.Reject("replica_hosts", "needs two hosts, and a master's site that is not local");
+  if (root.Contains("replica_hosts") && (candidates.size() < 2 || candidates.size() > kMaximumReplicaCount ||
+                                         site.launcher == LauncherKind::kLocal)) {
+    root.Reject("replica_hosts", "needs two to five hosts, and a master's site that is not local");
   }
   // From the end of the list, because gateways take its beginning.
   HostList hosts = site.gateway_hosts;
   hosts.insert(hosts.end(), site.hosts.begin(), site.hosts.end());
   const std::string master_host = config.master_host.empty() ? GetHostName() : config.master_host;
-  for (auto host = hosts.rbegin(); host != hosts.rend() && candidates.size() < 2; ++host) {
+  for (auto host = hosts.rbegin(); host != hosts.rend() && candidates.size() < kMaximumReplicaCount; ++host) {
     if (*host != master_host && std::ranges::count(candidates, *host) == 0) candidates.push_back(*host);
   }
-  config.replica_count = root.GetInteger("log_replicas", candidates.size() == 2 ? 2 : 0, 0, 2);
+  config.replica_count = root.GetInteger("log_replicas", candidates.size() >= 2 ? 2 : 0, 0, 2);
   if (config.replica_count == 1) root.Reject("log_replicas", "expected 0 or 2, found 1");
+  // The others are spares.
+  if (config.replica_count != 0) config.replica_count = std::max<uint32_t>(2, candidates.size());
   if (!hosts.empty()) {
     config.replica_hosts = SelectHosts(candidates.empty() ? hosts : candidates, config.replica_count);
+  }
+  // The gateways of a Slurm site would otherwise all be lost with the submit host.
+  if (site.launcher == LauncherKind::kSlurm && root.Contains("replica_hosts") && config.replica_count != 0 &&
+      site.gateway_count > 1 && !site_table.Contains("gateway_hosts") && site.public_addresses.empty()) {
+    site.gateway_hosts.back() = config.replica_hosts.front();
   }
 }
 
@@ -346,7 +355,7 @@ Config ParseConfig(std::string_view text, const std::string& file_name) {
   config.master_site =
       FindSite(config, root, "master_site", root.GetString("master_site", config.sites.front().name));
   ParseLinks(root, site_tables, config);
-  ParseReplicas(root, config);
+  ParseReplicas(root, site_tables[config.master_site], config);
   return config;
 }
 

@@ -15,6 +15,7 @@ using CommandLine = std::vector<std::string>;
 constexpr uint16_t kLinkPortOffset = 0;
 constexpr uint16_t kSitePortOffset = 20;
 constexpr uint16_t kReplicaPortOffset = 40;
+constexpr uint16_t kTakeoverPortOffset = 45;
 constexpr uint16_t kPortCountPerSite = 50;
 
 enum class LauncherKind : uint8_t { kLocal, kSsh, kSlurm, kManual };
@@ -77,8 +78,8 @@ struct Config {
   bool compression = true;
   bool has_portable_bytes = false;
   MpiReissueRules mpi_reissue;
-  uint32_t replica_count = 0;
-  std::string master_host;                 // Only for `metacomm node`.
+  uint32_t replica_count = 0;              // Spares included.
+  std::string master_host;                 // The name of the output directory's host, if configured.
   std::vector<std::string> replica_hosts;  // One per replica; empty for a local site.
   std::vector<SiteConfig> sites;
   std::vector<LinkConfig> links;  // Every pair of sites if the file lists none.

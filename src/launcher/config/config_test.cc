@@ -114,7 +114,7 @@ TEST(ConfigTest, ReplicasAreTheDefaultWithTwoHostsBesideTheMaster) {
   };
   EXPECT_EQ(parse_hosts("n[1-2]").replica_count, 0);
   const Config config = parse_hosts("n[1-5]");
-  EXPECT_THAT(config.replica_hosts, ElementsAre("n5", "n4"));
+  EXPECT_THAT(config.replica_hosts, ElementsAre("n5", "n4", "n3", "n2"));
   EXPECT_THAT(config.sites[0].gateway_hosts, ElementsAre("n1", "n2"));
   EXPECT_EQ(config.sites[0].worker_count, 5);
   EXPECT_EQ(ParseConfig(FormatSite("a"), "f").replica_count, 0);

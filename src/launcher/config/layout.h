@@ -14,11 +14,15 @@ constexpr const char* kRunStatusFile = "run_status.json";
 constexpr const char* kStatusHistoryFile = "status_history.json";
 constexpr const char* kProcessesFile = "processes.json";
 constexpr const char* kControlFile = "control.json";
+constexpr const char* kTakeoverFile = "takeover.json";
+constexpr const char* kTableFile = "table.bin";
 
 // Locks, sockets and other files that only a running job needs. Mode 0700.
 constexpr const char* kRunDirectory = "run";
 constexpr const char* kCodeDirectory = "run/code";  // Has the pinned code of each launch, by session.
 constexpr const char* kLaunchPlanFile = "run/launch_plan";
+constexpr const char* kMasterCommandFile = "run/master_command";
+constexpr const char* kHolderStateFile = "run/holder_state";
 constexpr const char* kLockExtension = ".owner";
 constexpr const char* kLauncherLock = "run/launcher.owner";
 constexpr const char* kSupervisorLock = "run/supervisor.owner";

@@ -106,12 +106,13 @@ class RunSelector {
     const SiteConfig& site = config.sites[config.master_site];
     if (site.launcher == LauncherKind::kManual) return AskManualReplicas();
     std::vector<StoredRun> runs;
+    size_t failure_count = 0;
     for (const std::string& host : config.replica_hosts) {
       const CommandLine arguments = {"stored-runs", GetSiteDirectory(site),
                                      std::to_string(context_.job.job_id)};
       const CommandResult result =
           RunCommand(SshWrapper().WrapCommand(MakeHostCommand(site, host, arguments)), "", kReplicaTimeout);
-      if (!result.exit.IsSuccess()) {
+      if (!result.exit.IsSuccess() && ++failure_count + 2 > config.replica_hosts.size()) {
         throw Error(ErrorCode::kInvalidArgument,
                     fmt::format("--adopt cannot list the runs on replica host {}: {}", host, result.output));
       }
@@ -129,7 +130,8 @@ class RunSelector {
         replica_count += answer.peer.role == ClientRole::kReplica;
         std::ranges::copy(answer.stored_runs, std::back_inserter(runs));
       }
-      if (replica_count == context_.job.replicas.size()) return runs;
+      if (replica_count >= std::min<size_t>(2, context_.job.replicas.size()))
+        return runs;  // Others are spares.
     }
     throw Error(ErrorCode::kInvalidArgument,
                 "--adopt needs both replicas; start them, and repeat the command");

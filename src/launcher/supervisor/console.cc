@@ -67,12 +67,23 @@ void Console::ShowProgress() {
   if (access(ResolvePinnedPath(output_directory_ / kJobDirectory / kJobFile).c_str(), R_OK) != 0) return;
   const JobStatus status = ReadJobStatus(output_directory_);
   if (status.mode != JobMode::kEnsemble) return;
+  ShowTakeover(status, now);
   const std::string line = FormatProgress(status);
   if (!is_terminal_) return PrintMessage(line);
   winsize window{};
   ioctl(STDERR_FILENO, TIOCGWINSZ, &window);
   WriteAll(STDERR_FILENO, fmt::format("\r{:.{}}\x1b[K", line, window.ws_col > 1 ? window.ws_col - 1 : 79));
   is_progress_visible_ = true;
+}
+
+void Console::ShowTakeover(const JobStatus& status, TimePoint now) {
+  // The replicas need a moment to become current, at the start and after each restart of the master.
+  constexpr Duration kSettlingTime = 10s;
+  if (status.takeover.is_available || status.state != JobState::kRunning) takeover_time_ = now;
+  const bool is_settled = status.takeover.is_available || now - takeover_time_ >= kSettlingTime;
+  if (is_settled &&
+      std::exchange(shown_availability_, status.takeover.is_available) != status.takeover.is_available)
+    PrintMessage(FormatTakeover(status.takeover));
 }
 
 void Console::ClearProgress() {

@@ -8,6 +8,8 @@
 
 namespace metacomm {
 
+struct JobStatus;
+
 enum class ConsoleLevel : uint8_t { kSilent, kOutput, kProgress };
 
 class Console {
@@ -26,6 +28,7 @@ class Console {
   // Returns whether there was any.
   bool CopyOutput();
   void ShowProgress();
+  void ShowTakeover(const JobStatus& status, TimePoint now);
   void ClearProgress();
 
   Path output_directory_;
@@ -33,6 +36,8 @@ class Console {
   ConsoleLevel level_;
   bool is_terminal_;
   bool is_output_closed_ = false;
+  TimePoint takeover_time_ = GetMonotonicTime();  // When takeover was last available, or the job not running.
+  std::optional<bool> shown_availability_;
   bool is_progress_visible_ = false;
   bool is_line_open_ = false;  // The program's last line on standard error or the terminal lacks a newline.
   TimePoint start_time_ = GetMonotonicTime();

@@ -2,10 +2,14 @@
 
 #include <thread>
 
+#include "launcher/agent/agent_daemon.h"
+#include "launcher/config/job_files.h"
 #include "launcher/config/layout.h"
 #include "launcher/ownership/output_directory.h"
+#include "launcher/ownership/rejoin.h"
 #include "launcher/supervisor/status_reader.h"
 #include "launcher/supervisor/supervisor.h"
+#include "launcher/takeover/holder_directory.h"
 
 namespace metacomm {
 namespace {
@@ -31,16 +35,9 @@ void CheckOutputDirectory(const Path& path) {
   }
 }
 
-void UpdateControl(const Path& output_directory, const std::function<void(Json&)>& change) {
+void UpdateControl(const Path& output_directory, const std::function<void(Json&)>& change, bool is_mirrored) {
   CheckOutputDirectory(output_directory);
-  CreatePrivateDirectory(output_directory / kRunDirectory);
-  std::unique_ptr<ProcessLock> lock;
-  if (!WaitUntil(10s, [&] {
-        return (lock = ProcessLock::TryAcquire(output_directory / kControlLock)) != nullptr;
-      })) {
-    throw Error(ErrorCode::kSystem,
-                "timeout while waiting for " + (output_directory / kControlLock).string());
-  }
+  const std::unique_ptr<ProcessLock> lock = LockControlFile(output_directory);
   Json control = {{"version", 1},
                   {"paused", false},
                   {"cancelled", false},
@@ -49,6 +46,10 @@ void UpdateControl(const Path& output_directory, const std::function<void(Json&)
                   {"recover", false}};
   control.update(ReadJsonFile(output_directory / kControlFile));
   change(control);
+  if (is_mirrored) {
+    control[kControlEditTimeKey] =
+        std::max(GetUnixMicroseconds(), control.value(kControlEditTimeKey, uint64_t{0}) + 1);
+  }
   ReplaceFile(output_directory / kControlFile, FormatJson(control));
 }
 
@@ -71,11 +72,14 @@ void PrepareControl(const Path& output_directory, bool accepts_changes) {
       !(accepts_changes || stored.contains("acceptance_id") || stored.contains("retry_generation"))) {
     return;
   }
-  UpdateControl(output_directory, [&](Json& control) {
-    control.erase("retry_generation");
-    control.erase("acceptance_id");
-    if (accepts_changes) control["acceptance_id"] = GetUnixMicroseconds();
-  });
+  UpdateControl(
+      output_directory,
+      [&](Json& control) {
+        control.erase("retry_generation");
+        control.erase("acceptance_id");
+        if (accepts_changes) control["acceptance_id"] = GetUnixMicroseconds();
+      },
+      false);
 }
 
 void AddRetryRequest(const Path& output_directory, RetryRequest request, uint64_t applied_id) {
@@ -91,9 +95,14 @@ void AddRetryRequest(const Path& output_directory, RetryRequest request, uint64_
 
 bool CancelJob(const Path& output_directory) {
   CheckOutputDirectory(output_directory);
-  const auto has_stopped = [&] { return !FindLockHolder(output_directory / kSupervisorLock); };
+  // A replica that was started manually outlives a cancelled run.
+  const auto has_stopped = [&] {
+    const std::optional<HolderState> holder = ReadHolderState(output_directory);
+    return !FindLockHolder(output_directory / kSupervisorLock) ||
+           (holder && holder->session == 0 && holder->IsStandby() && holder->outcome);
+  };
   if (has_stopped()) {
-    if (!FindLivePlan(output_directory)) return false;
+    if (!FindLivePlan(output_directory) && !JoinLiveRun(output_directory)) return false;
     if (const std::optional<LockHolder> owner = FindOwnerOnOtherHost(output_directory)) {
       throw Error(ErrorCode::kInvalidArgument, "the job has no supervisor; cancel it on host " + owner->host);
     }
@@ -102,7 +111,10 @@ bool CancelJob(const Path& output_directory) {
   }
   UpdateControl(output_directory, [](Json& control) { control["cancelled"] = true; });
   const bool is_mpi = ReadRunStatus(output_directory).mode == JobMode::kMpi;
-  WaitUntil(is_mpi ? 0s : kMasterCancelTimeout, has_stopped);
+  WaitUntil(is_mpi                                 ? 0s
+            : IsStandbyDirectory(output_directory) ? kStopTimeout
+                                                   : kMasterCancelTimeout,
+            has_stopped);
   bool is_interrupted = false;
   const bool is_stopped = WaitUntil(kStopTimeout, [&] {
     is_interrupted = is_interrupted || InterruptSupervisor(output_directory);

@@ -13,7 +13,9 @@ namespace metacomm {
 void CheckOutputDirectory(const Path& path);
 
 // Lets `change` edit the document, in which every key is present, and stores it. Concurrent calls take turns.
-void UpdateControl(const Path& output_directory, const std::function<void(Json&)>& change);
+// Unless `is_mirrored`, the edit does not make this copy later than those of the log's other holders.
+void UpdateControl(const Path& output_directory, const std::function<void(Json&)>& change,
+                   bool is_mirrored = true);
 
 // Resets those of the Boolean `keys` that are set.
 void ClearControlFlags(const Path& output_directory, const std::vector<std::string>& keys);

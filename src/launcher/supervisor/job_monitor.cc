@@ -15,6 +15,12 @@ constexpr uint32_t kMaximumWarningsPerGroup = 5;
 // After the last result, workers have nothing to deliver, and only those inside a duplicate unit are slow.
 constexpr Duration kFinalDrainTimeout = 300ms;
 
+std::pair<ProcessRole, uint32_t> GetPlannedIdentity(const ProcessState& state) {
+  if (!state.holder_index) return {state.role, state.index};
+  if (*state.holder_index == 0) return {ProcessRole::kMaster, kMasterRank};
+  return {ProcessRole::kReplica, *state.holder_index - 1};
+}
+
 int GetShellStatus(const ExitCode& exit) { return exit.signal != 0 ? 128 + exit.signal : exit.status; }
 
 }  // namespace
@@ -61,13 +67,14 @@ void JobMonitor::Warn(const Entry& entry) {
 }
 
 void JobMonitor::UpdateProcess(size_t agent_index, const ProcessState& state) {
+  const auto [role, index] = GetPlannedIdentity(state);
   const auto group = !state.is_reissued
-                         ? groups_.find({state.role, agents_[agent_index].site})
+                         ? groups_.find({role, agents_[agent_index].site})
                          : std::ranges::find_if(groups_, [&](const auto& item) {
                              return item.first.first == state.role && item.second.contains(state.index);
                            });
-  if (group == groups_.end() || !group->second.contains(state.index)) return;
-  Entry& entry = group->second.at(state.index);
+  if (group == groups_.end() || !group->second.contains(index)) return;
+  Entry& entry = group->second.at(index);
   if (state.is_reissued) {
     if (state.incarnation < entry.state.incarnation) return;
     entry.agent = &agents_[agent_index];
@@ -181,6 +188,7 @@ void JobMonitor::CheckRanks() {
     // Only the master's exit ends an ensemble that has one here.
     if (key.first == ProcessRole::kMaster && !is_mpi) return;
     for (const auto& [index, entry] : group) {
+      if (entry.state.role == ProcessRole::kMaster && !is_mpi) return;
       has_finished_service |= IsService(key.first) && entry.state.is_finished;
       if (!IsRank(key.first)) continue;
       if (entry.state.has_ended) {
@@ -225,11 +233,14 @@ bool JobMonitor::IsDrained() const {
 
 Directive JobMonitor::Advance(TimePoint now) {
   if (!outcome_ && std::exchange(checked_revision_, revision_) != revision_) {
-    for (const auto& [key, group] : groups_) CheckStartFailures(group);
+    for (const auto& [key, group] : groups_) {
+      if (!has_master_moved_) CheckStartFailures(group);
+    }
     CheckRanks();
   }
   if (!outcome_) return directive_;
   if (!end_time_) end_time_ = now;
+  directive_.outcome = outcome_;
   const bool is_interrupted = outcome_->exit_status == kExitInterrupted;
   const Duration elapsed = now - *end_time_;
   const bool has_drained =
@@ -247,10 +258,10 @@ std::vector<ProcessStatus> JobMonitor::ListProcesses() const {
     if (key.first > ProcessRole::kReplica) break;
     for (const auto& [index, entry] : group) {
       const ProcessState& state = entry.state;
-      if (state.pid == 0) continue;
+      if (state.pid == 0 || state.is_idle_spare) continue;
       ProcessStatus& process = processes.emplace_back(ProcessStatus{
-          std::string(GetRoleName(state.role)), entry.agent->site, state.host, state.pid, state.incarnation});
-      (IsRank(state.role) ? process.rank : process.index) = index;
+          GetRoleName(state.role), entry.agent->site, state.host, state.pid, state.incarnation});
+      (IsRank(state.role) ? process.rank : process.index) = state.index;
       if (state.role != ProcessRole::kWorker) process.data_directory = state.data_directory;
     }
   }
@@ -258,8 +269,15 @@ std::vector<ProcessStatus> JobMonitor::ListProcesses() const {
 }
 
 Incarnation JobMonitor::GetMasterIncarnation() const {
-  const bool has_master = !groups_.empty() && groups_.begin()->first.first == ProcessRole::kMaster;
-  return has_master ? groups_.begin()->second.begin()->second.state.incarnation : 0;
+  Incarnation incarnation = 0;
+  for (const auto& [key, group] : groups_) {
+    if (key.first != ProcessRole::kMaster && key.first != ProcessRole::kReplica) continue;
+    for (const auto& [index, entry] : group) {
+      if (entry.state.role == ProcessRole::kMaster)
+        incarnation = std::max(incarnation, entry.state.incarnation);
+    }
+  }
+  return incarnation;
 }
 
 }  // namespace metacomm

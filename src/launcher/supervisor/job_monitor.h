@@ -8,18 +8,6 @@
 
 namespace metacomm {
 
-// The exit statuses of `metacomm run`.
-enum ExitStatus : uint8_t { kExitSuccess, kExitFailure, kExitInvalidUsage, kExitInterrupted };
-
-constexpr const char* kInterruptionMessage = "interrupted";
-
-struct JobOutcome {
-  int exit_status = kExitSuccess;
-  std::string message;
-  // The exit status of the rank that aborted or failed first, or 128 plus its signal; otherwise 0.
-  int rank_exit_status = 0;
-};
-
 struct JobMonitorOptions {
   ProcessMode mode = ProcessMode::kUnknown;
   Duration drain_timeout = 2s;  // For workers to deliver their results after an interruption.
@@ -40,6 +28,8 @@ class JobMonitor {
   void End(const JobOutcome& outcome);
   // Like End, but workers get no time to deliver their results. The other processes stop after `linger`.
   void EndWithoutDrain(const JobOutcome& outcome, Duration linger = 0s);
+  // The master has moved, so every process has been started before, and a host that is away ends nothing.
+  void RecordMasterMove() { has_master_moved_ = true; }
   // A second interruption skips the drain.
   void Interrupt();
 
@@ -63,7 +53,7 @@ class JobMonitor {
     ProcessState state;
     bool is_unreachable = false;  // Its agent has not answered for a long time.
   };
-  // The processes of one role at one site, by index.
+  // The processes of one planned role at one site, by index. A holder of the log may have the other role.
   using GroupKey = std::pair<ProcessRole, std::string>;
   using Group = std::map<uint32_t, Entry>;
 
@@ -84,6 +74,7 @@ class JobMonitor {
   std::optional<JobOutcome> first_rank_failure_;
   std::optional<TimePoint> end_time_;
   bool always_lingers_ = false;
+  bool has_master_moved_ = false;
   uint64_t revision_ = 1;
   uint64_t checked_revision_ = 0;
   std::vector<std::string> warnings_;

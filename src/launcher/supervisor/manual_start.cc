@@ -30,6 +30,7 @@ class ForegroundRun {
  public:
   ForegroundRun(const ManualStartOptions& options, std::vector<AgentPlan> plans)
       : job_directory_(FindJobDirectory(options.job)),
+        program_(options.program),
         plans_(std::move(plans)),
         monitor_(plans_,
                  {.drain_timeout = kBatchDrainTimeout,
@@ -58,7 +59,7 @@ class ForegroundRun {
       agents_.emplace_back(
           loop_,
           NodeAgentOptions{plans_[index], run_, job_directory_, directory_, STDIN_FILENO, true,
-                           code_directory_.path()},
+                           code_directory_.path(), true, 0, GetMasterCommand()},
           NodeAgent::Callbacks{
               [this, index](const ProcessState& state) { monitor_.UpdateProcess(index, state); },
               [](int stream, std::string_view text) { WriteAll(stream, text); }});
@@ -66,9 +67,11 @@ class ForegroundRun {
     loop_.StartPeriodicTimer(20ms, [this] { Advance(); });
     loop_.Run();
     KillChildren();
-    if (status_writer_ && !DescribeDirectoryLoss(directory_, *supervisor_lock_)) {
+    agents_.clear();  // They may still be writing files.
+    if (status_writer_ && !DescribeDirectoryLoss(status_directory_, *supervisor_lock_)) {
       status_writer_->Finish(monitor_);
-      if (monitor_.mode() == ProcessMode::kEnsemble) LogMessage(FormatSummary(ReadJobStatus(directory_)));
+      if (monitor_.mode() == ProcessMode::kEnsemble)
+        LogMessage(FormatSummary(ReadJobStatus(status_directory_)));
     }
     const JobOutcome& outcome = *monitor_.outcome();
     if (!outcome.message.empty()) LogMessage(outcome.message);
@@ -89,7 +92,8 @@ class ForegroundRun {
     run_ = SelectRun(directory_, {.config = config,
                                   .master_command = plans_.back().ranges.front().command,
                                   .adopts_run = options.adopts_run});
-    status_writer_.emplace(directory_);
+    std::filesystem::remove(directory_ / kHolderStateFile);
+    status_writer_.emplace(status_directory_ = directory_);
   }
 
   // Ends with the `metacomm run` that this process joins, whose ports the next run may not have.
@@ -109,10 +113,52 @@ class ForegroundRun {
     });
   }
 
+  CommandLine GetMasterCommand() const {
+    if (program_.empty() || !std::filesystem::exists(job_directory_ / kConfigFile)) return {};
+    const Config config = LoadConfig(job_directory_ / kConfigFile);
+    return GetRankCommand(config.sites[config.master_site], program_);
+  }
+
+  // Returns the origin if it is here, and otherwise a replica, unless takeover is impossible.
+  LogHolder* FindHolder() {
+    LogHolder* found = nullptr;
+    for (const NodeAgent& agent : agents_) {
+      for (HolderSlot* slot : agent.holder_slots()) {
+        if (slot->holder() != nullptr && (found == nullptr || slot->holder()->state().index == kOriginHolder))
+          found = slot->holder();
+      }
+    }
+    return found;
+  }
+
+  void FollowHolder(const LogHolder& holder) {
+    if (status_directory_.empty()) {
+      status_directory_ = holder.directory();
+      PinDirectory(status_directory_);
+      supervisor_lock_ = ProcessLock::TryAcquire(status_directory_ / kSupervisorLock);
+      if (supervisor_lock_) status_writer_.emplace(status_directory_);
+    }
+    const HolderState& state = holder.state();
+    if (status_writer_) status_writer_->SetStandby(state.IsStandby());
+    if (std::exchange(has_seen_outcome_, state.outcome.has_value()) || !state.outcome) return;
+    // A replica stays for the resume of a run that was only stopped.
+    if (state.index == kOriginHolder || !state.IsStandby() || state.outcome->exit_status <= kExitFailure) {
+      monitor_.End(*state.outcome);
+    } else {
+      ClearControlFlags(status_directory_, {"cancelled"});
+    }
+  }
+
   void Advance() {
-    const auto loss = supervisor_lock_ ? DescribeDirectoryLoss(directory_, *supervisor_lock_) : std::nullopt;
+    const LogHolder* holder = FindHolder();
+    if (holder != nullptr) FollowHolder(*holder);
+    const auto loss = launcher_lock_ ? DescribeDirectoryLoss(directory_, *supervisor_lock_) : std::nullopt;
     if (loss) monitor_.EndWithoutDrain({kExitInterrupted, *loss}, kRemovalLinger);
-    const Directive directive = monitor_.Advance(GetMonotonicTime());
+    Directive directive = monitor_.Advance(GetMonotonicTime());
+    // A signal stops only this host, and another one takes over the master.
+    const bool is_standby = holder != nullptr && holder->state().IsStandby();
+    if (!loss && directive.outcome && (is_standby || directive.outcome->message == kInterruptionMessage))
+      directive.outcome.reset();
     for (NodeAgent& agent : agents_) agent.ApplyDirective(directive);
     monitor_.TakeWarnings();  // The agents show every exit here.
     if (status_writer_ && !loss) status_writer_->Update(monitor_);
@@ -120,7 +166,10 @@ class ForegroundRun {
   }
 
   Path job_directory_;
+  CommandLine program_;
   Path directory_;
+  Path status_directory_;  // The output directory, or the directory of a replica that may take over.
+  bool has_seen_outcome_ = false;
   TemporaryDirectory code_directory_;
   std::vector<AgentPlan> plans_;
   JobMonitor monitor_;

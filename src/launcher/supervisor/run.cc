@@ -6,15 +6,18 @@
 
 #include "base/checksum.h"
 #include "base/quantity.h"
+#include "launcher/agent/agent_daemon.h"
 #include "launcher/config/job_directory.h"
 #include "launcher/config/layout.h"
 #include "launcher/ownership/output_directory.h"
+#include "launcher/ownership/rejoin.h"
 #include "launcher/ownership/run_selection.h"
 #include "launcher/supervisor/console.h"
 #include "launcher/supervisor/control.h"
 #include "launcher/supervisor/job_monitor.h"
 #include "launcher/supervisor/status_reader.h"
 #include "launcher/supervisor/supervisor.h"
+#include "launcher/takeover/holder_directory.h"
 #include "status/status_text.h"
 #include "testbed/fault_schedule.h"
 
@@ -36,7 +39,8 @@ LaunchPlan PrepareLaunch(RunOptions options, PortReservation& reservation) {
   const bool may_share_job = std::filesystem::exists(directory / kJobDirectory / kJobFile);
   if (options.prepare) options.prepare(directory);
   PrepareControl(directory, options.accepts_changes);
-  for (const char* name : {kRunStatusFile, kProcessesFile}) std::filesystem::remove(directory / name);
+  for (const char* name : {kRunStatusFile, kProcessesFile, kHolderStateFile, kTakeoverFile})
+    std::filesystem::remove(directory / name);
   for (const char* name : {kStandardOutputFile, kStandardErrorFile}) {
     std::error_code is_missing;
     std::filesystem::rename(directory / name, directory / (name + std::string(".1")), is_missing);
@@ -56,7 +60,8 @@ LaunchPlan PrepareLaunch(RunOptions options, PortReservation& reservation) {
                   .has_manual_sites = std::ranges::count(options.config.sites, LauncherKind::kManual,
                                                          &SiteConfig::launcher) != 0,
                   .reserved_ports = reservation.ports(),
-                  .agents = PlanAgents(options, prepared.job)};
+                  .agents = PlanAgents(options, prepared.job),
+                  .origin_relay_command = MakeOriginRelayCommand(options)};
   std::erase_if(plan.agents, [](const AgentPlan& agent) { return agent.relay_command.empty(); });
   WriteLaunchPlan(directory, plan);
   return plan;
@@ -79,7 +84,14 @@ class Launcher {
             }) {}
 
   int Run() {
-    const std::optional<LaunchPlan> live_plan = FindLivePlan(directory_);
+    std::optional<LaunchPlan> live_plan = FindLivePlan(directory_);
+    if (!live_plan && !options_.is_temporary) {
+      RestoreJobDirectory(directory_, options_.config);
+      live_plan = JoinLiveRun(directory_);
+      // The run may end before it has sent the table.
+      if (live_plan && live_plan->request_checksum == ComputeRequestChecksum(options_) && options_.prepare)
+        options_.prepare(directory_);
+    }
     if (!live_plan) {
       PrepareLaunch(options_, reservation_);
       if (!options_.should_stop) ForwardStandardInput(directory_);
@@ -131,7 +143,11 @@ class Launcher {
     if (supervisor_child_ != 0 && forwarded_count_ == interruption_count_) return;
     const std::optional<LockHolder> supervisor = FindLockHolder(directory_ / kSupervisorLock);
     if (supervisor && forwarded_count_ < interruption_count_) {
-      if (!InterruptSupervisor(directory_)) return;
+      if (forwarded_count_ == 0 && IsStandbyDirectory(directory_)) {
+        UpdateControl(directory_, [](Json& control) { control["cancelled"] = true; });
+      } else if (!InterruptSupervisor(directory_)) {
+        return;
+      }
       if (forwarded_count_++ == 0) console_->PrintMessage("stopping");
     }
     if (supervisor || supervisor_child_ != 0) return;
@@ -207,7 +223,7 @@ int RunJob(RunOptions options) {
     LoadFaultSchedule(options.fault_schedule);
     options.fault_schedule = std::filesystem::absolute(options.fault_schedule);
   }
-  const OutputDirectoryLock directory(options.output_directory);
+  const OutputDirectoryLock directory(ResolveRunDirectory(options.output_directory));
   options.output_directory = directory.path();
   return Launcher(options, directory.lock()).Run();
 }

@@ -25,6 +25,14 @@ void ReadCountsFromLog(const Path& output_directory, JobStatus& status) {
   }
 }
 
+TakeoverStatus ReadTakeoverStatus(const Path& output_directory, const JobDescription& job, bool has_ended) {
+  if (job.replicas.empty()) return {.reason = "the log has no replicas; see log_replicas"};
+  if (has_ended) return {.reason = "the job is not running"};
+  const Json stored = ReadJsonFile(output_directory / kTakeoverFile);
+  if (stored.empty()) return {.reason = "no replica on another host has answered"};
+  return ConvertOrDefault<TakeoverStatus>(stored);
+}
+
 void AddProcesses(const Path& output_directory, bool is_supervised, JobStatus& status) {
   // After a reboot, the recorded ids belong to other processes.
   if (!is_supervised && !FindLivePlan(output_directory)) return;
@@ -53,6 +61,7 @@ JobStatus ReadJobStatus(const Path& output_directory, bool includes_processes) {
   status.excluded_hosts =
       ReadJsonFile(output_directory / kControlFile).value("excluded_hosts", std::set<std::string>());
   if (status.state == JobState::kInterrupted) ReadCountsFromLog(output_directory, status);
+  status.takeover = ReadTakeoverStatus(output_directory, job, HasEnded(status.state));
   if (includes_processes) AddProcesses(output_directory, is_supervised, status);
   return status;
 }

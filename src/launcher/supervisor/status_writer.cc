@@ -12,7 +12,18 @@ StatusWriter::StatusWriter(Path output_directory)
     : output_directory_(std::move(output_directory)),
       job_(ReadJobDescription(FindJobDirectory(output_directory_))),
       history_(ReadJsonFile(output_directory_ / kStatusHistoryFile)) {
-  // A supervisor that replaces a dead one continues its run.
+  LoadPreviousState();
+}
+
+void StatusWriter::SetStandby(bool is_standby) {
+  if (!std::exchange(is_standby_, is_standby) || is_standby) return;
+  history_ = StatusHistory(ReadJsonFile(output_directory_ / kStatusHistoryFile));
+  written_revision_ = 0;
+  LoadPreviousState();
+}
+
+// A supervisor that replaces a dead one continues its run.
+void StatusWriter::LoadPreviousState() {
   const RunStatus previous = ReadRunStatus(output_directory_);
   started_at_ = previous.started_at && !previous.exit_status ? *previous.started_at : GetUnixTime();
 }
@@ -44,6 +55,7 @@ void StatusWriter::RecordHistory(const JobStatus& status) {
 }
 
 void StatusWriter::Update(const JobMonitor& monitor) {
+  if (is_standby_) return;
   if (GetMonotonicTime() >= next_observation_time_ && monitor.mode() == ProcessMode::kEnsemble) {
     next_observation_time_ = GetMonotonicTime() + 1s;
     RecordHistory(DeriveStatus(BuildRunStatus(monitor)));
@@ -62,6 +74,12 @@ void StatusWriter::SetAgent(const AgentPlan& agent, pid_t pid) {
 
 void StatusWriter::Write(const JobMonitor& monitor, bool has_finished) {
   RunStatus status = BuildRunStatus(monitor);
+  if (is_standby_) {
+    status = ReadRunStatus(output_directory_);
+    status.mode = JobMode::kEnsemble;
+    status.master_incarnation =
+        ReadJsonFile(output_directory_ / kMasterStatusFile).value("incarnation", uint64_t{0});
+  }
   ProcessTable processes;
   if (has_finished) {
     status.ended_at = GetUnixTime();

@@ -16,10 +16,13 @@ class StatusWriter {
   void Update(const JobMonitor& monitor);
   // Records the outcome. Call once every process has exited.
   void Finish(const JobMonitor& monitor);
+  // A standby leaves the files to the mirror of the active supervisor's, and adds only the outcome.
+  void SetStandby(bool is_standby);
   // Listed under "agents" in processes.json.
   void SetAgent(const AgentPlan& agent, pid_t pid);
 
  private:
+  void LoadPreviousState();
   void Write(const JobMonitor& monitor, bool has_finished);
   RunStatus BuildRunStatus(const JobMonitor& monitor) const;
   JobStatus DeriveStatus(const RunStatus& run) const;
@@ -29,8 +32,9 @@ class StatusWriter {
   JobDescription job_;
   StatusHistory history_;
   TimePoint next_observation_time_;
-  double started_at_;
+  double started_at_ = 0;
   std::map<std::string, AgentStatus> agents_;
+  bool is_standby_ = false;
   uint64_t written_revision_ = 0;
   TimePoint next_write_time_;
 };

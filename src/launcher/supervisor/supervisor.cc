@@ -20,6 +20,7 @@
 #include "launcher/ssh/ssh_wrapper.h"
 #include "launcher/supervisor/status_reader.h"
 #include "launcher/supervisor/status_writer.h"
+#include "launcher/supervisor/supervisor_role.h"
 
 namespace metacomm {
 namespace {
@@ -49,7 +50,10 @@ struct AgentLink {
   bool has_hello = false;
   bool is_attached = false;  // It has reported states on this connection.
   bool is_stopped = false;
+  bool is_assigned = true;   // See SupervisorRole::IsResponsibleFor.
+  bool is_released = false;  // This connection is being closed, because it is not assigned.
 
+  bool IsDone() const { return is_stopped || !is_assigned; }
   bool IsActive() const { return stream.has_value(); }
 };
 
@@ -61,6 +65,7 @@ class Supervisor {
         rank_files_(ReadJobFiles(output_directory / kJobDirectory, false)),
         gateway_files_(ReadJobFiles(output_directory / kJobDirectory, true)),
         plan_(std::move(plan)),
+        role_(output_directory, plan_),
         monitor_(plan_.agents, {.mode = plan_.is_mpiexec ? ProcessMode::kMpi : ProcessMode::kUnknown,
                                 .linger = plan_.has_manual_sites ? 1s : 0s}),
         status_writer_(output_directory),
@@ -84,7 +89,7 @@ class Supervisor {
     AdoptOrphans();
     Advance();
     loop_.Run();
-    KillChildren();
+    KillChildren(IsSupervisorProcess);
     std::error_code ignored;
     std::filesystem::remove_all(output_directory_ / kCodeDirectory / std::to_string(plan_.session), ignored);
     if (lock_.IsHeld()) status_writer_.Finish(monitor_);
@@ -106,10 +111,36 @@ class Supervisor {
     has_lost_directory_ = loss.has_value();
   }
 
+  void FollowRole(TimePoint now) {
+    role_.Update(now);
+    if (role_.HasMasterMoved()) monitor_.RecordMasterMove();
+    if (const std::optional<JobOutcome> outcome = role_.GetOutcome()) monitor_.End(*outcome);
+    status_writer_.SetStandby(role_.IsStandby());
+    for (AgentLink& link : links_) {
+      const AgentPlan& agent = plan_.agents[link.index];
+      link.is_assigned = role_.IsResponsibleFor(agent);
+      if (link.is_assigned || link.relay_pid == 0 || std::exchange(link.is_released, true)) continue;
+      if (agent.placement == AgentPlacement::kSupervisorHost && link.has_hello) {
+        link.stream->Send(AgentMessageType::kDirective, Directive{.stop_stage = StopStage::kTerminating});
+      } else {
+        kill(-link.relay_pid, SIGKILL);
+      }
+    }
+  }
+
+  Directive GetDirective(TimePoint now) {
+    Directive directive = monitor_.Advance(now);
+    if (role_.IsStandby() && !has_lost_directory_) directive.outcome.reset();
+    return directive;
+  }
+
   void Advance() {
     const TimePoint now = GetMonotonicTime();
     CheckDirectory(now);
-    const Directive directive = monitor_.Advance(now);
+    // The loss of a replica's directory is that of a disk, and the job goes on without it.
+    if (has_lost_directory_ && !role_.IsOrigin()) return loop_.Stop();
+    FollowRole(now);
+    const Directive directive = GetDirective(now);
     if (std::exchange(directive_, directive) != directive) {
       for (AgentLink& link : links_) {
         if (link.has_hello) link.stream->Send(AgentMessageType::kDirective, directive);
@@ -121,9 +152,9 @@ class Supervisor {
 
     if (directive.stop_stage < StopStage::kTerminating) return;
     if (!stop_deadline_) stop_deadline_ = now + kStopTimeout;
-    if (now < *stop_deadline_ && !std::ranges::all_of(links_, &AgentLink::is_stopped)) return;
+    if (now < *stop_deadline_ && !std::ranges::all_of(links_, &AgentLink::IsDone)) return;
     for (const AgentLink& link : links_) {
-      if (link.is_stopped) continue;
+      if (link.IsDone()) continue;
       PrintMessage(fmt::format("the agent on host {} did not confirm the stop; it will stop by itself",
                                plan_.agents[link.index].host));
     }
@@ -144,7 +175,7 @@ class Supervisor {
           (link.failure_count > 0 || (link.access && link.access->rejection_count() > 0));
       if (!link.IsActive()) {
         link.is_stopped |= is_unneeded || (has_lost_directory_ && !plan_.agents[link.index].is_remote);
-        if (!link.is_stopped && now >= link.attempt_time) due_links.push_back(&link);
+        if (!link.IsDone() && now >= link.attempt_time) due_links.push_back(&link);
       } else if (link.relay_pid == 0) {
         if (!link.stream->IsOpen()) FinishAttempt(link, now);
       } else if (!link.has_hello) {
@@ -209,12 +240,12 @@ class Supervisor {
     if (link.is_attached) {
       link.failure_count = 0;
       link.is_stopped = directive_.stop_stage >= StopStage::kTerminating;
-    } else {
+    } else if (!link.is_released) {
       monitor_.RecordAgentFailure(link.index, ++link.failure_count, link.failure);
     }
     link.attempt_time = now + GetRestartDelay(link.failure_count);
     if (link.access) RecordSshOutcome(link, now);
-    link.has_hello = link.is_attached = false;
+    link.has_hello = link.is_attached = link.is_released = false;
     link.stream.reset();
     link.relay_errors.reset();
   }
@@ -230,7 +261,8 @@ class Supervisor {
     const AgentPlan& agent = plan_.agents[link.index];
     const std::string message = fmt::format("ssh authentication failed on the way to host {} of site {}: {}",
                                             agent.host, agent.site, link.failure);
-    if (!access.has_succeeded() && access.rejection_count() >= kMaximumRejectionCount) {
+    if (!role_.HasMasterMoved() && !access.has_succeeded() &&
+        access.rejection_count() >= kMaximumRejectionCount) {
       return monitor_.End({kExitInvalidUsage, message});
     }
     PrintMessage(fmt::format("{} (next attempt at this site in {})", message,
@@ -262,8 +294,11 @@ class Supervisor {
     status_writer_.SetAgent(agent, hello.pid);
     StartRequest request{
         .session = plan_.session, .run = plan_.run, .plan = agent, .is_temporary = plan_.is_temporary};
-    request.directive = monitor_.Advance(GetMonotonicTime());
-    if (agent.is_remote) request.files = HasRole(agent, ProcessRole::kGateway) ? gateway_files_ : rank_files_;
+    request.directive = GetDirective(GetMonotonicTime());
+    // A replica's host may later supervise the gateways.
+    const bool is_service_host =
+        HasRole(agent, ProcessRole::kGateway) || HasRole(agent, ProcessRole::kReplica);
+    if (agent.is_remote) request.files = is_service_host ? gateway_files_ : rank_files_;
     link.stream->Send(AgentMessageType::kStart, request);
     if (link.access && !link.has_hello) link.access->RecordSuccess(GetMonotonicTime());
     link.rejection_count = 0;
@@ -277,6 +312,7 @@ class Supervisor {
   const JobFiles rank_files_;
   const JobFiles gateway_files_;
   LaunchPlan plan_;
+  SupervisorRole role_;
   PortReservation reservation_;
   JobMonitor monitor_;
   StatusWriter status_writer_;
@@ -306,20 +342,12 @@ int RunSupervisor(const Path& output_directory) {
   return Supervisor(output_directory, *lock, std::move(*plan)).Run();
 }
 
-pid_t StartSupervisor(const Path& output_directory) {
-  const FileDescriptor output =
-      OpenFile(output_directory / kStandardOutputFile, O_WRONLY | O_CREAT | O_APPEND);
-  const FileDescriptor error = OpenFile(output_directory / kStandardErrorFile, O_WRONLY | O_CREAT | O_APPEND);
-  return SpawnProcess({.command = {GetExecutablePath(), "supervisor", output_directory},
-                       .output = output.get(),
-                       .error = error.get(),
-                       .is_daemon = true});
-}
-
 bool InterruptSupervisor(const Path& output_directory) {
   const std::optional<LockHolder> holder = FindLockHolder(output_directory / kSupervisorLock);
   const std::optional<pid_t> pid = holder && holder->is_local ? std::optional(holder->pid) : std::nullopt;
-  return pid && ReadRunStatus(output_directory).supervisor == SupervisorStatus{GetHostName(), *pid} &&
+  return pid &&
+         (ReadRunStatus(output_directory).supervisor == SupervisorStatus{GetHostName(), *pid} ||
+          IsStandbyDirectory(output_directory)) &&
          kill(*pid, SIGTERM) == 0;
 }
 

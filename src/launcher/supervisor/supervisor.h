@@ -9,8 +9,6 @@ namespace metacomm {
 // program goes to standard output and standard error. SIGINT and SIGTERM interrupt the job.
 int RunSupervisor(const Path& output_directory);
 
-// Starts it as a daemon that is a child of this process. Its output goes to the job's log files.
-pid_t StartSupervisor(const Path& output_directory);
 // Sends it SIGTERM. Returns false if it is not running on this host, or does not handle signals yet.
 bool InterruptSupervisor(const Path& output_directory);
 // Returns the plan of a launch that still has a supervisor, or agents on this host.

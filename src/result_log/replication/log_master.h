@@ -25,6 +25,7 @@ class LogMaster : public ResultLog {
   void HandleConnect(HolderIndex index);
   void HandleDisconnect(HolderIndex index);
   void HandleFrame(HolderIndex index, const SharedBytes& frame);
+  void ExpectHolder(HolderIndex index) { replicator_.ExpectHolder(index); }
   // Call it about every 100 ms.
   void HandleTimer(TimePoint now);
   // Writes and replicates what was appended, and calls the callbacks; no other method calls them.

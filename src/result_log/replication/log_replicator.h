@@ -31,6 +31,8 @@ class LogReplicator {
   void HandleConnect(HolderIndex index);
   void HandleDisconnect(HolderIndex index);
   void HandleFrame(HolderIndex index, const SharedBytes& frame);
+  // The holder is about to connect, and so does not count as silent for a while.
+  void ExpectHolder(HolderIndex index) { followers_.at(index).heard_time = clock_.GetTime(); }
   void HandleTimer(TimePoint now);
   // Takes every step that is possible now. Call it after any event, and after LogStore::Flush.
   void Advance();

@@ -113,6 +113,10 @@ class ThreadedLog : private LogResources, public LogMaster {
         CloseLink(index, "no answer");
       }
     }
+    const bool was_origin_present =
+        std::exchange(is_origin_present_, ProcessRecord::Attach().IsOriginPresent());
+    if (is_origin_present_ && !was_origin_present && links_.contains(kOriginHolder))
+      ExpectHolder(kOriginHolder);
     HandleTimer(GetMonotonicTime());
     if (GetAwaitedHolders().empty()) wait_start_time_ = time;
     const bool was_reported = std::exchange(is_wait_reported_, time - wait_start_time_ >= kWaitReportDelay);
@@ -165,6 +169,7 @@ class ThreadedLog : private LogResources, public LogMaster {
   RunningClock clock_{4 * kTimerInterval, GetMonotonicTime()};
   TimePoint wait_start_time_ = clock_.GetTime();
   bool is_wait_reported_ = false;
+  bool is_origin_present_ = false;
 };
 
 }  // namespace

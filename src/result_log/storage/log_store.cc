@@ -37,7 +37,7 @@ LogStore::LogStore(FileSystem& file_system, Executor& executor, LogOptions optio
   const bool has_lost_nothing = memory.token != 0 && promise_.epoch >= memory.promised_epoch &&
                                 GetHistory().Contains({memory.synced_epoch, memory.synced_position});
   token_ = has_lost_nothing ? memory.token : options_.new_token;
-  if (!state_.epochs.empty()) promise_.epoch = std::max(promise_.epoch, state_.epochs.back().epoch);
+  promise_.epoch = std::max({promise_.epoch, GetHistory().GetEpochAt(UINT64_MAX), commit_point_.epoch});
   commit_file_ = directory_.OpenCommitFile(OpenMode::kWrite);
   RewriteTail();
   // The promise and the segments may have directory entries that a killed process did not sync.
@@ -127,7 +127,7 @@ void LogStore::SetPromise(uint64_t epoch, Incarnation master_incarnation) {
 void LogStore::SaveMemory(uint64_t synced_position) const {
   if (!options_.save_memory) return;
   options_.save_memory({token_, promise_.epoch, GetHistory().GetEpochAt(synced_position), synced_position,
-                        state_.holder_set.HasVoter(options_.holder_index, token_)});
+                        state_.holder_set.HasVoter(options_.holder_index, token_), options_.job_id});
 }
 
 void LogStore::StorePromise(const Promise& promise) {

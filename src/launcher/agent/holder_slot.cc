@@ -1,0 +1,145 @@
+#include "launcher/agent/holder_slot.h"
+
+#include <fmt/format.h>
+
+#include <csignal>
+
+#include "launcher/agent/agent_daemon.h"
+#include "launcher/agent/node_agent.h"
+#include "launcher/agent/restart_policy.h"
+#include "launcher/config/layout.h"
+
+namespace metacomm {
+
+HolderSlot::HolderSlot(EventLoop& loop, const NodeAgentOptions& options, const JobDescription& job,
+                       const ProcessRange& range, Path log_directory, Callbacks callbacks)
+    : loop_(loop),
+      options_(options),
+      job_(job),
+      range_(range),
+      index_(range.role == ProcessRole::kMaster ? kOriginHolder : range.first_index + 1),
+      has_takeover_(
+          options.allows_takeover && HasTakeoverPorts(job) &&
+          !(HasRole(options.plan, ProcessRole::kMaster) && HasRole(options.plan, ProcessRole::kReplica))),
+      log_directory_(std::move(log_directory)),
+      callbacks_(std::move(callbacks)),
+      run_(options.run) {
+  if (has_takeover_ && index_ == kOriginHolder) StartHolder();
+}
+
+void HolderSlot::StartHolder() {
+  const RunFile run_file{job_.job_id, run_};
+  const bool is_origin = index_ == kOriginHolder;
+  const Path directory = is_origin ? options_.directory
+                                   : PrepareHolderDirectory(options_.directory, index_,
+                                                            options_.job_directory, log_directory_, run_file);
+  const std::string& working_directory = options_.plan.working_directory;
+  MasterCommand command{
+      is_origin ? range_.command : options_.master_command,
+      working_directory.empty() ? std::filesystem::current_path().string() : working_directory};
+  holder_.emplace(loop_,
+                  LogHolderOptions{.context = {.job = job_,
+                                               .secret = ReadFile(options_.job_directory / kSecretFile),
+                                               .site = job_.master_site,
+                                               .host = options_.plan.host,
+                                               .run = run_},
+                                   .index = index_,
+                                   .directory = directory,
+                                   .agent_name = options_.plan.name,
+                                   .session = options_.session,
+                                   .master_command = std::move(command)},
+                  LogHolder::Callbacks{callbacks_.on_role_changed, callbacks_.on_master_output,
+                                       callbacks_.on_master_command, [this, directory] {
+                                         const bool is_starting =
+                                             supervisor_pid_ != 0 && kill(supervisor_pid_, 0) == 0;
+                                         if (!is_starting && !FindLockHolder(directory / kSupervisorLock))
+                                           supervisor_pid_ = StartSupervisor(directory);
+                                       }});
+  holder_->SetRecord(record_);
+}
+
+std::optional<ProcessRole> HolderSlot::GetRole() const {
+  if (!holder_) return range_.role;
+  if (holder_->GetTask() == LogHolder::Task::kNone) return std::nullopt;
+  return holder_->GetTask() == LogHolder::Task::kMaster ? ProcessRole::kMaster : ProcessRole::kReplica;
+}
+
+Path HolderSlot::GetOutputDirectory() const { return holder_ ? holder_->directory() : options_.directory; }
+
+void HolderSlot::PrepareStart(ProcessState& state) {
+  state.role = GetRole().value_or(range_.role);
+  state.index = state.role == ProcessRole::kMaster || index_ == kOriginHolder ? 0 : index_ - 1;
+  state.holder_index = index_;
+  state.is_idle_spare = index_ >= kVoterCount && memory_.synced_position == 0;
+  if (state.role == ProcessRole::kReplica && run_.id != 0) {
+    // Once the holder's directory links to the log, the log stays there, even after the loss of its contents.
+    if (!holder_) log_directory_ = ClaimDataDirectory(log_directory_, {job_.job_id, run_});
+    GetPosixFileSystem().CreateDirectories(log_directory_);
+    WriteRunFile(log_directory_, {job_.job_id, run_});
+    if (has_takeover_ && !holder_) StartHolder();
+  }
+  state.data_directory = log_directory_;
+}
+
+void HolderSlot::AdjustCommand(ProcessRole role, SpawnOptions& options) const {
+  if (role == range_.role) return;
+  if (role == ProcessRole::kReplica) {
+    options.command = MakeServiceRange(role, 0).command;
+    return;
+  }
+  options.command = holder_.value().master_command().command;
+  options.working_directory = holder_->master_command().working_directory;
+}
+
+void HolderSlot::AttachRecord(ProcessRecord& record) {
+  record_ = &record;
+  record.SetHolderMemory(memory_);
+  record.SetHolderIndex(index_);
+  if (holder_) holder_->SetRecord(record_);
+}
+
+void HolderSlot::DetachRecord() {
+  if (record_ != nullptr) memory_ = record_->GetHolderMemory();
+  record_ = nullptr;
+  if (holder_) holder_->SetRecord(nullptr);
+}
+
+bool HolderSlot::HandleExit(ProcessState& state) {
+  bool has_other_role = GetRole() != state.role;
+  if (holder_ && state.role == ProcessRole::kMaster) {
+    const bool has_served = record_ != nullptr && record_->GetHeartbeatCount() != 0;
+    const bool has_failed_to_start =
+        !WasKilled(state.exit) && !state.is_finished &&
+        (record_ == nullptr || record_->GetExitReason() != ExitReason::kRestart) &&
+        (state.final_state == JobState::kRefused ||
+         (!has_served && state.final_state != JobState::kCancelled));
+    has_other_role = holder_->HandleMasterExit(has_failed_to_start, state.failure);
+  }
+  DetachRecord();
+  if (!has_other_role) return false;
+  // A replica is always restarted, and PrepareStart then sets the role.
+  state = {.role = ProcessRole::kReplica,
+           .incarnation = state.incarnation,
+           .host = state.host,
+           .has_run = true,
+           .holder_index = index_};
+  return true;
+}
+
+bool HolderSlot::Update(ProcessState& state) {
+  const HolderMemory memory = record_ != nullptr ? record_->GetHolderMemory() : memory_;
+  // A replica that was started with only a job directory has met a run.
+  if (has_takeover_ && !holder_ && run_.id == 0 && memory.run_id != 0) {
+    for (const Path& directory :
+         {Path(fmt::format("{}-{:016x}", log_directory_.string(), memory.run_id)), log_directory_}) {
+      const std::optional<RunFile> file = ReadRunFile(directory);
+      if (holder_ || !file || file->run.id != memory.run_id) continue;
+      run_ = file->run;
+      log_directory_ = directory;
+      StartHolder();
+    }
+  }
+  return memory.synced_position > 0 && std::exchange(state.is_idle_spare, false);
+}
+
+}  // namespace metacomm

@@ -1,0 +1,62 @@
+// The process of an agent that holds a copy of the log. Where takeover is possible, it is at times the master
+// and at times a replica, whichever the plan names.
+#pragma once
+
+#include "launcher/agent/process_state.h"
+#include "launcher/takeover/log_holder.h"
+
+namespace metacomm {
+
+struct NodeAgentOptions;
+
+class HolderSlot {
+ public:
+  struct Callbacks {
+    std::function<void()> on_role_changed;
+    std::function<void(int stream, std::string_view text)> on_master_output;
+    // This host may later run that master, so its code must be pinned now.
+    std::function<void(const MasterCommand&)> on_master_command;
+  };
+
+  // `range` is that of the master or of one replica. `log_directory` is where it prefers to keep the log.
+  HolderSlot(EventLoop& loop, const NodeAgentOptions& options, const JobDescription& job,
+             const ProcessRange& range, Path log_directory, Callbacks callbacks);
+
+  // The role of the next process; nullopt while it is undecided.
+  std::optional<ProcessRole> GetRole() const;
+  // Sets the role, the index and the data directory for the next process.
+  void PrepareStart(ProcessState& state);
+  // Replaces the command and the working directory if the role is not the planned one.
+  void AdjustCommand(ProcessRole role, SpawnOptions& options) const;
+  void AttachRecord(ProcessRecord& record);
+  // Call before the record is destroyed.
+  void DetachRecord();
+  // Call after each exit. Returns true if the process has ended for another role, and not by a failure of the
+  // job. It is then to be started again at once.
+  bool HandleExit(ProcessState& state);
+  // Follows the running process. Returns true if it has changed `state`.
+  bool Update(ProcessState& state);
+
+  const RunIdentity& run() const { return run_; }
+  Path GetOutputDirectory() const;
+  LogHolder* holder() { return holder_ ? &*holder_ : nullptr; }  // Null without takeover or a run.
+
+ private:
+  void StartHolder();
+
+  EventLoop& loop_;
+  const NodeAgentOptions& options_;
+  const JobDescription& job_;
+  const ProcessRange& range_;
+  const HolderIndex index_;
+  const bool has_takeover_;
+  Path log_directory_;
+  Callbacks callbacks_;
+  RunIdentity run_;
+  HolderMemory memory_;
+  ProcessRecord* record_ = nullptr;
+  pid_t supervisor_pid_ = 0;
+  std::optional<LogHolder> holder_;
+};
+
+}  // namespace metacomm

@@ -1,0 +1,127 @@
+#include "launcher/ownership/rejoin.h"
+
+#include "launcher/agent/child_process.h"
+#include "launcher/config/job_directory.h"
+#include "launcher/config/layout.h"
+#include "launcher/ssh/ssh_wrapper.h"
+#include "launcher/takeover/file_mirror.h"
+#include "launcher/takeover/holder_directory.h"
+#include "liveness/liveness_timing.h"
+
+namespace metacomm {
+namespace {
+
+constexpr Duration kAnswerTimeout = 2s;
+// For the start of a master that has just been elected.
+constexpr Duration kElectionMargin = 5s;
+constexpr Duration kCommandTimeout = 60s;
+constexpr std::string_view kAnswerMarker = "metacomm-job-files ";
+
+struct LiveJobFiles {
+  JobFiles files;
+  RunIdentity run;
+  METACOMM_FIELDS(files, run)
+};
+
+struct ProbeResult {
+  std::map<HolderIndex, HolderReport> reports;
+  std::map<HolderIndex, ErrorCode> errors;
+  std::optional<LaunchPlan> plan;  // As the master's holder has sent it.
+
+  bool IsRunLive() const {
+    return std::ranges::any_of(reports, [](const auto& entry) {
+      const HolderReport& report = entry.second;
+      return report.session != 0 && report.has_seen_master && report.phase != HolderPhase::kStopping &&
+             report.latest_origin_start_time == 0;
+    });
+  }
+};
+
+// Listens to the agents of the replicas, and tells them nothing. If a run is live, waits for its plan.
+ProbeResult ProbeHolders(const ProcessContext& context) {
+  EventLoop loop;
+  ProbeResult result;
+  const auto handle_frame = [&](HolderNetwork::Peer& peer, FrameType type, const SharedBytes& frame) {
+    if (type == FrameType::kHolderReport) result.reports[peer.index] = Deserialize<HolderReport>(frame);
+    if (type != FrameType::kMirroredFile) return;
+    const auto file = ReceiveFilePart(peer, frame);
+    if (file && file->first == kLaunchPlanFile) result.plan = ParseLaunchPlan(file->second);
+  };
+  HolderNetwork network(loop, context, kOriginHolder,
+                        {.on_frame = handle_frame,
+                         .on_sign_of_life = [](const auto&) {},
+                         .on_closed =
+                             [&](const auto& peer, ErrorCode code) {
+                               result.reports.erase(peer.index);
+                               result.errors[peer.index] = code;
+                             }});
+  loop.StartPeriodicTimer(Election::kReportInterval, [&] { network.HandleTimer(); });
+  network.HandleTimer();
+  const TimePoint start_time = GetMonotonicTime();
+  const Duration election_timeout =
+      LivenessTiming(context.job.reissue_timeout).holder_timeout + kElectionMargin;
+  for (std::unique_lock lock(loop.mutex()); !result.plan; loop.RunOnce(lock, Election::kReportInterval)) {
+    size_t answer_count = result.errors.size();
+    for (const auto& [index, report] : result.reports) answer_count += result.errors.contains(index) ? 0 : 1;
+    const Duration elapsed = GetMonotonicTime() - start_time;
+    if (result.IsRunLive() ? elapsed > election_timeout
+                           : answer_count == context.job.replicas.size() || elapsed > kAnswerTimeout) {
+      break;
+    }
+  }
+  return result;
+}
+
+}  // namespace
+
+std::optional<LaunchPlan> JoinLiveRun(const Path& output_directory) {
+  const Path job_directory = output_directory / kJobDirectory;
+  const std::optional<RunFile> run_file = ReadRunFile(output_directory);
+  if (!run_file || !std::filesystem::exists(job_directory / kJobFile)) return std::nullopt;
+  const ProcessContext context{.job = ReadJobDescription(job_directory),
+                               .secret = ReadFile(job_directory / kSecretFile),
+                               .host = GetHostName(),
+                               .run = run_file->run};
+  if (!HasTakeoverPorts(context.job)) return std::nullopt;
+  const ProbeResult result = ProbeHolders(context);
+  const auto master = std::ranges::find_if(
+      result.reports, [](const auto& entry) { return entry.second.IsResponsiveMaster(); });
+  if (!result.plan || master == result.reports.end()) return std::nullopt;
+  WriteLaunchPlan(output_directory, *result.plan);
+  WriteHolderState(output_directory, {.session = result.plan->session, .master_index = master->first});
+  std::filesystem::remove(output_directory / kRunStatusFile);
+  return result.plan;
+}
+
+void RestoreJobDirectory(const Path& output_directory, const Config& config) {
+  const SiteConfig& site = config.sites[config.master_site];
+  if (std::filesystem::exists(output_directory / kJobDirectory / kJobFile) || config.replica_hosts.empty() ||
+      site.launcher == LauncherKind::kManual) {
+    return;
+  }
+  PortReservation reservation;
+  const ProcessContext context{.job = DescribeJob(config, 0, reservation).job, .host = GetHostName()};
+  for (const auto& [index, code] : ProbeHolders(context).errors) {
+    if (code != ErrorCode::kProtocol) continue;  // Otherwise the agent of some job has refused the handshake.
+    const CommandLine command =
+        MakeHostCommand(site, config.replica_hosts.at(index - 1), {"live-job-files", output_directory});
+    const std::string output = RunCommand(SshWrapper().WrapCommand(command), "", kCommandTimeout).output;
+    const size_t marker = output.find(kAnswerMarker);
+    if (marker == std::string::npos) continue;
+    const auto answer =
+        Deserialize<LiveJobFiles>(SharedBytes::Copy(AsBytes(output).subspan(marker + kAnswerMarker.size())));
+    WriteJobFiles(output_directory / kJobDirectory, answer.files);
+    WriteRunFile(output_directory, {ReadJobDescription(output_directory / kJobDirectory).job_id, answer.run});
+    return;
+  }
+}
+
+std::string FormatLiveJobFiles(const Path& output_directory) {
+  const std::optional<Path> directory = FindLiveHolderDirectory(output_directory);
+  const std::optional<RunFile> run_file = directory ? ReadRunFile(*directory) : std::nullopt;
+  if (!run_file) return "";
+  const LiveJobFiles answer{ReadJobFiles(*directory / kJobDirectory, true), run_file->run};
+  return std::string(kAnswerMarker).append(AsText(Serialize(answer)));
+}
+
+}  // namespace metacomm

@@ -1,0 +1,70 @@
+#include "launcher/supervisor/supervisor_role.h"
+
+#include <fmt/format.h>
+
+#include "launcher/agent/agent_daemon.h"
+
+namespace metacomm {
+namespace {
+
+constexpr Duration kReadInterval = 50ms;
+// An active supervisor restarts a dead agent within this time, if the host is well.
+constexpr Duration kAgentTimeout = 5s;
+
+Path GetAgentDirectory(const Path& holder_directory) { return holder_directory.parent_path().parent_path(); }
+
+CommandLine MakeLocalRelayCommand(const std::string& name, const Path& directory) {
+  return {GetExecutablePath(), "agent", "--name", name, "--directory", directory};
+}
+
+}  // namespace
+
+SupervisorRole::SupervisorRole(Path directory, LaunchPlan& plan)
+    : directory_(std::move(directory)),
+      session_(plan.session),
+      state_(ReadHolderState(directory_).value_or(HolderState{.session = session_})),
+      agent_time_(GetMonotonicTime()),
+      has_master_moved_(state_.master_index.value_or(kOriginHolder) != kOriginHolder) {
+  if (IsOrigin()) return;
+  for (AgentPlan& agent : plan.agents) {
+    if (agent.name == state_.agent_name) {
+      agent.relay_command = MakeLocalRelayCommand(agent.name, GetAgentDirectory(directory_));
+    } else if (agent.placement == AgentPlacement::kSupervisorHost) {
+      agent.name += fmt::format("+holder{}", state_.index);
+      agent.host = GetHostName();
+      agent.is_remote = true;
+      agent.relay_command = MakeLocalRelayCommand(agent.name, GetAgentDirectory(directory_));
+    } else if (HasRole(agent, ProcessRole::kMaster)) {
+      agent.relay_command = plan.origin_relay_command;
+    }
+  }
+}
+
+void SupervisorRole::Update(TimePoint now) {
+  if (now < next_read_time_) return;
+  next_read_time_ = now + kReadInterval;
+  state_ = ReadHolderState(directory_).value_or(state_);
+  has_master_moved_ |= state_.master_index.value_or(kOriginHolder) != kOriginHolder;
+  if (IsOrigin() || !IsStandby() || IsAgentRunning(GetAgentDirectory(directory_), state_.agent_name))
+    agent_time_ = now;
+  has_lost_agent_ = now - agent_time_ > kAgentTimeout;
+}
+
+bool SupervisorRole::IsResponsibleFor(const AgentPlan& agent) const {
+  if (agent.placement != AgentPlacement::kOrigin) return !IsStandby();
+  if (IsOrigin()) return true;
+  // The origin's agent starts a supervisor for the rest of that host.
+  return !IsStandby() && !state_.is_origin_reachable && HasRole(agent, ProcessRole::kMaster);
+}
+
+std::optional<JobOutcome> SupervisorRole::GetOutcome() const {
+  if (state_.session != session_ && !IsOrigin())
+    return JobOutcome{kExitInterrupted, "a later run has this host"};
+  if (has_lost_agent_) return JobOutcome{kExitInterrupted, "the agent of this host has ended"};
+  // An agent that stops by itself is restarted by the supervisor that is responsible for it.
+  if (state_.has_stopped && !state_.outcome && IsStandby() && !IsOrigin())
+    return JobOutcome{kExitInterrupted, "the agent of this host has ended"};
+  return state_.session == session_ ? state_.outcome : std::nullopt;
+}
+
+}  // namespace metacomm

@@ -1,0 +1,36 @@
+// With takeover, the directory of each holder of the log has a supervisor. That of the master's holder is
+// active. The others stand by: they keep only the agents of the output directory's host, if that is theirs.
+#pragma once
+
+#include "launcher/agent/launch_plan.h"
+#include "launcher/takeover/holder_directory.h"
+
+namespace metacomm {
+
+class SupervisorRole {
+ public:
+  // Rewrites `plan`, which is the origin's, for a supervisor in `directory`.
+  SupervisorRole(Path directory, LaunchPlan& plan);
+
+  // Reads the state of the holder, at most a few times a second.
+  void Update(TimePoint now);
+
+  bool IsOrigin() const { return state_.index == kOriginHolder; }
+  bool IsStandby() const { return state_.IsStandby(); }
+  bool HasMasterMoved() const { return has_master_moved_; }
+  // Whether this supervisor is to keep a connection to the agent.
+  bool IsResponsibleFor(const AgentPlan& agent) const;
+  // Set once the run has ended, or has ended on this host.
+  std::optional<JobOutcome> GetOutcome() const;
+
+ private:
+  const Path directory_;
+  const uint64_t session_;
+  HolderState state_;
+  TimePoint next_read_time_;
+  TimePoint agent_time_;  // When the holder's agent was last seen running.
+  bool has_lost_agent_ = false;
+  bool has_master_moved_ = false;
+};
+
+}  // namespace metacomm

@@ -1,0 +1,63 @@
+// Keeps the files that a master, a supervisor and the steering commands need equal in the directories of all
+// holders. The master's holder sends its own; of two versions of control.json, the later edit wins. The calls
+// of a Python script come from the origin, where the script writes them.
+#pragma once
+
+#include "base/task_thread.h"
+#include "launcher/config/host.h"
+#include "launcher/takeover/holder_network.h"
+
+namespace metacomm {
+
+// Handles a kMirroredFile frame. Returns the name and the contents of a file, after its last part.
+std::optional<std::pair<std::string, std::string>> ReceiveFilePart(HolderNetwork::Peer& peer,
+                                                                   const SharedBytes& frame);
+
+// A slow file system delays only the mirror's own thread. Errors are ignored, and the next version is tried.
+class FileMirror {
+ public:
+  FileMirror(EventLoop& loop, Path directory, bool is_origin)
+      : loop_(loop), directory_(std::move(directory)), is_origin_(is_origin) {}
+
+  // Starts to read the files that have changed, unless that is in progress.
+  void StartScan(bool is_master);
+  // Reads them before it returns, unless the file system does not respond.
+  void ScanNow();
+  // Sends what `peer` lacks, unless its connection is busy.
+  void SendFiles(HolderNetwork::Peer& peer, bool is_master);
+  // Handles a kMirroredFile frame. The master's files are accepted only if `is_from_master`.
+  void HandleFrame(HolderNetwork::Peer& peer, const SharedBytes& frame, bool is_from_master);
+  // Replaces a file of the directory in the background. A later call for the same name may supersede it.
+  void WriteFile(const std::string& name, std::string contents);
+  // What a master on another host has sent as kMasterCommandFile, once all of its files are written.
+  const std::string& received_command() const { return received_command_; }
+
+ private:
+  struct Version {
+    uint64_t checksum = 0;
+    SharedBytes contents;
+  };
+
+  void ReadChangedFiles(bool is_master);
+  // Returns false if the file or directory is missing, or has not changed since the last call.
+  bool UpdateStamp(const std::string& name);
+  void AddVersion(const std::string& name, std::string_view contents);
+  void RemoveUnlistedCalls(const std::string& names) const;
+  void TakeScannedFiles(bool is_master);
+  void StoreFile(const std::string& name, const std::string& contents) const;
+
+  EventLoop& loop_;
+  const Path directory_;
+  const bool is_origin_;
+  std::map<std::string, Version> versions_;
+  bool is_scanning_ = false;
+  bool has_scanned_as_master_ = false;
+  std::string received_command_;
+  std::map<std::string, uint64_t> stamps_;  // Belongs to thread_.
+  std::mutex mutex_;                        // For the next two.
+  std::map<std::string, std::string> queued_writes_;
+  std::map<std::string, Version> scanned_versions_;
+  TaskThread thread_;
+};
+
+}  // namespace metacomm

@@ -1,0 +1,160 @@
+#include "launcher/takeover/holder_directory.h"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include "base/checksum.h"
+#include "launcher/config/layout.h"
+#include "result_log/storage/log_directory.h"
+
+namespace metacomm {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kHoldersDirectory = "holders";
+// An agent rewrites kTakeoverFile twice a second.
+constexpr double kMaxLiveAgeSeconds = 3;
+
+template <typename T>
+std::optional<T> ReadSerializedFile(const Path& path) {
+  try {
+    return Deserialize<T>(SharedBytes::Copy(AsBytes(ReadFile(path))));
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+// In /tmp whatever TMPDIR is, because it must be local to the host and equal for all of the user's sessions.
+// Returns an empty path if another user has taken the name.
+Path GetRegistryDirectory(const Path& output_directory, bool creates) {
+  const Path root = fmt::format("/tmp/metacomm-holders-{}", geteuid());
+  if (creates) mkdir(root.c_str(), 0700);
+  struct stat status{};
+  if (lstat(root.c_str(), &status) != 0 || !S_ISDIR(status.st_mode) || status.st_uid != geteuid()) return {};
+  std::error_code ignored;
+  const Path path = fs::weakly_canonical(fs::absolute(output_directory, ignored), ignored) / "";
+  return root / fmt::format("{:016x}", ComputeChecksum(AsBytes(path.native())));
+}
+
+std::string GetLinkName(const Path& holder_directory) {
+  return fmt::format("{:016x}", ComputeChecksum(AsBytes(holder_directory.native())));
+}
+
+void ReplaceSymbolicLink(const Path& target, const Path& link) {
+  const Path relative_target = fs::relative(target, link.parent_path());
+  if (fs::is_symlink(link) && fs::read_symlink(link) == relative_target) return;
+  fs::remove(link);
+  fs::create_directory_symlink(relative_target, link);
+}
+
+bool IsOutputDirectory(const Path& path) {
+  return ReadRunFile(path) || fs::exists(path / kResultLogDirectory);
+}
+
+struct Candidate {
+  Path directory;
+  bool is_live = false;
+  bool is_local = false;  // Its supervisor runs on this host.
+  CommitPoint commit;
+};
+
+Candidate InspectDirectory(const Path& directory) {
+  Candidate candidate{directory};
+  const double update_time = ReadJsonFile(directory / kTakeoverFile).value("updated_at", 0.0);
+  const std::optional<LockHolder> supervisor = FindLockHolder(directory / kSupervisorLock);
+  candidate.is_live =
+      supervisor && static_cast<double>(GetUnixMicroseconds()) * 1e-6 - update_time < kMaxLiveAgeSeconds;
+  candidate.is_local = candidate.is_live && supervisor->is_local;
+  candidate.commit = LogDirectory(GetPosixFileSystem(), directory / kResultLogDirectory).ReadCommitPoint();
+  return candidate;
+}
+
+// Returns the best directory of a replica of the run in `path`, or of any run if `path` has none.
+std::optional<Candidate> FindHolder(const Path& path) {
+  std::optional<Candidate> best;
+  for (const Path& parent : {path / kHoldersDirectory, GetRegistryDirectory(path, false)}) {
+    std::error_code is_missing;
+    for (const fs::directory_entry& entry : fs::directory_iterator(parent, is_missing)) {
+      const std::optional<RunFile> run_file = ReadRunFile(entry.path());
+      if (!run_file ||
+          (IsOutputDirectory(path) && ReadRunFile(path).value_or(RunFile()).run.id != run_file->run.id))
+        continue;
+      const Candidate candidate = InspectDirectory(fs::canonical(entry.path()));
+      if (!best || std::tie(candidate.is_live, candidate.is_local, candidate.commit) >
+                       std::tie(best->is_live, best->is_local, best->commit)) {
+        best = candidate;
+      }
+    }
+  }
+  return best;
+}
+
+}  // namespace
+
+std::optional<MasterCommand> ReadMasterCommand(const Path& holder_directory) {
+  return ReadSerializedFile<MasterCommand>(holder_directory / kMasterCommandFile);
+}
+
+std::optional<HolderState> ReadHolderState(const Path& holder_directory) {
+  return ReadSerializedFile<HolderState>(holder_directory / kHolderStateFile);
+}
+
+void WriteHolderState(const Path& holder_directory, const HolderState& state) {
+  ReplaceFile(holder_directory / kHolderStateFile, AsText(Serialize(state)), {.is_durable = false});
+}
+
+Path PrepareHolderDirectory(const Path& agent_directory, HolderIndex index, const Path& job_directory,
+                            const Path& log_directory, const RunFile& run_file) {
+  const Path directory =
+      ClaimDataDirectory(agent_directory / kHoldersDirectory / std::to_string(index - 1), run_file);
+  fs::create_directories(directory / kLogsDirectory);
+  CreatePrivateDirectory(directory / kRunDirectory);
+  ReplaceSymbolicLink(job_directory, directory / kJobDirectory);
+  ReplaceSymbolicLink(log_directory, directory / kResultLogDirectory);
+  for (const char* name : {kMasterCommandFile, kRunStatusFile}) fs::remove(directory / name);
+  return directory;
+}
+
+void RegisterHolderDirectory(const Path& output_directory, const Path& holder_directory) {
+  const Path registry = GetRegistryDirectory(output_directory, true);
+  if (registry.empty()) return;
+  std::error_code ignored;
+  fs::create_directory(registry, ignored);
+  fs::create_directory_symlink(holder_directory, registry / GetLinkName(holder_directory), ignored);
+}
+
+void UnregisterHolderDirectory(const Path& output_directory, const Path& holder_directory) {
+  const Path registry = GetRegistryDirectory(output_directory, false);
+  if (registry.empty()) return;
+  std::error_code ignored;
+  fs::remove(registry / GetLinkName(holder_directory), ignored);
+  fs::remove(registry, ignored);
+}
+
+Path ResolveOutputDirectory(const Path& path, bool wants_latest_log) {
+  const std::optional<Candidate> holder = FindHolder(path);
+  if (!holder || !IsOutputDirectory(path)) return holder ? holder->directory : path;
+  const Candidate origin = InspectDirectory(path);
+  if (origin.is_live || holder->is_live)
+    return origin.is_live && (origin.is_local || !holder->is_local) ? path : holder->directory;
+  return wants_latest_log && holder->commit > origin.commit && !FindLockHolder(path / kSupervisorLock)
+             ? holder->directory
+             : path;
+}
+
+std::optional<Path> FindLiveHolderDirectory(const Path& path) {
+  const std::optional<Candidate> holder = FindHolder(path);
+  return holder && holder->is_local ? std::optional(holder->directory) : std::nullopt;
+}
+
+Path ResolveRunDirectory(const Path& path) {
+  const std::optional<Path> directory = FindLiveHolderDirectory(path);
+  const std::optional<MasterCommand> origin = directory ? ReadMasterCommand(*directory) : std::nullopt;
+  if (!origin) return path;
+  const bool is_origin = origin->origin_host == GetHostName() &&
+                         fs::weakly_canonical(fs::absolute(path)) / "" == Path(origin->output_directory) / "";
+  return is_origin ? path : *directory;
+}
+
+}  // namespace metacomm

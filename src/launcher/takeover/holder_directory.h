@@ -1,0 +1,66 @@
+// The directory of a holder. That of the origin is the output directory. Every other one is an equivalent of
+// it, holders/R below its agent's directory, so that each command works on each holder's host.
+#pragma once
+
+#include "launcher/config/config.h"
+#include "launcher/config/host.h"
+#include "launcher/takeover/election.h"
+#include "wire/run_identity.h"
+
+namespace metacomm {
+
+// What the origin runs as the master, in run/master_command.
+struct MasterCommand {
+  CommandLine command;
+  std::string working_directory;
+  std::string output_directory;  // The origin's.
+  std::string origin_host;
+  METACOMM_FIELDS(command, working_directory, output_directory, origin_host)
+};
+
+// What a holder's agent tells the supervisor of the same directory, in run/holder_state.
+struct HolderState {
+  uint64_t session = 0;
+  HolderIndex index = kOriginHolder;
+  std::string agent_name;
+  std::optional<HolderIndex> master_index;  // The latest holder that was known to have the master.
+  bool is_origin_reachable = false;
+  bool has_stopped = false;
+  std::optional<JobOutcome> outcome;  // Of the whole run.
+  bool operator==(const HolderState&) const = default;
+  METACOMM_FIELDS(session, index, agent_name, master_index, is_origin_reachable, has_stopped, outcome)
+
+  bool IsStandby() const { return master_index.value_or(kOriginHolder) != index; }
+};
+
+// Return nullopt if the file is missing or invalid.
+std::optional<MasterCommand> ReadMasterCommand(const Path& holder_directory);
+std::optional<HolderState> ReadHolderState(const Path& holder_directory);
+// Whether the master was last known to be another holder's.
+inline bool IsStandbyDirectory(const Path& holder_directory) {
+  return ReadHolderState(holder_directory).value_or(HolderState()).IsStandby();
+}
+void WriteHolderState(const Path& holder_directory, const HolderState& state);
+
+// Creates or resets the directory of a replica whose log is in `log_directory`, and returns it.
+Path PrepareHolderDirectory(const Path& agent_directory, HolderIndex index, const Path& job_directory,
+                            const Path& log_directory, const RunFile& run_file);
+
+// Lets ResolveOutputDirectory find `holder_directory` under the origin's path on this host, or stops that.
+// Errors are ignored.
+void RegisterHolderDirectory(const Path& output_directory, const Path& holder_directory);
+void UnregisterHolderDirectory(const Path& output_directory, const Path& holder_directory);
+
+// Returns the directory on this host that stands for `path`, which may also be the directory of a replica's
+// agent or the origin's path on another host. That is a holder whose agent runs; else `path`, if it is an
+// output directory and not `wants_latest_log`; else the holder with the latest log; else `path`.
+Path ResolveOutputDirectory(const Path& path, bool wants_latest_log);
+
+// Returns the directory of a replica whose agent runs on this host, for a path that ResolveOutputDirectory
+// takes.
+std::optional<Path> FindLiveHolderDirectory(const Path& path);
+
+// Returns the directory in which `metacomm run --output path` runs. On the origin's host that is `path`.
+Path ResolveRunDirectory(const Path& path);
+
+}  // namespace metacomm

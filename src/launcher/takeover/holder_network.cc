@@ -1,0 +1,87 @@
+#include "launcher/takeover/holder_network.h"
+
+#include <algorithm>
+
+#include "launcher/config/config.h"
+
+namespace metacomm {
+namespace {
+
+constexpr uint32_t kSilenceTimerCount = 5s / Election::kReportInterval;
+constexpr uint32_t kDialTimerCount = 300ms / Election::kReportInterval;
+
+SocketAddress GetAgentAddress(const SocketAddress& replica) {
+  return {replica.host, static_cast<uint16_t>(replica.port + kTakeoverPortOffset - kReplicaPortOffset)};
+}
+
+Credentials MakeHolderCredentials(ProcessContext context, HolderIndex index) {
+  context.rank = index;
+  return MakeCredentials(context, ClientRole::kAgent);
+}
+
+}  // namespace
+
+bool HasTakeoverPorts(const JobDescription& job) {
+  const GatewayDescription& gateway = job.sites[job.master_site].gateways.front();
+  const int first_port = gateway.link_address.port - kLinkPortOffset;
+  return !job.replicas.empty() && gateway.site_address.port == first_port + kSitePortOffset &&
+         job.replicas.front().port == first_port + kReplicaPortOffset;
+}
+
+HolderNetwork::HolderNetwork(EventLoop& loop, const ProcessContext& context, HolderIndex index,
+                             Callbacks callbacks)
+    : loop_(loop),
+      replicas_(context.job.replicas),
+      index_(index),
+      credentials_(MakeHolderCredentials(context, index)),
+      callbacks_(std::move(callbacks)) {}
+
+void HolderNetwork::Listen() {
+  try {
+    listener_.emplace(loop_, GetAgentAddress(replicas_.at(index_ - 1)), credentials_,
+                      [this](std::unique_ptr<Connection> connection) {
+                        const ClientIdentity& identity = connection->GetPeer();
+                        if (identity.role != ClientRole::kAgent || identity.rank >= index_) return;
+                        const auto peer = peers_.insert(peers_.end(), {identity.rank, std::move(connection)});
+                        peer->connection->SetHandlers(MakeHandlers(peer));
+                      });
+    listen_error_.clear();
+  } catch (const Error& error) {
+    listen_error_ = error.what();
+  }
+}
+
+Connection::Handlers HolderNetwork::MakeHandlers(Peers::iterator peer) {
+  return {.on_frame = [this, peer](FrameType type,
+                                   const SharedBytes& frame) { callbacks_.on_frame(*peer, type, frame); },
+          .on_closed = [this, peer](const Error& error) { ClosePeer(peer, error.code()); }};
+}
+
+void HolderNetwork::ClosePeer(Peers::iterator peer, ErrorCode code) {
+  const Peer closed_peer = std::move(*peer);
+  peers_.erase(peer);
+  callbacks_.on_closed(closed_peer, code);
+}
+
+void HolderNetwork::HandleTimer() {
+  for (auto next = peers_.begin(); next != peers_.end();) {
+    const auto peer = next++;
+    const uint64_t received_size = peer->connection->GetReceivedSize();
+    if (std::exchange(peer->received_size, received_size) != received_size) {
+      peer->silent_count = 0;
+      callbacks_.on_sign_of_life(*peer);
+    } else if (++peer->silent_count >= kSilenceTimerCount) {
+      ClosePeer(peer, ErrorCode::kSystem);
+    }
+  }
+  if (timer_count_++ % kDialTimerCount != 0) return;
+  if (index_ != kOriginHolder && !listener_) Listen();
+  for (HolderIndex index = index_ + 1; index <= replicas_.size(); ++index) {
+    if (std::ranges::count(peers_, index, &Peer::index) != 0) continue;
+    const auto peer = peers_.insert(peers_.end(), {index});
+    peer->connection = Dial(loop_, GetAgentAddress(replicas_[index - 1]),
+                            credentials_.ExpectPeer({ClientRole::kAgent, index}), MakeHandlers(peer));
+  }
+}
+
+}  // namespace metacomm

@@ -1,0 +1,66 @@
+// The connections between the agents of a job's holders. Each dials those with a higher index.
+#pragma once
+
+#include <list>
+
+#include "launcher/takeover/election.h"
+#include "transport/listener.h"
+#include "transport/timer.h"
+
+namespace metacomm {
+
+// Whether the job's replicas have ports from a first_port, which leaves room for those of their agents.
+bool HasTakeoverPorts(const JobDescription& job);
+
+class HolderNetwork {
+ public:
+  struct Peer {
+    HolderIndex index = 0;
+    std::unique_ptr<Connection> connection;
+    std::optional<HolderReport> report;              // The latest one.
+    std::map<std::string, uint64_t> sent_checksums;  // Of the mirrored files, by name.
+    std::string partial_file;                        // The parts so far of the file that it is sending.
+    uint64_t received_size = 0;
+    uint32_t silent_count = 0;
+
+    uint64_t GetStartTime() const { return report ? report->start_time : 0; }
+  };
+  struct Callbacks {
+    std::function<void(Peer&, FrameType, const SharedBytes&)> on_frame;
+    std::function<void(const Peer&)> on_sign_of_life;
+    std::function<void(const Peer&, ErrorCode)> on_closed;  // Also after a failed dial.
+  };
+
+  // `context` has the job, the secret and the host.
+  HolderNetwork(EventLoop& loop, const ProcessContext& context, HolderIndex index, Callbacks callbacks);
+
+  // Dials, and closes silent connections. Call it every Election::kReportInterval.
+  void HandleTimer();
+  template <typename Function>
+  void ForEachPeer(Function&& function) {
+    for (Peer& peer : peers_) {
+      if (peer.connection->IsOpen()) function(peer);
+    }
+  }
+  // Why other holders cannot connect to this one, or an empty string.
+  const std::string& listen_error() const { return listen_error_; }
+
+ private:
+  using Peers = std::list<Peer>;
+
+  void Listen();
+  Connection::Handlers MakeHandlers(Peers::iterator peer);
+  void ClosePeer(Peers::iterator peer, ErrorCode code);
+
+  EventLoop& loop_;
+  const std::vector<SocketAddress> replicas_;
+  const HolderIndex index_;
+  const Credentials credentials_;
+  Callbacks callbacks_;
+  Peers peers_;
+  std::optional<Listener> listener_;
+  std::string listen_error_;
+  uint64_t timer_count_ = 0;
+};
+
+}  // namespace metacomm

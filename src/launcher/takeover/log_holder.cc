@@ -1,0 +1,221 @@
+#include "launcher/takeover/log_holder.h"
+
+#include <fmt/format.h>
+
+#include "launcher/config/layout.h"
+#include "launcher/takeover/takeover_availability.h"
+#include "liveness/liveness_timing.h"
+
+namespace metacomm {
+namespace {
+
+// How long a holder whose master has failed leaves the election to the others.
+constexpr Duration kFailureDuration = 30s;
+constexpr uint64_t kStatusTimerCount = 500ms / Election::kReportInterval;
+
+struct MasterOutput {
+  int stream = 0;
+  std::string text;
+  METACOMM_FIELDS(stream, text)
+};
+
+template <typename T>
+std::string SerializeToText(const T& value) {
+  return std::string(AsText(Serialize(value)));
+}
+
+}  // namespace
+
+LogHolder::LogHolder(EventLoop& loop, LogHolderOptions options, Callbacks callbacks)
+    : options_(std::move(options)),
+      callbacks_(std::move(callbacks)),
+      election_({options_.index, GetUnixMicroseconds(), options_.session, options_.context.host},
+                options_.context.job.replicas.size() + 1,
+                LivenessTiming(options_.context.job.reissue_timeout).holder_timeout, GetMonotonicTime()),
+      network_(loop, options_.context, options_.index,
+               {.on_frame = [this](auto& peer, FrameType type,
+                                   const auto& frame) { HandleFrame(peer, type, frame); },
+                .on_sign_of_life =
+                    [this](const auto& peer) { election_.HandleSignOfLife(peer.index, peer.GetStartTime()); },
+                .on_closed =
+                    [this](const auto& peer, ErrorCode) {
+                      election_.HandleUnreachable(peer.index, peer.GetStartTime());
+                      if (task_ == Task::kNone) Advance();
+                    }}),
+      mirror_(loop, options_.directory, options_.index == kOriginHolder),
+      state_{options_.session, options_.index, options_.agent_name} {
+  if (options_.index == kOriginHolder) {
+    options_.master_command.output_directory = options_.directory;
+    options_.master_command.origin_host = GetHostName();
+    mirror_.WriteFile(kMasterCommandFile, SerializeToText(options_.master_command));
+  }
+  loop.StartTimer(0s, [this] { HandleTimer(); });
+  loop.StartPeriodicTimer(Election::kReportInterval, [this] { HandleTimer(); });
+}
+
+LogHolder::~LogHolder() {
+  if (origin_command_ && is_origin_current_)
+    UnregisterHolderDirectory(origin_command_->output_directory, options_.directory);
+}
+
+void LogHolder::SetRecord(ProcessRecord* record) {
+  if (record_ != nullptr) memory_ = record_->GetHolderMemory();
+  record_ = record;
+  if (record_ != nullptr) record_->SetMasterIndex(state_.master_index.value_or(kOriginHolder));
+}
+
+bool LogHolder::HandleMasterExit(bool has_failed_to_start, const std::string& failure) {
+  const MasterFault fault = record_ != nullptr ? record_->GetMasterFault() : MasterFault::kNone;
+  // The last status must precede the outcome, after which the other holders stop.
+  if (fault == MasterFault::kNone && state_.master_index == options_.index) SendFilesNow();
+  if (election_.report().phase == HolderPhase::kStopping) return false;
+  if (fault == MasterFault::kDiskError ||
+      (was_elected_ && has_failed_to_start && fault == MasterFault::kNone)) {
+    failure_ = "the master " + failure;
+    failure_expiry_ = GetMonotonicTime() + kFailureDuration;
+    election_.SetObstacle(failure_);
+    LogMessage(fmt::format("on host {}, {}; another host may take over", options_.context.host, failure_));
+  } else if (fault != MasterFault::kFenced && election_.IsMaster()) {
+    return false;
+  }
+  election_.Resign();
+  task_ = Task::kReplica;
+  return true;
+}
+
+void LogHolder::SendFilesNow() {
+  mirror_.ScanNow();
+  network_.ForEachPeer([&](HolderNetwork::Peer& peer) {
+    mirror_.SendFiles(peer, true);
+    peer.connection->Flush();
+  });
+}
+
+void LogHolder::ForwardMasterOutput(int stream, std::string_view text) {
+  network_.ForEachPeer([&](HolderNetwork::Peer& peer) {
+    if (peer.index == kOriginHolder)
+      peer.connection->Send(FrameType::kMasterOutput, Serialize(MasterOutput{stream, std::string(text)}));
+  });
+}
+
+void LogHolder::Stop(const std::optional<JobOutcome>& outcome) {
+  if (election_.report().phase == HolderPhase::kStopping) return;
+  election_.Stop(outcome);
+  state_.has_stopped = true;
+  Advance();
+  SendReports();
+  network_.ForEachPeer([](HolderNetwork::Peer& peer) { peer.connection->Flush(); });
+}
+
+void LogHolder::HandleFrame(HolderNetwork::Peer& peer, FrameType type, const SharedBytes& frame) {
+  if (type == FrameType::kHolderReport) {
+    peer.report = Deserialize<HolderReport>(frame);
+    peer.report->index = peer.index;
+    if (peer.report->outcome) Advance();  // It is compared with the current position.
+    election_.HandleReport(*peer.report);
+    return Advance();
+  }
+  if (!peer.report || !election_.IsSameSession(*peer.report)) return;
+  if (type == FrameType::kMirroredFile) {
+    mirror_.HandleFrame(peer, frame, peer.index == state_.master_index && !state_.outcome);
+  } else if (type == FrameType::kMasterOutput) {
+    const auto output = Deserialize<MasterOutput>(frame);
+    callbacks_.on_master_output(output.stream, output.text);
+  }
+}
+
+void LogHolder::Advance() {
+  if (record_ != nullptr) memory_ = record_->GetHolderMemory();
+  uint8_t heartbeat_count = record_ != nullptr && task_ == Task::kMaster ? record_->GetHeartbeatCount() : 0;
+  // After the ensemble, the program does its own work for as long as it likes.
+  if (heartbeat_count != 0 && record_->IsFinished())
+    heartbeat_count = finished_count_ = finished_count_ % 255 + 1;
+  election_.SetProcessState(memory_, heartbeat_count);
+  election_.Advance(GetMonotonicTime());
+  if (const HolderReport* master = election_.FindMaster()) state_.master_index = master->index;
+  if (record_ != nullptr) record_->SetMasterIndex(state_.master_index.value_or(kOriginHolder));
+  const HolderPhase phase = election_.report().phase;
+  state_.is_origin_reachable = election_.GetHolders().contains(kOriginHolder);
+  if (record_ != nullptr) record_->SetOriginPresent(state_.is_origin_reachable);
+  state_.outcome = election_.announced_outcome();
+  if (election_.IsSuperseded() && !election_.IsMaster())
+    state_.outcome = {kExitInterrupted, "another master has taken over the job, in another output directory"};
+  // An agent that is restarted does not know the master yet, and its supervisor must not change its mode.
+  if (written_state_ != state_ && (state_.master_index || state_.outcome)) {
+    written_state_ = state_;
+    mirror_.WriteFile(kHolderStateFile, SerializeToText(state_));
+  }
+  const Task task = election_.IsMaster()               ? Task::kMaster
+                    : phase == HolderPhase::kUndecided ? Task::kNone
+                                                       : Task::kReplica;
+  if (task == task_ || phase == HolderPhase::kStopping) return;
+  was_elected_ = task_ == Task::kReplica;
+  task_ = task;
+  if (was_elected_) LogMessage(fmt::format("host {} takes over the master", options_.context.host));
+  SendReports();
+  callbacks_.on_task_changed();
+}
+
+void LogHolder::SendReports() {
+  const Bytes report = Serialize(election_.report());
+  network_.ForEachPeer(
+      [&](HolderNetwork::Peer& peer) { peer.connection->Send(FrameType::kHolderReport, report); });
+}
+
+void LogHolder::AdoptOriginCommand() {
+  if (mirror_.received_command().empty() || !election_.report().has_seen_master) return;
+  if (options_.session != 0 && !state_.has_stopped &&
+      (!std::exchange(has_asked_for_supervisor_, true) || !state_.outcome))
+    callbacks_.on_supervisor_needed();
+  if (options_.index == kOriginHolder) return;
+  const auto command = Deserialize<MasterCommand>(SharedBytes::Copy(AsBytes(mirror_.received_command())));
+  // Repeated, because /tmp is cleaned of old files.
+  RegisterHolderDirectory(command.output_directory, options_.directory);
+  if (origin_command_ && Serialize(*origin_command_) == Serialize(command)) return;
+  if (options_.master_command.command.empty() || !options_.master_command.output_directory.empty())
+    options_.master_command = command;
+  origin_command_ = command;
+  callbacks_.on_master_command(options_.master_command);
+}
+
+std::string LogHolder::FindObstacle() const {
+  if (!network_.listen_error().empty()) return network_.listen_error();
+  if (GetMonotonicTime() < failure_expiry_) return failure_;
+  if (options_.index == kOriginHolder) return "";
+  if (!origin_command_) return "the master's files have not arrived yet";
+  const MasterCommand& master = options_.master_command;
+  std::string program = master.command.at(0);
+  if (program == "metacomm") return "";
+  std::error_code ignored;
+  if (program.find('/') != std::string::npos && std::filesystem::exists(master.working_directory, ignored))
+    program = Path(master.working_directory) / program;
+  const std::optional<Path> path = FindInSearchPath(program);
+  return path && access(path->c_str(), X_OK) == 0 ? "" : fmt::format("the program {} is missing", program);
+}
+
+void LogHolder::WriteStatus() {
+  TakeoverStatus status = DescribeTakeover(options_.context.job, election_);
+  status.updated_at = static_cast<double>(GetUnixMicroseconds()) * 1e-6;
+  mirror_.WriteFile(kTakeoverFile, FormatJson(status));
+}
+
+void LogHolder::HandleTimer() {
+  network_.HandleTimer();
+  const bool is_status_due = timer_count_++ % kStatusTimerCount == 0;
+  if (is_status_due || (!origin_command_ && !has_asked_for_supervisor_)) {
+    AdoptOriginCommand();
+    election_.SetObstacle(FindObstacle());
+  }
+  Advance();
+  SendReports();
+  const bool is_master = election_.IsMaster() && state_.master_index == options_.index;
+  network_.ForEachPeer([&](HolderNetwork::Peer& peer) { mirror_.SendFiles(peer, is_master); });
+  mirror_.StartScan(is_master);
+  if (election_.report().phase == HolderPhase::kStopping) return;
+  const auto holders = election_.GetHolders();
+  is_origin_current_ =
+      holders.contains(kOriginHolder) && holders.at(kOriginHolder)->synced_epoch >= memory_.synced_epoch;
+  if (is_status_due) WriteStatus();
+}
+
+}  // namespace metacomm

@@ -1,0 +1,81 @@
+// An agent's part in master takeover, for one holder of the log: it takes part in elections, tells the agent
+// whether to run the master or a replica, and keeps the holder's directory current.
+#pragma once
+
+#include "launcher/takeover/file_mirror.h"
+#include "launcher/takeover/holder_directory.h"
+
+namespace metacomm {
+
+struct LogHolderOptions {
+  ProcessContext context;  // The job, its secret and the host.
+  HolderIndex index = kOriginHolder;
+  Path directory;  // See holder_directory.h.
+  std::string agent_name;
+  uint64_t session = 0;  // 0 for a manual start, which has no supervisor.
+  // If it has no command, that of the origin applies.
+  MasterCommand master_command;
+};
+
+class LogHolder {
+ public:
+  enum class Task : uint8_t { kNone, kReplica, kMaster };
+  struct Callbacks {
+    std::function<void()> on_task_changed;
+    // On the origin: output of a master on another host.
+    std::function<void(int stream, std::string_view text)> on_master_output;
+    // A replica has learnt what it would run as the master.
+    std::function<void(const MasterCommand&)> on_master_command;
+    // The directory needs a standby supervisor, unless it has one. Called twice a second.
+    std::function<void()> on_supervisor_needed;
+  };
+
+  // It must outlive the running of `loop`.
+  LogHolder(EventLoop& loop, LogHolderOptions options, Callbacks callbacks);
+  ~LogHolder();
+
+  Task GetTask() const { return task_; }
+  const MasterCommand& master_command() const { return options_.master_command; }
+  const Path& directory() const { return options_.directory; }
+  const HolderState& state() const { return state_; }
+
+  // The record of the holder's current process, or null while none runs.
+  void SetRecord(ProcessRecord* record);
+  // Reports the exit of the master. Returns true if the holder has given up the master, so that the exit says
+  // nothing about the job. `has_failed_to_start` excludes an exit by an outside signal.
+  bool HandleMasterExit(bool has_failed_to_start, const std::string& failure);
+  void ForwardMasterOutput(int stream, std::string_view text);
+  // The agent is stopping its processes. Without `outcome`, the job goes on without this host.
+  void Stop(const std::optional<JobOutcome>& outcome);
+
+ private:
+  void HandleTimer();
+  void HandleFrame(HolderNetwork::Peer& peer, FrameType type, const SharedBytes& frame);
+  void Advance();
+  void SendReports();
+  void SendFilesNow();
+  void AdoptOriginCommand();
+  std::string FindObstacle() const;
+  void WriteStatus();
+
+  LogHolderOptions options_;
+  Callbacks callbacks_;
+  Election election_;
+  HolderNetwork network_;
+  FileMirror mirror_;
+  ProcessRecord* record_ = nullptr;
+  HolderMemory memory_;
+  HolderState state_;
+  std::optional<HolderState> written_state_;
+  Task task_ = Task::kNone;
+  std::optional<MasterCommand> origin_command_;
+  bool was_elected_ = false;  // Otherwise it has the master because it is the origin.
+  bool has_asked_for_supervisor_ = false;
+  bool is_origin_current_ = false;
+  std::string failure_;  // Of its latest master; an obstacle until failure_expiry_.
+  TimePoint failure_expiry_;
+  uint8_t finished_count_ = 0;
+  uint64_t timer_count_ = 0;
+};
+
+}  // namespace metacomm

@@ -1,0 +1,72 @@
+#include "launcher/takeover/takeover_availability.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace metacomm {
+namespace {
+
+HolderRole GetRole(const HolderReport& holder, const HolderReport* master) {
+  if (&holder == master) return HolderRole::kMaster;
+  if (holder.index >= kVoterCount && holder.synced_position == 0) return HolderRole::kSpare;
+  const bool is_in_epoch = master == nullptr || holder.synced_epoch == master->synced_epoch;
+  if (!is_in_epoch) return HolderRole::kCatchingUp;
+  return holder.is_voter ? HolderRole::kVoter : HolderRole::kFollower;
+}
+
+std::string FindObstacle(const JobDescription& job, const Election& election,
+                         const std::vector<HolderStatus>& holders) {
+  const HolderReport* master = election.FindMaster();
+  if (master == nullptr || master->phase != HolderPhase::kServingMaster)
+    return "no master has opened the log";
+  if (std::ranges::all_of(job.sites[job.master_site].gateways, [&](const GatewayDescription& gateway) {
+        return gateway.site_address.host == master->host;
+      })) {
+    return fmt::format("every gateway of its site is on host {}, as the master is; see gateway_hosts",
+                       master->host);
+  }
+  size_t voter_count = 0;
+  std::vector<std::string> causes, obstacles;
+  for (const HolderStatus& holder : holders) {
+    if (holder.role == HolderRole::kVoter && holder.host != master->host) {
+      ++voter_count;
+      const std::string& obstacle = election.GetHolders().at(holder.index)->obstacle;
+      if (!obstacle.empty()) obstacles.push_back(fmt::format("on host {}, {}", holder.host, obstacle));
+    } else if (holder.role == HolderRole::kVoter) {
+      causes.push_back(fmt::format("another is on the master's host {}", holder.host));
+    } else if (holder.role == HolderRole::kCatchingUp || holder.role == HolderRole::kFollower) {
+      causes.push_back(fmt::format("host {} is catching up", holder.host));
+    } else if (holder.role == HolderRole::kUnreachable && holder.index < kVoterCount) {
+      causes.push_back(holder.host.empty() ? "the host of the output directory does not answer"
+                                           : fmt::format("host {} does not answer", holder.host));
+    }
+  }
+  if (voter_count + 1 < kVoterCount) {
+    return fmt::format("it needs {} current copies of the log on other hosts, and has {}: {}",
+                       kVoterCount - 1, voter_count, fmt::join(causes, "; "));
+  }
+  if (obstacles.size() < voter_count) return "";
+  return fmt::format("no other holder can run the master: {}", fmt::join(obstacles, "; "));
+}
+
+}  // namespace
+
+TakeoverStatus DescribeTakeover(const JobDescription& job, const Election& election) {
+  TakeoverStatus status;
+  const auto reports = election.GetHolders();
+  for (HolderIndex index = 0; index <= job.replicas.size(); ++index) {
+    const auto report = reports.find(index);
+    if (report != reports.end()) {
+      status.holders.push_back(
+          {index, report->second->host, GetRole(*report->second, election.FindMaster())});
+    } else {
+      status.holders.push_back({index, index == kOriginHolder ? "" : job.replicas[index - 1].host});
+    }
+  }
+  status.reason = FindObstacle(job, election, status.holders);
+  status.is_available = status.reason.empty();
+  return status;
+}
+
+}  // namespace metacomm

@@ -1,0 +1,121 @@
+"""Several hosts on one machine. A host is a loopback address, a directory, and the processes that inherit its name."""
+
+import contextlib
+import shutil
+import signal
+import socket
+
+import psutil
+from harness import Job, wait_until
+from launcher_support import assign_ports
+
+HOST_VARIABLE = "END_TO_END_TEST_HOST"
+ORIGIN = "127.0.0.1"
+# Gateways take the first hosts, replicas the last two, and spares those before them.
+HOSTS = [f"127.0.0.{number}" for number in range(2, 6)]
+MOCK_SSH = f"""#!/bin/sh
+for word; do host=$command; command=$word; done
+test -e "$(dirname "$0")/down-$host" && {{ echo "ssh: connect to host $host: No route to host" >&2; exit 255; }}
+mkdir -p "$(dirname "$0")/$host" && cd "$(dirname "$0")/$host" || exit 255
+export {HOST_VARIABLE}=$host
+exec sh -c "$command"
+"""
+
+
+class SimulatedHosts:
+    """One job whose master starts on ORIGIN. `launcher` is ssh or manual."""
+
+    def __init__(self, workspace, launcher, program, options=(), site=None, **settings):
+        self.workspace = workspace
+        self.launcher = launcher
+        self.program = program
+        self.options = options
+        self.commands = {}
+        site = {"name": "x86", "launcher": launcher, "hosts": HOSTS, "workers": len(HOSTS)} | (site or {})
+        if launcher != "manual":
+            site["ssh_command"] = [workspace.write_file("hosts/ssh", MOCK_SSH, 0o755)]
+        settings = {"reissue_timeout": "3s", "master_host": ORIGIN} | settings
+        self.configuration = workspace.write_configuration(assign_ports([site]), **settings)
+        if launcher == "manual":
+            workspace.run_metacomm("init", "--config", self.configuration, "--job", "job")
+
+    def get_disk(self, host):
+        return self.workspace.directory / "hosts" / host
+
+    def get_output_directory(self, host):
+        """Returns the path that a user on this host gives to commands."""
+        return self.get_disk(host if self.launcher == "manual" else ORIGIN) / "output"
+
+    def get_job(self, host):
+        return Job(self.workspace, self.get_output_directory(host), self.commands.get(host))
+
+    def start_command(self, host, output_directory=None):
+        """Runs the user's command on a host, and returns its Job."""
+        (self.workspace.directory / f"hosts/down-{host}").unlink(missing_ok=True)
+        if self.launcher == "manual":
+            arguments = ["node", "--job", "job", "--host", host]
+        else:
+            arguments = ["run", "--config", self.configuration, *self.options]
+        output_directory = output_directory or self.get_output_directory(host)
+        arguments += ["--output", output_directory, "--", *self.program]
+        self.commands[host] = self.workspace.start_command(
+            "metacomm", *arguments, environment={HOST_VARIABLE: host}
+        )
+        return Job(self.workspace, output_directory, self.commands[host])
+
+    def start(self):
+        for host in HOSTS if self.launcher == "manual" else []:
+            self.start_command(host)
+        return self.start_command(ORIGIN)
+
+    def signal_host(self, host, signal_number):
+        """Returns whether any process has got the signal. A stopped parent first, so that none reacts."""
+        processes = []
+        for process in self.workspace.find_live_processes():
+            with contextlib.suppress(psutil.Error, OSError):
+                if process.environ().get(HOST_VARIABLE) == host:
+                    processes.append(process)
+        for number in (signal.SIGSTOP, signal_number):
+            for process in processes:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    process.send_signal(number)
+        return bool(processes)
+
+    def freeze_host(self, host):
+        self.workspace.write_file(f"hosts/down-{host}", "")
+        self.signal_host(host, signal.SIGSTOP)
+
+    def thaw_host(self, host):
+        self.signal_host(host, signal.SIGCONT)
+        (self.workspace.directory / f"hosts/down-{host}").unlink(missing_ok=True)
+
+    def kill_host(self, host, loses_disk=False):
+        self.freeze_host(host)
+        wait_until(lambda: not self.signal_host(host, signal.SIGKILL), description=f"the end of host {host}")
+        if loses_disk:
+            shutil.rmtree(self.get_disk(host))
+
+    def get_status(self, host):
+        """Returns the status as a user on this host sees it, with `master_host` as an address."""
+        status = self.get_job(host).get_status()
+        if status and status["master_host"] == socket.gethostname():
+            status["master_host"] = ORIGIN
+        return status
+
+    def wait_for_status(self, host, predicate):
+        def get_matching_status():
+            status = self.get_status(host)
+            return status if status and predicate(status) else None
+
+        try:
+            return wait_until(get_matching_status, 40)
+        except AssertionError as error:
+            raise AssertionError(f"{error}; the last status on {host} was {self.get_status(host)}") from None
+
+    def wait_for_takeover_availability(self, host, lost_hosts=()):
+        """Returns the master's host, once it is none of lost_hosts and the job would survive its loss."""
+
+        def is_available(status):
+            return status["takeover"]["is_available"] and status["master_host"] not in ("", *lost_hosts)
+
+        return self.wait_for_status(host, is_available)["master_host"]

@@ -1,0 +1,181 @@
+"""The job outlives the host of its master."""
+
+import collections
+import shutil
+
+import pytest
+from harness import wait_until
+from launcher_support import hold_unit
+from simulated_hosts import HOSTS, ORIGIN, SimulatedHosts
+from table_support import format_numbered_table
+
+UNIT_COUNT = 400
+LAUNCHERS = ["ssh", "manual"]
+
+
+@pytest.fixture
+def program(compile_program):
+    return [compile_program("programs/scheduling_probe.c"), UNIT_COUNT, 20, 4]
+
+
+def start_held_job(workspace, launcher, program, **options):
+    """Returns the hosts, and a file that keeps the job from ending, once takeover is available."""
+    hold_path = hold_unit(workspace)
+    hosts = SimulatedHosts(workspace, launcher, program, **options)
+    hosts.start()
+    assert hosts.wait_for_takeover_availability(ORIGIN) == ORIGIN
+    return hosts, hold_path
+
+
+def find_survivor(*lost_hosts):
+    return next(host for host in reversed(HOSTS) if host not in lost_hosts)
+
+
+def count_starts(workspace):
+    return collections.Counter(
+        int(line.split()[0]) for line in (workspace.directory / "starts").read_text().splitlines()
+    )
+
+
+def wait_for_origin(hosts, host):
+    """Waits until a user on this host sees the origin follow another master."""
+
+    def is_following(status):
+        roles = [holder["role"] for holder in status["takeover"]["holders"]]
+        return "master" in roles and roles[0] in ("follower", "voter")
+
+    hosts.wait_for_status(host, is_following)
+
+
+def wait_for_end(hosts, host):
+    hosts.wait_for_status(host, lambda status: (status["state"], status["exit_status"]) == ("complete", 0))
+    wait_until(lambda: not hosts.workspace.find_live_processes(), description="the exit of all processes")
+    hosts.get_job(host).verify_results()
+
+
+@pytest.mark.parametrize("launcher", LAUNCHERS)
+def test_job_survives_the_loss_of_two_masters_with_their_disks(workspace, program, launcher):
+    hosts, hold_path = start_held_job(workspace, launcher, program)
+    hosts.wait_for_status(ORIGIN, lambda status: status["saved_count"] > 0)
+    saved_units = {
+        int(row["unit_id"]) for row in hosts.get_job(ORIGIN).export_rows() if row["status"] == "saved"
+    }
+    start_counts = count_starts(workspace)
+
+    hosts.kill_host(ORIGIN, loses_disk=True)
+    second_host = hosts.wait_for_takeover_availability(find_survivor(), [ORIGIN])
+    hosts.kill_host(second_host, loses_disk=True)
+    survivor = find_survivor(second_host)
+    hosts.wait_for_status(survivor, lambda status: status["master_host"] not in (ORIGIN, second_host))
+    hold_path.unlink()
+    wait_for_end(hosts, survivor)
+    assert len(hosts.get_job(survivor).export_rows()) == UNIT_COUNT
+    assert [count_starts(workspace)[unit] for unit in saved_units] == [
+        start_counts[unit] for unit in saved_units
+    ]
+    assert not hosts.get_disk(ORIGIN).joinpath("output").exists()
+
+
+@pytest.mark.parametrize("launcher", LAUNCHERS)
+def test_frozen_host_follows_and_gets_the_results(workspace, program, launcher):
+    hosts, hold_path = start_held_job(workspace, launcher, program)
+    workers = hosts.get_job(ORIGIN).find_processes("worker")
+    hosts.freeze_host(ORIGIN)
+    master_host = hosts.wait_for_takeover_availability(find_survivor(), [ORIGIN])
+    hosts.thaw_host(ORIGIN)
+    wait_for_origin(hosts, ORIGIN)
+    assert hosts.get_status(ORIGIN)["master_host"] == master_host
+    live_pids = {process.pid for process in workspace.find_live_processes()}
+    assert {worker["pid"] for worker in workers} <= live_pids
+    hold_path.unlink()
+    job = hosts.get_job(ORIGIN)
+    job.wait_for_exit()
+    assert f"handled {UNIT_COUNT} units" in job.read_output()
+    wait_for_end(hosts, ORIGIN)
+    workspace.run_metacomm("verify", job.output_directory / "log")
+
+
+@pytest.mark.parametrize("launcher", LAUNCHERS)
+@pytest.mark.parametrize("disk", ["current", "old", "empty"])
+def test_host_returns_and_catches_up(workspace, program, launcher, disk):
+    hosts, hold_path = start_held_job(workspace, launcher, program)
+    snapshot = workspace.directory / "snapshot"
+    hosts.freeze_host(ORIGIN)
+    shutil.copytree(hosts.get_disk(ORIGIN), snapshot, ignore=shutil.ignore_patterns("*.socket", "stdin"))
+    hosts.thaw_host(ORIGIN)
+    hosts.wait_for_status(ORIGIN, lambda status: status["saved_count"] >= UNIT_COUNT // 2)
+    hosts.kill_host(ORIGIN, loses_disk=disk != "current")
+    master_host = hosts.wait_for_takeover_availability(find_survivor(), [ORIGIN])
+    live_pids = {
+        process.pid for process in workspace.find_live_processes() if process.name() == program[0].name[:15]
+    }
+    if disk == "old":
+        snapshot.rename(hosts.get_disk(ORIGIN))
+    job = hosts.start_command(ORIGIN)
+    wait_for_origin(hosts, master_host)
+    assert live_pids <= {process.pid for process in workspace.find_live_processes()}
+    hold_path.unlink()
+    job.wait_for_exit()
+    workspace.run_metacomm("verify", job.output_directory / "log")
+
+
+def test_results_are_written_back_without_a_command(workspace, program):
+    hosts, hold_path = start_held_job(workspace, "ssh", program)
+    hosts.kill_host(ORIGIN)
+    hosts.wait_for_takeover_availability(find_survivor(), [ORIGIN])
+    hosts.thaw_host(ORIGIN)
+    wait_for_origin(hosts, find_survivor())
+    hold_path.unlink()
+    wait_for_end(hosts, ORIGIN)
+    workspace.run_metacomm("verify", hosts.get_output_directory(ORIGIN) / "log")
+
+
+@pytest.mark.parametrize("launcher", LAUNCHERS)
+def test_pause_outlives_the_master_and_any_holder_steers(workspace, program, launcher):
+    hosts, _ = start_held_job(workspace, launcher, program)
+    workspace.run_metacomm("exclude", hosts.get_output_directory(ORIGIN), "n7")
+    workspace.run_metacomm("pause", hosts.get_output_directory(ORIGIN))
+    hosts.wait_for_status(find_survivor(), lambda status: status["state"] == "paused")
+    hosts.kill_host(ORIGIN, loses_disk=True)
+    master_host = hosts.wait_for_takeover_availability(find_survivor(), [ORIGIN])
+    follower = find_survivor(master_host)
+    status = hosts.get_status(follower)
+    assert (status["state"], status["excluded_hosts"]) == ("paused", ["n7"])
+    workspace.run_metacomm("resume", hosts.get_output_directory(follower))
+    hosts.wait_for_status(master_host, lambda status: status["state"] == "running")
+    workspace.run_metacomm("cancel", hosts.get_output_directory(follower))
+    hosts.wait_for_status(master_host, lambda status: status["state"] == "cancelled")
+
+
+def test_table_run_goes_on_and_its_command_reattaches_on_another_host(workspace):
+    hold_path = hold_unit(workspace)
+    table = workspace.write_file("table.csv", format_numbered_table(50))
+    command = ["sh", "-c", f"while test {{x}} = 0 -a -e {hold_path}; do sleep 0.1; done; echo $(({{x}} * 2))"]
+    hosts = SimulatedHosts(workspace, "ssh", command, options=["--table", table])
+    hosts.start()
+    hosts.wait_for_takeover_availability(ORIGIN)
+    hosts.kill_host(ORIGIN, loses_disk=True)
+    follower = find_survivor(hosts.wait_for_takeover_availability(find_survivor(), [ORIGIN]))
+    [agent_directory] = hosts.get_disk(follower).glob(".metacomm/*")
+    job = hosts.start_command(follower, agent_directory)
+    wait_until(lambda: "reattached" in job.read_output())
+    hold_path.unlink()
+    job.wait_for_exit()
+    assert [(row["x"], row["stdout"]) for row in job.export_rows()] == [
+        (f"{x}", f"{2 * x}\n") for x in range(50)
+    ]
+
+
+def test_status_says_why_takeover_is_not_available(workspace, program):
+    hosts, _ = start_held_job(workspace, "manual", program, site={"hosts": HOSTS[2:], "workers": 2})
+    hosts.kill_host(HOSTS[-1])
+    status = hosts.wait_for_status(ORIGIN, lambda status: not status["takeover"]["is_available"])
+    assert f"host {HOSTS[-1]} does not answer" in status["takeover"]["reason"]
+
+    # The rebooted origin cannot know that its disk is current, and the lost holder is its only witness.
+    hosts.kill_host(ORIGIN)
+    hosts.start_command(ORIGIN)
+    status = hosts.wait_for_status(ORIGIN, lambda status: "waiting for replica 0" in status["message"])
+    assert status["state"] == "stalled"
+    hosts.start_command(HOSTS[-1])
+    hosts.wait_for_takeover_availability(ORIGIN)
