@@ -122,6 +122,7 @@ NodeAgent::Process& NodeAgent::AddProcess(const ProcessRange& range, ProcessRole
                    .host = options_.plan.host,
                    .data_directory = GetDataDirectory(options_, role, index),
                    .is_reissued = role == ProcessRole::kWorker && job_.mpi_reissue.is_enabled()};
+  if (role == ProcessRole::kAllocation) allocations_.emplace(index, callbacks_);
   if (role == ProcessRole::kMaster || role == ProcessRole::kReplica) CreateHolderSlot(process);
   QueueStart(process);
   return process;
