@@ -120,7 +120,6 @@ std::string FormatStatusReport(const JobStatus& status) {
     if (!status.quarantined_hosts.empty())
       text += fmt::format("quarantined hosts: {}\n", fmt::join(status.quarantined_hosts, ", "));
     if (status.revision > 1) text += fmt::format("revision: {}\n", status.revision);
-    for (const std::string& rejection : status.rejected_workers) text += rejection + "\n";
     text += FormatSiteTable(MarkSitesStoppedIfEnded(status).sites);
   }
   return text + FormatProcessCounts(status.processes);

@@ -35,6 +35,10 @@ class MasterProcess : private MasterEnvironment {
       Start();
       RunRoundsOrHandleChange();
       StopProgressThread();
+      if (const auto retries = ReadOperatorControl(context_.output_directory).retries;
+          !retries.empty() && retries.back().id > log_->state().generations.GetRequestId()) {
+        throw RestartRequired("`metacomm retry` was requested as the last unit ended");
+      }
       WaitForWriteBack();
     } catch (const RestartRequired& restart) {
       StopProgressThread();

@@ -62,6 +62,7 @@ JobStatus ReadJobStatus(const Path& output_directory, bool includes_processes) {
       ReadJsonFile(output_directory / kControlFile).value("excluded_hosts", std::set<std::string>());
   if (status.state == JobState::kInterrupted) ReadCountsFromLog(output_directory, status);
   status.takeover = ReadTakeoverStatus(output_directory, job, HasEnded(status.state));
+  std::ranges::copy(status.rejected_workers, std::back_inserter(status.warnings));
   if (includes_processes) AddProcesses(output_directory, is_supervised, status);
   return status;
 }
