@@ -4,9 +4,12 @@
 #include <fmt/format.h>
 
 #include <set>
+#include <thread>
 
 #include "cli/command.h"
+#include "ensemble/protocol/scheduler_timings.h"
 #include "launcher/config/host_list.h"
+#include "launcher/supervisor/status_reader.h"
 
 namespace metacomm {
 namespace {
@@ -43,10 +46,44 @@ CommandAction DefineRecover(CLI::App& command) {
       "The next run will accept a log that lacks acknowledged results, and recompute them.");
 }
 
+// Whether each connected site has reported after `time` that it has no running unit and no unsaved result.
+bool IsDrained(const JobStatus& status, double time) {
+  return std::ranges::all_of(status.sites, [&](const SiteStatus& site) {
+    return site.state != SiteState::kConnected ||
+           (site.last_contact_at > time && site.running_count == 0 && site.backlog_count == 0);
+  });
+}
+
+// Pauses the job until its running units are saved, and then requests the cancellation.
+void DrainJob(const Path& directory) {
+  if (ReadJobStatus(directory).mode == JobMode::kMpi)
+    throw Error(ErrorCode::kInvalidArgument, "--drain applies to ensembles, and this is an MPI job");
+  bool was_paused = false;
+  UpdateControl(directory,
+                [&](Json& control) { was_paused = std::exchange(control["paused"], true).get<bool>(); });
+  std::puts("Waiting for the running units. If this command is interrupted, the job stays paused.");
+  std::fflush(stdout);
+  const double pause_time = GetUnixTime() + ToSeconds(SchedulerTimings().heartbeat_interval);
+  JobStatus status;
+  do {
+    std::this_thread::sleep_for(SchedulerTimings().report_interval);
+    status = ReadJobStatus(directory);
+  } while (!HasEnded(status.state) && !(status.state == JobState::kPaused && IsDrained(status, pause_time)));
+  UpdateControl(directory, [&](Json& control) {
+    control["paused"] = was_paused;
+    control["cancelled"] = !HasEnded(status.state);
+  });
+}
+
 CommandAction DefineCancel(CLI::App& command) {
-  return [directory = AddDirectoryOption(command)] {
-    std::puts(CancelJob(*directory) ? "The job has stopped. Saved results are kept."
-                                    : "The job is not running.");
+  const auto directory = AddDirectoryOption(command);
+  const auto drains = std::make_shared<bool>();
+  command.add_flag("--drain", *drains, "Let the running units finish first");
+  return [directory, drains] {
+    const bool is_draining = *drains && !HasEnded(ReadJobStatus(*directory).state);
+    if (is_draining) DrainJob(*directory);
+    std::puts(CancelJob(*directory) || is_draining ? "The job has stopped. Saved results are kept."
+                                                   : "The job is not running.");
     return 0;
   };
 }

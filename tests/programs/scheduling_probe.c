@@ -1,8 +1,8 @@
 /* An ensemble for scheduler tests. Arguments: UNIT_COUNT UNIT_MILLISECONDS WORD_COUNT. It appends
  * "unit rank site time" to the file `starts` at each execution, and the master checks every result.
- * A file in the working directory changes the behaviour: `hold-UNIT` blocks that unit while it exists,
- * `spin-UNIT` does so on the CPU, `broken-SITE` fails every unit at that site, and `crash-UNIT` aborts the
- * worker that runs the unit. While `slow` exists, each unit takes 200 ms longer. */
+ * A file in the working directory changes the behaviour: `hold-UNIT` and `hold-SITE` block those units while
+ * it exists, `spin-UNIT` does so on the CPU, `broken-SITE` and `broken-RANK` fail every unit there, and
+ * `crash-UNIT` aborts the worker that runs the unit. */
 #include <fcntl.h>
 #include <metacomm.h>
 #include <stdio.h>
@@ -41,7 +41,9 @@ static int compute_result(uint64_t unit_id, const void* input, void* result, voi
   clock_gettime(CLOCK_REALTIME, &now);
   dprintf(trace_descriptor, "%s %s %s %lld.%09ld\n", unit_name, getenv("METACOMM_RANK"),
           getenv("METACOMM_SITE"), (long long)now.tv_sec, now.tv_nsec);
-  if (has_marker("broken", getenv("METACOMM_SITE"))) return 1;
+  if (has_marker("broken", getenv("METACOMM_SITE")) || has_marker("broken", getenv("METACOMM_RANK")))
+    return mc_set_failure_message("the marker says so");
+  while (has_marker("hold", getenv("METACOMM_SITE"))) usleep(10000);
   if (has_marker("crash", unit_name)) abort();
   while (has_marker("hold", unit_name)) usleep(10000);
   while (has_marker("spin", unit_name)) continue;

@@ -49,7 +49,7 @@ class SiteModel::Worker : private WorkerEnvironment {
         node_({.job = model_.job, .site = execution.site, .rank = identity.rank, .host = identity.host},
               SharedBytes::Copy(AsBytes("type")), *this) {
     node_.HandleConnected(0);
-    Deliver(GatewayState{.is_dispatcher = true, .term = 1});
+    Deliver(GatewayState{.is_dispatcher = true, .term = site.term_});
   }
 
   void Deliver(const Message& message) {
@@ -127,15 +127,9 @@ SiteModel::SiteModel(JobModel& model, SiteIndex index)
       context_{.job = model.job, .site = index, .incarnation = 1},
       downlink_(model, shape_),
       uplink_(model, shape_),
-      dispatcher_(
-          context_, 1, state_, *this,
-          [this](const SessionId& session, const Message& message) {
-            uplink_.Send(TrafficClass::kControl, GetEncodedSize(message),
-                         [this, session, message] { model_.HandleSiteMessage(session, message); });
-          },
-          model.events.now(), model.timings),
       alarm_(model.events, [this] { DispatchUnits(); }),
       workers_(shape_.worker_count) {
+  ReplaceDispatcher({});
   for (uint32_t worker_index = 0; worker_index < shape_.worker_count; ++worker_index)
     StartWorker(worker_index, 0);
   for (const SiteShape::Kill& kill : shape_.kills) {
@@ -146,8 +140,28 @@ SiteModel::SiteModel(JobModel& model, SiteIndex index)
 
 SiteModel::~SiteModel() = default;
 
+void SiteModel::ReplaceDispatcher(const std::vector<LeaseMirror>& snapshot) {
+  for (const LeaseMirror& mirror : snapshot) state_.ApplyMirror(mirror);
+  const auto send_to_master = [this](const SessionId& session, const Message& message) {
+    uplink_.Send(TrafficClass::kControl, GetEncodedSize(message),
+                 [this, session, message] { model_.HandleSiteMessage(session, message); });
+  };
+  dispatcher_.emplace(context_, ++term_, state_, static_cast<DispatcherEnvironment&>(*this), send_to_master,
+                      model_.events.now(), model_.timings);
+  for (const auto& worker : processes_) worker->Deliver(GatewayState{.is_dispatcher = true, .term = term_});
+  ResetSession();
+}
+
+void SiteModel::RestartGateway() {
+  const BacklogUpdate backlog{
+      .is_snapshot = true, .added_units = state_.GetHeldUnits(), .backlog_size = backlog_size_};
+  state_ = {};
+  state_.ApplyBacklogUpdate(0, backlog);
+  ReplaceDispatcher({});
+}
+
 void SiteModel::ResetSession() {
-  dispatcher_.ResetSession(true, model_.events.now());
+  dispatcher_->ResetSession(true, model_.events.now());
   alarm_.RequestAt(model_.events.now() + 4 * kSiteDelay);
 }
 
@@ -161,9 +175,9 @@ void SiteModel::EndWorker(uint32_t worker_index, std::optional<ExitNotice> notic
   if (!std::exchange(worker.is_alive, false)) return;
   if (notice && !notice->is_requested && worker.is_computing) notice->running_unit = worker.execution.unit_id;
   model_.events.Schedule(notice ? 1ms : model_.job.reissue_timeout * 2 / 3, [this, &worker, notice] {
-    dispatcher_.HandleWorkerDisconnected(worker.connection, model_.events.now());
-    dispatcher_.HandleWorkerDeath({worker.identity.rank, worker.identity.incarnation}, notice,
-                                  model_.events.now());
+    dispatcher_->HandleWorkerDisconnected(worker.connection, model_.events.now());
+    dispatcher_->HandleWorkerDeath({worker.identity.rank, worker.identity.incarnation}, notice,
+                                   model_.events.now());
     DispatchUnits();
   });
   if (!notice) return;
@@ -176,12 +190,10 @@ void SiteModel::SendFromMaster(const SessionId& session, const Message& message)
   const bool is_bulk =
       std::holds_alternative<Lease>(message) || std::holds_alternative<EnsembleDescription>(message);
   const uint64_t size = GetEncodedSize(message);
-  downlink_.Send(is_bulk ? TrafficClass::kBulk : TrafficClass::kControl, size,
-                 [this, session, message, size] {
-                   if (std::holds_alternative<Lease>(message)) received_input_size_ += size;
-                   dispatcher_.HandleMasterMessage(session, message, model_.events.now());
-                   DispatchUnits();
-                 });
+  downlink_.Send(is_bulk ? TrafficClass::kBulk : TrafficClass::kControl, size, [this, session, message] {
+    dispatcher_->HandleMasterMessage(session, message, model_.events.now());
+    DispatchUnits();
+  });
 }
 
 void SiteModel::HandleWorkerMessage(Worker& worker, const Message& message) {
@@ -194,7 +206,7 @@ void SiteModel::HandleWorkerMessage(Worker& worker, const Message& message) {
     progress->requested_count = std::min<uint64_t>(
         progress->requested_count, std::max<uint64_t>(kMaxRequestedResultSize / result_size, 1));
   }
-  dispatcher_.HandleWorkerMessage(worker.connection, worker.identity, limited, model_.events.now());
+  dispatcher_->HandleWorkerMessage(worker.connection, worker.identity, limited, model_.events.now());
   DispatchUnits();
 }
 
@@ -223,13 +235,13 @@ void SiteModel::UpdateBacklog(BacklogUpdate update) {
   update.backlog_size = backlog_size_ += update.added_size - update.removed_size;
   max_backlog_size_ = std::max(max_backlog_size_, backlog_size_);
   state_.ApplyBacklogUpdate(0, update);
-  dispatcher_.HandleBacklogUpdate(update);
+  dispatcher_->HandleBacklogUpdate(update);
   DispatchUnits();
 }
 
 void SiteModel::DispatchUnits() {
   const TimePoint now = model_.events.now();
-  alarm_.RequestAt(dispatcher_.DispatchUnits(now));
+  alarm_.RequestAt(dispatcher_->DispatchUnits(now));
   if (now < prune_time_) return;
   prune_time_ = now + model_.timings.heartbeat_interval;
   state_.TakeMirrorUpdate();

@@ -32,11 +32,16 @@ class SiteModel : private DispatcherEnvironment {
 
   void SendFromMaster(const SessionId& session, const Message& message);
   void ResetSession();
+  std::vector<LeaseMirror> GetMirrorSnapshot() const { return state_.GetMirrorSnapshot(); }
+  // Starts a dispatcher of the next term from `snapshot`.
+  void ReplaceDispatcher(const std::vector<LeaseMirror>& snapshot);
+  // Loses the leases and inputs, but keeps the results, as a spool does.
+  void RestartGateway();
   // Without a notice, the worker's death is noticed by its silence, and it does not restart.
   void EndWorker(uint32_t worker_index, std::optional<ExitNotice> notice);
 
   const LinkModel& uplink() const { return uplink_; }
-  uint64_t received_input_size() const { return received_input_size_; }
+
   uint64_t max_backlog_size() const { return max_backlog_size_; }
 
  private:
@@ -56,11 +61,12 @@ class SiteModel : private DispatcherEnvironment {
   const ProcessContext context_;
   LinkModel downlink_, uplink_;
   SiteState state_;
-  SiteDispatcher dispatcher_;
+  uint64_t term_ = 0;
+  std::optional<SiteDispatcher> dispatcher_;
   Alarm alarm_;
   std::vector<std::unique_ptr<Worker>> processes_;  // By connection. Dead ones stay.
   std::vector<Worker*> workers_;                    // By worker index.
-  uint64_t backlog_size_ = 0, max_backlog_size_ = 0, received_input_size_ = 0;
+  uint64_t backlog_size_ = 0, max_backlog_size_ = 0;
   TimePoint prune_time_;
 };
 

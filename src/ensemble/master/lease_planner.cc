@@ -144,23 +144,25 @@ void LeasePlanner::ApplyInputLimits(Candidate& candidate) const {
        std::max<uint64_t>(timings_.report_interval / kAdvanceStepCount / input_production_time_, 1)});
 }
 
-// A unit's last attempt goes to a site that has saved others and, among those, to one where it did not fail.
+// A unit's last attempt goes to a site where others have succeeded or, failing that, to one with a worker
+// that has not failed. Among equals it avoids the site where it failed.
 void LeasePlanner::ExcludeLastAttempts(std::vector<Candidate>& candidates) const {
+  const auto get_trust = [](const Candidate& candidate) {
+    return candidate.site->HasSucceeded() ? 2 : candidate.site->load.trusted_count > 0 ? 1 : 0;
+  };
   RangeSet last_attempt_units;
   for (const SiteRecord& site : sites_) last_attempt_units.Insert(site.failed_units);
   if (last_attempt_units.empty()) return;
   for (Candidate& candidate : candidates) {
-    const bool has_saved = candidate.site->saved_count > 0;
     // It does not wait for a site whose workers hang.
     const double max_seconds =
         4 * candidate.forecast.GetFirstSaveSeconds() + ToSeconds(timings_.restart_time);
     for (const Candidate& other : candidates) {
-      const bool has_other_saved = other.site->saved_count > 0;
       if (&other == &candidate || other.forecast.GetFirstSaveSeconds() >= max_seconds ||
-          has_other_saved < has_saved)
+          get_trust(other) < get_trust(candidate))
         continue;
       const RangeSet& units =
-          has_other_saved == has_saved ? candidate.site->failed_units : last_attempt_units;
+          get_trust(other) == get_trust(candidate) ? candidate.site->failed_units : last_attempt_units;
       candidate.excluded_units.Insert(units.Subtract(other.site->refused_units));
     }
   }
@@ -176,9 +178,12 @@ std::vector<LeasePlanner::SitePlan> LeasePlanner::PlanLeases(RangeSet unleased_u
     unstarted_units.Insert(site.leases[LeaseState::kInTransit]);
     unstarted_units.Insert(site.leases[LeaseState::kQueued]);
   }
-  for (Candidate& candidate : candidates)
+  RangeSet restricted_units;
+  for (Candidate& candidate : candidates) {
     candidate.acceptable_count =
         unstarted_units.size() - unstarted_units.Intersect(candidate.excluded_units).size();
+    restricted_units.Insert(unleased_units.Intersect(candidate.excluded_units));
+  }
   // If each unit goes where it would be saved soonest, the last one is saved at this time.
   const double finish_seconds = FindFinishSeconds(unstarted_units.size(), [&](double seconds) {
     uint64_t count = 0;
@@ -189,10 +194,20 @@ std::vector<LeasePlanner::SitePlan> LeasePlanner::PlanLeases(RangeSet unleased_u
   const Candidate* short_candidate = nullptr;
   for (Candidate& candidate : candidates) {
     const uint64_t share = candidate.GetShare(finish_seconds);
+    // Units that other sites cannot take come first, even if the site must then give back others.
+    candidate.plan.leased_units = restricted_units.Intersect(unleased_units)
+                                      .Subtract(candidate.excluded_units)
+                                      .TakeFirst(std::min(share, candidate.lease_limit));
+    unleased_units.Erase(candidate.plan.leased_units);
+    if (!candidate.plan.leased_units.empty()) {
+      candidate.needed_count = 0;
+      continue;
+    }
     const uint64_t required_count = std::min(share, candidate.needed_count);
     const uint64_t target_count =
-        std::max(required_count, std::min(static_cast<uint64_t>(kAdvanceShare * static_cast<double>(share)),
-                                          candidate.forecast.CountNeededFor(autonomy)));
+        std::max(required_count,
+                 std::min(static_cast<uint64_t>(kAdvanceShare * static_cast<double>(share)),
+                          candidate.forecast.CountNeededFor(autonomy + autonomy * 2 / kAdvanceStepCount)));
     const uint64_t deficit = SubtractOrZero(target_count, candidate.unstarted_count);
     const uint64_t step_count = 1 + target_count / kAdvanceStepCount;
     if (candidate.unstarted_count >= required_count && deficit < step_count) continue;
@@ -269,14 +284,14 @@ void LeasePlanner::PlanCopies(std::vector<Candidate>& candidates, RangeSet ineli
       units.Insert(copied_units);
     }
     if (units.empty()) continue;
-    RecordCopies(units, candidate.forecast.GetFirstSaveSeconds() + allowance, now);
+    RecordCopies(units, EstimateCosts(candidate.index).seconds + allowance, now);
     candidate.plan.leased_units = std::move(units);
     candidate.plan.kind = LeaseKind::kCopy;
   }
 }
 
 // Each further copy of a unit waits twice as long.
-void LeasePlanner::RecordCopies(const RangeSet& units, double save_seconds, TimePoint now) {
+void LeasePlanner::RecordCopies(const RangeSet& units, double wait_seconds, TimePoint now) {
   std::vector<CopyGroup> groups = {{units, 1}};
   for (CopyGroup& group : copy_groups_) {
     RangeSet copied_units = group.units.Intersect(units);
@@ -286,7 +301,7 @@ void LeasePlanner::RecordCopies(const RangeSet& units, double save_seconds, Time
     groups.push_back({std::move(copied_units), group.copy_count + 1});
   }
   for (CopyGroup& group : groups) {
-    group.next_copy_time = now + FromSeconds(std::min(std::ldexp(save_seconds, group.copy_count), 1e9));
+    group.next_copy_time = now + FromSeconds(std::min(std::ldexp(wait_seconds, group.copy_count - 1), 1e9));
     copy_groups_.push_back(std::move(group));
   }
 }

@@ -56,7 +56,7 @@ class LeasePlanner {
   void ExcludeLastAttempts(std::vector<Candidate>& candidates) const;
   void ApplyInputLimits(Candidate& candidate) const;
   void PlanCopies(std::vector<Candidate>& candidates, RangeSet ineligible_units, TimePoint now);
-  void RecordCopies(const RangeSet& units, double save_seconds, TimePoint now);
+  void RecordCopies(const RangeSet& units, double wait_seconds, TimePoint now);
 
   const std::vector<SiteRecord>& sites_;
   const SchedulerTimings& timings_;

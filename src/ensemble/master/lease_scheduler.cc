@@ -68,11 +68,11 @@ void LeaseScheduler::HandleSiteMessage(uint16_t portal, const SessionId& session
     throw Error(ErrorCode::kProtocol, fmt::format("a message names the unknown site {}", index));
   if (const auto* hello = std::get_if<SiteHello>(&message))
     return HandleHello(index, portal, session, *hello, now);
-  const auto* report = std::get_if<SiteReport>(&message);
-  if (report == nullptr) ThrowUnexpectedMessage(message, "a dispatcher");
-  if (session == sites_[index].session && portal == sites_[index].portal)
-    return HandleReport(index, *report, now);
-  environment_.SendToSite(portal, session, SessionRejection{});
+  if (session != sites_[index].session || portal != sites_[index].portal)
+    return environment_.SendToSite(portal, session, SessionRejection{});
+  if (const auto* report = std::get_if<SiteReport>(&message)) return HandleReport(index, *report, now);
+  if (!std::holds_alternative<DirectiveRequest>(message)) ThrowUnexpectedMessage(message, "a dispatcher");
+  SendDirective(index, now);
 }
 
 void LeaseScheduler::HandleHello(SiteIndex index, uint16_t portal, const SessionId& session,
@@ -91,7 +91,7 @@ void LeaseScheduler::HandleHello(SiteIndex index, uint16_t portal, const Session
   site.term = hello.term;
   site.sent_size = site.load.received_size = site.input_request_count = 0;
   site.transfers.clear();
-  site.input_path.RestartSample(now);
+  site.input_path.Update(0, 0, site.load.round_trip_time, now);
   site.executions.clear();
   site.directive_time = {};
   const RangeSet previous_units = site.leases.units();
@@ -100,18 +100,20 @@ void LeaseScheduler::HandleHello(SiteIndex index, uint16_t portal, const Session
   HandleReport(index, hello.report, now);
   RequeueUnits(previous_units);
   if (hello.ensemble_hash != ensemble_.hash) SendTransfer(site, ensemble_, {}, ensemble_.tail.size());
+  ConfirmTransfers(site, 0, now);
 }
 
 void LeaseScheduler::HandleReport(SiteIndex index, const SiteReport& report, TimePoint now) {
   SiteRecord& site = sites_[index];
   if (report.load.received_size < site.load.received_size || report.load.received_size > site.sent_size)
     throw Error(ErrorCode::kProtocol, "a site's received_size does not match the leases that it was sent");
-  if (now - std::exchange(site.contact_time, now) > 2 * timings_.heartbeat_interval)
-    site.input_path.RestartSample(now);
+  const Duration outage = now - std::exchange(site.contact_time, now) - 2 * timings_.heartbeat_interval;
+  if (outage > 0s) site.input_path.DiscountOutage(outage, now);
   site.contact = SiteContact::kConnected;
   const uint64_t previous_size = std::exchange(site.load, report.load).received_size;
   ConfirmTransfers(site, site.load.received_size - previous_size, now);
   site.counters[{site.session->incarnation, site.term}] = {site.load.death_count, site.load.reissue_count};
+  site.max_worker_count = std::max(site.max_worker_count, site.load.worker_count);
   if (report.links) site.links = *report.links;
   if (report.quarantined_workers) site.quarantined_workers = *report.quarantined_workers;
   planner_.RecordExecutions(index, report.executed_count, report.execution_time);
@@ -228,7 +230,7 @@ void LeaseScheduler::HandleInputs(const InputRequest& request, std::vector<Input
   RequeueUnits(omitted_units);
   lease.attempts = attempts_.SelectRecords(units);
   SendTransfer(site, std::move(lease), std::move(units), size);
-  site.input_path.Update(site.GetUnconfirmedSize(), 0, site.load.round_trip_time, now);
+  ConfirmTransfers(site, 0, now);
 }
 
 void LeaseScheduler::SendTransfer(SiteRecord& site, const Message& message, RangeSet units, uint64_t size) {
@@ -252,7 +254,7 @@ bool LeaseScheduler::HaveAllWorkersStarted(TimePoint now, Duration timeout) cons
   for (size_t index = 0; index < sites_.size(); ++index) {
     const uint32_t count =
         std::min(job_.sites[index].worker_count, now < start_time_ + timeout ? UINT32_MAX : 1);
-    if (sites_[index].load.worker_count < count) return false;
+    if (sites_[index].max_worker_count < count) return false;
   }
   return true;
 }
@@ -310,7 +312,7 @@ bool LeaseScheduler::ObtainEvidence(SiteRecord& site, TimePoint now) {
 RangeSet LeaseScheduler::SelectLeasableUnits(TimePoint now) const {
   if (is_starting_ && log_.epochs.size() > 1 && std::ranges::any_of(sites_, IsWaiting)) return {};
   RangeSet units = unleased_units_;
-  if (std::ranges::none_of(sites_, &SiteRecord::saved_count) && IsSuccessExpected(now)) {
+  if (std::ranges::none_of(sites_, &SiteRecord::HasSucceeded) && IsSuccessExpected(now)) {
     for (const SiteRecord& site : sites_) units.Erase(site.failed_units);
   }
   return units;
@@ -320,9 +322,11 @@ void LeaseScheduler::SendDirective(SiteIndex index, TimePoint now) {
   SiteRecord& site = sites_[index];
   const bool requires_evidence = ObtainEvidence(site, now);
   SiteDirective& directive = site.directive;
-  const bool is_urgent = !directive.recalled_units.empty() || directive.is_paused != is_paused_ ||
-                         directive.requires_evidence != requires_evidence ||
-                         directive.excluded_hosts != excluded_hosts_;
+  const bool is_urgent =
+      !directive.recalled_units.empty() || directive.is_paused != is_paused_ ||
+      directive.requires_evidence != requires_evidence ||
+      (site.load.needs_evidence && directive.has_unleased_units == unleased_units_.empty()) ||
+      directive.excluded_hosts != excluded_hosts_;
   const Duration interval =
       directive.finished_units.empty() ? timings_.heartbeat_interval : timings_.report_interval;
   if (!is_urgent && now < site.directive_time + interval) return;
@@ -335,6 +339,7 @@ void LeaseScheduler::SendDirective(SiteIndex index, TimePoint now) {
                FromSeconds(costs.seconds),
                static_cast<uint64_t>(costs.result_size),
                is_paused_,
+               !unleased_units_.empty(),
                requires_evidence,
                excluded_hosts_};
   environment_.SendToSite(site.portal, *site.session, directive);
@@ -395,13 +400,6 @@ std::optional<std::string> LeaseScheduler::GetStallCause() const {
       cause = "units fail on every worker: " + site.quarantined_workers.front().reason;
   }
   return cause;
-}
-
-bool LeaseScheduler::IsDrained() const {
-  return is_paused_ && std::ranges::all_of(sites_, [](const SiteRecord& site) {
-           return site.contact != SiteContact::kConnected ||
-                  (site.load.is_paused && site.load.running_count == 0 && site.load.backlog_count == 0);
-         });
 }
 
 }  // namespace metacomm

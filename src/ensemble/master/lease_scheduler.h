@@ -63,8 +63,6 @@ class LeaseScheduler {
   std::vector<RunningUnit> ListRunningUnits(TimePoint now) const;
   // Why no result can be expected, if every worker is quarantined.
   std::optional<std::string> GetStallCause() const;
-  // Whether the job is paused, and no connected site has a running unit or an unsaved result.
-  bool IsDrained() const;
   Duration GetUnitTime(SiteIndex site) const { return planner_.GetMeasuredUnitTime(site); }
   const std::vector<SiteRecord>& sites() const { return sites_; }
   // Copies and expired leases. SiteRecord::counters has the re-issues by the dispatchers.

@@ -123,12 +123,18 @@ void MasterStatus::AddSchedulerStatus(const MasterNode& node, JobStatus& status,
       counters_.dispatcher_counters[fmt::format("{}-{}-{}", index, key.first, key.second)] = {
           counters.death_count, counters.reissue_count};
     }
+    const size_t previous_count = status.quarantined_workers.size();
     for (const QuarantinedWorkers& workers : scheduler.sites()[index].quarantined_workers) {
       status.quarantined_hosts.push_back(workers.host);
       workers.ranks.ForEach([&](uint64_t rank) {
         status.quarantined_workers.push_back({rank, site.name, workers.host, workers.reason});
       });
     }
+    if (status.quarantined_workers.size() == previous_count) continue;
+    const QuarantinedWorkerStatus& example = status.quarantined_workers.back();
+    status.warnings.push_back(fmt::format("quarantined workers at site {}: {}; rank {} on host {}: {}",
+                                          site.name, status.quarantined_workers.size() - previous_count,
+                                          example.rank, example.host, example.reason));
   }
   for (const RunningUnit& unit : scheduler.ListRunningUnits(now))
     status.running_units.push_back(

@@ -33,6 +33,7 @@ struct SiteRecord {
   explicit SiteRecord(const SchedulerTimings& timings) : input_path(timings) {}
 
   bool IsActive() const { return session && contact == SiteContact::kConnected; }
+  bool HasSucceeded() const { return saved_count > 0 || load.has_control_unit; }
   uint64_t GetUnconfirmedSize() const { return sent_size - load.received_size; }
 
   SiteContact contact = SiteContact::kWaiting;
@@ -48,6 +49,7 @@ struct SiteRecord {
   std::vector<QuarantinedWorkers> quarantined_workers;
   // The latest counters of each dispatcher that the site has had, by its incarnation and term.
   std::map<std::pair<Incarnation, uint64_t>, DispatcherCounters> counters;
+  uint32_t max_worker_count = 0;
   uint64_t saved_count = 0;
 
   UnitTable<LeaseState> leases;

@@ -172,7 +172,8 @@ struct SiteLoad {
   uint32_t usable_count = 0;  // The workers that are not suspected of failing every unit.
   uint32_t idle_count = 0;    // Of those.
   uint32_t running_count = 0;
-  uint32_t trusted_running_count = 0;  // Running workers whose previous execution did not fail.
+  uint32_t trusted_count = 0;  // The workers whose latest execution did not fail.
+  uint32_t trusted_running_count = 0;
   uint64_t leased_count = 0, assigned_count = 0;
   uint64_t backlog_count = 0, backlog_size = 0;  // Of the results that its gateways hold.
   Duration backlog_delay{};                      // Until the master has them.
@@ -181,13 +182,12 @@ struct SiteLoad {
   uint64_t received_size = 0;  // Bytes of leases and shared input in this session.
   uint64_t input_capacity = 0, shared_size = 0, missing_shared_size = 0;
   uint64_t death_count = 0, reissue_count = 0;  // Since the dispatcher's term began.
-  bool is_paused = false;
-  bool needs_evidence = false;  // Units or workers wait for any unit to succeed.
+  bool needs_evidence = false;                  // Units or workers wait for any unit to succeed.
   bool has_control_unit = false;
-  METACOMM_FIELDS(worker_count, usable_count, idle_count, running_count, trusted_running_count, leased_count,
-                  assigned_count, backlog_count, backlog_size, backlog_delay, result_capacity,
+  METACOMM_FIELDS(worker_count, usable_count, idle_count, running_count, trusted_count, trusted_running_count,
+                  leased_count, assigned_count, backlog_count, backlog_size, backlog_delay, result_capacity,
                   round_trip_time, received_size, input_capacity, shared_size, missing_shared_size,
-                  death_count, reissue_count, is_paused, needs_evidence, has_control_unit)
+                  death_count, reissue_count, needs_evidence, has_control_unit)
 };
 
 // The units of a worker that has not finished one for a report interval. It runs the first.
@@ -227,6 +227,11 @@ struct SiteReport {
                   ended_executions, quarantined_workers, links)
 };
 
+// From a site that has not heard the master lately, and so sends no reports. Asks for a SiteDirective.
+struct DirectiveRequest {
+  METACOMM_FIELDS()
+};
+
 // Opens a session. The master replaces its view of the site's leases with report.claimed_units.
 struct SiteHello {
   uint64_t term = 0;
@@ -258,10 +263,11 @@ struct SiteDirective {
   Duration unit_time{};     // The estimates for this site.
   uint64_t result_size = 0;
   bool is_paused = false;
+  bool has_unleased_units = true;
   bool requires_evidence = true;  // False in a run in which no unit is known to succeed.
   std::set<std::string> excluded_hosts;
-  METACOMM_FIELDS(finished_units, recalled_units, unit_time, result_size, is_paused, requires_evidence,
-                  excluded_hosts)
+  METACOMM_FIELDS(finished_units, recalled_units, unit_time, result_size, is_paused, has_unleased_units,
+                  requires_evidence, excluded_hosts)
 };
 
 // The master does not know this session.
@@ -361,9 +367,9 @@ struct EnsembleEnd {
 using Message =
     std::variant<TypeDefinition, Results, CompressedResults, CreditRequest, CreditGrant, BatchAcknowledgement,
                  CommitCheck, WorkerAttach, WorkerProgress, Assignment, UnitReturn, EnsembleDescription,
-                 SiteHello, SiteReport, WorkerStop, Lease, SiteDirective, SessionRejection, SiteEnvelope,
-                 GatewayState, LeaseMirror, BacklogUpdate, EnsembleEnd, CompressionFailure, MasterCheck,
-                 MasterEpoch, AdmissionRequest, AdmissionVerdict, InputCopyRequest, InputCopy,
+                 SiteHello, SiteReport, WorkerStop, DirectiveRequest, Lease, SiteDirective, SessionRejection,
+                 SiteEnvelope, GatewayState, LeaseMirror, BacklogUpdate, EnsembleEnd, CompressionFailure,
+                 MasterCheck, MasterEpoch, AdmissionRequest, AdmissionVerdict, InputCopyRequest, InputCopy,
                  SharedChunkRequest, SharedChunk>;
 
 // The encoding is `header` followed by `tail`, which is not copied.

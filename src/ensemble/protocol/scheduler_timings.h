@@ -13,6 +13,8 @@ struct SchedulerTimings {
   // proportion to the number of workers, so each worker adds `interval_per_worker`.
   Duration min_interval = 2ms;
   Duration interval_per_worker = 4us;
+  // A confirmation that is this late, beyond the round trip, shows a queue on its path.
+  Duration queue_delay = 50ms;
   // Between other reports of a change. A worker confirms a re-issued unit within this time.
   Duration report_interval = 200ms;
   // Between messages of a site and the master when nothing changes.
@@ -28,7 +30,8 @@ struct SchedulerTimings {
   Duration max_assumed_unit_time = 10min;
 
   void Validate() const {
-    METACOMM_CHECK(min_interval < report_interval && report_interval < jitter_allowance);
+    METACOMM_CHECK(min_interval < queue_delay && queue_delay < report_interval &&
+                   report_interval < jitter_allowance);
     METACOMM_CHECK(report_interval < heartbeat_interval && 2 * heartbeat_interval < restart_time);
     METACOMM_CHECK(jitter_allowance < restart_time && 2 * restart_time < silence_timeout);
   }

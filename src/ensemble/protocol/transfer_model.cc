@@ -9,12 +9,20 @@ namespace {
 
 // A capacity is forgotten once the path has been idle for this multiple of its last busy period. That bounds
 // the share of time that is spent on measuring a slow path again.
-constexpr int kIdleTimeFactor = 16;
+constexpr int kIdleTimeFactor = 50;
+// The slowest link that is supported, in bytes per second.
+constexpr double kMinRate = 256e3 / 8;
 
 }  // namespace
 
+void TransferModel::DiscountOutage(Duration duration, TimePoint now) {
+  if (pending_size_ == 0) return;
+  progress_time_ = std::min(progress_time_ + duration, now);
+  RestartSample(now);
+}
+
 void TransferModel::RestartSample(TimePoint now) {
-  sample_start_time_ = progress_time_ = now;
+  sample_start_time_ = now;
   sample_size_ = 0;
   sample_target_size_ = pending_size_;
 }
@@ -22,15 +30,18 @@ void TransferModel::RestartSample(TimePoint now) {
 void TransferModel::Update(uint64_t pending_size, uint64_t delivered_size, Duration round_trip_time,
                            TimePoint now) {
   if (std::exchange(pending_size_, pending_size) == 0) {
-    if (now - progress_time_ > kIdleTimeFactor * (progress_time_ - busy_start_time_)) is_saturated_ = false;
+    if (is_saturated_ && now - progress_time_ > kIdleTimeFactor * (progress_time_ - busy_start_time_)) {
+      is_saturated_ = false;
+      unconfirmed_capacity_ = rate_;
+    }
     if (pending_size == 0) return;
-    busy_start_time_ = now;
+    busy_start_time_ = progress_time_ = now;
     RestartSample(now);
   } else if (delivered_size > 0) {
     progress_time_ = now;
     sample_size_ += delivered_size;
     const Duration duration = now - sample_start_time_;
-    const bool had_queue = duration > timings_->GetResponseTime(round_trip_time);
+    const bool had_queue = duration > round_trip_time * 5 / 4 + timings_->queue_delay;
     if (!had_queue && sample_size_ < sample_target_size_) return;
     const bool includes_latency = had_queue && sample_start_time_ == busy_start_time_;
     RecordSample(includes_latency ? duration - round_trip_time : duration, had_queue);
@@ -57,7 +68,11 @@ void TransferModel::RecordSample(Duration duration, bool had_queue) {
 
 double TransferModel::EstimateDelay(uint64_t size, TimePoint now) const {
   if (size == 0) return 0;
-  const double seconds = is_saturated_ ? static_cast<double>(size) / rate_ : 0;
+  // A path is not trusted with more than the window that it has shown to carry.
+  const double seconds =
+      is_saturated_ ? static_cast<double>(size) / rate_
+                    : std::max(0.0, static_cast<double>(size) - GetWindowSize(timings_->jitter_allowance)) /
+                          std::max(rate_, kMinRate);
   return EstimateRemainingSeconds(seconds, now - progress_time_, timings_->restart_time);
 }
 

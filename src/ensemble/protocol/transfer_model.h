@@ -14,8 +14,8 @@ class TransferModel {
 
   // `delivered_size` bytes were confirmed since the previous call, and `pending_size` are now unconfirmed.
   void Update(uint64_t pending_size, uint64_t delivered_size, Duration round_trip_time, TimePoint now);
-  // Discards the current measurement, because an outage says nothing about the capacity.
-  void RestartSample(TimePoint now);
+  // The peer was silent for `duration`, which says nothing about the capacity.
+  void DiscountOutage(Duration duration, TimePoint now);
 
   // In bytes per second.
   std::optional<double> GetCapacity() const { return is_saturated_ ? std::optional(rate_) : std::nullopt; }
@@ -26,6 +26,7 @@ class TransferModel {
   double EstimateDelay(uint64_t size, TimePoint now) const;
 
  private:
+  void RestartSample(TimePoint now);
   void RecordSample(Duration duration, bool had_queue);
 
   const SchedulerTimings* timings_;

@@ -21,6 +21,7 @@ void MasterSession::Reset(std::optional<TimePoint> start_time) {
 
 bool MasterSession::AcceptMessage(const SessionId& session, TimePoint now) {
   if (!is_open_ || session != id_) return false;
+  if (!IsMasterResponsive(now)) report_time_ = {};
   contact_time_ = now;
   return true;
 }
@@ -81,13 +82,13 @@ void MasterSession::SendReport(SiteLoad load, TimePoint now) {
     report_.claimed_units = state_.leases().units();
     report_.attempts = state_.attempts();
   }
-  const bool is_heartbeat_due = now - report_time_ >= timings_.heartbeat_interval;
   if (!IsMasterResponsive(now)) {
-    // A master that has dropped this session answers with a rejection. Changes would only queue up.
-    if (!is_heartbeat_due) return;
+    // Reports would only queue up. A master that has dropped this session answers with a rejection.
+    if (now - report_time_ < std::max(timings_.heartbeat_interval, report_time_ - contact_time_)) return;
     report_time_ = now;
-    return send_(id_, SiteReport{reported_load_});
+    return send_(id_, DirectiveRequest{});
   }
+  const bool is_heartbeat_due = now - report_time_ >= timings_.heartbeat_interval;
   DescribeChanges(now);
   load.leased_count = state_.leases().units().size();
   load.received_size = received_size_;

@@ -32,7 +32,9 @@ SiteDispatcher::SiteDispatcher(const ProcessContext& context, uint64_t term, Sit
       pool_(directive_, timings_),
       session_(context, term, state, pool_, environment, timings_, std::move(send_to_master)),
       result_path_(timings_),
-      worker_presence_time_(now) {
+      worker_presence_time_(now),
+      // The first term starts from the disk, whose leases may have been saved since. The master knows which.
+      resume_time_(term == 1 ? now + timings.silence_timeout : now) {
   timings_.Validate();
   state_.SetState(state_.GetHeldUnits(), kStarted);
   state_.SetState(state_.leases()[kUnaccounted], kStarted);
@@ -138,6 +140,7 @@ void SiteDispatcher::ResetSession(bool has_path, TimePoint now) {
 }
 
 void SiteDispatcher::HandleMasterMessage(const SessionId& session, Message message, TimePoint now) {
+  is_check_due_ = is_check_due_ || !session_.IsMasterResponsive(now);
   if (!session_.AcceptMessage(session, now)) return;
   std::visit(Overloaded{
                  [&](EnsembleDescription& ensemble) { HandleDescription(std::move(ensemble), now); },
@@ -188,12 +191,13 @@ void SiteDispatcher::HandleLease(const Lease& lease, TimePoint now) {
 
 void SiteDispatcher::HandleDirective(SiteDirective directive, TimePoint now) {
   is_check_due_ = is_check_due_ || !directive.recalled_units.empty() ||
-                  directive.is_paused != directive_.is_paused ||
-                  directive.requires_evidence != directive_.requires_evidence;
+
+                  load_.needs_evidence;
   state_.RemoveLease(directive.finished_units);
   // A site keeps its units while its only workers restart.
   if (load_.worker_count > 0 || now - worker_presence_time_ >= settling_time_)
     state_.SetState(directive.recalled_units.Intersect(state_.GetWaitingUnits()), kReturning);
+  resume_time_ = directive.is_paused ? TimePoint::max() : now;
   directive_ = std::move(directive);
 }
 
@@ -232,7 +236,7 @@ bool SiteDispatcher::AssignNextUnits(Worker& worker, TimePoint now) {
   const RangeSet& queue = leases[is_urgent ? kReissued : kQueued];
   const uint64_t startable_count = std::min(queue.size(), is_urgent ? UINT64_MAX : CountStartableUnits(now));
   if (startable_count == 0 && leases[kRetry].empty()) return false;
-  if (!pool_.IsAvailable(worker) || pool_.IsSuspect(worker) || AssignRetry(worker, now) ||
+  if (!pool_.IsAvailable(worker) || pool_.IsSuspect(*worker.health) || AssignRetry(worker, now) ||
       startable_count == 0)
     return true;
   // Near the end of the queue, no worker takes more than its share.
@@ -273,7 +277,7 @@ void SiteDispatcher::CheckWorker(Worker& worker, TimePoint now) {
 TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
   const uint64_t backlog_size = state_.GetBacklogSize();
   result_path_.Update(backlog_size, std::exchange(delivered_size_, 0), session_.round_trip_time(), now);
-  if (!directive_.is_paused)
+  if (now >= resume_time_)
     pool_.ServeRequests([&](Worker& worker) { return AssignNextUnits(worker, now); });
   const TimePoint due_time = check_time_ + (is_check_due_ ? timings_.GetMinInterval(pool_.workers().size())
                                                           : timings_.report_interval);
@@ -287,24 +291,28 @@ TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
   const bool is_outage = !session_.IsMasterResponsive(now);
   outage_backlog_size_ = is_outage ? backlog_size : std::min(outage_backlog_size_, backlog_size);
 
-  if (is_outage && backlog_size > 0) result_path_.RestartSample(now);
+  if (is_outage) result_path_.DiscountOutage(timings_.silence_timeout, now);
+  // What an outage has left is no sign of a slow path.
+  const uint64_t judged_size = result_path_.GetCapacity()
+                                   ? backlog_size
+                                   : std::min(backlog_size, backlog_size - outage_backlog_size_ + 1);
   load_ = {.backlog_count = state_.GetBacklogCount(),
            .backlog_size = backlog_size,
-           .backlog_delay = FromSeconds(result_path_.EstimateDelay(backlog_size, now)),
+           .backlog_delay = FromSeconds(result_path_.EstimateDelay(judged_size, now)),
            .result_capacity = result_path_.GetCapacity(),
            .input_capacity = state_.GetInputCapacity(),
            .shared_size = state_.GetSharedSize(),
            .missing_shared_size = state_.GetMissingSharedSize(),
            .death_count = load_.death_count,
            .reissue_count = load_.reissue_count,
-           .is_paused = directive_.is_paused,
+
            .needs_evidence = !state_.leases()[kAwaitingEvidence].empty(),
            .has_control_unit = state_.control_unit().has_value()};
   pool_.CountWorkers(load_);
   if (load_.worker_count > 0) worker_presence_time_ = now;
   session_.SendReport(load_, now);
   const bool has_urgent_units = !state_.leases()[kRetry].empty() || !state_.leases()[kReissued].empty();
-  if (has_urgent_units && !directive_.is_paused)
+  if (has_urgent_units && now >= resume_time_)
     pool_.ServeRequests([&](Worker& worker) { return AssignNextUnits(worker, now); });
   return now + timings_.report_interval;
 }

@@ -75,6 +75,7 @@ class SiteDispatcher {
   uint64_t outage_backlog_size_ = 0;  // What remains of the results that an outage has left.
   TimePoint check_time_, accounting_time_;
   TimePoint worker_presence_time_;
+  TimePoint resume_time_;  // No unit starts before it.
   bool is_check_due_ = true;
 
   // Units that have failed, and when, after the latest successful execution started.

@@ -130,8 +130,9 @@ void SiteDispatcher::ReleaseLastAttempts(TimePoint now) {
   std::erase_if(unexplained_failures_,
                 [&](const auto& entry) { return entry.second <= success_start_time_; });
   if (state_.leases()[kAwaitingEvidence].empty()) return;
-  // At the end of the queue, a few failures do not justify the cost of a control unit.
-  const bool is_isolated = state_.leases()[kQueued].empty() && load_.usable_count == load_.worker_count &&
+  // At the end of a round, a few failures do not justify the cost of a control unit.
+  const bool is_isolated = state_.leases()[kQueued].empty() && !directive_.has_unleased_units &&
+                           load_.usable_count == load_.worker_count &&
                            unexplained_failures_.size() < kSuspectFailureCount;
   RangeSet(state_.leases()[kAwaitingEvidence]).ForEach([&](uint64_t unit_id) {
     const auto attempts = state_.attempts().find(unit_id);
@@ -155,8 +156,11 @@ bool SiteDispatcher::AssignRetry(Worker& worker, TimePoint now) {
       const auto attempts = state_.attempts().find(unit_id);
       const AttemptRecord& record = attempts != state_.attempts().end() ? attempts->second : AttemptRecord();
       if (!pool_.IsSuitableFor(worker, record, now)) continue;
-      // The last attempt needs a process that is not known to be broken.
-      if (worker.has_failed && directive_.requires_evidence && record.failed_ranks.Contains(worker.id.rank) &&
+      // The last attempt needs another process, unless a control unit has shown that this one fails bad
+      // units.
+      if (worker.has_failed && directive_.requires_evidence &&
+          worker.health->failure_limit == kSuspectFailureCount &&
+          record.failed_ranks.Contains(worker.id.rank) &&
           record.failure_count + 1 == context_.job.max_attempts) {
         StopWorker(worker);
       } else {
@@ -171,10 +175,10 @@ bool SiteDispatcher::AssignRetry(Worker& worker, TimePoint now) {
 // An idle worker runs the control unit if it is suspect, or if units await evidence that nothing else will
 // give.
 void SiteDispatcher::AssignProbe(Worker& worker, TimePoint now) {
-  if (worker.requested_count == 0 || directive_.is_paused || now < worker.health->next_probe_time) return;
+  if (worker.requested_count == 0 || now < std::max(resume_time_, worker.health->next_probe_time)) return;
   const auto& leases = state_.leases();
   RangeSet units;
-  if (pool_.IsSuspect(worker)) {
+  if (pool_.IsSuspect(*worker.health)) {
     // The control unit may itself be at fault, so every second probe is a unit from elsewhere in the
     // ensemble.
     for (const UnitState state : {kRetry, kReissued, kQueued}) {

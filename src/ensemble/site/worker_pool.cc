@@ -60,18 +60,20 @@ void WorkerPool::AddRequest(Worker& worker, uint32_t count) {
 
 void WorkerPool::RecordSuccess(Worker& worker) {
   Health& health = *worker.health;
-  // The units were at fault after all, so the next probe comes twice as late.
+  // The units were at fault after all, so it takes many more of them to cause the next probe.
   const bool was_false_alarm =
-      worker.is_running_control && IsSuspect(worker) && health.failed_probe_count == 0;
-  if (health.failure_score > 0) health = {.failure_limit = health.failure_limit * (was_false_alarm ? 2 : 1)};
+      worker.is_running_control && IsSuspect(*worker.health) && health.failed_probe_count == 0;
+  if (health.failure_score > 0)
+    health = {.failure_limit = health.failure_limit * (was_false_alarm ? 2 * kSuspectFailureCount : 1)};
   worker.is_running_control = worker.has_failed = false;
 }
 
 bool WorkerPool::RecordFailure(Worker& worker, ReturnReason reason, const std::string& message,
                                TimePoint now) {
   Health& health = *worker.health;
-  const bool is_probe = std::exchange(worker.is_running_control, false) || IsSuspect(worker);
+  const bool is_probe = std::exchange(worker.is_running_control, false) || IsSuspect(*worker.health);
   worker.has_failed = true;
+  health.host = worker.host;
   health.reason = message.substr(0, message.find('\n'));
   health.is_host_fault = reason == ReturnReason::kHostFault;
   health.failure_score += reason == ReturnReason::kInterruption ? 1.0 / kLossesPerFailure : 1;
@@ -93,8 +95,7 @@ bool WorkerPool::IsAvailable(const Worker& worker) const {
   return worker.connection && !worker.is_draining && !directive_.excluded_hosts.contains(worker.host);
 }
 
-bool WorkerPool::IsSuspect(const Worker& worker) const {
-  const Health& health = *worker.health;
+bool WorkerPool::IsSuspect(const Health& health) const {
   // Even in a run in which nothing has succeeded, a host gets some time to recover.
   return health.failure_score >= health.failure_limit &&
          (directive_.requires_evidence ||
@@ -120,8 +121,8 @@ void WorkerPool::CountWorkers(SiteLoad& load) {
     load.assigned_count += worker.units.size();
     if (!IsAvailable(worker)) continue;
     ++load.worker_count;
-    load.needs_evidence = load.needs_evidence || worker.health->failure_score >= worker.health->failure_limit;
-    if (IsSuspect(worker)) continue;
+
+    if (IsSuspect(*worker.health)) continue;
     ++load.usable_count;
     load.idle_count += !is_running;
     if (worker.health->failure_score > 0) continue;
@@ -129,15 +130,18 @@ void WorkerPool::CountWorkers(SiteLoad& load) {
     trusted_hosts.insert(worker.host);
     load.trusted_running_count += is_running;
   }
+  load.trusted_count = trusted_count_;
   trusted_host_count_ = trusted_hosts.size();
+  for (const auto& [rank, health] : health_)
+    load.needs_evidence = load.needs_evidence || health.failure_score >= health.failure_limit;
 }
 
 std::vector<QuarantinedWorkers> WorkerPool::ListQuarantinedWorkers() const {
   std::map<std::string_view, QuarantinedWorkers> hosts;
-  for (const auto& [id, worker] : workers_) {
-    if (worker.health->failed_probe_count == 0 || !IsSuspect(worker)) continue;
-    hosts.try_emplace(worker.host, QuarantinedWorkers{worker.host, {}, worker.health->reason})
-        .first->second.ranks.Insert(id.rank);
+  for (const auto& [rank, health] : health_) {
+    if (health.failed_probe_count > 0 && IsSuspect(health))
+      hosts.try_emplace(health.host, QuarantinedWorkers{health.host, {}, health.reason})
+          .first->second.ranks.Insert(rank);
   }
   std::vector<QuarantinedWorkers> list;
   for (auto& [host, workers] : hosts) list.push_back(std::move(workers));

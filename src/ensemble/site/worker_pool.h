@@ -22,7 +22,7 @@ class WorkerPool {
     double failure_limit = kSuspectFailureCount;
     uint32_t failed_probe_count = 0;
     TimePoint next_probe_time;
-    std::string reason;
+    std::string host, reason;
     bool is_host_fault = false;
   };
   struct Worker {
@@ -76,7 +76,7 @@ class WorkerPool {
   bool RecordFailure(Worker& worker, ReturnReason reason, const std::string& message, TimePoint now);
   // Connected, not draining, and not on a host that the operator has excluded.
   bool IsAvailable(const Worker& worker) const;
-  bool IsSuspect(const Worker& worker) const;
+  bool IsSuspect(const Health& health) const;
   // Whether no other worker is worth waiting for, for a unit with this record.
   bool IsSuitableFor(const Worker& worker, const AttemptRecord& record, TimePoint now) const;
 

@@ -1,0 +1,234 @@
+// Whether a unit or a worker is blamed for a failure. Each scenario bounds the makespan and the executions.
+#include "scenario_support.h"
+
+namespace metacomm::scheduling {
+namespace {
+
+using testing::HasSubstr;
+using testing::Optional;
+
+TEST(BlameTest, PoisonUnitFailsAfterMaxAttemptsOnDistinctWorkers) {
+  for (const Ending ending : {Ending::kFailure, Ending::kCrash}) {
+    for (const uint64_t poison_unit : {50, 199}) {
+      JobModel model(MakeShape({{8}}, 200, {1}), EndWhen(ending, [&](const Execution& execution) {
+                       return execution.unit_id == poison_unit;
+                     }));
+      EXPECT_TRUE(EndsWithin(model, 26, 202, 1));
+      std::set<uint32_t> worker_indexes, host_indexes;
+      for (const Execution& execution : model.executions) {
+        if (execution.unit_id != poison_unit) continue;
+        worker_indexes.insert(execution.worker_index);
+        host_indexes.insert(execution.worker_index / 4);
+      }
+      EXPECT_EQ(worker_indexes.size(), 3);
+      EXPECT_EQ(host_indexes.size(), 2);
+    }
+  }
+}
+
+TEST(BlameTest, UnitThatFailsOnlyAtOneSiteSucceedsAtAnother) {
+  JobModel model(MakeShape(MakeThreeSites(4), 600, {1}),
+                 EndWhen(Ending::kFailure, [](const Execution& execution) {
+                   return execution.site == 0 && execution.unit_id % 10 == 9;
+                 }));
+  EXPECT_TRUE(EndsWithin(model, 54, 660));
+}
+
+TEST(BlameTest, LastAttemptDoesNotWaitForAHungSite) {
+  JobModel model(MakeShape({{4}, MakeRemoteSite(4)}, 200, {1}),
+                 {.get_behaviour = [](const Execution& execution) {
+                   if (execution.site == 1 && execution.time > 5) return Behaviour{Ending::kHang};
+                   return Behaviour{execution.unit_id == 199 ? Ending::kFailure : Ending::kSuccess};
+                 }});
+  EXPECT_TRUE(EndsWithin(model, 48, 210, 1));
+}
+
+TEST(BlameTest, RetryDoesNotWaitForAHungWorker) {
+  JobModel model(MakeShape({{2}}, 20, {1}), {.get_behaviour = [](const Execution& execution) {
+                   if (execution.unit_id == 0 && execution.attempt_index == 0)
+                     return Behaviour{Ending::kHang};
+                   return Behaviour{execution.unit_id == 5 && execution.attempt_index == 0
+                                        ? Ending::kFailure
+                                        : Ending::kSuccess};
+                 }});
+  EXPECT_TRUE(EndsWithin(model, 25, 23));
+}
+
+TEST(BlameTest, BrokenWorkerIsQuarantined) {
+  for (const Ending ending : {Ending::kFailure, Ending::kCrash, Ending::kHostFault, Ending::kKill}) {
+    JobModel model(MakeShape({{8}}, 2000, {0.3}), EndWhen(ending, [](const Execution& execution) {
+                     return execution.worker_index == 3 && execution.time > 1;
+                   }));
+    EXPECT_TRUE(EndsWithin(model, 86.5, 2035));
+    const std::vector<QuarantinedWorkers>& hosts = model.scheduler().sites()[0].quarantined_workers;
+
+    EXPECT_THAT(hosts,
+                testing::ElementsAre(testing::FieldsAre(
+                    "host0", RangeSet::Of(4), testing::AnyOf("the scripted cause", HasSubstr("by signal")))));
+    EXPECT_EQ(model.scheduler().GetStallCause(), std::nullopt);
+  }
+}
+
+TEST(BlameTest, BrokenWorkerOfShortUnitsDoesNotFailItsBatch) {
+  JobModel model(MakeShape({{4}}, 40'000, {0.001}), EndWhen(Ending::kFailure, [](const Execution& execution) {
+                   return execution.worker_index == 3 && execution.time > 1;
+                 }));
+  EXPECT_TRUE(EndsWithin(model, 13.5, 40'015));
+}
+
+TEST(BlameTest, RestartRepairsAWorkerWithALeak) {
+  JobModel model(MakeShape({{2}}, 400, {1}), EndWhen(Ending::kFailure, [](const Execution& execution) {
+                   return execution.worker_index == 1 && execution.restart_count == 0 && execution.time > 10;
+                 }));
+  EXPECT_TRUE(EndsWithin(model, 203, 408));
+}
+
+TEST(BlameTest, OnlyWorkerIsRestartedBeforeALastAttempt) {
+  JobModel model(MakeShape({{1}}, 10, {1}), EndWhen(Ending::kFailure, [](const Execution& execution) {
+                   return execution.restart_count == 0 && execution.unit_id == 9;
+                 }));
+  EXPECT_TRUE(EndsWithin(model, 11, 12));
+}
+
+TEST(BlameTest, BrokenSiteFailsNothingBeforeTheOthersHaveAResult) {
+  for (const uint64_t unit_count : {3, 12, 120}) {
+    JobShape shape = MakeShape({{4}, MakeRemoteSite(4)}, unit_count, {600});
+    shape.sites[1].cut_start = 0;
+    shape.sites[1].cut_end = 100;
+    JobModel model(shape,
+                   EndWhen(Ending::kFailure, [](const Execution& execution) { return execution.site == 0; }));
+    const double seconds = 600 * std::ceil(static_cast<double>(unit_count) / 4) + 110;
+    EXPECT_TRUE(EndsWithin(model, seconds, unit_count + 20 + static_cast<size_t>(seconds * 0.41)))
+        << unit_count;
+  }
+}
+
+TEST(BlameTest, LastAttemptAvoidsASiteThatHasSavedNothing) {
+  JobModel model(MakeShape({MakeRemoteSite(1), {1}, {1}}, 3, {10}),
+                 EndWhen(Ending::kFailure, [](const Execution& execution) { return execution.site != 0; }));
+  EXPECT_TRUE(EndsWithin(model, 55, 30));
+}
+
+TEST(BlameTest, OutageOfEveryWorkerStallsTheJobAndFailsNothing) {
+  for (const Ending ending : {Ending::kFailure, Ending::kHostFault}) {
+    // In the middle of the run, and in its last wave.
+    for (const double start : {20.5, 48.5}) {
+      JobModel model(MakeShape(MakeThreeSites(4), 600, {1}), EndWhen(ending, [&](const Execution& execution) {
+                       return execution.time > start && execution.time < 3600;
+                     }));
+      model.RunUntil(3000);
+      EXPECT_THAT(model.scheduler().GetStallCause(), Optional(HasSubstr("every worker: the scripted cause")));
+      EXPECT_TRUE(EndsWithin(model, 3675 - start, 600 + 12 * 375)) << start;
+    }
+  }
+}
+
+TEST(BlameTest, OutageOutlastsARestartOfTheMasterAndTheDispatcher) {
+  JobModel model(MakeShape({{4}}, 400, {1}), EndWhen(Ending::kFailure, [](const Execution& execution) {
+                   return execution.time > 20 && execution.time < 200;
+                 }));
+  model.RunUntil(50);
+  model.RestartMaster();
+  model.GetSite(0).RestartGateway();
+  EXPECT_TRUE(EndsWithin(model, 295, 550));
+}
+
+TEST(BlameTest, OutageAtTheStartOfARoundFailsNothing) {
+  JobShape shape = MakeShape({{8}}, 32, {10});
+  shape.round_count = 4;
+  JobModel model(shape, EndWhen(Ending::kFailure, [](const Execution& execution) {
+                   return execution.time > 15 && execution.time < 300;
+                 }));
+  EXPECT_TRUE(EndsWithin(model, 345, 400));
+}
+
+TEST(BlameTest, WorkersRecoverAlthoughTheControlUnitKeepsFailing) {
+  JobModel model(MakeShape({{2}}, 200, {1}), EndWhen(Ending::kFailure, [](const Execution& execution) {
+                   return (execution.time > 10 && execution.time < 20) ||
+                          (execution.unit_id < 22 && execution.time > 15);
+                 }));
+  model.RunUntil(150);
+  EXPECT_GE(model.log.saved_units.size(), 198);
+}
+
+TEST(BlameTest, RegionOfBadUnitsFailsWithoutDelay) {
+  for (const uint64_t first_bad_unit : {100, 1000}) {
+    JobModel model(MakeShape(MakeThreeSites(2), 2000, {1}),
+                   EndWhen(Ending::kFailure, [&](const Execution& execution) {
+                     return execution.unit_id - first_bad_unit < 1000;
+                   }));
+    EXPECT_TRUE(EndsWithin(model, 186, 4100, 1000)) << first_bad_unit;
+  }
+}
+
+TEST(BlameTest, RunInWhichNothingSucceedsEndsWithTheFailures) {
+  for (const auto& [ending, seconds] :
+       {std::pair(Ending::kFailure, 5), {Ending::kCrash, 60}, {Ending::kHostFault, 20}}) {
+    for (const uint64_t unit_count : {1, 300}) {
+      JobModel model(MakeShape(MakeThreeSites(2), unit_count, {1}),
+                     EndWhen(ending, [](const Execution&) { return true; }));
+      EXPECT_TRUE(EndsWithin(model, seconds, 3 * unit_count + 80, unit_count)) << unit_count;
+    }
+  }
+}
+
+TEST(BlameTest, FullDiskAtTheStartFailsNothing) {
+  JobModel model(MakeShape({{4}}, 100, {1}),
+                 EndWhen(Ending::kHostFault, [](const Execution& execution) { return execution.time < 5; }));
+  EXPECT_TRUE(EndsWithin(model, 33, 150));
+}
+
+TEST(BlameTest, KillsCostOnlyTime) {
+  JobModel model(MakeShape({{4}}, 100, {1}), EndWhen(Ending::kKill, [](const Execution& execution) {
+                   return execution.unit_id == 10 && execution.attempt_index < 11;
+                 }));
+  EXPECT_TRUE(EndsWithin(model, 28, 111));
+}
+
+TEST(BlameTest, UnitThatIsAlwaysKilledRunsAndFailsLast) {
+  JobModel model(MakeShape({{4}}, 400, {1}),
+                 EndWhen(Ending::kKill, [](const Execution& execution) { return execution.unit_id == 10; }));
+  model.RunUntil(90);
+  EXPECT_EQ(model.execution_counts[10], 11);
+  EXPECT_TRUE(EndsWithin(model, 103, 411, 1));
+  EXPECT_EQ(model.failures[0].attempt_count, 12);
+}
+
+TEST(BlameTest, FailureWaitsForASilentWorkerThatMayDeliver) {
+  JobModel model(MakeShape({{4}}, 100, {1}), {.get_behaviour = [](const Execution& execution) {
+                   if (execution.unit_id != 0) return Behaviour{};
+                   return Behaviour{execution.attempt_index == 0 ? Ending::kFreeze : Ending::kKill};
+                 }});
+  model.RunUntil(100);
+  EXPECT_EQ(model.execution_counts[0], 12);
+  EXPECT_THAT(model.failures, testing::IsEmpty());
+  EXPECT_TRUE(EndsWithin(model, 170, 115, 1));
+}
+
+TEST(BlameTest, CopiesThatFailDoNotFailTheRunningOriginal) {
+  JobShape shape = MakeShape({{4}}, 8, {1});
+  shape.units[7].seconds = 60;
+  JobModel model(shape, EndWhen(Ending::kFailure,
+                                [](const Execution& execution) { return execution.attempt_index > 0; }));
+  EXPECT_TRUE(EndsWithin(model, 62, 12));
+}
+
+TEST(BlameTest, UnitTimeoutFailsAUnitThatAlwaysHangs) {
+  ModelOptions options =
+      EndWhen(Ending::kHang, [](const Execution& execution) { return execution.unit_id == 3; });
+  options.job.unit_timeout = 5s;
+  JobModel model(MakeShape({{1}}, 10, {1}), options);
+  EXPECT_TRUE(EndsWithin(model, 27, 12, 1));
+  EXPECT_EQ(model.failures[0].message, "the attempt exceeded unit_timeout (5 s)");
+}
+
+TEST(BlameTest, RefusedUnitsMoveAndFailOnlyIfEverySiteRefuses) {
+  JobModel model(MakeShape(MakeThreeSites(4), 1200, {0.5}),
+                 EndWhen(Ending::kRefusal, [](const Execution& execution) {
+                   return execution.unit_id == 7 || (execution.site != 2 && execution.unit_id % 5 == 4);
+                 }));
+  EXPECT_TRUE(EndsWithin(model, 57, 1200 + 2 * 241, 1));
+}
+
+}  // namespace
+}  // namespace metacomm::scheduling

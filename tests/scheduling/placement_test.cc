@@ -1,0 +1,306 @@
+// Where and when units and their copies run. Each scenario bounds the makespan and the executions.
+#include <csignal>
+
+#include "scenario_support.h"
+
+namespace metacomm::scheduling {
+namespace {
+
+double MeasureHomeMakespan(JobShape shape) {
+  shape.sites.resize(1);
+  JobModel model(shape);
+  model.RunUntil(1e6);
+  return model.GetTime();
+}
+
+TEST(BoundTest, EqualsTheOptimumOfSmallCases) {
+  // Three waves at one site.
+  EXPECT_NEAR(ComputeLowerBound(MakeShape({{4}}, 9, {10})), 30, 0.01);
+  // A worker that is three times slower is worth one of four units, and none of two.
+  EXPECT_NEAR(ComputeLowerBound(MakeShape({{1}, {1, 3}}, 4, {10})), 30, 0.01);
+  EXPECT_NEAR(ComputeLowerBound(MakeShape({{1}, {1, 3}}, 2, {10})), 20, 0.01);
+  // The hello, the first input, one execution, and ten results of 1 s each.
+  EXPECT_NEAR(ComputeLowerBound(MakeShape({{0}, {10, 1, 1e6, 0.1}}, 10, {2, 500'000, 1'000'000})), 12.8,
+              0.01);
+  JobShape killed = MakeShape({{2}}, 2, {10});
+  killed.sites[0].kills = {{0, 4}};
+  EXPECT_NEAR(ComputeLowerBound(killed), 14 + kRestartSeconds, 0.01);
+  EXPECT_NEAR(ComputeListMakespan(killed), 14 + kRestartSeconds, 0.01);
+}
+
+TEST(PlacementTest, RunsEachUnitOnceWithoutFaults) {
+  const JobShape shape =
+      MakeShape({{17}, {30, 2, 2.5e6, 0.08}, MakeRemoteSite(17)}, 6000, {0.4, 100, 20'000});
+  JobModel model(shape);
+  EXPECT_TRUE(EndsWithin(model, ComputeLowerBound(shape) / 0.98, 6000));
+}
+
+TEST(PlacementTest, GivesEachWorkerOneLongUnitInEachRound) {
+  JobShape shape = MakeShape(MakeThreeSites(4), 60, {15});
+  shape.round_count = 5;
+  JobModel model(shape);
+  EXPECT_TRUE(EndsWithin(model, ComputeLowerBound(shape) / 0.99, 60));
+}
+
+TEST(PlacementTest, LearnsThatASiteIsTooSlowForShortRounds) {
+  JobShape shape = MakeShape({{4}, {4, 10, 2.5e6, 0.08}}, 80, {20});
+  shape.round_count = 10;
+  JobModel model(shape);
+  EXPECT_TRUE(EndsWithin(model, ComputeLowerBound(shape) / 0.95, 84));
+}
+
+TEST(PlacementTest, ReturnsToASiteThatHasBecomeFaster) {
+  JobShape shape = MakeShape({{4}, MakeRemoteSite(4)}, 1600, {1});
+  shape.round_count = 200;
+  JobModel model(shape, {.get_behaviour = [](const Execution& execution) {
+                   return Behaviour{.seconds = execution.site == 1 && execution.time < 10 ? 4 : 1};
+                 }});
+  EXPECT_TRUE(EndsWithin(model, 350, 1640));
+}
+
+TEST(PlacementTest, SitesWorkThroughTheIdsSideBySide) {
+  JobModel model(MakeShape(MakeThreeSites(4), 12'000, {0.5}));
+  model.RunUntil(100);
+  EXPECT_LT(model.log.saved_units.back(), 1.5 * model.log.saved_units.size());
+}
+
+TEST(PlacementTest, SlowLinksNeverSlowTheJobDown) {
+  JobShape late_large_inputs = MakeShape(MakeThreeSites(8), 80, {1});
+  for (size_t unit_id = 40; unit_id < 80; ++unit_id) late_large_inputs.units[unit_id].input_size = 10'000'000;
+  JobShape large_shared_input = MakeShape(MakeThreeSites(8), 80, {1});
+  large_shared_input.shared_input_size = 80'000'000;
+  for (const JobShape& shape :
+       {late_large_inputs, large_shared_input, MakeShape(MakeThreeSites(32), 320, {1, 8, 3'000'000}),
+        MakeShape(MakeThreeSites(8), 80, {1, 100'000'000}),
+        MakeShape(MakeThreeSites(8), 80, {1, 8, 100'000'000})}) {
+    JobModel model(shape);
+    EXPECT_TRUE(EndsWithin(model, 1.1 * MeasureHomeMakespan(shape), shape.units.size() * 4 / 3))
+        << shape.Describe();
+  }
+}
+
+TEST(PlacementTest, FillsALinkInEitherDirectionWithoutComputingAhead) {
+  for (const UnitShape& unit :
+       {UnitShape{0.1, 8, 200'000}, UnitShape{0.1, 200'000, 8}, UnitShape{1, 8'000'000, 8}}) {
+    const JobShape shape = MakeShape({{2}, MakeRemoteSite(32)}, unit.seconds < 1 ? 4000 : 400, unit);
+    JobModel model(shape);
+    EXPECT_TRUE(EndsWithin(model, ComputeLowerBound(shape) / 0.97, shape.units.size() + 10))
+        << shape.Describe();
+    EXPECT_LT(model.GetSite(1).max_backlog_size(), 20'000'000);
+  }
+}
+
+TEST(PlacementTest, LeasesLittleToAnUntestedPathWhenInputsGrow) {
+  JobShape shape = MakeShape({{0}, MakeRemoteSite(4), {4, 1, 1e8, 0.01}}, 2000, {0.1});
+  for (size_t unit_id = 20; unit_id < 2000; ++unit_id) shape.units[unit_id].input_size = 1'000'000;
+  JobModel model(shape);
+  EXPECT_TRUE(EndsWithin(model, ComputeListMakespan(shape) / 0.95, 2010));
+}
+
+TEST(PlacementTest, RecallsUnitsThatAreQueuedBehindALongOne) {
+  JobShape shape = MakeShape({{1}, MakeRemoteSite(2), MakeRemoteSite(2)}, 400, {0.05});
+  JobModel model(shape, EndWhen(Ending::kHang, [](const Execution& execution) {
+                   return execution.site == 0 && execution.time > 0.5;
+                 }));
+  EXPECT_TRUE(EndsWithin(model, 6, 402));
+}
+
+TEST(PlacementTest, WorkerReturnsItsBatchWhenAUnitIsLong) {
+  JobShape shape = MakeShape({{4}}, 4000, {0.001});
+  shape.units[1000].seconds = 60;
+  JobModel model(shape);
+  model.RunUntil(1.6);
+  EXPECT_EQ(model.log.saved_units.size(), 3999);
+}
+
+TEST(CopyTest, HungSiteCostsOnlyItsWorkers) {
+  JobShape shape = MakeShape(MakeThreeSites(4), 2000, {0.2});
+  shape.round_count = 10;
+  JobModel model(shape,
+                 EndWhen(Ending::kHang, [](const Execution& execution) { return execution.site == 2; }));
+  shape.sites.pop_back();
+  EXPECT_TRUE(EndsWithin(model, ComputeLowerBound(shape) / 0.93, 2040));
+}
+
+TEST(CopyTest, UnitThatHangsTwiceRunsAThirdTime) {
+  JobModel model(MakeShape({{8}}, 80, {0.1}), EndWhen(Ending::kHang, [](const Execution& execution) {
+                   return execution.unit_id == 79 && execution.attempt_index < 2;
+                 }));
+  EXPECT_TRUE(EndsWithin(model, 4, 82));
+}
+
+TEST(CopyTest, OnlyUnitHangsBeforeAnyDurationIsKnown) {
+  JobModel model(MakeShape({{2}}, 1, {1}), EndWhen(Ending::kHang, [](const Execution& execution) {
+                   return execution.attempt_index == 0;
+                 }));
+  model.RunUntil(600);
+  EXPECT_EQ(model.executions.size(), 1);
+  EXPECT_TRUE(EndsWithin(model, 900, 2));
+}
+
+TEST(CopyTest, EachFurtherCopyWaitsTwiceAsLong) {
+  JobShape shape = MakeShape({{64}}, 64, {1});
+  shape.units.back().seconds = 1000;
+  JobModel model(shape);
+  EXPECT_TRUE(EndsWithin(model, 1001, 64 + 11));
+}
+
+TEST(CopyTest, CopiesWaitForIdleWorkers) {
+  JobModel model(MakeShape({{4}}, 300, {1}), EndWhen(Ending::kHang, [](const Execution& execution) {
+                   return execution.unit_id == 0 && execution.attempt_index == 0;
+                 }));
+  model.RunUntil(95);
+  EXPECT_EQ(model.execution_counts[0], 1);
+  EXPECT_TRUE(EndsWithin(model, 101.5, 301));
+}
+
+TEST(CopyTest, OrdinaryVariationCausesNoCopy) {
+  JobShape shape = MakeShape(MakeThreeSites(8), 480, {0.5});
+  for (size_t unit_id = 0; unit_id < 480; unit_id += 7) shape.units[unit_id].seconds = 1.3;
+  JobModel model(shape);
+  EXPECT_TRUE(EndsWithin(model, ComputeListMakespan(shape) / 0.93, 480));
+}
+
+TEST(CopyTest, LosingCopyFreesItsWorkerForTheNextRound) {
+  JobShape shape = MakeShape({{4}}, 40, {100});
+  shape.round_count = 10;
+  JobModel model(shape, EndWhen(Ending::kHang, [](const Execution& execution) {
+                   return execution.unit_id == 3 && execution.attempt_index == 0;
+                 }));
+  EXPECT_TRUE(EndsWithin(model, 1160, 41));
+}
+
+TEST(CopyTest, LostSiteCostsOnlyItsWorkers) {
+  for (const double seconds : {0.005, 5.0}) {
+    JobShape shape = MakeShape(MakeThreeSites(4), static_cast<uint64_t>(480 / seconds), {seconds});
+    shape.sites[2].cut_start = 12;
+    JobModel model(shape);
+    EXPECT_TRUE(EndsWithin(model, ComputeLowerBound(shape) / 0.95, shape.units.size() * 4 / 3)) << seconds;
+  }
+}
+
+TEST(CopyTest, CopyOfALostSitesUnitSurvivesItsWorker) {
+  JobShape shape = MakeShape({{0}, MakeRemoteSite(2), MakeRemoteSite(2)}, 8, {4});
+  shape.sites[1].cut_start = 1;
+  shape.sites[2].kills = {{0, 14}, {1, 14}};
+  JobModel model(shape);
+  EXPECT_TRUE(EndsWithin(model, 23, 14));
+}
+
+TEST(CopyTest, ShortCutCausesNoCopy) {
+  JobShape shape = MakeShape(MakeThreeSites(3), 4500, {0.008, 8, 2000});
+  shape.sites[2].cut_start = 2;
+  shape.sites[2].cut_end = 9;
+  JobModel model(shape);
+  EXPECT_TRUE(EndsWithin(model, 10, 4500));
+}
+
+TEST(CopyTest, TricklingLinkIsBypassed) {
+  JobShape shape = MakeShape({{2}, {2, 1, 4000, 0.08}}, 200, {0.04, 8, 80'000});
+  JobModel model(shape);
+  EXPECT_TRUE(EndsWithin(model, 1.1 * MeasureHomeMakespan(shape), 240));
+}
+
+TEST(AutonomyTest, SiteComputesThroughTwelveHoursOfATwoDayRun) {
+  JobShape shape = MakeShape({{2}, MakeRemoteSite(3), MakeRemoteSite(2)}, 21'875, {55.3, 100, 20'000});
+  shape.sites[1].cut_start = 600;
+  shape.sites[1].cut_end = 600 + 11.9 * 3600;
+  JobModel model(shape, {.timing_scale = 20});
+  EXPECT_TRUE(EndsWithin(model, ComputeLowerBound(shape) / 0.999, shape.units.size()));
+}
+
+TEST(AutonomyTest, SiteKeepsComputingWhileItsBacklogDrains) {
+  JobShape shape = MakeShape({{0}, MakeRemoteSite(10)}, 4000, {1, 8, 150'000});
+  shape.sites[1].cut_start = 10;
+  shape.sites[1].cut_end = 110;
+  JobModel model(shape);
+  EXPECT_TRUE(EndsWithin(model, ComputeLowerBound(shape) / 0.99, 4000));
+}
+
+TEST(AutonomyTest, LeasesExpireAfterSiteAutonomy) {
+  JobShape shape = MakeShape({{2}, MakeRemoteSite(2)}, 1000, {1});
+  shape.sites[1].cut_start = 10;
+  JobModel model(shape, {.job = {.site_autonomy = 20s}});
+  model.RunUntil(100);
+  EXPECT_EQ(model.log.saved_units.ranges().size(), 1);
+  EXPECT_TRUE(EndsWithin(model, 495, 1050));
+}
+
+TEST(RecoveryTest, DeadWorkersUnitGoesFirst) {
+  JobShape shape = MakeShape({{3}}, 300, {1});
+  shape.sites[0].kills = {{1, 50.5}};
+  JobModel model(shape);
+  model.RunUntil(50.9);
+  EXPECT_EQ(model.executions.back().attempt_index, 1);
+  EXPECT_TRUE(EndsWithin(model, 101.1, 301));
+}
+
+TEST(RecoveryTest, ReissueSkipsAWorkerThatDiedSilentlyWhileIdle) {
+  JobShape shape = MakeShape({{0}, MakeRemoteSite(3)}, 3, {1});
+  shape.units[0].seconds = 8;
+  shape.units[1].seconds = 0.5;
+  shape.sites[1].cut_start = 0.5;
+  shape.sites[1].cut_end = 15;
+  JobModel model(shape);
+  model.RunUntil(3);
+  const auto get_worker_index = [&](uint64_t unit_id) {
+    return std::ranges::find(model.executions, unit_id, &Execution::unit_id)->worker_index;
+  };
+  model.GetSite(1).EndWorker(get_worker_index(2), std::nullopt);
+  model.GetSite(1).EndWorker(get_worker_index(0), ExitNotice{.signal = SIGKILL});
+  EXPECT_TRUE(EndsWithin(model, 16, 4));
+}
+
+TEST(RecoveryTest, RestartedMasterRepeatsNothing) {
+  for (const double cut_start : {kNever, 19.0}) {
+    JobShape shape = MakeShape(MakeThreeSites(4), 12'000, {0.1});
+    shape.sites[2].cut_start = cut_start;
+    shape.sites[2].cut_end = cut_start + 20;
+    JobModel model(shape, {.job = {.site_autonomy = 40s}});
+    model.RunUntil(20);
+    model.RestartMaster();
+    EXPECT_TRUE(EndsWithin(model, 101.5, 12'000)) << cut_start;
+  }
+}
+
+TEST(RecoveryTest, DispatcherWithAnOldMirrorRepeatsAlmostNothing) {
+  JobShape shape = MakeShape({{0}, MakeRemoteSite(3)}, 7500, {0.008});
+  shape.sites[1].cut_start = 6.9;
+  shape.sites[1].cut_end = 12;
+  JobModel model(shape);
+  model.RunUntil(2);
+  const std::vector<LeaseMirror> snapshot = model.GetSite(1).GetMirrorSnapshot();
+  model.RunUntil(7);
+  model.GetSite(1).ReplaceDispatcher(snapshot);
+  EXPECT_TRUE(EndsWithin(model, 22, 7530));
+}
+
+TEST(ReportTest, BusySiteWithLongUnitsSendsLittle) {
+  JobModel model(MakeShape({{4}, {64, 1, 32'000, 0.08}}, 680, {600}));
+  model.RunUntil(1000);
+  EXPECT_LT(model.GetSite(1).uplink().control_size(), 0.01 * 32'000 * 1000);
+}
+
+TEST(ReportTest, ListsRunningUnitsOldestFirst) {
+  JobShape shape = MakeShape({{1}, MakeRemoteSite(1)}, 3, {100});
+  shape.units[0].seconds = 10;
+  JobModel model(shape);
+  model.RunUntil(12);
+  const std::vector<RunningUnit> units = model.scheduler().ListRunningUnits(model.events.now());
+  ASSERT_EQ(units.size(), 2);
+  EXPECT_THAT(units[0],
+              testing::FieldsAre(1, 1, "host0", testing::AllOf(testing::Gt(11s), testing::Lt(12s))));
+  EXPECT_THAT(units[1], testing::FieldsAre(2, 0, "host0", testing::AllOf(testing::Gt(1s), testing::Le(2s))));
+}
+
+TEST(ReportTest, PausedJobFinishesItsRunningUnits) {
+  JobModel model(MakeShape(MakeThreeSites(2), 600, {10}));
+  model.RunUntil(15);
+  model.scheduler().SetControl(true, {});
+  model.RunUntil(40);
+  EXPECT_EQ(model.log.saved_units.size(), 12);
+  EXPECT_EQ(model.executions.size(), 12);
+}
+
+}  // namespace
+}  // namespace metacomm::scheduling
