@@ -4,6 +4,7 @@
 #include <CLI/App.hpp>
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
+#include <nlohmann/json.hpp>
 
 #include "job_model.h"
 #include "makespan_bound.h"
@@ -45,6 +46,25 @@ ShapeOutcome RunShape(uint64_t seed, double report_share, bool prints_executions
   return outcome;
 }
 
+// For `python3 -m benchmarks.shapes`, which injects no faults.
+void PrintShape(uint64_t seed) {
+  JobShape shape = DrawShape(seed);
+  nlohmann::json document = {{"round_count", shape.round_count},
+                             {"shared_input_size", shape.shared_input_size}};
+  for (SiteShape& site : shape.sites) {
+    site = {site.worker_count, site.slowdown, site.bytes_per_second, site.delay};
+    document["sites"].push_back({{"worker_count", site.worker_count},
+                                 {"slowdown", site.slowdown},
+                                 {"bytes_per_second", site.bytes_per_second},
+                                 {"delay", site.delay}});
+  }
+  for (const UnitShape& unit : shape.units)
+    document["units"].push_back({unit.seconds, unit.input_size, unit.result_size});
+  document["bound"] = kLaunchSeconds + ComputeReferenceMakespan(shape);
+  document["description"] = shape.Describe();
+  fmt::print("{}\n", document.dump());
+}
+
 }  // namespace
 }  // namespace metacomm::scheduling
 
@@ -53,14 +73,20 @@ int main(int argument_count, char** arguments) {
   CLI::App application("Compares the makespans of random modelled jobs with their bounds.");
   uint64_t first_seed = 0, shape_count = 2000;
   double report_share = 0, min_median = 0, min_share = 0;
-  bool prints_executions = false;
+  bool prints_executions = false, prints_shape = false;
   application.add_option("--first-seed", first_seed);
   application.add_option("--shape-count", shape_count)->check(CLI::PositiveNumber);
   application.add_option("--report-below", report_share, "Describe each shape below this share of its bound");
   application.add_option("--min-median", min_median, "Fail if the median share is lower");
   application.add_option("--min-share", min_share, "Fail if any share is lower");
   application.add_flag("--executions", prints_executions, "Print every execution");
+  application.add_flag("--print-shape", prints_shape,
+                       "Only print the first shape as JSON, without its faults");
   CLI11_PARSE(application, argument_count, arguments);
+  if (prints_shape) {
+    PrintShape(first_seed);
+    return 0;
+  }
   if (std::freopen("/dev/null", "w", stderr) == nullptr) return 2;
 
   std::vector<double> shares, execution_ratios;

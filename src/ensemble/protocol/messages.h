@@ -190,7 +190,7 @@ struct SiteLoad {
                   death_count, reissue_count, needs_evidence, has_control_unit)
 };
 
-// The units of a worker that has not finished one for a report interval. It runs the first.
+// A worker that has been busy without progress for a report interval. It runs the first of `units`, if any.
 struct ExecutionReport {
   RangeSet units;
   std::string host;

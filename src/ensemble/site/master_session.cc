@@ -48,7 +48,9 @@ void MasterSession::DescribeChanges(TimePoint now) {
 
   RangeSet executions;
   for (const auto& [id, worker] : pool_.workers()) {
-    if (worker.units.empty() || now - worker.start_time < timings_.report_interval) continue;
+    if (worker.IsIdle() || (worker.units.empty() && !pool_.IsAvailable(worker)) ||
+        now - worker.start_time < timings_.report_interval)
+      continue;
     executions.Insert(worker.execution_id);
     if (!reported_executions_.Contains(worker.execution_id))
       report_.executions[worker.execution_id] = {worker.units, worker.host, now - worker.start_time};

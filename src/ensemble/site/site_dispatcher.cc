@@ -277,8 +277,7 @@ void SiteDispatcher::CheckWorker(Worker& worker, TimePoint now) {
 TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
   const uint64_t backlog_size = state_.GetBacklogSize();
   result_path_.Update(backlog_size, std::exchange(delivered_size_, 0), session_.round_trip_time(), now);
-  if (now >= resume_time_)
-    pool_.ServeRequests([&](Worker& worker) { return AssignNextUnits(worker, now); });
+  if (now >= resume_time_) pool_.ServeRequests([&](Worker& worker) { return AssignNextUnits(worker, now); });
   const TimePoint due_time = check_time_ + (is_check_due_ ? timings_.GetMinInterval(pool_.workers().size())
                                                           : timings_.report_interval);
   if (now < due_time) return due_time;

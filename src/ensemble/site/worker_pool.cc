@@ -124,7 +124,7 @@ void WorkerPool::CountWorkers(SiteLoad& load) {
 
     if (IsSuspect(*worker.health)) continue;
     ++load.usable_count;
-    load.idle_count += !is_running;
+    load.idle_count += worker.IsIdle();
     if (worker.health->failure_score > 0) continue;
     ++trusted_count_;
     trusted_hosts.insert(worker.host);

@@ -39,6 +39,9 @@ class WorkerPool {
     bool is_draining = false;
     bool is_running_control = false;
     bool has_failed = false;  // This process's latest execution did.
+
+    // A worker with no units and no request is held up, for example by its results or by shared files.
+    bool IsIdle() const { return units.empty() && requested_count > 0; }
   };
 
   // `directive` and `timings` must outlive the pool.

@@ -1,0 +1,1 @@
+"""Random job shapes on real processes."""
