@@ -195,6 +195,23 @@ TEST(CopyTest, ShortCutCausesNoCopy) {
   EXPECT_TRUE(EndsWithin(model, 10, 4500));
 }
 
+TEST(CopyTest, ResultsBehindALargeOneAreCopiedOnlyAfterTheSilenceTimeout) {
+  for (const uint64_t result_size : {1'000'000, 100'000'000}) {
+    JobShape shape = MakeShape({{3}, {3, 1, 250'000, 0.08}}, 1200, {0.03, 8, 1600});
+
+    JobModel model(shape);
+    model.RunUntil(4.5);
+    shape
+        .units[std::find_if(model.executions.rbegin(), model.executions.rend(),
+                            [](const Execution& execution) { return execution.site == 1; })
+                   ->unit_id]
+        .result_size = result_size;
+    JobModel delayed_model(shape);
+    const bool is_brief = result_size == 1'000'000;
+    EXPECT_TRUE(EndsWithin(delayed_model, is_brief ? 10 : 17, is_brief ? 1206 : 1400)) << result_size;
+  }
+}
+
 TEST(CopyTest, TricklingLinkIsBypassed) {
   JobShape shape = MakeShape({{2}, {2, 1, 4000, 0.08}}, 200, {0.04, 8, 80'000});
   JobModel model(shape);

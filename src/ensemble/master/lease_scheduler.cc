@@ -114,6 +114,8 @@ void LeaseScheduler::HandleReport(SiteIndex index, const SiteReport& report, Tim
   ConfirmTransfers(site, site.load.received_size - previous_size, now);
   site.counters[{site.session->incarnation, site.term}] = {site.load.death_count, site.load.reissue_count};
   site.max_worker_count = std::max(site.max_worker_count, site.load.worker_count);
+  if (site.IsMany(site.saved_count) && site.load.backlog_delay < timings_.jitter_allowance)
+    site.prompt_time = now;
   if (report.links) site.links = *report.links;
   if (report.quarantined_workers) site.quarantined_workers = *report.quarantined_workers;
   planner_.RecordExecutions(index, report.executed_count, report.execution_time);

@@ -105,7 +105,10 @@ std::vector<SiteForecast::CopyEstimate> SiteForecast::EstimateCopies() const {
   }
   copies.push_back({0, std::move(requested_units)});
 
-  const double backlog_seconds = ToSeconds(site.load.backlog_delay);
+  // A path that has become slow gets as long as a silent one, before many results are computed again.
+  const bool may_recover = site.prompt_time && now_ - *site.prompt_time < timings_->silence_timeout &&
+                           site.IsMany(site.load.backlog_count);
+  const double backlog_seconds = may_recover ? 0 : ToSeconds(site.load.backlog_delay);
   RangeSet backlog = site.leases[LeaseState::kStarted];
   for (const auto& [id, execution] : site.executions) {
     copies.push_back({std::max(EstimateRemainingTime(execution), backlog_seconds) + sending_seconds,

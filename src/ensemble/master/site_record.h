@@ -34,6 +34,7 @@ struct SiteRecord {
 
   bool IsActive() const { return session && contact == SiteContact::kConnected; }
   bool HasSucceeded() const { return saved_count > 0 || load.has_control_unit; }
+  bool IsMany(uint64_t unit_count) const { return unit_count > 2 * uint64_t{load.worker_count}; }
   uint64_t GetUnconfirmedSize() const { return sent_size - load.received_size; }
 
   SiteContact contact = SiteContact::kWaiting;
@@ -51,6 +52,7 @@ struct SiteRecord {
   std::map<std::pair<Incarnation, uint64_t>, DispatcherCounters> counters;
   uint32_t max_worker_count = 0;
   uint64_t saved_count = 0;
+  std::optional<TimePoint> prompt_time;  // When it last had no queue of results, although it had sent many.
 
   UnitTable<LeaseState> leases;
   RangeSet refused_units;  // Their inputs or results do not fit this site's ABI.
