@@ -2,7 +2,7 @@
 
 ## Inputs
 
-200 inputs of 10 MB at one site took 5.5 times as long as 200 results of that size, although results are also synced.
+200 inputs of 10 MB at one site took 5.4 times as long as 200 results of that size, although results are also synced.
 Single runs on a shared machine with a load of 50 to 100, so only the ratios mean much:
 
 | Step | Inputs | Results |

@@ -22,5 +22,5 @@ cannot go through packets in any case, and has a fluid model of its own.
 ## Own pauses
 
 The failure detector, the router, the gateway's election and the master each noticed their own pauses, in four ways.
-Three of them shifted stored times afterwards, and missed an event that was handled between the pause and the next
+The router and the master shifted stored times afterwards, which misses an event that is handled before the next
 tick. `RunningClock` instead gives a time that does not contain the pause, also at that moment.

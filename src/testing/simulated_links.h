@@ -15,7 +15,7 @@ class SimulatedLinks {
   SimulatedLinks(size_t site_count, size_t gateway_count, uint32_t seed,
                  std::function<void(RouterCore&)> on_started)
       : events_(seed), on_started_(std::move(on_started)) {
-    for (SiteIndex site = 0; site < site_count; ++site) {
+    for (SiteIndex site = 0; site < static_cast<SiteIndex>(site_count); ++site) {
       job_.sites.push_back({.first_rank = static_cast<Rank>(100 * site + 1), .worker_count = 100});
       job_.sites.back().gateways.resize(gateway_count);
       for (SiteIndex other = 0; other < site; ++other) {
