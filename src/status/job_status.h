@@ -134,7 +134,7 @@ struct ProcessStatus {
 };
 
 struct JobStatus {
-  // The master writes these (MasterStatus::Build).
+  // The master writes these (MasterStatus::Format).
   int version = 1;
   uint64_t incarnation = 0;
   double updated_at = 0;
@@ -190,6 +190,7 @@ struct NotifiedConditions {
   bool is_stalled = false, is_disk_low = false;
   std::set<std::string> unreachable_sites;
   std::string master_host;
+  bool operator==(const NotifiedConditions&) const = default;
   METACOMM_JSON_FIELDS(NotifiedConditions, is_stalled, is_disk_low, unreachable_sites, master_host)
 };
 

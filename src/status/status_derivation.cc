@@ -146,6 +146,7 @@ void ApportionSavedCount(const std::vector<uint64_t>& counts, JobStatus& status)
 }
 
 void CheckDiskSpace(uint64_t available_size, uint64_t capacity, JobStatus& status) {
+  if (HasEnded(status.state)) status.disk_warning.clear();
   if (HasEnded(status.state) || !status.disk_warning.empty()) return;
   const auto remaining_count =
       static_cast<double>(status.unit_count - status.saved_count - status.failed_count);

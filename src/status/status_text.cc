@@ -3,6 +3,8 @@
 #include <fmt/chrono.h>
 #include <fmt/ranges.h>
 
+#include <span>
+
 #include "base/quantity.h"
 #include "status/status_derivation.h"
 
@@ -119,6 +121,10 @@ std::string FormatStatusReport(const JobStatus& status) {
     if (!HasEnded(status.state)) text += FormatTakeover(status.takeover) + "\n";
     if (!status.quarantined_hosts.empty())
       text += fmt::format("quarantined hosts: {}\n", fmt::join(status.quarantined_hosts, ", "));
+    for (const QuarantinedWorkerStatus& worker :
+         std::span(status.quarantined_workers).first(std::min<size_t>(status.quarantined_workers.size(), 3)))
+      text += fmt::format("  rank {} on {}: {}\n", worker.rank, worker.host,
+                          worker.reason.substr(0, worker.reason.find('\n')));
     if (status.revision > 1) text += fmt::format("revision: {}\n", status.revision);
     text += FormatSiteTable(MarkSitesStoppedIfEnded(status).sites);
   }

@@ -1,4 +1,4 @@
-// status_server OUTPUT_DIRECTORY PORT: what `metacomm status --serve` executes (docs/running.md).
+// status_server OUTPUT_DIRECTORY PORT: what `metacomm status --serve` executes (docs/status.md).
 #include <fmt/ranges.h>
 #include <httplib.h>
 

@@ -237,6 +237,7 @@ class MasterProcess : private MasterEnvironment {
     record_.CountHeartbeat();
     if (!status_.IsDue() || std::exchange(is_exchanging_files_, true)) return;
     const std::string wait = log_->DescribeWait();
+    status_.is_disk_full = log_->IsDiskFull();
     const JobState state = control_.is_paused ? JobState::kPaused
                            : wait.empty()     ? JobState::kRunning
                                               : JobState::kStalled;

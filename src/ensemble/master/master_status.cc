@@ -191,6 +191,8 @@ std::string MasterStatus::Format(JobState job_state, const std::string& message,
     status.reissue_count += counters.second;
   }
   status.rejected_workers = rejected_workers;
+  if (is_disk_full)
+    status.disk_warning = "the file system of the output directory is full, or its quota is used up";
   Json document = status;
   document.update(counters_);
   std::string contents = document.dump(-1, ' ', false, Json::error_handler_t::replace);

@@ -1,4 +1,4 @@
-// The two files through which the master and the commands communicate (docs/running.md).
+// The two files through which the master and the commands communicate (docs/status.md).
 #pragma once
 
 #include "ensemble/master/master_node.h"
@@ -38,6 +38,7 @@ class MasterStatus {
 
   std::vector<std::string> rejected_workers;
   uint64_t conversion_refusal_count = 0;
+  bool is_disk_full = false;
 
  private:
   // The keys of master_status.json that only the next master reads.

@@ -158,6 +158,7 @@ class AgentDaemon {
                          master_input_.get(), false, PrepareCodeDirectory(directory_, request.session),
                          !request.is_temporary, request.session},
         std::move(callbacks));
+    agent_->ReportLostWorkers(request.lost_workers);
     session_ = request.session;
     removes_directory_ = request.is_temporary && request.plan.is_remote;
   }

@@ -32,8 +32,9 @@ struct StartRequest {
   AgentPlan plan;
   JobFiles files;
   Directive directive;
-  bool is_temporary = false;  // A remote agent removes its directory when it exits.
-  METACOMM_FIELDS(session, run, plan, files, directive, is_temporary)
+  bool is_temporary = false;            // A remote agent removes its directory when it exits.
+  std::vector<ProcessId> lost_workers;  // They died with the previous agent of this plan.
+  METACOMM_FIELDS(session, run, plan, files, directive, is_temporary, lost_workers)
 };
 
 struct ProcessOutput {

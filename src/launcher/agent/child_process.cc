@@ -60,6 +60,12 @@ void ExecuteChild(const SpawnOptions& options, pid_t parent, int null_device, ch
   execvpe(arguments[0], arguments, variables);
 }
 
+std::string ReadMemoryFile(const FileDescriptor& file) {
+  return ReadFile(fmt::format("/proc/self/fd/{}", file.get()));
+}
+
+}  // namespace
+
 ExitCode DecodeWaitStatus(int status) {
   return WIFSIGNALED(status) ? ExitCode{.signal = WTERMSIG(status)} : ExitCode{.status = WEXITSTATUS(status)};
 }
@@ -70,12 +76,6 @@ FileDescriptor CreateMemoryFile(std::string_view content) {
   lseek(file.get(), 0, SEEK_SET);
   return file;
 }
-
-std::string ReadMemoryFile(const FileDescriptor& file) {
-  return ReadFile(fmt::format("/proc/self/fd/{}", file.get()));
-}
-
-}  // namespace
 
 pid_t SpawnProcess(const SpawnOptions& options) {
   static const FileDescriptor null_device = OpenFile("/dev/null", O_RDWR);

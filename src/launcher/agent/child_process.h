@@ -40,6 +40,11 @@ struct ExitCode {
   METACOMM_FIELDS(status, signal)
 };
 
+ExitCode DecodeWaitStatus(int status);
+
+// Returns an anonymous file with `content`, positioned at its start.
+FileDescriptor CreateMemoryFile(std::string_view content);
+
 struct CommandResult {
   ExitCode exit;
   std::string output;  // Standard output, then standard error if it failed.

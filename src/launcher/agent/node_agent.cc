@@ -365,6 +365,12 @@ bool NodeAgent::ReadMasterStatus(const Path& output_directory, ProcessState& sta
   return has_progressed;
 }
 
+void NodeAgent::ReportLostWorkers(const std::vector<ProcessId>& workers) {
+  if (!site_client_) return;
+  for (const auto& [rank, incarnation] : workers)
+    site_client_->ReportExit({.rank = rank, .incarnation = incarnation, .signal = SIGKILL, .is_lost = true});
+}
+
 void NodeAgent::ReportExitToGateways(const Process& process) {
   const ProcessState& state = process.state;
   ExitNotice notice;

@@ -41,6 +41,8 @@ class NodeAgent {
   // From kTerminating, the agent goes on to kKilling by itself.
   void ApplyDirective(const Directive& directive);
   // Calls on_state for every process.
+  // Tells the gateways of workers that died with the previous agent.
+  void ReportLostWorkers(const std::vector<ProcessId>& workers);
   void ReportAllStates();
   void SetOutputPaused(bool is_paused);
 

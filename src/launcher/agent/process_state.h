@@ -5,6 +5,7 @@
 #include "launcher/agent/launch_plan.h"
 #include "launcher/config/job_outcome.h"
 #include "status/job_status.h"
+#include "wire/identity.h"
 #include "wire/process_record.h"
 
 namespace metacomm {

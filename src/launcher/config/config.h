@@ -76,6 +76,7 @@ struct Config {
   uint32_t max_attempts = 3;
   uint64_t spool_size_limit = uint64_t{16} << 30;
   bool compression = true;
+  CommandLine notify_command;
   bool has_portable_bytes = false;
   MpiReissueRules mpi_reissue;
   uint32_t replica_count = 0;              // Spares included.

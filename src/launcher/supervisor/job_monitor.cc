@@ -146,7 +146,8 @@ void JobMonitor::RecordAgentFailure(size_t agent_index, uint32_t failure_count, 
   });
 }
 
-void JobMonitor::RecordAgentReplacement(size_t agent_index) {
+std::vector<ProcessId> JobMonitor::RecordAgentReplacement(size_t agent_index) {
+  std::vector<ProcessId> lost_workers;
   ForEachProcessOf(agent_index, [&](Entry& entry) {
     ProcessState& state = entry.state;
     if (IsRank(state.role) && !state.is_reissued && state.incarnation != 0 &&
@@ -155,8 +156,11 @@ void JobMonitor::RecordAgentReplacement(size_t agent_index) {
       End({kExitFailure, Describe(entry)});
       directive_.stop_stage = std::max(directive_.stop_stage, StopStage::kDraining);
     }
+    if (state.role == ProcessRole::kWorker && state.pid != 0 && directive_.mode == ProcessMode::kEnsemble)
+      lost_workers.push_back({state.index, state.incarnation});
     state.pid = 0;
   });
+  return lost_workers;
 }
 
 void JobMonitor::CheckStartFailures(const Group& group) {

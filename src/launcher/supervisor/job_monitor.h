@@ -22,8 +22,9 @@ class JobMonitor {
   void UpdateProcess(size_t agent_index, const ProcessState& state);
   // An attempt to start or reach the agent has failed, `failure_count` times in a row.
   void RecordAgentFailure(size_t agent_index, uint32_t failure_count, const std::string& reason);
-  // The agent's processes have died with it, and a new agent is about to start them again.
-  void RecordAgentReplacement(size_t agent_index);
+  // The agent's processes have died with it, and a new agent is about to start them again. Returns the
+  // workers of an ensemble among them.
+  std::vector<ProcessId> RecordAgentReplacement(size_t agent_index);
   // Starts the stop. The first outcome is kept.
   void End(const JobOutcome& outcome);
   // Like End, but workers get no time to deliver their results. The other processes stop after `linger`.

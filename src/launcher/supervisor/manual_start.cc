@@ -41,6 +41,7 @@ class ForegroundRun {
             loop_, [this] { monitor_.Interrupt(); },
             [this](pid_t pid, ExitCode exit) {
               for (NodeAgent& agent : agents_) agent.HandleChildExit(pid, exit);
+              if (status_writer_) status_writer_->notifier().HandleChildExit(pid, exit);
             }) {
     const bool is_in_output_directory = std::filesystem::exists(job_directory_.parent_path() / kRunDirectory);
     directory_ = !options.directory.empty() ? std::filesystem::absolute(options.directory)
@@ -66,6 +67,7 @@ class ForegroundRun {
     }
     loop_.StartPeriodicTimer(20ms, [this] { Advance(); });
     loop_.Run();
+    if (status_writer_) status_writer_->notifier().WaitForCommands();
     KillChildren();
     agents_.clear();  // They may still be writing files.
     if (status_writer_ && !DescribeDirectoryLoss(status_directory_, *supervisor_lock_)) {

@@ -1,6 +1,7 @@
 #include "launcher/supervisor/status_reader.h"
 
 #include <csignal>
+#include <numeric>
 
 #include "launcher/config/job_files.h"
 #include "launcher/config/layout.h"
@@ -20,6 +21,13 @@ void ReadCountsFromLog(const Path& output_directory, JobStatus& status) {
     status.saved_count = state.saved_units.size();
     status.failed_count = state.failed_units.size();
     status.saved_bytes = state.saved_size;
+    std::vector<uint64_t> counts = ListSiteSavedCounts(state.site_saved_counts, status.sites.size());
+    // A log of format version 1 has not counted them all.
+    if (std::reduce(counts.begin(), counts.end()) < status.saved_count) {
+      for (size_t index = 0; index < counts.size(); ++index)
+        counts[index] = std::max(counts[index], status.sites[index].saved_count);
+    }
+    ApportionSavedCount(counts, status);
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kNotFound) status.message = error.what();
   }
@@ -50,6 +58,13 @@ RunStatus ReadRunStatus(const Path& output_directory) {
   return ConvertOrDefault<RunStatus>(ReadJsonFile(output_directory / kRunStatusFile));
 }
 
+void AddDiskWarning(const Path& output_directory, JobStatus& status) {
+  std::error_code error;
+  const std::filesystem::space_info space =
+      std::filesystem::space(output_directory / kResultLogDirectory, error);
+  if (!error) CheckDiskSpace(space.available, space.capacity, status);
+}
+
 JobStatus ReadJobStatus(const Path& output_directory, bool includes_processes) {
   const JobDescription job = ReadJobDescription(FindJobDirectory(output_directory));
   const bool is_supervised = FindLockHolder(output_directory / kSupervisorLock).has_value();
@@ -61,6 +76,7 @@ JobStatus ReadJobStatus(const Path& output_directory, bool includes_processes) {
   status.excluded_hosts =
       ReadJsonFile(output_directory / kControlFile).value("excluded_hosts", std::set<std::string>());
   if (status.state == JobState::kInterrupted) ReadCountsFromLog(output_directory, status);
+  AddDiskWarning(output_directory, status);
   status.takeover = ReadTakeoverStatus(output_directory, job, HasEnded(status.state));
   std::ranges::copy(status.rejected_workers, std::back_inserter(status.warnings));
   if (includes_processes) AddProcesses(output_directory, is_supervised, status);

@@ -9,6 +9,9 @@ namespace metacomm {
 // Returns the defaults if the file is missing or damaged.
 RunStatus ReadRunStatus(const Path& output_directory);
 
+// CheckDiskSpace for the file system of the log in `output_directory`.
+void AddDiskWarning(const Path& output_directory, JobStatus& status);
+
 // `processes` and `agents` are empty unless `includes_processes`. Throws kInvalidArgument if
 // `output_directory` is not the output directory of a job.
 JobStatus ReadJobStatus(const Path& output_directory, bool includes_processes = false);

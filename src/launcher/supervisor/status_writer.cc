@@ -7,11 +7,23 @@
 #include "status/status_derivation.h"
 
 namespace metacomm {
+namespace {
+
+// The temporary runs of `preflight` and mpiexec notify nobody.
+CommandLine ReadNotifyCommand(const Path& output_directory) {
+  const Path path = FindJobDirectory(output_directory) / kConfigFile;
+  if (ReadLaunchPlan(output_directory).value_or(LaunchPlan()).is_temporary || !std::filesystem::exists(path))
+    return {};
+  return LoadConfig(path).notify_command;
+}
+
+}  // namespace
 
 StatusWriter::StatusWriter(Path output_directory)
     : output_directory_(std::move(output_directory)),
       job_(ReadJobDescription(FindJobDirectory(output_directory_))),
-      history_(ReadJsonFile(output_directory_ / kStatusHistoryFile)) {
+      history_(ReadJsonFile(output_directory_ / kStatusHistoryFile)),
+      notifier_(ReadNotifyCommand(output_directory_), output_directory_) {
   LoadPreviousState();
 }
 
@@ -26,6 +38,7 @@ void StatusWriter::SetStandby(bool is_standby) {
 void StatusWriter::LoadPreviousState() {
   const RunStatus previous = ReadRunStatus(output_directory_);
   started_at_ = previous.started_at && !previous.exit_status ? *previous.started_at : GetUnixTime();
+  notified_ = previous.exit_status ? NotifiedConditions() : previous.notified;
 }
 
 RunStatus StatusWriter::BuildRunStatus(const JobMonitor& monitor) const {
@@ -34,10 +47,10 @@ RunStatus StatusWriter::BuildRunStatus(const JobMonitor& monitor) const {
                                                              : JobMode::kUnknown,
           .supervisor = SupervisorStatus{GetHostName(), getpid()},
           .master_incarnation = monitor.GetMasterIncarnation(),
-          .started_at = started_at_};
+          .started_at = started_at_,
+          .notified = notified_};
 }
 
-// ReadJobStatus cannot be used here: testing the supervisor's lock would release it.
 JobStatus StatusWriter::DeriveStatus(const RunStatus& run) const {
   return DeriveJobStatus(job_,
                          ConvertOrDefault<JobStatus>(ReadJsonFile(output_directory_ / kMasterStatusFile)),
@@ -45,7 +58,6 @@ JobStatus StatusWriter::DeriveStatus(const RunStatus& run) const {
 }
 
 void StatusWriter::RecordHistory(const JobStatus& status) {
-  if (HasEnded(status.state) || status.updated_at < started_at_) return;
   if (!history_.AddObservation(status, GetUnixTime())) return;
   try {
     WriteStatusFile(output_directory_ / kStatusHistoryFile, history_.Format());
@@ -54,11 +66,29 @@ void StatusWriter::RecordHistory(const JobStatus& status) {
   }
 }
 
+void StatusWriter::ObserveStatus(const JobMonitor& monitor) {
+  JobStatus status = DeriveStatus(BuildRunStatus(monitor));
+  if (HasEnded(status.state) || monitor.outcome()) return;
+  AddDiskWarning(output_directory_, status);
+  if (status.updated_at >= started_at_) RecordHistory(status);
+  const NotifiedConditions previous = notified_;
+  for (JobEvent& event : DetectEvents(status, notified_)) notifier_.AddEvent(std::move(event));
+  if (notified_ != previous) written_revision_ = 0;
+}
+
+void StatusWriter::NotifyOfEnd(const RunStatus& run) {
+  const JobStatus status = DeriveStatus(run);
+  if (status.state == JobState::kCancelled || run.message == kInterruptionMessage) return;
+  notifier_.AddEvent(DescribeEnd(status));
+  notifier_.WaitForCommands();
+}
+
 void StatusWriter::Update(const JobMonitor& monitor) {
+  notifier_.Advance();
   if (is_standby_) return;
   if (GetMonotonicTime() >= next_observation_time_ && monitor.mode() == ProcessMode::kEnsemble) {
     next_observation_time_ = GetMonotonicTime() + 1s;
-    RecordHistory(DeriveStatus(BuildRunStatus(monitor)));
+    ObserveStatus(monitor);
   }
   const TimePoint start_time = GetMonotonicTime();
   if (monitor.revision() == written_revision_ || start_time < next_write_time_) return;
@@ -98,6 +128,7 @@ void StatusWriter::Write(const JobMonitor& monitor, bool has_finished) {
   } catch (const Error&) {
     written_revision_ = 0;  // Tried again later.
   }
+  if (has_finished && !is_standby_) NotifyOfEnd(status);
 }
 
 }  // namespace metacomm

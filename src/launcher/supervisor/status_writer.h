@@ -1,13 +1,14 @@
 #pragma once
 
 #include "launcher/supervisor/job_monitor.h"
+#include "launcher/supervisor/notifier.h"
 #include "status/status_history.h"
 #include "wire/job_description.h"
 
 namespace metacomm {
 
-// Keeps processes.json, run_status.json and status_history.json of an output directory current. Write errors
-// are ignored, because a full disk must not stop the supervision.
+// Keeps processes.json, run_status.json and status_history.json of an output directory current, and notifies
+// of events. Write errors are ignored, because a full disk must not stop the supervision.
 class StatusWriter {
  public:
   explicit StatusWriter(Path output_directory);
@@ -20,17 +21,23 @@ class StatusWriter {
   void SetStandby(bool is_standby);
   // Listed under "agents" in processes.json.
   void SetAgent(const AgentPlan& agent, pid_t pid);
+  // The owner passes it the exits of children, and waits for its commands before it kills them.
+  Notifier& notifier() { return notifier_; }
 
  private:
   void LoadPreviousState();
   void Write(const JobMonitor& monitor, bool has_finished);
   RunStatus BuildRunStatus(const JobMonitor& monitor) const;
   JobStatus DeriveStatus(const RunStatus& run) const;
+  void ObserveStatus(const JobMonitor& monitor);
+  void NotifyOfEnd(const RunStatus& run);
   void RecordHistory(const JobStatus& status);
 
   Path output_directory_;
   JobDescription job_;
   StatusHistory history_;
+  Notifier notifier_;
+  NotifiedConditions notified_;
   TimePoint next_observation_time_;
   double started_at_ = 0;
   std::map<std::string, AgentStatus> agents_;

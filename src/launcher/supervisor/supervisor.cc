@@ -89,6 +89,7 @@ class Supervisor {
     AdoptOrphans();
     Advance();
     loop_.Run();
+    status_writer_.notifier().WaitForCommands();
     KillChildren(IsSupervisorProcess);
     std::error_code ignored;
     std::filesystem::remove_all(output_directory_ / kCodeDirectory / std::to_string(plan_.session), ignored);
@@ -225,6 +226,7 @@ class Supervisor {
   }
 
   void HandleChildExit(pid_t pid, ExitCode exit) {
+    status_writer_.notifier().HandleChildExit(pid, exit);
     const auto link = std::ranges::find(links_, pid, &AgentLink::relay_pid);
     if (link == links_.end()) return;
     link->relay_pid = 0;
@@ -289,7 +291,9 @@ class Supervisor {
       link.is_stopped = true;
       return;
     }
-    if (link.agent_pid != 0 && hello.session != plan_.session) monitor_.RecordAgentReplacement(link.index);
+    std::vector<ProcessId> lost_workers;
+    if (link.agent_pid != 0 && hello.session != plan_.session)
+      lost_workers = monitor_.RecordAgentReplacement(link.index);
     link.agent_pid = hello.pid;
     status_writer_.SetAgent(agent, hello.pid);
     StartRequest request{
@@ -299,6 +303,7 @@ class Supervisor {
     const bool is_service_host =
         HasRole(agent, ProcessRole::kGateway) || HasRole(agent, ProcessRole::kReplica);
     if (agent.is_remote) request.files = is_service_host ? gateway_files_ : rank_files_;
+    request.lost_workers = std::move(lost_workers);
     link.stream->Send(AgentMessageType::kStart, request);
     if (link.access && !link.has_hello) link.access->RecordSuccess(GetMonotonicTime());
     link.rejection_count = 0;

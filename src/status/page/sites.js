@@ -1,5 +1,5 @@
 // The tables of the sites and of their running units.
-import { createBadge, createHtml, createRow, createSwatch, getElement, setText } from "./dom.js";
+import { createBadge, createHtml, createRow, createSwatch, getElement, setNotice, setText } from "./dom.js";
 import { UNKNOWN, formatDuration, formatNumber, formatSize, formatTime } from "./format.js";
 
 function describeOutage(site) {
@@ -39,8 +39,12 @@ export function renderSites(status) {
   setText(
     "hosts",
     `Quarantined hosts: ${formatHosts(status.quarantined_hosts)} · Excluded hosts: ${formatHosts(status.excluded_hosts)}` +
-      ` · Conversions refused: ${formatNumber(status.conversion_refusal_count)}`,
+      ` · Conversions refused: ${formatNumber(status.conversion_refusal_count)} · Revision: ${status.revision}`,
   );
+  const { is_available: isAvailable, reason, holders } = status.takeover;
+  const copies = holders.map(({ host, role }) => `${host} (${role})`).join(", ");
+  const takeover = `Takeover is ${isAvailable ? "available" : `not available: ${reason}`}${copies && ` · Copies of the log: ${copies}`}`;
+  setNotice("takeover", status.ended_at === null ? takeover : "");
 }
 
 export function renderRunningUnits({ running_units: units, running_count: count }) {

@@ -2,7 +2,7 @@
 import { renderCharts } from "./charts.js";
 import { createHtml, fetchJson, getElement, setNotice, setText } from "./dom.js";
 import { refreshFailures } from "./failures.js";
-import { UNKNOWN, formatDuration, formatNumber, formatSize, formatTime } from "./format.js";
+import { UNKNOWN, formatDuration, formatNumber, formatQuantity, formatSize, formatTime } from "./format.js";
 import { renderNetwork } from "./network.js";
 import { renderRunningUnits, renderSites } from "./sites.js";
 
@@ -13,6 +13,12 @@ const MAX_DATA_AGE_SECONDS = 5;
 // The latest answer of the server, with its time on this browser's clock.
 let latest = null;
 let connectionError = "";
+
+function describeQuarantine({ quarantined_workers: workers, ended_at: endTime }) {
+  if (workers.length === 0 || endTime !== null) return "";
+  const [{ rank, host, reason }] = workers;
+  return `Set aside after repeated failures: ${formatQuantity(workers.length, "worker")}. Rank ${rank} on ${host}: ${reason}`;
+}
 
 function renderHeader(status, isOld) {
   // The state of a run that has ended was true at least until the next run.
@@ -25,7 +31,7 @@ function renderHeader(status, isOld) {
   setText("master", status.master_host && status.ended_at === null ? `master on ${status.master_host}` : "");
   const mpiNote = status.mode === "mpi" ? "This is an MPI job. Only an ensemble reports units, rates and links." : "";
   setNotice("message", (status.message !== status.state && status.message) || mpiNote);
-  const warnings = [status.disk_warning, ...status.warnings].filter(Boolean);
+  const warnings = [status.disk_warning, ...status.warnings, ...status.rejected_workers, describeQuarantine(status)].filter(Boolean);
   getElement("warnings").replaceChildren(...warnings.map((text) => createHtml("p", { class: "notice" }, text)));
 }
 

@@ -1,0 +1,145 @@
+"""`metacomm status` tells the truth through faults, and `notify` reports them."""
+
+import collections
+import json
+import os
+import signal
+
+import pytest
+from harness import wait_until
+from launcher_support import finish_job, hold_unit, wait_for_restart, wait_for_workers
+
+RECORD_EVENTS = ["sh", "-c", "cat >> events.jsonl"]
+
+
+@pytest.fixture(scope="module")
+def probe(compile_program):
+    return compile_program("programs/scheduling_probe.c")
+
+
+def read_events(workspace):
+    path = workspace.directory / "events.jsonl"
+    return [json.loads(line) for line in path.read_text().splitlines()] if path.exists() else []
+
+
+def wait_for_event(workspace, name):
+    return wait_until(
+        lambda: next((event for event in read_events(workspace) if event["event"] == name), None),
+        description=f"the event {name}",
+    )
+
+
+def get_site(status, name):
+    return next(site for site in status["sites"] if site["name"] == name)
+
+
+def test_stopped_master_stalls_the_job_until_it_resumes(workspace, probe):
+    configuration = workspace.write_three_site_configuration(notify=RECORD_EVENTS)
+    hold_path = hold_unit(workspace)
+    job = workspace.start_job(probe, 600, 20, 1, configuration=configuration)
+    job.wait_for_saved_count(20)
+    with job.pause_process("master") as master:
+        status = job.wait_for_status(lambda status: status["state"] == "stalled")
+        assert f"the master on host {master['host']} has not reported" in status["message"]
+        assert (status["rate"], status["eta_seconds"], status["is_current"]) == (0, None, False)
+        assert "the master on host" in wait_for_event(workspace, "stalled")["message"]
+    job.wait_for_status(lambda status: status["state"] == "running")
+    finish_job(job, hold_path)
+
+    status = job.get_status()
+    assert status["ended_at"] > status["started_at"] + 10
+    assert [site["backlog_bytes"] for site in status["sites"]] == [0, 0, 0]
+    final_event = read_events(workspace)[-1]
+    assert final_event["event"] == "complete"
+    assert "saved 600 of 600" in final_event["message"]
+    assert final_event["output_directory"] == str(job.output_directory)
+    assert final_event["time"] > status["started_at"]
+
+
+def test_cut_site_stays_unreachable_through_a_master_restart(workspace, probe):
+    configuration = workspace.write_three_site_configuration(emulate={"delay": "5ms"}, notify=RECORD_EVENTS)
+    hold_path = hold_unit(workspace)
+    job = workspace.start_job(probe, 300, 20, 1, configuration=configuration)
+    wait_for_workers(job, 6)
+    workspace.run_metacomm("testbed", "cut", job.output_directory, "legacy")
+    assert wait_for_event(workspace, "site_unreachable")["site"] == "legacy"
+    contact_time = get_site(job.get_status(), "legacy")["last_contact_at"]
+
+    master = wait_for_restart(job, job.kill_process("master"))
+    status = job.wait_for_status(lambda status: status["incarnation"] == master["incarnation"])
+    site = get_site(status, "legacy")
+    assert (site["state"], site["worker_count"]) == ("unreachable", 2)
+    assert site["last_contact_at"] == pytest.approx(contact_time, abs=1)
+
+    workspace.run_metacomm("testbed", "heal", job.output_directory, "legacy")
+    wait_for_event(workspace, "site_connected")
+    finish_job(job, hold_path)
+    names = [event["event"] for event in read_events(workspace) if event["event"] != "stalled"]
+    assert names == ["site_unreachable", "site_connected", "complete"]
+
+
+def test_site_counts_are_those_of_the_log_after_kills_and_a_lost_status_file(workspace, probe):
+    hold_path = hold_unit(workspace)
+    configuration = workspace.write_three_site_configuration()
+    job = workspace.start_job(probe, 1500, 10, 1, configuration=configuration)
+    for saved_count in (200, 600):
+        job.wait_for_saved_count(saved_count)
+        with job.pause_process("master"):
+            for path in job.output_directory.glob("master_status*.json"):
+                path.unlink()
+            job.kill_process("master")
+    finish_job(job, hold_path)
+    exported_counts = collections.Counter(row["site"] for row in job.export_rows("--provenance"))
+    assert {site["name"]: site["saved_count"] for site in job.get_status()["sites"]} == exported_counts
+
+
+def test_workers_that_die_with_their_agent_are_counted(workspace, probe):
+    hold_path = hold_unit(workspace)
+    job = workspace.start_job(probe, 100, 20, 1, configuration=workspace.write_three_site_configuration())
+    agent = next(agent for agent in wait_for_workers(job, 6)["agents"] if agent["site"] == "arm")
+    os.kill(agent["pid"], signal.SIGKILL)
+    job.wait_for_status(lambda status: status["worker_death_count"] >= 2)
+    wait_for_workers(job, 6)
+    finish_job(job, hold_path)
+    assert job.get_status()["worker_death_count"] == 2
+
+
+def test_running_units_are_listed_oldest_first(workspace, probe):
+    hold_paths = [hold_unit(workspace, unit_id) for unit_id in (0, 30)]
+    job = workspace.start_job(probe, 40, 20, 1, options=["--workers", 2])
+    status = job.wait_for_status(
+        lambda status: [unit["unit_id"] for unit in status["running_units"]] == [0, 30]
+    )
+    oldest, youngest = status["running_units"]
+    assert oldest["age_seconds"] > youngest["age_seconds"]
+    lines = workspace.run_metacomm("status", job.output_directory, "--running").stdout.splitlines()
+    assert lines[1].split()[:3] == ["0", oldest["site"], oldest["host"]]
+    hold_paths[1].unlink()
+    finish_job(job, hold_paths[0])
+
+
+def test_failed_run_is_notified_but_not_a_cancelled_one(workspace, probe):
+    configuration = workspace.write_three_site_configuration(worker_count=1, notify=RECORD_EVENTS)
+    hold_path = hold_unit(workspace)
+    job = workspace.start_job(probe, 10, 0, 1, configuration=configuration)
+    wait_for_workers(job, 3)
+    workspace.run_metacomm("cancel", job.output_directory)
+    job.wait_for_exit(3)
+    assert read_events(workspace) == []
+
+    hold_path.unlink()
+    workspace.write_file("crash-0", "")
+    workspace.run_job(probe, 10, 0, 1, configuration=configuration, expected_status=1)
+    (event,) = read_events(workspace)
+    assert event["event"] == "failed"
+    assert "1 failed" in event["message"]
+
+
+@pytest.mark.parametrize(
+    ("command", "cause"), [("false", "exited with status 1"), ("./missing", "cannot execute")]
+)
+def test_failing_notify_command_is_reported_and_does_not_fail_the_job(workspace, probe, command, cause):
+    configuration = workspace.write_three_site_configuration(worker_count=1, notify=[command])
+    output = workspace.run_job(probe, 10, 0, 1, configuration=configuration).read_output()
+    assert "the notify command for event complete failed" in output
+    assert cause in output
