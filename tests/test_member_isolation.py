@@ -89,6 +89,17 @@ def test_paths_in_cells_and_options(workspace):
     assert (workspace.directory / "cases/0/name").exists()
 
 
+def test_file_from_a_cell_that_changes_during_the_run_fails_its_member(workspace):
+    for name in "ab":
+        workspace.write_file(name, "old")
+    configuration = workspace.write_configuration([{"name": "home", "workers": 1}])
+    script = f'cat "$1"; if [ "$1" = a ]; then sleep 2.1; printf new > {workspace.directory}/b; fi'
+    settings = {"configuration": configuration, "expected_status": 1}
+    job = run_table(workspace, "file\na\nb\n", "sh", "-c", script, "sh", "{file}", **settings)
+    assert list_column(job, "stdout")[0] == "old"
+    assert list_column(job, "error")[1].startswith("b was modified after the run started")
+
+
 def test_used_model_directory(workspace):
     workspace.write_file("model/input.tpl", "{x}\n")
     workspace.write_file("model/input", "old input\n")

@@ -1,6 +1,8 @@
 """Benchmarks of table runs and export. Contenders alternate, and every run is printed."""
 
 import argparse
+import contextlib
+import ctypes
 import os
 import random
 import shutil
@@ -32,6 +34,20 @@ def compare_contenders(contenders: dict[str, Callable[[], float]], unit: str, re
         median = statistics.median(values)
         runs = ", ".join(f"{value:.1f}" for value in values)
         print(f"  {name:44} {median:9.1f} {unit}  {median / reference_rate:5.2f}x  ({runs})", flush=True)
+
+
+def measure_processor_time(run: Callable[[], float], member_count: int) -> float:
+    """Returns the microseconds per member of every process that `run` starts, daemons included."""
+    set_child_subreaper = 36
+    ctypes.CDLL(None).prctl(set_child_subreaper, 1)
+    start = os.times()
+    run()
+    with contextlib.suppress(ChildProcessError):
+        while os.wait():
+            pass
+    end = os.times()
+    seconds = end.children_user + end.children_system - start.children_user - start.children_system
+    return seconds / member_count * 1e6
 
 
 class Benchmarks:
@@ -73,6 +89,10 @@ class Benchmarks:
             "metacomm": lambda: count / self._run_locally("--table", "members.csv", "--", "echo", "{x}"),
         }
         compare_contenders(contenders, "members/s", self._arguments.repeats)
+        processor_times = {
+            name: partial(measure_processor_time, run, count) for name, run in contenders.items()
+        }
+        compare_contenders(processor_times, "us of CPU per member", self._arguments.repeats)
 
     def measure_local_swmm(self) -> None:
         case = self._create_swmm_case()

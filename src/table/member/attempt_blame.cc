@@ -44,9 +44,8 @@ std::optional<std::string> FindInterruption(const CommandOutcome& outcome) {
   if (const int number = outcome.outside_signal)
     return fmt::format("interrupted by signal {} ({}) from outside", number, strsignal(number));
   if (const int number = GetEndingSignal(outcome); IsTerminationSignal(number)) {
-    return fmt::format("{}killed by signal {} ({})",
-                       number == outcome.code ? "" : fmt::format("exit status {}: ", outcome.code), number,
-                       strsignal(number));
+    if (number == outcome.code) return fmt::format("killed by signal {} ({})", number, strsignal(number));
+    return fmt::format("exit status {}, as after signal {} ({})", outcome.code, number, strsignal(number));
   }
   // The space may be free again by now.
   for (const std::string_view text : {"No space left on device", "Disk quota exceeded"}) {

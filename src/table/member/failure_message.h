@@ -13,7 +13,10 @@ class FailureMessage {
  public:
   static constexpr const char* kStandardErrorTitle = "standard error";
 
-  void SetSummary(std::string summary) { summary_ = std::move(summary); }
+  void SetSummary(std::string summary, bool quotes_diagnostics = false) {
+    summary_ = std::move(summary);
+    quotes_diagnostics_ = quotes_diagnostics;
+  }
   // Describes how a command ended. After a nonzero exit status, Format adds the most relevant line of the
   // diagnostics, because models use one status for many errors.
   void SetExitSummary(std::string_view prefix, const CommandOutcome& outcome, Duration timeout);

@@ -167,7 +167,7 @@ ExecutionOutcome MemberRunner::RunCommands(FinishedAttempt attempt, const Scratc
       message.SetSummary(fmt::format("{}killed for lack of memory", prefix));
     } else if (const std::optional<std::string> interruption = FindInterruption(outcome)) {
       kind = Kind::kInterruption;
-      message.SetSummary(std::string(prefix) + *interruption);
+      message.SetSummary(std::string(prefix) + *interruption, outcome.code > 128);
     } else if (!outcome.is_success()) {
       message.SetExitSummary(prefix, outcome, command_.timeout);
     } else {

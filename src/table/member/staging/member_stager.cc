@@ -61,7 +61,12 @@ MemberStager::CommandLine MemberStager::StageMember(uint64_t unit_id, std::span<
     if (!argument.has_placeholders() || scratch.HasTarget(word)) continue;
     FileSelection selection;
     SelectMemberFiles(word, working_directory_, selection);
-    for (const auto& [target, source_path] : selection.source_paths) scratch.AddCopy(target, source_path);
+    for (const auto& [target, source_path] : selection.source_paths) {
+      if (scratch.AddCopy(target, source_path) && pinned_files_.IsModified(source_path)) {
+        throw Error(ErrorCode::kInvalidArgument,
+                    target + " was modified after the run started; restart the run to use the new version");
+      }
+    }
     for (const std::string& target : selection.directories) scratch.AddDirectory(target);
   }
   for (size_t index = 0; index < command.arguments.size(); ++index) {

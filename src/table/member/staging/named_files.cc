@@ -53,9 +53,16 @@ std::vector<std::string> ListPathCandidates(const std::string& word) {
 bool SelectSmallDirectory(const fs::path& source, const fs::path& target, DirectoryLimits limits,
                           FileSelection& selection) {
   FileSelection tree;
-  if (!SelectTree(source, target, limits.entry_count, tree)) return false;
   uint64_t size = 0;
-  for (const auto& [file_target, source_path] : tree.source_paths) size += fs::file_size(source_path);
+  try {
+    if (!SelectTree(source, target, limits.entry_count, tree)) return false;
+    std::erase_if(tree.source_paths,
+                  [](const auto& entry) { return access(entry.second.c_str(), R_OK) != 0; });
+    for (const auto& [file_target, source_path] : tree.source_paths) size += fs::file_size(source_path);
+  } catch (const fs::filesystem_error& error) {
+    if (error.code() != std::errc::permission_denied) throw;
+    return false;
+  }
   if (size > limits.size) return false;
   selection.source_paths.merge(tree.source_paths);
   selection.directories.merge(tree.directories);

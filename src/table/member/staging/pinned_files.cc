@@ -11,11 +11,18 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr time_t kMaxClockSkewSeconds = 1;  // Between file servers.
+
 // A network file system shows the same inode number on every host.
 std::string IdentifyDirectory(const fs::path& path) {
   struct stat status{};
   if (stat(path.c_str(), &status) != 0) return {};
   return fmt::format("{}:{}", status.st_ino, fs::canonical(path).string());
+}
+
+std::optional<InputFile> DescribeInstalledExecutable(const fs::path& path) {
+  if (path.is_relative() || access(path.c_str(), R_OK) != 0) return std::nullopt;
+  return InputFileDescriber().DescribeFile(path, ".metacomm-executable" / path.filename());
 }
 
 }  // namespace
@@ -34,10 +41,7 @@ CommandFiles DescribeCommandFiles(const MemberDefinition& definition, const std:
     if (access(source_path.c_str(), R_OK) == 0)
       files.staged.push_back(describer.DescribeFile(source_path, target));
   }
-  if (fs::path(files.executable).is_absolute() && access(files.executable.c_str(), R_OK) == 0) {
-    files.installed_executable = describer.DescribeFile(
-        files.executable, ".metacomm-executable" / fs::path(files.executable).filename());
-  }
+  files.installed_executable = DescribeInstalledExecutable(files.executable);
   return files;
 }
 
@@ -65,9 +69,16 @@ void PinnedFiles::DescribeFiles() {
   const CommandFiles& initial = definition_.command_files;
   const bool is_same_directory =
       cache_ != nullptr && initial.directory_identity == IdentifyDirectory(working_directory_);
-  if (is_same_directory && initial.is_executable_found && fs::path(initial.executable).is_relative() &&
+  if (is_same_directory && initial.is_executable_found &&
       initial.program == GetSiteProgram(definition_, site_name_)) {
     files_ = initial;
+    if (fs::path(initial.executable).is_relative()) return;
+    // What is installed may differ between hosts.
+    const std::string& word = initial.program[0];
+    const std::optional<std::string> path = FindExecutable(word, working_directory_);
+    files_.is_executable_found = path.has_value();
+    files_.executable = path.value_or(initial.executable);
+    files_.installed_executable = DescribeInstalledExecutable(files_.executable);
     return;
   }
   files_ = DescribeCommandFiles(definition_, site_name_, working_directory_);
@@ -78,6 +89,14 @@ void PinnedFiles::DescribeFiles() {
   }
   files_.staged.clear();
   for (auto& [target, file] : staged) files_.staged.push_back(std::move(file));
+}
+
+// A file that was copied from a host with a fast clock has a late modification time, but not a late change
+// time.
+bool PinnedFiles::IsModified(const std::string& path) const {
+  struct stat status{};
+  return is_pinned_ && stat(path.c_str(), &status) == 0 &&
+         std::min(status.st_mtime, status.st_ctime) > pin_time_ + kMaxClockSkewSeconds;
 }
 
 void PinnedFiles::PinFiles() {
@@ -98,6 +117,9 @@ void PinnedFiles::PinFiles() {
     if (files_.installed_executable) cache_->StoreFile(*files_.installed_executable);
     ReplaceFile(path, AsText(Serialize(files_)));
   }
+  struct stat status{};
+  if (stat(path.c_str(), &status) != 0) ThrowSystemError("read " + path);
+  pin_time_ = status.st_mtime;
   is_pinned_ = true;
 }
 

@@ -22,6 +22,8 @@ class PinnedFiles {
 
   // Pins the files unless that is done. Throws kSystem; files() is valid if only storing them failed.
   void PinFiles();
+  // Whether the file at `path`, which is not pinned, was written after the others were.
+  bool IsModified(const std::string& path) const;
   const CommandFiles& files() const { return files_; }
 
  private:
@@ -34,6 +36,7 @@ class PinnedFiles {
   const uint64_t key_;
   CommandFiles files_;
   bool is_pinned_ = false;
+  time_t pin_time_ = 0;
 };
 
 }  // namespace metacomm

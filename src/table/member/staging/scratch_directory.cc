@@ -69,10 +69,11 @@ void ScratchDirectory::AddContents(const std::string& target, ByteView contents,
   if (ClaimTarget(target)) WriteNewFile(path_ + '/' + target, contents, is_executable);
 }
 
-void ScratchDirectory::AddCopy(const std::string& target, const std::string& source_path) {
-  if (IsReserved(target) || !ClaimTarget(target)) return;
+bool ScratchDirectory::AddCopy(const std::string& target, const std::string& source_path) {
+  if (IsReserved(target) || !ClaimTarget(target)) return false;
   CopyToNewFile(OpenForReading(source_path), path_ + '/' + target, access(source_path.c_str(), X_OK) == 0);
   RecordOutputMatch(target);
+  return true;
 }
 
 void ScratchDirectory::AddInputFile(const InputFile& file) {
