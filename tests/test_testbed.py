@@ -169,6 +169,7 @@ def test_schedule_signals_only_processes_of_the_job(link, workspace):
         {"role": role, "site": "far", "pid": process.pid, "incarnation": index + 1, "rank": index}
         for index, (role, process) in enumerate(zip(["master", "worker", "worker"], processes, strict=True))
     ]
+    entries = [entry | {"index": None} for entry in entries] + [{"role": "gateway", "rank": None, "index": 0}]
     workspace.write_file("output/processes.json", json.dumps({"processes": entries}))
     schedule = """fault = [
         { at = "0s", action = "pause", role = "master" },

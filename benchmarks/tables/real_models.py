@@ -162,11 +162,14 @@ def compare_with_serial_runs(case: ModelCase, directory: Path, metacomm: Path) -
     if values.shape != expected.shape or values.tobytes() != expected.tobytes():
         raise BenchmarkError(f"the export {values.shape} differs from the serial runs {expected.shape}")
     status = json.loads(subprocess.check_output([metacomm, "status", "output", "--json"], cwd=directory))
+    events = (directory / "output/testbed/events.jsonl").read_text().splitlines()
+    if not status["worker_death_count"]:
+        raise BenchmarkError("the fault schedule killed no worker")
     site_names, counts = numpy.unique(dataset["site"].values, return_counts=True)
     print(
         f"{case.command[0]}: {dict(dataset['value'].sizes)} equal to serial runs, of which "
         f"{len(numpy.unique(expected, axis=0))} differ from each other; {seconds:.1f} s, "
-        f"{status['worker_death_count']} worker deaths, saved by site: "
+        f"{len(events)} kills, saved by site: "
         + ", ".join(f"{name} {count}" for name, count in zip(site_names, counts, strict=True))
     )
 

@@ -84,8 +84,6 @@ class FaultInjector {
  private:
   double ReadSavedFraction() const {
     const Json status = ReadJsonObject(output_directory_ + "/master_status.json");
-    // A master that is starting does not know its units yet.
-    if (!status.value("unit_count", Json()).is_number()) return 0;
     return status.value("saved_count", 0.0) / std::max(status.value("unit_count", 0.0), 1.0);
   }
 
@@ -100,9 +98,13 @@ class FaultInjector {
     std::vector<Process> candidates;
     for (const Json& entry :
          ReadJsonObject(output_directory_ + "/processes.json").value("processes", Json())) {
+      // A process has either a rank or an index, and the other is null.
+      const Json rank = entry.value("rank", Json()), index = entry.value("index", Json());
       const Process process{entry.value("role", ""), entry.value("site", ""),
-                            entry.value("rank", entry.value("index", 0U)), entry.value("pid", 0),
-                            entry.value("incarnation", uint64_t{0})};
+                            rank.is_number()    ? rank.get<uint32_t>()
+                            : index.is_number() ? index.get<uint32_t>()
+                                                : 0,
+                            entry.value("pid", 0), entry.value("incarnation", uint64_t{0})};
       if (process.role == selector.role && (selector.site.empty() || process.site == selector.site) &&
           process.index == selector.index.value_or(process.index)) {
         candidates.push_back(process);
