@@ -30,11 +30,11 @@ have grown every index by a third, so a reader splits the runs when it loads the
 | Option | Outcome |
 |---|---|
 | In each result batch | At least 4 incompressible bytes per batch on the slow link. The log removes duplicates from a batch, which invalidates its hash. A check must read every batch of a 2 TB log. |
-| Logged by the master when it makes a lease | Chosen: nothing on the wire, and the checkpoint has all of them. |
-| The same, with the lease held until the commit | Adds a sync to each round, and ties the lease rate to the disk's latency. |
+| Logged by the master when it makes a lease | Nothing on the wire, and the checkpoint has all of them. But a crash can lose the hashes of the last leases, and inputs that changed for those units alone would go unnoticed. |
+| The same, with the lease held until the commit | Chosen. It adds a sync to each round. |
 
-Without the wait, a crash can lose the hashes of the last leases. Inputs that changed for those units alone would go
-unnoticed. The realistic case is a new round that is planned at random, and a generation closes it.
+We first built the second option, with a new generation for a round whose record might have been lost. That closed the
+likeliest case and left the others, so the wait replaced it.
 
 We guessed that hashing would cost nothing. With one call and two divisions per unit, `dispatch` fell from 29.7 to 25.9
 million units a second against release 0.1.0 (medians of 3, scale 0.5; that build also had the new scheduler). With an

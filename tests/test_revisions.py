@@ -1,5 +1,8 @@
 """A job returns the results of one experiment, or says which revision computed each."""
 
+import contextlib
+import os
+
 import pytest
 from harness import Job, wait_until
 from revision_support import HELD_UNIT, UNIT_COUNT, Probe, export_column
@@ -156,6 +159,31 @@ def test_changed_inputs_of_a_later_round_are_recomputed_only_if_accepted(workspa
     job = probe.run("--accept-changes")
     assert export_column(job, "input") == [1] * UNIT_COUNT + [14] * UNIT_COUNT + [26] * UNIT_COUNT
     assert export_column(job, "revision") == [1] * UNIT_COUNT + [2] * 2 * UNIT_COUNT
+
+
+def test_no_unit_runs_before_the_hash_of_its_input_is_durable(workspace, compile_program):
+    later_input, external = workspace.directory / "later_input", workspace.directory / "external"
+    os.mkfifo(later_input)
+    configuration = workspace.write_configuration([{"name": "home", "workers": 1}], log_replicas=2)
+    job = workspace.start_job(
+        compile_program("programs/revision_probe.c"), 1, 1, 2, configuration=configuration
+    )
+
+    def open_if_read(path):
+        with contextlib.suppress(OSError):
+            return os.fdopen(os.open(path, os.O_WRONLY | os.O_NONBLOCK), "w")
+
+    # The master is making the input of the second round. Its unit will wait for `external`.
+    input_file = wait_until(lambda: open_if_read(later_input))
+    os.mkfifo(external)
+    with job.pause_process("replica", 0), job.pause_process("replica", 1):
+        later_input.unlink()
+        input_file.close()
+        job.wait_for_status(lambda status: status["state"] == "stalled")
+        assert open_if_read(external) is None
+    with wait_until(lambda: open_if_read(external)):
+        external.unlink()
+    job.wait_for_exit()
 
 
 def run_table(workspace, *options, expected_status=0):

@@ -78,11 +78,7 @@ void ExperimentGuard::ApplyRetries(const std::vector<RetryRequest>& requests) {
 void ExperimentGuard::Start(MasterNode& node, MasterEnvironment& environment) {
   node_ = &node;
   environment_ = &environment;
-  const LogState& state = log_.state();
-  earlier_inputs_ = state.inputs;
-  const uint64_t unit_count = state.job.value().unit_count;
-  if (state.epochs.size() > 1 && state.saved_units.size() + state.failed_units.size() >= unit_count)
-    unstored_round_start_ = unit_count;
+  earlier_inputs_ = log_.state().inputs;
 }
 
 bool ExperimentGuard::HandleMessage(uint16_t gateway_index, const Message& message) {
@@ -96,16 +92,23 @@ bool ExperimentGuard::HandleMessage(uint16_t gateway_index, const Message& messa
   // The worker asks again when it gets the current description.
   if (request->ensemble_hash != current.hash) return true;
   const AdmissionVerdict verdict = revisions_.CheckWorker(envelope->session.gateway.site, *request);
-  pending_verdicts_.push_back({log_.state().end_position, gateway_index,
-                               SiteEnvelope{envelope->session, false, false, EncodeMessage(verdict).Join()}});
-  HandleCommit(log_.commit_point().position);
+  RunWhenDurable([this, gateway_index, session = envelope->session, verdict] {
+    environment_->Send(gateway_index, SiteEnvelope{session, false, false, EncodeMessage(verdict).Join()});
+  });
   return true;
 }
 
+void ExperimentGuard::RunWhenDurable(std::function<void()> action) {
+  pending_actions_.push_back({log_.state().end_position, std::move(action)});
+  HandleCommit(log_.commit_point().position);
+}
+
 void ExperimentGuard::HandleCommit(uint64_t sequence) {
-  for (; !pending_verdicts_.empty() && pending_verdicts_.front().sequence <= sequence;
-       pending_verdicts_.pop_front())
-    environment_->Send(pending_verdicts_.front().gateway_index, pending_verdicts_.front().envelope);
+  while (!pending_actions_.empty() && pending_actions_.front().sequence <= sequence) {
+    const std::function<void()> action = std::move(pending_actions_.front().action);
+    pending_actions_.pop_front();
+    action();
+  }
 }
 
 void ExperimentGuard::RecordInputs(const std::vector<InputBlock>& inputs) {
@@ -125,12 +128,6 @@ void ExperimentGuard::RecordInputs(const std::vector<InputBlock>& inputs) {
     }
   }
   if (!record.hashes.empty()) log_.AppendInputs(record);
-}
-
-void ExperimentGuard::HandleRoundStart(uint64_t first_unit) {
-  if (first_unit == 0 || first_unit != unstored_round_start_) return;
-  // That round may have had other inputs, and their hashes were lost with it.
-  BeginGeneration(PlanDiscard(log_.state(), {first_unit, INT64_MAX}));
 }
 
 std::vector<std::string> ExperimentGuard::ListRejections() const {

@@ -41,9 +41,11 @@ class ExperimentGuard {
   // Returns false unless `message` is an admission request.
   bool HandleMessage(uint16_t gateway_index, const Message& message);
   void HandleCommit(uint64_t sequence);
+  // The inputs may be leased only by RunWhenDurable. Otherwise a crash could lose their hashes, and the next
+  // master would accept their results although it makes other inputs.
   void RecordInputs(const std::vector<InputBlock>& inputs);
-  // The log's job includes the round that begins with `first_unit`, and its units are about to be opened.
-  void HandleRoundStart(uint64_t first_unit);
+  // Calls `action` once everything that has been appended to the log is durable.
+  void RunWhenDurable(std::function<void()> action);
   std::vector<std::string> ListRejections() const;
 
   // ---- On the callback thread. ----
@@ -57,10 +59,9 @@ class ExperimentGuard {
   [[noreturn]] void HandleChangedInputs(const InputsChanged& change);
 
  private:
-  struct PendingVerdict {
+  struct PendingAction {
     uint64_t sequence = 0;
-    uint16_t gateway_index = 0;
-    SiteEnvelope envelope;
+    std::function<void()> action;
   };
 
   void BeginGeneration(const GenerationRecord& generation);
@@ -71,11 +72,9 @@ class ExperimentGuard {
   RevisionKeeper revisions_;
   MasterNode* node_ = nullptr;
   MasterEnvironment* environment_ = nullptr;
-  std::deque<PendingVerdict> pending_verdicts_;
+  std::deque<PendingAction> pending_actions_;
   InputLedger earlier_inputs_;  // As of Start; constant afterwards.
   RangeSet recorded_units_;     // This master has made their first inputs.
-  // The first unit of a round that the previous master may have leased without having stored it.
-  std::optional<uint64_t> unstored_round_start_;
 };
 
 }  // namespace metacomm

@@ -101,8 +101,11 @@ class MasterProcess : private MasterEnvironment {
           loop_.Post(
               [this, request = std::move(request), inputs = std::move(inputs), production_time]() mutable {
                 guard_->RecordInputs(inputs);
-                Update([&](TimePoint now) {
-                  node_->HandleInputs(request, std::move(inputs), production_time, now);
+                guard_->RunWhenDurable([this, request = std::move(request), inputs = std::move(inputs),
+                                        production_time]() mutable {
+                  Update([&](TimePoint now) {
+                    node_->HandleInputs(request, std::move(inputs), production_time, now);
+                  });
                 });
               });
         });
@@ -172,7 +175,6 @@ class MasterProcess : private MasterEnvironment {
         log_->AppendJob(job);
         if (!ensemble_.result_type)
           type_selector_.emplace(RangeSet(first_unit, unit_count), log_->state(), context_.data_directory);
-        guard_->HandleRoundStart(first_unit);
         open_unit_count_ = unit_count;
         is_round_open_ = true;
         Update([&](TimePoint) { node_->scheduler().OpenUnits(unit_count); });
