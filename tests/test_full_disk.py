@@ -5,6 +5,7 @@ import os
 
 import pytest
 from launcher_support import finish_job, hold_unit
+from notify_support import get_notify_command, wait_for_event
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system needs root")
 
@@ -37,7 +38,9 @@ def is_waiting_for_space(status):
 @pytest.mark.parametrize("replica_count", [0, 2])
 def test_job_waits_for_space_and_goes_on(workspace, compile_program, small_disk, replica_count):
     program = compile_program("programs/scheduling_probe.c")
-    configuration = workspace.write_configuration([{"name": "x86", "workers": 1}], log_replicas=replica_count)
+    configuration = workspace.write_configuration(
+        [{"name": "x86", "workers": 1}], log_replicas=replica_count, notify=get_notify_command(workspace)
+    )
     first_hold_path, last_hold_path = hold_unit(workspace, 50), hold_unit(workspace, UNIT_COUNT - 1)
     job = workspace.start_job(
         program, UNIT_COUNT, 1, WORD_COUNT, configuration=configuration, output="disk/output"
@@ -46,6 +49,8 @@ def test_job_waits_for_space_and_goes_on(workspace, compile_program, small_disk,
     filler_path = fill_disk(small_disk)
     first_hold_path.unlink()
     job.wait_for_status(is_waiting_for_space)
+    wait_for_event(workspace, "disk_low")
+    assert "no space is left" in wait_for_event(workspace, "stalled")["message"]
     master = job.kill_process("master")
     job.wait_for_status(
         lambda status: status["incarnation"] > master["incarnation"] and is_waiting_for_space(status)

@@ -89,6 +89,10 @@ def test_status_lists_running_units_oldest_first(workspace, probe):
     oldest, newest = status["running_units"]
     assert (oldest["site"], oldest["host"]) == ("local", socket.gethostname())
     assert oldest["age_seconds"] > newest["age_seconds"] > 0
+    lines = workspace.run_metacomm("status", job.output_directory, "--running").stdout.splitlines()
+    assert [line.split()[:3] for line in lines[1:]] == [
+        [unit, "local", oldest["host"]] for unit in ("0", "30")
+    ]
     for marker in markers:
         marker.unlink()
     assert finish_job(job, 40)["running_units"] == []

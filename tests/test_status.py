@@ -1,15 +1,12 @@
 """`metacomm status` tells the truth through faults, and `notify` reports them."""
 
 import collections
-import json
 import os
 import signal
 
 import pytest
-from harness import wait_until
 from launcher_support import finish_job, hold_unit, wait_for_restart, wait_for_workers
-
-RECORD_EVENTS = ["sh", "-c", "cat >> events.jsonl"]
+from notify_support import get_notify_command, read_events, wait_for_event
 
 
 @pytest.fixture(scope="module")
@@ -17,24 +14,12 @@ def probe(compile_program):
     return compile_program("programs/scheduling_probe.c")
 
 
-def read_events(workspace):
-    path = workspace.directory / "events.jsonl"
-    return [json.loads(line) for line in path.read_text().splitlines()] if path.exists() else []
-
-
-def wait_for_event(workspace, name):
-    return wait_until(
-        lambda: next((event for event in read_events(workspace) if event["event"] == name), None),
-        description=f"the event {name}",
-    )
-
-
 def get_site(status, name):
     return next(site for site in status["sites"] if site["name"] == name)
 
 
 def test_stopped_master_stalls_the_job_until_it_resumes(workspace, probe):
-    configuration = workspace.write_three_site_configuration(notify=RECORD_EVENTS)
+    configuration = workspace.write_three_site_configuration(notify=get_notify_command(workspace))
     hold_path = hold_unit(workspace)
     job = workspace.start_job(probe, 600, 20, 1, configuration=configuration)
     job.wait_for_saved_count(20)
@@ -57,7 +42,9 @@ def test_stopped_master_stalls_the_job_until_it_resumes(workspace, probe):
 
 
 def test_cut_site_stays_unreachable_through_a_master_restart(workspace, probe):
-    configuration = workspace.write_three_site_configuration(emulate={"delay": "5ms"}, notify=RECORD_EVENTS)
+    configuration = workspace.write_three_site_configuration(
+        emulate={"delay": "5ms"}, notify=get_notify_command(workspace)
+    )
     hold_path = hold_unit(workspace)
     job = workspace.start_job(probe, 300, 20, 1, configuration=configuration)
     wait_for_workers(job, 6)
@@ -104,22 +91,10 @@ def test_workers_that_die_with_their_agent_are_counted(workspace, probe):
     assert job.get_status()["worker_death_count"] == 2
 
 
-def test_running_units_are_listed_oldest_first(workspace, probe):
-    hold_paths = [hold_unit(workspace, unit_id) for unit_id in (0, 30)]
-    job = workspace.start_job(probe, 40, 20, 1, options=["--workers", 2])
-    status = job.wait_for_status(
-        lambda status: [unit["unit_id"] for unit in status["running_units"]] == [0, 30]
-    )
-    oldest, youngest = status["running_units"]
-    assert oldest["age_seconds"] > youngest["age_seconds"]
-    lines = workspace.run_metacomm("status", job.output_directory, "--running").stdout.splitlines()
-    assert lines[1].split()[:3] == ["0", oldest["site"], oldest["host"]]
-    hold_paths[1].unlink()
-    finish_job(job, hold_paths[0])
-
-
 def test_failed_run_is_notified_but_not_a_cancelled_one(workspace, probe):
-    configuration = workspace.write_three_site_configuration(worker_count=1, notify=RECORD_EVENTS)
+    configuration = workspace.write_three_site_configuration(
+        worker_count=1, notify=get_notify_command(workspace)
+    )
     hold_path = hold_unit(workspace)
     job = workspace.start_job(probe, 10, 0, 1, configuration=configuration)
     wait_for_workers(job, 3)

@@ -6,6 +6,7 @@ import shutil
 import pytest
 from harness import wait_until
 from launcher_support import hold_unit
+from notify_support import get_notify_command, read_events, wait_for_event
 from simulated_hosts import HOSTS, ORIGIN, SimulatedHosts
 from table_support import format_numbered_table
 
@@ -55,7 +56,7 @@ def wait_for_end(hosts, host):
 
 @pytest.mark.parametrize("launcher", LAUNCHERS)
 def test_job_survives_the_loss_of_two_masters_with_their_disks(workspace, program, launcher):
-    hosts, hold_path = start_held_job(workspace, launcher, program)
+    hosts, hold_path = start_held_job(workspace, launcher, program, notify=get_notify_command(workspace))
     hosts.wait_for_status(ORIGIN, lambda status: status["saved_count"] > 0)
     saved_units = {
         int(row["unit_id"]) for row in hosts.get_job(ORIGIN).export_rows() if row["status"] == "saved"
@@ -64,6 +65,7 @@ def test_job_survives_the_loss_of_two_masters_with_their_disks(workspace, progra
 
     hosts.kill_host(ORIGIN, loses_disk=True)
     second_host = hosts.wait_for_takeover_availability(find_survivor(), [ORIGIN])
+    assert f"to host {second_host}" in wait_for_event(workspace, "master_moved")["message"]
     hosts.kill_host(second_host, loses_disk=True)
     survivor = find_survivor(second_host)
     hosts.wait_for_status(survivor, lambda status: status["master_host"] not in (ORIGIN, second_host))
@@ -74,6 +76,8 @@ def test_job_survives_the_loss_of_two_masters_with_their_disks(workspace, progra
         start_counts[unit] for unit in saved_units
     ]
     assert not hosts.get_disk(ORIGIN).joinpath("output").exists()
+    names = [event["event"] for event in read_events(workspace) if event["event"] != "stalled"]
+    assert names == ["master_moved", "master_moved", "complete"]
 
 
 @pytest.mark.parametrize("launcher", LAUNCHERS)

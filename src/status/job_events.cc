@@ -44,9 +44,9 @@ std::vector<JobEvent> DetectEvents(const JobStatus& status, NotifiedConditions& 
 }
 
 JobEvent DescribeEnd(const JobStatus& status) {
-  std::string message = GetStatusName(status.state);
-  if (!status.message.empty() && status.message != message) message += " (" + status.message + ")";
-  if (status.mode == JobMode::kEnsemble) message += ": " + FormatSummary(status);
+  const std::string state = GetStatusName(status.state);
+  std::string message = status.mode == JobMode::kEnsemble ? FormatSummary(status) : "the run has ended";
+  if (!status.message.empty() && status.message != state) message = status.message + "; " + message;
   return {status.exit_status == 0 ? "complete" : "failed", message};
 }
 
