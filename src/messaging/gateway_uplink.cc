@@ -49,11 +49,11 @@ void GatewayUplink::HandleFrame(FrameType type, const SharedBytes& frame) {
   if (type == FrameType::kPacket) {
     events_.packets.push_back(ParsePacket(frame));
   } else if (type == FrameType::kMembership) {
-    Membership news = confirmed_.Merge(Deserialize<Membership>(frame));
-    known_.Merge(news);
-    news.joined = {};
-    if (news.empty()) return;
-    events_.membership.Merge(news);
+    Membership changes = confirmed_.Merge(Deserialize<Membership>(frame));
+    known_.Merge(changes);
+    changes.joined = {};
+    if (changes.empty()) return;
+    events_.membership.Merge(changes);
     state_changed_.notify_all();
   } else {
     throw Error(ErrorCode::kProtocol, "unexpected frame type " + std::to_string(static_cast<int>(type)));

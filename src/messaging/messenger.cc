@@ -53,7 +53,7 @@ class Messenger::Implementation {
                      {context.rank, context.incarnation},
                      GetMpiEndpoint(context.job, context.rank, context.site),
                      GetMaxDirectLinkCount()},
-        engine_(loop_, *transport_, [this](const std::exception& error) { Fail(error.what()); }) {
+        engine_(loop_, *transport_, [this](const std::exception& error) { ReportFatalError(error.what()); }) {
     const SiteDescription& site = context.job.sites[context.site];
     const std::string choice = transport_->DescribeChoice();
     if (!choice.empty() && context.rank == site.first_rank)
@@ -130,18 +130,18 @@ class Messenger::Implementation {
     if (!std::exchange(is_leaving_, true)) receiver_.HandleAbort(exit_status, reason);
   }
 
-  void Fail(const std::string& cause) {
+  void ReportFatalError(const std::string& cause) {
     ReportAbort(kFailureStatus, "rank " + std::to_string(context_.rank) + " cannot continue: " + cause);
   }
 
   void HandleUplinkEvents() {
     const GatewayUplink::Events events = uplink_.TakeEvents();
-    if (events.fatal_error) return Fail(events.fatal_error->what());
+    if (events.fatal_error) return ReportFatalError(events.fatal_error->what());
     if (events.membership.dead.Contains(context_.rank)) {
       if (context_.rank != kMasterRank && context_.job.mpi_reissue.is_enabled()) {
         return ReportAbort(0, "a newer process has taken over rank " + std::to_string(context_.rank));
       }
-      return Fail("it was silent for too long, and the job has declared it dead");
+      return ReportFatalError("it was silent for too long, and the job has declared it dead");
     }
     std::vector<Rank> changed_ranks;
     for (const Packet& packet : events.packets) {
@@ -161,18 +161,18 @@ class Messenger::Implementation {
     HandleMembership(events.membership);
   }
 
-  void HandleMembership(const Membership& news) {
-    if (news.abort) {
-      return ReportAbort(news.abort->exit_status, "rank " + std::to_string(news.abort->rank) +
-                                                      " aborted the job with status " +
-                                                      std::to_string(news.abort->exit_status));
+  void HandleMembership(const Membership& changes) {
+    if (changes.abort) {
+      return ReportAbort(changes.abort->exit_status, "rank " + std::to_string(changes.abort->rank) +
+                                                         " aborted the job with status " +
+                                                         std::to_string(changes.abort->exit_status));
     }
-    ended_.Insert(news.finalized);
-    const RangeSet deaths = news.dead.Subtract(ended_);
+    ended_.Insert(changes.finalized);
+    const RangeSet deaths = changes.dead.Subtract(ended_);
     ended_.Insert(deaths);
     dead_.Insert(deaths);
     // A link is destroyed outside the map, since releasing its payloads runs the caller's code.
-    for (const RangeSet* ranks : {&news.finalized, &deaths}) {
+    for (const RangeSet* ranks : {&changes.finalized, &deaths}) {
       ranks->ForEach([this](uint64_t rank) { static_cast<void>(links_.extract(rank)); });
     }
     deaths.ForEach([this](uint64_t rank) {

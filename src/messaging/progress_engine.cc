@@ -149,7 +149,7 @@ void ProgressEngine::WaitUntil(Lock& lock, const std::function<bool()>& is_done)
     WaitForEvents(lock);
     is_caller_sleeping_ = false;
     is_caller_active_.store(true, kRelaxed);
-    if (is_background_parked_.exchange(0) != 0) is_background_parked_.notify_one();
+    if (is_background_suspended_.exchange(0) != 0) is_background_suspended_.notify_one();
   }
 }
 
@@ -160,9 +160,9 @@ void ProgressEngine::RunBackgroundThread() {
     if (is_caller_active_.exchange(false, kRelaxed)) continue;
     Lock lock(loop_.mutex());
     if (is_caller_sleeping_) {
-      is_background_parked_ = 1;
+      is_background_suspended_ = 1;
       lock.unlock();
-      is_background_parked_.wait(1);
+      is_background_suspended_.wait(1);
       continue;
     }
     while (!has_poller_ && follower_count_ == 0 && !is_stopping_ && !is_caller_active_.load(kRelaxed)) {

@@ -50,7 +50,7 @@ class ProgressEngine {
   std::atomic<bool> is_caller_active_ = false;
   std::atomic<bool> is_loop_due_ = false;
   std::atomic<bool> is_stopping_ = false;
-  std::atomic<uint32_t> is_background_parked_ = 0;
+  std::atomic<uint32_t> is_background_suspended_ = 0;
   std::thread thread_;
 };
 

@@ -48,7 +48,7 @@ class KeyReader {
     });
   }
 
-  void Require(bool is_present, const std::string& key) const {
+  void RequireKey(bool is_present, const std::string& key) const {
     if (!is_present) ThrowAt(table_, key, "the key is required");
   }
 
@@ -116,7 +116,7 @@ void ReadProcessSelector(KeyReader& reader, ProcessSelector& selector) {
     }
     selector.role = role;
   });
-  reader.Require(has_role, "role");
+  reader.RequireKey(has_role, "role");
   reader.ReadString("site", [&](const std::string& site) { selector.site = site; });
   reader.ReadNode(selector.role == "worker" ? "rank" : "index",
                   [&](const toml::node& node) { selector.index = ParseInteger(node, 0, UINT32_MAX); });
@@ -127,7 +127,7 @@ void ReadProcessSelector(KeyReader& reader, ProcessSelector& selector) {
 }
 
 void ReadLinkCommand(KeyReader& reader, LinkCommand& command) {
-  reader.Require(reader.ReadString("site", [&](const std::string& site) { command.site = site; }), "site");
+  reader.RequireKey(reader.ReadString("site", [&](const std::string& site) { command.site = site; }), "site");
   reader.ReadString("peer", [&](const std::string& peer) { command.peer = peer; });
   if (command.action == LinkCommand::Action::kReset) return;
   reader.ReadString("direction",
@@ -140,9 +140,9 @@ void ReadLinkCommand(KeyReader& reader, LinkCommand& command) {
 
 void AppendFaults(KeyReader reader, std::vector<Fault>& faults) {
   Fault fault;
-  reader.Require(reader.ReadString("action", [&](const std::string& text) { ParseAction(text, fault); }),
-                 "action");
-  reader.Require(
+  reader.RequireKey(reader.ReadString("action", [&](const std::string& text) { ParseAction(text, fault); }),
+                    "action");
+  reader.RequireKey(
       reader.ReadString(
           "at", [&](const std::string& text) { ParseOffset(text, fault.time, fault.saved_fraction); }),
       "at");
@@ -165,7 +165,7 @@ void AppendFaults(KeyReader reader, std::vector<Fault>& faults) {
     if (ToSeconds(time_interval) * repeat_count > 1e9)
       ThrowInvalid("interval times repeat exceeds 1e9 seconds");
   });
-  reader.Require(has_interval || repeat_count == 1, "interval");
+  reader.RequireKey(has_interval || repeat_count == 1, "interval");
   reader.RejectUnknownKeys(fmt::format("unknown key for action \"{}\"", fault.action));
   for (int64_t repetition = 0; repetition < repeat_count; ++repetition) {
     faults.push_back(fault);

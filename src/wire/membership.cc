@@ -3,13 +3,13 @@
 namespace metacomm {
 
 Membership Membership::Merge(const Membership& other) {
-  Membership news;
+  Membership changes;
   for (const auto set : {&Membership::joined, &Membership::finalized, &Membership::dead}) {
-    news.*set = (other.*set).Subtract(this->*set);
-    (this->*set).Insert(news.*set);
+    changes.*set = (other.*set).Subtract(this->*set);
+    (this->*set).Insert(changes.*set);
   }
-  if (!abort) news.abort = abort = other.abort;
-  return news;
+  if (!abort) changes.abort = abort = other.abort;
+  return changes;
 }
 
 }  // namespace metacomm

@@ -87,6 +87,13 @@ BUGS = [
         "if (!notice && !units.empty())",
         "if (!units.empty())",
     ),
+    ("a silent rank is never dead", "liveness/failure_detector.cc", "outcome.dead.push_back(process);", ""),
+    (
+        "a silent session is kept",
+        "gateway/routing/router_core.cc",
+        "links_.RequestNewSession(neighbor.id);",
+        "",
+    ),
     (
         "channel delivers past a gap",
         "channel/stream_receiver.cc",

@@ -50,7 +50,7 @@ class RequestList {
   bool has_active_request() const { return !entries_.empty(); }
 
   // Returns whether `goal` is reached, or a request has an error.
-  bool Await(Goal goal, bool is_blocking) {
+  bool AwaitRequests(Goal goal, bool is_blocking) {
     if (entries_.empty()) return true;
     // That saves two thread switches. With other requests, it could delay the report of a failure.
     if (const PendingCall& call = *entries_[0].call;
@@ -104,7 +104,7 @@ class RequestList {
   // After Await: calls report(index, status) for at most `limit` requests that are complete or interrupted.
   // With `must_release`, the complete ones are released.
   template <typename Reporter>
-  void Collect(size_t limit, bool must_release, const Reporter& report) {
+  void CollectCompleted(size_t limit, bool must_release, const Reporter& report) {
     for (const Entry& entry : entries_) {
       if (!entry.is_ready()) continue;
       if (limit-- == 0) return;
@@ -180,8 +180,8 @@ int CompleteAny(const char* function, bool is_blocking, bool must_release, int c
     Dereference(index) = MPI_UNDEFINED;
     Dereference(flag) = !list.has_active_request();
     if (!list.has_active_request()) return ReportStatus(kEmptyStatus, status);
-    if (!list.Await(RequestList::Goal::kAny, is_blocking)) return;
-    list.Collect(1, must_release, [&](int ready_index, const MPI_Status& result) {
+    if (!list.AwaitRequests(RequestList::Goal::kAny, is_blocking)) return;
+    list.CollectCompleted(1, must_release, [&](int ready_index, const MPI_Status& result) {
       *index = ready_index;
       *flag = result.MPI_ERROR != MPIX_ERR_PROC_FAILED_PENDING;
       ReportStatus(result, status);
@@ -193,10 +193,10 @@ int CompleteAll(const char* function, bool is_blocking, int count, MPI_Request* 
                 MPI_Status* statuses) {
   return CompleteRequests(function, count, handles, true, [&](RequestList& list) {
     Dereference(flag) = 0;
-    if (!list.Await(RequestList::Goal::kAll, is_blocking)) return;
+    if (!list.AwaitRequests(RequestList::Goal::kAll, is_blocking)) return;
     *flag = 1;
     if (statuses != MPI_STATUSES_IGNORE) std::fill_n(statuses, count, kEmptyStatus);
-    list.Collect(count, true, [&](int index, const MPI_Status& result) {
+    list.CollectCompleted(count, true, [&](int index, const MPI_Status& result) {
       if (result.MPI_ERROR == MPIX_ERR_PROC_FAILED_PENDING) *flag = 0;
       if (statuses != MPI_STATUSES_IGNORE) statuses[index] = result;
     });
@@ -212,8 +212,8 @@ int CompleteSome(const char* function, bool is_blocking, int count, MPI_Request*
   return CompleteRequests(function, count, handles, true, [&](RequestList& list) {
     Dereference(outcount) = list.has_active_request() ? 0 : MPI_UNDEFINED;
     if (count > 0) Dereference(indices);
-    list.Await(RequestList::Goal::kAny, is_blocking);
-    list.Collect(count, true, [&](int index, const MPI_Status& result) {
+    list.AwaitRequests(RequestList::Goal::kAny, is_blocking);
+    list.CollectCompleted(count, true, [&](int index, const MPI_Status& result) {
       if (statuses != MPI_STATUSES_IGNORE) statuses[*outcount] = result;
       indices[(*outcount)++] = index;
     });

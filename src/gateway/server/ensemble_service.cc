@@ -74,8 +74,10 @@ class EnsembleService::Implementation : private GatewayEnvironment {
                   streams_.erase(gateway);
                   node_.HandleGatewaySession(gateway, BeginEvent());
                 },
-            .on_message = [this](GatewayId gateway, TrafficClass,
-                                 const SharedBytes& bytes) { Receive(gateway, DecodeMessage(bytes)); },
+            .on_message =
+                [this](GatewayId gateway, TrafficClass, const SharedBytes& bytes) {
+                  ReceiveFromGateway(gateway, DecodeMessage(bytes));
+                },
             .on_reachability_changed =
                 [this](GatewayId gateway) { node_.HandleReachabilityChange(gateway, BeginEvent()); },
             .on_writable = [this](GatewayId) { BeginEvent(); },
@@ -132,7 +134,7 @@ class EnsembleService::Implementation : private GatewayEnvironment {
     return GetRunningTime();
   }
 
-  void Receive(GatewayId gateway, Message message) {
+  void ReceiveFromGateway(GatewayId gateway, Message message) {
     if (std::holds_alternative<CompressionFailure>(message)) {
       streams_[gateway].encoder.reset();
       streams_[gateway].has_failed = true;
@@ -149,7 +151,7 @@ class EnsembleService::Implementation : private GatewayEnvironment {
 
   void ReceiveDecoded(GatewayId gateway, Message message) {
     if (std::holds_alternative<CompressionFailure>(message))
-      return Transmit(gateway, TrafficClass::kControl, message);
+      return SendToGateway(gateway, TrafficClass::kControl, message);
     try {
       node_.HandleGatewayMessage(gateway, std::move(message), BeginEvent());
     } catch (const Error& error) {
@@ -158,7 +160,7 @@ class EnsembleService::Implementation : private GatewayEnvironment {
     }
   }
 
-  void Transmit(GatewayId gateway, TrafficClass traffic_class, const Message& message) {
+  void SendToGateway(GatewayId gateway, TrafficClass traffic_class, const Message& message) {
     EncodedMessage encoded = EncodeMessage(message);
     router_.SendMessage(gateway, Service::kEnsemble, traffic_class, encoded.header, std::move(encoded.tail));
   }
@@ -182,12 +184,12 @@ class EnsembleService::Implementation : private GatewayEnvironment {
     Stream& stream = streams_[gateway];
     if (gateway.site == context_.site || !context_.job.compression || stream.has_failed ||
         traffic_class != TrafficClass::kBulk || !IsUpstreamMessage(message)) {
-      return Transmit(gateway, traffic_class, message);
+      return SendToGateway(gateway, traffic_class, message);
     }
     if (!stream.encoder) {
       stream.encoder.emplace(scheduler_, ChooseHistorySize(CountRemoteGateways(context_.job)),
                              [this, gateway](const Message& encoded) {
-                               Transmit(gateway, TrafficClass::kBulk, encoded);
+                               SendToGateway(gateway, TrafficClass::kBulk, encoded);
                                BeginEvent();
                              });
     }

@@ -31,7 +31,7 @@ LogStore::LogStore(FileSystem& file_system, Executor& executor, LogOptions optio
   promise_ = directory_.ReadPromise().value_or(Promise{options_.job_id});
   CheckJobId(promise_.job_id, options_.job_id, "the result log in " + options_.directory);
   commit_point_ = directory_.ReadCommitPoint();
-  Load();
+  LoadState();
   unchecked_end_position_ = checkpoint_position_;
   const HolderMemory& memory = options_.memory;
   const bool has_lost_nothing = memory.token != 0 && promise_.epoch >= memory.promised_epoch &&
@@ -46,7 +46,7 @@ LogStore::LogStore(FileSystem& file_system, Executor& executor, LogOptions optio
   directory_.CreateReserve(options_.reserve_size);
 }
 
-void LogStore::Load() {
+void LogStore::LoadState() {
   segments_.emplace(directory_.OpenSegments(options_.segment_size));
   Checkpoint checkpoint = directory_.ReadCheckpoint().value_or(Checkpoint{});
   if (checkpoint.state.end_position > 0) {
@@ -105,7 +105,7 @@ void LogStore::SetRepairPositions(RangeSet positions) {
   StorePromise(promise);
 }
 
-void LogStore::Overwrite(uint64_t begin, uint64_t end, const std::function<void()>& write) {
+void LogStore::OverwriteRange(uint64_t begin, uint64_t end, const std::function<void()>& write) {
   SetRepairPositions({begin, std::min(end, commit_point_.position)});
   write();
   segments_->Sync();
@@ -164,7 +164,7 @@ void LogStore::Truncate(uint64_t position) {
     segments_->Sync();
   }
   unchecked_end_position_ = std::min(unchecked_end_position_, position);
-  if (position < state_.end_position) Load();
+  if (position < state_.end_position) LoadState();
 }
 
 SharedBytes LogStore::ReadRecords(uint64_t position) const {
@@ -188,7 +188,7 @@ void LogStore::Repair(uint64_t position, const SharedBytes& records) {
   }
   const uint64_t max_size = is_at_end ? records.size() : state_.end_position - position;
   const ByteView bytes = records.view().first(std::min<uint64_t>(records.size(), max_size));
-  Overwrite(position, position + bytes.size(), [&] { segments_->Write(position, bytes); });
+  OverwriteRange(position, position + bytes.size(), [&] { segments_->Write(position, bytes); });
   if (!is_at_end) return;
   ReplayTail();
   if (state_.end_position > position + records.size()) RewriteTail();
@@ -204,7 +204,7 @@ bool LogStore::DropDamage(uint64_t position) {
     RemoveCheckpoint();
   }
   constexpr uint64_t kGapSize = uint64_t{1} << 20;
-  Overwrite(position, scanner.position(), [&] {
+  OverwriteRange(position, scanner.position(), [&] {
     for (uint64_t chained_hash = kAnyHash; position < scanner.position();) {
       const uint64_t remaining_size = scanner.position() - position;
       const Bytes zeros((remaining_size >= 2 * kGapSize ? kGapSize : remaining_size) - kRecordHeaderSize);
@@ -223,7 +223,7 @@ void LogStore::RebuildState() {
   Drain();
   const uint64_t end_position = state_.end_position;
   std::deque<LogChunk> chunks = std::move(chunks_);
-  Load();
+  LoadState();
   if (state_.end_position != end_position) {
     throw Error(ErrorCode::kCorruption,
                 "the result log is damaged in " + segments_->DescribePosition(state_.end_position));

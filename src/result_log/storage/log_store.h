@@ -108,12 +108,12 @@ class LogStore {
     IndexExtent index;
   };
 
-  void Load();
+  void LoadState();
   void ReplayTail();
   void RewriteTail();
   void SetRepairPositions(RangeSet positions);
   // Calls `write` and syncs, such that recovery writes [begin, end) again if either fails.
-  void Overwrite(uint64_t begin, uint64_t end, const std::function<void()>& write);
+  void OverwriteRange(uint64_t begin, uint64_t end, const std::function<void()>& write);
   void StorePromise(const Promise& promise);
   void SaveMemory(uint64_t synced_position) const;
   void RemoveCheckpoint();

@@ -66,7 +66,8 @@ class TableParser {
   ParsedTable ParseText(std::string_view text) {
     std::optional<TableLayout> layout =
         DetectLayout(text, used_names_, format_.delimiter, format_.header_line);
-    if (!layout) Refuse(format_.header_line.value_or(1), "expected a header with the column names");
+    if (!layout)
+      ThrowInvalidArgument(format_.header_line.value_or(1), "expected a header with the column names");
     layout_ = std::move(*layout);
     ReadHeader();
     ReadRows(text);
@@ -80,7 +81,7 @@ class TableParser {
   }
 
  private:
-  [[noreturn]] void Refuse(size_t line_number, const std::string& problem) const {
+  [[noreturn]] void ThrowInvalidArgument(size_t line_number, const std::string& problem) const {
     RefuseLine(table_.file_name, line_number, problem);
   }
 
@@ -95,22 +96,23 @@ class TableParser {
   void ReadHeader() {
     std::vector<std::string> names = layout_.column_names;
     if (names.size() > kMaxColumnCount) {
-      Refuse(layout_.header_line,
-             fmt::format("{} columns exceed the limit of {}", names.size(), kMaxColumnCount));
+      ThrowInvalidArgument(layout_.header_line,
+                           fmt::format("{} columns exceed the limit of {}", names.size(), kMaxColumnCount));
     }
     const bool is_numeric =
         std::ranges::all_of(names, [&](const std::string& name) { return name.empty() || IsNumber(name); });
     if (is_numeric && !format_.header_line) {
-      Refuse(layout_.header_line,
-             "expected a header with the column names, found only numbers; add a header, "
-             "or confirm this one with --header-line");
+      ThrowInvalidArgument(layout_.header_line,
+                           "expected a header with the column names, found only numbers; add a header, "
+                           "or confirm this one with --header-line");
     }
     std::map<std::string_view, size_t> indices;
     for (size_t column = 0; column < names.size(); ++column) {
       if (names[column].empty()) names[column] = fmt::format("column_{}", column + 1);
       if (const auto [entry, is_new] = indices.emplace(names[column], column); !is_new) {
-        Refuse(layout_.header_line, fmt::format("columns {} and {} are both named {}", entry->second + 1,
-                                                column + 1, QuoteText(names[column])));
+        ThrowInvalidArgument(layout_.header_line,
+                             fmt::format("columns {} and {} are both named {}", entry->second + 1, column + 1,
+                                         QuoteText(names[column])));
       }
     }
     const NameIndex index(names);
@@ -121,7 +123,9 @@ class TableParser {
     profiles_.resize(names.size());
     for (const std::string& name : format_.text_columns) {
       const auto column = index.FindName(name);
-      if (!column) Refuse(layout_.header_line, "--text-column: the header has no column " + QuoteText(name));
+      if (!column)
+        ThrowInvalidArgument(layout_.header_line,
+                             "--text-column: the header has no column " + QuoteText(name));
       profiles_[*column].is_declared_text = true;
     }
     table_.members = MemberTable(std::move(names));
@@ -166,7 +170,8 @@ class TableParser {
       table_.members.AppendRow(row_cells);
       for (size_t column = 0; column < column_count; ++column) ProfileCell(row, column, cells[column]);
     }
-    if (table_.line_numbers.empty()) Refuse(layout_.header_line, "the table has no rows below its header");
+    if (table_.line_numbers.empty())
+      ThrowInvalidArgument(layout_.header_line, "the table has no rows below its header");
   }
 
   // A record above the detected header may be a row, as in a sorted file. Without a known column name, it may
@@ -176,16 +181,17 @@ class TableParser {
     const size_t number_count =
         std::ranges::count_if(reader.cells(), [&](std::string_view cell) { return IsNumber(cell); });
     if (reader.filled_count() == profiles_.size() && 2 * number_count > profiles_.size()) {
-      Refuse(reader.line_number(),
-             fmt::format(
-                 "this row is above the header on line {0}; move it, or ignore it with --header-line {0}",
-                 layout_.header_line));
+      ThrowInvalidArgument(
+          reader.line_number(),
+          fmt::format(
+              "this row is above the header on line {0}; move it, or ignore it with --header-line {0}",
+              layout_.header_line));
     }
     if (layout_.has_expected_name) return;
     if (reader.filled_count() == 1 && profiles_.size() > 1) return;
-    Refuse(reader.line_number(),
-           fmt::format("the header may be this line or line {}; select one with --header-line",
-                       layout_.header_line));
+    ThrowInvalidArgument(reader.line_number(),
+                         fmt::format("the header may be this line or line {}; select one with --header-line",
+                                     layout_.header_line));
   }
 
   void ProfileCell(uint64_t row, size_t column, std::string_view cell) {

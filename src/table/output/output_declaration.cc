@@ -42,12 +42,13 @@ class DeclarationParser {
     declaration_.name = equals != std::string_view::npos ? parts[0].substr(0, equals) : DeriveName();
     if (declaration_.name.empty() || std::isdigit(static_cast<unsigned char>(declaration_.name[0])) != 0 ||
         std::ranges::any_of(declaration_.name, IsInvalidInName)) {
-      Refuse("expected NAME=FILE with a name of letters, digits and underscores that starts with a letter");
+      ThrowInvalidArgument(
+          "expected NAME=FILE with a name of letters, digits and underscores that starts with a letter");
     }
     return declaration_;
   }
 
-  [[noreturn]] void Refuse(const std::string& problem) const {
+  [[noreturn]] void ThrowInvalidArgument(const std::string& problem) const {
     throw Error(ErrorCode::kInvalidArgument,
                 fmt::format("{} {}: {}", GetOptionName(), option_.text, problem));
   }
@@ -69,7 +70,7 @@ class DeclarationParser {
   uint64_t ParseCount(std::string_view text, uint64_t minimum) const {
     const auto count = ParseNumber<uint32_t>(text);
     if (!count || *count < minimum)
-      Refuse(fmt::format("'{}' is not an integer from {} to {}", text, minimum, UINT32_MAX));
+      ThrowInvalidArgument(fmt::format("'{}' is not an integer from {} to {}", text, minimum, UINT32_MAX));
     return *count;
   }
 
@@ -79,8 +80,8 @@ class DeclarationParser {
     const std::string_view value = setting.substr(equals + 1);
     const std::vector<std::string_view> keys = ListKeys(option_.kind);
     if (equals == std::string_view::npos || value.empty() || std::ranges::count(keys, key) == 0) {
-      Refuse(fmt::format("expected KEY=VALUE instead of '{}', with one of the keys {}", setting,
-                         fmt::join(keys, ", ")));
+      ThrowInvalidArgument(fmt::format("expected KEY=VALUE instead of '{}', with one of the keys {}", setting,
+                                       fmt::join(keys, ", ")));
     }
     if (key == "size" || key == "shape") ParseShape(value);
     if (key == "type") ParseElementType(value);
@@ -91,7 +92,7 @@ class DeclarationParser {
     if (key == "precision") {
       declaration_.precision = ParseNumber<double>(value).value_or(0);
       if (!IsValidPrecision(declaration_.precision))
-        Refuse(fmt::format("precision={} is not a positive number such as 0.001", value));
+        ThrowInvalidArgument(fmt::format("precision={} is not a positive number such as 0.001", value));
     }
     option_.kind == OutputKind::kArray ? ParseArraySetting(key, value) : ParseTextSetting(key, value);
   }
@@ -119,12 +120,12 @@ class DeclarationParser {
     if (bounds.size() == 1 || !bounds[1].empty())
       records.last = ParseCount(bounds[bounds.size() == 1 ? 0 : 1], records.first);
     if (bounds.size() > 2) records.step = ParseCount(bounds[2], 1);
-    if (bounds.size() > 3) Refuse("expected records=FIRST[:[LAST][:STEP]]");
+    if (bounds.size() > 3) ThrowInvalidArgument("expected records=FIRST[:[LAST][:STEP]]");
     selects_records_ = true;
   }
 
   void ImplyFormat(bool is_implied, ArrayFormat format, const char* problem) {
-    if (is_implied && declaration_.format.value_or(format) != format) Refuse(problem);
+    if (is_implied && declaration_.format.value_or(format) != format) ThrowInvalidArgument(problem);
     if (is_implied) declaration_.format = format;
   }
 
@@ -135,16 +136,19 @@ class DeclarationParser {
     ImplyFormat(output.row_header_size > 0, ArrayFormat::kRaw, "row_header needs format=raw");
     if ((output.format == ArrayFormat::kRaw || output.format == ArrayFormat::kFortran) &&
         !output.has_declared_type)
-      Refuse("expected the element type, such as type=float");
+      ThrowInvalidArgument("expected the element type, such as type=float");
     if (output.row_header_size > 0 && (output.shape.empty() || output.c_type == CType::kLongDouble))
-      Refuse("row_header needs a shape with rows, such as Nx40x50, and a type other than long_double");
+      ThrowInvalidArgument(
+          "row_header needs a shape with rows, such as Nx40x50, and a type other than long_double");
     if (!output.field_widths.empty() && !output.column.empty() && !ParseNumber<uint64_t>(output.column))
-      Refuse("with widths, select the column by number, and omit the header with skip");
+      ThrowInvalidArgument("with widths, select the column by number, and omit the header with skip");
     const ScalarFormat format =
         GetScalarFormat(output.c_type == CType::kByte ? CType::kDouble : output.c_type, Abi{});
     if (!output.missing_value.empty() && !ParseElement(format, output.missing_value))
-      Refuse(fmt::format("missing={} is not a number of the output's type", output.missing_value));
-    if (output.precision > 0 && !CanHavePrecision(format)) Refuse("precision needs the type float or double");
+      ThrowInvalidArgument(
+          fmt::format("missing={} is not a number of the output's type", output.missing_value));
+    if (output.precision > 0 && !CanHavePrecision(format))
+      ThrowInvalidArgument("precision needs the type float or double");
   }
 
   void ParseTextSetting(std::string_view key, std::string_view value) {
@@ -168,8 +172,8 @@ class DeclarationParser {
   Value ParseChoice(std::string_view key, std::string_view name,
                     const std::map<std::string_view, Value>& choices) const {
     if (const auto choice = choices.find(name); choice != choices.end()) return choice->second;
-    Refuse(fmt::format("unknown {} '{}'; expected one of {}", key, name,
-                       fmt::join(std::views::keys(choices), ", ")));
+    ThrowInvalidArgument(fmt::format("unknown {} '{}'; expected one of {}", key, name,
+                                     fmt::join(std::views::keys(choices), ", ")));
   }
 
   void ParseShape(std::string_view text) {
@@ -221,7 +225,7 @@ std::vector<OutputDeclaration> ParseOutputDeclarations(const std::vector<OutputO
     DeclarationParser parser(option);
     const std::string& name = declarations.emplace_back(parser.ParseDeclaration()).name;
     if (!names.insert(name).second)
-      parser.Refuse("the name " + name + " is taken; choose another with NAME=FILE");
+      parser.ThrowInvalidArgument("the name " + name + " is taken; choose another with NAME=FILE");
   }
   return declarations;
 }
