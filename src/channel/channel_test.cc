@@ -148,6 +148,16 @@ TEST(ChannelTest, FillsALinkWhoseQueueOverflows) {
   EXPECT_LT(simulation.RunUntilDelivered(1min), 23s);
 }
 
+TEST(ChannelTest, FillsALongFastLinkAfterItsFirstPacketWasLost) {
+  Simulation simulation(1, {.loss_probability = 1, .bytes_per_second = 125e6}, {.window_size = 40 << 20});
+  simulation.Send(0, 100);
+  simulation.RunFor(10ms);
+  simulation.sides[0].path.loss_probability = 0;
+  simulation.RunUntilDelivered(1min);
+  simulation.Send(0, 200'000'000);
+  EXPECT_LT(simulation.RunUntilDelivered(1min), 2500ms);
+}
+
 TEST(ChannelTest, DoesNotRetransmitBehindATwoMinuteBacklog) {
   Simulation simulation(1, {.bytes_per_second = kLabBytesPerSecond});
   simulation.sides[0].path_free_time = simulation.now + 120s;

@@ -135,6 +135,8 @@ void StreamSender::DetectLosses(const Acknowledgement& acknowledgement) {
   if (missing.empty()) return;
   lost_.Insert(missing);
   if (missing.back() < recovery_offset_) return;
+  // No window would have prevented this loss, such as that of a first packet before the link is up.
+  if (next_offset_ - acknowledgement.received_offset < min_congestion_window_) return;
   recovery_offset_ = next_offset_;
   congestion_window_ = std::max(congestion_window_ * 7 / 10, min_congestion_window_);
   slow_start_threshold_ = congestion_window_;
