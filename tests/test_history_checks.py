@@ -65,7 +65,9 @@ def fail_valid_unit(history):
 
 def issue_saved_unit_after_restart(history):
     outcome = find_event(history, "outcome")
-    add_copy(history, find_event(history, "input", unit=outcome.unit), process="next", time=outcome.time + 1)
+    for delay in (1, 2):
+        event = find_event(history, "input", unit=outcome.unit)
+        add_copy(history, event, process="next", time=outcome.time + delay)
 
 
 def delay_reissue(history):

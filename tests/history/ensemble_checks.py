@@ -30,21 +30,18 @@ def find_faults(faults, start_time, end_time):
     return [fault for fault in faults if fault.time <= end_time and fault.end_time >= start_time]
 
 
-def find_reads_of_running_master(history):
-    """Yields the events of each reader that ran while one master was acknowledging outcomes.
-
-    Other readers may see a disk that is catching up, or records that were never acknowledged.
-    """
+def find_complete_reads(history):
+    """Yields the events of each reader, unless the master's disk may still have been catching up after a fault."""
     masters = history.group_by("process", "outcome").values()
     disk_faults = [
         fault for fault in history.select("fault") if fault.role == "master" and "disk" in fault.action
     ]
     for events in history.group_by("process", "read_start", "read", "read_end").values():
         start_time, end_time = events[0].time, events[-1].time
-        has_master = any(
-            outcomes[0].time < start_time and end_time < outcomes[-1].time for outcomes in masters
+        fault_time = max(
+            (fault.end_time for fault in disk_faults if fault.time <= end_time), default=-math.inf
         )
-        if has_master and not find_faults(disk_faults, start_time, end_time):
+        if any(fault_time < outcomes[0].time < start_time for outcomes in masters):
             yield events
 
 
@@ -52,8 +49,10 @@ def check_durability(history):
     """An acknowledged outcome is in every later read, and no acknowledged or read outcome ever changes."""
     final_reads = get_final_reads(history)
     outcomes = history.select("outcome")
-    observations = list(outcomes)
-    for events in find_reads_of_running_master(history):
+    observations = outcomes + [
+        read for read in history.select("read") if read.status in (SUCCESS, UNIT_FAILED)
+    ]
+    for events in find_complete_reads(history):
         observations += events[1:-1]
         read_units = {read.unit for read in events[1:-1]}
         if (
@@ -140,13 +139,19 @@ def check_failures(history):
 
 
 def check_resumption(history):
-    """A restarted master issues no unit whose outcome an earlier master acknowledged."""
+    """A restarted master issues no unit whose outcome an earlier master acknowledged.
+
+    It makes such a unit's input once, to compare it with the logged hash. To issue the unit takes a second call.
+    """
     outcomes = history.group_by("unit", "outcome")
+    checked_inputs = set()
     for event in history.select("input"):
         if any(
             outcome.process != event.process and outcome.time < event.time for outcome in outcomes[event.unit]
         ):
-            yield f"{event} follows {outcomes[event.unit][0]}"
+            if (event.process, event.unit) in checked_inputs:
+                yield f"{event} follows {outcomes[event.unit][0]}"
+            checked_inputs.add((event.process, event.unit))
 
 
 def check_reissue_bound(history):

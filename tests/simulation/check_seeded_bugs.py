@@ -26,15 +26,51 @@ BUGS = [
     (
         "commit without a replica",
         "result_log/replication/log_replicator.cc",
-        "replicas_.empty() ? UINT64_MAX : 0",
-        "UINT64_MAX",
+        "return has_token ? entry->second.acknowledged_position : 0;",
+        "return UINT64_MAX;",
+    ),
+    (
+        "a holder with a new token acknowledges",
+        "result_log/replication/log_replicator.cc",
+        "&& entry->second.summary->token == token;",
+        ";",
+    ),
+    (
+        "a rolled-back holder keeps its token",
+        "result_log/storage/log_store.cc",
+        "has_lost_nothing ? memory.token",
+        "memory.token != 0 ? memory.token",
+    ),
+    (
+        "any two holders elect a master",
+        "result_log/replication/log_replicator_voters.cc",
+        "return absent_voters.empty() ||",
+        "return GetPresentHolders().size() > 1 || absent_voters.empty() ||",
+    ),
+    (
+        "an elected master keeps its own log",
+        "result_log/replication/log_replicator_recovery.cc",
+        "if (&latest == &local.history) return true;",
+        "if (local.history.Contains(SelectLatestLog(summaries).commit)) return true;",
+    ),
+    (
+        "voters change without the previous ones",
+        "result_log/storage/holder_set.cc",
+        "if (previous_voters.empty()) return value;",
+        "if (value > 0) return value;",
+    ),
+    (
+        "readers see uncommitted records",
+        "result_log/reader/log_snapshot.cc",
+        "std::min(bounds.commit_position, segments.GetSize())",
+        "segments.GetSize()",
     ),
     (
         "no fencing",
         "result_log/replication/log_replica.cc",
         "if (message.epoch < promise.epoch ||",
         "if (!is_request) master_connection_ = connection_id; "
-        "if (message.epoch != promise.epoch && !is_request) store_.SetPromise(message.epoch, 0, 0); "
+        "if (message.epoch != promise.epoch && !is_request) store_.SetPromise(message.epoch, 0); "
         "if (false &&",
     ),
     (

@@ -50,6 +50,7 @@ class Simulation {
       if (Draw(20) == 0) AppendSomething();
       if (Draw(100) == 0) CheckReader(DrawNode());
       if (Draw(400) == 0) Heal();
+      if (Draw(1000) == 0) RollBackOnlyWitness();
       for (size_t index = 0; index < Cluster::kNodeCount; ++index) {
         if (Draw(2) == 0) RunStep(index);
       }
@@ -286,6 +287,31 @@ class Simulation {
             !std::exchange(is_disk_lost_, true))
           LoseDisk(index);
     }
+  }
+
+  // The order of events that a rollback needs to do harm: while the master is cut off, two other holders save
+  // results, and one of those then returns to the old master with an earlier disk.
+  void RollBackOnlyWitness() {
+    Heal();
+    if (replica_count_ != 2 || testing::Test::HasFailure()) return;
+    const size_t old_master = master_index_, new_master = (old_master + 1) % 3,
+                 witness = (old_master + 2) % 3;
+    Trace("roll back the only witness", witness);
+    snapshots_[witness].CopyFrom(cluster_.GetNode(witness).disk, true);
+    cluster_.GetNode(old_master).is_isolated = true;
+    StartMaster(new_master);
+    cluster_.RunUntilIdle();
+    RunStep(new_master);
+    for (int count = 0; count < 10; ++count) AppendSomething();
+    cluster_.RunUntilIdle();
+    cluster_.GetNode(new_master).is_isolated = true;
+    cluster_.StopProcess(witness);
+    cluster_.GetNode(witness).disk.CopyFrom(snapshots_[witness], true);
+    is_disk_lost_ = true;
+    cluster_.ResetConnection(old_master, new_master);
+    cluster_.GetNode(old_master).is_isolated = false;
+    cluster_.StartReplica(witness);
+    cluster_.RunUntilIdle();
   }
 
   void LosePower(size_t index) {
