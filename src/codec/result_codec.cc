@@ -20,9 +20,6 @@ constexpr size_t kChecksumSize = 8;
 
 enum class Method : uint8_t { kVerbatim, kStored, kZstd, kDelta, kPrediction };
 
-// A frame carries the end of the batch's checksum.
-size_t GetFrameChecksumSize(size_t payload_size) { return payload_size <= 256 ? 4 : kChecksumSize; }
-
 // Returns nullopt unless the decoder would restore exactly these bytes from the parsed fields.
 std::optional<ResultBatch> ParseRestorableBatch(const SharedBytes& encoded) {
   try {
@@ -90,7 +87,7 @@ class StreamState {
     const size_t payload_size = batch->payload.size();
     headers_.Write(*batch, writer);
     writer.WriteVarint(payload_size);
-    writer.WriteRaw(encoded.view().last(GetFrameChecksumSize(payload_size)));
+    writer.WriteRaw(encoded.view().last(kChecksumSize));
     const size_t header_size = writer.bytes().size();
     if (method == Method::kStored) {
       writer.WriteRaw(batch->payload);
@@ -126,7 +123,7 @@ class StreamState {
     }
     ResultBatch batch = headers_.Read(reader);
     const size_t payload_size = reader.ReadVarint(kMaxCodedPayloadSize);
-    const ByteView checksum = reader.ReadRaw(GetFrameChecksumSize(payload_size));
+    const ByteView checksum = reader.ReadRaw(kChecksumSize);
     batch.payload = DecodePayload(method, batch, payload_size, reader);
     SharedBytes encoded = EncodeResultBatch(batch);
     if (!std::ranges::equal(encoded.view().last(checksum.size()), checksum)) ThrowChecksumMismatch();

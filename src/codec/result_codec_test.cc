@@ -203,6 +203,13 @@ TEST(ResultCodecTest, SourceTableIsBounded) {
   EXPECT_LE(frame_size, 16U + 10);
 }
 
+TEST(ResultCodecTest, SmallBatchCarriesItsWholeChecksum) {
+  const TypePtr type = MakeArrayType(CType::kByte, 4);
+  const SharedBytes batch = MakeBatch(*type, 0, {Bytes{1, 2, 3, 4}});
+  const Bytes frame = BatchEncoder().Encode(batch, CompressionLevel::kZstd);
+  EXPECT_FALSE(std::ranges::search(frame, batch.view().last(8)).empty());
+}
+
 TEST(ResultCodecTest, DamagedFramesAreRefusedOrHarmless) {
   const TypePtr type = MakeMixedType(ParseAbi("ppc32"));
   std::mt19937_64 random(4);
