@@ -104,6 +104,30 @@ class LinkBoundScenario:
 INCOMPRESSIBLE = LinkBoundScenario(Workload("random", 30_000, 0.25, 0.2, size=20_000), share_goal=97)
 
 
+def make_fast_link_scenario(megabits_per_second: float, goal: float | None) -> Scenario:
+    def run_fast_link(options: Options) -> Iterator[Figure]:
+        links = Links(megabits_per_second)
+        sites = (Site("x86", 0), Site("legacy", 32))
+        job = Job(Workload("depth", 150_000), sites, links, 60, is_spool_in_memory=True)
+        job = job.scale_length(options.scale)
+        # A slow link shows the ratio that the codec reaches when it is not the bottleneck.
+        reference = run_metacomm(replace(job, links=Links(10)).scale_length(0.08), options)
+        limit = links.bytes_per_second * reference.remote_count / reference.inbound_bytes
+        record = run_metacomm(job, options)
+        rate = record.compute_steady_rate(["legacy"])
+        result_size = describe_workload(job, options).result_size
+        yield Figure("steady remote rate", rate, "results/s")
+        yield Figure(
+            "result bytes per link byte", result_size * record.remote_count / record.inbound_bytes, "x"
+        )
+        yield Figure("limit at the ratio of a slow link", limit, "results/s")
+        yield Figure(SHARE_OF_LIMIT, 100 * rate / limit, "%", minimum=goal)
+        yield from report_resources(record)
+
+    run_fast_link.__doc__ = f"Depth grids from one site over an emulated link of {megabits_per_second} Mb/s."
+    return run_fast_link
+
+
 def run_packet_loss(options: Options) -> Iterator[Figure]:
     """Incompressible results with 1% packet loss, against the loss-free rate."""
     options = replace(options, should_emulate_links=False)
@@ -210,6 +234,8 @@ THROUGHPUT_SCENARIOS: dict[str, Scenario] = {
     "link-depth": LinkBoundScenario(Workload("depth", 160_000, 0.05, 0.2), 2).run_scenario,
     "link-mixed": LinkBoundScenario(Workload("mixed", 70_000, 0.1, 0.2), 2).run_scenario,
     "link-random": INCOMPRESSIBLE.run_scenario,
+    "link-depth-100": make_fast_link_scenario(100, 85),
+    "link-depth-1000": make_fast_link_scenario(1000, None),
     "link-loss": run_packet_loss,
     "tiny": run_tiny_units,
     "heavy-tail": run_heavy_tail,

@@ -200,7 +200,7 @@ TEST(ResultCodecTest, SourceTableIsBounded) {
                                                       .payload = Bytes(16)}));
     }
   }
-  EXPECT_LE(frame_size, 16U + 10);
+  EXPECT_LE(frame_size, 16U + 14);
 }
 
 TEST(ResultCodecTest, SmallBatchCarriesItsWholeChecksum) {

@@ -4,7 +4,7 @@
 
 #include "ensemble/site/gateway_node.h"
 #include "ensemble/site/gateway_storage.h"
-#include "gateway/server/compression_stage.h"
+#include "gateway/compression/compressed_streams.h"
 #include "gateway/server/link_totals.h"
 #include "liveness/running_clock.h"
 #include "transport/timer.h"
@@ -13,25 +13,8 @@
 namespace metacomm {
 namespace {
 
-// The router's queue of results is refilled up to this size.
-constexpr size_t kBulkQueueSize = size_t{256} << 10;
-constexpr size_t kEncoderQueueSize = size_t{3} << 20;
 constexpr Duration kMaxTickInterval = 100ms;
 constexpr Duration kMaxClockStep = 4 * kMaxTickInterval;
-
-// Whether the message goes from a sender to a receiver on the result path. A credit request follows the
-// batches through the decoder, so that a slow decoder holds back the sender.
-bool IsUpstreamMessage(const Message& message) {
-  return std::holds_alternative<Results>(message) || std::holds_alternative<CompressedResults>(message) ||
-         std::holds_alternative<TypeDefinition>(message) || std::holds_alternative<CommitCheck>(message) ||
-         std::holds_alternative<CreditRequest>(message);
-}
-
-size_t CountRemoteGateways(const JobDescription& job) {
-  size_t count = 0;
-  for (const SiteDescription& site : job.sites) count += site.gateways.size();
-  return count - job.sites[job.master_site].gateways.size();
-}
 
 }  // namespace
 
@@ -48,6 +31,13 @@ class EnsembleService::Implementation : private GatewayEnvironment {
         file_system_(disk.file_system),
         storage_(disk.file_system, context.data_directory, context.run.id),
         node_(context, *this, storage_.ReadState(), GetRunningTime()),
+        streams_(scheduler, context, router,
+                 {.deliver =
+                      [this](GatewayId gateway, Message message) {
+                        node_.HandleGatewayMessage(gateway, std::move(message), BeginEvent());
+                      },
+                  .on_progress = [this] { BeginEvent(); },
+                  .on_results_compressed = std::bind_front(&LinkTotals::RecordCompression, &link_totals_)}),
         submit_storage_task_(std::move(disk.submit_task)) {
     storage_.RecoverBatches(node_.relay());
     node_.inputs().RecoverInputs(file_system_);
@@ -71,12 +61,12 @@ class EnsembleService::Implementation : private GatewayEnvironment {
         {
             .on_session =
                 [this](GatewayId gateway) {
-                  streams_.erase(gateway);
+                  streams_.ResetStreams(gateway);
                   node_.HandleGatewaySession(gateway, BeginEvent());
                 },
             .on_message =
                 [this](GatewayId gateway, TrafficClass, const SharedBytes& bytes) {
-                  ReceiveFromGateway(gateway, DecodeMessage(bytes));
+                  streams_.HandleUncompressedMessage(gateway, DecodeMessage(bytes));
                 },
             .on_reachability_changed =
                 [this](GatewayId gateway) { node_.HandleReachabilityChange(gateway, BeginEvent()); },
@@ -88,13 +78,6 @@ class EnsembleService::Implementation : private GatewayEnvironment {
   ~Implementation() override { node_.relay().SpoolBatchesBefore(TimePoint::max()); }
 
  private:
-  // The codec's state for one incarnation of a gateway of another site.
-  struct Stream {
-    std::optional<EncoderStage> encoder;
-    std::optional<DecoderStage> decoder;
-    bool has_failed = false;
-  };
-
   TimePoint GetRunningTime() const { return clock_.GetTime(scheduler_.GetTime()); }
 
   void StartTickTimer(Duration interval) {
@@ -104,17 +87,14 @@ class EnsembleService::Implementation : private GatewayEnvironment {
 
   // While nothing happens, the ticks become rarer.
   void Tick() {
-    const bool is_active =
-        std::exchange(has_had_event_, false) || std::ranges::any_of(streams_, [](const auto& entry) {
-          return entry.second.encoder && entry.second.encoder->GetPendingSize() > 0;
-        });
+    const bool is_active = std::exchange(has_had_event_, false) || streams_.IsEncoding();
     StartTickTimer(is_active ? GatewayNode::kTickInterval : std::min(4 * tick_interval_, kMaxTickInterval));
     const bool was_paused = clock_.Update(scheduler_.GetTime()) > 0s;
     const TimePoint now = clock_.GetTime();
     if (was_paused) node_.HandlePause(now);
     node_.Tick(now);
     node_.Flush(now);
-    UpdateEncoders(now);
+    streams_.AdjustEncoders(now);
     if (node_.is_finished()) ProcessRecord::Attach().SetFinished();
   }
 
@@ -134,75 +114,18 @@ class EnsembleService::Implementation : private GatewayEnvironment {
     return GetRunningTime();
   }
 
-  void ReceiveFromGateway(GatewayId gateway, Message message) {
-    if (std::holds_alternative<CompressionFailure>(message)) {
-      streams_[gateway].encoder.reset();
-      streams_[gateway].has_failed = true;
-    }
-    if (gateway.site == context_.site || !context_.job.compression || !IsUpstreamMessage(message)) {
-      return node_.HandleGatewayMessage(gateway, std::move(message), BeginEvent());
-    }
-    std::optional<DecoderStage>& decoder = streams_[gateway].decoder;
-    if (!decoder)
-      decoder.emplace(scheduler_,
-                      [this, gateway](Message decoded) { ReceiveDecoded(gateway, std::move(decoded)); });
-    decoder->Decode(std::move(message));
-  }
-
-  void ReceiveDecoded(GatewayId gateway, Message message) {
-    if (std::holds_alternative<CompressionFailure>(message))
-      return SendToGateway(gateway, TrafficClass::kControl, message);
-    try {
-      node_.HandleGatewayMessage(gateway, std::move(message), BeginEvent());
-    } catch (const Error& error) {
-      if (error.code() != ErrorCode::kProtocol) throw;
-      LogMessage(error.what());
-    }
-  }
-
-  void SendToGateway(GatewayId gateway, TrafficClass traffic_class, const Message& message) {
-    EncodedMessage encoded = EncodeMessage(message);
-    router_.SendMessage(gateway, Service::kEnsemble, traffic_class, encoded.header, std::move(encoded.tail));
-  }
-
-  void UpdateEncoders(TimePoint now) {
-    for (auto& [gateway, stream] : streams_) {
-      if (!stream.encoder) continue;
-      stream.encoder->AdjustLevel(router_.GetBacklogSize(gateway, TrafficClass::kBulk),
-                                  router_.GetLinkStatistics(gateway.site).estimated_capacity, now);
-      const auto [size, compressed_size] = stream.encoder->TakeSizes();
-      link_totals_.RecordCompression(gateway.site, size, compressed_size);
-    }
-  }
-
   void Send(const Peer& peer, TrafficClass traffic_class, const Message& message) override {
     if (const auto* client = std::get_if<ClientId>(&peer)) {
       EncodedMessage encoded = EncodeMessage(message);
       return rank_server_.Send(*client, FrameType::kEnsemble, encoded.header, std::move(encoded.tail));
     }
-    const GatewayId gateway = std::get<GatewayId>(peer);
-    Stream& stream = streams_[gateway];
-    if (gateway.site == context_.site || !context_.job.compression || stream.has_failed ||
-        traffic_class != TrafficClass::kBulk || !IsUpstreamMessage(message)) {
-      return SendToGateway(gateway, traffic_class, message);
-    }
-    if (!stream.encoder) {
-      stream.encoder.emplace(scheduler_, ChooseHistorySize(CountRemoteGateways(context_.job)),
-                             [this, gateway](const Message& encoded) {
-                               SendToGateway(gateway, TrafficClass::kBulk, encoded);
-                               BeginEvent();
-                             });
-    }
-    stream.encoder->Encode(message);
+    streams_.Send(std::get<GatewayId>(peer), traffic_class, message);
   }
 
   // The master's credit alone bounds the queue of its connection.
   bool CanSendBulk(const Peer& peer) override {
     const auto* gateway = std::get_if<GatewayId>(&peer);
-    if (gateway == nullptr) return true;
-    const std::optional<EncoderStage>& encoder = streams_[*gateway].encoder;
-    return router_.GetQueuedSize(*gateway, TrafficClass::kBulk) < kBulkQueueSize &&
-           (!encoder || encoder->GetPendingSize() < kEncoderQueueSize);
+    return gateway == nullptr || streams_.CanSendBulk(*gateway);
   }
 
   bool IsReachable(GatewayId gateway) override { return router_.IsReachable(gateway); }
@@ -265,7 +188,7 @@ class EnsembleService::Implementation : private GatewayEnvironment {
   Timer tick_timer_{scheduler_};
   Duration tick_interval_ = kMaxTickInterval;
   bool has_had_event_ = false;  // Since the tick timer started.
-  std::map<GatewayId, Stream> streams_;
+  CompressedStreams streams_;
   std::function<void(std::function<void()>)> submit_storage_task_;
 };
 

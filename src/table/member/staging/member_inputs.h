@@ -1,23 +1,11 @@
 // The input of one unit: a row and, with --input, the member's own files from the master's host.
 #pragma once
 
+#include "ensemble/protocol/member_input.h"
 #include "table/input/text_template.h"
 #include "table/member/staging/named_files.h"
 
 namespace metacomm {
-
-struct MemberInput {
-  struct File {
-    std::string target;
-    bool is_executable = false;
-    SharedBytes contents;
-    METACOMM_FIELDS(target, is_executable, contents)
-  };
-  SharedBytes packed_row;
-  std::set<std::string> directories;
-  std::vector<File> files;
-  METACOMM_FIELDS(packed_row, directories, files)
-};
 
 // Splits "SOURCE[:TARGET]". Without a TARGET, the result has an empty one.
 MemberInputOption ParseMemberInputOption(const std::string& text);

@@ -1,4 +1,4 @@
-#include "gateway/server/compression_control.h"
+#include "gateway/compression/compression_control.h"
 
 #include <algorithm>
 #include <array>
@@ -19,20 +19,45 @@ constexpr int kMaxRaiseInterval = 40;
 constexpr int kIdlePeriodCount = 20;
 // By level: the ratio of the next lower level over its own. Above that link utilization, stepping down loses.
 constexpr std::array<double, 6> kBreakEvenUtilization = {0, 0.6, 0.85, 0.5, 0.85, 0.95};
+// A lane is dropped after this many periods in which the others could have done its work at this load.
+constexpr int kSpareLanePeriodCount = 10;
+constexpr double kMaxLaneUtilization = 0.7;
 
 }  // namespace
 
 void CompressionControl::AddSample(const Sample& sample, TimePoint now) {
-  busy_count_ += sample.is_encoder_busy;
-  starved_count_ += sample.is_encoder_busy && sample.link_queue_size < kAmpleLinkQueueSize / 4;
+  lane_count_ = std::min(lane_count_, sample.max_lane_count);
+  // Parts are delivered in order, so among several lanes one waits at times.
+  const bool is_busy = 4 * sample.busy_lane_count >= 3 * lane_count_;
+  busy_lane_sum_ += sample.busy_lane_count;
+  busy_count_ += is_busy;
+  starved_count_ += is_busy && sample.link_queue_size < kAmpleLinkQueueSize / 4;
   ample_count_ += sample.link_queue_size >= kAmpleLinkQueueSize;
   if (++sample_count_ < kSamplesPerPeriod) return;
   const double output_rate =
       static_cast<double>(sample.output_size - start_output_size_) / ToSeconds(now - start_time_);
-  ChooseLevel(sample.link_capacity > 0 ? output_rate / sample.link_capacity : 0);
+  const double link_utilization = sample.link_capacity > 0 ? output_rate / sample.link_capacity : 0;
+  if (!ChooseLaneCount(sample.max_lane_count, link_utilization)) ChooseLevel(link_utilization);
+  busy_lane_sum_ = 0;
   start_time_ = now;
   start_output_size_ = sample.output_size;
   sample_count_ = busy_count_ = starved_count_ = ample_count_ = 0;
+}
+
+bool CompressionControl::ChooseLaneCount(size_t max_lane_count, double link_utilization) {
+  const bool has_spare_lane = static_cast<double>(busy_lane_sum_) <
+                              kMaxLaneUtilization * kSamplesPerPeriod * static_cast<double>(lane_count_ - 1);
+  spare_lane_period_count_ = has_spare_lane ? spare_lane_period_count_ + 1 : 0;
+  if (spare_lane_period_count_ == kSpareLanePeriodCount) {
+    spare_lane_period_count_ = 0;
+    --lane_count_;
+  }
+  if (starved_count_ < kMostSamples || lane_count_ == max_lane_count ||
+      level_ == CompressionLevel::kSlowPrediction) {
+    return false;
+  }
+  lane_count_ = std::min(link_utilization < 0.5 ? 2 * lane_count_ : lane_count_ + 1, max_lane_count);
+  return true;
 }
 
 void CompressionControl::ChooseLevel(double link_utilization) {
@@ -41,10 +66,10 @@ void CompressionControl::ChooseLevel(double link_utilization) {
   idle_period_count_ = busy_count_ <= 1 ? std::min(idle_period_count_ + 1, kIdlePeriodCount) : 0;
   starved_period_count_ = starved_count_ >= kMostSamples ? starved_period_count_ + 1 : 0;
   const bool is_link_full = ample_count_ >= kMostSamples;
-  const bool may_raise =
-      level_ < CompressionLevel::kPrediction
-          ? is_link_full || idle_period_count_ >= kIdlePeriodCount
-          : level_ == CompressionLevel::kPrediction && is_link_full && busy_count_ <= kFewSamples;
+  const bool may_raise = level_ < CompressionLevel::kPrediction
+                             ? is_link_full || idle_period_count_ >= kIdlePeriodCount
+                             : level_ == CompressionLevel::kPrediction && is_link_full &&
+                                   busy_count_ <= kFewSamples && lane_count_ == 1;
   if (starved_period_count_ > 0) {
     if (index == 0 ||
         (link_utilization >= kBreakEvenUtilization[index] && starved_period_count_ < kMaxStarvedPeriodCount))
@@ -54,7 +79,7 @@ void CompressionControl::ChooseLevel(double link_utilization) {
     // A raise that had to be undone at once is tried ever more rarely.
     if (std::exchange(is_raise_on_trial_, false))
       raise_interval_ = std::min(4 * raise_interval_, kMaxRaiseInterval);
-  } else if (may_raise && periods_since_raise_ >= raise_interval_) {
+  } else if (may_raise && level_ < max_level_ && periods_since_raise_ >= raise_interval_) {
     ++index;
     periods_since_raise_ = idle_period_count_ = 0;
     is_raise_on_trial_ = true;

@@ -1,4 +1,4 @@
-#include "gateway/server/compression_control.h"
+#include "gateway/compression/compression_control.h"
 
 #include <gtest/gtest.h>
 
@@ -9,7 +9,7 @@ namespace {
 
 // Models a sender with unlimited results for a minute. Returns the input bytes per second that cross the
 // link.
-double MeasureThroughput(double link_rate, double cpu_share) {
+double MeasureThroughput(double link_rate, double cpu_share, size_t max_lane_count = 1) {
   constexpr double kRatios[] = {1, 1.8, 2.1, 4, 4.5, 4.7};
   constexpr double kSpeeds[] = {3e9, 300e6, 200e6, 70e6, 40e6, 15e6};
   constexpr double kQueueLimit = 256 << 10, kStepSeconds = 0.01;
@@ -17,7 +17,8 @@ double MeasureThroughput(double link_rate, double cpu_share) {
   double queue_size = 0, output_size = 0, input_size = 0, busy_share = 0, capacity = 0;
   for (int step = 0; step < 6000; ++step) {
     const auto level = static_cast<size_t>(control.level());
-    const double possible_size = kSpeeds[level] * cpu_share * kStepSeconds / kRatios[level];
+    const double possible_size = kSpeeds[level] * cpu_share * static_cast<double>(control.lane_count()) *
+                                 kStepSeconds / kRatios[level];
     const double size = std::min(possible_size, kQueueLimit + link_rate * kStepSeconds - queue_size);
     queue_size = std::max(0.0, queue_size + size - link_rate * kStepSeconds);
     output_size += size;
@@ -26,9 +27,9 @@ double MeasureThroughput(double link_rate, double cpu_share) {
     busy_share += size / possible_size;
     const bool is_busy = busy_share >= 1;
     busy_share -= is_busy;
-    control.AddSample(
-        {is_busy, static_cast<size_t>(queue_size), static_cast<uint64_t>(output_size), capacity},
-        TimePoint(10ms * step));
+    control.AddSample({is_busy ? control.lane_count() : 0, static_cast<size_t>(queue_size),
+                       static_cast<uint64_t>(output_size), capacity, max_lane_count},
+                      TimePoint(10ms * step));
   }
   return input_size / 60;
 }
@@ -42,6 +43,20 @@ TEST(CompressionControlTest, FastLinkGetsNoCompression) { EXPECT_GT(MeasureThrou
 TEST(CompressionControlTest, StarvedEncoderKeepsPredictingWhileThatIsFaster) {
   // The fast predictor fills 70% of the link, and still carries a third more than the next level.
   EXPECT_GT(MeasureThroughput(2.5e6, 0.1), 0.95 * 7e6);
+}
+
+TEST(CompressionControlTest, LanesKeepTheRatioOnALinkThatOneCannotFill) {
+  EXPECT_GT(MeasureThroughput(30e6, 1, 4), 0.97 * 30e6 * 4.5);
+}
+
+TEST(CompressionControlTest, FullLinkGetsOneLane) {
+  CompressionControl control;
+  for (int step = 0; step < 20; ++step)
+    control.AddSample({control.lane_count(), 0, 0, 0, 4}, TimePoint(10ms * step));
+  EXPECT_EQ(control.lane_count(), 4);
+  for (int step = 20; step < 400; ++step)
+    control.AddSample({0, 256 << 10, 0, 1e6, 4}, TimePoint(10ms * step));
+  EXPECT_EQ(control.lane_count(), 1);
 }
 
 }  // namespace

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <sched.h>
+
+#include <cstddef>
+
+namespace metacomm {
+
+// The processors on which this thread may run.
+inline size_t CountUsableProcessors() {
+  cpu_set_t processors;
+  return sched_getaffinity(0, sizeof processors, &processors) == 0 ? CPU_COUNT(&processors) : 1;
+}
+
+}  // namespace metacomm

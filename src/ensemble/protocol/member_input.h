@@ -1,0 +1,24 @@
+#pragma once
+
+#include <set>
+
+#include "base/serialization.h"
+
+namespace metacomm {
+
+// The input of a table's member that has files of its own, as an array of bytes. Gateways compress each file
+// separately.
+struct MemberInput {
+  struct File {
+    std::string target;
+    bool is_executable = false;
+    SharedBytes contents;
+    METACOMM_FIELDS(target, is_executable, contents)
+  };
+  SharedBytes packed_row;
+  std::set<std::string> directories;
+  std::vector<File> files;
+  METACOMM_FIELDS(packed_row, directories, files)
+};
+
+}  // namespace metacomm

@@ -1,0 +1,20 @@
+// Finds the inputs and files in an encoded message, so that the codec can predict each from its like.
+#pragma once
+
+#include "ensemble/protocol/messages.h"
+
+namespace metacomm {
+
+// A smaller part is sent as it is.
+constexpr size_t kMinCodedPartSize = 256;
+
+struct MessagePart {
+  SharedBytes bytes;  // At most kMaxFilePartSize.
+  uint64_t series_id = 0;
+  uint64_t offset = 0;  // In its input or file.
+};
+
+// Returns consecutive parts that make up `tail`, the tail of the encoded `message`.
+std::vector<MessagePart> SplitMessageTail(const Message& message, const SharedBytes& tail);
+
+}  // namespace metacomm

@@ -1,0 +1,122 @@
+#include "gateway/compression/stream_encoder.h"
+
+namespace metacomm {
+namespace {
+
+// Three parts of the maximum size, so that a lane does not wait for the scheduler's thread.
+constexpr size_t kLaneQueueSize = size_t{3} << 20;
+
+Bytes EncodeVarint(uint64_t value, ByteView suffix = {}) {
+  ByteWriter writer;
+  writer.WriteVarint(value);
+  writer.WriteRaw(suffix);
+  return writer.TakeBytes();
+}
+
+}  // namespace
+
+StreamEncoder::StreamEncoder(EventScheduler& scheduler, Options options, Link link)
+    : options_(options),
+      link_(std::move(link)),
+      control_(options.max_level),
+      level_(control_.level()),
+      tasks_(scheduler) {}
+
+void StreamEncoder::Send(const Message& message) {
+  const EncodedMessage& encoded = unconfirmed_messages_.emplace_back(EncodeMessage(message));
+  if (const auto* results = std::get_if<Results>(&message)) {
+    waiting_parts_.push_back({RecordKind::kResults, EncodeVarint(results->batch_id), {results->tail}});
+  } else if (encoded.tail.size() < kMinCodedPartSize) {
+    waiting_parts_.push_back({RecordKind::kPlainMessage, encoded.header, {encoded.tail}});
+  } else {
+    waiting_parts_.push_back({RecordKind::kMessageStart, EncodeVarint(encoded.tail.size(), encoded.header)});
+    for (MessagePart& part : SplitMessageTail(message, encoded.tail)) {
+      const bool is_coded = part.bytes.size() >= kMinCodedPartSize;
+      waiting_parts_.push_back(
+          {is_coded ? RecordKind::kCodedPart : RecordKind::kPlainPart, {}, std::move(part)});
+    }
+  }
+  EncodeWaitingMessages();
+}
+
+bool StreamEncoder::HasRoom() const {
+  return tasks_.pending_size() < control_.lane_count() * kLaneQueueSize && link_.has_room();
+}
+
+void StreamEncoder::EncodeWaitingMessages() {
+  for (; !waiting_parts_.empty() && HasRoom(); waiting_parts_.pop_front())
+    Encode(std::move(waiting_parts_.front()));
+}
+
+size_t StreamEncoder::SelectLane() const {
+  size_t best_index = 0;
+  for (size_t index = 1; index < control_.lane_count(); ++index) {
+    if (tasks_.GetLaneLoad(index) < tasks_.GetLaneLoad(best_index)) best_index = index;
+  }
+  return best_index;
+}
+
+void StreamEncoder::Encode(WaitingPart waiting) {
+  const size_t size = waiting.part.bytes.size();
+  if (waiting.kind == RecordKind::kCodedPart && level_ == CompressionLevel::kNone)
+    waiting.kind = RecordKind::kPlainPart;
+  // A type applies from its position in the stream, so the ends agree on the types of every batch.
+  if (waiting.kind == RecordKind::kPlainMessage)
+    types_.AddDefinition(DecodeMessage(EncodedMessage{waiting.header, waiting.part.bytes}.Join()));
+  if (waiting.kind != RecordKind::kResults && waiting.kind != RecordKind::kCodedPart) {
+    return tasks_.Append(size, [this, waiting = std::move(waiting)] {
+      SendRecord(waiting.kind, 0, waiting.header, waiting.part.bytes);
+    });
+  }
+  const size_t lane_index = SelectLane();
+  while (lanes_.size() <= lane_index) {
+    const size_t history_size = lanes_.empty() ? options_.history_size : kExtraLaneHistorySize;
+    lanes_.push_back(std::make_shared<Lane>(BatchEncoder(history_size), FileEncoder(history_size)));
+  }
+  tasks_.Submit(lane_index, size,
+                [this, lane_index, lane = lanes_[lane_index], types = types_, waiting = std::move(waiting)] {
+                  const MessagePart& part = waiting.part;
+                  const bool is_results = waiting.kind == RecordKind::kResults;
+                  types.AddTo(lane->results);
+                  SharedBytes frame =
+                      is_results ? lane->results.Encode(part.bytes, level_)
+                                 : lane->files.Encode(part.bytes, level_, part.series_id, part.offset);
+                  return [this, lane_index, is_results, waiting, frame = std::move(frame)] {
+                    if (is_results) {
+                      result_sizes_.first += waiting.part.bytes.size();
+                      result_sizes_.second += frame.size();
+                    }
+                    SendRecord(waiting.kind, lane_index, waiting.header, frame);
+                  };
+                });
+}
+
+void StreamEncoder::SendRecord(RecordKind kind, size_t lane_index, Bytes header, SharedBytes body) {
+  header.insert(header.begin(), static_cast<uint8_t>(static_cast<size_t>(kind) * kMaxLaneCount + lane_index));
+  output_size_ += header.size() + body.size();
+  link_.send_record(header, std::move(body));
+}
+
+void StreamEncoder::HandleFeedback(const StreamFeedback& feedback) {
+  if (feedback.message_count - confirmed_count_ > unconfirmed_messages_.size()) {
+    throw Error(ErrorCode::kProtocol, "a decoder confirms message " + std::to_string(feedback.message_count) +
+                                          ", which is not in transit");
+  }
+  for (; confirmed_count_ < feedback.message_count; ++confirmed_count_) unconfirmed_messages_.pop_front();
+  granted_lane_count_ = feedback.max_lane_count;
+}
+
+void StreamEncoder::AdjustEffort(size_t link_queue_size, double link_capacity, size_t max_lane_count,
+                                 TimePoint now) {
+  max_lane_count = std::clamp<size_t>(std::min(max_lane_count, granted_lane_count_), 1, kMaxLaneCount);
+  size_t busy_lane_count = 0;
+  for (size_t index = 0; index < control_.lane_count(); ++index)
+    busy_lane_count += tasks_.GetLaneLoad(index) > 0;
+  control_.AddSample({busy_lane_count, link_queue_size, output_size_, link_capacity, max_lane_count}, now);
+  level_ = control_.level();
+  if (lanes_.size() <= max_lane_count) return;
+  lanes_.resize(max_lane_count);
+  tasks_.Append(0, [this, max_lane_count] { SendRecord(RecordKind::kLastLane, max_lane_count - 1, {}, {}); });
+}
+
+}  // namespace metacomm

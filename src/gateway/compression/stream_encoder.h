@@ -1,0 +1,74 @@
+#pragma once
+
+#include "gateway/compression/compression_control.h"
+#include "gateway/compression/message_parts.h"
+#include "gateway/compression/ordered_tasks.h"
+#include "gateway/compression/stream_format.h"
+
+namespace metacomm {
+
+// The history of each lane after the first.
+constexpr size_t kExtraLaneHistorySize = size_t{16} << 20;
+
+// Turns the bulk messages for one gateway of another site into records, on as many threads as the link needs.
+// It retains each message until the StreamDecoder has confirmed it.
+class StreamEncoder {
+ public:
+  struct Options {
+    size_t history_size = kDefaultHistorySize;  // Of the first lane.
+    CompressionLevel max_level = CompressionLevel::kSlowPrediction;
+  };
+  struct Link {
+    std::function<void(ByteView header, SharedBytes body)> send_record;
+    std::function<bool()> has_room;  // Call EncodeWaitingMessages when this may have become true.
+  };
+
+  StreamEncoder(EventScheduler& scheduler, Options options, Link link);
+
+  void Send(const Message& message);
+  void EncodeWaitingMessages();
+  // Whether another message would be encoded at once.
+  bool CanEncode() const { return waiting_parts_.empty() && HasRoom(); }
+  bool IsBusy() const { return !tasks_.empty() || !waiting_parts_.empty(); }
+
+  // Throws kProtocol.
+  void HandleFeedback(const StreamFeedback& feedback);
+  const std::deque<EncodedMessage>& unconfirmed_messages() const { return unconfirmed_messages_; }
+
+  // Call it about every 10 ms, with the state of the link and the lanes that this gateway can afford.
+  void AdjustEffort(size_t link_queue_size, double link_capacity, size_t max_lane_count, TimePoint now);
+  // The size of the results that were compressed since the previous call, before and after.
+  std::pair<uint64_t, uint64_t> TakeResultSizes() { return std::exchange(result_sizes_, {}); }
+
+ private:
+  struct Lane {
+    BatchEncoder results;
+    FileEncoder files;
+  };
+  struct WaitingPart {
+    RecordKind kind = RecordKind::kPlainPart;
+    Bytes header;  // It follows the record's first byte.
+    MessagePart part;
+  };
+
+  bool HasRoom() const;
+  void Encode(WaitingPart waiting);
+  size_t SelectLane() const;
+  void SendRecord(RecordKind kind, size_t lane_index, Bytes header, SharedBytes body);
+
+  const Options options_;
+  const Link link_;
+  StreamTypes types_;
+  std::deque<WaitingPart> waiting_parts_;
+  std::deque<EncodedMessage> unconfirmed_messages_;
+  uint64_t confirmed_count_ = 0;
+  size_t granted_lane_count_ = 1;
+  std::vector<std::shared_ptr<Lane>> lanes_;
+  CompressionControl control_;
+  std::atomic<CompressionLevel> level_;
+  uint64_t output_size_ = 0;
+  std::pair<uint64_t, uint64_t> result_sizes_;
+  OrderedTasks tasks_;  // Last, because its threads read the other members.
+};
+
+}  // namespace metacomm
