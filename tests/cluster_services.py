@@ -65,6 +65,13 @@ class SshServer:
         } | settings
 
 
+def write_jump_configuration(workspace, login, server, route):
+    """Returns an ssh_config in which `server` serves the hosts n*, which `route` reaches through `login`."""
+    sections = {"login": login.command[2].read_text(), "n*": server.command[2].read_text() + route}
+    text = "".join(f"Host {name}\nHostName 127.0.0.2\n{lines}\n" for name, lines in sections.items())
+    return workspace.write_file("jump_config", text)
+
+
 class SlurmCluster:
     """The nodes node1 to node3, with two processors each."""
 

@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from cluster_services import SshServer
+from cluster_services import SshServer, write_jump_configuration
 from harness import wait_until
 from launcher_support import (
     assign_ports,
@@ -90,13 +90,6 @@ def test_mpi_output_and_exit_status_cross_ssh(workspace, configuration, compile_
         "mpiexec.metacomm", "--config", configuration, program, "fail", expected_status=5
     )
     assert "rank 5 of 6 at away has 15" in completed.stdout
-
-
-def write_jump_configuration(workspace, login, server, route):
-    """Returns an ssh_config in which `server` serves the hosts n*, which `route` reaches through `login`."""
-    sections = {"login": login.command[2].read_text(), "n*": server.command[2].read_text() + route}
-    text = "".join(f"Host {name}\nHostName 127.0.0.2\n{lines}\n" for name, lines in sections.items())
-    return workspace.write_file("jump_config", text)
 
 
 @pytest.mark.parametrize("executable", ["ssh", "/usr/bin/ssh"])
