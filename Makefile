@@ -2,6 +2,7 @@
 
 BUILD_DIRECTORY ?= build
 PREFIX ?= /usr/local
+ARCH ?= $(shell uname -m)
 # Debian's interpreter, because it sees the python3-* packages.
 PYTHON ?= /usr/bin/python3
 JOB_COUNT ?= $(shell nproc)
@@ -11,7 +12,7 @@ PYTEST_WORKER_COUNT ?= $(shell echo $$(($(JOB_COUNT) < 8 ? 2 : $(JOB_COUNT) / 4)
 STAGE_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/stage
 CMAKE_OPTIONS += $(if $(wildcard $(BUILD_DIRECTORY)/CMakeCache.txt),,-G Ninja)
 
-.PHONY: build build-cross build-tests clean demo dependencies end-to-end-tests install lint packages sanitize test unit-tests test-s390x
+.PHONY: build build-cross build-tests clean demo dependencies end-to-end-tests install lint packages portable sanitize test unit-tests test-portable test-s390x
 .NOTPARALLEL:
 
 build:
@@ -40,6 +41,11 @@ packages: build
 	scripts/install_dependencies.sh package
 	packaging/build_packages.sh $(BUILD_DIRECTORY) $(BUILD_DIRECTORY)/packages
 
+# ARCH is x86_64, aarch64 or ppc32.
+portable:
+	scripts/install_dependencies.sh build portable
+	JOB_COUNT=$(JOB_COUNT) packaging/portable/build_tarball.sh $(ARCH) $(BUILD_DIRECTORY)
+
 demo: build
 	$(PYTHON) examples/flood_ensemble/demo.py --build-directory $(BUILD_DIRECTORY)
 
@@ -57,6 +63,16 @@ test-s390x: build-tests
 	METACOMM_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) METACOMM_PREFIX=$(STAGE_DIRECTORY) \
 	  METACOMM_S390X_GATEWAY=$(abspath $(BUILD_DIRECTORY))/s390x/bin/metacomm \
 	  $(PYTHON) -m pytest tests/test_big_endian_gateway.py
+
+# Also links with GCC 7 and glibc 2.17, from conda-forge.
+OLD_COMPILERS := $(abspath $(BUILD_DIRECTORY))/portable/old-compilers
+test-portable: build-tests
+	$(MAKE) portable ARCH=x86_64
+	$(MAKE) portable ARCH=ppc32
+	test -d $(OLD_COMPILERS) || micromamba create --quiet --yes --prefix $(OLD_COMPILERS) --channel conda-forge \
+	  gcc_impl_linux-64=7 gfortran_impl_linux-64=7 sysroot_linux-64=2.17
+	METACOMM_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) METACOMM_PREFIX=$(STAGE_DIRECTORY) \
+	  METACOMM_OLD_COMPILERS=$(OLD_COMPILERS) $(PYTHON) -m pytest --numprocesses $(PYTEST_WORKER_COUNT) tests/test_portable.py
 
 lint: build-tests
 	scripts/install_dependencies.sh lint

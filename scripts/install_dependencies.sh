@@ -1,6 +1,6 @@
 #!/bin/bash
 # Installs the missing Debian 12 packages of the given groups.
-# Usage: scripts/install_dependencies.sh [build] [package] [test] [lint] [sanitize] [benchmark]    (default: build)
+# Usage: scripts/install_dependencies.sh [build] [package] [portable] [test] [lint] [sanitize] [benchmark]    (default: build)
 set -euo pipefail
 
 build_packages=(
@@ -27,6 +27,14 @@ build_packages=(
 packaging_packages=(
   dpkg-dev
 )
+portable_packages=(
+  dpkg-dev
+  g++-aarch64-linux-gnu
+  g++-powerpc-linux-gnu
+  gfortran-aarch64-linux-gnu
+  gfortran-powerpc-linux-gnu
+  perl
+)
 test_packages=(
   chromium
   chromium-driver
@@ -45,7 +53,7 @@ test_packages=(
   munge
   netcdf-bin
   openssh-client
-  openssh-server tcsh
+  openssh-server
   python3-matplotlib
   python3-netcdf4
   python3-pip
@@ -61,6 +69,7 @@ test_packages=(
   slurm-client
   slurmctld
   slurmd
+  tcsh
 )
 lint_packages=(
   clang-format-19
@@ -128,12 +137,13 @@ for group in "${@:-build}"; do
   case $group in
     build) packages+=("${build_packages[@]}") ;;
     package) packages+=("${packaging_packages[@]}") ;;
+    portable) packages+=("${portable_packages[@]}") ;;
     test) packages+=("${test_packages[@]}") ;;
     lint) packages+=("${lint_packages[@]}") ;;
     sanitize) packages+=("${sanitizer_packages[@]}") ;;
     benchmark) packages+=("${benchmark_packages[@]}") ;;
     *)
-      echo "Unknown group '$group'; expected build, package, test, lint, sanitize or benchmark." >&2
+      echo "Unknown group '$group'; expected build, package, portable, test, lint, sanitize or benchmark." >&2
       exit 2
       ;;
   esac

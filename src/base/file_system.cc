@@ -2,25 +2,23 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
 #include <algorithm>
-#include <array>
 #include <cerrno>
 #include <climits>
 #include <cstring>
 #include <filesystem>
 #include <random>
 
-#include "base/checksum.h"
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "base/large_buffer.h"
 #include "base/pinned_directory.h"
 #include "base/process_lock.h"
-#include "base/serialization.h"
 
 namespace metacomm {
 namespace {
@@ -99,28 +97,13 @@ class PosixFile : public File {
   }
 
   bool TryLock() override {
+    constexpr int kSetDescriptionLock = 37;  // F_OFD_SETLK, from Linux 3.15.
     struct flock lock = {.l_type = F_WRLCK, .l_whence = SEEK_SET};
-    if (fcntl(descriptor_.get(), F_OFD_SETLK, &lock) == 0) return true;
+    if (fcntl(descriptor_.get(), kSetDescriptionLock, &lock) == 0) return true;
+    if (errno == EINVAL && flock(descriptor_.get(), LOCK_EX | LOCK_NB) == 0) return true;
     if (errno == ENOSYS || errno == ENOLCK || errno == EOPNOTSUPP) return true;
     if (errno != EAGAIN && errno != EACCES) ThrowSystemError("lock " + path_);
     return false;
-  }
-
-  bool IsLockedByOther() override {
-    struct flock lock = {.l_type = F_RDLCK, .l_whence = SEEK_SET};
-    return fcntl(descriptor_.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
-  }
-
-  // Inode numbers are reused, so the creation time is included where the file system records it.
-  uint64_t GetIdentity() override {
-    std::array<uint64_t, 3> values = {GetStatus().st_ino, 0, 0};
-    struct statx status{};
-    if (statx(descriptor_.get(), "", AT_EMPTY_PATH, STATX_BTIME, &status) == 0 &&
-        (status.stx_mask & STATX_BTIME) != 0) {
-      values[1] = status.stx_btime.tv_sec;
-      values[2] = status.stx_btime.tv_nsec;
-    }
-    return ComputeChecksum(Serialize(values)) | 1;
   }
 
  private:

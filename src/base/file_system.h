@@ -36,9 +36,6 @@ class File : public Storage {
   // Takes an exclusive lock until this object is destroyed. Returns false if another File holds it. A cluster
   // file system may keep locks per host, or have none and so always grant them; see ProcessLock.
   virtual bool TryLock() = 0;
-  virtual bool IsLockedByOther() = 0;
-  // Returns a nonzero value that survives a rename or a reboot, and differs for a copy of the file.
-  virtual uint64_t GetIdentity() = 0;
 };
 
 enum class OpenMode {

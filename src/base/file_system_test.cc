@@ -60,20 +60,8 @@ TEST_F(PosixFileSystemTest, LockEndsWithItsFile) {
   const auto second = file_system_.OpenFile(path_, OpenMode::kWrite);
   ASSERT_TRUE(first->TryLock());
   EXPECT_FALSE(second->TryLock());
-  EXPECT_TRUE(file_system_.OpenFile(path_, OpenMode::kRead)->IsLockedByOther());
   first.reset();
   EXPECT_TRUE(second->TryLock());
-}
-
-TEST_F(PosixFileSystemTest, IdentitySurvivesRenameButNotCopy) {
-  const auto get_identity = [&](const std::string& path) {
-    return file_system_.OpenFile(path, OpenMode::kWrite)->GetIdentity();
-  };
-  const uint64_t identity = get_identity(path_);
-  std::filesystem::copy(path_, path_ + ".copy");
-  file_system_.RenameFile(path_, path_ + ".renamed");
-  EXPECT_EQ(get_identity(path_ + ".renamed"), identity);
-  EXPECT_NE(get_identity(path_ + ".copy"), identity);
 }
 
 TEST_F(PosixFileSystemTest, WritesManyPartsPastFourGibibytes) {

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "cli/command.h"
+#include "cli/portable_start.h"
 #include "launcher/ssh/ssh_wrapper.h"
 #include "launcher/takeover/holder_directory.h"
 
@@ -88,6 +89,7 @@ CommandRegistration::CommandRegistration(const char* name, const char* descripti
 int main(int argument_count, char** arguments) {
   try {
     metacomm::ExecuteSshIfWrapper(argument_count, arguments);
+    metacomm::AdaptToHost(arguments);
     return metacomm::RunCommandLine(argument_count, arguments);
   } catch (const std::exception& exception) {
     std::fprintf(stderr, "metacomm: %s\n", exception.what());

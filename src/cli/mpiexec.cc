@@ -7,6 +7,7 @@
 #include <regex>
 
 #include "cli/command.h"
+#include "launcher/ssh/deployment.h"
 #include "launcher/ssh/ssh_wrapper.h"
 #include "launcher/supervisor/run.h"
 
@@ -236,6 +237,7 @@ int RunMpiexec(const CommandLine& command_line) {
   const TemporaryDirectory directory;
   options.output_directory = directory.path();
   options.program = has_one_program ? first.program : MakeSelectingCommand(arguments);
+  DeployToSites(options.config, options.program);
   options.is_quiet = options.is_temporary = options.is_mpiexec = true;
   return RunJob(options);
 }

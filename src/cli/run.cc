@@ -7,6 +7,7 @@
 #include "launcher/config/job_files.h"
 #include "launcher/config/layout.h"
 #include "launcher/preflight/preflight.h"
+#include "launcher/ssh/deployment.h"
 
 namespace metacomm {
 namespace {
@@ -57,6 +58,7 @@ std::function<RunOptions()> AddJobOptions(CLI::App& command) {
         throw Error(ErrorCode::kInvalidArgument,
                     "--unit-timeout must be at least " + FormatDuration(kMinUnitTimeout));
     }
+    DeployToSites(options.config, options.program);
     apply_table_options(options);
     return options;
   };

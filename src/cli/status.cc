@@ -18,7 +18,7 @@ struct StatusArguments {
 
 // Replaces this process with the HTTP server (src/status_server).
 [[noreturn]] void ExecuteStatusServer(const StatusArguments& arguments) {
-  const Path path = Path(GetExecutablePath()).parent_path().parent_path() / "libexec/metacomm/status_server";
+  const Path path = GetInstallationPrefix() / "libexec/metacomm/status_server";
   execl(path.c_str(), path.c_str(), arguments.output_directory.c_str(),
         std::to_string(arguments.port).c_str(), nullptr);
   ThrowSystemError(fmt::format("--serve needs a full installation: cannot execute {}", path.string()));

@@ -87,12 +87,13 @@ void ConfigureTableRun(const TableArguments& arguments, RunOptions& options) {
   definition.command = options.program;
   for (const SiteConfig& site : options.config.sites) {
     if (!site.program.empty()) definition.site_programs[site.name] = site.program;
+    if (!site.sent_program.empty()) definition.site_programs[site.name] = site.sent_program;
   }
   AssignOutputAbis(arguments.output_abis, options.config, definition);
   auto job = std::make_shared<const TableJob>(BuildTableJob(request));
   CheckLocalExecutables(*job, options.config);
 
-  for (SiteConfig& site : options.config.sites) site.program.clear();
+  for (SiteConfig& site : options.config.sites) site.program = site.sent_program = {};
   options.program = {"metacomm", kRankCommand, FormatTableRankArgument(*job)};
   options.prepare = [job, program = options.program, may_append = arguments.may_append,
                      accepts_changes = options.accepts_changes](const Path& directory) {

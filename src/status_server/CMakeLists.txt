@@ -1,7 +1,10 @@
 # The HTTP server is an executable of its own, so that only `metacomm status --serve` needs cpp-httplib and the
 # libraries that it loads.
-find_package(PkgConfig REQUIRED)
-pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
+# A portable build has the single-header form of that library.
+if(NOT METACOMM_PORTABLE)
+  find_package(PkgConfig REQUIRED)
+  pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
+endif()
 
 # Every file of status/page is compiled into the server.
 file(GLOB page_paths CONFIGURE_DEPENDS ../status/page/*.html ../status/page/*.css ../status/page/*.js)
@@ -19,5 +22,5 @@ file(GLOB server_sources CONFIGURE_DEPENDS *.cc)
 add_executable(status_server ${server_sources})
 set_target_properties(status_server PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/libexec/metacomm)
 target_include_directories(status_server PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
-target_link_libraries(status_server PRIVATE metacomm_host PkgConfig::httplib)
+target_link_libraries(status_server PRIVATE metacomm_host $<TARGET_NAME_IF_EXISTS:PkgConfig::httplib>)
 install(TARGETS status_server RUNTIME DESTINATION libexec/metacomm)

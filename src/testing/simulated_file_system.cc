@@ -87,8 +87,6 @@ class SimulatedFileSystem::OpenedFile : public File {
     if (inode_->lock_owner == nullptr) inode_->lock_owner = this;
     return inode_->lock_owner == this;
   }
-  bool IsLockedByOther() override { return inode_->lock_owner != nullptr && inode_->lock_owner != this; }
-  uint64_t GetIdentity() override { return inode_->identity; }
 
  private:
   SimulatedFileSystem& file_system_;

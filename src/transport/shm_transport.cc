@@ -8,6 +8,7 @@
 #include <bit>
 #include <filesystem>
 
+#include "base/old_kernel.h"
 #include "base/serialization.h"
 #include "channel/gather.h"
 #include "transport/shm_ring.h"
@@ -150,7 +151,7 @@ class ShmTransport final : public Transport {
     auto offer = std::make_unique<ShmOffer>(loop_, streams_);
     const std::string name =
         "metacomm-" + std::to_string(LoadBigEndian<uint64_t>(GenerateRandomBytes(8).data()));
-    offer->file = FileDescriptor(memfd_create(name.c_str(), MFD_CLOEXEC));
+    offer->file = CreateMemoryFile(name);
     if (!offer->file || ftruncate(offer->file.get(), sizeof(Segment)) != 0) return nullptr;
     offer->description = {static_cast<uint32_t>(getpid()), static_cast<uint32_t>(offer->file.get()), name};
     offer->segment = MapSegment(offer->file);
@@ -162,8 +163,8 @@ class ShmTransport final : public Transport {
     const std::string path =
         "/proc/" + std::to_string(description.process_id) + "/fd/" + std::to_string(description.descriptor);
     std::error_code error;
-    if (description.is_big_endian != kIsBigEndian ||
-        std::filesystem::read_symlink(path, error) != "/memfd:" + description.name + " (deleted)") {
+    if (description.is_big_endian != kIsBigEndian || description.name.empty() ||
+        std::filesystem::read_symlink(path, error).native().find(description.name) == std::string::npos) {
       return nullptr;
     }
     const FileDescriptor file(open(path.c_str(), O_RDWR | O_CLOEXEC));

@@ -3,6 +3,7 @@
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <nss.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 
@@ -18,10 +19,34 @@ const sockaddr* AsSockaddr(const ResolvedAddress& address) {
   return reinterpret_cast<const sockaddr*>(&address.storage);
 }
 
+#ifdef METACOMM_STATIC
+// A static program must not load the host's name service modules. Those for /etc/hosts and DNS are built in,
+// and getent asks the others, such as NIS.
+int LookUpHost(const std::string& host, const std::string& port, const addrinfo& hints, addrinfo** list) {
+  [[maybe_unused]] static const int configuration_status = __nss_configure_lookup("hosts", "files dns");
+  const int status = getaddrinfo(host.c_str(), port.c_str(), &hints, list);
+  const auto is_name_character = [](unsigned char byte) {
+    return std::isalnum(byte) != 0 || std::strchr("-._", byte);
+  };
+  if (status == 0 || (hints.ai_flags & AI_NUMERICHOST) != 0 || !std::ranges::all_of(host, is_name_character))
+    return status;
+  FILE* output = popen(("getent ahosts -- " + host + " 2>/dev/null").c_str(), "re");
+  if (output == nullptr) return status;
+  char address[64];
+  const bool has_address = std::fscanf(output, "%63s", address) == 1;
+  pclose(output);
+  return has_address ? getaddrinfo(address, port.c_str(), &hints, list) : status;
+}
+#else
+int LookUpHost(const std::string& host, const std::string& port, const addrinfo& hints, addrinfo** list) {
+  return getaddrinfo(host.c_str(), port.c_str(), &hints, list);
+}
+#endif
+
 std::vector<ResolvedAddress> ResolveAddress(const SocketAddress& address, int flags, std::string& error) {
   const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* list = nullptr;
-  const int status = getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &list);
+  const int status = LookUpHost(address.host, std::to_string(address.port), hints, &list);
   if (status != 0) {
     error = "cannot resolve host '" + address.host + "': " + gai_strerror(status);
     return {};

@@ -1,13 +1,12 @@
 #include "wire/hmac.h"
 
-#include <sys/random.h>
-
 #include <algorithm>
 #include <array>
 #include <bit>
 #include <cerrno>
 
 #include "base/byte_stream.h"
+#include "base/old_kernel.h"
 
 namespace metacomm {
 namespace {
@@ -81,11 +80,7 @@ bool AreDigestsEqual(ByteView left, ByteView right) {
 
 Bytes GenerateRandomBytes(size_t size) {
   Bytes bytes(size);
-  for (size_t offset = 0; offset < size;) {
-    const ssize_t count = getrandom(&bytes[offset], size - offset, 0);
-    if (count < 0 && errno != EINTR) ThrowSystemError("getrandom");
-    if (count > 0) offset += count;
-  }
+  FillRandomBytes(bytes);
   return bytes;
 }
 

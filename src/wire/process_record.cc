@@ -7,6 +7,7 @@
 #include <cstdlib>
 
 #include "base/error.h"
+#include "base/old_kernel.h"
 
 namespace metacomm {
 
@@ -29,7 +30,7 @@ ProcessRecord& ProcessRecord::Attach() {
 }
 
 ProcessRecord::ProcessRecord(FileDescriptor& descriptor) {
-  descriptor = FileDescriptor(memfd_create("metacomm-process-record", MFD_CLOEXEC));
+  descriptor = CreateMemoryFile("metacomm-process-record");
   if (!descriptor || ftruncate(descriptor.get(), kSize) != 0) {
     ThrowSystemError("cannot create a process record");
   }

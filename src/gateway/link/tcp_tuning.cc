@@ -1,7 +1,9 @@
 #include "gateway/link/tcp_tuning.h"
 
+#include <linux/sockios.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -57,8 +59,9 @@ bool IsCongestionWindowOpen(int socket) {
   // An emulator or an old kernel may return less; the probe is then taken as accurate.
   if (getsockopt(socket, IPPROTO_TCP, TCP_INFO, &information, &size) != 0 || information.tcpi_snd_cwnd == 0)
     return true;
-  return information.tcpi_notsent_bytes == 0 &&
-         information.tcpi_unacked < information.tcpi_snd_cwnd + information.tcpi_sacked;
+  int unsent_size = 0;  // tcp_info has this only from Linux 4.6.
+  ioctl(socket, SIOCOUTQNSD, &unsent_size);
+  return unsent_size == 0 && information.tcpi_unacked < information.tcpi_snd_cwnd + information.tcpi_sacked;
 }
 
 }  // namespace metacomm

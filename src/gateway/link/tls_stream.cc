@@ -191,9 +191,10 @@ void TlsStream::Flush() {
   // The socket holds about two writes unsent: enough to keep TCP busy until the next one.
   const size_t limit = std::clamp(std::bit_ceil(2 * plaintext_.size()), kMinUnsentLimit, kMaxUnsentLimit);
   if (limit > unsent_limit_ || (limit < unsent_limit_ / 4 && is_blocked_)) {
-    unsent_limit_ = limit;
+    constexpr int kUnsentLimitOption = 25;  // TCP_NOTSENT_LOWAT, from Linux 3.12.
     const int value = static_cast<int>(limit);
-    setsockopt(socket_.get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &value, sizeof value);
+    if (setsockopt(socket_.get(), IPPROTO_TCP, kUnsentLimitOption, &value, sizeof value) == 0)
+      unsent_limit_ = limit;
   }
   record_count_ += plaintext_.size() / SSL3_RT_MAX_PLAIN_LENGTH + 1;
   if (record_count_ >= kMaxRecordsPerKey && SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/epoll.h>
-#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
 #include <sys/wait.h>
@@ -13,6 +12,7 @@
 #include <cstring>
 #include <thread>
 
+#include "base/old_kernel.h"
 #include "launcher/config/host.h"
 
 namespace metacomm {
@@ -35,6 +35,14 @@ bool IsContextVariable(std::string_view assignment) {
   if (!assignment.starts_with(kPrefix)) return false;
   assignment.remove_prefix(kPrefix.size());
   return std::ranges::count(kNames, assignment.substr(0, assignment.find('='))) != 0;
+}
+
+// Returns the path of qemu-user if that runs this process, since the kernel may be unable to execute it
+// again. qemu emulates /proc/self/exe, but not the link of a thread.
+std::string FindEmulator() {
+  std::error_code ignored;
+  const Path path = std::filesystem::read_symlink(fmt::format("/proc/self/task/{}/exe", getpid()), ignored);
+  return path.filename().native().starts_with("qemu-") ? path : "";
 }
 
 // Runs between vfork and exec, so it makes only system calls. Returns if exec fails.
@@ -70,8 +78,8 @@ ExitCode DecodeWaitStatus(int status) {
   return WIFSIGNALED(status) ? ExitCode{.signal = WTERMSIG(status)} : ExitCode{.status = WEXITSTATUS(status)};
 }
 
-FileDescriptor CreateMemoryFile(std::string_view content) {
-  FileDescriptor file(memfd_create("metacomm-command", MFD_CLOEXEC));
+FileDescriptor CreateCommandFile(std::string_view content) {
+  FileDescriptor file = CreateMemoryFile("metacomm-command");
   if (!file || !WriteAll(file.get(), content)) ThrowSystemError("cannot create a temporary file");
   lseek(file.get(), 0, SEEK_SET);
   return file;
@@ -80,7 +88,11 @@ FileDescriptor CreateMemoryFile(std::string_view content) {
 pid_t SpawnProcess(const SpawnOptions& options) {
   static const FileDescriptor null_device = OpenFile("/dev/null", O_RDWR);
   std::vector<char*> arguments;
-  arguments.reserve(options.command.size() + 1);
+  arguments.reserve(options.command.size() + 2);
+  static const std::string emulator = FindEmulator();
+  if (!emulator.empty() && options.command.front() == GetExecutablePath()) {
+    arguments.push_back(const_cast<char*>(emulator.c_str()));
+  }
   for (const std::string& word : options.command) arguments.push_back(const_cast<char*>(word.c_str()));
   arguments.push_back(nullptr);
   std::vector<char*> variables;
@@ -130,9 +142,9 @@ std::string ExitCode::Describe() const {
 }
 
 CommandResult RunCommand(const CommandLine& command, std::string_view input, Duration timeout) {
-  const FileDescriptor input_file = CreateMemoryFile(input);
-  const FileDescriptor output_file = CreateMemoryFile("");
-  const FileDescriptor error_file = CreateMemoryFile("");
+  const FileDescriptor input_file = CreateCommandFile(input);
+  const FileDescriptor output_file = CreateCommandFile("");
+  const FileDescriptor error_file = CreateCommandFile("");
   const pid_t pid = SpawnProcess({.command = command,
                                   .input = input_file.get(),
                                   .output = output_file.get(),
@@ -172,6 +184,6 @@ SignalHandler::SignalHandler(EventLoop& loop, std::function<void()> on_stop_requ
              });
 }
 
-void CloseInheritedDescriptors() { closefrom(STDERR_FILENO + 1); }
+void CloseInheritedDescriptors() { CloseDescriptorsFrom(STDERR_FILENO + 1); }
 
 }  // namespace metacomm

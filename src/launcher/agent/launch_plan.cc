@@ -19,6 +19,11 @@ void Append(CommandLine& command, const CommandLine& words) {
   command.insert(command.end(), words.begin(), words.end());
 }
 
+CommandLine GetWorkerCommand(SiteConfig site, const CommandLine& program) {
+  if (!site.sent_program.empty()) site.program = site.sent_program;
+  return GetRankCommand(site, program);
+}
+
 CommandLine MakeRelayCommand(const LaunchRequest& request, const SiteConfig& site, const std::string& host,
                              const AgentPlan& agent) {
   CommandLine arguments = {"agent", "--name", agent.name, "--directory"};
@@ -41,13 +46,13 @@ class SitePlanner {
     for (uint32_t index = 0; index < site_.gateway_count; ++index) {
       AddRange(GetHost(site_.gateway_hosts, index), MakeServiceRange(ProcessRole::kGateway, index));
     }
-    const CommandLine command = GetRankCommand(site_, request_.program);
     if (index_ == config.master_site) {
       for (uint32_t index = 0; index < config.replica_count; ++index) {
         AddRange(GetHost(config.replica_hosts, index), MakeServiceRange(ProcessRole::kReplica, index));
       }
-      AddRange("", {ProcessRole::kMaster, kMasterRank, 1, command});
+      AddRange("", {ProcessRole::kMaster, kMasterRank, 1, GetRankCommand(site_, request_.program)});
     }
+    const CommandLine command = GetWorkerCommand(site_, request_.program);
     if (site_.launcher == LauncherKind::kSlurm) {
       AddAllocation(command);
     } else {

@@ -106,7 +106,7 @@ void ParsePlacement(const ConfigTable& table, SiteConfig& site) {
   require_launcher("hosts", site.launcher != LauncherKind::kLocal && !is_slurm, R"("ssh" or "manual")");
   require_launcher("gateway_hosts", site.launcher != LauncherKind::kLocal, R"("ssh", "slurm" or "manual")");
   require_launcher("slurm", is_slurm, R"("slurm")");
-  for (const char* key : {"directory", "metacomm_path", "ssh_command"}) {
+  for (const char* key : {"directory", "metacomm_path", "ssh_command", "send_program"}) {
     require_launcher(key, is_remote, R"("ssh" or "slurm")");
   }
   if (site.launcher == LauncherKind::kLocal) return;
@@ -119,6 +119,7 @@ void ParsePlacement(const ConfigTable& table, SiteConfig& site) {
     table.Reject("hosts", R"(launcher = "ssh" needs at least one host)");
   }
   site.directory = ParsePath(table, "directory");
+  site.sends_program = table.GetBoolean("send_program", false);
   site.metacomm_path = ParsePath(table, "metacomm_path");
   site.ssh_command = table.GetStrings("ssh_command", site.ssh_command);
   if (site.ssh_command.empty()) table.Reject("ssh_command", "must not be empty");
@@ -342,7 +343,8 @@ Config ParseConfig(std::string_view text, const std::string& file_name) {
                                                                        "directory",
                                                                        "metacomm_path",
                                                                        "ssh_command",
-                                                                       "slurm"});
+                                                                       "slurm",
+                                                                       "send_program"});
   if (site_tables.empty() || site_tables.size() > kMaximumSiteCount) {
     root.Reject("site", fmt::format("expected 1 to {} [[site]] tables", kMaximumSiteCount));
   }

@@ -36,6 +36,8 @@ struct SiteConfig {
   std::string transport = "tcp";
   std::string abi;      // In the syntax of ParseAbi; empty for native ranks.
   CommandLine program;  // Replaces PROGRAM, but not its arguments.
+  bool sends_program = false;
+  CommandLine sent_program;  // Set by DeployToSites: `program` for the workers, with the path of the copy.
   CommandLine command_prefix;
   std::string address;
 

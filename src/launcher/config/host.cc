@@ -3,12 +3,12 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sched.h>
-#include <sys/random.h>
 #include <sys/resource.h>
 
 #include <sstream>
 
 #include "base/error.h"
+#include "base/old_kernel.h"
 
 namespace metacomm {
 
@@ -85,13 +85,15 @@ std::string GetExecutablePath() {
   return path;
 }
 
+Path GetInstallationPrefix() { return Path(GetExecutablePath()).parent_path().parent_path(); }
+
 uint64_t GetUnixMicroseconds() {
   return std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
 }
 
 uint64_t GenerateRandomNumber() {
   uint64_t value = 0;
-  if (getrandom(&value, sizeof value, 0) != sizeof value) ThrowSystemError("getrandom");
+  FillRandomBytes({reinterpret_cast<uint8_t*>(&value), sizeof value});
   return value;
 }
 

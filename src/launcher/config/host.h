@@ -50,6 +50,7 @@ class TemporaryDirectory {
 std::optional<Path> FindInSearchPath(const std::string& name);
 // The path of the running metacomm executable.
 std::string GetExecutablePath();
+Path GetInstallationPrefix();
 uint64_t GetUnixMicroseconds();
 // From the system's cryptographic generator.
 uint64_t GenerateRandomNumber();

@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "base/old_kernel.h"
 #include "base/orphan_processes.h"
 
 namespace metacomm {
@@ -160,7 +161,7 @@ class Reaper {
   for (size_t index = 0; index < descriptors.size(); ++index)
     dup2(descriptors[index], STDOUT_FILENO + static_cast<int>(index));
   fcntl(kSocketDescriptor, F_SETFD, FD_CLOEXEC);
-  closefrom(kSocketDescriptor + 1);
+  CloseDescriptorsFrom(kSocketDescriptor + 1);
   try {
     Reaper().ServeRequests();
     clean_up();

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include <array>
 #include <climits>
@@ -54,7 +55,7 @@ bool ClearDirectory(const std::string& path, std::string_view kept_name) {
     return false;
   alignas(dirent64) std::array<char, 8192> entries;
   ssize_t size = 0;
-  while ((size = getdents64(directory.get(), entries.data(), entries.size())) > 0) {
+  while ((size = syscall(SYS_getdents64, directory.get(), entries.data(), entries.size())) > 0) {
     for (ssize_t offset = 0; offset < size;) {
       const auto* entry = reinterpret_cast<const dirent64*>(&entries[offset]);
       offset += entry->d_reclen;

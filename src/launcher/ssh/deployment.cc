@@ -1,0 +1,205 @@
+#include "launcher/ssh/deployment.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <future>
+#include <map>
+#include <sstream>
+
+#include "base/checksum.h"
+#include "launcher/agent/child_process.h"
+#include "launcher/agent/launch_plan.h"
+#include "launcher/agent/output_pipe.h"
+#include "launcher/ssh/ssh_wrapper.h"
+
+namespace metacomm {
+namespace {
+
+constexpr Duration kQueryTimeout = 1min;
+constexpr Duration kCopyTimeout = 1h;
+constexpr std::string_view kAnswerMarker = "metacomm-site ";
+
+// A directory below $HOME/.metacomm/installed. Its name has a checksum of the contents, so it never changes.
+struct Package {
+  std::string name;
+  Path source;  // A tarball, the directory of an installation, or a program.
+};
+
+// The tarball, or the directory from it, for each architecture.
+using PortableBuilds = std::map<std::string, Path>;
+
+PortableBuilds FindPortableBuilds() {
+  const Path prefix = GetInstallationPrefix();
+  PortableBuilds builds;
+  if (const auto text = ReadFileIfExists(prefix / "libexec/metacomm/portable_architecture")) {
+    builds[GetLastLine(*text)] = prefix;
+  }
+  const char* chosen_directory = std::getenv("METACOMM_PORTABLE_DIRECTORY");
+  for (const Path& directory :
+       {Path(chosen_directory ? chosen_directory : "."), prefix.parent_path(), prefix / "share/metacomm"}) {
+    for (const char* architecture : {"x86_64", "aarch64", "ppc32"}) {
+      for (const char* extension : {".tar.gz", ""}) {
+        const Path path =
+            directory / fmt::format("metacomm-{}-portable-{}{}", METACOMM_VERSION, architecture, extension);
+        if (access(path.c_str(), R_OK) == 0) builds.emplace(architecture, path);
+      }
+    }
+  }
+  return builds;
+}
+
+Package DescribePackage(const std::string& stem, const Path& source) {
+  const Path file = std::filesystem::is_directory(source) ? source / "bin/metacomm" : source;
+  return {fmt::format("{}-{:016x}", stem, ComputeChecksum(AsBytes(ReadFile(file)))), source};
+}
+
+class SiteDeployment {
+ public:
+  SiteDeployment(SiteConfig& site, std::string host) : site_(site), host_(std::move(host)) {}
+
+  void Deploy(const PortableBuilds& builds, const CommandLine& program) {
+    if (!QuerySite()) return;
+    if (!builds.empty() && answers_["version"] != "metacomm " METACOMM_VERSION) DeployCommand(builds);
+    if (site_.sends_program) DeployProgram(program);
+  }
+
+ private:
+  // The script is one word for `sh -c`, so that the login shell need not be sh.
+  CommandResult RunScript(const std::string& script, std::string_view input, Duration timeout) {
+    return RunCommand(wrapper_.WrapCommand(MakeSshCommand(site_, host_, {"sh", "-c", script})), input,
+                      timeout);
+  }
+
+  bool QuerySite() {
+    const CommandResult result = RunScript(
+        fmt::format(
+            R"sh(echo; echo "{0}machine $(uname -m)"; echo "{0}directory $HOME/.metacomm/installed"; )sh"
+            R"sh(echo "{0}packages" $(ls "$HOME/.metacomm/installed" 2>/dev/null); )sh"
+            R"sh(echo "{0}version $({1} 2>/dev/null)")sh",
+            kAnswerMarker, FormatShellCommand(MakeSiteCommand(site_, true, {"--version"}))),
+        "", kQueryTimeout);
+    std::istringstream lines(result.output);
+    for (std::string line; std::getline(lines, line);) {
+      if (!line.starts_with(kAnswerMarker)) continue;
+      std::istringstream fields(line.substr(kAnswerMarker.size()));
+      std::string key;
+      fields >> key >> std::ws;
+      std::getline(fields, answers_[key]);
+    }
+    return answers_.contains("version");
+  }
+
+  std::string GetArchitecture() {
+    std::string machine = answers_["machine"];
+    for (const std::string& word : site_.command_prefix) {
+      const std::string name = Path(word).filename();
+      if (name.starts_with("qemu-")) machine = name.substr(5, name.find('-', 5) - 5);
+    }
+    return machine == "ppc" || machine == "ppc64" ? "ppc32" : machine;
+  }
+
+  void DeployCommand(const PortableBuilds& builds) {
+    const std::string architecture = GetArchitecture();
+    const auto build = builds.find(architecture);
+    const std::string stem = fmt::format("metacomm-{}-portable-{}", METACOMM_VERSION, architecture);
+    if (build == builds.end()) {
+      const std::string& version = answers_["version"];
+      throw Error(
+          ErrorCode::kInvalidArgument,
+          fmt::format("site {} has {}; install it there, or put {}.tar.gz into the current directory",
+                      site_.name, version.empty() ? "no metacomm" : version + ", expected " METACOMM_VERSION,
+                      stem));
+    }
+    const Package package = DescribePackage(stem, build->second);
+    site_.metacomm_path = Install(package, "tar xzf - --strip-components=1",
+                                  [&] {
+                                    return std::filesystem::is_directory(package.source)
+                                               ? PackDirectory(package.source)
+                                               : ReadFile(package.source);
+                                  }) /
+                          "bin/metacomm";
+  }
+
+  static std::string PackDirectory(const Path& directory) {
+    const CommandResult result = RunCommand({"tar", "czf", "-", "-C", directory, "."}, "", kCopyTimeout);
+    if (result.exit.IsSuccess()) return result.output;
+    throw Error(ErrorCode::kInvalidArgument,
+                fmt::format("cannot pack {}: {}", directory.string(), GetLastLine(result.output)));
+  }
+
+  // Sends the last word of the site's program that is a file here, so that an emulator or loader may precede
+  // it.
+  void DeployProgram(const CommandLine& program) {
+    CommandLine words = site_.program.empty() ? CommandLine{program.front()} : site_.program;
+    const auto word = std::find_if(words.rbegin(), words.rend(), [](const std::string& text) {
+      return text.find('/') != std::string::npos && std::filesystem::is_regular_file(text);
+    });
+    if (word == words.rend()) {
+      throw Error(
+          ErrorCode::kInvalidArgument,
+          fmt::format("site {} has send_program, but its program {} is not the path of a file on this host",
+                      site_.name, fmt::join(words, " ")));
+    }
+    const Path file_name = Path(*word).filename();
+    const Package package = DescribePackage("program", *word);
+    const std::string quoted_name = FormatShellCommand({"./" + file_name.string()});
+    *word = Install({fmt::format("{}-{:08x}", package.name, ComputeChecksum(AsBytes(file_name.native()))),
+                     package.source},
+                    fmt::format("cat > {0} && chmod +x {0}", quoted_name),
+                    [&] { return ReadFile(package.source); }) /
+            file_name;
+    site_.sent_program = std::move(words);
+  }
+
+  // Returns the package's directory at the site. It appears only once it is complete, also if two launchers
+  // copy it.
+  Path Install(const Package& package, const std::string& unpack_command,
+               const std::function<std::string()>& read_contents) {
+    Path directory = Path(answers_["directory"]) / package.name;
+    if ((" " + answers_["packages"] + " ").find(" " + package.name + " ") != std::string::npos)
+      return directory;
+    const std::string contents = read_contents();
+    WriteAll(STDERR_FILENO, fmt::format("metacomm: copying {} to {}:{}\n", package.source.string(), host_,
+                                        directory.string()));
+    const std::string script = fmt::format(
+        R"sh(set -e; mkdir -p {0}; work=$(mktemp -d {1}.XXXXXX); trap 'rm -rf "$work"' EXIT; cat > "$work/input"; )sh"
+        R"sh(test "$(wc -c < "$work/input")" -eq {2}; mkdir "$work/files"; cd "$work/files"; ({3}) < ../input; )sh"
+        R"sh(cd /; mv -T "$work/files" {1} || test -d {1})sh",
+        FormatShellCommand({directory.parent_path()}), FormatShellCommand({directory}), contents.size(),
+        unpack_command);
+    const CommandResult result = RunScript(script, contents, kCopyTimeout);
+    if (result.exit.IsSuccess()) return directory;
+    throw Error(ErrorCode::kInvalidArgument,
+                fmt::format("cannot copy {} to host {} of site {}: {}", package.source.string(), host_,
+                            site_.name, GetLastLine(result.output)));
+  }
+
+  SiteConfig& site_;
+  const std::string host_;
+  SshWrapper wrapper_;
+  std::map<std::string, std::string> answers_;
+};
+
+// Returns an empty string for a site that is not reached with ssh.
+std::string ChooseHost(const SiteConfig& site) {
+  if (site.launcher == LauncherKind::kSsh) return site.gateway_hosts.front();
+  const bool is_remote = site.launcher == LauncherKind::kSlurm && site.slurm.submit_host != GetHostName();
+  return is_remote ? site.slurm.submit_host : "";
+}
+
+}  // namespace
+
+void DeployToSites(Config& config, const CommandLine& program) {
+  const PortableBuilds builds = FindPortableBuilds();
+  std::vector<std::future<void>> deployments;
+  for (SiteConfig& site : config.sites) {
+    const std::string host = ChooseHost(site);
+    if (host.empty() || (builds.empty() && !site.sends_program)) continue;
+    deployments.push_back(
+        std::async(std::launch::async, [&, host] { SiteDeployment(site, host).Deploy(builds, program); }));
+  }
+  for (std::future<void>& deployment : deployments) deployment.get();
+}
+
+}  // namespace metacomm

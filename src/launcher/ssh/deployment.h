@@ -1,0 +1,14 @@
+// Copies metacomm, and on request the program, to the sites that lack them (docs/clusters.md).
+#pragma once
+
+#include "launcher/config/config.h"
+
+namespace metacomm {
+
+// For each ssh or Slurm site, asks one host what it has, copies what is missing into the home directory
+// there, and sets the site's metacomm_path and sent_program. Without a portable build or `send_program`, it
+// connects nowhere. A site that cannot be reached is left to the supervisor. Throws kInvalidArgument if a
+// copy fails.
+void DeployToSites(Config& config, const CommandLine& program);
+
+}  // namespace metacomm
