@@ -1,4 +1,4 @@
-"""Old hosts, and sites that lack metacomm or the program. A tarball of this build stands in for a portable one."""
+"""Old hosts, and sites that lack metacomm or the program. This build stands in for a portable one."""
 
 import platform
 

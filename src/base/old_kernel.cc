@@ -18,7 +18,7 @@
 
 namespace metacomm {
 
-FileDescriptor CreateMemoryFile(const std::string& name) {
+FileDescriptor CreateAnonymousFile(const std::string& name) {
   constexpr unsigned kCloseOnExec = 1;  // MFD_CLOEXEC.
   FileDescriptor file(static_cast<int>(syscall(SYS_memfd_create, name.c_str(), kCloseOnExec)));
   if (file || errno != ENOSYS) return file;

@@ -10,7 +10,7 @@ namespace metacomm {
 
 // Returns a file in memory that has no path, and closes on exec. Its link in /proc/PID/fd contains `name`.
 // The descriptor is invalid after an error, with errno set.
-FileDescriptor CreateMemoryFile(const std::string& name);
+FileDescriptor CreateAnonymousFile(const std::string& name);
 
 // From the kernel's cryptographic generator. Throws kSystem.
 void FillRandomBytes(std::span<uint8_t> bytes);

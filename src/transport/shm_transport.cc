@@ -151,7 +151,7 @@ class ShmTransport final : public Transport {
     auto offer = std::make_unique<ShmOffer>(loop_, streams_);
     const std::string name =
         "metacomm-" + std::to_string(LoadBigEndian<uint64_t>(GenerateRandomBytes(8).data()));
-    offer->file = CreateMemoryFile(name);
+    offer->file = CreateAnonymousFile(name);
     if (!offer->file || ftruncate(offer->file.get(), sizeof(Segment)) != 0) return nullptr;
     offer->description = {static_cast<uint32_t>(getpid()), static_cast<uint32_t>(offer->file.get()), name};
     offer->segment = MapSegment(offer->file);

@@ -30,7 +30,7 @@ ProcessRecord& ProcessRecord::Attach() {
 }
 
 ProcessRecord::ProcessRecord(FileDescriptor& descriptor) {
-  descriptor = CreateMemoryFile("metacomm-process-record");
+  descriptor = CreateAnonymousFile("metacomm-process-record");
   if (!descriptor || ftruncate(descriptor.get(), kSize) != 0) {
     ThrowSystemError("cannot create a process record");
   }

@@ -10,6 +10,7 @@ namespace metacomm {
 struct PersistentGatewayState {
   std::optional<CommitPoint> commit_point;  // Of the latest acknowledgement.
   TypeRegistry types;
+  bool has_run_before = false;  // The gateway's directory existed. This is not stored.
   METACOMM_FIELDS(commit_point, types)
 };
 

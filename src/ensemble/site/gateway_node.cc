@@ -20,6 +20,7 @@ GatewayNode::GatewayNode(const ProcessContext& context, GatewayEnvironment& envi
     : context_(context),
       id_{context.site, static_cast<uint16_t>(context.rank)},
       environment_(environment),
+      has_run_before_(state.has_run_before),
       relay_(context, environment, std::move(state)),
       admissions_(environment,
                   [this](const AdmissionRequest& request) {
@@ -244,6 +245,7 @@ void GatewayNode::RunElection(TimePoint now) {
   LogMessage(fmt::format("gateway {} is the site's dispatcher in term {}", id_.index, state_.term));
   const auto send_to_master = std::bind_front(&GatewayNode::SendToMaster, this);
   dispatcher_.emplace(context_, state_.term, site_state_, inputs_, send_to_master, now);
+  if (has_run_before_ && state_.term == 1) dispatcher_->AwaitWorkerClaims(now);
   dispatcher_->ResetSession(portal_master_connection_ != 0, now);
   for (const auto& [id, notice] : std::exchange(unreported_deaths_, {}))
     dispatcher_->HandleWorkerDeath(id, notice, now);

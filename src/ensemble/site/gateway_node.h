@@ -65,6 +65,7 @@ class GatewayNode {
   const ProcessContext& context_;
   const GatewayId id_;
   GatewayEnvironment& environment_;
+  const bool has_run_before_;
   ResultRelay relay_;
   AdmissionRelay admissions_;
   SiteState site_state_;

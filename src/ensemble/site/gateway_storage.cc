@@ -12,18 +12,19 @@ constexpr uint64_t kStateVersion = 1;
 // Stored after the checksum of its encoding.
 struct StateFile {
   uint64_t version = kStateVersion;
-  uint64_t job_id = 0;
+  uint64_t run_id = 0;
   SharedBytes state;
-  METACOMM_FIELDS(version, job_id, state)
+  METACOMM_FIELDS(version, run_id, state)
 };
 
 }  // namespace
 
-GatewayStorage::GatewayStorage(FileSystem& file_system, const std::string& directory, uint64_t job_id)
+GatewayStorage::GatewayStorage(FileSystem& file_system, const std::string& directory, uint64_t run_id)
     : file_system_(file_system),
       state_path_(directory + "/state"),
-      job_id_(job_id),
-      spool_(file_system, directory + "/spool", job_id) {}
+      run_id_(run_id),
+      has_run_before_(!file_system.ListDirectory(directory + "/spool").empty()),
+      spool_(file_system, directory + "/spool", run_id) {}
 
 template <typename Function>
 bool GatewayStorage::TryOperation(Function&& operation) {
@@ -38,23 +39,25 @@ bool GatewayStorage::TryOperation(Function&& operation) {
 
 PersistentGatewayState GatewayStorage::ReadState() {
   const std::optional<std::string> contents = ReadFileIfExists(state_path_, file_system_);
-  if (!contents) return {};
+  if (!contents) return {.has_run_before = has_run_before_};
   const ByteView bytes = AsBytes(*contents);
   if (bytes.size() < 8 || LoadBigEndian<uint64_t>(bytes.data()) != ComputeChecksum(bytes.subspan(8))) {
     LogMessage(state_path_ + " fails its checksum and is ignored");
-    return {};
+    return {.has_run_before = has_run_before_};
   }
   const auto file = Deserialize<StateFile>(SharedBytes::Copy(bytes.subspan(8)));
-  if (file.version != kStateVersion || file.job_id != job_id_) {
+  if (file.version != kStateVersion || file.run_id != run_id_) {
     throw Error(ErrorCode::kInvalidArgument,
-                fmt::format("{} has version {} and job id {:x}; expected version {} and job id {:x}",
-                            state_path_, file.version, file.job_id, kStateVersion, job_id_));
+                fmt::format("{} has version {} and run id {:x}; expected version {} and run id {:x}",
+                            state_path_, file.version, file.run_id, kStateVersion, run_id_));
   }
-  return Deserialize<PersistentGatewayState>(file.state);
+  auto state = Deserialize<PersistentGatewayState>(file.state);
+  state.has_run_before = has_run_before_;
+  return state;
 }
 
 void GatewayStorage::WriteState(const PersistentGatewayState& state) {
-  const Bytes body = Serialize(StateFile{kStateVersion, job_id_, Serialize(state)});
+  const Bytes body = Serialize(StateFile{kStateVersion, run_id_, Serialize(state)});
   ByteWriter writer;
   writer.WriteFixed(ComputeChecksum(body));
   writer.WriteRaw(body);

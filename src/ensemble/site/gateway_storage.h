@@ -8,7 +8,7 @@ namespace metacomm {
 // A gateway's data directory: the spool, addressed by batch id, and the state file. Calls block.
 class GatewayStorage {
  public:
-  GatewayStorage(FileSystem& file_system, const std::string& directory, uint64_t job_id);
+  GatewayStorage(FileSystem& file_system, const std::string& directory, uint64_t run_id);
 
   // Returns the stored state, or an empty one if the file is missing or damaged.
   PersistentGatewayState ReadState();
@@ -29,7 +29,8 @@ class GatewayStorage {
 
   FileSystem& file_system_;
   const std::string state_path_;
-  const uint64_t job_id_;
+  const uint64_t run_id_;
+  const bool has_run_before_;
   Spool spool_;
   std::map<uint64_t, uint64_t> entry_ids_;  // By batch id.
   bool is_state_stale_ = false;

@@ -134,8 +134,12 @@ void SiteDispatcher::ReissueUnaccountedUnits(TimePoint now) {
   ReissueUnits(lost_units);
 }
 
+void SiteDispatcher::AwaitWorkerClaims(TimePoint now) {
+  first_session_time_ = now + std::min<Duration>(settling_time_, 750ms);  // Workers dial every 200 ms.
+}
+
 void SiteDispatcher::ResetSession(bool has_path, TimePoint now) {
-  session_.Reset(has_path ? std::optional(now) : std::nullopt);
+  session_.Reset(has_path ? std::optional(std::max(now, first_session_time_)) : std::nullopt);
   is_check_due_ = true;
 }
 

@@ -24,6 +24,9 @@ class SiteDispatcher {
 
   // Ends the session with the master. If `has_path`, a new one begins.
   void ResetSession(bool has_path, TimePoint now);
+  // Delays the first session. After a restart of all its gateways, only the workers know which units a site
+  // is running, and without their claims the master would lease those again.
+  void AwaitWorkerClaims(TimePoint now);
   void HandleMasterMessage(const SessionId& session, Message message, TimePoint now);
 
   // Assigns units and reports to the master. Call it after each group of other calls, and when the returned
@@ -74,6 +77,7 @@ class SiteDispatcher {
   SiteLoad load_;                     // As of check_time_, apart from assigned_count and the counters.
   uint64_t outage_backlog_size_ = 0;  // What remains of the results that an outage has left.
   TimePoint check_time_, accounting_time_;
+  TimePoint first_session_time_;
   TimePoint worker_presence_time_;
   TimePoint resume_time_;  // No unit starts before it.
   bool is_check_due_ = true;

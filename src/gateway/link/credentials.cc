@@ -4,10 +4,12 @@
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include <cerrno>
 #include <cstdio>
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "base/old_kernel.h"
 #include "gateway/link/openssl_support.h"
 
 namespace metacomm {
@@ -97,3 +99,16 @@ void GenerateCredentials(const std::string& directory) {
 }
 
 }  // namespace metacomm
+
+// Replaces the C library's for OpenSSL, which otherwise has no entropy on a kernel that lacks getrandom but
+// has a version above 4.7, as under some system call filters.
+extern "C" int getentropy(void* buffer,
+                          size_t size) {  // NOLINT(readability-inconsistent-declaration-parameter-name)
+  try {
+    metacomm::FillRandomBytes({static_cast<uint8_t*>(buffer), size});
+    return 0;
+  } catch (const metacomm::Error&) {
+    errno = EIO;
+    return -1;
+  }
+}

@@ -23,7 +23,7 @@ constexpr Duration kStartTimeout = 60s;
 constexpr size_t kMaximumQueuedOutput = 4 << 20;
 
 Path GetLockPath(const Path& directory, const std::string& name) {
-  return directory / kRunDirectory / (name + kLockExtension);
+  return directory / kRunDirectory / ("agent-" + name + kLockExtension);
 }
 
 // Reaches the socket through a descriptor of its directory, because sun_path holds only 107 bytes.
@@ -134,6 +134,11 @@ class AgentDaemon {
       const auto request = Deserialize<StartRequest>(body);
       if (!agent_) StartAgent(request);
       if (request.session != session_) return Stop();
+      const bool has_more_sites =
+          request.plan.is_remote &&
+          ParseJobDescription(request.files.at(kJobFile)).sites.size() > agent_->job().sites.size();
+      if (has_more_sites) WriteJobFiles(directory_ / kJobDirectory, request.files);
+      agent_->FollowAddedSites();
       is_reporting_ = true;
       agent_->ApplyDirective(request.directive);
       agent_->ReportAllStates();

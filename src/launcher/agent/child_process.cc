@@ -78,8 +78,8 @@ ExitCode DecodeWaitStatus(int status) {
   return WIFSIGNALED(status) ? ExitCode{.signal = WTERMSIG(status)} : ExitCode{.status = WEXITSTATUS(status)};
 }
 
-FileDescriptor CreateCommandFile(std::string_view content) {
-  FileDescriptor file = CreateMemoryFile("metacomm-command");
+FileDescriptor CreateMemoryFile(std::string_view content) {
+  FileDescriptor file = CreateAnonymousFile("metacomm-command");
   if (!file || !WriteAll(file.get(), content)) ThrowSystemError("cannot create a temporary file");
   lseek(file.get(), 0, SEEK_SET);
   return file;
@@ -142,9 +142,9 @@ std::string ExitCode::Describe() const {
 }
 
 CommandResult RunCommand(const CommandLine& command, std::string_view input, Duration timeout) {
-  const FileDescriptor input_file = CreateCommandFile(input);
-  const FileDescriptor output_file = CreateCommandFile("");
-  const FileDescriptor error_file = CreateCommandFile("");
+  const FileDescriptor input_file = CreateMemoryFile(input);
+  const FileDescriptor output_file = CreateMemoryFile("");
+  const FileDescriptor error_file = CreateMemoryFile("");
   const pid_t pid = SpawnProcess({.command = command,
                                   .input = input_file.get(),
                                   .output = output_file.get(),

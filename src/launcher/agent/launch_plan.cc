@@ -54,10 +54,26 @@ class SitePlanner {
     }
     const CommandLine command = GetWorkerCommand(site_, request_.program);
     if (site_.launcher == LauncherKind::kSlurm) {
-      AddAllocation(command);
+      AddAllocation(command, DivideWorkers(job_.sites[index_], 1, 0, {}));
     } else {
       AddWorkers(site_.launcher == LauncherKind::kLocal ? std::vector<std::string>{""} : site_.hosts,
                  command);
+    }
+    return std::move(agents_);
+  }
+
+  std::vector<AgentPlan> PlanAddition(const AddedWorkers& workers) {
+    // Each extension has its own names of agents, and indexes of allocations.
+    first_part_ = workers.extension_number * 1'000'000;
+    const CommandLine command = GetWorkerCommand(site_, request_.program);
+    Rank first_rank = workers.first_rank;
+    for (const auto& [host, count] : workers.counts_by_host) {
+      if (site_.launcher == LauncherKind::kSlurm) {
+        AddAllocation(command, {ProcessRole::kWorker, first_rank, count});
+      } else {
+        AddWorkerRanges(host, {ProcessRole::kWorker, first_rank, count, command});
+      }
+      first_rank += count;
     }
     return std::move(agents_);
   }
@@ -69,36 +85,38 @@ class SitePlanner {
 
   void AddWorkers(const std::vector<std::string>& hosts, const CommandLine& command) {
     for (size_t index = 0; index < hosts.size(); ++index) {
-      const ProcessRange share = DivideWorkers(job_.sites[index_], hosts.size(), index, command);
-      for (uint32_t offset = 0; offset < share.count; offset += kMaximumWorkersPerAgent) {
-        const uint32_t count = std::min(share.count - offset, kMaximumWorkersPerAgent);
-        AddRange(hosts[index], {share.role, share.first_index + offset, count, command},
-                 offset / kMaximumWorkersPerAgent);
-      }
+      AddWorkerRanges(hosts[index], DivideWorkers(job_.sites[index_], hosts.size(), index, command));
     }
   }
 
-  void AddAllocation(const CommandLine& rank_command) {
-    if (site_.worker_count == 0) return;
+  void AddWorkerRanges(const std::string& host, const ProcessRange& share) {
+    for (uint32_t offset = 0; offset < share.count; offset += kMaximumWorkersPerAgent) {
+      const uint32_t count = std::min(share.count - offset, kMaximumWorkersPerAgent);
+      AddRange(host, {share.role, share.first_index + offset, count, share.command},
+               offset / kMaximumWorkersPerAgent);
+    }
+  }
+
+  void AddAllocation(const CommandLine& rank_command, const ProcessRange& workers) {
+    if (workers.count == 0) return;
     const std::string& host = site_.slurm.submit_host;
     // An agent of its own lets another host request the allocation after a takeover.
     const bool moves = (host.empty() || host == GetHostName()) && !request_.config.replica_hosts.empty();
-    uint32_t index = 0;
-    for (const auto& share :
-         DivideAllocations(site_, request_.run.id, job_.sites[index_].first_rank, site_.worker_count)) {
+    uint32_t index = first_part_;
+    for (const auto& share : DivideAllocations(site_, request_.run.id, workers.first_index, workers.count)) {
       AddRange(host,
                {ProcessRole::kAllocation, index++, 1, MakeAllocationCommand(site_, share, rank_command),
                 MakeReleaseCommand(site_, share)},
                moves ? 1 : 0);
     }
-    AgentPlan& agent = AddRange(host, DivideWorkers(job_.sites[index_], 1, 0, {}), moves ? 1 : 0);
+    AgentPlan& agent = AddRange(host, workers, moves ? 1 : 0);
     if (moves) agent.placement = AgentPlacement::kSupervisorHost;
   }
 
   AgentPlan& AddRange(std::string host, ProcessRange range, uint32_t part = 0) {
     if (site_.launcher == LauncherKind::kSlurm && host == GetHostName()) host.clear();
     std::string name = host.empty() ? site_.name : fmt::format("{}@{}", site_.name, host);
-    if (part > 0) name += fmt::format("+{}", part);
+    if (first_part_ + part > 0) name += fmt::format("+{}", first_part_ + part);
     const auto [entry, is_new] = agent_indexes_.emplace(name, agents_.size());
     if (is_new) agents_.push_back(MakeAgent(name, host));
     agents_[entry->second].ranges.push_back(std::move(range));
@@ -124,15 +142,16 @@ class SitePlanner {
   const JobDescription& job_;
   SiteIndex index_;
   const SiteConfig& site_;
+  uint32_t first_part_ = 0;
   std::vector<AgentPlan> agents_;
   std::map<std::string, size_t> agent_indexes_;
 };
 
-AgentPlan PlanTestbedAgent(const LaunchRequest& request) {
+}  // namespace
+
+AgentPlan PlanTestbedAgent(const LaunchRequest& request, const std::string& name) {
   const Path& directory = request.output_directory;
-  AgentPlan agent{.name = "+testbed",
-                  .host = GetHostName(),
-                  .placement = AgentPlacement::kOrigin};  // No site has this name.
+  AgentPlan agent{.name = name, .host = GetHostName(), .placement = AgentPlacement::kOrigin};
   agent.relay_command = MakeRelayCommand(request, {}, "", agent);
   if (std::ranges::any_of(request.config.links,
                           [](const auto& link) { return link.emulation.has_value(); })) {
@@ -147,8 +166,6 @@ AgentPlan PlanTestbedAgent(const LaunchRequest& request) {
   }
   return agent;
 }
-
-}  // namespace
 
 const char* GetRoleName(ProcessRole role) {
   constexpr std::array kNames = {"master",        "worker",         "gateway",   "replica",
@@ -195,13 +212,24 @@ Path GetSiteDirectory(const SiteConfig& site) {
   return site.directory.empty() ? ".metacomm" : site.directory;
 }
 
+std::vector<AgentPlan> PlanSiteAgents(const LaunchRequest& request, const JobDescription& job,
+                                      SiteIndex site) {
+  return SitePlanner(request, job, site).Plan();
+}
+
+std::vector<AgentPlan> PlanAddedWorkers(const LaunchRequest& request, const JobDescription& job,
+                                        SiteIndex site, const AddedWorkers& workers) {
+  return SitePlanner(request, job, site).PlanAddition(workers);
+}
+
 std::vector<AgentPlan> PlanAgents(const LaunchRequest& request, const JobDescription& job) {
   std::vector<AgentPlan> agents;
-  if (AgentPlan testbed = PlanTestbedAgent(request); !testbed.ranges.empty()) {
+  // No site has this name.
+  if (AgentPlan testbed = PlanTestbedAgent(request, "+testbed"); !testbed.ranges.empty()) {
     agents.push_back(std::move(testbed));
   }
   for (size_t index = 0; index < job.sites.size(); ++index) {
-    std::ranges::move(SitePlanner(request, job, index).Plan(), std::back_inserter(agents));
+    std::ranges::move(PlanSiteAgents(request, job, index), std::back_inserter(agents));
   }
   return agents;
 }

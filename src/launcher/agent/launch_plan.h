@@ -1,6 +1,7 @@
 // Which processes run where: derived from the configuration, and divided among node agents.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -84,6 +85,19 @@ CommandLine MakeHostCommand(const SiteConfig& site, const std::string& host, con
 Path GetSiteDirectory(const SiteConfig& site);
 
 std::vector<AgentPlan> PlanAgents(const LaunchRequest& request, const JobDescription& job);
+std::vector<AgentPlan> PlanSiteAgents(const LaunchRequest& request, const JobDescription& job,
+                                      SiteIndex site);
+// It has no ranges if the request needs neither a link emulator nor a fault schedule.
+AgentPlan PlanTestbedAgent(const LaunchRequest& request, const std::string& name);
+
+// Workers that join a running site, with agents of their own. At a Slurm site they share its slurm.nodes.
+struct AddedWorkers {
+  uint32_t extension_number = 0;  // From 1.
+  Rank first_rank = 0;
+  std::map<std::string, uint32_t> counts_by_host;  // The host is empty at a local or Slurm site.
+};
+std::vector<AgentPlan> PlanAddedWorkers(const LaunchRequest& request, const JobDescription& job,
+                                        SiteIndex site, const AddedWorkers& workers);
 
 CommandLine MakeOriginRelayCommand(const LaunchRequest& request);
 
@@ -91,15 +105,17 @@ CommandLine MakeOriginRelayCommand(const LaunchRequest& request);
 struct LaunchPlan {
   uint64_t session = 0;  // The Unix time of the launch in microseconds. An agent serves one session.
   RunIdentity run;
-  uint64_t request_checksum = 0;
+  uint64_t program_checksum = 0;
+  std::string config_text;
+  uint32_t extension_count = 0;  // How often sites or workers were added.
   bool is_mpiexec = false;
   bool is_temporary = false;
   bool has_manual_sites = false;
   std::vector<uint16_t> reserved_ports;
   std::vector<AgentPlan> agents;     // Without those that are started manually.
   CommandLine origin_relay_command;  // That of the master's agent, for another host of its site.
-  METACOMM_FIELDS(session, run, request_checksum, is_mpiexec, is_temporary, has_manual_sites, reserved_ports,
-                  agents, origin_relay_command)
+  METACOMM_FIELDS(session, run, program_checksum, config_text, extension_count, is_mpiexec, is_temporary,
+                  has_manual_sites, reserved_ports, agents, origin_relay_command)
 };
 
 void WriteLaunchPlan(const Path& output_directory, const LaunchPlan& plan);

@@ -458,6 +458,18 @@ void NodeAgent::ApplyDirective(const Directive& directive) {
   }
 }
 
+void NodeAgent::FollowAddedSites() {
+  JobDescription job = ReadJobDescription(options_.job_directory);
+  if (job.sites.size() <= job_.sites.size()) return;
+  job_.sites = std::move(job.sites);
+  job_.links = std::move(job.links);
+  for (const auto& [pid, process] : running_processes_) {
+    const ProcessRole role = process->state.role;
+    if (role == ProcessRole::kGateway) kill(pid, SIGTERM);
+    if (role == ProcessRole::kMaster || role == ProcessRole::kLinkEmulator) kill(pid, SIGKILL);
+  }
+}
+
 void NodeAgent::ReportAllStates() {
   for (const auto& process : processes_) callbacks_.on_state(process->state);
   for (const auto& [index, allocation] : allocations_) allocation.ReportAllStates();

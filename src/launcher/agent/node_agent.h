@@ -40,6 +40,9 @@ class NodeAgent {
   void HandleChildExit(pid_t pid, ExitCode exit);
   // From kTerminating, the agent goes on to kKilling by itself.
   void ApplyDirective(const Directive& directive);
+  // Reads the job description again. If it has more sites, restarts the processes that must know them;
+  // workers keep their units and results through that.
+  void FollowAddedSites();
   // Calls on_state for every process.
   // Tells the gateways of workers that died with the previous agent.
   void ReportLostWorkers(const std::vector<ProcessId>& workers);

@@ -63,6 +63,18 @@ void DescribeLink(const Config& config, const LinkConfig& link, PortReservation&
 
 }  // namespace
 
+void DescribeNewSites(const Config& config, PortReservation& reservation, PreparedJob& prepared) {
+  JobDescription& job = prepared.job;
+  const size_t first_index = job.sites.size();
+  for (size_t index = first_index; index < config.sites.size(); ++index) {
+    job.sites.push_back(DescribeSite(config.sites[index], job.GetWorldSize(), reservation));
+  }
+  for (const LinkConfig& link : config.links) {
+    if (std::max(link.dialing_site, link.listening_site) >= first_index)
+      DescribeLink(config, link, reservation, prepared);
+  }
+}
+
 PreparedJob DescribeJob(const Config& config, uint64_t job_id, PortReservation& reservation) {
   PreparedJob prepared{.job = {.job_id = job_id,
                                .master_site = config.master_site,
@@ -75,10 +87,7 @@ PreparedJob DescribeJob(const Config& config, uint64_t job_id, PortReservation& 
   JobDescription& job = prepared.job;
   job.has_portable_bytes = config.has_portable_bytes;
   job.mpi_reissue = config.mpi_reissue;
-  for (const SiteConfig& site : config.sites) {
-    job.sites.push_back(DescribeSite(site, job.GetWorldSize(), reservation));
-  }
-  for (const LinkConfig& link : config.links) DescribeLink(config, link, reservation, prepared);
+  DescribeNewSites(config, reservation, prepared);
   for (uint32_t index = 0; index < config.replica_count; ++index) {
     job.replicas.push_back(AssignAddress(config.sites[config.master_site], config.replica_hosts, index,
                                          kReplicaPortOffset, reservation));

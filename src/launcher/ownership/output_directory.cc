@@ -8,7 +8,7 @@
 
 namespace metacomm {
 
-OutputDirectoryLock::OutputDirectoryLock(const Path& output_directory) {
+OutputDirectoryLock::OutputDirectoryLock(const Path& output_directory, const std::string& lock_name) {
   try {
     GetPosixFileSystem().CreateDirectories(output_directory / kLogsDirectory);
     if (access(output_directory.c_str(), W_OK) != 0) ThrowSystemError("access");
@@ -16,13 +16,13 @@ OutputDirectoryLock::OutputDirectoryLock(const Path& output_directory) {
     path_ = std::filesystem::canonical(output_directory);
     for (const Path& directory : {path_, path_ / kRunDirectory, path_ / kLogsDirectory})
       PinDirectory(directory);
-    lock_ = ProcessLock::TryAcquire(path_ / kLauncherLock);
+    lock_ = ProcessLock::TryAcquire(path_ / lock_name);
   } catch (const std::exception& error) {
     throw Error(ErrorCode::kInvalidArgument, fmt::format("cannot write to the output directory {}: {}",
                                                          output_directory.string(), error.what()));
   }
   const std::optional<LockHolder> owner =
-      lock_ ? FindOwnerOnOtherHost(path_) : FindLockHolder(path_ / kLauncherLock);
+      lock_ ? FindOwnerOnOtherHost(path_) : FindLockHolder(path_ / lock_name);
   if (lock_ && !owner) return;
   throw Error(ErrorCode::kInvalidArgument,
               fmt::format("the output directory {} is in use by another run ({}); a log has one master",

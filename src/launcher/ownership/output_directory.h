@@ -3,6 +3,7 @@
 
 #include "base/process_lock.h"
 #include "launcher/config/host.h"
+#include "launcher/config/layout.h"
 
 namespace metacomm {
 
@@ -11,7 +12,7 @@ class OutputDirectoryLock {
  public:
   // Creates, pins and locks the directory. Throws kInvalidArgument if it is not writable, if another launcher
   // has it, or if a job is running in it on another host.
-  explicit OutputDirectoryLock(const Path& output_directory);
+  explicit OutputDirectoryLock(const Path& output_directory, const std::string& lock_name = kLauncherLock);
 
   const Path& path() const { return path_; }  // Canonical.
   const ProcessLock& lock() const { return *lock_; }

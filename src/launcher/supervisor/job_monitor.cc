@@ -164,6 +164,7 @@ std::vector<ProcessId> JobMonitor::RecordAgentReplacement(size_t agent_index) {
 }
 
 void JobMonitor::CheckStartFailures(const Group& group) {
+  if (options_.is_continuation) return;
   const auto cannot_start = [&](const Group::value_type& item) {
     const ProcessState& state = item.second.state;
     // Such a worker is not restarted, so its first failure is its last.

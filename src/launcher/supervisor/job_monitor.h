@@ -12,6 +12,8 @@ struct JobMonitorOptions {
   ProcessMode mode = ProcessMode::kUnknown;
   Duration drain_timeout = 2s;  // For workers to deliver their results after an interruption.
   Duration linger = 0s;         // For processes that are not supervised here to learn that the job has ended.
+  // An earlier supervisor has run this ensemble, so processes that cannot start now do not end it.
+  bool is_continuation = false;
 };
 
 class JobMonitor {

@@ -15,6 +15,7 @@
 #include "launcher/supervisor/console.h"
 #include "launcher/supervisor/control.h"
 #include "launcher/supervisor/job_monitor.h"
+#include "launcher/supervisor/run_extension.h"
 #include "launcher/supervisor/status_reader.h"
 #include "launcher/supervisor/supervisor.h"
 #include "launcher/takeover/holder_directory.h"
@@ -27,8 +28,13 @@ namespace {
 // Ends a run whose supervisor keeps dying.
 constexpr int kMaximumSupervisorRestarts = 10;
 
-uint64_t ComputeRequestChecksum(const RunOptions& options) {
-  return ComputeChecksum(Serialize(options.program), ComputeChecksum(AsBytes(options.config.text)));
+uint64_t ComputeProgramChecksum(const RunOptions& options) {
+  return ComputeChecksum(Serialize(options.program));
+}
+
+bool IsExtension(const std::optional<LaunchPlan>& live_plan, const RunOptions& options) {
+  return live_plan && live_plan->program_checksum == ComputeProgramChecksum(options) &&
+         live_plan->config_text != options.config.text && !options.accepts_changes;
 }
 
 LaunchPlan PrepareLaunch(RunOptions options, PortReservation& reservation) {
@@ -54,7 +60,8 @@ LaunchPlan PrepareLaunch(RunOptions options, PortReservation& reservation) {
   const uint64_t previous_session = ReadLaunchPlan(directory).value_or(LaunchPlan()).session;
   LaunchPlan plan{.session = std::max(previous_session + 1, GetUnixMicroseconds()),
                   .run = options.run,
-                  .request_checksum = ComputeRequestChecksum(options),
+                  .program_checksum = ComputeProgramChecksum(options),
+                  .config_text = options.config.text,
                   .is_mpiexec = options.is_mpiexec,
                   .is_temporary = options.is_temporary,
                   .has_manual_sites = std::ranges::count(options.config.sites, LauncherKind::kManual,
@@ -83,13 +90,14 @@ class Launcher {
               Poll();
             }) {}
 
-  int Run() {
-    std::optional<LaunchPlan> live_plan = FindLivePlan(directory_);
+  // `live_plan` is the result of FindLivePlan.
+  int Run(std::optional<LaunchPlan> live_plan) {
     if (!live_plan && !options_.is_temporary) {
       RestoreJobDirectory(directory_, options_.config);
       live_plan = JoinLiveRun(directory_);
       // The run may end before it has sent the table.
-      if (live_plan && live_plan->request_checksum == ComputeRequestChecksum(options_) && options_.prepare)
+      if (live_plan && live_plan->program_checksum == ComputeProgramChecksum(options_) &&
+          live_plan->config_text == options_.config.text && options_.prepare)
         options_.prepare(directory_);
     }
     if (!live_plan) {
@@ -99,8 +107,13 @@ class Launcher {
     console_.emplace(directory_, options_.should_stop ? ConsoleLevel::kSilent
                                  : options_.is_quiet  ? ConsoleLevel::kOutput
                                                       : ConsoleLevel::kProgress);
-    if (live_plan) {
-      if (live_plan->request_checksum != ComputeRequestChecksum(options_)) {
+    if (IsExtension(live_plan, options_)) {
+      console_->PrintMessage(fmt::format("added {} to the job that is running in {}",
+                                         ExtendRun(options_, *live_plan, reservation_, options_.prepare),
+                                         directory_.string()));
+    } else if (live_plan) {
+      if (live_plan->program_checksum != ComputeProgramChecksum(options_) ||
+          live_plan->config_text != options_.config.text) {
         throw Error(ErrorCode::kInvalidArgument,
                     fmt::format("a job with another program or configuration is running in {0}; repeat its "
                                 "command to reattach, or end it with `metacomm cancel {0}`",
@@ -223,9 +236,16 @@ int RunJob(RunOptions options) {
     LoadFaultSchedule(options.fault_schedule);
     options.fault_schedule = std::filesystem::absolute(options.fault_schedule);
   }
-  const OutputDirectoryLock directory(ResolveRunDirectory(options.output_directory));
+  const Path path = ResolveRunDirectory(options.output_directory);
+  // The launcher of an extension runs beside any that is attached, and excludes only other extensions.
+  const std::optional<LaunchPlan> live_plan = FindLivePlan(path);
+  const bool is_additional = IsExtension(live_plan, options);
+  const OutputDirectoryLock directory(
+      path, is_additional
+                ? fmt::format("{}/extension-{}{}", kRunDirectory, live_plan->extension_count, kLockExtension)
+                : kLauncherLock);
   options.output_directory = directory.path();
-  return Launcher(options, directory.lock()).Run();
+  return Launcher(options, directory.lock()).Run(is_additional ? live_plan : FindLivePlan(directory.path()));
 }
 
 }  // namespace metacomm

@@ -67,7 +67,8 @@ class Supervisor {
         plan_(std::move(plan)),
         role_(output_directory, plan_),
         monitor_(plan_.agents, {.mode = plan_.is_mpiexec ? ProcessMode::kMpi : ProcessMode::kUnknown,
-                                .linger = plan_.has_manual_sites ? 1s : 0s}),
+                                .linger = plan_.has_manual_sites ? 1s : 0s,
+                                .is_continuation = is_continuation_}),
         status_writer_(output_directory),
         signals_(
             loop_, [this] { monitor_.Interrupt(); },
@@ -82,14 +83,18 @@ class Supervisor {
     loop_.StartPeriodicTimer(10ms, [this] { Advance(); });
     loop_.StartPeriodicTimer(1s, [this] {
       if (IsAbandoned()) monitor_.End({kExitInterrupted, "the launcher has died"});
+      is_superseded_ = !monitor_.outcome() && HasBeenExtended();
+      if (is_superseded_) loop_.Stop();
     });
   }
 
-  int Run() {
+  // Returns nullopt if the run has been extended, and needs a Supervisor with the new plan.
+  std::optional<int> Run() {
     AdoptOrphans();
     Advance();
     loop_.Run();
     status_writer_.notifier().WaitForCommands();
+    if (is_superseded_) return std::nullopt;
     KillChildren(IsSupervisorProcess);
     std::error_code ignored;
     std::filesystem::remove_all(output_directory_ / kCodeDirectory / std::to_string(plan_.session), ignored);
@@ -101,6 +106,18 @@ class Supervisor {
  private:
   bool IsAbandoned() const {
     return plan_.is_temporary && !FindLockHolder(output_directory_ / kLauncherLock);
+  }
+
+  // A standby supervisor gets the plan and the job description separately.
+  bool HasBeenExtended() const {
+    try {
+      const std::optional<LaunchPlan> plan = ReadLaunchPlan(output_directory_);
+      return plan && plan->session == plan_.session &&
+             (plan->extension_count > plan_.extension_count ||
+              ReadJobFiles(output_directory_ / kJobDirectory, false) != rank_files_);
+    } catch (const Error&) {
+      return false;
+    }
   }
 
   void CheckDirectory(TimePoint now) {
@@ -263,7 +280,7 @@ class Supervisor {
     const AgentPlan& agent = plan_.agents[link.index];
     const std::string message = fmt::format("ssh authentication failed on the way to host {} of site {}: {}",
                                             agent.host, agent.site, link.failure);
-    if (!role_.HasMasterMoved() && !access.has_succeeded() &&
+    if (!is_continuation_ && !role_.HasMasterMoved() && !access.has_succeeded() &&
         access.rejection_count() >= kMaximumRejectionCount) {
       return monitor_.End({kExitInvalidUsage, message});
     }
@@ -319,6 +336,8 @@ class Supervisor {
   LaunchPlan plan_;
   SupervisorRole role_;
   PortReservation reservation_;
+  const bool is_continuation_ = ReadRunStatus(output_directory_).mode == JobMode::kEnsemble;
+  bool is_superseded_ = false;
   JobMonitor monitor_;
   StatusWriter status_writer_;
   Directive directive_;
@@ -344,7 +363,11 @@ int RunSupervisor(const Path& output_directory) {
                 output_directory.string() + (plan ? " has another supervisor" : " has no launch plan"));
   }
   lock->KeepUntilExit();
-  return Supervisor(output_directory, *lock, std::move(*plan)).Run();
+  while (true) {
+    if (const std::optional<int> exit_status = Supervisor(output_directory, *lock, *plan).Run())
+      return *exit_status;
+    plan = ReadLaunchPlan(output_directory).value_or(*plan);
+  }
 }
 
 bool InterruptSupervisor(const Path& output_directory) {

@@ -143,7 +143,9 @@ int RunTableWorker(const ProcessContext& context, const RankArgument& argument) 
 }  // namespace
 
 std::string FormatTableRankArgument(const TableJob& job) {
-  const MemberDefinition& definition = job.definition;
+  // A site that is added to a running job may bring its own program.
+  MemberDefinition definition = job.definition;
+  definition.site_programs.clear();
   const RankArgument argument{ComputeChecksum(Serialize(std::pair(definition, job.input_stamps)),
                                               ComputeChecksum(AsBytes(FormatJobAttributes(job)))),
                               {.output_abis = definition.output_abis,

@@ -1,0 +1,11 @@
+// Which changes of its configuration a running ensemble accepts.
+#pragma once
+
+#include "launcher/config/config.h"
+
+namespace metacomm {
+
+// Returns why `next` is not `current` with more sites, links, hosts, nodes or workers, or an empty string.
+std::string FindNonAdditiveChange(const Config& current, const Config& next);
+
+}  // namespace metacomm

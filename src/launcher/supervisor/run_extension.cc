@@ -1,0 +1,144 @@
+#include "launcher/supervisor/run_extension.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "launcher/agent/child_process.h"
+#include "launcher/agent/output_pipe.h"
+#include "launcher/config/config_extension.h"
+#include "launcher/config/job_directory.h"
+#include "launcher/config/layout.h"
+#include "launcher/ssh/ssh_wrapper.h"
+#include "launcher/supervisor/status_reader.h"
+#include "launcher/takeover/holder_directory.h"
+
+namespace metacomm {
+namespace {
+
+// Added workers of an existing site take ranks from here, so that no other rank changes. That is above every
+// configured rank, and below those of `metacomm worker`.
+constexpr Rank kFirstAddedRank = 13'000'000;
+
+[[noreturn]] void RefuseExtension(const Path& output_directory, const std::string& reason) {
+  throw Error(
+      ErrorCode::kInvalidArgument,
+      fmt::format("the job that is running in {0} cannot take this configuration: {1}. A running ensemble "
+                  "accepts only more sites and workers; for other changes, `metacomm cancel {0}` first",
+                  output_directory.string(), reason));
+}
+
+// A mistake in a site could not be corrected once it is part of the job.
+void CheckNewSite(const Path& output_directory, const SiteConfig& site) {
+  if (site.launcher == LauncherKind::kManual) return;
+  std::string host = site.gateway_hosts.empty() ? "" : site.gateway_hosts.front();
+  if (site.launcher == LauncherKind::kSlurm && host == GetHostName()) host.clear();
+  const CommandResult result =
+      RunCommand(SshWrapper().WrapCommand(MakeHostCommand(site, host, {"--version"})), "", 2min);
+  if (result.exit.IsSuccess()) return;
+  RefuseExtension(output_directory, fmt::format("metacomm does not start at site {}: {}", site.name,
+                                                GetLastLine(result.output)));
+}
+
+Rank FindFreeRank(const LaunchPlan& plan) {
+  Rank rank = kFirstAddedRank;
+  for (const AgentPlan& agent : plan.agents) {
+    for (const ProcessRange& range : agent.ranges) {
+      if (range.role == ProcessRole::kWorker) rank = std::max(rank, range.first_index + range.count);
+    }
+  }
+  return rank;
+}
+
+// Gives each added worker to the host that has the fewest.
+std::map<std::string, uint32_t> DivideAddedWorkers(const LaunchPlan& plan, const SiteConfig& site,
+                                                   uint32_t count) {
+  if (site.hosts.empty()) return {{"", count}};
+  std::map<std::string, uint32_t> current_counts;
+  for (const AgentPlan& agent : plan.agents) {
+    for (const ProcessRange& range : agent.ranges) {
+      if (agent.site == site.name && range.role == ProcessRole::kWorker)
+        current_counts[agent.host] += range.count;
+    }
+  }
+  std::multimap<uint32_t, std::string> hosts_by_count;
+  for (const std::string& host : site.hosts) hosts_by_count.emplace(current_counts[host], host);
+  std::map<std::string, uint32_t> added_counts;
+  for (; count > 0; --count) {
+    auto entry = hosts_by_count.extract(hosts_by_count.begin());
+    ++added_counts[entry.mapped()];
+    ++entry.key();
+    hosts_by_count.insert(std::move(entry));
+  }
+  return added_counts;
+}
+
+void AddAgents(LaunchPlan& plan, std::vector<AgentPlan> agents) {
+  for (AgentPlan& agent : agents) {
+    if (!agent.relay_command.empty()) plan.agents.push_back(std::move(agent));
+  }
+}
+
+bool HasLinkEmulator(const LaunchPlan& plan) {
+  return std::ranges::any_of(
+      plan.agents, [](const AgentPlan& agent) { return HasRole(agent, ProcessRole::kLinkEmulator); });
+}
+
+}  // namespace
+
+std::string ExtendRun(LaunchRequest request, LaunchPlan& plan, PortReservation& reservation,
+                      const std::function<void(const Path&)>& prepare) {
+  const Path& directory = request.output_directory;
+  const Path job_directory = directory / kJobDirectory;
+  const Config current = ParseConfig(plan.config_text, job_directory / kConfigFile);
+  const RunStatus status = ReadRunStatus(directory);
+  if (status.mode != JobMode::kEnsemble)
+    RefuseExtension(directory, "it is still starting, or is an MPI program");
+  const HolderState holder = ReadHolderState(directory).value_or(HolderState());
+  if (holder.index != kOriginHolder || holder.IsStandby())
+    RefuseExtension(directory, "its master has moved to another host");
+  if (const std::string change = FindNonAdditiveChange(current, request.config); !change.empty())
+    RefuseExtension(directory, change);
+  std::vector<SiteConfig>& sites = request.config.sites;
+  for (size_t index = current.sites.size(); index < sites.size(); ++index)
+    CheckNewSite(directory, sites[index]);
+  if (prepare) prepare(directory);
+
+  PreparedJob prepared{ReadJobDescription(job_directory)};
+  if (HasLinkEmulator(plan)) prepared.emulated_links = ReadEmulatorConfiguration(directory);
+  DescribeNewSites(request.config, reservation, prepared);
+  request.run = plan.run;
+  request.fault_schedule.clear();
+  plan.config_text = request.config.text;
+  ++plan.extension_count;
+  std::vector<std::string> additions;
+  for (size_t index = 0; index < sites.size(); ++index) {
+    SiteConfig& site = sites[index];
+    if (index >= current.sites.size()) {
+      AddAgents(plan, PlanSiteAgents(request, prepared.job, index));
+      additions.push_back(fmt::format("the site {}", site.name));
+    } else if (const uint32_t count = site.worker_count - current.sites[index].worker_count;
+               count > 0 && site.launcher != LauncherKind::kManual) {
+      site.slurm.node_count =
+          std::clamp(site.slurm.node_count - current.sites[index].slurm.node_count, 1U, count);
+      const AddedWorkers workers{plan.extension_count, FindFreeRank(plan),
+                                 DivideAddedWorkers(plan, site, count)};
+      AddAgents(plan, PlanAddedWorkers(request, prepared.job, index, workers));
+      additions.push_back(
+          fmt::format("{} {} at site {}", count, count == 1 ? "worker" : "workers", site.name));
+    }
+  }
+  if (!prepared.emulated_links.empty()) {
+    WriteEmulatorConfiguration(directory, prepared.emulated_links);
+    if (!HasLinkEmulator(plan)) AddAgents(plan, {PlanTestbedAgent(request, "+emulator")});
+  }
+  plan.has_manual_sites = std::ranges::count(sites, LauncherKind::kManual, &SiteConfig::launcher) != 0;
+  std::ranges::copy(reservation.ports(), std::back_inserter(plan.reserved_ports));
+  // If the launcher dies before the last write, the same command completes the extension.
+  ReplaceFile(job_directory / kJobFile, FormatJobDescription(prepared.job), {.is_private = true});
+  ReplaceFile(job_directory / kConfigFile, request.config.text, {.is_private = true});
+  WriteLaunchPlan(directory, plan);
+  return additions.empty() ? "nothing" : fmt::to_string(fmt::join(additions, ", "));
+}
+
+}  // namespace metacomm
