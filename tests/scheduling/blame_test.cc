@@ -43,15 +43,21 @@ TEST(BlameTest, LastAttemptDoesNotWaitForAHungSite) {
   EXPECT_TRUE(EndsWithin(model, 48, 210, 1));
 }
 
-TEST(BlameTest, RetryDoesNotWaitForAHungWorker) {
-  JobModel model(MakeShape({{2}}, 20, {1}), {.get_behaviour = [](const Execution& execution) {
-                   if (execution.unit_id == 0 && execution.attempt_index == 0)
-                     return Behaviour{Ending::kHang};
-                   return Behaviour{execution.unit_id == 5 && execution.attempt_index == 0
-                                        ? Ending::kFailure
-                                        : Ending::kSuccess};
-                 }});
-  EXPECT_TRUE(EndsWithin(model, 25, 23));
+TEST(BlameTest, RetryWaitsForAnotherWorkerButNotForLong) {
+  for (const double other_seconds : {20.5, 1000.0}) {
+    JobShape shape = MakeShape({{2}}, 21, {1});
+    shape.units[0].seconds = other_seconds;
+    JobModel model(shape, EndWhen(Ending::kFailure, [](const Execution& execution) {
+                     return execution.unit_id == 5 && execution.attempt_index == 0;
+                   }));
+    model.RunUntil(24);
+    std::vector<uint32_t> worker_indexes;
+    for (const Execution& execution : model.executions) {
+      if (execution.unit_id == 5) worker_indexes.push_back(execution.worker_index);
+    }
+    ASSERT_EQ(worker_indexes.size(), 2);
+    EXPECT_EQ(worker_indexes[0] == worker_indexes[1], other_seconds == 1000);
+  }
 }
 
 TEST(BlameTest, BrokenWorkerIsQuarantined) {
@@ -70,7 +76,7 @@ TEST(BlameTest, BrokenWorkerIsQuarantined) {
 }
 
 TEST(BlameTest, BrokenWorkerOfShortUnitsDoesNotFailItsBatch) {
-  JobModel model(MakeShape({{4}}, 40'000, {0.001}), EndWhen(Ending::kFailure, [](const Execution& execution) {
+  JobModel model(MakeShape({{4}}, 40'000, {0.001}), EndWhen(Ending::kHostFault, [](const Execution& execution) {
                    return execution.worker_index == 3 && execution.time > 1;
                  }));
   EXPECT_TRUE(EndsWithin(model, 13.5, 40'015));
@@ -178,11 +184,20 @@ TEST(BlameTest, FullDiskAtTheStartFailsNothing) {
   EXPECT_TRUE(EndsWithin(model, 33, 150));
 }
 
-TEST(BlameTest, KillsCostOnlyTime) {
-  JobModel model(MakeShape({{4}}, 100, {1}), EndWhen(Ending::kKill, [](const Execution& execution) {
-                   return execution.unit_id == 10 && execution.attempt_index < 11;
-                 }));
-  EXPECT_TRUE(EndsWithin(model, 28, 111));
+TEST(BlameTest, KillsAndHostFaultsCostOnlyTime) {
+  for (const Ending ending : {Ending::kKill, Ending::kHostFault}) {
+    JobModel model(MakeShape({{4}}, 100, {1}), EndWhen(ending, [](const Execution& execution) {
+                     return execution.unit_id == 10 && execution.attempt_index < 11;
+                   }));
+    EXPECT_TRUE(EndsWithin(model, 28, 111));
+  }
+}
+
+TEST(BlameTest, BrokenWorkerWaitsForTheFirstLongUnit) {
+  JobModel model(MakeShape({{2}}, 100, {100}), EndWhen(Ending::kFailure, [](const Execution& execution) { return execution.worker_index == 0; }));
+  model.RunUntil(90);
+  EXPECT_LE(model.log.attempts.size(), kSuspectFailureCount);
+  EXPECT_TRUE(EndsWithin(model, 10'001, 1120));
 }
 
 TEST(BlameTest, UnitThatIsAlwaysKilledRunsAndFailsLast) {

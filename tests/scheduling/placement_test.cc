@@ -94,7 +94,34 @@ TEST(PlacementTest, LeasesLittleToAnUntestedPathWhenInputsGrow) {
   JobShape shape = MakeShape({{0}, MakeRemoteSite(4), {4, 1, 1e8, 0.01}}, 2000, {0.1});
   for (size_t unit_id = 20; unit_id < 2000; ++unit_id) shape.units[unit_id].input_size = 1'000'000;
   JobModel model(shape);
+  for (double time = 0; time < 15; time += 0.1) {
+    model.RunUntil(time);
+    ASSERT_LT(model.scheduler().sites()[1].GetUnconfirmedSize(), 8'000'000) << time;
+  }
   EXPECT_TRUE(EndsWithin(model, ComputeListMakespan(shape) / 0.95, 2010));
+}
+
+TEST(PlacementTest, SiteHoldsNoMoreInputsThanItCanStore) {
+  JobModel model(MakeShape({{2}}, 1000, {1, 1'000'000}));
+  model.RunUntil(20);
+  const SiteRecord& site = model.scheduler().sites()[0];
+  EXPECT_LE(site.leases.units().size() * 1'000'000, site.load.input_capacity);
+  EXPECT_TRUE(EndsWithin(model, 501, 1000));
+}
+
+TEST(PlacementTest, LearnsThatALinkIsTooSlowForShortRounds) {
+  for (const UnitShape& unit : {UnitShape{10, 100'000'000, 8}, UnitShape{10, 8, 100'000'000}}) {
+    JobShape shape = MakeShape({{4}, MakeRemoteSite(1)}, 240, unit);
+    shape.round_count = 20;
+    JobModel model(shape);
+    EXPECT_TRUE(EndsWithin(model, 1.03 * MeasureHomeMakespan(shape), 243)) << shape.Describe();
+  }
+}
+
+TEST(PlacementTest, ExpectsResultsToBeAsSlowAsInputs) {
+  const JobShape shape = MakeShape({{2}, {4, 1, 1e5, 0.08}}, 10, {20, 2'000'000, 6'000'000});
+  JobModel model(shape);
+  EXPECT_TRUE(EndsWithin(model, 101, 12));
 }
 
 TEST(PlacementTest, RecallsUnitsThatAreQueuedBehindALongOne) {
@@ -179,6 +206,19 @@ TEST(CopyTest, LostSiteCostsOnlyItsWorkers) {
   }
 }
 
+TEST(CopyTest, CopiesOfASilentSitesUnitsStartAtItsLast) {
+  JobShape shape = MakeShape({{1}, MakeRemoteSite(1)}, 100, {1});
+  shape.sites[1].cut_start = 5;
+  JobModel model(shape);
+  model.RunUntil(20);
+  const RangeSet held_units = model.scheduler().sites()[1].leases.units();
+  EXPECT_TRUE(EndsWithin(model, 97, 150));
+  const auto first_copy = std::ranges::find_if(model.executions, [&](const Execution& execution) {
+    return execution.site == 0 && held_units.Contains(execution.unit_id);
+  });
+  EXPECT_EQ(first_copy->unit_id, held_units.back());
+}
+
 TEST(CopyTest, CopyOfALostSitesUnitSurvivesItsWorker) {
   JobShape shape = MakeShape({{0}, MakeRemoteSite(2), MakeRemoteSite(2)}, 8, {4});
   shape.sites[1].cut_start = 1;
@@ -234,6 +274,14 @@ TEST(AutonomyTest, SiteKeepsComputingWhileItsBacklogDrains) {
   EXPECT_TRUE(EndsWithin(model, ComputeLowerBound(shape) / 0.99, 4000));
 }
 
+TEST(AutonomyTest, AllWorkersOfALinkBoundSiteComputeDuringACut) {
+  JobShape shape = MakeShape({{0}, MakeRemoteSite(32)}, 4000, {1, 8, 1'000'000});
+  shape.sites[1].cut_start = 20;
+  JobModel model(shape);
+  model.RunUntil(50);
+  EXPECT_GT(CountExecutions(model, [](const Execution& execution) { return execution.time > 30; }), 19 * 32);
+}
+
 TEST(AutonomyTest, LeasesExpireAfterSiteAutonomy) {
   JobShape shape = MakeShape({{2}, MakeRemoteSite(2)}, 1000, {1});
   shape.sites[1].cut_start = 10;
@@ -263,7 +311,7 @@ TEST(RecoveryTest, ReissueSkipsAWorkerThatDiedSilentlyWhileIdle) {
   const auto get_worker_index = [&](uint64_t unit_id) {
     return std::ranges::find(model.executions, unit_id, &Execution::unit_id)->worker_index;
   };
-  model.GetSite(1).EndWorker(get_worker_index(2), std::nullopt);
+  for (const uint32_t offset : {1, 2}) model.GetSite(1).EndWorker((get_worker_index(0) + offset) % 3, std::nullopt);
   model.GetSite(1).EndWorker(get_worker_index(0), ExitNotice{.signal = SIGKILL});
   EXPECT_TRUE(EndsWithin(model, 16, 4));
 }
@@ -278,6 +326,14 @@ TEST(RecoveryTest, RestartedMasterRepeatsNothing) {
     model.RestartMaster();
     EXPECT_TRUE(EndsWithin(model, 101.5, 12'000)) << cut_start;
   }
+}
+
+TEST(RecoveryTest, RestartedMasterWaitsForTheSitesClaims) {
+  JobModel model(MakeShape({{8}, MakeRemoteSite(4)}, 12, {100}), {.get_behaviour = [](const Execution& execution) {
+ return Behaviour{.seconds = execution.site == 0 ? 99 : 100}; }});
+  model.RunUntil(99.5);
+  model.RestartMaster();
+  EXPECT_TRUE(EndsWithin(model, 101, 12));
 }
 
 TEST(RecoveryTest, DispatcherWithAnOldMirrorRepeatsAlmostNothing) {

@@ -131,7 +131,7 @@ void LeasePlanner::ApplyInputLimits(Candidate& candidate) const {
   const bool has_room = static_cast<double>(site.GetUnconfirmedSize()) +
                                 site.input_request_count * std::max(request_size, unit_size) <=
                             request_size ||
-                        (site.input_path.GetCapacity() &&
+                        (site.input_path.GetRate().is_capacity &&
                          site.transfers.size() + site.input_request_count < kMaxInputRequestCount);
   if (!has_room || site.input_request_count >= kMaxInputRequestCount) return;
   const uint64_t storage_limit =

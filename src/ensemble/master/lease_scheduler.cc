@@ -339,7 +339,7 @@ void LeaseScheduler::SendDirective(SiteIndex index, TimePoint now) {
   directive = {std::move(directive.finished_units),
                std::move(directive.recalled_units),
                FromSeconds(costs.seconds),
-               static_cast<uint64_t>(costs.result_size),
+               static_cast<uint64_t>(costs.result_size), site.input_path.GetRate(),
                is_paused_,
                !unleased_units_.empty(),
                requires_evidence,

@@ -24,10 +24,10 @@ SiteForecast::SiteForecast(const SiteRecord& site, const UnitCosts& costs, const
       now_(std::min(now, site.contact_time + timings.heartbeat_interval)),
       unit_seconds_(costs.seconds),
       latency_seconds_(ToSeconds(site.load.round_trip_time) / 2),
-      input_seconds_(costs.input_size / site.input_path.GetCapacity().value_or(kInfinity)),
-      result_seconds_(costs.result_size / site.load.result_capacity.value_or(kInfinity)),
+      input_seconds_(site.input_path.GetRate().EstimateSeconds(costs.input_size, site.load.result_rate)),
+      result_seconds_(site.load.result_rate.EstimateSeconds(costs.result_size, site.input_path.GetRate())),
       input_delay_(latency_seconds_ +
-                   site.input_path.EstimateDelay(site.GetUnconfirmedSize(), site.contact_time)),
+                   site.input_path.EstimateDelay(site.GetUnconfirmedSize(), site.load.result_rate, site.contact_time)),
       result_delay_(ToSeconds(site.load.backlog_delay)) {
   const SiteLoad& load = site.load;
   // Hosts may have the shared files that a gateway has lost.
@@ -99,7 +99,7 @@ std::vector<SiteForecast::CopyEstimate> SiteForecast::EstimateCopies() const {
   RangeSet requested_units = site.leases[LeaseState::kInTransit];
   for (const SiteRecord::Transfer& transfer : site.transfers) {
     const double delay =
-        site.input_path.EstimateDelay(transfer.end_offset - site.load.received_size, site.contact_time);
+        site.input_path.EstimateDelay(transfer.end_offset - site.load.received_size, site.load.result_rate, site.contact_time);
     copies.push_back({delay + unit_seconds_ + sending_seconds, transfer.units.Intersect(requested_units)});
     requested_units.Erase(transfer.units);
   }

@@ -8,6 +8,7 @@
 
 #include "ensemble/protocol/admission.h"
 #include "ensemble/protocol/input_store.h"
+#include "ensemble/protocol/transfer_model.h"
 #include "ensemble/protocol/shared_file_messages.h"
 #include "wire/result_batch.h"
 
@@ -177,7 +178,7 @@ struct SiteLoad {
   uint64_t leased_count = 0, assigned_count = 0;
   uint64_t backlog_count = 0, backlog_size = 0;  // Of the results that its gateways hold.
   Duration backlog_delay{};                      // Until the master has them.
-  std::optional<double> result_capacity;         // Bytes per second to the master, if known.
+  PathRate result_rate;
   Duration round_trip_time{};
   uint64_t received_size = 0;  // Bytes of leases and shared input in this session.
   uint64_t input_capacity = 0, shared_size = 0, missing_shared_size = 0;
@@ -185,7 +186,7 @@ struct SiteLoad {
   bool needs_evidence = false;                  // Units or workers wait for any unit to succeed.
   bool has_control_unit = false;
   METACOMM_FIELDS(worker_count, usable_count, idle_count, running_count, trusted_count, trusted_running_count,
-                  leased_count, assigned_count, backlog_count, backlog_size, backlog_delay, result_capacity,
+                  leased_count, assigned_count, backlog_count, backlog_size, backlog_delay, result_rate,
                   round_trip_time, received_size, input_capacity, shared_size, missing_shared_size,
                   death_count, reissue_count, needs_evidence, has_control_unit)
 };
@@ -262,11 +263,12 @@ struct SiteDirective {
   RangeSet recalled_units;  // To be returned unless they have started.
   Duration unit_time{};     // The estimates for this site.
   uint64_t result_size = 0;
+  PathRate input_rate;
   bool is_paused = false;
   bool has_unleased_units = true;
   bool requires_evidence = true;  // False in a run in which no unit is known to succeed.
   std::set<std::string> excluded_hosts;
-  METACOMM_FIELDS(finished_units, recalled_units, unit_time, result_size, is_paused, has_unleased_units,
+  METACOMM_FIELDS(finished_units, recalled_units, unit_time, result_size, input_rate, is_paused, has_unleased_units,
                   requires_evidence, excluded_hosts)
 };
 

@@ -66,13 +66,13 @@ void TransferModel::RecordSample(Duration duration, bool had_queue) {
   }
 }
 
-double TransferModel::EstimateDelay(uint64_t size, TimePoint now) const {
+double TransferModel::EstimateDelay(uint64_t size, const PathRate& opposite, TimePoint now) const {
   if (size == 0) return 0;
   // A path is not trusted with more than the window that it has shown to carry.
   const double seconds =
       is_saturated_ ? static_cast<double>(size) / rate_
                     : std::max(0.0, static_cast<double>(size) - GetWindowSize(timings_->jitter_allowance)) /
-                          std::max(rate_, kMinRate);
+                          std::max({rate_, opposite.bytes_per_second, kMinRate});
   return EstimateRemainingSeconds(seconds, now - progress_time_, timings_->restart_time);
 }
 

@@ -2,12 +2,25 @@
 
 #include <optional>
 
+#include "base/serialization.h"
 #include "ensemble/protocol/scheduler_timings.h"
 
 namespace metacomm {
 
-// Estimates the capacity of one direction between a site and the master from the bytes that it confirms.
-// Only a path that has had a queue has a known capacity; the rate of any other is a lower bound.
+// What one direction between a site and the master has carried.
+struct PathRate {
+  double bytes_per_second = 0;
+  bool is_capacity = false;  // The path has had a queue. Otherwise the rate is a lower bound.
+  METACOMM_FIELDS(bytes_per_second, is_capacity)
+
+  // Returns how long `size` bytes occupy the path. Until it is measured, it is like the `opposite` direction.
+  double EstimateSeconds(double size, const PathRate& opposite) const {
+    if (is_capacity) return size / bytes_per_second;
+    return opposite.is_capacity ? size / std::max(opposite.bytes_per_second, 2 * bytes_per_second) : 0;
+  }
+};
+
+// Measures a PathRate from the bytes that the path confirms.
 class TransferModel {
  public:
   explicit TransferModel(const SchedulerTimings& timings) : timings_(&timings) {}
@@ -17,13 +30,12 @@ class TransferModel {
   // The peer was silent for `duration`, which says nothing about the capacity.
   void DiscountOutage(Duration duration, TimePoint now);
 
-  // In bytes per second.
-  std::optional<double> GetCapacity() const { return is_saturated_ ? std::optional(rate_) : std::nullopt; }
+  PathRate GetRate() const { return {rate_, is_saturated_}; }
   // Returns the unconfirmed bytes that keep the path busy, and reveal a higher capacity, if a byte is
   // confirmed `latency` after the decision to send it.
   double GetWindowSize(Duration latency) const { return 2 * rate_ * ToSeconds(latency); }
   // Returns the seconds until the first `size` of the unconfirmed bytes have arrived.
-  double EstimateDelay(uint64_t size, TimePoint now) const;
+  double EstimateDelay(uint64_t size, const PathRate& opposite, TimePoint now) const;
 
  private:
   void RestartSample(TimePoint now);

@@ -215,7 +215,7 @@ uint64_t SiteDispatcher::CountStartableUnits(TimePoint now) const {
       static_cast<double>(state_.GetBacklogSize()) - static_cast<double>(outage_backlog_size_);
   const double result_size = std::max(static_cast<double>(directive_.result_size), 1.0);
   const double free_size =
-      result_path_.GetCapacity()
+      result_path_.GetRate().is_capacity
           ? window_size - backlog_size - static_cast<double>(load_.assigned_count) * result_size
           : std::max(window_size, kMinResultWindowSize) - backlog_size;
   return static_cast<uint64_t>(std::clamp(std::ceil(free_size / result_size), 0.0, 1e15));
@@ -296,13 +296,13 @@ TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
 
   if (is_outage) result_path_.DiscountOutage(timings_.silence_timeout, now);
   // What an outage has left is no sign of a slow path.
-  const uint64_t judged_size = result_path_.GetCapacity()
+  const uint64_t judged_size = result_path_.GetRate().is_capacity
                                    ? backlog_size
                                    : std::min(backlog_size, backlog_size - outage_backlog_size_ + 1);
   load_ = {.backlog_count = state_.GetBacklogCount(),
            .backlog_size = backlog_size,
-           .backlog_delay = FromSeconds(result_path_.EstimateDelay(judged_size, now)),
-           .result_capacity = result_path_.GetCapacity(),
+           .backlog_delay = FromSeconds(result_path_.EstimateDelay(judged_size, directive_.input_rate, now)),
+           .result_rate = result_path_.GetRate(),
            .input_capacity = state_.GetInputCapacity(),
            .shared_size = state_.GetSharedSize(),
            .missing_shared_size = state_.GetMissingSharedSize(),

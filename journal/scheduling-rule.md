@@ -1,0 +1,79 @@
+# One scheduling rule
+
+Replaces the site rules of lease-sizing.md, and the stale-mirror and blame rules of site-dispatch.md and
+fault-testing.md. docs/internals/scheduling.md describes the result.
+
+## Problem
+
+The first scheduler reached 95% of the limit on the shapes that it was tuned on. Each later fault had got a rule of its
+own: one duplicate for a straggler, one for a silent site, a backlog limit, a ramp, the far end of a stale queue. Between
+them were holes: a second hang, a hung site, or a lost duplicate stalled the job; 12 long units on 12 workers took two
+waves; and 3 MB results made three sites several times slower than one. One broken worker of 8 failed 177 of 200 units.
+
+## Options
+
+1. **More rules.** Each hole has an obvious patch, but two rules already conflicted, and eight could be removed without a
+   test failing. Not tried.
+2. **Assign every unit at the master.** It makes the rule literal, but a site could not work through a cut, and a tiny unit
+   would cost a wide-area message. Not tried.
+3. **The rule in aggregate.** Greedy placement of equal units has a closed form: find the least time by which the sites'
+   forecasts add up to the unstarted units. Built.
+
+Moving an unstarted unit could have been a copy plus a cancellation, which would remove recalls and save a round trip. But
+the two race, and a run without faults must execute each unit once, so recalls stay.
+
+## The tests came first, on their own model
+
+The job simulator moves real bytes in packets and sends real heartbeats. A shape with 100 MB results or 10 h units would
+take minutes there. So the sweep runs the real scheduler, dispatcher and worker, and only counts bytes on the links. It
+leaves out the relay's credit and spool, a worker's result buffer, compression and detours; the benchmark on real
+processes covers those.
+
+Share of the bound on the same 480 shapes, after each change:
+
+| Change | Mean | Worst of those over 30 s | Below 80% |
+|---|---|---|---|
+| The rule; on an untested path a transfer is late only after 3 s | not run on all; 12 of 100 below 80% | 45% | |
+| An untested path is no faster than it has shown, when judging a copy | 94.3% | 6% | 41 |
+| A further copy waits for the unit's time, not for the previous copy's estimate; a queue shows after 50 ms, not 600 ms | 95.6% | 79.5% | 27 |
+
+The 6% was a copy placed on an untested slow link. It was then known to be late, but "each further copy waits twice as
+long" was counted from that late estimate. The two changes of the last row were not measured apart.
+
+## What did not work
+
+- **Copying by the rule alone broke the 1% bound on executions** in history seed 520, in one of about three runs. A link
+  was slowed to 2 Mb/s for 2.6 s behind a 2.4 MB result, and 53 results behind it were computed again. That does save
+  time, and nothing tells it from a link that stays slow. So a path that used to be prompt now gets the silence timeout
+  before more than two results per worker are copied: 24 of 24 runs of seeds 515 and 520 passed. The price is up to 10 s at
+  the end of a round.
+- **Dropping the expiry of leases.** Copies make it unnecessary for the makespan, but they start only when everything else
+  is done, and are never held in advance. It stays, at `site_autonomy`.
+- **Horizon equal to `site_autonomy`.** Refills come in sixteenths, so a site held between 11.25 and 12 hours.
+
+## An old mirror
+
+The far-end rule guessed where a stale queue was still valid. The workers know: each remembers its last 128 saved batches,
+and tells a new dispatcher. That needs no notion of a pause.
+
+## Blame
+
+"A unit has failed when it fails on workers that succeed with others" leaves open *when* they succeed.
+
+| Evidence | Flaw, on paper |
+|---|---|
+| The worker's previous execution succeeded | An outage fails one unit per three workers: each failure is some worker's first |
+| Its next execution succeeds | The end of an outage confirms the last failures; with 90% bad units each runs 30 times |
+| Back off, and wait for a success elsewhere | At the end, bad units and an outage look the same. Any timeout either fails good units or delays bad ones |
+| Another unit started and succeeded between the last two attempts; if there is none to run, run a saved one again | Chosen |
+
+The saved unit is a control experiment, and also tells a broken worker from a run of bad units. The scenarios then found:
+
+- A last attempt ran at a broken site before any other had connected, or went to a second broken site: 3 of 3,000 units
+  failed on real processes. Sites are now ranked by their successes, and last attempts wait for the first one.
+- A restart of the master during an outage forgot that a last attempt still needed evidence: 4 of 400 failed.
+- With 1,000 bad units at the end, doubling the limit after each false alarm cost over 33 unit times in control units and
+  restarts. Growing it eightfold costs 12.
+
+Fewer than four failures at the end of a round get no control unit, because that would add a unit time to every run with a
+bad last member. An outage that begins just then can fail those three.

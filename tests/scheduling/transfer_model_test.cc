@@ -1,0 +1,43 @@
+#include "ensemble/protocol/transfer_model.h"
+
+#include <gtest/gtest.h>
+
+namespace metacomm {
+namespace {
+
+class TransferModelTest : public testing::Test {
+ protected:
+  // Sends `size` bytes on the idle path, which confirms them after `duration`.
+  void Transfer(uint64_t size, Duration duration) {
+    model_.Update(size, 0, 100ms, now_);
+    model_.Update(0, size, 100ms, now_ += duration);
+  }
+
+  SchedulerTimings timings_;
+  TransferModel model_{timings_};
+  TimePoint now_{1h};
+};
+
+TEST_F(TransferModelTest, OneLateConfirmationOfFewBytesIsNoCapacity) {
+  Transfer(1000, 5s);
+  EXPECT_FALSE(model_.GetRate().is_capacity);
+  Transfer(1000, 1100ms);
+  EXPECT_TRUE(model_.GetRate().is_capacity);
+  EXPECT_DOUBLE_EQ(model_.GetRate().bytes_per_second, 1000);
+}
+
+TEST_F(TransferModelTest, CapacityLastsUntilItIsExceededOrOld) {
+  Transfer(2'000'000, 2100ms);
+  Transfer(1000, 110ms);
+  EXPECT_TRUE(model_.GetRate().is_capacity);
+  Transfer(2'000'000, 110ms);
+  EXPECT_FALSE(model_.GetRate().is_capacity);
+  Transfer(2'000'000, 2100ms);
+  model_.Update(0, 0, 100ms, now_ + 1min);
+  EXPECT_TRUE(model_.GetRate().is_capacity);
+  model_.Update(0, 0, 100ms, now_ + 2min);
+  EXPECT_FALSE(model_.GetRate().is_capacity);
+}
+
+}  // namespace
+}  // namespace metacomm
