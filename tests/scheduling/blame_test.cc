@@ -76,7 +76,8 @@ TEST(BlameTest, BrokenWorkerIsQuarantined) {
 }
 
 TEST(BlameTest, BrokenWorkerOfShortUnitsDoesNotFailItsBatch) {
-  JobModel model(MakeShape({{4}}, 40'000, {0.001}), EndWhen(Ending::kHostFault, [](const Execution& execution) {
+  JobModel model(MakeShape({{4}}, 40'000, {0.001}),
+                 EndWhen(Ending::kHostFault, [](const Execution& execution) {
                    return execution.worker_index == 3 && execution.time > 1;
                  }));
   EXPECT_TRUE(EndsWithin(model, 13.5, 40'015));
@@ -194,7 +195,9 @@ TEST(BlameTest, KillsAndHostFaultsCostOnlyTime) {
 }
 
 TEST(BlameTest, BrokenWorkerWaitsForTheFirstLongUnit) {
-  JobModel model(MakeShape({{2}}, 100, {100}), EndWhen(Ending::kFailure, [](const Execution& execution) { return execution.worker_index == 0; }));
+  JobModel model(MakeShape({{2}}, 100, {100}), EndWhen(Ending::kFailure, [](const Execution& execution) {
+                   return execution.worker_index == 0;
+                 }));
   model.RunUntil(90);
   EXPECT_LE(model.log.attempts.size(), kSuspectFailureCount);
   EXPECT_TRUE(EndsWithin(model, 10'001, 1120));

@@ -114,7 +114,9 @@ BUGS = [(name, f"ensemble/{path}", *edit) for path, rules in RULES.items() for n
 
 def find_failure(tree, _job_count):
     try:
-        output = subprocess.run(["build/bin/scheduling_test"], cwd=tree, capture_output=True, timeout=120).stdout
+        output = subprocess.run(
+            ["build/bin/scheduling_test"], cwd=tree, capture_output=True, timeout=120
+        ).stdout
     except subprocess.TimeoutExpired:
         return "timeout"
     names = re.findall(r"FAILED  \] (\w+\.\w+)", output.decode())

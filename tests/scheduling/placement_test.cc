@@ -311,7 +311,8 @@ TEST(RecoveryTest, ReissueSkipsAWorkerThatDiedSilentlyWhileIdle) {
   const auto get_worker_index = [&](uint64_t unit_id) {
     return std::ranges::find(model.executions, unit_id, &Execution::unit_id)->worker_index;
   };
-  for (const uint32_t offset : {1, 2}) model.GetSite(1).EndWorker((get_worker_index(0) + offset) % 3, std::nullopt);
+  for (const uint32_t offset : {1, 2})
+    model.GetSite(1).EndWorker((get_worker_index(0) + offset) % 3, std::nullopt);
   model.GetSite(1).EndWorker(get_worker_index(0), ExitNotice{.signal = SIGKILL});
   EXPECT_TRUE(EndsWithin(model, 16, 4));
 }
@@ -329,8 +330,10 @@ TEST(RecoveryTest, RestartedMasterRepeatsNothing) {
 }
 
 TEST(RecoveryTest, RestartedMasterWaitsForTheSitesClaims) {
-  JobModel model(MakeShape({{8}, MakeRemoteSite(4)}, 12, {100}), {.get_behaviour = [](const Execution& execution) {
- return Behaviour{.seconds = execution.site == 0 ? 99 : 100}; }});
+  JobModel model(MakeShape({{8}, MakeRemoteSite(4)}, 12, {100}),
+                 {.get_behaviour = [](const Execution& execution) {
+                   return Behaviour{.seconds = execution.site == 0 ? 99 : 100};
+                 }});
   model.RunUntil(99.5);
   model.RestartMaster();
   EXPECT_TRUE(EndsWithin(model, 101, 12));

@@ -26,8 +26,9 @@ SiteForecast::SiteForecast(const SiteRecord& site, const UnitCosts& costs, const
       latency_seconds_(ToSeconds(site.load.round_trip_time) / 2),
       input_seconds_(site.input_path.GetRate().EstimateSeconds(costs.input_size, site.load.result_rate)),
       result_seconds_(site.load.result_rate.EstimateSeconds(costs.result_size, site.input_path.GetRate())),
-      input_delay_(latency_seconds_ +
-                   site.input_path.EstimateDelay(site.GetUnconfirmedSize(), site.load.result_rate, site.contact_time)),
+      input_delay_(latency_seconds_ + site.input_path.EstimateDelay(site.GetUnconfirmedSize(),
+                                                                    site.load.result_rate,
+                                                                    site.contact_time)),
       result_delay_(ToSeconds(site.load.backlog_delay)) {
   const SiteLoad& load = site.load;
   // Hosts may have the shared files that a gateway has lost.
@@ -98,8 +99,8 @@ std::vector<SiteForecast::CopyEstimate> SiteForecast::EstimateCopies() const {
   const double sending_seconds = result_seconds_ + latency_seconds_;
   RangeSet requested_units = site.leases[LeaseState::kInTransit];
   for (const SiteRecord::Transfer& transfer : site.transfers) {
-    const double delay =
-        site.input_path.EstimateDelay(transfer.end_offset - site.load.received_size, site.load.result_rate, site.contact_time);
+    const double delay = site.input_path.EstimateDelay(transfer.end_offset - site.load.received_size,
+                                                       site.load.result_rate, site.contact_time);
     copies.push_back({delay + unit_seconds_ + sending_seconds, transfer.units.Intersect(requested_units)});
     requested_units.Erase(transfer.units);
   }

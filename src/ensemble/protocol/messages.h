@@ -8,8 +8,8 @@
 
 #include "ensemble/protocol/admission.h"
 #include "ensemble/protocol/input_store.h"
-#include "ensemble/protocol/transfer_model.h"
 #include "ensemble/protocol/shared_file_messages.h"
+#include "ensemble/protocol/transfer_model.h"
 #include "wire/result_batch.h"
 
 namespace metacomm {
@@ -268,8 +268,8 @@ struct SiteDirective {
   bool has_unleased_units = true;
   bool requires_evidence = true;  // False in a run in which no unit is known to succeed.
   std::set<std::string> excluded_hosts;
-  METACOMM_FIELDS(finished_units, recalled_units, unit_time, result_size, input_rate, is_paused, has_unleased_units,
-                  requires_evidence, excluded_hosts)
+  METACOMM_FIELDS(finished_units, recalled_units, unit_time, result_size, input_rate, is_paused,
+                  has_unleased_units, requires_evidence, excluded_hosts)
 };
 
 // The master does not know this session.

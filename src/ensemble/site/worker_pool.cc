@@ -108,13 +108,12 @@ bool WorkerPool::IsSuitableFor(const Worker& worker, const AttemptRecord& record
       worker.units.empty() && now - worker.start_time > 2 * directive_.unit_time + timings_.jitter_allowance;
   if (has_waited || record.failed_ranks.empty() || trusted_count_ == 0) return true;
   return worker.health->failure_score == 0 &&
-         (!record.failed_ranks.Contains(worker.id.rank) || trusted_count_ <= record.failed_ranks.size()) &&
-         (!record.failed_hosts.contains(worker.host) || trusted_host_count_ <= record.failed_hosts.size());
+         (!record.failed_ranks.Contains(worker.id.rank) || usable_count_ <= record.failed_ranks.size()) &&
+         (!record.failed_hosts.contains(worker.host) || usable_host_count_ <= record.failed_hosts.size());
 }
 
 void WorkerPool::CountWorkers(SiteLoad& load) {
-  std::unordered_set<std::string_view> trusted_hosts;
-  trusted_count_ = 0;
+  std::unordered_set<std::string_view> usable_hosts;
   for (const auto& [id, worker] : workers_) {
     const bool is_running = worker.connection && !worker.units.empty();
     load.running_count += is_running;
@@ -124,14 +123,15 @@ void WorkerPool::CountWorkers(SiteLoad& load) {
 
     if (IsSuspect(*worker.health)) continue;
     ++load.usable_count;
+    usable_hosts.insert(worker.host);
     load.idle_count += worker.IsIdle();
     if (worker.health->failure_score > 0) continue;
-    ++trusted_count_;
-    trusted_hosts.insert(worker.host);
+    ++load.trusted_count;
     load.trusted_running_count += is_running;
   }
-  load.trusted_count = trusted_count_;
-  trusted_host_count_ = trusted_hosts.size();
+  trusted_count_ = load.trusted_count;
+  usable_count_ = load.usable_count;
+  usable_host_count_ = usable_hosts.size();
   for (const auto& [rank, health] : health_)
     load.needs_evidence = load.needs_evidence || health.failure_score >= health.failure_limit;
 }

@@ -100,8 +100,8 @@ class WorkerPool {
   std::map<Rank, Health> health_;
   std::deque<ProcessId> waiting_;
   uint64_t execution_count_ = 0;
-  // Of the workers whose latest execution did not fail.
-  size_t trusted_count_ = 0, trusted_host_count_ = 0;
+  // As in SiteLoad.
+  size_t usable_count_ = 0, usable_host_count_ = 0, trusted_count_ = 0;
 };
 
 }  // namespace metacomm
