@@ -1,5 +1,7 @@
 # How many units a site and a worker hold
 
+The rules for sites and stragglers below were later replaced (scheduling-rule.md).
+
 ## Problem
 
 A site must hold enough to compute through an hour's cut, and yet all sites must finish together, although their speeds
