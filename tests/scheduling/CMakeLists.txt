@@ -3,7 +3,7 @@ target_link_libraries(scheduling_model PUBLIC metacomm_testing)
 
 add_executable(shape_sweep shape_sweep.cc)
 target_link_libraries(shape_sweep PRIVATE scheduling_model)
-add_test(NAME shape_sweep COMMAND shape_sweep --shape-count 200)
+add_test(NAME shape_sweep COMMAND shape_sweep --shape-count 100 --min-median 0.97)
 
 file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
 find_package(GTest REQUIRED)

@@ -90,6 +90,12 @@ void DrawFaults(Generator& random, JobShape& shape) {
 
 }  // namespace
 
+double GetTransferEnd(const SiteShape& site, double start, double size) {
+  const double seconds = size / site.bytes_per_second;
+  if (start + seconds <= site.cut_start || start >= site.cut_end) return start + seconds;
+  return site.cut_end + seconds - std::max(0.0, site.cut_start - start);
+}
+
 bool JobShape::HasEqualUnits() const {
   return std::ranges::adjacent_find(units, std::not_equal_to()) == units.end();
 }

@@ -47,6 +47,9 @@ struct JobShape {
   std::string Describe() const;
 };
 
+// Returns when a transfer that can begin at `start` has left the sender. A cut interrupts it.
+double GetTransferEnd(const SiteShape& site, double start, double size);
+
 // A site behind the lab's link of 20 Mb/s and 80 ms.
 inline SiteShape MakeRemoteSite(uint32_t worker_count) { return {worker_count, 1, 2.5e6, 0.08}; }
 

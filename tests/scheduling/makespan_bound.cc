@@ -6,13 +6,6 @@
 namespace metacomm::scheduling {
 namespace {
 
-// Returns when a transfer that can begin at `start` has left the sender. A cut interrupts it.
-double GetTransferEnd(const SiteShape& site, double start, double size) {
-  const double seconds = size / site.bytes_per_second;
-  if (start + seconds <= site.cut_start || start >= site.cut_end) return start + seconds;
-  return site.cut_end + seconds - std::max(0.0, site.cut_start - start);
-}
-
 // The site must have announced itself, and the shared input must have left the master, before any unit's
 // input.
 double GetFirstInputStart(const JobShape& shape, const SiteShape& site) {

@@ -121,7 +121,8 @@ TEST(PlacementTest, LearnsThatALinkIsTooSlowForShortRounds) {
 TEST(PlacementTest, ExpectsResultsToBeAsSlowAsInputs) {
   const JobShape shape = MakeShape({{2}, {4, 1, 1e5, 0.08}}, 10, {20, 2'000'000, 6'000'000});
   JobModel model(shape);
-  EXPECT_TRUE(EndsWithin(model, 101, 12));
+  EXPECT_TRUE(EndsWithin(model, 101, 11));
+  EXPECT_EQ(CountExecutions(model, [](const Execution& execution) { return execution.site == 1; }), 1);
 }
 
 TEST(PlacementTest, RecallsUnitsThatAreQueuedBehindALongOne) {

@@ -19,18 +19,13 @@ uint64_t GetEncodedSize(const Message& message) {
 
 }  // namespace
 
-double LinkModel::GetSendEnd(double start, uint64_t size) const {
-  const double seconds = static_cast<double>(size) / site_.bytes_per_second;
-  if (start + seconds <= site_.cut_start || start >= site_.cut_end) return start + seconds;
-  return site_.cut_end + seconds - std::max(0.0, site_.cut_start - start);
-}
-
 void LinkModel::Send(TrafficClass traffic_class, uint64_t size, std::function<void()> deliver) {
   size += kMessageOverheadSize;
-  bulk_end_ = GetSendEnd(std::max(bulk_end_, model_.GetTime()), size);
+  bulk_end_ = GetTransferEnd(site_, std::max(bulk_end_, model_.GetTime()), static_cast<double>(size));
   double end = bulk_end_;
   if (traffic_class == TrafficClass::kControl) {
-    end = control_end_ = GetSendEnd(std::max(control_end_, model_.GetTime()), size);
+    end = control_end_ =
+        GetTransferEnd(site_, std::max(control_end_, model_.GetTime()), static_cast<double>(size));
     control_size_ += size;
   }
   if (end < 4e9) model_.events.ScheduleAt(model_.ToTimePoint(end + site_.delay), std::move(deliver));

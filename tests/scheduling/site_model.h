@@ -15,9 +15,6 @@ class LinkModel {
   uint64_t control_size() const { return control_size_; }
 
  private:
-  // Returns when `size` bytes that can start at `start` have been sent.
-  double GetSendEnd(double start, uint64_t size) const;
-
   JobModel& model_;
   const SiteShape& site_;
   double bulk_end_ = 0, control_end_ = 0;

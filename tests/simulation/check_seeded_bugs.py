@@ -104,22 +104,22 @@ BUGS = [
         "next_batch_to_send_ = 0;",
         "",
     ),
-    ("no re-issue of orphaned units", "ensemble/site/site_dispatcher.cc", "Reissue(confirmed);", ""),
+    ("no re-issue of orphaned units", "ensemble/site/site_dispatcher.cc", "ReissueUnits(lost_units);", ""),
     (
         "no re-issue after a death",
-        "ensemble/site/site_dispatcher.cc",
-        "pool_.Remove(id); Reissue(units);",
+        "ensemble/site/site_dispatcher_blame.cc",
+        "pool_.Remove(id); ReissueUnits(units);",
         "pool_.Remove(id);",
     ),
     (
         "a kill counts as a crash",
-        "ensemble/site/site_dispatcher.cc",
+        "ensemble/site/site_dispatcher_blame.cc",
         "notice && IsCrash(*notice)",
         "IsCrash(ExitNotice{})",
     ),
     (
         "the first assigned unit is blamed",
-        "ensemble/site/site_dispatcher.cc",
+        "ensemble/site/site_dispatcher_blame.cc",
         "if (!notice && !units.empty())",
         "if (!units.empty())",
     ),
@@ -137,20 +137,6 @@ BUGS = [
         "(received_offset_ = std::max(received_offset_, early_segments_.begin()->first)) > 0",
     ),
 ]
-
-
-def build_simulations(tree, job_count):
-    command = [
-        "cmake",
-        "--build",
-        "build",
-        "-j",
-        str(job_count),
-        "-t",
-        "ensemble_simulator",
-        "result_log_test",
-    ]
-    subprocess.run(command, cwd=tree, check=True, stdout=subprocess.DEVNULL)
 
 
 def run_simulation(tree, *command):
@@ -181,7 +167,8 @@ def find_failure(tree, job_count):
     return None
 
 
-def check_bugs(tree, job_count):
+def check_bugs(tree, job_count, bugs, targets, find_failure):
+    """Returns how many of `bugs` go undetected by `find_failure`, which runs the CMake `targets`."""
     shutil.copytree(
         SOURCE_DIRECTORY, tree, ignore=shutil.ignore_patterns(".git", "build*/", "build", "stage")
     )
@@ -189,14 +176,15 @@ def check_bugs(tree, job_count):
         ["cmake", "-B", "build", "-DMETACOMM_BUILD_TESTS=ON"], cwd=tree, check=True, stdout=subprocess.DEVNULL
     )
     missed_count = 0
-    for name, relative_path, original, replacement in BUGS:
+    for name, relative_path, original, replacement in bugs:
         path = tree / "src" / relative_path
         source = path.read_text()
         pattern = r"\s*".join(map(re.escape, re.findall(r"\w+|\S", original)))
         mutated, match_count = re.subn(pattern, replacement, source)
         assert match_count == 1, f"{relative_path} has {match_count} matches of {original!r}"
         path.write_text(mutated)
-        build_simulations(tree, job_count)
+        command = ["cmake", "--build", "build", "-j", str(job_count), "-t", *targets]
+        subprocess.run(command, cwd=tree, check=True, stdout=subprocess.DEVNULL)
         failure = find_failure(tree, job_count)
         path.write_text(source)
         missed_count += failure is None
@@ -205,4 +193,6 @@ def check_bugs(tree, job_count):
 
 
 if __name__ == "__main__":
-    sys.exit(check_bugs(Path(sys.argv[1]), int(sys.argv[2]) if len(sys.argv) > 2 else 8) > 0)
+    job_count = int(sys.argv[2]) if len(sys.argv) > 2 else 8
+    targets = ["ensemble_simulator", "result_log_test"]
+    sys.exit(check_bugs(Path(sys.argv[1]), job_count, BUGS, targets, find_failure) > 0)

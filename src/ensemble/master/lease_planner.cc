@@ -51,6 +51,30 @@ struct LeasePlanner::Candidate {
   uint64_t GetShare(double finish_seconds) const {
     return std::min(forecast.CountSavedWithin(finish_seconds), acceptable_count);
   }
+
+  // Returns how many units to lease now, and whether the lack justifies a recall from other sites.
+  std::pair<uint64_t, bool> CountMissing(uint64_t share, Duration autonomy) const {
+    const uint64_t required_count = std::min(share, needed_count);
+    // The site holds enough for `autonomy` even just before a step.
+    const uint64_t advance_count =
+        std::min(static_cast<uint64_t>(kAdvanceShare * static_cast<double>(share)),
+                 forecast.CountNeededFor(autonomy + autonomy * 2 / kAdvanceStepCount));
+    const uint64_t target_count = std::max(required_count, advance_count);
+    const uint64_t deficit = SubtractOrZero(target_count, unstarted_count);
+    const uint64_t step_count = 1 + target_count / kAdvanceStepCount;
+    if (unstarted_count >= required_count && deficit < step_count) return {0, false};
+    return {std::min(deficit, std::max(required_count, step_count)),
+            unstarted_count < std::max(required_count, target_count / 2)};
+  }
+
+  // Returns the queued units that another site would save sooner, even after a recall's round trip.
+  RangeSet SelectExcess(double finish_seconds, const RangeSet& ineligible_units) const {
+    const uint64_t timely_count =
+        forecast.CountSavedWithin(finish_seconds + ToSeconds(site->load.round_trip_time));
+    return site->leases[LeaseState::kQueued]
+        .Subtract(ineligible_units)
+        .TakeLast(SubtractOrZero(unstarted_count, timely_count));
+  }
 };
 
 LeasePlanner::LeasePlanner(const std::vector<SiteRecord>& sites, const SchedulerTimings& timings)
@@ -194,41 +218,24 @@ std::vector<LeasePlanner::SitePlan> LeasePlanner::PlanLeases(RangeSet unleased_u
   const Candidate* short_candidate = nullptr;
   for (Candidate& candidate : candidates) {
     const uint64_t share = candidate.GetShare(finish_seconds);
+    RangeSet& units = candidate.plan.leased_units;
     // Units that other sites cannot take come first, even if the site must then give back others.
-    candidate.plan.leased_units = restricted_units.Intersect(unleased_units)
-                                      .Subtract(candidate.excluded_units)
-                                      .TakeFirst(std::min(share, candidate.lease_limit));
-    unleased_units.Erase(candidate.plan.leased_units);
-    if (!candidate.plan.leased_units.empty()) {
-      candidate.needed_count = 0;
-      continue;
-    }
-    const uint64_t required_count = std::min(share, candidate.needed_count);
-    const uint64_t target_count =
-        std::max(required_count,
-                 std::min(static_cast<uint64_t>(kAdvanceShare * static_cast<double>(share)),
-                          candidate.forecast.CountNeededFor(autonomy + autonomy * 2 / kAdvanceStepCount)));
-    const uint64_t deficit = SubtractOrZero(target_count, candidate.unstarted_count);
-    const uint64_t step_count = 1 + target_count / kAdvanceStepCount;
-    if (candidate.unstarted_count >= required_count && deficit < step_count) continue;
-    RangeSet available_units = unleased_units.Subtract(candidate.excluded_units);
-    const bool is_short = candidate.unstarted_count < std::max(required_count, target_count / 2);
+    RangeSet available_units = restricted_units.Intersect(unleased_units).Subtract(candidate.excluded_units);
+    const auto [count, is_short] =
+        available_units.empty() ? candidate.CountMissing(share, autonomy) : std::pair(share, false);
+    if (count == 0) continue;
+    if (available_units.empty()) available_units = unleased_units.Subtract(candidate.excluded_units);
     if (available_units.empty() && is_short && short_candidate == nullptr) short_candidate = &candidate;
+    // Its capacity would not otherwise be idle.
     if (!available_units.empty()) candidate.needed_count = 0;
-    candidate.plan.leased_units = available_units.TakeFirst(
-        std::min({deficit, std::max(required_count, step_count), candidate.lease_limit}));
-    unleased_units.Erase(candidate.plan.leased_units);
+    units = available_units.TakeFirst(std::min(count, candidate.lease_limit));
+    unleased_units.Erase(units);
   }
 
   bool is_recalling = false;
   for (Candidate& candidate : candidates) {
     if (short_candidate == nullptr || !candidate.site->IsActive()) continue;
-    const double recall_seconds = ToSeconds(candidate.site->load.round_trip_time);
-    const uint64_t excess_count = SubtractOrZero(
-        candidate.unstarted_count, candidate.forecast.CountSavedWithin(finish_seconds + recall_seconds));
-    candidate.plan.recalled_units = candidate.site->leases[LeaseState::kQueued]
-                                        .Subtract(short_candidate->excluded_units)
-                                        .TakeLast(excess_count);
+    candidate.plan.recalled_units = candidate.SelectExcess(finish_seconds, short_candidate->excluded_units);
     is_recalling = is_recalling || !candidate.plan.recalled_units.empty();
   }
   if (!is_recalling) PlanCopies(candidates, exhausted_units, now);
