@@ -23,9 +23,13 @@ all sites in each of them.
 |---|---|
 | A longer fixed interval | Delays the detection of a cut on a busy link. |
 | An interval from the measured capacity | An idle link has no measurement. |
-| A packet takes a probe with it, and silence counts from the oldest unanswered probe | Chosen. A cut is found as fast as before whenever there is something to send, and the probe shares the packet's TLS record. |
+| A packet takes a probe with it, and silence counts from the oldest unanswered probe | Chosen. A cut is found whenever there is something to send, and the probe shares the packet's TLS record. |
 
 Acknowledgements must take a probe too. Otherwise, in a one-way cut, the receiver keeps sending them into the cut.
+
+That alone was a regression, which only the link benchmark showed: during a cut with a detour, the 99th percentile of the
+delay was 2.8 s instead of 0.11 s. Two sites have four sessions. The route moved from the silent one to an idle one, whose
+timeout only then began, and so on. A late echo, or bulk data from the other side, now has all gateways of the site probe.
 
 With the scheduler's rarer reports, an idle 256 kb/s link went from 26% and 28% in its two directions to 3.4% and 3.6%,
 counting TCP/IP headers and TCP's own acknowledgements.
@@ -40,6 +44,9 @@ fourth power of the gateway count at start-up.
 | No default links between most sites | MPI traffic would share the master's links, and `preflight` could not check the others. |
 | Dial on demand | The status could not tell an unused link from a broken one. |
 | All links, but only a *backbone* exchanges routes and opens its data streams early | Chosen. With 9 sites or fewer every link is on it. |
+
+Sessions with the master's site are dialed first, and the others 50 ms per site later. With that, 64 sites ran 45 units
+of 1 s each in 48.3 s; before, in 51.7 s, on a machine with twice the load.
 
 ## Dropped data streams
 

@@ -17,9 +17,10 @@ enum class LinkFrameType : uint8_t {
   kLinkUsage = 6,
   kDetourRequest = 7,
   kDetourOffer = 8,
-  kPacket = 9,        // An encoded Packet.
-  kSparePacket = 10,  // Likewise; the receiver relays it at the lowest priority.
-  kKeepalive = 11,    // Empty; on a data stream.
+  kPacket = 9,         // An encoded Packet.
+  kSparePacket = 10,   // Likewise; the receiver relays it at the lowest priority.
+  kKeepalive = 11,     // Empty; on a data stream.
+  kProbeRequest = 12,  // Inside a site: the index of a site whose sessions the receiver should probe often.
 };
 
 // The first frame of each side on every stream.

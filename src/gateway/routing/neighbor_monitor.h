@@ -21,6 +21,9 @@ class NeighborMonitor {
   // Call when a probe is due, whether or not it can be sent.
   void ExpectEcho(TimePoint running_time) { expected_since_ = expected_since_.value_or(running_time); }
   bool IsEchoExpected() const { return expected_since_.has_value(); }
+  bool IsEchoLate(TimePoint running_time) const {
+    return expected_since_ && running_time - *expected_since_ > round_trip_time_ + GetHeartbeatInterval();
+  }
   bool IsSilent(TimePoint running_time) const {
     return expected_since_ &&
            running_time - *expected_since_ > (is_own_site_ ? 850ms : 1s + 2 * round_trip_time_);

@@ -8,6 +8,9 @@ namespace {
 // Transmit is called at least every 100 ms.
 constexpr Duration kMaxClockStep = 200ms;
 constexpr Duration kIdleProbeInterval = 2s;
+constexpr Duration kProbingDuration = 1s;
+// A frame of this size shows that the other site is using the link.
+constexpr size_t kMinBulkFrameSize = 2000;
 constexpr size_t kLimitCheckInterval = 256 << 10;
 
 }  // namespace
@@ -123,10 +126,22 @@ void RouterCore::HandleSessionClosed(GatewayId id, TimePoint now) {
   SetLinkState(neighbor, false, now);
 }
 
+// A cut ends all sessions between two sites. If each were probed only once a route uses it, their timeouts
+// would follow one another.
+void RouterCore::RequestProbing(SiteIndex site, TimePoint now) {
+  if (site == own_id_.site || sites_[site].probing_expiry > now + kProbingDuration / 2) return;
+  GetRemoteSite(site).probing_expiry = now + kProbingDuration;
+  for (Gateway& sibling : sites_[own_id_.site].gateways) {
+    if (sibling.is_up) SendValue(sibling, LinkFrameType::kProbeRequest, site, now);
+  }
+}
+
 void RouterCore::CheckLiveness(TimePoint now) {
   clock_.Update(now);
   ForEachDueGateway([&](Gateway& neighbor) {
-    if (!neighbor.is_up || !neighbor.monitor->IsSilent(clock_.GetTime())) return;
+    if (!neighbor.is_up) return;
+    if (neighbor.monitor->IsEchoLate(clock_.GetTime())) RequestProbing(neighbor.id.site, now);
+    if (!neighbor.monitor->IsSilent(clock_.GetTime())) return;
     links_.RequestNewSession(neighbor.id);
     SetLinkState(neighbor, false, now);
   });
@@ -203,6 +218,9 @@ void RouterCore::HandleFrame(GatewayId id, LinkFrameType type, const SharedBytes
       if (id.site == own_id_.site) GetRemoteSite(usage.site).budget.HandleUsage(id.index, usage, now);
       return;
     }
+    case LinkFrameType::kProbeRequest:
+      GetRemoteSite(Deserialize<SiteIndex>(frame)).probing_expiry = now + kProbingDuration;
+      return;
     case LinkFrameType::kDetourRequest:
       HandleDetourRequest(neighbor, Deserialize<DetourRequest>(frame), now);
       return;
@@ -213,6 +231,7 @@ void RouterCore::HandleFrame(GatewayId id, LinkFrameType type, const SharedBytes
     }
     case LinkFrameType::kPacket:
     case LinkFrameType::kSparePacket:
+      if (frame.size() >= kMinBulkFrameSize) RequestProbing(id.site, now);
       HandlePacket(ParsePacket(frame), type == LinkFrameType::kSparePacket, now);
       return;
     default:

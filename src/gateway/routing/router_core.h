@@ -90,6 +90,7 @@ class RouterCore {
     LinkBudget budget;              // Unused for the own site.
     bool is_backbone = false;
     Duration idle_probe_interval{};
+    TimePoint probing_expiry;  // Until then, no session with the site counts as idle.
     DetourOfferer offerer;
     std::map<GatewayId, DetourLease> leases;  // By relay.
     Gateway* probed_gateway = nullptr;        // The neighbor whose echoes feed the rate controller.
@@ -136,6 +137,7 @@ class RouterCore {
   void RoutePacket(Packet packet, bool is_spare);
   void DeliverLocalPackets();
   void CheckLiveness(TimePoint now);
+  void RequestProbing(SiteIndex site, TimePoint now);
   void SetLinkState(Gateway& neighbor, bool is_up, TimePoint now);
   void ApplyRoutes(TimePoint now);
   void ListSources();

@@ -303,10 +303,21 @@ TEST(RouterCoreTest, IdleLinkCarriesLittleButItsCutIsNoticedWithTheNextMessage) 
   EXPECT_LE(workload.links.GetPath(1, 0).frame_count - frame_count, 4 * 2 * 10);
   workload.links.GetPath(0, 1).is_cut = true;
   workload.Send(kSender, kReceiver, TrafficClass::kControl, 10);
-  workload.Send(kSender, {0, 1}, TrafficClass::kControl, 10);
-  workload.links.RunFor(4s);
+  // The site's other three sessions are found silent at almost the same time.
+  workload.links.RunFor(2200ms);
   EXPECT_TRUE(workload.links.GetStatistics(kSender, 0).is_detoured);
+  workload.links.RunFor(1800ms);
   workload.ExpectAllDelivered();
+}
+
+TEST(RouterCoreTest, BothEndsOfABusyLinkTakeTheDetourAfterOneTimeout) {
+  Workload workload(3);
+  workload.SaturateLink(1);
+  workload.links.RunFor(3s);
+  workload.SetCut(0, 1, true);
+  workload.links.RunFor(1700ms);
+  EXPECT_TRUE(workload.links.GetStatistics(kSender, 0).is_detoured);
+  EXPECT_TRUE(workload.links.GetStatistics(kReceiver, 1).is_detoured);
 }
 
 TEST(RouterCoreTest, SiteAmongManyFindsADetourOverTheBackbone) {

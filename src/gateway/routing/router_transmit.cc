@@ -94,7 +94,8 @@ void RouterCore::ScheduleDueSites(TimePoint now) {
     const Site& site = sites_[index];
     SiteSchedule& schedule =
         schedule_[index] = {.due_time = TimePoint::max(), .served_at = now, .is_busy = false};
-    bool has_work = site.budget.IsInUse(now) || site.offerer.GetUserCount(now) > 0;
+    bool has_work =
+        site.budget.IsInUse(now) || now < site.probing_expiry || site.offerer.GetUserCount(now) > 0;
     for (const Gateway& neighbor : site.gateways) {
       has_work = has_work || !std::ranges::all_of(neighbor.queues, &PacketQueue::empty);
       if (!neighbor.monitor) continue;
@@ -158,7 +159,8 @@ void RouterCore::SendProbes(Gateway& neighbor, bool carries_packet, TimePoint no
   RateController& controller = site.budget.controller();
   const bool is_measuring = site.probed_gateway == &neighbor && neighbor.id.site != own_id_.site;
   const bool is_in_use = site.budget.IsInUse(now);
-  const bool is_idle = !is_in_use && !carries_packet && neighbor.is_up && neighbor.id.site != own_id_.site;
+  const bool is_idle = !is_in_use && !carries_packet && now >= site.probing_expiry && neighbor.is_up &&
+                       neighbor.id.site != own_id_.site;
   const Duration interval = is_measuring && is_in_use ? controller.GetProbeInterval()
                             : is_idle                 ? site.idle_probe_interval
                                                       : monitor.GetHeartbeatInterval();
