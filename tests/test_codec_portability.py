@@ -1,12 +1,15 @@
-"""The array predictor's streams decode to the same bits on x86-64, AArch64 and 32-bit big-endian PowerPC."""
+"""The codec's streams decode to the same bits on x86-64, AArch64 and 32-bit big-endian PowerPC."""
 
+import gzip
 import itertools
 import math
 import random
 import struct
 import subprocess
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from harness import SOURCE_DIRECTORY
 
 # By architecture: the compiler and the emulator.
@@ -14,17 +17,19 @@ TOOLCHAINS = {
     "aarch64": ("aarch64-linux-gnu-g++", ["qemu-aarch64"]),
     "ppc32": ("powerpc-linux-gnu-g++", ["qemu-ppc"]),
 }
-MODULES = "array_model array_planner lag_filter scale_model value_coder value_mapping weight_fit".split()
+MODULES = "array/* deflate/* transform/* stream/array_history stream/content_model stream/patch_model".split()
 VALUE_COUNT = 600
 SPECIAL_VALUES = [math.nan, math.inf, -math.inf, -0.0, 1e-42, 1e-310, 3e38]
 
 
 def build_program(directory, architecture):
-    """Returns the command. One translation unit compiles several times faster than eight."""
+    """Returns the command. One translation unit compiles several times faster than twenty."""
     compiler, emulator = TOOLCHAINS[architecture]
-    sources = [f"src/codec/array/{module}.cc" for module in MODULES] + ["tests/programs/transcode_arrays.cc"]
+    paths = [path for module in MODULES for path in SOURCE_DIRECTORY.glob(f"src/codec/{module}.cc")]
+    sources = [path for path in paths if not path.stem.endswith(("_test", "_fuzz"))]
+    sources.append("tests/programs/transcode_arrays.cc")
     program = directory / architecture
-    flags = ["-std=c++20", "-O1", "-ffp-contract=off", "-Wno-psabi", "-static", "-Isrc", "-I."]
+    flags = ["-std=c++20", "-O1", "-ffp-contract=off", "-w", "-static", "-Isrc", "-I."]
     subprocess.run(
         [compiler, *flags, "-x", "c++", "-", "-o", program],
         input="".join(f'#include "{source}"\n' for source in sources),
@@ -55,10 +60,17 @@ def make_grid_value(cell, flow):
     return 0.0 if cell % 30 < 9 else math.sin(cell % 30) + flow / 100
 
 
-def test_every_architecture_decodes_every_other(build_directory, tmp_path):
+@pytest.fixture(scope="module")
+def commands(build_directory, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("programs")
     with ThreadPoolExecutor() as pool:
-        commands = list(pool.map(lambda architecture: build_program(tmp_path, architecture), TOOLCHAINS))
-    commands.append([build_directory / "bin" / "transcode_arrays"])
+        cross_commands = list(
+            pool.map(lambda architecture: build_program(directory, architecture), TOOLCHAINS)
+        )
+    return [*cross_commands, [build_directory / "bin" / "transcode_arrays"]]
+
+
+def test_every_architecture_decodes_every_other(commands):
     transforms = [lambda _, flow: flow, lambda _, flow: round(flow - 1, 3), make_grid_value]
     for value_format, transform in itertools.product("df", transforms):
         original = make_ensemble(value_format, transform)
@@ -69,3 +81,34 @@ def test_every_architecture_decodes_every_other(build_directory, tmp_path):
             for decoder in commands:
                 decoded = subprocess.check_output([*decoder, "decode", *arguments], input=stream)
                 assert decoded == original, (value_format, transforms.index(transform), encoder, decoder)
+
+
+def format_table(flows):
+    lines = (f"{day},{flow:g},{flow:10.3f},{flow * 1e-40:.4E},{flow!r}\n" for day, flow in enumerate(flows))
+    return "".join(lines).encode()
+
+
+def shuffle_floats(flows):
+    packed = struct.pack(f"<{len(flows)}f", *flows)
+    return b"".join(packed[plane::4] for plane in range(4))
+
+
+FILE_FORMATS = {
+    "text": format_table,
+    "records": lambda flows: struct.pack(f">5s{len(flows)}f3s", b"start", *flows, b"end"),
+    "gzip": lambda flows: gzip.compress(format_table(flows), mtime=0),
+    "gzip-1": lambda flows: gzip.compress(format_table(flows), 1, mtime=0),
+    "shuffled": lambda flows: b"header" + zlib.compress(shuffle_floats(flows), 4) + b"trailer",
+}
+
+
+@pytest.mark.parametrize("name", FILE_FORMATS)
+def test_every_architecture_restores_files_from_every_other(commands, name):
+    members = struct.iter_unpack(f"<{VALUE_COUNT}d", make_ensemble("d", lambda _, flow: flow))
+    files = [FILE_FORMATS[name](flows) for flows in itertools.islice(members, 20)]
+    original = b"".join(struct.pack(">I", len(file)) + file for file in files)
+    for encoder in commands:
+        stream = subprocess.check_output([*encoder, "encode"], input=original)
+        assert len(zlib.compress(stream)) < 0.7 * len(zlib.compress(original))
+        for decoder in commands:
+            assert subprocess.check_output([*decoder, "decode"], input=stream) == original, (encoder, decoder)

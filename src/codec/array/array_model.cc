@@ -1,6 +1,7 @@
 #include "codec/array/array_model.h"
 
 #include "codec/array/value_coder.h"
+#include "datatype/precision.h"
 
 namespace metacomm {
 namespace {
@@ -69,14 +70,17 @@ METACOMM_VECTORIZED void CombineMembers(const MemberList<Number>& history, const
 template <typename Number>
 class TypedArrayModel final : public ArrayModel {
  public:
-  TypedArrayModel(ScalarFormat format, size_t row_length)
-      : format_(format), declared_row_length_(row_length) {}
+  TypedArrayModel(ScalarFormat format, size_t row_length, double precision)
+      : format_(format), declared_row_length_(row_length), precision_(precision) {}
 
   void Encode(RangeEncoder& encoder, ByteView packed, bool grows_filter, PlanningEffort effort) override {
+    if (!constant_.empty() && encoder.CodeBit(constant_flags_, std::ranges::equal(packed, constant_))) return;
     ArrayWorkspace& workspace = PrepareWorkspace(packed.size() / format_.size);
-    const ValueMapping mapping = ValueMapping::Analyze(format_, packed, workspace.codes);
+    const ValueMapping mapping = ValueMapping::Analyze(format_, precision_, packed, workspace.codes);
     for (size_t index = 0; index < workspace.count; ++index)
       workspace.numbers[index] = mapping.ToNumber(workspace.codes[index]);
+    const bool is_constant =
+        !members_.empty() && std::ranges::equal(members_.back().numbers, workspace.numbers);
     CodeMapping(encoder, mapping.parameters());
     CodeRowLength(encoder, workspace);
     ExtendState(workspace, grows_filter);
@@ -86,9 +90,14 @@ class TypedArrayModel final : public ArrayModel {
     CodePlan(encoder, plan);
     AddMember(workspace, value_coder_.Encode(encoder, mapping, plan, statistics_, workspace));
     planner_.AddMember(members_.size());
+    CodeConstancy(encoder, is_constant, packed);
   }
 
   void Decode(RangeDecoder& decoder, std::span<uint8_t> packed, bool grows_filter) override {
+    if (!constant_.empty() && decoder.CodeBit(constant_flags_, false)) {
+      std::copy_n(constant_.begin(), std::min(constant_.size(), packed.size()), packed.begin());
+      return;
+    }
     ArrayWorkspace& workspace = PrepareWorkspace(packed.size() / format_.size);
     const ValueMapping mapping(format_, CodeMapping(decoder, {}));
     CodeRowLength(decoder, workspace);
@@ -98,6 +107,7 @@ class TypedArrayModel final : public ArrayModel {
     CombineMembers(members_, plan, workspace);
     AddMember(workspace, value_coder_.Decode(decoder, mapping, plan, statistics_, workspace));
     mapping.StoreCodes(workspace.codes, packed.data());
+    CodeConstancy(decoder, false, packed);
   }
 
   void RemoveOldestMember() override {
@@ -108,11 +118,13 @@ class TypedArrayModel final : public ArrayModel {
   size_t GetMemberCount() const override { return members_.size(); }
 
   size_t GetStateSize() const override {
-    constexpr size_t kFixedStateSize = 20 << 10;
+    constexpr size_t kFixedStateSize = 24 << 10;
     static_assert(sizeof(*this) < kFixedStateSize);
-    return kFixedStateSize + members_size_ + statistics_.filter.GetStateSize() +
+    return kFixedStateSize + members_size_ + constant_.size() + GetFilterSize() +
            statistics_.error_counts.size() * 2 * sizeof(float);
   }
+
+  size_t GetFilterSize() const override { return statistics_.filter.GetStateSize(); }
 
  private:
   static size_t GetMemberSize(const Member<Number>& member) {
@@ -121,14 +133,31 @@ class TypedArrayModel final : public ArrayModel {
   }
 
   template <typename Coder>
+  void CodeConstancy(Coder& coder, bool is_constant, ByteView packed) {
+    if (coder.CodeBit(constancy_flags_, is_constant)) constant_.assign(packed.begin(), packed.end());
+  }
+
+  template <typename Coder>
   ValueMapping::Parameters CodeMapping(Coder& coder, ValueMapping::Parameters parameters) {
+    using Kind = ValueMapping::Kind;
     if (format_.is_float()) {
-      parameters.zero_bit_count =
-          zero_bit_counts_.CodeBounded(coder, parameters.zero_bit_count, ValueMapping::kMaxZeroBitCount);
-      parameters.decimal_mode =
-          decimal_modes_.CodeBounded(coder, parameters.decimal_mode, ValueMapping::kMaxDecimalCount + 1);
+      const size_t kind = mapping_kinds_.CodeBounded(coder, static_cast<size_t>(parameters.kind),
+                                                     ValueMapping::kMaxCounts.size() - 1);
+      parameters.kind = static_cast<Kind>(kind);
+      parameters.count = mapping_counts_.CodeBounded(coder, parameters.count, ValueMapping::kMaxCounts[kind]);
     }
-    parameters.fill_code = fill_code_ ^= fill_changes_.Code(coder, parameters.fill_code ^ fill_code_);
+    if (parameters.kind == Kind::kStep) {
+      step_bits_ ^= word_changes_.Code(coder, std::bit_cast<uint64_t>(parameters.step) ^ step_bits_);
+      parameters.step = std::bit_cast<double>(step_bits_);
+      if (!IsValidPrecision(parameters.step))
+        throw Error(ErrorCode::kProtocol, "malformed frame: the step of an array is out of range");
+    }
+    if (parameters.kind != Kind::kBinary &&
+        coder.CodeBit(escape_flags_, parameters.escape_word.has_value())) {
+      escape_word_ ^= word_changes_.Code(coder, parameters.escape_word.value_or(0) ^ escape_word_);
+      parameters.escape_word = escape_word_;
+    }
+    parameters.fill_code = fill_code_ ^= word_changes_.Code(coder, parameters.fill_code ^ fill_code_);
     return parameters;
   }
 
@@ -198,6 +227,7 @@ class TypedArrayModel final : public ArrayModel {
 
   ScalarFormat format_;
   size_t declared_row_length_;
+  double precision_;
   MemberList<Number> members_;
   IndexStatistics statistics_;
   ArrayPlanner<Number> planner_;
@@ -206,23 +236,24 @@ class TypedArrayModel final : public ArrayModel {
   size_t sparse_array_count_ = 0;
   uint32_t array_count_ = 0;
   size_t members_size_ = 0;
-  uint64_t fill_code_ = 0;
+  uint64_t fill_code_ = 0, step_bits_ = 0, escape_word_ = 0;
+  Bytes constant_;  // The latest array that equalled the one before it.
 
   std::array<int, 3> exponents_{};
 
   ValueCoder value_coder_;
-  BitModel relative_flags_;
-  IntegerModel zero_bit_counts_, decimal_modes_, fill_changes_, row_lengths_, neighbor_counts_;
+  BitModel relative_flags_, constant_flags_, constancy_flags_, escape_flags_;
+  IntegerModel mapping_kinds_, mapping_counts_, word_changes_, row_lengths_, neighbor_counts_;
   std::array<IntegerModel, 3> mantissas_, exponent_changes_;  // Of the reference, the neighbors and the lags.
 };
 
 }  // namespace
 
-std::unique_ptr<ArrayModel> ArrayModel::Create(ScalarFormat format, size_t row_length) {
+std::unique_ptr<ArrayModel> ArrayModel::Create(ScalarFormat format, size_t row_length, double precision) {
   if (format.encoding == Encoding::kBinary32 || format.size == 2) {
-    return std::make_unique<TypedArrayModel<float>>(format, row_length);
+    return std::make_unique<TypedArrayModel<float>>(format, row_length, precision);
   }
-  return std::make_unique<TypedArrayModel<double>>(format, row_length);
+  return std::make_unique<TypedArrayModel<double>>(format, row_length, precision);
 }
 
 }  // namespace metacomm

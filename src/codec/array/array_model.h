@@ -13,18 +13,22 @@ class ArrayModel {
   static constexpr size_t kMinValueCount = 32;
   static constexpr size_t kMaxValueCount = size_t{1} << 16;
 
-  // `format` is an integer of 2 to 8 bytes, binary32 or binary64. `row_length` is 0 if it is unknown.
-  static std::unique_ptr<ArrayModel> Create(ScalarFormat format, size_t row_length);
+  // `format` is an integer of 2 to 8 bytes, binary32 or binary64. `row_length` and `precision` are 0 if they
+  // are unknown.
+  static std::unique_ptr<ArrayModel> Create(ScalarFormat format, size_t row_length, double precision = 0);
   virtual ~ArrayModel() = default;
 
-  // Both add the array as a member. It has from kMinValueCount to kMaxValueCount values.
-  // `grows_filter` allows the lag filter its own coefficients for each index of this array.
+  // Both add the array as a member, unless it has been the same in the last three calls. It has from
+  // kMinValueCount to kMaxValueCount values. `grows_filter` allows the lag filter its own coefficients for
+  // each index of this array.
   virtual void Encode(RangeEncoder& encoder, ByteView packed, bool grows_filter, PlanningEffort effort) = 0;
   virtual void Decode(RangeDecoder& decoder, std::span<uint8_t> packed, bool grows_filter) = 0;
   virtual void RemoveOldestMember() = 0;
   virtual size_t GetMemberCount() const = 0;
   // The bytes of state. It is equal at both ends and on every architecture.
   virtual size_t GetStateSize() const = 0;
+  // The part of it that `grows_filter` has added.
+  virtual size_t GetFilterSize() const = 0;
 };
 
 }  // namespace metacomm

@@ -13,8 +13,8 @@ namespace {
 // Both ends of one array's model.
 class ArrayStream {
  public:
-  explicit ArrayStream(CType c_type)
-      : encoder_(ArrayModel::Create(GetScalarFormat(c_type, GetNativeAbi()), 0)),
+  explicit ArrayStream(CType c_type, double precision = 0)
+      : encoder_(ArrayModel::Create(GetScalarFormat(c_type, GetNativeAbi()), 0, precision)),
         decoder_(ArrayModel::Create(GetScalarFormat(c_type, GetNativeAbi()), 0)) {}
 
   // Checks the round trip, and returns the bits per value.
@@ -47,8 +47,9 @@ std::vector<double> MakeHydrograph(ResultGenerator& generator, size_t length = 1
 
 // Returns the bits per value of the last 20 of 100 members.
 template <typename Value>
-double MeasureEnsemble(CType c_type, const std::function<Value(size_t index, double flow)>& make_value) {
-  ArrayStream stream(c_type);
+double MeasureEnsemble(CType c_type, const std::function<Value(size_t index, double flow)>& make_value,
+                       double precision = 0) {
+  ArrayStream stream(c_type, precision);
   ResultGenerator generator(1);
   double bit_count = 0;
   for (int member = 0; member < 100; ++member) {
@@ -79,6 +80,25 @@ TEST(ArrayModelTest, SmoothEnsemblesCostFewBitsInEveryRepresentation) {
             0.7 * float_bits);
   EXPECT_LT(MeasureEnsemble<float>(CType::kFloat, [](size_t index, double) { return std::sqrt(index); }),
             0.1);
+}
+
+TEST(ArrayModelTest, RoundedValuesCostAsMuchAsTheirIntegers) {
+  const double integer_bits =
+      MeasureEnsemble<int32_t>(CType::kInt32, [](size_t, double flow) { return std::round(512 * flow); });
+  EXPECT_LT(
+      MeasureEnsemble<float>(CType::kFloat, [](size_t, double flow) { return std::round(512 * flow) / 512; }),
+      integer_bits + 0.1);
+  for (const double step : {0.001, 0.003}) {
+    const auto round_flow = [&](size_t index, double flow) {
+      return index == 7 ? NAN : std::round(512 * flow) * step;
+    };
+    EXPECT_LT(MeasureEnsemble<double>(CType::kDouble, round_flow, step), integer_bits + 0.1);
+  }
+  // Floats with 10 bits of significand are also multiples of a power of ten.
+  const auto keep_bits = [](size_t, double flow) {
+    return std::bit_cast<float>(std::bit_cast<uint32_t>(static_cast<float>(100 * flow + 100)) & ~0x1fffU);
+  };
+  EXPECT_LT(MeasureEnsemble<float>(CType::kFloat, keep_bits), integer_bits + 0.1);
 }
 
 // Draws arrays of changing length that mix a smooth ensemble, extreme values and random bits.

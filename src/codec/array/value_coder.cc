@@ -88,8 +88,14 @@ class ValueCoder::MatchCoder {
     const double reference = references_[index];
     const uint64_t fill_code = mapping.parameters().fill_code;
     uint64_t candidate = fill_code;
+    const bool was_run = kind_ == kRun;
     kind_ = reference == 0 ? kZeroReference : kNonzeroReference;
-    if (spreads_[index] == 0 && has_constants_) {
+    if (index >= 2 && codes_[index - 1] == codes_[index - 2] && codes_[index - 1] != fill_code &&
+        reference == references_[index - 1] &&
+        (spreads_[index] != 0 || !has_neighbors_ || (recent_matches_ & 1) == 0 || was_run)) {
+      kind_ = kRun;
+      candidate = codes_[index - 1];
+    } else if (spreads_[index] == 0 && has_constants_) {
       kind_ = has_neighbors_ ? kConstant : kSingleMember;
       if (reference != 0) candidate = mapping.ToCode(reference);
     } else if (const auto earlier =
@@ -112,6 +118,7 @@ class ValueCoder::MatchCoder {
     kRepetition,        // The reference repeats an earlier value of its own.
     kConstant,          // The reference and its neighbors agree.
     kSingleMember,      // The candidate is the reference, which has no neighbors.
+    kRun,               // The last two values are equal, and the reference repeats too.
   };
 
   MatchModels& models_;

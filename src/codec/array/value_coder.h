@@ -20,7 +20,7 @@ class ValueCoder {
                              IndexStatistics& statistics, ArrayWorkspace& workspace);
 
  private:
-  static constexpr size_t kCandidateKindCount = 5;
+  static constexpr size_t kCandidateKindCount = 6;
   // By the kind of candidate, the sign of the base, whether the value above is zero, and the last two
   // outcomes.
   using MatchModels = BitModel[kCandidateKindCount][2][2][4];

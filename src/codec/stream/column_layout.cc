@@ -21,7 +21,9 @@ ColumnLayout::Node ColumnLayout::AddNode(const Type& type, uint64_t repeat_count
   }
   if (type.kind() == Type::Kind::kRecord) {
     for (const Field& field : type.fields()) {
-      if (field.type->size() != 0) node.children.push_back(AddNode(*field.type, repeat_count, row_length));
+      if (field.type->size() == 0) continue;
+      node.children.push_back(AddNode(*field.type, repeat_count, row_length));
+      if (field.precision != 0) columns_.back().precision = field.precision;
     }
     return node;
   }
@@ -36,6 +38,8 @@ ColumnLayout::Node ColumnLayout::AddNode(const Type& type, uint64_t repeat_count
     node.length_column_index = columns_.size();
     columns_.push_back({{Encoding::kUnsigned, kArrayLengthSize, ByteOrder::kBig}, repeat_count});
     element = AddNode(*type.element(), 0, 0);
+    if (type.element()->kind() == Type::Kind::kScalar)
+      columns_.back().length_column_index = node.length_column_index;
   }
   if (element.children.empty() && !element.is_variable) {
     node.column_index = element.column_index;

@@ -1,6 +1,8 @@
 // Splits packed results into columns: one for each scalar field of the type, and one for each array length.
 #pragma once
 
+#include <optional>
+
 #include "base/byte_stream.h"
 #include "datatype/type.h"
 
@@ -12,6 +14,9 @@ struct Column {
   uint64_t value_count = 0;
   // The distance between rows in the declared shape, or 0.
   uint64_t row_length = 0;
+  double precision = 0;  // As declared, or 0.
+  // If the column consists of variable-length arrays: the earlier column that has their lengths.
+  std::optional<size_t> length_column_index;
 };
 
 class ColumnLayout {

@@ -7,33 +7,19 @@ namespace {
 
 // Accounted sizes, which are equal on every architecture.
 constexpr size_t kScalarModelSize = 576;
-constexpr size_t kColumnModelsSize = 640;
-// Bounds the encoder's search when results are small.
-constexpr size_t kMaxMemberCount = 8192;
-// A longer column of text or of wide floats goes to zstd.
+constexpr size_t kColumnModelsSize = 704;
+// Shorter strings go to zstd.
+constexpr size_t kMinContentSize = 128;
+// Further strings of one result are joined into one content.
+constexpr size_t kMaxContentCount = 64;
+// Bounds the remainders and descriptions of a batch's contents.
+constexpr size_t kMaxBypassSize = 6 * (kMaxInflatedSize + 2 * kMaxBatchPayloadSize);
+// A longer column of text or of wide floats is not coded as scalars.
 constexpr uint64_t kMaxScalarByteCount = 8;
 
 bool HasArrayModel(ScalarFormat format) { return format.size >= 2 && format.size <= 8; }
 
 }  // namespace
-
-template <typename Coder>
-struct PredictionCodec::BatchContext {
-  Coder coder;
-  uint64_t result_size = 0;  // Decides whether the lag filters of a result fit in the history.
-  uint64_t unit_id = 0;
-  PlanningEffort effort = PlanningEffort::kHigh;
-  ByteWriter zstd_input;
-  ByteReader zstd_output{{}};
-
-  void CodeBytes(std::span<uint8_t> bytes) {
-    if constexpr (Coder::kIsEncoder) {
-      zstd_input.WriteRaw(bytes);
-    } else {
-      std::ranges::copy(zstd_output.ReadRaw(bytes.size()), bytes.begin());
-    }
-  }
-};
 
 template <typename Coder>
 uint64_t PredictionCodec::ScalarModel::Code(Coder& coder, uint64_t unit_id, uint64_t word, size_t word_size) {
@@ -58,7 +44,7 @@ std::vector<PredictionCodec::ColumnModels>& PredictionCodec::GetColumnModels(uin
                                                                              size_t column_count) {
   static_assert(sizeof(ScalarModel) <= kScalarModelSize && sizeof(ColumnModels) <= kColumnModelsSize);
   const auto [entry, is_new] = models_.try_emplace(type_id, column_count);
-  if (is_new) state_size_ += column_count * kColumnModelsSize;
+  if (is_new) history_.ResizeState(0, column_count * kColumnModelsSize);
   return entry->second;
 }
 
@@ -72,7 +58,7 @@ void PredictionCodec::CodeScalars(BatchContext<Coder>& context, ColumnModels& mo
       size = 2;
     if (index == models.scalars.size()) {
       models.scalars.emplace_back();
-      state_size_ += kScalarModelSize;
+      history_.ResizeState(0, kScalarModelSize);
     }
     const uint64_t word = LoadWord(&bytes[offset], size, format.byte_order);
     StoreWord(models.scalars[index].Code(context.coder, context.unit_id, word, size), size, format.byte_order,
@@ -82,32 +68,26 @@ void PredictionCodec::CodeScalars(BatchContext<Coder>& context, ColumnModels& mo
 }
 
 template <typename Coder>
-void PredictionCodec::CodeSegments(BatchContext<Coder>& context, ColumnModels& models, const Column& column,
-                                   size_t first_segment, std::span<uint8_t> bytes) {
-  // The lag filters may take half of the history.
-  const bool has_filter =
-      context.result_size / column.format.size * LagFilter::kIndexStateSize <= history_size_ / 2;
-  for (size_t segment = first_segment; !bytes.empty(); ++segment) {
-    const size_t count = std::min(bytes.size() / column.format.size, ArrayModel::kMaxValueCount);
-    if (count < ArrayModel::kMinValueCount) return context.CodeBytes(bytes);
-    std::unique_ptr<ArrayModel>& model =
-        models.arrays[{column.format.size, column.format.byte_order, segment}];
-    const size_t old_size = model ? model->GetStateSize() : 0;
-    if (!model)
-      model = ArrayModel::Create(column.format,
-                                 std::min<uint64_t>(column.row_length, ArrayModel::kMaxValueCount));
-    const std::span<uint8_t> packed = bytes.first(count * column.format.size);
-    if constexpr (Coder::kIsEncoder) {
-      model->Encode(context.coder, packed, has_filter, context.effort);
-    } else {
-      model->Decode(context.coder, packed, has_filter);
-    }
-    state_size_ += model->GetStateSize() - old_size;
-    member_owners_.push_back(model.get());
-    EvictMembers();
-    while (model->GetMemberCount() > kMaxMemberCount) EvictOldestMember();
-    bytes = bytes.subspan(packed.size());
+void PredictionCodec::CodeContent(BatchContext<Coder>& context, ColumnModels& models, size_t index,
+                                  std::span<uint8_t> bytes) {
+  // Models that exceed the history are discarded after the batch, and must not grow until then.
+  if (bytes.size() < kMinContentSize || !history_.EvictMembers()) return context.CodeBytes(bytes);
+  const auto [entry, is_new] = models.contents.try_emplace(index);
+  if (is_new) history_.ResizeState(0, ContentModel::kStateSize);
+  entry->second.Code(context, history_, bytes);
+}
+
+template <typename Coder>
+void PredictionCodec::CodeStrings(BatchContext<Coder>& context, ColumnModels& models, ByteView lengths,
+                                  std::span<uint8_t> bytes) {
+  size_t index = 0;
+  for (; index + 1 < std::min(lengths.size() / kArrayLengthSize, kMaxContentCount); ++index) {
+    const size_t size =
+        std::min<size_t>(LoadBigEndian<uint32_t>(&lengths[index * kArrayLengthSize]), bytes.size());
+    CodeContent(context, models, index, bytes.first(size));
+    bytes = bytes.subspan(size);
   }
+  CodeContent(context, models, index, bytes);
 }
 
 template <typename Coder>
@@ -131,29 +111,16 @@ void PredictionCodec::CodeResult(BatchContext<Coder>& context, const ColumnLayou
     const Column& column = layout.columns()[index];
     const bool has_array_model = HasArrayModel(column.format);
     if (has_array_model && columns[index].size() >= ArrayModel::kMinValueCount * column.format.size) {
-      CodeSegments(context, models[index], column, 0, columns[index]);
+      history_.CodeSegments(context, models[index].segments, column, 0, columns[index]);
     } else if (has_array_model || (column.value_count != 0 && column.value_count <= kMaxScalarByteCount)) {
       CodeScalars(context, models[index], column.format, columns[index]);
+    } else if (column.format.is_byte()) {
+      const ByteView lengths = column.length_column_index ? columns[*column.length_column_index] : ByteView();
+      CodeStrings(context, models[index], lengths, columns[index]);
     } else {
-      CodeUnaligned(context, models[index], column, 0, columns[index]);
+      context.CodeBytes(columns[index]);
     }
   }
-}
-
-template <typename Coder>
-void PredictionCodec::CodeUnaligned(BatchContext<Coder>& context, ColumnModels& models, Column column,
-                                    uint64_t offset, std::span<uint8_t> bytes) {
-  if (column.format.encoding == Encoding::kOpaque && bytes.size() >= kMinDetectedSize) {
-    const size_t code = context.coder.CodeRaw(
-        Coder::kIsEncoder ? DetectFloatFormat(bytes).value_or(kDetectedFormats.size()) : 0, 3);
-    if (code < kDetectedFormats.size()) column = {kDetectedFormats[code]};
-  }
-  const size_t size = column.format.size;
-  if (!HasArrayModel(column.format) || bytes.size() < size) return context.CodeBytes(bytes);
-  const size_t phase = context.coder.CodeRaw(Coder::kIsEncoder ? DetectPhase(bytes, column.format) : 0,
-                                             std::countr_zero(size));
-  context.CodeBytes(bytes.first(phase));
-  CodeSegments(context, models, column, offset / size / ArrayModel::kMaxValueCount, bytes.subspan(phase));
 }
 
 // A fragment starts anywhere in a value, so all of it is taken as an array of the type's dominant column.
@@ -163,29 +130,24 @@ void PredictionCodec::CodeFragment(BatchContext<Coder>& context, const ColumnLay
   const size_t index = layout.FindDominantColumn();
   context.result_size = batch.fragment->result_size;
   // If the history cannot hold a few results, all fragments share the models of the first.
-  const uint64_t offset =
-      context.result_size <= history_size_ / 6 ? batch.fragment->offset % kMaxResultSize : 0;
-  CodeUnaligned(context, GetColumnModels(batch.type_id, layout.columns().size())[index],
-                layout.columns()[index], offset, payload);
-}
-
-void PredictionCodec::EvictOldestMember() {
-  ArrayModel& model = *member_owners_.front();
-  member_owners_.pop_front();
-  state_size_ -= model.GetStateSize();
-  model.RemoveOldestMember();
-  state_size_ += model.GetStateSize();
-}
-
-void PredictionCodec::EvictMembers() {
-  while (state_size_ > history_size_ && !member_owners_.empty()) EvictOldestMember();
+  const size_t offset =
+      context.result_size <= history_.max_size() / 6 ? batch.fragment->offset % kMaxResultSize : 0;
+  const Column& column = layout.columns()[index];
+  ColumnModels& models = GetColumnModels(batch.type_id, layout.columns().size())[index];
+  const size_t size = column.format.size;
+  if (column.format.is_byte()) return CodeContent(context, models, offset / kMaxBatchPayloadSize, payload);
+  if (!HasArrayModel(column.format) || payload.size() < size) return context.CodeBytes(payload);
+  const size_t phase = context.coder.CodeRaw(Coder::kIsEncoder ? DetectPhase(payload, column.format) : 0,
+                                             std::countr_zero(size));
+  context.CodeBytes(payload.first(phase));
+  history_.CodeSegments(context, models.segments, column, offset / size / ArrayModel::kMaxValueCount,
+                        payload.subspan(phase));
 }
 
 void PredictionCodec::EnforceHistorySize() {
-  EvictMembers();
-  if (state_size_ <= history_size_) return;
+  if (history_.EvictMembers()) return;
   models_.clear();
-  state_size_ = 0;
+  history_ = ArrayHistory(history_.max_size());
 }
 
 void PredictionCodec::Encode(const ColumnLayout& layout, const ResultBatch& batch, PlanningEffort effort,
@@ -219,7 +181,7 @@ void PredictionCodec::Encode(const ColumnLayout& layout, const ResultBatch& batc
 
 Bytes PredictionCodec::Decode(const ColumnLayout& layout, const ResultBatch& batch, size_t payload_size,
                               ByteReader& reader) {
-  Bytes bytes(reader.ReadVarint(payload_size));
+  Bytes bytes(reader.ReadVarint(kMaxBypassSize));
   if (bytes.size() < ZstdStream::kMinUsefulSize) {
     std::ranges::copy(reader.ReadRaw(bytes.size()), bytes.begin());
   } else {

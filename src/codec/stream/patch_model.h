@@ -1,0 +1,21 @@
+// Codes a series of byte strings, each of which probably equals the one before in most places.
+#pragma once
+
+#include "codec/stream/array_history.h"
+
+namespace metacomm {
+
+// One object either encodes or decodes.
+class PatchModel {
+ public:
+  // The decoder replaces `bytes`, and throws kProtocol if they would exceed `max_size`.
+  template <typename Coder>
+  void Code(BatchContext<Coder>& context, ArrayHistory& history, size_t max_size, Bytes& bytes);
+
+ private:
+  Bytes previous_;
+  BitModel equal_flags_, last_flags_, alignment_flags_;
+  IntegerModel size_changes_, copy_sizes_, literal_sizes_;
+};
+
+}  // namespace metacomm
