@@ -15,6 +15,29 @@ def test_every_source_directory_is_documented():
     assert directories == set(get_documented_directories())
 
 
+def test_every_subdirectory_is_documented():
+    text = (SOURCE_DIRECTORY / "docs/architecture.md").read_text()
+    for directory, contents in re.findall(r"^\| `src/(\w+)/` (.*)", text, re.MULTILINE):
+        paths = (SOURCE_DIRECTORY / "src" / directory).iterdir()
+        names = {path.name for path in paths if path.is_dir() and path.name != "testdata"}
+        assert names == set(re.findall(r"`(\w+)/`", contents)), directory
+
+
+def test_links_between_documents_are_valid():
+    broken_links = []
+    for path in [*SOURCE_DIRECTORY.glob("*.md"), *(SOURCE_DIRECTORY / "docs").rglob("*.md")]:
+        for name, anchor in re.findall(r"\]\((?!https?:)([^)#\s]*)#?([^)\s]*)\)", path.read_text()):
+            target = path.parent / name if name else path
+            if not target.exists() or (anchor and anchor not in list_anchors(target)):
+                broken_links.append(f"{path.name}: {name}#{anchor}")
+    assert broken_links == []
+
+
+def list_anchors(path):
+    headings = re.findall(r"^#+ (.*)", path.read_text(), re.MULTILINE)
+    return [re.sub(r"[^\w\- ]", "", heading.lower()).replace(" ", "-") for heading in headings]
+
+
 def test_directories_depend_only_on_earlier_ones():
     order = get_documented_directories()
     violations = []

@@ -32,6 +32,7 @@ int RunSummarize(SummarizeOptions options) {
                                                                 : "no saved unit passes the filters");
   }
   std::vector<size_t> variable_indices;
+  variable_indices.reserve(options.field_names.size());
   for (const std::string& name : options.field_names)
     variable_indices.push_back(FindNumericVariable(results, name));
   WriteFileAtomically(options.output_path, [&](const std::string& path) {

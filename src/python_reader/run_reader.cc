@@ -48,10 +48,10 @@ std::vector<ByteView> GetParts(const NetcdfVariable& variable, const BlockRows& 
 
 RunReader::RunReader(const std::string& output_directory) : results_(output_directory) {}
 
-const RangeSet& RunReader::CheckOutcomes(const RangeSet& units) const {
+void RunReader::CheckOutcomes(const RangeSet& units) const {
   const RangeSet missing =
       units.Subtract(results_.state().saved_units).Subtract(results_.state().failed_units);
-  if (missing.empty()) return units;
+  if (missing.empty()) return;
   throw Error(ErrorCode::kNotFound, "unit " + std::to_string(missing.front()) + " has no outcome");
 }
 
@@ -138,7 +138,8 @@ RunReader::Reply RunReader::ReadParts(size_t index, const RangeSet& units) {
   const ReadableVariable& variable = variables_.at(index);
   const NetcdfVariable& description = variable.description;
   Reply reply{Json::array()};
-  ProcessUnitBlocks(results_, CheckOutcomes(units), [&](const UnitBlock& block) {
+  CheckOutcomes(units);
+  ProcessUnitBlocks(results_, units, [&](const UnitBlock& block) {
     const BlockRows rows(block, GetMembers(variable));
     const Slab slab = variable.is_raw_text ? Slab() : description.build_slab(rows);
     std::vector<std::vector<size_t>> sizes(block.outcomes.size());
@@ -160,7 +161,8 @@ RunReader::Reply RunReader::ReadParts(size_t index, const RangeSet& units) {
 
 void RunReader::ReadNumbers(size_t index, const RangeSet& units, uint64_t row_size, uint8_t* rows) {
   const ReadableVariable& variable = variables_.at(index);
-  ProcessUnitBlocks(results_, CheckOutcomes(units), [&](const UnitBlock& block) {
+  CheckOutcomes(units);
+  ProcessUnitBlocks(results_, units, [&](const UnitBlock& block) {
     const Slab slab = variable.description.build_slab(BlockRows(block, GetMembers(variable)));
     if (variable.is_masked && !slab.is_maskable) {
       throw Error(ErrorCode::kConversion, "xarray would change the integers of " + variable.description.name +

@@ -39,7 +39,7 @@ class RunReader {
     bool is_masked = false;    // Its integers become floats.
   };
 
-  const RangeSet& CheckOutcomes(const RangeSet& units) const;
+  void CheckOutcomes(const RangeSet& units) const;
   // Null unless the variable may need the table.
   const MemberTable* GetMembers(const ReadableVariable& variable) const;
 

@@ -1,5 +1,7 @@
 #include "summary/summary_export.h"
 
+#include <fmt/format.h>
+
 #include <cmath>
 
 #include "export/netcdf/netcdf_export.h"
@@ -50,7 +52,7 @@ void ExportSummaries(RunResults& results, const RangeSet& units, const std::vect
       constexpr bool kIsCount = std::is_integral_v<Number>;
       const int id = file.DefineVariable(names.AllocateName(MakeCfName(field_name) + '_' + name, "summary_"),
                                          kIsCount ? NC_INT64 : NC_DOUBLE, dimension_ids, {});
-      file.SetText(id, "long_name", name + " of " + field_name + " over the members");
+      file.SetText(id, "long_name", fmt::format("{} of {} over the members", name, field_name));
       if (!units_text.empty()) file.SetText(id, "units", units_text);
       if (!plan.coordinate_names.empty()) file.SetText(id, "coordinates", plan.coordinate_names);
       const double fill_value = NAN;

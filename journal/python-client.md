@@ -1,0 +1,47 @@
+# The Python client
+
+## Problem
+
+A landlab ensemble took 51 s as a table run and 17 s with Dask, because each member started an interpreter. The client
+had to keep every promise of a linked program, and work from a script, a notebook and under `metacomm run`.
+
+## Where the script runs
+
+| Option | Outcome |
+|---|---|
+| Every rank runs the script up to `map`, as an MPI program does | Kept only under `metacomm run`. By default it would repeat the script's side effects on each worker, such as removing the output directory, and a notebook has no script. |
+| The script is the master | It dies with the terminal, and cannot move to another host. |
+| The script is a client that stores each call as a file; a master without user code serves the files | Chosen. The job outlives the script, and a repeated call is compared byte for byte with its file. |
+
+The first two were rejected on those grounds, without being built.
+
+## How the function travels
+
+Importing the script on workers, as `multiprocessing` does, gives silently wrong numbers when the
+`if __name__ == "__main__":` block changes a global variable. Sending the function by value gives what a serial loop
+sees, and pins the version for free. Its costs: all sites need one minor version of Python, and a pickle is no
+fingerprint, because it has class ids, cell file names and the order of sets. So the digests come from a second pass.
+
+## Result types
+
+| Option | Outcome |
+|---|---|
+| Run unit 0 in the script | A unit may take hours, crash, or need the cluster. |
+| Run units one at a time until one succeeds | Idles all other workers for a unit's time. |
+| Hold results unacknowledged until the type is known | Large results use up the credit that the deciding unit needs. |
+| Save all, then replace those of another type by failures | Chosen. It costs nothing unless types differ. |
+
+## Binding
+
+ctypes, so that one wheel serves every Python from 3.10 without a compiler. We expected to need batches of calls for
+tiny functions, and did not: 2 million trivial calls on 16 workers took 1.15 to 1.25 s, start-up included. A `Pool.map`
+of 30 trivial items takes 14 to 18 ms.
+
+What failed: `libmetacomm.so` first loaded the system's libstdc++, and Matplotlib from conda-forge then failed to import,
+because it needs a newer one under the same name. Both libraries now link it statically, as the reader does libcrypto.
+
+## Reading
+
+A reader of its own would have repeated the export's rules for fill values, coordinates and unlike ABIs. Instead the
+export writes to an interface, and `to_xarray` records its definitions and calls its conversions on demand. A test
+compares the two datasets.
