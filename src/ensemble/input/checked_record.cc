@@ -40,7 +40,7 @@ std::optional<SharedBytes> ReadCheckedRecord(FileSystem& file_system, const std:
   });
   if (!is_read || record.size() < kRecordHeaderSize) return std::nullopt;
   const SharedBytes bytes(std::move(record));
-  const SharedBytes body = bytes.Slice(bytes.view().subspan(kRecordHeaderSize));
+  SharedBytes body = bytes.Slice(bytes.view().subspan(kRecordHeaderSize));
   if (ComputeChecksum(body, key) != LoadBigEndian<uint64_t>(bytes.data())) return std::nullopt;
   return body;
 }

@@ -94,6 +94,7 @@ std::optional<InputSpool::Recovery> InputSpool::RecoverInputs(FileSystem& file_s
         files_[first_unit] = {end_unit, size, true};
         filed_units_.Insert(first_unit, end_unit);
         total_size_ += size;
+        written_size_ += size;
       } else if (!recovery || (name != kEnsembleFile && name != kCheckpointFile)) {
         file_system.RemoveFile(directory_ + '/' + name);
       }
@@ -104,10 +105,11 @@ std::optional<InputSpool::Recovery> InputSpool::RecoverInputs(FileSystem& file_s
   return recovery;
 }
 
-// The spool of results, other gateways and the members may use the same file system.
+// The spool of results, other gateways and the members may use the same file system. The capacity grows only
+// as fast as the disk writes, which bounds the memory on a faster link.
 uint64_t InputSpool::GetCapacity() const {
   const uint64_t disk_capacity = has_write_failed_ ? total_size_ : (total_size_ + available_size_) / 4;
-  return std::max(kMemoryCapacity, std::min(disk_capacity, size_limit_));
+  return std::max(kMemoryCapacity, std::min({disk_capacity, size_limit_, written_size_ + kMaxResidentSize}));
 }
 
 RangeSet InputSpool::GetFileUnits(uint64_t unit_id) const {
@@ -137,6 +139,7 @@ InputSpool::FileMap::iterator InputSpool::RemoveFile(FileMap::iterator file) {
   });
   filed_units_.Erase(file->first, file->second.end_unit);
   total_size_ -= file->second.size;
+  if (file->second.is_written) written_size_ -= file->second.size;
   return files_.erase(file);
 }
 
@@ -194,6 +197,7 @@ void InputSpool::WriteFile(std::vector<InputBlock> blocks) {
       if (epoch != epoch_) return;
       if (!is_written) return static_cast<void>(RemoveFile(files_.find(first_unit)));
       files_.at(first_unit).is_written = true;
+      written_size_ += files_.at(first_unit).size;
       resident_files_.push_back(first_unit);
       EvictInputs();
     };
@@ -260,7 +264,7 @@ void InputSpool::ReadFile(FileMap::iterator file,
       });
 }
 
-void InputSpool::LoadInputs(std::vector<InputBlock> inputs, LoadHandler handle_inputs) {
+void InputSpool::LoadInputs(const std::vector<InputBlock>& inputs, LoadHandler handle_inputs) {
   struct Load {
     uint64_t epoch;
     RangeSet units;

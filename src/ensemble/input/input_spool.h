@@ -12,6 +12,8 @@ class InputSpool {
  public:
   // The inputs that a gateway holds without its disk.
   static constexpr uint64_t kMemoryCapacity = uint64_t{96} << 20;
+  // With the inputs that wait for the disk.
+  static constexpr uint64_t kMaxResidentSize = 2 * kMemoryCapacity;
 
   struct Recovery {
     EnsembleDescription ensemble;
@@ -32,7 +34,7 @@ class InputSpool {
   void SetEnsemble(const EnsembleDescription& ensemble);
   // Replaces the placeholders among `inputs`, which come from InputStore::Select, and calls `handle_inputs`
   // later. There must be one. If the description changes first, all units are lost.
-  void LoadInputs(std::vector<InputBlock> inputs, LoadHandler handle_inputs);
+  void LoadInputs(const std::vector<InputBlock>& inputs, LoadHandler handle_inputs);
 
   // Returns the units of the file that has `unit_id`. Without one, returns all units up to the next file.
   RangeSet GetFileUnits(uint64_t unit_id) const;
@@ -66,7 +68,7 @@ class InputSpool {
   uint64_t epoch_ = 0;  // Counts the descriptions, so that a late completion is ignored.
   FileMap files_;
   RangeSet filed_units_;  // Those of files_.
-  uint64_t total_size_ = 0;
+  uint64_t total_size_ = 0, written_size_ = 0;
   uint64_t available_size_ = 0;  // Of the file system, at the latest checkpoint.
   bool has_write_failed_ = false;
   std::list<uint64_t> resident_files_;  // Written and in memory. The last one is evicted first.

@@ -60,7 +60,7 @@ class InputSpoolTest : public testing::Test {
     if (std::ranges::none_of(inputs, &InputBlock::is_placeholder)) {
       check_inputs(inputs, units.Subtract(store_.units()));
     } else {
-      spool_->LoadInputs(std::move(inputs), check_inputs);
+      spool_->LoadInputs(inputs, check_inputs);
       environment_.FinishTasks();
     }
     return missing_units;
@@ -76,8 +76,10 @@ class InputSpoolTest : public testing::Test {
 
 TEST_F(InputSpoolTest, HoldsMoreInputsThanMemory) {
   InsertInputs({0, 1200});
-  PassCheckpoints({0, 1200});
-  EXPECT_EQ(spool_->GetCapacity(), kSizeLimit);
+  spool_->UpdateFiles(ensemble_, {0, 1200}, now_);
+  EXPECT_EQ(spool_->GetCapacity(), InputSpool::kMaxResidentSize);
+  environment_.FinishTasks();
+  EXPECT_GT(spool_->GetCapacity(), InputSpool::kMaxResidentSize + 1200 * input_size_);
   for (uint64_t unit_id = 0; unit_id < 1200; unit_id += 25) {
     EXPECT_TRUE(LoadUnits({unit_id, unit_id + 25}).empty());
     EXPECT_LE(store_.resident_size(), InputSpool::kMemoryCapacity / 2);
@@ -130,7 +132,7 @@ TEST_F(InputSpoolTest, FullDiskKeepsInputsInMemory) {
   EXPECT_TRUE(LoadUnits({0, 40}).empty());
   environment_.disk.ClearFailures();
   PassCheckpoints({0, 40});
-  EXPECT_EQ(spool_->GetCapacity(), kSizeLimit);
+  EXPECT_GT(spool_->GetCapacity(), InputSpool::kMaxResidentSize);
   EXPECT_EQ(Restart()->units, RangeSet(0, 40));
 }
 

@@ -106,7 +106,7 @@ void SiteInputs::SendInputs(const Peer& peer, const InputCopyRequest& request) {
   std::vector<InputBlock> inputs =
       state_.inputs().Select(units.Intersect(spool_.GetFileUnits(units.front())));
   if (!HasPlaceholder(inputs)) return send(std::move(inputs), {});
-  spool_.LoadInputs(std::move(inputs), send);
+  spool_.LoadInputs(inputs, send);
 }
 
 void SiteInputs::Send(const Peer& peer, TrafficClass traffic_class, const Message& message) {

@@ -1,5 +1,7 @@
 #include "ensemble/site/site_state.h"
 
+#include "ensemble/input/input_spool.h"
+
 namespace metacomm {
 
 using enum UnitState;
@@ -89,7 +91,10 @@ void SiteState::ApplyMirror(const LeaseMirror& mirror) {
     leases_.SetState(units, UnitState{state});
   }
   if (mirror.ensemble_hash != ensemble_.hash) return;
-  for (const InputBlock& block : mirror.inputs) inputs_.Insert(block);
+  for (const InputBlock& block : mirror.inputs) {
+    // A gateway whose disk lags asks for these inputs later.
+    if (inputs_.resident_size() < InputSpool::kMaxResidentSize) inputs_.Insert(block);
+  }
   for (const auto& [unit_id, record] : mirror.attempts) attempts_[unit_id] = record;
 }
 

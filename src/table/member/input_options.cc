@@ -44,8 +44,8 @@ class InputOptionReader {
     auto [source, target] = SplitOption(text);
     if (source == text && target.extension() == ".tpl") target.replace_extension();
     std::error_code error;
-    if (const uint64_t size = fs::file_size(source, error);
-        !error && (template_size_ += size) > kMaxTemplateSize)
+    if (const uint64_t size = fs::file_size(source, error); !error) template_size_ += size;
+    if (template_size_ > kMaxTemplateSize)
       RefuseOption("--template", source, fmt::format("the templates exceed {} MiB", kMaxTemplateSize >> 20));
     const std::string contents = ReadUserFile(source, "--template");
     definition_.templates.push_back({NormalizeScratchPath(target.string(), "--template"),

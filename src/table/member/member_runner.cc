@@ -125,13 +125,13 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
   line.executable_digest.resize(kExecutableDigestSize);
   SetAttemptVariables(unit_id);
 
-  const ExecutionOutcome result = RunCommands({.unit_id = unit_id,
-                                               .cells = cells,
-                                               .scratch_path = process.working_directory,
-                                               .executable = process.executable,
-                                               .arguments = process.arguments,
-                                               .executable_digest = line.executable_digest},
-                                              scratch, output);
+  ExecutionOutcome result = RunCommands({.unit_id = unit_id,
+                                         .cells = cells,
+                                         .scratch_path = process.working_directory,
+                                         .executable = process.executable,
+                                         .arguments = process.arguments,
+                                         .executable_digest = line.executable_digest},
+                                        scratch, output);
   if (WasTerminatedFromOutside()) return ExecutionOutcome{Kind::kInterruption, "the worker got SIGTERM"};
   if (result.kind != Kind::kSuccess) storage_monitor_.ProbeScratchDirectory();
   storage_monitor_.ProbeStorage(0s);

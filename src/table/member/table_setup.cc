@@ -80,11 +80,7 @@ TableJob BuildTableJob(const TableRequest& request) {
   for (const std::string& warning : table.warnings) fmt::print(stderr, "metacomm: warning: {}\n", warning);
   job.members = std::move(table.members);
   definition.command_files = DescribeCommandFiles(definition, "", job.working_directory);
-  if (!definition.member_inputs.empty()) {
-    const MemberInputReader reader(job);
-    for (uint64_t row = 0; row < job.members.row_count(); ++row)
-      job.input_stamps.push_back(reader.ComputeStamp(row));
-  }
+  if (!definition.member_inputs.empty()) job.input_stamps = MemberInputReader(job).ComputeAllStamps();
   return job;
 }
 

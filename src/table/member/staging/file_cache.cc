@@ -97,8 +97,8 @@ bool FileCache::IsIntact(const InputFile& file, const std::string& path) {
 }
 
 FileCache::Entry FileCache::StoreFile(const InputFile& file) const {
-  const Entry linkable{GetPath(file), true};
-  const Entry unlinkable{linkable.path + ".copied", false};
+  Entry linkable{GetPath(file), true};
+  Entry unlinkable{linkable.path + ".copied", false};
   if (IsIntact(file, linkable.path)) return linkable;
   if (IsIntact(file, unlinkable.path)) return unlinkable;
   const FileDescriptor lock = LockDirectory(directory_);

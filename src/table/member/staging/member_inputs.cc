@@ -3,7 +3,10 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <array>
+#include <atomic>
 #include <cstring>
+#include <future>
 
 #include "base/checksum.h"
 #include "base/quantity.h"
@@ -114,6 +117,28 @@ FileSelection MemberInputReader::SelectFiles(uint64_t unit_id) const {
 
 uint64_t MemberInputReader::ComputeStamp(uint64_t unit_id) const {
   return StampFiles(unit_id, SelectFiles(unit_id));
+}
+
+// On a network file system, each file takes a round trip.
+std::vector<uint64_t> MemberInputReader::ComputeAllStamps() const {
+  constexpr uint64_t kThreadCount = 16;
+  std::vector<uint64_t> stamps(job_.members.row_count());
+  std::atomic<bool> has_failed = false;
+  std::array<std::future<void>, kThreadCount> parts;
+  for (uint64_t part = 0; part < kThreadCount; ++part) {
+    parts[part] = std::async(std::launch::async, [&, part] {
+      const uint64_t end = stamps.size() * (part + 1) / kThreadCount;
+      for (uint64_t unit_id = stamps.size() * part / kThreadCount; unit_id < end && !has_failed; ++unit_id)
+        stamps[unit_id] = ComputeStamp(unit_id);
+    });
+  }
+  try {
+    for (std::future<void>& part : parts) part.get();
+  } catch (const std::exception&) {
+    has_failed = true;
+    throw;
+  }
+  return stamps;
 }
 
 Bytes MemberInputReader::PackInput(uint64_t unit_id) const {

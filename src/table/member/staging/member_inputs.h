@@ -24,6 +24,7 @@ class MemberInputReader {
   // Returns a checksum of the names, sizes and times of the member's files. Throws kInvalidArgument if one is
   // missing or has an invalid target, or if they are too large.
   uint64_t ComputeStamp(uint64_t unit_id) const;
+  std::vector<uint64_t> ComputeAllStamps() const;
   // Throws kCorruption if the files differ from their stamp in the job, and other errors if they cannot be
   // read.
   Bytes PackInput(uint64_t unit_id) const;

@@ -155,7 +155,7 @@ void SelectPythonModules(const fs::path& source_directory, const fs::path& targe
 
 class NamedFileFinder {
  public:
-  NamedFileFinder(const MemberDefinition& definition, fs::path working_directory)
+  NamedFileFinder(const MemberDefinition& definition, const fs::path& working_directory)
       : definition_(definition), working_directory_(NormalizePath(working_directory)) {}
 
   void AddExecutable(const std::string& word) {
@@ -254,6 +254,7 @@ class NamedFileFinder {
   // A script that reads its own directory would get the unfilled file there.
   void CheckShadowedTargets(const fs::path& script) const {
     std::vector<std::string> targets;
+    targets.reserve(definition_.templates.size() + definition_.member_inputs.size());
     for (const InputFile& file : definition_.templates) targets.push_back(file.target);
     for (const MemberInputOption& input : definition_.member_inputs) targets.push_back(input.target);
     for (const std::string& target : targets) {
