@@ -89,7 +89,7 @@ class Benchmarks:
             "metacomm": lambda: count / self._run_locally("--table", "members.csv", "--", "echo", "{x}"),
         }
         compare_contenders(contenders, "members/s", self._arguments.repeats)
-        processor_times = {
+        processor_times: dict[str, Callable[[], float]] = {
             name: partial(measure_processor_time, run, count) for name, run in contenders.items()
         }
         compare_contenders(processor_times, "us of CPU per member", self._arguments.repeats)

@@ -120,6 +120,7 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
   const std::vector<std::string> output_paths = collector_.ListPaths(unit_id, cells);
   for (const std::string& path : output_paths) scratch.ReserveOutput(path);
   MemberStager::CommandLine line = stager_.StageMember(unit_id, cells, input, scratch);
+  if (scratch.HasOnlyExecutable()) directories_.MarkStaged();
   process.executable = std::move(line.executable);
   process.arguments = std::move(line.arguments);
   line.executable_digest.resize(kExecutableDigestSize);

@@ -49,8 +49,16 @@ MemberStager::CommandLine MemberStager::StageMember(uint64_t unit_id, std::span<
   }
   for (const MemberInput::File& file : input.files)
     scratch.AddContents(file.target, file.contents, file.is_executable);
-  for (const InputFile& file : definition_.shared_inputs) scratch.AddInputFile(file);
-  for (const InputFile& file : files.staged) scratch.AddInputFile(file);
+  const std::string executable_target = std::filesystem::path(files.executable).lexically_normal();
+  for (const auto* common_files : {&definition_.shared_inputs, &files.staged}) {
+    for (const InputFile& file : *common_files) {
+      if (file.target == executable_target) {
+        scratch.AddExecutable(file);
+      } else {
+        scratch.AddInputFile(file);
+      }
+    }
+  }
   for (const auto* directories : {&input.directories, &definition_.shared_directories, &files.directories}) {
     for (const std::string& target : *directories) scratch.AddDirectory(target);
   }

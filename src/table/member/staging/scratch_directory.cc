@@ -78,19 +78,25 @@ bool ScratchDirectory::AddCopy(const std::string& target, const std::string& sou
 
 void ScratchDirectory::AddInputFile(const InputFile& file) {
   if (IsReserved(file.target) || !ClaimTarget(file.target)) return;
-  PlaceInputFile(file);
+  PlaceInputFile(file, file.size > kMaxCopiedSize);
   RecordOutputMatch(file.target);
 }
 
-void ScratchDirectory::PlaceInputFile(const InputFile& file) {
+void ScratchDirectory::AddExecutable(const InputFile& file) {
+  if (IsReserved(file.target) || !ClaimTarget(file.target)) return;
+  PlaceInputFile(file, true);
+  RecordOutputMatch(file.target);
+  has_executable_ = true;
+}
+
+void ScratchDirectory::PlaceInputFile(const InputFile& file, bool should_link) {
   const std::string path = path_ + '/' + file.target;
-  const bool is_small = file.size <= kMaxCopiedSize;
-  if (file.is_inline() && (is_small || cache_ == nullptr))
+  if (file.is_inline() && (!should_link || cache_ == nullptr))
     return WriteNewFile(path, file.contents, file.is_executable);
   if (cache_ == nullptr) return CopyToNewFile(OpenForReading(file.source_path), path, file.is_executable);
   const FileCache::Entry entry = cache_->StoreFile(file);
   if (entry.is_linkable) linked_files_.push_back(&file);
-  if (entry.is_linkable && !is_small) {
+  if (entry.is_linkable && should_link) {
     if (link(entry.path.c_str(), path.c_str()) == 0) return;
     if (file.size > kMaxCopiedSizeAcrossFileSystems) return fs::create_symlink(entry.path, path);
   }

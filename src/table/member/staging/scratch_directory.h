@@ -25,12 +25,17 @@ class ScratchDirectory {
   // A large file is a link to the cache's copy, until some member modifies that. `file` must outlive this
   // object.
   void AddInputFile(const InputFile& file);
+  // The same, but also a small file is a link: executing a new copy takes a tenth of the time of a short
+  // member.
+  void AddExecutable(const InputFile& file);
 
   bool HasTarget(const std::string& target) const {
     return files_.contains(target) || outputs_.contains(target);
   }
   // Removes the added files that match the glob of an output, unless the member has written them.
   void RemoveUnchangedOutputs() const;
+  // Whether the member has nothing here to write to, so that any write changes the time of the directory.
+  bool HasOnlyExecutable() const { return has_executable_ && files_.size() == 1 && directories_.empty(); }
   // Whether this or another member has modified a linked file. The attempt may then have read wrong data.
   bool HasModifiedLink() const;
 
@@ -39,11 +44,12 @@ class ScratchDirectory {
   bool ClaimTarget(const std::string& target);
   void CreateParentDirectories(const std::string& target);
   bool IsReserved(const std::string& target) const;
-  void PlaceInputFile(const InputFile& file);
+  void PlaceInputFile(const InputFile& file, bool should_link);
   void RecordOutputMatch(const std::string& target);
 
   std::string path_;
   const FileCache* cache_;
+  bool has_executable_ = false;
   std::set<std::string> files_, directories_, outputs_;
   std::vector<std::string> output_globs_;
   std::vector<const InputFile*> linked_files_;

@@ -108,6 +108,8 @@ void WorkerDirectories::PrepareAttempt() {
   for (const std::string* path : {&private_path_, &scratch_path_, &temporary_path_}) MarkUnused(*path);
 }
 
+void WorkerDirectories::MarkStaged() { has_staged_files_ = MarkUnused(scratch_path_); }
+
 std::vector<std::string> WorkerDirectories::ListUsedPaths() const {
   std::vector<std::string> paths;
   if (!IsUnused(scratch_path_) || !IsUnused(private_path_)) paths.push_back(private_path_);
@@ -117,10 +119,12 @@ std::vector<std::string> WorkerDirectories::ListUsedPaths() const {
 
 // The directories are reused, because removing and creating them takes several journalled operations.
 void WorkerDirectories::ClearAttempt() {
-  const auto clear = [&](const std::string& path, std::string_view kept_name) {
-    return IsUnused(path) || (ClearDirectory(path, kept_name) && MarkUnused(path));
+  const auto clear = [&](const std::string& path, std::string_view kept_name, bool has_files) {
+    return (!has_files && IsUnused(path)) || (ClearDirectory(path, kept_name) && MarkUnused(path));
   };
-  is_prepared_ = clear(private_path_, kScratchName) && clear(scratch_path_, {}) && clear(temporary_path_, {});
+  const bool has_staged_files = std::exchange(has_staged_files_, false);
+  is_prepared_ = clear(private_path_, kScratchName, false) && clear(scratch_path_, {}, has_staged_files) &&
+                 clear(temporary_path_, {}, false);
   if (!is_prepared_) RemoveAll();
 }
 

@@ -18,6 +18,8 @@ class WorkerDirectories {
 
   // Creates the directories unless they exist, empty.
   void PrepareAttempt();
+  // Makes ListUsedPaths disregard what is in the scratch directory now.
+  void MarkStaged();
   // Returns private_path() and temporary_path(), unless the attempt has certainly created nothing below them.
   std::vector<std::string> ListUsedPaths() const;
   // Removes everything that the attempt has left. Ignores failures, which the next PrepareAttempt reports.
@@ -38,6 +40,7 @@ class WorkerDirectories {
   const timespec unused_time_;
   std::string private_path_, scratch_path_, temporary_path_;
   bool is_prepared_ = false;
+  bool has_staged_files_ = false;
 };
 
 // The host's name, for files in directories that hosts may share.

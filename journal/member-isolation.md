@@ -1,0 +1,78 @@
+# Sealing a table member
+
+This supersedes the choices for orphans and linked files in [table-member-processes.md](table-member-processes.md).
+
+## Problem
+
+Members shared more than they seemed to. With a link to `catchment/`, 30 of 40 members saved another's value. They shared
+`TMPDIR`. A script that resolved its own path read the unfilled input beside the original. A model under `timeout(1)`
+left the process group and outlived its attempt. A model that caught SIGTERM and exited with 0 was saved with 14 of 60
+time steps, and an ignored `close` error gave a model a truncated input.
+
+## Files
+
+| Option | Result |
+|---|---|
+| A mount namespace with an overlay on the working directory | Not built. It seals everything without naming anything, but batch nodes often forbid user namespaces. |
+| Stage every word of a script that names a file beside it | Rejected on paper. `./model; grep peak listing` would stage an old listing, and turn a failed model into a saved value. |
+| Stage what the command names, with its directory up to a limit, and the Python modules that it imports | Chosen. What it misses fails with "No such file"; it never gives another member's value. |
+
+A large file cannot be copied for each member, and nothing says beforehand whether the model writes it: an old listing
+looks like forcing data.
+
+| Option | Result |
+|---|---|
+| A read-only link | Rejected. Root ignores the mode, and for other users `./model > listing; grep peak listing` reads the old listing after the failed write. |
+| A writable link, and a failure if its time has changed | The old rule. A used PEST directory could not run. |
+| A writable link; after a change, repeat the running attempts and copy that file from then on | Chosen. It costs one attempt per worker, once. The linkable name is never reused, so one `fstat` tells an attempt of any write. |
+
+A host that starts hours later would have pinned the edited script. So `metacomm run` digests the named files too, and a
+host whose working directory has the same path and inode takes those versions. Comparing times was considered, but a
+site's own build, made after the start, would then have been replaced by the master's.
+
+`TMPDIR` was first planned below the scratch directory. That path easily exceeds the 108 bytes of a socket's name, which
+Python's `multiprocessing` needs, so it is below the system's directory.
+
+## Processes
+
+The earlier journal rejected a watchdog process. But only a living ancestor can find a descendant that called `setsid`
+after the worker was killed, and the agent cannot tell such orphans from an API program's daemons. So each worker forks
+one reaper, which is a subreaper and the parent of every command. If the reaper is killed, the worker adopts the
+descendants; if both are, the pipe with `F_SETSIG` still kills the group. The reaper also witnesses the signals that a
+batch system sends to a whole job. Killing descendants at once cut short `model > >(gzip > out)`, so they get 2 s after a
+success; a first version counted that toward `--timeout`, and failed a member that had exited in time.
+
+The agent drains a worker with SIGTERM too, and that must let the unit finish. The sender's process id tells them apart.
+
+## Full disks
+
+`statvfs` shows no quota, so a worker writes 16 KiB and closes the file, every second and after an attempt that wrote
+anything. Two holes showed. A test raised the quota between the model's failed write and the probe, and an empty result
+was saved: now no attempt starts until a probe succeeds. And one worker's cleanup frees the space before another probes,
+so a worker that finds a fault first sets the time of a file that the host's workers check. A fault that begins and ends
+between two probes, with no word on the standard error, still goes unnoticed.
+
+## Cost
+
+Microseconds of CPU per member, of all processes, for 10,000 runs on 4 workers; three alternating runs at a load average
+of 45 to 75. Rows of one block ran together.
+
+| Runner | `echo` from `PATH` | A copy of it, as `./model` |
+|---|---|---|
+| `xargs -P 4` | 1579, 1805, 1716 | 1685, 1946, 1686 |
+| 0.1.0 | 1632, 1598, 1641 | |
+| Reaper, directories reused, executable copied | 1573, 1827, 1589 | 1959, 2486, 2219 |
+| | | |
+| `xargs -P 4` | | 2193, 2175, 2329 |
+| Executable copied | | 2664, 2490, 2712 |
+| Executable linked, and no probe if the directory is untouched | | 2162, 2233, 2495 |
+
+The reaper's two context switches are paid for by keeping the directories and pipes between attempts. The last two
+changes were not measured apart.
+
+## Real models
+
+`benchmarks/tables/real_models.py` runs 300 members with their own rainfall on three emulated sites, with 13 kills of
+workers, gateways and the master. Raven's `q_sim` (3,651 days) and MODFLOW 6's heads (6 x 40 x 50) equal serial runs bit
+for bit in xarray, with no wrapper script. The first runs were equal too, but had no kills: the fault schedule had failed
+on a null in `processes.json`, and the run went on. The benchmark now requires worker deaths.
