@@ -23,7 +23,7 @@ exec sh -c "$command"
 
 
 class SimulatedHosts:
-    """One job whose master starts on ORIGIN. `launcher` is ssh or manual."""
+    """One job whose master starts on ORIGIN. `launcher` is ssh, slurm or manual."""
 
     def __init__(self, workspace, launcher, program, options=(), site=None, **settings):
         self.workspace = workspace
@@ -31,7 +31,8 @@ class SimulatedHosts:
         self.program = program
         self.options = options
         self.commands = {}
-        site = {"name": "x86", "launcher": launcher, "hosts": HOSTS, "workers": len(HOSTS)} | (site or {})
+        hosts = {} if launcher == "slurm" else {"hosts": HOSTS}
+        site = {"name": "x86", "launcher": launcher, "workers": len(HOSTS)} | hosts | (site or {})
         if launcher != "manual":
             site["ssh_command"] = [workspace.write_file("hosts/ssh", MOCK_SSH, 0o755)]
         settings = {"reissue_timeout": "3s", "master_host": ORIGIN} | settings

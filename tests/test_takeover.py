@@ -4,6 +4,7 @@ import collections
 import shutil
 
 import pytest
+from cluster_services import SlurmCluster
 from harness import wait_until
 from launcher_support import hold_unit
 from notify_support import get_notify_command, read_events, wait_for_event
@@ -183,3 +184,41 @@ def test_status_says_why_takeover_is_not_available(workspace, program):
     assert status["state"] == "stalled"
     hosts.start_command(HOSTS[-1])
     hosts.wait_for_takeover_availability(ORIGIN)
+
+
+def test_holder_whose_master_cannot_start_leaves_the_turn_to_the_other(workspace, program):
+    script = f'test "$METACOMM_RANK@$METACOMM_HOST" != 0@{HOSTS[-1]} && exec "$@"'
+    hosts, hold_path = start_held_job(workspace, "manual", ["sh", "-c", script, "sh", *program])
+    hosts.wait_for_status(ORIGIN, lambda status: status["saved_count"] == UNIT_COUNT - 1)
+    hosts.kill_host(ORIGIN, loses_disk=True)
+    hosts.wait_for_status(HOSTS[-2], lambda status: status["master_host"] == HOSTS[-2])
+    hold_path.unlink()
+    wait_for_end(hosts, HOSTS[-2])
+
+
+def test_retry_is_applied_once_across_a_takeover(workspace, program):
+    hosts, hold_path = start_held_job(workspace, "ssh", program)
+    hosts.wait_for_status(ORIGIN, lambda status: status["saved_count"] == UNIT_COUNT - 1)
+    start_count = count_starts(workspace)[7]
+    workspace.run_metacomm("retry", hosts.get_output_directory(ORIGIN), "--units", 7)
+    wait_until(lambda: count_starts(workspace)[7] > start_count)
+    wait_until(lambda: hosts.get_job(ORIGIN).export_rows("--units", 7)[0]["status"] == "saved")
+    start_count = count_starts(workspace)[7]
+    hosts.kill_host(ORIGIN, loses_disk=True)
+    hosts.wait_for_takeover_availability(find_survivor(), [ORIGIN])
+    hold_path.unlink()
+    wait_for_end(hosts, find_survivor())
+    assert count_starts(workspace)[7] == start_count
+
+
+def test_slurm_allocation_follows_the_master(workspace, program):
+    cluster = SlurmCluster(workspace)
+    site = {"workers": 3, "address": "127.0.0.1", "slurm": {"nodes": 2, "options": ["--time=10"]}}
+    hosts, hold_path = start_held_job(workspace, "slurm", program, site=site, replica_hosts=HOSTS[:0:-1])
+    hosts.wait_for_status(ORIGIN, lambda status: status["saved_count"] > 0)
+    hosts.kill_host(ORIGIN, loses_disk=True)
+    hosts.wait_for_takeover_availability(find_survivor(), [ORIGIN])
+    hold_path.unlink()
+    hosts.wait_for_status(find_survivor(), lambda status: status["exit_status"] == 0)
+    hosts.get_job(find_survivor()).verify_results()
+    wait_until(lambda: not cluster.list_jobs())
