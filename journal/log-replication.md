@@ -19,8 +19,7 @@ A directory is recognized by the inode number and creation time of its lock file
 backup changes. The same test makes an emptied or restored replica wait for the other replica's confirmation of the
 epoch, so a fenced master gets no vote from it.
 
-A block-level rollback keeps the identity. Combined with the loss of the only current replica, it is detected only
-when that replica or a gateway connects. `docs/internals/log-format.md` states this limit.
+A block-level rollback keeps the identity, which is why [tokens](log-voters.md) have since replaced this rule.
 
 ## What the tests found
 

@@ -29,8 +29,8 @@ if(METACOMM_RANK_LIBRARY_ONLY)
   find_sources(launcher_sources launcher)
   add_library(metacomm_launcher STATIC EXCLUDE_FROM_ALL ${launcher_sources})
   target_link_libraries(metacomm_launcher PUBLIC metacomm)
-  add_executable(metacomm_node EXCLUDE_FROM_ALL cli/main.cc cli/portable_start.cc cli/daemons.cc cli/master.cc cli/node.cc cli/status.cc
-                                                cli/worker.cc)
+  add_executable(metacomm_node EXCLUDE_FROM_ALL cli/main.cc cli/portable_start.cc cli/daemons.cc cli/master.cc cli/node.cc
+                                                cli/replica.cc cli/status.cc cli/worker.cc)
   set_target_properties(metacomm_node PROPERTIES OUTPUT_NAME metacomm)
   target_link_libraries(metacomm_node PRIVATE metacomm_launcher)
   install(TARGETS metacomm_node RUNTIME DESTINATION bin OPTIONAL)

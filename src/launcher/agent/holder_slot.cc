@@ -10,6 +10,21 @@
 #include "launcher/config/layout.h"
 
 namespace metacomm {
+namespace {
+
+LogHolder::MasterExit ClassifyMasterExit(const ProcessState& state, const ProcessRecord* record) {
+  using enum LogHolder::MasterExit;
+  if (record == nullptr) return kFailedStart;
+  if (WasKilled(state.exit) || state.is_finished || record->GetExitReason() == ExitReason::kRestart ||
+      state.final_state == JobState::kCancelled) {
+    return kOrdinary;
+  }
+  if (state.final_state == JobState::kError) return kError;
+  return state.final_state == JobState::kRefused || record->GetHeartbeatCount() == 0 ? kFailedStart
+                                                                                     : kOrdinary;
+}
+
+}  // namespace
 
 HolderSlot::HolderSlot(EventLoop& loop, const NodeAgentOptions& options, const JobDescription& job,
                        const ProcessRange& range, Path log_directory, Callbacks callbacks)
@@ -106,15 +121,8 @@ void HolderSlot::DetachRecord() {
 
 bool HolderSlot::HandleExit(ProcessState& state) {
   bool has_other_role = GetRole() != state.role;
-  if (holder_ && state.role == ProcessRole::kMaster) {
-    const bool has_served = record_ != nullptr && record_->GetHeartbeatCount() != 0;
-    const bool has_failed_to_start =
-        !WasKilled(state.exit) && !state.is_finished &&
-        (record_ == nullptr || record_->GetExitReason() != ExitReason::kRestart) &&
-        (state.final_state == JobState::kRefused ||
-         (!has_served && state.final_state != JobState::kCancelled));
-    has_other_role = holder_->HandleMasterExit(has_failed_to_start, state.failure);
-  }
+  if (holder_ && state.role == ProcessRole::kMaster)
+    has_other_role = holder_->HandleMasterExit(ClassifyMasterExit(state, record_), state.failure);
   DetachRecord();
   if (!has_other_role) return false;
   // A replica is always restarted, and PrepareStart then sets the role.

@@ -64,18 +64,20 @@ void LogHolder::SetRecord(ProcessRecord* record) {
   if (record_ != nullptr) record_->SetMasterIndex(state_.master_index.value_or(kOriginHolder));
 }
 
-bool LogHolder::HandleMasterExit(bool has_failed_to_start, const std::string& failure) {
+bool LogHolder::HandleMasterExit(MasterExit exit, const std::string& failure) {
   const MasterFault fault = record_ != nullptr ? record_->GetMasterFault() : MasterFault::kNone;
-  // The last status must precede the outcome, after which the other holders stop.
-  if (fault == MasterFault::kNone && state_.master_index == options_.index) SendFilesNow();
   if (election_.report().phase == HolderPhase::kStopping) return false;
-  if (fault == MasterFault::kDiskError ||
-      (was_elected_ && has_failed_to_start && fault == MasterFault::kNone)) {
+  // The cause of an error may be an input that only this host lacks, so the others get one chance.
+  const bool is_host_suspect =
+      was_elected_ && (exit == MasterExit::kFailedStart || (exit == MasterExit::kError && failure_.empty()));
+  if (fault == MasterFault::kDiskError || (is_host_suspect && fault == MasterFault::kNone)) {
     failure_ = "the master " + failure;
     failure_expiry_ = GetMonotonicTime() + kFailureDuration;
     election_.SetObstacle(failure_);
     LogMessage(fmt::format("on host {}, {}; another host may take over", options_.context.host, failure_));
   } else if (fault != MasterFault::kFenced && election_.IsMaster()) {
+    // The last status must precede the outcome, after which the other holders stop.
+    if (state_.master_index == options_.index) SendFilesNow();
     return false;
   }
   election_.Resign();

@@ -20,6 +20,11 @@ struct LogHolderOptions {
 class LogHolder {
  public:
   enum class Task : uint8_t { kNone, kReplica, kMaster };
+  enum class MasterExit : uint8_t {
+    kOrdinary,  // At the end of the run, on request, or by an outside signal.
+    kFailedStart,
+    kError,  // It has stopped the run.
+  };
   struct Callbacks {
     std::function<void()> on_task_changed;
     // On the origin: output of a master on another host.
@@ -42,8 +47,8 @@ class LogHolder {
   // The record of the holder's current process, or null while none runs.
   void SetRecord(ProcessRecord* record);
   // Reports the exit of the master. Returns true if the holder has given up the master, so that the exit says
-  // nothing about the job. `has_failed_to_start` excludes an exit by an outside signal.
-  bool HandleMasterExit(bool has_failed_to_start, const std::string& failure);
+  // nothing about the job.
+  bool HandleMasterExit(MasterExit exit, const std::string& failure);
   void ForwardMasterOutput(int stream, std::string_view text);
   // The agent is stopping its processes. Without `outcome`, the job goes on without this host.
   void Stop(const std::optional<JobOutcome>& outcome);

@@ -1,0 +1,41 @@
+# Who becomes the master when its host is lost?
+
+## Problem
+
+Two replicas had every saved result, but a job still ended with the master's host: nobody started the program elsewhere,
+and the supervisor died too. The program is the user's, so it cannot stand by: it may read inputs for minutes, or
+truncate its own output files, before it calls the library.
+
+## Options
+
+These were compared by reasoning; only the chosen ones were built.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Where does the election run? | In the master and replica processes. A holder then has no process while the program starts, so a slow start looks like a death, and nobody is left to pass on the exit status. | In the agents, on a port of their own. The log admits one master whatever they decide, so they need no terms or durable votes. |
+| Which copy does the new master write? | A fourth one, with three replicas that never change their role. It costs a copy and a hop. | Its host's. The agent kills the replica and starts the program on the same directory. |
+| Where is the operator's state? | In the log. `table.bin` is read before the log is opened, status files change five times a second, and a command on a follower cannot append. | Files that the agents mirror; of two `control.json`, the later edit wins. Applied retries and revisions are in the log, since they must agree with it. An edit is lost if its host dies within about 0.2 s. |
+| Who supervises? | Three supervisors with connections to every agent: three times the ssh logins. | One in each holder's directory, of which the master's is active. `run`, `status` and `cancel` then work there unchanged. |
+| When does a spare run? | Only once it is needed. Every rule for that had a case in which a start waited for a spare that waited for a master. | Always, with an empty log, and not in the list of processes. |
+
+## Measurements
+
+The flood ensemble with 640 workers on 12 virtual machines, three sites, 20 Mb/s and 80 ms, `reissue_timeout = "5s"`,
+built with `-O1`. The gap is between two changes of a follower's commit file. Each row is one run.
+
+| Faults | Gaps | Makespan | Duplicates |
+|---|---|---|---|
+| The master's machine destroyed at 28 s, and its successor's at 72 s | 3.12 s, 3.13 s | 303.1 s, for a limit of 300 s | 75 of 96,000 |
+| Cut off for 20 s; then the successor frozen for 15 s, so that the origin took over again | 3.25 s, 3.32 s | 82.6 s, for 80 s | 462 of 25,600 |
+
+Of each gap, 2.9 s is the timeout. No worker died.
+
+## What went wrong
+
+| Finding | Fix |
+|---|---|
+| The elected holder never started the program. To the restart policy, it was a master that had exited without calling the library. | A change of role goes through the policy as a replica's restart. |
+| Where takeover was off, the agent no longer carried a holder's memory to its next process, so a restarted master waited for both replicas. An existing test showed it. | The record is read back after every exit. |
+| A later `metacomm run` used to end the earlier one by fencing its master. That master now became a follower, and its supervisor kept taking the agents back. | A holder that hears a later session announces the end of its own. |
+| An origin that returned just before the end reported success with a part of the results. | The master waits for an origin whose agent it hears. One that still lacks results ends with status 3. |
+| A mock ssh makes the standby supervisors descendants of the active one, which killed them before they had recorded the outcome. | Supervisors are spared when orphans are killed. |
