@@ -109,7 +109,7 @@ class SimulatedHosts:
             return status if status and predicate(status) else None
 
         try:
-            return wait_until(get_matching_status, 40)
+            return wait_until(get_matching_status)
         except AssertionError as error:
             raise AssertionError(f"{error}; the last status on {host} was {self.get_status(host)}") from None
 

@@ -202,7 +202,9 @@ def test_retry_is_applied_once_across_a_takeover(workspace, program):
     start_count = count_starts(workspace)[7]
     workspace.run_metacomm("retry", hosts.get_output_directory(ORIGIN), "--units", 7)
     wait_until(lambda: count_starts(workspace)[7] > start_count)
-    wait_until(lambda: hosts.get_job(ORIGIN).export_rows("--units", 7)[0]["status"] == "saved")
+    wait_until(
+        lambda: [row["status"] for row in hosts.get_job(ORIGIN).export_rows("--units", 7)] == ["saved"]
+    )
     start_count = count_starts(workspace)[7]
     hosts.kill_host(ORIGIN, loses_disk=True)
     hosts.wait_for_takeover_availability(find_survivor(), [ORIGIN])
@@ -213,7 +215,7 @@ def test_retry_is_applied_once_across_a_takeover(workspace, program):
 
 def test_slurm_allocation_follows_the_master(workspace, program):
     cluster = SlurmCluster(workspace)
-    site = {"workers": 3, "address": "127.0.0.1", "slurm": {"nodes": 2, "options": ["--time=10"]}}
+    site = {"workers": 3, "slurm": {"nodes": 2, "options": ["--time=10"]}}
     hosts, hold_path = start_held_job(workspace, "slurm", program, site=site, replica_hosts=HOSTS[:0:-1])
     hosts.wait_for_status(ORIGIN, lambda status: status["saved_count"] > 0)
     hosts.kill_host(ORIGIN, loses_disk=True)

@@ -284,7 +284,9 @@ void ParseReplicas(const ConfigTable& root, const ConfigTable& site_table, Confi
   hosts.insert(hosts.end(), site.hosts.begin(), site.hosts.end());
   const std::string master_host = config.master_host.empty() ? GetHostName() : config.master_host;
   for (auto host = hosts.rbegin(); host != hosts.rend() && candidates.size() < kMaximumReplicaCount; ++host) {
-    if (*host != master_host && std::ranges::count(candidates, *host) == 0) candidates.push_back(*host);
+    // A Slurm site's default gateway host has the local name, whatever master_host is.
+    if (*host == master_host || (site.launcher == LauncherKind::kSlurm && *host == GetHostName())) continue;
+    if (std::ranges::count(candidates, *host) == 0) candidates.push_back(*host);
   }
   config.replica_count = root.GetInteger("log_replicas", candidates.size() >= 2 ? 2 : 0, 0, 2);
   if (config.replica_count == 1) root.Reject("log_replicas", "expected 0 or 2, found 1");
@@ -293,9 +295,11 @@ void ParseReplicas(const ConfigTable& root, const ConfigTable& site_table, Confi
   if (!hosts.empty()) {
     config.replica_hosts = SelectHosts(candidates.empty() ? hosts : candidates, config.replica_count);
   }
-  // The gateways of a Slurm site would otherwise all be lost with the submit host.
+  // The gateways of a Slurm site would otherwise all be lost with the submit host. `address` and
+  // `public_addresses` bind them to it.
   if (site.launcher == LauncherKind::kSlurm && root.Contains("replica_hosts") && config.replica_count != 0 &&
-      site.gateway_count > 1 && !site_table.Contains("gateway_hosts") && site.public_addresses.empty()) {
+      site.gateway_count > 1 && !site_table.Contains("gateway_hosts") && site.address.empty() &&
+      site.public_addresses.empty()) {
     site.gateway_hosts.back() = config.replica_hosts.front();
   }
 }

@@ -120,6 +120,15 @@ TEST(ConfigTest, ReplicasAreTheDefaultWithTwoHostsBesideTheMaster) {
   EXPECT_EQ(ParseConfig(FormatSite("a"), "f").replica_count, 0);
 }
 
+TEST(ConfigTest, SlurmSiteUsesOnlyReplicaHostsForReplicasAndMovesAGatewayThere) {
+  const std::string text =
+      "master_host = 'alias'\nreplica_hosts = ['r1', 'r2']\n" + FormatSite("a") + "launcher = 'slurm'\n";
+  const Config config = ParseConfig(text, "f");
+  EXPECT_THAT(config.replica_hosts, ElementsAre("r1", "r2"));
+  EXPECT_EQ(config.sites[0].gateway_hosts.back(), "r1");
+  EXPECT_NE(ParseConfig(text + "address = 'head'", "f").sites[0].gateway_hosts.back(), "r1");
+}
+
 TEST(ConfigTest, TemplateIsValidWithAndWithoutItsCommentedSettings) {
   std::string text = FormatConfigTemplate(4);
   EXPECT_EQ(ParseConfig(text, "f").sites.size(), 1);
