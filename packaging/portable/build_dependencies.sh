@@ -34,7 +34,7 @@ cd "$work_directory"
 
 (
   cd openssl
-  "$source_directory"/openssl-*/Configure "$openssl_target" "--cross-compile-prefix=$tool_prefix" --prefix=/ \
+  perl "$source_directory"/openssl-*/Configure "$openssl_target" "--cross-compile-prefix=$tool_prefix" --prefix=/ \
     --libdir=lib --openssldir=/nonexistent no-{shared,tests,module,dso,engine,legacy,autoload-config,async,ui-console} \
     no-{cmp,cms,ct,ts,ocsp,srp,dtls,comp,aria,bf,camellia,cast,idea,seed,sm2,sm3,sm4,whirlpool,ec2m} \
     -O2 -fPIC -ffunction-sections -fdata-sections

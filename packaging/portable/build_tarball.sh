@@ -28,7 +28,7 @@ build_variant() {
   "$script_directory/build_dependencies.sh" "$work_directory/sources" "$dependencies" "$2" "$openssl_target"
   cmake -S "$source_directory" -B "$directory" -G Ninja --log-level=WARNING "-DMETACOMM_PORTABLE=$1" \
     -DCMAKE_SYSTEM_NAME=Linux "-DCMAKE_SYSTEM_PROCESSOR=$processor" -DMETACOMM_RANK_LIBRARY_ONLY=OFF \
-    "-DCMAKE_C_COMPILER=$2gcc" "-DCMAKE_CXX_COMPILER=$2g++" "-DCMAKE_Fortran_COMPILER=$2gfortran" \
+    "-DCMAKE_C_COMPILER=$2gcc" "-DCMAKE_CXX_COMPILER=$2g++" "-DCMAKE_Fortran_COMPILER=$triplet-gfortran" \
     "-DCMAKE_CXX_FLAGS=-isystem $dependencies/include" "-DCMAKE_EXE_LINKER_FLAGS=-L$dependencies/lib" \
     "-DOPENSSL_INCLUDE_DIR=$dependencies/include" "-DOPENSSL_SSL_LIBRARY=$dependencies/lib/libssl.a" \
     "-DOPENSSL_CRYPTO_LIBRARY=$dependencies/lib/libcrypto.a" "-DCMAKE_CXX_STANDARD_LIBRARIES=${last_libraries:-}"
@@ -66,8 +66,8 @@ assemble_static_tree() {
 assemble_tree_for_old_glibc() {
   local toolchain=$work_directory/glibc-2.17-$architecture path
   local tool_prefix=$toolchain/bin/$architecture-conda-linux-gnu-
-  [[ -x ${tool_prefix}gfortran ]] || micromamba create --quiet --yes --prefix "$toolchain" --channel conda-forge \
-    {gxx,gfortran}"_impl_$conda_platform=$conda_gcc" "sysroot_$conda_platform=2.17"
+  [[ -x ${tool_prefix}g++ ]] || micromamba create --quiet --yes --prefix "$toolchain" --channel conda-forge \
+    "gxx_impl_$conda_platform=$conda_gcc" "sysroot_$conda_platform=2.17"
   build_variant dynamic "$tool_prefix"
   cp -a "$work_directory/$architecture-dynamic/stage" "$root"
   mv "$root/bin/metacomm" "$root/libexec/metacomm.dynamic"

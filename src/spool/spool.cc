@@ -15,10 +15,10 @@ constexpr size_t kHeaderBodySize = sizeof(uint32_t) + sizeof(uint64_t);
 
 }  // namespace
 
-Spool::Spool(FileSystem& file_system, std::string directory, uint64_t job_id, uint64_t segment_size)
+Spool::Spool(FileSystem& file_system, std::string directory, uint64_t run_id, uint64_t segment_size)
     : file_system_(file_system),
       directory_(std::move(directory)),
-      job_id_(job_id),
+      run_id_(run_id),
       segment_size_(segment_size),
       lock_(LockDirectory(file_system, directory_, "gateway")) {
   for (const uint64_t number : ListSegments(file_system_, directory_, kExtension)) {
@@ -49,10 +49,10 @@ void Spool::RecoverSegment(uint64_t number) {
     } else if (record->header.type == RecordType::kSpoolHeader && record->body.size() >= kHeaderBodySize) {
       ByteReader reader(record->body);
       CheckFormatVersion(reader.ReadFixed<uint32_t>(), path);
-      CheckJobId(reader.ReadFixed<uint64_t>(), job_id_, path);
+      CheckRunId(reader.ReadFixed<uint64_t>(), run_id_, path);
       has_header = true;
     } else if (record->header.type == RecordType::kSpoolEntry && has_header) {
-      // Without the header, the entry could be another job's.
+      // Without the header, the entry could be another run's.
       recovered_entries_.push_back({AddEntry(number, offset, record->body.size()), record->body.size()});
     }
   }
@@ -83,7 +83,7 @@ uint64_t Spool::Append(ByteView bytes) {
     if (segment.size == 0) {
       ByteWriter header;
       header.WriteFixed(kLogFormatVersion);
-      header.WriteFixed(job_id_);
+      header.WriteFixed(run_id_);
       write_record(RecordType::kSpoolHeader, header.bytes());
     }
     const uint64_t offset = segment.size;

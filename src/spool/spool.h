@@ -20,8 +20,8 @@ class Spool {
 
   // Creates and locks `directory`, and recovers its entries. Damaged entries are dropped with a logged
   // message, because their units are recomputed. Throws kFenced if another Spool has the directory, and
-  // kInvalidArgument if it holds another job's entries or an unknown format version.
-  Spool(FileSystem& file_system, std::string directory, uint64_t job_id,
+  // kInvalidArgument if it holds another run's entries or an unknown format version.
+  Spool(FileSystem& file_system, std::string directory, uint64_t run_id,
         uint64_t segment_size = kDefaultSegmentSize);
 
   // The entries found by the constructor, in append order. They may include released entries.
@@ -59,7 +59,7 @@ class Spool {
 
   FileSystem& file_system_;
   std::string directory_;
-  uint64_t job_id_;
+  uint64_t run_id_;
   uint64_t segment_size_;
   std::unique_ptr<File> lock_;
   std::map<uint64_t, Segment> segments_;

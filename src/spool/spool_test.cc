@@ -5,7 +5,7 @@
 namespace metacomm {
 namespace {
 
-constexpr uint64_t kJobId = 3;
+constexpr uint64_t kRunId = 3;
 constexpr uint64_t kSegmentSize = 1000;
 constexpr const char* kFirstSegment = "spool/0000000000000000.spool";
 
@@ -13,7 +13,7 @@ class SpoolTest : public testing::Test {
  protected:
   SpoolTest() { Reopen(); }
 
-  void Reopen() { spool_.emplace(disk_, "spool", kJobId, kSegmentSize); }
+  void Reopen() { spool_.emplace(disk_, "spool", kRunId, kSegmentSize); }
   std::vector<std::string> ReadRecoveredEntries() {
     Reopen();
     std::vector<std::string> entries;
@@ -55,9 +55,9 @@ TEST_F(SpoolTest, SkipsDamagedEntryAndKeepsLaterOnes) {
 
 TEST_F(SpoolTest, RefusesSecondOwnerAndAnotherJob) {
   spool_->Append(AsBytes("entry"));
-  EXPECT_THAT([&] { Spool(disk_, "spool", kJobId); }, ThrowsWithText("in use by another gateway"));
+  EXPECT_THAT([&] { Spool(disk_, "spool", kRunId); }, ThrowsWithText("in use by another gateway"));
   spool_.reset();
-  EXPECT_THAT([&] { Spool(disk_, "spool", kJobId + 1); }, ThrowsWithText("belongs to another job"));
+  EXPECT_THAT([&] { Spool(disk_, "spool", kRunId + 1); }, ThrowsWithText("belongs to another run"));
   EXPECT_THAT(ReadRecoveredEntries(), testing::ElementsAre("entry"));
 }
 

@@ -124,7 +124,7 @@ class NetcdfExporter {
     set_attribute("title", "Ensemble results");
     set_attribute("source", "metacomm " METACOMM_VERSION);
     set_attribute("history", fmt::format("{:%FT%TZ} metacomm export", fmt::gmtime(std::time(nullptr))));
-    set_attribute("job_id", fmt::format("{:016x}", state.job_id));
+    set_attribute("job_id", fmt::format("{:016x}", state.run_id));
     set_count("unit_count", results_.unit_count());
     set_count("saved_count", state.saved_units.size());
     set_count("failed_count", state.failed_units.size());

@@ -41,7 +41,7 @@ std::optional<RunIdentity> FindStoredRun(const Path& output_directory, uint64_t 
   if (HasLog(output_directory)) {
     const auto promise =
         LogDirectory(GetPosixFileSystem(), output_directory / kResultLogDirectory).ReadPromise();
-    return RunIdentity{promise ? promise->job_id : ResultReader(output_directory).state().job_id};
+    return RunIdentity{promise ? promise->run_id : ResultReader(output_directory).state().run_id};
   }
   // Release 0.1.0 wrote no run file, and its run id is the job id.
   if (std::filesystem::exists(output_directory / kRunDirectory / "supervisor.lock"))

@@ -9,7 +9,7 @@ namespace metacomm {
 LogOptions MakeLogOptions(const ProcessContext& context, HolderIndex default_index) {
   std::random_device random;
   LogOptions options{.directory = context.data_directory,
-                     .job_id = context.run.id,
+                     .run_id = context.run.id,
                      .holder_index = default_index,
                      .new_token = std::uniform_int_distribution<uint64_t>(1)(random)};
   ProcessRecord& record = ProcessRecord::Attach();

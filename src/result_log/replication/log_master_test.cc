@@ -235,11 +235,11 @@ TEST_F(LogMasterTest, DetectsOldDiskByCommitPoint) {
 
 TEST_F(LogMasterTest, RefusesLogOfAnotherJob) {
   ASSERT_TRUE(SaveUnits(0, 1));
-  ++cluster_.log_options.job_id;
+  ++cluster_.log_options.run_id;
   for (const char* path : {"", "log/promise"}) {
     GetDisk().RemoveFile(path);
     StartMaster();
-    EXPECT_THAT(GetError(ErrorCode::kInvalidArgument), HasSubstr("belongs to another job"));
+    EXPECT_THAT(GetError(ErrorCode::kInvalidArgument), HasSubstr("belongs to another run"));
   }
   ExpectUnits({0, 1});
 }
@@ -247,7 +247,7 @@ TEST_F(LogMasterTest, RefusesLogOfAnotherJob) {
 TEST_F(LogMasterTest, RefusesUnknownFormatVersion) {
   uint64_t position = GetLog().state().end_position;
   uint64_t chained_hash = GetLog().state().chained_hash;
-  Bytes body = EncodeEpochRecord(cluster_.log_options.job_id, 9);
+  Bytes body = EncodeEpochRecord(cluster_.log_options.run_id, 9);
   body[3] = 3;
   WriteRecord(*GetDisk().OpenFile(kFirstSegment, OpenMode::kWrite), RecordType::kEpoch, body, position,
               chained_hash);

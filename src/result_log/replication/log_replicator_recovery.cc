@@ -89,7 +89,7 @@ bool LogReplicator::AdoptLatestLog() {
 
 void LogReplicator::BeginEpoch() {
   store_.Truncate(store_.state().end_position);
-  store_.Append(RecordType::kEpoch, EncodeEpochRecord(store_.options().job_id, epoch_));
+  store_.Append(RecordType::kEpoch, EncodeEpochRecord(store_.options().run_id, epoch_));
   store_.Flush();
   is_recovered_ = true;
   for (auto& [index, follower] : followers_) follower.denied_position.reset();

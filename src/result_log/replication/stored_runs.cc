@@ -20,7 +20,7 @@ std::vector<StoredRun> ListStoredRuns(const std::string& replicas_directory, uin
     const std::optional<Promise> promise = LogDirectory(GetPosixFileSystem(), directory).ReadPromise();
     if (!promise) continue;
     // Release 0.1.0 wrote no run files, and its run id is the job id.
-    const RunFile file = ReadRunFile(directory).value_or(RunFile{promise->job_id, {promise->job_id}});
+    const RunFile file = ReadRunFile(directory).value_or(RunFile{promise->run_id, {promise->run_id}});
     if (file.job_id == job_id) runs.push_back({file.run, promise->epoch});
   }
   return runs;

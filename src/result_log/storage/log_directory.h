@@ -9,13 +9,13 @@ namespace metacomm {
 
 // The highest epoch that this disk has accepted.
 struct Promise {
-  uint64_t job_id = 0;
+  uint64_t run_id = 0;
   uint64_t epoch = 0;
   Incarnation master_incarnation = 0;
   uint64_t reserved_1 = 0, reserved_2 = 0;  // Only version 1 sets them.
   RangeSet repair_positions;  // Saved records that are being overwritten, and may not be synced.
   bool operator==(const Promise&) const = default;
-  METACOMM_FIELDS(job_id, epoch, master_incarnation, reserved_1, reserved_2, repair_positions)
+  METACOMM_FIELDS(run_id, epoch, master_incarnation, reserved_1, reserved_2, repair_positions)
 };
 
 // The saved prefix of the index file.

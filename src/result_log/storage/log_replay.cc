@@ -59,9 +59,9 @@ void ApplyBatch(const ResultBatch& batch, uint64_t position, LogState& state, In
 void ApplyEpoch(const Record& record, LogState& state) {
   ByteReader reader(record.body);
   CheckFormatVersion(reader.ReadFixed<uint32_t>(), "the result log");
-  const auto job_id = reader.ReadFixed<uint64_t>();
-  if (!state.epochs.empty()) CheckJobId(job_id, state.job_id, "a part of the result log");
-  state.job_id = job_id;
+  const auto run_id = reader.ReadFixed<uint64_t>();
+  if (!state.epochs.empty()) CheckRunId(run_id, state.run_id, "a part of the result log");
+  state.run_id = run_id;
   state.epochs.push_back({reader.ReadFixed<uint64_t>(), record.position, record.header.GetChainedHash()});
 }
 
@@ -168,10 +168,10 @@ void ApplyBody(const Record& record, const ResultBatch* batch, LogState& state, 
 
 }  // namespace
 
-Bytes EncodeEpochRecord(uint64_t job_id, uint64_t epoch) {
+Bytes EncodeEpochRecord(uint64_t run_id, uint64_t epoch) {
   ByteWriter writer;
   writer.WriteFixed(kLogFormatVersion);
-  writer.WriteFixed(job_id);
+  writer.WriteFixed(run_id);
   writer.WriteFixed(epoch);
   return writer.TakeBytes();
 }

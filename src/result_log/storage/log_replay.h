@@ -26,7 +26,7 @@ struct RoundRecord {
 };
 
 constexpr uint64_t kEpochRecordSize = kRecordHeaderSize + 20;
-Bytes EncodeEpochRecord(uint64_t job_id, uint64_t epoch);
+Bytes EncodeEpochRecord(uint64_t run_id, uint64_t epoch);
 
 // Returns the stored fragments of the execution of `batch`, which must be a fragment, or null if there are
 // none.

@@ -68,7 +68,7 @@ struct PartialResult {
 };
 
 struct LogState {
-  uint64_t job_id = 0;
+  uint64_t run_id = 0;
   uint64_t end_position = 0;  // The size of the log in bytes.
   uint64_t chained_hash = 0;
   std::vector<EpochStart> epochs;
@@ -88,7 +88,7 @@ struct LogState {
   InputLedger inputs;
   // Saved results by the site that computed them. Discarded ones are deducted from all sites in proportion.
   std::map<SiteIndex, uint64_t> site_saved_counts;
-  METACOMM_FIELDS(job_id, end_position, chained_hash, epochs, job, types, saved_units, failed_units,
+  METACOMM_FIELDS(run_id, end_position, chained_hash, epochs, job, types, saved_units, failed_units,
                   saved_size, attempts, partial_results, generations, holder_set, gap_count, fingerprints,
                   inputs, site_saved_counts)
 

@@ -28,8 +28,8 @@ LogStore::LogStore(FileSystem& file_system, Executor& executor, LogOptions optio
       callbacks_(std::move(callbacks)),
       directory_(file_system, options_.directory),
       lock_(LockDirectory(file_system, options_.directory, role)) {
-  promise_ = directory_.ReadPromise().value_or(Promise{options_.job_id});
-  CheckJobId(promise_.job_id, options_.job_id, "the result log in " + options_.directory);
+  promise_ = directory_.ReadPromise().value_or(Promise{options_.run_id});
+  CheckRunId(promise_.run_id, options_.run_id, "the result log in " + options_.directory);
   commit_point_ = directory_.ReadCommitPoint();
   LoadState();
   unchecked_end_position_ = checkpoint_position_;
@@ -50,7 +50,7 @@ void LogStore::LoadState() {
   segments_.emplace(directory_.OpenSegments(options_.segment_size));
   Checkpoint checkpoint = directory_.ReadCheckpoint().value_or(Checkpoint{});
   if (checkpoint.state.end_position > 0) {
-    CheckJobId(checkpoint.state.job_id, options_.job_id, "the result log in " + options_.directory);
+    CheckRunId(checkpoint.state.run_id, options_.run_id, "the result log in " + options_.directory);
     commit_point_ = std::max(commit_point_, checkpoint.GetCommitPoint());
     if (checkpoint.state.end_position > segments_->GetSize()) {
       // The commit point must outlive the checkpoint, or the missing records would be forgotten.
@@ -73,7 +73,7 @@ void LogStore::LoadState() {
 void LogStore::ReplayTail() {
   ReplayRecords(*segments_, segments_->GetSize(), state_, index_builder_);
   if (!state_.epochs.empty()) {
-    CheckJobId(state_.job_id, options_.job_id, "the result log in " + options_.directory);
+    CheckRunId(state_.run_id, options_.run_id, "the result log in " + options_.directory);
   }
   size_since_checkpoint_ = state_.end_position - checkpoint_position_;
   flushed_position_ = synced_position_ = state_.end_position;
@@ -119,7 +119,7 @@ LogSummary LogStore::GetSummary() const {
 }
 
 void LogStore::SetPromise(uint64_t epoch, Incarnation master_incarnation) {
-  StorePromise({options_.job_id, epoch, master_incarnation});
+  StorePromise({options_.run_id, epoch, master_incarnation});
   SaveMemory(synced_position_);
 }
 
@@ -127,7 +127,7 @@ void LogStore::SetPromise(uint64_t epoch, Incarnation master_incarnation) {
 void LogStore::SaveMemory(uint64_t synced_position) const {
   if (!options_.save_memory) return;
   options_.save_memory({token_, promise_.epoch, GetHistory().GetEpochAt(synced_position), synced_position,
-                        state_.holder_set.HasVoter(options_.holder_index, token_), options_.job_id});
+                        state_.holder_set.HasVoter(options_.holder_index, token_), options_.run_id});
 }
 
 void LogStore::StorePromise(const Promise& promise) {

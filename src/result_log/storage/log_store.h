@@ -12,7 +12,7 @@ namespace metacomm {
 
 struct LogOptions {
   std::string directory;
-  uint64_t job_id = 0;
+  uint64_t run_id = 0;
   uint64_t segment_size = SegmentedStorage::kDefaultSegmentSize;
   // A checkpoint follows this many bytes, counting each record as at least 2 KiB. It bounds the restart time.
   uint64_t checkpoint_interval = uint64_t{128} << 20;

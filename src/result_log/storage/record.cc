@@ -166,11 +166,11 @@ void CheckFormatVersion(uint64_t version, const std::string& source) {
                   source, version, kLogFormatVersion));
 }
 
-void CheckJobId(uint64_t stored_job_id, uint64_t expected_job_id, const std::string& source) {
-  if (stored_job_id == expected_job_id) return;
+void CheckRunId(uint64_t stored_run_id, uint64_t expected_run_id, const std::string& source) {
+  if (stored_run_id == expected_run_id) return;
   throw Error(ErrorCode::kInvalidArgument,
-              fmt::format("{} belongs to another job: its job id is {}, expected {}", source, stored_job_id,
-                          expected_job_id));
+              fmt::format("{} belongs to another run: its run id is {}, expected {}", source, stored_run_id,
+                          expected_run_id));
 }
 
 }  // namespace metacomm

@@ -102,6 +102,6 @@ SharedBytes ReadIntactRecords(Storage& storage, uint64_t position, uint64_t end_
 // Throws kInvalidArgument, naming `source`, unless this release reads format `version`.
 void CheckFormatVersion(uint64_t version, const std::string& source);
 // Throws kInvalidArgument, naming `source`, if the ids differ.
-void CheckJobId(uint64_t stored_job_id, uint64_t expected_job_id, const std::string& source);
+void CheckRunId(uint64_t stored_run_id, uint64_t expected_run_id, const std::string& source);
 
 }  // namespace metacomm
