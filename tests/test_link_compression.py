@@ -44,3 +44,10 @@ def test_input_files_cross_the_link_compressed(workspace, option):
     job.wait_for_exit()
     assert list_column(job, "stdout") == [f"{hashlib.sha256(data).hexdigest()}  -\n" for data in contents]
     assert read_link_size(job, "home") < 2 * len(lzma.compress(b"".join(contents), preset=1))
+
+
+def test_large_mpi_message_crosses_the_link_compressed(workspace, compile_program):
+    count = 2_000_000
+    configuration = write_link_configuration(workspace, 1, "8Mbit/s")
+    job = workspace.run_job(compile_program("programs/field_transfer.c"), count, configuration=configuration)
+    assert read_link_size(job, "far") < 4 * count / 2

@@ -1,12 +1,17 @@
 #include "wire/packet.h"
 
 namespace metacomm {
+namespace {
+
+constexpr uint8_t kCompressedFlag = 0x80;  // In the byte of the traffic class.
+
+}  // namespace
 
 PacketHeader EncodePacketHeader(const Packet& packet) {
   PacketHeader header;
   StoreBigEndian(&header[0], packet.source.encoded());
   StoreBigEndian(&header[4], packet.destination.encoded());
-  header[8] = static_cast<uint8_t>(packet.traffic_class);
+  header[8] = static_cast<uint8_t>(packet.traffic_class) | (packet.is_compressed ? kCompressedFlag : 0);
   header[9] = packet.hop_count;
   return header;
 }
@@ -16,7 +21,9 @@ Packet ParsePacket(const SharedBytes& encoded) {
   Packet packet;
   packet.source = Endpoint(reader.ReadFixed<uint32_t>());
   packet.destination = Endpoint(reader.ReadFixed<uint32_t>());
-  const auto traffic_class = reader.ReadFixed<uint8_t>();
+  auto traffic_class = reader.ReadFixed<uint8_t>();
+  packet.is_compressed = (traffic_class & kCompressedFlag) != 0;
+  traffic_class &= ~kCompressedFlag;
   if (traffic_class >= kTrafficClassCount) {
     throw Error(ErrorCode::kProtocol, "malformed packet: traffic_class " + std::to_string(traffic_class));
   }

@@ -50,6 +50,7 @@ struct Packet {
   TrafficClass traffic_class = TrafficClass::kControl;
   uint8_t hop_count = 0;
   SharedBytes payload;
+  bool is_compressed = false;  // Only between gateways.
 };
 
 // An encoded packet is its header followed by its payload.

@@ -2,6 +2,7 @@
 
 #include <unordered_map>
 
+#include "gateway/compression/packet_compression.h"
 #include "gateway/routing/router.h"
 #include "gateway/server/rank_restarter.h"
 #include "liveness/failure_detector.h"
@@ -38,6 +39,7 @@ class RankServer::Implementation {
       : scheduler_(scheduler),
         job_(context.job),
         router_(router),
+        packet_compression_(scheduler, job_, router, [this](const Packet& packet) { DeliverInSite(packet); }),
         own_id_(router.GetOwnId()),
         timing_(job_.reissue_timeout),
         clock_(4 * timing_.tick_interval, scheduler_.GetTime()),
@@ -63,7 +65,6 @@ class RankServer::Implementation {
       DeliverToClient(ParsePacket(message));
     };
     router_.SetHandlers(Service::kMembership, std::move(handlers));
-    router_.SetRankPacketHandler([this](const Packet& packet) { DeliverInSite(packet); });
     tick_timer_.Start(timing_.tick_interval, [this] { Tick(); });
   }
 
@@ -213,7 +214,7 @@ class RankServer::Implementation {
                   "rank " + std::to_string(source) + " sent a packet with invalid endpoints");
     }
     if (job_.GetSiteOfRank(packet.destination.rank()) == own_id_.site) return DeliverInSite(packet);
-    router_.SendPacket(std::move(packet));
+    packet_compression_.SendPacket(std::move(packet));
   }
 
   // Returns false if the destination is not connected to this gateway.
@@ -390,6 +391,7 @@ class RankServer::Implementation {
   const JobDescription job_;
   const uint32_t world_size_ = job_.GetWorldSize();
   Router& router_;
+  PacketCompression packet_compression_;
   const GatewayId own_id_;
   const LivenessTiming timing_;
   RunningClock clock_;
