@@ -102,9 +102,7 @@ void LinkManager::AddNeighbors() {
 }
 
 size_t LinkManager::Neighbor::GetTargetStreamCount() const {
-  return std::min(full_stream_count, has_carried_data ? kStreamCountWithoutBbr
-                                     : is_backbone    ? kStreamCountWithBbr
-                                                      : 1);
+  return has_carried_data || is_backbone ? full_stream_count : 1;
 }
 
 std::string LinkManager::FormatGateway(GatewayId id) const {
