@@ -53,3 +53,7 @@ of 1 s each in 48.3 s; before, in 51.7 s, on a machine with twice the load.
 TCP keepalives were there already, but a relay answers them itself. A probe with an echo on each stream would need a
 timeout that suits a full queue. The receiver instead compares each data stream with the priority stream: if only the
 latter receives, the former is lost. A cut and a pause silence both, so they need no special case.
+
+Without BBR a session has 16 data streams, and so eight times the keepalives. Opening 14 of them only with the first data
+avoided that, but at 1% packet loss the link then carried 79% to 91% of TCP's goodput in four runs, against 95% to 96% in
+three runs with all streams open from the start. I did not find out why, and kept the rate.

@@ -1,6 +1,8 @@
 """The ensemble API in C, C++ and Fortran, across three sites."""
 
+import psutil
 import pytest
+from launcher_support import finish_job, hold_unit
 
 
 @pytest.fixture
@@ -33,6 +35,17 @@ def test_large_variable_length_results(workspace, program):
     size = 40_000_000
     run_ensemble(workspace, program, "large", 2, size, expected_status=0)
     workspace.run_command(program, "read_large", "output", 2, size)
+
+
+def test_master_reads_each_large_result_once(workspace, compile_program):
+    result_size = 2_000_000
+    hold_path = hold_unit(workspace)
+    program = compile_program("programs/scheduling_probe.c")
+    job = workspace.start_job(program, 31, 50, result_size // 8, options=["--workers", 2])
+    job.wait_for_saved_count(30)
+    (master,) = job.find_processes("master")
+    assert psutil.Process(master["pid"]).io_counters().read_chars < 1.5 * 30 * result_size
+    finish_job(job, hold_path)
 
 
 def test_invalid_usage_is_refused(workspace, program):

@@ -16,7 +16,7 @@ constexpr Duration kTickInterval = 50ms;
 // A data stream has failed if the priority stream receives for this many keepalive intervals longer than it
 // does.
 constexpr int kMissedKeepaliveCount = 3;
-// A session gets all of its streams with the first packet of this size.
+// A session off the backbone gets its data streams with the first packet of this size.
 constexpr size_t kMinDataFrameSize = 2000;
 constexpr Duration kDialInterval = 190ms;
 // Three round trips of 1.6 s behind a full queue fit into this.

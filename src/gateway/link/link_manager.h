@@ -41,7 +41,7 @@ class LinkManager final : public LinkLayer {
     std::vector<std::unique_ptr<TlsStream>> streams;
     std::vector<StreamActivity> activities;  // Of `streams`.
     size_t full_stream_count = 0;
-    bool has_carried_data = false;  // Until it has, the session has only some of its streams.
+    bool has_carried_data = false;  // Until it has, a session off the backbone has one stream.
     uint64_t session_number = 0;
     Incarnation incarnation = 0;
     bool is_stale = false;  // It awaits replacement.
