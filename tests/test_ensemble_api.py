@@ -39,7 +39,7 @@ def test_large_variable_length_results(workspace, program):
 
 def test_master_reads_each_large_result_once(workspace, compile_program):
     result_size = 2_000_000
-    hold_path = hold_unit(workspace)
+    hold_path = hold_unit(workspace, 30)
     program = compile_program("programs/scheduling_probe.c")
     job = workspace.start_job(program, 31, 50, result_size // 8, options=["--workers", 2])
     job.wait_for_saved_count(30)
