@@ -1,4 +1,4 @@
-"""Several hosts on one machine. A host is a loopback address, a directory, and the processes that inherit its name."""
+"""Hosts on one machine. Each is a loopback address, a directory, and the processes that inherit its name."""
 
 import contextlib
 import shutil
@@ -15,7 +15,7 @@ ORIGIN = "127.0.0.1"
 HOSTS = [f"127.0.0.{number}" for number in range(2, 6)]
 MOCK_SSH = f"""#!/bin/sh
 for word; do host=$command; command=$word; done
-test -e "$(dirname "$0")/down-$host" && {{ echo "ssh: connect to host $host: No route to host" >&2; exit 255; }}
+test -e "$(dirname "$0")/down-$host" && {{ echo "ssh: $host: No route to host" >&2; exit 255; }}
 mkdir -p "$(dirname "$0")/$host" && cd "$(dirname "$0")/$host" || exit 255
 export {HOST_VARIABLE}=$host
 exec sh -c "$command"

@@ -31,7 +31,7 @@ def find_faults(faults, start_time, end_time):
 
 
 def find_complete_reads(history):
-    """Yields the events of each reader, unless the master's disk may still have been catching up after a fault."""
+    """Yields the events of each reader, unless the master's disk may have been catching up after a fault."""
     masters = history.group_by("process", "outcome").values()
     disk_faults = [
         fault for fault in history.select("fault") if fault.role == "master" and "disk" in fault.action
@@ -141,7 +141,7 @@ def check_failures(history):
 def check_resumption(history):
     """A restarted master issues no unit whose outcome an earlier master acknowledged.
 
-    It makes such a unit's input once, to compare it with the logged hash. To issue the unit takes a second call.
+    It makes such a unit's input once, to compare it with the logged hash. An issue takes a second call.
     """
     outcomes = history.group_by("unit", "outcome")
     checked_inputs = set()

@@ -1,8 +1,8 @@
 """Loses whole hosts under a running ensemble, and reads every holder's log meanwhile.
 
 One host at a time is frozen, rebooted, emptied or rolled back, most often the master's. During an outage, all
-processes of the holders are killed while the replicas are frozen, so the master's log ends with records that were
-never acknowledged.
+processes of the holders are killed while the replicas are frozen, so the master's log ends with records that
+were never acknowledged.
 """
 
 import contextlib
