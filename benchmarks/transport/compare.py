@@ -72,7 +72,7 @@ def main() -> None:
             "open_mpi": "mpicc.openmpi",
             "mpich": "mpicc.mpich",
         }.items():
-            subprocess.run([str(compiler), "-O2", SOURCE_PATH, "-o", directory / name], check=True)
+            subprocess.run([str(compiler), "-O2", "-w", SOURCE_PATH, "-o", directory / name], check=True)
         for transport in arguments.transports:
             for mode in arguments.modes:
                 commands = build_commands(prefix, directory, transport, mode, arguments.ranks)

@@ -23,6 +23,17 @@ constexpr uint32_t kPollsPerLoopRound = 2048;
 constexpr Duration kBusyWaitInterval = 2us;
 constexpr Duration kBackgroundCheckInterval = 4ms;
 
+// A wake-up through a socket tends to put the sleeper on the waker's processor, so ranks that have slept can
+// all share one while others are idle.
+void MoveToAnotherProcessor() {
+  cpu_set_t allowed;
+  const int current = sched_getcpu();
+  if (current < 0 || sched_getaffinity(0, sizeof allowed, &allowed) != 0) return;
+  cpu_set_t others = allowed;
+  CPU_CLR(current, &others);
+  if (sched_setaffinity(0, sizeof others, &others) == 0) sched_setaffinity(0, sizeof allowed, &allowed);
+}
+
 }  // namespace
 
 class ProgressEngine::PollerRole {
@@ -85,16 +96,18 @@ void ProgressEngine::Progress(Lock& lock) {
   progress_end_time_ = GetMonotonicTime();
 }
 
-// Returns false, and suspends spinning for a growing interval, if the processor is oversubscribed.
+// Returns false, and suspends spinning for a growing interval, if two processors in turn were contended.
 bool ProgressEngine::YieldProcessor(Lock& lock, TimePoint now) {
   lock.unlock();
   sched_yield();
   const TimePoint end_time = GetMonotonicTime();
+  const bool is_contended = end_time - now >= kContendedYieldDuration;
+  const bool must_move = is_contended && !has_moved_;
+  if (must_move) MoveToAnotherProcessor();
   lock.lock();
-  if (end_time - now < kContendedYieldDuration) {
-    spin_suspension_ /= 2;
-    return true;
-  }
+  has_moved_ = must_move;
+  if (!is_contended) spin_suspension_ /= 2;
+  if (!is_contended || must_move) return true;
   spin_suspension_ = std::clamp(4 * spin_suspension_, kMinSpinSuspension, kMaxSpinSuspension);
   spin_resume_time_ = end_time + spin_suspension_;
   return false;
@@ -119,6 +132,7 @@ bool ProgressEngine::SpinForEvents(Lock& lock, const std::function<bool()>& is_d
       yield_time = now + kYieldInterval;
     } else if (now >= yield_time) {
       if (!YieldProcessor(lock, now)) return is_done();
+      if (has_moved_) sleep_time = TimePoint::max();
       yield_time = now + kYieldInterval;
     }
   }

@@ -56,6 +56,10 @@ class RequestList {
     if (const PendingCall& call = *entries_[0].call;
         is_blocking && entries_.size() == 1 && call.operation_number != 0) {
       call.communicator->operations().RunThrough(call.operation_number);
+    } else {
+      for (const Entry& entry : entries_) {
+        if (entry.call->operation_number != 0) entry.call->communicator->operations().WakeThread();
+      }
     }
     Engine& engine = GetEngine();
     Engine::Lock lock = engine.AcquireLock();

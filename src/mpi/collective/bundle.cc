@@ -1,6 +1,8 @@
 #include "mpi/collective/bundle.h"
 
 #include <algorithm>
+#include <map>
+#include <mutex>
 
 #include "base/serialization.h"
 
@@ -27,7 +29,9 @@ const TypePtr& GetBundleType() {
 
 // Nested bundles repeat a few descriptions many times.
 TypePtr ParseCachedType(ByteView description) {
-  thread_local std::pair<Bytes, TypePtr> latest;
+  static auto& latest = *new std::pair<Bytes, TypePtr>;
+  static std::mutex mutex;
+  const std::lock_guard lock(mutex);
   if (!std::ranges::equal(description, latest.first)) {
     latest = {Bytes(description.begin(), description.end()), ParseType(description)};
   }

@@ -20,8 +20,12 @@ CollectiveCall::~CollectiveCall() {
 }
 
 Request& CollectiveCall::AddRequest(int peer_rank) {
-  return requests_.emplace_back(Request{
-      .context = &communicator_.context(), .lane = Lane::kCollective, .rank = peer_rank, .tag = tag_});
+  Request& request = requests_.emplace_back();
+  request.context = &communicator_.context();
+  request.lane = Lane::kCollective;
+  request.rank = peer_rank;
+  request.tag = tag_;
+  return request;
 }
 
 void CollectiveCall::Send(int destination, const Block& block) {

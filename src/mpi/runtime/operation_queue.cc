@@ -8,8 +8,10 @@
 namespace metacomm::mpi {
 namespace {
 
-// The thread ends after this long without an operation.
-constexpr Duration kIdleTimeout = 1s;
+// The thread polls, because waking it would cost more than a small operation whose caller waits at once.
+constexpr Duration kPollInterval = 1ms;
+// The thread ends after this many polls without a new operation.
+constexpr int kMaxIdlePollCount = 20;
 
 }  // namespace
 
@@ -18,7 +20,6 @@ uint64_t OperationQueue::Post(std::function<void()> operation) {
   if (!has_thread_) StartBackgroundThread([self = shared_from_this()] { self->RunThread(); }).detach();
   has_thread_ = true;
   operations_.push_back(std::move(operation));
-  changed_.notify_all();
   return ++posted_count_;
 }
 
@@ -31,19 +32,26 @@ void OperationQueue::RunNext(std::unique_lock<std::mutex>& lock) {
   lock.lock();
   is_running_ = false;
   ++ended_count_;
-  changed_.notify_all();
+  ended_.notify_all();
 }
 
 void OperationQueue::RunThrough(uint64_t number) {
   std::unique_lock lock(mutex_);
-  while (ended_count_ < number) is_running_ ? changed_.wait(lock) : RunNext(lock);
+  while (ended_count_ < number) is_running_ ? ended_.wait(lock) : RunNext(lock);
+}
+
+void OperationQueue::WakeThread() {
+  const std::lock_guard lock(mutex_);
+  if (!is_running_ && !operations_.empty()) needed_.notify_one();
 }
 
 void OperationQueue::RunThread() {
   std::unique_lock lock(mutex_);
-  while (changed_.wait_for(lock, kIdleTimeout, [&] { return !operations_.empty() && !is_running_; }) ||
-         !operations_.empty()) {
-    if (!is_running_) RunNext(lock);
+  for (int idle_count = 0; idle_count < kMaxIdlePollCount || !operations_.empty();) {
+    while (!operations_.empty()) is_running_ ? ended_.wait(lock) : RunNext(lock);
+    const uint64_t posted_count = posted_count_;
+    needed_.wait_for(lock, kPollInterval);
+    idle_count = posted_count == posted_count_ ? idle_count + 1 : 0;
   }
   has_thread_ = false;
 }

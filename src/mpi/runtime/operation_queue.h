@@ -16,6 +16,8 @@ class OperationQueue : public std::enable_shared_from_this<OperationQueue> {
   uint64_t Post(std::function<void()> operation);
   // Returns when the operations up to `number` have ended.
   void RunThrough(uint64_t number);
+  // Starts the posted operations now, not at the thread's next poll.
+  void WakeThread();
   void RunAll() {
     if (ended_count_ != posted_count_) RunThrough(posted_count_);
   }
@@ -25,7 +27,8 @@ class OperationQueue : public std::enable_shared_from_this<OperationQueue> {
   void RunThread();
 
   std::mutex mutex_;
-  std::condition_variable changed_;
+  std::condition_variable needed_;
+  std::condition_variable ended_;
   std::deque<std::function<void()>> operations_;  // Those not yet started.
   std::atomic<uint64_t> posted_count_ = 0;
   std::atomic<uint64_t> ended_count_ = 0;

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <cstdio>
+#include <cstring>
 #include <numeric>
 
 #include "wire/process_record.h"
@@ -20,7 +21,8 @@ std::atomic<Engine*> engine = nullptr;
 std::atomic<bool> is_communication_forbidden = false;
 std::atomic<bool> is_tolerant = false;
 
-thread_local std::array<std::string, kErrorClassCount> error_details;
+// Without a destructor, which would run before the exit handlers from which a program may call MPI.
+thread_local std::array<std::array<char, MPI_MAX_ERROR_STRING>, kErrorClassCount> error_details;
 
 Communicator& InsertCommunicator(GroupPtr group, GroupPtr remote_group,
                                  std::shared_ptr<ErrorHandler> error_handler) {
@@ -178,14 +180,15 @@ void AbortJob(int exit_status) {
 }
 
 void RecordError(const MpiError& error) {
-  if (DescribeErrorClass(error.error_class()) != nullptr) error_details[error.error_class()] = error.what();
+  if (DescribeErrorClass(error.error_class()) == nullptr) return;
+  std::strncpy(error_details[error.error_class()].data(), error.what(), MPI_MAX_ERROR_STRING - 1);
 }
 
 std::string DescribeError(int error_class) {
   const char* const description = DescribeErrorClass(error_class);
   if (const std::optional<UserErrorCode> code = FindUserErrorCode(error_class)) return code->text;
   if (description == nullptr) return "error code " + std::to_string(error_class);
-  const std::string& details = error_details[error_class];
+  const std::string details = error_details[error_class].data();
   return details.empty() ? description : description + (": " + details);
 }
 
