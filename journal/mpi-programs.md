@@ -41,7 +41,30 @@ All four failed at first.
 The Fortran shrink variant's answer differs because its master ignores the error code of the failed receive, and adds the previous
 result again. The difference, 0.04447, is term 7 minus term 38 of its sum.
 
+## Programs whose workers are killed
+
+These ran with 10 workers on the same three sites and an `[mpi_reissue]` table. One worker at each site was killed during
+the run. The reference is a run without faults under MPICH.
+
+| Program | Outcome | `preflight` |
+|---|---|---|
+| mHM 5.13.1, DDS calibration of 10 domains | Status 0; `FinalParam.nml`, `FinalParam.out` and `dds_results.out` identical | Proposes the table that was used |
+| HMMER 3.4 `hmmbuild`, 60 alignments | Status 0; identical models apart from their dates, in the order of arrival | Proposes the table, and names the final reduction |
+| schwimmbad's `MPIPool`, three maps of 200, `portable_bytes` | Status 0; identical results | Proposes the table that was used |
+| `hmmsearch`, one kill, its block and ready tags | Status 1, naming the `MPI_Send` of the hits | Says that it does not fit |
+| `hmmsearch`, one kill, `"any"` tags | Status 0; the same 27,000 hits. The worker replays all its messages. | |
+
+`hmmbuild` was refused at first, because it ends with an `MPI_Reduce` of the workers' CPU times. No runtime can tell that
+from a sum of results, so `stateless_collectives` leaves the statement to the user.
+
+## Libraries
+
+mpi4py 4.1.2 builds with `MPI4PY_BUILD_CONFIGURE=1`, and an `mpi4py.futures` map gives MPICH's results across the three sites
+with `portable_bytes`. Thirteen of Boost.MPI 1.74's own test programs pass on one host and across three sites of one ABI.
+Across unlike ABIs twelve fail in a receive: by default Boost.MPI sends memory images of its objects, which are refused there.
+
 ## Findings about MPICH 4.0.2
 
 The conformance programs avoid two of its faults: `MPI_Reduce` with `MPI_IN_PLACE` at a root other than 0 crashed with 3,000 `long`s,
-and Fortran's `MPI_Testany` did not return `MPI_UNDEFINED` as the index when no request was active.
+and Fortran's `MPI_Testany` did not return `MPI_UNDEFINED` as the index when no request was active. `MPI_Comm_create_group`
+crashed with the group of a split communicator.

@@ -42,3 +42,9 @@ The supervisor does not reach manual sites, and does not see the gateways' verdi
 rank to any site would make routing dynamic. It moves only to the master's site, by one bit of its endpoint: every value that
 passes between rank 0 and a worker fits rank 0's ABI, so no check of types is needed. Each host takes at most its own
 number of workers or processors, or a Slurm requeue would start thousands of processes on a login node.
+
+## Cost without faults
+
+`benchmarks/transport/across_sites.py`, 64 workers at three sites with tasks of 0.1 s, three alternating runs on an idle
+32-core machine: 5.71 to 5.72 s without the table, and 5.55 to 5.56 s with it. The timing starts after a barrier, which has
+another shape with the table, so the difference is no gain. Tasks of microseconds were not measured.

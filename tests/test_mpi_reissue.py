@@ -115,9 +115,14 @@ def test_death_of_rank_0_ends_the_job(workspace, start_job):
     job.wait_for_exit(1)
 
 
-@pytest.mark.parametrize("has_lost_gateways", [False, True])
-def test_ranks_of_a_lost_site_move_to_the_masters_site(workspace, start_job, has_lost_gateways):
-    job = start_job("gated", reissue_timeout="3s", site_autonomy="2s" if has_lost_gateways else "1h")
+@pytest.mark.parametrize(
+    ("has_lost_gateways", "reissue_timeout", "site_autonomy"),
+    [(False, "3s", "1h"), (True, "3s", "2s"), (True, "1s", "1h")],
+)
+def test_ranks_of_a_lost_site_move_to_the_masters_site(
+    workspace, start_job, has_lost_gateways, reissue_timeout, site_autonomy
+):
+    job = start_job("gated", reissue_timeout=reissue_timeout, site_autonomy=site_autonomy)
     wait_until(lambda: len(read_executions(workspace)) == 12)
     agent = next(agent for agent in job.get_status()["agents"] if agent["site"] == "arm")
     psutil.Process(agent["pid"]).suspend()

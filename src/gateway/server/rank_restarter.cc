@@ -26,9 +26,13 @@ void RankRestarter::HandleOrphan(ProcessId process, TimePoint now) {
 }
 
 void RankRestarter::CheckSites(const std::function<bool(SiteIndex)>& is_reachable, TimePoint now) {
+  // A move is permanent, so it waits out a short outage.
+  constexpr int kSiteTimeoutFactor = 20;
+  const Duration timeout =
+      std::clamp(job_.site_autonomy, timing_.rank_timeout, kSiteTimeoutFactor * job_.reissue_timeout);
   for (size_t index = 0; index < job_.sites.size() && site_ == job_.master_site; ++index) {
     if (index == site_ || is_reachable(index)) reached_times_[index] = now;
-    if (now - reached_times_[index] < std::max(job_.site_autonomy, timing_.rank_timeout)) continue;
+    if (now - reached_times_[index] < timeout) continue;
     reached_times_[index] = now;
     const SiteDescription& site = job_.sites[index];
     for (uint32_t offset = 0; offset < site.worker_count; ++offset)

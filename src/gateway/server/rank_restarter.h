@@ -30,7 +30,7 @@ class RankRestarter {
   void SetAgent(ClientId agent, AgentRanks ranks) { agents_[agent] = std::move(ranks); }
   void RemoveAgent(ClientId agent) { agents_.erase(agent); }
 
-  // At the master's site: takes over the ranks of a site that has been unreachable for site_autonomy.
+  // At the master's site: takes over the ranks of a site that has long been unreachable.
   void CheckSites(const std::function<bool(SiteIndex)>& is_reachable, TimePoint now);
   // Only one gateway of a site should call it, or ranks may be started twice.
   Actions TakeActions(TimePoint now);
