@@ -152,8 +152,8 @@ TEST(ChannelTest, FillsALongFastLinkAfterItsFirstPacketWasLost) {
   Simulation simulation(1, {.loss_probability = 1, .bytes_per_second = 125e6}, {.window_size = 40 << 20});
   simulation.Send(0, 100);
   simulation.RunFor(10ms);
-  simulation.sides[0].path.loss_probability = 0;
-  simulation.RunUntilDelivered(1min);
+  for (auto& side : simulation.sides) side.path.loss_probability = 0;
+  ASSERT_LT(simulation.RunUntilDelivered(1min), 1min);
   simulation.Send(0, 200'000'000);
   EXPECT_LT(simulation.RunUntilDelivered(1min), 2500ms);
 }
