@@ -5,6 +5,7 @@ import signal
 import psutil
 import pytest
 from harness import wait_until
+from simulated_hosts import HOSTS, SimulatedHosts
 
 TABLE = {"task_tags": [1], "result_tags": [2, 3]}
 PERSISTENT = {"persistent_tags": [4], "persistent_broadcasts": True}
@@ -131,6 +132,17 @@ def test_ranks_of_a_lost_site_move_to_the_masters_site(
             job.signal_process(role, signal.SIGSTOP, index, site="arm")
     wait_until(lambda: len(read_executions(workspace)) >= 14)
     assert {site for _, site in read_executions(workspace)[12:]} == {"x86"}
+    workspace.write_file("gate", "")
+    job.wait_for_exit(0)
+
+
+@pytest.mark.parametrize("lost_host", [HOSTS[0], HOSTS[-1]], ids=["gateway_host", "replica_host"])
+def test_rank_of_a_lost_host_moves_to_another_host(workspace, compile_program, lost_host):
+    program = [compile_program("programs/mpi/master_worker.c"), "gated"]
+    job = (hosts := SimulatedHosts(workspace, "ssh", program, mpi_reissue=TABLE)).start()
+    wait_until(lambda: len(read_executions(workspace)) == 2 * len(HOSTS))
+    hosts.kill_host(lost_host, loses_disk=True)
+    wait_until(lambda: len(read_executions(workspace)) > 2 * len(HOSTS))
     workspace.write_file("gate", "")
     job.wait_for_exit(0)
 
