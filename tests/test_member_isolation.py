@@ -100,6 +100,17 @@ def test_file_from_a_cell_that_changes_during_the_run_fails_its_member(workspace
     assert list_column(job, "error")[1].startswith("b was modified after the run started")
 
 
+def test_resume_notices_a_changed_file_from_a_cell(workspace):
+    for name in "ab":
+        workspace.write_file(name, "old")
+    arguments = (workspace, "file\na\nb\n", "cat", "{file}")
+    run_table(*arguments)
+    workspace.write_file("a", "old")
+    workspace.write_file("b", "new")
+    assert "the cells of units 1 name" in run_table(*arguments, expected_status=2).read_output()
+    assert list_column(run_table(*arguments, options=["--accept-changes"]), "stdout") == ["old", "new"]
+
+
 def test_used_model_directory(workspace):
     workspace.write_file("model/input.tpl", "{x}\n")
     workspace.write_file("model/input", "old input\n")

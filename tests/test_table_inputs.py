@@ -99,15 +99,18 @@ def test_cut_site_works_from_its_disks_after_its_gateways_restart(workspace):
         directory = job.output_directory / f"gateways/far-{index}/inputs"
         ranges = [re.fullmatch(r"\w+-(\d+)-(\d+)-\d+", path.name) for path in directory.glob("*")]
         units = {unit for match in ranges if match for unit in range(int(match[1]), int(match[2]))}
-        times = [path.stat().st_mtime_ns for path in directory.glob("*-*")]
-        return units >= set(range(6, member_count)) and (directory / "pending").stat().st_mtime_ns >= max(
-            times
-        )
+        # The files of the first members may vanish meanwhile.
+        paths = [directory / match[0] for match in ranges if match and int(match[2]) > 6]
+        times = [path.stat().st_mtime_ns for path in paths]
+        checkpoint = directory / "pending"
+        is_current = checkpoint.exists() and checkpoint.stat().st_mtime_ns >= max(times, default=0)
+        return units >= set(range(6, member_count)) and is_current
 
     wait_until(lambda: are_inputs_spooled(0) and are_inputs_spooled(1), description="the spooled inputs")
     workspace.run_metacomm("testbed", "cut", "output", "far")
     kill_far_gateways(job)
-    job.kill_process("worker", site="far")
+    for entry in job.find_processes("worker", site="far"):
+        job.kill_process("worker", pid=entry["pid"])
     gate.touch()
     wait_until(lambda: len(set(trace.read_text().split())) == member_count, description="every member")
     workspace.run_metacomm("testbed", "heal", "output", "far")

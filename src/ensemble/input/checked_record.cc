@@ -28,6 +28,13 @@ bool WriteCheckedRecord(FileSystem& file_system, const std::string& path, uint64
       [&] { file_system.OpenFile(path, OpenMode::kWritePrivate)->WriteParts(offset, parts); });
 }
 
+bool ReplaceCheckedRecord(FileSystem& file_system, const std::string& path, uint64_t key, ByteView body) {
+  const std::string new_path = path + ".new";
+  return TryStorageOperation([&] { file_system.RemoveFile(new_path); }) &&
+         WriteCheckedRecord(file_system, new_path, 0, key, body) &&
+         TryStorageOperation([&] { file_system.RenameFile(new_path, path); });
+}
+
 std::optional<SharedBytes> ReadCheckedRecord(FileSystem& file_system, const std::string& path,
                                              uint64_t offset, uint64_t key, uint64_t max_size) {
   Bytes record;

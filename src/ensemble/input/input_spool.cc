@@ -44,13 +44,6 @@ InputBlock JoinBlocks(const std::vector<InputBlock>& blocks) {
   return joined;
 }
 
-bool ReplaceRecord(FileSystem& file_system, const std::string& path, uint64_t key, ByteView body) {
-  const std::string new_path = path + ".new";
-  return TryStorageOperation([&] { file_system.RemoveFile(new_path); }) &&
-         WriteCheckedRecord(file_system, new_path, 0, key, body) &&
-         TryStorageOperation([&] { file_system.RenameFile(new_path, path); });
-}
-
 }  // namespace
 
 InputSpool::InputSpool(std::string directory, uint64_t owner_key, uint64_t size_limit, InputStore& store,
@@ -212,7 +205,7 @@ void InputSpool::WriteCheckpoint(const EnsembleDescription& ensemble, const Rang
   environment_.RunStorageTask(
       [this, unwritten, checkpoint = Checkpoint{ensemble_hash_, units}](FileSystem& file_system) {
         const auto write = [&](std::string_view name, ByteView body) {
-          return ReplaceRecord(file_system, fmt::format("{}/{}", directory_, name), owner_key_, body);
+          return ReplaceCheckedRecord(file_system, fmt::format("{}/{}", directory_, name), owner_key_, body);
         };
         const bool has_ensemble = !unwritten || write(kEnsembleFile, EncodeMessage(*unwritten).Join());
         const bool is_written = has_ensemble && write(kCheckpointFile, Serialize(checkpoint));

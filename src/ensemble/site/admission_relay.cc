@@ -1,6 +1,20 @@
 #include "ensemble/site/admission_relay.h"
 
+#include "ensemble/input/checked_record.h"
+
 namespace metacomm {
+
+AdmissionRelay::AdmissionRelay(const ProcessContext& context, GatewayEnvironment& environment,
+                               std::function<void(const AdmissionRequest&)> send_to_master)
+    : path_(context.data_directory + "/admissions"),
+      run_id_(context.run.id),
+      environment_(environment),
+      send_to_master_(std::move(send_to_master)) {}
+
+void AdmissionRelay::RecoverAdmissions(FileSystem& file_system) {
+  if (const std::optional<SharedBytes> body = ReadCheckedRecord(file_system, path_, 0, run_id_))
+    admissions_ = Deserialize<decltype(admissions_)>(*body);
+}
 
 void AdmissionRelay::HandleRequest(uint64_t connection, const AdmissionRequest& request) {
   const uint64_t id = request.ComputeId();
@@ -13,7 +27,13 @@ void AdmissionRelay::HandleRequest(uint64_t connection, const AdmissionRequest& 
 }
 
 void AdmissionRelay::HandleVerdict(const AdmissionVerdict& verdict) {
-  if (verdict.kind == AdmissionVerdict::Kind::kAdmitted) admissions_[verdict.request_id] = verdict;
+  if (verdict.kind == AdmissionVerdict::Kind::kAdmitted &&
+      admissions_.insert_or_assign(verdict.request_id, verdict).second) {
+    environment_.RunStorageTask([this, body = Serialize(admissions_)](FileSystem& file_system) {
+      ReplaceCheckedRecord(file_system, path_, run_id_, body);
+      return std::function<void()>();
+    });
+  }
   const auto pending = pending_requests_.extract(verdict.request_id);
   if (!pending) return;
   for (const uint64_t connection : pending.mapped().connections)

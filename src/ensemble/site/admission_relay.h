@@ -11,9 +11,11 @@ namespace metacomm {
 class AdmissionRelay {
  public:
   // `send_to_master` drops the request if there is no path.
-  AdmissionRelay(GatewayEnvironment& environment, std::function<void(const AdmissionRequest&)> send_to_master)
-      : environment_(environment), send_to_master_(std::move(send_to_master)) {}
+  AdmissionRelay(const ProcessContext& context, GatewayEnvironment& environment,
+                 std::function<void(const AdmissionRequest&)> send_to_master);
 
+  // Blocks. Reads the admissions of this gateway's earlier incarnations.
+  void RecoverAdmissions(FileSystem& file_system);
   void HandleRequest(uint64_t connection, const AdmissionRequest& request);
   void HandleVerdict(const AdmissionVerdict& verdict);
   void RemoveWorker(uint64_t connection);
@@ -26,6 +28,8 @@ class AdmissionRelay {
     std::set<uint64_t> connections;
   };
 
+  const std::string path_;
+  const uint64_t run_id_;
   GatewayEnvironment& environment_;
   std::function<void(const AdmissionRequest&)> send_to_master_;
   // By request id.

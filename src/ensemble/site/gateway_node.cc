@@ -22,7 +22,7 @@ GatewayNode::GatewayNode(const ProcessContext& context, GatewayEnvironment& envi
       environment_(environment),
       has_run_before_(state.has_run_before),
       relay_(context, environment, std::move(state)),
-      admissions_(environment,
+      admissions_(context, environment,
                   [this](const AdmissionRequest& request) {
                     if (portal_master_connection_ != 0)
                       SendToMaster({id_, context_.incarnation, kAdmissionSessionIndex}, request);

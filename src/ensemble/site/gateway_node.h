@@ -34,7 +34,11 @@ class GatewayNode {
   void HandlePause(TimePoint now);
 
   ResultRelay& relay() { return relay_; }
-  SiteInputs& inputs() { return inputs_; }
+  // Blocks. Restores what the site needs to go on without the master.
+  void RecoverWork(FileSystem& file_system) {
+    inputs_.RecoverInputs(file_system);
+    admissions_.RecoverAdmissions(file_system);
+  }
   bool is_finished() const { return state_.is_finished; }
 
  private:

@@ -40,7 +40,7 @@ class EnsembleService::Implementation : private GatewayEnvironment {
                   .on_results_compressed = std::bind_front(&LinkTotals::RecordCompression, &link_totals_)}),
         submit_storage_task_(std::move(disk.submit_task)) {
     storage_.RecoverBatches(node_.relay());
-    node_.inputs().RecoverInputs(file_system_);
+    node_.RecoverWork(file_system_);
     rank_server.SetCallbacks({
         .on_connected =
             [this](ClientId client, const ClientIdentity& identity) {

@@ -90,8 +90,9 @@ struct TableJob {
   std::vector<uint64_t> input_stamps;  // With member inputs, one per row; see MemberInputReader.
   // Of the rows in the log, if they differ and `metacomm run` has requested a retry of those that do.
   std::string replaced_row_checksum;
+  std::vector<uint64_t> cell_file_checksums;  // See ComputeCellFileChecksums.
   METACOMM_FIELDS(table_path, table_sha256, working_directory, definition, members, input_stamps,
-                  replaced_row_checksum)
+                  replaced_row_checksum, cell_file_checksums)
 };
 
 // Result fields that every table run has, apart from its declared outputs.

@@ -37,6 +37,28 @@ RangeSet FindChangedRows(const TableJob& job, const std::string& output_director
   return rows;
 }
 
+// Returns the rows that are unchanged, but name a file that has changed since the previous start.
+RangeSet FindRowsWithChangedFiles(const TableJob& job, const std::string& output_directory) {
+  RangeSet rows;
+  if (job.cell_file_checksums.empty()) return rows;
+  std::optional<TableJob> previous;
+  try {
+    previous = LoadTableJob(output_directory);
+  } catch (const Error& error) {
+    // This start repairs the file.
+    LogMessage(error.what());
+  }
+  if (!previous || previous->definition.command != job.definition.command) return rows;
+  for (uint64_t row = 0; row < std::min(job.cell_file_checksums.size(), previous->cell_file_checksums.size());
+       ++row) {
+    if (job.cell_file_checksums[row] != previous->cell_file_checksums[row] &&
+        job.members.GetPackedRow(row) == previous->members.GetPackedRow(row)) {
+      rows.Insert(row);
+    }
+  }
+  return rows;
+}
+
 }  // namespace
 
 Fingerprint DescribeCommandCode(const std::map<std::string, std::string>& digests, bool is_site_program) {
@@ -75,18 +97,21 @@ void InstallTableJob(const TableJob& job, const std::string& output_directory,
   if (const auto master = state->fingerprints.find(""); master != state->fingerprints.end())
     std::ranges::move(ListDifferences(master->second.components, DescribeTableCode(job)),
                       std::back_inserter(differences));
+  RangeSet rows = FindRowsWithChangedFiles(job, output_directory).Intersect({0, row_count});
+  if (!rows.empty())
+    differences.push_back("the files that the cells of units " + FormatUnitIds(rows) + " name");
   if (!differences.empty() && !options.accepts_changes) {
     throw Error(ErrorCode::kInvalidArgument,
                 FormatRefusal(differences, state->generations.GetRevision()) +
-                    (row_checksum.empty() ? "" : ", which computes the changed rows again"));
+                    (row_checksum.empty() && rows.empty() ? "" : ", which computes the changed rows again"));
   }
   if (row_count < job.members.row_count() && !options.may_append && !options.accepts_changes) {
     throw Error(ErrorCode::kInvalidArgument,
                 fmt::format("{} has {} rows, but the run in {} has {}; add --append to run the new rows too",
                             job.table_path, job.members.row_count(), output_directory, row_count));
   }
-  if (row_checksum.empty()) return StoreTableJob(job, output_directory);
-  const RangeSet rows = FindChangedRows(job, output_directory, row_count);
+  if (row_checksum.empty() && rows.empty()) return StoreTableJob(job, output_directory);
+  if (!row_checksum.empty()) rows.Insert(FindChangedRows(job, output_directory, row_count));
   options.retry_rows(rows);
   fmt::print(stderr, "metacomm: the rows of units {} have changed, and are computed again\n",
              FormatUnitIds(rows));

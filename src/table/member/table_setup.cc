@@ -8,6 +8,7 @@
 #include "table/input/parameter_table.h"
 #include "table/input/sha256_digest.h"
 #include "table/member/input_options.h"
+#include "table/member/staging/cell_files.h"
 #include "table/member/staging/member_inputs.h"
 #include "table/member/staging/pinned_files.h"
 #include "table/output/output_collector.h"
@@ -81,6 +82,7 @@ TableJob BuildTableJob(const TableRequest& request) {
   job.members = std::move(table.members);
   definition.command_files = DescribeCommandFiles(definition, "", job.working_directory);
   if (!definition.member_inputs.empty()) job.input_stamps = MemberInputReader(job).ComputeAllStamps();
+  job.cell_file_checksums = ComputeCellFileChecksums(job);
   return job;
 }
 

@@ -33,21 +33,9 @@ bool IsRegularFile(const fs::path& path) {
   return fs::is_regular_file(path, error);
 }
 
-bool IsBelow(const fs::path& relative_path) {
-  return !relative_path.empty() && relative_path.is_relative() && *relative_path.begin() != ".." &&
-         relative_path != ".";
-}
-
 fs::path NormalizePath(const fs::path& path) {
   const fs::path normal_path = path.lexically_normal();
   return normal_path.has_filename() ? normal_path : normal_path.parent_path();
-}
-
-// Returns the word, and the value of "--option=value" or "key=value".
-std::vector<std::string> ListPathCandidates(const std::string& word) {
-  const size_t equals = word.find('=');
-  if (equals == std::string::npos) return {word};
-  return {word, word.substr(equals + 1)};
 }
 
 bool SelectSmallDirectory(const fs::path& source, const fs::path& target, DirectoryLimits limits,
@@ -275,6 +263,17 @@ class NamedFileFinder {
 };
 
 }  // namespace
+
+bool IsBelow(const fs::path& relative_path) {
+  return !relative_path.empty() && relative_path.is_relative() && *relative_path.begin() != ".." &&
+         relative_path != ".";
+}
+
+std::vector<std::string> ListPathCandidates(const std::string& word) {
+  const size_t equals = word.find('=');
+  if (equals == std::string::npos) return {word};
+  return {word, word.substr(equals + 1)};
+}
 
 bool SelectTree(const fs::path& source, const fs::path& target, size_t max_entry_count,
                 FileSelection& selection) {

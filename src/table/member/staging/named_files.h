@@ -39,6 +39,11 @@ std::vector<std::string> GetSiteProgram(const MemberDefinition& definition, cons
 NamedFiles FindNamedFiles(const MemberDefinition& definition, const std::string& site_name,
                           const std::filesystem::path& working_directory);
 
+// Whether a path in normal form leads to something inside the directory that it is relative to.
+bool IsBelow(const std::filesystem::path& relative_path);
+// Returns the word, and the value of "--option=value" or "key=value".
+std::vector<std::string> ListPathCandidates(const std::string& word);
+
 // Adds what one member's filled `argument` names.
 void SelectMemberFiles(const std::string& argument, const std::filesystem::path& working_directory,
                        FileSelection& selection);
