@@ -75,7 +75,8 @@ class ForegroundRun {
       if (monitor_.mode() == ProcessMode::kEnsemble)
         LogMessage(FormatSummary(ReadJobStatus(status_directory_)));
     }
-    const JobOutcome& outcome = *monitor_.outcome();
+    // The master announces a removal as the end of the ensemble.
+    const JobOutcome outcome = FindLossOfFollowedRun().value_or(*monitor_.outcome());
     if (!outcome.message.empty()) LogMessage(outcome.message);
     return outcome.exit_status;
   }
@@ -100,19 +101,25 @@ class ForegroundRun {
 
   // Ends with the `metacomm run` that this process joins, whose ports the next run may not have.
   void FollowRun(const Path& output_directory) {
+    followed_directory_ = output_directory;
     PinDirectory(output_directory);
     run_ = ReadRunFile(output_directory).value_or(RunFile()).run;
     loop_.StartPeriodicTimer(500ms, [this, output_directory] {
-      if (HasPinnedDirectoryMoved(output_directory) ||
-          (run_.id != 0 && HasLostOutputDirectory(output_directory, run_.id))) {
-        return monitor_.EndWithoutDrain(
-            {kExitInterrupted, output_directory.string() + " was removed or renamed"});
-      }
+      if (const std::optional<JobOutcome> loss = FindLossOfFollowedRun())
+        return monitor_.EndWithoutDrain(*loss);
       const RunStatus run = ReadRunStatus(output_directory);
       if (!run.exit_status || !std::filesystem::exists(output_directory / kLaunchPlanFile)) return;
       monitor_.End({*run.exit_status <= kExitFailure ? kExitSuccess : kExitInterrupted,
                     "the run in " + output_directory.string() + " has ended"});
     });
+  }
+
+  std::optional<JobOutcome> FindLossOfFollowedRun() const {
+    const bool is_lost = !followed_directory_.empty() &&
+                         (HasPinnedDirectoryMoved(followed_directory_) ||
+                          (run_.id != 0 && HasLostOutputDirectory(followed_directory_, run_.id)));
+    if (!is_lost) return std::nullopt;
+    return JobOutcome{kExitInterrupted, followed_directory_.string() + " was removed or renamed"};
   }
 
   CommandLine GetMasterCommand() const {
@@ -177,6 +184,7 @@ class ForegroundRun {
   JobMonitor monitor_;
   EventLoop loop_;
   SignalHandler signals_;
+  Path followed_directory_;
   RunIdentity run_;  // Without one, each process learns it from its peers.
   std::optional<OutputDirectoryLock> launcher_lock_;
   std::unique_ptr<ProcessLock> supervisor_lock_;
