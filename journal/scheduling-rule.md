@@ -50,6 +50,26 @@ long" was counted from that late estimate. The two changes of the last row were 
 - **Dropping the expiry of leases.** Copies make it unnecessary for the makespan, but they start only when everything else
   is done, and are never held in advance. It stays, at `site_autonomy`.
 - **Horizon equal to `site_autonomy`.** Refills come in sixteenths, so a site held between 11.25 and 12 hours.
+- **Copies in the ordinary queue.** The master sends a copy just before workers become idle. With its low id it then
+  overtook the last ten queued units, hung like its original, and kept them waiting. Copies now have the last turn.
+
+Taking an unmeasured path to be like its opposite direction changed nothing in the sweep's mean, and took the worst of
+the first 16 shapes on real processes from 58% to 81% (one run each).
+
+## Against the first scheduler
+
+On 32 idle cores, alternately, three runs each at `--scale 0.3` with emulated links; the builds differ in more than the
+scheduler.
+
+| Scenario | Before | After |
+|---|---|---|
+| `dispatch`, million units/s | 29.3 (22.5-31.2) | 28.0 (24.7-31.1) |
+| `tiny` | 93.0% (92.9-93.3) | 93.3% (93.3-93.8) |
+| `main` | 86.2% (85.5-87.6) | 86.2% (85.8-86.4) |
+| `link-random` | 91.2% (89.3-91.6) | 89.8% (88.7-89.9); the same steady rate |
+
+The named constants fell from 39 to 24, but the code grew from 1,825 lines to about 2,770. Blame, the transfer model and
+reports on change are new, and outweigh the special cases that went.
 
 ## An old mirror
 

@@ -8,7 +8,7 @@ namespace {
 
 double MeasureHomeMakespan(JobShape shape) {
   shape.sites.resize(1);
-  JobModel model(shape);
+  JobModel model(std::move(shape));
   model.RunUntil(1e6);
   return model.GetTime();
 }
@@ -180,6 +180,13 @@ TEST(CopyTest, CopiesWaitForIdleWorkers) {
   model.RunUntil(95);
   EXPECT_EQ(model.execution_counts[0], 1);
   EXPECT_TRUE(EndsWithin(model, 101.5, 301));
+}
+
+TEST(CopyTest, CopyThatHangsTooKeepsNoQueuedUnitWaiting) {
+  JobModel model(MakeShape({{2}}, 60, {0.05}),
+                 EndWhen(Ending::kHang, [](const Execution& execution) { return execution.unit_id == 0; }));
+  model.RunUntil(4);
+  EXPECT_EQ(model.log.saved_units.size(), 59);
 }
 
 TEST(CopyTest, OrdinaryVariationCausesNoCopy) {

@@ -34,6 +34,7 @@ SiteForecast::SiteForecast(const SiteRecord& site, const UnitCosts& costs, const
   // Hosts may have the shared files that a gateway has lost.
   if (!site.IsActive() || (load.missing_shared_size > 0 && load.running_count == 0)) return;
   std::vector<double> ready_seconds;
+  ready_seconds.reserve(load.usable_count);
   for (const auto& [id, execution] : site.executions)
     ready_seconds.push_back(EstimateRemainingTime(execution));
   // Any other busy worker has started less than a report interval ago, and may have a batch of short units.

@@ -184,7 +184,7 @@ void SiteDispatcher::HandleLease(const Lease& lease, TimePoint now) {
   const RangeSet queued_units = lease.kind == LeaseKind::kCopy
                                     ? state_.SubtractHeld(units.Subtract(state_.GetWaitingUnits()))
                                     : new_units;
-  state_.SetState(queued_units, kQueued);
+  state_.SetState(queued_units, lease.kind == LeaseKind::kCopy ? kCopy : kQueued);
   session_.pending_report().queued_units.Insert(units);
   for (const auto& [unit_id, record] : lease.attempts) {
     if (!queued_units.Contains(unit_id)) continue;
@@ -237,7 +237,7 @@ void SiteDispatcher::AssignUnits(Worker& worker, const RangeSet& units, bool is_
 bool SiteDispatcher::AssignNextUnits(Worker& worker, TimePoint now) {
   const auto& leases = state_.leases();
   const bool is_urgent = !leases[kReissued].empty();
-  const RangeSet& queue = leases[is_urgent ? kReissued : kQueued];
+  const RangeSet& queue = leases[is_urgent ? kReissued : leases[kQueued].empty() ? kCopy : kQueued];
   const uint64_t startable_count = std::min(queue.size(), is_urgent ? UINT64_MAX : CountStartableUnits(now));
   if (startable_count == 0 && leases[kRetry].empty()) return false;
   if (!pool_.IsAvailable(worker) || pool_.IsSuspect(*worker.health) || AssignRetry(worker, now) ||

@@ -181,7 +181,7 @@ void SiteDispatcher::AssignProbe(Worker& worker, TimePoint now) {
   if (pool_.IsSuspect(*worker.health)) {
     // The control unit may itself be at fault, so every second probe is a unit from elsewhere in the
     // ensemble.
-    for (const UnitState state : {kRetry, kReissued, kQueued}) {
+    for (const UnitState state : {kCopy, kRetry, kReissued, kQueued}) {
       if (!leases[state].empty() && (!state_.control_unit() || worker.health->failed_probe_count % 2 == 1))
         units = RangeSet::Of(leases[state].back());
     }

@@ -10,6 +10,7 @@ enum class UnitState : uint8_t {
   kRetry,             // Has a charged attempt. Runs first, and alone.
   kReissued,          // Its worker or result was lost. Runs before the queue.
   kQueued,            // Waits for a worker.
+  kCopy,              // Runs elsewhere too, so it waits until the queue is empty.
   kAwaitingEvidence,  // Has one attempt left, which must wait until another unit has succeeded.
   kStarted,           // A worker has it, or a gateway has its result.
   kUnaccounted,       // Started, but neither had it at the latest check.

@@ -144,6 +144,7 @@ std::vector<QuarantinedWorkers> WorkerPool::ListQuarantinedWorkers() const {
           .first->second.ranks.Insert(rank);
   }
   std::vector<QuarantinedWorkers> list;
+  list.reserve(hosts.size());
   for (auto& [host, workers] : hosts) list.push_back(std::move(workers));
   return list;
 }
