@@ -59,23 +59,6 @@ Bytes RunFilter(ByteFilter filter, ByteView input, bool is_inverse) {
   return output;
 }
 
-// Estimates the bits per byte that the differences of adjacent values take, if `bytes` is shuffled.
-double EstimateCost(ByteView bytes, size_t value_size) {
-  const size_t count = bytes.size() / value_size;
-  const auto load_word = [&](size_t index) {
-    uint64_t word = 0;
-    for (size_t plane = 0; plane < value_size; ++plane)
-      word |= uint64_t{bytes[plane * count + index]} << 8 * plane;
-    return word;
-  };
-  size_t bit_count = 0, sample_count = 0;
-  for (size_t index = 1; index < count; index += count / 1024 | 1, ++sample_count) {
-    const auto [lower, upper] = std::minmax({load_word(index - 1), load_word(index)});
-    if (lower != upper) bit_count += std::bit_width(upper - lower) + 1;
-  }
-  return static_cast<double>(bit_count) / static_cast<double>(sample_count * value_size);
-}
-
 // Returns the entropy per byte of a sample of the nonzero bytes, given get_class(offset), which is below 8.
 template <typename Function>
 double MeasureEntropy(ByteView bytes, const Function& get_class) {
@@ -156,19 +139,17 @@ ByteFilter DetectShuffle(ByteView filtered) {
   if (MeasureEntropy(filtered, [&](size_t offset) { return 8 * offset / filtered.size(); }) >
       MeasureEntropy(filtered, [](size_t offset) { return offset % 8; }))
     return {};
-  // With twice the value size, the two halves of the top plane are planes of their own, and so differ.
-  const auto has_distinct_halves = [&](size_t size) {
+  const auto get_entropy = [](ByteView bytes) { return MeasureEntropy(bytes, [](size_t) { return 0; }); };
+  // With twice the value size, the halves of the top plane are planes of their own, of which the upper varies less.
+  const auto has_two_planes = [&](size_t size) {
     const ByteView plane = filtered.last(filtered.size() / size);
-    const ByteView upper = plane.subspan(plane.size() / 2);
-    const double whole_entropy = MeasureEntropy(plane, [](size_t) { return 0; });
-    return whole_entropy - MeasureEntropy(plane, [&](size_t offset) { return 2 * offset / plane.size(); }) >
-               0.3 ||
-           std::ranges::count(upper, 0) == std::ssize(upper);
+    const ByteView lower = plane.first(plane.size() / 2), upper = plane.last(plane.size() / 2);
+    return filtered.size() % (2 * size) == 0 && get_entropy(lower) > get_entropy(upper) + 1 &&
+           (get_entropy(plane) > MeasureEntropy(plane, [&](size_t offset) { return 2 * offset / plane.size(); }) + 0.3 || std::ranges::count(upper, 0) == std::ssize(upper));
   };
-  uint8_t size = filtered.size() % 4 == 0 && has_distinct_halves(2) ? 4 : 2;
-  if (size == 4 && filtered.size() % 8 == 0 && has_distinct_halves(4) &&
-      EstimateCost(filtered, 8) < EstimateCost(filtered, 4))
-    size = 8;
+  // Floats with few significant bits, and dry cells, may show no planes at all.
+  const bool is_float = filtered.size() % 4 == 0 && std::ranges::all_of(filtered.last(filtered.size() / 4), [](uint8_t byte) { return byte == 0 || (byte & 0x7f) >= 0x30; }) && get_entropy(filtered.last(filtered.size() / 4)) < 2;
+  const uint8_t size = has_two_planes(4) ? 8 : has_two_planes(2) || is_float ? 4 : 2;
   return {ByteFilter::kShuffle, size};
 }
 
