@@ -1,9 +1,9 @@
 """Prints the compression ratios of real runs on real models' files, beside those of the best peer.
 
-The corpus directory has MODEL_shared and MODEL_rain from generate_corpus.py, and held_out from generate_held_out.py.
-The peers are Debian's libfpzip1 and the conda-forge packages zstandard, python-blosc2, h5py and hdf5plugin. Neither
-has pcodec 1.1.0 or OpenZL 0.3.0, so recorded_peers.json has their ratios on 300 members; "best*" there is the best
-of SZ3, zfp and pcodec.
+The corpus directory has MODEL_shared and MODEL_rain from generate_corpus.py, and held_out from
+generate_held_out.py. The peers are Debian's libfpzip1 and the conda-forge packages zstandard, python-
+blosc2, h5py and hdf5plugin. Neither has pcodec 1.1.0 or OpenZL 0.3.0, so recorded_peers.json has their
+ratios on 300 members; "best*" there is the best of SZ3, zfp and pcodec.
 """
 
 import argparse
@@ -28,7 +28,8 @@ def measure_data_set(data_set: DataSet, options: Options) -> tuple[float, dict[s
     if not path.exists():
         path.parent.mkdir(exist_ok=True)
         path.write_text(json.dumps(measure_peers(data_set)))
-    return measure_link_ratio(data_set, options), json.loads(path.read_text()) | recorded
+    peers = json.loads(path.read_text()) | recorded
+    return measure_link_ratio(data_set, max(peers.values()), options), peers
 
 
 def main() -> None:
@@ -57,10 +58,8 @@ def main() -> None:
             for data_set, (ratio, peers) in group_rows:
                 peer = max(peers, key=peers.__getitem__)
                 gains.append(ratio / peers[peer])
-                print(
-                    f"  {data_set.format_name():38} {ratio:8.2f} {peers[peer]:7.2f} {peer:7} {gains[-1]:6.2f}x",
-                    flush=True,
-                )
+                figures = f"{ratio:8.2f} {peers[peer]:7.2f} {peer:7} {gains[-1]:6.2f}x"
+                print(f"  {data_set.format_name():38} {figures}", flush=True)
             print(f"  geometric mean {statistics.geometric_mean(gains):.2f}x, worst {min(gains):.2f}x")
 
 

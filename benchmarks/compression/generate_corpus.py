@@ -1,11 +1,11 @@
 """Runs one real model as an ensemble and keeps the files that each member writes.
 
-Usage: python3 benchmarks/compression/generate_corpus.py MODEL VARIANT MEMBER_COUNT OUTPUT_DIRECTORY [PROCESS_COUNT]
-MODEL is raven, landlab, anuga or modflow. VARIANT is "shared" (perturbed parameters, shared forcing) or "rain"
-(also multiplicative lognormal rainfall noise, sigma 0.3, independent per member and time step).
-RAVEN_INPUTS names benchmarking/_InputFiles/Salmon_HMETS of CSHS-CWRA/RavenHydroFramework.
-BASIN_PATH names a CSV file with a header, whose second column is the daily precipitation for modflow.
-The conda-forge packages are raven-hydro, landlab, anuga, modflow6 and flopy.
+Usage: generate_corpus.py MODEL VARIANT MEMBER_COUNT OUTPUT_DIRECTORY [PROCESS_COUNT]
+MODEL is raven, landlab, anuga or modflow. VARIANT is "shared" (perturbed parameters, shared forcing) or
+"rain" (also multiplicative lognormal rainfall noise, sigma 0.3, independent per member and time step).
+RAVEN_INPUTS names benchmarking/_InputFiles/Salmon_HMETS of CSHS-CWRA/RavenHydroFramework. BASIN_PATH names
+a CSV file with a header, whose second column is the daily precipitation for modflow. The conda-forge
+packages are raven-hydro, landlab, anuga, modflow6 and flopy.
 """
 
 import multiprocessing
@@ -46,7 +46,8 @@ def run_raven(directory: pathlib.Path, generator: np.random.Generator, variant: 
     forcing[:, :2] *= draw_noise(generator, variant, (3650, 1))
     rows = "".join(" ".join(f"{value:.6f}" for value in row) + "\n" for row in forcing)
     texts["rvt"] = (
-        ":Gauge\n:Latitude 54.4848\n:Longitude -123.3659\n:Elevation 843.0\n:MultiData\n1954-01-01 0:00:00 1 3650\n"
+        ":Gauge\n:Latitude 54.4848\n:Longitude -123.3659\n:Elevation 843.0\n"
+        ":MultiData\n1954-01-01 0:00:00 1 3650\n"
         ":Parameters RAINFALL SNOWFALL TEMP_DAILY_MIN TEMP_DAILY_MAX PET\n:Units mm/d mm/d C C mm/d\n"
         f"{rows}:EndMultiData\n:EndGauge\n"
     )

@@ -1,9 +1,9 @@
 """Writes an ensemble of files from models and writers on which the codec was not tuned.
 
-Usage: python3 benchmarks/compression/generate_held_out.py MEMBER_COUNT OUTPUT_DIRECTORY
+Usage: generate_held_out.py MEMBER_COUNT OUTPUT_DIRECTORY
 SWMM runs the catchment of examples/table_ensemble. A snow and bucket model gives series at 6 gauges, and a
-diffusive-wave model gives grids; their members have their own rainfall. The conda-forge packages are swmm-toolkit,
-libgdal-core, netcdf4 and pandas.
+diffusive-wave model gives grids; their members have their own rainfall. The conda-forge packages are swmm-
+toolkit, libgdal-core, netcdf4 and pandas.
 """
 
 import csv

@@ -142,7 +142,7 @@ METACOMM_VECTORIZED void PrepareRows(const IndexStatistics& statistics, const Va
 }  // namespace
 
 size_t DetectRowLength(std::span<const double> numbers) {
-  constexpr size_t kMaxRowLength = 4096;
+  constexpr size_t kMaxRowLength = 16384;
   constexpr size_t kSampleCount = 512;
   const size_t max_lag = std::min(kMaxRowLength, numbers.size() / 4);
   std::vector<size_t> indices;

@@ -140,15 +140,22 @@ ByteFilter DetectShuffle(ByteView filtered) {
       MeasureEntropy(filtered, [](size_t offset) { return offset % 8; }))
     return {};
   const auto get_entropy = [](ByteView bytes) { return MeasureEntropy(bytes, [](size_t) { return 0; }); };
-  // With twice the value size, the halves of the top plane are planes of their own, of which the upper varies less.
+  // With twice the value size, the halves of the top plane are planes of their own, of which the upper varies
+  // less.
   const auto has_two_planes = [&](size_t size) {
     const ByteView plane = filtered.last(filtered.size() / size);
     const ByteView lower = plane.first(plane.size() / 2), upper = plane.last(plane.size() / 2);
     return filtered.size() % (2 * size) == 0 && get_entropy(lower) > get_entropy(upper) + 1 &&
-           (get_entropy(plane) > MeasureEntropy(plane, [&](size_t offset) { return 2 * offset / plane.size(); }) + 0.3 || std::ranges::count(upper, 0) == std::ssize(upper));
+           (get_entropy(plane) >
+                MeasureEntropy(plane, [&](size_t offset) { return 2 * offset / plane.size(); }) + 0.3 ||
+            std::ranges::count(upper, 0) == std::ssize(upper));
   };
   // Floats with few significant bits, and dry cells, may show no planes at all.
-  const bool is_float = filtered.size() % 4 == 0 && std::ranges::all_of(filtered.last(filtered.size() / 4), [](uint8_t byte) { return byte == 0 || (byte & 0x7f) >= 0x30; }) && get_entropy(filtered.last(filtered.size() / 4)) < 2;
+  const bool is_float =
+      filtered.size() % 4 == 0 &&
+      std::ranges::all_of(filtered.last(filtered.size() / 4),
+                          [](uint8_t byte) { return byte == 0 || (byte & 0x7f) >= 0x30; }) &&
+      get_entropy(filtered.last(filtered.size() / 4)) < 2;
   const uint8_t size = has_two_planes(4) ? 8 : has_two_planes(2) || is_float ? 4 : 2;
   return {ByteFilter::kShuffle, size};
 }

@@ -58,7 +58,7 @@ void ReadArrayList(ByteView list, size_t max_size, SplitContent& split) {
 template <typename Coder>
 void ContentModel::SplitModel::Code(BatchContext<Coder>& context, ArrayHistory& history, size_t max_size,
                                     SplitContent& split) {
-  max_size = kMaxExpansion * (max_size + 1);
+  max_size = kMaxExpansion * (max_size + 4);
   descriptions_.Code(context, history, max_size, split.description);
   remainders_.Code(context, history, max_size, split.remainder);
   Bytes list = WriteArrayList(split);
@@ -79,12 +79,12 @@ void ContentModel::SplitModel::Code(BatchContext<Coder>& context, ArrayHistory& 
 
 template <typename Coder>
 void ContentModel::PlainModel::Code(BatchContext<Coder>& context, ArrayHistory& history, size_t max_size,
-                                    Bytes& content) {
+                                    Bytes& content, std::span<const size_t> boundaries) {
   TextRegions regions;
   if constexpr (Coder::kIsEncoder) regions = SplitTextRegions(content);
   regions_.Code(context, history, max_size, regions.description);
   SplitContent split;
-  if constexpr (Coder::kIsEncoder) split = splitter_.Split(regions.binary);
+  if constexpr (Coder::kIsEncoder) split = splitter_.Split(regions.binary, boundaries);
   binary_.Code(context, history, max_size, split);
   if constexpr (!Coder::kIsEncoder) regions.binary = JoinBinary(split);
   split = Coder::kIsEncoder ? SplitText(regions.text, grouper_) : SplitContent{};
@@ -103,7 +103,11 @@ void ContentModel::Code(BatchContext<Coder>& context, ArrayHistory& history, std
   if constexpr (Coder::kIsEncoder) container = SplitContainer(content, context.inflation_budget);
   descriptions_.Code(context, history, 2 * content.size(), container.description);
   remainder_.Code(context, history, content.size(), container.remainder);
-  if (!container.description.empty()) inflated_.Code(context, history, kMaxInflatedSize, container.inflated);
+  std::vector<size_t> boundaries{0};
+  for (const DeflateStream& stream : container.streams)
+    boundaries.push_back(boundaries.back() + stream.content.size());
+  if (!container.description.empty())
+    inflated_.Code(context, history, kMaxInflatedSize, container.inflated, boundaries);
   if constexpr (Coder::kIsEncoder) {
     for (DeflateStream& stream : container.streams) deflate_.Encode(context.coder, stream);
   } else {

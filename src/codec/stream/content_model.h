@@ -34,7 +34,8 @@ class ContentModel {
   class PlainModel {
    public:
     template <typename Coder>
-    void Code(BatchContext<Coder>& context, ArrayHistory& history, size_t max_size, Bytes& content);
+    void Code(BatchContext<Coder>& context, ArrayHistory& history, size_t max_size, Bytes& content,
+              std::span<const size_t> boundaries = {});
 
    private:
     PatchModel regions_;

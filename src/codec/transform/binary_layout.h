@@ -9,24 +9,35 @@ namespace metacomm {
 // One object serves a series of similar contents.
 class BinarySplitter {
  public:
-  SplitContent Split(ByteView content);
+  // No array continues across one of the ascending `boundaries`, unless it is short.
+  SplitContent Split(ByteView content, std::span<const size_t> boundaries = {});
 
  private:
   struct Part {
     ValueRun run;
     size_t array_index = 0;
   };
+  struct Array {
+    ScalarFormat format;
+    size_t size = 0, row_length = 0;
+  };
 
-  void UpdateLayout(ByteView content);
-  void AddRun(ValueRun run);
+  // `content` has the size of `image_`.
+  void UpdateLayout(ByteView content, std::span<const size_t> boundaries);
+  void ReplaceLayout(ByteView content, std::span<const ValueRun> runs, std::span<const size_t> boundaries);
+  void AddRun(ByteView content, ValueRun run, std::span<const size_t> boundaries);
+  void AddPart(ValueRun run, size_t row_length);
 
-  Bytes previous_;
-  std::vector<ValueRun> first_runs_;  // From the first content of this size.
+  // The latest content, laid over the earlier ones if its size or start differs a little. The layout refers
+  // to it.
+  Bytes image_;
+  std::vector<ValueRun> first_runs_;  // Of the first content in the image.
   std::vector<Part> parts_;           // In order of offset.
-  std::vector<ValueRun> arrays_;      // Their formats and sizes.
-  ptrdiff_t first_open_index_ = 0;    // Earlier arrays have a history.
-  bool has_compared_ = false;         // The layout was inferred from two contents of this size.
-  size_t skip_count_ = 0, skip_interval_ = 0;
+  std::vector<Array> arrays_;
+  size_t first_open_index_ = 0;  // Earlier arrays have a history.
+  ByteOrder byte_order_ = ByteOrder::kLittle;
+  bool has_shifted_ = false;
+  size_t change_count_ = 0;  // Of the image.
 };
 
 // Throws kProtocol if `split` is malformed.

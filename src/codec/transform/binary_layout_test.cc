@@ -50,6 +50,28 @@ TEST(BinaryLayoutTest, FindsValuesThatStartToVaryLater) {
             5);
 }
 
+TEST(BinaryLayoutTest, AlignsContentsThatStartAtDifferentOffsets) {
+  std::mt19937_64 random(1);
+  ResultGenerator generator(2);
+  const std::vector<double> coordinates = MakeFlows(generator, 300);
+  EXPECT_LT(MeasureFiles([&](std::vector<double> flows) {
+              flows.insert(flows.begin() + 1000, coordinates.begin(), coordinates.end());
+              const Bytes file = PackValues<float>(flows);
+              return Bytes(&file[random() % 64], &file[file.size() - 1 - random() % 64]);
+            }),
+            8);
+}
+
+TEST(BinaryLayoutTest, ReplacesALayoutThatHasBecomeWrong) {
+  int member = 0;
+  EXPECT_LT(MeasureFiles([&](const auto& flows) {
+              Bytes file = PackValues<float>(flows);
+              file.insert(member++ < 5 ? file.begin() : file.end(), 0);
+              return file;
+            }),
+            10);
+}
+
 TEST(BinaryLayoutTest, TextOfVaryingSizeDoesNotShiftTheValues) {
   size_t line_count = 300;
   EXPECT_LT(MeasureFiles([&](const auto& flows) {

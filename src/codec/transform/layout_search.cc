@@ -160,12 +160,14 @@ void IdentifyIntegers(ByteView content, ValueRun& run) {
 
 }  // namespace
 
-std::vector<ValueRun> FindValueRuns(ByteView content, ByteView reference) {
-  // Noisy values look alike in both byte orders, so the whole content decides.
+std::vector<ValueRun> FindValueRuns(ByteView content, ByteView reference, ByteOrder& byte_order) {
   auto [cost, runs] = LayoutSearch<ByteOrder::kLittle>(content, reference).FindRuns();
-  if (auto [big_cost, big_runs] = LayoutSearch<ByteOrder::kBig>(content, reference).FindRuns();
-      big_cost < cost - cost / 256)
-    runs = std::move(big_runs);
+  auto [big_cost, big_runs] = LayoutSearch<ByteOrder::kBig>(content, reference).FindRuns();
+  // Noisy values look alike in both byte orders, and a reference that is dissimilar even favors the wrong
+  // one.
+  const int64_t margin = cost / (reference.empty() ? 256 : 16);
+  if (std::abs(big_cost - cost) > margin) byte_order = big_cost < cost ? ByteOrder::kBig : ByteOrder::kLittle;
+  if (byte_order == ByteOrder::kBig) runs = std::move(big_runs);
   for (ValueRun& run : runs) IdentifyIntegers(content, run);
   ExtendMargins(content, runs);
   return runs;

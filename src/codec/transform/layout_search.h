@@ -15,8 +15,9 @@ struct ValueRun {
   ScalarFormat format;
 };
 
-// Returns runs of one byte order, in order. `content` is smaller than 1 GiB. `reference` is empty, or the
-// content of another member, of the same size; what equals it is then left out.
-std::vector<ValueRun> FindValueRuns(ByteView content, ByteView reference);
+// Returns runs of `byte_order`, in order, after changing it if the other is clearly better. `content` is
+// smaller than 1 GiB. `reference` is empty, or the content of another member, of the same size; what equals
+// it is then left out.
+std::vector<ValueRun> FindValueRuns(ByteView content, ByteView reference, ByteOrder& byte_order);
 
 }  // namespace metacomm
