@@ -22,6 +22,10 @@ Importing the script on workers, as `multiprocessing` does, gives silently wrong
 sees, and pins the version for free. Its costs: all sites need one minor version of Python, and a pickle is no
 fingerprint, because it has class ids, cell file names and the order of sets. So the digests come from a second pass.
 
+Modules travel as source. An independent check then found nine ways to a wrong number with status 0, among them a module
+variable that the script had set, a reloaded module, a shared random generator, dict keys that we sorted, and a `retry`
+that a finished call ignored. Each is now either carried over or refused, and has a test.
+
 ## Result types
 
 | Option | Outcome |

@@ -7,19 +7,30 @@ what a serial loop would. Its pickle differs between processes, so the digests a
 from __future__ import annotations
 
 import ast
+import contextlib
+import ctypes
 import dataclasses
 import dis
+import enum
 import functools
 import hashlib
 import io
 import pickle
 import sys
 import types
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
-from ._modules import ModuleSet, collect_modules, compute_digest, install_modules, read_module_file
+from ._modules import (
+    FileCache,
+    ModuleSet,
+    collect_modules,
+    compute_digest,
+    install_modules,
+    read_module_file,
+    scan_source,
+)
 
 # The wheel has a copy of cloudpickle for environments without one.
 sys.path.append(str(Path(__file__).parent / "_bundled"))
@@ -28,6 +39,7 @@ import cloudpickle  # noqa: E402
 PICKLE_PROTOCOL = 5
 SCRIPT_MODULE_NAME = "__metacomm_main__"
 CACHED_FUNCTION_TYPE: Any = type(functools.cache(print))
+RANDOM_GENERATOR_TYPES = {("numpy", "Generator"), ("numpy", "RandomState"), ("random", "Random")}
 IGNORED_CLASS_ATTRIBUTES = {
     "__dict__",
     "__weakref__",
@@ -44,7 +56,8 @@ class FunctionPackage:
     python_version: tuple[int, ...] | None  # Set if the pickle has bytecode.
     modules: ModuleSet
     search_path: list[str]
-    script: tuple[str, bytes, list[str]] | None  # Path, source and sys.argv, if workers must import it.
+    arguments: list[str]  # sys.argv.
+    script: tuple[str, bytes] | None  # Its path and source, if workers must import it.
 
 
 def is_importable(definition: Any) -> bool:
@@ -66,13 +79,27 @@ def find_names(code: types.CodeType) -> tuple[frozenset[str], frozenset[str]]:
     return frozenset(variables), frozenset(modules)
 
 
+class RandomGeneratorError(TypeError):
+    """A function depends on the state of a random generator."""
+
+
+def refuse_random_generator(name: str, value: Any) -> None:
+    owner_type = type(getattr(value, "__self__", value))
+    if (owner_type.__module__.partition(".")[0], owner_type.__name__) in RANDOM_GENERATOR_TYPES:
+        raise RandomGeneratorError(
+            f"the function uses the random generator {name!r}, whose copies would give all workers the same "
+            "numbers; create one inside the function, with a seed from the table"
+        )
+
+
 @dataclasses.dataclass
 class References:
     """What a function depends on."""
 
     variables: dict[tuple[int, str], Any] = dataclasses.field(default_factory=dict)  # By namespace and name.
     module_names: set[str] = dataclasses.field(default_factory=set)
-    has_bytecode: bool = False
+    used_names: set[str] = dataclasses.field(default_factory=set)  # Of variables and attributes.
+    function_names: set[str] = dataclasses.field(default_factory=set)  # Of those that travel by value.
 
 
 class DigestPickler(cloudpickle.CloudPickler):
@@ -92,7 +119,8 @@ class DigestPickler(cloudpickle.CloudPickler):
         if isinstance(value, (set, frozenset)):
             return sorted(DigestPickler(self.references).compute_digest(item) for item in value)
         if isinstance(value, types.CodeType):
-            self.references.has_bytecode = True
+            self.references.used_names.update(value.co_names)
+            self.references.function_names.add(value.co_name)
             counts = (
                 value.co_argcount,
                 value.co_kwonlyargcount,
@@ -123,6 +151,9 @@ class DigestPickler(cloudpickle.CloudPickler):
         if isinstance(value, type):
             names = sorted(vars(value).keys() - IGNORED_CLASS_ATTRIBUTES)
             return value.__name__, value.__bases__, [(name, vars(value)[name]) for name in names]
+        for name, cell in zip(value.__code__.co_freevars, value.__closure__ or (), strict=True):
+            with contextlib.suppress(ValueError):  # The cell is empty.
+                refuse_random_generator(name, cell.cell_contents)
         variables, module_names = find_names(value.__code__)
         self.references.module_names |= module_names
         for name in sorted(variables & value.__globals__.keys()):
@@ -148,52 +179,122 @@ def make_cached_function(function: Callable[..., Any], parameters: dict[str, Any
     return functools.lru_cache(**parameters)(function)
 
 
-def read_script_that_defines(name: str, value: Any) -> tuple[str, bytes, list[str]] | None:
-    """Returns the main script, if importing it gives the variable `name` as it is in this process."""
-    main = sys.modules["__main__"]
-    path = Path(getattr(main, "__file__", ""))
-    if vars(main).get(name) is not value or not path.is_file():
-        return None
-    source = read_module_file(path)
-    guards = [
-        node
-        for node in ast.parse(source).body
-        if isinstance(node, ast.If) and "__main__" in ast.dump(node.test)
-    ]
-    guarded_names = {node.id for guard in guards for node in ast.walk(guard) if isinstance(node, ast.Name)}
-    return (str(path.resolve()), source, sys.argv) if guards and name not in guarded_names else None
+def list_module_variables(modules: ModuleSet, used_names: set[str]) -> Iterator[tuple[Any, str, Any]]:
+    """Yields the owner, name and value of each used variable of the user's modules and their classes."""
+    owners: list[Any] = [sys.modules[name] for name in modules.sources if name in sys.modules]
+    for owner in owners:
+        module_name = owner.__module__ if isinstance(owner, type) else owner.__name__
+        for name, value in list(vars(owner).items()):
+            is_definition = (getattr(value, "__module__", None), getattr(value, "__name__", None)) == (
+                module_name,
+                name,
+            )
+            if is_definition and isinstance(value, type) and not issubclass(value, enum.Enum):
+                owners.append(value)
+            is_descriptor = isinstance(owner, type) and hasattr(value, "__get__") and not callable(value)
+            if name in used_names and not (is_definition or is_descriptor or name.startswith("__")):
+                yield owner, name, value
 
 
-def pack_function(function: Callable[..., Any]) -> tuple[bytes, dict[str, str]]:
+class FunctionPacker:
+    """Follows a function's references until it has all the variables and modules that they reach."""
+
+    def __init__(self, function: Callable[..., Any], cache: FileCache) -> None:
+        self.function = function
+        self.cache = cache
+        self.references = References()
+        self.digests = {"function": DigestPickler(self.references).compute_digest(function)}
+        self.visited_keys: set[tuple[int, str]] = set()
+        self.unpicklable_globals: dict[str, Any] = {}
+        self.assignments: list[
+            tuple[Any, str, Any]
+        ] = []  # For setattr, after a worker has imported the modules.
+        self.modules = ModuleSet()
+
+    def add_variable(self, description: str, name: str, value: Any) -> bool:
+        """Returns whether it can be pickled."""
+        refuse_random_generator(name, value)
+        if isinstance(value, ctypes.CDLL) and Path(str(value._name)).is_file():
+            self.digests[f"library {name}"] = compute_digest(
+                read_module_file(Path(value._name), "", self.cache)
+            )
+        try:
+            digest = DigestPickler(self.references).compute_digest(value)
+        except RandomGeneratorError:
+            raise
+        except Exception:
+            return False
+        self.digests[description] = self.digests.get(description, "") + digest
+        return True
+
+    def follow_references(self) -> None:
+        references, visited_count = self.references, -1
+        while visited_count < len(self.visited_keys):
+            visited_count = len(self.visited_keys)
+            for key, value in list(references.variables.items()):
+                if key not in self.visited_keys and not self.add_variable(f"global {key[1]}", key[1], value):
+                    self.unpicklable_globals[key[1]] = value
+                self.visited_keys.add(key)
+            self.modules = collect_modules(references.module_names, self.cache)
+            for _, source in self.modules.sources.values():
+                references.used_names |= scan_source(source)[1]
+            for owner, name, value in list_module_variables(self.modules, references.used_names):
+                description = f"variable {owner.__name__}.{name}"
+                if (id(owner), name) not in self.visited_keys and self.add_variable(description, name, value):
+                    self.assignments.append((owner, name, value))
+                self.visited_keys.add((id(owner), name))
+
+    def read_script(self) -> tuple[str, bytes]:
+        """Returns the main script, if importing it gives the unpicklable globals as they are here."""
+        main = sys.modules["__main__"]
+        path = Path(getattr(main, "__file__", ""))
+        source = read_module_file(path, "", self.cache) if path.is_file() else b""
+        tree = ast.parse(source)
+        guards = [
+            node for node in tree.body if isinstance(node, ast.If) and "__main__" in ast.dump(node.test)
+        ]
+        other_functions = [
+            node
+            for node in ast.walk(tree)
+            if isinstance(node, ast.FunctionDef) and node.name not in self.references.function_names
+        ]
+        other_names = {
+            getattr(node, "id", "") for part in (*guards, *other_functions) for node in ast.walk(part)
+        }
+        for name, value in self.unpicklable_globals.items():
+            if vars(main).get(name) is not value or not guards or name in other_names:
+                raise TypeError(
+                    f"the function uses the global variable {name!r}, which cannot be pickled; create it "
+                    "inside the function, or in a module that the function imports"
+                )
+        return str(path.resolve()), source
+
+    def pack(self) -> tuple[bytes, dict[str, str]]:
+        self.follow_references()
+        script = self.read_script() if self.unpicklable_globals else None
+        if script:
+            self.digests["script"] = compute_digest(script[1])
+            self.modules = collect_modules(
+                self.references.module_names | scan_source(script[1])[0], self.cache
+            )
+        if "argv" in self.references.used_names:
+            self.digests["sys.argv"] = repr(sys.argv[1:])
+        file = io.BytesIO()
+        script_variables = {id(value): name for name, value in self.unpicklable_globals.items()}
+        FunctionPickler(file, script_variables).dump((self.function, self.assignments))
+        version = sys.version_info[:2] if self.references.function_names else None
+        search_path = [
+            str(Path(entry).resolve()) for entry in sys.path if not entry.startswith(sys.base_prefix)
+        ]
+        package = FunctionPackage(file.getvalue(), version, self.modules, search_path, sys.argv, script)
+        return pickle.dumps(package, PICKLE_PROTOCOL), self.digests | self.modules.digests
+
+
+def pack_function(function: Callable[..., Any], cache: FileCache) -> tuple[bytes, dict[str, str]]:
     """Returns the function for unpack_function, and the digests of its parts by their descriptions."""
     if not callable(function):
         raise TypeError(f"function has the type {type(function).__name__}; expected a callable")
-    references = References()
-    digests = {"function": DigestPickler(references).compute_digest(function)}
-    script, script_variables = None, {}
-    visited_keys: set[tuple[int, str]] = set()
-    while pending_keys := [key for key in references.variables if key not in visited_keys]:
-        visited_keys.update(pending_keys)
-        for key in pending_keys:
-            name, value = key[1], references.variables[key]
-            try:
-                digest = DigestPickler(references).compute_digest(value)
-            except Exception as error:
-                if (script := read_script_that_defines(name, value)) is None:
-                    raise TypeError(
-                        f"the function uses the global variable {name!r}, which cannot be sent to workers "
-                        f"({error}); create it inside the function, or in a module that the function imports"
-                    ) from None
-                script_variables[id(value)] = name
-                digest = compute_digest(script[1])
-            digests[f"global {name}"] = digests.get(f"global {name}", "") + digest
-    modules = collect_modules(references.module_names)
-    file = io.BytesIO()
-    FunctionPickler(file, script_variables).dump(function)
-    version = sys.version_info[:2] if references.has_bytecode else None
-    search_path = [str(Path(entry).resolve()) for entry in sys.path if not entry.startswith(sys.base_prefix)]
-    package = FunctionPackage(file.getvalue(), version, modules, search_path, script)
-    return pickle.dumps(package, PICKLE_PROTOCOL), digests | modules.digests
+    return FunctionPacker(function, cache).pack()
 
 
 @functools.cache
@@ -214,12 +315,15 @@ def unpack_function(data: bytes) -> Callable[..., Any]:
             + "use one version at every site, or define the function in a module"
         )
     sys.path += [entry for entry in package.search_path if entry not in sys.path]
+    sys.argv = package.arguments
     install_modules(package.modules)
 
     class FunctionUnpickler(pickle.Unpickler):
         def persistent_load(self, name: Any) -> Any:
             assert package.script is not None
-            path, source, sys.argv = package.script
-            return getattr(import_script(path, source), name)
+            return getattr(import_script(*package.script), name)
 
-    return FunctionUnpickler(io.BytesIO(package.pickled_function)).load()
+    function, assignments = FunctionUnpickler(io.BytesIO(package.pickled_function)).load()
+    for owner, name, value in assignments:
+        setattr(owner, name, value)
+    return function

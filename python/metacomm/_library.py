@@ -15,6 +15,7 @@ COMMAND_PATH = str(PREFIX / "bin" / "metacomm")
 SUCCESS = 0
 ERROR_UNIT_FAILED = 1
 ERROR_INVALID_ARGUMENT = 2
+ERROR_CORRUPTION = 6
 
 
 class Buffer(ctypes.Structure):

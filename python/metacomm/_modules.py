@@ -16,6 +16,9 @@ from pathlib import Path
 from typing import Any
 
 EXTENSION_SUFFIX = ".so"
+RUNTIME_MODULE_NAMES = ("metacomm", "cloudpickle")
+# By path: the __spec__ of the module, which a reload replaces, and the contents.
+FileCache = dict[Path, tuple[Any, bytes]]
 
 
 @dataclasses.dataclass
@@ -29,22 +32,26 @@ def compute_digest(data: bytes) -> str:
     return hashlib.sha256(data).hexdigest()
 
 
-@functools.cache
-def read_module_file(path: Path) -> bytes:
-    """Reads each file once, since a later edit does not change the module that this process has imported."""
-    return path.read_bytes()
+def read_module_file(path: Path, module_name: str, cache: FileCache) -> bytes:
+    """An edit reaches a Pool's later calls only if the module has been reloaded."""
+    spec = getattr(sys.modules.get(module_name), "__spec__", None)
+    if path not in cache or (None not in (cache[path][0], spec) and cache[path][0] is not spec):
+        cache[path] = spec, path.read_bytes()
+    return cache[path][1]
 
 
 @functools.cache
-def find_imports(source: bytes) -> frozenset[str]:
+def scan_source(source: bytes) -> tuple[frozenset[str], frozenset[str]]:
+    """Returns the modules that `source` imports, and the names and attributes that its functions use."""
     try:
         nodes = list(ast.walk(ast.parse(source)))
     except SyntaxError:  # Such a file of a package fails where it is imported, if it ever is.
-        return frozenset()
-    names = {alias.name for node in nodes if isinstance(node, ast.Import) for alias in node.names}
-    return frozenset(
-        names | {node.module or "" for node in nodes if isinstance(node, ast.ImportFrom) and not node.level}
-    )
+        return frozenset(), frozenset()
+    modules = {alias.name for node in nodes if isinstance(node, ast.Import) for alias in node.names}
+    modules |= {node.module or "" for node in nodes if isinstance(node, ast.ImportFrom) and not node.level}
+    functions = [node for node in nodes if isinstance(node, (ast.FunctionDef, ast.Lambda))]
+    uses = [node for function in functions for node in ast.walk(function)]
+    return frozenset(modules), frozenset(getattr(node, "id", getattr(node, "attr", "")) for node in uses)
 
 
 @functools.cache
@@ -66,11 +73,11 @@ def list_module_files(name: str, location: Path) -> Iterator[tuple[str, Path]]:
             yield ".".join((name, *parts)).removesuffix(".__init__"), path
 
 
-def collect_modules(names: Iterable[str]) -> ModuleSet:
+def collect_modules(names: Iterable[str], cache: FileCache) -> ModuleSet:
     """Returns the user's modules that can be reached from the modules `names` through import statements."""
     modules = ModuleSet()
     pending_names = list(names)
-    visited_names = {"", "__main__", "metacomm", "cloudpickle", *sys.builtin_module_names}
+    visited_names = {"", "__main__", *RUNTIME_MODULE_NAMES, *sys.builtin_module_names}
     while pending_names:
         name = pending_names.pop().partition(".")[0]
         if name in visited_names:
@@ -88,11 +95,11 @@ def collect_modules(names: Iterable[str]) -> ModuleSet:
                 modules.digests |= {f"package {name}": version} if version else {}
                 continue
             for module_name, path in list_module_files(name, location):
-                contents = read_module_file(path)
+                contents = read_module_file(path, module_name, cache)
                 modules.digests[f"module {module_name}"] = digest = compute_digest(contents)
                 if path.suffix == ".py":
                     modules.sources[module_name] = (str(path), contents)
-                    pending_names += find_imports(contents)
+                    pending_names += scan_source(contents)[0]
                 else:
                     modules.extension_digests[str(path)] = digest
     return modules
@@ -124,11 +131,18 @@ class SourceFinder(importlib.abc.MetaPathFinder):
         if fullname in self.sources:
             loader = SourceLoader(*self.sources[fullname])
             return importlib.util.spec_from_file_location(fullname, loader.path, loader=loader)
-        if not any(name.startswith(fullname + ".") for name in self.sources):
-            return None
-        # A package without __init__.py.
-        spec = importlib.machinery.PathFinder.find_spec(fullname, path)
-        return spec or importlib.machinery.ModuleSpec(fullname, None, is_package=True)
+        spec = importlib.machinery.PathFinder.find_spec(fullname, path) if path is None else None
+        if any(name.startswith(fullname + ".") for name in self.sources):  # A package without __init__.py.
+            spec = spec or importlib.machinery.PathFinder.find_spec(fullname, path)
+            return spec or importlib.machinery.ModuleSpec(fullname, None, is_package=True)
+        if spec and str(spec.origin).endswith(".py") and fullname not in RUNTIME_MODULE_NAMES:
+            location = Path((spec.submodule_search_locations or [str(spec.origin)])[0])
+            if find_installed_version(fullname, location) is None:
+                raise ImportError(
+                    f"{spec.origin} is not part of the run, because no import statement reaches it; add "
+                    f"`import {fullname}` to the function"
+                )
+        return None
 
 
 source_finder = SourceFinder()

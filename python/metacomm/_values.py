@@ -5,6 +5,7 @@ A schema is the hashable form of a type, and its JSON form is what the library r
     "double"                            a scalar, by its C name
     ("array", "float", (2, 3))          an array of fixed shape
     ("vector", "float")                 one dimension of variable length; "char" is a str, and "byte" a bytes
+    ("list", ("vector", "double"))      the same array, which an input's decoder turns into a list
     ("record", (("peak", "double"),))   a dict, or a tuple if the names are empty
 
 NumPy is imported only for values that need it.
@@ -68,26 +69,35 @@ def get_scalar_schema(dtype: Any) -> str:
     return C_NAMES[dtype.name]
 
 
-def infer_schema(value: Any) -> Schema:
-    """Returns the schema of `value`, or raises TypeError. The fields of a dict are sorted by name."""
+def infer_schema(value: Any, is_field: bool = False) -> Schema:
+    """Returns the schema of `value`, or raises TypeError.
+
+    Python code gets the value back, so a dict keeps its order, a list stays a list, and an array with labels
+    is refused. With `is_field`, it is only stored: fields are sorted by name, and any array-like is an array.
+    """
     if schema := BUILTIN_SCHEMAS.get(type(value)):
         return schema
     if isinstance(value, dict) and value:
         if invalid_keys := [key for key in value if not isinstance(key, str) or not key]:
             raise TypeError(f"the key {invalid_keys[0]!r} is not a field name; expected a non-empty str")
-        return "record", tuple([(name, infer_schema(value[name])) for name in sorted(value)])
+        names = sorted(value) if is_field else value
+        return "record", tuple([(name, infer_schema(value[name], is_field)) for name in names])
     if type(value) is tuple and value:
-        return "record", tuple([("", infer_schema(item)) for item in value])
+        return "record", tuple([("", infer_schema(item, is_field)) for item in value])
     if isinstance(value, str):
         return TEXT
-    if not isinstance(value, list) and not hasattr(value, "__array__"):
+    is_array = hasattr(value, "__array__") and (
+        is_field or type(value).__module__.partition(".")[0] == "numpy"
+    )
+    if not is_array and type(value) is not list:
         raise TypeError(
-            f"a value of the type {type(value).__name__} is not supported; expected a number, str, bytes or "
-            "NumPy array, or a non-empty dict or plain tuple of them"
+            f"a value of the type {type(value).__name__} is not supported; expected a number, str, bytes, "
+            "list or NumPy array, or a non-empty dict or plain tuple of them"
         )
     array = convert_to_array(value)
     element = get_scalar_schema(array.dtype)
-    return ("array", element, array.shape) if array.shape else element
+    schema = ("array", element, array.shape) if array.shape else element
+    return schema if is_array or is_field else ("list", schema)
 
 
 def parse_declaration(declaration: Any) -> Schema:
@@ -115,6 +125,8 @@ def describe_schema(schema: Schema) -> str:
         return DTYPE_NAMES[schema]
     if schema in (TEXT, BYTES):
         return "str" if schema == TEXT else "bytes"
+    if schema[0] == "list":
+        return "list of " + describe_schema(schema[1])
     if schema[0] == "record":
         fields = [f"{name}: " * bool(name) + describe_schema(field) for name, field in schema[1]]
         return "{" + ", ".join(fields) + "}"
@@ -127,6 +139,9 @@ def merge_schemas(left: Schema, right: Schema) -> Schema | None:
         return left
     if isinstance(left, str) or isinstance(right, str):
         return None
+    if "list" in (left[0], right[0]):
+        merged = merge_schemas(left[1], right[1]) if left[0] == right[0] else None
+        return merged and ("list", merged)
     if "record" not in (left[0], right[0]):
         are_one_dimensional = all(side[0] == "vector" or len(side[2]) == 1 for side in (left, right))
         return ("vector", left[1]) if are_one_dimensional and left[1] == right[1] else None
@@ -155,6 +170,8 @@ def make_encoder(schema: Schema) -> Encoder:
         return encode_integer
     if schema in SCALAR_FORMATS:
         return SCALAR_FORMATS[schema].pack
+    if schema[0] == "list":
+        return make_encoder(schema[1])
     if schema == BYTES:
         return lambda value: add_length(value, len(value))
     if schema == TEXT:
@@ -213,6 +230,9 @@ def make_decoder(schema: Schema, copies_arrays: bool = True) -> Decoder:
         return lambda buffer, offset: (unpack(buffer, offset)[0], offset + size)
     if schema[0] == "record":
         return make_record_decoder(schema, copies_arrays)
+    if schema[0] == "list":
+        decode_array = make_decoder(schema[1])
+        return lambda buffer, offset: ((result := decode_array(buffer, offset))[0].tolist(), result[1])
     if schema not in (TEXT, BYTES):
         return make_array_decoder(schema, copies_arrays)
 

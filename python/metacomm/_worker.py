@@ -44,10 +44,11 @@ class Call:
     """The function of one call, with the types of its inputs and results."""
 
     def __init__(self, header: dict[str, Any], packed_function: bytes, shared_inputs: memoryview) -> None:
-        self.decode_row = make_decoder(parse_schema(header["input_schema"]))
+        self.options = header["options"]
+        self.decode_row = make_decoder(parse_schema(self.options["input_schema"]))
         self.is_table = header["is_table"]
-        self.shared = make_decoder(parse_schema(header["shared_schema"]), False)(shared_inputs, 0)[0]
-        self.options = header["result_options"]
+        self.shared = make_decoder(parse_schema(self.options["shared_schema"]), False)(shared_inputs, 0)[0]
+        self.is_field = self.is_table or self.options["schema"] is not None
         self.result_types: dict[Schema, tuple[int, Encoder]] = {}
         self.function: Callable[..., Any] = unpack_function(packed_function)
 
@@ -83,7 +84,7 @@ class Worker:
                 result = call.function(**row, **call.shared)
             else:
                 result = call.function(row["item"], **call.shared)
-            schema = infer_schema(result)
+            schema = infer_schema(result, call.is_field)
             type_index, encode = call.result_types.get(schema) or call.register_result_type(schema)
             packed = encode(result)
             check_status(library.mc_python_set_result(type_index, packed, len(packed)))

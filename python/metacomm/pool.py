@@ -20,7 +20,8 @@ from . import _worker
 from ._columns import Column, pack_column, pack_table
 from ._function import pack_function
 from ._job import EnclosingJob, LaunchedJob
-from ._library import Buffer, check_status, library, make_buffers
+from ._library import ERROR_CORRUPTION, Buffer, check_status, library, make_buffers
+from ._modules import FileCache
 from ._progress import ProgressBar
 from ._values import infer_schema, make_decoder, make_encoder, parse_declaration, parse_schema
 from .errors import Error, RefusedError, UnitsFailedError
@@ -125,6 +126,7 @@ class Pool:
         else:
             check_status(library.mc_python_discard_unstarted_calls(self._client))
         self._unit_count = 0
+        self._file_cache: FileCache = {}
         self._lock = threading.Lock()
         self._is_closed = self._is_interrupted = False
         self._process_id = os.getpid()
@@ -184,16 +186,18 @@ class Pool:
         """Returns the call's first unit id once each of its units has an outcome."""
         if self._is_closed:
             raise ValueError("the pool is closed")
-        packed_function, code_digests = pack_function(function)
+        packed_function, code_digests = pack_function(function, self._file_cache)
         first_unit_id, row_count = self._unit_count, columns[0].row_count
         header = {
             "first_unit_id": first_unit_id,
             "row_count": row_count,
             "is_table": is_table,
             "code_digests": code_digests,
-            "input_schema": ("record", [(column.name, column.schema) for column in columns]),
-            "shared_schema": self._shared_schema,
-            "result_options": self._result_options,
+            "options": {
+                "input_schema": ("record", [(column.name, column.schema) for column in columns]),
+                "shared_schema": self._shared_schema,
+                **self._result_options,
+            },
         }
         parts = [packed_function, self._shared_inputs, *(column.data for column in columns)]
         check_status(
@@ -228,16 +232,20 @@ class Pool:
         try:
             while True:
                 was_running, poll_time = self._job.is_running(), time.monotonic()
-                check_status(library.mc_python_get_progress(self._client, *unit_range, ctypes.byref(reply)))
-                progress = reply.parse_json()
-                if progress_bar:
-                    progress_bar.update(**progress)
-                if progress["has_ended"]:
-                    return
+                status = library.mc_python_get_progress(self._client, *unit_range, ctypes.byref(reply))
+                # A master repairs a damaged log from its replicas, or else stops and names the damage.
+                if status != ERROR_CORRUPTION:
+                    check_status(status)
+                    progress = reply.parse_json()
+                    if progress_bar:
+                        progress_bar.update(**progress)
+                    if progress["has_ended"]:
+                        return
                 if not was_running:
                     if error := self._job.wait_for_end():
                         raise error
                     if (start_count := start_count + 1) > MAX_START_COUNT:
+                        check_status(status)
                         raise RefusedError(
                             f"the job in {self.output_directory} ends without running this call"
                         )

@@ -48,8 +48,8 @@ std::set<std::string> ListChanges(const StoredCall& stored, const StoredCall& ca
   for (const auto& [description, digest] : digests) changes.insert(description);
   if (!AreEqual(stored.shared_type, call.shared_type) || !AreEqual(stored.shared_inputs, call.shared_inputs))
     changes.insert("shared");
-  if (stored.definition.result_options != call.definition.result_options)
-    changes.insert("result_type, units or precision");
+  if (stored.definition.options != call.definition.options)
+    changes.insert("the inputs' containers, result_type, units or precision");
   return changes;
 }
 
@@ -69,15 +69,29 @@ uint64_t CallClient::RefreshLog() {
       reader_.emplace(output_directory_);
     }
   } catch (const Error& error) {
-    if (error.code() != ErrorCode::kNotFound) throw;
     reader_.reset();
+    if (error.code() != ErrorCode::kNotFound) throw;
   }
   return reader_ && reader_->state().job ? reader_->state().job->unit_count : 0;
 }
 
+std::vector<RetryRequest> CallClient::ListPendingRetries() const {
+  if (!reader_ || !reader_->state().job) return {};
+  std::vector<RetryRequest> requests = ReadOperatorControl(output_directory_).retries;
+  std::erase_if(requests, [&](const RetryRequest& request) {
+    return request.id <= reader_->state().generations.GetRequestId();
+  });
+  return requests;
+}
+
 void CallClient::DiscardUnstartedCalls() {
   const std::string directory = GetCallDirectory(output_directory_);
-  const std::string first_path = GetCallPath(output_directory_, RefreshLog());
+  uint64_t unit_count = RefreshLog();
+  for (const RetryRequest& request : ListPendingRetries()) {
+    if (const uint64_t round_count = PlanRetry(reader_->state(), request).generation.round_count)
+      unit_count = std::min(unit_count, reader_->state().job->round_ends.at(round_count - 1));
+  }
+  const std::string first_path = GetCallPath(output_directory_, unit_count);
   for (const std::string& name : GetPosixFileSystem().ListDirectory(directory)) {
     const std::string path = fmt::format("{}/{}", directory, name);
     if (name.ends_with(".call") && path >= first_path) GetPosixFileSystem().RemoveFile(path);
@@ -138,6 +152,7 @@ CallClient::Progress CallClient::GetProgress(const RangeSet& units) {
   Progress progress = count_outcomes();
   // The master turns results of another type into failures, and may not have done so yet.
   progress.has_ended = progress.saved_count + progress.failed_count == units.size() &&
+                       ListPendingRetries().empty() &&
                        (HaveOneSignature(reader_->state().types) || HaveOneResultType(units));
   return progress;
 }
@@ -189,13 +204,14 @@ int mc_python_store_call(CallClient* client, const char* header, const mc_array*
   return GuardApiCall([&] {
     const Json fields = Json::parse(header);
     const auto get_part = [&](size_t index) { return SharedBytes(nullptr, GetView(parts[index])); };
-    StoredCall call{.is_table = fields.at("is_table"),
-                    .row_count = fields.at("row_count"),
-                    .code_digests = fields.at("code_digests"),
-                    .definition = {get_part(0), SerializeType(*ParseSchema(fields.at("input_schema"))),
-                                   fields.at("result_options").dump()},
-                    .shared_type = SerializeType(*ParseSchema(fields.at("shared_schema"))),
-                    .shared_inputs = get_part(1)};
+    StoredCall call{
+        .is_table = fields.at("is_table"),
+        .row_count = fields.at("row_count"),
+        .code_digests = fields.at("code_digests"),
+        .definition = {get_part(0), SerializeType(*ParseSchema(fields.at("options").at("input_schema"))),
+                       fields.at("options").dump()},
+        .shared_type = SerializeType(*ParseSchema(fields.at("options").at("shared_schema"))),
+        .shared_inputs = get_part(1)};
     for (size_t index = 2; index < part_count; ++index) call.columns.push_back(get_part(index));
     client->StoreCall(fields.at("first_unit_id"), call, accepts_changes != 0);
     return MC_SUCCESS;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "bindings/python/stored_call.h"
+#include "ensemble/master/retry_request.h"
 #include "result_log/reader/result_reader.h"
 
 namespace metacomm::python {
@@ -36,6 +37,8 @@ class CallClient {
  private:
   // Returns the number of units in the log's rounds, after extending the snapshot.
   uint64_t RefreshLog();
+  // The requests of `metacomm retry` that only a running master can apply.
+  std::vector<RetryRequest> ListPendingRetries() const;
   bool HaveOneResultType(const RangeSet& units);
 
   std::string output_directory_;

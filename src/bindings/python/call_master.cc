@@ -32,7 +32,7 @@ class CallMaster {
     ensemble.has_custom_fingerprint = idle_timeout_ > 0s;
     ensemble.shared_input_digest = ComputeDigest(first_call_.shared_inputs);
     ensemble.describe_code = [this] {
-      Fingerprint fingerprint = {{"Python result options", first_call_.definition.result_options}};
+      Fingerprint fingerprint = {{"Python options", first_call_.definition.options}};
       for (const auto& [name, digest] : first_call_.code_digests) fingerprint["Python " + name] = digest;
       return fingerprint;
     };
@@ -70,8 +70,7 @@ class CallMaster {
     CallDefinition& definition = call->definition;
     if (call->code_digests == first_call_.code_digests) definition.function = {};
     const bool is_unchanged =
-        definition.function.empty() &&
-        std::ranges::equal(definition.input_type.view(), first_call_.definition.input_type.view());
+        definition.function.empty() && definition.options == first_call_.definition.options;
     changed_definition_ = is_unchanged ? Bytes() : Serialize(definition);
     return call->row_count;
   }

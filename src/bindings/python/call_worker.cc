@@ -47,7 +47,6 @@ class CallWorker {
   void AcceptSharedInput(const TypePtr& type, ByteView packed) {
     first_definition_ = Deserialize<CallDefinition>(SharedBytes::Copy(TakeBlob(packed)));
     AbiConverter converter(type->fields().at(1).type, GetNativeAbi());
-    shared_type_ = converter.type();
     shared_inputs_ = SharedBytes::Copy(converter.Convert(packed));
     input_converter_.reset();
   }
@@ -58,10 +57,7 @@ class CallWorker {
         changed_definition.empty() ? first_definition_ : Deserialize<CallDefinition>(changed_definition_);
     if (definition.function.empty()) definition.function = first_definition_.function;
     input_converter_.emplace(ParseType(definition.input_type), GetNativeAbi());
-    const Json header = {{"input_schema", FormatSchema(*input_converter_->type())},
-                         {"shared_schema", FormatSchema(*shared_type_)},
-                         {"result_options", Json::parse(definition.result_options)},
-                         {"is_table", is_table}};
+    const Json header = {{"options", Json::parse(definition.options)}, {"is_table", is_table}};
     const mc_array function = MakeArray(definition.function), shared_inputs = MakeArray(shared_inputs_);
     prepare_(header.dump().c_str(), &function, &shared_inputs);
   }
@@ -83,7 +79,6 @@ class CallWorker {
   const mc_python_prepare_function prepare_;
   const mc_python_compute_function compute_;
   CallDefinition first_definition_;
-  TypePtr shared_type_;
   SharedBytes shared_inputs_;
   SharedBytes changed_definition_;
   std::optional<AbiConverter> input_converter_;  // Unset until a call is prepared.

@@ -49,8 +49,8 @@ int mc_python_read_outcomes(metacomm::python::CallClient* client, uint64_t first
 // 0.
 int mc_python_run_master(double idle_seconds);
 
-// Precedes the first unit of each call. `header` is JSON with `input_schema`, `shared_schema`,
-// `result_options` and `is_table`. The buffers stay valid until the next time.
+// Precedes the first unit of each call. `header` is JSON with `options` and `is_table`. The buffers stay
+// valid until the next time.
 using mc_python_prepare_function = void (*)(const char* header, const mc_array* function,
                                             const mc_array* shared_inputs);
 // Must call mc_python_set_result or mc_python_set_failure.

@@ -12,10 +12,10 @@ constexpr const char* kJobAttributes = "python";
 
 // What a worker needs, apart from its input and the shared inputs.
 struct CallDefinition {
-  SharedBytes function;        // Only the Python client reads it.
-  SharedBytes input_type;      // A record with a field for each column.
-  std::string result_options;  // JSON; only the Python client reads it.
-  METACOMM_FIELDS(function, input_type, result_options)
+  SharedBytes function;    // Only the Python client reads it.
+  SharedBytes input_type;  // A record with a field for each column.
+  std::string options;     // JSON; only the Python client reads it.
+  METACOMM_FIELDS(function, input_type, options)
 };
 
 struct StoredCall {

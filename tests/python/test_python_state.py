@@ -1,0 +1,81 @@
+"""A function sees on a worker what it would in a serial loop, or is refused."""
+
+import pytest
+
+RUN = "\nprint(metacomm.map(simulate, {'x': [1, 2]}, output=output, workers=2)['value'][:].tolist())\n"
+SETTINGS = """
+import argparse
+parser = argparse.ArgumentParser()
+parser.add_argument("--scale", type=int, required=True)
+SCALE = parser.parse_args().scale
+OFFSET = 0
+
+class Reach:
+    length = 1
+
+def compute(x):
+    return x * SCALE * Reach.length + OFFSET
+"""
+
+
+def test_module_variables_and_arguments_reach_the_workers(workspace, run_script):
+    workspace.write_file("settings.py", SETTINGS)
+    script = "import settings\nsettings.OFFSET, settings.Reach.length = 5, 100\noutput = 'output'\n"
+    script += "def simulate(x):\n    return settings.compute(x)" + RUN
+    assert run_script(script, "--scale", 3).stdout == "[305, 605]\n"
+    assert run_script(script, "--scale", 3).stdout == "[305, 605]\n"
+    assert "variable settings.SCALE" in run_script(script, "--scale", 4, expected_status=1).stderr
+
+
+def test_reloaded_module_is_used(workspace, run_script):
+    workspace.write_file("helper.py", "def simulate(x):\n    return 2 * x\n")
+    script = "import helper, importlib\nsimulate, output = helper.simulate, 'first'" + RUN
+    script += "open('helper.py', 'w').write('def simulate(x):\\n    return 1000 * x\\n')\n"
+    script += "simulate, output = importlib.reload(helper).simulate, 'second'" + RUN
+    assert run_script(script).stdout == "[2, 4]\n[1000, 2000]\n"
+
+
+@pytest.mark.parametrize(
+    ("definition", "expression", "expected_message"),
+    [
+        ("generator = numpy.random.default_rng(1)", "generator.random()", "random generator 'generator'"),
+        ("from numpy.random import normal", "normal()", "random generator 'normal'"),
+        ("from random import random", "random()", "random generator 'random'"),
+        ("import importlib", "importlib.import_module('helper').VALUE", "add `import helper`"),
+    ],
+)
+def test_state_that_cannot_travel_is_refused(workspace, run_script, definition, expression, expected_message):
+    workspace.write_file("helper.py", "VALUE = 1\n")
+    script = f"{definition}\noutput = 'output'\ndef simulate(x):\n    return {expression}" + RUN
+    assert expected_message in run_script(script, expected_status=1).stderr
+
+
+def test_containers_keep_their_kind_and_order(run_script):
+    run_script("""
+        import pandas, pytest
+
+        def describe(item, weights):
+            return {"text": repr((item, weights)), "count": len(item["k"] + weights)}
+
+        items = [{"n": 1, "k": [2.5]}, {"n": 2, "k": [1.0, 3.0]}]
+        with metacomm.Pool(workers=1, shared={"weights": [1, 2]}) as pool:
+            assert repr(pool.map(describe, items)) == repr([describe(item, [1, 2]) for item in items])
+            with pytest.raises(TypeError, match="Series"):
+                pool.map(describe, [pandas.Series([1.0])])
+    """)
+
+
+def test_retry_of_a_finished_call_takes_effect(workspace, run_script):
+    script = """
+        def simulate(item):
+            return item + int(open("offset").read())
+
+        with metacomm.Pool(output="output", workers=1) as pool:
+            first = pool.map(simulate, [1, 2])
+            print(first, pool.map(simulate, first))
+    """
+    workspace.write_file("offset", "10")
+    assert run_script(script).stdout == "[11, 12] [21, 22]\n"
+    workspace.write_file("offset", "100")
+    workspace.run_metacomm("retry", "output", "--units", 1, "--yes")
+    assert run_script(script).stdout == "[11, 102] [111, 202]\n"
