@@ -68,7 +68,7 @@ scheduler.
 | `main` | 86.2% (85.5-87.6) | 86.2% (85.8-86.4) |
 | `link-random` | 91.2% (89.3-91.6) | 89.8% (88.7-89.9); the same steady rate |
 
-The named constants fell from 39 to 24, but the code grew from 1,825 lines to about 2,770. Blame, the transfer model and
+The named constants fell from 39 to 24, but the code grew from 1,825 lines to 2,791. Blame, the transfer model and
 reports on change are new, and outweigh the special cases that went.
 
 ## An old mirror

@@ -6,9 +6,8 @@
 namespace metacomm::scheduling {
 namespace {
 
-double MeasureHomeMakespan(JobShape shape) {
-  shape.sites.resize(1);
-  JobModel model(std::move(shape));
+double MeasureHomeMakespan(const JobShape& shape) {
+  JobModel model({{shape.sites.front()}, shape.units, shape.round_count, shape.shared_input_size});
   model.RunUntil(1e6);
   return model.GetTime();
 }
