@@ -1,6 +1,7 @@
 // What Linux 3.10 and glibc 2.17, the oldest supported, provide only in another way.
 #pragma once
 
+#include <cstdint>
 #include <span>
 #include <string>
 

@@ -1,5 +1,6 @@
 #include "mpi/datatype/reduction.h"
 
+#include <algorithm>
 #include <complex>
 #include <cstring>
 
