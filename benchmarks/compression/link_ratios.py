@@ -14,7 +14,7 @@ from ..suite.run_directory import create_run_directory
 from .corpus import DataSet
 
 # A gateway lowers its level while the link is not the limit, and members that only copy a file would outrun
-# any encoder. So the link is as slow as to take this long with the best peer, and at most 20 Mb/s.
+# any encoder. So the link is as slow as to take this long with the best peer, from 0.5 to 20 Mb/s.
 PEER_SECONDS = 30
 CONFIGURATION = """master_site = "home"
 site = [{ name = "home", workers = 0 }, { name = "far", workers = 2 }]
@@ -33,7 +33,7 @@ class TableRun:
 
     def measure_ratio(self, peer_ratio: float) -> float:
         size = len(self._members) * self._data_set.measure_member_size() / peer_ratio
-        bandwidth = f"{min(8e-3 * size / PEER_SECONDS, 20_000):.0f}kbit/s"
+        bandwidth = f"{min(max(8e-3 * size / PEER_SECONDS, 500), 20_000):.0f}kbit/s"
         (self._directory / "sites.toml").write_text(CONFIGURATION.replace("BANDWIDTH", bandwidth))
         (self._directory / "members.csv").write_text(
             "member\n" + "".join(f"{path.name}\n" for path in self._members)

@@ -20,5 +20,17 @@ TEST(FileCodecTest, RestoresEverySizeAtEveryLevel) {
   }
 }
 
+TEST(FileCodecTest, TheSlowestLevelCompressesWordsBest) {
+  std::mt19937_64 random(1);
+  const std::vector<std::string> words{"solver ", "converged ", "node ",      "slow ",
+                                       "at ",     "wrote\n",    "conveyance "};
+  std::string text;
+  while (text.size() < 100000) text += words[random() % words.size()];
+  const Bytes frame = FileEncoder().Encode(AsBytes(text), CompressionLevel::kSlowPrediction);
+  EXPECT_EQ(AsText(FileDecoder().Decode(frame)), text);
+  EXPECT_LT(frame.size(),
+            FileEncoder().Encode(AsBytes(text), CompressionLevel::kPrediction).size() * 19 / 20);
+}
+
 }  // namespace
 }  // namespace metacomm

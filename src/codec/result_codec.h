@@ -16,7 +16,8 @@ enum class CompressionLevel : uint8_t {
   kDelta,           // Byte planes of each field, differenced, then zstd.
   kFastPrediction,  // Arrays are predicted from a few similar earlier results.
   kPrediction,      // The same with many.
-  kSlowPrediction,  // With twice as many: up to 7% fewer bytes for up to four times the CPU.
+  kSlowPrediction,  // With twice as many: up to 7% fewer bytes for up to four times the CPU. Text gets zstd
+                    // -19.
 };
 
 // The memory for earlier results and model state, at each end of one stream. Other state adds up to 12 MiB.

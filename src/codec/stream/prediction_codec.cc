@@ -168,12 +168,13 @@ void PredictionCodec::Encode(const ColumnLayout& layout, const ResultBatch& batc
   }
   EnforceHistorySize();
   const Bytes& bytes = context.zstd_input.bytes();
-  writer.WriteVarint(bytes.size());
+  const bool is_slow = effort == PlanningEffort::kHigh && bytes.size() >= ZstdStream::kMinUsefulSize;
+  writer.WriteVarint(2 * bytes.size() + is_slow);
   if (bytes.size() < ZstdStream::kMinUsefulSize) {
     writer.WriteRaw(bytes);
   } else {
     Bytes compressed;
-    zstd_.Compress(bytes, compressed);
+    zstd_[is_slow].Compress(bytes, compressed);
     writer.WriteBlob(compressed);
   }
   context.coder.Finish(writer);
@@ -181,11 +182,12 @@ void PredictionCodec::Encode(const ColumnLayout& layout, const ResultBatch& batc
 
 Bytes PredictionCodec::Decode(const ColumnLayout& layout, const ResultBatch& batch, size_t payload_size,
                               ByteReader& reader) {
-  Bytes bytes(reader.ReadVarint(kMaxBypassSize));
+  const size_t size_code = reader.ReadVarint(2 * kMaxBypassSize);
+  Bytes bytes(size_code / 2);
   if (bytes.size() < ZstdStream::kMinUsefulSize) {
     std::ranges::copy(reader.ReadRaw(bytes.size()), bytes.begin());
   } else {
-    zstd_.Decompress(reader.ReadBlob(), bytes);
+    zstd_[size_code % 2].Decompress(reader.ReadBlob(), bytes);
   }
   BatchContext<RangeDecoder> context{.coder = RangeDecoder(reader.remaining()),
                                      .zstd_output = ByteReader(bytes)};

@@ -68,7 +68,8 @@ class PredictionCodec {
 
   ArrayHistory history_;
   std::map<uint64_t, std::vector<ColumnModels>> models_;  // By type id.
-  ZstdStream zstd_{9};
+  // A stream cannot change its level. The second comes near xz, at a few MB/s.
+  std::array<ZstdStream, 2> zstd_{ZstdStream(9), ZstdStream(16)};
 };
 
 }  // namespace metacomm

@@ -23,6 +23,7 @@ void ZstdStream::Compress(ByteView input, Bytes& output) {
     CheckStatus(ZSTD_CCtx_setParameter(compressor_.get(), ZSTD_c_compressionLevel, level_));
     CheckStatus(ZSTD_CCtx_setParameter(compressor_.get(), ZSTD_c_windowLog, kWindowLog));
     if (level_ > 3) CheckStatus(ZSTD_CCtx_setParameter(compressor_.get(), ZSTD_c_hashLog, 19));
+    if (level_ > 9) CheckStatus(ZSTD_CCtx_setParameter(compressor_.get(), ZSTD_c_chainLog, 20));
   }
   ZSTD_inBuffer source{input.data(), input.size(), 0};
   for (size_t pending_size = 1; pending_size != 0;) {

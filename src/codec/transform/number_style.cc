@@ -135,7 +135,7 @@ std::optional<ScannedNumber> ScanNumber(std::string_view text) {
   }
   number.size = static_cast<uint8_t>(position);
   if (style.precision > NumberStyle::kMaxPrecision ||
-      std::from_chars(text.data(), text.data() + position, number.value).ec != std::errc{})
+      std::from_chars(text.begin(), text.begin() + position, number.value).ec != std::errc{})
     return std::nullopt;
   return number;
 }
