@@ -31,7 +31,8 @@ configure_file(${descriptor_header} include/ISO_Fortran_binding.h COPYONLY)
 target_include_directories(metacomm_fortran SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/include)
 set_target_properties(metacomm_fortran PROPERTIES Fortran_MODULE_DIRECTORY ${CMAKE_BINARY_DIR}/include)
 install(TARGETS metacomm_fortran ARCHIVE DESTINATION lib)
-if(has_shared_libraries)
+# A portable tarball has the modules as sources, and links its own library of the other parts.
+if(has_shared_libraries AND NOT METACOMM_PORTABLE)
   add_shared_library(metacomm_fortran metacomm_shared ${CMAKE_Fortran_IMPLICIT_LINK_LIBRARIES})
 endif()
 
