@@ -263,12 +263,13 @@ void SiteDispatcher::CheckWorker(Worker& worker, TimePoint now) {
     ReissueUnits(std::exchange(worker.unconfirmed_units, {}).Intersect(worker.units));
   if (!pool_.IsAvailable(worker)) return;
   if (worker.units.empty()) return AssignProbe(worker, now);
-  // A copy that has lost is ended, unless a restart would take longer.
+  // A copy that has lost is ended, unless a restart would take longer. A new master only assumes unit_time,
+  // so the copy itself must have run for a part of that.
   const Duration age = now - worker.start_time;
   const Duration remaining_time =
       FromSeconds(EstimateRemainingSeconds(ToSeconds(directive_.unit_time), age, timings_.jitter_allowance));
-  if (remaining_time <= timings_.restart_time || worker.is_running_control ||
-      !worker.units.Intersect(state_.leases().units()).empty()) {
+  if (remaining_time <= timings_.restart_time || age < timings_.restart_time / 2 ||
+      worker.is_running_control || !worker.units.Intersect(state_.leases().units()).empty()) {
     return;
   }
   StopWorker(worker);
