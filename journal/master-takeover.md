@@ -14,7 +14,7 @@ These were compared by reasoning; only the chosen ones were built.
 |---|---|---|
 | Where does the election run? | In the master and replica processes. A holder then has no process while the program starts, so a slow start looks like a death, and nobody is left to pass on the exit status. | In the agents, on a port of their own. The log admits one master whatever they decide, so they need no terms or durable votes. |
 | Which copy does the new master write? | A fourth one, with three replicas that never change their role. It costs a copy and a hop. | Its host's. The agent kills the replica and starts the program on the same directory. |
-| Where is the operator's state? | In the log. `table.bin` is read before the log is opened, status files change five times a second, and a command on a follower cannot append. | Files that the agents mirror; of two `control.json`, the later edit wins. Applied retries and revisions are in the log, since they must agree with it. An edit is lost if its host dies within about 0.2 s. |
+| Where is the operator's state? | In the log. `table.bin` is read before the log is opened, status files change five times a second, and a command on a follower cannot append. | Files that the agents mirror; of two `control.json`, the later edit wins. Applied retries and revisions are in the log, since they must agree with it. A steering command waits until each holder that answers has sent the edit back. One copy would outlive the host, but a command on the third host could overwrite it. |
 | Who supervises? | Three supervisors with connections to every agent: three times the ssh logins. | One in each holder's directory, of which the master's is active. `run`, `status` and `cancel` then work there unchanged. |
 | When does a spare run? | Only once it is needed. Every rule for that had a case in which a start waited for a spare that waited for a master. | Always, with an empty log, and not in the list of processes. |
 
@@ -39,3 +39,8 @@ Of each gap, 2.9 s is the timeout. No worker died.
 | A later `metacomm run` used to end the earlier one by fencing its master. That master now became a follower, and its supervisor kept taking the agents back. | A holder that hears a later session announces the end of its own. |
 | An origin that returned just before the end reported success with a part of the results. | The master waits for an origin whose agent it hears. One that still lacks results ends with status 3. |
 | A mock ssh makes the standby supervisors descendants of the active one, which killed them before they had recorded the outcome. | Supervisors are spared when orphans are killed. |
+| A Python script that was repeated on an empty disk with other inputs replaced the master's call, and got the results of the old inputs. | The master's calls win, and reach the origin before the log does. The script compares a replaced call again. |
+| A holder without the files of `--input` counted as available, and as the master would have waited ten minutes for them. | Each holder computes the files' stamps, for at most 1% of the time while they match. A sample of rows would miss a partial copy. |
+| `status` of a superseded output directory showed the counts of its successor, through the replicas' links in `/tmp`. | The links move with the origin, and a superseded directory stands for itself. |
+| A worker was restarted after a takeover, in 1 of 10 provoked runs. The new master knew no duration and assumed 6.9 s for units of 20 ms, so the dispatcher ended a losing copy that was 8 ms old. | A losing copy must itself have run for half of the restart time. |
+| If only the master's process was frozen, its holder waited for it to be fenced, and never followed. | The agent kills it once a master with a later epoch serves. |

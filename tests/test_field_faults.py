@@ -6,6 +6,7 @@ import json
 import os
 import signal
 import time
+from pathlib import Path
 
 import psutil
 import pytest
@@ -159,6 +160,11 @@ def test_paused_master_is_fenced_by_its_successor(workspace, probe):
     start_role(workspace, "worker", "--count", 2, "--first-rank", 1, "--", *program)
     first_job = start_master(workspace, program, "first")
     first_job.wait_for_saved_count(30)
+    # These links let commands find the replicas under the path of the first directory.
+    registry = Path(f"/tmp/metacomm-holders-{os.geteuid()}")
+    wait_until(
+        lambda: any(link.resolve().is_relative_to(workspace.directory) for link in registry.glob("*/*"))
+    )
     with first_job.pause_process("master"):
         second_job = start_master(workspace, program, "second")
         saved_count = second_job.wait_for_saved_count(first_job.get_status()["saved_count"] + 100)[

@@ -71,6 +71,12 @@ class LaunchedJob:
             self.process.send_signal(signal.SIGINT)
         self.wait_for_end()
 
+    def detach(self) -> None:
+        """Ends only the command, and leaves the job running."""
+        if self.process is not None:
+            self.process.kill()
+        self.wait_for_end()
+
 
 class EnclosingJob:
     """The job of `metacomm run -- python SCRIPT`, whose master runs on a thread of this process."""
@@ -111,3 +117,6 @@ class EnclosingJob:
 
     def stop(self) -> None:
         """The master ends with this process."""
+
+    def detach(self) -> None:
+        """The master is part of this process."""

@@ -42,6 +42,14 @@ def make_failure_error(failures: dict[int, str], unit_count: int, directory: Pat
     )
 
 
+def read_file_stamp(path: Path) -> tuple[int, int] | None:
+    try:
+        status = path.stat()
+    except FileNotFoundError:
+        return None
+    return status.st_ino, status.st_mtime_ns
+
+
 class Pool:
     """Persistent workers for repeated calls of `map`, such as the generations of a calibration.
 
@@ -200,18 +208,33 @@ class Pool:
             },
         }
         parts = [packed_function, self._shared_inputs, *(column.data for column in columns)]
-        check_status(
-            library.mc_python_store_call(
-                self._client,
-                json.dumps(header).encode(),
-                make_buffers(parts),
-                ctypes.c_size_t(len(parts)),
-                self._accepts_changes,
+        path = self.output_directory / "calls" / f"{first_unit_id:016x}.call"
+
+        def store_call(accepts_changes: bool) -> None:
+            encoded_header, part_count = json.dumps(header).encode(), ctypes.c_size_t(len(parts))
+            check_status(
+                library.mc_python_store_call(
+                    self._client, encoded_header, make_buffers(parts), part_count, accepts_changes
+                )
             )
-        )
+
+        def check_stored_call() -> None:
+            """A master that has taken over on another host replaces the file if its call differs."""
+            nonlocal stamp
+            if (current_stamp := read_file_stamp(path)) in (stamp, None):
+                return
+            stamp = current_stamp
+            try:
+                store_call(accepts_changes=False)
+            except Error:
+                self._job.detach()
+                raise
+
+        store_call(self._accepts_changes)
+        stamp = read_file_stamp(path)
         self._is_interrupted = True
         try:
-            self._wait_for_outcomes(first_unit_id, row_count)
+            self._wait_for_outcomes(first_unit_id, row_count, check_stored_call)
         except BaseException:
             self._job.stop()
             raise
@@ -223,7 +246,7 @@ class Pool:
         check_status(library.mc_python_set_closed(self._client, False))
         self._job.start()
 
-    def _wait_for_outcomes(self, first_unit_id: int, unit_count: int) -> None:
+    def _wait_for_outcomes(self, first_unit_id: int, unit_count: int, check_call: Callable[[], None]) -> None:
         progress_bar = ProgressBar(unit_count) if self._shows_progress else None
         start_time, start_count, reply = time.monotonic(), 0, Buffer()
         unit_range = ctypes.c_uint64(first_unit_id), ctypes.c_uint64(unit_count)
@@ -233,6 +256,7 @@ class Pool:
             while True:
                 was_running, poll_time = self._job.is_running(), time.monotonic()
                 status = library.mc_python_get_progress(self._client, *unit_range, ctypes.byref(reply))
+                check_call()
                 # A master repairs a damaged log from its replicas, or else stops and names the damage.
                 if status != ERROR_CORRUPTION:
                     check_status(status)

@@ -23,6 +23,7 @@ std::shared_ptr<std::string> AddDirectoryOption(CLI::App& command) {
 CommandAction DefineChange(CLI::App& command, std::function<void(Json&)> change, const char* confirmation) {
   return [directory = AddDirectoryOption(command), change = std::move(change), confirmation] {
     UpdateControl(*directory, change);
+    WaitForControlCopies(*directory);
     std::puts(confirmation);
     return 0;
   };
@@ -110,6 +111,7 @@ CommandAction DefineExclude(CLI::App& command) {
       }
       control["excluded_hosts"] = hosts;
     });
+    WaitForControlCopies(*directory);
     fmt::print("Excluded hosts: {}\n", hosts.empty() ? "none" : fmt::to_string(fmt::join(hosts, ", ")));
     return 0;
   };

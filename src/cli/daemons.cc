@@ -44,7 +44,11 @@ CommandAction DefineLiveJobFiles(CLI::App& command) {
   const auto directory = std::make_shared<std::string>();
   command.group("");
   command.add_option("output_directory", *directory)->required();
-  return [directory] { return WriteAll(STDOUT_FILENO, FormatLiveJobFiles(*directory)) ? 0 : 1; };
+  const auto site_directory = std::make_shared<std::string>();
+  command.add_option("site_directory", *site_directory);
+  return [directory, site_directory] {
+    return WriteAll(STDOUT_FILENO, FormatLiveJobFiles(*directory, *site_directory)) ? 0 : 1;
+  };
 }
 
 CommandAction DefineSupervisor(CLI::App& command) {

@@ -64,6 +64,7 @@ int RunRetry(RetryArguments arguments) {
     return 0;
   }
   AddRetryRequest(arguments.directory, request, state.generations.GetRequestId());
+  WaitForControlCopies(arguments.directory);
   fmt::print(
       "{} saved and {} failed units will run again: now if the job is running, otherwise when it is "
       "resumed.\n",

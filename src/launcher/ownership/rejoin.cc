@@ -93,7 +93,7 @@ std::optional<LaunchPlan> JoinLiveRun(const Path& output_directory) {
   return result.plan;
 }
 
-void RestoreJobDirectory(const Path& output_directory, const Config& config) {
+void RestoreJobDirectory(const Path& output_directory, const Config& config, bool adopts_run) {
   const SiteConfig& site = config.sites[config.master_site];
   if (std::filesystem::exists(output_directory / kJobDirectory / kJobFile) || config.replica_hosts.empty() ||
       site.launcher == LauncherKind::kManual) {
@@ -102,9 +102,11 @@ void RestoreJobDirectory(const Path& output_directory, const Config& config) {
   PortReservation reservation;
   const ProcessContext context{.job = DescribeJob(config, 0, reservation).job, .host = GetHostName()};
   for (const auto& [index, code] : ProbeHolders(context).errors) {
-    if (code != ErrorCode::kProtocol) continue;  // Otherwise the agent of some job has refused the handshake.
-    const CommandLine command =
-        MakeHostCommand(site, config.replica_hosts.at(index - 1), {"live-job-files", output_directory});
+    // kProtocol means that the agent of some job has refused the handshake.
+    if (code != ErrorCode::kProtocol && !adopts_run) continue;
+    CommandLine arguments = {"live-job-files", output_directory};
+    if (adopts_run) arguments.push_back(GetSiteDirectory(site));
+    const CommandLine command = MakeHostCommand(site, config.replica_hosts.at(index - 1), arguments);
     const std::string output = RunCommand(SshWrapper().WrapCommand(command), "", kCommandTimeout).output;
     const size_t marker = output.find(kAnswerMarker);
     if (marker == std::string::npos) continue;
@@ -116,8 +118,10 @@ void RestoreJobDirectory(const Path& output_directory, const Config& config) {
   }
 }
 
-std::string FormatLiveJobFiles(const Path& output_directory) {
-  const std::optional<Path> directory = FindLiveHolderDirectory(output_directory);
+std::string FormatLiveJobFiles(const Path& output_directory, const Path& site_directory) {
+  std::optional<Path> directory = FindLiveHolderDirectory(output_directory);
+  if (!directory && !site_directory.empty())
+    directory = FindStoredHolderDirectory(output_directory, site_directory);
   const std::optional<RunFile> run_file = directory ? ReadRunFile(*directory) : std::nullopt;
   if (!run_file) return "";
   const LiveJobFiles answer{ReadJobFiles(*directory / kJobDirectory, true), run_file->run};

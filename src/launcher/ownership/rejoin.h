@@ -10,10 +10,12 @@ namespace metacomm {
 std::optional<LaunchPlan> JoinLiveRun(const Path& output_directory);
 
 // If `output_directory` has no job, and a replica's host is running one that was started with this path,
-// copies the job directory and the run's identity from there. Only a host whose port is in use is asked.
-void RestoreJobDirectory(const Path& output_directory, const Config& config);
+// copies the job directory and the run's identity from there. Only a host whose port is in use is asked,
+// unless `adopts_run`: then the latest run with this path counts too, even if it has ended.
+void RestoreJobDirectory(const Path& output_directory, const Config& config, bool adopts_run);
 
-// The answer to RestoreJobDirectory on a replica's host, or an empty string.
-std::string FormatLiveJobFiles(const Path& output_directory);
+// The answer to RestoreJobDirectory on a replica's host, or an empty string. Ended runs are searched in
+// `site_directory`, unless that is empty.
+std::string FormatLiveJobFiles(const Path& output_directory, const Path& site_directory);
 
 }  // namespace metacomm

@@ -17,6 +17,7 @@ namespace {
 // The master gets this long to cancel the job itself, so that its program can clean up.
 constexpr Duration kMasterCancelTimeout = 3s;
 constexpr Duration kStopTimeout = 60s;
+constexpr Duration kCopyTimeout = 5s;
 
 // Returns whether `condition` became true within `timeout`.
 bool WaitUntil(Duration timeout, const std::function<bool()>& condition) {
@@ -51,6 +52,21 @@ void UpdateControl(const Path& output_directory, const std::function<void(Json&)
         std::max(GetUnixMicroseconds(), control.value(kControlEditTimeKey, uint64_t{0}) + 1);
   }
   ReplaceFile(output_directory / kControlFile, FormatJson(control));
+}
+
+void WaitForControlCopies(const Path& output_directory) {
+  if (!std::filesystem::exists(output_directory / kTakeoverFile)) return;
+  const uint64_t edit_time =
+      ReadJsonFile(output_directory / kControlFile).value(kControlEditTimeKey, uint64_t{0});
+  const bool is_copied = WaitUntil(kCopyTimeout, [&] {
+    return ReadHolderState(output_directory).value_or(HolderState()).copied_edit_time >= edit_time ||
+           (!FindLockHolder(output_directory / kSupervisorLock) && !FindLivePlan(output_directory));
+  });
+  if (is_copied) return;
+  WriteAll(
+      STDERR_FILENO,
+      "metacomm: warning: the log's other holders have not confirmed this change; it may be lost if this "
+      "host fails before they answer\n");
 }
 
 void ClearControlFlags(const Path& output_directory, const std::vector<std::string>& keys) {

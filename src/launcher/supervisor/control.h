@@ -17,6 +17,10 @@ void CheckOutputDirectory(const Path& path);
 void UpdateControl(const Path& output_directory, const std::function<void(Json&)>& change,
                    bool is_mirrored = true);
 
+// Waits until the other holders of a running job's log have the stored edits, so that those outlive this
+// host. Prints a warning after a timeout.
+void WaitForControlCopies(const Path& output_directory);
+
 // Resets those of the Boolean `keys` that are set.
 void ClearControlFlags(const Path& output_directory, const std::vector<std::string>& keys);
 

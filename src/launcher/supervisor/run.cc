@@ -93,7 +93,7 @@ class Launcher {
   // `live_plan` is the result of FindLivePlan.
   int Run(std::optional<LaunchPlan> live_plan) {
     if (!live_plan && !options_.is_temporary) {
-      RestoreJobDirectory(directory_, options_.config);
+      RestoreJobDirectory(directory_, options_.config, options_.adopts_run && options_.job_directory.empty());
       live_plan = JoinLiveRun(directory_);
       // The run may end before it has sent the table.
       if (live_plan && live_plan->program_checksum == ComputeProgramChecksum(options_) &&

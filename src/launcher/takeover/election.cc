@@ -136,7 +136,11 @@ void Election::Advance(TimePoint now) {
     own_.has_seen_master |= master->phase == HolderPhase::kServingMaster;
     if (own_.phase == HolderPhase::kUndecided) own_.phase = HolderPhase::kFollowing;
     // A master that serves learns of its successor from the log.
-    if (own_.phase == HolderPhase::kStartingMaster && master->phase == HolderPhase::kServingMaster) Resign();
+    const bool is_outdated =
+        own_.phase == HolderPhase::kFrozenMaster && master->promised_epoch > own_.promised_epoch;
+    if ((own_.phase == HolderPhase::kStartingMaster || is_outdated) &&
+        master->phase == HolderPhase::kServingMaster)
+      Resign();
   }
   own_.has_timed_out = time - master_time_ >= timeout_ && !announced_outcome_;
 

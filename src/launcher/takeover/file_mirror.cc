@@ -16,6 +16,7 @@ namespace metacomm {
 namespace {
 
 constexpr size_t kPartSize = size_t{4} << 20;
+constexpr Duration kRetryInterval = 2s;
 // The master's command is last, and its arrival shows that the others have been sent.
 constexpr std::array kMirroredFiles = {kControlFile,       kTableFile,        kLaunchPlanFile,
                                        kMasterStatusFile,  kProcessesFile,    kRunStatusFile,
@@ -38,19 +39,35 @@ struct FilePart {
   METACOMM_FIELDS(name, is_last)
 };
 
-// An acceptance of changes belongs to one launch at the origin, and so stays where it is.
-void MergeControlFile(const Path& directory, const std::string& contents) {
+uint64_t GetEditTime(const Json& control) { return control.value(kControlEditTimeKey, uint64_t{0}); }
+
+// Returns the requests of both versions, by ascending id. A master skips those that it has applied.
+Json MergeRetries(const Json& received, const Json& stored) {
+  std::map<uint64_t, Json> requests;
+  for (const Json* control : {&received, &stored}) {
+    for (const Json& request : control->value("retries", Json::array()))
+      requests[request.at("id").get<uint64_t>()] = request;
+  }
+  Json list = Json::array();
+  for (auto& [id, request] : requests) list.push_back(std::move(request));
+  return list;
+}
+
+// An acceptance of changes belongs to a launch and is no edit, so it is always that of the master's holder.
+void MergeControlFile(const Path& directory, const Json& received, bool is_from_master) {
   constexpr const char* kAcceptanceKey = "acceptance_id";
-  Json control = Json::parse(contents);
-  const auto is_later = [&](const Json& stored) {
-    return control.value(kControlEditTimeKey, uint64_t{0}) > stored.value(kControlEditTimeKey, uint64_t{0});
+  const auto merge_with = [&](const Json& stored) {
+    Json control = GetEditTime(received) > GetEditTime(stored) ? received : stored;
+    if (Json retries = MergeRetries(received, stored); !retries.empty())
+      control["retries"] = std::move(retries);
+    control.erase(kAcceptanceKey);
+    if (const Json& source = is_from_master ? received : stored; source.contains(kAcceptanceKey))
+      control[kAcceptanceKey] = source[kAcceptanceKey];
+    return control;
   };
-  if (!is_later(ReadJsonFile(directory / kControlFile))) return;
+  if (const Json stored = ReadJsonFile(directory / kControlFile); merge_with(stored) == stored) return;
   const std::unique_ptr<ProcessLock> lock = LockControlFile(directory);
-  const Json stored = ReadJsonFile(directory / kControlFile);
-  control.erase(kAcceptanceKey);
-  if (stored.contains(kAcceptanceKey)) control[kAcceptanceKey] = stored[kAcceptanceKey];
-  if (is_later(stored)) ReplaceFile(directory / kControlFile, FormatJson(control));
+  ReplaceFile(directory / kControlFile, FormatJson(merge_with(ReadJsonFile(directory / kControlFile))));
 }
 
 }  // namespace
@@ -71,6 +88,7 @@ std::optional<std::pair<std::string, std::string>> ReceiveFilePart(HolderNetwork
 void FileMirror::StartScan(bool is_master) {
   if (std::exchange(is_scanning_, true)) return;
   thread_.Submit([this, is_master] {
+    RetryFailedWrites();
     ReadChangedFiles(is_master);
     loop_.Post([this, is_master] {
       is_scanning_ = false;
@@ -110,7 +128,7 @@ void FileMirror::AddVersion(const std::string& name, std::string_view contents) 
 
 void FileMirror::ReadChangedFiles(bool is_master) {
   try {
-    if (is_origin_ && UpdateStamp(std::string(kCallDirectory))) {
+    if ((is_origin_ || is_master) && UpdateStamp(std::string(kCallDirectory))) {
       std::string names;
       for (const std::string& name : GetPosixFileSystem().ListDirectory(directory_ / kCallDirectory)) {
         if (IsTemporaryPath(name)) continue;
@@ -129,33 +147,42 @@ void FileMirror::ReadChangedFiles(bool is_master) {
   }
 }
 
+void FileMirror::SendFile(HolderNetwork::Peer& peer, const std::string& name, bool is_master) {
+  const auto entry = versions_.find(name);
+  if (entry == versions_.end()) return;
+  const SharedBytes& contents = entry->second.contents;
+  // The receiver treats a master's files differently, so a new master sends each again.
+  const uint64_t checksum = entry->second.checksum ^ (is_master ? 2 : 0);
+  if (std::exchange(peer.sent_checksums[name], checksum) == checksum) return;
+  for (size_t offset = 0; offset <= contents.size(); offset += kPartSize) {
+    const size_t size = std::min(kPartSize, contents.size() - offset);
+    peer.connection->Send(FrameType::kMirroredFile, Serialize(FilePart{name, size < kPartSize}),
+                          contents.Slice(offset, size));
+  }
+}
+
+void FileMirror::SendCalls(HolderNetwork::Peer& peer, bool is_master) {
+  const auto listing = versions_.find(std::string(kCallDirectory));
+  if (listing == versions_.end()) return;
+  const std::set<std::string> names = ParseCallNames(AsText(listing->second.contents));
+  for (auto call = std::next(listing); call != versions_.end() && IsCallFile(call->first); ++call) {
+    if (names.contains(Path(call->first).filename())) {
+      SendFile(peer, call->first, is_master);
+    } else {
+      peer.sent_checksums.erase(call->first);
+    }
+  }
+  if (is_master) SendFile(peer, listing->first, is_master);
+}
+
 void FileMirror::SendFiles(HolderNetwork::Peer& peer, bool is_master) {
   if (peer.connection->GetQueuedSize() > kPartSize) return;
-  const auto send_file = [&](const std::string& name) {
-    const auto entry = versions_.find(name);
-    if (entry == versions_.end()) return;
-    const auto& [checksum, contents] = entry->second;
-    if (std::exchange(peer.sent_checksums[name], checksum) == checksum) return;
-    for (size_t offset = 0; offset <= contents.size(); offset += kPartSize) {
-      const size_t size = std::min(kPartSize, contents.size() - offset);
-      peer.connection->Send(FrameType::kMirroredFile, Serialize(FilePart{name, size < kPartSize}),
-                            contents.Slice(offset, size));
-    }
-  };
-  if (const auto listing = versions_.find(std::string(kCallDirectory)); listing != versions_.end()) {
-    const std::set<std::string> names = ParseCallNames(AsText(listing->second.contents));
-    for (auto call = std::next(listing); call != versions_.end() && IsCallFile(call->first); ++call) {
-      if (names.contains(Path(call->first).filename())) {
-        send_file(call->first);
-      } else {
-        peer.sent_checksums.erase(call->first);
-      }
-    }
-    send_file(listing->first);
-  }
+  is_master = is_master && has_scanned_as_master_;
+  if (is_master || (is_origin_ && peer.report && peer.report->IsResponsiveMaster()))
+    SendCalls(peer, is_master);
   for (const std::string name : kMirroredFiles) {
-    if ((is_master && has_scanned_as_master_) || name == kControlFile) {
-      send_file(name);
+    if (is_master || name == kControlFile) {
+      SendFile(peer, name, is_master);
     } else {
       peer.sent_checksums.erase(name);
     }
@@ -170,16 +197,45 @@ void FileMirror::RemoveUnlistedCalls(const std::string& names) const {
   }
 }
 
+void FileMirror::HandleCallFile(const std::string& name, std::string contents, bool is_from_master) {
+  // Only the script at the origin decides whether its pool is closed.
+  if (is_origin_ && !name.ends_with(".call")) return;
+  thread_.Submit([this, name, contents = std::move(contents), is_from_master] {
+    try {
+      if (is_from_master ? ReadFileIfExists(directory_ / name) == contents
+                         : std::filesystem::exists(directory_ / name)) {
+        return;
+      }
+    } catch (const std::exception& error) {
+      LogMessage(error.what());
+    }
+    StoreFile(name, contents);
+  });
+}
+
 void FileMirror::HandleFrame(HolderNetwork::Peer& peer, const SharedBytes& frame, bool is_from_master) {
   auto file = ReceiveFilePart(peer, frame);
   if (!file) return;
   const auto& [name, contents] = *file;
-  if (name == kControlFile) return thread_.Submit([this, contents] { StoreFile(kControlFile, contents); });
-  if (IsCallFile(name)) return WriteFile(name, std::move(file->second));
-  // A master that runs the script itself writes calls that the origin lacks.
-  if (name == kCallDirectory && !has_scanned_as_master_)
-    thread_.Submit([this, contents] { RemoveUnlistedCalls(contents); });
-  if (!is_from_master || name == kCallDirectory) return;
+  if (name == kControlFile) {
+    const Json control = Json::parse(contents, nullptr, false);
+    if (!control.is_object() || !control.value(kControlEditTimeKey, Json(0)).is_number()) return;
+    peer.control_edit_time = GetEditTime(control);
+    return thread_.Submit([this, control, is_from_master] {
+      try {
+        MergeControlFile(directory_, control, is_from_master);
+      } catch (const std::exception& error) {
+        LogMessage(error.what());
+      }
+    });
+  }
+  if (IsCallFile(name)) return HandleCallFile(name, std::move(file->second), is_from_master);
+  if (!is_from_master) return;
+  if (name == kCallDirectory) {
+    // The origin's script writes calls that the master lacks.
+    if (!is_origin_) thread_.Submit([this, contents] { RemoveUnlistedCalls(contents); });
+    return;
+  }
   if (name != kMasterCommandFile) return WriteFile(name, std::move(file->second));
   thread_.Submit([this, contents] {
     StoreFile(kMasterCommandFile, contents);
@@ -198,16 +254,32 @@ void FileMirror::WriteFile(const std::string& name, std::string contents) {
   });
 }
 
-void FileMirror::StoreFile(const std::string& name, const std::string& contents) const {
+void FileMirror::StoreFile(const std::string& name, const std::string& contents) {
+  const bool is_input = name == kTableFile || IsCallFile(name);
   try {
-    if (name == kControlFile) return MergeControlFile(directory_, contents);
     if (IsCallFile(name)) GetPosixFileSystem().CreateDirectories(directory_ / kCallDirectory);
-    ReplaceFile(
-        directory_ / name, contents,
-        {.is_durable = name == kTableFile || IsCallFile(name), .is_private = name.starts_with("run/")});
+    ReplaceFile(directory_ / name, contents,
+                {.is_durable = is_input, .is_private = name.starts_with("run/")});
+    failed_writes_.erase(name);
   } catch (const std::exception& error) {
-    if (name == kTableFile || name == kControlFile) LogMessage(error.what());
+    if (!is_input) return;  // The next version replaces it.
+    failed_writes_[name] = contents;
+    const std::lock_guard lock(mutex_);
+    store_error_ = name + " could not be stored: " + error.what();
   }
+}
+
+void FileMirror::RetryFailedWrites() {
+  if (GetMonotonicTime() < next_retry_time_) return;
+  for (const auto& [name, contents] : std::exchange(failed_writes_, {})) StoreFile(name, contents);
+  next_retry_time_ = GetMonotonicTime() + kRetryInterval;
+  const std::lock_guard lock(mutex_);
+  if (failed_writes_.empty()) store_error_.clear();
+}
+
+std::string FileMirror::GetStoreError() {
+  const std::lock_guard lock(mutex_);
+  return store_error_;
 }
 
 }  // namespace metacomm

@@ -1,6 +1,6 @@
 // Keeps the files that a master, a supervisor and the steering commands need equal in the directories of all
-// holders. The master's holder sends its own; of two versions of control.json, the later edit wins. The calls
-// of a Python script come from the origin, where the script writes them.
+// holders. The master's holder sends its own; of two versions of control.json, the later edit wins. A Python
+// script at the origin adds calls to those of the master, and replaces none of them.
 #pragma once
 
 #include "base/task_thread.h"
@@ -13,7 +13,7 @@ namespace metacomm {
 std::optional<std::pair<std::string, std::string>> ReceiveFilePart(HolderNetwork::Peer& peer,
                                                                    const SharedBytes& frame);
 
-// A slow file system delays only the mirror's own thread. Errors are ignored, and the next version is tried.
+// A slow file system delays only the mirror's own thread.
 class FileMirror {
  public:
   FileMirror(EventLoop& loop, Path directory, bool is_origin)
@@ -31,6 +31,8 @@ class FileMirror {
   void WriteFile(const std::string& name, std::string contents);
   // What a master on another host has sent as kMasterCommandFile, once all of its files are written.
   const std::string& received_command() const { return received_command_; }
+  // Why a file that a master needs could not be stored, or an empty string. The write is repeated.
+  std::string GetStoreError();
 
  private:
   struct Version {
@@ -44,7 +46,11 @@ class FileMirror {
   void AddVersion(const std::string& name, std::string_view contents);
   void RemoveUnlistedCalls(const std::string& names) const;
   void TakeScannedFiles(bool is_master);
-  void StoreFile(const std::string& name, const std::string& contents) const;
+  void SendCalls(HolderNetwork::Peer& peer, bool is_master);
+  void SendFile(HolderNetwork::Peer& peer, const std::string& name, bool is_master);
+  void HandleCallFile(const std::string& name, std::string contents, bool is_from_master);
+  void StoreFile(const std::string& name, const std::string& contents);
+  void RetryFailedWrites();
 
   EventLoop& loop_;
   const Path directory_;
@@ -53,8 +59,12 @@ class FileMirror {
   bool is_scanning_ = false;
   bool has_scanned_as_master_ = false;
   std::string received_command_;
-  std::map<std::string, uint64_t> stamps_;  // Belongs to thread_.
-  std::mutex mutex_;                        // For the next two.
+  // These three belong to thread_.
+  std::map<std::string, uint64_t> stamps_;
+  std::map<std::string, std::string> failed_writes_;
+  TimePoint next_retry_time_;
+  std::mutex mutex_;  // For the next three.
+  std::string store_error_;
   std::map<std::string, std::string> queued_writes_;
   std::map<std::string, Version> scanned_versions_;
   TaskThread thread_;

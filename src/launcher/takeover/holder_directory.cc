@@ -135,6 +135,9 @@ void UnregisterHolderDirectory(const Path& output_directory, const Path& holder_
 Path ResolveOutputDirectory(const Path& path, bool wants_latest_log) {
   const std::optional<Candidate> holder = FindHolder(path);
   if (!holder || !IsOutputDirectory(path)) return holder ? holder->directory : path;
+  // The holders now stand for another output directory.
+  const std::optional<JobOutcome> outcome = ReadHolderState(path).value_or(HolderState()).outcome;
+  if (outcome && outcome->message == kSupersededMessage) return path;
   const Candidate origin = InspectDirectory(path);
   if (origin.is_live || holder->is_live)
     return origin.is_live && (origin.is_local || !holder->is_local) ? path : holder->directory;
@@ -146,6 +149,20 @@ Path ResolveOutputDirectory(const Path& path, bool wants_latest_log) {
 std::optional<Path> FindLiveHolderDirectory(const Path& path) {
   const std::optional<Candidate> holder = FindHolder(path);
   return holder && holder->is_local ? std::optional(holder->directory) : std::nullopt;
+}
+
+std::optional<Path> FindStoredHolderDirectory(const Path& output_directory, const Path& site_directory) {
+  std::map<fs::file_time_type, Path> directories;
+  std::error_code ignored;  // Some may be another user's.
+  for (const fs::directory_entry& run : fs::directory_iterator(site_directory, ignored)) {
+    for (const fs::directory_entry& holder :
+         fs::directory_iterator(run.path() / kHoldersDirectory, ignored)) {
+      const std::optional<MasterCommand> origin = ReadMasterCommand(holder);
+      if (origin && Path(origin->output_directory) / "" == output_directory / "")
+        directories[fs::last_write_time(holder.path() / kMasterCommandFile, ignored)] = holder;
+    }
+  }
+  return directories.empty() ? std::nullopt : std::optional(directories.rbegin()->second);
 }
 
 Path ResolveRunDirectory(const Path& path) {

@@ -18,6 +18,9 @@ struct MasterCommand {
   METACOMM_FIELDS(command, working_directory, output_directory, origin_host)
 };
 
+constexpr const char* kSupersededMessage =
+    "another master has taken over the job, in another output directory";
+
 // What a holder's agent tells the supervisor of the same directory, in run/holder_state.
 struct HolderState {
   uint64_t session = 0;
@@ -27,8 +30,10 @@ struct HolderState {
   bool is_origin_reachable = false;
   bool has_stopped = false;
   std::optional<JobOutcome> outcome;  // Of the whole run.
+  uint64_t copied_edit_time = 0;      // The other holders have the edits of control.json up to this one.
   bool operator==(const HolderState&) const = default;
-  METACOMM_FIELDS(session, index, agent_name, master_index, is_origin_reachable, has_stopped, outcome)
+  METACOMM_FIELDS(session, index, agent_name, master_index, is_origin_reachable, has_stopped, outcome,
+                  copied_edit_time)
 
   bool IsStandby() const { return master_index.value_or(kOriginHolder) != index; }
 };
@@ -59,6 +64,10 @@ Path ResolveOutputDirectory(const Path& path, bool wants_latest_log);
 // Returns the directory of a replica whose agent runs on this host, for a path that ResolveOutputDirectory
 // takes.
 std::optional<Path> FindLiveHolderDirectory(const Path& path);
+
+// Returns the replica's directory below `site_directory` of the latest run whose origin was
+// `output_directory`.
+std::optional<Path> FindStoredHolderDirectory(const Path& output_directory, const Path& site_directory);
 
 // Returns the directory in which `metacomm run --output path` runs. On the origin's host that is `path`.
 Path ResolveRunDirectory(const Path& path);

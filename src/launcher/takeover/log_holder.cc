@@ -43,6 +43,7 @@ LogHolder::LogHolder(EventLoop& loop, LogHolderOptions options, Callbacks callba
                       if (task_ == Task::kNone) Advance();
                     }}),
       mirror_(loop, options_.directory, options_.index == kOriginHolder),
+      input_check_(options_.directory),
       state_{options_.session, options_.index, options_.agent_name} {
   if (options_.index == kOriginHolder) {
     options_.master_command.output_directory = options_.directory;
@@ -141,21 +142,39 @@ void LogHolder::Advance() {
   if (record_ != nullptr) record_->SetOriginPresent(state_.is_origin_reachable);
   state_.outcome = election_.announced_outcome();
   if (election_.IsSuperseded() && !election_.IsMaster())
-    state_.outcome = {kExitInterrupted, "another master has taken over the job, in another output directory"};
+    state_.outcome = {kExitInterrupted, kSupersededMessage};
   // An agent that is restarted does not know the master yet, and its supervisor must not change its mode.
   if (written_state_ != state_ && (state_.master_index || state_.outcome)) {
     written_state_ = state_;
     mirror_.WriteFile(kHolderStateFile, SerializeToText(state_));
   }
-  const Task task = election_.IsMaster()               ? Task::kMaster
-                    : phase == HolderPhase::kUndecided ? Task::kNone
-                                                       : Task::kReplica;
+  const Task task = SelectTask();
   if (task == task_ || phase == HolderPhase::kStopping) return;
   was_elected_ = task_ == Task::kReplica;
   task_ = task;
   if (was_elected_) LogMessage(fmt::format("host {} takes over the master", options_.context.host));
   SendReports();
   callbacks_.on_task_changed();
+}
+
+LogHolder::Task LogHolder::SelectTask() const {
+  if (election_.IsMaster()) return Task::kMaster;
+  // A returning origin gets the master's calls before their results, which a script would pair with its own.
+  const bool awaits_files = options_.index == kOriginHolder && task_ == Task::kNone &&
+                            election_.FindMaster() != nullptr && mirror_.received_command().empty();
+  return awaits_files || election_.report().phase == HolderPhase::kUndecided ? Task::kNone : Task::kReplica;
+}
+
+// Every holder that answers must have the edit, or a command on its host would overwrite it.
+void LogHolder::RecordControlCopies() {
+  const auto holders = election_.GetHolders();
+  std::optional<uint64_t> edit_time;
+  network_.ForEachPeer([&](const HolderNetwork::Peer& peer) {
+    const auto holder = holders.find(peer.index);
+    if (holder != holders.end() && holder->second->start_time == peer.GetStartTime())
+      edit_time = std::min(edit_time.value_or(UINT64_MAX), peer.control_edit_time);
+  });
+  state_.copied_edit_time = std::max(state_.copied_edit_time, edit_time.value_or(0));
 }
 
 void LogHolder::SendReports() {
@@ -176,18 +195,21 @@ void LogHolder::AdoptOriginCommand() {
   if (origin_command_ && Serialize(*origin_command_) == Serialize(command)) return;
   if (options_.master_command.command.empty() || !options_.master_command.output_directory.empty())
     options_.master_command = command;
+  if (origin_command_ && origin_command_->output_directory != command.output_directory)
+    UnregisterHolderDirectory(origin_command_->output_directory, options_.directory);
   origin_command_ = command;
   callbacks_.on_master_command(options_.master_command);
 }
 
-std::string LogHolder::FindObstacle() const {
+std::string LogHolder::FindObstacle() {
   if (!network_.listen_error().empty()) return network_.listen_error();
   if (GetMonotonicTime() < failure_expiry_) return failure_;
+  if (std::string error = mirror_.GetStoreError(); !error.empty()) return error;
   if (options_.index == kOriginHolder) return "";
   if (!origin_command_) return "the master's files have not arrived yet";
   const MasterCommand& master = options_.master_command;
   std::string program = master.command.at(0);
-  if (program == "metacomm") return "";
+  if (program == "metacomm") return input_check_.PollObstacle();
   std::error_code ignored;
   if (program.find('/') != std::string::npos && std::filesystem::exists(master.working_directory, ignored))
     program = Path(master.working_directory) / program;
@@ -208,6 +230,7 @@ void LogHolder::HandleTimer() {
     AdoptOriginCommand();
     election_.SetObstacle(FindObstacle());
   }
+  RecordControlCopies();
   Advance();
   SendReports();
   const bool is_master = election_.IsMaster() && state_.master_index == options_.index;

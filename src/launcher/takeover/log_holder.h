@@ -4,6 +4,7 @@
 
 #include "launcher/takeover/file_mirror.h"
 #include "launcher/takeover/holder_directory.h"
+#include "launcher/takeover/input_check.h"
 
 namespace metacomm {
 
@@ -60,7 +61,9 @@ class LogHolder {
   void SendReports();
   void SendFilesNow();
   void AdoptOriginCommand();
-  std::string FindObstacle() const;
+  std::string FindObstacle();
+  Task SelectTask() const;
+  void RecordControlCopies();
   void WriteStatus();
 
   LogHolderOptions options_;
@@ -68,6 +71,7 @@ class LogHolder {
   Election election_;
   HolderNetwork network_;
   FileMirror mirror_;
+  InputCheck input_check_;
   ProcessRecord* record_ = nullptr;
   HolderMemory memory_;
   HolderState state_;

@@ -1,0 +1,130 @@
+"""The operator's settings and the run's input files across the loss of the master's host."""
+
+import json
+import signal
+
+import pytest
+from harness import wait_until
+from launcher_support import hold_unit
+from simulated_hosts import HOSTS, ORIGIN, SimulatedHosts
+
+UNIT_COUNT = 40
+COPY_WARNING = "other holders have not confirmed this change"
+
+
+@pytest.fixture
+def program(compile_program):
+    return [compile_program("programs/scheduling_probe.c"), UNIT_COUNT, 1, 4]
+
+
+def start_job(workspace, program, launcher="ssh", **options):
+    hosts = SimulatedHosts(workspace, launcher, program, **options)
+    hosts.start()
+    hosts.wait_for_takeover_availability(ORIGIN)
+    return hosts
+
+
+def run_steering_command(hosts, command, *arguments):
+    return hosts.workspace.run_metacomm(command, hosts.get_output_directory(ORIGIN), *arguments)
+
+
+def read_replica_controls(hosts):
+    paths = [path for host in HOSTS[-2:] for path in hosts.get_disk(host).rglob("holders/*/control.json")]
+    return [json.loads(path.read_text()) for path in paths]
+
+
+def count_starts(workspace, unit_id):
+    return [line.split()[0] for line in (workspace.directory / "starts").read_text().splitlines()].count(
+        str(unit_id)
+    )
+
+
+@pytest.mark.parametrize("launcher", ["ssh", "manual"])
+def test_steering_command_returns_once_the_other_holders_have_its_change(workspace, program, launcher):
+    hold_unit(workspace)
+    hosts = start_job(workspace, program, launcher)
+    excluded_hosts = []
+    for name in ("n1", "n2", "n3"):
+        excluded_hosts.append(name)
+        assert COPY_WARNING not in run_steering_command(hosts, "exclude", name).stderr
+        assert [control["excluded_hosts"] for control in read_replica_controls(hosts)] == [excluded_hosts] * 2
+    for host in HOSTS:
+        hosts.freeze_host(host)
+    assert COPY_WARNING in run_steering_command(hosts, "pause").stderr
+
+
+def test_successor_applies_a_retry_that_the_lost_master_never_read(workspace, program):
+    hold_path = hold_unit(workspace, UNIT_COUNT - 1)
+    hosts = start_job(workspace, program)
+    hosts.wait_for_status(ORIGIN, lambda status: status["saved_count"] == UNIT_COUNT - 1)
+    start_count = count_starts(workspace, 7)
+    run_steering_command(hosts, "pause")
+    hosts.wait_for_status(ORIGIN, lambda status: status["state"] == "paused")
+    hosts.get_job(ORIGIN).signal_process("master", signal.SIGSTOP)
+    run_steering_command(hosts, "retry", "--units", 7)
+    hosts.kill_host(ORIGIN, loses_disk=True)
+    hosts.wait_for_status(
+        HOSTS[-1], lambda status: (status["state"], status["saved_count"]) == ("paused", UNIT_COUNT - 2)
+    )
+    hold_path.unlink()
+    run_steering_command(hosts, "resume")
+    hosts.wait_for_status(HOSTS[-1], lambda status: status["exit_status"] == 0)
+    assert count_starts(workspace, 7) > start_count
+    assert [row["status"] for row in hosts.get_job(HOSTS[-1]).export_rows()] == ["saved"] * UNIT_COUNT
+
+
+def test_accepted_changes_outlive_the_master(workspace, program):
+    hold_path = hold_unit(workspace)
+    hosts = start_job(workspace, program)
+    hosts.wait_for_status(ORIGIN, lambda status: status["saved_count"] == UNIT_COUNT - 1)
+    run_steering_command(hosts, "cancel")
+    wait_until(lambda: not workspace.find_live_processes())
+    hosts.program = [program[0], UNIT_COUNT, 2, 4]
+    hosts.options = ["--accept-changes"]
+    hosts.start()
+    hosts.wait_for_status(
+        ORIGIN, lambda status: status["revision"] == 2 and status["takeover"]["is_available"]
+    )
+    # A site that is still in a batch queue needs the acceptance from whichever master admits it.
+    wait_until(lambda: all("acceptance_id" in control for control in read_replica_controls(hosts)))
+    hosts.kill_host(ORIGIN, loses_disk=True)
+    hosts.wait_for_takeover_availability(HOSTS[-1], [ORIGIN])
+    hold_path.unlink()
+    assert hosts.wait_for_status(HOSTS[-1], lambda status: status["exit_status"] == 0)["revision"] == 2
+    assert len(hosts.get_job(HOSTS[-1]).export_rows()) == UNIT_COUNT
+
+
+def test_status_says_that_the_holders_cannot_read_an_input_file(workspace):
+    hold_path = hold_unit(workspace)
+    paths = [workspace.write_file(f"rain/{x}.txt", f"rain {x}\n") for x in range(8)]
+    table = workspace.write_file("table.csv", "x\n" + "".join(f"{x}\n" for x in range(8)))
+    command = ["sh", "-c", f"while test {{x}} = 0 -a -e {hold_path}; do sleep 0.1; done; cat rain.txt"]
+    hosts = start_job(workspace, command, options=["--table", table, "--input", "rain/{x}.txt:rain.txt"])
+    hosts.wait_for_status(ORIGIN, lambda status: status["saved_count"] == 7)
+    moved_path = paths[5].rename(workspace.directory / "moved.txt")
+    status = hosts.wait_for_status(ORIGIN, lambda status: "--input" in status["takeover"]["reason"])
+    assert not status["takeover"]["is_available"]
+    assert f"on host {HOSTS[-1]}, --input of unit 5: rain/5.txt" in status["takeover"]["reason"]
+    moved_path.rename(paths[5])
+    hosts.wait_for_takeover_availability(ORIGIN)
+    hosts.kill_host(ORIGIN, loses_disk=True)
+    hold_path.unlink()
+    hosts.wait_for_status(HOSTS[-1], lambda status: status["exit_status"] == 0)
+    assert [row["stdout"] for row in hosts.get_job(HOSTS[-1]).export_rows()] == [
+        f"rain {x}\n" for x in range(8)
+    ]
+
+
+def test_empty_directory_adopts_a_run_that_has_ended(workspace, program):
+    hold_path = hold_unit(workspace)
+    hosts = start_job(workspace, program)
+    hold_path.unlink()
+    hosts.get_job(ORIGIN).wait_for_exit()
+    wait_until(lambda: not workspace.find_live_processes())
+    start_count = count_starts(workspace, 7)
+    hosts.kill_host(ORIGIN, loses_disk=True)
+    hosts.options = ["--adopt"]
+    job = hosts.start()
+    job.wait_for_exit()
+    assert len(job.export_rows()) == UNIT_COUNT
+    assert count_starts(workspace, 7) == start_count
