@@ -37,6 +37,7 @@ class ResultOutbox {
   // Begins with a new receiver, or a new connection to the same one.
   void Restart();
   void AddCredit(uint32_t size);
+  void SetCreditReserve(uint32_t size) { credit_reserve_ = size; }
   // Sends until the credit or the path is exhausted, or the next batch is not in memory.
   void SendBatches(const TypeRegistry& types, const SendFunction& send);
 
@@ -46,7 +47,7 @@ class ResultOutbox {
   uint64_t memory_size() const { return memory_size_; }
 
  private:
-  const uint32_t credit_reserve_;
+  uint32_t credit_reserve_;
   std::map<uint64_t, Entry> entries_;
   uint64_t next_batch_id_ = 0;
   uint64_t next_batch_to_send_ = 0;

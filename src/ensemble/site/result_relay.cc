@@ -16,6 +16,9 @@ constexpr uint64_t kAdvanceCreditBudget = uint64_t{48} << 20;
 constexpr uint64_t kMaxAdvanceCredit = uint64_t{4} << 20;
 // Covers the round trip of a credit request on a wide-area link.
 constexpr uint32_t kCreditReserve = uint32_t{8} << 20;
+// A gateway gets one grant per round trip, which limits its rate. While the receiver holds few batches, the
+// gateways that send to it share this size instead.
+constexpr uint64_t kGatewayCreditBudget = uint64_t{48} << 20;
 constexpr uint64_t kReadAheadSize = uint64_t{8} << 20;
 // A batch that is acknowledged sooner never reaches the disk; its sender still has a copy.
 constexpr Duration kSpoolDelay = 2s;
@@ -150,7 +153,9 @@ void ResultRelay::SetReceiver(std::optional<Peer> receiver) {
 
 bool ResultRelay::HandleReceiverMessage(const Peer& receiver, const Message& message) {
   if (const auto* grant = std::get_if<CreditGrant>(&message)) {
-    if (receiver == receiver_) outbox_.AddCredit(grant->size);
+    if (receiver != receiver_) return true;
+    outbox_.AddCredit(grant->size);
+    outbox_.SetCreditReserve(std::max(grant->size, kCreditReserve));
     return true;
   }
   if (std::holds_alternative<CompressionFailure>(message)) {
@@ -238,6 +243,13 @@ void ResultRelay::ReadAhead() {
   }
 }
 
+uint32_t ResultRelay::ChooseGatewayCredit() const {
+  if (outbox_.memory_size() > kMemoryBudget / 4 || spool_size_limit_ < kMemoryBudget) return kCreditReserve;
+  const auto gateway_count = static_cast<uint64_t>(std::ranges::count_if(
+      senders_, [](const auto& entry) { return std::holds_alternative<GatewayId>(entry.first); }));
+  return std::clamp<uint64_t>(kGatewayCreditBudget / gateway_count, kCreditReserve, 4 * kCreditReserve);
+}
+
 void ResultRelay::GrantCredit() {
   // With an empty outbox a grant is always possible, so unused credit cannot block the site.
   while (!credit_requests_.empty() &&
@@ -253,6 +265,8 @@ void ResultRelay::GrantCredit() {
         size += std::min(kMaxAdvanceCredit, advance_budget / (senders_.size() + 64));
       sender->second.credit += size;
       worker_credit_ += size;
+    } else {
+      size = ChooseGatewayCredit();
     }
     environment_.Send(peer, TrafficClass::kControl, CreditGrant{size});
     if (outbox_.memory_size() + worker_credit_ >= kMemoryBudget) break;

@@ -65,6 +65,7 @@ class ResultRelay {
   void RemoveBatch(uint64_t batch_id, bool is_complete);
   BatchAcknowledgement* FindAcknowledgement(const HeldBatch& held, uint32_t size);
   RangeSet SelectRetained(const RangeSet& batch_ids) const;
+  uint32_t ChooseGatewayCredit() const;
   void GrantCredit();
   void ReadAhead();
 
