@@ -1,5 +1,7 @@
 """`metacomm preflight`."""
 
+import re
+
 import pytest
 from launcher_support import assign_ports
 
@@ -34,6 +36,22 @@ def test_report_has_each_site_and_a_projection(workspace, program):
     assert "link to x86: round trip" in report
     assert "projection for 1000000 units" in report
     assert "disk: 800.0 MB" in report
+
+
+def test_short_job_reports_the_bandwidth_and_what_a_precision_would_save(workspace):
+    table = workspace.write_file("members.csv", "gain\n" + "".join(f"{number + 1}\n" for number in range(20)))
+    model = workspace.write_file(
+        "model.awk",
+        'BEGIN { for (i = 1; i <= 5000; ++i) printf "%.17g\\n", 3 + sin(i / (100 + gain)) > "flow.txt" }',
+    )
+    sites = [{"name": "home", "workers": 0}, {"name": "far", "workers": 5000}]
+    links = [{"sites": ["home", "far"], "emulate": {"bandwidth": "4Mbit/s", "delay": "10ms"}}]
+    arguments = ["--table", table, "--output-array", "flow=flow.txt"]
+    arguments += ["--", "awk", "-v", "gain={gain}", "-f", model]
+    report = run_preflight(workspace, workspace.write_configuration(sites, links), *arguments)
+    rates = re.search(r"bandwidth: (\S+) Mbit/s to home, (\S+) Mbit/s from it", report).groups()
+    assert all(1 < float(rate) < 6 for rate in rates)
+    assert float(re.search(r"precision of 0.001 for flow would send (\S+) times fewer", report)[1]) > 2
 
 
 def test_site_with_other_results_and_site_that_fails_are_named(workspace):

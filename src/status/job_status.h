@@ -65,8 +65,11 @@ struct PeerLinkStatus {
   uint64_t sent_bytes = 0, received_bytes = 0;
   double sent_bytes_per_second = 0;
   std::optional<double> compression_ratio;  // Of the results that the site has sent to `peer`.
+  std::optional<double> outbound_bandwidth,
+      inbound_bandwidth;  // Bytes per second, in a trial of `preflight`.
   METACOMM_JSON_FIELDS(PeerLinkStatus, peer, is_up, is_detoured, round_trip_seconds, sent_bytes,
-                       received_bytes, sent_bytes_per_second, compression_ratio)
+                       received_bytes, sent_bytes_per_second, compression_ratio, outbound_bandwidth,
+                       inbound_bandwidth)
 };
 
 struct SiteStatus {

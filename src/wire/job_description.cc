@@ -87,6 +87,7 @@ std::string FormatJobDescription(const JobDescription& job) {
                                    {"max_attempts", job.max_attempts},
                                    {"spool_size_limit", job.spool_size_limit},
                                    {"compression", job.compression},
+                                   {"measures_links", job.measures_links},
                                    {"portable_bytes", job.has_portable_bytes},
                                    {"mpi_reissue", job.mpi_reissue},
                                    {"sites", job.sites},
@@ -112,6 +113,7 @@ JobDescription ParseJobDescription(std::string_view text) {
     document.at("max_attempts").get_to(job.max_attempts);
     document.at("spool_size_limit").get_to(job.spool_size_limit);
     document.at("compression").get_to(job.compression);
+    job.measures_links = document.value("measures_links", false);
     job.has_portable_bytes = document.value("portable_bytes", false);
     job.mpi_reissue = document.value("mpi_reissue", MpiReissueRules());
     document.at("sites").get_to(job.sites);

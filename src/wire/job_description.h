@@ -83,6 +83,7 @@ struct JobDescription {
   std::vector<SiteDescription> sites;
   std::vector<LinkDescription> links;
   std::vector<SocketAddress> replicas;
+  bool measures_links = false;  // Only in the trials of `preflight`.
   bool has_portable_bytes = false;
   MpiReissueRules mpi_reissue;
 

@@ -102,6 +102,10 @@ SiteStatus MasterStatus::BuildSiteStatus(size_t index, const LeaseScheduler& sch
     status.links.push_back({job.sites[link.peer].name, link.is_up, link.is_detoured,
                             ToSeconds(link.round_trip_time), link.sent_bytes, link.received_bytes,
                             static_cast<double>(link.sent_bytes_per_second)});
+    if (link.outbound_bandwidth > 0) {
+      status.links.back().outbound_bandwidth = static_cast<double>(link.outbound_bandwidth);
+      status.links.back().inbound_bandwidth = static_cast<double>(link.inbound_bandwidth);
+    }
     if (link.compression_percentage > 0)
       status.links.back().compression_ratio = static_cast<double>(link.compression_percentage) / 100;
   }

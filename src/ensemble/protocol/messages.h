@@ -28,18 +28,6 @@ struct Results {
   METACOMM_FIELDS(batch_id)
 };
 
-// Results, with `tail` from the codec.
-struct CompressedResults {
-  uint64_t batch_id = 0;
-  SharedBytes tail;
-  METACOMM_FIELDS(batch_id)
-};
-
-// The receiver could not decode a CompressedResults: the sender sends all its batches again as Results.
-struct CompressionFailure {
-  METACOMM_FIELDS()
-};
-
 struct CreditRequest {
   uint32_t size = 0;
   METACOMM_FIELDS(size)
@@ -163,8 +151,9 @@ struct LinkReport {
   uint64_t sent_bytes = 0, received_bytes = 0, sent_bytes_per_second = 0;
   uint64_t compression_percentage =
       0;  // The size of the results sent, relative to their compressed size; 0 if none.
+  uint64_t outbound_bandwidth = 0, inbound_bandwidth = 0;  // Bytes per second; 0 unless measured.
   METACOMM_FIELDS(peer, is_up, is_detoured, round_trip_time, sent_bytes, received_bytes,
-                  sent_bytes_per_second, compression_percentage)
+                  sent_bytes_per_second, compression_percentage, outbound_bandwidth, inbound_bandwidth)
 };
 
 // The state of a site at one time.
@@ -366,13 +355,12 @@ struct EnsembleEnd {
 };
 
 // The index of an alternative is its tag on the wire: append only.
-using Message =
-    std::variant<TypeDefinition, Results, CompressedResults, CreditRequest, CreditGrant, BatchAcknowledgement,
-                 CommitCheck, WorkerAttach, WorkerProgress, Assignment, UnitReturn, EnsembleDescription,
-                 SiteHello, SiteReport, WorkerStop, DirectiveRequest, Lease, SiteDirective, SessionRejection,
-                 SiteEnvelope, GatewayState, LeaseMirror, BacklogUpdate, EnsembleEnd, CompressionFailure,
-                 MasterCheck, MasterEpoch, AdmissionRequest, AdmissionVerdict, InputCopyRequest, InputCopy,
-                 SharedChunkRequest, SharedChunk>;
+using Message = std::variant<TypeDefinition, Results, CreditRequest, CreditGrant, BatchAcknowledgement,
+                             CommitCheck, WorkerAttach, WorkerProgress, Assignment, UnitReturn,
+                             EnsembleDescription, SiteHello, SiteReport, WorkerStop, DirectiveRequest, Lease,
+                             SiteDirective, SessionRejection, SiteEnvelope, GatewayState, LeaseMirror,
+                             BacklogUpdate, EnsembleEnd, MasterCheck, MasterEpoch, AdmissionRequest,
+                             AdmissionVerdict, InputCopyRequest, InputCopy, SharedChunkRequest, SharedChunk>;
 
 // The encoding is `header` followed by `tail`, which is not copied.
 struct EncodedMessage {

@@ -158,10 +158,6 @@ bool ResultRelay::HandleReceiverMessage(const Peer& receiver, const Message& mes
     outbox_.SetCreditReserve(std::max(grant->size, kCreditReserve));
     return true;
   }
-  if (std::holds_alternative<CompressionFailure>(message)) {
-    if (receiver == receiver_) SetReceiver(receiver);
-    return true;
-  }
   const auto* acknowledgement = std::get_if<BatchAcknowledgement>(&message);
   if (acknowledgement == nullptr) return false;
   if (receiver == receiver_ && acknowledgement->commit_point &&

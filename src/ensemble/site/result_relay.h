@@ -23,7 +23,7 @@ class ResultRelay {
 
   // Starts again with `receiver`: the master's connection or a portal.
   void SetReceiver(std::optional<Peer> receiver);
-  // Handles CreditGrant, BatchAcknowledgement and CompressionFailure. Returns false for another message.
+  // Handles CreditGrant and BatchAcknowledgement. Returns false for another message.
   bool HandleReceiverMessage(const Peer& receiver, const Message& message);
 
   void HandleSpoolWritten(const RangeSet& batch_ids);

@@ -14,7 +14,14 @@ namespace metacomm {
 class LinkLayer;
 
 // Selects the handlers that receive a gateway-to-gateway message.
-enum class Service : uint8_t { kEnsemble, kMembership, kLinkTotals, kCompression, kPacketCompression };
+enum class Service : uint8_t {
+  kEnsemble,
+  kMembership,
+  kLinkTotals,
+  kCompression,
+  kPacketCompression,
+  kLinkProbe
+};
 
 // The view of one gateway on the link to another site.
 struct LinkStatistics {

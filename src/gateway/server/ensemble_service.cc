@@ -5,6 +5,7 @@
 #include "ensemble/site/gateway_node.h"
 #include "ensemble/site/gateway_storage.h"
 #include "gateway/compression/compressed_streams.h"
+#include "gateway/server/link_probe.h"
 #include "gateway/server/link_totals.h"
 #include "liveness/running_clock.h"
 #include "transport/timer.h"
@@ -28,6 +29,7 @@ class EnsembleService::Implementation : private GatewayEnvironment {
         rank_server_(rank_server),
         clock_(kMaxClockStep, scheduler.GetTime()),
         link_totals_(scheduler, context, router),
+        link_probe_(scheduler, context, router),
         file_system_(disk.file_system),
         storage_(disk.file_system, context.data_directory, context.run.id),
         node_(context, *this, storage_.ReadState(), GetRunningTime()),
@@ -125,12 +127,16 @@ class EnsembleService::Implementation : private GatewayEnvironment {
   // The master's credit alone bounds the queue of its connection.
   bool CanSendBulk(const Peer& peer) override {
     const auto* gateway = std::get_if<GatewayId>(&peer);
-    return gateway == nullptr || streams_.CanSendBulk(*gateway);
+    return gateway == nullptr || (streams_.CanSendBulk(*gateway) && !link_probe_.IsMeasuring());
   }
 
   bool IsReachable(GatewayId gateway) override { return router_.IsReachable(gateway); }
 
-  std::vector<LinkReport> GetLinkReports() override { return link_totals_.GetReports(); }
+  std::vector<LinkReport> GetLinkReports() override {
+    std::vector<LinkReport> reports = link_totals_.GetReports();
+    link_probe_.AddBandwidth(reports);
+    return reports;
+  }
 
   void RunStorageTask(StorageTask task) override {
     submit_storage_task_([this, task = std::move(task)] {
@@ -181,6 +187,7 @@ class EnsembleService::Implementation : private GatewayEnvironment {
   RankServer& rank_server_;
   RunningClock clock_;
   LinkTotals link_totals_;
+  LinkProbe link_probe_;
   FileSystem& file_system_;
   GatewayStorage storage_;  // After construction, used only by storage tasks.
   GatewayNode node_;

@@ -78,6 +78,7 @@ struct Config {
   uint32_t max_attempts = 3;
   uint64_t spool_size_limit = uint64_t{16} << 30;
   bool compression = true;
+  bool measures_links = false;  // Set by `preflight`, not by the file.
   CommandLine notify_command;
   bool has_portable_bytes = false;
   MpiReissueRules mpi_reissue;

@@ -83,7 +83,8 @@ PreparedJob DescribeJob(const Config& config, uint64_t job_id, PortReservation& 
                                .unit_timeout = config.unit_timeout,
                                .max_attempts = config.max_attempts,
                                .spool_size_limit = config.spool_size_limit,
-                               .compression = config.compression}};
+                               .compression = config.compression,
+                               .measures_links = config.measures_links}};
   JobDescription& job = prepared.job;
   job.has_portable_bytes = config.has_portable_bytes;
   job.mpi_reissue = config.mpi_reissue;

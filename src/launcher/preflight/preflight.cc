@@ -19,6 +19,10 @@ namespace {
 
 // Once the first unit has an outcome, the remaining hosts and links get this long to connect.
 constexpr Duration kConnectionTimeout = 5s;
+// A remote site retains its results this long (LinkProbe), which does not count toward --wait.
+constexpr Duration kLinkMeasurementTime = 5s;
+// Limit the results from which the compression is estimated.
+constexpr size_t kMaxSampleCount = 200, kMaxSampleSize = size_t{16} << 20;
 
 // Keeps every gateway, but workers only at `trial_site`: one per listed host, or a single one.
 Config ReduceConfig(Config config, SiteIndex trial_site) {
@@ -27,28 +31,8 @@ Config ReduceConfig(Config config, SiteIndex trial_site) {
     site.worker_count = std::min<size_t>(site.worker_count, limit);
     site.slurm.node_count = 1;
   }
+  config.measures_links = true;
   return config;
-}
-
-// Calls `visit` for each scalar in order, and returns the bytes that follow the value.
-ByteView VisitScalars(const Type& type, ByteView packed, const std::string& path,
-                      const std::function<void(const std::string& path, const Type&, ByteView)>& visit) {
-  ByteReader reader(packed);
-  if (type.kind() == Type::Kind::kScalar) {
-    visit(path, type, reader.ReadRaw(type.size()));
-    return reader.remaining();
-  }
-  for (size_t index = 0; index < type.fields().size(); ++index) {
-    const std::string field_path = path + (path.empty() ? "" : ".") + type.GetFieldName(index);
-    packed = VisitScalars(*type.fields()[index].type, packed, field_path, visit);
-  }
-  if (type.kind() == Type::Kind::kRecord) return packed;
-  const uint64_t count =
-      type.kind() == Type::Kind::kArray ? type.element_count() : reader.ReadFixed<uint32_t>();
-  packed = reader.remaining();
-  for (uint64_t index = 0; index < count; ++index)
-    packed = VisitScalars(*type.element(), packed, path, visit);
-  return packed;
 }
 
 struct ResultDigest {
@@ -101,7 +85,7 @@ std::vector<std::string> FindConnectionProblems(const Config& config, SiteIndex 
   return problems;
 }
 
-void ReadFirstOutcome(const Path& directory, SiteTrial& trial) {
+void ReadFirstOutcomes(const Path& directory, bool is_remote, SiteTrial& trial) {
   ResultReader reader(directory);
   const LogState& state = reader.state();
   if (state.failed_units.Contains(0))
@@ -111,16 +95,26 @@ void ReadFirstOutcome(const Path& directory, SiteTrial& trial) {
   trial.result = result.bytes;
   trial.result_type = ParseType(state.types.at(result.type_id));
   trial.result_size = static_cast<double>(state.saved_size) / state.saved_units.size();
+  if (!is_remote) return;
+  std::vector<SharedBytes> sample;
+  size_t sample_size = 0;
+  state.saved_units.Intersect({0, kMaxSampleCount}).ForEach([&](uint64_t unit_id) {
+    if (sample_size >= kMaxSampleSize) return;
+    const StoredResult other = reader.ReadResult(unit_id);
+    if (other.type_id == result.type_id) sample_size += sample.emplace_back(other.bytes).size();
+  });
+  trial.compression = EstimateCompression(trial.result_type, sample);
 }
 
 // Returns nullopt if the user interrupted it.
 std::optional<SiteTrial> RunTrial(RunOptions options, SiteIndex site, Duration timeout) {
   const TemporaryDirectory directory;
   SiteTrial trial{.site = site};
+  const bool is_remote = site != options.config.master_site;
   options.config = ReduceConfig(options.config, site);
   options.output_directory = directory.path();
   options.is_temporary = true;
-  TimePoint deadline = GetMonotonicTime() + timeout;
+  TimePoint deadline = GetMonotonicTime() + timeout + (is_remote ? kLinkMeasurementTime : 0s);
   bool has_stopped = false;
   options.should_stop = [&](const JobStatus& status) {
     const TimePoint now = GetMonotonicTime();
@@ -143,7 +137,7 @@ std::optional<SiteTrial> RunTrial(RunOptions options, SiteIndex site, Duration t
     trial.problems.clear();
     if (exit_status != kExitSuccess && !message.empty()) trial.problems.push_back(message);
   }
-  if (trial.status.unit_count > 0) ReadFirstOutcome(directory.path(), trial);
+  if (trial.status.unit_count > 0) ReadFirstOutcomes(directory.path(), is_remote, trial);
   trial.unit_seconds = trial.status.sites[site].mean_unit_seconds;
   if (!trial.result_type && trial.problems.empty() && has_stopped) {
     trial.problems.push_back(
@@ -161,6 +155,10 @@ std::string FormatTrial(const Config& config, const SiteTrial& trial, const Site
     text += fmt::format("  link to {}: round trip {}{}\n", link.peer,
                         FormatDuration(FromSeconds(link.round_trip_seconds)),
                         link.is_detoured ? ", through another site" : "");
+    if (link.outbound_bandwidth && link.inbound_bandwidth) {
+      text += fmt::format("  bandwidth: {:.1f} Mbit/s to {}, {:.1f} Mbit/s from it\n",
+                          *link.outbound_bandwidth * 8e-6, link.peer, *link.inbound_bandwidth * 8e-6);
+    }
   }
   if (!trial.result_type) return text;
   const ResultDigest digest = DigestResult(trial);
@@ -185,15 +183,26 @@ std::string FormatTrial(const Config& config, const SiteTrial& trial, const Site
                                               fmt::join(fields, ", ")));
 }
 
-// Returns 0 unless the direct link to the master's site is emulated.
-double GetLinkBitRate(const Config& config, SiteIndex site) {
-  for (const LinkConfig& link : config.links) {
-    if (link.emulation &&
-        std::minmax(link.dialing_site, link.listening_site) == std::minmax(site, config.master_site)) {
-      return link.emulation->bits_per_second;
-    }
+// Returns the measured bytes per second towards the master's site, or 0.
+double GetLinkBandwidth(const SiteTrial& trial) {
+  for (const PeerLinkStatus& link : trial.status.sites.at(trial.site).links) {
+    if (link.outbound_bandwidth) return *link.outbound_bandwidth;
   }
   return 0;
+}
+
+std::string FormatSeconds(double seconds) {
+  return seconds < 1e9 ? FormatDuration(FromSeconds(seconds)) : "decades";
+}
+
+std::string FormatPrecisionAdvice(const CompressionEstimate& estimate, double seconds) {
+  std::vector<std::string> steps;
+  steps.reserve(estimate.precisions.size());
+  for (const auto& [name, step] : estimate.precisions)
+    steps.push_back(fmt::format("{:g} for {}", step, name));
+  return fmt::format(
+      "  a link is the limit; a declared precision of {} would send {:.1f} times fewer bytes, and take {}\n",
+      fmt::join(steps, ", "), estimate.ratio_with_precisions / estimate.ratio, FormatSeconds(seconds));
 }
 
 }  // namespace
@@ -201,28 +210,40 @@ double GetLinkBitRate(const Config& config, SiteIndex site) {
 std::string FormatProjection(const Config& config, const std::vector<SiteTrial>& trials) {
   std::string links;
   double total_rate = 0;
+  double total_rate_with_precisions = 0;
   double total_byte_rate = 0;
   uint64_t unit_count = 0;
+  const CompressionEstimate* limiting_estimate = nullptr;
   for (const SiteTrial& trial : trials) {
     if (trial.unit_seconds == 0 || trial.result_size == 0) continue;
     const SiteConfig& site = config.sites[trial.site];
-    double rate = site.worker_count / trial.unit_seconds;
+    const double computation_rate = site.worker_count / trial.unit_seconds;
+    double rate = computation_rate;
+    double rate_with_precisions = computation_rate;
     if (trial.site != config.master_site) {
-      const double bit_rate = 8 * rate * trial.result_size;
-      const double capacity = GetLinkBitRate(config, trial.site);
-      links += fmt::format("  link from {}: {:.2f} Mbit/s before compression", site.name, bit_rate / 1e6);
-      links += capacity == 0 ? "\n" : fmt::format(", {:.0f}% of its bandwidth\n", 100 * bit_rate / capacity);
-      if (capacity > 0) rate *= std::min(1.0, capacity / bit_rate);
+      const CompressionEstimate estimate = config.compression ? trial.compression : CompressionEstimate();
+      const double byte_rate = computation_rate * trial.result_size;
+      links += fmt::format("  link from {}: {:.2f} Mbit/s before compression, {:.2f} after", site.name,
+                           byte_rate * 8e-6, byte_rate / estimate.ratio * 8e-6);
+      if (const double bandwidth = GetLinkBandwidth(trial); bandwidth > 0) {
+        links += fmt::format(", {:.0f}% of its bandwidth", 100 * byte_rate / estimate.ratio / bandwidth);
+        rate *= std::min(1.0, bandwidth * estimate.ratio / byte_rate);
+        rate_with_precisions *= std::min(1.0, bandwidth * estimate.ratio_with_precisions / byte_rate);
+      }
+      links += "\n";
+      if (rate_with_precisions > rate) limiting_estimate = &trial.compression;
     }
     total_rate += rate;
+    total_rate_with_precisions += rate_with_precisions;
     total_byte_rate += rate * trial.result_size;
     unit_count = trial.status.unit_count;
   }
   if (total_rate == 0) return "";
+  if (limiting_estimate != nullptr)
+    links += FormatPrecisionAdvice(*limiting_estimate, unit_count / total_rate_with_precisions);
   const double seconds = unit_count / total_rate;
   return fmt::format("projection for {} units:\n  time: {} at {:.1f} units/s\n  disk: {} for the log{}\n{}",
-                     unit_count, seconds < 1e9 ? FormatDuration(FromSeconds(seconds)) : "decades", total_rate,
-                     FormatSize(seconds * total_byte_rate),
+                     unit_count, FormatSeconds(seconds), total_rate, FormatSize(seconds * total_byte_rate),
                      config.replica_count > 0 ? " and for each replica" : "", links);
 }
 

@@ -1,7 +1,7 @@
 // `metacomm preflight`: a short trial of a job at each site, in a temporary directory.
 #pragma once
 
-#include "datatype/type.h"
+#include "launcher/preflight/result_sample.h"
 #include "launcher/supervisor/run.h"
 
 namespace metacomm {
@@ -16,6 +16,7 @@ struct SiteTrial {
   SharedBytes result;
   double unit_seconds = 0;
   double result_size = 0;  // The mean, in bytes.
+  CompressionEstimate compression;
 };
 
 // Lists the projected run time, disk space and link use of the whole job, from the trials with a result.

@@ -1,0 +1,53 @@
+# Inputs, threads and MPI packets in the gateway's codec
+
+Only results went through the codec, on one thread per stream. Raven's rainfall crossed the link at 170 kB per member,
+and depth grids reached 53% of a 100 Mb/s link's limit.
+
+## Inputs
+
+| Option | Verdict |
+|---|---|
+| Compress at the master, and decode at the dispatcher | The master is the user's program, which links no zstd, and the state would have to follow each session. |
+| Code each `Lease` as one byte string | The text transform needs a whole file without binary bytes, and members' files would not line up. |
+| Cut the encoded message at its inputs and files, and code each part | Chosen. The decoder only concatenates, so a wrong cut costs bytes and never correctness. |
+
+A decoding failure of results was repaired by the relay, which sent all its batches again. Leases and chunks have no such
+step, short of a new session. The stream now retains each message until the decoder confirms it, which repairs all kinds
+alike and removed two messages from the ensemble protocol. The retained bytes are shared with their owners, and bounded
+by credit and the lease window.
+
+## Threads
+
+| Option | Verdict |
+|---|---|
+| Parallel planning inside one model | Keeps the ratio, but every result depends on the one before, and the decoder stays serial. Not built. |
+| N equal lanes, restarted when N changes | A short burst at the start would cost a short run its history. Not built. |
+| The first lane keeps its history, and further lanes of 16 MiB come and go | Chosen. A slow link never sees a second lane. |
+
+Memory for the further lanes is the part of the budget that the first lanes reserve for the failure of a sibling gateway.
+Only the receiver knows whether that is free, so its feedback grants the lanes.
+
+The encoder was not the only limit. A gateway got one grant of 8 MiB per round trip, which is 52 MB/s of results at
+160 ms, or 84% of the limit for two gateways before any other loss. A portal that holds few batches now shares 48 MiB
+among its senders, and a sender keeps as much in reserve as it was last granted.
+
+## MPI packets
+
+| Option | Verdict |
+|---|---|
+| Send bulk packets through the reliable stream | Prediction across packets, but a second reliable layer under the ranks' own, and no fair queueing between ranks. Not built. |
+| Compress while a model of the link's queue is not empty | A capacity estimate that is too low would then throttle the link for good. Not built. |
+| Code each packet alone, at the level whose measured time and size move the most data | Chosen. |
+
+One message of sparse floats at a delay of 40 ms, alternating, two runs each on a machine with a load of 50:
+
+| Link, message | Without | With |
+|---|---|---|
+| 20 Mb/s, 12 MB | 5.16 s, 5.15 s | 2.03 s, 2.18 s |
+| 200 Mb/s, 120 MB | 5.82 s, 5.53 s | 2.18 s, 1.93 s |
+
+## Measuring a link in preflight
+
+The rate controller knows the capacity only after the link has been full, and a trial has one worker. So a gateway sends
+filler in the class of messages, which takes no spare detour, and the receiver times it. The site's results wait meanwhile;
+otherwise a short job would end before the measurement.
