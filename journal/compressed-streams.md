@@ -31,6 +31,18 @@ The encoder was not the only limit. A gateway got one grant of 8 MiB per round t
 160 ms, or 84% of the limit for two gateways before any other loss. A portal that holds few batches now shares 48 MiB
 among its senders, and a sender keeps as much in reserve as it was last granted.
 
+Depth grids from one site at 80 ms, on 32 idle cores, alternating, three runs each. Lanes and credit were not measured
+apart.
+
+| Link | Before: results/s, ratio | After | A gateway's peak memory |
+|---|---|---|---|
+| 100 Mb/s | 4,806 to 5,004, 8.9 to 9.4 | 6,542 to 6,558, 10.4 | 214 MB, then 271 MB |
+| 1 Gb/s | 5,112 to 5,188, 5.3 | 10,924 to 11,044, 7.0 | 133 MB, then 327 MB |
+
+The old rate at 1 Gb/s is the credit's limit. The new one leaves the link 75% empty; the 32 workers that compute the grids
+share the cores with the codec, and we did not find out which limits it. On a host with a load of 130, the first version
+reached half the limit at 100 Mb/s: lanes gain nothing without free cores.
+
 ## MPI packets
 
 | Option | Verdict |
