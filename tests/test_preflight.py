@@ -46,7 +46,7 @@ def test_short_job_reports_the_bandwidth_and_what_a_precision_would_save(workspa
     )
     sites = [{"name": "home", "workers": 0}, {"name": "far", "workers": 5000}]
     links = [{"sites": ["home", "far"], "emulate": {"bandwidth": "4Mbit/s", "delay": "10ms"}}]
-    arguments = ["--table", table, "--output-array", "flow=flow.txt"]
+    arguments = ["--table", table, "--output-column", "flow=flow.txt,column=1"]
     arguments += ["--", "awk", "-v", "gain={gain}", "-f", model]
     report = run_preflight(workspace, workspace.write_configuration(sites, links), *arguments)
     rates = re.search(r"bandwidth: (\S+) Mbit/s to home, (\S+) Mbit/s from it", report).groups()

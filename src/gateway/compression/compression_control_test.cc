@@ -49,10 +49,17 @@ TEST(CompressionControlTest, LanesKeepTheRatioOnALinkThatOneCannotFill) {
   EXPECT_GT(MeasureThroughput(30e6, 1, 4), 0.97 * 30e6 * 4.5);
 }
 
+TEST(CompressionControlTest, SlowFirstBatchChangesNothing) {
+  CompressionControl control;
+  for (int step = 0; step < 40; ++step) control.AddSample({1, 0, 0, 0, 4}, TimePoint(10ms * step));
+  EXPECT_EQ(control.lane_count(), 1);
+  EXPECT_EQ(control.level(), CompressionLevel::kPrediction);
+}
+
 TEST(CompressionControlTest, FullLinkGetsOneLane) {
   CompressionControl control;
   for (int step = 0; step < 20; ++step)
-    control.AddSample({control.lane_count(), 0, 0, 0, 4}, TimePoint(10ms * step));
+    control.AddSample({control.lane_count(), 0, 0, 1e6, 4}, TimePoint(10ms * step));
   EXPECT_EQ(control.lane_count(), 4);
   for (int step = 20; step < 400; ++step)
     control.AddSample({0, 256 << 10, 0, 1e6, 4}, TimePoint(10ms * step));

@@ -9,6 +9,8 @@ namespace {
 
 constexpr std::array kLevels{CompressionLevel::kNone, CompressionLevel::kZstd,
                              CompressionLevel::kFastPrediction};
+// Enough for the models of one packet, but not for a lag filter per value.
+constexpr size_t kPacketHistorySize = size_t{512} << 10;
 // Each level codes one of this many packets, whatever its cost.
 constexpr uint64_t kSampleInterval = 64;
 constexpr double kSampleWeight = 0.25;
@@ -45,7 +47,7 @@ void PacketEncoder::CompressPacket(Packet& packet, double link_capacity) {
   ++packet_count_;
   if (index == 0) return;
   const double start_seconds = GetThreadSeconds();
-  Bytes frame = FileEncoder(0).Encode(packet.payload, kLevels[index]);
+  Bytes frame = FileEncoder(kPacketHistorySize).Encode(packet.payload, kLevels[index]);
   const auto size = static_cast<double>(packet.payload.size());
   Cost& cost = costs_[index];
   const double weight = cost.output_size == 0 ? 1 : kSampleWeight;
