@@ -7,13 +7,13 @@ what a serial loop would. Its pickle differs between processes, so the digests a
 from __future__ import annotations
 
 import ast
-import contextlib
 import ctypes
 import dataclasses
 import dis
 import enum
 import functools
 import hashlib
+import importlib
 import io
 import pickle
 import sys
@@ -39,7 +39,10 @@ import cloudpickle  # noqa: E402
 PICKLE_PROTOCOL = 5
 SCRIPT_MODULE_NAME = "__metacomm_main__"
 CACHED_FUNCTION_TYPE: Any = type(functools.cache(print))
+RANDOM_MODULE_NAMES = ("random", "numpy.random")
 RANDOM_GENERATOR_TYPES = {("numpy", "Generator"), ("numpy", "RandomState"), ("random", "Random")}
+# Code that uses one of these may reach any variable of a module.
+INTROSPECTION_NAMES = {"getattr", "vars", "globals", "eval", "__dict__"}
 IGNORED_CLASS_ATTRIBUTES = {
     "__dict__",
     "__weakref__",
@@ -83,13 +86,20 @@ class RandomGeneratorError(TypeError):
     """A function depends on the state of a random generator."""
 
 
-def refuse_random_generator(name: str, value: Any) -> None:
-    owner_type = type(getattr(value, "__self__", value))
-    if (owner_type.__module__.partition(".")[0], owner_type.__name__) in RANDOM_GENERATOR_TYPES:
-        raise RandomGeneratorError(
-            f"the function uses the random generator {name!r}, whose copies would give all workers the same "
-            "numbers; create one inside the function, with a seed from the table"
-        )
+def find_global_generator(value: Any) -> str | None:
+    """Returns the module whose functions draw from the generator `value`. Each worker has its own."""
+    for name in RANDOM_MODULE_NAMES:
+        if name in sys.modules and value is get_global_generator(name):
+            return name
+    return None
+
+
+def get_global_generator(module_name: str) -> Any:
+    return (
+        importlib.import_module(module_name).getrandbits.__self__
+        if module_name == "random"
+        else importlib.import_module(module_name).mtrand._rand
+    )
 
 
 @dataclasses.dataclass
@@ -116,6 +126,13 @@ class DigestPickler(cloudpickle.CloudPickler):
         return self.hash.hexdigest()
 
     def persistent_id(self, value: Any) -> Any:
+        if (str(type(value).__module__).partition(".")[0], type(value).__name__) in RANDOM_GENERATOR_TYPES:
+            if module_name := find_global_generator(value):
+                return module_name
+            raise RandomGeneratorError(
+                "the function depends on a random generator, whose copies would give all workers the same "
+                "numbers; create one inside the function, with a seed from the table"
+            )
         if isinstance(value, (set, frozenset)):
             return sorted(DigestPickler(self.references).compute_digest(item) for item in value)
         if isinstance(value, types.CodeType):
@@ -135,6 +152,7 @@ class DigestPickler(cloudpickle.CloudPickler):
         if not isinstance(value, (type, types.FunctionType)):
             # A compiled or cached function has state that is not part of its meaning.
             self.references.module_names.add(getattr(value, "__module__", None) or "")
+            self.references.used_names.add(str(getattr(value, "__name__", "")))
             wrapped = getattr(value, "__dict__", {}).get("__wrapped__")
             is_transparent = type(value) is CACHED_FUNCTION_TYPE or type(value).__module__.startswith(
                 "numba."
@@ -144,6 +162,7 @@ class DigestPickler(cloudpickle.CloudPickler):
             )
         if is_importable(value) or value.__module__ == "builtins":
             self.references.module_names.add(value.__module__)
+            self.references.used_names.update(value.__qualname__.split("."))
             return f"{value.__module__}.{value.__qualname__}"
         if id(value) in self.definition_indices:
             return self.definition_indices[id(value)]
@@ -151,9 +170,6 @@ class DigestPickler(cloudpickle.CloudPickler):
         if isinstance(value, type):
             names = sorted(vars(value).keys() - IGNORED_CLASS_ATTRIBUTES)
             return value.__name__, value.__bases__, [(name, vars(value)[name]) for name in names]
-        for name, cell in zip(value.__code__.co_freevars, value.__closure__ or (), strict=True):
-            with contextlib.suppress(ValueError):  # The cell is empty.
-                refuse_random_generator(name, cell.cell_contents)
         variables, module_names = find_names(value.__code__)
         self.references.module_names |= module_names
         for name in sorted(variables & value.__globals__.keys()):
@@ -166,8 +182,10 @@ class FunctionPickler(cloudpickle.CloudPickler):
         super().__init__(file, PICKLE_PROTOCOL)
         self.script_variables = script_variables
 
-    def persistent_id(self, value: Any) -> str | None:
-        return self.script_variables.get(id(value))
+    def persistent_id(self, value: Any) -> tuple[str, str] | None:
+        if type(value).__name__ in ("Random", "RandomState") and (name := find_global_generator(value)):
+            return "generator", name
+        return ("script", self.script_variables[id(value)]) if id(value) in self.script_variables else None
 
     def reducer_override(self, value: Any) -> Any:
         if type(value) is CACHED_FUNCTION_TYPE and not is_importable(value):
@@ -192,7 +210,8 @@ def list_module_variables(modules: ModuleSet, used_names: set[str]) -> Iterator[
             if is_definition and isinstance(value, type) and not issubclass(value, enum.Enum):
                 owners.append(value)
             is_descriptor = isinstance(owner, type) and hasattr(value, "__get__") and not callable(value)
-            if name in used_names and not (is_definition or is_descriptor or name.startswith("__")):
+            is_used = name in used_names or not used_names.isdisjoint(INTROSPECTION_NAMES)
+            if is_used and not (is_definition or is_descriptor or name.startswith("__")):
                 yield owner, name, value
 
 
@@ -213,31 +232,31 @@ class FunctionPacker:
 
     def add_variable(self, description: str, name: str, value: Any) -> bool:
         """Returns whether it can be pickled."""
-        refuse_random_generator(name, value)
         if isinstance(value, ctypes.CDLL) and Path(str(value._name)).is_file():
             self.digests[f"library {name}"] = compute_digest(
                 read_module_file(Path(value._name), "", self.cache)
             )
         try:
             digest = DigestPickler(self.references).compute_digest(value)
-        except RandomGeneratorError:
-            raise
+        except RandomGeneratorError as error:
+            raise RandomGeneratorError(f"{description}: {error}") from None
         except Exception:
             return False
         self.digests[description] = self.digests.get(description, "") + digest
         return True
 
     def follow_references(self) -> None:
-        references, visited_count = self.references, -1
-        while visited_count < len(self.visited_keys):
-            visited_count = len(self.visited_keys)
+        references, known_count = self.references, -1
+        while known_count < len(self.visited_keys) + len(references.used_names):
+            known_count = len(self.visited_keys) + len(references.used_names)
             for key, value in list(references.variables.items()):
                 if key not in self.visited_keys and not self.add_variable(f"global {key[1]}", key[1], value):
                     self.unpicklable_globals[key[1]] = value
                 self.visited_keys.add(key)
             self.modules = collect_modules(references.module_names, self.cache)
             for _, source in self.modules.sources.values():
-                references.used_names |= scan_source(source)[1]
+                for name, names in scan_source(source)[1].items():
+                    references.used_names |= names if name in references.used_names else set()
             for owner, name, value in list_module_variables(self.modules, references.used_names):
                 description = f"variable {owner.__name__}.{name}"
                 if (id(owner), name) not in self.visited_keys and self.add_variable(description, name, value):
@@ -305,6 +324,18 @@ def import_script(path: str, source: bytes) -> types.ModuleType:
     return module
 
 
+def assign_variable(owner: Any, name: str, value: Any) -> None:
+    """Also changes the imported container, to which a default argument or another variable may refer."""
+    imported = vars(owner).get(name)
+    if imported is not value and type(imported) is type(value):
+        if isinstance(imported, (dict, set)):
+            imported.clear()
+            imported.update(value)
+        elif isinstance(imported, list):
+            imported[:] = value
+    setattr(owner, name, value)
+
+
 def unpack_function(data: bytes) -> Callable[..., Any]:
     package: FunctionPackage = pickle.loads(data)
     if package.python_version not in (None, sys.version_info[:2]):
@@ -319,11 +350,17 @@ def unpack_function(data: bytes) -> Callable[..., Any]:
     install_modules(package.modules)
 
     class FunctionUnpickler(pickle.Unpickler):
-        def persistent_load(self, name: Any) -> Any:
+        def persistent_load(self, reference: Any) -> Any:
+            kind, name = reference
+            if kind == "generator":
+                return get_global_generator(name)
             assert package.script is not None
             return getattr(import_script(*package.script), name)
 
     function, assignments = FunctionUnpickler(io.BytesIO(package.pickled_function)).load()
     for owner, name, value in assignments:
-        setattr(owner, name, value)
+        assign_variable(owner, name, value)
+    # A module that seeds them at import would give every worker the same numbers.
+    for name in set(RANDOM_MODULE_NAMES) & sys.modules.keys():
+        sys.modules[name].seed()
     return function

@@ -41,17 +41,20 @@ def read_module_file(path: Path, module_name: str, cache: FileCache) -> bytes:
 
 
 @functools.cache
-def scan_source(source: bytes) -> tuple[frozenset[str], frozenset[str]]:
-    """Returns the modules that `source` imports, and the names and attributes that its functions use."""
+def scan_source(source: bytes) -> tuple[frozenset[str], dict[str, set[str]]]:
+    """Returns the modules that `source` imports, and the names that each of its definitions uses."""
     try:
         nodes = list(ast.walk(ast.parse(source)))
     except SyntaxError:  # Such a file of a package fails where it is imported, if it ever is.
-        return frozenset(), frozenset()
+        return frozenset(), {}
     modules = {alias.name for node in nodes if isinstance(node, ast.Import) for alias in node.names}
     modules |= {node.module or "" for node in nodes if isinstance(node, ast.ImportFrom) and not node.level}
-    functions = [node for node in nodes if isinstance(node, (ast.FunctionDef, ast.Lambda))]
-    uses = [node for function in functions for node in ast.walk(function)]
-    return frozenset(modules), frozenset(getattr(node, "id", getattr(node, "attr", "")) for node in uses)
+    uses: dict[str, set[str]] = {}
+    for definition in nodes:
+        if isinstance(definition, (ast.FunctionDef, ast.ClassDef)):
+            names = {getattr(node, "id", getattr(node, "attr", "")) for node in ast.walk(definition)}
+            uses.setdefault(definition.name, set()).update(names)
+    return frozenset(modules), uses
 
 
 @functools.cache

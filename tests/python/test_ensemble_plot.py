@@ -35,7 +35,11 @@ def test_page_plots_exceedance_and_bands_during_the_run(workspace, python):
         browser.get(url)
         caption = wait_for_caption("above 0.1 m")
         assert "20 saved of 21" in caption and "fast ones are saved first" in caption
-        assert browser.execute_script(READ_CELLS) == [247, 8, 128, 8]
+        cells = wait_until(
+            lambda: any(cells := browser.execute_script(READ_CELLS)) and cells,
+            description="the first drawing",
+        )
+        assert cells == [247, 8, 128, 8]
         threshold = browser.find_element(By.ID, "ensemble-threshold")
         threshold.clear()
         threshold.send_keys("0.7\n")

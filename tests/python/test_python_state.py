@@ -38,9 +38,8 @@ def test_reloaded_module_is_used(workspace, run_script):
 @pytest.mark.parametrize(
     ("definition", "expression", "expected_message"),
     [
-        ("generator = numpy.random.default_rng(1)", "generator.random()", "random generator 'generator'"),
-        ("from numpy.random import normal", "normal()", "random generator 'normal'"),
-        ("from random import random", "random()", "random generator 'random'"),
+        ("generator = numpy.random.default_rng(1)", "generator.random()", "global generator: the function"),
+        ("import random\ndraws = {'a': random.Random(1).random}", "draws['a']()", "a random generator"),
         ("import importlib", "importlib.import_module('helper').VALUE", "add `import helper`"),
     ],
 )
@@ -48,6 +47,44 @@ def test_state_that_cannot_travel_is_refused(workspace, run_script, definition, 
     workspace.write_file("helper.py", "VALUE = 1\n")
     script = f"{definition}\noutput = 'output'\ndef simulate(x):\n    return {expression}" + RUN
     assert expected_message in run_script(script, expected_status=1).stderr
+
+
+def test_each_worker_has_its_own_global_generators(workspace, run_script):
+    workspace.write_file("helper.py", "import numpy, random\nnumpy.random.seed(0)\nrandom.seed(0)\n")
+    run_script("""
+        import helper, scipy.stats
+        from numpy.random import normal
+        from random import random
+
+        distribution = scipy.stats.norm()
+
+        def simulate(index):
+            time.sleep(0.01 if helper else 0)
+            return {"numpy": normal(), "random": random(), "scipy": distribution.rvs()}
+
+        results = metacomm.map(simulate, {"index": range(100)}, output="output", workers=3)
+        assert [len(set(results[name][:])) for name in results] == [100] * 3
+    """)
+
+
+def test_only_the_module_variables_that_a_function_reaches_matter(workspace, run_script):
+    helper = """
+import time
+START_TIME, FACTORS = time.time(), {"k": 1}
+
+def get_age():
+    return time.time() - START_TIME
+
+def simulate(x, factors=FACTORS):
+    return x * factors["k"]
+"""
+    workspace.write_file("helper.py", helper)
+    script = "import helper\nhelper.FACTORS['k'] = 7\nsimulate, output = helper.simulate, 'output'" + RUN
+    assert [run_script(script).stdout for _ in range(2)] == ["[7, 14]\n"] * 2
+    script = (
+        "import helper\nhelper.A = 5\nsimulate, output = lambda x: x * getattr(helper, 'A'), 'other'" + RUN
+    )
+    assert run_script(script).stdout == "[5, 10]\n"
 
 
 def test_containers_keep_their_kind_and_order(run_script):

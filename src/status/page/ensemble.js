@@ -11,7 +11,7 @@ const [fieldInput, layerInput, thresholdInput] = section.querySelectorAll("selec
 const canvas = section.querySelector("canvas");
 const caption = section.querySelector("figcaption");
 let requestCount = 0;
-let timer;
+let timer, shownPlot, drawnWidth;
 
 const getColor = (name) => getComputedStyle(document.body).getPropertyValue(name);
 const formatNumber = (value) => value.toLocaleString("en-US", { maximumSignificantDigits: 4 });
@@ -109,7 +109,14 @@ function renderPlot({ fields, plot }) {
   layerInput.parentElement.hidden = plot.layer_count === 1;
   layerInput.max = plot.layer_count - 1;
   canvas.ariaLabel = caption.textContent = describePlot(plot);
-  (plot.exceedance ? drawMap : drawBands)(plot);
+  shownPlot = plot;
+  drawPlot();
+}
+
+// The page may still be hidden when the first plot arrives.
+function drawPlot() {
+  drawnWidth = canvas.parentElement.clientWidth;
+  if (shownPlot && drawnWidth > 0) (shownPlot.exceedance ? drawMap : drawBands)(shownPlot);
 }
 
 async function refreshPlot() {
@@ -129,4 +136,5 @@ async function refreshPlot() {
 
 fieldInput.addEventListener("change", () => (layerInput.value = 0));
 section.addEventListener("change", refreshPlot);
+new ResizeObserver(() => canvas.parentElement.clientWidth !== drawnWidth && requestAnimationFrame(drawPlot)).observe(canvas.parentElement);
 refreshPlot();
