@@ -85,3 +85,9 @@ all fragments share one model, whose search finds the same fragment of an earlie
 
 The slowest level uses 16. A grid of a few integer classes, whose rows recur in other members, gets 194 where xz gets
 2,180; the difference is 260 bytes per member, less than the protocol's own.
+
+## On the link
+
+The benchmark first scaled the link down until it was the limit for every data set. That lowered the ratios: at 1.4 Mb/s the
+codec reported 2.14 for depth.nc, but the link carried 1.90. A cold encoder that looks like the bottleneck was the first guess,
+and ignoring the first 0.8 s changed little; the extra bytes arise below the codec. At 20 Mb/s the same file gets 2.11.

@@ -7,6 +7,7 @@ ratios on 300 members; "best*" there is the best of SZ3, zfp and pcodec.
 """
 
 import argparse
+import functools
 import itertools
 import json
 import re
@@ -20,7 +21,7 @@ from .link_ratios import measure_link_ratio
 from .peer_ratios import measure_peers
 
 
-def measure_data_set(data_set: DataSet, options: Options) -> tuple[float, dict[str, float]]:
+def measure_data_set(data_set: DataSet, bandwidth: str, options: Options) -> tuple[float, dict[str, float]]:
     """Saves the peers' ratios in the corpus, since they take longest and do not change."""
     name = f"{data_set.group} {data_set.format_name()}"
     recorded = json.loads(Path(__file__).with_name("recorded_peers.json").read_text()).get(name, {})
@@ -29,7 +30,7 @@ def measure_data_set(data_set: DataSet, options: Options) -> tuple[float, dict[s
         path.parent.mkdir(exist_ok=True)
         path.write_text(json.dumps(measure_peers(data_set)))
     peers = json.loads(path.read_text()) | recorded
-    return measure_link_ratio(data_set, max(peers.values()), options), peers
+    return measure_link_ratio(data_set, bandwidth, options), peers
 
 
 def main() -> None:
@@ -38,6 +39,7 @@ def main() -> None:
     parser.add_argument(
         "--select", default="", help="a regular expression for the groups and names to measure"
     )
+    parser.add_argument("--bandwidth", default="20Mbit/s")
     parser.add_argument("--build-directory", type=Path, default=Path("build"))
     parser.add_argument("--scratch-directory", type=Path, default=Path("/tmp"))
     parser.add_argument(
@@ -50,8 +52,9 @@ def main() -> None:
         for data_set in list_data_sets(arguments.corpus.resolve())
         if re.search(arguments.select, f"{data_set.group} {data_set.format_name()}")
     ]
+    measure = functools.partial(measure_data_set, bandwidth=arguments.bandwidth, options=options)
     with ProcessPoolExecutor(arguments.jobs) as pool:
-        rows = zip(data_sets, pool.map(measure_data_set, data_sets, itertools.repeat(options)), strict=True)
+        rows = zip(data_sets, pool.map(measure, data_sets), strict=True)
         for group, group_rows in itertools.groupby(rows, lambda row: row[0].group):
             print(f"\n{group:40} metacomm  best peer        gain")
             gains = []

@@ -34,12 +34,6 @@ class DataSet:
     def list_members(self) -> list[Path]:
         return sorted(self.directory.glob("[0-9]*"), key=lambda path: int(path.name))
 
-    def measure_member_size(self) -> int:
-        member = self.list_members()[0]
-        if self.file_name:
-            return (member / self.file_name).stat().st_size
-        return sum(array.nbytes for array in self.read_arrays(member))
-
     def read_arrays(self, member: Path) -> list[numpy.ndarray]:
         model = self.directory.name.split("_")[0]
         if model == "raven":

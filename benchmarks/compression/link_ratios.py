@@ -13,9 +13,6 @@ from ..suite.record import BenchmarkError
 from ..suite.run_directory import create_run_directory
 from .corpus import DataSet
 
-# A gateway lowers its level while the link is not the limit, and members that only copy a file would outrun
-# any encoder. So the link is as slow as to take this long with the best peer, from 0.5 to 20 Mb/s.
-PEER_SECONDS = 30
 CONFIGURATION = """master_site = "home"
 site = [{ name = "home", workers = 0 }, { name = "far", workers = 2 }]
 link = [{ sites = ["home", "far"], emulate = { bandwidth = "BANDWIDTH", delay = "5ms" } }]
@@ -31,9 +28,7 @@ class TableRun:
         self._metacomm = metacomm
         self._directory = directory
 
-    def measure_ratio(self, peer_ratio: float) -> float:
-        size = len(self._members) * self._data_set.measure_member_size() / peer_ratio
-        bandwidth = f"{min(max(8e-3 * size / PEER_SECONDS, 500), 20_000):.0f}kbit/s"
+    def measure_ratio(self, bandwidth: str) -> float:
         (self._directory / "sites.toml").write_text(CONFIGURATION.replace("BANDWIDTH", bandwidth))
         (self._directory / "members.csv").write_text(
             "member\n" + "".join(f"{path.name}\n" for path in self._members)
@@ -118,6 +113,6 @@ class TableRun:
         return sum(array.nbytes for arrays in members for array in arrays)
 
 
-def measure_link_ratio(data_set: DataSet, peer_ratio: float, options: Options) -> float:
+def measure_link_ratio(data_set: DataSet, bandwidth: str, options: Options) -> float:
     with create_run_directory(options, "compression") as directory:
-        return TableRun(data_set, options.get_program("metacomm"), directory).measure_ratio(peer_ratio)
+        return TableRun(data_set, options.get_program("metacomm"), directory).measure_ratio(bandwidth)
