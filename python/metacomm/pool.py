@@ -218,6 +218,9 @@ class Pool:
                 )
             )
 
+        store_call(self._accepts_changes)
+        stamp = read_file_stamp(path)
+
         def check_stored_call() -> None:
             """A master that has taken over on another host replaces the file if its call differs."""
             nonlocal stamp
@@ -230,8 +233,6 @@ class Pool:
                 self._job.detach()
                 raise
 
-        store_call(self._accepts_changes)
-        stamp = read_file_stamp(path)
         self._is_interrupted = True
         try:
             self._wait_for_outcomes(first_unit_id, row_count, check_stored_call)
