@@ -160,6 +160,15 @@ std::optional<std::string> RoundToField(std::string_view cell, size_t width) {
   return std::nullopt;
 }
 
+LabelKind ClassifyLabel(std::string_view text) {
+  const size_t start = text.find_first_not_of(" +-.,\u2212");
+  if (start == std::string_view::npos) return LabelKind::kOther;
+  if (text[start] >= '0' && text[start] <= '9') return LabelKind::kNumber;
+  const bool has_letter =
+      std::ranges::any_of(text, [](unsigned char byte) { return std::isalpha(byte) != 0 || byte >= 0x80; });
+  return has_letter && !IsMissingValueMarker(text) ? LabelKind::kWord : LabelKind::kOther;
+}
+
 bool IsTotalsLabel(std::string_view text) {
   if (text.empty() || text[0] <= '9') return false;
   const std::string label = ToLowerCase(text.substr(0, text.size() - (text.ends_with(':') ? 1 : 0)));
@@ -167,8 +176,10 @@ bool IsTotalsLabel(std::string_view text) {
 }
 
 bool IsMissingValueMarker(std::string_view text) {
-  constexpr std::string_view kMarkers[] = {"nan",  "inf",     "infinity", "na",    "n/a",    "null",
-                                           "#n/a", "#div/0!", "#value!",  "#num!", "#name?", "#ref!"};
+  constexpr std::string_view kMarkers[] = {"nan", "inf", "infinity", "na", "n/a", "null", "#n/a"};
+  // Spreadsheets translate the name of an error, but keep its punctuation.
+  if (text.starts_with('#') && (text.ends_with('!') || text.ends_with('?')))
+    return text.find(' ') == std::string_view::npos;
   if (text.starts_with('-') || text.starts_with('+')) text.remove_prefix(1);
   return std::ranges::count(kMarkers, ToLowerCase(text)) > 0;
 }

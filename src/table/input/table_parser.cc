@@ -45,6 +45,7 @@ struct ColumnProfile {
   uint64_t text_count = 0;
   uint64_t bare_exponent_count = 0;  // Such as "1D2", which may be an identifier.
   std::optional<uint64_t> empty_row, missing_value_row, text_row;
+  std::optional<uint64_t> error_row;             // Text that starts with "#", such as "#NV".
   std::optional<uint64_t> point_row, comma_row;  // A number with only that decimal mark.
   std::optional<uint64_t> ambiguous_comma_row;   // Such as "1,234".
   std::optional<uint64_t> list_row;              // Such as "128,256" or "100 200".
@@ -74,6 +75,7 @@ class TableParser {
     CheckUnitsRow();
     CheckTotalsRow();
     CheckUsedColumns();
+    CheckSummaryRows();
     const char decimal_mark = ChooseDecimalMark();
     if (!format_.decimal_mark) CheckLists(decimal_mark);
     NormalizeCells(decimal_mark);
@@ -211,7 +213,11 @@ class TableParser {
     const bool fits_point = format_.decimal_mark != ',' && NormalizeNumber(cell, '.', buffer_);
     const bool fits_comma = format_.decimal_mark != '.' && NormalizeNumber(cell, ',', buffer_);
     if (!fits_point && !fits_comma) {
-      if (IsMissingValueMarker(cell)) return record_row(profile.missing_value_row);
+      // A spreadsheet shows "#####" for a number that is wider than its column.
+      if (IsMissingValueMarker(cell) ||
+          (cell.size() > 1 && cell.find_first_not_of('#') == std::string_view::npos))
+        return record_row(profile.missing_value_row);
+      if (cell.starts_with('#')) record_row(profile.error_row);
       // A number with the other decimal mark is reported by ChooseDecimalMark.
       if (format_.decimal_mark == ',' && NormalizeNumber(cell, '.', buffer_))
         return record_row(profile.point_row);
@@ -267,6 +273,22 @@ class TableParser {
     }
   }
 
+  // Final rows that start with words, below rows that all start with numbers, are a summary of those.
+  void CheckSummaryRows() const {
+    if (profiles_[0].is_declared_text) return;
+    const auto get_kind = [&](uint64_t row) { return ClassifyLabel(table_.members.GetCell(row, 0)); };
+    uint64_t summary_row = table_.members.row_count();
+    while (summary_row > 0 && get_kind(summary_row - 1) == LabelKind::kWord) --summary_row;
+    if (summary_row < 2 || summary_row == table_.members.row_count()) return;
+    for (uint64_t row = 0; row < summary_row; ++row) {
+      if (get_kind(row) != LabelKind::kNumber) return;
+    }
+    RefuseValue(
+        summary_row, 0,
+        "is a word below numbers, as in a row of totals; remove the row, or keep it with --text-column " +
+            QuoteText(table_.members.column_names()[0]));
+  }
+
   void CheckUsedColumns() {
     for (size_t column = 0; column < profiles_.size(); ++column) {
       const ColumnProfile& profile = profiles_[column];
@@ -275,6 +297,8 @@ class TableParser {
       if (profile.missing_value_row && (profile.number_count > 0 || profile.text_count == 0)) {
         RefuseValue(*profile.missing_value_row, column, "is not a finite number");
       }
+      if (profile.error_row && profile.number_count > 0)
+        RefuseValue(*profile.error_row, column, "is a spreadsheet error in a column of numbers");
       if (profile.text_row) CheckMixedColumn(column);
     }
   }

@@ -139,6 +139,20 @@ TEST(TableParserTest, RefusesTextThatHidesANumber) {
   EXPECT_EQ(ParseToText("a\n1\n2\n2b\n", {"a"}, {.text_columns = {"a"}}), "a|\n1|\n2|\n2b|");
 }
 
+TEST(TableParserTest, RefusesSpreadsheetErrorsOfAnyLanguage) {
+  for (const std::string cell : {"#WERT!", "#NOM?", "#NV", "#####"})
+    EXPECT_THAT(ParseToText("x,y\n1,2\n" + cell + ",4\n5,6\n", {"x"}),
+                HasSubstr("row 2, column 1 (x): '" + cell));
+  EXPECT_THAT(ParseToText("x,y\n1,2\n#WERT!,\n5,6\n", {"x"}), HasSubstr("'#WERT!'"));
+}
+
+TEST(TableParserTest, RefusesFinalWordsBelowNumbers) {
+  const char* contents = "x,y\n1,2\n3,4\nMean,3\nSD,1\n";
+  for (const char* used_name : {"x", "y"})
+    EXPECT_THAT(ParseToText(contents, {used_name}), HasSubstr("row 3, column 1 (x): 'Mean' is a word"));
+  EXPECT_EQ(ParseToText(contents, {"x"}, {.text_columns = {"x"}}), "x|y|\n1|2|\n3|4|\nMean|3|\nSD|1|");
+}
+
 TEST(TableParserTest, WarnsOfTextAmongNumbers) {
   EXPECT_THAT(ParseTable("a\n1\nauto\n2\n3\n", "t.csv", {}, {"a"}).warnings,
               testing::ElementsAre(HasSubstr("row 2, column 1 (a): 'auto' is not a number")));

@@ -143,10 +143,25 @@ class TextReading {
         throw InvalidOutput(fmt::format("has {} cells on line {}; expected {}", cells.size(),
                                         reader_.line_number(), *first_cell_count));
       }
-      if (!array_.elements.empty() && IsTotalsLabel(cells[0]) && !declaration_.allows_ragged_rows)
-        RefuseCell(cells[0],
-                   ", which marks a row of totals; omit it with footer=LINES, or keep it with ragged=yes");
       AppendCell(cells[*layout_.column_index]);
+      if (!declaration_.allows_ragged_rows) CheckRowLabel(cells[0]);
+    }
+  }
+
+  // A row that starts with a word, among rows that start with numbers, is a summary of them.
+  void CheckRowLabel(std::string_view cell) {
+    const LabelKind kind = ClassifyLabel(cell);
+    if (kind == LabelKind::kOther) return;
+    const bool is_first = !label_kind_;
+    if (is_first) label_kind_ = kind;
+    if (kind == LabelKind::kWord && !is_first && (label_kind_ != kind || IsTotalsLabel(cell))) {
+      RefuseCell(cell,
+                 ", which marks a row of totals; omit it with footer=LINES, or keep it with ragged=yes");
+    }
+    if (label_kind_ != kind) {
+      RefuseCell(
+          cell,
+          ", but an earlier row starts with a word; omit that with skip=LINES, or keep it with ragged=yes");
     }
   }
 
@@ -253,6 +268,7 @@ class TextReading {
   std::optional<char> decimal_mark_;
   CellReader reader_;
   TypedArray array_;
+  std::optional<LabelKind> label_kind_;  // Of the first row that starts with a number or a word.
   std::string buffer_;
 };
 

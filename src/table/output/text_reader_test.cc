@@ -72,6 +72,15 @@ TEST(TextReaderTest, NeitherAddsNorDropsARow) {
                   {"", "#DIV/0!,1.5\n2,3.5\n", "'#DIV/0!' on line 1"}});
 }
 
+TEST(TextReaderTest, RefusesWordAmongNumericRowLabels) {
+  ExpectValues({{",column=Q", "gauge Q\nElk 1.5\nFox 2.5\n", "1.5 2.5"},
+                {",column=Q,footer=1", "n Q\n1 1.5\nSum 1.5\n", "1.5"}});
+  ExpectProblems({{",column=Q", "n Q\n1 1.5\n2 2.5\nSum 4.0\n", "'Sum' on line 4"},
+                  {",column=Q", "day Q\n2020-01-01 1.5\nMittel 1.5\n2020-02-01 2\n", "'Mittel' on line 3"},
+                  {",column=Q", "n Q\nMean 2\n1 1.5\n2 2.5\n", "an earlier row starts with a word"},
+                  {"", "#WERT!,1.5\n2,3.5\n", "'#WERT!' on line 1"}});
+}
+
 TEST(TextReaderTest, CommaHasOneMeaning) {
   ExpectValues({{",column=2", "01.01.2020\t2,5\n02.01.2020\t3,125\n", "2.5 3.125"},
                 {",column=q", "t;q\n1;1.200,5\n", "1200.5"},
