@@ -77,11 +77,11 @@ void ApplyFailure(const Record& record, LogState& state, IndexBuilder& index) {
 
 void ApplyGeneration(const Record& record, LogState& state) {
   const auto generation = Deserialize<GenerationRecord>(record.body);
+  const bool is_retry = generation.request_id > state.generations.GetRequestId();
   state.generations.AddGeneration(generation, record.position, state.saved_units, state.failed_units);
   const uint64_t saved_count = state.saved_units.size();
   state.saved_units.Erase(generation.discarded_units);
   state.failed_units.Erase(generation.discarded_units);
-  state.inputs.ForgetUnits(generation.discarded_units);
   if (state.saved_units.size() < saved_count) {
     state.saved_size = state.saved_size / saved_count * state.saved_units.size();
     const double kept_share =
@@ -97,6 +97,9 @@ void ApplyGeneration(const Record& record, LogState& state) {
     state.job->round_ends.resize(generation.round_count);
     state.job->unit_count = state.job->round_ends.back();
   }
+  // A retried unit must get the same input again, unless its round is planned again.
+  state.inputs.ForgetUnits(is_retry && state.job ? RangeSet(state.job->unit_count, INT64_MAX)
+                                                 : generation.discarded_units);
 }
 
 void ApplyInputs(const Record& record, LogState& state) {
