@@ -249,3 +249,39 @@ def test_worker_restarts_with_its_pinned_script_while_its_site_is_cut_off(worksp
     workspace.run_metacomm("testbed", "heal", "output", "remote")
     job.wait_for_exit()
     assert export_column(job, "argument") == [1] * UNIT_COUNT
+
+
+def test_retry_does_not_accept_changed_inputs(workspace):
+    probe = Probe(workspace, "input")
+    probe.run()
+    workspace.run_metacomm("retry", "output", "--units", f"0-{UNIT_COUNT - 2}")
+    probe.change(2)
+    assert DIFFERENCES["input"] in probe.run(expected_status=2).read_output()
+    job = probe.run("--accept-changes")
+    assert export_column(job, "input") == export_column(job, "revision") == [2] * (UNIT_COUNT - 1) + [1]
+
+
+def test_finished_job_is_refused_after_a_rebuild_of_its_plugin(workspace):
+    probe = Probe(workspace, "plugin")
+    probe.run()
+    probe.run()
+    probe.change(2)
+    assert DIFFERENCES["plugin"] in probe.run(expected_status=2).read_output()
+    assert probe.run("--accept-changes").get_status()["revision"] == 2
+
+
+@pytest.mark.parametrize(
+    ("part", "file_name"), [("version", "model"), ("plugin", "libversion.so"), ("wrapper", "wrapper")]
+)
+def test_reattach_is_refused_after_a_rebuild(workspace, part, file_name):
+    probe = Probe(workspace, part)
+    job = probe.start_held()
+    job.process.kill()
+    job.process.wait()
+    probe.change(2)
+    assert f"/{file_name}. Restore that" in probe.run(expected_status=2).read_output()
+    probe.change(1)
+    job = probe.start()
+    probe.release()
+    job.wait_for_exit()
+    assert export_column(job, probe.get_column()) == [1] * UNIT_COUNT

@@ -168,6 +168,17 @@ std::vector<std::string> CodePin::PrepareCommand(std::vector<std::string>& comma
   return variables;
 }
 
+std::vector<fs::path> CodePin::ListChangedOriginals() const {
+  std::vector<fs::path> originals;
+  const fs::path root = directory_ / kCopiesDirectory;
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry(root, error), end; entry != end; entry.increment(error)) {
+    const fs::path original = "/" / entry->path().lexically_relative(root);
+    if (IsRegularFile(original) && !HasSameContents(original, entry->path())) originals.push_back(original);
+  }
+  return originals;
+}
+
 uint32_t CodePin::ReadRevision() const {
   uint32_t revision = 0;
   if (!directory_.empty()) std::ifstream(directory_ / kRevisionFile) >> revision;

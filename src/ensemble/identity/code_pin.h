@@ -46,6 +46,9 @@ class CodePin {
   std::vector<std::string> PrepareCommand(std::vector<std::string>& command,
                                           const std::filesystem::path& working_directory) const;
 
+  // Returns the originals that exist and differ from their copies.
+  std::vector<std::filesystem::path> ListChangedOriginals() const;
+
   // The revision in which the master admitted the pinned code, or 0.
   uint32_t ReadRevision() const;
   void WriteRevision(uint32_t revision) const;

@@ -17,6 +17,9 @@ namespace fs = std::filesystem;
 
 // Precedes the name of an installed Python package in a path.
 constexpr std::string_view kPackagesMarker = "-packages/";
+// The component "location NAME\nPATH" says where the file of component NAME was. Its value is empty, so
+// another path is no difference.
+constexpr const char* kLocationPrefix = "location ";
 
 Duration ConvertTime(const timespec& time) { return time.tv_sec * 1s + time.tv_nsec * 1ns; }
 
@@ -87,6 +90,17 @@ bool IsMappedFileDeleted(const fs::path& path) {
 
 }  // namespace
 
+std::vector<std::string> ListChangedFiles(const Fingerprint& recorded, const Fingerprint& loaded) {
+  Fingerprint current;
+  for (const auto& [key, value] : recorded) {
+    if (!key.starts_with(kLocationPrefix)) continue;
+    const size_t name_begin = std::string_view(kLocationPrefix).size(), name_end = key.find('\n');
+    const std::string name = key.substr(name_begin, name_end - name_begin), path = key.substr(name_end + 1);
+    if (!loaded.contains(name) && access(path.c_str(), R_OK) == 0) current[name] = ComputeFileDigest(path);
+  }
+  return ListDifferences(recorded, current);
+}
+
 void RestartProcess(const std::string& reason) {
   LogMessage("restarting, because " + reason);
   std::fflush(nullptr);
@@ -104,6 +118,10 @@ void ProcessCode::AddFile(const std::string& name, const fs::path& path) {
       text.find(kPackagesMarker) == std::string::npos &&
       (interpreter_prefix_.empty() || !text.starts_with(interpreter_prefix_))) {
     files_to_pin_.push_back(path);
+    std::error_code error;
+    const fs::path relative_path = path.lexically_relative(fs::current_path(error));
+    const bool is_below = !relative_path.empty() && *relative_path.begin() != "..";
+    fingerprint_[kLocationPrefix + name + '\n' + (is_below ? relative_path : path).string()] = "";
   }
 }
 

@@ -35,6 +35,10 @@ class ProcessCode {
   uint64_t library_load_count_ = 0;
 };
 
+// Reads the user's own files that another process has `recorded` and `loaded` lacks, and returns a phrase for
+// each that differs. A file that this host does not have is skipped.
+std::vector<std::string> ListChangedFiles(const Fingerprint& recorded, const Fingerprint& loaded);
+
 // Exits, and has the agent start this process again at once.
 [[noreturn]] void RestartProcess(const std::string& reason);
 

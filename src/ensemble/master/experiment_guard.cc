@@ -34,6 +34,14 @@ ExperimentGuard::ExperimentGuard(const ProcessContext& context, const EnsembleDe
   }
   const LogState& state = log.state();
   std::vector<std::string> differences = revisions_.ListMasterDifferences(fingerprint);
+  // A finished job admits no worker, so its first master compares the code that only units have loaded.
+  if (const auto site = state.fingerprints.find(context.job.sites[context.job.master_site].name);
+      site != state.fingerprints.end() && site->second.revision == state.generations.GetRevision() &&
+      state.job && state.saved_units.size() + state.failed_units.size() >= state.job->unit_count &&
+      code.pin().ReadRevision() == 0) {
+    for (std::string& difference : ListChangedFiles(site->second.components, fingerprint))
+      differences.push_back(std::move(difference));
+  }
   const JobRecord job = ReconcileJob(state.job, ensemble, differences);
   if (!differences.empty()) {
     if (!revisions_.accepts_master_changes())

@@ -1,11 +1,14 @@
 #include "launcher/supervisor/run.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/checksum.h"
 #include "base/quantity.h"
+#include "ensemble/identity/code_pin.h"
 #include "launcher/agent/agent_daemon.h"
 #include "launcher/config/job_directory.h"
 #include "launcher/config/layout.h"
@@ -35,6 +38,21 @@ uint64_t ComputeProgramChecksum(const RunOptions& options) {
 bool IsExtension(const std::optional<LaunchPlan>& live_plan, const RunOptions& options) {
   return live_plan && live_plan->program_checksum == ComputeProgramChecksum(options) &&
          live_plan->config_text != options.config.text && !options.accepts_changes;
+}
+
+// A running job keeps its code, so its results would not be those of the files that the command names now.
+void CheckPinnedCode(const Path& directory, const LaunchPlan& plan) {
+  std::set<std::string> changed_paths;
+  std::error_code is_missing;
+  for (const auto& entry : std::filesystem::directory_iterator(
+           directory / kCodeDirectory / std::to_string(plan.session), is_missing)) {
+    for (const Path& path : CodePin(entry.path()).ListChangedOriginals()) changed_paths.insert(path);
+  }
+  if (changed_paths.empty()) return;
+  throw Error(ErrorCode::kInvalidArgument,
+              fmt::format("this run differs from the job that is running in {0} in: {1}. Restore that to "
+                          "reattach, or end the job with `metacomm cancel {0}` and add --accept-changes",
+                          directory.string(), fmt::join(changed_paths, "; ")));
 }
 
 LaunchPlan PrepareLaunch(RunOptions options, PortReservation& reservation) {
@@ -104,6 +122,7 @@ class Launcher {
       PrepareLaunch(options_, reservation_);
       if (!options_.should_stop) ForwardStandardInput(directory_);
     }
+    if (live_plan) CheckPinnedCode(directory_, *live_plan);
     console_.emplace(directory_, options_.should_stop ? ConsoleLevel::kSilent
                                  : options_.is_quiet  ? ConsoleLevel::kOutput
                                                       : ConsoleLevel::kProgress);
