@@ -1,4 +1,4 @@
-"""Measures the links between gateways: rate, delay of small messages and recovery (docs/internals/gateways.md)."""
+"""Measures the links between gateways: rate, delay of small messages and recovery."""
 
 import argparse
 import os

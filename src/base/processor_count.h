@@ -2,12 +2,12 @@
 
 #include <sched.h>
 
-#include <cstddef>
+#include <cstdint>
 
 namespace metacomm {
 
 // The processors on which this thread may run.
-inline size_t CountUsableProcessors() {
+inline uint32_t GetProcessorCount() {
   cpu_set_t processors;
   return sched_getaffinity(0, sizeof processors, &processors) == 0 ? CPU_COUNT(&processors) : 1;
 }

@@ -1,5 +1,6 @@
 #include "launcher/supervisor/run.h"
 
+#include "base/processor_count.h"
 #include "base/quantity.h"
 #include "cli/command.h"
 #include "cli/manual_options.h"

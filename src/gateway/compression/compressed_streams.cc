@@ -24,7 +24,7 @@ CompressedStreams::CompressedStreams(EventScheduler& scheduler, const ProcessCon
       context_(context),
       router_(router),
       callbacks_(std::move(callbacks)),
-      core_count_(CountUsableProcessors()) {
+      core_count_(GetProcessorCount()) {
   Router::Handlers handlers;
   handlers.on_message = [this](GatewayId gateway, TrafficClass traffic_class, const SharedBytes& message) {
     if (traffic_class == TrafficClass::kBulk) return HandleRecord(gateway, message);

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "base/processor_count.h"
 #include "base/thread_variables.h"
 #include "ensemble/identity/code_pin.h"
 #include "launcher/agent/restart_policy.h"

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <poll.h>
-#include <sched.h>
 #include <sys/resource.h>
 
 #include <sstream>
@@ -95,11 +94,6 @@ uint64_t GenerateRandomNumber() {
   uint64_t value = 0;
   FillRandomBytes({reinterpret_cast<uint8_t*>(&value), sizeof value});
   return value;
-}
-
-uint32_t GetProcessorCount() {
-  cpu_set_t processors;
-  return sched_getaffinity(0, sizeof processors, &processors) == 0 ? CPU_COUNT(&processors) : 1;
 }
 
 void RaiseDescriptorLimit() {

@@ -54,8 +54,6 @@ Path GetInstallationPrefix();
 uint64_t GetUnixMicroseconds();
 // From the system's cryptographic generator.
 uint64_t GenerateRandomNumber();
-// The number of processors that this process may run on.
-uint32_t GetProcessorCount();
 // Raises the soft limit to the hard limit, for this process and its children.
 void RaiseDescriptorLimit();
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/processor_count.h"
 #include "launcher/config/job_directory.h"
 
 namespace metacomm {
