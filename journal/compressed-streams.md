@@ -16,6 +16,16 @@ step, short of a new session. The stream now retains each message until the deco
 alike and removed two messages from the ensemble protocol. The retained bytes are shared with their owners, and bounded
 by credit and the lease window.
 
+Raven with its own rainfall per member, on a link of 8 Mb/s, against a master-worker with `zstd -19` for each file:
+
+| Codec | Link bytes per member, out and back | Against the peer (60 kB, 178 kB) |
+|---|---|---|
+| Before the file transforms; 100 members at 10 Mb/s | 25 kB, 195 kB | Not comparable: the peer lacked processor time |
+| With them; 400 members, three runs | 10 kB, 56 to 58 kB | 2.81x, 2.89x, 3.06x |
+
+The codec alone needs 51 kB for the two outputs, so the rest is the link's framing and two gateways with half of the
+history each. The start costs about 2 s of the 25.
+
 ## Threads
 
 | Option | Verdict |
@@ -42,6 +52,10 @@ apart.
 The old rate at 1 Gb/s is the credit's limit. The new one leaves the link 75% empty; the 32 workers that compute the grids
 share the cores with the codec, and we did not find out which limits it. On a host with a load of 130, the first version
 reached half the limit at 100 Mb/s: lanes gain nothing without free cores.
+
+A stream ignores up to five periods of an empty link before that link has ever been full. We added this for a loss of ratio
+at the start that turned out to be the link's framing, and kept it as a precaution; its gain is not measured. The table
+above predates it.
 
 ## MPI packets
 
