@@ -227,3 +227,18 @@ def test_thread_count(workspace, site_settings, environment, expected):
     job = run_table(workspace, "x\n1\n", "sh", "-c", script, configuration=configuration)
     assert list_column(job, "stdout") == [expected + "\n"]
     assert "identical" in workspace.run_metacomm("rerun", "output", 0).stderr
+
+
+@pytest.mark.parametrize("output_path", ["model/flow.txt", "model/*.txt"])
+def test_old_output_in_an_input_directory_is_not_saved(workspace, output_path):
+    workspace.write_file("model0/flow.txt", "42\n")
+    options = ["--input", "model{unit_id}:model", "--output-column", f"flow={output_path}"]
+    job = run_table(workspace, "x\n1\n", "true", options=options, expected_status=1)
+    assert list_column(job, "status") == ["failed"]
+
+
+def test_input_file_can_be_updated_in_place(workspace):
+    workspace.write_file("state0", "41\n")
+    options = ["--input", "state{unit_id}:state", "--output-column", "state,shape=scalar"]
+    job = run_table(workspace, "x\n1\n", "sed", "-i", "s/1/2/", "state", options=options)
+    assert list_column(job, "state") == ["42"]

@@ -47,8 +47,14 @@ MemberStager::CommandLine MemberStager::StageMember(uint64_t unit_id, std::span<
     scratch.AddContents(file.target, AsBytes(file_templates_[index].Render(unit_id, cells)),
                         file.is_executable);
   }
-  for (const MemberInput::File& file : input.files)
-    scratch.AddContents(file.target, file.contents, file.is_executable);
+  for (const MemberInput::File& file : input.files) {
+    // A file that --input names itself may be an output too, which the model updates in place.
+    if (std::ranges::count(definition_.member_inputs, file.target, &MemberInputOption::target) > 0) {
+      scratch.AddContents(file.target, file.contents, file.is_executable);
+    } else {
+      scratch.AddDirectoryEntry(file.target, file.contents, file.is_executable);
+    }
+  }
   const std::string executable_target = std::filesystem::path(files.executable).lexically_normal();
   for (const auto* common_files : {&definition_.shared_inputs, &files.staged}) {
     for (const InputFile& file : *common_files) {

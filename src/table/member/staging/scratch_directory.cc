@@ -69,6 +69,12 @@ void ScratchDirectory::AddContents(const std::string& target, ByteView contents,
   if (ClaimTarget(target)) WriteNewFile(path_ + '/' + target, contents, is_executable);
 }
 
+void ScratchDirectory::AddDirectoryEntry(const std::string& target, ByteView contents, bool is_executable) {
+  if (IsReserved(target) || !ClaimTarget(target)) return;
+  WriteNewFile(path_ + '/' + target, contents, is_executable);
+  RecordOutputMatch(target);
+}
+
 bool ScratchDirectory::AddCopy(const std::string& target, const std::string& source_path) {
   if (IsReserved(target) || !ClaimTarget(target)) return false;
   CopyToNewFile(OpenForReading(source_path), path_ + '/' + target, access(source_path.c_str(), X_OK) == 0);

@@ -20,6 +20,8 @@ class ScratchDirectory {
   void ReserveOutput(const std::string& target);
   void AddDirectory(const std::string& target);
   void AddContents(const std::string& target, ByteView contents, bool is_executable);
+  // Like AddContents, for a file of a directory that may hold old outputs.
+  void AddDirectoryEntry(const std::string& target, ByteView contents, bool is_executable);
   // Returns whether it has added the file.
   bool AddCopy(const std::string& target, const std::string& source_path);
   // A large file is a link to the cache's copy, until some member modifies that. `file` must outlive this
