@@ -4,7 +4,7 @@ import signal
 
 import psutil
 import pytest
-from harness import wait_until
+from harness import SOURCE_DIRECTORY, wait_until
 from simulated_hosts import HOSTS, SimulatedHosts
 
 TABLE = {"task_tags": [1], "result_tags": [2, 3]}
@@ -174,3 +174,23 @@ def test_preflight_proposes_a_table_or_says_why_not(workspace, compile_program, 
         "preflight", "--workers", 2, "--", program, "generations", *form.split()
     ).stdout
     assert expected_text in output
+
+
+def test_restarted_worker_keeps_its_library_after_a_rebuild(workspace):
+    # Each process appends the version that it has loaded.
+    for version, name in [(1, "libversion.so"), (2, "rebuilt.so")]:
+        body = f'FILE* file = fopen("versions", "a"); fputs("{version}", file); fclose(file);'
+        workspace.write_file(
+            "version.c",
+            f"#include <stdio.h>\n__attribute__((constructor)) void log_version(void) {{ {body} }}\n",
+        )
+        workspace.run_command("cc", "-shared", "-fPIC", "version.c", "-o", name)
+    link_options = ["-Wl,--no-as-needed", "-L.", "-lversion", f"-Wl,-rpath,{workspace.directory}"]
+    source = SOURCE_DIRECTORY / "tests/programs/mpi/master_worker.c"
+    workspace.run_command("mpicc.metacomm", source, "-o", "model", *link_options)
+    # A rank rebuilds the library after it has ended, and thus before its restart.
+    script = '#!/bin/sh\n./model "$@"\nstatus=$?\nmv rebuilt.so libversion.so 2>/dev/null\nexit $status\n'
+    workspace.write_file("wrapper", script, 0o755)
+    configuration = workspace.write_three_site_configuration(mpi_reissue=TABLE)
+    workspace.start_job("./wrapper", "task:13:1", configuration=configuration).wait_for_exit(0)
+    assert (workspace.directory / "versions").read_text() == "1" * 8

@@ -77,6 +77,17 @@ std::vector<std::string> ListLibraries() {
   return paths;
 }
 
+bool IsModelLibrary(const fs::path& path) {
+  return !IsSystemPath(path) && !path.filename().native().starts_with("libmetacomm");
+}
+
+// Installed software is large, and nobody edits it in place.
+bool IsUserFile(const fs::path& path) {
+  struct stat status{};
+  return stat(path.c_str(), &status) == 0 && status.st_uid == geteuid() &&
+         path.native().find(kPackagesMarker) == std::string::npos;
+}
+
 // Whether the process has mapped a file with the name of `path` that has since been replaced.
 bool IsMappedFileDeleted(const fs::path& path) {
   std::error_code error;
@@ -101,6 +112,14 @@ std::vector<std::string> ListChangedFiles(const Fingerprint& recorded, const Fin
   return ListDifferences(recorded, current);
 }
 
+void PinLoadedLibraries() {
+  const CodePin pin(GetCodeDirectory());
+  for (const std::string& library : ListLibraries()) {
+    const fs::path path = fs::absolute(library).lexically_normal();
+    if (IsModelLibrary(path) && IsUserFile(path)) pin.PinFile(path);
+  }
+}
+
 void RestartProcess(const std::string& reason) {
   LogMessage("restarting, because " + reason);
   std::fflush(nullptr);
@@ -111,12 +130,7 @@ void RestartProcess(const std::string& reason) {
 void ProcessCode::AddFile(const std::string& name, const fs::path& path) {
   if (fingerprint_.contains(name)) return;
   fingerprint_[name] = ComputeFileDigest(path);
-  // Installed software is large, and nobody edits it in place.
-  struct stat status{};
-  const std::string& text = path.native();
-  if (stat(text.c_str(), &status) == 0 && status.st_uid == geteuid() &&
-      text.find(kPackagesMarker) == std::string::npos &&
-      (interpreter_prefix_.empty() || !text.starts_with(interpreter_prefix_))) {
+  if (IsUserFile(path) && (interpreter_prefix_.empty() || !path.native().starts_with(interpreter_prefix_))) {
     files_to_pin_.push_back(path);
     std::error_code error;
     const fs::path relative_path = path.lexically_relative(fs::current_path(error));
@@ -156,7 +170,7 @@ void ProcessCode::AddCommand() {
 void ProcessCode::AddLibraries() {
   for (const std::string& library : ListLibraries()) {
     const fs::path path = fs::absolute(library).lexically_normal();
-    if (IsSystemPath(path) || path.filename().native().starts_with("libmetacomm")) continue;
+    if (!IsModelLibrary(path)) continue;
     const size_t marker = path.native().rfind(kPackagesMarker);
     const std::string name =
         "library " + (marker == std::string::npos ? path.filename().string()

@@ -39,6 +39,9 @@ class ProcessCode {
 // each that differs. A file that this host does not have is skipped.
 std::vector<std::string> ListChangedFiles(const Fingerprint& recorded, const Fingerprint& loaded);
 
+// For a process without a fingerprint that may be restarted: copies the user's own libraries.
+void PinLoadedLibraries();
+
 // Exits, and has the agent start this process again at once.
 [[noreturn]] void RestartProcess(const std::string& reason);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdio>
 
+#include "ensemble/identity/process_code.h"
 #include "wire/process_record.h"
 
 namespace metacomm::mpi {
@@ -28,7 +29,10 @@ Engine::Engine(const ProcessContext& process, const std::atomic<bool>& is_tolera
       messenger_(process_, *this) {
   Lock lock = AcquireLock();
   messenger_.Start();
-  if (process_.job.mpi_reissue.is_enabled()) StartReissue(lock);
+  if (process_.job.mpi_reissue.is_enabled()) {
+    PinLoadedLibraries();
+    StartReissue(lock);
+  }
 }
 
 Engine::~Engine() = default;
