@@ -22,6 +22,7 @@ Raven with its own rainfall per member, on a link of 8 Mb/s, against a master-wo
 |---|---|---|
 | Before the file transforms; 100 members at 10 Mb/s | 25 kB, 195 kB | Not comparable: the peer lacked processor time |
 | With them; 400 members, three runs | 10 kB, 56 to 58 kB | 2.81x, 2.89x, 3.06x |
+| With them; 1,000 members at 20 Mb/s, one run at a load of 70 | 11 kB, 60 kB | 2.75x |
 
 The codec alone needs 51 kB for the two outputs, so the rest is the link's framing and two gateways with half of the
 history each. The start costs about 2 s of the 25.
