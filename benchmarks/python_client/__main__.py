@@ -30,6 +30,10 @@ SCHEDULER_PORT = 8786
 MEMBER_COUNTS = {"landlab": 600, "anuga": 1200, "trivial": 1_000_000}
 # Dask would take minutes for as many trivial calls as metacomm needs to reach its rate.
 DASK_TRIVIAL_COUNT = 20_000
+DASK_SETTINGS = {
+    "DASK_DISTRIBUTED__WORKER__PROFILE__ENABLED": "False",
+    "DASK_DISTRIBUTED__SCHEDULER__WORKER_SATURATION": "inf",
+}
 
 
 def get_function(scenario: str, directory: Path) -> Callable[[int], Any]:
@@ -140,6 +144,7 @@ def compare_systems(arguments: argparse.Namespace, directory: Path) -> None:
         for system in list(rates) * arguments.repeat:
             request = pickle.dumps((system, arguments, directory, prefixes))
             command = [*prefixes["x86"], sys.executable, "-m", str(__package__), "--client"]
+            initial_link_bytes = sum(network.read_link_bytes().values())
             seconds, fields = pickle.loads(subprocess.check_output(command, input=request))
             count = arguments.members if system == "metacomm" else min(arguments.members, DASK_TRIVIAL_COUNT)
             if any(
@@ -147,8 +152,11 @@ def compare_systems(arguments: argparse.Namespace, directory: Path) -> None:
             ):
                 sys.exit(f"{system} returned wrong results")
             rates[system].append(count / seconds)
+            link_bytes = sum(network.read_link_bytes().values()) - initial_link_bytes
             print(
-                f"{system}: {count} results in {seconds:.2f} s, {count / seconds:,.1f} per second", flush=True
+                f"{system}: {count} results in {seconds:.2f} s, {count / seconds:,.1f} per second, "
+                f"{link_bytes / 1e6:.1f} MB on all links",
+                flush=True,
             )
     print(f"ratio of the medians: {numpy.median(rates['metacomm']) / numpy.median(rates['dask']):.2f}")
 
@@ -167,7 +175,7 @@ def main() -> None:
     parser.add_argument("--directory", type=Path, help="keeps the ANUGA members between calls")
     arguments = parser.parse_args()
     arguments.members = arguments.members or MEMBER_COUNTS[arguments.scenario]
-    os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
+    os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1", **DASK_SETTINGS)
     with tempfile.TemporaryDirectory() as path:
         compare_systems(arguments, Path(arguments.directory or path).absolute())
 

@@ -3,10 +3,11 @@
 Usage: PYTHON -m benchmarks.python_client.summarize DIRECTORY [--members N] [--side N] [--repeat N]
 
 The defaults write 20 GB of float32 depth grids to DIRECTORY, and as much again for the export and for the
-temporary copy. PYTHON needs the wheel, xarray, netCDF4 and dask.
+temporary copy. PYTHON needs the wheel, xarray, netCDF4, dask and distributed.
 """
 
 import argparse
+import logging
 import os
 import subprocess
 import sys
@@ -20,6 +21,7 @@ import xarray
 QUANTILES = [0.05, 0.5, 0.95]
 THRESHOLD = 0.1
 CHUNK_SIZE = 256 << 20
+SCHEDULERS = ["threads", "processes"]
 
 
 def make_depth(index: int, side: int) -> dict[str, numpy.ndarray]:
@@ -30,7 +32,7 @@ def make_depth(index: int, side: int) -> dict[str, numpy.ndarray]:
     return {"depth": depth.clip(0)}
 
 
-def summarize_with_xarray(path: Path, output_path: Path) -> None:
+def summarize_with_xarray(path: Path, output_path: Path, scheduler: str) -> None:
     """Quantiles need all members of a cell in one chunk. skipna=False avoids the far slower nanquantile."""
     depth = xarray.open_dataset(path, mask_and_scale=False)["depth"]
     row_count = max(CHUNK_SIZE // depth[:, 0].nbytes, 1)
@@ -45,7 +47,14 @@ def summarize_with_xarray(path: Path, output_path: Path) -> None:
         "depth_quantile": depth.quantile(QUANTILES, **options),  # type: ignore[arg-type]
         "depth_exceedance": (depth > THRESHOLD).mean("realization"),
     }
-    xarray.Dataset(statistics).compute().to_netcdf(output_path)
+    if scheduler == "threads":
+        xarray.Dataset(statistics).compute().to_netcdf(output_path)
+        return
+    from distributed import Client
+
+    # Threads share one lock on the HDF5 library; processes read in parallel.
+    with Client(threads_per_worker=1, memory_limit=0, dashboard_address=None, silence_logs=logging.CRITICAL):
+        xarray.Dataset(statistics).compute().to_netcdf(output_path)
 
 
 def time_command(name: str, command: list[object]) -> None:
@@ -63,13 +72,14 @@ def main() -> None:
     parser.add_argument("--members", type=int, default=50_000)
     parser.add_argument("--side", type=int, default=316)
     parser.add_argument("--repeat", type=int, default=3)
-    parser.add_argument("--run-xarray", action="store_true", help=argparse.SUPPRESS)
+    parser.add_argument("--schedulers", nargs="+", choices=SCHEDULERS, default=SCHEDULERS, help="of Dask")
+    parser.add_argument("--run-xarray", choices=SCHEDULERS, help=argparse.SUPPRESS)
     arguments = parser.parse_args()
     run, export, summary, peer = (
         arguments.directory / name for name in ("run", "run.nc", "summary.nc", "peer.nc")
     )
     if arguments.run_xarray:
-        return summarize_with_xarray(export, peer)
+        return summarize_with_xarray(export, peer, arguments.run_xarray)
     metacomm.map(make_depth, {"index": range(arguments.members)}, shared={"side": arguments.side}, output=run)
     command: list[object] = [sys.executable, "-m", "metacomm"]
     if not export.exists():
@@ -77,7 +87,9 @@ def main() -> None:
     options = ["--field", "depth", "--quantiles", "5,50,95", "--exceedance", THRESHOLD, "--output", summary]
     for _ in range(arguments.repeat):
         time_command("metacomm", [*command, "summarize", run, *options])
-        time_command("xarray", [sys.executable, __file__, arguments.directory, "--run-xarray"])
+        for scheduler in arguments.schedulers:
+            peer_command = [sys.executable, __file__, arguments.directory, "--run-xarray", scheduler]
+            time_command(f"xarray with {scheduler}", peer_command)
     actual = xarray.load_dataset(summary)
     for name, expected in xarray.load_dataset(peer).items():
         numpy.testing.assert_allclose(
