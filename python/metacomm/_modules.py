@@ -17,6 +17,8 @@ from typing import Any
 
 EXTENSION_SUFFIX = ".so"
 RUNTIME_MODULE_NAMES = ("metacomm", "cloudpickle")
+# The first call of get_path imports a module, so SourceFinder.find_spec must not be its caller.
+STANDARD_LIBRARY_DIRECTORY = sysconfig.get_path("stdlib")
 # By path: the __spec__ of the module, which a reload replaces, and the contents.
 FileCache = dict[Path, tuple[Any, bytes]]
 
@@ -62,7 +64,7 @@ def find_installed_version(name: str, location: Path) -> str | None:
     """Returns None for a module of the user's, and an empty string if the version is not known."""
     if metadata := sorted(location.parent.glob(f"{name.lower()}-*.dist-info")):
         return metadata[-1].stem
-    is_system = location.is_relative_to(sysconfig.get_path("stdlib"))
+    is_system = location.is_relative_to(STANDARD_LIBRARY_DIRECTORY)
     return "" if is_system or {"site-packages", "dist-packages"} & set(location.parts) else None
 
 

@@ -116,3 +116,14 @@ def test_retry_of_a_finished_call_takes_effect(workspace, run_script):
     workspace.write_file("offset", "100")
     workspace.run_metacomm("retry", "output", "--units", 1, "--yes")
     assert run_script(script).stdout == "[11, 102] [111, 202]\n"
+
+
+def test_source_finder_imports_nothing(workspace, python):
+    """An import inside find_spec calls it again; with Python 3.13, that made `import numpy` fail."""
+    program = (
+        "import sys, metacomm._modules\n"
+        "names = set(sys.modules)\n"
+        "metacomm._modules.source_finder.find_spec('colorsys')\n"
+        "print(sorted(set(sys.modules) - names))\n"
+    )
+    assert workspace.run_command(python, "-c", program).stdout == "[]\n"
