@@ -41,6 +41,13 @@ million units a second against release 0.1.0 (medians of 3, scale 0.5; that buil
 inlined loop for inputs of equal size it is 26.1 against 26.5 (medians of 5; both range over about 25%). `tiny` stayed
 at 118,000 a second.
 
+Holding each lease until its commit costs no more than the runs vary. Alternating runs on 32 idle cores, in units a second:
+
+| Scenario | Release 0.1.0 | Commit b3229a6 | Medians |
+|---|---|---|---|
+| `dispatch --scale 0.5`, millions | 26.1, 24.1, 24.8 | 23.9, 23.2, 27.1 | -3.5% |
+| `tiny --scale 0.2`, thousands | 112.6, 112.3, 113.1 | 108.7, 116.5, 116.3 | +3.3% |
+
 Checking every input before the first lease could take hours with bulky inputs, and a crash may cost minutes. Hence a
 sample of one second, and the rest in the background.
 

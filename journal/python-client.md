@@ -49,3 +49,17 @@ because it needs a newer one under the same name. Both libraries now link it sta
 A reader of its own would have repeated the export's rules for fill values, coordinates and unlike ABIs. Instead the
 export writes to an interface, and `to_xarray` records its definitions and calls its conversions on demand. A test
 compares the two datasets.
+
+## Against Dask
+
+1,200 replayed ANUGA members on 32 idle cores, at commit b3229a6, in the order of the runs:
+
+| | Seconds | MB on the links |
+|---|---|---|
+| metacomm | 11.78, 11.74, 11.86 | 44.3, 44.4, 44.3 |
+| Dask | 23.36, 23.26, 24.80 | 95.6 each |
+
+Dask used 82% of the two links' capacity, start-up included, so further tuning of its windows can gain little.
+
+What failed: with Python 3.13 no unit that imported NumPy ran. The import hook called `sysconfig.get_path`, whose first
+call imports a module and so entered the hook again. Python 3.11 and 3.12 tolerate that, so the tests passed.
