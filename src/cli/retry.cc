@@ -5,7 +5,7 @@
 #include <iostream>
 
 #include "cli/command.h"
-#include "ensemble/master/retry_request.h"
+#include "ensemble/master/generations/retry_request.h"
 #include "export/selection.h"
 #include "launcher/supervisor/control.h"
 

@@ -2,7 +2,7 @@
 // relays and the log only count bytes, so a job with gigabytes of data or days of work takes milliseconds.
 #pragma once
 
-#include "ensemble/master/lease_scheduler.h"
+#include "ensemble/master/leases/lease_scheduler.h"
 #include "job_shape.h"
 #include "testing/simulated_process.h"
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "bindings/python/stored_call.h"
-#include "ensemble/master/retry_request.h"
+#include "ensemble/master/generations/retry_request.h"
 #include "result_log/reader/result_reader.h"
 
 namespace metacomm::python {

@@ -3,10 +3,10 @@
 #include <deque>
 
 #include "ensemble/ensemble.h"
-#include "ensemble/master/input_audit.h"
+#include "ensemble/master/generations/input_audit.h"
+#include "ensemble/master/generations/retry_request.h"
+#include "ensemble/master/generations/revision_keeper.h"
 #include "ensemble/master/master_node.h"
-#include "ensemble/master/retry_request.h"
-#include "ensemble/master/revision_keeper.h"
 
 namespace metacomm {
 

@@ -5,7 +5,7 @@
 #include <deque>
 
 #include "ensemble/ensemble.h"
-#include "ensemble/master/lease_scheduler.h"
+#include "ensemble/master/leases/lease_scheduler.h"
 #include "result_log/reader/result_reader.h"
 
 namespace metacomm {

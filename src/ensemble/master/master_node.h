@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "ensemble/master/lease_scheduler.h"
+#include "ensemble/master/leases/lease_scheduler.h"
 #include "result_log/replication/result_log.h"
 
 namespace metacomm {

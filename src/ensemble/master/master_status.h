@@ -1,8 +1,8 @@
 // The two files through which the master and the commands communicate (docs/status.md).
 #pragma once
 
+#include "ensemble/master/generations/retry_request.h"
 #include "ensemble/master/master_node.h"
-#include "ensemble/master/retry_request.h"
 #include "status/job_status.h"
 #include "status/rate_window.h"
 

@@ -4,7 +4,7 @@
 
 #include <functional>
 
-#include "ensemble/master/retry_request.h"
+#include "ensemble/master/generations/retry_request.h"
 #include "launcher/config/host.h"
 
 namespace metacomm {

@@ -1,4 +1,4 @@
-#include "ensemble/master/site_forecast.h"
+#include "ensemble/master/leases/site_forecast.h"
 
 #include <cmath>
 

@@ -1,4 +1,4 @@
-#include "ensemble/master/lease_planner.h"
+#include "ensemble/master/leases/lease_planner.h"
 
 #include <cmath>
 

@@ -1,4 +1,4 @@
-#include "ensemble/master/lease_scheduler.h"
+#include "ensemble/master/leases/lease_scheduler.h"
 
 #include <fmt/format.h>
 

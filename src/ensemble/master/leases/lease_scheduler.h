@@ -1,7 +1,7 @@
 #pragma once
 
-#include "ensemble/master/attempt_tracker.h"
-#include "ensemble/master/lease_planner.h"
+#include "ensemble/master/leases/attempt_tracker.h"
+#include "ensemble/master/leases/lease_planner.h"
 
 namespace metacomm {
 

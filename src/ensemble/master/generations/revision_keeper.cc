@@ -1,4 +1,4 @@
-#include "ensemble/master/revision_keeper.h"
+#include "ensemble/master/generations/revision_keeper.h"
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ensemble/master/site_record.h"
+#include "ensemble/master/leases/site_record.h"
 
 namespace metacomm {
 

@@ -1,4 +1,4 @@
-#include "ensemble/master/retry_request.h"
+#include "ensemble/master/generations/retry_request.h"
 
 #include <algorithm>
 

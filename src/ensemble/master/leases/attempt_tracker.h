@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ensemble/master/site_record.h"
+#include "ensemble/master/leases/site_record.h"
 #include "result_log/storage/log_state.h"
 
 namespace metacomm {

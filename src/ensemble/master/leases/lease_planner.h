@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ensemble/master/site_forecast.h"
+#include "ensemble/master/leases/site_forecast.h"
 
 namespace metacomm {
 

@@ -1,4 +1,4 @@
-#include "ensemble/master/attempt_tracker.h"
+#include "ensemble/master/leases/attempt_tracker.h"
 
 namespace metacomm {
 namespace {

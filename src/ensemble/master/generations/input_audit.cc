@@ -1,4 +1,4 @@
-#include "ensemble/master/input_audit.h"
+#include "ensemble/master/generations/input_audit.h"
 
 #include <algorithm>
 
