@@ -115,16 +115,50 @@ def test_status_says_that_the_holders_cannot_read_an_input_file(workspace):
     ]
 
 
-def test_empty_directory_adopts_a_run_that_has_ended(workspace, program):
+def finish_job(workspace, program):
     hold_path = hold_unit(workspace)
     hosts = start_job(workspace, program)
     hold_path.unlink()
     hosts.get_job(ORIGIN).wait_for_exit()
     wait_until(lambda: not workspace.find_live_processes())
-    start_count = count_starts(workspace, 7)
+    return hosts
+
+
+def adopt_run(hosts):
     hosts.kill_host(ORIGIN, loses_disk=True)
     hosts.options = ["--adopt"]
     job = hosts.start()
     job.wait_for_exit()
     assert len(job.export_rows()) == UNIT_COUNT
+
+
+def test_empty_directory_adopts_a_run_that_has_ended(workspace, program):
+    hosts = finish_job(workspace, program)
+    start_count = count_starts(workspace, 7)
+    adopt_run(hosts)
     assert count_starts(workspace, 7) == start_count
+
+
+def test_retry_of_a_stopped_job_outlives_the_output_directory(workspace, program):
+    hosts = finish_job(workspace, program)
+    start_count = count_starts(workspace, 7)
+    assert COPY_WARNING not in run_steering_command(hosts, "retry", "--units", 7).stderr
+    adopt_run(hosts)
+    assert count_starts(workspace, 7) > start_count
+
+
+def test_retry_of_a_stopped_job_warns_if_no_replica_answers(workspace, program):
+    hosts = finish_job(workspace, program)
+    for host in HOSTS:
+        hosts.freeze_host(host)
+    assert COPY_WARNING in run_steering_command(hosts, "retry", "--units", 7).stderr
+
+
+def test_replica_of_a_stopped_job_refuses_steering_commands(workspace, program):
+    hosts = finish_job(workspace, program)
+    controls = read_replica_controls(hosts)
+    [directory] = hosts.get_disk(HOSTS[-1]).rglob("holders/*")
+    for command, *arguments in (["retry", "--units", 7], ["pause"], ["exclude", "n1"], ["recover"]):
+        completed = workspace.run_metacomm(command, directory, *arguments, expected_status=2)
+        assert "a replica's copy of a job that is not running" in completed.stderr
+    assert read_replica_controls(hosts) == controls

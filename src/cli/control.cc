@@ -22,8 +22,7 @@ std::shared_ptr<std::string> AddDirectoryOption(CLI::App& command) {
 
 CommandAction DefineChange(CLI::App& command, std::function<void(Json&)> change, const char* confirmation) {
   return [directory = AddDirectoryOption(command), change = std::move(change), confirmation] {
-    UpdateControl(*directory, change);
-    WaitForControlCopies(*directory);
+    SubmitControlEdit(*directory, change);
     std::puts(confirmation);
     return 0;
   };
@@ -101,7 +100,7 @@ CommandAction DefineExclude(CLI::App& command) {
   command.add_flag("--undo", arguments->is_undone, "Use these hosts again");
   return [directory, arguments] {
     std::set<std::string> hosts;
-    UpdateControl(*directory, [&](Json& control) {
+    SubmitControlEdit(*directory, [&](Json& control) {
       hosts = control["excluded_hosts"].get<std::set<std::string>>();
       for (const std::string& pattern : arguments->patterns) {
         for (const std::string& host : ExpandHostPattern(pattern)) {
@@ -111,7 +110,6 @@ CommandAction DefineExclude(CLI::App& command) {
       }
       control["excluded_hosts"] = hosts;
     });
-    WaitForControlCopies(*directory);
     fmt::print("Excluded hosts: {}\n", hosts.empty() ? "none" : fmt::to_string(fmt::join(hosts, ", ")));
     return 0;
   };

@@ -5,6 +5,7 @@
 #include "launcher/ownership/rejoin.h"
 #include "launcher/slurm/allocation_task.h"
 #include "launcher/supervisor/supervisor.h"
+#include "launcher/takeover/control_copies.h"
 #include "result_log/replication/stored_runs.h"
 
 namespace metacomm {
@@ -51,6 +52,17 @@ CommandAction DefineLiveJobFiles(CLI::App& command) {
   };
 }
 
+CommandAction DefineMergeControl(CLI::App& command) {
+  const auto site_directory = std::make_shared<Path>();
+  const auto run_id = std::make_shared<uint64_t>();
+  command.group("");
+  command.add_option("site_directory", *site_directory)->required();
+  command.add_option("run_id", *run_id)->required();
+  return [site_directory, run_id] {
+    return MergeControlIntoHolders(*site_directory, *run_id, Json::parse(stdin)) ? 0 : 1;
+  };
+}
+
 CommandAction DefineSupervisor(CLI::App& command) {
   const auto directory = std::make_shared<std::string>();
   command.group("");
@@ -77,6 +89,8 @@ const CommandRegistration kStoredRuns("stored-runs", "List the runs that have re
 const CommandRegistration kLiveJobFiles("live-job-files",
                                         "Print the job directory of a run that has a replica on this host",
                                         DefineLiveJobFiles);
+const CommandRegistration kMergeControl("merge-control", "Store a control.json in the replicas on this host",
+                                        DefineMergeControl);
 const CommandRegistration kSupervisor("supervisor", "Supervise the agents of a run", DefineSupervisor);
 
 }  // namespace

@@ -63,8 +63,9 @@ int RunRetry(RetryArguments arguments) {
     std::puts("No unit is retried.");
     return 0;
   }
-  AddRetryRequest(arguments.directory, request, state.generations.GetRequestId());
-  WaitForControlCopies(arguments.directory);
+  SubmitControlEdit(arguments.directory, [&](Json& control) {
+    AddRetryRequest(control, request, state.generations.GetRequestId());
+  });
   fmt::print(
       "{} saved and {} failed units will run again: now if the job is running, otherwise when it is "
       "resumed.\n",

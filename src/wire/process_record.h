@@ -68,6 +68,9 @@ class ProcessRecord {
   void SetOriginPresent(bool is_present) { page_[kOriginPresentOffset] = is_present ? 1 : 0; }
   bool IsOriginPresent() const { return page_[kOriginPresentOffset] != 0; }
   std::optional<uint32_t> GetMasterIndex() const { return LoadIndex(kMasterIndexOffset); }
+  // The number of other holders whose control.json the agent has merged into that of this holder.
+  void SetMergedControlCount(uint8_t count) { page_[kMergedControlCountOffset] = count; }
+  uint8_t GetMergedControlCount() const { return page_[kMergedControlCountOffset]; }
 
   // Agent side. Creates a zeroed page, and stores in `descriptor` the file that the rank must inherit.
   explicit ProcessRecord(FileDescriptor& descriptor);
@@ -99,6 +102,7 @@ class ProcessRecord {
     kMasterIndexOffset,
     kOriginPresentOffset,
     kMemorySelectorOffset,  // Which of the two copies at kMemoryOffset is valid.
+    kMergedControlCountOffset,
     kMemoryOffset = 24,
     kSize = kMemoryOffset + 2 * kMemorySize
   };

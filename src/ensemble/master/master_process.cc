@@ -24,6 +24,8 @@ namespace metacomm {
 namespace {
 
 constexpr Duration kStatusInterval = 200ms;
+// Expires only if the holders' agents cannot connect to each other, as behind a firewall.
+constexpr Duration kControlMergeTimeout = 10s;
 
 class MasterProcess : private MasterEnvironment {
  public:
@@ -85,6 +87,7 @@ class MasterProcess : private MasterEnvironment {
                            {on_commit, [](const Error& error) { throw error; },
                             [this](const std::string& cause) { ReportOpeningWait(cause); }},
                            control_.accepts_loss);
+    if (log_->state().job) AdoptControlOfFollowers();
     EnsembleDescription description = DescribeEnsemble(ensemble_);
     guard_.emplace(context_, ensemble_, description, *log_, control_.acceptance_id);
     DiscardDependentOutcomes(*log_, LogDirectory(GetPosixFileSystem(), context_.data_directory),
@@ -138,6 +141,17 @@ class MasterProcess : private MasterEnvironment {
         callbacks_->Abort(std::current_exception());
       }
     });
+  }
+
+  // A directory that was emptied, rolled back or away lacks requests that other holders have confirmed.
+  void AdoptControlOfFollowers() {
+    if (!record_.GetMasterIndex()) return;  // No agent mirrors the file.
+    const TimePoint deadline = GetMonotonicTime() + kControlMergeTimeout;
+    for (std::unique_lock lock(loop_.mutex());
+         record_.GetMergedControlCount() < log_->GetFollowerCount() && GetMonotonicTime() < deadline;) {
+      loop_.RunOnce(lock, 10ms);
+    }
+    control_ = ReadOperatorControl(context_.output_directory);
   }
 
   void ReportOpeningWait(const std::string& cause) {

@@ -9,6 +9,7 @@
 #include "launcher/ownership/rejoin.h"
 #include "launcher/supervisor/status_reader.h"
 #include "launcher/supervisor/supervisor.h"
+#include "launcher/takeover/control_copies.h"
 #include "launcher/takeover/holder_directory.h"
 
 namespace metacomm {
@@ -26,6 +27,10 @@ bool WaitUntil(Duration timeout, const std::function<bool()>& condition) {
     if (GetMonotonicTime() > deadline) return false;
   }
   return true;
+}
+
+bool IsRunning(const Path& directory) {
+  return FindLockHolder(directory / kSupervisorLock) || FindLivePlan(directory);
 }
 
 }  // namespace
@@ -48,21 +53,29 @@ void UpdateControl(const Path& output_directory, const std::function<void(Json&)
   control.update(ReadJsonFile(output_directory / kControlFile));
   change(control);
   if (is_mirrored) {
-    control[kControlEditTimeKey] =
-        std::max(GetUnixMicroseconds(), control.value(kControlEditTimeKey, uint64_t{0}) + 1);
+    control[kControlEditTimeKey] = std::max(GetUnixMicroseconds(), GetControlEditTime(control) + 1);
   }
   ReplaceFile(output_directory / kControlFile, FormatJson(control));
 }
 
-void WaitForControlCopies(const Path& output_directory) {
+void SubmitControlEdit(const Path& output_directory, const std::function<void(Json&)>& change) {
+  const bool is_replica = ReadHolderState(output_directory).value_or(HolderState()).index != kOriginHolder;
+  // The next run begins in an output directory, and need not hear this holder.
+  if (is_replica && !IsRunning(output_directory)) {
+    throw Error(ErrorCode::kInvalidArgument,
+                output_directory.string() +
+                    " is a replica's copy of a job that is not running; give this command in the output "
+                    "directory. If that is lost, restore it first with `metacomm run --adopt`");
+  }
+  UpdateControl(output_directory, change);
   if (!std::filesystem::exists(output_directory / kTakeoverFile)) return;
-  const uint64_t edit_time =
-      ReadJsonFile(output_directory / kControlFile).value(kControlEditTimeKey, uint64_t{0});
-  const bool is_copied = WaitUntil(kCopyTimeout, [&] {
-    return ReadHolderState(output_directory).value_or(HolderState()).copied_edit_time >= edit_time ||
-           (!FindLockHolder(output_directory / kSupervisorLock) && !FindLivePlan(output_directory));
-  });
-  if (is_copied) return;
+  const uint64_t edit_time = GetControlEditTime(ReadJsonFile(output_directory / kControlFile));
+  const auto is_copied = [&] {
+    return ReadHolderState(output_directory).value_or(HolderState()).copied_edit_time >= edit_time;
+  };
+  WaitUntil(kCopyTimeout, [&] { return is_copied() || !IsRunning(output_directory); });
+  if (is_copied() || (!is_replica && !IsRunning(output_directory) && SendControlToReplicas(output_directory)))
+    return;
   WriteAll(
       STDERR_FILENO,
       "metacomm: warning: the log's other holders have not confirmed this change; it may be lost if this "
@@ -83,7 +96,7 @@ void PrepareControl(const Path& output_directory, bool accepts_changes) {
   // Release 0.1.0 counted the requests for a retry in control.json, and those applied in master_status.json.
   if (stored.value("retry_generation", 0) >
       ReadJsonFile(output_directory / kMasterStatusFile).value("retry_generation", 0))
-    AddRetryRequest(output_directory, {}, 0);
+    UpdateControl(output_directory, [](Json& control) { AddRetryRequest(control, {}, 0); });
   if (!std::filesystem::exists(output_directory / kJobDirectory / kJobFile) ||
       !(accepts_changes || stored.contains("acceptance_id") || stored.contains("retry_generation"))) {
     return;
@@ -98,15 +111,13 @@ void PrepareControl(const Path& output_directory, bool accepts_changes) {
       false);
 }
 
-void AddRetryRequest(const Path& output_directory, RetryRequest request, uint64_t applied_id) {
-  UpdateControl(output_directory, [&](Json& control) {
-    auto requests = control["retries"].get<std::vector<RetryRequest>>();
-    request.id =
-        std::max({GetUnixMicroseconds(), applied_id + 1, requests.empty() ? 0 : requests.back().id + 1});
-    std::erase_if(requests, [&](const RetryRequest& other) { return other.id <= applied_id; });
-    requests.push_back(request);
-    control["retries"] = requests;
-  });
+void AddRetryRequest(Json& control, RetryRequest request, uint64_t applied_id) {
+  auto requests = control["retries"].get<std::vector<RetryRequest>>();
+  request.id =
+      std::max({GetUnixMicroseconds(), applied_id + 1, requests.empty() ? 0 : requests.back().id + 1});
+  std::erase_if(requests, [&](const RetryRequest& other) { return other.id <= applied_id; });
+  requests.push_back(request);
+  control["retries"] = requests;
 }
 
 bool CancelJob(const Path& output_directory) {

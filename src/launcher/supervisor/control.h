@@ -17,9 +17,9 @@ void CheckOutputDirectory(const Path& path);
 void UpdateControl(const Path& output_directory, const std::function<void(Json&)>& change,
                    bool is_mirrored = true);
 
-// Waits until the other holders of a running job's log have the stored edits, so that those outlive this
-// host. Prints a warning after a timeout.
-void WaitForControlCopies(const Path& output_directory);
+// UpdateControl for an operator's command. Returns once other holders of the log have the edit, so that it
+// outlives this host, or else prints a warning. Throws kInvalidArgument for a replica of a stopped job.
+void SubmitControlEdit(const Path& output_directory, const std::function<void(Json&)>& change);
 
 // Resets those of the Boolean `keys` that are set.
 void ClearControlFlags(const Path& output_directory, const std::vector<std::string>& keys);
@@ -27,8 +27,8 @@ void ClearControlFlags(const Path& output_directory, const std::vector<std::stri
 // Before a launch: ends a cancellation, and says whether its master may begin a revision.
 void PrepareControl(const Path& output_directory, bool accepts_changes);
 
-// Files `request` under a new id, and drops those up to `applied_id`, which the log has.
-void AddRetryRequest(const Path& output_directory, RetryRequest request, uint64_t applied_id);
+// Adds `request` to the document under a new id, and drops those up to `applied_id`, which the log has.
+void AddRetryRequest(Json& control, RetryRequest request, uint64_t applied_id);
 
 // Stops the job and waits until its processes have exited. Returns false if it was not running.
 bool CancelJob(const Path& output_directory);

@@ -5,12 +5,12 @@
 #include <algorithm>
 #include <future>
 #include <iterator>
-#include <set>
 #include <sstream>
 
 #include "base/checksum.h"
 #include "launcher/config/job_files.h"
 #include "launcher/config/layout.h"
+#include "launcher/takeover/control_copies.h"
 
 namespace metacomm {
 namespace {
@@ -38,37 +38,6 @@ struct FilePart {
   bool is_last = false;
   METACOMM_FIELDS(name, is_last)
 };
-
-uint64_t GetEditTime(const Json& control) { return control.value(kControlEditTimeKey, uint64_t{0}); }
-
-// Returns the requests of both versions, by ascending id. A master skips those that it has applied.
-Json MergeRetries(const Json& received, const Json& stored) {
-  std::map<uint64_t, Json> requests;
-  for (const Json* control : {&received, &stored}) {
-    for (const Json& request : control->value("retries", Json::array()))
-      requests[request.at("id").get<uint64_t>()] = request;
-  }
-  Json list = Json::array();
-  for (auto& [id, request] : requests) list.push_back(std::move(request));
-  return list;
-}
-
-// An acceptance of changes belongs to a launch and is no edit, so it is always that of the master's holder.
-void MergeControlFile(const Path& directory, const Json& received, bool is_from_master) {
-  constexpr const char* kAcceptanceKey = "acceptance_id";
-  const auto merge_with = [&](const Json& stored) {
-    Json control = GetEditTime(received) > GetEditTime(stored) ? received : stored;
-    if (Json retries = MergeRetries(received, stored); !retries.empty())
-      control["retries"] = std::move(retries);
-    control.erase(kAcceptanceKey);
-    if (const Json& source = is_from_master ? received : stored; source.contains(kAcceptanceKey))
-      control[kAcceptanceKey] = source[kAcceptanceKey];
-    return control;
-  };
-  if (const Json stored = ReadJsonFile(directory / kControlFile); merge_with(stored) == stored) return;
-  const std::unique_ptr<ProcessLock> lock = LockControlFile(directory);
-  ReplaceFile(directory / kControlFile, FormatJson(merge_with(ReadJsonFile(directory / kControlFile))));
-}
 
 }  // namespace
 
@@ -138,6 +107,8 @@ void FileMirror::ReadChangedFiles(bool is_master) {
       }
       AddVersion(std::string(kCallDirectory), names);
     }
+    // The master waits for each holder's document, so a holder without one sends an empty one.
+    if (stamps_.try_emplace(kControlFile).second) AddVersion(kControlFile, "{}");
     for (const std::string name : kMirroredFiles) {
       if ((is_master || name == kControlFile) && UpdateStamp(name))
         AddVersion(name, ReadFile(directory_ / name));
@@ -220,10 +191,11 @@ void FileMirror::HandleFrame(HolderNetwork::Peer& peer, const SharedBytes& frame
   if (name == kControlFile) {
     const Json control = Json::parse(contents, nullptr, false);
     if (!control.is_object() || !control.value(kControlEditTimeKey, Json(0)).is_number()) return;
-    peer.control_edit_time = GetEditTime(control);
-    return thread_.Submit([this, control, is_from_master] {
+    peer.control_edit_time = GetControlEditTime(control);
+    return thread_.Submit([this, control, is_from_master, index = peer.index] {
       try {
         MergeControlFile(directory_, control, is_from_master);
+        loop_.Post([this, index] { merged_holders_.insert(index); });
       } catch (const std::exception& error) {
         LogMessage(error.what());
       }

@@ -3,6 +3,8 @@
 // script at the origin adds calls to those of the master, and replaces none of them.
 #pragma once
 
+#include <set>
+
 #include "base/task_thread.h"
 #include "launcher/config/host.h"
 #include "launcher/takeover/holder_network.h"
@@ -31,6 +33,8 @@ class FileMirror {
   void WriteFile(const std::string& name, std::string contents);
   // What a master on another host has sent as kMasterCommandFile, once all of its files are written.
   const std::string& received_command() const { return received_command_; }
+  // The number of other holders whose control.json has been merged into this one.
+  size_t GetMergedControlCount() const { return merged_holders_.size(); }
   // Why a file that a master needs could not be stored, or an empty string. The write is repeated.
   std::string GetStoreError();
 
@@ -59,6 +63,7 @@ class FileMirror {
   bool is_scanning_ = false;
   bool has_scanned_as_master_ = false;
   std::string received_command_;
+  std::set<HolderIndex> merged_holders_;
   // These three belong to thread_.
   std::map<std::string, uint64_t> stamps_;
   std::map<std::string, std::string> failed_writes_;

@@ -65,6 +65,9 @@ Path ResolveOutputDirectory(const Path& path, bool wants_latest_log);
 // takes.
 std::optional<Path> FindLiveHolderDirectory(const Path& path);
 
+// Returns the replicas' directories of all runs below `site_directory`.
+std::vector<Path> ListHolderDirectories(const Path& site_directory);
+
 // Returns the replica's directory below `site_directory` of the latest run whose origin was
 // `output_directory`.
 std::optional<Path> FindStoredHolderDirectory(const Path& output_directory, const Path& site_directory);

@@ -62,7 +62,14 @@ LogHolder::~LogHolder() {
 void LogHolder::SetRecord(ProcessRecord* record) {
   if (record_ != nullptr) memory_ = record_->GetHolderMemory();
   record_ = record;
-  if (record_ != nullptr) record_->SetMasterIndex(state_.master_index.value_or(kOriginHolder));
+  UpdateRecord();
+}
+
+void LogHolder::UpdateRecord() {
+  if (record_ == nullptr) return;
+  record_->SetMasterIndex(state_.master_index.value_or(kOriginHolder));
+  record_->SetOriginPresent(state_.is_origin_reachable);
+  record_->SetMergedControlCount(mirror_.GetMergedControlCount());
 }
 
 bool LogHolder::HandleMasterExit(MasterExit exit, const std::string& failure) {
@@ -136,10 +143,9 @@ void LogHolder::Advance() {
   election_.SetProcessState(memory_, heartbeat_count);
   election_.Advance(GetMonotonicTime());
   if (const HolderReport* master = election_.FindMaster()) state_.master_index = master->index;
-  if (record_ != nullptr) record_->SetMasterIndex(state_.master_index.value_or(kOriginHolder));
   const HolderPhase phase = election_.report().phase;
   state_.is_origin_reachable = election_.GetHolders().contains(kOriginHolder);
-  if (record_ != nullptr) record_->SetOriginPresent(state_.is_origin_reachable);
+  UpdateRecord();
   state_.outcome = election_.announced_outcome();
   if (election_.IsSuperseded() && !election_.IsMaster())
     state_.outcome = {kExitInterrupted, kSupersededMessage};

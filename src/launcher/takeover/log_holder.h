@@ -58,6 +58,7 @@ class LogHolder {
   void HandleTimer();
   void HandleFrame(HolderNetwork::Peer& peer, FrameType type, const SharedBytes& frame);
   void Advance();
+  void UpdateRecord();
   void SendReports();
   void SendFilesNow();
   void AdoptOriginCommand();

@@ -53,6 +53,7 @@ class LogMaster : public ResultLog {
   size_t GetUncommittedSize() const override { return state().end_position - commit_point().position; }
   bool IsVerified() const override { return replicator_.IsVerified(); }
   std::string DescribeWait() const override;
+  size_t GetFollowerCount() const override { return replicator_.GetPresentHolders().size() - 1; }
   bool IsDiskFull() const override { return store_.is_disk_full(); }
   bool IsWrittenBack() const override { return replicator_.IsCurrentOrSilent(kOriginHolder); }
 

@@ -40,6 +40,8 @@ class LogReplicator {
   uint64_t epoch() const { return epoch_; }
   bool IsReady() const { return is_ready_; }
   bool IsVerified() const { return is_verified_; }
+  // This holder and those that have promised.
+  HolderTokens GetPresentHolders() const;
   // The silent holders that keep the log from being ready, from committing or from repairing damage.
   std::set<HolderIndex> GetAwaitedHolders() const;
   // Whether the holder is this one, is silent, or has every committed record.
@@ -84,8 +86,6 @@ class LogReplicator {
 
   // Voters (log_replicator_voters.cc).
   bool IsSilent(HolderIndex index) const;
-  // This holder and those that have promised.
-  HolderTokens GetPresentHolders() const;
   // The holders whose disks have voted under `holder_set`, and that have not promised.
   std::set<HolderIndex> GetAbsentVoters(const HolderSet& holder_set) const;
   bool HasHeardAllVoters(const HolderSet& holder_set) const;

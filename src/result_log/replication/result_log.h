@@ -78,6 +78,8 @@ class ResultLog {
   virtual bool IsVerified() const = 0;
   // Names what keeps the log from committing, or returns an empty string.
   virtual std::string DescribeWait() const = 0;
+  // The other holders that are connected and have promised this epoch.
+  virtual size_t GetFollowerCount() const = 0;
   virtual bool IsDiskFull() const = 0;
   // Whether the output directory that the user named has every committed record, or its host is away.
   virtual bool IsWrittenBack() const = 0;
