@@ -44,6 +44,15 @@ success; a first version counted that toward `--timeout`, and failed a member th
 
 The agent drains a worker with SIGTERM too, and that must let the unit finish. The sender's process id tells them apart.
 
+A model that alone got SIGTERM, as from `earlyoom` or `kill`, and exited with 0 was still saved.
+
+| Option | Result |
+|---|---|
+| A witness process in the member's group | Sees `kill -- -GROUP` only. |
+| `LD_PRELOAD`, or a tracepoint | Misses static executables; needs privileges. |
+| `ptrace` of every descendant | Exact, but LeakSanitizer, debuggers and setuid programs fail under a tracer. |
+| `ptrace` of the processes whose `SigCgt` has SIGTERM, until they call `exec` | Chosen. No other process can turn the signal into status 0, except with `sigwait`. The reaper reads `/proc` after 10 ms, and later every 250 ms. `si_pid` tells a member's own signals from others. |
+
 ## Full disks
 
 `statvfs` shows no quota, so a worker writes 16 KiB and closes the file, every second and after an attempt that wrote

@@ -18,6 +18,16 @@ comma, `12.5-100` was read as 1.25e-99, and an empty last cell shifted every lat
 Refusing a blank line in a table of one column was tried, because a spreadsheet writes an empty cell that way. It broke the
 documented acceptance of empty rows, so that is a warning. The `""` that pandas writes is a refused cell.
 
+### Summary rows
+
+`Average` below named rows ran as a member. It is also a common name of a scenario, so the label alone proves nothing.
+
+| Rule | Result |
+|---|---|
+| Refuse labels such as `Average` | Refuses `dry, wet, average`. |
+| Refuse a final row that equals the mean or sum, under any label | Refuses the center point of a factorial design. |
+| Both: a final row with such a label, or none, most of whose numbers are one statistic of the rows above | Chosen. A scenario that is exactly the mean and comes last cannot be told from a summary, and needs `--text-column`. |
+
 ## Outputs
 
 - **Trying every delimiter and keeping the reading that parses** was rejected. If the true reading fails on `*****`, a false
@@ -31,7 +41,8 @@ documented acceptance of empty rows, so that is a warning. The `""` that pandas 
   with as many digits. That is needed only above 15 digits.
 
 What cannot be detected: fields that touch in every row, a last column that is empty in every row of a file without a header
-or shape, and decimal commas between comma delimiters without a header or shape.
+or shape, and decimal commas between comma delimiters without a header or shape. Each has the same bytes as a valid file:
+`1310014` is one integer, `1,2,` ends with a delimiter, and `1,2,5` has three cells.
 
 ## Trial
 

@@ -1,10 +1,16 @@
 """An attempt that a signal or a full file system has damaged is neither saved nor charged to its member."""
 
 import signal
+from pathlib import Path
 
+import psutil
 import pytest
 from harness import SOURCE_DIRECTORY, wait_until
 from table_support import find_processes, format_numbered_table, list_column, run_table, start_table
+
+
+def is_traced(process):
+    return "TracerPid:\t0\n" not in Path(f"/proc/{process.pid}/status").read_text()
 
 
 def write_strict_configuration(workspace):
@@ -18,6 +24,7 @@ def write_strict_configuration(workspace):
         (signal.SIGTERM, "exit 1", ["worker", "model"]),
         (signal.SIGTERM, "exit 0", ["reaper", "model"]),
         (signal.SIGUSR2, "exit 0", ["reaper", "model"]),
+        (signal.SIGTERM, "exit 0", ["model"]),
         (signal.SIGTERM, "-", ["model"]),
         (signal.SIGHUP, "-", ["model"]),
         (signal.SIGKILL, "-", ["sleep"]),
@@ -33,10 +40,40 @@ def test_outside_signal(workspace, signal_number, trap, victims):
     sleeper = wait_until(lambda: find_processes(workspace, "sleep"))[0]
     marker.unlink()
     processes = dict(zip(["sleep", "model", "reaper", "worker"], [sleeper, *sleeper.parents()], strict=False))
+    if victims == ["model"] and trap != "-":
+        wait_until(lambda: is_traced(processes["model"]))
     for name in victims:
         processes[name].send_signal(signal_number)
     job.wait_for_exit()
     assert list_column(job, "stdout") == ["1\nend\n"]
+
+
+def test_signal_to_a_wrapped_model(workspace):
+    marker = workspace.write_file("hold", "")
+    model = f"trap 'exit 0' TERM; echo 1; if [ -e {marker} ]; then sleep 1000 & wait; fi; echo end"
+    command = ["sh", "-c", 'sh -c "$1"; echo wrapper', "sh", model]
+    job = start_table(workspace, "x\n1\n", *command, configuration=write_strict_configuration(workspace))
+    process = wait_until(lambda: find_processes(workspace, "sleep"))[0].parent()
+    marker.unlink()
+    wait_until(lambda: is_traced(process))
+    process.terminate()
+    job.wait_for_exit()
+    assert list_column(job, "stdout") == ["1\nend\nwrapper\n"]
+
+
+def test_traced_model_behaves_as_without_a_tracer(workspace):
+    """It can be stopped and continued, may signal itself, and has no tracer after exec."""
+    marker = workspace.write_file("hold", "")
+    script = f"trap 'echo handled' TERM; while [ -e {marker} ]; do sleep 0.05; done; kill $$; "
+    script += "exec grep TracerPid /proc/self/status"
+    job = start_table(workspace, "x\n1\n", "sh", "-c", script)
+    process = wait_until(lambda: [shell for shell in find_processes(workspace, "sh") if is_traced(shell)])[0]
+    process.suspend()
+    wait_until(lambda: process.status() == psutil.STATUS_TRACING_STOP)
+    marker.unlink()
+    process.resume()
+    job.wait_for_exit()
+    assert list_column(job, "stdout") == ["handled\nTracerPid:\t0\n"]
 
 
 @pytest.mark.parametrize("is_delayed", [False, True], ids=["write", "close"])

@@ -160,21 +160,6 @@ std::optional<std::string> RoundToField(std::string_view cell, size_t width) {
   return std::nullopt;
 }
 
-LabelKind ClassifyLabel(std::string_view text) {
-  const size_t start = text.find_first_not_of(" +-.,\u2212");
-  if (start == std::string_view::npos) return LabelKind::kOther;
-  if (text[start] >= '0' && text[start] <= '9') return LabelKind::kNumber;
-  const bool has_letter =
-      std::ranges::any_of(text, [](unsigned char byte) { return std::isalpha(byte) != 0 || byte >= 0x80; });
-  return has_letter && !IsMissingValueMarker(text) ? LabelKind::kWord : LabelKind::kOther;
-}
-
-bool IsTotalsLabel(std::string_view text) {
-  if (text.empty() || text[0] <= '9') return false;
-  const std::string label = ToLowerCase(text.substr(0, text.size() - (text.ends_with(':') ? 1 : 0)));
-  return label == "total" || label == "totals" || label == "grand total";
-}
-
 bool IsMissingValueMarker(std::string_view text) {
   constexpr std::string_view kMarkers[] = {"nan", "inf", "infinity", "na", "n/a", "null", "#n/a"};
   // Spreadsheets translate the name of an error, but keep its punctuation.

@@ -28,13 +28,6 @@ std::optional<std::string> RoundToField(std::string_view cell, size_t width);
 enum class CellKind : uint8_t { kText, kInteger, kReal };
 CellKind ClassifyCell(std::string_view cell);
 
-// What the first cell of a row is. A date or a time counts as a number, and a missing value as neither.
-enum class LabelKind : uint8_t { kNumber, kWord, kOther };
-LabelKind ClassifyLabel(std::string_view text);
-
-// True for "Total" and the like, at the start of a row that sums the others.
-bool IsTotalsLabel(std::string_view text);
-
 // True for "nan", "inf", "NA", "#N/A", "#DIV/0!" and the like.
 bool IsMissingValueMarker(std::string_view text);
 

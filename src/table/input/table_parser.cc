@@ -7,6 +7,7 @@
 
 #include "table/input/number_text.h"
 #include "table/input/record_reader.h"
+#include "table/input/summary_rows.h"
 #include "table/input/text.h"
 
 namespace metacomm {
@@ -48,6 +49,7 @@ struct ColumnProfile {
   std::optional<uint64_t> error_row;             // Text that starts with "#", such as "#NV".
   std::optional<uint64_t> point_row, comma_row;  // A number with only that decimal mark.
   std::optional<uint64_t> ambiguous_comma_row;   // Such as "1,234".
+  std::optional<uint64_t> ambiguous_point_row;   // Such as "1.234".
   std::optional<uint64_t> list_row;              // Such as "128,256" or "100 200".
   std::optional<uint64_t> numeric_text_row;  // Text that may be meant as a number, such as "0.o3" or "(5)".
   bool has_certain_groups = false;           // Such as "1,200.5" or "1 000".
@@ -73,12 +75,11 @@ class TableParser {
     ReadHeader();
     ReadRows(text);
     CheckUnitsRow();
-    CheckTotalsRow();
     CheckUsedColumns();
-    CheckSummaryRows();
     const char decimal_mark = ChooseDecimalMark();
     if (!format_.decimal_mark) CheckLists(decimal_mark);
     NormalizeCells(decimal_mark);
+    CheckSummaryRows(table_, format_.text_columns);
     return std::move(table_);
   }
 
@@ -242,7 +243,7 @@ class TableParser {
         ++profile.bare_exponent_count;
       }
     } else if (fits_point && fits_comma) {
-      if (has_comma) record_row(profile.ambiguous_comma_row);
+      record_row(has_comma ? profile.ambiguous_comma_row : profile.ambiguous_point_row);
     } else {
       record_row(fits_point ? profile.point_row : profile.comma_row);
     }
@@ -264,29 +265,6 @@ class TableParser {
       RefuseValue(0, columns[0],
                   "is text above numbers; remove a row of units, or select the header with --header-line");
     }
-  }
-
-  void CheckTotalsRow() const {
-    const uint64_t row = table_.members.row_count() - 1;
-    if (row > 0 && profiles_.size() > 1 && IsTotalsLabel(table_.members.GetCell(row, 0))) {
-      RefuseValue(row, 0, "marks a row of totals; remove it, or rename the member");
-    }
-  }
-
-  // Final rows that start with words, below rows that all start with numbers, are a summary of those.
-  void CheckSummaryRows() const {
-    if (profiles_[0].is_declared_text) return;
-    const auto get_kind = [&](uint64_t row) { return ClassifyLabel(table_.members.GetCell(row, 0)); };
-    uint64_t summary_row = table_.members.row_count();
-    while (summary_row > 0 && get_kind(summary_row - 1) == LabelKind::kWord) --summary_row;
-    if (summary_row < 2 || summary_row == table_.members.row_count()) return;
-    for (uint64_t row = 0; row < summary_row; ++row) {
-      if (get_kind(row) != LabelKind::kNumber) return;
-    }
-    RefuseValue(
-        summary_row, 0,
-        "is a word below numbers, as in a row of totals; remove the row, or keep it with --text-column " +
-            QuoteText(table_.members.column_names()[0]));
   }
 
   void CheckUsedColumns() {
@@ -338,10 +316,12 @@ class TableParser {
                   "--decimal-mark point if the cells with commas are text");
     }
     if (format_.decimal_mark) return *format_.decimal_mark;
-    const auto ambiguous_comma = FindCell(&ColumnProfile::ambiguous_comma_row);
     // In a comma-separated table, "1,2" is as likely to be a list.
     if (comma && layout_.delimiter != ',' && profiles_.size() > 1) return ',';
-    if (const auto cell = comma ? comma : ambiguous_comma; cell && !point) {
+    auto cell = comma ? comma : FindCell(&ColumnProfile::ambiguous_comma_row);
+    // Spreadsheets write semicolons where a point separates thousands.
+    if (!cell && layout_.delimiter == ';') cell = FindCell(&ColumnProfile::ambiguous_point_row);
+    if (cell && !point) {
       RefuseValue(
           cell->first, cell->second,
           "is ambiguous; select --decimal-mark comma or --decimal-mark point, or --text-column for a list");

@@ -79,6 +79,7 @@ TEST(TableParserTest, DecodesOtherEncodings) {
 TEST(TableParserTest, AmbiguousAndMalformedTablesNameTheCell) {
   const std::pair<const char*, const char*> cases[] = {
       {"a;b\n1;1,234\n", "t.csv:2: row 1, column 2 (b): '1,234' is ambiguous"},
+      {"a;b\n1.200;2\n999;3\n", "row 1, column 1 (a): '1.200' is ambiguous"},
       {"a,b\n1,\"0,5\"\n", "'0,5' is ambiguous"},
       {"a;b\n0,5;1\n2;0.25\n", "t.csv:3: row 2, column 2 (b): '0.25' has a decimal point"},
       {"a,b\n1,2\n\n3\n", "t.csv:4: row 2, column 2 (b): the row has 1 cells"},
@@ -151,6 +152,26 @@ TEST(TableParserTest, RefusesFinalWordsBelowNumbers) {
   for (const char* used_name : {"x", "y"})
     EXPECT_THAT(ParseToText(contents, {used_name}), HasSubstr("row 3, column 1 (x): 'Mean' is a word"));
   EXPECT_EQ(ParseToText(contents, {"x"}, {.text_columns = {"x"}}), "x|y|\n1|2|\n3|4|\nMean|3|\nSD|1|");
+}
+
+TEST(TableParserTest, RefusesStatisticsBelowNamedRows) {
+  for (const std::string row :
+       {"Average;2,3;30;7", "Summe;7;90;21", "Std. dev.:;1,53;26,5;0", ";7;90;", "Count;3;3;3\nMin;1;10;7"}) {
+    const std::string contents = "n;x;y;z\na;1;10;7\nb;2;20;7\nc;4,0;60;7\n" + row;
+    EXPECT_THAT(ParseToText(contents, {"x"}),
+                testing::ContainsRegex("row 4, column 1 .*statistic of the rows above"));
+    EXPECT_THAT(ParseToText(contents, {"x"}, {.text_columns = {"n"}}), HasSubstr("\nc|4.0|60|7|\n"));
+  }
+  EXPECT_THAT(ParseToText(",n,x\n0,a,1\n1,b,4\n2,mean,2.5\n", {"x"}),
+              HasSubstr("row 3, column 2 (n): 'mean'"));
+}
+
+TEST(TableParserTest, KeepsScenariosThatAreNamedLikeStatistics) {
+  for (const char* contents : {"n,x\ndry,0.7\nwet,1.6\naverage,1.0\n", "n,x\ndry,0.8\naverage,1.0\nwet,1.2\n",
+                               "n,x\nmin,1\nmax,3\nmean,2\n", "n,x\na,1\nb,3\nbase,2\n",
+                               "n,x,y\na,1,1\nb,3,2\nmean,2,9\n", "n,x,y\na,1,5\nb,3,5\nmax,9,5\n"}) {
+    EXPECT_EQ(ParseTable(contents, "t.csv", {}, {"x"}).members.row_count(), 3) << contents;
+  }
 }
 
 TEST(TableParserTest, WarnsOfTextAmongNumbers) {

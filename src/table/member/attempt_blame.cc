@@ -6,7 +6,7 @@
 #include <cstring>
 #include <fstream>
 
-#include "table/input/text.h"
+#include "table/member/process/signal_tracer.h"
 
 namespace metacomm {
 namespace {

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "table/input/number_text.h"
+#include "table/input/summary_rows.h"
 #include "table/input/text.h"
 #include "table/output/text_cells.h"
 
@@ -119,6 +120,11 @@ class TextReading {
   }
 
  private:
+  struct StatisticRow {
+    std::string label, number;
+    size_t line_number;
+  };
+
   void ReadColumn() {
     std::optional<size_t> first_cell_count;
     while (reader_.ReadRow()) {
@@ -144,8 +150,11 @@ class TextReading {
                                         reader_.line_number(), *first_cell_count));
       }
       AppendCell(cells[*layout_.column_index]);
-      if (!declaration_.allows_ragged_rows) CheckRowLabel(cells[0]);
+      if (declaration_.allows_ragged_rows) continue;
+      CheckRowLabel(cells[0]);
+      if (label_kind_ == LabelKind::kWord) RecordNamedRow(cells[0], cells[*layout_.column_index]);
     }
+    CheckStatisticRows();
   }
 
   // A row that starts with a word, among rows that start with numbers, is a summary of them.
@@ -162,6 +171,27 @@ class TextReading {
       RefuseCell(
           cell,
           ", but an earlier row starts with a word; omit that with skip=LINES, or keep it with ragged=yes");
+    }
+  }
+
+  void RecordNamedRow(std::string_view label, std::string_view cell) {
+    const std::string_view number = NormalizeCell(cell);
+    if (IsStatisticLabel(label))
+      return statistic_rows_.push_back({std::string(label), std::string(number), reader_.line_number()});
+    statistic_rows_.clear();
+    const std::optional<double> value = ParseNumber<double>(number);
+    if (value && std::isfinite(*value)) named_values_.push_back(*value);
+  }
+
+  // Among named rows, the final ones are a summary if their labels and their values both show it.
+  void CheckStatisticRows() const {
+    if (named_values_.size() < 2 || statistic_rows_.size() > kMaxSummaryRowCount) return;
+    for (const StatisticRow& row : statistic_rows_) {
+      if (MatchStatistics(named_values_, row.number) == 0) continue;
+      throw InvalidOutput(fmt::format(
+          "has {} on line {}, a statistic of the rows above; omit it with footer=LINES, or keep it with "
+          "ragged=yes",
+          QuoteText(row.label), row.line_number));
     }
   }
 
@@ -269,6 +299,8 @@ class TextReading {
   CellReader reader_;
   TypedArray array_;
   std::optional<LabelKind> label_kind_;  // Of the first row that starts with a number or a word.
+  std::vector<double> named_values_;
+  std::vector<StatisticRow> statistic_rows_;  // Since the latest row with another name.
   std::string buffer_;
 };
 

@@ -81,6 +81,14 @@ TEST(TextReaderTest, RefusesWordAmongNumericRowLabels) {
                   {"", "#WERT!,1.5\n2,3.5\n", "'#WERT!' on line 1"}});
 }
 
+TEST(TextReaderTest, RefusesStatisticBelowNamedRows) {
+  ExpectValues({{",column=v", "name v\nNSE 0.8\nKGE 0.6\nmean 31.5\n", "0.8 0.6 31.5"},
+                {",column=v", "name v\nmin 1\nmax 3\nmean 2\n", "1 3 2"},
+                {",column=Q,ragged=yes", "gauge Q\nElk 1.5\nFox 2.5\nAverage 2.0\n", "1.5 2.5 2"}});
+  ExpectProblems({{",column=Q", "gauge Q\nElk 1.5\nFox 2.5\nAverage 2.0\n", "'Average' on line 4"},
+                  {",column=Q", "Pegel;Q\nElk;1,5\nFox;2,25\nSumme;3,75\n", "'Summe' on line 4"}});
+}
+
 TEST(TextReaderTest, CommaHasOneMeaning) {
   ExpectValues({{",column=2", "01.01.2020\t2,5\n02.01.2020\t3,125\n", "2.5 3.125"},
                 {",column=q", "t;q\n1;1.200,5\n", "1200.5"},

@@ -12,12 +12,15 @@
 
 #include "base/old_kernel.h"
 #include "base/orphan_processes.h"
+#include "table/member/process/signal_tracer.h"
 
 namespace metacomm {
 namespace {
 
 // How long descendants may outlive a successful command, as the compressor in `model > >(gzip > out)` does.
 constexpr Duration kDescendantTimeout = 2s;
+// The search for signal handlers is repeated after an eighth of the command's age, within these bounds.
+constexpr Duration kMinSearchInterval = 10ms, kMaxSearchInterval = 250ms;
 constexpr std::array kWatchedSignals = {SIGCHLD, SIGTERM, SIGINT, SIGHUP, SIGUSR1, SIGUSR2, SIGXCPU};
 
 // The descriptors of the reaper. 0 to 2 are also those of the command.
@@ -129,14 +132,25 @@ class Reaper {
 
   void WaitForDescendants(pid_t pid) {
     std::optional<TimePoint> deadline;  // Set when the command itself has ended.
-    while (!deadline || GetMonotonicTime() < *deadline) {
+    const TimePoint start_time = GetMonotonicTime();
+    TimePoint search_time = start_time + kMinSearchInterval;
+    for (TimePoint now = start_time; !deadline || now < *deadline; now = GetMonotonicTime()) {
+      if (now >= search_time) {
+        TraceSignalHandlers();
+        search_time = now + std::clamp((now - start_time) / 8, kMinSearchInterval, kMaxSearchInterval);
+      }
       pollfd events[] = {{signals_.get(), POLLIN}, {kSocketDescriptor, POLLIN}};
-      poll(events, std::size(events), deadline ? 50 : -1);
+      poll(events, std::size(events),
+           std::chrono::ceil<std::chrono::milliseconds>(search_time - now).count());
       if (events[1].revents != 0) break;
       ReadSignals();
       int status = 0;
       pid_t child = 0;
       while ((child = waitpid(-1, &status, WNOHANG)) > 0) {
+        if (WIFSTOPPED(status)) {
+          if (const int number = ResumeTracee(child, status)) report_.outside_signal = number;
+          continue;
+        }
         if (child != pid) continue;
         report_.wait_status = status;
         deadline = GetMonotonicTime() + (status == 0 ? kDescendantTimeout : 0s);
@@ -172,11 +186,6 @@ class Reaper {
 }
 
 }  // namespace
-
-bool IsTerminationSignal(int signal_number) {
-  return signal_number == SIGKILL || signal_number == SIGTERM || signal_number == SIGINT ||
-         signal_number == SIGHUP;
-}
 
 ReaperProcess::ReaperProcess(const std::function<void()>& clean_up) {
   int sockets[2];

@@ -10,9 +10,6 @@
 
 namespace metacomm {
 
-// The signals with which an operator or a batch system ends a process.
-bool IsTerminationSignal(int signal_number);
-
 struct SpawnRequest {
   std::string executable;              // A path; PATH is not searched.
   std::vector<std::string> arguments;  // From argv[0].
@@ -26,7 +23,8 @@ struct ExitReport {
   int wait_status = 0;
   bool was_killed = false;  // By KillCommand, before the command itself had ended.
   int error_number = 0;     // If not zero, the command did not start.
-  // A signal that the reaper got meanwhile. A batch system sends it to the command too.
+  // A signal that the reaper got meanwhile, which a batch system sends to the command too, or one that a
+  // traced descendant got from outside.
   int outside_signal = 0;
 };
 
