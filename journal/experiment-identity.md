@@ -70,6 +70,19 @@ are compared.
 | Always run a copy | Changes `argv[0]`, `$ORIGIN` and `__file__` for every program, edited or not. |
 | Run the original until it changes, then a copy in a mirror of its path | Chosen. It differs from a plain start only where the worker would otherwise be turned away. |
 
+### The code of a table run's model
+
+A table worker is not the model, so it cannot list the model's libraries from inside. At first only the first word of the
+command was kept. An audit then got mixtures with status 0 from a rebuilt `libk.so`, from `nice model` and from
+`sh -c 'model > out'`.
+
+| Option | Outcome |
+|---|---|
+| Record what each member opens, with `LD_AUDIT`, ptrace or fanotify | Not built. `LD_AUDIT` needs a library for each ABI and misses scripts, ptrace slows every system call, and fanotify needs privileges. |
+| Treat each word of the command and its scripts as a possible program, and ask `ldd` and Python for the rest | Chosen. A word that only happens to be a program's name costs one copy. A path that a binary computes is not found. |
+| Rely on the copies being first in the search path | Unsound: `DT_RPATH`, an absolute path in a script, and a script's own `PATH` all select the new file. |
+| Also watch a changed file with inotify during each attempt | Chosen. One rule covers those three, and it costs nothing until a file changes. |
+
 ## Retry of results that the program has seen
 
 Calling `handle_result` a second time would count the unit twice in the program's sums. The master restarts instead,

@@ -62,6 +62,8 @@ struct EnsembleDefinition {
   std::function<void(Bytes& output)> make_shared_input;  // Optional. Appends the packed value.
   std::map<std::string, SharedFile> shared_files;        // By the digest of their contents, in hexadecimal.
   std::function<void(uint64_t unit_id, Bytes& output)> make_input;  // Appends the packed input.
+  // Whether a revision that has other inputs discards their outcomes. With rounds, it always does.
+  bool recomputes_changed_inputs = false;
   // Optional, both or neither. Called once per unit, after its outcome is durable.
   std::function<void(uint64_t unit_id, const TypePtr& type, ByteView result)> handle_result;
   std::function<void(uint64_t unit_id, const std::string& message)> handle_failure;

@@ -47,8 +47,9 @@ ExperimentGuard::ExperimentGuard(const ProcessContext& context, const EnsembleDe
     if (!revisions_.accepts_master_changes())
       RefuseRun(FormatRefusal(differences, state.generations.GetRevision()));
     revisions_.BeginRevision();
-    // Without rounds, the saved results stand for themselves, whatever inputs the new revision makes.
-    if (!ensemble.plan_next_round) log.AppendInputs({.forgotten_units = {0, job.unit_count}});
+    // Otherwise the saved results stand for themselves, whatever inputs the new revision makes.
+    if (!ensemble.plan_next_round && !ensemble.recomputes_changed_inputs)
+      log.AppendInputs({.forgotten_units = {0, job.unit_count}});
   }
   log.AppendJob(job);
   revisions_.RecordMaster(fingerprint);
@@ -166,11 +167,13 @@ void ExperimentGuard::HandleChangedInputs(const InputsChanged& change) {
     // What this master has leased may have changed too, and nothing else would show that.
     if (!recorded_units_.empty()) BeginGeneration(PlanDiscard(state, recorded_units_));
     RefuseRun(FormatRefusal({change.what()}, state.generations.GetRevision()) +
-              (ensemble_.plan_next_round ? ", which computes those units and all later rounds again" : ""));
+              (ensemble_.plan_next_round ? ", which computes those units and all later rounds again"
+               : ensemble_.recomputes_changed_inputs ? ", which computes those units again"
+                                                     : ""));
   }
   revisions_.BeginRevision();
-  if (ensemble_.plan_next_round) {
-    // The program pairs each result with the input that it has planned.
+  if (ensemble_.plan_next_round || ensemble_.recomputes_changed_inputs) {
+    // The program, or the export, pairs each result with the current input.
     GenerationRecord generation = PlanDiscard(state, change.units);
     const std::vector<uint64_t>& round_ends = state.job.value().round_ends;
     if (change.units.back() + 1 == INT64_MAX)

@@ -32,6 +32,13 @@ struct MemberInputOption {
   METACOMM_FIELDS(source, target)
 };
 
+// Code that members use where it is installed. `file` has that path, and the target of a copy.
+struct InstalledFile {
+  std::string name;  // In a fingerprint.
+  InputFile file;
+  METACOMM_FIELDS(name, file)
+};
+
 // The files that the command names, as one host had them at one time.
 struct CommandFiles {
   std::string directory_identity;  // Equal on all hosts that see the same working directory.
@@ -41,9 +48,9 @@ struct CommandFiles {
   std::map<std::string, std::string> replaced_words;  // See NamedFiles for this and the next two.
   std::string executable;
   bool is_executable_found = false;
-  std::optional<InputFile> installed_executable;  // If the executable is readable and not staged.
+  std::vector<InstalledFile> installed;
   METACOMM_FIELDS(directory_identity, program, staged, directories, replaced_words, executable,
-                  is_executable_found, installed_executable)
+                  is_executable_found, installed)
 };
 
 enum class OutputKind : uint8_t { kFile, kArray, kColumn };

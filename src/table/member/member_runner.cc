@@ -58,7 +58,7 @@ MemberRunner::MemberRunner(MemberDefinition definition, Options options)
     if (name == "TMPDIR" || std::getenv(std::string(name).c_str()) != nullptr)
       process.environment.push_back(fmt::format("{}={}", name, directories_.temporary_path()));
   }
-  common_variable_count_ = process.environment.size();
+  common_variables_ = process.environment;
   command_.timeout = definition_.timeout;
   command_.output_size_limit = collector_.NeedsStandardOutput() ? kMaxResultSize : 0;
   command_.overflow_path = directories_.private_path() + "/standard_output";
@@ -100,7 +100,7 @@ ExecutionOutcome MemberRunner::RunMember(uint64_t unit_id, ByteView input, Bytes
 
 void MemberRunner::SetAttemptVariables(uint64_t unit_id) {
   std::vector<std::string>& environment = command_.process.environment;
-  environment.resize(common_variable_count_);
+  environment = common_variables_;
   environment.push_back(fmt::format("METACOMM_UNIT_ID={}", unit_id));
   environment.push_back(fmt::format("METACOMM_SEED={}", DeriveSeed(unit_id)));
 }
@@ -120,11 +120,13 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
   const std::vector<std::string> output_paths = collector_.ListPaths(unit_id, cells);
   for (const std::string& path : output_paths) scratch.ReserveOutput(path);
   MemberStager::CommandLine line = stager_.StageMember(unit_id, cells, input, scratch);
-  if (scratch.HasOnlyExecutable()) directories_.MarkStaged();
   process.executable = std::move(line.executable);
   process.arguments = std::move(line.arguments);
   line.executable_digest.resize(kExecutableDigestSize);
   SetAttemptVariables(unit_id);
+  InstalledCode& installed_code = stager_.installed_code();
+  installed_code.BeginAttempt(scratch, process);
+  if (scratch.HasOnlyExecutable()) directories_.MarkStaged();
 
   ExecutionOutcome result = RunCommands({.unit_id = unit_id,
                                          .cells = cells,
@@ -137,11 +139,14 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
   if (result.kind != Kind::kSuccess) storage_monitor_.ProbeScratchDirectory();
   storage_monitor_.ProbeStorage(0s);
   if (std::optional<ExecutionOutcome> fault = FindStorageFault()) return fault;
-  if (scratch.HasModifiedLink() || stager_.HasExecutableChanged()) return std::nullopt;
-  if (line.is_relocated && result.kind == Kind::kFailure) {
-    return ExecutionOutcome{Kind::kHostFault,
-                            fmt::format("{} has changed since the run started, and its pinned copy fails: {}",
-                                        stager_.command_files().executable, result.message)};
+  if (scratch.HasModifiedLink() || installed_code.HasChangedDuringAttempt()) return std::nullopt;
+  if (const std::string* path = installed_code.FindChangedPath()) {
+    const std::string change = *path + " has changed since the run started, and ";
+    if (installed_code.WasChangedFileOpened())
+      return ExecutionOutcome{Kind::kHostFault,
+                              change + "the new version is in use; restore it, or restart the run"};
+    if (result.kind == Kind::kFailure)
+      return ExecutionOutcome{Kind::kHostFault, change + "its pinned copy fails: " + result.message};
   }
   return result;
 }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "table/member/attempt_blame.h"
-#include "table/member/staging/member_stager.h"
+#include "table/member/member_stager.h"
 #include "table/member/staging/storage_monitor.h"
 #include "table/member/staging/worker_directories.h"
 #include "table/output/output_collector.h"
@@ -58,7 +58,7 @@ class MemberRunner {
   StorageMonitor storage_monitor_;
   MemoryKillCounter memory_kills_;
   CommandRunner command_runner_;
-  size_t common_variable_count_ = 0;
+  std::vector<std::string> common_variables_;
   Command command_;
   CommandOutcome outcome_;
 };

@@ -78,6 +78,7 @@ int RunTableMaster(const ProcessContext& context) {
     PackVariableArray(definition.size(), definition, output);
   };
   ensemble.shared_files = ListSharedFiles(job->definition, context.output_directory);
+  ensemble.recomputes_changed_inputs = !job->definition.member_inputs.empty();
   const MemberInputReader input_reader(*job);
   ensemble.make_input = [&](uint64_t unit_id, Bytes& output) {
     const Bytes input = PackInputWithRetries(input_reader, unit_id);

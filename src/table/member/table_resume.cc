@@ -7,7 +7,7 @@
 
 #include "result_log/reader/result_reader.h"
 #include "result_log/reader/verification.h"
-#include "table/member/staging/pinned_files.h"
+#include "table/member/pinning/pinned_files.h"
 
 namespace metacomm {
 namespace {

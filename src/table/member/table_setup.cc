@@ -8,9 +8,9 @@
 #include "table/input/parameter_table.h"
 #include "table/input/sha256_digest.h"
 #include "table/member/input_options.h"
+#include "table/member/pinning/pinned_files.h"
 #include "table/member/staging/cell_files.h"
 #include "table/member/staging/member_inputs.h"
-#include "table/member/staging/pinned_files.h"
 #include "table/output/output_collector.h"
 #include "wire/result_batch.h"
 

@@ -81,14 +81,6 @@ void SelectRelativePath(const std::string& word, const fs::path& working_directo
   }
 }
 
-bool IsScript(const fs::path& path) {
-  static const std::set<std::string> kExtensions = {".py", ".sh", ".bash", ".csh", ".r",   ".pl",
-                                                    ".jl", ".m",  ".rb",   ".js",  ".tcl", ".lua"};
-  return IsRegularFile(path) && access(path.c_str(), R_OK) == 0 &&
-         (kExtensions.contains(ToLowerCase(path.extension().string())) ||
-          AsText(MapFile(path)).starts_with("#!"));
-}
-
 // Such a program finds its libraries or resources from the place in which it is installed.
 bool IsInstalledBinary(const fs::path& path) {
   if (fs::is_symlink(path) || access(path.c_str(), R_OK) != 0) return true;
@@ -96,21 +88,6 @@ bool IsInstalledBinary(const fs::path& path) {
   return std::ranges::any_of(std::array{"$ORIGIN", "${ORIGIN}"}, [&](const char* token) {
     return memmem(contents.data(), contents.size(), token, std::strlen(token)) != nullptr;
   });
-}
-
-// Returns the identifiers on the lines that have an import.
-std::set<std::string> ListImportedNames(const fs::path& path) {
-  std::set<std::string> names;
-  const SharedBytes contents = MapFile(path);
-  for (const std::string_view line : SplitText(AsText(contents), '\n')) {
-    if (line.find("import") == std::string_view::npos) continue;
-    std::string identifiers(line.substr(0, line.find('#')));
-    std::ranges::replace_if(
-        identifiers, [](unsigned char byte) { return std::isalnum(byte) == 0 && byte != '_' && byte < 128; },
-        ' ');
-    for (const std::string_view name : SplitText(identifiers, ' ')) names.emplace(name);
-  }
-  return names;
 }
 
 // Adds the modules and packages in `source_directory` that the selected Python files import, transitively.
@@ -123,7 +100,7 @@ void SelectPythonModules(const fs::path& source_directory, const fs::path& targe
       candidates.emplace(name.substr(0, entry.is_directory() ? name.size() : name.find('.')), entry.path());
   }
   while (!unread_paths.empty()) {
-    const std::set<std::string> names = ListImportedNames(unread_paths.back());
+    const std::set<std::string> names = ListImportedNames(AsText(MapFile(unread_paths.back())));
     unread_paths.pop_back();
     for (const std::string& name : names) {
       while (const auto candidate = candidates.extract(name)) {
@@ -263,6 +240,32 @@ class NamedFileFinder {
 };
 
 }  // namespace
+
+bool HasScriptExtension(const fs::path& path) {
+  static const std::set<std::string> kExtensions = {".py", ".sh", ".bash", ".csh", ".r",   ".pl",
+                                                    ".jl", ".m",  ".rb",   ".js",  ".tcl", ".lua"};
+  return kExtensions.contains(ToLowerCase(path.extension().string()));
+}
+
+bool IsScript(const fs::path& path) {
+  return IsRegularFile(path) && access(path.c_str(), R_OK) == 0 &&
+         (HasScriptExtension(path) || AsText(MapFile(path)).starts_with("#!"));
+}
+
+std::set<std::string> ListImportedNames(std::string_view source) {
+  std::set<std::string> names;
+  for (const std::string_view line : SplitText(source, '\n')) {
+    if (line.find("import") == std::string_view::npos) continue;
+    std::string identifiers(line.substr(0, line.find('#')));
+    std::ranges::replace_if(
+        identifiers, [](unsigned char byte) { return std::isalnum(byte) == 0 && byte != '_' && byte < 128; },
+        ' ');
+    for (const std::string_view name : SplitText(identifiers, ' ')) {
+      if (!name.empty()) names.emplace(name);
+    }
+  }
+  return names;
+}
 
 bool IsBelow(const fs::path& relative_path) {
   return !relative_path.empty() && relative_path.is_relative() && *relative_path.begin() != ".." &&

@@ -39,6 +39,12 @@ std::vector<std::string> GetSiteProgram(const MemberDefinition& definition, cons
 NamedFiles FindNamedFiles(const MemberDefinition& definition, const std::string& site_name,
                           const std::filesystem::path& working_directory);
 
+bool HasScriptExtension(const std::filesystem::path& path);
+// Whether the file is readable, and has a script's extension or first line.
+bool IsScript(const std::filesystem::path& path);
+// Returns the identifiers on the lines of Python `source` that have an import.
+std::set<std::string> ListImportedNames(std::string_view source);
+
 // Whether a path in normal form leads to something inside the directory that it is relative to.
 bool IsBelow(const std::filesystem::path& relative_path);
 // Returns the word, and the value of "--option=value" or "key=value".

@@ -1,16 +1,17 @@
 // The version of the command's files that a run started with, whatever happens to the originals afterwards.
 #pragma once
 
-#include "table/member/staging/file_cache.h"
+#include "table/member/pinning/installed_code.h"
 #include "table/member/staging/named_files.h"
 
 namespace metacomm {
 
-// Digests what FindNamedFiles finds. Throws kSystem and kInvalidArgument.
+// Digests the named and the installed files of a site's command. Throws kSystem and
+// kInvalidArgument.
 CommandFiles DescribeCommandFiles(const MemberDefinition& definition, const std::string& site_name,
                                   const std::filesystem::path& working_directory);
 
-// Returns the SHA-256 of each file, by the name "executable" or "file TARGET".
+// Returns the SHA-256 of each file, by a name such as "executable", "file TARGET" or "library NAME".
 std::map<std::string, std::string> ListDigests(const CommandFiles& files);
 
 // The files of one run, revision and site on this host. The first worker decides them.
@@ -25,9 +26,10 @@ class PinnedFiles {
   // Whether the file at `path`, which is not pinned, was written after the others were.
   bool IsModified(const std::string& path) const;
   const CommandFiles& files() const { return files_; }
+  InstalledCode& installed_code() { return installed_code_; }
 
  private:
-  void DescribeFiles();
+  void DescribeStagedFiles();
 
   const MemberDefinition& definition_;
   const std::string site_name_;
@@ -35,6 +37,7 @@ class PinnedFiles {
   const FileCache* cache_;
   const uint64_t key_;
   CommandFiles files_;
+  InstalledCode installed_code_;
   bool is_pinned_ = false;
   time_t pin_time_ = 0;
 };

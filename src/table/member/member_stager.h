@@ -1,7 +1,7 @@
 #pragma once
 
+#include "table/member/pinning/pinned_files.h"
 #include "table/member/staging/member_inputs.h"
-#include "table/member/staging/pinned_files.h"
 #include "table/member/staging/scratch_directory.h"
 
 namespace metacomm {
@@ -13,8 +13,6 @@ class MemberStager {
     std::string executable;  // Absolute, or relative to the scratch directory.
     std::vector<std::string> arguments;
     std::string executable_digest;  // The SHA-256, if the file is readable.
-    // The installed executable has changed during the run, so this is its pinned copy.
-    bool is_relocated = false;
   };
 
   // `definition` and `cache` must outlive this object. See PinnedFiles for the other parameters.
@@ -28,20 +26,16 @@ class MemberStager {
   // Throws kSystem or filesystem_error, and kInvalidArgument for what cannot be staged on any host.
   CommandLine StageMember(uint64_t unit_id, std::span<const std::string_view> cells, const MemberInput& input,
                           ScratchDirectory& scratch);
-  // Whether the installed executable that StageMember named was changed afterwards.
-  bool HasExecutableChanged() const;
+  InstalledCode& installed_code() { return pinned_files_.installed_code(); }
 
  private:
-  void SelectExecutable(CommandLine& command, ScratchDirectory& scratch);
+  std::string FindExecutableDigest() const;
 
   const MemberDefinition& definition_;
   const std::filesystem::path working_directory_;
   const FileCache* cache_;
   PinnedFiles pinned_files_;
   std::vector<TextTemplate> argument_templates_, file_templates_;
-  // The attributes of the installed executable when its contents were last compared with the pinned ones.
-  std::optional<std::array<int64_t, 4>> executable_attributes_;
-  bool is_executable_original_ = false;
 };
 
 }  // namespace metacomm

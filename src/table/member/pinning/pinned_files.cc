@@ -1,9 +1,10 @@
-#include "table/member/staging/pinned_files.h"
+#include "table/member/pinning/pinned_files.h"
 
 #include <fmt/format.h>
 #include <sys/stat.h>
 
 #include "base/file_system.h"
+#include "table/member/pinning/code_search.h"
 #include "table/member/staging/worker_directories.h"
 
 namespace metacomm {
@@ -13,6 +14,12 @@ namespace fs = std::filesystem;
 
 constexpr time_t kMaxClockSkewSeconds = 1;  // Between file servers.
 
+struct PinRecord {
+  CommandFiles files;
+  std::vector<FileStamp> stamps;  // Of files.installed.
+  METACOMM_FIELDS(files, stamps)
+};
+
 // A network file system shows the same inode number on every host.
 std::string IdentifyDirectory(const fs::path& path) {
   struct stat status{};
@@ -20,15 +27,8 @@ std::string IdentifyDirectory(const fs::path& path) {
   return fmt::format("{}:{}", status.st_ino, fs::canonical(path).string());
 }
 
-std::optional<InputFile> DescribeInstalledExecutable(const fs::path& path) {
-  if (path.is_relative() || access(path.c_str(), R_OK) != 0) return std::nullopt;
-  return InputFileDescriber().DescribeFile(path, ".metacomm-executable" / path.filename());
-}
-
-}  // namespace
-
-CommandFiles DescribeCommandFiles(const MemberDefinition& definition, const std::string& site_name,
-                                  const fs::path& working_directory) {
+CommandFiles DescribeNamedFiles(const MemberDefinition& definition, const std::string& site_name,
+                                const fs::path& working_directory) {
   NamedFiles named = FindNamedFiles(definition, site_name, working_directory);
   CommandFiles files{.directory_identity = IdentifyDirectory(working_directory),
                      .program = GetSiteProgram(definition, site_name),
@@ -41,7 +41,15 @@ CommandFiles DescribeCommandFiles(const MemberDefinition& definition, const std:
     if (access(source_path.c_str(), R_OK) == 0)
       files.staged.push_back(describer.DescribeFile(source_path, target));
   }
-  files.installed_executable = DescribeInstalledExecutable(files.executable);
+  return files;
+}
+
+}  // namespace
+
+CommandFiles DescribeCommandFiles(const MemberDefinition& definition, const std::string& site_name,
+                                  const fs::path& working_directory) {
+  CommandFiles files = DescribeNamedFiles(definition, site_name, working_directory);
+  files.installed = FindInstalledCode(definition, files, &InputFile::source_path);
   return files;
 }
 
@@ -51,7 +59,7 @@ std::map<std::string, std::string> ListDigests(const CommandFiles& files) {
     const bool is_executable = file.target == fs::path(files.executable).lexically_normal();
     digests[is_executable ? "executable" : "file " + file.target] = file.sha256;
   }
-  if (files.installed_executable) digests["executable"] = files.installed_executable->sha256;
+  for (const auto& [name, file] : files.installed) digests[name] = file.sha256;
   return digests;
 }
 
@@ -65,23 +73,22 @@ PinnedFiles::PinnedFiles(const MemberDefinition& definition, std::string site_na
 
 // A host that sees the working directory of `metacomm run` takes the versions that were there at the start,
 // however much later its workers start.
-void PinnedFiles::DescribeFiles() {
+void PinnedFiles::DescribeStagedFiles() {
   const CommandFiles& initial = definition_.command_files;
-  const bool is_same_directory =
-      cache_ != nullptr && initial.directory_identity == IdentifyDirectory(working_directory_);
+  const bool is_same_directory = initial.directory_identity == IdentifyDirectory(working_directory_);
   if (is_same_directory && initial.is_executable_found &&
       initial.program == GetSiteProgram(definition_, site_name_)) {
     files_ = initial;
+    files_.installed.clear();
     if (fs::path(initial.executable).is_relative()) return;
     // What is installed may differ between hosts.
     const std::string& word = initial.program[0];
     const std::optional<std::string> path = FindExecutable(word, working_directory_);
     files_.is_executable_found = path.has_value();
     files_.executable = path.value_or(initial.executable);
-    files_.installed_executable = DescribeInstalledExecutable(files_.executable);
     return;
   }
-  files_ = DescribeCommandFiles(definition_, site_name_, working_directory_);
+  files_ = DescribeNamedFiles(definition_, site_name_, working_directory_);
   if (!is_same_directory) return;
   std::map<std::string, InputFile> staged;
   for (const auto* files : {&initial.staged, &std::as_const(files_.staged)}) {
@@ -101,22 +108,36 @@ bool PinnedFiles::IsModified(const std::string& path) const {
 
 void PinnedFiles::PinFiles() {
   if (is_pinned_) return;
-  if (cache_ == nullptr) return DescribeFiles();
+  if (cache_ == nullptr) {
+    files_ = DescribeCommandFiles(definition_, site_name_, working_directory_);
+    return;
+  }
   const std::string directory = cache_->directory() + "/pinned";
   const FileDescriptor lock = LockDirectory(directory);
   // Hosts that share this directory may have different installed executables.
   const std::string path = fmt::format("{}/{:016x}-{}@{}", directory, key_, site_name_, GetLocalHostName());
+  std::vector<FileStamp> stamps;
   if (const std::optional<std::string> contents = ReadFileIfExists(path)) {
-    files_ = Deserialize<CommandFiles>(SharedBytes::Copy(AsBytes(*contents)));
+    auto record = Deserialize<PinRecord>(SharedBytes::Copy(AsBytes(*contents)));
+    files_ = std::move(record.files);
+    stamps = std::move(record.stamps);
   } else {
-    DescribeFiles();
+    DescribeStagedFiles();
     if (!files_.is_executable_found) return;
+    files_.installed = FindInstalledCode(definition_, files_,
+                                         [&](const InputFile& file) { return cache_->StoreFile(file).path; });
     for (const InputFile& file : files_.staged) {
       if (!file.is_inline()) cache_->StoreFile(file);
     }
-    if (files_.installed_executable) cache_->StoreFile(*files_.installed_executable);
-    ReplaceFile(path, AsText(Serialize(files_)));
+    for (const auto& [name, file] : files_.installed) {
+      // With a stamp, the other workers need not read the file. It is valid if the contents still match.
+      const FileStamp stamp = ReadFileStamp(file.source_path);
+      cache_->StoreFile(file);
+      stamps.push_back(HasPinnedContents(file) ? stamp : FileStamp{});
+    }
+    ReplaceFile(path, AsText(Serialize(PinRecord{files_, stamps})));
   }
+  installed_code_ = InstalledCode(files_.installed, stamps);
   struct stat status{};
   if (stat(path.c_str(), &status) != 0) ThrowSystemError("read " + path);
   pin_time_ = status.st_mtime;

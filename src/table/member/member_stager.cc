@@ -1,19 +1,8 @@
-#include "table/member/staging/member_stager.h"
-
-#include <sys/stat.h>
+#include "table/member/member_stager.h"
 
 #include <algorithm>
 
 namespace metacomm {
-namespace {
-
-std::array<int64_t, 4> ReadAttributes(const std::string& path) {
-  struct stat status{};
-  stat(path.c_str(), &status);
-  return {static_cast<int64_t>(status.st_ino), status.st_size, status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
-}
-
-}  // namespace
 
 MemberStager::MemberStager(const MemberDefinition& definition, const std::string& site_name,
                            std::filesystem::path working_directory, const FileCache* cache,
@@ -89,38 +78,20 @@ MemberStager::CommandLine MemberStager::StageMember(uint64_t unit_id, std::span<
     const auto replacement = files.replaced_words.find(command.arguments[index]);
     if (replacement != files.replaced_words.end()) command.arguments[index] = replacement->second;
   }
-  SelectExecutable(command, scratch);
+  command.executable_digest = FindExecutableDigest();
   return command;
 }
 
-// An installed executable runs where it is for as long as it is the pinned version.
-void MemberStager::SelectExecutable(CommandLine& command, ScratchDirectory& scratch) {
+std::string MemberStager::FindExecutableDigest() const {
   const CommandFiles& files = command_files();
-  if (!files.installed_executable) {
-    const InputFile* file = definition_.FindInputFile(command.executable);
-    const std::string target = std::filesystem::path(command.executable).lexically_normal();
-    if (const auto staged = std::ranges::find(files.staged, target, &InputFile::target);
-        file == nullptr && staged != files.staged.end()) {
-      file = &*staged;
-    }
-    if (file != nullptr) command.executable_digest = file->sha256;
-    return;
-  }
-  const InputFile& pinned = *files.installed_executable;
-  command.executable_digest = pinned.sha256;
-  if (const auto attributes = ReadAttributes(files.executable); attributes != executable_attributes_) {
-    is_executable_original_ = access(files.executable.c_str(), R_OK | X_OK) == 0 &&
-                              InputFileDescriber().DescribeFile(files.executable, "").sha256 == pinned.sha256;
-    executable_attributes_ = attributes;
-  }
-  if (is_executable_original_) return;
-  scratch.AddInputFile(pinned);
-  command.executable = pinned.target;
-  command.is_relocated = true;
-}
-
-bool MemberStager::HasExecutableChanged() const {
-  return is_executable_original_ && ReadAttributes(command_files().executable) != executable_attributes_;
+  if (const InputFile* file = definition_.FindInputFile(files.executable)) return file->sha256;
+  const std::string target = std::filesystem::path(files.executable).lexically_normal();
+  if (const auto file = std::ranges::find(files.staged, target, &InputFile::target);
+      file != files.staged.end())
+    return file->sha256;
+  const bool is_installed =
+      !files.installed.empty() && files.installed[0].file.source_path == files.executable;
+  return is_installed ? files.installed[0].file.sha256 : "";
 }
 
 }  // namespace metacomm

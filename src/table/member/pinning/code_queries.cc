@@ -1,0 +1,79 @@
+#include "table/member/pinning/code_queries.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include "base/error.h"
+#include "table/input/text.h"
+
+namespace metacomm {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kQueryTimeout = 5min;
+
+constexpr const char* kModuleQuery = R"(
+import importlib.util, os, sys
+del sys.path[:1 if sys.path[:1] == [""] else 0]
+for name in sys.argv[1:]:
+    try:
+        spec = importlib.util.find_spec(name)
+    except (ImportError, ValueError):
+        continue
+    for path in (spec.submodule_search_locations or [spec.origin or ""]) if spec else []:
+        if os.path.isabs(path) and "-packages/" not in path and not path.startswith(os.path.dirname(os.__file__)):
+            print(path)
+)";
+
+}  // namespace
+
+std::string CodeQueries::ReadOutput(std::vector<std::string> arguments) {
+  arguments.insert(arguments.begin(), "env");
+  Command command{
+      .process = {.executable = "/usr/bin/env", .arguments = std::move(arguments), .working_directory = "/"},
+      .timeout = kQueryTimeout};
+  for (char** entry = environ; *entry != nullptr; ++entry) command.process.environment.emplace_back(*entry);
+  return std::string(AsText(runner_.ExecuteCommand(command).standard_output));
+}
+
+// ldd(1) prints "NAME => PATH (ADDRESS)", or "PATH (ADDRESS)" for a library that is named by its path.
+std::vector<fs::path> CodeQueries::ListLibraries(const std::string& binary_path,
+                                                 const std::vector<fs::path>& directories) {
+  const char* inherited_path = std::getenv("LD_LIBRARY_PATH");
+  std::string variable = fmt::format("LD_LIBRARY_PATH={}", inherited_path != nullptr ? inherited_path : "");
+  for (const fs::path& directory : directories) variable += fmt::format(":{0}:{0}/lib", directory.native());
+  const std::string output = ReadOutput({variable, "ldd", binary_path});
+  std::vector<fs::path> paths;
+  for (std::string_view line : SplitText(output, '\n')) {
+    const size_t address = line.rfind(" (0x");
+    if (address == std::string_view::npos) continue;
+    line = TrimWhitespace(line.substr(0, address));
+    if (const size_t arrow = line.find(" => "); arrow != std::string_view::npos)
+      line.remove_prefix(arrow + 4);
+    if (line.starts_with('/')) paths.emplace_back(line);
+  }
+  return paths;
+}
+
+std::vector<fs::path> CodeQueries::ListLibraries(const SharedBytes& binary,
+                                                 const std::vector<fs::path>& directories) {
+  const std::unique_ptr<FILE, int (*)(FILE*)> file(std::tmpfile(), std::fclose);
+  if (!file || std::fwrite(binary.data(), binary.size(), 1, file.get()) != 1 || std::fflush(file.get()) != 0)
+    ThrowSystemError("write a temporary file");
+  return ListLibraries(fmt::format("/proc/{}/fd/{}", getpid(), fileno(file.get())), directories);
+}
+
+std::vector<fs::path> CodeQueries::LocateModules(const std::string& python_path,
+                                                 const std::set<std::string>& names) {
+  std::vector<std::string> arguments = {python_path, "-c", kModuleQuery};
+  arguments.insert(arguments.end(), names.begin(), names.end());
+  const std::string output = ReadOutput(std::move(arguments));
+  std::vector<fs::path> paths;
+  for (const std::string_view line : SplitText(output, '\n')) {
+    if (line.starts_with('/')) paths.emplace_back(line);
+  }
+  return paths;
+}
+
+}  // namespace metacomm

@@ -1,0 +1,135 @@
+"""A table run keeps the installed programs, libraries and modules that it started with."""
+
+import sys
+
+import pytest
+from table_support import format_numbered_table, list_column, run_table, start_table
+
+MAIN_SOURCE = """
+#include <stdio.h>
+#include <stdlib.h>
+const char* get_version(void);
+int main(void) { return system(getenv("WAIT")) != 0 || puts(get_version()) < 0; }
+"""
+RELOCATABLE_KINDS = ["library", "shared_input_library", "nice", "shell", "absolute", "script", "module"]
+FIXED_KINDS = ["rpath", "absolute_in_shell", "script_with_own_path"]
+
+
+class Model:
+    """Prints the version of one file that is not staged. Members after the first wait for `gate`."""
+
+    def __init__(self, workspace, kind):
+        self.workspace, self.kind, self.options = workspace, kind, []
+        self.gate = workspace.directory / "gate"
+        self.installation = workspace.directory / "installation"
+        wait = f"while [ $METACOMM_UNIT_ID != 0 -a ! -e {self.gate} ]; do sleep 0.02; done"
+        self.environment = {"WAIT": wait, "PYTHONPATH": str(self.installation)}
+        if kind != "script_with_own_path":
+            self.environment["PATH"] = f"{self.installation}/bin:{workspace.environment['PATH']}"
+        (self.installation / "bin").mkdir(parents=True)
+        self.install_version("old")
+        tool = self.installation / "bin/tool"
+        if self.is_library():
+            tags = "--disable-new-dtags" if kind == "rpath" else "--enable-new-dtags"
+            source = workspace.write_file("main.c", MAIN_SOURCE)
+            workspace.run_command(
+                "cc",
+                source,
+                f"-L{self.installation}",
+                "-lversion",
+                f"-Wl,{tags},-rpath,{self.installation}",
+                "-o",
+                "model",
+            )
+        if kind == "shared_input_library":
+            self.options = ["--shared-input", "model"]
+        workspace.write_file("run.sh", "#!/bin/sh\ntool\n", 0o755)
+        workspace.write_file("own.sh", f"#!/bin/sh\nPATH={tool.parent}:$PATH\ntool\n", 0o755)
+        workspace.write_file(
+            "main.py", "import os, package\nos.system(os.environ['WAIT'])\nprint(package.VERSION)\n"
+        )
+        self.command = {
+            "nice": ["nice", "tool"],
+            "shell": ["sh", "-c", "tool {x} > out; cat out"],
+            "absolute": ["nice", tool],
+            "absolute_in_shell": ["sh", "-c", f"{tool} {{x}}"],
+            "script": ["./run.sh"],
+            "script_with_own_path": ["./own.sh"],
+            "module": [sys.executable, "main.py"],
+        }.get(kind, ["./model"])
+
+    def is_library(self):
+        return self.kind.endswith("library") or self.kind == "rpath"
+
+    def install_version(self, version):
+        if self.is_library():
+            source = self.workspace.write_file(
+                "version.c", f'const char* get_version(void) {{ return "{version}"; }}'
+            )
+            self.workspace.run_command("cc", "-shared", "-fPIC", source, "-o", "new.so")
+            (self.workspace.directory / "new.so").rename(self.installation / "libversion.so")
+        elif self.kind == "module":
+            self.workspace.write_file("installation/package/__init__.py", "from .constants import VERSION\n")
+            self.workspace.write_file("installation/package/constants.py", f"VERSION = '{version}'\n")
+        else:
+            self.workspace.write_file("new", f'#!/bin/sh\nsh -c "$WAIT"\necho {version}\n', 0o755)
+            (self.workspace.directory / "new").rename(self.installation / "bin/tool")
+
+    def start_job(self, row_count, *options):
+        table = format_numbered_table(row_count)
+        return start_table(
+            self.workspace,
+            table,
+            *self.command,
+            options=[*self.options, *options],
+            environment=self.environment,
+        )
+
+
+@pytest.mark.parametrize("kind", RELOCATABLE_KINDS + FIXED_KINDS)
+def test_rebuild_does_not_reach_a_running_job(workspace, kind):
+    model = Model(workspace, kind)
+    job = model.start_job(8)
+    job.wait_for_saved_count(1)
+    model.install_version("newer")
+    model.gate.touch()
+    if kind in FIXED_KINDS:
+        job.wait_for_status(lambda status: "has changed since the run started" in str(status))
+        model.install_version("old")
+    job.wait_for_exit()
+    assert list_column(job, "stdout") == ["old\n"] * 8
+
+
+@pytest.mark.parametrize("kind", RELOCATABLE_KINDS + FIXED_KINDS)
+def test_resume_after_a_rebuild_needs_a_revision(workspace, kind):
+    model = Model(workspace, kind)
+    model.gate.touch()
+    model.start_job(1).wait_for_exit()
+    model.install_version("newer")
+    job = model.start_job(2, "--append")
+    job.wait_for_exit(2)
+    name = (
+        "library libversion.so"
+        if model.is_library()
+        else "constants.py"
+        if kind == "module"
+        else "program tool"
+    )
+    assert name in job.read_output()
+    job = model.start_job(2, "--accept-changes")
+    job.wait_for_exit()
+    assert list_column(job, "stdout") == ["old\n", "newer\n"]
+    assert list_column(job, "revision", "--provenance") == ["1", "2"]
+
+
+@pytest.mark.parametrize("has_other_change", [False, True])
+def test_accepted_edit_of_an_input_file_computes_its_member_again(workspace, has_other_change):
+    workspace.write_file("0.in", "10")
+    workspace.write_file("1.in", "20")
+    options = ["--input", "{unit_id}.in:in"]
+    run_table(workspace, format_numbered_table(2), "cat", "in", options=options)
+    workspace.write_file("1.in", "99")
+    command = ["cat", "./in" if has_other_change else "in"]
+    run_table(workspace, format_numbered_table(2), *command, options=options, expected_status=2)
+    job = run_table(workspace, format_numbered_table(2), *command, options=[*options, "--accept-changes"])
+    assert list_column(job, "stdout") == ["10", "99"]
