@@ -8,6 +8,7 @@ from harness import SOURCE_DIRECTORY, wait_until
 from simulated_hosts import HOSTS, SimulatedHosts
 
 TABLE = {"task_tags": [1], "result_tags": [2, 3]}
+ANY_TAGS = {"task_tags": "any", "result_tags": "any"}
 PERSISTENT = {"persistent_tags": [4], "persistent_broadcasts": True}
 SUCCESS_LINE = "passed with 7 ranks"
 # There are 24 tasks in a generation.
@@ -38,17 +39,20 @@ def read_executions(workspace):
     ("form", "table", "crashes"),
     [
         ("", {}, CRASHES),
-        ("", {"task_tags": "any", "result_tags": "any", "stop_tags": [4]}, CRASHES),
+        ("", ANY_TAGS | {"stop_tags": [4]}, CRASHES),
+        ("speaks_first", ANY_TAGS, CRASHES),
         ("speaks_first", {}, CRASHES),
         ("nonblocking split", {}, CRASHES),
         ("polling synchronous", {}, CRASHES),
         ("counted", {}, CRASHES),
+        ("early_barrier probes_first", {}, CRASHES),
         ("reduces", {"stateless_collectives": True}, CRASHES),
         ("long_tasks", {}, CRASHES),
         ("long_tasks long_answers", {"task_messages": 2}, [*CRASHES, "between:17:1"]),
         ("long_answers stamped", {"result_messages": 3}, [*CRASHES, "between:17:1"]),
         ("generations", {}, LATE_CRASHES),
         ("generations counted", {}, LATE_CRASHES),
+        ("generations counted speaks_first", {}, LATE_CRASHES),
         ("generations speaks_first polling", PERSISTENT, LATE_CRASHES),
         ("generations nonblocking split", PERSISTENT, LATE_CRASHES),
         ("generations counted", PERSISTENT, LATE_CRASHES),
@@ -71,8 +75,9 @@ def test_only_the_unanswered_task_runs_again_after_a_crash_during_replay(workspa
     assert len(list(workspace.directory.glob("replay-*"))) == 1
 
 
-def test_task_that_crashes_every_attempt_is_named(workspace, start_job):
-    job = start_job("task:17:100", max_attempts=3)
+@pytest.mark.parametrize("form", ["plain", "probes_first"])
+def test_task_that_crashes_every_attempt_is_named(workspace, start_job, form):
+    job = start_job(form, "task:17:100", max_attempts=3)
     job.wait_for_exit(1)
     assert "has died 3 times (max_attempts) before it answered the task" in job.read_output()
     assert "(tag 1, 4 bytes: 17)" in job.read_output()
@@ -85,6 +90,8 @@ def test_task_that_crashes_every_attempt_is_named(workspace, start_job):
         ("sends_total task:13:1", {}, "MPI_Send", "tag 5 that is not a declared answer"),
         ("sends_total counted task:13:1", {}, "MPI_Send", "tag 5 that is not a declared answer"),
         ("sends_total task:13:1", {"result_tags": "any"}, "MPI_Send", "not a declared answer"),
+        ("sends_total task:20:1", ANY_TAGS, "MPI_Finalize", "with tag 5, is unlike its answers"),
+        ("long_answers task:13:1", {"result_messages": 1}, "MPI_Send", "tag 2 that is not a declared answer"),
         ("reduces task:13:1", {}, "MPI_Allreduce", "contributes to a collective operation"),
         ("long_answers stamped synchronous between:13:1", {}, "MPI_Ssend", "its answer differs"),
     ],
@@ -123,7 +130,7 @@ def test_death_of_rank_0_ends_the_job(workspace, start_job):
 def test_ranks_of_a_lost_site_move_to_the_masters_site(
     workspace, start_job, has_lost_gateways, reissue_timeout, site_autonomy
 ):
-    job = start_job("gated", reissue_timeout=reissue_timeout, site_autonomy=site_autonomy)
+    job = start_job("gated", "split_by_host", reissue_timeout=reissue_timeout, site_autonomy=site_autonomy)
     wait_until(lambda: len(read_executions(workspace)) == 12)
     agent = next(agent for agent in job.get_status()["agents"] if agent["site"] == "arm")
     psutil.Process(agent["pid"]).suspend()

@@ -60,20 +60,24 @@ class InputString {
   std::string text_;
 };
 
-// Copies the text to the Fortran variable, padded with blanks, when the call's expression ends.
+// Copies the text to the Fortran variable, padded with blanks, when the call's expression ends. A call that
+// stores no text leaves the variable unchanged.
 class OutputString {
  public:
   OutputString(char* variable, size_t length) : variable_(variable), length_(length) {}
   ~OutputString() {
+    if (text_[0] == kUnsetMarker) return;
     std::fill_n(variable_, length_, ' ');
     std::copy_n(text_, std::min(std::strlen(text_), length_), variable_);
   }
   operator char*() { return text_; }
 
  private:
+  static constexpr char kUnsetMarker = '\1';
+
   char* variable_;
   size_t length_;
-  char text_[MPI_MAX_INFO_VAL + 1] = {};  // The largest of the MPI_MAX_ sizes.
+  char text_[MPI_MAX_INFO_VAL + 1] = {kUnsetMarker};  // The largest of the MPI_MAX_ sizes.
 };
 
 }  // namespace metacomm::fortran

@@ -41,6 +41,8 @@ MPI_Comm SplitCommunicator(Communicator& parent, int64_t color, int key) {
   for (size_t index = 0; index < entries.size(); index += 2)
     parts.emplace_back(&entries[index], 2, MPI_INT64_T);
   RunAllgather(parent.is_inter() ? parent.local() : parent, Buffer(own_entry, 2, MPI_INT64_T), parts);
+  // A restarted worker keeps the color of its first process, which may have run on another host.
+  color = entries[2 * static_cast<size_t>(parent.rank())];
   const GroupPtr group = SelectColor(*parent.group(), entries, color);
   if (!parent.is_inter()) return CreateChild(parent, group);
   const std::vector<int64_t> remote_entries = SwapBetweenLeaders(parent.local(), 0, &parent, 0, 0, entries);

@@ -12,9 +12,9 @@ HandleTable<PendingCall>& GetRequestTable() {
 }
 
 MPI_Request PostOperation(const CommunicatorPtr& communicator, std::function<void()> operation) {
-  const auto call = std::make_shared<PendingCall>(PendingCall{
-      .communicator = communicator, .request = {.state = Request::State::kReceiving}, .is_active = true});
+  const auto call = std::make_shared<PendingCall>(PendingCall{.communicator = communicator, .is_active = true});
   const MPI_Request handle = GetRequestTable().Insert(call);
+  communicator->engine().StartOperation(call->request);
   call->operation_number = communicator->operations().Post([call, operation = std::move(operation)] {
     std::optional<MpiError> error;
     try {
@@ -24,7 +24,7 @@ MPI_Request PostOperation(const CommunicatorPtr& communicator, std::function<voi
     }
     if (error && error->error_class() == kFatalErrorClass)
       RaiseError(nullptr, "a non-blocking collective call", *error);
-    call->communicator->engine().Complete(call->request, error);
+    call->communicator->engine().CompleteOperation(call->request, error);
   });
   return handle;
 }
@@ -105,7 +105,7 @@ class RequestList {
     return has_reached;
   }
 
-  // After Await: calls report(index, status) for at most `limit` requests that are complete or interrupted.
+  // After AwaitRequests: calls report(index, status) for at most `limit` requests that are complete or interrupted.
   // With `must_release`, the complete ones are released.
   template <typename Reporter>
   void CollectCompleted(size_t limit, bool must_release, const Reporter& report) {
@@ -130,7 +130,7 @@ class RequestList {
     }
   }
 
-  // Calls report(index) for the requests that Collect skips.
+  // Calls report(index) for the requests that CollectCompleted skips.
   template <typename Reporter>
   void VisitPending(const Reporter& report) const {
     for (const Entry& entry : entries_) {
@@ -138,7 +138,7 @@ class RequestList {
     }
   }
 
-  // Raises the first error that Collect found, and returns the call's error code.
+  // Raises the first error that CollectCompleted found, and returns the call's error code.
   int RaiseFirstError(const char* function, bool is_in_status) const {
     if (!error_) return MPI_SUCCESS;
     if (!is_in_status) return RaiseError(error_communicator_.get(), function, *error_);

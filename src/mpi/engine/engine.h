@@ -46,8 +46,12 @@ class Engine final : private MessageReceiver {
   void StartMatchedReceive(Lock& lock, Request& request, Message message);
   // The request then completes whatever other ranks do.
   void Cancel(Lock& lock, Request& request);
-  // Ends a request that stands for other work than one message.
-  void Complete(Request& request, const std::optional<MpiError>& error);
+  // These start and end a request that stands for the work of another thread.
+  void StartOperation(Request& request) {
+    request.state = Request::State::kReceiving;
+    ++pending_operation_count_;
+  }
+  void CompleteOperation(Request& request, const std::optional<MpiError>& error);
   bool IsComplete(Lock& /*lock*/, const Request& request) const {
     if (request.state != Request::State::kDone) return false;
     return !request.is_transmitting || messenger_.IsSendComplete(GetProcess(request), request.sequence);
@@ -171,6 +175,7 @@ class Engine final : private MessageReceiver {
 
   std::deque<std::pair<Bytes, ByteView>> own_messages_;  // Headers and payloads.
 
+  std::atomic<uint32_t> pending_operation_count_ = 0;
   std::set<Rank> dead_processes_;
   uint64_t failure_event_count_ = 0;
   const std::atomic<bool>& is_tolerant_;

@@ -54,6 +54,9 @@ void Engine::ReportStall(Lock& /*lock*/, Stall::Kind kind, const Context& contex
                          int tag) {
   const auto sender =
       source == MPI_ANY_SOURCE ? std::nullopt : std::optional(context.group->members()[source]);
+  // The thread of a non-blocking collective operation may yet repeat a send.
+  if (kind == Stall::Kind::kExclusive && pending_operation_count_ > 0 && process_.rank != kMasterRank)
+    kind = Stall::Kind::kAnyOf;
   reissue_->HandleStall({kind, MakeAddress(context.id, lane), sender, tag});
 }
 

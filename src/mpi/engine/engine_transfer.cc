@@ -178,8 +178,9 @@ void Engine::Cancel(Lock& /*lock*/, Request& request) {
   }
 }
 
-void Engine::Complete(Request& request, const std::optional<MpiError>& error) {
+void Engine::CompleteOperation(Request& request, const std::optional<MpiError>& error) {
   const Lock lock = AcquireLock();
+  --pending_operation_count_;
   request.state = State::kDone;
   if (error) request.Fail(*error);
   messenger_.NotifyWaiters();

@@ -37,6 +37,12 @@ std::string DescribeTask(const Step& task) {
                      bytes.size(), values, offset < bytes.size() ? ", ..." : "");
 }
 
+[[noreturn]] void AbortJob(const std::string& reason) {
+  fmt::print(stderr, "metacomm: {}\n", reason);
+  ProcessRecord::Attach().SetAborted();
+  ExitProcess(1);
+}
+
 class MasterEndpoint final : public ReissueEndpoint {
  public:
   explicit MasterEndpoint(Environment environment)
@@ -113,6 +119,7 @@ class MasterEndpoint final : public ReissueEndpoint {
   };
   struct Process {
     Incarnation incarnation = 0;
+    bool lacks_tasks = false;  // Its replay omits some.
     TypeEncoder sent_types;
     TypeDecoder received_types;
     uint64_t step_count = 0;
@@ -191,7 +198,11 @@ class MasterEndpoint final : public ReissueEndpoint {
           "task_messages, result_messages, prologue_messages or a persistent key",
           worker.rank, worker.log.size()));
     }
-    if (header.kind != WorkerHeader::Kind::kProgress) worker.death_count = 0;
+    // A process may poll for other messages before it takes the task that crashes it.
+    const bool has_survived = header.kind == WorkerHeader::Kind::kIdle
+                                  ? worker.log.FindUnansweredTask() == nullptr
+                                  : header.kind != WorkerHeader::Kind::kProgress;
+    if (has_survived) worker.death_count = 0;
     if (header.kind == WorkerHeader::Kind::kOutput || header.kind == WorkerHeader::Kind::kPartialOutput) {
       RecordOutput(worker, header, block);
     }
@@ -206,9 +217,11 @@ class MasterEndpoint final : public ReissueEndpoint {
 
   void RecordOutput(Worker& worker, const WorkerHeader& header, const Block& block) {
     Envelope envelope = header.envelope;
-    worker.log.RecordOutput(header.role, envelope, header.checksum);
+    worker.log.RecordOutput(header.role, envelope,
+                            block.type ? GetPortableMessageSize(*block.type, block.bytes.size()) : 0, header.checksum);
     if (header.role != MessageRole::kResult) ++worker.process->received_other_count;
     if (header.role == MessageRole::kFinalize) {
+      if (header.has_stopped_at_result && worker.process->lacks_tasks) CheckFinalAnswer(worker);
       finalized_count_ += std::exchange(worker.has_finalized, true) ? 0 : 1;
       return;
     }
@@ -218,9 +231,19 @@ class MasterEndpoint final : public ReissueEndpoint {
     environment_.deliver(envelope, block, 0);
   }
 
+  static void CheckFinalAnswer(const Worker& worker) {
+    const std::optional<int> tag = worker.log.FindUnusualAnswer();
+    if (!tag) return;
+    AbortJob(fmt::format(
+        "fatal error in MPI_Finalize on rank {}: this worker was restarted, and its last MPI_Send or similar "
+        "call, with tag {}, is unlike its answers and follows a stop message, so it may depend on the tasks of "
+        "its earlier process",
+        worker.rank, *tag));
+  }
+
   void HandleHello(Worker& worker, Incarnation incarnation) {
     if (worker.process) HandleDeath(worker);
-    worker.process = std::make_unique<Process>(Process{incarnation});
+    worker.process = std::make_unique<Process>(Process{incarnation, worker.log.has_omitted_tasks() && !trial_});
     const std::vector<Step> steps = worker.log.MakeReplay();
     SendControl(worker, {.kind = MasterHeader::Kind::kWelcome,
                          .position = steps.size(),
@@ -231,14 +254,11 @@ class MasterEndpoint final : public ReissueEndpoint {
 
   void HandleDeath(Worker& worker) {
     restarted_ranks_.insert(worker.rank);
-    const Step* const task = worker.log.FindUnansweredTask();
+    const Step* const task = worker.log.FindCurrentTask();
     const std::string subject =
         task != nullptr ? "before it answered " + DescribeTask(*task) : "outside a task";
     if (++worker.death_count >= job_.max_attempts && !worker.has_finalized) {
-      fmt::print(stderr, "metacomm: rank {} has died {} times (max_attempts) {}\n", worker.rank,
-                 worker.death_count, subject);
-      ProcessRecord::Attach().SetAborted();
-      ExitProcess(1);
+      AbortJob(fmt::format("rank {} has died {} times (max_attempts) {}", worker.rank, worker.death_count, subject));
     }
     fmt::print(stderr, "metacomm: rank {} has died {}, and is restarted\n", worker.rank, subject);
     for (Worker& other : workers_) {

@@ -25,7 +25,8 @@ struct WorkerHeader {
   Envelope envelope;
   TypeReference type;
   uint64_t checksum = 0;  // In kHello, the incarnation.
-  METACOMM_FIELDS(kind, consumed_ids, role, envelope, type, checksum)
+  bool has_stopped_at_result = false;  // As in Replay.
+  METACOMM_FIELDS(kind, consumed_ids, role, envelope, type, checksum, has_stopped_at_result)
 };
 
 // Where one copy of a broadcast belongs.

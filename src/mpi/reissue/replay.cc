@@ -6,6 +6,9 @@ namespace {
 // A program that has polled this often without receiving anything is taken to be blocked.
 constexpr uint32_t kBlockingPollCount = 100;
 
+// Inputs are numbered from 1.
+constexpr uint64_t kFillerId = 0;
+
 enum ReceiptFlag : uint8_t { kIsTask = 1, kIsReplayed = 2, kFlagCount = 2 };
 
 Receipt MakeReceipt(uint64_t id, bool is_task, bool is_replayed) {
@@ -14,6 +17,12 @@ Receipt MakeReceipt(uint64_t id, bool is_task, bool is_replayed) {
 
 [[noreturn]] void ThrowMisuse(const std::string& reason) {
   throw MpiError(kFatalErrorClass, "this worker was restarted, and " + reason);
+}
+
+[[noreturn]] void ThrowDivergence() {
+  ThrowMisuse(
+      "its answer differs from the part that rank 0 has already received; set result_messages in "
+      "[mpi_reissue], so that an answer is delivered only once it is complete");
 }
 
 }  // namespace
@@ -59,7 +68,6 @@ void Replay::ReleaseStep(Step step) {
       return next_fillers_.push_back(std::move(step));
     case Step::Kind::kGap:
       fillers_ = std::exchange(next_fillers_, {});
-      filler_result_count_ = step.checksum;
       omitted_input_count_ += step.count;
       return;
     case Step::Kind::kWait:
@@ -81,14 +89,35 @@ void Replay::HandleMatch(Receipt receipt) {
   }
 }
 
+void Replay::OpenTask(bool is_filler, bool is_replayed) {
+  if (has_unanswered_task() && is_filler != is_in_filler_) {
+    ThrowMisuse("its loop counts its tasks, and takes one before it has answered the previous one");
+  }
+  if (!is_replayed) CheckAnswerLength();
+  const uint32_t message_count = rules_.task_message_count;
+  if (!has_unanswered_task()) task_message_count_ = 0;
+  if (message_count == 0) owed_result_count_ = 0;
+  if (task_message_count_++ % std::max(message_count, 1U) == 0) owed_result_count_ += rules_.result_message_count;
+  has_taken_task_ = has_open_task_ = true;
+  has_taken_new_task_ |= !is_replayed;
+  has_taken_filler_ |= is_filler;
+  is_in_filler_ = is_filler;
+  has_diverged_ = false;
+  result_count_ = 0;
+}
+
+// The results that are left to suppress would be taken from the next answer.
+void Replay::CheckAnswerLength() const {
+  if (has_diverged_ && std::ranges::count(expected_outputs_, MessageRole::kResult, &Step::role) != 0)
+    ThrowDivergence();
+}
+
 Replay::Consumption Replay::HandleConsumption(Receipt receipt) {
   const uint64_t id = receipt >> kFlagCount;
   const bool is_task = (receipt & kIsTask) != 0;
   poll_count_ = 0;
   if (is_task) {
-    has_taken_task_ = has_open_task_ = true;
-    has_diverged_ = false;
-    result_count_ = 0;
+    OpenTask(id == kFillerId, (receipt & kIsReplayed) != 0);
   } else if (result_count_ > 0) {
     has_open_task_ = false;
   }
@@ -97,17 +126,18 @@ Replay::Consumption Replay::HandleConsumption(Receipt receipt) {
 }
 
 bool Replay::DeliverFiller(const Stall& stall) {
-  if (fillers_.empty() || !stall.Matches(fillers_.front().envelope)) return false;
+  if (fillers_.empty() || has_unanswered_task() || !stall.Matches(fillers_.front().envelope)) return false;
   // A loop may also count its tasks across obstacles, but a needless filler costs time.
   uint64_t& count = omitted_input_count_ == 0 && wait_ ? earlier_omitted_input_count_ : omitted_input_count_;
   if (count == 0) return false;
   count -= std::min<uint64_t>(count, fillers_.size());
-  suppressed_result_count_ += filler_result_count_;
-  for (const Step& filler : fillers_) deliver_(filler, MakeReceipt(0, true, true));
+  for (const Step& filler : fillers_) deliver_(filler, MakeReceipt(kFillerId, true, true));
   return true;
 }
 
 void Replay::HandleStall(const Stall& stall) {
+  if (GetLane(stall.address) == Lane::kPointToPoint) has_stalled_since_result_ = true;
+  if (stall.kind == Stall::Kind::kExclusive && withheld_steps_.empty()) CheckAnswerLength();
   if (obstacles_.empty() || (stall.kind == Stall::Kind::kPoll && ++poll_count_ < kBlockingPollCount)) return;
   poll_count_ = 0;
   const bool awaits_withheld_task =
@@ -125,8 +155,7 @@ void Replay::HandleStall(const Stall& stall) {
       (wait_->role == MessageRole::kFinalize || history_.has_dropped_persistent_messages)) {
     ThrowMisuse(
         "waits for a message that rank 0 will not send; its loop must not count the messages that "
-        "[mpi_reissue] "
-        "declares persistent");
+        "[mpi_reissue] declares persistent");
   }
 }
 
@@ -136,10 +165,7 @@ MessageRole Replay::ClassifyOutput(const Envelope& envelope) const {
 }
 
 bool Replay::SuppressOutput(MessageRole role, const Envelope& envelope, uint64_t checksum) {
-  if (role == MessageRole::kResult && has_open_task_ && suppressed_result_count_ > 0) {
-    --suppressed_result_count_;
-    return true;
-  }
+  if (role == MessageRole::kResult && has_open_task_ && is_in_filler_) return true;
   const auto expected = std::ranges::find_if(expected_outputs_, [&](const Step& other) {
     return other.envelope.peer == envelope.peer && other.envelope.address == envelope.address;
   });
@@ -149,6 +175,7 @@ bool Replay::SuppressOutput(MessageRole role, const Envelope& envelope, uint64_t
   }
   has_diverged_ |= role == MessageRole::kResult && has_open_task_ &&
                    (expected->checksum != checksum || expected->envelope.tag != envelope.tag);
+  if (has_diverged_ && has_taken_new_task_) ThrowDivergence();
   const uint64_t key = expected->id;
   expected_outputs_.erase(expected);
   PassObstacle(key);
@@ -164,26 +191,26 @@ void Replay::CheckNewOutput(MessageRole role, const Envelope& envelope, uint64_t
                 "; if it does not, or that does not matter, set stateless_collectives in [mpi_reissue]");
   }
   // A request for work may be repeated at any time.
-  if (role == MessageRole::kResult && opening_checksums_.contains(checksum) && !has_open_task_) return;
-  if (role != MessageRole::kResult || !has_open_task_) {
+  const bool is_answer_due = has_open_task_ && (rules_.result_message_count == 0 || owed_result_count_ > 0);
+  if (role == MessageRole::kResult && opening_checksums_.contains(checksum) && !is_answer_due) return;
+  if (role != MessageRole::kResult || !is_answer_due) {
     ThrowMisuse("sends rank " + std::to_string(envelope.peer) + " a message with tag " +
                 std::to_string(envelope.tag) + " that is not a declared answer to a task" + consequence);
   }
-  if (has_diverged_) {
-    ThrowMisuse(
-        "its answer differs from the part that rank 0 has already received; set result_messages in "
-        "[mpi_reissue], "
-        "so that an answer is delivered only once it is complete");
-  }
+  if (has_diverged_) ThrowDivergence();
 }
 
 bool Replay::CheckOutput(MessageRole role, const Envelope& envelope, uint64_t checksum) {
   const bool is_result = role == MessageRole::kResult;
   if (is_result && !has_taken_task_) opening_checksums_.insert(checksum);
   if (is_result && has_open_task_) ++result_count_;
-  if (SuppressOutput(role, envelope, checksum)) return false;
-  CheckNewOutput(role, envelope, checksum);
-  if (is_result) return true;
+  const bool is_new = !SuppressOutput(role, envelope, checksum);
+  if (is_new) CheckNewOutput(role, envelope, checksum);
+  if (is_result) {
+    owed_result_count_ -= std::min<uint64_t>(owed_result_count_, 1);
+    has_stalled_since_result_ = false;
+  }
+  if (is_result || !is_new) return is_new;
   ++sent_other_count_;
   wait_.reset();
   PassObstacle(kWaitKey);

@@ -55,6 +55,8 @@ class Replay {
   uint64_t result_count() const { return result_count_; }
   // Whether one of them differs from what an earlier process sent.
   bool has_diverged() const { return has_diverged_; }
+  // Whether it has asked for no message since its latest result, although its loop counts no tasks.
+  bool has_stopped_at_result() const { return !has_stalled_since_result_ && !has_taken_filler_; }
 
  private:
   // The keys of obstacles_ other than input ids.
@@ -64,6 +66,8 @@ class Replay {
   void ReleaseSteps();
   void ReleaseStep(Step step);
   void PassObstacle(uint64_t key);
+  void OpenTask(bool is_filler, bool is_replayed);
+  void CheckAnswerLength() const;
   bool DeliverFiller(const Stall& stall);
   bool SuppressOutput(MessageRole role, const Envelope& envelope, uint64_t checksum);
   void CheckNewOutput(MessageRole role, const Envelope& envelope, uint64_t checksum) const;
@@ -80,16 +84,20 @@ class Replay {
 
   std::vector<Step> fillers_;
   std::vector<Step> next_fillers_;
-  uint64_t filler_result_count_ = 0;
   uint64_t omitted_input_count_ = 0;          // Since the program last passed an obstacle.
   uint64_t earlier_omitted_input_count_ = 0;  // Before that.
-  uint64_t suppressed_result_count_ = 0;      // Of the fillers that have been delivered.
+  bool has_taken_filler_ = false;
+  bool is_in_filler_ = false;  // The latest task is one, so its results are suppressed.
 
   std::set<uint64_t> opening_checksums_;  // Of the results that precede the first task.
   uint64_t sent_other_count_ = 0;         // The new outputs that are not results.
   uint64_t result_count_ = 0;
+  uint64_t task_message_count_ = 0;  // Since the latest result.
+  uint64_t owed_result_count_ = 0;   // According to result_messages.
   uint32_t poll_count_ = 0;
+  bool has_stalled_since_result_ = false;
   bool has_taken_task_ = false;
+  bool has_taken_new_task_ = false;  // One that no earlier process is known to have taken.
   bool has_open_task_ = false;
   bool has_diverged_ = false;
 };

@@ -35,8 +35,8 @@ struct Step {
   enum class Kind : uint8_t {
     kInput,   // A message for the worker.
     kOutput,  // A message from it. In a replay: one that it has sent before, and that is suppressed.
-    kGap,     // Answered tasks with `count` messages are omitted here; the last had `checksum` results.
-    kFiller,  // A message of that last task, for a worker that counts its tasks. These precede their gap.
+    kGap,     // Answered tasks with `count` messages are omitted here.
+    kFiller,  // A message of the last such task, for a worker that counts its tasks. These precede their gap.
     kWait,    // Rank 0 waits for a message that is no result, having received `count` such messages.
   };
 
@@ -44,8 +44,8 @@ struct Step {
   MessageRole role = MessageRole::kOther;
   uint64_t id = 0;           // Numbers the inputs of a worker from 1.
   bool is_replayed = false;  // An earlier process has consumed this input.
-  bool is_ordered =
-      false;  // The tasks that follow wait for this input. In kWait: rank 0 can do nothing else.
+  // The tasks that follow wait for this input. In kWait: rank 0 can do nothing else.
+  bool is_ordered = false;
   Envelope envelope;
   uint64_t count = 0;
   uint64_t checksum = 0;  // Of an output's payload.

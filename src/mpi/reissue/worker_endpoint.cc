@@ -58,10 +58,7 @@ class WorkerEndpoint final : public ReissueEndpoint {
       SendHeader({.kind = WorkerHeader::Kind::kProgress});
     const uint64_t previous_count = delivery_count_;
     replay_->HandleStall(stall);
-    if (has_been_idle_ || delivery_count_ != previous_count || !replay_->has_repeated_all_outputs() ||
-        (stall.kind == Stall::Kind::kPoll && replay_->has_unanswered_task())) {
-      return;
-    }
+    if (has_been_idle_ || delivery_count_ != previous_count || !replay_->has_repeated_all_outputs()) return;
     has_been_idle_ = true;
     SendHeader({.kind = WorkerHeader::Kind::kIdle});
   }
@@ -103,7 +100,8 @@ class WorkerEndpoint final : public ReissueEndpoint {
                 role,
                 envelope,
                 sent_types_.Encode(block.type),
-                checksum},
+                checksum,
+                replay_->has_stopped_at_result()},
                block);
     return envelope.transfer_id != 0;
   }

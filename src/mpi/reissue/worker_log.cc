@@ -54,8 +54,8 @@ void WorkerLog::CutOpenTasks() {
   }
   Entry& gap = trace_.back();
   gap.step.count += tasks.input_count;
-  gap.step.checksum = tasks.result_count;
   gap.fillers = std::move(fillers);
+  has_omitted_tasks_ = true;
 }
 
 // The steps after the last gap replace earlier ones between two gaps, if both are the same persistent
@@ -104,6 +104,7 @@ void WorkerLog::AppendOtherStep(Step step) {
 void WorkerLog::RecordConsumption(uint64_t id) {
   auto input = unconsumed_inputs_.extract(id);
   if (!input) throw Error(ErrorCode::kProtocol, "input " + std::to_string(id) + " is unknown or consumed");
+  if (input.mapped().role != MessageRole::kBarrier) answers_.EndAnswer();
   if (input.mapped().role != MessageRole::kTask) return AppendOtherStep(std::move(input.mapped()));
   has_started_tasks_ = true;
   if (AreOpenTasksAnswered()) CutOpenTasks();
@@ -112,10 +113,11 @@ void WorkerLog::RecordConsumption(uint64_t id) {
   trace_.push_back({std::move(input.mapped())});
 }
 
-void WorkerLog::RecordOutput(MessageRole role, const Envelope& envelope, uint64_t checksum) {
+void WorkerLog::RecordOutput(MessageRole role, const Envelope& envelope, uint64_t portable_size, uint64_t checksum) {
   Step step{.kind = Step::Kind::kOutput, .role = role, .envelope = envelope, .checksum = checksum};
   if (role != MessageRole::kResult) return AppendOtherStep(std::move(step));
   trace_.push_back({std::move(step)});
+  if (has_started_tasks_) answers_.RecordResult(envelope.tag, portable_size, checksum);
   if (!open_tasks_) return;
   ++open_tasks_->result_count;
   // Otherwise only the next input shows that the answer is complete.
@@ -130,7 +132,17 @@ const Step* WorkerLog::FindUnansweredTask() const {
   for (const auto& [id, input] : unconsumed_inputs_) {
     if (input.role == MessageRole::kTask) return &input;
   }
-  return open_tasks_ ? &trace_[open_tasks_->first_index].step : nullptr;
+  return nullptr;
+}
+
+const Step* WorkerLog::FindCurrentTask() const {
+  // The result may have been a request for the next task, or the first part of an answer.
+  const Step* const task = FindUnansweredTask();
+  return task == nullptr && open_tasks_ ? &trace_[open_tasks_->first_index].step : task;
+}
+
+std::optional<int> WorkerLog::FindUnusualAnswer() const {
+  return unconsumed_inputs_.empty() ? answers_.FindUnusualAnswer() : std::nullopt;
 }
 
 std::vector<Step> WorkerLog::MakeReplay() const {

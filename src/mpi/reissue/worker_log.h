@@ -8,6 +8,7 @@
 
 #include <map>
 
+#include "mpi/reissue/answer_history.h"
 #include "mpi/reissue/step.h"
 
 namespace metacomm::mpi {
@@ -24,12 +25,17 @@ class WorkerLog {
   const Step* FindUnconsumedInput(uint64_t id) const;
   // Throws kProtocol if no such input is unconsumed.
   void RecordConsumption(uint64_t id);
-  void RecordOutput(MessageRole role, const Envelope& envelope, uint64_t checksum);
+  void RecordOutput(MessageRole role, const Envelope& envelope, uint64_t portable_size, uint64_t checksum);
 
   // The steps for a new process, unconsumed inputs included.
   std::vector<Step> MakeReplay() const;
-  // The first message of the oldest task that is not known to be answered, or null.
+  // The first message of the oldest task that lacks results, or null.
   const Step* FindUnansweredTask() const;
+  // The same, or else of a task whose answer may be incomplete.
+  const Step* FindCurrentTask() const;
+  // As in AnswerHistory, if no message for the worker has followed.
+  std::optional<int> FindUnusualAnswer() const;
+  bool has_omitted_tasks() const { return has_omitted_tasks_; }
 
   bool has_started_tasks() const { return has_started_tasks_; }
   bool has_dropped_persistent_messages() const { return has_dropped_persistent_messages_; }
@@ -63,7 +69,9 @@ class WorkerLog {
   uint64_t input_count_ = 0;
   uint32_t prologue_message_count_ = 0;
   uint64_t answer_count_ = 0;
+  AnswerHistory answers_;
   bool has_started_tasks_ = false;
+  bool has_omitted_tasks_ = false;
   bool has_dropped_persistent_messages_ = false;
 };
 

@@ -63,6 +63,12 @@ static void run_prologue(void) {
   MPI_Allreduce(&rank, &rank_sum, 1, MPI_INT, MPI_SUM, comm);
   CHECK(rank_sum == size * (size - 1) / 2);
   if (!create_marker("started", rank, 0)) reach_point("replay", rank);
+  if (has_option("split_by_host")) {
+    MPI_Comm host;
+    MPI_Comm_split_type(comm, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &host);
+    MPI_Barrier(host);
+    CHECK(host != MPI_COMM_NULL);
+  }
   if (!has_option("split")) return;
   MPI_Comm workers;
   MPI_Comm_split(MPI_COMM_WORLD, rank == 0, -rank, &workers);
@@ -131,6 +137,8 @@ static int answer_tasks(void) {
   int total = 0, next_task;
   MPI_Request request = MPI_REQUEST_NULL;
   for (int index = 0; !has_option("counted") || index < tasks_per_worker; ++index) {
+    int flag;
+    if (has_option("probes_first")) MPI_Iprobe(0, kSetupTag, comm, &flag, MPI_STATUS_IGNORE);
     if (has_option("speaks_first")) send_integer(0, 0, kReadyTag);
     if (!has_option("nonblocking")) {
       next_task = receive_integer(0, MPI_ANY_TAG, MPI_STATUS_IGNORE);
@@ -159,6 +167,8 @@ int main(int argc, char** argv) {
   start_test(&argc, &argv);
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   run_prologue();
+  MPI_Request early_barrier = MPI_REQUEST_NULL;
+  if (has_option("early_barrier") && rank != 0) MPI_Ibarrier(comm, &early_barrier);
   const int is_long = has_option("many");
   const int generation_count = is_long ? 4000 : has_option("generations") ? kGenerationCount : 1;
   int total = 0;
@@ -174,6 +184,8 @@ int main(int argc, char** argv) {
     if (rank == 0) distribute_tasks(generation * tasks_per_worker * (size - 1));
     if (rank != 0) total += answer_tasks();
   }
+  if (has_option("early_barrier") && rank == 0) MPI_Ibarrier(comm, &early_barrier);
+  MPI_Wait(&early_barrier, MPI_STATUS_IGNORE);
   if (is_long) CHECK(get_peak_kibibytes() - early_peak < 2000);
   if (has_option("reduces")) MPI_Allreduce(MPI_IN_PLACE, &total, 1, MPI_INT, MPI_SUM, comm);
   if (has_option("sends_total") && rank != 0) send_integer(total, 0, kTotalTag);

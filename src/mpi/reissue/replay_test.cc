@@ -1,0 +1,103 @@
+#include "mpi/reissue/replay.h"
+
+#include <gtest/gtest.h>
+
+#include "mpi/common/error.h"
+#include "mpi/reissue/worker_log.h"
+
+namespace metacomm::mpi {
+namespace {
+
+constexpr int kTaskTag = 1, kResultTag = 2, kOtherTag = 3;
+
+// The log is written as a first process would cause it; the replay belongs to the second.
+class ReplayTest : public testing::Test {
+ protected:
+  uint64_t LogInput(int tag) { return log_.AddInput({.tag = tag}, {}).id; }
+  void LogTask(std::initializer_list<uint64_t> result_checksums) {
+    log_.RecordConsumption(LogInput(kTaskTag));
+    for (const uint64_t checksum : result_checksums)
+      log_.RecordOutput(MessageRole::kResult, {.tag = kResultTag}, 4, checksum);
+  }
+
+  void Restart() {
+    replay_.emplace(rules_, Replay::History{log_.has_started_tasks()},
+                    [this](const Step& input, Receipt receipt) { receipts_[input.envelope.tag].push_back(receipt); });
+    for (Step& step : log_.MakeReplay()) replay_->AddStep(std::move(step));
+  }
+  void TakeTask() {
+    if (receipts_[kTaskTag].empty()) replay_->HandleStall({Stall::Kind::kExclusive, 0, kMasterRank, kTaskTag});
+    ASSERT_FALSE(receipts_[kTaskTag].empty());
+    replay_->HandleConsumption(receipts_[kTaskTag].front());
+    receipts_[kTaskTag].pop_front();
+  }
+  void PollForTask() {
+    for (int count = 0; count < 1000 && receipts_[kTaskTag].empty(); ++count)
+      replay_->HandleStall({Stall::Kind::kPoll, 0, kMasterRank, kTaskTag});
+  }
+  // Returns whether rank 0 gets it.
+  bool SendResult(uint64_t checksum) {
+    return replay_->CheckOutput(MessageRole::kResult, {.tag = kResultTag}, checksum);
+  }
+
+  MpiReissueRules rules_{.task_tags = {kTaskTag}, .result_tags = {kResultTag}};
+  WorkerLog log_{rules_};
+  std::optional<Replay> replay_;
+  std::map<int, std::deque<Receipt>> receipts_;  // By tag.
+};
+
+TEST_F(ReplayTest, PollingDuringATaskDoesNotSuppressItsAnswer) {
+  LogTask({10});
+  LogTask({});
+  LogInput(kOtherTag);
+  Restart();
+  TakeTask();
+  PollForTask();
+  EXPECT_TRUE(SendResult(20));
+}
+
+TEST_F(ReplayTest, FillerMayHaveAnyNumberOfResults) {
+  LogTask({10, 11});
+  LogTask({20, 21});
+  log_.RecordConsumption(LogInput(kOtherTag));
+  LogTask({});
+  Restart();
+  TakeTask();
+  for (const uint64_t checksum : {1, 2, 3}) EXPECT_FALSE(SendResult(checksum));
+  TakeTask();
+  EXPECT_FALSE(SendResult(4));
+  replay_->HandleConsumption(receipts_[kOtherTag].at(0));
+  TakeTask();
+  EXPECT_TRUE(SendResult(30));
+}
+
+TEST_F(ReplayTest, RefusesARepeatedAnswerThatIsShorter) {
+  LogTask({10, 11});
+  LogInput(kTaskTag);
+  Restart();
+  TakeTask();
+  EXPECT_FALSE(SendResult(12));
+  EXPECT_THROW(TakeTask(), MpiError);
+}
+
+TEST_F(ReplayTest, RefusesMoreResultsThanDeclared) {
+  rules_.result_message_count = 1;
+  LogTask({10});
+  LogTask({});
+  Restart();
+  TakeTask();
+  EXPECT_TRUE(SendResult(20));
+  EXPECT_THROW(SendResult(21), MpiError);
+}
+
+TEST_F(ReplayTest, LastAnswerIsUnusualOnlyInWhatTheOthersShare) {
+  for (const uint64_t checksum : {10, 20, 30}) LogTask({checksum});
+  EXPECT_EQ(log_.FindUnusualAnswer(), std::nullopt);
+  for (const uint64_t checksum : {0, 0, 60}) LogTask({checksum});
+  EXPECT_EQ(log_.FindUnusualAnswer(), kResultTag);
+  LogInput(kOtherTag);
+  EXPECT_EQ(log_.FindUnusualAnswer(), std::nullopt);
+}
+
+}  // namespace
+}  // namespace metacomm::mpi
