@@ -36,11 +36,23 @@ tasks" then takes the task of generation k with the parameters of generation 0, 
 withheld until the program has consumed what preceded it. And if the program then asks for a task, it gets an answered
 one again, with its results suppressed. The test forms `counted` and `generations counted` need both.
 
+## Wrong answers that a second reading found
+
+| Program | What happened | Rule now |
+|---|---|---|
+| The stop message has a task's tag, and the worker answers it with its accumulated total | Status 0 with the total of the last process only | The last answer is refused if it is unlike the two before it. Refusing every answer that ends the loop would also refuse a task that is marked as the last. |
+| It polls for its next task while it computes, and another message is pending | A filler was delivered, and the count of suppressed results took the real answer | Results are suppressed from the filler's consumption, and none is delivered during a task. |
+| A filler has another number of results than the task had | The rest of the count swallowed a real result | All results of a filler are suppressed; nothing is counted. |
+| A repeated answer is shorter than the first | The next answer was suppressed in its place | Refused. |
+| It probes for an abort message before each task | Each new process counted as idle, so a poison task ran without end | A process is idle only if rank 0 has no unanswered task for it. |
+
 ## Who restarts a rank
 
-The supervisor does not reach manual sites, and does not see the gateways' verdicts, so gateways ask agents directly. Moving a
-rank to any site would make routing dynamic. It moves only to the master's site, by one bit of its endpoint: every value that
-passes between rank 0 and a worker fits rank 0's ABI, so no check of types is needed. Each host takes at most its own
+The supervisor does not reach manual sites, and does not see the gateways' verdicts, so gateways ask agents directly. A moved rank
+names its site in its endpoint, so routing stays static. The master's site comes first: every value that passes between rank 0
+and a worker fits rank 0's ABI. At first it was the only choice, and a job whose master ran on a small login node then waited
+for the lost site. Its gateways now pass such ranks to a third site. They cannot see the program's types, so they ask for a site
+whose own workers exchange the same messages, and whose `long` is wide enough. Each host takes at most its own
 number of workers or processors, or a Slurm requeue would start thousands of processes on a login node.
 
 ## Cost without faults

@@ -1,10 +1,13 @@
 """Re-issue for MPI programs that know nothing of failures (docs/mpi-reissue.md)."""
 
+import os
 import signal
 
 import psutil
 import pytest
+from cluster_services import SlurmCluster
 from harness import SOURCE_DIRECTORY, wait_until
+from launcher_support import assign_ports
 from simulated_hosts import HOSTS, SimulatedHosts
 
 TABLE = {"task_tags": [1], "result_tags": [2, 3]}
@@ -91,7 +94,7 @@ def test_task_that_crashes_every_attempt_is_named(workspace, start_job, form):
         ("sends_total counted task:13:1", {}, "MPI_Send", "tag 5 that is not a declared answer"),
         ("sends_total task:13:1", {"result_tags": "any"}, "MPI_Send", "not a declared answer"),
         ("sends_total task:20:1", ANY_TAGS, "MPI_Finalize", "with tag 5, is unlike its answers"),
-        ("long_answers task:13:1", {"result_messages": 1}, "MPI_Send", "tag 2 that is not a declared answer"),
+        ("long_answers task:13:1", {"result_messages": 1}, "MPI_Send", "set result_messages"),
         ("reduces task:13:1", {}, "MPI_Allreduce", "contributes to a collective operation"),
         ("long_answers stamped synchronous between:13:1", {}, "MPI_Ssend", "its answer differs"),
     ],
@@ -141,6 +144,53 @@ def test_ranks_of_a_lost_site_move_to_the_masters_site(
     assert {site for _, site in read_executions(workspace)[12:]} == {"x86"}
     workspace.write_file("gate", "")
     job.wait_for_exit(0)
+
+
+def test_ranks_move_to_a_third_site_once_the_masters_site_is_full(workspace, compile_program):
+    sites = [{"name": "home", "workers": 0}, {"name": "lost", "workers": 3}, {"name": "spare", "workers": 3}]
+    configuration = workspace.write_configuration(sites, reissue_timeout="3s", mpi_reissue=TABLE)
+    program = compile_program("programs/mpi/master_worker.c")
+    # With one processor, the master's host takes over one rank.
+    processors = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, [max(processors)])
+    try:
+        job = workspace.start_job(program, "gated", "generations", configuration=configuration)
+    finally:
+        os.sched_setaffinity(0, processors)
+    wait_until(lambda: len(read_executions(workspace)) == 12)
+    agent = next(agent for agent in job.get_status()["agents"] if agent["site"] == "lost")
+    psutil.Process(agent["pid"]).suspend()
+    for index in range(3):
+        job.signal_process("worker", signal.SIGSTOP, index, site="lost")
+    wait_until(lambda: len({task for task, _ in read_executions(workspace)[12:] if task >= 6}) == 3)
+    assert {site for _, site in read_executions(workspace)[12:]} == {"home", "spare"}
+    workspace.write_file("gate", "")
+    job.wait_for_exit(0)
+
+
+@pytest.mark.parametrize("fault", ["worker", "node", "allocation"])
+def test_ranks_of_a_slurm_site_are_restarted(workspace, compile_program, fault):
+    cluster = SlurmCluster(workspace)
+    slurm = {"nodes": 2, "options": ["--time=10"]}
+    site = {"name": "batch", "launcher": "slurm", "workers": 3, "address": "127.0.0.1", "slurm": slurm}
+    configuration = workspace.write_configuration(
+        assign_ports([{"name": "home", "workers": 0}, site]), reissue_timeout="5s", mpi_reissue=TABLE
+    )
+    program = compile_program("programs/mpi/master_worker.c")
+    job = workspace.start_job(program, "gated", "generations", configuration=configuration)
+    wait_until(lambda: len(read_executions(workspace)) == 6)
+    if fault == "worker":
+        job.kill_process("worker", rank=3)
+    elif fault == "node":
+        node = job.find_processes("worker", rank=3)[0]["host"]
+        workspace.run_command("scontrol", "update", f"NodeName={node}", "State=DOWN", "Reason=test")
+    else:
+        workspace.run_command("scancel", *cluster.list_jobs())
+    wait_until(lambda: len(read_executions(workspace)) > 6)
+    workspace.write_file("gate", "")
+    job.wait_for_exit(0)
+    assert "passed with 4 ranks" in job.read_output()
+    wait_until(lambda: not cluster.list_jobs())
 
 
 @pytest.mark.parametrize("lost_host", [HOSTS[0], HOSTS[-1]], ids=["gateway_host", "replica_host"])

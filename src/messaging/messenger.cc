@@ -84,7 +84,7 @@ class Messenger::Implementation {
     }
     METACOMM_CHECK(peer != context_.rank);
     if (ended_.Contains(peer)) return nullptr;
-    const bool is_in_same_site = context_.job.GetSiteOfRank(endpoint.rank()) == context_.site;
+    const bool is_in_same_site = GetSiteOfEndpoint(context_.job, endpoint) == context_.site;
     static_cast<void>(links_.extract(peer));
     return (links_[peer] = std::make_unique<PeerLink>(environment_, endpoint, incarnation, is_in_same_site))
         .get();
@@ -241,9 +241,9 @@ void Messenger::ExpectProcess(ProcessId process) {
   implementation_->FindOrReplaceLink(Endpoint::OfRank(process.rank), process.incarnation);
 }
 
-bool Messenger::IsInSameSite(Rank rank) const {
+bool Messenger::HasMoved(Rank rank) const {
   const PeerLink* link = implementation_->FindLink(rank);
-  return link && link->is_in_same_site();
+  return link && link->has_moved();
 }
 
 bool Messenger::IsDirect(Rank rank) const {

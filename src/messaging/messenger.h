@@ -49,8 +49,8 @@ class Messenger {
   // With [mpi_reissue], workers do not die: the messages to and from a rank start afresh with its first
   // message from a newer process, or with this call.
   void ExpectProcess(ProcessId process);
-  // Whether `rank`, from which a message has arrived, runs at this site.
-  bool IsInSameSite(Rank rank) const;
+  // Whether `rank`, from which a message has arrived, runs at another site than its own.
+  bool HasMoved(Rank rank) const;
 
   bool IsDead(Rank rank) const;
   // Whether it is dead or finalized.

@@ -28,7 +28,7 @@ class PeerLink final : private StreamHandler, private ByteWritable {
   ~PeerLink() override;
 
   Rank peer() const { return peer_; }
-  bool is_in_same_site() const { return is_in_same_site_; }
+  bool has_moved() const { return endpoint_.rank() != peer_; }
   Incarnation GetIncarnation() const { return channel_.GetPeerIncarnation(); }
 
   // These return the stream offset that HasReleased must reach before `payload` is unused.

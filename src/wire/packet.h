@@ -35,14 +35,24 @@ class Endpoint {
   uint32_t encoded_ = 0;
 };
 
-// An MPI rank that has moved from its own site to the master's has this bit in its endpoint. No site has such
-// a rank, so gateways route its packets to the master's site.
+// The endpoint of an MPI rank that has moved to another site has this flag, then that site, then the rank.
 constexpr Rank kMovedRankFlag = Rank{1} << 30;
+constexpr int kMovedRankBitCount = 20;
 
 inline Endpoint GetMpiEndpoint(const JobDescription& job, Rank rank, SiteIndex site) {
-  return Endpoint::OfRank(job.GetSiteOfRank(rank) == site ? rank : rank | kMovedRankFlag);
+  return Endpoint::OfRank(
+      job.GetSiteOfRank(rank) == site ? rank : kMovedRankFlag | Rank{site} << kMovedRankBitCount | rank);
 }
-inline Rank GetRankOfEndpoint(Endpoint endpoint) { return endpoint.rank() & ~kMovedRankFlag; }
+inline Rank GetRankOfEndpoint(Endpoint endpoint) {
+  return endpoint.rank() < kMovedRankFlag ? endpoint.rank()
+                                          : endpoint.rank() % (Rank{1} << kMovedRankBitCount);
+}
+// Where the rank runs. An unknown rank or site counts as the master's site.
+inline SiteIndex GetSiteOfEndpoint(const JobDescription& job, Endpoint endpoint) {
+  if (endpoint.rank() < kMovedRankFlag) return job.GetSiteOfRank(endpoint.rank());
+  const Rank site = (endpoint.rank() - kMovedRankFlag) >> kMovedRankBitCount;
+  return site < job.sites.size() ? static_cast<SiteIndex>(site) : job.master_site;
+}
 
 struct Packet {
   Endpoint source;

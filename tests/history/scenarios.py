@@ -13,6 +13,7 @@ from history.value_model import ABIS
 WORKERS_PER_SITE = 3
 REISSUE_TIMEOUT = 3
 MAX_ATTEMPTS = 3
+REISSUE_TABLE = {"task_tags": [1], "result_tags": [2], "task_messages": 2, "result_messages": 2}
 
 # The weights of each fault. `delays` lose no state, so they must cost no death and almost no execution.
 DELAYS = {
@@ -157,7 +158,7 @@ def run_message_scenario(workspace, client, seed, duration):
 def run_reissue_scenario(workspace, client, seed, duration):
     """Runs a master-worker program with [mpi_reissue]. With an even seed, only workers have faults."""
     generator = random.Random(seed)
-    table = {"task_tags": [1], "result_tags": [2], "task_messages": 2, "result_messages": 2}
+    table = dict(REISSUE_TABLE)
     if generator.random() < 0.5:
         table |= {"persistent_tags": [3], "persistent_broadcasts": True}
     configuration, site_names = write_configuration(

@@ -12,7 +12,8 @@ HandleTable<PendingCall>& GetRequestTable() {
 }
 
 MPI_Request PostOperation(const CommunicatorPtr& communicator, std::function<void()> operation) {
-  const auto call = std::make_shared<PendingCall>(PendingCall{.communicator = communicator, .is_active = true});
+  const auto call =
+      std::make_shared<PendingCall>(PendingCall{.communicator = communicator, .is_active = true});
   const MPI_Request handle = GetRequestTable().Insert(call);
   communicator->engine().StartOperation(call->request);
   call->operation_number = communicator->operations().Post([call, operation = std::move(operation)] {
@@ -105,8 +106,8 @@ class RequestList {
     return has_reached;
   }
 
-  // After AwaitRequests: calls report(index, status) for at most `limit` requests that are complete or interrupted.
-  // With `must_release`, the complete ones are released.
+  // After AwaitRequests: calls report(index, status) for at most `limit` requests that are complete or
+  // interrupted. With `must_release`, the complete ones are released.
   template <typename Reporter>
   void CollectCompleted(size_t limit, bool must_release, const Reporter& report) {
     for (const Entry& entry : entries_) {

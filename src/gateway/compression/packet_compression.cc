@@ -41,7 +41,7 @@ void PacketCompression::PassPacket(Stage& stage, Packet packet, std::function<vo
 }
 
 void PacketCompression::SendPacket(Packet packet) {
-  const SiteIndex site = job_.GetSiteOfRank(packet.destination.rank());
+  const SiteIndex site = GetSiteOfEndpoint(job_, packet.destination);
   Stage& stage = outgoing_stages_.try_emplace(site, scheduler_).first->second;
   std::function<void(Packet&)> transform;
   if (job_.compression && packet.payload.size() >= kMinCompressedPacketSize &&
@@ -54,7 +54,7 @@ void PacketCompression::SendPacket(Packet packet) {
 }
 
 void PacketCompression::ReceivePacket(Packet packet) {
-  const SiteIndex site = job_.GetSiteOfRank(packet.source.rank());
+  const SiteIndex site = GetSiteOfEndpoint(job_, packet.source);
   Stage& stage = incoming_stages_.try_emplace(site, scheduler_).first->second;
   const auto transform = packet.is_compressed ? &DecompressPacket : nullptr;
   PassPacket(stage, std::move(packet), transform, [this, site](const Packet& received) {

@@ -270,7 +270,7 @@ void RouterCore::HandlePacket(Packet packet, bool is_spare, TimePoint now) {
   if (packet.destination == Endpoint::OfGateway(own_id_)) {
     HandleChannelPacket(packet, now);
   } else if (!packet.destination.is_gateway() &&
-             job_.GetSiteOfRank(packet.destination.rank()) == own_id_.site) {
+             GetSiteOfEndpoint(job_, packet.destination) == own_id_.site) {
     handlers_.on_rank_packet(std::move(packet));
   } else if (packet.hop_count == 0) {
     packet.hop_count = 1;
@@ -294,7 +294,7 @@ void RouterCore::SendPacket(Packet packet) {
   if (packet.destination.is_gateway() || packet.payload.size() > kMaxLinkFrameSize - sizeof(PacketHeader))
     return;
   packet.hop_count = 0;
-  if (job_.GetSiteOfRank(packet.destination.rank()) == own_id_.site) {
+  if (GetSiteOfEndpoint(job_, packet.destination) == own_id_.site) {
     local_packets_.push_back(std::move(packet));
   } else {
     RoutePacket(std::move(packet), false);
@@ -308,8 +308,7 @@ void RouterCore::DeliverLocalPackets() {
 void RouterCore::RoutePacket(Packet packet, bool is_spare) {
   std::optional<GatewayId> next_hop;
   if (!packet.destination.is_gateway()) {
-    next_hop =
-        routing_table_.FindNextHop(job_.GetSiteOfRank(packet.destination.rank()), packet.hop_count == 0);
+    next_hop = routing_table_.FindNextHop(GetSiteOfEndpoint(job_, packet.destination), packet.hop_count == 0);
   } else if (routing_table_.links().contains(packet.destination.gateway())) {
     next_hop = packet.destination.gateway();
   }

@@ -1,5 +1,7 @@
 #include "gateway/server/rank_restarter.h"
 
+#include "datatype/abi.h"
+
 namespace metacomm {
 
 bool RankRestarter::HandleConnection(ProcessId process) {
@@ -19,7 +21,12 @@ void RankRestarter::HandleDeath(ProcessId process, bool is_reported_by_agent, Ti
                                   now + timing_.client_heartbeat_interval};
 }
 
-void RankRestarter::HandleOrphan(ProcessId process, TimePoint now) {
+void RankRestarter::HandleOrphan(ProcessId process, SiteIndex sender, TimePoint now) {
+  if (const auto missing = missing_ranks_.find(process.rank);
+      missing != missing_ranks_.end() && missing->second.site == sender) {
+    missing->second.site.reset();
+    capacities_[sender].spare_count = 0;
+  }
   const auto latest = latest_incarnations_.find(process.rank);
   if (latest == latest_incarnations_.end() || latest->second < process.incarnation)
     HandleDeath(process, false, now);
@@ -36,7 +43,11 @@ void RankRestarter::CheckSites(const std::function<bool(SiteIndex)>& is_reachabl
     reached_times_[index] = now;
     const SiteDescription& site = job_.sites[index];
     for (uint32_t offset = 0; offset < site.worker_count; ++offset)
-      HandleOrphan({site.first_rank + offset}, now);
+      HandleOrphan({site.first_rank + offset}, index, now);
+    for (auto& [rank, missing] : missing_ranks_) {
+      if (missing.site == index) missing.site.reset();
+    }
+    capacities_[index].spare_count = 0;
   }
 }
 
@@ -55,19 +66,49 @@ ClientId RankRestarter::ChooseNewOwner(Rank rank) {
   return best->first;
 }
 
+SiteCapacity RankRestarter::GetOwnCapacity() const {
+  SiteCapacity capacity{.long_size = ParseAbi(job_.sites[site_].abi).long_size};
+  for (const auto& [id, agent] : agents_) capacity.spare_count += agent.spare_count;
+  return capacity;
+}
+
+// The site's own workers already exchange the same types with rank 0, but this rank's values may be wider.
+std::optional<SiteIndex> RankRestarter::ChooseOtherSite(Rank rank, TimePoint now) {
+  const SiteIndex home = job_.GetSiteOfRank(rank);
+  uint8_t long_size = GetOwnCapacity().long_size;
+  if (const uint8_t home_size = capacities_[home].long_size) long_size = std::min(long_size, home_size);
+  for (auto& [site, capacity] : capacities_) {
+    if (site == home || capacity.spare_count == 0 || capacity.long_size < long_size ||
+        job_.sites[site].worker_count == 0 ||
+        now - reached_times_[site] > timing_.client_heartbeat_interval) {
+      continue;
+    }
+    --capacity.spare_count;
+    return site;
+  }
+  return std::nullopt;
+}
+
 RankRestarter::Actions RankRestarter::TakeActions(TimePoint now) {
   Actions actions;
+  const bool is_master_site = site_ == job_.master_site;
   for (auto& [rank, missing] : missing_ranks_) {
     if (agents_.contains(missing.agent)) continue;
     const ProcessId process{rank, missing.dead_incarnation};
-    missing.agent = FindOwner(rank);
-    if (missing.agent == 0) missing.agent = ChooseNewOwner(rank);
+    missing.agent = missing.site ? 0 : FindOwner(rank);
+    if (missing.agent == 0 && !missing.site) missing.agent = ChooseNewOwner(rank);
     if (missing.agent != 0) {
       actions.requests.emplace_back(missing.agent, process);
-    } else if (site_ != job_.master_site && now >= missing.orphan_time) {
+    } else if (now >= missing.orphan_time) {
+      if (is_master_site && !missing.site) missing.site = ChooseOtherSite(rank, now);
+      if (is_master_site && !missing.site) continue;
       missing.orphan_time = now + timing_.rank_timeout;
-      actions.orphans.push_back(process);
+      actions.orphans[missing.site.value_or(job_.master_site)].push_back(process);
     }
+  }
+  if (!is_master_site && now >= capacity_time_) {
+    capacity_time_ = now + timing_.rank_timeout;
+    actions.capacity = GetOwnCapacity();
   }
   return actions;
 }

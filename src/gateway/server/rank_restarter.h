@@ -1,6 +1,6 @@
 // Sees to it that each dead worker of a job with [mpi_reissue] gets a new process: from its own agent, from
-// another agent of the site, or else at the master's site, whose ABI holds whatever rank 0 sends and accepts.
-// No I/O.
+// another agent of the site, at the master's site, whose ABI holds whatever rank 0 sends and accepts, or else
+// at a site that the master's site chooses. No I/O.
 #pragma once
 
 #include <functional>
@@ -11,11 +11,19 @@
 
 namespace metacomm {
 
+// What a site tells the master's site about its hosts.
+struct SiteCapacity {
+  uint32_t spare_count = 0;  // How many ranks they may take over.
+  uint8_t long_size = 0;
+  METACOMM_FIELDS(spare_count, long_size)
+};
+
 class RankRestarter {
  public:
   struct Actions {
     std::vector<std::pair<ClientId, ProcessId>> requests;  // For agents.
-    std::vector<ProcessId> orphans;                        // For the gateways of the master's site.
+    std::map<SiteIndex, std::vector<ProcessId>> orphans;   // For the gateways of other sites.
+    std::optional<SiteCapacity> capacity;                  // For those of the master's site.
   };
 
   RankRestarter(const JobDescription& job, SiteIndex site, TimePoint now)
@@ -25,8 +33,9 @@ class RankRestarter {
   bool HandleConnection(ProcessId process);
   // An agent that has reported an exit restarts the rank by itself.
   void HandleDeath(ProcessId process, bool is_reported_by_agent, TimePoint now);
-  // A rank of another site that has no agent there. May be repeated.
-  void HandleOrphan(ProcessId process, TimePoint now);
+  // A rank for which the site `sender` has no agent. May be repeated.
+  void HandleOrphan(ProcessId process, SiteIndex sender, TimePoint now);
+  void SetCapacity(SiteIndex site, SiteCapacity capacity) { capacities_[site] = capacity; }
   void SetAgent(ClientId agent, AgentRanks ranks) { agents_[agent] = std::move(ranks); }
   void RemoveAgent(ClientId agent) { agents_.erase(agent); }
 
@@ -40,11 +49,14 @@ class RankRestarter {
     Incarnation dead_incarnation = 0;
     ClientId agent = 0;  // The one that is starting it.
     TimePoint orphan_time;
+    std::optional<SiteIndex> site;  // The other site to which the master's site has given it.
   };
 
   // Both return 0 if there is none.
   ClientId FindOwner(Rank rank) const;
   ClientId ChooseNewOwner(Rank rank);
+  std::optional<SiteIndex> ChooseOtherSite(Rank rank, TimePoint now);
+  SiteCapacity GetOwnCapacity() const;
 
   const JobDescription& job_;
   const SiteIndex site_;
@@ -53,6 +65,8 @@ class RankRestarter {
   std::map<Rank, MissingRank> missing_ranks_;
   std::map<ClientId, AgentRanks> agents_;
   std::vector<TimePoint> reached_times_;  // By site.
+  std::map<SiteIndex, SiteCapacity> capacities_;
+  TimePoint capacity_time_;  // Of the next report.
 };
 
 }  // namespace metacomm

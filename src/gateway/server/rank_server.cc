@@ -27,8 +27,10 @@ struct MembershipMessage {
   LivenessReport liveness;
   std::vector<ExitNotice> exits;
   Membership membership;
-  std::vector<ProcessId> orphans;  // For the master's site (RankRestarter).
-  METACOMM_FIELDS(liveness, exits, membership, orphans)
+  // As in RankRestarter::Actions.
+  std::vector<ProcessId> orphans;
+  std::optional<SiteCapacity> capacity;
+  METACOMM_FIELDS(liveness, exits, membership, orphans, capacity)
 };
 
 }  // namespace
@@ -213,7 +215,7 @@ class RankServer::Implementation {
       throw Error(ErrorCode::kProtocol,
                   "rank " + std::to_string(source) + " sent a packet with invalid endpoints");
     }
-    if (job_.GetSiteOfRank(packet.destination.rank()) == own_id_.site) return DeliverInSite(packet);
+    if (GetSiteOfEndpoint(job_, packet.destination) == own_id_.site) return DeliverInSite(packet);
     packet_compression_.SendPacket(std::move(packet));
   }
 
@@ -241,7 +243,7 @@ class RankServer::Implementation {
 
   void SendToGateway(GatewayId peer, const MembershipMessage& message) {
     if (message.liveness.empty() && message.exits.empty() && message.membership.empty() &&
-        message.orphans.empty()) {
+        message.orphans.empty() && !message.capacity) {
       return;
     }
     router_.SendMessage(peer, Service::kMembership, TrafficClass::kControl, {}, Serialize(message));
@@ -254,8 +256,9 @@ class RankServer::Implementation {
     }
     UpdateMembership(message.membership);
     for (const ProcessId& orphan : message.orphans) {
-      if (IsReissued(orphan.rank)) restarter_->HandleOrphan(orphan, clock_.GetTime());
+      if (IsReissued(orphan.rank)) restarter_->HandleOrphan(orphan, peer.site, clock_.GetTime());
     }
+    if (message.capacity && restarter_) restarter_->SetCapacity(peer.site, *message.capacity);
   }
 
   void HandleExit(const ExitNotice& notice) {
@@ -378,12 +381,13 @@ class RankServer::Implementation {
     if (std::ranges::any_of(site_peers_,
                             [&](GatewayId peer) { return peer < own_id_ && is_reachable(peer); }))
       return;
-    const RankRestarter::Actions actions = restarter_->TakeActions(clock_.GetTime());
+    RankRestarter::Actions actions = restarter_->TakeActions(clock_.GetTime());
     for (const auto& [agent, process] : actions.requests)
       Send(agent, FrameType::kRestartRank, Serialize(process), {});
     for (const GatewayId peer : remote_peers_) {
-      if (peer.site == job_.master_site && is_reachable(peer))
-        SendToGateway(peer, {.orphans = actions.orphans});
+      if (!is_reachable(peer)) continue;
+      SendToGateway(peer, {.orphans = actions.orphans[peer.site],
+                           .capacity = peer.site == job_.master_site ? actions.capacity : std::nullopt});
     }
   }
 

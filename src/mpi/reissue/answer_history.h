@@ -1,5 +1,6 @@
-// Tells a report of accumulated state from an answer, where the table cannot: a stop message may have a task's
-// tag, and the report a result's. Such a report is the worker's last message, and is unlike its answers.
+// Tells a report of accumulated state from an answer, where the table cannot: a stop message may have a
+// task's tag, and the report a result's. Such a report is the worker's last message, and is unlike its
+// answers.
 #pragma once
 
 #include <array>

@@ -70,8 +70,8 @@ class MasterEndpoint final : public ReissueEndpoint {
       envelope.peer = kMasterRank;
       const Step& input = worker.log.AddInput(envelope, block);
       const SiteIndex site = job_.GetSiteOfRank(rank);
-      if (!worker.process || block.bytes.size() < kMinForwardedSize ||
-          environment_.messenger.IsInSameSite(rank)) {
+      if (!worker.process || block.bytes.size() < kMinForwardedSize || site == job_.master_site ||
+          environment_.messenger.HasMoved(rank)) {
         SendStep(worker, input);
         continue;
       }
@@ -218,7 +218,8 @@ class MasterEndpoint final : public ReissueEndpoint {
   void RecordOutput(Worker& worker, const WorkerHeader& header, const Block& block) {
     Envelope envelope = header.envelope;
     worker.log.RecordOutput(header.role, envelope,
-                            block.type ? GetPortableMessageSize(*block.type, block.bytes.size()) : 0, header.checksum);
+                            block.type ? GetPortableMessageSize(*block.type, block.bytes.size()) : 0,
+                            header.checksum);
     if (header.role != MessageRole::kResult) ++worker.process->received_other_count;
     if (header.role == MessageRole::kFinalize) {
       if (header.has_stopped_at_result && worker.process->lacks_tasks) CheckFinalAnswer(worker);
@@ -236,14 +237,16 @@ class MasterEndpoint final : public ReissueEndpoint {
     if (!tag) return;
     AbortJob(fmt::format(
         "fatal error in MPI_Finalize on rank {}: this worker was restarted, and its last MPI_Send or similar "
-        "call, with tag {}, is unlike its answers and follows a stop message, so it may depend on the tasks of "
+        "call, with tag {}, is unlike its answers and follows a stop message, so it may depend on the tasks "
+        "of "
         "its earlier process",
         worker.rank, *tag));
   }
 
   void HandleHello(Worker& worker, Incarnation incarnation) {
     if (worker.process) HandleDeath(worker);
-    worker.process = std::make_unique<Process>(Process{incarnation, worker.log.has_omitted_tasks() && !trial_});
+    worker.process =
+        std::make_unique<Process>(Process{incarnation, worker.log.has_omitted_tasks() && !trial_});
     const std::vector<Step> steps = worker.log.MakeReplay();
     SendControl(worker, {.kind = MasterHeader::Kind::kWelcome,
                          .position = steps.size(),
@@ -258,7 +261,8 @@ class MasterEndpoint final : public ReissueEndpoint {
     const std::string subject =
         task != nullptr ? "before it answered " + DescribeTask(*task) : "outside a task";
     if (++worker.death_count >= job_.max_attempts && !worker.has_finalized) {
-      AbortJob(fmt::format("rank {} has died {} times (max_attempts) {}", worker.rank, worker.death_count, subject));
+      AbortJob(fmt::format("rank {} has died {} times (max_attempts) {}", worker.rank, worker.death_count,
+                           subject));
     }
     fmt::print(stderr, "metacomm: rank {} has died {}, and is restarted\n", worker.rank, subject);
     for (Worker& other : workers_) {

@@ -24,7 +24,7 @@ struct WorkerHeader {
   MessageRole role = MessageRole::kOther;
   Envelope envelope;
   TypeReference type;
-  uint64_t checksum = 0;  // In kHello, the incarnation.
+  uint64_t checksum = 0;               // In kHello, the incarnation.
   bool has_stopped_at_result = false;  // As in Replay.
   METACOMM_FIELDS(kind, consumed_ids, role, envelope, type, checksum, has_stopped_at_result)
 };

@@ -22,7 +22,7 @@ Receipt MakeReceipt(uint64_t id, bool is_task, bool is_replayed) {
 [[noreturn]] void ThrowDivergence() {
   ThrowMisuse(
       "its answer differs from the part that rank 0 has already received; set result_messages in "
-      "[mpi_reissue], so that an answer is delivered only once it is complete");
+      "[mpi_reissue] to the number of messages in an answer, including any request for work");
 }
 
 }  // namespace
@@ -97,7 +97,8 @@ void Replay::OpenTask(bool is_filler, bool is_replayed) {
   const uint32_t message_count = rules_.task_message_count;
   if (!has_unanswered_task()) task_message_count_ = 0;
   if (message_count == 0) owed_result_count_ = 0;
-  if (task_message_count_++ % std::max(message_count, 1U) == 0) owed_result_count_ += rules_.result_message_count;
+  if (task_message_count_++ % std::max(message_count, 1U) == 0)
+    owed_result_count_ += rules_.result_message_count;
   has_taken_task_ = has_open_task_ = true;
   has_taken_new_task_ |= !is_replayed;
   has_taken_filler_ |= is_filler;

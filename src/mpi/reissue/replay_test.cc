@@ -21,12 +21,14 @@ class ReplayTest : public testing::Test {
   }
 
   void Restart() {
-    replay_.emplace(rules_, Replay::History{log_.has_started_tasks()},
-                    [this](const Step& input, Receipt receipt) { receipts_[input.envelope.tag].push_back(receipt); });
+    replay_.emplace(
+        rules_, Replay::History{log_.has_started_tasks()},
+        [this](const Step& input, Receipt receipt) { receipts_[input.envelope.tag].push_back(receipt); });
     for (Step& step : log_.MakeReplay()) replay_->AddStep(std::move(step));
   }
   void TakeTask() {
-    if (receipts_[kTaskTag].empty()) replay_->HandleStall({Stall::Kind::kExclusive, 0, kMasterRank, kTaskTag});
+    if (receipts_[kTaskTag].empty())
+      replay_->HandleStall({Stall::Kind::kExclusive, 0, kMasterRank, kTaskTag});
     ASSERT_FALSE(receipts_[kTaskTag].empty());
     replay_->HandleConsumption(receipts_[kTaskTag].front());
     receipts_[kTaskTag].pop_front();

@@ -113,7 +113,8 @@ void WorkerLog::RecordConsumption(uint64_t id) {
   trace_.push_back({std::move(input.mapped())});
 }
 
-void WorkerLog::RecordOutput(MessageRole role, const Envelope& envelope, uint64_t portable_size, uint64_t checksum) {
+void WorkerLog::RecordOutput(MessageRole role, const Envelope& envelope, uint64_t portable_size,
+                             uint64_t checksum) {
   Step step{.kind = Step::Kind::kOutput, .role = role, .envelope = envelope, .checksum = checksum};
   if (role != MessageRole::kResult) return AppendOtherStep(std::move(step));
   trace_.push_back({std::move(step)});
