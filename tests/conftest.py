@@ -6,6 +6,7 @@ METACOMM_PREFIX names an installation.
 
 import os
 import shutil
+import signal
 import subprocess
 from pathlib import Path
 
@@ -13,6 +14,9 @@ import pytest
 from harness import SOURCE_DIRECTORY, Workspace
 
 REPORTED_LOG_SIZE = 4000
+
+# A shell starts a background job with SIGINT ignored, which the programs under test would inherit.
+signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 @pytest.fixture(scope="session")
