@@ -1,12 +1,16 @@
 """The operator's settings and the run's input files across the loss of the master's host."""
 
+import hashlib
 import json
+import random
+import shutil
 import signal
 
 import pytest
 from harness import wait_until
 from launcher_support import hold_unit
 from simulated_hosts import HOSTS, ORIGIN, SimulatedHosts
+from table_support import format_numbered_table
 
 UNIT_COUNT = 40
 COPY_WARNING = "other holders have not confirmed this change"
@@ -162,3 +166,36 @@ def test_replica_of_a_stopped_job_refuses_steering_commands(workspace, program):
         completed = workspace.run_metacomm(command, directory, *arguments, expected_status=2)
         assert "a replica's copy of a job that is not running" in completed.stderr
     assert read_replica_controls(hosts) == controls
+
+
+def test_table_run_outlives_the_only_host_with_its_input_files(workspace):
+    row_count, hold_path = 200, hold_unit(workspace)
+    terrain = random.Random(0).randbytes(3_500_000)
+    private_directory = workspace.directory / "private"
+    for x in range(row_count):
+        workspace.write_file(f"private/rain/{x}.txt", f"rain {x}\n" * 2000)
+    (private_directory / "terrain.bin").write_bytes(terrain)
+    # The link leads to the files only in the working directory of the origin's processes.
+    (workspace.directory / "inputs").symlink_to("/proc/self/cwd/private")
+    table = workspace.write_file("table.csv", format_numbered_table(row_count))
+    script = f"while test -e {hold_path}; do sleep 0.1; done; uniq rain.txt; sha256sum < terrain.bin"
+    options = ["--table", table, "--input", "inputs/rain/{x}.txt:rain.txt"]
+    options += ["--shared-input", "inputs/terrain.bin:terrain.bin"]
+    hosts = start_job(workspace, ["sh", "-c", script], options=options)
+
+    hosts.kill_host(ORIGIN, loses_disk=True)
+    shutil.rmtree(private_directory)
+    second_host = hosts.wait_for_takeover_availability(HOSTS[-1], [ORIGIN])
+    hosts.kill_host(second_host, loses_disk=True)
+    survivor = next(host for host in reversed(HOSTS) if host != second_host)
+    for host in set(HOSTS) - {second_host}:
+        for directory in list(hosts.get_disk(host).rglob("workers/shared-inputs")):
+            shutil.rmtree(directory)
+    hold_path.unlink()
+    assert (
+        hosts.wait_for_status(survivor, lambda status: status["exit_status"] is not None)["exit_status"] == 0
+    )
+    digest = hashlib.sha256(terrain).hexdigest()
+    assert [row["stdout"] for row in hosts.get_job(survivor).export_rows()] == [
+        f"rain {x}\n{digest}  -\n" for x in range(row_count)
+    ]

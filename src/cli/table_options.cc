@@ -4,8 +4,8 @@
 
 #include "base/quantity.h"
 #include "launcher/supervisor/control.h"
-#include "launcher/takeover/input_check.h"
-#include "table/member/staging/member_inputs.h"
+#include "launcher/takeover/input_mirror.h"
+#include "table/member/staging/mirrored_inputs.h"
 #include "table/member/staging/named_files.h"
 #include "table/member/staging/stored_inputs.h"
 #include "table/member/table_rank.h"
@@ -117,20 +117,7 @@ CommandAction DefineTableRank(CLI::App& command) {
   return [argument] { return RunTableRank(*argument); };
 }
 
-void CheckMemberInputs(const Path& directory) {
-  const std::optional<TableJob> job = LoadTableJob(directory);
-  if (!job) throw Error(ErrorCode::kNotFound, "table.bin is missing");
-  if (job->definition.member_inputs.empty()) return;
-  const std::vector<uint64_t> stamps = MemberInputReader(*job).ComputeAllStamps();
-  if (const auto stamp = std::ranges::mismatch(stamps, job->input_stamps).in1; stamp != stamps.end()) {
-    throw Error(ErrorCode::kCorruption,
-                fmt::format("--input of unit {}: a file's size or modification time differs from that at the "
-                            "start of the run",
-                            stamp - stamps.begin()));
-  }
-}
-
-const InputCheck::Registration kInputCheck(CheckMemberInputs);
+const InputMirror::Registration kInputMirror(MirrorInputFiles, MakeInputServer);
 const CommandRegistration kTableRank(kRankCommand, "Run the master or a worker of a table run",
                                      DefineTableRank);
 

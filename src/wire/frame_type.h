@@ -26,6 +26,8 @@ enum class FrameType : uint8_t {
   kHolderReport = 16,  // HolderReport.
   kMirroredFile = 17,  // A part of a file.
   kMasterOutput = 18,  // To the origin: output of the master.
+  kInputRequest = 19,  // To the master's holder: for a piece of the input files.
+  kInputReply = 20,
 };
 
 }  // namespace metacomm

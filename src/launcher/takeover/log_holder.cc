@@ -43,7 +43,7 @@ LogHolder::LogHolder(EventLoop& loop, LogHolderOptions options, Callbacks callba
                       if (task_ == Task::kNone) Advance();
                     }}),
       mirror_(loop, options_.directory, options_.index == kOriginHolder),
-      input_check_(options_.directory),
+      input_mirror_(loop, options_.directory, std::bind_front(&LogHolder::SendInputRequest, this)),
       state_{options_.session, options_.index, options_.agent_name} {
   if (options_.index == kOriginHolder) {
     options_.master_command.output_directory = options_.directory;
@@ -101,11 +101,23 @@ void LogHolder::SendFilesNow() {
   });
 }
 
-void LogHolder::ForwardMasterOutput(int stream, std::string_view text) {
+bool LogHolder::SendFrame(HolderIndex index, FrameType type, const SharedBytes& frame) {
+  bool is_sent = false;
   network_.ForEachPeer([&](HolderNetwork::Peer& peer) {
-    if (peer.index == kOriginHolder)
-      peer.connection->Send(FrameType::kMasterOutput, Serialize(MasterOutput{stream, std::string(text)}));
+    if (peer.index != index) return;
+    peer.connection->Send(type, {}, frame);
+    is_sent = true;
   });
+  return is_sent;
+}
+
+bool LogHolder::SendInputRequest(const SharedBytes& message) {
+  const HolderReport* master = election_.FindMaster();
+  return master != nullptr && SendFrame(master->index, FrameType::kInputRequest, message);
+}
+
+void LogHolder::ForwardMasterOutput(int stream, std::string_view text) {
+  SendFrame(kOriginHolder, FrameType::kMasterOutput, Serialize(MasterOutput{stream, std::string(text)}));
 }
 
 void LogHolder::Stop(const std::optional<JobOutcome>& outcome) {
@@ -131,6 +143,11 @@ void LogHolder::HandleFrame(HolderNetwork::Peer& peer, FrameType type, const Sha
   } else if (type == FrameType::kMasterOutput) {
     const auto output = Deserialize<MasterOutput>(frame);
     callbacks_.on_master_output(output.stream, output.text);
+  } else if (type == FrameType::kInputRequest) {
+    input_mirror_.HandleRequest(
+        frame, std::bind_front(&LogHolder::SendFrame, this, peer.index, FrameType::kInputReply));
+  } else if (type == FrameType::kInputReply) {
+    input_mirror_.HandleReply(frame);
   }
 }
 
@@ -215,7 +232,8 @@ std::string LogHolder::FindObstacle() {
   if (!origin_command_) return "the master's files have not arrived yet";
   const MasterCommand& master = options_.master_command;
   std::string program = master.command.at(0);
-  if (program == "metacomm") return input_check_.PollObstacle();
+  if (program == "metacomm")
+    return memory_.synced_position == 0 ? "it has no copy of the log yet" : input_mirror_.PollObstacle();
   std::error_code ignored;
   if (program.find('/') != std::string::npos && std::filesystem::exists(master.working_directory, ignored))
     program = Path(master.working_directory) / program;

@@ -4,7 +4,7 @@
 
 #include "launcher/takeover/file_mirror.h"
 #include "launcher/takeover/holder_directory.h"
-#include "launcher/takeover/input_check.h"
+#include "launcher/takeover/input_mirror.h"
 
 namespace metacomm {
 
@@ -57,6 +57,9 @@ class LogHolder {
  private:
   void HandleTimer();
   void HandleFrame(HolderNetwork::Peer& peer, FrameType type, const SharedBytes& frame);
+  bool SendInputRequest(const SharedBytes& message);
+  // Returns whether the holder is connected.
+  bool SendFrame(HolderIndex index, FrameType type, const SharedBytes& frame);
   void Advance();
   void UpdateRecord();
   void SendReports();
@@ -72,7 +75,7 @@ class LogHolder {
   Election election_;
   HolderNetwork network_;
   FileMirror mirror_;
-  InputCheck input_check_;
+  InputMirror input_mirror_;
   ProcessRecord* record_ = nullptr;
   HolderMemory memory_;
   HolderState state_;

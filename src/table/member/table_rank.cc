@@ -11,6 +11,7 @@
 #include "base/pinned_directory.h"
 #include "ensemble/identity/code_pin.h"
 #include "table/member/member_runner.h"
+#include "table/member/staging/mirrored_inputs.h"
 #include "table/member/staging/stored_inputs.h"
 #include "table/member/table_resume.h"
 #include "wire/job_description.h"
@@ -43,11 +44,11 @@ EnsembleDefinition DefineByteInputs() {
 }
 
 // A file server may be away for a while. After that, the master stops, and the run can be resumed.
-Bytes PackInputWithRetries(const MemberInputReader& reader, uint64_t unit_id) {
+Bytes PackInputWithRetries(MemberInputSource& source, uint64_t unit_id) {
   const TimePoint deadline = GetMonotonicTime() + kInputTimeout;
   for (Duration delay = 100ms;; delay = std::min<Duration>(2 * delay, 5s)) {
     try {
-      return reader.PackInput(unit_id);
+      return source.PackInput(unit_id);
     } catch (const std::runtime_error& exception) {
       const auto* error = dynamic_cast<const Error*>(&exception);
       if ((error != nullptr && error->code() == ErrorCode::kCorruption) || GetMonotonicTime() > deadline)
@@ -79,9 +80,9 @@ int RunTableMaster(const ProcessContext& context) {
   };
   ensemble.shared_files = ListSharedFiles(job->definition, context.output_directory);
   ensemble.recomputes_changed_inputs = !job->definition.member_inputs.empty();
-  const MemberInputReader input_reader(*job);
+  MemberInputSource input_source(*job, context.output_directory);
   ensemble.make_input = [&](uint64_t unit_id, Bytes& output) {
-    const Bytes input = PackInputWithRetries(input_reader, unit_id);
+    const Bytes input = PackInputWithRetries(input_source, unit_id);
     PackVariableArray(input.size(), input, output);
   };
   return RunEnsemble(ensemble) == 0 ? 0 : 1;

@@ -2,15 +2,30 @@
 
 #include <filesystem>
 
-#include "table/member/staging/file_cache.h"
-
 namespace metacomm {
 namespace {
 
 namespace fs = std::filesystem;
 
-FileCache OpenStore(const std::string& output_directory) {
-  return FileCache(fs::absolute(output_directory) / "shared-inputs");
+FileCache OpenStore(const std::string& output_directory, const FileCache::Source& remote_source = {}) {
+  return FileCache(fs::absolute(output_directory) / "shared-inputs", remote_source);
+}
+
+struct LargeFile {
+  const InputFile* file = nullptr;
+  bool is_shared_input = false;  // A host needs a file of the command only if the original has changed.
+};
+
+// By digest.
+std::map<std::string, LargeFile> ListLargeFiles(const MemberDefinition& definition) {
+  std::map<std::string, LargeFile> large_files;
+  for (const auto* files : {&definition.shared_inputs, &definition.command_files.staged}) {
+    for (const InputFile& file : *files) {
+      if (!file.is_inline())
+        large_files.emplace(file.sha256, LargeFile{&file, files == &definition.shared_inputs});
+    }
+  }
+  return large_files;
 }
 
 }  // namespace
@@ -18,26 +33,31 @@ FileCache OpenStore(const std::string& output_directory) {
 std::map<std::string, SharedFile> ListSharedFiles(const MemberDefinition& definition,
                                                   const std::string& output_directory) {
   std::map<std::string, SharedFile> shared_files;
-  // A host needs a file of the command only if the original has changed.
-  for (const auto* files : {&definition.shared_inputs, &definition.command_files.staged}) {
-    for (const InputFile& file : *files) {
-      if (file.is_inline()) continue;
-      shared_files.emplace(file.sha256, SharedFile{file.size, files == &definition.shared_inputs,
-                                                   [store = OpenStore(output_directory), file] {
-                                                     return store.StoreFile(file).path;
-                                                   }});
-    }
+  for (const auto& [digest, large] : ListLargeFiles(definition)) {
+    shared_files.emplace(digest, SharedFile{large.file->size, large.is_shared_input,
+                                            [store = OpenStore(output_directory), file = *large.file] {
+                                              return store.StoreFile(file).path;
+                                            }});
   }
   return shared_files;
 }
 
-void StoreInputFiles(const MemberDefinition& definition, const std::string& output_directory) {
+uint64_t GetUnstoredSize(const MemberDefinition& definition, const std::string& output_directory) {
+  const FileCache store = OpenStore(output_directory);
+  uint64_t size = 0;
+  for (const auto& [digest, large] : ListLargeFiles(definition))
+    size += FileCache::IsIntact(*large.file, store.GetPath(*large.file)) ? 0 : large.file->size;
+  return size;
+}
+
+void StoreInputFiles(const MemberDefinition& definition, const std::string& output_directory,
+                     const FileCache::Source& remote_source) {
+  const FileCache store = OpenStore(output_directory, remote_source);
   std::set<fs::path> paths;
-  for (const auto& [digest, file] : ListSharedFiles(definition, output_directory))
-    paths.insert(file.get_path());
+  for (const auto& [digest, large] : ListLargeFiles(definition))
+    paths.insert(store.StoreFile(*large.file).path);
   std::error_code is_missing;
-  for (const fs::directory_entry& entry :
-       fs::directory_iterator(OpenStore(output_directory).directory(), is_missing)) {
+  for (const fs::directory_entry& entry : fs::directory_iterator(store.directory(), is_missing)) {
     if (!paths.contains(entry.path())) fs::remove(entry.path());
   }
 }

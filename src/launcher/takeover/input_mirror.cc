@@ -1,0 +1,162 @@
+#include "launcher/takeover/input_mirror.h"
+
+#include <algorithm>
+#include <condition_variable>
+#include <mutex>
+
+#include "base/background_thread.h"
+#include "base/serialization.h"
+
+namespace metacomm {
+namespace {
+
+constexpr Duration kMinCheckInterval = 2s;
+// The interval is at least this multiple of a check's duration, which bounds the load on a file server.
+constexpr int kIntervalFactor = 100;
+// After a failure, takeover is unavailable until the next check.
+constexpr Duration kMaxIntervalAfterFailure = 60s;
+constexpr Duration kReplyTimeout = 60s;
+
+// A request, or the reply that has its serial number.
+struct InputMessage {
+  uint64_t serial_number = 0;
+  std::string error;
+  SharedBytes body;
+  METACOMM_FIELDS(serial_number, error, body)
+};
+
+struct RegisteredFunctions {
+  std::function<void(const Path&, const InputMirror::RequestHandler&)> prepare_inputs;
+  std::function<InputMirror::RequestHandler(const Path&)> make_server;
+};
+
+RegisteredFunctions& GetRegisteredFunctions() {
+  static RegisteredFunctions functions;
+  return functions;
+}
+
+}  // namespace
+
+class InputMirror::State : public std::enable_shared_from_this<State> {
+ public:
+  State(EventLoop& loop, Path directory, std::function<bool(const SharedBytes&)> send_request)
+      : directory_(std::move(directory)), send_request_(std::move(send_request)), loop_(&loop) {}
+
+  void Close() {
+    const std::lock_guard lock(mutex_);
+    loop_ = nullptr;
+  }
+
+  std::string PollObstacle() {
+    const std::lock_guard lock(mutex_);
+    if (GetMonotonicTime() >= next_check_time_) {
+      next_check_time_ = TimePoint::max();
+      StartBackgroundThread([self = shared_from_this()] { self->PrepareInputs(); }).detach();
+    }
+    return obstacle_;
+  }
+
+  void ServeRequest(const InputMessage& request, const std::function<void(const SharedBytes&)>& send_reply) {
+    InputMessage reply{request.serial_number};
+    const std::lock_guard lock(server_mutex_);
+    try {
+      if (!server_) server_ = GetRegisteredFunctions().make_server(directory_);
+      reply.body = server_(request.body);
+    } catch (const std::exception& error) {
+      reply.error = error.what();
+      server_ = nullptr;  // An added site may have changed the job.
+    }
+    PostTask([send_reply, message = SharedBytes(Serialize(reply))] { send_reply(message); });
+  }
+
+  void HandleReply(InputMessage reply) {
+    const std::lock_guard lock(mutex_);
+    if (reply.serial_number == serial_number_) reply_ = std::move(reply);
+    reply_arrived_.notify_one();
+  }
+
+ private:
+  // Drops `task` if the InputMirror has been destroyed by then.
+  void PostTask(std::function<void()> task) {
+    const std::lock_guard lock(mutex_);
+    if (loop_ == nullptr) return;
+    loop_->Post([self = shared_from_this(), task = std::move(task)] {
+      if (self->loop_ != nullptr) task();
+    });
+  }
+
+  Bytes FetchReply(const SharedBytes& body) {
+    std::unique_lock lock(mutex_);
+    const InputMessage request{++serial_number_, "", body};
+    reply_.reset();
+    lock.unlock();
+    PostTask([this, request] {
+      if (!send_request_(Serialize(request)))
+        HandleReply({request.serial_number, "no master is running from which to copy the input files"});
+    });
+    lock.lock();
+    if (!reply_arrived_.wait_for(lock, kReplyTimeout, [this] { return reply_.has_value(); }))
+      throw Error(ErrorCode::kSystem, "timeout while copying the input files from the master's host");
+    const InputMessage reply = std::exchange(reply_, std::nullopt).value();
+    if (!reply.error.empty()) throw Error(ErrorCode::kSystem, reply.error);
+    return {reply.body.view().begin(), reply.body.view().end()};
+  }
+
+  void PrepareInputs() {
+    const TimePoint start_time = GetMonotonicTime();
+    std::string obstacle;
+    try {
+      GetRegisteredFunctions().prepare_inputs(directory_, std::bind_front(&State::FetchReply, this));
+    } catch (const std::exception& error) {
+      obstacle = error.what();
+    }
+    const TimePoint now = GetMonotonicTime();
+    const std::lock_guard lock(mutex_);
+    next_check_time_ = now + std::clamp(kIntervalFactor * (now - start_time), kMinCheckInterval,
+                                        obstacle.empty() ? Duration::max() : kMaxIntervalAfterFailure);
+    obstacle_ = std::move(obstacle);
+  }
+
+  const Path directory_;
+  const std::function<bool(const SharedBytes&)> send_request_;
+  std::mutex server_mutex_;
+  RequestHandler server_;
+  std::mutex mutex_;  // For the rest.
+  EventLoop* loop_;   // Null after Close.
+  std::string obstacle_ = "the input files are still being checked or copied";
+  TimePoint next_check_time_;
+  uint64_t serial_number_ = 0;
+  std::optional<InputMessage> reply_;
+  std::condition_variable reply_arrived_;
+};
+
+InputMirror::Registration::Registration(
+    std::function<void(const Path&, const RequestHandler&)> prepare_inputs,
+    std::function<RequestHandler(const Path&)> make_server) {
+  GetRegisteredFunctions() = {std::move(prepare_inputs), std::move(make_server)};
+}
+
+InputMirror::InputMirror(EventLoop& loop, Path directory,
+                         std::function<bool(const SharedBytes&)> send_request)
+    : state_(std::make_shared<State>(loop, std::move(directory), std::move(send_request))) {}
+
+InputMirror::~InputMirror() { state_->Close(); }
+
+std::string InputMirror::PollObstacle() {
+  return GetRegisteredFunctions().prepare_inputs ? state_->PollObstacle()
+                                                 : "this build of metacomm has no table runs";
+}
+
+void InputMirror::HandleRequest(const SharedBytes& message,
+                                std::function<void(const SharedBytes&)> send_reply) {
+  StartBackgroundThread([state = state_, request = Deserialize<InputMessage>(message),
+                         send_reply = std::move(send_reply)] {
+    state->ServeRequest(request, send_reply);
+  }).detach();
+}
+
+void InputMirror::HandleReply(const SharedBytes& message) {
+  state_->HandleReply(Deserialize<InputMessage>(message));
+}
+
+}  // namespace metacomm

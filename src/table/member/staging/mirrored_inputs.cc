@@ -1,0 +1,177 @@
+#include "table/member/staging/mirrored_inputs.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/quantity.h"
+#include "result_log/storage/segmented_storage.h"
+#include "table/member/staging/stored_inputs.h"
+
+namespace metacomm {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Of a piece of a shared file, and the minimum of a batch of members' inputs.
+constexpr uint64_t kReplySize = uint64_t{1} << 20;
+constexpr std::string_view kBatchExtension = ".inputs";
+
+// For a piece of the shared file `sha256` or, without that, for a batch of members' inputs.
+struct InputRequest {
+  std::string sha256;
+  uint64_t first_index = 0;  // A byte offset or a unit id.
+  METACOMM_FIELDS(sha256, first_index)
+};
+
+// The inputs of consecutive units. Its file is named by the unit id after the last.
+struct InputBatch {
+  std::vector<SharedBytes> inputs;
+  uint64_t checksum = 0;
+  METACOMM_FIELDS(inputs, checksum)
+
+  uint64_t ComputeInputChecksum() const {
+    uint64_t value = 0;
+    for (const SharedBytes& input : inputs) value = ComputeChecksum(input, value);
+    return value;
+  }
+};
+
+TableJob LoadRequiredJob(const fs::path& directory) {
+  std::optional<TableJob> job = LoadTableJob(directory);
+  if (!job) throw Error(ErrorCode::kNotFound, "table.bin is missing");
+  return std::move(*job);
+}
+
+// Other rows or files give another name.
+fs::path GetCopyDirectory(const TableJob& job, const fs::path& directory) {
+  const uint64_t key =
+      ComputeChecksum(Serialize(job.input_stamps), ComputeChecksum(AsBytes(FormatJobAttributes(job))));
+  return directory / "member-inputs" / fmt::format("{:016x}", key);
+}
+
+std::set<uint64_t> ListBatchEnds(const fs::path& copy_directory) {
+  return ListSegments(GetPosixFileSystem(), copy_directory, kBatchExtension);
+}
+
+// The rest of the space is for the log.
+void CheckFreeSpace(const fs::path& directory, double missing_size) {
+  const auto available_size = static_cast<double>(fs::space(directory).available);
+  if (missing_size <= available_size / 2) return;
+  throw Error(
+      ErrorCode::kDiskFull,
+      fmt::format("a copy of the input files needs {} more, which is over half of the {} that are free",
+                  FormatSize(missing_size), FormatSize(available_size)));
+}
+
+void MirrorSharedFiles(const TableJob& job, const fs::path& directory, const InputRequestHandler& fetch) {
+  const auto read_from_master = [&](const InputFile& file, uint64_t offset, const BlockConsumer& consume) {
+    for (; offset < file.size; offset += kReplySize)
+      consume(fetch(Serialize(InputRequest{file.sha256, offset})));
+  };
+  CheckFreeSpace(directory, static_cast<double>(GetUnstoredSize(job.definition, directory)));
+  StoreInputFiles(job.definition, directory, read_from_master);
+}
+
+bool HasOriginalInputs(const TableJob& job) {
+  try {
+    return MemberInputReader(job).ComputeAllStamps() == job.input_stamps;
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+}
+
+void MirrorMemberInputs(const TableJob& job, const fs::path& directory, const InputRequestHandler& fetch) {
+  const fs::path copy_directory = GetCopyDirectory(job, directory);
+  const std::set<uint64_t> batch_ends = ListBatchEnds(copy_directory);
+  const uint64_t row_count = job.members.row_count();
+  if (batch_ends.contains(row_count) || HasOriginalInputs(job)) return;
+  if (batch_ends.empty()) fs::remove_all(copy_directory.parent_path());
+  GetPosixFileSystem().CreateDirectories(copy_directory);
+  const uint64_t first_unit_id = batch_ends.empty() ? 0 : *batch_ends.rbegin();
+  double copied_size = 0;
+  for (uint64_t end = first_unit_id; end < row_count;) {
+    const SharedBytes reply = fetch(Serialize(InputRequest{"", end}));
+    end += Deserialize<InputBatch>(reply).inputs.size();
+    copied_size += static_cast<double>(reply.size());
+    const double mean_size = copied_size / static_cast<double>(end - first_unit_id);
+    CheckFreeSpace(directory,
+                   static_cast<double>(reply.size()) + mean_size * static_cast<double>(row_count - end));
+    ReplaceFile(copy_directory / FormatSegmentName(end, kBatchExtension), AsText(reply));
+  }
+}
+
+class InputServer {
+ public:
+  explicit InputServer(const fs::path& directory)
+      : job_(LoadRequiredJob(directory)),
+        shared_files_(ListSharedFiles(job_.definition, directory)),
+        member_inputs_(job_, directory) {}
+
+  Bytes HandleRequest(const InputRequest& request) {
+    return request.sha256.empty() ? PackBatch(request.first_index)
+                                  : ReadPiece(shared_files_.at(request.sha256), request.first_index);
+  }
+
+ private:
+  Bytes PackBatch(uint64_t unit_id) {
+    InputBatch batch;
+    for (uint64_t size = 0; size < kReplySize && unit_id < job_.members.row_count(); ++unit_id)
+      size += batch.inputs.emplace_back(member_inputs_.PackInput(unit_id)).size();
+    batch.checksum = batch.ComputeInputChecksum();
+    return Serialize(batch);
+  }
+
+  static Bytes ReadPiece(const SharedFile& shared, uint64_t offset) {
+    const std::string path = shared.get_path();
+    const std::unique_ptr<File> file = GetPosixFileSystem().OpenFile(path, OpenMode::kRead);
+    if (!file) throw Error(ErrorCode::kNotFound, path + " was removed");
+    Bytes piece(kReplySize);
+    piece.resize(file->Read(offset, piece));
+    return piece;
+  }
+
+  const TableJob job_;
+  const std::map<std::string, SharedFile> shared_files_;
+  MemberInputSource member_inputs_;
+};
+
+}  // namespace
+
+void MirrorInputFiles(const fs::path& directory, const InputRequestHandler& fetch) {
+  const TableJob job = LoadRequiredJob(directory);
+  MirrorSharedFiles(job, directory, fetch);
+  if (!job.definition.member_inputs.empty()) MirrorMemberInputs(job, directory, fetch);
+}
+
+InputRequestHandler MakeInputServer(const fs::path& directory) {
+  return [server = std::make_shared<InputServer>(directory)](const SharedBytes& request) {
+    return server->HandleRequest(Deserialize<InputRequest>(request));
+  };
+}
+
+MemberInputSource::MemberInputSource(const TableJob& job, const fs::path& directory) : original_reader_(job) {
+  if (job.definition.member_inputs.empty()) return;
+  copy_directory_ = GetCopyDirectory(job, directory);
+  batch_ends_ = ListBatchEnds(copy_directory_);
+  if (!batch_ends_.contains(job.members.row_count())) batch_ends_.clear();
+}
+
+Bytes MemberInputSource::PackInput(uint64_t unit_id) {
+  const auto end = batch_ends_.upper_bound(unit_id);
+  if (end == batch_ends_.end()) return original_reader_.PackInput(unit_id);
+  const uint64_t first_unit_id = end == batch_ends_.begin() ? 0 : *std::prev(end);
+  if (*end != loaded_end_) {
+    const fs::path path = copy_directory_ / FormatSegmentName(*end, kBatchExtension);
+    auto batch = Deserialize<InputBatch>(SharedBytes::Copy(AsBytes(ReadFile(path))));
+    if (batch.checksum != batch.ComputeInputChecksum() || batch.inputs.size() != *end - first_unit_id)
+      throw Error(ErrorCode::kCorruption, path.string() + " is damaged, or the file before it is missing");
+    loaded_inputs_ = std::move(batch.inputs);
+    loaded_end_ = *end;
+  }
+  const ByteView input = loaded_inputs_[unit_id - first_unit_id];
+  return {input.begin(), input.end()};
+}
+
+}  // namespace metacomm
