@@ -34,6 +34,21 @@ inverted in between. Any value that came from the padding differs.
 Packed variables are unpacked in the worker. Passing `scale_factor` on would be right in xarray, but the CSV, the filters and
 the summaries would silently use the integers.
 
+## Damaged files
+
+Eighteen files from netCDF4, NumPy, GDAL and a Fortran layout were read after each of about 1,500 truncations, and the
+self-describing ones after 1,000 changes of one to three bytes.
+
+| Fault | Before | Rule now |
+|---|---|---|
+| libnetcdf or HDF5 crashes or loops | 21 of 5,000 changed files; the worker died or hung | The libraries run in a child process with a limit on CPU time. |
+| A GeoTIFF ends within the tags that `gdal_edit` appended | Saved without its scale at 312 of 1,063 sizes | Any read beyond the end fails. |
+| A Fortran file ends within a record | Saved as raw numbers, with its markers, at every aligned size | Fails if the markers match up to the end, or if the floats are plausible only without the first word. |
+| A grid ends within its last number | Saved with `12.3` for `12.345` | Fails if the lines above prove a fixed format. Requiring a final line end was rejected: many writers omit it. |
+
+A file that ends within its first record and has the other byte order than its executable still passes for raw numbers
+unless `format=fortran` or a whole `shape` is declared. The same test in both orders would refuse raw files with tiny values.
+
 ## Declared precision
 
 `rint(x / step) * step` in doubles is not the specified value: the division can round to a tie, which is common for values

@@ -174,6 +174,18 @@ def test_rasters_from_gdal(workspace):
     assert dataset.depth_crs.values[0] == "EPSG:32616"
 
 
+def test_geotiff_that_ends_within_its_tags(workspace):
+    """An editor appends its tags to the file, so a truncated file still has all its pixels."""
+    tags = [(256, 3, 1, 1), (257, 3, 1, 1), (258, 3, 1, 8), (262, 3, 1, 1), (273, 4, 1, 8), (279, 4, 1, 1)]
+    tags.append((42113, 2, 6, 12 + 2 + 12 * 7 + 4))
+    directory = struct.pack("<H", len(tags)) + b"".join(struct.pack("<HHII", *tag) for tag in tags) + bytes(4)
+    path = workspace.write_file("depth.tif", b"II*\0" + struct.pack("<II", 12, 7) + directory + b"255.0\0")
+    job = run_copies(
+        workspace, [path, truncate_copy(path, 3)], "--output-array", "v=result", expected_status=1
+    )
+    assert list_errors(job) == ["", "output result is an incomplete TIFF file: it ends within its tags"]
+
+
 @pytest.mark.parametrize("interleaving", ["PIXEL", "BAND"])
 def test_geotiff_bands(workspace, interleaving):
     bands = numpy.arange(2 * 3 * 5, dtype="<i2").reshape(2, 3, 5)

@@ -159,6 +159,20 @@ TypedArray ReadFortranArray(const OutputDeclaration& declaration, const FortranF
   return array;
 }
 
+// Refuses the remains of a file of another format, which are no bare numbers.
+void CheckRawFile(const OutputDeclaration& declaration, std::string_view contents, const GetAbi& get_abi) {
+  for (const std::string_view extension : {".nc", ".nc4", ".npy", ".tif", ".tiff", ".asc"}) {
+    if (ToLowerCase(declaration.file).ends_with(extension))
+      throw InvalidOutput(
+          fmt::format("lacks the header of a {} file; for bare numbers, declare format=raw", extension));
+  }
+  // A whole shape verifies the size.
+  if (declaration.has_variable_length && declaration.row_header_size == 0 &&
+      GetScalarFormat(declaration.c_type, {}).size > 1 &&
+      IsTruncatedFortranFile(contents, GetScalarFormat(declaration.c_type, get_abi())))
+    throw InvalidOutput("ends within a Fortran record; for bare numbers, declare format=raw");
+}
+
 // For a file that no reader recognizes by its start.
 TypedArray ReadUndescribedArray(const OutputDeclaration& declaration, std::string_view contents,
                                 const GetAbi& get_abi) {
@@ -169,7 +183,10 @@ TypedArray ReadUndescribedArray(const OutputDeclaration& declaration, std::strin
   if (const char* description = DescribeOtherFormat(declaration, contents);
       description != nullptr && !has_margins)
     throw InvalidOutput(fmt::format("is {}; save it with --output-file, or declare format=raw", description));
-  if (file.records.empty()) return ReadRawArray(declaration, contents, get_abi);
+  if (file.records.empty()) {
+    if (!has_margins) CheckRawFile(declaration, contents, get_abi);
+    return ReadRawArray(declaration, contents, get_abi);
+  }
   const auto differs_from_first = [&](std::string_view record) {
     return record.size() != file.records[0].size();
   };

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "datatype/scalar.h"
+#include "table/output/formats/reader_process.h"
 
 namespace metacomm {
 namespace {
@@ -72,6 +73,27 @@ TEST(ArrayReaderTest, FortranMarkersAreNeverValues) {
   EXPECT_EQ(ReadToText(",type=int32,format=raw", MakeRecord("\0\0\0\7"s), "ppc32"), "3: 4 7 4");
   EXPECT_THAT(ReadToText(",type=float,format=fortran", records.substr(0, 28)),
               HasSubstr("markers do not match"));
+}
+
+TEST(ArrayReaderTest, TruncatedFileIsNeverRawNumbers) {
+  const std::string record = MakeRecord(kOne + kTwo + kOne + kTwo), file = record + record + record;
+  for (size_t size = 8; size < file.size(); size += 4) {
+    if (size % record.size() == 0) continue;
+    for (const char* keys : {",type=float", ",type=double"}) {
+      EXPECT_THAT(ReadToText(keys, file.substr(0, size), "ppc32"), HasSubstr("ends within a Fortran record"))
+          << size;
+    }
+  }
+  EXPECT_THAT(ReadToText(",type=int32", file.substr(0, 32)), HasSubstr("ends within a Fortran record"));
+  EXPECT_THAT(ReadToText(".nc,type=float", "\x89HDF"), HasSubstr("lacks the header of a .nc file"));
+  EXPECT_EQ(ReadToText(",type=int32", "\4\0\0\0\4\0\0\0\4\0\0\0\4\0\0\0"s), "4: 4 4 4 4");
+  EXPECT_EQ(ReadToText(",type=float", "\0\0\0\x10\0\0\0\x20"s, "ppc32"), "2: 2.2e-44 4.5e-44");
+}
+
+TEST(ArrayReaderTest, CrashOfALibraryIsAProblemOfTheFile) {
+  EXPECT_THAT([] { ReadInChildProcess("NetCDF", 0, []() -> TypedArray { std::abort(); }); },
+              testing::ThrowsMessage<InvalidOutput>(
+                  HasSubstr("damaged NetCDF file: the library that read it ended with signal 6")));
 }
 
 TEST(ArrayReaderTest, DeclarationMustAgreeWithTheHeader) {

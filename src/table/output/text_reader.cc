@@ -11,6 +11,7 @@
 #include "table/input/number_text.h"
 #include "table/input/summary_rows.h"
 #include "table/input/text.h"
+#include "table/output/final_number.h"
 #include "table/output/text_cells.h"
 
 namespace metacomm {
@@ -351,6 +352,9 @@ TypedArray ReadTextArray(const OutputDeclaration& declaration, std::string_view 
     text = text.substr(0, text.find_last_not_of(" \t\r\n") + 1);
     text = text.substr(0, text.find_last_of("\r\n") + 1);
   }
+  if (!declaration.allows_ragged_rows && EndsWithinNumber(text))
+    throw InvalidOutput(
+        "is incomplete: it has no final line end, and its last number has fewer digits than those above");
   const std::vector<TextLayout> layouts = ListTextLayouts(declaration, text);
   if (layouts.size() > 1) return ReadTabbedText(declaration, layouts[0], layouts[1], text);
   return TextReading(declaration, layouts[0], text).ReadArray();

@@ -89,6 +89,16 @@ TEST(TextReaderTest, RefusesStatisticBelowNamedRows) {
                   {",column=Q", "Pegel;Q\nElk;1,5\nFox;2,25\nSumme;3,75\n", "'Summe' on line 4"}});
 }
 
+TEST(TextReaderTest, RefusesTruncatedFinalNumber) {
+  ExpectValues({{"", "1.50\n2.25\n3.75", "1.5 2.25 3.75"},
+                {"", "1.25\n2.75\n3.5", "1.25 2.75 3.5"},
+                {"", "1.0\n2.0\n0", "1 2 0"},
+                {"", "1.50\n2.25\n3.7\n", "1.5 2.25 3.7"}});
+  ExpectProblems({{",shape=3", "1.50\n2.25\n3.7", "is incomplete"},
+                  {",column=q", "t,q\r\n1,1.50\r\n2,2.25\r\n3,3", "is incomplete"},
+                  {"", " 0.150E+01\n 0.225E+01\n 0.375E+0", "is incomplete"}});
+}
+
 TEST(TextReaderTest, CommaHasOneMeaning) {
   ExpectValues({{",column=2", "01.01.2020\t2,5\n02.01.2020\t3,125\n", "2.5 3.125"},
                 {",column=q", "t;q\n1;1.200,5\n", "1200.5"},

@@ -27,5 +27,8 @@ TypedArray ReadGeotiffImage(const OutputDeclaration& declaration, std::string_vi
 // Returns the contents of each record of a sequential unformatted file of Fortran, whose markers have 4 or 8
 // bytes. Returns none unless the markers account for the whole file.
 std::vector<std::string_view> SplitFortranRecords(std::string_view contents, ByteOrder byte_order);
+// Whether `contents`, which SplitFortranRecords does not accept, is the start of a file of equal records.
+// `raw_format` is that in which it would be read as bare numbers.
+bool IsTruncatedFortranFile(std::string_view contents, ScalarFormat raw_format);
 
 }  // namespace metacomm

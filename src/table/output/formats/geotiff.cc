@@ -10,6 +10,7 @@
 
 #include "table/input/text.h"
 #include "table/output/formats/array_formats.h"
+#include "table/output/formats/reader_process.h"
 #include "table/output/formats/shared_library.h"
 
 namespace metacomm {
@@ -35,18 +36,17 @@ void RecordError(const char* /*module*/, const char* format, va_list arguments) 
 struct MemoryFile {
   std::string_view contents;
   uint64_t offset = 0;
+  bool has_short_read = false;
 };
 
 TIFF* OpenTiff(MemoryFile& memory_file) {
-  TIFF_FUNCTION(TIFFSetErrorHandler)(RecordError);
-  TIFF_FUNCTION(TIFFSetWarningHandler)(nullptr);
-  latest_error = {};
   const auto read = [](thandle_t handle, void* buffer, tmsize_t size) -> tmsize_t {
     auto& file = *static_cast<MemoryFile*>(handle);
     const size_t count = file.offset < file.contents.size()
                              ? file.contents.copy(static_cast<char*>(buffer), size, file.offset)
                              : 0;
     file.offset += count;
+    file.has_short_read |= std::cmp_less(count, size);
     return static_cast<tmsize_t>(count);
   };
   const auto seek = [](thandle_t handle, toff_t offset, int origin) -> toff_t {
@@ -92,6 +92,9 @@ class GeotiffReader {
         throw InvalidOutput(
             "is a TIFF file with several images or a mask; expected one image, with its overviews");
     }
+    // libtiff ignores a tag whose value lies beyond the end, such as the scale or the georeference.
+    if (memory_file_.has_short_read)
+      throw InvalidOutput("is an incomplete TIFF file: it ends within its tags");
     return image;
   }
 
@@ -279,7 +282,9 @@ bool IsTiffFile(std::string_view contents) {
 }
 
 TypedArray ReadGeotiffImage(const OutputDeclaration& /*declaration*/, std::string_view contents) {
-  return GeotiffReader(contents).ReadImage();
+  TIFF_FUNCTION(TIFFSetErrorHandler)(RecordError);
+  TIFF_FUNCTION(TIFFSetWarningHandler)(nullptr);
+  return ReadInChildProcess("TIFF", contents.size(), [&] { return GeotiffReader(contents).ReadImage(); });
 }
 
 }  // namespace metacomm

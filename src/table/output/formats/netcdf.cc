@@ -9,6 +9,7 @@
 #include "datatype/scalar.h"
 #include "table/input/text.h"
 #include "table/output/formats/array_formats.h"
+#include "table/output/formats/reader_process.h"
 #include "table/output/formats/shared_library.h"
 
 namespace metacomm {
@@ -323,7 +324,10 @@ bool IsNetcdfFile(std::string_view contents) {
 }
 
 TypedArray ReadNetcdfVariable(const OutputDeclaration& declaration, std::string_view contents) {
-  return NetcdfReader(contents).ReadVariable(declaration);
+  // Loads and initializes the library once, and not in each child.
+  CheckStatus(NETCDF_FUNCTION(nc_initialize)());
+  return ReadInChildProcess("NetCDF", contents.size(),
+                            [&] { return NetcdfReader(contents).ReadVariable(declaration); });
 }
 
 }  // namespace metacomm
