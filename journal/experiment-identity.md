@@ -83,10 +83,30 @@ command was kept. An audit then got mixtures with status 0 from a rebuilt `libk.
 | Rely on the copies being first in the search path | Unsound: `DT_RPATH`, an absolute path in a script, and a script's own `PATH` all select the new file. |
 | Also watch a changed file with inotify during each attempt | Chosen. One rule covers those three, and it costs nothing until a file changes. |
 
+## Files that arguments name
+
+An audit edited the configuration file of `./model config.txt`, before a resume and during a run, and got a mixture with
+status 0 each time. But an argument may as well name a trace or a summary that the program writes.
+
+| Option | Outcome |
+|---|---|
+| Compare every named file when a process starts | A growing trace turns away every restarted worker. |
+| Except files that only grew, are open for writing, or that the job created | Misses a line that is appended to a configuration. A `best.txt` of an earlier experiment that the master rewrites each round would stall an unattended job at its first crash. |
+| Give restarted workers a pinned copy | If the master writes the file for the workers, they compute with stale contents: a wrong result of our own making. |
+| Interpose `open` to see who reads and who writes | gfortran opens for both unless the program says otherwise. Static programs and Python are out of reach. |
+| inotify, fanotify | The first does not name the writer. The second needs privileges before Linux 5.13. |
+| Compare only across the time in which no launch runs | Chosen. The program cannot have made that change, and a refusal at a start reaches the user. |
+
+An edit during a run therefore gets only a warning. No rule that we found separates it from the program's own writes.
+
 ## Retry of results that the program has seen
 
 Calling `handle_result` a second time would count the unit twice in the program's sums. The master restarts instead,
 which is a path that every fault test already takes.
+
+A retry first dropped the input hashes of its units, so that a user could correct an input and retry. But then a retry of
+most units let other inputs in under the old revision, with status 0. The hashes now stay, and a corrected input needs
+`--accept-changes` like any other change.
 
 ## Do the checks find anything?
 

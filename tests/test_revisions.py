@@ -4,7 +4,7 @@ import contextlib
 import os
 
 import pytest
-from harness import Job, wait_until
+from harness import SOURCE_DIRECTORY, Job, wait_until
 from revision_support import HELD_UNIT, UNIT_COUNT, Probe, export_column
 
 TWO_REVISIONS = [1] * HELD_UNIT + [2] * (UNIT_COUNT - HELD_UNIT)
@@ -285,3 +285,24 @@ def test_reattach_is_refused_after_a_rebuild(workspace, part, file_name):
     probe.release()
     job.wait_for_exit()
     assert export_column(job, probe.get_column()) == [1] * UNIT_COUNT
+
+
+@pytest.mark.parametrize("is_plugin", [False, True], ids=["absolute_rpath", "plugin"])
+def test_reissued_rank_whose_library_cannot_be_pinned_ends_the_job(workspace, is_plugin):
+    for version, name in [(1, "libversion.so"), (2, "rebuilt.so")]:
+        workspace.write_file("version.c", f"long get_library_version(void) {{ return {version}; }}\n")
+        workspace.run_command("cc", "-shared", "-fPIC", "version.c", "-o", name)
+    flags = (
+        [f'-DPLUGIN_PATH="{workspace.directory}/libversion.so"', "-ldl"]
+        if is_plugin
+        else ["-L.", "-lversion", f"-Wl,--disable-new-dtags,-rpath,{workspace.directory}"]
+    )
+    source = SOURCE_DIRECTORY / "tests/programs/mpi/versioned_worker.c"
+    workspace.run_command("mpicc.metacomm", source, "-o", "model", *flags)
+    configuration = workspace.write_configuration(
+        [{"name": "home", "workers": 1}], mpi_reissue={"task_tags": [1], "result_tags": [2]}
+    )
+    output = workspace.run_job("./model", configuration=configuration, expected_status=1).read_output()
+    assert "task 0: version 1" in output
+    assert "version 2" not in output
+    assert "the job started in: library libversion.so (" in output

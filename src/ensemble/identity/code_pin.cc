@@ -21,6 +21,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kCopiesDirectory = "files";
+constexpr const char* kValuesDirectory = "values";
 constexpr const char* kRevisionFile = "revision";
 constexpr std::string_view kPartialSuffix = ".partial-copy";
 
@@ -61,7 +62,7 @@ bool HasPrefix(const fs::path& path, std::string_view prefix) {
   return std::ifstream(path).read(start.data(), std::ssize(start)) && start == prefix;
 }
 
-// Returns the user's script or executable. It may follow a system command such as env, numactl or qemu-ppc.
+// As FindCode. `select_file` maps a path to the file that is examined for it.
 std::optional<ScriptArgument> FindCodeArgument(const std::vector<std::string>& command,
                                                const fs::path& working_directory,
                                                const std::function<fs::path(const fs::path&)>& select_file) {
@@ -109,6 +110,11 @@ std::optional<ScriptArgument> FindScript(const std::vector<std::string>& command
   return FindScriptArgument(command, working_directory, IsRegularFile);
 }
 
+std::optional<ScriptArgument> FindCode(const std::vector<std::string>& command,
+                                       const fs::path& working_directory) {
+  return FindCodeArgument(command, working_directory, std::identity());
+}
+
 fs::path CodePin::GetCopyPath(const fs::path& path) const {
   return directory_ / kCopiesDirectory / path.lexically_normal().relative_path();
 }
@@ -132,7 +138,7 @@ void CodePin::PinFile(const fs::path& path) const {
 }
 
 void CodePin::PinCommand(const std::vector<std::string>& command, const fs::path& working_directory) const {
-  const auto code = FindCodeArgument(command, working_directory, std::identity());
+  const auto code = FindCode(command, working_directory);
   if (code && !IsSystemPath(code->path)) PinFile(code->path);
 }
 
@@ -177,6 +183,17 @@ std::vector<fs::path> CodePin::ListChangedOriginals() const {
     if (IsRegularFile(original) && !HasSameContents(original, entry->path())) originals.push_back(original);
   }
   return originals;
+}
+
+std::string CodePin::RecordFirstValue(const std::string& key, const std::string& value) const {
+  if (directory_.empty()) return value;
+  // A symbolic link is created with its contents, atomically, on network file systems too.
+  const fs::path link = directory_ / kValuesDirectory / ComputeDigest(AsBytes(key));
+  std::error_code error;
+  fs::create_directories(link.parent_path(), error);
+  fs::create_symlink(value, link, error);
+  const fs::path stored_value = fs::read_symlink(link, error);
+  return error ? value : stored_value.string();
 }
 
 uint32_t CodePin::ReadRevision() const {

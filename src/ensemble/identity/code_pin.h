@@ -27,6 +27,9 @@ struct ScriptArgument {
 // Returns the script of a command whose first word is a known interpreter.
 std::optional<ScriptArgument> FindScript(const std::vector<std::string>& command,
                                          const std::filesystem::path& working_directory);
+// Returns the user's script or executable. It may follow a system command such as env, numactl or qemu-ppc.
+std::optional<ScriptArgument> FindCode(const std::vector<std::string>& command,
+                                       const std::filesystem::path& working_directory);
 
 // The copies lie below the directory at the absolute paths of their originals, so that a script finds its
 // modules, and an executable its libraries. Many processes may share the directory. No method throws: without
@@ -48,6 +51,9 @@ class CodePin {
 
   // Returns the originals that exist and differ from their copies.
   std::vector<std::filesystem::path> ListChangedOriginals() const;
+
+  // Stores the short text `value` under `key` unless a process has stored one, and returns the stored one.
+  std::string RecordFirstValue(const std::string& key, const std::string& value) const;
 
   // The revision in which the master admitted the pinned code, or 0.
   uint32_t ReadRevision() const;

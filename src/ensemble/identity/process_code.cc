@@ -20,6 +20,7 @@ constexpr std::string_view kPackagesMarker = "-packages/";
 // The component "location NAME\nPATH" says where the file of component NAME was. Its value is empty, so
 // another path is no difference.
 constexpr const char* kLocationPrefix = "location ";
+constexpr const char* kLibraryPrefix = "library ";
 
 Duration ConvertTime(const timespec& time) { return time.tv_sec * 1s + time.tv_nsec * 1ns; }
 
@@ -112,12 +113,20 @@ std::vector<std::string> ListChangedFiles(const Fingerprint& recorded, const Fin
   return ListDifferences(recorded, current);
 }
 
-void PinLoadedLibraries() {
-  const CodePin pin(GetCodeDirectory());
-  for (const std::string& library : ListLibraries()) {
-    const fs::path path = fs::absolute(library).lexically_normal();
-    if (IsModelLibrary(path) && IsUserFile(path)) pin.PinFile(path);
+std::vector<std::string> PinAndCompareRankCode(uint32_t rank) {
+  // Never destroyed, because exit handlers may call MPI.
+  static auto& code = *new ProcessCode(*new EnsembleDefinition());
+  if (!code.HasLoadedLibrary() || !code.UpdateFingerprint()) return {};
+  code.PinFiles(0);
+  Fingerprint recorded;
+  for (const auto& [name, value] : code.fingerprint()) {
+    if (name.starts_with(kLocationPrefix) || name == kArgumentsComponent) continue;
+    // The ranks of `mpiexec a : b` have different programs.
+    const std::string key =
+        name.starts_with(kLibraryPrefix) ? name : name + " of rank " + std::to_string(rank);
+    recorded[name] = code.pin().RecordFirstValue(key, value);
   }
+  return ListDifferences(recorded, code.fingerprint());
 }
 
 void RestartProcess(const std::string& reason) {
@@ -172,9 +181,9 @@ void ProcessCode::AddLibraries() {
     const fs::path path = fs::absolute(library).lexically_normal();
     if (!IsModelLibrary(path)) continue;
     const size_t marker = path.native().rfind(kPackagesMarker);
-    const std::string name =
-        "library " + (marker == std::string::npos ? path.filename().string()
-                                                  : path.string().substr(marker + kPackagesMarker.size()));
+    const std::string name = kLibraryPrefix + (marker == std::string::npos
+                                                   ? path.filename().string()
+                                                   : path.string().substr(marker + kPackagesMarker.size()));
     if (fingerprint_.contains(name)) continue;
     const bool is_new_file = WasWrittenSinceStart(path);
     if (is_new_file && IsMappedFileDeleted(path))

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "ensemble/identity/argument_files.h"
 #include "ensemble/identity/process_code.h"
 #include "ensemble/master/job_reconciliation.h"
 #include "ensemble/master/run_stopped.h"
@@ -32,6 +33,7 @@ ExperimentGuard::ExperimentGuard(const ProcessContext& context, const EnsembleDe
     fingerprint["shared input"] =
         description.shared_input_type.empty() ? "none" : ComputeDigest(description.tail);
   }
+  if (!ensemble.has_custom_fingerprint) fingerprint.merge(ReadArgumentFileDigests(context.output_directory));
   const LogState& state = log.state();
   std::vector<std::string> differences = revisions_.ListMasterDifferences(fingerprint);
   // A finished job admits no worker, so its first master compares the code that only units have loaded.

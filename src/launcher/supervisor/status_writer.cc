@@ -1,5 +1,6 @@
 #include "launcher/supervisor/status_writer.h"
 
+#include "ensemble/identity/argument_files.h"
 #include "launcher/config/job_files.h"
 #include "launcher/config/layout.h"
 #include "launcher/supervisor/control.h"
@@ -96,7 +97,12 @@ void StatusWriter::Update(const JobMonitor& monitor) {
   next_write_time_ = start_time + 10 * (GetMonotonicTime() - start_time);
 }
 
-void StatusWriter::Finish(const JobMonitor& monitor) { Write(monitor, true); }
+void StatusWriter::Finish(const JobMonitor& monitor) {
+  for (const std::string& warning : ExcludeChangedArgumentFiles(output_directory_)) {
+    if (monitor.mode() == ProcessMode::kEnsemble) LogMessage(warning);
+  }
+  Write(monitor, true);
+}
 
 void StatusWriter::SetAgent(const AgentPlan& agent, pid_t pid) {
   agents_[agent.name] = {agent.site, agent.host, pid};

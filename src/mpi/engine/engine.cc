@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cstdio>
 
-#include "ensemble/identity/process_code.h"
 #include "wire/process_record.h"
 
 namespace metacomm::mpi {
@@ -29,10 +28,7 @@ Engine::Engine(const ProcessContext& process, const std::atomic<bool>& is_tolera
       messenger_(process_, *this) {
   Lock lock = AcquireLock();
   messenger_.Start();
-  if (process_.job.mpi_reissue.is_enabled()) {
-    PinLoadedLibraries();
-    StartReissue(lock);
-  }
+  if (process_.job.mpi_reissue.is_enabled()) StartReissue(lock);
 }
 
 Engine::~Engine() = default;

@@ -154,6 +154,8 @@ class Engine final : private MessageReceiver {
   void ReturnCredit(const Message& message);
 
   void StartReissue(Lock& lock);
+  // Ends the job if this process has loaded other code than an earlier one.
+  void CheckCode() const;
   void SendLogged(Request& request, SendMode mode);
   void CheckNotReissuing() const;
 
