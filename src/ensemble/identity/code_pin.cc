@@ -119,6 +119,11 @@ fs::path CodePin::GetCopyPath(const fs::path& path) const {
   return directory_ / kCopiesDirectory / path.lexically_normal().relative_path();
 }
 
+fs::path CodePin::GetOriginalPath(const fs::path& path) const {
+  const fs::path root = directory_ / kCopiesDirectory / "";
+  return path.native().starts_with(root.native()) ? "/" / path.lexically_relative(root) : path;
+}
+
 void CodePin::PinFile(const fs::path& path) const {
   const fs::path copy = GetCopyPath(path);
   if (directory_.empty() || path.native().starts_with(directory_.native()) || IsRegularFile(copy)) return;
@@ -152,7 +157,7 @@ std::vector<std::string> CodePin::PrepareCommand(std::vector<std::string>& comma
   for (fs::recursive_directory_iterator entry(root, error), end; entry != end; entry.increment(error)) {
     const fs::path& copy = entry->path();
     if (!entry->is_regular_file(error) || copy.native().ends_with(kPartialSuffix)) continue;
-    has_changed_file = has_changed_file || !HasSameContents("/" / copy.lexically_relative(root), copy);
+    has_changed_file = has_changed_file || !HasSameContents(GetOriginalPath(copy), copy);
     if (copy.filename().native().find(".so") != std::string::npos)
       library_directories.insert(copy.parent_path());
   }
@@ -179,7 +184,7 @@ std::vector<fs::path> CodePin::ListChangedOriginals() const {
   const fs::path root = directory_ / kCopiesDirectory;
   std::error_code error;
   for (fs::recursive_directory_iterator entry(root, error), end; entry != end; entry.increment(error)) {
-    const fs::path original = "/" / entry->path().lexically_relative(root);
+    const fs::path original = GetOriginalPath(entry->path());
     if (IsRegularFile(original) && !HasSameContents(original, entry->path())) originals.push_back(original);
   }
   return originals;

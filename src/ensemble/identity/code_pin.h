@@ -49,6 +49,8 @@ class CodePin {
   std::vector<std::string> PrepareCommand(std::vector<std::string>& command,
                                           const std::filesystem::path& working_directory) const;
 
+  // Returns the path of the original if `path` is a copy, and otherwise `path`.
+  std::filesystem::path GetOriginalPath(const std::filesystem::path& path) const;
   // Returns the originals that exist and differ from their copies.
   std::vector<std::filesystem::path> ListChangedOriginals() const;
 

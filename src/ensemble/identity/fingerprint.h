@@ -16,6 +16,9 @@ constexpr const char* kArgumentsComponent = "arguments";  // Each argument is fo
 constexpr const char* kExecutableComponent = "executable";
 constexpr const char* kScriptComponent = "script";
 constexpr const char* kModulePrefix = "module ";
+// The component "location NAME\nPATH" says where the file of component NAME was. Its value is empty, so
+// another path is no difference.
+constexpr const char* kLocationPrefix = "location ";
 
 std::string ComputeDigest(ByteView bytes);
 // Returns the digest of the file's contents, or "unreadable".

@@ -17,9 +17,6 @@ namespace fs = std::filesystem;
 
 // Precedes the name of an installed Python package in a path.
 constexpr std::string_view kPackagesMarker = "-packages/";
-// The component "location NAME\nPATH" says where the file of component NAME was. Its value is empty, so
-// another path is no difference.
-constexpr const char* kLocationPrefix = "location ";
 constexpr const char* kLibraryPrefix = "library ";
 
 Duration ConvertTime(const timespec& time) { return time.tv_sec * 1s + time.tv_nsec * 1ns; }
@@ -142,9 +139,10 @@ void ProcessCode::AddFile(const std::string& name, const fs::path& path) {
   if (IsUserFile(path) && (interpreter_prefix_.empty() || !path.native().starts_with(interpreter_prefix_))) {
     files_to_pin_.push_back(path);
     std::error_code error;
-    const fs::path relative_path = path.lexically_relative(fs::current_path(error));
+    const fs::path original = pin_.GetOriginalPath(path);
+    const fs::path relative_path = original.lexically_relative(fs::current_path(error));
     const bool is_below = !relative_path.empty() && *relative_path.begin() != "..";
-    fingerprint_[kLocationPrefix + name + '\n' + (is_below ? relative_path : path).string()] = "";
+    fingerprint_[kLocationPrefix + name + '\n' + (is_below ? relative_path : original).string()] = "";
   }
 }
 

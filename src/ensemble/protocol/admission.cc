@@ -5,7 +5,10 @@
 namespace metacomm {
 
 uint64_t AdmissionRequest::ComputeId() const {
-  return ComputeChecksum(Serialize(fingerprint), ensemble_hash);
+  // A worker that runs the pinned copies has the same code at other locations.
+  Fingerprint contents = fingerprint;
+  std::erase_if(contents, [](const auto& component) { return component.first.starts_with(kLocationPrefix); });
+  return ComputeChecksum(Serialize(contents), ensemble_hash);
 }
 
 }  // namespace metacomm
