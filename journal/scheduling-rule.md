@@ -95,5 +95,22 @@ The saved unit is a control experiment, and also tells a broken worker from a ru
 - With 1,000 bad units at the end, doubling the limit after each false alarm cost over 33 unit times in control units and
   restarts. Growing it eightfold costs 12.
 
-Fewer than four failures at the end of a round get no control unit, because that would add a unit time to every run with a
-bad last member. An outage that begins just then can fail those three.
+### The worker that failed gives the evidence
+
+That rule left two windows. Fewer than four failures at the end of a round got no control unit, to save a unit time, so an
+outage just then failed them. And `max_attempts = 1` has no "between the last two attempts". A test with random outages,
+broken workers and bad units then judged the options:
+
+| Option | Result |
+|---|---|
+| Treat `max_attempts = 1` as 2 | Not built: every bad unit would run twice against the setting |
+| Always run the control unit; with one attempt, wait for the same worker's success | 39 of 1,500 seeds wrong or endless. A broken worker left units with one attempt, since a success anywhere vouched for it, and the next fault took that. Waiting units were also recalled back and forth for ever |
+| Hold back that one charge until the worker that failed has succeeded; drop it if its probes fail | Chosen: 0 of 1,500 |
+
+The master no longer knows of evidence, because a charge without it is never logged. A unit that corrupts its process
+would never be charged, so a success after one restart counts as a kill. With rounds added to the test, an outage at the
+start of a round moved units to a site that had never run any and so had no control unit; such a site now returns them
+uncharged. After that, 1 of 5,000 seeds fails: with one attempt, a worker at such a site stayed idle until the outage was
+over, and then confirmed its failure.
+
+The price is one unit time when a round's last unit is bad.

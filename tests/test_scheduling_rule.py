@@ -61,6 +61,23 @@ def test_outage_at_every_site_stalls_the_job_and_fails_nothing(workspace, probe)
     finish_job(job, 1500)
 
 
+def test_broken_worker_fails_nothing_with_a_single_attempt(workspace, probe):
+    workspace.write_file("broken-2", "")
+    configuration = workspace.write_configuration([{"name": "home", "workers": 3}], max_attempts=1)
+    finish_job(workspace.start_job(probe, 200, 20, 1, configuration=configuration), 200)
+
+
+def test_outage_does_not_fail_the_last_unit(workspace, probe):
+    hold_marker = workspace.write_file("hold-4", "")
+    job = workspace.start_job(probe, 6, 0, 1, options=["--workers", 1])
+    wait_until(lambda: read_starts(workspace, unit=4))
+    broken_marker = workspace.write_file("broken-local", "")
+    hold_marker.unlink()
+    assert job.wait_for_status(lambda status: status["state"] == "stalled")["failed_count"] == 0
+    broken_marker.unlink()
+    finish_job(job, 6)
+
+
 def test_run_in_which_nothing_succeeds_ends_with_the_failures(workspace, probe):
     workspace.write_file("broken-local", "")
     job = workspace.run_job(probe, 500, 0, 1, options=["--workers", 3], expected_status=1)

@@ -13,7 +13,9 @@ TEST(BlameTest, PoisonUnitFailsAfterMaxAttemptsOnDistinctWorkers) {
       JobModel model(MakeShape({{8}}, 200, {1}), EndWhen(ending, [&](const Execution& execution) {
                        return execution.unit_id == poison_unit;
                      }));
-      EXPECT_TRUE(EndsWithin(model, 26, 202, 1));
+      // No other unit is left to give evidence against the last one, so a saved unit runs again.
+      const int control_count = poison_unit == 199 ? 1 : 0;
+      EXPECT_TRUE(EndsWithin(model, 26 + control_count, 202 + control_count, 1));
       std::set<uint32_t> worker_indexes, host_indexes;
       for (const Execution& execution : model.executions) {
         if (execution.unit_id != poison_unit) continue;
@@ -94,7 +96,7 @@ TEST(BlameTest, OnlyWorkerIsRestartedBeforeALastAttempt) {
   JobModel model(MakeShape({{1}}, 10, {1}), EndWhen(Ending::kFailure, [](const Execution& execution) {
                    return execution.restart_count == 0 && execution.unit_id == 9;
                  }));
-  EXPECT_TRUE(EndsWithin(model, 11, 12));
+  EXPECT_TRUE(EndsWithin(model, 12, 13));
 }
 
 TEST(BlameTest, BrokenSiteFailsNothingBeforeTheOthersHaveAResult) {
@@ -149,6 +151,127 @@ TEST(BlameTest, OutageAtTheStartOfARoundFailsNothing) {
   EXPECT_TRUE(EndsWithin(model, 345, 400));
 }
 
+// Four workers run 16 units of 10 s. The last `unit_count` units start at 40 s.
+TEST(BlameTest, OutageFailsNoneOfTheLastFewUnits) {
+  for (const Ending ending : {Ending::kFailure, Ending::kCrash, Ending::kHostFault, Ending::kKill}) {
+    for (const uint32_t max_attempts : {1, 2, 3}) {
+      for (const uint64_t unit_count : {1, 2, 3}) {
+        ModelOptions options = EndWhen(
+            ending, [](const Execution& execution) { return execution.time > 39 && execution.time < 100; });
+        options.job.max_attempts = max_attempts;
+        JobModel model(MakeShape({{4}}, 16 + unit_count, {10}), options);
+        EXPECT_TRUE(EndsWithin(model, 131, 130)) << static_cast<int>(ending) << max_attempts << unit_count;
+      }
+    }
+  }
+}
+
+// The second site has run nothing, and no unit of the round is saved, so it can get no control unit.
+TEST(BlameTest, OutageFailsNothingAtASiteWithoutAControlUnit) {
+  for (const uint32_t max_attempts : {1, 3}) {
+    JobShape shape = MakeShape({{2}, MakeRemoteSite(2)}, 8, {10});
+    shape.round_count = 4;
+    ModelOptions options = EndWhen(Ending::kFailure, [](const Execution& execution) {
+      return execution.time > 15 && execution.time < 300;
+    });
+    options.job.max_attempts = max_attempts;
+    JobModel model(shape, options);
+    EXPECT_TRUE(EndsWithin(model, 350, 200)) << max_attempts;
+  }
+}
+
+TEST(BlameTest, SingleAttemptIsNotLostToABrokenWorker) {
+  for (const Ending ending : {Ending::kFailure, Ending::kCrash, Ending::kHostFault, Ending::kKill}) {
+    // From the start, in the middle, and in the last wave.
+    for (const double start : {0.0, 10.5, 23.5}) {
+      ModelOptions options = EndWhen(ending, [&](const Execution& execution) {
+        return execution.worker_index == 3 && execution.time >= start;
+      });
+      options.job.max_attempts = 1;
+      JobModel model(MakeShape({{8}}, 200, {1}), options);
+      EXPECT_TRUE(EndsWithin(model, 31, 230)) << static_cast<int>(ending) << " " << start;
+    }
+  }
+}
+
+TEST(BlameTest, BadUnitRunsOnceWithASingleAttempt) {
+  for (const Ending ending : {Ending::kFailure, Ending::kCrash}) {
+    ModelOptions options =
+        EndWhen(ending, [](const Execution& execution) { return execution.unit_id % 10 == 9; });
+    options.job.max_attempts = 1;
+    JobModel model(MakeShape({{8}}, 200, {1}), options);
+    EXPECT_TRUE(EndsWithin(model, 25, 203, 20));
+    for (const UnitFailure& failure : model.failures) {
+      EXPECT_EQ(model.execution_counts[failure.unit_id], 1);
+      EXPECT_EQ(failure.attempt_count, 1);
+    }
+  }
+}
+
+TEST(BlameTest, UnitThatCorruptsItsProcessFailsAlone) {
+  for (const uint32_t max_attempts : {1, 3}) {
+    std::set<std::pair<uint32_t, uint32_t>> corrupt_processes;
+    JobModel model(
+        MakeShape({{4}}, 100, {1}),
+        {.job = {.max_attempts = max_attempts}, .get_behaviour = [&](const Execution& execution) {
+           const std::pair process(execution.worker_index, execution.restart_count);
+           if (execution.unit_id == 20) corrupt_processes.insert(process);
+           return Behaviour{corrupt_processes.contains(process) ? Ending::kFailure : Ending::kSuccess};
+         }});
+    EXPECT_TRUE(EndsWithin(model, 45, 180, 1)) << max_attempts;
+    EXPECT_TRUE(model.log.failed_units.Contains(20));
+  }
+}
+
+TEST(BlameTest, SingleAttemptDoesNotWaitForAWorkerThatHasLeft) {
+  JobModel model(MakeShape({{2}}, 20, {1}),
+                 {.job = {.max_attempts = 1}, .get_behaviour = [](const Execution& execution) {
+                    if (execution.unit_id == 4) return Behaviour{Ending::kFailure};
+                    return Behaviour{execution.unit_id == 6 && execution.attempt_index == 0
+                                         ? Ending::kFreeze
+                                         : Ending::kSuccess};
+                  }});
+  EXPECT_TRUE(EndsWithin(model, 25, 24, 1));
+}
+
+// Any few units, broken workers and outage of fast failures: exactly the bad units fail.
+TEST(BlameTest, OnlyBadUnitsFailUnderRandomFaults) {
+  for (uint64_t seed = 0; seed < 500; ++seed) {
+    EventQueue random(seed);
+    std::vector<SiteShape> sites = MakeThreeSites(1 + random.Draw(6));
+    sites.resize(1 + random.Draw(3));
+    const uint64_t round_count = 1 + 3 * random.Draw(2);
+    JobShape shape = MakeShape(sites, round_count * (1 + random.Draw(60 / round_count)), {1});
+    shape.round_count = round_count;
+    const bool is_skewed = random.Draw(2) == 0;
+    RangeSet bad_units;
+    for (uint64_t unit_id = 6; unit_id < shape.units.size(); ++unit_id) {
+      if (random.Draw(20) == 0) bad_units.Insert(unit_id);
+      if (is_skewed && random.Draw(10) == 0) shape.units[unit_id].seconds = 10;
+    }
+    const double seconds = ComputeListMakespan(shape);
+    const auto draw_time = [&] { return 1.5 + seconds * static_cast<double>(random.Draw(100)) / 100; };
+    const double outage_start = random.Draw(2) == 0 ? draw_time() : kNever, break_time = draw_time();
+    const double outage_end = outage_start + 15 + draw_time();
+    // The first worker of the first site stays healthy.
+    const uint64_t broken_mask = random.Draw(2) == 0 ? 2 * random.Draw(1 << 17) : 0;
+    const std::array endings = {Ending::kFailure, Ending::kCrash, Ending::kHostFault, Ending::kKill};
+    const Ending fault = endings[random.Draw(endings.size())];
+    const auto max_attempts = static_cast<uint32_t>(1 + random.Draw(3));
+    JobModel model(
+        shape,
+        {.job = {.max_attempts = max_attempts}, .get_behaviour = [&](const Execution& execution) {
+           const bool is_broken = (broken_mask >> (6 * execution.site + execution.worker_index) & 1) != 0;
+           if ((is_broken && execution.time > break_time) ||
+               (execution.time > outage_start && execution.time < outage_end))
+             return Behaviour{fault};
+           return Behaviour{bad_units.Contains(execution.unit_id) ? Ending::kFailure : Ending::kSuccess};
+         }});
+    EXPECT_TRUE(model.RunUntil(1000)) << "seed " << seed;
+    EXPECT_TRUE(model.log.failed_units == bad_units) << "seed " << seed << ", max_attempts " << max_attempts;
+  }
+}
+
 TEST(BlameTest, WorkersRecoverAlthoughTheControlUnitKeepsFailing) {
   JobModel model(MakeShape({{2}}, 200, {1}), EndWhen(Ending::kFailure, [](const Execution& execution) {
                    return (execution.time > 10 && execution.time < 20) ||
@@ -183,6 +306,18 @@ TEST(BlameTest, FullDiskAtTheStartFailsNothing) {
   JobModel model(MakeShape({{4}}, 100, {1}),
                  EndWhen(Ending::kHostFault, [](const Execution& execution) { return execution.time < 5; }));
   EXPECT_TRUE(EndsWithin(model, 33, 150));
+}
+
+TEST(BlameTest, FullDiskAtTheStartDoesNotFailTheOnlyUnit) {
+  for (const uint32_t max_attempts : {1, 3}) {
+    for (const uint32_t worker_count : {1, 4, 16}) {
+      ModelOptions options =
+          EndWhen(Ending::kHostFault, [](const Execution& execution) { return execution.time < 5; });
+      options.job.max_attempts = max_attempts;
+      JobModel model(MakeShape({{worker_count}}, 1, {1}), options);
+      EXPECT_TRUE(EndsWithin(model, 13, 30)) << max_attempts << " " << worker_count;
+    }
+  }
 }
 
 TEST(BlameTest, KillsAndHostFaultsCostOnlyTime) {
@@ -226,8 +361,9 @@ TEST(BlameTest, FailureWaitsForASilentWorkerThatMayDeliver) {
 TEST(BlameTest, CopiesThatFailDoNotFailTheRunningOriginal) {
   JobShape shape = MakeShape({{4}}, 8, {1});
   shape.units[7].seconds = 60;
-  JobModel model(shape, EndWhen(Ending::kFailure,
-                                [](const Execution& execution) { return execution.attempt_index > 0; }));
+  JobModel model(shape, EndWhen(Ending::kFailure, [](const Execution& execution) {
+                   return execution.unit_id == 7 && execution.attempt_index > 0;
+                 }));
   EXPECT_TRUE(EndsWithin(model, 62, 12));
 }
 

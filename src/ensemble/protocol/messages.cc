@@ -74,9 +74,6 @@ void AttemptRecord::Merge(const AttemptRecord& other) {
   if (other.failure_count > failure_count || other.loss_count > loss_count || message.empty()) {
     host = other.host;
     message = other.message;
-    awaits_evidence = other.awaits_evidence;
-  } else if (other.failure_count == failure_count && other.loss_count == loss_count) {
-    awaits_evidence = awaits_evidence && other.awaits_evidence;
   }
   failure_count = std::max(failure_count, other.failure_count);
   loss_count = std::max(loss_count, other.loss_count);

@@ -131,10 +131,8 @@ struct AttemptRecord {
   RangeSet failed_ranks;
   std::set<std::string> failed_hosts;
   std::string host, message;     // Of the latest attempt.
-  bool awaits_evidence = false;  // One attempt is left, and no other unit has succeeded since the latest.
   bool has_silent_copy = false;  // A worker that was taken for dead may still deliver.
-  METACOMM_FIELDS(failure_count, loss_count, failed_ranks, failed_hosts, host, message, awaits_evidence,
-                  has_silent_copy)
+  METACOMM_FIELDS(failure_count, loss_count, failed_ranks, failed_hosts, host, message, has_silent_copy)
 
   bool IsExhausted(uint32_t max_attempts) const {
     return failure_count >= max_attempts || loss_count >= GetMaxLossCount(max_attempts);
@@ -254,11 +252,11 @@ struct SiteDirective {
   uint64_t result_size = 0;
   PathRate input_rate;
   bool is_paused = false;
-  bool has_unleased_units = true;
+
   bool requires_evidence = true;  // False in a run in which no unit is known to succeed.
   std::set<std::string> excluded_hosts;
   METACOMM_FIELDS(finished_units, recalled_units, unit_time, result_size, input_rate, is_paused,
-                  has_unleased_units, requires_evidence, excluded_hosts)
+                  requires_evidence, excluded_hosts)
 };
 
 // The master does not know this session.

@@ -34,13 +34,13 @@ SiteDispatcher::SiteDispatcher(const ProcessContext& context, uint64_t term, Sit
       result_path_(timings_),
       worker_presence_time_(now),
       // The first term starts from the disk, whose leases may have been saved since. The master knows which.
-      resume_time_(term == 1 ? now + timings.silence_timeout : now) {
+      resume_time_(term == 1 ? now + timings.restart_time : now) {
   timings_.Validate();
   state_.SetState(state_.GetHeldUnits(), kStarted);
   state_.SetState(state_.leases()[kUnaccounted], kStarted);
+  state_.SetState(state_.leases()[kAwaitingEvidence], kRetry);
   // A snapshot may have been cut short.
   state_.SetState(state_.GetWaitingUnits().Subtract(state_.inputs().units()), kReturning);
-  state_.leases()[kAwaitingEvidence].ForEach([&](uint64_t unit_id) { unexplained_failures_[unit_id] = now; });
 }
 
 void SiteDispatcher::HandleWorkerMessage(uint64_t connection, const ClientIdentity& identity,
@@ -73,16 +73,19 @@ void SiteDispatcher::HandleAttach(Worker& worker, const WorkerAttach& attach, Ti
 
 void SiteDispatcher::HandleProgress(Worker& worker, const WorkerProgress& progress, TimePoint now) {
   if (progress.executed_count > 0) {
-    // The master waits for the first duration, and units may wait for any success.
-    is_check_due_ = is_check_due_ || success_start_time_ == TimePoint() || !unexplained_failures_.empty();
-    success_start_time_ =
-        std::max(success_start_time_, now - progress.execution_time / progress.executed_count);
+    // The master waits for the first duration.
+    is_check_due_ = !std::exchange(has_success_, true) || is_check_due_;
     session_.pending_report().executed_count += progress.executed_count;
     session_.pending_report().execution_time += progress.execution_time;
+    SettleCharges(*worker.health, Charge::kFailure);
     pool_.RecordSuccess(worker);
   }
-  if (!progress.delivered_units.empty() && state_.inputs().units().Contains(progress.delivered_units.back()))
+  // A short control unit gives evidence sooner.
+  if (!progress.delivered_units.empty() &&
+      state_.inputs().units().Contains(progress.delivered_units.back()) &&
+      (!state_.control_unit() || progress.execution_time <= directive_.unit_time * progress.executed_count)) {
     state_.SetControlUnit(progress.delivered_units.back());
+  }
   load_.assigned_count -= std::min(load_.assigned_count, progress.delivered_units.size());
   worker.units.Erase(progress.delivered_units);
   worker.unconfirmed_units = {};
@@ -115,7 +118,7 @@ void SiteDispatcher::ReissueUnits(const RangeSet& candidates) {
   for (const auto& [begin, end] : units.ranges()) {
     for (auto entry = state_.attempts().lower_bound(begin);
          entry != state_.attempts().end() && entry->first < end; ++entry) {
-      ScheduleRetry(entry->first, check_time_);
+      ScheduleRetry(entry->first);
     }
   }
 }
@@ -148,7 +151,7 @@ void SiteDispatcher::HandleMasterMessage(const SessionId& session, Message messa
   if (!session_.AcceptMessage(session, now)) return;
   std::visit(Overloaded{
                  [&](EnsembleDescription& ensemble) { HandleDescription(std::move(ensemble), now); },
-                 [&](const Lease& lease) { HandleLease(lease, now); },
+                 [&](const Lease& lease) { HandleLease(lease); },
                  [&](SiteDirective& directive) { HandleDirective(std::move(directive), now); },
                  [&](const SessionRejection&) { session_.Reset(now + timings_.report_interval); },
                  [&](const auto&) { ThrowUnexpectedMessage(message, "the master"); },
@@ -173,7 +176,7 @@ void SiteDispatcher::HandleDescription(EnsembleDescription ensemble, TimePoint n
   ResetSession(true, now);
 }
 
-void SiteDispatcher::HandleLease(const Lease& lease, TimePoint now) {
+void SiteDispatcher::HandleLease(const Lease& lease) {
   session_.RecordTransfer(lease.GetSize());
   is_check_due_ = true;
   const RangeSet units = GetUnits(lease.inputs);
@@ -189,20 +192,19 @@ void SiteDispatcher::HandleLease(const Lease& lease, TimePoint now) {
   for (const auto& [unit_id, record] : lease.attempts) {
     if (!queued_units.Contains(unit_id)) continue;
     state_.ModifyAttempts(unit_id).Merge(record);
-    ScheduleRetry(unit_id, now);
+    ScheduleRetry(unit_id);
   }
 }
 
 void SiteDispatcher::HandleDirective(SiteDirective directive, TimePoint now) {
-  is_check_due_ = is_check_due_ || !directive.recalled_units.empty() ||
-
-                  load_.needs_evidence;
+  is_check_due_ = is_check_due_ || !directive.recalled_units.empty() || load_.needs_evidence;
   state_.RemoveLease(directive.finished_units);
   // A site keeps its units while its only workers restart.
   if (load_.worker_count > 0 || now - worker_presence_time_ >= settling_time_)
     state_.SetState(directive.recalled_units.Intersect(state_.GetWaitingUnits()), kReturning);
   resume_time_ = directive.is_paused ? TimePoint::max() : now;
   directive_ = std::move(directive);
+  directive_.requires_evidence = directive_.requires_evidence || now < recovery_deadline_;
 }
 
 // A computed unit cannot be recalled, so a site computes no further ahead than keeps the path of its results
@@ -289,7 +291,7 @@ TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
   check_time_ = now;
   is_check_due_ = false;
   if (now >= accounting_time_ + settling_time_) ReissueUnaccountedUnits(now);
-  ReleaseLastAttempts(now);
+  SettleOverdueCharges(now);
   for (auto& [id, worker] : pool_.workers()) CheckWorker(worker, now);
 
   const bool is_outage = !session_.IsMasterResponsive(now);

@@ -40,7 +40,7 @@ class SiteDispatcher {
   void HandleAttach(Worker& worker, const WorkerAttach& attach, TimePoint now);
   void HandleProgress(Worker& worker, const WorkerProgress& progress, TimePoint now);
   void HandleDescription(EnsembleDescription ensemble, TimePoint now);
-  void HandleLease(const Lease& lease, TimePoint now);
+  void HandleLease(const Lease& lease);
   void HandleDirective(SiteDirective directive, TimePoint now);
   void ClaimUnits(const RangeSet& units);
   // Returns those of `units` that are leased and whose results no gateway holds.
@@ -57,8 +57,12 @@ class SiteDispatcher {
   void HandleReturn(Worker& worker, const UnitReturn& unit_return, TimePoint now);
   void RecordFailure(Worker& worker, uint64_t unit_id, ReturnReason reason, const std::string& message,
                      TimePoint now);
-  void ScheduleRetry(uint64_t unit_id, TimePoint now);
-  void ReleaseLastAttempts(TimePoint now);
+
+  void ChargeUnit(uint64_t unit_id, Charge charge);
+  // Charges at most `limit` for each of the pending charges of `health`.
+  void SettleCharges(WorkerPool::Health& health, Charge limit);
+  void SettleOverdueCharges(TimePoint now);
+  void ScheduleRetry(uint64_t unit_id);
   bool AssignRetry(Worker& worker, TimePoint now);
   void AssignProbe(Worker& worker, TimePoint now);
 
@@ -82,10 +86,9 @@ class SiteDispatcher {
   TimePoint resume_time_;  // No unit starts before it.
   bool is_check_due_ = true;
 
-  // Units that have failed, and when, after the latest successful execution started.
-  std::map<uint64_t, TimePoint> unexplained_failures_;
-  TimePoint success_start_time_;
-  TimePoint next_control_time_;
+  bool has_success_ = false;
+  // Even in a run in which nothing has succeeded, the site's hosts get until then to recover from a fault.
+  std::optional<TimePoint> recovery_deadline_;
 };
 
 }  // namespace metacomm

@@ -86,67 +86,74 @@ void SiteDispatcher::HandleWorkerDeath(const ProcessId& id, const std::optional<
 
 void SiteDispatcher::RecordFailure(Worker& worker, uint64_t unit_id, ReturnReason reason,
                                    const std::string& message, TimePoint now) {
-  if (worker.is_running_control) next_control_time_ = now;
+  if (reason == ReturnReason::kHostFault && !recovery_deadline_) {
+    recovery_deadline_ = now + timings_.silence_timeout;
+    directive_.requires_evidence = true;
+  }
+  WorkerPool::Health& health = *worker.health;
   const bool is_probe = pool_.RecordFailure(worker, reason, message, now);
   // A new process is rid of a leak or a corrupt state. If that does not help, restarts become rarer.
-  if (is_probe && reason == ReturnReason::kFailure &&
-      std::has_single_bit(worker.health->failed_probe_count) && pool_.IsAvailable(worker)) {
+  if (is_probe && reason == ReturnReason::kFailure && std::has_single_bit(health.failed_probe_count) &&
+      pool_.IsAvailable(worker)) {
     StopWorker(worker);
   }
+  // The first failed probe may still be the work of a unit that corrupts its process.
+  if (is_probe && health.failed_probe_count > 1) SettleCharges(health, Charge::kNothing);
+  health.evidence_deadline = now + 4 * directive_.unit_time + timings_.silence_timeout;
   if (SelectUnfinished(RangeSet::Of(unit_id)).empty()) return;
-  if (is_probe && !state_.attempts().contains(unit_id))
-    return state_.SetState(RangeSet::Of(unit_id), kQueued);
-  if (is_probe) return ScheduleRetry(unit_id, now);
+  if (is_probe)
+    return state_.SetState(RangeSet::Of(unit_id), state_.attempts().contains(unit_id) ? kRetry : kQueued);
 
-  const uint32_t max_attempts = context_.job.max_attempts;
-  const bool is_failure = reason == ReturnReason::kFailure ||
-                          (reason == ReturnReason::kHostFault && !directive_.requires_evidence);
   AttemptRecord& record = state_.ModifyAttempts(unit_id);
-  record.awaits_evidence = is_failure ? ++record.failure_count + 1 == max_attempts
-                                      : ++record.loss_count + 1 == GetMaxLossCount(max_attempts);
   record.host = worker.host;
   record.message = message;
-  if (reason != ReturnReason::kInterruption || record.loss_count >= kLossesPerFailure) {
+  if (reason != ReturnReason::kInterruption || record.loss_count + 1 >= kLossesPerFailure) {
     record.failed_ranks.Insert(worker.id.rank);
     record.failed_hosts.insert(worker.host);
   }
+  worker.failed_units.Insert(unit_id);
+  const uint32_t max_attempts = context_.job.max_attempts;
+  const bool is_failure = reason == ReturnReason::kFailure ||
+                          (reason == ReturnReason::kHostFault && !directive_.requires_evidence);
+  const Charge charge = is_failure ? Charge::kFailure : Charge::kLoss;
+  // The charge that leaves one attempt, or takes the only one, needs evidence.
+  const bool needs_evidence = is_failure ? record.failure_count + 2 == std::max(max_attempts, 2U)
+                                         : record.loss_count + 2 == GetMaxLossCount(max_attempts);
+  if (!needs_evidence) return ChargeUnit(unit_id, charge);
+  health.pending_charges[unit_id] = charge;
+  state_.SetState(RangeSet::Of(unit_id), kAwaitingEvidence);
+}
+
+void SiteDispatcher::ChargeUnit(uint64_t unit_id, Charge charge) {
+  AttemptRecord& record = state_.ModifyAttempts(unit_id);
+  record.failure_count += charge == Charge::kFailure;
+  record.loss_count += charge == Charge::kLoss;
   session_.pending_report().attempts[unit_id] = record;
-  if (is_failure) unexplained_failures_[unit_id] = now;
-  load_.reissue_count += !record.IsExhausted(max_attempts);
-  ScheduleRetry(unit_id, now);
+  load_.reissue_count += !record.IsExhausted(context_.job.max_attempts);
+  ScheduleRetry(unit_id);
 }
 
-void SiteDispatcher::ScheduleRetry(uint64_t unit_id, TimePoint now) {
-  const AttemptRecord& record = state_.attempts().at(unit_id);
-  if (record.awaits_evidence) unexplained_failures_[unit_id] = now;
-  state_.SetState(RangeSet::Of(unit_id), record.IsExhausted(context_.job.max_attempts) ? kReturning
-                                         : record.awaits_evidence                      ? kAwaitingEvidence
-                                                                                       : kRetry);
+void SiteDispatcher::ScheduleRetry(uint64_t unit_id) {
+  const bool is_exhausted = state_.attempts().at(unit_id).IsExhausted(context_.job.max_attempts);
+  state_.SetState(RangeSet::Of(unit_id), is_exhausted ? kReturning : kRetry);
 }
 
-// A failure is the unit's own if another unit has started and succeeded since. The master then decides where
-// its last attempt runs.
-void SiteDispatcher::ReleaseLastAttempts(TimePoint now) {
-  std::erase_if(unexplained_failures_,
-                [&](const auto& entry) { return entry.second <= success_start_time_; });
-  if (state_.leases()[kAwaitingEvidence].empty()) return;
-  // At the end of a round, a few failures do not justify the cost of a control unit.
-  const bool is_isolated = state_.leases()[kQueued].empty() && !directive_.has_unleased_units &&
-                           load_.usable_count == load_.worker_count &&
-                           unexplained_failures_.size() < kSuspectFailureCount;
-  RangeSet(state_.leases()[kAwaitingEvidence]).ForEach([&](uint64_t unit_id) {
-    const auto attempts = state_.attempts().find(unit_id);
-    const bool has_failed = attempts != state_.attempts().end() &&
-                            attempts->second.failure_count + 1 == context_.job.max_attempts;
-    if (directive_.requires_evidence && unexplained_failures_.contains(unit_id) &&
-        !(is_isolated && has_failed))
-      return;
-    AttemptRecord& record = state_.ModifyAttempts(unit_id);
-    record.awaits_evidence = false;
-    session_.pending_report().attempts[unit_id] = record;
+void SiteDispatcher::SettleCharges(WorkerPool::Health& health, Charge limit) {
+  for (const auto& [unit_id, charge] : std::exchange(health.pending_charges, {})) {
+    if (!state_.leases()[kAwaitingEvidence].Contains(unit_id)) continue;
+    ChargeUnit(unit_id, std::min(charge, limit));
+    // The master decides where and when it runs next.
     state_.SetState(RangeSet::Of(unit_id), kReturning);
-    next_control_time_ = now;
-  });
+    is_check_due_ = true;
+  }
+}
+
+void SiteDispatcher::SettleOverdueCharges(TimePoint now) {
+  for (auto& [rank, health] : pool_.health_by_rank()) {
+    if (!directive_.requires_evidence) SettleCharges(health, Charge::kFailure);
+    if (now > health.evidence_deadline)
+      SettleCharges(health, state_.control_unit() ? Charge::kLoss : Charge::kNothing);
+  }
 }
 
 // Returns whether the worker has got a unit, or is restarted for one.
@@ -156,12 +163,10 @@ bool SiteDispatcher::AssignRetry(Worker& worker, TimePoint now) {
       const auto attempts = state_.attempts().find(unit_id);
       const AttemptRecord& record = attempts != state_.attempts().end() ? attempts->second : AttemptRecord();
       if (!pool_.IsSuitableFor(worker, record, now)) continue;
-      // The last attempt needs another process, unless a control unit has shown that this one fails bad
-      // units.
-      if (worker.has_failed && directive_.requires_evidence &&
-          worker.health->failure_limit == kSuspectFailureCount &&
-          record.failed_ranks.Contains(worker.id.rank) &&
-          record.failure_count + 1 == context_.job.max_attempts) {
+      // The last attempt needs another process, unless a control unit has shown that bad units are common.
+      if (worker.failed_units.Contains(unit_id) && record.failure_count > 0 &&
+          record.failure_count + 1 == context_.job.max_attempts && directive_.requires_evidence &&
+          worker.health->failure_limit == kSuspectFailureCount) {
         StopWorker(worker);
       } else {
         AssignUnits(worker, RangeSet::Of(unit_id), true, now);
@@ -172,26 +177,22 @@ bool SiteDispatcher::AssignRetry(Worker& worker, TimePoint now) {
   return false;
 }
 
-// An idle worker runs the control unit if it is suspect, or if units await evidence that nothing else will
-// give.
+// An idle worker runs the control unit if it is suspect, or if charges await its success.
 void SiteDispatcher::AssignProbe(Worker& worker, TimePoint now) {
-  if (worker.requested_count == 0 || now < std::max(resume_time_, worker.health->next_probe_time)) return;
-  const auto& leases = state_.leases();
+  WorkerPool::Health& health = *worker.health;
+  const bool is_suspect = pool_.IsSuspect(health);
+  if (worker.requested_count == 0 || (!is_suspect && health.pending_charges.empty())) return;
+  if (now < std::max(resume_time_, health.next_probe_time)) return;
+  // The control unit may itself be at fault, so every second probe is a unit from elsewhere in the ensemble.
   RangeSet units;
-  if (pool_.IsSuspect(*worker.health)) {
-    // The control unit may itself be at fault, so every second probe is a unit from elsewhere in the
-    // ensemble.
+  if (is_suspect && (!state_.control_unit() || health.failed_probe_count % 2 == 1)) {
     for (const UnitState state : {kCopy, kRetry, kReissued, kQueued}) {
-      if (!leases[state].empty() && (!state_.control_unit() || worker.health->failed_probe_count % 2 == 1))
-        units = RangeSet::Of(leases[state].back());
+      if (!state_.leases()[state].empty()) units = RangeSet::Of(state_.leases()[state].back());
     }
-  } else if (leases[kAwaitingEvidence].empty() || !leases[kQueued].empty() || now < next_control_time_) {
-    return;
   }
   if (units.empty() && state_.control_unit()) {
     units = RangeSet::Of(*state_.control_unit());
     worker.is_running_control = true;
-    next_control_time_ = now + 2 * directive_.unit_time + timings_.jitter_allowance;
   }
   if (!units.empty()) AssignUnits(worker, units, false, now);
 }

@@ -138,7 +138,7 @@ uint64_t SiteState::GetBacklogCount() const {
 
 RangeSet SiteState::GetWaitingUnits() const {
   RangeSet units = leases_[kQueued];
-  for (const UnitState state : {kRetry, kReissued, kCopy, kAwaitingEvidence}) units.Insert(leases_[state]);
+  for (const UnitState state : {kRetry, kReissued, kCopy}) units.Insert(leases_[state]);
   return units;
 }
 

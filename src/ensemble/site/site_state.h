@@ -11,8 +11,8 @@ enum class UnitState : uint8_t {
   kReissued,          // Its worker or result was lost. Runs before the queue.
   kQueued,            // Waits for a worker.
   kCopy,              // Runs elsewhere too, so it waits until the queue is empty.
-  kAwaitingEvidence,  // Has one attempt left, which must wait until another unit has succeeded.
   kStarted,           // A worker has it, or a gateway has its result.
+  kAwaitingEvidence,  // Has failed. The next execution by the same worker shows which of them is to blame.
   kUnaccounted,       // Started, but neither had it at the latest check.
   kReturning,         // Goes back to the master with the next report.
   kRefused,           // Likewise, because its input or result does not fit this site's ABI.

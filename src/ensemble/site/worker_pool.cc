@@ -65,41 +65,35 @@ void WorkerPool::RecordSuccess(Worker& worker) {
       worker.is_running_control && IsSuspect(*worker.health) && health.failed_probe_count == 0;
   if (health.failure_score > 0)
     health = {.failure_limit = health.failure_limit * (was_false_alarm ? 2 * kSuspectFailureCount : 1)};
-  worker.is_running_control = worker.has_failed = false;
+  worker.is_running_control = false;
 }
 
 bool WorkerPool::RecordFailure(Worker& worker, ReturnReason reason, const std::string& message,
                                TimePoint now) {
   Health& health = *worker.health;
   const bool is_probe = std::exchange(worker.is_running_control, false) || IsSuspect(*worker.health);
-  worker.has_failed = true;
+
   health.host = worker.host;
   health.reason = message.substr(0, message.find('\n'));
-  health.is_host_fault = reason == ReturnReason::kHostFault;
+
   health.failure_score += reason == ReturnReason::kInterruption ? 1.0 / kLossesPerFailure : 1;
   if (!is_probe) return false;
   health.failure_score = std::max(health.failure_score, health.failure_limit);
-  health.next_probe_time = now + GetBackoff(health);
-  if (++health.failed_probe_count == 1)
-    LogMessage(
-        fmt::format("rank {} on host {} is quarantined: {}", worker.id.rank, worker.host, health.reason));
+  health.next_probe_time =
+      now + std::min(timings_.report_interval * (1 << std::min(health.failed_probe_count, 16U)),
+                     timings_.silence_timeout);
+  if (++health.failed_probe_count > 1) return true;
+  LogMessage(
+      fmt::format("rank {} on host {} is quarantined: {}", worker.id.rank, worker.host, health.reason));
+  // The fault may have hit other workers too, and be over by their next execution.
+  for (auto& [rank, other] : health_) {
+    for (auto& [unit_id, charge] : other.pending_charges) charge = Charge::kLoss;
+  }
   return true;
-}
-
-Duration WorkerPool::GetBackoff(const Health& health) const {
-  return std::min(timings_.report_interval * (1 << std::min(health.failed_probe_count, 16U)),
-                  timings_.silence_timeout);
 }
 
 bool WorkerPool::IsAvailable(const Worker& worker) const {
   return worker.connection && !worker.is_draining && !directive_.excluded_hosts.contains(worker.host);
-}
-
-bool WorkerPool::IsSuspect(const Health& health) const {
-  // Even in a run in which nothing has succeeded, a host gets some time to recover.
-  return health.failure_score >= health.failure_limit &&
-         (directive_.requires_evidence ||
-          (health.is_host_fault && GetBackoff(health) < timings_.silence_timeout));
 }
 
 bool WorkerPool::IsSuitableFor(const Worker& worker, const AttemptRecord& record, TimePoint now) const {

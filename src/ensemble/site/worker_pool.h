@@ -12,6 +12,10 @@ namespace metacomm {
 // This many failures with no success between them are no longer taken for the units' fault.
 constexpr uint32_t kSuspectFailureCount = 4;
 
+// What an execution without a result adds to its unit's AttemptRecord.
+enum class Charge : uint8_t { kNothing, kLoss, kFailure };
+using ChargeMap = std::map<uint64_t, Charge>;  // By unit.
+
 // A dispatcher's record of its site's workers: their units, their requests and their health.
 class WorkerPool {
  public:
@@ -23,7 +27,8 @@ class WorkerPool {
     uint32_t failed_probe_count = 0;
     TimePoint next_probe_time;
     std::string host, reason;
-    bool is_host_fault = false;
+    ChargeMap pending_charges;    // Its next success confirms them.
+    TimePoint evidence_deadline;  // If it has none by then, it has left or hangs.
   };
   struct Worker {
     ProcessId id;
@@ -38,7 +43,7 @@ class WorkerPool {
     TimePoint assignment_time;
     bool is_draining = false;
     bool is_running_control = false;
-    bool has_failed = false;  // This process's latest execution did.
+    RangeSet failed_units;  // In this process.
 
     // A worker with no units and no request is held up, for example by its results or by shared files.
     bool IsIdle() const { return units.empty() && requested_count > 0; }
@@ -79,7 +84,9 @@ class WorkerPool {
   bool RecordFailure(Worker& worker, ReturnReason reason, const std::string& message, TimePoint now);
   // Connected, not draining, and not on a host that the operator has excluded.
   bool IsAvailable(const Worker& worker) const;
-  bool IsSuspect(const Health& health) const;
+  bool IsSuspect(const Health& health) const {
+    return health.failure_score >= health.failure_limit && directive_.requires_evidence;
+  }
   // Whether no other worker is worth waiting for, for a unit with this record.
   bool IsSuitableFor(const Worker& worker, const AttemptRecord& record, TimePoint now) const;
 
@@ -88,10 +95,10 @@ class WorkerPool {
   std::vector<QuarantinedWorkers> ListQuarantinedWorkers() const;
   RangeSet GetAssignedUnits() const;
   std::map<ProcessId, Worker>& workers() { return workers_; }
+  std::map<Rank, Health>& health_by_rank() { return health_; }
 
  private:
   void SetConnection(Worker& worker, std::optional<uint64_t> connection);
-  Duration GetBackoff(const Health& health) const;
 
   const SiteDirective& directive_;
   const SchedulerTimings& timings_;

@@ -12,9 +12,7 @@ AttemptTracker::AttemptTracker(const JobDescription& job, const LogState& log,
                                const std::vector<SiteRecord>& sites)
     : job_(job), sites_(sites) {
   for (const auto& [unit_id, counts] : log.attempts) {
-    attempts_[unit_id].record = {.failure_count = counts.failure_count,
-                                 .loss_count = counts.loss_count,
-                                 .awaits_evidence = counts.failure_count + 1 == job.max_attempts};
+    attempts_[unit_id].record = {counts.failure_count, counts.loss_count};
     DeferIfNeeded(unit_id, attempts_[unit_id].record);
   }
 }

@@ -114,6 +114,7 @@ void LeaseScheduler::HandleReport(SiteIndex index, const SiteReport& report, Tim
   ConfirmTransfers(site, site.load.received_size - previous_size, now);
   site.counters[{site.session->incarnation, site.term}] = {site.load.death_count, site.load.reissue_count};
   site.max_worker_count = std::max(site.max_worker_count, site.load.worker_count);
+  if (site.load.worker_count > 0) site.worker_time = now;
   if (site.IsMany(site.saved_count) && site.load.backlog_delay < timings_.jitter_allowance)
     site.prompt_time = now;
   if (report.links) site.links = *report.links;
@@ -132,8 +133,9 @@ void LeaseScheduler::HandleReport(SiteIndex index, const SiteReport& report, Tim
       if (log_.HasOutcome(unit_id) || !site.leases.units().Contains(unit_id)) continue;
       const std::optional<AttemptCounts> counts = attempts_.MergeRecord(index, unit_id, record, now);
       if (counts) environment_.AppendAttempts(unit_id, *counts);
-      if (counts && counts->failure_count > 0 && record.failure_count + 1 == job_.max_attempts)
-        site.failed_units.Insert(unit_id);
+      if (!report.returned_units.Contains(unit_id)) continue;
+      for (SiteRecord& other : sites_) other.failed_units.Erase(unit_id);
+      site.failed_units.Insert(unit_id);
     }
     site.refused_units.Insert(SelectWithoutOutcome(report.refused_units));
     if (!report.refused_units.empty())
@@ -289,11 +291,13 @@ void LeaseScheduler::ResolveDeferredUnits(TimePoint now) {
   for (const UnitFailure& failure : attempts_.FindFailures(has_other_work, unit_time, now)) FailUnit(failure);
 }
 
-// Whether a worker that has not failed is running, or has yet to start.
+// Whether a worker that has not failed is running or has yet to start, or any worker can run a control unit.
 bool LeaseScheduler::IsSuccessExpected(TimePoint now) const {
   return (!HaveAllWorkersStarted(now, timings_.silence_timeout) && now < start_time_ + job_.site_autonomy) ||
-         std::ranges::any_of(sites_, [](const SiteRecord& site) {
-           return site.IsActive() && site.load.trusted_running_count > 0;
+         std::ranges::any_of(sites_, [&](const SiteRecord& site) {
+           const bool can_run_control =
+               site.load.has_control_unit && now < site.worker_time + timings_.silence_timeout;
+           return site.IsActive() && (site.load.trusted_running_count > 0 || can_run_control);
          });
 }
 
@@ -324,11 +328,10 @@ void LeaseScheduler::SendDirective(SiteIndex index, TimePoint now) {
   SiteRecord& site = sites_[index];
   const bool requires_evidence = ObtainEvidence(site, now);
   SiteDirective& directive = site.directive;
-  const bool is_urgent =
-      !directive.recalled_units.empty() || directive.is_paused != is_paused_ ||
-      directive.requires_evidence != requires_evidence ||
-      (site.load.needs_evidence && directive.has_unleased_units == unleased_units_.empty()) ||
-      directive.excluded_hosts != excluded_hosts_;
+  const bool is_urgent = !directive.recalled_units.empty() || directive.is_paused != is_paused_ ||
+                         directive.requires_evidence != requires_evidence ||
+
+                         directive.excluded_hosts != excluded_hosts_;
   const Duration interval =
       directive.finished_units.empty() ? timings_.heartbeat_interval : timings_.report_interval;
   if (!is_urgent && now < site.directive_time + interval) return;
@@ -342,7 +345,6 @@ void LeaseScheduler::SendDirective(SiteIndex index, TimePoint now) {
                static_cast<uint64_t>(costs.result_size),
                site.input_path.GetRate(),
                is_paused_,
-               !unleased_units_.empty(),
                requires_evidence,
                excluded_hosts_};
   environment_.SendToSite(site.portal, *site.session, directive);

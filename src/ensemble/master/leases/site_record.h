@@ -51,12 +51,13 @@ struct SiteRecord {
   // The latest counters of each dispatcher that the site has had, by its incarnation and term.
   std::map<std::pair<Incarnation, uint64_t>, DispatcherCounters> counters;
   uint32_t max_worker_count = 0;
+  TimePoint worker_time;  // When it last had a worker.
   uint64_t saved_count = 0;
   std::optional<TimePoint> prompt_time;  // When it last had no queue of results, although it had sent many.
 
   UnitTable<LeaseState> leases;
   RangeSet refused_units;  // Their inputs or results do not fit this site's ABI.
-  RangeSet failed_units;   // They have one attempt left, and the previous one was here.
+  RangeSet failed_units;   // It has returned them after a failure, usually for their last attempt.
 
   uint32_t input_request_count = 0;  // Requests whose inputs are being made.
   uint64_t sent_size = 0;            // In this session.
