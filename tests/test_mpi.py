@@ -67,7 +67,9 @@ def test_program_passes_through_the_log_of_reissue(workspace, compile_program, s
 @pytest.mark.parametrize("arguments", [[], ["portable"]])
 def test_bytes_cross_abis_only_if_they_are_declared_portable(workspace, compile_program, arguments):
     program = compile_program("programs/mpi/opaque_bytes.c")
-    assert SUCCESS_LINE in run_on_three_sites(workspace, program, *arguments, portable_bytes=bool(arguments))
+    output = run_on_three_sites(workspace, program, *arguments, portable_bytes=bool(arguments))
+    assert SUCCESS_LINE in output
+    assert "returns an error: MPI_ERR_CONVERSION" in output
 
 
 @pytest.mark.parametrize("binding", ["include 'mpif.h'", "use mpi"])

@@ -52,6 +52,15 @@ ProcessContext MakeSingletonContext() {
   return {.job = {.sites = {{.name = "local", .first_rank = 1}}}, .incarnation = 1, .host = host.data()};
 }
 
+// No other MPI library has this error, so handlers such as that of Boost.MPI end the program without its
+// text.
+void WarnOfFirstConversionError(const std::string& location) {
+  static std::atomic<bool> has_warned = false;
+  if (error_details[MPI_ERR_CONVERSION][0] == '\0' || has_warned.exchange(true)) return;
+  std::fprintf(stderr, "metacomm: %s returns an error: %s\n", location.c_str(),
+               DescribeError(MPI_ERR_CONVERSION).c_str());
+}
+
 [[gnu::noinline]] Engine& JoinJob() {
   static std::mutex mutex;
   const std::lock_guard lock(mutex);
@@ -200,9 +209,12 @@ int RaiseError(Communicator* communicator, const char* function, const MpiError&
   if (phase == Phase::kRunning) {
     if (communicator == nullptr) communicator = communicators->Get(MPI_COMM_WORLD).get();
     const std::shared_ptr<ErrorHandler> handler = communicator->GetErrorHandler();
-    if (handler->function && !is_fatal) handler->function(communicator->handle, error.error_class());
-    if (handler->predefined_handle != MPI_ERRORS_ARE_FATAL && !is_fatal) return error.error_class();
     location += " on rank " + std::to_string(process->rank);
+    if (handler->predefined_handle != MPI_ERRORS_ARE_FATAL && !is_fatal) {
+      WarnOfFirstConversionError(location);
+      if (handler->function) handler->function(communicator->handle, error.error_class());
+      return error.error_class();
+    }
   }
   std::fprintf(stderr, "metacomm: fatal error in %s: %s\n", location.c_str(),
                is_fatal ? error.what() : DescribeError(error.error_class()).c_str());
