@@ -1,5 +1,5 @@
 // The collective calls that move values without combining them.
-#include "bindings/mpi/collective_arguments.h"
+#include "bindings/mpi/collective/collective_arguments.h"
 #include "mpi/collective/inter_collectives.h"
 
 using namespace metacomm;

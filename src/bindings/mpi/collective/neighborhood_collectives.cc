@@ -1,4 +1,4 @@
-#include "bindings/mpi/collective_arguments.h"
+#include "bindings/mpi/collective/collective_arguments.h"
 
 using namespace metacomm;
 using namespace metacomm::mpi;

@@ -3,7 +3,7 @@
 #include <numeric>
 
 #include "bindings/mpi/arguments.h"
-#include "bindings/mpi/collective_arguments.h"
+#include "bindings/mpi/collective/collective_arguments.h"
 #include "mpi/collective/inter_collectives.h"
 
 using namespace metacomm;

@@ -2,7 +2,7 @@
 #include <algorithm>
 #include <climits>
 
-#include "bindings/mpi/groups.h"
+#include "bindings/mpi/communicator/groups.h"
 #include "mpi/runtime/runtime.h"
 
 using namespace metacomm;

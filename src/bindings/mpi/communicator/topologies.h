@@ -1,7 +1,7 @@
 #pragma once
 
 #include "bindings/mpi/arguments.h"
-#include "bindings/mpi/communicators.h"
+#include "bindings/mpi/communicator/communicators.h"
 
 namespace metacomm::mpi {
 

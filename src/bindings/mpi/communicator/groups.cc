@@ -1,4 +1,4 @@
-#include "bindings/mpi/groups.h"
+#include "bindings/mpi/communicator/groups.h"
 
 #include "bindings/mpi/arguments.h"
 

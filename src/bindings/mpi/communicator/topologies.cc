@@ -1,9 +1,9 @@
 // Graphs, and what they share with Cartesian topologies.
-#include "bindings/mpi/topologies.h"
+#include "bindings/mpi/communicator/topologies.h"
 
 #include <numeric>
 
-#include "bindings/mpi/groups.h"
+#include "bindings/mpi/communicator/groups.h"
 #include "mpi/collective/collectives.h"
 
 namespace metacomm::mpi {

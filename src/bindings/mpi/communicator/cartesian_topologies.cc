@@ -1,5 +1,5 @@
 // Ranks are never reordered.
-#include "bindings/mpi/topologies.h"
+#include "bindings/mpi/communicator/topologies.h"
 
 using namespace metacomm;
 using namespace metacomm::mpi;

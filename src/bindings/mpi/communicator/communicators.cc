@@ -1,10 +1,10 @@
-#include "bindings/mpi/communicators.h"
+#include "bindings/mpi/communicator/communicators.h"
 
 #include <algorithm>
 
 #include "base/checksum.h"
 #include "bindings/mpi/arguments.h"
-#include "bindings/mpi/groups.h"
+#include "bindings/mpi/communicator/groups.h"
 #include "bindings/mpi/requests.h"
 #include "mpi/collective/collective_call.h"
 #include "mpi/collective/inter_collectives.h"
