@@ -61,7 +61,10 @@ from a sum of results, so `stateless_collectives` leaves the statement to the us
 
 mpi4py 4.1.2 builds with `MPI4PY_BUILD_CONFIGURE=1`, and an `mpi4py.futures` map gives MPICH's results across the three sites
 with `portable_bytes`. Thirteen of Boost.MPI 1.74's own test programs pass on one host and across three sites of one ABI.
-Across unlike ABIs twelve fail in a receive: by default Boost.MPI sends memory images of its objects, which are refused there.
+Across unlike ABIs twelve fail in a receive: by default Boost.MPI sends memory images of its objects, which are refused there. Boost
+installs `MPI_ERRORS_RETURN` and then aborts, so nothing named the cause until each process printed its first conversion error.
+Built without `BOOST_MPI_HOMOGENEOUS`, it packs its values, but still sends some as `MPI_BYTE`. With `portable_bytes`, the eight
+test programs that were tried in that form pass across the three ABIs.
 
 ## Findings about MPICH 4.0.2
 

@@ -18,8 +18,6 @@ target_include_directories(metacomm PUBLIC ${PROJECT_SOURCE_DIR}/include ${CMAKE
 # Position-independent code otherwise inlines no external function, not even within one file.
 target_compile_options(metacomm PRIVATE $<$<COMPILE_LANGUAGE:CXX>:-fno-semantic-interposition>)
 target_link_libraries(metacomm PUBLIC Threads::Threads ${CMAKE_DL_LIBS})
-# Lets position-independent code inline its own functions.
-target_compile_options(metacomm PRIVATE -fno-semantic-interposition)
 if(CMAKE_SIZEOF_VOID_P EQUAL 4)
   target_link_libraries(metacomm PUBLIC atomic)
 endif()

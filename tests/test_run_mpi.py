@@ -90,6 +90,7 @@ def test_mpiexec_accepts_the_options_of_other_launchers(workspace):
     workspace.write_file("hosts", "# two, or more\nlocalhost slots=2 # a, b\n127.0.0.1:2\n")
     options = "--allow-run-as-root --mca btl self --bind-to=none -hostfile hosts -H localhost:2 -ppn 2"
     assert workspace.run_command("mpiexec.metacomm", *options.split(), "echo", "x").stdout == "x\nx\n"
+    assert workspace.run_command("mpiexec.metacomm", "-f", "hosts", "echo", "x").stdout == "x\n" * 4
 
 
 def test_program_without_a_launcher_is_the_only_rank(workspace, program):

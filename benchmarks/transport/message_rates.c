@@ -1,7 +1,7 @@
 // Measures messaging inside one site with any MPI, checks every message, and prints one JSON object.
 //   message_rates pair    two ranks: 8-byte latency, 1 MiB ping-pong and 1 MiB streaming bandwidth
-//   message_rates host    the microseconds of collective operations and, between two ranks, of many small
-//   sends message_rates ring    any number of ranks: the time for a token to visit all of them
+//   message_rates host    the microseconds of collective operations and, with two ranks, of small sends
+//   message_rates ring    any number of ranks: the time for a token to visit all of them
 #include <mpi.h>
 #include <stdint.h>
 #include <stdio.h>

@@ -25,7 +25,7 @@ For all programs:
   --transport NAME   Without --config: shm (default), tcp or ofi
   -genv NAME VALUE   Set an environment variable; also -x NAME=VALUE
   -host LIST, -hostfile FILE
-                     Accepted if they name only this host
+                     They may name only this host; its slots are the default of -n
 The options of other launchers for binding, mapping and tuning are ignored.
 The exit status is that of the first rank that fails.)";
 
@@ -62,6 +62,7 @@ struct Application {
 
 struct MpiexecArguments {
   std::optional<uint32_t> ranks_per_host;
+  uint32_t slot_count = 1;  // Of the host list.
   std::string config_path;
   std::string transport = "shm";
   CommandLine variables;
@@ -82,17 +83,20 @@ uint32_t ParseRankCount(const std::string& text) {
 }
 
 // `list` has names that commas or lines separate, each perhaps with a number of slots or a comment.
-void CheckHostsAreLocal(const std::string& list) {
-  static const std::regex entry_syntax(R"((?:^|[,\n])[ \t]*([^\s,:#]+)[^,\n#]*(?:#.*)?|#.*)");
+// Refuses any host but this one.
+uint32_t CountLocalSlots(const std::string& list) {
+  static const std::regex entry_syntax(
+      R"((?:^|[,\n])[ \t]*([^\s,:#]+)(?:(?::|[ \t]+slots=)(\d+))?[^,\n#]*(?:#.*)?|#.*)");
   const std::string own_name = GetHostName();
+  uint32_t slot_count = 0;
   for (std::sregex_iterator entry(list.begin(), list.end(), entry_syntax), end; entry != end; ++entry) {
     const std::string host = entry->str(1);
-    if (host.empty() || host == "localhost" || host == "127.0.0.1" || host == own_name ||
-        own_name.starts_with(host + ".")) {
-      continue;
-    }
-    ThrowUsageError(fmt::format("{} is not this host; list other hosts in a file for --config", host));
+    if (host.empty()) continue;
+    if (host != "localhost" && host != "127.0.0.1" && host != own_name && !own_name.starts_with(host + "."))
+      ThrowUsageError(fmt::format("{} is not this host; list other hosts in a file for --config", host));
+    slot_count += (*entry)[2].matched ? ParseRankCount(entry->str(2)) : 1;
   }
+  return std::max(slot_count, 1U);
 }
 
 class ArgumentParser {
@@ -156,9 +160,9 @@ class ArgumentParser {
       if (word.find('=') != std::string::npos) arguments_.variables.push_back(word);
       if (value != nullptr) arguments_.variables.push_back(word + "=" + value);
     } else if (is_one_of({"host", "hosts", "H"})) {
-      CheckHostsAreLocal(TakeWord());
+      arguments_.slot_count = CountLocalSlots(TakeWord());
     } else if (is_one_of({"hostfile", "machinefile", "f"})) {
-      CheckHostsAreLocal(ReadFile(TakeWord()));
+      arguments_.slot_count = CountLocalSlots(ReadFile(TakeWord()));
     } else if (const auto entry = kIgnoredOptionValueCounts.find(name);
                entry != kIgnoredOptionValueCounts.end()) {
       for (int index = 0; index < entry->second; ++index) TakeWord();
@@ -179,7 +183,8 @@ Config MakeConfig(const MpiexecArguments& arguments) {
       *rank_count += application.rank_count.value_or(1);
   }
   if (arguments.config_path.empty()) {
-    const uint32_t worker_count = rank_count.value_or(arguments.ranks_per_host.value_or(1)) - 1;
+    const uint32_t worker_count =
+        rank_count.value_or(arguments.ranks_per_host.value_or(arguments.slot_count)) - 1;
     return ParseConfig(fmt::format("{}gateways = 1\ntransport = {}\n", FormatLocalConfig(worker_count),
                                    Json(arguments.transport).dump()),
                        "mpiexec");

@@ -56,8 +56,16 @@ class InputString {
   }
   operator const char*() const { return text_.c_str(); }
 
- private:
+ protected:
   std::string text_;
+};
+
+// The key or value of an info object also loses its leading blanks.
+class InfoString : public InputString {
+ public:
+  InfoString(const char* text, size_t length) : InputString(text, length) {
+    text_.erase(0, text_.find_first_not_of(' '));
+  }
 };
 
 // Copies the text to the Fortran variable, padded with blanks, when the call's expression ends. A call that

@@ -41,7 +41,8 @@ def format_c_parameter(parameter: Parameter) -> str:
 
 def format_c_argument(parameter: Parameter) -> str:
     name = parameter.name
-    string_class = "InputString" if parameter.is_input else "OutputString"
+    input_class = "InfoString" if name in ("key", "value") else "InputString"
+    string_class = input_class if parameter.is_input else "OutputString"
     return {
         "absent": "nullptr",
         "buffer": f"TranslateBuffer({name})",

@@ -115,8 +115,7 @@ void CheckWorker(Rank rank, const WorkerTrace& worker, MpiTraceAnalysis& analysi
     } else if (analysis.problem.empty()) {
       analysis.problem = fmt::format(
           "after its first task, rank {} sends rank {} a message with tag {} that is no answer; a restarted "
-          "worker "
-          "would lack the state for that",
+          "worker would lack the state for that",
           rank, event.peer, event.tag);
     }
   }

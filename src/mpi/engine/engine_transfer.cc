@@ -17,14 +17,6 @@ constexpr uint64_t kMessageOverhead = 128;
 // still awaits its match, but the receive needs no round trip.
 constexpr uint64_t kMaxUnofferedSize = 512;
 
-// ByteReader::ReadVarint, with the common single byte inlined.
-uint64_t ReadField(ByteReader& reader, uint64_t maximum = UINT64_MAX) {
-  const ByteView bytes = reader.remaining();
-  if (bytes.empty() || bytes[0] >= 0x80 || bytes[0] > maximum) return reader.ReadVarint(maximum);
-  reader = ByteReader(bytes.subspan(1));
-  return bytes[0];
-}
-
 void CompleteReceive(Request& request, Block block) {
   request.state = State::kDone;
   if (request.datatype == nullptr) {
@@ -225,14 +217,14 @@ uint8_t* Engine::BeginMessage(Rank sender, ByteView header, size_t payload_size)
 
 uint8_t* Engine::BeginEnvelope(Rank sender, MessageKind kind, ByteReader& reader, size_t payload_size) {
   Peer& peer = GetPeer(sender);
-  const uint64_t address = ReadField(reader);
+  const uint64_t address = reader.ReadVarint();
   Message message{.sender = sender};
-  message.source = static_cast<int>(ReadField(reader, world_size_ - 1));
-  message.tag = static_cast<int>(ReadField(reader, INT_MAX));
-  const TypePtr& type = peer.received_types.GetType(ReadField(reader));
-  message.transfer_id = ReadField(reader);
+  message.source = static_cast<int>(reader.ReadVarint(world_size_ - 1));
+  message.tag = static_cast<int>(reader.ReadVarint(INT_MAX));
+  const TypePtr& type = peer.received_types.GetType(reader.ReadVarint());
+  message.transfer_id = reader.ReadVarint();
   message.is_offered = kind == MessageKind::kOffer;
-  message.size = message.is_offered ? ReadField(reader) : payload_size;
+  message.size = message.is_offered ? reader.ReadVarint() : payload_size;
   if (type && type->size() == 0 && message.size != 0) {
     throw Error(ErrorCode::kProtocol, "the message has a payload, but its type is empty");
   }

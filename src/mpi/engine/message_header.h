@@ -1,4 +1,4 @@
-// The header of an MPI message (docs/mpi.md): one byte for the kind, then varints.
+// The header of an MPI message (docs/internals/mpi-protocol.md): one byte for the kind, then varints.
 #pragma once
 
 #include <array>

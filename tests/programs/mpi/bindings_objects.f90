@@ -48,9 +48,11 @@ program bindings_objects
   call check(value == previous, "Intercomm_merge")
 
   call MPI_Info_create(info, ierror)
-  call MPI_Info_set(info, "basin ", "cimarron  ", ierror)
+  call MPI_Info_set(info, " basin ", " cimarron  ", ierror)
   call MPI_Info_get(info, "basin", len(text), text, flag, ierror)
   call check(flag .and. text == "cimarron", "Info_get")
+  call MPI_Info_get(info, "gauge", len(text), text, flag, ierror)
+  call check(.not. flag .and. text == "cimarron", "Info_get of a missing key")
 
   call MPI_Keyval_create(MPI_DUP_FN, MPI_NULL_DELETE_FN, key, 0, ierror)
   call MPI_Attr_put(ring, key, -5, ierror)
