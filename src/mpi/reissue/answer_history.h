@@ -23,13 +23,18 @@ class AnswerHistory {
   }
   // The worker has taken another message.
   void EndAnswer() {
-    if (current_) second_previous_ = std::exchange(previous_, std::exchange(current_, std::nullopt));
+    if (!current_) return;
+    if (previous_ && previous_->hashes[kTags] == current_->hashes[kTags])
+      repeated_tags_ = current_->hashes[kTags];
+    second_previous_ = std::exchange(previous_, std::exchange(current_, std::nullopt));
   }
 
   // Returns the first tag of the current answer, if its tags, sizes or values differ from those that the
   // previous answers have in common.
   std::optional<int> FindUnusualAnswer() const {
     if (!current_ || !previous_ || !current_->has_values) return std::nullopt;
+    // The previous answer may be the report of an earlier round.
+    if (repeated_tags_ && *repeated_tags_ != current_->hashes[kTags]) return current_->first_tag;
     for (size_t index = 0; index < kAspectCount; ++index) {
       const uint64_t usual = previous_->hashes[index];
       const bool is_common = second_previous_ ? second_previous_->hashes[index] == usual : index != kValues;
@@ -51,6 +56,7 @@ class AnswerHistory {
   std::optional<Answer> current_;
   std::optional<Answer> previous_;
   std::optional<Answer> second_previous_;
+  std::optional<uint64_t> repeated_tags_;  // The latest that two answers in a row had.
 };
 
 }  // namespace metacomm::mpi

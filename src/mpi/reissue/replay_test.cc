@@ -101,5 +101,13 @@ TEST_F(ReplayTest, LastAnswerIsUnusualOnlyInWhatTheOthersShare) {
   EXPECT_EQ(log_.FindUnusualAnswer(), std::nullopt);
 }
 
+TEST_F(ReplayTest, ReportIsUnusualAfterThatOfAnEarlierRound) {
+  for (const int tag : {kResultTag, kResultTag, kOtherTag, kResultTag, kOtherTag}) {
+    LogTask({});
+    log_.RecordOutput(MessageRole::kResult, {.tag = tag}, tag, tag);
+  }
+  EXPECT_EQ(log_.FindUnusualAnswer(), kOtherTag);
+}
+
 }  // namespace
 }  // namespace metacomm::mpi
