@@ -29,6 +29,10 @@ mirrored inputs and asks for them later. The peak fell to 507 MB, at about 250 M
 
 Checking the files of 2 million rows at the start took 16.7 s on one thread, and takes 1.3 s on 16.
 
+A file that many rows name later became a shared file, from its fifth row on. Sharing it for all its rows would send less,
+but then appended rows would change the inputs of saved units, and the resume would be refused. Sharing from the second row
+would make every site fetch files that only one of them needs.
+
 ## Shared files
 
 Pushing them with the description would need progress state at the master for each site and host. Pulling needs none:

@@ -49,6 +49,23 @@ def test_files_and_directories_of_a_member(workspace):
     assert "identical" in workspace.run_metacomm("rerun", "output", 1).stderr
 
 
+def test_file_of_many_rows_is_shared(workspace):
+    """400 members would need 200 MB, which this link cannot carry before the timeout."""
+    digests = [write_random_file(workspace, f"rain/{storm}", 500_000) for storm in range(2)]
+    storms = [0] * 397 + [1] * 3
+    configuration = write_remote_configuration(workspace, bandwidth="20Mb/s")
+    command = ["sh", "-c", "sha256sum < rain; echo changed > rain"]
+    for options in ([], ["--append"]):
+        table = "storm\n" + "".join(f"{storm}\n" for storm in storms)
+        options += ["--input", "rain/{storm}:rain"]
+        job = run_table(workspace, table, *command, options=options, configuration=configuration)
+        assert list_column(job, "stdout") == [digests[storm] for storm in storms]
+        stored_names = {path.name for path in (job.output_directory / "shared-inputs").iterdir()}
+        assert stored_names == {digests[storm].split()[0] for storm in (0, 1) if storms.count(storm) > 4}
+        storms += [1] * 5
+    assert "identical" in workspace.run_metacomm("rerun", "output", 100).stderr
+
+
 @pytest.mark.parametrize(
     ("options", "expected_text"),
     [

@@ -71,6 +71,7 @@ int RerunMember(const RerunOptions& options) {
   const bool has_working_directory = std::filesystem::is_directory(job.working_directory);
   // The member's files are read as they are now.
   TableJob current_job = job;
+  current_job.definition.repeated_inputs.clear();
   if (!has_working_directory) current_job.working_directory = std::filesystem::current_path();
   const MemberInputReader reader(current_job);
   if (!job.input_stamps.empty())

@@ -13,7 +13,10 @@ struct MemberInput {
     std::string target;
     bool is_executable = false;
     SharedBytes contents;
-    METACOMM_FIELDS(target, is_executable, contents)
+    // Set instead of `contents` for one of the ensemble's shared files.
+    std::string sha256;
+    uint64_t size = 0;
+    METACOMM_FIELDS(target, is_executable, contents, sha256, size)
   };
   SharedBytes packed_row;
   std::set<std::string> directories;

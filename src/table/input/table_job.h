@@ -32,6 +32,13 @@ struct MemberInputOption {
   METACOMM_FIELDS(source, target)
 };
 
+// A file of --input that many rows name. It travels as a shared file for the units from `first_unit_id` on.
+struct RepeatedInput {
+  uint64_t first_unit_id = 0;
+  InputFile file;
+  METACOMM_FIELDS(first_unit_id, file)
+};
+
 // Code that members use where it is installed. `file` has that path, and the target of a copy.
 struct InstalledFile {
   std::string name;  // In a fingerprint.
@@ -80,9 +87,10 @@ struct MemberDefinition {
   std::set<std::string> shared_directories;  // Those in the shared inputs, which may be empty.
   std::vector<MemberInputOption> member_inputs;
   CommandFiles command_files;  // On the host of `metacomm run`, for the command without a site's program.
+  std::map<std::string, RepeatedInput> repeated_inputs;  // By source path. Workers do not get it.
   METACOMM_FIELDS(column_names, command, site_programs, output_abis, templates, shared_inputs, outputs,
                   failure_files, check_command, timeout, requires_finite_values, discards_standard_output,
-                  scratch_directory, shared_directories, member_inputs, command_files)
+                  scratch_directory, shared_directories, member_inputs, command_files, repeated_inputs)
 
   // Returns the template or shared input whose target is `path`, or null.
   const InputFile* FindInputFile(const std::string& path) const;

@@ -3,6 +3,21 @@
 #include <algorithm>
 
 namespace metacomm {
+namespace {
+
+SharedBytes ReadRepeatedInput(const MemberInput::File& reference, const FileCache& cache) {
+  const InputFile file{reference.target, reference.is_executable, reference.sha256, {}, reference.size};
+  const std::string path = cache.StoreFile(file).path;
+  Bytes contents;
+  contents.reserve(file.size);
+  ReadBlocks(path, 0, [&](ByteView block) { contents.insert(contents.end(), block.begin(), block.end()); });
+  // A shared input with the same contents is a link to this copy.
+  if (!FileCache::IsIntact(file, path))
+    throw Error(ErrorCode::kSystem, path + " was modified while it was read");
+  return contents;
+}
+
+}  // namespace
 
 MemberStager::MemberStager(const MemberDefinition& definition, const std::string& site_name,
                            std::filesystem::path working_directory, const FileCache* cache,
@@ -37,11 +52,12 @@ MemberStager::CommandLine MemberStager::StageMember(uint64_t unit_id, std::span<
                         file.is_executable);
   }
   for (const MemberInput::File& file : input.files) {
+    const SharedBytes contents = file.sha256.empty() ? file.contents : ReadRepeatedInput(file, *cache_);
     // A file that --input names itself may be an output too, which the model updates in place.
     if (std::ranges::count(definition_.member_inputs, file.target, &MemberInputOption::target) > 0) {
-      scratch.AddContents(file.target, file.contents, file.is_executable);
+      scratch.AddContents(file.target, contents, file.is_executable);
     } else {
-      scratch.AddDirectoryEntry(file.target, file.contents, file.is_executable);
+      scratch.AddDirectoryEntry(file.target, contents, file.is_executable);
     }
   }
   const std::string executable_target = std::filesystem::path(files.executable).lexically_normal();

@@ -75,6 +75,7 @@ int RunTableMaster(const ProcessContext& context) {
     // The originals may change, so workers get the shared inputs from the master's copies.
     MemberDefinition worker_definition = job->definition;
     for (InputFile& file : worker_definition.shared_inputs) file.source_path.clear();
+    worker_definition.repeated_inputs.clear();
     const Bytes definition = Serialize(worker_definition);
     PackVariableArray(definition.size(), definition, output);
   };

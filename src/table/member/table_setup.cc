@@ -81,7 +81,11 @@ TableJob BuildTableJob(const TableRequest& request) {
   for (const std::string& warning : table.warnings) fmt::print(stderr, "metacomm: warning: {}\n", warning);
   job.members = std::move(table.members);
   definition.command_files = DescribeCommandFiles(definition, "", job.working_directory);
-  if (!definition.member_inputs.empty()) job.input_stamps = MemberInputReader(job).ComputeAllStamps();
+  if (!definition.member_inputs.empty()) {
+    const MemberInputReader reader(job);
+    job.input_stamps = reader.ComputeAllStamps();
+    definition.repeated_inputs = reader.FindRepeatedInputs();
+  }
   job.cell_file_checksums = ComputeCellFileChecksums(job);
   return job;
 }

@@ -7,11 +7,12 @@
 #include <atomic>
 #include <cstring>
 #include <future>
+#include <unordered_map>
 
 #include "base/checksum.h"
 #include "base/quantity.h"
 #include "ensemble/protocol/input_store.h"
-#include "table/member/staging/checked_file.h"
+#include "table/member/staging/file_cache.h"
 #include "table/output/output_declaration.h"
 
 namespace metacomm {
@@ -22,6 +23,11 @@ namespace fs = std::filesystem;
 constexpr size_t kMaxEntryCount = 100'000;
 // Leaves room for the row.
 constexpr uint64_t kMaxFileSize = kMaxInputSize - (6 << 20);
+// Every site fetches a shared file before its first unit, so that pays only for a file that several rows
+// name.
+constexpr uint64_t kMaxUnsharedRowCount = 4;
+constexpr uint64_t kMinRepeatedFileSize = 4 << 10, kMaxRepeatedSize = uint64_t{4} << 30;
+constexpr size_t kMaxRepeatedFileCount = 10'000;
 
 [[noreturn]] void RefuseInput(uint64_t unit_id, const std::string& problem) {
   throw Error(ErrorCode::kInvalidArgument, fmt::format("--input of unit {}: {}", unit_id, problem));
@@ -83,30 +89,36 @@ MemberInputReader::MemberInputReader(const TableJob& job) : job_(job) {
   for (const InputFile& file : job.definition.templates) template_targets_.insert(file.target);
 }
 
+FileSelection MemberInputReader::SelectSource(const Input& input, uint64_t unit_id,
+                                              std::span<const std::string_view> cells) const {
+  const std::string source = input.source.Render(unit_id, cells);
+  const fs::path path = fs::path(job_.working_directory) / source;
+  const fs::path target =
+      input.target ? fs::path(input.target->Render(unit_id, cells)) : GetDefaultTarget(source);
+  std::error_code error;
+  const fs::file_type type = fs::status(path, error).type();
+  FileSelection tree;
+  if (type == fs::file_type::regular) {
+    tree.source_paths.emplace(NormalizeScratchPath(target.string(), "--input"), path);
+    if (template_targets_.contains(tree.source_paths.begin()->first))
+      RefuseInput(unit_id, fmt::format("a template also has the target {}", target.string()));
+  } else if (type == fs::file_type::directory && !source.empty()) {
+    NormalizeScratchPath((target / "*").string(), "--input");
+    if (!SelectTree(path, target, kMaxEntryCount, tree))
+      RefuseInput(unit_id, fmt::format("{} has more than {} entries", source, kMaxEntryCount));
+  } else {
+    RefuseInput(unit_id,
+                fmt::format("{}: {}", source, error ? error.message() : "expected a file or a directory"));
+  }
+  return tree;
+}
+
 FileSelection MemberInputReader::SelectFiles(uint64_t unit_id) const {
   std::vector<std::string_view> cells;
   SplitPackedRow(job_.members.GetPackedRow(unit_id), cells);
   FileSelection selection;
   for (const Input& input : inputs_) {
-    const std::string source = input.source.Render(unit_id, cells);
-    const fs::path path = fs::path(job_.working_directory) / source;
-    const fs::path target =
-        input.target ? fs::path(input.target->Render(unit_id, cells)) : GetDefaultTarget(source);
-    std::error_code error;
-    const fs::file_type type = fs::status(path, error).type();
-    FileSelection tree;
-    if (type == fs::file_type::regular) {
-      tree.source_paths.emplace(NormalizeScratchPath(target.string(), "--input"), path);
-      if (template_targets_.contains(tree.source_paths.begin()->first))
-        RefuseInput(unit_id, fmt::format("a template also has the target {}", target.string()));
-    } else if (type == fs::file_type::directory && !source.empty()) {
-      NormalizeScratchPath((target / "*").string(), "--input");
-      if (!SelectTree(path, target, kMaxEntryCount, tree))
-        RefuseInput(unit_id, fmt::format("{} has more than {} entries", source, kMaxEntryCount));
-    } else {
-      RefuseInput(unit_id,
-                  fmt::format("{}: {}", source, error ? error.message() : "expected a file or a directory"));
-    }
+    FileSelection tree = SelectSource(input, unit_id, cells);
     selection.directories.merge(tree.directories);
     selection.source_paths.merge(tree.source_paths);
     if (!tree.source_paths.empty())
@@ -141,12 +153,44 @@ std::vector<uint64_t> MemberInputReader::ComputeAllStamps() const {
   return stamps;
 }
 
+std::map<std::string, RepeatedInput> MemberInputReader::FindRepeatedInputs() const {
+  std::map<std::string, RepeatedInput> repeated_inputs;
+  std::unordered_map<uint64_t, uint64_t> row_counts;  // By the checksum of the source.
+  std::vector<std::string_view> cells;
+  uint64_t total_size = 0;
+  for (uint64_t unit_id = 0; unit_id < job_.members.row_count(); ++unit_id) {
+    SplitPackedRow(job_.members.GetPackedRow(unit_id), cells);
+    for (const Input& input : inputs_) {
+      const uint64_t key = ComputeChecksum(AsBytes(input.source.Render(unit_id, cells)));
+      if (row_counts[key]++ != kMaxUnsharedRowCount) continue;
+      for (const auto& [target, source_path] : SelectSource(input, unit_id, cells).source_paths) {
+        const uint64_t size = fs::file_size(source_path);
+        if (size < kMinRepeatedFileSize || total_size + size > kMaxRepeatedSize ||
+            repeated_inputs.size() == kMaxRepeatedFileCount || repeated_inputs.contains(source_path))
+          continue;
+        InputFile file = InputFileDescriber().DescribeFile(source_path, target);
+        file.contents = {};
+        file.source_path = source_path;
+        total_size += size;
+        repeated_inputs.emplace(source_path, RepeatedInput{unit_id, std::move(file)});
+      }
+    }
+  }
+  return repeated_inputs;
+}
+
 Bytes MemberInputReader::PackInput(uint64_t unit_id) const {
   const ByteView row = AsBytes(job_.members.GetPackedRow(unit_id));
   if (inputs_.empty()) return {row.begin(), row.end()};
   const FileSelection selection = SelectFiles(unit_id);
   MemberInput input{{nullptr, row}, selection.directories};
   for (const auto& [target, source_path] : selection.source_paths) {
+    const auto repeated = job_.definition.repeated_inputs.find(source_path);
+    if (repeated != job_.definition.repeated_inputs.end() && unit_id >= repeated->second.first_unit_id) {
+      const InputFile& file = repeated->second.file;
+      input.files.push_back({target, file.is_executable, {}, file.sha256, file.size});
+      continue;
+    }
     Bytes contents;
     ReadBlocks(source_path, 0, [&](ByteView block) {
       if (contents.size() <= kMaxFileSize) contents.insert(contents.end(), block.begin(), block.end());

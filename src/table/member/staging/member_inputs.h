@@ -25,6 +25,9 @@ class MemberInputReader {
   // missing or has an invalid target, or if they are too large.
   uint64_t ComputeStamp(uint64_t unit_id) const;
   std::vector<uint64_t> ComputeAllStamps() const;
+  // Digests the files that more than a few rows name. Later rows do not change the result for earlier ones,
+  // whose inputs must stay the same when rows are appended.
+  std::map<std::string, RepeatedInput> FindRepeatedInputs() const;
   // Throws kCorruption if the files differ from their stamp in the job, and other errors if they cannot be
   // read.
   Bytes PackInput(uint64_t unit_id) const;
@@ -35,6 +38,8 @@ class MemberInputReader {
     std::optional<TextTemplate> target;
   };
 
+  FileSelection SelectSource(const Input& input, uint64_t unit_id,
+                             std::span<const std::string_view> cells) const;
   FileSelection SelectFiles(uint64_t unit_id) const;
 
   const TableJob& job_;

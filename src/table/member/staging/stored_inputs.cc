@@ -25,6 +25,8 @@ std::map<std::string, LargeFile> ListLargeFiles(const MemberDefinition& definiti
         large_files.emplace(file.sha256, LargeFile{&file, files == &definition.shared_inputs});
     }
   }
+  for (const auto& [source_path, input] : definition.repeated_inputs)
+    large_files.emplace(input.file.sha256, LargeFile{&input.file}).first->second.is_shared_input = true;
   return large_files;
 }
 
