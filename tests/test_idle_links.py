@@ -81,9 +81,9 @@ def test_data_streams_that_a_relay_drops_are_replaced(workspace, compile_program
             """Only the priority stream has probes and reports, so it soon has by far the most reads."""
             counts = dict(relay.read_counts)
             *pairs, busiest_pair = sorted(counts, key=counts.get)
-            return len(pairs) == 2 and counts[busiest_pair] > counts[pairs[-1]] + 10 and set(pairs)
+            return len(pairs) == 3 and counts[busiest_pair] > counts[pairs[-1]] + 10 and set(pairs)
 
-        relay.dropped_pairs = wait_until(find_data_streams, description="three streams")
+        relay.dropped_pairs = wait_until(find_data_streams, description="four streams")
         finish_job(job, hold_path)
 
 

@@ -30,7 +30,8 @@ def compute_megabits_per_second(arrivals: list[Arrival], begin: float, end: floa
         start_time = max((entry.time for entry in entries if begin - 3 < entry.time < begin), default=begin)
         size = sum(entry.size for entry in entries if entry.time >= begin)
         # A sender that stopped early is averaged over the whole interval.
-        end_time = entries[-1].time if entries[-1].time > end - 1 else end
+        message_interval = (entries[-1].time - entries[0].time) / len(entries)
+        end_time = entries[-1].time if entries[-1].time > end - max(1, 2 * message_interval) else end
         rate += size * 8e-6 / (end_time - start_time) if size > 0 else 0
     return rate
 

@@ -65,6 +65,7 @@ class Testbed:
                 *("--rate-mbit", str(network.megabits_per_second)),
                 *("--delay-ms", str(network.delay_seconds * 1000)),
                 *("--loss-percent", str(network.loss_percent)),
+                *("--seed", str(random.randrange(1_000_000))),
             )
             stack.callback(self.run_three_sites, "down")
         self.start_time = time.monotonic()

@@ -14,7 +14,8 @@ constexpr Duration kDialInterval = 50ms;
 
 struct SimulatedNetwork::Session {
   bool is_broken = false;
-  std::array<TimePoint, 2> priority_arrival_times;  // By direction.
+  std::array<std::map<Lane, TimePoint>, 2>
+      arrival_times;  // By direction, for the lanes that keep their order.
 };
 
 class SimulatedNetwork::Port final : public LinkLayer {
@@ -35,6 +36,7 @@ class SimulatedNetwork::Port final : public LinkLayer {
     if (entry == neighbors.end()) return false;
     if (lane == Lane::kPriority) return true;
     const Neighbor& neighbor = entry->second;
+    if (lane == Lane::kDuplicate) return neighbor.link->loss_period != 0;
     if (neighbor.session->is_broken) return false;
     const Duration wait = neighbor.link->busy_until - neighbor.link->max_queue_delay - network_.events_.now();
     if (wait >= 0s && !std::exchange(awaits_room_, true)) {
@@ -47,6 +49,7 @@ class SimulatedNetwork::Port final : public LinkLayer {
   }
 
   bool CanSendImmediately(GatewayId /*neighbor*/) const override { return true; }
+  size_t GetUnsentSize(GatewayId /*neighbor*/) override { return 0; }
 
   void Send(GatewayId neighbor_id, Lane lane, LinkFrameType type, ByteView header,
             ByteView payload) override {
@@ -91,8 +94,8 @@ class SimulatedNetwork::Port final : public LinkLayer {
                       FromSeconds(static_cast<double>(size + kFrameOverhead) / link.bytes_per_second);
     TimePoint arrival_time = std::max(link.busy_until, link.stalled_until) + link.delay;
     if (link.loss_period != 0 && events.Draw(link.loss_period) == 0) arrival_time += 2 * link.delay;
-    if (lane == Lane::kPriority) {
-      TimePoint& previous_time = neighbor.session->priority_arrival_times[id < neighbor.port->id ? 0 : 1];
+    if (lane != Lane::kData) {
+      TimePoint& previous_time = neighbor.session->arrival_times[id < neighbor.port->id ? 0 : 1][lane];
       arrival_time = previous_time = std::max(arrival_time, previous_time);
     } else if (link.max_data_jitter > 0s) {
       arrival_time += events.DrawDuration(link.max_data_jitter);

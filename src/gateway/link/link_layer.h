@@ -7,8 +7,9 @@
 namespace metacomm {
 
 // A session with a neighbor has one priority stream and several data streams. Only frames of the priority
-// lane keep their order.
-enum class Lane : uint8_t { kPriority, kData };
+// lane keep their order. The duplicate lane has room only while the link loses packets: a copy sent there
+// does not wait while TCP repairs a loss on the priority lane.
+enum class Lane : uint8_t { kPriority, kData, kDuplicate };
 
 // What the routing logic needs from the sessions to its neighbors. No method calls back into that logic.
 class LinkLayer {
@@ -34,6 +35,8 @@ class LinkLayer {
   virtual bool HasRoom(GatewayId neighbor, Lane lane) const = 0;
   // Whether TCP would transmit a frame of the priority lane without any wait.
   virtual bool CanSendImmediately(GatewayId neighbor) const = 0;
+  // The bytes of flushed frames that TCP has not yet transmitted.
+  virtual size_t GetUnsentSize(GatewayId neighbor) = 0;
   // Queues the frame, whatever HasRoom says, or drops it if there is no session.
   virtual void Send(GatewayId neighbor, Lane lane, LinkFrameType type, ByteView header, ByteView payload) = 0;
   // Writes the queued frames of the priority lanes.

@@ -13,9 +13,6 @@ namespace metacomm {
 namespace {
 
 constexpr Duration kTickInterval = 50ms;
-// A data stream has failed if the priority stream receives for this many keepalive intervals longer than it
-// does.
-constexpr int kMissedKeepaliveCount = 3;
 // A session off the backbone gets its data streams with the first packet of this size.
 constexpr size_t kMinDataFrameSize = 2000;
 constexpr Duration kDialInterval = 190ms;
@@ -27,12 +24,6 @@ constexpr size_t kMaxAcceptedAttemptCount = 512;
 // Gateways start in any order, so a shorter outage is not logged unless a peer was refused.
 constexpr Duration kOutageLogDelay = 5s;
 constexpr Duration kRepeatedLogInterval = 60s;
-
-// Stream 1 uses a loss-based congestion control and is preferred. Stream 2 uses BBR, and takes what loss
-// keeps stream 1 from sending. Without BBR, that takes many streams (journal/link-streams.md).
-constexpr size_t kStreamCountInsideSite = 2;
-constexpr size_t kStreamCountWithBbr = 3;
-constexpr size_t kStreamCountWithoutBbr = 17;
 
 bool IsDataFrame(LinkFrameType type, size_t size) {
   return type != LinkFrameType::kRoutes && size >= kMinDataFrameSize;
@@ -91,6 +82,9 @@ void LinkManager::AddNeighbors() {
   const std::vector<bool> is_backbone = FindBackboneSites(job_, own_id.site);
   for (auto& [id, neighbor] : neighbors_) {
     neighbor.is_backbone = is_backbone[id.site];
+    neighbor.full_stream_count =
+        id.site == own_id.site ? LinkSession::kStreamCountInsideSite : LinkSession::kStreamCountWithBbr;
+    neighbor.next_join.listener = id;
     neighbor.first_dial_time = GetMonotonicTime();
     // With many sites, the handshakes that the job does not wait for follow those that it does.
     const bool is_urgent =
@@ -131,7 +125,7 @@ std::string LinkManager::GetError(SiteIndex site) const {
   for (auto entry = neighbors_.lower_bound({site, 0}); entry != neighbors_.end() && entry->first.site == site;
        ++entry) {
     const Neighbor& neighbor = entry->second;
-    if (neighbor.IsOpen() && !neighbor.is_stale) return {};
+    if (neighbor.IsWorking()) return {};
     if (error.empty()) error = neighbor.error;
   }
   return error;
@@ -157,15 +151,17 @@ void LinkManager::HandleTick() {
   }
   bool is_idle = true, has_dialed_off_backbone = false;
   for (auto& [id, neighbor] : neighbors_) {
-    if (now - neighbor.retired_at > kRetirementDelay) neighbor.retired_streams.clear();
-    if (neighbor.IsOpen() && !neighbor.is_stale) CheckDataStreams(id, now);
+    if (now - neighbor.retired_at > kRetirementDelay) neighbor.retired_session = {};
+    if (neighbor.IsWorking() && !neighbor.session.CheckStreams(keepalive_interval_, now)) {
+      CloseSession(
+          id, Error(ErrorCode::kSystem, "a data stream is silent; a relay or firewall may have dropped it"));
+    }
     if (!neighbor.dial_address) {
-      if (!neighbor.IsOpen() && !neighbor.is_outage_logged && neighbor.is_backbone)
+      if (!neighbor.session.IsOpen() && !neighbor.is_outage_logged && neighbor.is_backbone)
         RecordError(id, "no connection has arrived", false);
       continue;
     }
-    if (neighbor.IsOpen() && !neighbor.is_stale && neighbor.streams.size() >= neighbor.GetTargetStreamCount())
-      continue;
+    if (neighbor.IsWorking() && neighbor.next_join.stream_index >= neighbor.GetTargetStreamCount()) continue;
     is_idle = false;
     if (now < neighbor.first_dial_time) continue;
     if (neighbor.is_backbone || neighbor.has_carried_data) {
@@ -178,30 +174,6 @@ void LinkManager::HandleTick() {
     }
   }
   StartTickTimer(is_idle ? keepalive_interval_ / 4 : kTickInterval);
-}
-
-// Probes cover only the priority stream, and a relay or firewall may drop any one connection without notice.
-// The priority stream is the reference, so that neither a cut nor a pause of either gateway counts as such a
-// failure.
-void LinkManager::CheckDataStreams(GatewayId id, TimePoint now) {
-  Neighbor& neighbor = neighbors_.at(id);
-  neighbor.activities.resize(neighbor.streams.size(), {now, now});
-  for (size_t index = 0; index < neighbor.streams.size(); ++index) {
-    TlsStream* stream = neighbor.streams[index].get();
-    StreamActivity& activity = neighbor.activities[index];
-    if (stream == nullptr || stream->TakeHasReceived()) activity.received_at = now;
-    if (stream == nullptr || index == 0) continue;
-    const Duration silence = neighbor.activities[0].received_at - activity.received_at;
-    if (silence > kMissedKeepaliveCount * keepalive_interval_ + 1s) {
-      return CloseSession(
-          id, Error(ErrorCode::kSystem, "a data stream is silent; a relay or firewall may have dropped it"));
-    }
-    if (now - activity.sent_at >= keepalive_interval_ && stream->HasRoom()) {
-      stream->Send(LinkFrameType::kKeepalive, {});
-      stream->Flush();
-    }
-    if (stream->TakeHasSent()) activity.sent_at = now;
-  }
 }
 
 void LinkManager::RecordData(Neighbor& neighbor) {
@@ -226,14 +198,15 @@ void LinkManager::ResolveAddress(GatewayId id, TimePoint now) {
 void LinkManager::DialStreams(GatewayId id, TimePoint now) {
   Neighbor& neighbor = neighbors_.at(id);
   size_t dial_count = 1;
-  if (neighbor.IsOpen() && !neighbor.is_stale) {
-    const size_t count = neighbor.streams.size() + std::ranges::count_if(attempts_, [&](const auto& entry) {
-                           return entry.second.dialed_neighbor == id;
-                         });
+  if (neighbor.IsWorking()) {
+    const size_t count =
+        neighbor.next_join.stream_index + std::ranges::count_if(attempts_, [&](const auto& entry) {
+          return entry.second.dialed_neighbor == id && !entry.second.join;
+        });
     if (count >= neighbor.GetTargetStreamCount()) return;
     dial_count = neighbor.GetTargetStreamCount() - count;
   } else if (neighbor.attempt_count == 0 && neighbor.is_backbone) {
-    dial_count = kStreamCountWithBbr;
+    dial_count = neighbor.full_stream_count;
   }
   neighbor.dialed_at = now;
   const Duration resolve_interval = neighbor.resolved_addresses.empty() ? 1s : kResolveInterval;
@@ -283,7 +256,8 @@ void LinkManager::StartAttempt(FileDescriptor socket, std::optional<GatewayId> d
           .on_frame = [this, attempt_id](
                           LinkFrameType type,
                           const SharedBytes& frame) { HandleAttemptFrame(attempt_id, type, frame); },
-          .on_closed = [this, attempt_id](const Error& error) { FailAttempt(attempt_id, error); }});
+          .on_closed = [this, attempt_id](const Error& error) { FailAttempt(attempt_id, error); },
+          .on_established = [this, attempt_id] { SendJoin(attempt_id); }});
   attempt.stream->Send(LinkFrameType::kHello, Serialize(own_hello));
   attempt.has_bbr = own_hello.has_bbr;
   attempts_.emplace(attempt_id, std::move(attempt));
@@ -293,9 +267,14 @@ void LinkManager::FailAttempt(uint64_t attempt_id, const Error& error) {
   const Attempt attempt = std::move(attempts_.extract(attempt_id).mapped());
   const bool is_refusal = error.code() == ErrorCode::kProtocol;
   if (attempt.dialed_neighbor) {
-    const Neighbor& neighbor = neighbors_.at(*attempt.dialed_neighbor);
-    if (!neighbor.IsOpen() || neighbor.is_stale)
-      RecordError(*attempt.dialed_neighbor, error.what(), is_refusal);
+    Neighbor& neighbor = neighbors_.at(*attempt.dialed_neighbor);
+    // The session lacks this stream for good.
+    if (attempt.join && attempt.join->session_number == neighbor.next_join.session_number) {
+      neighbor.next_join.stream_index = 0;
+      if (neighbor.session_number == attempt.join->session_number)
+        return CloseSession(*attempt.dialed_neighbor, error);
+    }
+    if (!neighbor.IsWorking()) RecordError(*attempt.dialed_neighbor, error.what(), is_refusal);
   } else if (is_refusal && GetMonotonicTime() >= refusal_log_time_) {
     refusal_log_time_ = GetMonotonicTime() + 10s;
     LogMessage(fmt::format("{} refused a link from {}: {}", FormatGateway(hello_.gateway),
@@ -337,105 +316,115 @@ void LinkManager::HandleAttemptFrame(uint64_t attempt_id, LinkFrameType type, co
     throw Error(ErrorCode::kProtocol,
                 fmt::format("unexpected frame of type {} in the handshake", static_cast<int>(type)));
   }
-  if (!attempt.hello) {
+  std::optional<LinkJoin> join = attempt.join;
+  if (attempt.hello) {
+    join = Deserialize<LinkJoin>(frame);
+    if (join->stream_index >= kMaxStreamCount) {
+      throw Error(ErrorCode::kProtocol,
+                  fmt::format("stream index {} exceeds {}", join->stream_index, kMaxStreamCount - 1));
+    }
+    if (join->listener != hello_.gateway) return;
+  } else {
     attempt.hello = ParseHello(frame, attempt.dialed_neighbor);
-    const RunIdentity& run = attempt.hello->run;
-    if (handlers_.on_run_found && run.id != 0) handlers_.on_run_found(run);
-    // The stream stays open, so that a peer without a run gets this side's hello.
-    if (handlers_.on_run_found || run.id != hello_.run.id) return;
-    if (attempt.dialed_neighbor) AssignDialedStream(attempt_id);
-    return;
+    if (handlers_.on_run_found && attempt.hello->run.id != 0) handlers_.on_run_found(attempt.hello->run);
   }
-  const auto join = Deserialize<LinkJoin>(frame);
-  if (join.stream_index >= kMaxStreamCount) {
-    throw Error(ErrorCode::kProtocol,
-                fmt::format("stream index {} exceeds {}", join.stream_index, kMaxStreamCount - 1));
-  }
-  JoinSession(std::move(attempts_.extract(attempt_id).mapped()), join);
+  // A stream that joins no session stays open, so that the peer gets this side's hello.
+  if (handlers_.on_run_found || attempt.hello->run.id != hello_.run.id) return;
+  if (!join && !attempt.dialed_neighbor) return;
+  Attempt completed_attempt = std::move(attempts_.extract(attempt_id).mapped());
+  if (join) JoinSession(std::move(completed_attempt), *join);
 }
 
-// The dialer alone decides which stream joins which session, so overlapping attempts cannot conflict.
-void LinkManager::AssignDialedStream(uint64_t attempt_id) {
-  Attempt attempt = std::move(attempts_.extract(attempt_id).mapped());
+// The dialer alone decides which stream joins which session, so overlapping attempts cannot conflict. It does
+// so before the listener's hello has arrived, which saves the listener a round trip.
+void LinkManager::SendJoin(uint64_t attempt_id) {
+  Attempt& attempt = attempts_.at(attempt_id);
+  if (!attempt.dialed_neighbor || handlers_.on_run_found) return;
+  Neighbor& neighbor = neighbors_.at(*attempt.dialed_neighbor);
+  LinkJoin& next = neighbor.next_join;
+  // A handshake takes longer than the answer to an earlier join, unless that is lost.
+  if (next.stream_index == 0 || (!neighbor.IsWorking() && attempt.start_time > neighbor.first_join_time)) {
+    next = {next.listener, next.session_number + 1, 0};
+    neighbor.first_join_time = GetMonotonicTime();
+  }
+  if (next.stream_index >= neighbor.GetTargetStreamCount()) return;
+  attempt.join = next;
+  ++next.stream_index;
+  attempt.stream->Send(LinkFrameType::kJoin, Serialize(*attempt.join));
+}
+
+// Starts the session of `join` if it is new. Returns false if the stream is obsolete.
+bool LinkManager::PrepareSession(const Attempt& attempt, const LinkJoin& join) {
   const GatewayId id = attempt.hello->gateway;
   Neighbor& neighbor = neighbors_.at(id);
-  LinkJoin join{neighbor.session_number, static_cast<uint8_t>(neighbor.streams.size())};
-  if (!neighbor.IsOpen() || neighbor.is_stale || neighbor.incarnation != attempt.hello->incarnation) {
-    join = {neighbor.session_number + 1, 0};
-    neighbor.full_stream_count = id.site == hello_.gateway.site              ? kStreamCountInsideSite
-                                 : attempt.has_bbr && attempt.hello->has_bbr ? kStreamCountWithBbr
-                                                                             : kStreamCountWithoutBbr;
-    // Attempts from before a heal wait for TCP's backoff.
-    std::erase_if(attempts_, [&](const auto& entry) {
-      return entry.second.dialed_neighbor == id &&
-             entry.second.start_time < attempt.start_time - kTickInterval / 2;
-    });
-  } else if (neighbor.streams.size() >= neighbor.GetTargetStreamCount()) {
-    return;
+  const bool is_same_incarnation = neighbor.incarnation == attempt.hello->incarnation;
+  if (is_same_incarnation && join.session_number <= neighbor.session_number) {
+    return join.session_number == neighbor.session_number && !neighbor.session.IsEmpty() &&
+           !neighbor.session.HasStream(join.stream_index);
   }
-  attempt.stream->Send(LinkFrameType::kJoin, Serialize(join));
-  attempt.stream->Flush();
-  JoinSession(std::move(attempt), join);
-  if (join.stream_index == 0) DialStreams(id, GetMonotonicTime());
-}
-
-// Closing at once could reach the peer before the new session does, and make this gateway seem dead.
-void LinkManager::RetireStreams(Neighbor& neighbor) {
-  neighbor.retired_streams = std::exchange(neighbor.streams, {});
-  neighbor.activities.clear();
+  // The last frames of a process that died during a cut can arrive after those of its successor.
+  if (!is_same_incarnation && attempt.start_time < neighbor.session_start_time) return false;
+  const bool was_open = neighbor.session.IsOpen();
+  // Closing at once could reach the peer before the new session does, and make this gateway seem dead.
+  neighbor.retired_session = std::exchange(neighbor.session, {});
+  neighbor.retired_session.DetachHandlers();
   neighbor.retired_at = GetMonotonicTime();
-  for (const std::unique_ptr<TlsStream>& stream : neighbor.retired_streams) {
-    if (stream)
-      stream->SetHandlers(
-          {.on_frame = [](LinkFrameType, const SharedBytes&) {}, .on_closed = [](const Error&) {}});
+  neighbor.incarnation = attempt.hello->incarnation;
+  neighbor.session_number = join.session_number;
+  neighbor.session_start_time = attempt.start_time;
+  neighbor.is_stale = false;
+  if (id.site != hello_.gateway.site) {
+    neighbor.full_stream_count = attempt.has_bbr && attempt.hello->has_bbr
+                                     ? LinkSession::kStreamCountWithBbr
+                                     : LinkSession::kStreamCountWithoutBbr;
   }
+  if (was_open && join.stream_index != LinkSession::kPriorityStreamIndex) handlers_.on_session_closed(id);
+  return true;
 }
 
 void LinkManager::JoinSession(Attempt attempt, const LinkJoin& join) {
   const GatewayId id = attempt.hello->gateway;
   Neighbor& neighbor = neighbors_.at(id);
-  if (neighbor.incarnation != attempt.hello->incarnation || join.session_number > neighbor.session_number) {
-    const bool was_open = neighbor.IsOpen();
-    RetireStreams(neighbor);
-    neighbor.incarnation = attempt.hello->incarnation;
-    neighbor.session_number = join.session_number;
-    neighbor.is_stale = false;
-    if (was_open && join.stream_index != 0) handlers_.on_session_closed(id);
-  } else if (join.session_number < neighbor.session_number || neighbor.streams.empty() ||
-             (join.stream_index < neighbor.streams.size() && neighbor.streams[join.stream_index])) {
-    return;
-  }
-  if (join.stream_index == kStreamCountWithBbr - 1 && attempt.has_bbr && id.site != hello_.gateway.site)
+  if (!PrepareSession(attempt, join)) return;
+  if (join.stream_index == LinkSession::kBbrStreamIndex && attempt.has_bbr)
     SelectBbr(attempt.stream->socket());
-  attempt.stream->SetHandlers({// A data stream can overtake the priority stream; the channels recover what is
-                               // dropped until that arrives.
-                               .on_frame =
-                                   [this, id, &neighbor](LinkFrameType type, const SharedBytes& frame) {
-                                     if (!neighbor.IsOpen() || type == LinkFrameType::kKeepalive) return;
-                                     if (IsDataFrame(type, frame.size())) RecordData(neighbor);
-                                     handlers_.on_frame(id, type, frame);
-                                   },
+  // A data stream can overtake the priority stream; the channels recover what is dropped until that arrives.
+  const auto handle_frame = [this, id, &neighbor](LinkFrameType type, const SharedBytes& frame) {
+    if (!neighbor.session.IsOpen() || type == LinkFrameType::kKeepalive) return;
+    if (IsDataFrame(type, frame.size())) {
+      RecordData(neighbor);
+      neighbor.session.RecordReceivedData();
+    }
+    handlers_.on_frame(id, type, frame);
+  };
+  attempt.stream->SetHandlers({.on_frame = handle_frame,
                                .on_closed = [this, id](const Error& error) { CloseSession(id, error); },
                                .on_writable = handlers_.on_writable});
-  neighbor.streams.resize(std::max<size_t>(neighbor.streams.size(), join.stream_index + 1));
-  neighbor.streams[join.stream_index] = std::move(attempt.stream);
-  if (join.stream_index != 0) {
-    handlers_.on_writable();
-    return;
-  }
+  const TimePoint now = GetMonotonicTime();
+  neighbor.session.AddStream(join.stream_index, std::move(attempt.stream), now);
+  if (join.stream_index != LinkSession::kPriorityStreamIndex) return handlers_.on_writable();
   if (std::exchange(neighbor.is_outage_logged, false)) {
     LogMessage(fmt::format("link between {} and {} is up", FormatGateway(hello_.gateway), FormatGateway(id)));
   }
   neighbor.error.clear();
-  // Both sides have waited for three round trips. The limit covers an attempt that waited for a heal.
+  // The limit covers an attempt that waited for a heal.
+  const int round_trip_count = attempt.dialed_neighbor ? 3 : 1;
   handlers_.on_session_opened(id, neighbor.incarnation,
-                              std::min<Duration>((GetMonotonicTime() - attempt.start_time) / 3, 2s));
+                              std::min<Duration>((now - attempt.start_time) / round_trip_count, 2s));
+  if (!attempt.dialed_neighbor) return;
+  // Attempts from before a heal wait for TCP's backoff.
+  std::erase_if(attempts_, [&](const auto& entry) {
+    return entry.second.dialed_neighbor == id && !entry.second.join &&
+           entry.second.start_time < attempt.start_time - kTickInterval / 2;
+  });
+  DialStreams(id, now);
 }
 
 void LinkManager::CloseSession(GatewayId id, const Error& error) {
   Neighbor& neighbor = neighbors_.at(id);
-  const bool was_open = neighbor.IsOpen();
-  neighbor.streams.clear();
+  const bool was_open = neighbor.session.IsOpen();
+  neighbor.session = {};
+  if (neighbor.next_join.session_number == neighbor.session_number) neighbor.next_join.stream_index = 0;
   if (!neighbor.is_stale) neighbor.down_since = GetMonotonicTime();
   RecordError(id, error.what(), error.code() == ErrorCode::kProtocol);
   StartTickTimer(kTickInterval);
@@ -451,16 +440,12 @@ void LinkManager::RequestNewSession(GatewayId id) {
 
 TlsStream* LinkManager::FindStream(GatewayId id, Lane lane, bool needs_room) const {
   const auto entry = neighbors_.find(id);
-  if (entry == neighbors_.end() || !entry->second.IsOpen()) return nullptr;
-  const auto& streams = entry->second.streams;
-  // Until a data stream has joined, the priority stream carries both lanes.
-  if (lane == Lane::kData && streams.size() > 1) {
-    const auto stream = std::find_if(streams.begin() + 1, streams.end(),
-                                     [](const auto& candidate) { return candidate && candidate->HasRoom(); });
-    if (stream != streams.end()) return stream->get();
-    return needs_room ? nullptr : streams.back().get();
-  }
-  return !needs_room || streams[0]->HasRoom() ? streams[0].get() : nullptr;
+  if (entry == neighbors_.end()) return nullptr;
+  const Neighbor& neighbor = entry->second;
+  // Data on the priority stream would hold back the first probes, so it waits for a stream that is joining.
+  if (lane == Lane::kData && !neighbor.session.HasStream(1) && neighbor.next_join.stream_index > 1)
+    return nullptr;
+  return neighbor.session.FindStream(lane, needs_room);
 }
 
 bool LinkManager::HasRoom(GatewayId neighbor, Lane lane) const {
@@ -472,14 +457,21 @@ bool LinkManager::CanSendImmediately(GatewayId neighbor) const {
   return stream != nullptr && IsCongestionWindowOpen(stream->socket());
 }
 
+size_t LinkManager::GetUnsentSize(GatewayId neighbor) {
+  return neighbors_.at(neighbor).session.GetUnsentSize();
+}
+
 void LinkManager::Send(GatewayId neighbor, Lane lane, LinkFrameType type, ByteView header, ByteView payload) {
   TlsStream* stream = FindStream(neighbor, lane, false);
   if (stream == nullptr) return;
-  if (IsDataFrame(type, payload.size())) RecordData(neighbors_.at(neighbor));
+  if (IsDataFrame(type, header.size() + payload.size())) {
+    RecordData(neighbors_.at(neighbor));
+    neighbors_.at(neighbor).session.RecordSentData();
+  }
   // The priority stream goes first in any case, so that a probe is not sent behind later data.
   if (lane == Lane::kData) FindStream(neighbor, Lane::kPriority, false)->Flush();
   stream->Send(type, header, payload);
-  if (lane == Lane::kData || !stream->HasRoom()) {
+  if (lane != Lane::kPriority || !stream->HasRoom()) {
     stream->Flush();
   } else if (unflushed_neighbors_.empty() || unflushed_neighbors_.back() != neighbor) {
     unflushed_neighbors_.push_back(neighbor);

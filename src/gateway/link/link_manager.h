@@ -1,7 +1,6 @@
 #pragma once
 
-#include "gateway/link/link_layer.h"
-#include "gateway/link/tls_stream.h"
+#include "gateway/link/link_session.h"
 #include "transport/socket.h"
 
 namespace metacomm {
@@ -18,16 +17,13 @@ class LinkManager final : public LinkLayer {
 
   bool HasRoom(GatewayId neighbor, Lane lane) const override;
   bool CanSendImmediately(GatewayId neighbor) const override;
+  size_t GetUnsentSize(GatewayId neighbor) override;
   void Send(GatewayId neighbor, Lane lane, LinkFrameType type, ByteView header, ByteView payload) override;
   void Flush() override;
   void RequestNewSession(GatewayId neighbor) override;
   std::string GetError(SiteIndex site) const override;
 
  private:
-  struct StreamActivity {
-    TimePoint sent_at, received_at;
-  };
-
   struct Neighbor {
     bool is_backbone = false;
     std::optional<SocketAddress> dial_address;  // Empty if the neighbor dials.
@@ -37,16 +33,18 @@ class LinkManager final : public LinkLayer {
     TimePoint first_dial_time, dialed_at;
     uint64_t attempt_count = 0;
 
-    // The session. Its streams are indexed as in LinkJoin, and may arrive in any order.
-    std::vector<std::unique_ptr<TlsStream>> streams;
-    std::vector<StreamActivity> activities;  // Of `streams`.
     size_t full_stream_count = 0;
     bool has_carried_data = false;  // Until it has, a session off the backbone has one stream.
+    LinkJoin next_join;             // Its stream_index is 0 if the next stream starts a session.
+    TimePoint first_join_time;      // When the session of next_join was started.
+
+    LinkSession session;
     uint64_t session_number = 0;
     Incarnation incarnation = 0;
-    bool is_stale = false;  // It awaits replacement.
+    TimePoint session_start_time;  // That of its first attempt.
+    bool is_stale = false;         // The session awaits replacement.
 
-    std::vector<std::unique_ptr<TlsStream>> retired_streams;  // Of the replaced session.
+    LinkSession retired_session;
     TimePoint retired_at;
 
     std::string error;
@@ -54,7 +52,7 @@ class LinkManager final : public LinkLayer {
     TimePoint down_since;
     bool is_outage_logged = false;
 
-    bool IsOpen() const { return !streams.empty() && streams[0] != nullptr; }
+    bool IsWorking() const { return session.IsOpen() && !is_stale; }
     size_t GetTargetStreamCount() const;
   };
 
@@ -66,12 +64,12 @@ class LinkManager final : public LinkLayer {
     TimePoint start_time;
     bool has_bbr = false;  // This side can select BBR for the stream.
     std::optional<LinkHello> hello;
+    std::optional<LinkJoin> join;  // The one that the dialer has sent.
   };
 
   void AddNeighbors();
   void StartTickTimer(Duration delay);
   void HandleTick();
-  void CheckDataStreams(GatewayId id, TimePoint now);
   void RecordData(Neighbor& neighbor);
   void AcceptStreams();
   void ResolveAddress(GatewayId id, TimePoint now);
@@ -79,8 +77,8 @@ class LinkManager final : public LinkLayer {
   void StartAttempt(FileDescriptor socket, std::optional<GatewayId> dialed_neighbor);
   void HandleAttemptFrame(uint64_t attempt_id, LinkFrameType type, const SharedBytes& frame);
   LinkHello ParseHello(const SharedBytes& frame, std::optional<GatewayId> dialed_neighbor) const;
-  void AssignDialedStream(uint64_t attempt_id);
-  static void RetireStreams(Neighbor& neighbor);
+  void SendJoin(uint64_t attempt_id);
+  bool PrepareSession(const Attempt& attempt, const LinkJoin& join);
   void JoinSession(Attempt attempt, const LinkJoin& join);
   void FailAttempt(uint64_t attempt_id, const Error& error);
   void CloseSession(GatewayId id, const Error& error);

@@ -34,11 +34,13 @@ struct LinkHello {
   METACOMM_FIELDS(protocol_version, job_id, gateway, incarnation, has_bbr, run)
 };
 
-// The dialer's second frame. A higher session_number replaces the session; stream 0 is the priority stream.
+// The dialer's second frame, which does not wait for the listener's hello. A higher session_number replaces
+// the session; stream 0 is the priority stream.
 struct LinkJoin {
+  GatewayId listener;  // The gateway that the dialer expects at this address.
   uint64_t session_number = 0;
   uint8_t stream_index = 0;
-  METACOMM_FIELDS(session_number, stream_index)
+  METACOMM_FIELDS(listener, session_number, stream_index)
 };
 
 struct LinkProbe {

@@ -30,6 +30,14 @@ void SetOption(int socket, int level, int option, int value) {
   setsockopt(socket, level, option, &value, sizeof value);
 }
 
+// Fields that an emulator or an old kernel does not return stay 0.
+tcp_info GetTcpInformation(int socket) {
+  tcp_info information{};
+  socklen_t size = sizeof information;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &information, &size);
+  return information;
+}
+
 }  // namespace
 
 bool IsBbrAllowed() {
@@ -47,21 +55,25 @@ bool ConfigureLinkSocket(int socket) {
       SelectCongestionControl(socket, "cubic") || SelectCongestionControl(socket, "reno");
   // With many sites, the probes of an idle session are too rare to keep it in the tables of a NAT.
   SetOption(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
-  SetOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, 10);
+  SetOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, 25);
   SetOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, 2);
   SetOption(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, 20'000);
   return is_selectable || IsUsingBbr(socket);
 }
 
+uint32_t GetRetransmissionCount(int socket) { return GetTcpInformation(socket).tcpi_total_retrans; }
+
+size_t GetSocketUnsentSize(int socket) {
+  int size = 0;  // tcp_info has this only from Linux 4.6.
+  ioctl(socket, SIOCOUTQNSD, &size);
+  return size;
+}
+
 bool IsCongestionWindowOpen(int socket) {
-  tcp_info information{};
-  socklen_t size = sizeof information;
-  // An emulator or an old kernel may return less; the probe is then taken as accurate.
-  if (getsockopt(socket, IPPROTO_TCP, TCP_INFO, &information, &size) != 0 || information.tcpi_snd_cwnd == 0)
-    return true;
-  int unsent_size = 0;  // tcp_info has this only from Linux 4.6.
-  ioctl(socket, SIOCOUTQNSD, &unsent_size);
-  return unsent_size == 0 && information.tcpi_unacked < information.tcpi_snd_cwnd + information.tcpi_sacked;
+  const tcp_info information = GetTcpInformation(socket);
+  if (information.tcpi_snd_cwnd == 0) return true;
+  return GetSocketUnsentSize(socket) == 0 &&
+         information.tcpi_unacked < information.tcpi_snd_cwnd + information.tcpi_sacked;
 }
 
 }  // namespace metacomm

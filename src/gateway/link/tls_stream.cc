@@ -9,6 +9,7 @@
 #include <bit>
 #include <cstring>
 
+#include "gateway/link/tcp_tuning.h"
 #include "transport/socket.h"
 
 namespace metacomm {
@@ -134,6 +135,7 @@ void TlsStream::ContinueHandshake() {
   const int result = SSL_do_handshake(ssl_.get());
   if (result == 1) {
     state_ = State::kOpen;
+    if (handlers_->on_established) handlers_->on_established();
     Flush();
   } else {
     ThrowUnlessBlocked(result);
@@ -224,12 +226,16 @@ void TlsStream::WriteSocket() {
     }
   }
   // The kernel reports EPOLLOUT below half of TCP_NOTSENT_LOWAT.
-  int unsent_size = 0;
+  socket_unsent_size_ = GetSocketUnsentSize(socket_.get());
   const bool is_blocked =
-      !ciphertext_.empty() || (unsent_limit_ > 0 && ioctl(socket_.get(), SIOCOUTQNSD, &unsent_size) == 0 &&
-                               static_cast<size_t>(unsent_size) >= unsent_limit_ / 2);
+      !ciphertext_.empty() || (unsent_limit_ > 0 && socket_unsent_size_ >= unsent_limit_ / 2);
   if (is_blocked != is_blocked_) loop_.SetEvents(socket_.get(), is_blocked ? EPOLLIN | EPOLLOUT : EPOLLIN);
   is_blocked_ = is_blocked;
+}
+
+size_t TlsStream::GetUnsentSize() {
+  if (socket_unsent_size_ > 0) socket_unsent_size_ = GetSocketUnsentSize(socket_.get());
+  return socket_unsent_size_ + ciphertext_.size() - ciphertext_offset_;
 }
 
 bool TlsStream::HasRoom() const {

@@ -21,6 +21,9 @@ class TlsStream {
     std::function<void(const Error&)> on_closed;
     // HasRoom has become true. May be empty.
     std::function<void()> on_writable;
+    // The peer is authenticated; frames sent here leave with the end of the handshake. May be empty, and must
+    // not destroy the stream.
+    std::function<void()> on_established;
   };
 
   // A dialer's `socket` comes from StartConnect.
@@ -34,6 +37,8 @@ class TlsStream {
   void Flush();
   // Whether little waits here or, unsent, in the socket.
   bool HasRoom() const;
+  // The flushed bytes that TCP has not yet transmitted.
+  size_t GetUnsentSize();
 
   // Whether any byte was queued, or read, since the previous call.
   bool TakeHasSent() { return std::exchange(has_sent_, false); }
@@ -69,7 +74,8 @@ class TlsStream {
   Bytes ciphertext_;
   size_t ciphertext_offset_ = 0;
   size_t unsent_limit_ = 0;
-  bool is_blocked_ = true;  // Waiting for EPOLLOUT.
+  size_t socket_unsent_size_ = 0;  // As last read.
+  bool is_blocked_ = true;         // Waiting for EPOLLOUT.
 
   size_t read_allowance_ = 0;
   std::array<uint8_t, 4> frame_header_{};

@@ -1,5 +1,7 @@
 #include "gateway/rate/link_budget.h"
 
+#include <utility>
+
 namespace metacomm {
 namespace {
 
@@ -47,14 +49,20 @@ double LinkBudget::GetAllowedDebt(TrafficClass traffic_class) const {
 
 void LinkBudget::RecordSent(size_t size, bool is_spare, TimePoint now) {
   bucket_.Consume(size);
-  controller_.RecordSent(size, now);
-  usage_.sent_size += size;
+  unsent_size_ += size;
   if (is_spare) {
     usage_.spare_size += size;
   } else {
     regular_meter_.AddAmount(size, now);
   }
   if (size >= kMinPacketSize) last_use_ = now;
+}
+
+void LinkBudget::SetUnsentSize(size_t size, TimePoint now) {
+  if (size >= unsent_size_) return;
+  const size_t departed_size = std::exchange(unsent_size_, size) - size;
+  controller_.RecordSent(departed_size, now);
+  usage_.sent_size += departed_size;
 }
 
 void LinkBudget::RecordBacklog(bool is_spare, TimePoint now) {
@@ -88,8 +96,10 @@ std::optional<LinkUsage> LinkBudget::TakeUsage(uint16_t detour_user_count, TimeP
   usage_.capacity = controller_.is_capacity_measured() ? static_cast<uint64_t>(controller_.capacity()) : 0;
   usage_.target_delay = controller_.GetTargetDelay(now);
   usage_.phase = phase;
-  const LinkUsage report = usage_;
-  usage_.sent_size = usage_.spare_size = 0;
+  LinkUsage report = usage_;
+  report.spare_size = std::min(report.spare_size, report.sent_size);
+  usage_.spare_size -= report.spare_size;
+  usage_.sent_size = 0;
   reported_at_ = now;
   return report;
 }

@@ -23,7 +23,11 @@ class LinkBudget {
     return IsWindowClosed(traffic_class) ? TimePoint::max()
                                          : bucket_.GetReadyTime(GetAllowedDebt(traffic_class));
   }
+  // Bytes handed to the sockets. They count towards the bottleneck's queue only once SetUnsentSize shows that
+  // they have left, since TCP holds them back during a slow start and after a loss.
   void RecordSent(size_t size, bool is_spare, TimePoint now);
+  void SetUnsentSize(size_t size, TimePoint now);
+  bool HasUnsentBytes() const { return unsent_size_ > 0; }
   // Call while a packet waits for tokens or for room in a socket.
   void RecordBacklog(bool is_spare, TimePoint now);
 
@@ -63,6 +67,7 @@ class LinkBudget {
 
   RateController controller_;
   TokenBucket bucket_;
+  size_t unsent_size_ = 0;
   std::map<uint16_t, Sibling> siblings_;
   RateMeter regular_meter_{400ms};  // The site's traffic, other than spare traffic.
   TimePoint last_use_;

@@ -25,6 +25,7 @@ constexpr Duration kSampleWindow = 300ms;
 constexpr Duration kPeakLifetime = 10s;
 constexpr size_t kMinSampleCount = 4;
 constexpr size_t kMaxProbeCount = 1024;
+constexpr uint64_t kMaxUnprobedSize = 16 << 10;
 
 // The base delay is the minimum of 30 s, which follows clock drift and includes at least two drains.
 constexpr Duration kMinimumInterval = 5s;
@@ -62,6 +63,7 @@ void RateController::RecordSent(size_t size, TimePoint now) {
 
 void RateController::RecordProbe(TimePoint now) {
   if (pending_probes_.size() == kMaxProbeCount) pending_probes_.pop_front();
+  probed_size_ = sent_size_;
   pending_probes_.push_back({now, sent_size_, now - backlogged_at_ < 100ms, window_.IsClosed()});
 }
 
@@ -210,7 +212,9 @@ void RateController::UpdateCapacity(double queue_delay, TimePoint now) {
   if (rate < capacity_ && !is_overestimated) return;
   // Small differences are mostly noise, which a long round trip would amplify.
   const double weight = queue_delay > 4 * ToSeconds(GetTargetDelay(now)) ? 1 : 0.25;
-  capacity_ = std::clamp(capacity_ + weight * (rate - capacity_), kMinCapacity, kMaxRate);
+  // A probe that TCP has sent again gives one far too low rate.
+  capacity_ =
+      std::clamp(capacity_ + weight * (rate - capacity_), std::max(capacity_ / 2, kMinCapacity), kMaxRate);
   is_capacity_measured_ = true;
   if (std::min(rate, capacity_) > peak_capacity_ || now - peak_time_ > kPeakLifetime) {
     peak_capacity_ = std::min(rate, capacity_);
@@ -228,7 +232,9 @@ void RateController::GrowCapacity(double queue_delay, TimePoint now) {
   if (begin == samples_.rend()) return;
   const Duration span = end.send_time - begin->send_time + std::max<Duration>(end.delay - begin->delay, 0s);
   const double rate = static_cast<double>(end.sent_size - begin->sent_size) / ToSeconds(span);
-  if (rate < 0.5 * capacity_ || queue_delay > ToSeconds(GetTargetDelay(now))) {
+  // A drain empties the queue on purpose.
+  const bool is_drained = phase_mode_ == RateMode::kDraining && end.send_time < phase_end_ + minimum_span;
+  if (rate < 0.5 * capacity_ || queue_delay > ToSeconds(GetTargetDelay(now)) || is_drained) {
     growth_round_start_ = now;
   } else if (now - growth_round_start_ > round_trip_time_ + 2 * minimum_span &&
              rate > 0.8 * capacity_ / (1 + growth_gain_)) {
@@ -252,7 +258,9 @@ void RateController::DetectForeignDelay(TimePoint now) {
     excess_start_.reset();
     return;
   }
-  if (!excess_start_) capacity_before_excess_ = capacity_;
+  // A guess is no capacity to return to.
+  if (!excess_start_ || !is_excess_capacity_measured_) capacity_before_excess_ = capacity_;
+  is_excess_capacity_measured_ = is_capacity_measured_;
   if (!excess_start_ || delay < excess_peak_ - std::clamp<Duration>((excess_peak_ - base_delay_) / 3,
                                                                     2 * kMinTargetDelay, 100ms)) {
     excess_start_ = now;
@@ -283,7 +291,8 @@ void RateController::ScheduleDrain(double queue_delay, TimePoint now) {
   if (phase_mode_ != RateMode::kTracking && base_delay_ < base_before_phase_ - 4ms) {
     StartPhase(RateMode::kDraining, std::clamp(2 * phase_duration_, kMinDrainDuration, kMaxDrainDuration),
                now);
-  } else if (now > drain_time_) {
+  } else if (now > drain_time_ && queue_delay < 2 * ToSeconds(GetTargetDelay(now))) {
+    // A longer queue is being drained already, and would outlast this phase.
     StartPhase(RateMode::kDraining, kMinDrainDuration + 4 * (GetTargetDelay(now) - kMinTargetDelay), now);
   }
 }
@@ -323,6 +332,12 @@ double RateController::GetRate(TimePoint now) const {
   const double factor = std::max(
       1 + (ToSeconds(GetTargetDelay(now)) - PredictQueueDelay(now)) / kResponseSeconds, kMinRateFactor);
   return capacity_ * (mode == RateMode::kDraining ? std::min(factor, kDrainRateFactor) : factor);
+}
+
+// A sample of an empty queue shows something only if the site has sent much since the last one.
+bool RateController::NeedsSample(TimePoint now) const {
+  return sent_size_ - probed_size_ >= kMaxUnprobedSize || window_.IsClosed() ||
+         PredictQueueDelay(now) > ToSeconds(kMinTargetDelay) / 2;
 }
 
 Duration RateController::GetProbeInterval() const {

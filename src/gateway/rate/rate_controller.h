@@ -51,8 +51,9 @@ class RateController {
 
   double GetRate(TimePoint now) const;
   RateMode GetMode(TimePoint now) const { return now < phase_end_ ? phase_mode_ : RateMode::kTracking; }
-  // The interval between probes while the link is in use.
+  // While NeedsSample is true, probes follow each other at this interval.
   Duration GetProbeInterval() const;
+  bool NeedsSample(TimePoint now) const;
   double capacity() const { return capacity_; }
   bool is_capacity_measured() const { return is_capacity_measured_; }
 
@@ -83,6 +84,7 @@ class RateController {
 
   EchoWindow window_;
   uint64_t sent_size_ = 0;
+  uint64_t probed_size_ = 0;  // sent_size_ at the latest probe.
   TimePoint backlogged_at_;
   std::deque<Probe> pending_probes_;
   std::deque<Probe> samples_;
@@ -109,6 +111,7 @@ class RateController {
   std::optional<TimePoint> excess_start_;
   Duration excess_peak_{};
   double capacity_before_excess_ = 0;
+  bool is_excess_capacity_measured_ = false;
   TimePoint foreign_delay_expiry_;  // Until then, a second such period means a competing flow.
 
   uint64_t phase_number_ = 0;

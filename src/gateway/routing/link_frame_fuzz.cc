@@ -8,6 +8,7 @@ class DiscardingLinks final : public LinkLayer {
  public:
   bool HasRoom(GatewayId, Lane) const override { return true; }
   bool CanSendImmediately(GatewayId) const override { return true; }
+  size_t GetUnsentSize(GatewayId) override { return 0; }
   void Send(GatewayId, Lane, LinkFrameType type, ByteView header, ByteView payload) override {
     METACOMM_CHECK(header.size() + payload.size() <= kMaxLinkFrameSize);
     if (type == LinkFrameType::kProbe)

@@ -91,6 +91,7 @@ class RouterCore {
     bool is_backbone = false;
     Duration idle_probe_interval{};
     TimePoint probing_expiry;  // Until then, no session with the site counts as idle.
+    TokenBucket duplicate_bucket;
     DetourOfferer offerer;
     std::map<GatewayId, DetourLease> leases;  // By relay.
     Gateway* probed_gateway = nullptr;        // The neighbor whose echoes feed the rate controller.
@@ -127,6 +128,7 @@ class RouterCore {
   }
   void MarkChannelsBusy(Gateway& peer);
   void ListDueSites(TimePoint now);
+  void RecordDepartures(Site& site, TimePoint now);
   void UpdateBudgets(Duration lateness, TimePoint now);
   void ScheduleDueSites(TimePoint now);
 
@@ -150,7 +152,7 @@ class RouterCore {
     SendFrame(neighbor, Lane::kPriority, type, Serialize(value), {}, false, now);
   }
   void SendPacketFrame(Gateway& neighbor, Lane lane, LinkFrameType type, ByteView header, ByteView payload,
-                       bool is_spare, TimePoint now);
+                       size_t level, TimePoint now);
   void SendProbes(Gateway& neighbor, bool carries_packet, TimePoint now);
   void AnnounceRoutes(TimePoint now);
   void SendAcknowledgements(Gateway& peer, TimePoint now);

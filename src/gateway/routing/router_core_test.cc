@@ -150,6 +150,25 @@ TEST(RouterCoreTest, FullReverseDirectionDoesNotLowerTheRate) {
   ExpectFullLinkWithShortQueue(workload);
 }
 
+TEST(RouterCoreTest, SmallMessagesDoNotWaitForTheRepairOfALoss) {
+  Workload workload(2);
+  workload.links.GetPath(1, 0).loss_period = 200;
+  workload.links.RunFor(1s);
+  EXPECT_LT(workload.Measure(60s).delay_percentile_99, 90ms);
+}
+
+TEST(RouterCoreTest, LightlyUsedLinkCarriesLittleBesideItsData) {
+  Workload workload(2);
+  workload.links.RunFor(2s);
+  const uint64_t frame_count = workload.links.GetPath(1, 0).frame_count;
+  for (int step = 0; step < 200; ++step) {
+    workload.Send(kSender, kReceiver, TrafficClass::kBulk, 10'000);
+    workload.links.RunFor(100ms);
+  }
+  // Per second: 10 to 20 packets, and up to 4 probes and 4 echoes on each of the four sessions.
+  EXPECT_LE(workload.links.GetPath(1, 0).frame_count - frame_count, 20 * 60);
+}
+
 TEST(RouterCoreTest, RateFollowsTheCapacity) {
   Workload workload(2);
   workload.SaturateLink(1);

@@ -98,18 +98,21 @@ class RouterTest : public testing::Test {
     return gateway.router->GetLinkStatistics(site).error;
   }
 
+  FileDescriptor ConnectToFirstGateway() {
+    ResolvedAddress address;
+    getsockname(reserved_ports_.front().get(), reinterpret_cast<sockaddr*>(&address.storage), &address.size);
+    return StartConnect(address);
+  }
+
   // Dials gateway 0 of site 0 with the credentials in `directory`, sends `frames`, and returns why it was
   // closed.
   std::string SendFrames(const std::string& directory,
                          const std::vector<std::pair<LinkFrameType, Bytes>>& frames) {
-    const FileDescriptor& port = reserved_ports_.front();
-    ResolvedAddress address;
-    getsockname(port.get(), reinterpret_cast<sockaddr*>(&address.storage), &address.size);
     const TlsContext context(directory);
     // Only the listener's check of the certificate is under test.
     SSL_CTX_set_verify(context.get(), SSL_VERIFY_NONE, nullptr);
     std::string reason;
-    TlsStream stream(loop_, context, StartConnect(address), TlsStream::Side::kDialer,
+    TlsStream stream(loop_, context, ConnectToFirstGateway(), TlsStream::Side::kDialer,
                      {.on_frame = [](LinkFrameType, const SharedBytes&) {},
                       .on_closed = [&](const Error& error) { reason = error.what(); }});
     for (const auto& [type, body] : frames) stream.Send(type, body);
@@ -223,6 +226,41 @@ TEST_F(RouterTest, RestartOfEitherSideStartsNewSession) {
   }
 }
 
+TEST_F(RouterTest, LateJoinOfADeadGatewayDoesNotDisplaceItsSuccessor) {
+  AddSite("a", 1);
+  AddSite("b", 1);
+  AddLink(1, 0);
+  Gateway& listener = StartGateway({0, 0});
+  const TlsContext context(directory_);
+  bool has_hello = false, is_closed = false;
+  TlsStream stream(loop_, context, ConnectToFirstGateway(), TlsStream::Side::kDialer,
+                   {.on_frame = [&](LinkFrameType, const SharedBytes&) { has_hello = true; },
+                    .on_closed = [&](const Error&) { is_closed = true; }});
+  stream.Send(LinkFrameType::kHello, Serialize(LinkHello{kProtocolVersion, job_.job_id, {1, 0}, 1}));
+  ASSERT_TRUE(RunUntil([&] { return has_hello; }));
+  const Gateway& successor = StartGateway({1, 0});
+  ASSERT_TRUE(RunUntilConnected());
+  stream.Send(LinkFrameType::kJoin, Serialize(LinkJoin{{0, 0}, 1, 0}));
+  stream.Flush();
+  ASSERT_TRUE(RunUntil([&] { return is_closed; }));
+  successor.router->SendMessage({0, 0}, Service::kEnsemble, TrafficClass::kControl, AsBytes("alive"));
+  EXPECT_TRUE(RunUntil([&] { return !listener.messages.empty(); }));
+  EXPECT_EQ((listener.session_counts[{1, 0}]), 1);
+}
+
+TEST_F(RouterTest, AddressOfAnotherGatewayOpensNoSession) {
+  AddSite("a", 2);
+  AddSite("b", 1);
+  AddLink(1, 0);
+  std::ranges::reverse(job_.links[0].dial_addresses);
+  const Gateway& listener = StartGateway({0, 1});
+  const Gateway& dialer = StartGateway({1, 0});
+  EXPECT_TRUE(RunUntil([&] {
+    return dialer.router->GetLinkStatistics(0).error.find("not expected on this link") != std::string::npos;
+  }));
+  EXPECT_TRUE(listener.session_counts.empty());
+}
+
 TEST_F(RouterTest, ClosedPortErrorNamesTheHop) {
   AddSite("a", 1);
   AddSite("b", 1);
@@ -258,7 +296,7 @@ TEST_F(RouterTest, ListenerClosesInvalidStreamsAndKeepsRunning) {
   const Gateway& listener = StartGateway({0, 0});
   const std::pair hello(LinkFrameType::kHello,
                         Serialize(LinkHello{kProtocolVersion, job_.job_id, {1, 0}, 1000}));
-  const std::pair join(LinkFrameType::kJoin, Serialize(LinkJoin{1, 0}));
+  const std::pair join(LinkFrameType::kJoin, Serialize(LinkJoin{{0, 0}, 1, 0}));
   EXPECT_THAT(SendFrames(CreateOtherCredentials(), {hello, join}), HasSubstr("alert"));
   EXPECT_NE(SendFrames(directory_, {join}), "");
   EXPECT_NE(SendFrames(directory_, {{LinkFrameType::kHello,
@@ -270,7 +308,8 @@ TEST_F(RouterTest, ListenerClosesInvalidStreamsAndKeepsRunning) {
           directory_,
           {{LinkFrameType::kHello, Serialize(LinkHello{kProtocolVersion, job_.job_id, {9, 0}, 1000})}, join}),
       "");
-  EXPECT_NE(SendFrames(directory_, {hello, {LinkFrameType::kJoin, Serialize(LinkJoin{1, kMaxStreamCount})}}),
+  EXPECT_NE(SendFrames(directory_,
+                       {hello, {LinkFrameType::kJoin, Serialize(LinkJoin{{0, 0}, 1, kMaxStreamCount})}}),
             "");
   EXPECT_TRUE(listener.session_counts.empty());
   EXPECT_NE(SendFrames(directory_, {hello, join, {LinkFrameType::kPacket, Bytes{1}}}), "");

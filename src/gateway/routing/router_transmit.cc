@@ -17,6 +17,8 @@ constexpr size_t kMaxSmallPacketSize = 1300;
 constexpr size_t kChannelHeaderAllowance = 200;
 // The frame header, the TLS record and about one TCP/IP header.
 constexpr size_t kFrameOverhead = 4 + 22 + 40;
+// On a lossy link, copies of small messages may take this part of the capacity, per gateway.
+constexpr double kMaxDuplicateShare = 0.05;
 // One call sends at most this much, so that the loop also reads.
 constexpr size_t kMaxRoundSize = 512 << 10;
 // Spare detours stay in use for this long after the direct link was last full.
@@ -76,10 +78,19 @@ void RouterCore::ListDueSites(TimePoint now) {
   }
 }
 
+void RouterCore::RecordDepartures(Site& site, TimePoint now) {
+  if (!site.budget.HasUnsentBytes()) return;
+  size_t unsent_size = 0;
+  for (const Gateway& neighbor : site.gateways)
+    unsent_size += neighbor.is_up ? links_.GetUnsentSize(neighbor.id) : 0;
+  site.budget.SetUnsentSize(unsent_size, now);
+}
+
 void RouterCore::UpdateBudgets(Duration lateness, TimePoint now) {
   for (const SiteIndex index : due_sites_) {
     Site& site = sites_[index];
     if (site.budget.IsInUse(now)) site.budget.controller().RecordStall(lateness, now);
+    RecordDepartures(site, now);
     site.budget.Refill(now);
     if (!site.budget.IsSaturated(now)) continue;
     site.has_been_saturated = true;
@@ -127,10 +138,20 @@ void RouterCore::SendFrame(Gateway& neighbor, Lane lane, LinkFrameType type, Byt
 }
 
 void RouterCore::SendPacketFrame(Gateway& neighbor, Lane lane, LinkFrameType type, ByteView header,
-                                 ByteView payload, bool is_spare, TimePoint now) {
+                                 ByteView payload, size_t level, TimePoint now) {
   if (now >= neighbor.monitor->probed_at() + neighbor.monitor->GetHeartbeatInterval())
     SendProbes(neighbor, true, now);
-  SendFrame(neighbor, lane, type, header, payload, is_spare, now);
+  SendFrame(neighbor, lane, type, header, payload, level == kSpareLevel, now);
+  if (lane != Lane::kPriority || GetTrafficClass(level) != TrafficClass::kMessage ||
+      !links_.HasRoom(neighbor.id, Lane::kDuplicate)) {
+    return;
+  }
+  // The channel at the destination takes whichever copy arrives first.
+  Site& site = sites_[neighbor.id.site];
+  site.duplicate_bucket.Refill(kMaxDuplicateShare * site.budget.controller().capacity(), 200ms, now);
+  if (!site.duplicate_bucket.CanSend()) return;
+  site.duplicate_bucket.Consume(header.size() + payload.size() + kFrameOverhead);
+  SendFrame(neighbor, Lane::kDuplicate, type, header, payload, false, now);
 }
 
 void RouterCore::AnnounceRoutes(TimePoint now) {
@@ -161,9 +182,10 @@ void RouterCore::SendProbes(Gateway& neighbor, bool carries_packet, TimePoint no
   const bool is_in_use = site.budget.IsInUse(now);
   const bool is_idle = !is_in_use && !carries_packet && now >= site.probing_expiry && neighbor.is_up &&
                        neighbor.id.site != own_id_.site;
-  const Duration interval = is_measuring && is_in_use ? controller.GetProbeInterval()
-                            : is_idle                 ? site.idle_probe_interval
-                                                      : monitor.GetHeartbeatInterval();
+  const Duration interval = is_measuring && is_in_use && controller.NeedsSample(now)
+                                ? controller.GetProbeInterval()
+                            : is_idle ? site.idle_probe_interval
+                                      : monitor.GetHeartbeatInterval();
   if (now < monitor.probed_at() + interval) {
     LowerDeadline(monitor.probed_at() + interval);
     return;
@@ -196,6 +218,7 @@ void RouterCore::SendAcknowledgements(Gateway& peer, TimePoint now) {
 void RouterCore::SendUsage(SiteIndex site_index, TimePoint now) {
   if (site_index == own_id_.site) return;
   Site& site = sites_[site_index];
+  RecordDepartures(site, now);
   std::optional<LinkUsage> usage = site.budget.TakeUsage(site.offerer.GetUserCount(now), now);
   LowerDeadline(site.budget.GetUsageDeadline());
   if (!usage) return;
@@ -268,8 +291,8 @@ bool RouterCore::TransmitQueuedPacket(Gateway& neighbor, size_t level, TimePoint
   if (!lane) return false;
   const Packet packet = queue.Pop();
   if (level == kSpareLevel) neighbor.spare_served_at = now;
-  SendPacketFrame(neighbor, *lane, LinkFrameType::kPacket, EncodePacketHeader(packet), packet.payload,
-                  level == kSpareLevel, now);
+  SendPacketFrame(neighbor, *lane, LinkFrameType::kPacket, EncodePacketHeader(packet), packet.payload, level,
+                  now);
   return true;
 }
 
@@ -319,9 +342,8 @@ void RouterCore::SendChannelPacket(Gateway& neighbor, Lane lane, const Gateway& 
                         {Endpoint::OfGateway(own_id_), Endpoint::OfGateway(peer.id), GetTrafficClass(level)}),
                     header.begin());
   header.back() = static_cast<uint8_t>(channel_class);
-  const bool is_spare = level == kSpareLevel;
-  SendPacketFrame(neighbor, lane, is_spare ? LinkFrameType::kSparePacket : LinkFrameType::kPacket, header,
-                  packet, is_spare, now);
+  SendPacketFrame(neighbor, lane, level == kSpareLevel ? LinkFrameType::kSparePacket : LinkFrameType::kPacket,
+                  header, packet, level, now);
 }
 
 }  // namespace metacomm

@@ -17,7 +17,7 @@ namespace {
 
 // A gateway without enough descriptors would leave some workers waiting for ever.
 void CheckDescriptorLimit(const ProcessContext& context) {
-  constexpr uint64_t kOwnDescriptorCount = 64, kDescriptorsPerGateway = 3;
+  constexpr uint64_t kOwnDescriptorCount = 64, kDescriptorsPerGateway = LinkSession::kStreamCountWithBbr;
   const SiteDescription& site = context.job.sites[context.site];
   uint64_t needed_count = kOwnDescriptorCount + site.worker_count;
   for (const SiteDescription& other : context.job.sites)
