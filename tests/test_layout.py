@@ -1,5 +1,6 @@
 """Checks the source layout against docs/architecture.md."""
 
+import graphlib
 import re
 
 from harness import SOURCE_DIRECTORY
@@ -47,3 +48,11 @@ def test_directories_depend_only_on_earlier_ones():
                 included = set(re.findall(r'^#include "(\w+)/', path.read_text(), re.MULTILINE))
                 violations += [f"{path} includes {name}/" for name in included & set(order[index + 1 :])]
     assert violations == []
+
+
+def test_subdirectories_of_the_launcher_have_no_cycle():
+    sorter = graphlib.TopologicalSorter()
+    for path in SOURCE_DIRECTORY.glob("src/launcher/*/*"):
+        included = set(re.findall(r'^#include "launcher/(\w+)/', path.read_text(), re.MULTILINE))
+        sorter.add(path.parent.name, *(included - {path.parent.name}))
+    assert set(sorter.static_order()) == {path.name for path in SOURCE_DIRECTORY.glob("src/launcher/*/")}

@@ -5,8 +5,8 @@
 
 #include <sstream>
 
-#include "launcher/agent/child_process.h"
 #include "launcher/config/host.h"
+#include "launcher/process/child_process.h"
 
 namespace metacomm {
 namespace {

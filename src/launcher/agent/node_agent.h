@@ -5,9 +5,9 @@
 #include <memory>
 #include <unordered_map>
 
+#include "launcher/agent/allocation.h"
 #include "launcher/agent/holder_slot.h"
-#include "launcher/agent/output_pipe.h"
-#include "launcher/slurm/allocation.h"
+#include "launcher/process/output_pipe.h"
 #include "transport/site_client.h"
 
 namespace metacomm {
@@ -43,9 +43,9 @@ class NodeAgent {
   // Reads the job description again. If it has more sites, restarts the processes that must know them;
   // workers keep their units and results through that.
   void FollowAddedSites();
-  // Calls on_state for every process.
   // Tells the gateways of workers that died with the previous agent.
   void ReportLostWorkers(const std::vector<ProcessId>& workers);
+  // Calls on_state for every process.
   void ReportAllStates();
   void SetOutputPaused(bool is_paused);
 

@@ -1,9 +1,9 @@
 // What agents report about their processes, and what they are told about the job.
 #pragma once
 
-#include "launcher/agent/child_process.h"
-#include "launcher/agent/launch_plan.h"
 #include "launcher/config/job_outcome.h"
+#include "launcher/plan/launch_plan.h"
+#include "launcher/process/child_process.h"
 #include "status/job_status.h"
 #include "wire/identity.h"
 #include "wire/process_record.h"

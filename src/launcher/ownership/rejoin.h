@@ -1,7 +1,7 @@
 // Lets the host of the output directory join a run whose master has moved to another host meanwhile.
 #pragma once
 
-#include "launcher/agent/launch_plan.h"
+#include "launcher/plan/launch_plan.h"
 
 namespace metacomm {
 

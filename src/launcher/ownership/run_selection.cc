@@ -6,11 +6,12 @@
 #include <thread>
 
 #include "base/checksum.h"
-#include "launcher/agent/child_process.h"
-#include "launcher/agent/launch_plan.h"
 #include "launcher/config/job_files.h"
 #include "launcher/config/layout.h"
 #include "launcher/ownership/service_probe.h"
+#include "launcher/plan/launch_plan.h"
+#include "launcher/process/child_process.h"
+#include "launcher/ssh/site_command.h"
 #include "launcher/ssh/ssh_wrapper.h"
 #include "result_log/reader/result_reader.h"
 #include "result_log/storage/log_directory.h"

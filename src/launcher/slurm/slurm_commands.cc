@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <array>
 
-#include "launcher/agent/launch_plan.h"
+#include "launcher/ssh/site_command.h"
 #include "launcher/ssh/ssh_wrapper.h"
 
 namespace metacomm {
@@ -37,22 +37,10 @@ std::optional<std::string> FindOption(const CommandLine& options, const std::str
 
 }  // namespace
 
-std::vector<AllocationShare> DivideAllocations(const SiteConfig& site, uint64_t run_id, Rank first_rank,
-                                               uint32_t worker_count) {
-  const SlurmConfig& slurm = site.slurm;
-  const std::string prefix = FindOption(slurm.options, "-J", "--job-name").value_or("metacomm-" + site.name);
-  const SiteDescription workers{.first_rank = first_rank, .worker_count = worker_count};
-  std::vector<AllocationShare> shares;
-  for (uint32_t node = 0; node < slurm.node_count; ++node) {
-    const ProcessRange range = DivideWorkers(workers, slurm.node_count, node, {});
-    if (node % slurm.nodes_per_allocation == 0) {
-      shares.push_back(
-          {fmt::format("{}-{:016x}-{}", prefix, run_id, range.first_index), 0, range.first_index});
-    }
-    ++shares.back().node_count;
-    shares.back().worker_count += range.count;
-  }
-  return shares;
+std::string MakeJobName(const SiteConfig& site, uint64_t run_id, Rank first_rank) {
+  const std::string prefix =
+      FindOption(site.slurm.options, "-J", "--job-name").value_or("metacomm-" + site.name);
+  return fmt::format("{}-{:016x}-{}", prefix, run_id, first_rank);
 }
 
 CommandLine MakeAllocationCommand(const SiteConfig& site, const AllocationShare& share,

@@ -13,10 +13,7 @@ struct AllocationShare {
   uint32_t worker_count = 0;
 };
 
-// Divides `worker_count` workers, from `first_rank`, among slurm.nodes nodes in jobs of
-// slurm.nodes_per_allocation.
-std::vector<AllocationShare> DivideAllocations(const SiteConfig& site, uint64_t run_id, Rank first_rank,
-                                               uint32_t worker_count);
+std::string MakeJobName(const SiteConfig& site, uint64_t run_id, Rank first_rank);
 
 // Releases earlier jobs of `share`, then becomes the srun that requests one and runs `rank_command` there.
 CommandLine MakeAllocationCommand(const SiteConfig& site, const AllocationShare& share,

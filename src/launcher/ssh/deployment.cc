@@ -8,9 +8,9 @@
 #include <sstream>
 
 #include "base/checksum.h"
-#include "launcher/agent/child_process.h"
-#include "launcher/agent/launch_plan.h"
-#include "launcher/agent/output_pipe.h"
+#include "launcher/process/child_process.h"
+#include "launcher/process/output_pipe.h"
+#include "launcher/ssh/site_command.h"
 #include "launcher/ssh/ssh_wrapper.h"
 
 namespace metacomm {

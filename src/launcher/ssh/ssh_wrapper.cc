@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "launcher/agent/child_process.h"
+#include "launcher/process/child_process.h"
 
 namespace metacomm {
 namespace {

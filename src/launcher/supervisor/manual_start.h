@@ -2,7 +2,7 @@
 // They are restarted and reported like those of `metacomm run`.
 #pragma once
 
-#include "launcher/agent/launch_plan.h"
+#include "launcher/plan/launch_plan.h"
 
 namespace metacomm {
 

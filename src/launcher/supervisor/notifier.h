@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "launcher/agent/child_process.h"
+#include "launcher/process/child_process.h"
 #include "status/job_events.h"
 
 namespace metacomm {

@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "launcher/agent/launch_plan.h"
+#include "launcher/plan/launch_plan.h"
 #include "status/job_status.h"
 
 namespace metacomm {

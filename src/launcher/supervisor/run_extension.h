@@ -4,8 +4,8 @@
 
 #include <functional>
 
-#include "launcher/agent/launch_plan.h"
 #include "launcher/config/port_reservation.h"
+#include "launcher/plan/launch_plan.h"
 
 namespace metacomm {
 

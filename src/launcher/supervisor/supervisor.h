@@ -1,7 +1,7 @@
 // The daemon behind `metacomm run`: it keeps an agent running on each host, and stops them when the job ends.
 #pragma once
 
-#include "launcher/agent/launch_plan.h"
+#include "launcher/plan/launch_plan.h"
 
 namespace metacomm {
 

@@ -2,7 +2,7 @@
 // active. The others stand by: they keep only the agents of the output directory's host, if that is theirs.
 #pragma once
 
-#include "launcher/agent/launch_plan.h"
+#include "launcher/plan/launch_plan.h"
 #include "launcher/takeover/holder_directory.h"
 
 namespace metacomm {

@@ -1,4 +1,4 @@
-#include "launcher/slurm/allocation.h"
+#include "launcher/agent/allocation.h"
 
 #include <gmock/gmock.h>
 

@@ -76,10 +76,6 @@ ProcessRange MakeServiceRange(ProcessRole role, uint32_t index);
 // Returns share `part_index` of the site's workers, divided as evenly as possible.
 ProcessRange DivideWorkers(const SiteDescription& site, uint32_t part_count, uint32_t part_index,
                            const CommandLine& command);
-// Returns `<command_prefix> metacomm <arguments>`, for another host of the site if `is_remote`.
-CommandLine MakeSiteCommand(const SiteConfig& site, bool is_remote, const CommandLine& arguments);
-// Returns the command that runs `metacomm <arguments>` on `host`, which is empty for this host.
-CommandLine MakeHostCommand(const SiteConfig& site, const std::string& host, const CommandLine& arguments);
 // The directory, on the hosts of `site`, that has one subdirectory for each run. It may be relative to the
 // home.
 Path GetSiteDirectory(const SiteConfig& site);

@@ -2,7 +2,7 @@
 
 #include "base/allocator_tuning.h"
 #include "base/processor_count.h"
-#include "cli/unit_filter_options.h"
+#include "cli/results/unit_filter_options.h"
 #include "export/output_file.h"
 #include "launcher/config/host.h"
 #include "summary/summary_export.h"

@@ -1,4 +1,4 @@
-#include "cli/table_options.h"
+#include "cli/launch/table_options.h"
 
 #include <fmt/format.h>
 

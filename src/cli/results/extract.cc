@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <filesystem>
 
-#include "cli/unit_filter_options.h"
+#include "cli/results/unit_filter_options.h"
 #include "table/output/file_set.h"
 #include "table/output/output_collector.h"
 

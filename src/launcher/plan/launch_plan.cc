@@ -1,4 +1,4 @@
-#include "launcher/agent/launch_plan.h"
+#include "launcher/plan/launch_plan.h"
 
 #include <fmt/format.h>
 
@@ -6,7 +6,7 @@
 
 #include "launcher/config/layout.h"
 #include "launcher/slurm/slurm_commands.h"
-#include "launcher/ssh/ssh_wrapper.h"
+#include "launcher/ssh/site_command.h"
 
 namespace metacomm {
 namespace {
@@ -33,6 +33,24 @@ CommandLine MakeRelayCommand(const LaunchRequest& request, const SiteConfig& sit
     Append(arguments, {request.output_directory, "--output-of-run", std::to_string(request.run.id)});
   }
   return MakeHostCommand(site, host, arguments);
+}
+
+// Divides `worker_count` workers, from `first_rank`, among slurm.nodes nodes in jobs of
+// slurm.nodes_per_allocation.
+std::vector<AllocationShare> DivideAllocations(const SiteConfig& site, uint64_t run_id, Rank first_rank,
+                                               uint32_t worker_count) {
+  const SlurmConfig& slurm = site.slurm;
+  const SiteDescription workers{.first_rank = first_rank, .worker_count = worker_count};
+  std::vector<AllocationShare> shares;
+  for (uint32_t node = 0; node < slurm.node_count; ++node) {
+    const ProcessRange range = DivideWorkers(workers, slurm.node_count, node, {});
+    if (node % slurm.nodes_per_allocation == 0) {
+      shares.push_back({MakeJobName(site, run_id, range.first_index), 0, range.first_index});
+    }
+    ++shares.back().node_count;
+    shares.back().worker_count += range.count;
+  }
+  return shares;
 }
 
 // Plans the agents of one site. An empty host is the host of `metacomm run`.
@@ -194,18 +212,6 @@ ProcessRange DivideWorkers(const SiteDescription& site, uint32_t part_count, uin
   const uint32_t remainder = site.worker_count % part_count;
   return {ProcessRole::kWorker, site.first_rank + part_index * quotient + std::min(part_index, remainder),
           quotient + (part_index < remainder), command};
-}
-
-CommandLine MakeSiteCommand(const SiteConfig& site, bool is_remote, const CommandLine& arguments) {
-  CommandLine command = site.command_prefix;
-  command.push_back(is_remote && !site.metacomm_path.empty() ? site.metacomm_path : GetExecutablePath());
-  Append(command, arguments);
-  return command;
-}
-
-CommandLine MakeHostCommand(const SiteConfig& site, const std::string& host, const CommandLine& arguments) {
-  const CommandLine command = MakeSiteCommand(site, !host.empty(), arguments);
-  return host.empty() ? command : MakeSshCommand(site, host, command);
 }
 
 Path GetSiteDirectory(const SiteConfig& site) {

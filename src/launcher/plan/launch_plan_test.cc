@@ -1,9 +1,9 @@
-#include "launcher/agent/launch_plan.h"
+#include "launcher/plan/launch_plan.h"
 
 #include <gmock/gmock.h>
 
-#include "launcher/agent/child_process.h"
 #include "launcher/config/job_directory.h"
+#include "launcher/process/child_process.h"
 #include "launcher/ssh/ssh_wrapper.h"
 
 namespace metacomm {

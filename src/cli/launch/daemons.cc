@@ -1,9 +1,9 @@
 // The daemons and queries that `metacomm run` starts. They are not listed in the help.
 #include "cli/command.h"
 #include "launcher/agent/agent_daemon.h"
+#include "launcher/agent/allocation_task.h"
 #include "launcher/config/layout.h"
 #include "launcher/ownership/rejoin.h"
-#include "launcher/slurm/allocation_task.h"
 #include "launcher/supervisor/supervisor.h"
 #include "launcher/takeover/control_copies.h"
 #include "result_log/replication/stored_runs.h"

@@ -1,6 +1,6 @@
 #include "gateway/server/gateway.h"
 
-#include "cli/manual_options.h"
+#include "cli/launch/manual_options.h"
 #include "gateway/link/link_manager.h"
 
 namespace metacomm {

@@ -4,7 +4,7 @@
 #include <iostream>
 
 #include "base/quantity.h"
-#include "cli/unit_filter_options.h"
+#include "cli/results/unit_filter_options.h"
 #include "export/csv_export.h"
 #include "export/netcdf/netcdf_export.h"
 #include "export/output_file.h"

@@ -1,8 +1,8 @@
-#include "launcher/agent/output_pipe.h"
+#include "launcher/process/output_pipe.h"
 
 #include <sys/epoll.h>
 
-#include "launcher/agent/child_process.h"
+#include "launcher/process/child_process.h"
 
 namespace metacomm {
 namespace {

@@ -1,4 +1,4 @@
-#include "cli/manual_options.h"
+#include "cli/launch/manual_options.h"
 
 namespace metacomm {
 namespace {

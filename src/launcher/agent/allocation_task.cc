@@ -1,10 +1,10 @@
-#include "launcher/slurm/allocation_task.h"
+#include "launcher/agent/allocation_task.h"
 
 #include <sys/epoll.h>
 
 #include "ensemble/identity/code_pin.h"
+#include "launcher/agent/allocation.h"
 #include "launcher/agent/node_agent.h"
-#include "launcher/slurm/allocation.h"
 #include "liveness/running_clock.h"
 
 namespace metacomm {
