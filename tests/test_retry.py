@@ -1,6 +1,9 @@
 """`metacomm retry` of saved units and of earlier rounds."""
 
+import collections
+
 import pytest
+from launcher_support import hold_unit
 from revision_support import UNIT_COUNT, Probe, export_column
 
 
@@ -61,4 +64,21 @@ def test_unknown_unit_or_revision_is_refused(workspace):
     assert (
         "revision is 1"
         in workspace.run_metacomm("retry", "output", "--revision", 2, expected_status=2).stderr
+    )
+
+
+@pytest.mark.parametrize("retried_sites", [["legacy"], ["legacy", "arm"]])
+def test_discarded_results_are_deducted_from_their_sites(workspace, compile_program, retried_sites):
+    hold_path = hold_unit(workspace)
+    program = [compile_program("programs/scheduling_probe.c"), 600, 20, 4]
+    job = workspace.start_job(*program, configuration=workspace.write_three_site_configuration())
+    job.wait_for_saved_count(599)
+    rows = [row for row in job.export_rows("--provenance") if row["site"] in retried_sites]
+    workspace.run_metacomm("retry", "output", "--units", ",".join(row["unit_id"] for row in rows))
+    hold_path.unlink()
+    job.wait_for_exit()
+    counts = collections.Counter(row["site"] for row in job.export_rows("--provenance"))
+    assert (
+        collections.Counter({site["name"]: site["saved_count"] for site in job.get_status()["sites"]})
+        == counts
     )

@@ -8,7 +8,7 @@ import sys
 from ._library import ERROR_UNIT_FAILED, SUCCESS, library
 
 # An idle Pool releases its hosts after this time. Its next call starts the job again.
-IDLE_SECONDS = 600.0
+IDLE_SECONDS = float(os.environ.get("METACOMM_POOL_IDLE_SECONDS", "600"))
 
 
 def run_rank() -> int:

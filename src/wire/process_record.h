@@ -67,6 +67,9 @@ class ProcessRecord {
   // Whether the agent hears that of the origin, whose replica is then about to connect to the master.
   void SetOriginPresent(bool is_present) { page_[kOriginPresentOffset] = is_present ? 1 : 0; }
   bool IsOriginPresent() const { return page_[kOriginPresentOffset] != 0; }
+  // Whether the origin's agent reports a `metacomm run` in the output directory.
+  void SetOriginLauncher(bool has_launcher) { page_[kOriginLauncherOffset] = has_launcher ? 1 : 0; }
+  bool HasOriginLauncher() const { return page_[kOriginLauncherOffset] != 0; }
   std::optional<uint32_t> GetMasterIndex() const { return LoadIndex(kMasterIndexOffset); }
   // The number of other holders whose control.json the agent has merged into that of this holder.
   void SetMergedControlCount(uint8_t count) { page_[kMergedControlCountOffset] = count; }
@@ -103,6 +106,7 @@ class ProcessRecord {
     kOriginPresentOffset,
     kMemorySelectorOffset,  // Which of the two copies at kMemoryOffset is valid.
     kMergedControlCountOffset,
+    kOriginLauncherOffset,
     kMemoryOffset = 24,
     kSize = kMemoryOffset + 2 * kMemorySize
   };

@@ -8,6 +8,8 @@ from python_scripts import write_script
 from simulated_hosts import HOST_VARIABLE, HOSTS, ORIGIN, SimulatedHosts
 
 SCRIPT = """
+    import signal
+
     def double(x):
         while x % 1000 == 100 and os.path.exists("{hold_path}"):
             time.sleep(0.05)
@@ -22,6 +24,8 @@ SCRIPT = """
             with metacomm.Pool(**options) as pool:
                 assert pool.map(double, range(10)) == list(range(0, 20, 2))
                 values = pool.map(double, items)
+                if sys.argv[2] == "idle_pool":
+                    signal.pause()
                 assert pool.map(double, [1, 2]) == [2, 4]
         print("correct" if values == [2 * x for x in items] else "incorrect", "values")
 """
@@ -132,3 +136,23 @@ def test_status_says_that_the_holders_cannot_store_a_call(workspace, python):
     for path in paths:
         path.rmdir()
     hosts.wait_for_takeover_availability(ORIGIN)
+
+
+@pytest.mark.parametrize("fault", ["host", "script", "master"])
+def test_idle_pool_is_complete_only_if_its_script_is_alive(workspace, python, fault):
+    workspace.environment["METACOMM_POOL_IDLE_SECONDS"] = "2"
+    script = HeldScript(workspace, python, "idle_pool")
+    process = script.start()
+    script.wait_for_held_unit()
+    if fault == "host":
+        script.lose_origin()
+    elif fault == "script":
+        process.kill()
+    else:
+        script.hosts.get_job(ORIGIN).signal_process("master", signal.SIGSTOP)
+        script.hosts.wait_for_takeover_availability(HOSTS[-1], [ORIGIN])
+    script.hold_path.unlink()
+    status = script.hosts.wait_for_status(HOSTS[-1], lambda status: status["exit_status"] is not None)
+    expected = ("complete", 0) if fault == "master" else ("interrupted", 3)
+    assert (status["state"], status["exit_status"], status["saved_count"]) == (*expected, script.unit_count)
+    assert ("has not closed its Pool" in status["message"]) == (fault != "master")

@@ -4,11 +4,14 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/process_lock.h"
 #include "bindings/api_error.h"
 #include "bindings/python/call_protocol.h"
 #include "bindings/python/python_api.h"
 #include "ensemble/ensemble.h"
+#include "ensemble/master/run_stopped.h"
 #include "wire/job_description.h"
+#include "wire/process_record.h"
 
 namespace metacomm::python {
 namespace {
@@ -75,15 +78,26 @@ class CallMaster {
     return call->row_count;
   }
 
+  // Its `metacomm run` dies with it.
+  bool IsScriptRunning() const {
+    return ProcessRecord::Attach().HasOriginLauncher() ||
+           FindLockHolder(output_directory_ + "/run/launcher.owner");
+  }
+
   uint64_t WaitForCall(uint64_t first_unit_id) {
     const std::string path = GetCallPath(output_directory_, first_unit_id);
     const TimePoint start_time = GetMonotonicTime();
     while (true) {
       const Duration idle_time = GetMonotonicTime() - start_time;
-      const bool has_ended = access(GetClosedMarkerPath(output_directory_).c_str(), F_OK) == 0 ||
-                             (idle_timeout_ > 0s && idle_time > idle_timeout_);
+      const bool is_closed = access(GetClosedMarkerPath(output_directory_).c_str(), F_OK) == 0;
       if (access(path.c_str(), F_OK) == 0) break;
-      if (has_ended) return 0;
+      if (is_closed) return 0;
+      if (idle_timeout_ > 0s && idle_time > idle_timeout_) {
+        if (IsScriptRunning()) return 0;
+        throw RunStopped(JobState::kInterrupted, ErrorCode::kSystem,
+                         "the script was killed, or its host is lost, and it has not closed its Pool; its "
+                         "calls so far are saved, and repeating it resumes the job");
+      }
       std::this_thread::sleep_for(std::clamp<Duration>(idle_time / 16, 200us, 100ms));
     }
     first_unit_ids_.push_back(first_unit_id);

@@ -100,8 +100,9 @@ void ConfigureTableRun(const TableArguments& arguments, RunOptions& options) {
   options.prepare = [job, program = options.program, may_append = arguments.may_append,
                      accepts_changes = options.accepts_changes](const Path& directory) {
     const auto retry_rows = [&](const RangeSet& rows) {
-      UpdateControl(directory,
-                    [&](Json& control) { AddRetryRequest(control, {.unit_ranges = rows.ranges()}, 0); });
+      const RetryRequest retry{.unit_ranges = rows.ranges(),
+                               .site_counts = CountSiteResults(directory, rows)};
+      UpdateControl(directory, [&](Json& control) { AddRetryRequest(control, retry, 0); });
     };
     InstallTableJob(*job, directory, {may_append, accepts_changes, retry_rows});
     StoreInputFiles(job->definition, directory);

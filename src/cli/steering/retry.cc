@@ -63,6 +63,7 @@ int RunRetry(RetryArguments arguments) {
     std::puts("No unit is retried.");
     return 0;
   }
+  request.site_counts = CountSiteResults(arguments.directory, units);
   SubmitControlEdit(arguments.directory, [&](Json& control) {
     AddRetryRequest(control, request, state.generations.GetRequestId());
   });

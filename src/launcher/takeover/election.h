@@ -37,9 +37,11 @@ struct HolderReport {
   bool has_seen_master = false;
   bool has_timed_out = false;  // It has heard of no responsive master for the timeout.
   uint64_t latest_origin_start_time = 0;
+  bool has_launcher = false;          // `metacomm run` is attached to its directory.
   std::optional<JobOutcome> outcome;  // Ends the run on every holder.
   METACOMM_FIELDS(index, start_time, session, host, phase, promised_epoch, synced_epoch, synced_position,
-                  is_voter, obstacle, has_seen_master, has_timed_out, latest_origin_start_time, outcome)
+                  is_voter, obstacle, has_seen_master, has_timed_out, latest_origin_start_time, has_launcher,
+                  outcome)
 
   bool IsResponsiveMaster() const {
     return phase == HolderPhase::kStartingMaster || phase == HolderPhase::kServingMaster;
@@ -67,6 +69,7 @@ class Election {
   // The state of this holder's process. `heartbeat_count` is 0 until a master serves, and then changes.
   void SetProcessState(const HolderMemory& memory, uint8_t heartbeat_count);
   void SetObstacle(std::string obstacle) { own_.obstacle = std::move(obstacle); }
+  void SetLauncher(bool has_launcher) { own_.has_launcher = has_launcher; }
   // This holder's master has ended, and is not to be restarted.
   void Resign();
   // `outcome` goes to the other holders. Without it they go on, and elect another master if needed.

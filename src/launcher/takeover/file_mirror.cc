@@ -97,6 +97,7 @@ void FileMirror::AddVersion(const std::string& name, std::string_view contents) 
 
 void FileMirror::ReadChangedFiles(bool is_master) {
   try {
+    has_launcher_ = is_origin_ && FindLockHolder(directory_ / kLauncherLock);
     if ((is_origin_ || is_master) && UpdateStamp(std::string(kCallDirectory))) {
       std::string names;
       for (const std::string& name : GetPosixFileSystem().ListDirectory(directory_ / kCallDirectory)) {

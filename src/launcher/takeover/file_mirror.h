@@ -3,6 +3,7 @@
 // script at the origin adds calls to those of the master, and replaces none of them.
 #pragma once
 
+#include <atomic>
 #include <set>
 
 #include "base/task_thread.h"
@@ -35,6 +36,8 @@ class FileMirror {
   const std::string& received_command() const { return received_command_; }
   // The number of other holders whose control.json has been merged into this one.
   size_t GetMergedControlCount() const { return merged_holders_.size(); }
+  // Whether `metacomm run` had the directory at the latest scan.
+  bool has_launcher() const { return has_launcher_; }
   // Why a file that a master needs could not be stored, or an empty string. The write is repeated.
   std::string GetStoreError();
 
@@ -64,6 +67,7 @@ class FileMirror {
   bool has_scanned_as_master_ = false;
   std::string received_command_;
   std::set<HolderIndex> merged_holders_;
+  std::atomic<bool> has_launcher_ = false;
   // These three belong to thread_.
   std::map<std::string, uint64_t> stamps_;
   std::map<std::string, std::string> failed_writes_;

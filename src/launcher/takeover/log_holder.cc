@@ -67,8 +67,11 @@ void LogHolder::SetRecord(ProcessRecord* record) {
 
 void LogHolder::UpdateRecord() {
   if (record_ == nullptr) return;
+  const auto holders = election_.GetHolders();
+  const auto origin = holders.find(kOriginHolder);
   record_->SetMasterIndex(state_.master_index.value_or(kOriginHolder));
   record_->SetOriginPresent(state_.is_origin_reachable);
+  record_->SetOriginLauncher(origin != holders.end() && origin->second->has_launcher);
   record_->SetMergedControlCount(mirror_.GetMergedControlCount());
 }
 
@@ -253,6 +256,7 @@ void LogHolder::HandleTimer() {
   if (is_status_due || (!origin_command_ && !has_asked_for_supervisor_)) {
     AdoptOriginCommand();
     election_.SetObstacle(FindObstacle());
+    election_.SetLauncher(mirror_.has_launcher());
   }
   RecordControlCopies();
   Advance();

@@ -5,6 +5,7 @@
 
 #include "base/range_set.h"
 #include "base/serialization.h"
+#include "wire/identity.h"
 
 namespace metacomm {
 
@@ -17,7 +18,9 @@ struct GenerationRecord {
   uint64_t round_count = 0;  // If nonzero, the job keeps only this many rounds.
   uint64_t request_id = 0;   // Of the latest `metacomm retry` request that has been applied.
   uint64_t gap_count = 0;    // If nonzero, it discards what depended on this many gaps.
-  METACOMM_FIELDS(id, revision, discarded_units, round_count, request_id, gap_count)
+  // The discarded results by the site that computed them. It applies only if it has the right sum.
+  std::map<SiteIndex, uint64_t> site_counts;
+  METACOMM_FIELDS(id, revision, discarded_units, round_count, request_id, gap_count, site_counts)
 };
 
 struct Generation {

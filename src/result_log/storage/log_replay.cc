@@ -75,6 +75,21 @@ void ApplyFailure(const Record& record, LogState& state, IndexBuilder& index) {
   state.partial_results.erase(unit_id);
 }
 
+void DeductSiteCounts(const GenerationRecord& generation, uint64_t previous_saved_count, LogState& state) {
+  uint64_t discarded_count = 0;
+  for (const auto& [site, count] : generation.site_counts) discarded_count += count;
+  const bool is_exact = state.saved_units.size() + discarded_count == previous_saved_count;
+  const double kept_share =
+      static_cast<double>(state.saved_units.size()) / static_cast<double>(previous_saved_count);
+  for (auto& [site, count] : state.site_saved_counts) {
+    if (!is_exact) {
+      count = std::llround(static_cast<double>(count) * kept_share);
+    } else if (const auto entry = generation.site_counts.find(site); entry != generation.site_counts.end()) {
+      count -= std::min(count, entry->second);
+    }
+  }
+}
+
 void ApplyGeneration(const Record& record, LogState& state) {
   const auto generation = Deserialize<GenerationRecord>(record.body);
   const bool is_retry = generation.request_id > state.generations.GetRequestId();
@@ -84,10 +99,7 @@ void ApplyGeneration(const Record& record, LogState& state) {
   state.failed_units.Erase(generation.discarded_units);
   if (state.saved_units.size() < saved_count) {
     state.saved_size = state.saved_size / saved_count * state.saved_units.size();
-    const double kept_share =
-        static_cast<double>(state.saved_units.size()) / static_cast<double>(saved_count);
-    for (auto& [site, count] : state.site_saved_counts)
-      count = std::llround(static_cast<double>(count) * kept_share);
+    DeductSiteCounts(generation, saved_count, state);
   }
   for (const auto& [begin, end] : generation.discarded_units.ranges()) {
     EraseUnits(state.attempts, begin, end);

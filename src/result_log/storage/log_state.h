@@ -86,7 +86,8 @@ struct LogState {
   uint64_t gap_count = 0;
   std::map<std::string, FingerprintRecord> fingerprints;  // The latest, by FingerprintRecord::site.
   InputLedger inputs;
-  // Saved results by the site that computed them. Discarded ones are deducted from all sites in proportion.
+  // Saved results by the site that computed them. Without GenerationRecord::site_counts, discarded ones are
+  // deducted from all sites in proportion.
   std::map<SiteIndex, uint64_t> site_saved_counts;
   METACOMM_FIELDS(run_id, end_position, chained_hash, epochs, job, types, saved_units, failed_units,
                   saved_size, attempts, partial_results, generations, holder_set, gap_count, fingerprints,

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "result_log/reader/result_reader.h"
+
 namespace metacomm {
 
 GenerationRecord PlanDiscard(const LogState& state, RangeSet units) {
@@ -16,6 +18,24 @@ GenerationRecord PlanDiscard(const LogState& state, RangeSet units) {
   }
   generation.discarded_units = std::move(units);
   return generation;
+}
+
+std::map<SiteIndex, uint64_t> CountSiteResults(const std::string& output_directory, const RangeSet& units) {
+  try {
+    ResultReader reader(output_directory);
+    const LogState& state = reader.state();
+    const RangeSet other_units = state.saved_units.Subtract(units);
+    const bool reads_others = 2 * other_units.size() < state.saved_units.size();
+    std::map<SiteIndex, uint64_t> counts;
+    reader.ScanResults(reads_others ? other_units : units,
+                       [&](uint64_t, const StoredResult& result) { ++counts[result.site]; });
+    if (!reads_others) return counts;
+    for (const auto& [site, total] : state.site_saved_counts)
+      counts[site] = total - std::min(total, counts[site]);
+    return counts;
+  } catch (const Error&) {
+    return {};
+  }
 }
 
 RetryPlan PlanRetry(const LogState& state, const RetryRequest& request) {
@@ -33,6 +53,7 @@ RetryPlan PlanRetry(const LogState& state, const RetryRequest& request) {
     skipped_units = units.Intersect({0, job.round_ends[job.round_ends.size() - 2]});
   RetryPlan plan{PlanDiscard(state, units.Subtract(skipped_units)), std::move(skipped_units)};
   plan.generation.request_id = request.id;
+  plan.generation.site_counts = request.site_counts;
   return plan;
 }
 

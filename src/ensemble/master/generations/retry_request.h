@@ -12,7 +12,8 @@ struct RetryRequest {
   std::optional<std::map<uint64_t, uint64_t>> unit_ranges;
   std::optional<uint32_t> revision;
   bool may_discard_rounds = false;
-  METACOMM_JSON_FIELDS(RetryRequest, id, unit_ranges, revision, may_discard_rounds)
+  std::map<SiteIndex, uint64_t> site_counts;  // Of the results that it would have discarded when it was made.
+  METACOMM_JSON_FIELDS(RetryRequest, id, unit_ranges, revision, may_discard_rounds, site_counts)
 };
 
 struct RetryPlan {
@@ -22,6 +23,10 @@ struct RetryPlan {
 
 // `state` must have a job.
 RetryPlan PlanRetry(const LogState& state, const RetryRequest& request);
+
+// Returns how many saved results among `units` each site has computed, or nothing if the log is unreadable.
+// It reads those results or the others, whichever are fewer, which takes too long for a master.
+std::map<SiteIndex, uint64_t> CountSiteResults(const std::string& output_directory, const RangeSet& units);
 
 // Returns the record that discards `units` and, because they were planned from them, all later rounds.
 GenerationRecord PlanDiscard(const LogState& state, RangeSet units);
