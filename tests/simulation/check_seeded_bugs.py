@@ -55,7 +55,7 @@ BUGS = [
     ),
     (
         "voters change without the previous ones",
-        "result_log/storage/holder_set.cc",
+        "result_log/state/holder_set.cc",
         "if (previous_voters.empty()) return value;",
         "if (value > 0) return value;",
     ),

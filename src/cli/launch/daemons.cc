@@ -6,7 +6,7 @@
 #include "launcher/ownership/rejoin.h"
 #include "launcher/supervisor/supervisor.h"
 #include "launcher/takeover/control_copies.h"
-#include "result_log/replication/stored_runs.h"
+#include "result_log/reader/stored_runs.h"
 
 namespace metacomm {
 namespace {

@@ -3,7 +3,7 @@
 
 #include "ensemble/ensemble.h"
 #include "ensemble/protocol/messages.h"
-#include "result_log/storage/log_state.h"
+#include "result_log/state/log_state.h"
 
 namespace metacomm {
 

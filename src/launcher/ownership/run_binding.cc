@@ -7,7 +7,7 @@
 #include "base/file_system.h"
 #include "base/pinned_directory.h"
 #include "base/termination_signal.h"
-#include "result_log/replication/stored_runs.h"
+#include "result_log/reader/stored_runs.h"
 #include "transport/listener.h"
 
 namespace metacomm {

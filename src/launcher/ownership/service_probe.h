@@ -1,7 +1,7 @@
 // Asks the processes that have fixed addresses which run they serve.
 #pragma once
 
-#include "result_log/replication/stored_runs.h"
+#include "result_log/reader/stored_runs.h"
 #include "wire/identity.h"
 
 namespace metacomm {

@@ -8,7 +8,7 @@
 
 #include "launcher/config/job_outcome.h"
 #include "liveness/running_clock.h"
-#include "result_log/storage/holder_set.h"
+#include "result_log/state/holder_set.h"
 #include "wire/process_record.h"
 
 namespace metacomm {

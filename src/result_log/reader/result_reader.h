@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "base/file_system.h"
-#include "result_log/storage/log_state.h"
+#include "result_log/state/log_state.h"
 
 namespace metacomm {
 

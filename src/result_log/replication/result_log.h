@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "base/event_loop.h"
-#include "result_log/storage/log_state.h"
+#include "result_log/state/log_state.h"
 
 namespace metacomm {
 

@@ -1,8 +1,8 @@
 // The files beside a log's segments (docs/internals/log-format.md).
 #pragma once
 
-#include "result_log/storage/log_index.h"
-#include "result_log/storage/log_state.h"
+#include "result_log/state/log_index.h"
+#include "result_log/state/log_state.h"
 #include "result_log/storage/segmented_storage.h"
 
 namespace metacomm {

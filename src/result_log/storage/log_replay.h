@@ -1,8 +1,8 @@
 // The effect of each record on LogState. The master, the replicas and readers all use these functions.
 #pragma once
 
-#include "result_log/storage/log_index.h"
-#include "result_log/storage/log_state.h"
+#include "result_log/state/log_index.h"
+#include "result_log/state/log_state.h"
 #include "result_log/storage/record.h"
 
 namespace metacomm {

@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "base/clock.h"
-#include "result_log/storage/input_ledger.h"
+#include "result_log/state/input_ledger.h"
 
 namespace metacomm {
 

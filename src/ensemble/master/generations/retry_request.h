@@ -1,7 +1,7 @@
 // The requests of `metacomm retry`, which wait in control.json until a master applies them.
 #pragma once
 
-#include "result_log/storage/log_state.h"
+#include "result_log/state/log_state.h"
 #include "status/json_fields.h"
 
 namespace metacomm {

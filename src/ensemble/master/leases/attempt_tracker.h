@@ -1,7 +1,7 @@
 #pragma once
 
 #include "ensemble/master/leases/site_record.h"
-#include "result_log/storage/log_state.h"
+#include "result_log/state/log_state.h"
 
 namespace metacomm {
 

@@ -1,4 +1,4 @@
-#include "result_log/replication/stored_runs.h"
+#include "result_log/reader/stored_runs.h"
 
 #include <fmt/format.h>
 

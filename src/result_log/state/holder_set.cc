@@ -1,4 +1,4 @@
-#include "result_log/storage/holder_set.h"
+#include "result_log/state/holder_set.h"
 
 #include <algorithm>
 #include <vector>

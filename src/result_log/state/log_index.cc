@@ -1,4 +1,4 @@
-#include "result_log/storage/log_index.h"
+#include "result_log/state/log_index.h"
 
 #include <algorithm>
 #include <utility>

@@ -6,9 +6,9 @@
 #include <string>
 #include <vector>
 
-#include "result_log/storage/generation_history.h"
-#include "result_log/storage/holder_set.h"
-#include "result_log/storage/input_ledger.h"
+#include "result_log/state/generation_history.h"
+#include "result_log/state/holder_set.h"
+#include "result_log/state/input_ledger.h"
 #include "wire/result_batch.h"
 
 namespace metacomm {

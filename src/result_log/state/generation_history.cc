@@ -1,4 +1,4 @@
-#include "result_log/storage/generation_history.h"
+#include "result_log/state/generation_history.h"
 
 #include <algorithm>
 

@@ -2,7 +2,7 @@
 // record are equal up to where the first of them leaves that epoch.
 #pragma once
 
-#include "result_log/storage/log_state.h"
+#include "result_log/state/log_state.h"
 
 namespace metacomm {
 

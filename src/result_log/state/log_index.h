@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "result_log/storage/generation_history.h"
+#include "result_log/state/generation_history.h"
 
 namespace metacomm {
 

@@ -1,4 +1,4 @@
-#include "result_log/storage/input_ledger.h"
+#include "result_log/state/input_ledger.h"
 
 #include <gtest/gtest.h>
 
