@@ -17,7 +17,7 @@ TOOLCHAINS = {
     "aarch64": ("aarch64-linux-gnu-g++", ["qemu-aarch64"]),
     "ppc32": ("powerpc-linux-gnu-g++", ["qemu-ppc"]),
 }
-MODULES = "array/* deflate/* transform/* stream/array_history stream/content_model stream/patch_model".split()
+MODULES = "array/* bytes/* content/* deflate/* transform/*".split()
 VALUE_COUNT = 600
 SPECIAL_VALUES = [math.nan, math.inf, -math.inf, -0.0, 1e-42, 1e-310, 3e38]
 
@@ -96,6 +96,10 @@ def shuffle_floats(flows):
 FILE_FORMATS = {
     "text": format_table,
     "records": lambda flows: struct.pack(f">5s{len(flows)}f3s", b"start", *flows, b"end"),
+    "classes": lambda flows: bytes(min(int(flow), 4) for flow in flows) * 4,
+    "log": lambda flows: "".join(
+        f"day {day}: peak{flow:.0f}\n" for day, flow in enumerate(flows) if flow > 2
+    ).encode(),
     "gzip": lambda flows: gzip.compress(format_table(flows), mtime=0),
     "gzip-1": lambda flows: gzip.compress(format_table(flows), 1, mtime=0),
     "shuffled": lambda flows: b"header" + zlib.compress(shuffle_floats(flows), 4) + b"trailer",

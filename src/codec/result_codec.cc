@@ -13,7 +13,7 @@
 namespace metacomm {
 namespace {
 
-constexpr uint8_t kStreamFormatVersion = 2;
+constexpr uint8_t kStreamFormatVersion = 3;
 // A worker closes a batch only after it has reached kMaxBatchPayloadSize.
 constexpr size_t kMaxCodedPayloadSize = 2 * kMaxBatchPayloadSize;
 constexpr size_t kChecksumSize = 8;

@@ -15,9 +15,8 @@ enum class CompressionLevel : uint8_t {
   kZstd,            // zstd over the stream.
   kDelta,           // Byte planes of each field, differenced, then zstd.
   kFastPrediction,  // Arrays are predicted from a few similar earlier results.
-  kPrediction,      // The same with many.
-  kSlowPrediction,  // With twice as many: up to 7% fewer bytes for up to four times the CPU. Text gets zstd
-                    // -19.
+  kPrediction,      // The same with many. Other bytes get context mixing instead of zstd.
+  kSlowPrediction,  // With twice as many: up to 7% fewer bytes for up to four times the CPU.
 };
 
 // The memory for earlier results and model state, at each end of one stream. Other state adds up to 12 MiB.

@@ -200,7 +200,9 @@ TEST(ResultCodecTest, SourceTableIsBounded) {
                                                       .payload = Bytes(16)}));
     }
   }
-  EXPECT_LE(frame_size, 16U + 14);
+  // The payload, the checksum and a header, whose source index would take a third byte in a table of all
+  // ranks.
+  EXPECT_LE(frame_size, 16U + 8 + 5);
 }
 
 TEST(ResultCodecTest, SmallBatchCarriesItsWholeChecksum) {

@@ -5,7 +5,7 @@
 #include <iostream>
 #include <iterator>
 
-#include "codec/stream/content_model.h"
+#include "codec/content/content_model.h"
 
 namespace metacomm {
 namespace {
@@ -19,14 +19,14 @@ Bytes TranscodeFiles(bool is_encoder, ByteReader reader) {
     output.WriteFixed(static_cast<uint32_t>(file.size()));
     if (is_encoder) {
       std::ranges::copy(reader.ReadRaw(file.size()), file.begin());
-      BatchContext<RangeEncoder> context;
+      BatchContext<RangeEncoder> context{.mixes_contexts = true};
       model.Code(context, history, file);
       ByteWriter frame;
       context.coder.Finish(frame);
       output.WriteBlob(frame.bytes());
       output.WriteBlob(context.zstd_input.bytes());
     } else {
-      BatchContext<RangeDecoder> context{.coder = RangeDecoder(reader.ReadBlob())};
+      BatchContext<RangeDecoder> context{.coder = RangeDecoder(reader.ReadBlob()), .mixes_contexts = true};
       context.zstd_output = ByteReader(reader.ReadBlob());
       model.Code(context, history, file);
       output.WriteRaw(file);

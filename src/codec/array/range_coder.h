@@ -81,10 +81,14 @@ class RangeEncoder {
  public:
   static constexpr bool kIsEncoder = true;
 
-  bool CodeBit(BitModel& model, bool bit) {
-    const uint64_t bound = (range_ >> kProbabilityBits) * model.probability();
+  // `probability` is that of 1, in [1, 2^kProbabilityBits).
+  bool CodeBitWithProbability(uint32_t probability, bool bit) {
+    const uint64_t bound = (range_ >> kProbabilityBits) * probability;
     NarrowRange(bit ? 0 : bound, bit ? bound : range_ - bound);
-    model.Update(bit);
+    return bit;
+  }
+  bool CodeBit(BitModel& model, bool bit) {
+    model.Update(CodeBitWithProbability(model.probability(), bit));
     return bit;
   }
   int CodeSymbol(SymbolModel& model, int symbol) {
@@ -98,6 +102,11 @@ class RangeEncoder {
     if (width <= 32) return CodeShortRaw(value, width);
     const uint64_t low_bits = CodeShortRaw(value, 32);
     return low_bits | CodeShortRaw(value >> 32, width - 32) << 32;
+  }
+
+  // The size of the output so far.
+  size_t GetBitCount() const {
+    return 32 * (words_.size() + raw_word_count_) + raw_bit_count_ + std::countl_zero(range_);
   }
 
   void Finish(ByteWriter& writer) {
@@ -160,10 +169,14 @@ class RangeDecoder {
     code_ |= ReadWord();
   }
 
-  bool CodeBit(BitModel& model, bool) {
-    const uint64_t bound = (range_ >> kProbabilityBits) * model.probability();
+  bool CodeBitWithProbability(uint32_t probability, bool) {
+    const uint64_t bound = (range_ >> kProbabilityBits) * probability;
     const bool bit = code_ < bound;
     NarrowRange(bit ? 0 : bound, bit ? bound : range_ - bound);
+    return bit;
+  }
+  bool CodeBit(BitModel& model, bool) {
+    const bool bit = CodeBitWithProbability(model.probability(), false);
     model.Update(bit);
     return bit;
   }

@@ -10,13 +10,15 @@ constexpr float kNoScale = 1000;
 
 float LimitExcess(float excess) { return ClampNumber(excess, -24.0F, 24.0F); }
 
-// Finds the latest earlier index that has the same number.
+// Finds the latest earlier index that has the same magnitude. A flow between two cells is often stored for
+// both.
 class RepetitionTable {
  public:
   std::optional<size_t> ExchangeIndex(const double* numbers, size_t index) {
-    uint16_t& entry = entries_[std::bit_cast<uint64_t>(numbers[index]) * 0x9e3779b97f4a7c15 >> 53];
+    uint16_t& entry = entries_[std::bit_cast<uint64_t>(std::abs(numbers[index])) * 0x9e3779b97f4a7c15 >> 53];
     const size_t earlier = std::exchange(entry, static_cast<uint16_t>(index));
-    return numbers[earlier] == numbers[index] && earlier < index ? std::optional(earlier) : std::nullopt;
+    return std::abs(numbers[earlier]) == std::abs(numbers[index]) && earlier < index ? std::optional(earlier)
+                                                                                     : std::nullopt;
   }
 
  private:
@@ -101,7 +103,7 @@ class ValueCoder::MatchCoder {
     } else if (const auto earlier =
                    reference != 0 ? repetitions_.ExchangeIndex(references_, index) : std::nullopt) {
       kind_ = kRepetition;
-      candidate = codes_[*earlier];
+      candidate = references_[*earlier] == reference ? codes_[*earlier] : ~codes_[*earlier];
     }
     const bool is_zero_above = index >= row_length_ && codes_[index - row_length_] == fill_code;
     const bool is_match = coder.CodeBit(models_[kind_][base > 0][is_zero_above][recent_matches_ & 3],

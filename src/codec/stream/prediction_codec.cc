@@ -8,14 +8,18 @@ namespace {
 // Accounted sizes, which are equal on every architecture.
 constexpr size_t kScalarModelSize = 576;
 constexpr size_t kColumnModelsSize = 704;
-// Shorter strings go to zstd.
-constexpr size_t kMinContentSize = 128;
+// Shorter strings bypass the models.
+constexpr size_t kMinContentSize = 8;
 // Further strings of one result are joined into one content.
 constexpr size_t kMaxContentCount = 64;
 // Bounds the remainders and descriptions of a batch's contents.
 constexpr size_t kMaxBypassSize = 6 * (kMaxInflatedSize + 2 * kMaxBatchPayloadSize);
 // A longer column of text or of wide floats is not coded as scalars.
 constexpr uint64_t kMaxScalarByteCount = 8;
+
+ArrayFormat GetArrayFormat(const Column& column) {
+  return {column.format, column.row_length, column.precision};
+}
 
 bool HasArrayModel(ScalarFormat format) { return format.size >= 2 && format.size <= 8; }
 
@@ -111,7 +115,7 @@ void PredictionCodec::CodeResult(BatchContext<Coder>& context, const ColumnLayou
     const Column& column = layout.columns()[index];
     const bool has_array_model = HasArrayModel(column.format);
     if (has_array_model && columns[index].size() >= ArrayModel::kMinValueCount * column.format.size) {
-      history_.CodeSegments(context, models[index].segments, column, 0, columns[index]);
+      history_.CodeSegments(context, models[index].segments, GetArrayFormat(column), 0, columns[index]);
     } else if (has_array_model || (column.value_count != 0 && column.value_count <= kMaxScalarByteCount)) {
       CodeScalars(context, models[index], column.format, columns[index]);
     } else if (column.format.is_byte()) {
@@ -140,8 +144,8 @@ void PredictionCodec::CodeFragment(BatchContext<Coder>& context, const ColumnLay
   const size_t phase = context.coder.CodeRaw(Coder::kIsEncoder ? DetectPhase(payload, column.format) : 0,
                                              std::countr_zero(size));
   context.CodeBytes(payload.first(phase));
-  history_.CodeSegments(context, models.segments, column, offset / size / ArrayModel::kMaxValueCount,
-                        payload.subspan(phase));
+  history_.CodeSegments(context, models.segments, GetArrayFormat(column),
+                        offset / size / ArrayModel::kMaxValueCount, payload.subspan(phase));
 }
 
 void PredictionCodec::EnforceHistorySize() {
@@ -152,7 +156,7 @@ void PredictionCodec::EnforceHistorySize() {
 
 void PredictionCodec::Encode(const ColumnLayout& layout, const ResultBatch& batch, PlanningEffort effort,
                              ByteWriter& writer) {
-  BatchContext<RangeEncoder> context{.effort = effort};
+  BatchContext<RangeEncoder> context{.effort = effort, .mixes_contexts = effort != PlanningEffort::kLow};
   if (batch.fragment) {
     Bytes payload(batch.payload.view().begin(), batch.payload.view().end());
     CodeFragment(context, layout, batch, payload);
@@ -168,13 +172,12 @@ void PredictionCodec::Encode(const ColumnLayout& layout, const ResultBatch& batc
   }
   EnforceHistorySize();
   const Bytes& bytes = context.zstd_input.bytes();
-  const bool is_slow = effort == PlanningEffort::kHigh && bytes.size() >= ZstdStream::kMinUsefulSize;
-  writer.WriteVarint(2 * bytes.size() + is_slow);
+  writer.WriteVarint(2 * bytes.size() + context.mixes_contexts);
   if (bytes.size() < ZstdStream::kMinUsefulSize) {
     writer.WriteRaw(bytes);
   } else {
     Bytes compressed;
-    zstd_[is_slow].Compress(bytes, compressed);
+    zstd_.Compress(bytes, compressed);
     writer.WriteBlob(compressed);
   }
   context.coder.Finish(writer);
@@ -187,9 +190,10 @@ Bytes PredictionCodec::Decode(const ColumnLayout& layout, const ResultBatch& bat
   if (bytes.size() < ZstdStream::kMinUsefulSize) {
     std::ranges::copy(reader.ReadRaw(bytes.size()), bytes.begin());
   } else {
-    zstd_[size_code % 2].Decompress(reader.ReadBlob(), bytes);
+    zstd_.Decompress(reader.ReadBlob(), bytes);
   }
   BatchContext<RangeDecoder> context{.coder = RangeDecoder(reader.remaining()),
+                                     .mixes_contexts = size_code % 2 != 0,
                                      .zstd_output = ByteReader(bytes)};
   Bytes payload;
   if (batch.fragment) {

@@ -4,7 +4,8 @@
 
 #include <map>
 
-#include "codec/stream/content_model.h"
+#include "codec/content/content_model.h"
+#include "codec/stream/column_layout.h"
 #include "codec/stream/zstd_stream.h"
 #include "wire/result_batch.h"
 
@@ -68,8 +69,7 @@ class PredictionCodec {
 
   ArrayHistory history_;
   std::map<uint64_t, std::vector<ColumnModels>> models_;  // By type id.
-  // A stream cannot change its level. The second comes near xz, at a few MB/s.
-  std::array<ZstdStream, 2> zstd_{ZstdStream(9), ZstdStream(16)};
+  ZstdStream zstd_{9};
 };
 
 }  // namespace metacomm

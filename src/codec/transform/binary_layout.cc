@@ -5,7 +5,6 @@
 #include "codec/transform/binary_layout.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "base/byte_stream.h"
 #include "codec/array/array_model.h"
@@ -50,11 +49,6 @@ size_t FindRowLength(ByteView content, ValueRun run) {
   std::vector<double> numbers(count);
   std::ranges::transform(codes, numbers.begin(), [&](uint64_t code) { return mapping.ToNumber(code); });
   return DetectRowLength(numbers);
-}
-
-size_t CountChanges(ByteView left, ByteView right) {
-  return std::inner_product(left.begin(), left.end(), right.begin(), size_t{0}, std::plus(),
-                            std::not_equal_to());
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <numeric>
 #include <vector>
 
 #include "codec/array/numerics.h"
@@ -34,6 +35,11 @@ METACOMM_VECTORIZED std::vector<uint16_t> CountVotes(ByteView content, ByteView 
 }
 
 }  // namespace
+
+size_t CountChanges(ByteView left, ByteView right) {
+  return std::inner_product(left.begin(), left.end(), right.begin(), size_t{0}, std::plus(),
+                            std::not_equal_to());
+}
 
 ptrdiff_t FindShift(ByteView content, ByteView reference) {
   const size_t max_shift =

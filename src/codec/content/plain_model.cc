@@ -1,6 +1,5 @@
-#include "codec/stream/content_model.h"
+#include "codec/content/plain_model.h"
 
-#include "codec/deflate/container.h"
 #include "codec/transform/numeric_text.h"
 #include "codec/transform/text_regions.h"
 
@@ -11,10 +10,6 @@ namespace {
 // delimiter become 8 bytes of an array, or 7 of the remainder.
 constexpr size_t kMaxExpansion = 5;
 constexpr size_t kMaxArrayListSize = 32 * SplitContent::kMaxArrayCount;
-
-[[noreturn]] void ThrowSizeMismatch() {
-  throw Error(ErrorCode::kProtocol, "malformed frame: the parts of a file do not fit its size");
-}
 
 uint8_t EncodeFormat(ScalarFormat format) {
   return 4 * (std::countr_zero(format.size) - 1) + 2 * format.is_float() +
@@ -55,9 +50,13 @@ void ReadArrayList(ByteView list, size_t max_size, SplitContent& split) {
 
 }  // namespace
 
+void ThrowSizeMismatch() {
+  throw Error(ErrorCode::kProtocol, "malformed frame: the parts of a file do not fit its size");
+}
+
 template <typename Coder>
-void ContentModel::SplitModel::Code(BatchContext<Coder>& context, ArrayHistory& history, size_t max_size,
-                                    SplitContent& split) {
+void PlainModel::SplitModel::Code(BatchContext<Coder>& context, ArrayHistory& history, size_t max_size,
+                                  SplitContent& split) {
   max_size = kMaxExpansion * (max_size + 4);
   descriptions_.Code(context, history, max_size, split.description);
   remainders_.Code(context, history, max_size, split.remainder);
@@ -78,8 +77,8 @@ void ContentModel::SplitModel::Code(BatchContext<Coder>& context, ArrayHistory& 
 }
 
 template <typename Coder>
-void ContentModel::PlainModel::Code(BatchContext<Coder>& context, ArrayHistory& history, size_t max_size,
-                                    Bytes& content, std::span<const size_t> boundaries) {
+void PlainModel::CodeParts(BatchContext<Coder>& context, ArrayHistory& history, size_t max_size,
+                           Bytes& content, std::span<const size_t> boundaries) {
   TextRegions regions;
   if constexpr (Coder::kIsEncoder) regions = SplitTextRegions(content);
   regions_.Code(context, history, max_size, regions.description);
@@ -97,34 +96,25 @@ void ContentModel::PlainModel::Code(BatchContext<Coder>& context, ArrayHistory& 
 }
 
 template <typename Coder>
-void ContentModel::Code(BatchContext<Coder>& context, ArrayHistory& history, std::span<uint8_t> content) {
-  static_assert(sizeof(ContentModel) <= kStateSize);
-  Container container;
-  if constexpr (Coder::kIsEncoder) container = SplitContainer(content, context.inflation_budget);
-  descriptions_.Code(context, history, 2 * content.size(), container.description);
-  remainder_.Code(context, history, content.size(), container.remainder);
-  std::vector<size_t> boundaries{0};
-  for (const DeflateStream& stream : container.streams)
-    boundaries.push_back(boundaries.back() + stream.content.size());
-  if (!container.description.empty())
-    inflated_.Code(context, history, kMaxInflatedSize, container.inflated, boundaries);
-  if constexpr (Coder::kIsEncoder) {
-    for (DeflateStream& stream : container.streams) deflate_.Encode(context.coder, stream);
+void PlainModel::Code(BatchContext<Coder>& context, ArrayHistory& history, size_t max_size, Bytes& content,
+                      std::span<const size_t> boundaries) {
+  const bool is_split = context.coder.CodeBit(split_flags_, choice_.is_split());
+  size_t start_bit_count = 0;
+  if constexpr (Coder::kIsEncoder) start_bit_count = context.coder.GetBitCount();
+  if (is_split) {
+    CodeParts(context, history, max_size, content, boundaries);
   } else {
-    if (container.inflated.size() > context.inflation_budget) ThrowSizeMismatch();
-    context.inflation_budget -= container.inflated.size();
-    RestoreStreamContents(container);
-    for (DeflateStream& stream : container.streams) {
-      deflate_.Decode(context.coder, context.inflation_budget / kDeflateBlockCost, stream);
-      context.inflation_budget -= kDeflateBlockCost * stream.blocks.size();
-    }
-    const Bytes joined = JoinContainer(container);
-    if (joined.size() != content.size()) ThrowSizeMismatch();
-    std::ranges::copy(joined, content.begin());
+    contents_.Code(context, history, max_size, content);
+  }
+  if constexpr (Coder::kIsEncoder) {
+    if (context.mixes_contexts && !content.empty() && history.HasByteModel(content.size()))
+      choice_.AddContent(content, context.coder.GetBitCount() - start_bit_count);
   }
 }
 
-template void ContentModel::Code(BatchContext<RangeEncoder>&, ArrayHistory&, std::span<uint8_t>);
-template void ContentModel::Code(BatchContext<RangeDecoder>&, ArrayHistory&, std::span<uint8_t>);
+template void PlainModel::Code(BatchContext<RangeEncoder>&, ArrayHistory&, size_t, Bytes&,
+                               std::span<const size_t>);
+template void PlainModel::Code(BatchContext<RangeDecoder>&, ArrayHistory&, size_t, Bytes&,
+                               std::span<const size_t>);
 
 }  // namespace metacomm

@@ -15,6 +15,7 @@ struct BatchContext {
   uint64_t result_size = 0;  // Decides whether the lag filters of a result fit in the history.
   uint64_t unit_id = 0;
   PlanningEffort effort = PlanningEffort::kHigh;
+  bool mixes_contexts = false;  // Whether byte strings go to the byte model, and not to zstd.
   size_t inflation_budget = kMaxInflatedSize;
   // The bytes that bypass the models.
   ByteWriter zstd_input;

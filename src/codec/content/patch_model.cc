@@ -1,4 +1,6 @@
-#include "codec/stream/patch_model.h"
+#include "codec/content/patch_model.h"
+
+#include "codec/transform/content_alignment.h"
 
 namespace metacomm {
 namespace {
@@ -36,21 +38,18 @@ std::vector<Edit> FindEdits(ByteView previous, ByteView current) {
   return edits;
 }
 
+// A few edits of a long string are much faster than the byte model, and leave its window to other strings.
+bool IsAlmostEqual(ByteView previous, ByteView current) {
+  constexpr size_t kMinSize = 64 << 10, kBytesPerChange = 512;
+  return current.size() >= kMinSize && previous.size() == current.size() &&
+         CountChanges(previous, current) < current.size() / kBytesPerChange;
+}
+
 }  // namespace
 
 template <typename Coder>
-void PatchModel::Code(BatchContext<Coder>& context, ArrayHistory& history, size_t max_size, Bytes& bytes) {
+void PatchModel::CodeEdits(BatchContext<Coder>& context, Bytes& bytes) {
   Coder& coder = context.coder;
-  if (previous_.size() <= max_size && coder.CodeBit(equal_flags_, Coder::kIsEncoder && bytes == previous_)) {
-    if constexpr (!Coder::kIsEncoder) bytes = previous_;
-    return;
-  }
-  const uint64_t size =
-      previous_.size() + size_changes_.CodeSigned(coder, std::ssize(bytes) - std::ssize(previous_));
-  if (size > max_size)
-    throw Error(ErrorCode::kProtocol,
-                "malformed frame: a template exceeds " + std::to_string(max_size) + " bytes");
-  bytes.resize(size);
   const std::vector<Edit> edits = Coder::kIsEncoder ? FindEdits(previous_, bytes) : std::vector<Edit>();
   std::span<uint8_t> rest = bytes;
   for (size_t index = 0; !rest.empty() && !coder.CodeBit(last_flags_, index == edits.size()); ++index) {
@@ -68,6 +67,28 @@ void PatchModel::Code(BatchContext<Coder>& context, ArrayHistory& history, size_
     rest = rest.subspan(edit.copy_size);
   }
   context.CodeBytes(rest);
+}
+
+template <typename Coder>
+void PatchModel::Code(BatchContext<Coder>& context, ArrayHistory& history, size_t max_size, Bytes& bytes) {
+  Coder& coder = context.coder;
+  if (previous_.size() <= max_size && coder.CodeBit(equal_flags_, Coder::kIsEncoder && bytes == previous_)) {
+    if constexpr (!Coder::kIsEncoder) bytes = previous_;
+    return;
+  }
+  const uint64_t size =
+      previous_.size() + size_changes_.CodeSigned(coder, std::ssize(bytes) - std::ssize(previous_));
+  if (size > max_size)
+    throw Error(ErrorCode::kProtocol,
+                "malformed frame: a template exceeds " + std::to_string(max_size) + " bytes");
+  bytes.resize(size);
+  if (context.mixes_contexts && history.HasByteModel(size) &&
+      coder.CodeBit(mixing_flags_, Coder::kIsEncoder && !IsAlmostEqual(previous_, bytes))) {
+    history.GetByteModel().Code(coder, series_, previous_, bytes);
+  } else {
+    CodeEdits(context, bytes);
+    series_.position.reset();
+  }
   history.ResizeState(previous_.size(), bytes.size());
   previous_ = Bytes(bytes);
 }

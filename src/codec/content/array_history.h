@@ -4,10 +4,16 @@
 #include <map>
 
 #include "codec/array/array_model.h"
-#include "codec/stream/batch_context.h"
-#include "codec/stream/column_layout.h"
+#include "codec/bytes/byte_model.h"
+#include "codec/content/batch_context.h"
 
 namespace metacomm {
+
+struct ArrayFormat {
+  ScalarFormat format;
+  uint64_t row_length = 0;  // The distance between rows in the declared shape, or 0.
+  double precision = 0;     // As declared, or 0.
+};
 
 // The models of one array, by segment.
 using SegmentModels = std::map<size_t, std::unique_ptr<ArrayModel>>;
@@ -22,8 +28,11 @@ class ArrayHistory {
 
   // `models` must live until EvictMembers returns false.
   template <typename Coder>
-  void CodeSegments(BatchContext<Coder>& context, SegmentModels& models, const Column& column,
+  void CodeSegments(BatchContext<Coder>& context, SegmentModels& models, const ArrayFormat& array,
                     size_t first_segment, std::span<uint8_t> bytes);
+  // Whether the history is large enough for the byte model to code a string of `size` bytes.
+  bool HasByteModel(size_t size) const;
+  ByteModel& GetByteModel();
   // Accounts for other state.
   void ResizeState(size_t old_size, size_t new_size) { state_size_ += new_size - old_size; }
   // Removes the oldest members while the state is too large. Returns false if it still is, with none left.
@@ -34,6 +43,7 @@ class ArrayHistory {
 
   size_t max_size_;
   size_t state_size_ = 0, filter_size_ = 0;
+  std::unique_ptr<ByteModel> byte_model_;
   std::deque<ArrayModel*> member_owners_;  // One entry per member, oldest first.
 };
 

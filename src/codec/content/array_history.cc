@@ -1,17 +1,23 @@
-#include "codec/stream/array_history.h"
+#include "codec/content/array_history.h"
 
 namespace metacomm {
 namespace {
 
 // Bounds the encoder's search when results are small.
 constexpr size_t kMaxMemberCount = 8192;
+constexpr size_t kMinWindowSize = size_t{64} << 10, kMaxWindowSize = size_t{2} << 20;
+
+// The byte model then takes up to a third of the history.
+size_t GetWindowSize(size_t history_size) {
+  return std::min(std::bit_floor(history_size / 16), kMaxWindowSize);
+}
 
 }  // namespace
 
 template <typename Coder>
-void ArrayHistory::CodeSegments(BatchContext<Coder>& context, SegmentModels& models, const Column& column,
+void ArrayHistory::CodeSegments(BatchContext<Coder>& context, SegmentModels& models, const ArrayFormat& array,
                                 size_t first_segment, std::span<uint8_t> bytes) {
-  const size_t value_size = column.format.size;
+  const size_t value_size = array.format.size;
   // The lag filters may take half of the history.
   const bool has_filter = context.result_size / value_size * LagFilter::kIndexStateSize <= max_size_ / 2;
   for (size_t segment = first_segment; !bytes.empty(); ++segment) {
@@ -21,7 +27,7 @@ void ArrayHistory::CodeSegments(BatchContext<Coder>& context, SegmentModels& mod
     const size_t old_size = model ? model->GetStateSize() : 0;
     if (!model) {
       model = ArrayModel::Create(
-          column.format, std::min<uint64_t>(column.row_length, ArrayModel::kMaxValueCount), column.precision);
+          array.format, std::min<uint64_t>(array.row_length, ArrayModel::kMaxValueCount), array.precision);
     }
     const size_t old_member_count = model->GetMemberCount();
     filter_size_ -= model->GetFilterSize();
@@ -42,10 +48,22 @@ void ArrayHistory::CodeSegments(BatchContext<Coder>& context, SegmentModels& mod
   }
 }
 
-template void ArrayHistory::CodeSegments(BatchContext<RangeEncoder>&, SegmentModels&, const Column&, size_t,
-                                         std::span<uint8_t>);
-template void ArrayHistory::CodeSegments(BatchContext<RangeDecoder>&, SegmentModels&, const Column&, size_t,
-                                         std::span<uint8_t>);
+template void ArrayHistory::CodeSegments(BatchContext<RangeEncoder>&, SegmentModels&, const ArrayFormat&,
+                                         size_t, std::span<uint8_t>);
+template void ArrayHistory::CodeSegments(BatchContext<RangeDecoder>&, SegmentModels&, const ArrayFormat&,
+                                         size_t, std::span<uint8_t>);
+
+bool ArrayHistory::HasByteModel(size_t size) const {
+  return GetWindowSize(max_size_) >= std::max(kMinWindowSize, 2 * size);
+}
+
+ByteModel& ArrayHistory::GetByteModel() {
+  if (!byte_model_) {
+    byte_model_ = std::make_unique<ByteModel>(GetWindowSize(max_size_));
+    ResizeState(0, ByteModel::GetStateSize(GetWindowSize(max_size_)));
+  }
+  return *byte_model_;
+}
 
 void ArrayHistory::EvictOldestMember() {
   ArrayModel& model = *member_owners_.front();

@@ -1,7 +1,7 @@
 // Codes a series of byte strings, each of which probably equals the one before in most places.
 #pragma once
 
-#include "codec/stream/array_history.h"
+#include "codec/content/array_history.h"
 
 namespace metacomm {
 
@@ -13,8 +13,12 @@ class PatchModel {
   void Code(BatchContext<Coder>& context, ArrayHistory& history, size_t max_size, Bytes& bytes);
 
  private:
+  template <typename Coder>
+  void CodeEdits(BatchContext<Coder>& context, Bytes& bytes);
+
   Bytes previous_;
-  BitModel equal_flags_, last_flags_, alignment_flags_;
+  ByteModel::Series series_;
+  BitModel equal_flags_, mixing_flags_, last_flags_, alignment_flags_;
   IntegerModel size_changes_, copy_sizes_, literal_sizes_;
 };
 
