@@ -46,6 +46,28 @@ def test_input_files_cross_the_link_compressed(workspace, option):
     assert read_link_size(job, "home") < 2 * len(lzma.compress(b"".join(contents), preset=1))
 
 
+def test_inputs_and_results_that_decode_to_other_bytes_are_sent_again(workspace, compile_program):
+    library = compile_program("programs/number_print_faults.c", "-shared", "-fPIC", compiler="cc")
+    contents = [format_rainfall(unit_id, 5000) for unit_id in range(MEMBER_COUNT)]
+    for unit_id, content in enumerate(contents):
+        workspace.write_file(f"rain/{unit_id}", content)
+    job = start_table(
+        workspace,
+        format_numbered_table(len(contents)),
+        *("sh", "-c", "cat rain/$METACOMM_UNIT_ID"),
+        options=["--input", "rain/{unit_id}"],
+        configuration=write_link_configuration(workspace, 2, "40Mbit/s"),
+        environment={"LD_PRELOAD": str(library)},
+    )
+    job.wait_for_exit()
+    assert list_column(job, "stdout") == [content.decode() for content in contents]
+    for site in "home", "far":
+        assert (
+            "sent again without compression (failure 1)"
+            in (job.output_directory / f"logs/{site}.log").read_text()
+        )
+
+
 def test_large_mpi_message_crosses_the_link_compressed(workspace, compile_program):
     count = 2_000_000
     configuration = write_link_configuration(workspace, 1, "8Mbit/s")

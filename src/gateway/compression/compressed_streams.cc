@@ -79,8 +79,7 @@ bool CompressedStreams::CanSendBulk(GatewayId gateway) const {
 }
 
 void CompressedStreams::Send(GatewayId gateway, TrafficClass traffic_class, const Message& message) {
-  if (gateway.site == context_.site || !context_.job.compression || traffic_class != TrafficClass::kBulk ||
-      peers_[gateway].has_peer_failed) {
+  if (gateway.site == context_.site || !context_.job.compression || traffic_class != TrafficClass::kBulk) {
     EncodedMessage encoded = EncodeMessage(message);
     return router_.SendMessage(gateway, Service::kEnsemble, traffic_class, encoded.header,
                                std::move(encoded.tail));
@@ -113,14 +112,7 @@ void CompressedStreams::HandleRecord(GatewayId gateway, const SharedBytes& recor
 
 void CompressedStreams::HandleFeedback(GatewayId gateway, const StreamFeedback& feedback) {
   PeerStreams& peer = peers_[gateway];
-  if (!peer.encoder) return;
-  peer.encoder->HandleFeedback(feedback);
-  if (!feedback.has_failed) return;
-  for (const EncodedMessage& message : peer.encoder->unconfirmed_messages())
-    router_.SendMessage(gateway, Service::kEnsemble, TrafficClass::kBulk, message.header, message.tail);
-  peer.encoder.reset();
-  peer.has_peer_failed = true;
-  callbacks_.on_progress();
+  if (peer.encoder) peer.encoder->HandleFeedback(feedback);
 }
 
 // A credit request follows the batches through the decoder, so that a slow decoder holds back the sender.

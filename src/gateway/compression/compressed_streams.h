@@ -36,7 +36,6 @@ class CompressedStreams {
   struct PeerStreams {
     std::optional<StreamEncoder> encoder;
     std::optional<StreamDecoder> decoder;
-    bool has_peer_failed = false;
   };
 
   StreamEncoder::Options GetEncoderOptions(SiteIndex destination) const;

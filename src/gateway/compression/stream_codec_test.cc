@@ -45,7 +45,7 @@ class StreamCodecTest : public testing::Test {
 
   void RunUntilDelivered() {
     std::unique_lock lock(loop_.mutex());
-    while (delivered_.size() < sent_.size() && !feedback_.has_failed) {
+    while (delivered_.size() < sent_.size()) {
       loop_.RunOnce(lock, 10ms);
       encoder_.EncodeWaitingMessages();
     }
@@ -62,8 +62,8 @@ class StreamCodecTest : public testing::Test {
 
   void HandleFeedback(StreamFeedback feedback) {
     feedback.max_lane_count = kMaxLaneCount;
-    feedback_ = feedback;
-    encoder_.HandleFeedback(feedback);
+    failure_count_ += feedback.has_failed;
+    loop_.Post([this, feedback] { encoder_.HandleFeedback(feedback); });
   }
 
   const TypePtr type_ = Type::MakeArray(Type::MakeScalar(CType::kFloat, ParseAbi("ppc32")), {5000});
@@ -72,7 +72,7 @@ class StreamCodecTest : public testing::Test {
   uint64_t batch_count_ = 0;
   size_t link_size_ = 0, record_count_ = 0, damaged_record_index_ = SIZE_MAX;
   std::set<size_t> used_lanes_;
-  StreamFeedback feedback_;
+  size_t failure_count_ = 0;
   EventLoop loop_;
   StreamEncoder encoder_{
       loop_, {}, {std::bind_front(&StreamCodecTest::HandleRecord, this), [] { return true; }}};
@@ -93,6 +93,7 @@ TEST_F(StreamCodecTest, CompressesEachKindOfInputAndKeepsTheOrder) {
     RunUntilDelivered();
     EXPECT_LT(link_size_ - previous_size, size / 4 + 100);
   }
+  EXPECT_EQ(failure_count_, 0);
   EXPECT_TRUE(delivered_ == sent_);
 }
 
@@ -101,17 +102,21 @@ TEST_F(StreamCodecTest, SmallMessageIsNotDelayed) {
   EXPECT_EQ(delivered_, sent_);
 }
 
-TEST_F(StreamCodecTest, UnconfirmedMessagesCompleteAStreamThatHasFailed) {
-  Send(TypeDefinition{SerializeType(*type_)});
-  SendResults(3);
-  damaged_record_index_ = 9;
-  Send(MakeLease(12, 300));
-  SendResults(3);
-  RunUntilDelivered();
-  ASSERT_TRUE(feedback_.has_failed);
-  EXPECT_EQ(delivered_.size(), 4);
-  for (EncodedMessage message : encoder_.unconfirmed_messages())
-    delivered_.emplace_back(AsText(std::move(message).Join()));
+TEST_F(StreamCodecTest, FailedStreamIsCompletedAndCompressedAgain) {
+  for (const size_t damaged_index : {9, 2}) {
+    damaged_record_index_ = record_count_ + damaged_index;
+    Send(CommitCheck{});
+    SendResults(3);
+    Send(MakeLease(12, 300));
+    Send(TypeDefinition{SerializeType(*type_)});
+    SendResults(3);
+    RunUntilDelivered();
+    const size_t previous_size = link_size_;
+    SendResults(20);
+    RunUntilDelivered();
+    EXPECT_LT(link_size_ - previous_size, 20 * type_->size() * 3 / 4);
+  }
+  EXPECT_EQ(failure_count_, 2);
   EXPECT_TRUE(delivered_ == sent_);
 }
 
@@ -127,7 +132,7 @@ TEST_F(StreamCodecTest, LanesComeAndGoWithoutChangingTheOrder) {
       RunUntilDelivered();
     }
   }
-  EXPECT_FALSE(feedback_.has_failed);
+  EXPECT_EQ(failure_count_, 0);
   EXPECT_TRUE(delivered_ == sent_);
 }
 

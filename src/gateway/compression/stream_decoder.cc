@@ -1,5 +1,7 @@
 #include "gateway/compression/stream_decoder.h"
 
+#include <bit>
+
 #include "base/large_buffer.h"
 #include "wire/frame.h"
 
@@ -13,7 +15,12 @@ constexpr Duration kFeedbackDelay = 500ms;
 }  // namespace
 
 void StreamDecoder::HandleRecord(const SharedBytes& record) {
-  if (feedback_.has_failed) return;
+  if (is_awaiting_restart_) {
+    if (record.size() != 1 || record.data()[0] != static_cast<size_t>(RecordKind::kRestart) * kMaxLaneCount)
+      return;
+    is_awaiting_restart_ = false;
+    return tasks_.Append(0, [this] { feedback_.has_failed = false; });
+  }
   try {
     StartRecord(record);
   } catch (const Error& error) {
@@ -83,8 +90,11 @@ OrderedTasks::Completion StreamDecoder::GuardStep(std::function<void()> step) {
       step();
     } catch (const Error& error) {
       if (error.code() != ErrorCode::kProtocol) throw;
-      LogMessage(std::string("messages are sent again without compression: ") + error.what());
-      feedback_.has_failed = true;
+      if (std::has_single_bit(++failure_count_)) {
+        LogMessage("messages are sent again without compression (failure " + std::to_string(failure_count_) +
+                   "): " + error.what());
+      }
+      feedback_.has_failed = is_awaiting_restart_ = true;
       lanes_.clear();
       partial_message_ = {};
       SendFeedback();

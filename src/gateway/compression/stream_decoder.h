@@ -7,7 +7,7 @@
 namespace metacomm {
 
 // Turns the records of a StreamEncoder back into messages, on one thread per lane. After a record that does
-// not decode, it reports the failure once and ignores all further records.
+// not decode, it reports the failure once and ignores all records until the encoder restarts the stream.
 class StreamDecoder {
  public:
   struct Callbacks {
@@ -46,6 +46,8 @@ class StreamDecoder {
   SharedBytes partial_message_;
   std::span<uint8_t> missing_bytes_;  // The end of partial_message_.
   StreamFeedback feedback_;
+  bool is_awaiting_restart_ = false;
+  uint64_t failure_count_ = 0;
   size_t unconfirmed_size_ = 0;
   Timer feedback_timer_;
   OrderedTasks tasks_;

@@ -56,6 +56,24 @@ size_t StreamEncoder::SelectLane() const {
   return best_index;
 }
 
+Bytes StreamEncoder::Lane::EncodePart(const WaitingPart& waiting, const StreamTypes& types,
+                                      CompressionLevel level) {
+  const MessagePart& part = waiting.part;
+  try {
+    types.AddTo(results);
+    if (!has_failed)
+      return waiting.kind == RecordKind::kResults
+                 ? results.Encode(part.bytes, level)
+                 : files.Encode(part.bytes, level, part.series_id, part.offset);
+  } catch (const std::exception& error) {
+    LogMessage("a part of " + std::to_string(part.bytes.size()) +
+               " bytes cannot be compressed: " + error.what());
+    has_failed = true;
+  }
+  // The decoder refuses this frame, which restarts the stream.
+  return {0xff};
+}
+
 void StreamEncoder::Encode(WaitingPart waiting) {
   const size_t size = waiting.part.bytes.size();
   if (waiting.kind == RecordKind::kCodedPart && level_ == CompressionLevel::kNone)
@@ -75,12 +93,8 @@ void StreamEncoder::Encode(WaitingPart waiting) {
   }
   tasks_.Submit(lane_index, size,
                 [this, lane_index, lane = lanes_[lane_index], types = types_, waiting = std::move(waiting)] {
-                  const MessagePart& part = waiting.part;
                   const bool is_results = waiting.kind == RecordKind::kResults;
-                  types.AddTo(lane->results);
-                  SharedBytes frame =
-                      is_results ? lane->results.Encode(part.bytes, level_)
-                                 : lane->files.Encode(part.bytes, level_, part.series_id, part.offset);
+                  SharedBytes frame = lane->EncodePart(waiting, types, level_);
                   return [this, lane_index, is_results, waiting, frame = std::move(frame)] {
                     if (is_results) {
                       result_sizes_.first += waiting.part.bytes.size();
@@ -104,6 +118,12 @@ void StreamEncoder::HandleFeedback(const StreamFeedback& feedback) {
   }
   for (; confirmed_count_ < feedback.message_count; ++confirmed_count_) unconfirmed_messages_.pop_front();
   granted_lane_count_ = feedback.max_lane_count;
+  if (!feedback.has_failed) return;
+  lanes_.clear();
+  waiting_parts_ = {{RecordKind::kRestart}};
+  for (const EncodedMessage& message : unconfirmed_messages_)
+    waiting_parts_.push_back({RecordKind::kPlainMessage, message.header, {message.tail}});
+  EncodeWaitingMessages();
 }
 
 void StreamEncoder::AdjustEffort(size_t link_queue_size, double link_capacity, size_t max_lane_count,

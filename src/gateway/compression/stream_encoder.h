@@ -31,9 +31,9 @@ class StreamEncoder {
   bool CanEncode() const { return waiting_parts_.empty() && HasRoom(); }
   bool IsBusy() const { return !tasks_.empty() || !waiting_parts_.empty(); }
 
+  // After a failure it restarts the stream, and sends the unconfirmed messages again without the codec.
   // Throws kProtocol.
   void HandleFeedback(const StreamFeedback& feedback);
-  const std::deque<EncodedMessage>& unconfirmed_messages() const { return unconfirmed_messages_; }
 
   // Call it about every 10 ms, with the state of the link and the lanes that this gateway can afford.
   void AdjustEffort(size_t link_queue_size, double link_capacity, size_t max_lane_count, TimePoint now);
@@ -41,14 +41,17 @@ class StreamEncoder {
   std::pair<uint64_t, uint64_t> TakeResultSizes() { return std::exchange(result_sizes_, {}); }
 
  private:
-  struct Lane {
-    BatchEncoder results;
-    FileEncoder files;
-  };
   struct WaitingPart {
     RecordKind kind = RecordKind::kPlainPart;
     Bytes header;  // It follows the record's first byte.
     MessagePart part;
+  };
+  struct Lane {
+    BatchEncoder results;
+    FileEncoder files;
+    bool has_failed = false;
+
+    Bytes EncodePart(const WaitingPart& waiting, const StreamTypes& types, CompressionLevel level);
   };
 
   bool HasRoom() const;

@@ -16,13 +16,14 @@ enum class RecordKind : uint8_t {
   kPlainPart,
   kCodedPart,  // The frame from the lane's FileEncoder.
   kLastLane,   // The state of the lanes after this one is discarded.
+  kRestart,    // After a failure. All lanes are new, and the unconfirmed messages follow.
 };
 
 // From the decoder to the encoder.
 struct StreamFeedback {
   uint64_t message_count = 0;  // Delivered so far.
   uint8_t max_lane_count = 1;
-  bool has_failed = false;  // No further record is decoded.
+  bool has_failed = false;  // No further record is decoded until kRestart.
   METACOMM_FIELDS(message_count, max_lane_count, has_failed)
 };
 
