@@ -26,6 +26,22 @@ Modules travel as source. An independent check then found nine ways to a wrong n
 variable that the script had set, a reloaded module, a shared random generator, dict keys that we sorted, and a `retry`
 that a finished call ignored. Each is now either carried over or refused, and has a test.
 
+A second check found six more:
+
+| Use | Wrong result | Now |
+|---|---|---|
+| A list of arrays or tuples as an input | It arrived as nested lists, so `+` concatenated and `(3, 4) in outlets` was false | Items keep their types |
+| `dataclasses.asdict` on a class of the script | Empty, with cloudpickle 2 | Corrected |
+| A member of a `str` enumeration | It arrived as a `str`, so `is` was false | Refused |
+| An attribute of a module's object that also holds a lock or a handle | The value from the import | The parts that can be pickled travel. Refusing any difference would also refuse a handle that is opened on first use. |
+| `os.environ` or `os.chdir` between calls of a Pool | The state of the first call | They travel. All changed variables would include the local paths that libraries set at import, so only those that the code names do. |
+| `summarize` with repeated ids, as in a bootstrap | Each counted once | Refused |
+
+The wheel bundles Debian 12's cloudpickle 2.2, which crashed the interpreter with Python 3.14, and cannot send a
+`NamedTuple` from 3.12. A requirement of version 3 would make `pip install` need a network, and no later version is
+available to a Debian 12 build. So the four differences that matter, found by comparing the two versions function by
+function, are patched at import. A test runs the wheel with Python 3.15.
+
 ## Result types
 
 | Option | Outcome |
@@ -63,3 +79,11 @@ Dask used 82% of the two links' capacity, start-up included, so further tuning o
 
 What failed: with Python 3.13 no unit that imported NumPy ran. The import hook called `sysconfig.get_path`, whose first
 call imports a module and so entered the hook again. Python 3.11 and 3.12 tolerate that, so the tests passed.
+Python 3.15 imports `glob` lazily, with the same effect. The hook now returns at once for the standard library.
+
+| At commit 16b4c81, on 32 idle cores | metacomm | Peer |
+|---|---|---|
+| Trivial calls per second, 16 workers | 623,000, 656,000, 661,000 | Dask: 4,637, 4,635, 4,740 |
+| `summarize` of 20 GB, seconds | 11.4, 3.8, 3.6 | xarray with processes: 22.8, 17.8, 17.4; with threads: 32.2 |
+
+The first pair of summaries ran right after the export. The export itself took 93 s.

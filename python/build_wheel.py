@@ -16,6 +16,7 @@ import zipfile
 from collections.abc import Iterator
 from pathlib import Path
 
+SOURCE_DIRECTORY = Path(__file__).parent
 RUNTIME_DIRECTORY = "metacomm/_runtime"
 RUNTIME_PATTERNS = ["bin/metacomm", "libexec/metacomm/*", "lib/libmetacomm.so", "lib/metacomm/*.so"]
 HOST_LIBRARY_PATTERN = r"lib(c|m|dl|rt|pthread|gcc_s|stdc\+\+)\.so"
@@ -57,8 +58,9 @@ def find_system_libraries(programs: list[Path]) -> dict[str, Path]:
 
 def list_files(prefix: Path, cloudpickle_directory: Path) -> Iterator[tuple[str, Path]]:
     """Yields each name in the wheel with its source."""
-    for path in sorted((Path(__file__).parent / "metacomm").glob("*.*")):
-        yield f"metacomm/{path.name}", path
+    for path in sorted((SOURCE_DIRECTORY / "metacomm").rglob("*")):
+        if path.suffix in (".py", ".typed"):
+            yield str(path.relative_to(SOURCE_DIRECTORY)), path
     for path in sorted(cloudpickle_directory.glob("*.py")):
         yield f"metacomm/_bundled/cloudpickle/{path.name}", path
     for package in BUNDLED_PACKAGES:

@@ -115,9 +115,18 @@ install_packages() {
   done
 }
 
+cache_directory=${XDG_CACHE_HOME:-$HOME/.cache}/metacomm
+
+# For tests/python/test_python_versions.py, which is skipped without it.
+install_latest_python() {
+  if command -v micromamba >/dev/null && [[ ! -x $cache_directory/latest-python/bin/python ]]; then
+    micromamba create --quiet --yes --prefix "$cache_directory/latest-python" --channel conda-forge python=3.15 numpy pip
+  fi
+}
+
 # Debian 12 does not package ruff. scripts/lint.sh adds tool_prefix to PATH.
 install_ruff() {
-  local tool_prefix=${XDG_CACHE_HOME:-$HOME/.cache}/metacomm/tools
+  local tool_prefix=$cache_directory/tools
   if command -v ruff >/dev/null || [[ -x $tool_prefix/bin/ruff ]]; then
     return 0
   fi
@@ -149,6 +158,9 @@ for group in "${@:-build}"; do
   esac
 done
 install_packages "${packages[@]}"
+if [[ " $* " == *" test "* ]]; then
+  install_latest_python
+fi
 if [[ " $* " == *" lint "* ]]; then
   install_ruff
 fi

@@ -18,6 +18,13 @@ from .errors import Error, RefusedError, StoppedError
 
 EXIT_INVALID_USAGE = 2
 PR_SET_PDEATHSIG = 1
+MPI_LAUNCHER_PREFIXES = ("PMI_", "PMIX_", "OMPI_")
+
+
+def make_job_environment() -> dict[str, str]:
+    """If mpiexec started this script, a worker that imports mpi4py must not join that MPI job."""
+    prefixes = MPI_LAUNCHER_PREFIXES if os.environ.keys() & {"PMI_RANK", "PMIX_RANK"} else ()
+    return {name: value for name, value in os.environ.items() if not name.startswith(prefixes)}
 
 
 class LaunchedJob:
@@ -25,6 +32,7 @@ class LaunchedJob:
 
     def __init__(self, output_directory: Path, options: list[str]) -> None:
         self.output_directory = output_directory
+        self.working_directory = os.getcwd()
         self.options = options
         self.process: subprocess.Popen[bytes] | None = None
         self.messages: IO[bytes]
@@ -42,6 +50,8 @@ class LaunchedJob:
         self.messages = tempfile.TemporaryFile()
         self.process = subprocess.Popen(
             [*command, "--", sys.executable, "-m", "metacomm._rank"],
+            cwd=self.working_directory,
+            env=make_job_environment(),
             stdin=subprocess.DEVNULL,
             stdout=self.messages,
             stderr=self.messages,
@@ -85,6 +95,7 @@ class EnclosingJob:
 
     def __init__(self) -> None:
         self.output_directory = Path(os.environ["METACOMM_OUTPUT_DIRECTORY"])
+        self.working_directory = os.getcwd()
         self.thread = threading.Thread(target=self.run_master, daemon=True)
         self.error: Error | None = None
 

@@ -5,7 +5,8 @@ A schema is the hashable form of a type, and its JSON form is what the library r
     "double"                            a scalar, by its C name
     ("array", "float", (2, 3))          an array of fixed shape
     ("vector", "float")                 one dimension of variable length; "char" is a str, and "byte" a bytes
-    ("list", ("vector", "double"))      the same array, which an input's decoder turns into a list
+    ("vector", ("vector", "char"))      a list of items of one type, other than numbers
+    ("list", ("vector", "double"))      the same array or tuple, which an input's decoder turns into a list
     ("record", (("peak", "double"),))   a dict, or a tuple if the names are empty
 
 NumPy is imported only for values that need it.
@@ -13,8 +14,10 @@ NumPy is imported only for values that need it.
 
 from __future__ import annotations
 
+import enum
 import functools
 import math
+import numbers
 import struct
 import sys
 from collections.abc import Callable
@@ -69,6 +72,23 @@ def get_scalar_schema(dtype: Any) -> str:
     return C_NAMES[dtype.name]
 
 
+def has_only_numbers(items: list[Any]) -> bool:
+    """Also for nested lists of one shape."""
+    item_types = set(map(type, items))
+    if item_types == {list}:
+        return len(set(map(len, items))) == 1 and has_only_numbers([part for item in items for part in item])
+    return all(issubclass(item_type, numbers.Number) for item_type in item_types)
+
+
+def infer_list_schema(items: list[Any]) -> Schema:
+    """Each item keeps its type: as nested lists, arrays would be concatenated by +, and equal no tuple."""
+    schemas = [infer_schema(item) for item in items]
+    merged = functools.reduce(lambda left, right: left and merge_schemas(left, right), set(schemas))
+    if isinstance(merged, tuple):
+        return "vector", merged
+    return "list", ("record", tuple(("", schema) for schema in schemas))
+
+
 def infer_schema(value: Any, is_field: bool = False) -> Schema:
     """Returns the schema of `value`, or raises TypeError.
 
@@ -84,8 +104,11 @@ def infer_schema(value: Any, is_field: bool = False) -> Schema:
         return "record", tuple([(name, infer_schema(value[name], is_field)) for name in names])
     if type(value) is tuple and value:
         return "record", tuple([("", infer_schema(item, is_field)) for item in value])
-    if isinstance(value, str):
+    # On a worker, a member of an enumeration would no longer be itself.
+    if isinstance(value, str) and (is_field or not isinstance(value, enum.Enum)):
         return TEXT
+    if type(value) is list and not is_field and not has_only_numbers(value):
+        return infer_list_schema(value)
     is_array = hasattr(value, "__array__") and (
         is_field or type(value).__module__.partition(".")[0] == "numpy"
     )
@@ -130,7 +153,11 @@ def describe_schema(schema: Schema) -> str:
     if schema[0] == "record":
         fields = [f"{name}: " * bool(name) + describe_schema(field) for name, field in schema[1]]
         return "{" + ", ".join(fields) + "}"
-    return DTYPE_NAMES[schema[1]] + (str(list(schema[2])) if schema[0] == "array" else "[]")
+    return describe_schema(schema[1]) + (str(list(schema[2])) if schema[0] == "array" else "[]")
+
+
+def is_item_list(schema: Schema) -> bool:
+    return schema[0] == "vector" and not isinstance(schema[1], str)
 
 
 def merge_schemas(left: Schema, right: Schema) -> Schema | None:
@@ -142,6 +169,9 @@ def merge_schemas(left: Schema, right: Schema) -> Schema | None:
     if "list" in (left[0], right[0]):
         merged = merge_schemas(left[1], right[1]) if left[0] == right[0] else None
         return merged and ("list", merged)
+    if is_item_list(left) and is_item_list(right):
+        merged = merge_schemas(left[1], right[1])
+        return merged and ("vector", merged)
     if "record" not in (left[0], right[0]):
         are_one_dimensional = all(side[0] == "vector" or len(side[2]) == 1 for side in (left, right))
         return ("vector", left[1]) if are_one_dimensional and left[1] == right[1] else None
@@ -177,6 +207,9 @@ def make_encoder(schema: Schema) -> Encoder:
     if schema == TEXT:
         encode_bytes = make_encoder(BYTES)
         return lambda value: encode_bytes(value.encode())
+    if is_item_list(schema):
+        encode_item = make_encoder(schema[1])
+        return lambda value: add_length(b"".join(map(encode_item, value)), len(value))
     if schema[0] == "record":
         fields = [(name or index, make_encoder(field)) for index, (name, field) in enumerate(schema[1])]
         return lambda value: b"".join([encode(value[key]) for key, encode in fields])
@@ -201,6 +234,26 @@ def make_record_decoder(schema: Schema, copies_arrays: bool) -> Decoder:
         return tuple(values) if is_tuple else dict(zip(names, values, strict=True)), offset
 
     return decode_record
+
+
+def convert_to_list(value: Any) -> list[Any]:
+    """Numbers of a dtype that is not built in, such as float32, keep it."""
+    if type(value) is not tuple and C_NAMES[value.dtype.name] in BUILTIN_SCHEMAS.values():
+        return value.tolist()
+    return list(value if type(value) is tuple or value.ndim == 1 else map(convert_to_list, value))
+
+
+def make_list_decoder(schema: Schema, copies_arrays: bool) -> Decoder:
+    decode_item = make_decoder(schema[1], copies_arrays)
+
+    def decode_list(buffer: Any, offset: int) -> tuple[Any, int]:
+        items = [None] * VECTOR_LENGTH.unpack_from(buffer, offset)[0]
+        offset += VECTOR_LENGTH.size
+        for index in range(len(items)):
+            items[index], offset = decode_item(buffer, offset)
+        return items, offset
+
+    return decode_list
 
 
 def make_array_decoder(schema: Schema, copies_arrays: bool) -> Decoder:
@@ -231,8 +284,10 @@ def make_decoder(schema: Schema, copies_arrays: bool = True) -> Decoder:
     if schema[0] == "record":
         return make_record_decoder(schema, copies_arrays)
     if schema[0] == "list":
-        decode_array = make_decoder(schema[1])
-        return lambda buffer, offset: ((result := decode_array(buffer, offset))[0].tolist(), result[1])
+        decode = make_decoder(schema[1], copies_arrays)
+        return lambda buffer, offset: (convert_to_list((result := decode(buffer, offset))[0]), result[1])
+    if is_item_list(schema):
+        return make_list_decoder(schema, copies_arrays)
     if schema not in (TEXT, BYTES):
         return make_array_decoder(schema, copies_arrays)
 

@@ -10,7 +10,7 @@ import traceback
 from collections.abc import Callable
 from typing import Any, NoReturn
 
-from ._function import unpack_function
+from ._function.unpacking import unpack_function
 from ._library import ComputeFunction, PrepareFunction, check_status, library
 from ._values import (
     Encoder,

@@ -18,10 +18,10 @@ from typing import Any, TypeVar
 
 from . import _worker
 from ._columns import Column, pack_column, pack_table
-from ._function import pack_function
+from ._function.modules import FileCache
+from ._function.packing import pack_function
 from ._job import EnclosingJob, LaunchedJob
 from ._library import ERROR_CORRUPTION, Buffer, check_status, library, make_buffers
-from ._modules import FileCache
 from ._progress import ProgressBar
 from ._values import infer_schema, make_decoder, make_encoder, parse_declaration, parse_schema
 from .errors import Error, RefusedError, UnitsFailedError
@@ -194,7 +194,7 @@ class Pool:
         """Returns the call's first unit id once each of its units has an outcome."""
         if self._is_closed:
             raise ValueError("the pool is closed")
-        packed_function, code_digests = pack_function(function, self._file_cache)
+        packed_function, code_digests = pack_function(function, self._file_cache, self._job.working_directory)
         first_unit_id, row_count = self._unit_count, columns[0].row_count
         header = {
             "first_unit_id": first_unit_id,
@@ -275,8 +275,9 @@ class Pool:
                             f"the job in {self.output_directory} ends without running this call"
                         )
                     self._start_job()
+                # Polling delays the call by at most 0.5%, and takes at most a fifth of a processor.
                 now = time.monotonic()
-                time.sleep(min(max((now - start_time) / 50, (now - poll_time) * 4, 0.0005), 0.25))
+                time.sleep(min(max((now - start_time) / 200, (now - poll_time) * 4, 0.0005), 0.25))
         finally:
             if progress_bar:
                 progress_bar.close()

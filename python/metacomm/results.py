@@ -354,6 +354,8 @@ class Results(Mapping[str, Field]):
         import numpy
 
         ids = array.array("Q", () if unit_ids is None else self[field]._select_unit_ids(unit_ids).tolist())
+        if len(set(ids)) < len(ids):
+            raise ValueError("unit_ids has an id more than once; expected distinct ids")
         reply, data = self._reader.send_request(
             "summarize",
             ids,

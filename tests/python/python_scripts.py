@@ -6,12 +6,12 @@ import textwrap
 PREAMBLE = "import os, sys, time\nimport numpy\nimport metacomm\n"
 
 
-def install_wheel(workspace, *venv_options):
-    workspace.run_command(sys.executable, "-m", "venv", "--without-pip", *venv_options, "venv")
+def install_wheel(workspace, *venv_options, base_interpreter=sys.executable):
+    workspace.run_command(base_interpreter, "-m", "venv", "--without-pip", *venv_options, "venv")
     interpreter = workspace.directory / "venv/bin/python"
     wheel = next((workspace.prefix / "share/metacomm/python").glob("*.whl"))
     workspace.run_command(
-        sys.executable, "-m", "pip", "--python", interpreter, "install", "--no-index", wheel
+        base_interpreter, "-m", "pip", "--python", interpreter, "install", "--no-index", wheel
     )
     return interpreter
 

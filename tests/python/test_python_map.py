@@ -311,8 +311,9 @@ def test_interactive_session_in_an_environment_with_nothing_else(workspace):
     assert "1,saved,2.0,b,bb,4" in workspace.run_command("venv/bin/metacomm", "export", "output").stdout
 
 
-def test_works_beside_another_mpi_library(run_script):
-    run_script("""
+@pytest.mark.parametrize("launcher", [[], ["mpiexec.mpich", "-launcher", "fork", "-n", 1]])
+def test_works_beside_another_mpi_library(workspace, python, launcher):
+    script = """
         import ctypes
 
         def count_ranks(index):
@@ -326,4 +327,6 @@ def test_works_beside_another_mpi_library(run_script):
         assert count_ranks(0) == 1
         results = metacomm.map(count_ranks, {"index": [1, 2]}, output="output", workers=1)
         assert results["value"][:].tolist() == [2, 3]
-    """)
+        assert ctypes.CDLL("libmpich.so").MPI_Finalize() == 0
+    """
+    workspace.run_command(*launcher, python, write_script(workspace, script))

@@ -70,7 +70,7 @@ def test_summary_equals_numpy(run_script):
     run_script(
         GRID_RUN
         + """
-    import subprocess, xarray
+    import pytest, subprocess, xarray
 
     options = "--field depth,events,steps --quantiles 5,50,95 --exceedance 0.1,-1 --where index>=2"
     command = ["metacomm", "summarize", "output", "--output", "summary.nc", *options.split()]
@@ -89,6 +89,8 @@ def test_summary_equals_numpy(run_script):
     in_python = results.summarize(
         "depth", quantiles=[5, 50, 95], exceedance=[0.1, -1], unit_ids=range(2, 200)
     )
+    with pytest.raises(ValueError, match="more than once"):
+        results.summarize("depth", unit_ids=[2, 2, 3])
     for name, values in expected.items():
         numpy.testing.assert_allclose(summary[f"depth_{name}"], values, 1e-12)
         numpy.testing.assert_equal(in_python[name], summary[f"depth_{name}"].values)

@@ -102,6 +102,23 @@ def test_containers_keep_their_kind_and_order(run_script):
     """)
 
 
+def test_dataclass_of_the_script_keeps_its_fields(run_script):
+    run_script("""
+        import dataclasses
+
+        @dataclasses.dataclass(frozen=True, slots=True)
+        class Soil:
+            porosity: float = 0.4
+
+        def describe(item):
+            return repr(dataclasses.asdict(dataclasses.replace(soil, porosity=item)))
+
+        soil = Soil()
+        with metacomm.Pool(workers=1) as pool:
+            assert pool.map(describe, [0.3]) == [describe(0.3)]
+    """)
+
+
 def test_retry_of_a_finished_call_takes_effect(workspace, run_script):
     script = """
         def simulate(item):
@@ -121,9 +138,77 @@ def test_retry_of_a_finished_call_takes_effect(workspace, run_script):
 def test_source_finder_imports_nothing(workspace, python):
     """An import inside find_spec calls it again; with Python 3.13, that made `import numpy` fail."""
     program = (
-        "import sys, metacomm._modules\n"
+        "import sys, metacomm._function.modules\n"
         "names = set(sys.modules)\n"
-        "metacomm._modules.source_finder.find_spec('colorsys')\n"
+        "metacomm._function.modules.source_finder.find_spec('numpy')\n"
         "print(sorted(set(sys.modules) - names))\n"
     )
     assert workspace.run_command(python, "-c", program).stdout == "[]\n"
+
+
+def test_items_of_a_list_keep_their_types(workspace, run_script):
+    workspace.write_three_site_configuration(1)
+    run_script("""
+        import enum, pytest
+
+        shared = {
+            "series": [numpy.arange(2.0), numpy.ones(2)],
+            "outlets": [(3, 4), (5, 6)],
+            "bounds": [(0, 1), (0.1, 0.5)],
+            "gauges": [{"name": "a", "flow": numpy.ones(size, "f4")} for size in (1, 2)],
+            "rates": [[numpy.float32(0.1)]],
+            "neighbors": [[1], [2, 3]],
+            "names": ["a", "bc"],
+        }
+
+        def describe(item, **shared):
+            time.sleep(0.02)
+            return repr((item, shared, [type(rate) for rate in shared["rates"][0]]))
+
+        items = [[(index, 1)] * (index % 3 + 1) for index in range(60)]
+        with metacomm.Pool(config="job.toml", shared=shared) as pool:
+            assert pool.map(describe, items) == [describe(item, **shared) for item in items]
+            assert pool.map(lambda item, **shared: item, items) == items
+            with pytest.raises(TypeError, match="Soil"):
+                pool.map(describe, list(enum.Enum("Soil", {"CLAY": "clay"}, type=str)))
+    """)
+
+
+def test_attributes_of_a_module_variable_that_cannot_be_pickled_reach_the_workers(workspace, run_script):
+    helper = """
+import threading
+
+class Model:
+    def __init__(self):
+        self.roughness, self.options = 1, {"lock": threading.Lock(), "offset": 0, "model": self}
+
+model = Model()
+
+def simulate(x):
+    with model.options["lock"]:
+        return x * model.roughness + model.options["offset"]
+"""
+    workspace.write_file("helper.py", helper)
+    script = "import helper\nhelper.model.roughness, helper.model.options['offset'] = int(sys.argv[1]), 100\n"
+    script += "simulate, output = helper.simulate, 'output'" + RUN
+    assert run_script(script, 3).stdout == "[103, 106]\n"
+    assert "variable helper.model.roughness" in run_script(script, 4, expected_status=1).stderr
+
+
+def test_environment_and_directory_of_each_call_reach_the_workers(workspace, run_script):
+    script = """
+        def simulate(item):
+            return os.environ.get("SCENARIO", "none") + open("name").read()
+
+        os.makedirs("basin", exist_ok=True)
+        with metacomm.Pool(output="output", workers=1) as pool:
+            for directory, scenario in ((".", ""), ("basin", sys.argv[1]), ("..", "")):
+                os.chdir(directory)
+                open("name", "w").write(directory)
+                os.environ["SCENARIO"] = scenario
+                if not scenario:
+                    del os.environ["SCENARIO"]
+                print(*pool.map(simulate, [0]))
+    """
+    assert run_script(script, "wet").stdout == "none.\nwetbasin\nnone..\n"
+    assert "environment variable SCENARIO" in run_script(script, "dry", expected_status=1).stderr

@@ -59,13 +59,17 @@ def scan_source(source: bytes) -> tuple[frozenset[str], dict[str, set[str]]]:
     return frozenset(modules), uses
 
 
+def is_system_location(location: Path) -> bool:
+    is_site_package = not {"site-packages", "dist-packages"}.isdisjoint(location.parts)
+    return is_site_package or location.is_relative_to(STANDARD_LIBRARY_DIRECTORY)
+
+
 @functools.cache
 def find_installed_version(name: str, location: Path) -> str | None:
     """Returns None for a module of the user's, and an empty string if the version is not known."""
     if metadata := sorted(location.parent.glob(f"{name.lower()}-*.dist-info")):
         return metadata[-1].stem
-    is_system = location.is_relative_to(STANDARD_LIBRARY_DIRECTORY)
-    return "" if is_system or {"site-packages", "dist-packages"} & set(location.parts) else None
+    return "" if is_system_location(location) else None
 
 
 def list_module_files(name: str, location: Path) -> Iterator[tuple[str, Path]]:
@@ -136,13 +140,16 @@ class SourceFinder(importlib.abc.MetaPathFinder):
         if fullname in self.sources:
             loader = SourceLoader(*self.sources[fullname])
             return importlib.util.spec_from_file_location(fullname, loader.path, loader=loader)
+        # The rest of this method uses the standard library, whose lazy imports enter it again.
+        if fullname.partition(".")[0] in sys.stdlib_module_names:
+            return None
         spec = importlib.machinery.PathFinder.find_spec(fullname, path) if path is None else None
         if any(name.startswith(fullname + ".") for name in self.sources):  # A package without __init__.py.
             spec = spec or importlib.machinery.PathFinder.find_spec(fullname, path)
             return spec or importlib.machinery.ModuleSpec(fullname, None, is_package=True)
         if spec and str(spec.origin).endswith(".py") and fullname not in RUNTIME_MODULE_NAMES:
             location = Path((spec.submodule_search_locations or [str(spec.origin)])[0])
-            if find_installed_version(fullname, location) is None:
+            if not is_system_location(location) and find_installed_version(fullname, location) is None:
                 raise ImportError(
                     f"{spec.origin} is not part of the run, because no import statement reaches it; add "
                     f"`import {fullname}` to the function"

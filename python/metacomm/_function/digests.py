@@ -1,0 +1,143 @@
+"""Digests of functions and values that are equal in every process, and what those refer to."""
+
+from __future__ import annotations
+
+import dataclasses
+import dis
+import functools
+import hashlib
+import sys
+import types
+from collections.abc import Callable
+from typing import Any
+
+import cloudpickle
+
+from .unpacking import RANDOM_MODULE_NAMES, get_global_generator
+
+PICKLE_PROTOCOL = 5
+CACHED_FUNCTION_TYPE: Any = type(functools.cache(print))
+RANDOM_GENERATOR_TYPES = {("numpy", "Generator"), ("numpy", "RandomState"), ("random", "Random")}
+IGNORED_CLASS_ATTRIBUTES = {
+    "__annotate_func__",
+    "__annotations_cache__",
+    "__classdictcell__",
+    "__dict__",
+    "__doc__",
+    "__firstlineno__",
+    "__slotnames__",
+    "__static_attributes__",
+    "__weakref__",
+    "_abc_impl",
+}
+
+
+def get_package_name(value: Any) -> str:
+    """Of the type of `value`. In Cython's types, __module__ is not a str."""
+    return str(type(value).__module__).partition(".")[0]
+
+
+def is_importable(definition: Any) -> bool:
+    module = sys.modules.get(definition.__module__) if definition.__module__ != "__main__" else None
+    find_attribute: Callable[[Any, str], Any] = lambda parent, name: getattr(parent, name, None)  # noqa: E731
+    return functools.reduce(find_attribute, definition.__qualname__.split("."), module) is definition
+
+
+@functools.cache
+def find_names(code: types.CodeType) -> tuple[frozenset[str], frozenset[str]]:
+    """Returns the global variables that `code` uses, and the modules that it imports."""
+    instructions = list(dis.get_instructions(code))
+    variables = {item.argval for item in instructions if item.opname in ("LOAD_GLOBAL", "LOAD_NAME")}
+    modules = {item.argval for item in instructions if item.opname == "IMPORT_NAME"}
+    for constant in code.co_consts:
+        if isinstance(constant, types.CodeType):
+            variables |= find_names(constant)[0]
+            modules |= find_names(constant)[1]
+    return frozenset(variables), frozenset(modules)
+
+
+class RandomGeneratorError(TypeError):
+    """A function depends on the state of a random generator."""
+
+
+def find_global_generator(value: Any) -> str | None:
+    """Returns the module whose functions draw from the generator `value`. Each worker has its own."""
+    for name in RANDOM_MODULE_NAMES:
+        if name in sys.modules and value is get_global_generator(name):
+            return name
+    return None
+
+
+@dataclasses.dataclass
+class References:
+    """What a function depends on."""
+
+    variables: dict[tuple[int, str], Any] = dataclasses.field(default_factory=dict)  # By namespace and name.
+    module_names: set[str] = dataclasses.field(default_factory=set)
+    used_names: set[str] = dataclasses.field(default_factory=set)  # Of variables and attributes.
+    function_names: set[str] = dataclasses.field(default_factory=set)  # Of those that travel by value.
+    strings: set[str] = dataclasses.field(default_factory=set)  # The constants of those functions.
+
+
+class DigestPickler(cloudpickle.CloudPickler):
+    """Hashes a value, without what varies between processes: file names, line numbers, the order of sets."""
+
+    def __init__(self, references: References) -> None:
+        self.hash = hashlib.sha256()
+        super().__init__(types.SimpleNamespace(write=self.hash.update), PICKLE_PROTOCOL)
+        self.references = references
+        self.definition_indices: dict[int, int] = {}
+
+    def compute_digest(self, value: Any) -> str:
+        self.dump(value)
+        return self.hash.hexdigest()
+
+    def persistent_id(self, value: Any) -> Any:
+        if (get_package_name(value), type(value).__name__) in RANDOM_GENERATOR_TYPES:
+            if module_name := find_global_generator(value):
+                return module_name
+            raise RandomGeneratorError(
+                "the function depends on a random generator, whose copies would give all workers the same "
+                "numbers; create one inside the function, with a seed from the table"
+            )
+        if isinstance(value, (set, frozenset)):
+            return sorted(DigestPickler(self.references).compute_digest(item) for item in value)
+        if isinstance(value, types.CodeType):
+            self.references.used_names.update(value.co_names)
+            self.references.function_names.add(value.co_name)
+            self.references.strings.update(item for item in value.co_consts if isinstance(item, str))
+            counts = (
+                value.co_argcount,
+                value.co_kwonlyargcount,
+                getattr(value, "co_exceptiontable", b"").hex(),
+            )
+            return value.co_code.hex(), value.co_consts, repr((value.co_names, value.co_varnames, counts))
+        if isinstance(value, types.ModuleType):
+            self.references.module_names.add(value.__name__)
+            return value.__name__
+        if not callable(value):
+            return None
+        if not isinstance(value, (type, types.FunctionType)):
+            # A compiled or cached function has state that is not part of its meaning.
+            self.references.module_names.add(getattr(value, "__module__", None) or "")
+            self.references.used_names.add(str(getattr(value, "__name__", "")))
+            wrapped = getattr(value, "__dict__", {}).get("__wrapped__")
+            is_transparent = type(value) is CACHED_FUNCTION_TYPE or get_package_name(value) == "numba"
+            return (
+                (wrapped, repr(getattr(value, "targetoptions", None))) if wrapped and is_transparent else None
+            )
+        if is_importable(value) or value.__module__ == "builtins":
+            self.references.module_names.add(value.__module__)
+            self.references.used_names.update(value.__qualname__.split("."))
+            return f"{value.__module__}.{value.__qualname__}"
+        if id(value) in self.definition_indices:
+            return self.definition_indices[id(value)]
+        self.definition_indices[id(value)] = len(self.definition_indices)
+        if isinstance(value, type):
+            names = sorted(vars(value).keys() - IGNORED_CLASS_ATTRIBUTES)
+            return value.__name__, value.__bases__, [(name, vars(value)[name]) for name in names]
+        variables, module_names = find_names(value.__code__)
+        self.references.module_names |= module_names
+        for name in sorted(variables & value.__globals__.keys()):
+            self.references.variables[id(value.__globals__), name] = value.__globals__[name]
+        return value.__code__, value.__defaults__, value.__kwdefaults__, value.__closure__, vars(value)

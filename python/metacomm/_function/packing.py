@@ -1,0 +1,206 @@
+"""Collects a function with the variables and modules that it reaches."""
+
+from __future__ import annotations
+
+import ast
+import ctypes
+import enum
+import io
+import os
+import pickle
+import sys
+import types
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import cloudpickle
+
+from .digests import (
+    CACHED_FUNCTION_TYPE,
+    PICKLE_PROTOCOL,
+    DigestPickler,
+    RandomGeneratorError,
+    References,
+    find_global_generator,
+    is_importable,
+)
+from .modules import FileCache, ModuleSet, collect_modules, compute_digest, read_module_file, scan_source
+from .unpacking import FunctionPackage, PartialValue, ProcessState, make_cached_function
+
+# Code that uses one of these may reach any variable of a module.
+INTROSPECTION_NAMES = {"getattr", "vars", "globals", "eval", "__dict__"}
+
+
+class FunctionPickler(cloudpickle.CloudPickler):
+    def __init__(self, file: io.BytesIO, script_variables: dict[int, str]) -> None:
+        super().__init__(file, PICKLE_PROTOCOL)
+        self.script_variables = script_variables
+
+    def persistent_id(self, value: Any) -> tuple[str, str] | None:
+        if type(value).__name__ in ("Random", "RandomState") and (name := find_global_generator(value)):
+            return "generator", name
+        return ("script", self.script_variables[id(value)]) if id(value) in self.script_variables else None
+
+    def reducer_override(self, value: Any) -> Any:
+        if type(value) is CACHED_FUNCTION_TYPE and not is_importable(value):
+            return make_cached_function, (value.__wrapped__, value.cache_parameters())
+        return super().reducer_override(value)
+
+
+def list_module_variables(modules: ModuleSet, used_names: set[str]) -> Iterator[tuple[Any, str, Any]]:
+    """Yields the owner, name and value of each used variable of the user's modules and their classes."""
+    owners: list[Any] = [sys.modules[name] for name in modules.sources if name in sys.modules]
+    for owner in owners:
+        module_name = owner.__module__ if isinstance(owner, type) else owner.__name__
+        for name, value in list(vars(owner).items()):
+            is_definition = (getattr(value, "__module__", None), getattr(value, "__name__", None)) == (
+                module_name,
+                name,
+            )
+            if is_definition and isinstance(value, type) and not issubclass(value, enum.Enum):
+                owners.append(value)
+            is_descriptor = isinstance(owner, type) and hasattr(value, "__get__") and not callable(value)
+            is_used = name in used_names or not used_names.isdisjoint(INTROSPECTION_NAMES)
+            if is_used and not (is_definition or is_descriptor or name.startswith("__")):
+                yield owner, name, value
+
+
+def read_changed_environment() -> dict[str, str]:
+    """Returns the environment variables that were set after this process started."""
+    initial_entries = set(os.fsdecode(Path("/proc/self/environ").read_bytes()).split("\0"))
+    return {name: value for name, value in os.environ.items() if f"{name}={value}" not in initial_entries}
+
+
+class FunctionPacker:
+    """Follows a function's references until it has all the variables and modules that they reach."""
+
+    def __init__(self, function: Callable[..., Any], cache: FileCache) -> None:
+        self.function = function
+        self.cache = cache
+        self.references = References()
+        self.digests = {"function": DigestPickler(self.references).compute_digest(function)}
+        self.visited_keys: set[tuple[int, str]] = set()
+        self.unpicklable_globals: dict[str, Any] = {}
+        # For assign_variable, after a worker has imported the modules.
+        self.assignments: list[tuple[Any, str, Any]] = []
+        self.modules = ModuleSet()
+
+    def add_variable(self, description: str, name: str, value: Any) -> bool:
+        """Returns whether it can be pickled."""
+        if isinstance(value, ctypes.CDLL) and Path(str(value._name)).is_file():
+            self.digests[f"library {name}"] = compute_digest(
+                read_module_file(Path(value._name), "", self.cache)
+            )
+        try:
+            digest = DigestPickler(self.references).compute_digest(value)
+        except RandomGeneratorError as error:
+            raise RandomGeneratorError(f"{description}: {error}") from None
+        except Exception:
+            return False
+        self.digests[description] = self.digests.get(description, "") + digest
+        return True
+
+    def add_parts(self, description: str, value: Any, ancestors: list[Any]) -> PartialValue:
+        """Adds what can be pickled of a dict, or of an object whose class is the user's."""
+        parts = PartialValue()
+        is_record = type(value).__module__ in self.modules.sources or type(value) is types.SimpleNamespace
+        items = value if isinstance(value, dict) else getattr(value, "__dict__", {}) if is_record else {}
+        for key, item in list(items.items()):
+            if not isinstance(key, (str, int)) or any(item is ancestor for ancestor in ancestors):
+                continue
+            if self.add_variable(f"{description}.{key}", str(key), item):
+                parts[key] = item
+            else:
+                parts[key] = self.add_parts(f"{description}.{key}", item, [*ancestors, item])
+        return parts
+
+    def follow_references(self) -> None:
+        references, known_count = self.references, -1
+        while known_count < len(self.visited_keys) + len(references.used_names):
+            known_count = len(self.visited_keys) + len(references.used_names)
+            for key, value in list(references.variables.items()):
+                if key not in self.visited_keys and not self.add_variable(f"global {key[1]}", key[1], value):
+                    self.unpicklable_globals[key[1]] = value
+                self.visited_keys.add(key)
+            self.modules = collect_modules(references.module_names, self.cache)
+            for _, source in self.modules.sources.values():
+                for name, names in scan_source(source)[1].items():
+                    references.used_names |= names if name in references.used_names else set()
+            for owner, name, value in list_module_variables(self.modules, references.used_names):
+                description = f"variable {owner.__name__}.{name}"
+                if (id(owner), name) not in self.visited_keys:
+                    if not self.add_variable(description, name, value):
+                        value = self.add_parts(description, value, [value])
+                    self.assignments.append((owner, name, value))
+                self.visited_keys.add((id(owner), name))
+
+    def read_script(self) -> tuple[str, bytes]:
+        """Returns the main script, if importing it gives the unpicklable globals as they are here."""
+        main = sys.modules["__main__"]
+        path = Path(getattr(main, "__file__", ""))
+        source = read_module_file(path, "", self.cache) if path.is_file() else b""
+        tree = ast.parse(source)
+        guards = [
+            node for node in tree.body if isinstance(node, ast.If) and "__main__" in ast.dump(node.test)
+        ]
+        other_functions = [
+            node
+            for node in ast.walk(tree)
+            if isinstance(node, ast.FunctionDef) and node.name not in self.references.function_names
+        ]
+        other_names = {
+            getattr(node, "id", "") for part in (*guards, *other_functions) for node in ast.walk(part)
+        }
+        for name, value in self.unpicklable_globals.items():
+            if vars(main).get(name) is not value or not guards or name in other_names:
+                raise TypeError(
+                    f"the function uses the global variable {name!r}, which cannot be pickled; create it "
+                    "inside the function, or in a module that the function imports"
+                )
+        return str(path.resolve()), source
+
+    def capture_process_state(self, job_directory: str) -> ProcessState:
+        """Takes only the environment variables that the code names: libraries set some to local paths."""
+        sources = [source for _, source in self.modules.sources.values()]
+        environment = {
+            name: value
+            for name, value in read_changed_environment().items()
+            if name in self.references.strings
+            or any(os.fsencode(quote + name + quote) in source for source in sources for quote in "'\"")
+        }
+        for name, value in environment.items():
+            self.digests[f"environment variable {name}"] = compute_digest(os.fsencode(value))
+        if (directory := os.path.relpath(os.getcwd(), job_directory)) != os.curdir:
+            self.digests["working directory"] = compute_digest(os.fsencode(directory))
+        if "argv" in self.references.used_names:
+            self.digests["sys.argv"] = repr(sys.argv[1:])
+        search_path = [
+            str(Path(entry).resolve()) for entry in sys.path if not entry.startswith(sys.base_prefix)
+        ]
+        return ProcessState(search_path, sys.argv, environment, directory)
+
+    def pack(self, job_directory: str) -> tuple[bytes, dict[str, str]]:
+        self.follow_references()
+        script = self.read_script() if self.unpicklable_globals else None
+        if script:
+            self.digests["script"] = compute_digest(script[1])
+            self.modules = collect_modules(
+                self.references.module_names | scan_source(script[1])[0], self.cache
+            )
+        process_state = self.capture_process_state(job_directory)
+        file = io.BytesIO()
+        script_variables = {id(value): name for name, value in self.unpicklable_globals.items()}
+        FunctionPickler(file, script_variables).dump((self.function, self.assignments))
+        version = sys.version_info[:2] if self.references.function_names else None
+        package = FunctionPackage(file.getvalue(), version, self.modules, process_state, script)
+        return pickle.dumps(package, PICKLE_PROTOCOL), self.digests | self.modules.digests
+
+
+def pack_function(
+    function: Callable[..., Any], cache: FileCache, job_directory: str
+) -> tuple[bytes, dict[str, str]]:
+    """Returns the function for unpack_function, and the digests of its parts by their descriptions."""
+    if not callable(function):
+        raise TypeError(f"function has the type {type(function).__name__}; expected a callable")
+    return FunctionPacker(function, cache).pack(job_directory)
