@@ -15,7 +15,7 @@ constexpr size_t kMinRowSize = GridShape::kMaxCellSize + 1;
 
 // The remainder of a text has a control byte and an index for each number. A printed grid of classes has few
 // characters and many spaces.
-bool IsText(ByteView bytes) {
+bool HasWords(ByteView bytes) {
   const size_t printable_count =
       std::ranges::count_if(bytes, [](uint8_t byte) { return byte >= ' ' && byte <= '~'; });
   std::bitset<256> characters;
@@ -37,7 +37,7 @@ size_t DetectCellSize(ByteView bytes) {
 
 GridShape DetectGridShape(ByteView bytes) {
   const size_t max_size = std::min(GridShape::kMaxRowSize, bytes.size() / 4);
-  if (max_size < kMinRowSize || IsText(bytes)) return {};
+  if (max_size < kMinRowSize || HasWords(bytes)) return {};
   const size_t cell_size = DetectCellSize(bytes);
   // Inside a uniform area, all distances would match.
   std::vector<uint32_t> offsets;

@@ -8,7 +8,7 @@ namespace metacomm {
 namespace {
 
 // A decision samples this much of each content, in evenly spaced slices, and this much in all.
-constexpr size_t kSampleSize = 16 << 10, kSliceCount = 4, kTrialSize = 64 << 10;
+constexpr size_t kSampleSize = 16 << 10, kSliceCount = 4, kTotalSampleSize = 64 << 10;
 constexpr size_t kMaxSampleCount = 12;
 constexpr size_t kTrialWindowSize = 128 << 10;
 // Bytes are slower to code, so they must take at most this fraction of the split's bits.
@@ -68,7 +68,8 @@ void SplitChoice::Decide() {
 }
 
 void SplitChoice::AddContent(ByteView content, size_t bit_count) {
-  const size_t sample_count = std::min(kTrialSize / std::min(content.size(), kSampleSize), kMaxSampleCount);
+  const size_t sample_count =
+      std::min(kTotalSampleSize / std::min(content.size(), kSampleSize), kMaxSampleCount);
   const uint64_t remaining_count = decision_content_count_ - ++content_count_;
   if (remaining_count == 2 * kMaxSampleCount && content_count_ >= kMinRetryContentCount) is_split_ = true;
   if (remaining_count >= sample_count) return;
