@@ -130,6 +130,12 @@ class RunMonitor:
         if record.job.faults:
             record.events += map(json.loads, (self._output / "testbed/events.jsonl").read_text().splitlines())
 
+    def read_master_status(self) -> dict[str, Any]:
+        return read_json(self._output / "master_status.json")
+
+    def list_processes(self) -> list[dict[str, Any]]:
+        return list(read_json(self._output / "processes.json").get("processes", []))
+
     def _apply_cut_action(self, action: str, site: str) -> None:
         if self._network:
             self._network.run_script(action, site)
@@ -140,7 +146,7 @@ class RunMonitor:
 
     def _sample_progress(self) -> None:
         record = self._record
-        status = read_json(self._output / "master_status.json")
+        status = self.read_master_status()
         if not status.get("first_saved_at"):
             return
         if status["first_saved_at"] not in record.first_saved_times:
@@ -150,7 +156,7 @@ class RunMonitor:
             record.progress.append(Progress(status["last_saved_at"], status["saved_count"], site_counts))
 
     def _sample_usage(self) -> None:
-        processes = read_json(self._output / "processes.json").get("processes", [])
+        processes = self.list_processes()
         workers = [process for process in processes if process["role"] == "worker"]
         others = [process for process in processes if process["role"] != "worker"]
         for process in others + workers[:: 1 + len(workers) // SAMPLED_WORKER_COUNT]:

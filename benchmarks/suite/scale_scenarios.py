@@ -13,7 +13,8 @@ from .common_figures import (
     report_share,
 )
 from .fault_scenarios import get_master_restart
-from .job import LAB_SITES, Fault, Job, Links, Options, Site, Workload
+from .host_runner import Kill, run_on_hosts
+from .job import LAB_SITES, Fault, Job, Links, Options, Site, SiteCut, Workload
 from .metacomm_runner import run_metacomm
 from .record import BenchmarkError, Figure, RunRecord
 from .roofline import GOODPUT_FRACTION, compute_ideal_makespan, describe_workload
@@ -25,33 +26,32 @@ DESIGN_UNIT_COUNT = 100_000_000
 LATE_MASTER_KILL: Fault = {"at": "90%", "action": "kill", "role": "master"}
 
 
-def make_full_run_faults(cut_seconds: float) -> tuple[Fault, ...]:
-    gateways = [(site.name, index) for index in range(2) for site in LAB_SITES]
-    gateway_kills: list[Fault] = [
-        {"at": f"{7 + 15 * order}%", "action": "kill", "role": "gateway", "site": site, "index": index}
-        for order, (site, index) in enumerate(gateways)
+def list_full_run_kills() -> list[Kill]:
+    gateway_sites = [site.name for site in LAB_SITES] * 2
+    return [
+        *(Kill(0.02 + 0.016 * order, "worker") for order in range(60)),
+        *(Kill(0.07 + 0.15 * order, "gateway", site) for order, site in enumerate(gateway_sites)),
+        Kill(0.35, "master"),
+        Kill(0.5, "host"),
+        Kill(0.8, "master"),
     ]
-    return (
-        {"at": "2%", "action": "kill", "role": "worker", "repeat": 60, "interval": "1.6%"},
-        {"at": "10%", "action": "cut", "site": "legacy", "duration": f"{cut_seconds}s"},
-        {"at": "45%", "action": "kill", "role": "master", "repeat": 2, "interval": "35%"},
-        *gateway_kills,
-    )
 
 
 def run_lab_ensemble(options: Options) -> Iterator[Figure]:
-    """2 million members of 0.4 s, 40 GB; 60 worker, 6 gateway and 2 master kills, and a 5-minute cut."""
+    """2 million members of 0.4 s, 40 GB; 68 kills, a 5-minute cut, and the loss of the master's host."""
     cut_seconds = 300 * options.scale
     workload = Workload("mixed", 2_000_000, 0.4, 0.2)
-    faults = make_full_run_faults(cut_seconds)
-    job = Job(workload, expected_seconds=1500, faults=faults, is_traced=True, is_flood_example=True)
+    cut = SiteCut("legacy", 150 * options.scale, cut_seconds)
+    job = Job(
+        workload, links=Links(is_packet_level=True), expected_seconds=1500, cut=cut, is_flood_example=True
+    )
     job = job.scale_length(options.scale)
     properties = describe_workload(job, options)
     required_size = 1.12 * job.workload.units * properties.result_size
     if shutil.disk_usage(options.scratch_directory).free < required_size:
         raise BenchmarkError(f"{options.scratch_directory} needs {required_size / 1e9:.0f} GB; lower --scale")
 
-    record = run_metacomm(job, options)
+    record = run_on_hosts(job, options, list_full_run_kills())
     remote_count = record.remote_count
     wire_size = record.inbound_bytes / remote_count
     yield Figure("results verified", job.workload.units)
@@ -62,14 +62,14 @@ def run_lab_ensemble(options: Options) -> Iterator[Figure]:
         "results/s",
     )
     yield Figure("result bytes per link byte", properties.result_size / wire_size / GOODPUT_FRACTION, "x")
-    yield from report_share(record, compute_ideal_makespan(job, properties, wire_size, cut_seconds), 95)
+    yield from report_share(record, compute_ideal_makespan(job, properties, wire_size, cut_seconds), 97)
     zstd_seconds = remote_count * properties.zstd_size / GOODPUT_FRACTION / (2 * Links().bytes_per_second)
     yield Figure("remote results", remote_count)
     yield Figure("time that both links would need for them with zstd", zstd_seconds, "s")
     yield Figure("makespan against that time", record.makespan / zstd_seconds, "x", maximum=0.5)
     for (source, destination), size in record.link_bytes.items():
         yield Figure(f"IP bytes from {source} to {destination}", size / 1e6, "MB")
-    for role, count in (("worker", 60), ("gateway", 6), ("master", 2)):
+    for role, count in (("worker", 60), ("gateway", 6), ("master", 2), ("host", 1)):
         yield Figure(f"{role}s killed", len(record.find_events("kill", role)), minimum=count)
     yield from report_reissue_delay(record, "kill")
     yield from report_executions(record, 1.05)
