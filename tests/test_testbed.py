@@ -118,7 +118,7 @@ def test_cut_is_silent_until_both_sites_heal(link):
     link.dial().close()
     link.run_command("heal", "near")
     assert_silent(server)
-    assert link.get_status()[0]["connection_count"] == 1
+    wait_until(lambda: link.get_status()[0]["connection_count"] == 1)
     link.run_command("heal", "far")
     assert receive_all(server) == b"held"
 

@@ -1,13 +1,8 @@
 #include "testbed/link_proxy.h"
 
-#include <fmt/format.h>
-#include <netdb.h>
-#include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <sys/epoll.h>
 
 #include <algorithm>
-#include <cstring>
 
 #include "base/error.h"
 
@@ -17,10 +12,6 @@ namespace {
 // Emulates the receive window: a sender is not read while this much waits for its receiver.
 constexpr size_t kMaximumOutputSize = size_t{1} << 20;
 
-void SetOption(const FileDescriptor& socket, int level, int name, int value) {
-  setsockopt(socket.get(), level, name, &value, sizeof value);
-}
-
 bool ShouldRetry() { return errno == EAGAIN || errno == EINTR; }
 
 }  // namespace
@@ -28,42 +19,19 @@ bool ShouldRetry() { return errno == EAGAIN || errno == EINTR; }
 LinkProxy::LinkProxy(EventLoop& loop, const EmulatedLink& link)
     : loop_(loop), directions_{Direction{LinkQueue(link.shape)}, Direction{LinkQueue(link.shape)}} {
   for (const EmulatedRoute& route : link.routes) {
-    const ResolvedAddress address = ResolveAddress(route.listen_address);
-    FileDescriptor listener = CreateSocket(address);
-    SetOption(listener, SOL_SOCKET, SO_REUSEADDR, 1);
-    if (bind(listener.get(), reinterpret_cast<const sockaddr*>(&address.storage), address.size) != 0 ||
-        listen(listener.get(), SOMAXCONN) != 0) {
-      ThrowSystemError(
-          fmt::format("cannot listen on {}:{}", route.listen_address.host, route.listen_address.port));
-    }
+    FileDescriptor listener = ListenOn(route.listen_address);
+    LimitReceiveBuffer(listener);
     loop_.Watch(listener.get(), EPOLLIN,
                 [this, index = routes_.size()](uint32_t) { AcceptConnections(index); });
-    routes_.push_back({std::move(listener), ResolveAddress(route.target_address)});
+    routes_.push_back({std::move(listener), ResolveFirstAddress(route.target_address)});
   }
 }
 
-LinkProxy::ResolvedAddress LinkProxy::ResolveAddress(const SocketAddress& address) {
-  const addrinfo hints{.ai_socktype = SOCK_STREAM};
-  addrinfo* matches = nullptr;
-  const int status =
-      getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &matches);
-  if (status != 0) {
-    throw Error(ErrorCode::kSystem, fmt::format("cannot resolve {}: {}", address.host, gai_strerror(status)));
-  }
-  ResolvedAddress resolved{.size = matches->ai_addrlen};
-  std::memcpy(&resolved.storage, matches->ai_addr, resolved.size);
-  freeaddrinfo(matches);
-  return resolved;
-}
-
-FileDescriptor LinkProxy::CreateSocket(const ResolvedAddress& address) const {
-  FileDescriptor result(socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  SetOption(result, IPPROTO_TCP, TCP_NODELAY, 1);
-  // An autotuned receive buffer would be a second, much longer queue in front of the FIFO.
-  if (const double rate = directions_[0].queue.shape().bits_per_second; rate > 0 && rate < 200e6) {
-    SetOption(result, SOL_SOCKET, SO_RCVBUF, 64 << 10);
-  }
-  return result;
+// An autotuned receive buffer would be a second, much longer queue in front of the FIFO.
+void LinkProxy::LimitReceiveBuffer(const FileDescriptor& socket) const {
+  constexpr int kSize = 64 << 10;
+  if (const double rate = directions_[0].queue.shape().bits_per_second; rate > 0 && rate < 200e6)
+    setsockopt(socket.get(), SOL_SOCKET, SO_RCVBUF, &kSize, sizeof kSize);
 }
 
 void LinkProxy::SetShape(size_t direction, const LinkShape& shape) {
@@ -84,8 +52,7 @@ void LinkProxy::ResetConnections() {
 }
 
 void LinkProxy::AcceptConnections(size_t route_index) {
-  while (FileDescriptor socket{
-      accept4(routes_[route_index].listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)}) {
+  while (FileDescriptor socket = AcceptSocket(routes_[route_index].listener.get())) {
     const uint64_t id = next_connection_id_++;
     Connection& connection = connections_[id];
     connection.id = id;
@@ -98,16 +65,13 @@ void LinkProxy::AcceptConnections(size_t route_index) {
 }
 
 void LinkProxy::DialTarget(Connection& connection) {
-  const ResolvedAddress& target = routes_[connection.route_index].target;
   Side& side = connection.sides[1];
-  side.socket = CreateSocket(target);
-  // Otherwise the ephemeral port would block a restarting gateway that listens on the same number.
-  SetOption(side.socket, SOL_SOCKET, SO_REUSEADDR, 1);
-  if (connect(side.socket.get(), reinterpret_cast<const sockaddr*>(&target.storage), target.size) == 0 ||
-      errno == EINPROGRESS) {
+  try {
+    side.socket = StartConnect(routes_[connection.route_index].target);
+    LimitReceiveBuffer(side.socket);
     // Reads and writes report EAGAIN until the connection completes, and then its error if it failed.
     side.is_established = true;
-  } else {
+  } catch (const Error&) {
     AbortSide(side);
     SendControl(connection, 1, Segment::Kind::kReset);
   }

@@ -1,14 +1,13 @@
 // One emulated link: a TCP proxy whose connections share a LinkQueue in each direction.
 #pragma once
 
-#include <sys/socket.h>
-
 #include <array>
 #include <deque>
 #include <map>
 
 #include "base/event_loop.h"
 #include "testbed/link_queue.h"
+#include "transport/socket.h"
 
 namespace metacomm {
 
@@ -28,10 +27,6 @@ class LinkProxy {
   size_t GetConnectionCount() const { return connections_.size(); }
 
  private:
-  struct ResolvedAddress {
-    sockaddr_storage storage;
-    socklen_t size;
-  };
   struct Route {
     FileDescriptor listener;
     ResolvedAddress target;
@@ -58,8 +53,7 @@ class LinkProxy {
     std::deque<uint64_t> readers;  // Connections that may have input, served round-robin.
   };
 
-  static ResolvedAddress ResolveAddress(const SocketAddress& address);
-  FileDescriptor CreateSocket(const ResolvedAddress& address) const;
+  void LimitReceiveBuffer(const FileDescriptor& socket) const;
   void AcceptConnections(size_t route_index);
   void DialTarget(Connection& connection);
   void HandleEvents(uint64_t connection_id, size_t side_index, uint32_t events);

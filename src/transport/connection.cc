@@ -68,12 +68,11 @@ class SocketConnection final : public Connection {
     loop_.Defer([this, is_active = is_active_] {
       if (!*is_active) return;
       is_write_deferred_ = false;
-      if (!handshake_) WriteAndNotify();
+      if (!handshake_) WriteOrBlock();
     });
   }
 
   void Flush() override {
-    // on_writable follows from the deferred write or, if the socket was full, from its next event.
     if (IsOpen()) Write();
   }
 
@@ -158,7 +157,7 @@ class SocketConnection final : public Connection {
         return Close(ErrorCode::kProtocol, error.what());
       }
     }
-    if (*is_active && (events & EPOLLOUT) != 0) WriteAndNotify();
+    if (*is_active && (events & EPOLLOUT) != 0) WriteOrBlock();
   }
 
   // Returns whether more input may be waiting. `is_active` outlives the connection.
@@ -238,12 +237,9 @@ class SocketConnection final : public Connection {
     }
   }
 
-  void WriteAndNotify() {
+  void WriteOrBlock() {
     Write();
     SetWriteBlocked(!queue_.empty());
-    if (!queue_.empty() || has_write_failed_ || !handlers_->on_writable) return;
-    const auto handlers = handlers_;
-    handlers->on_writable();
   }
 
   EventLoop& loop_;

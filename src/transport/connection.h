@@ -22,8 +22,6 @@ class Connection {
     // The last call. kProtocol: a refused handshake or malformed input; kSystem: anything else, including
     // a failed dial and an orderly close by the peer.
     std::function<void(const Error&)> on_closed;
-    // The send queue has become empty.
-    std::function<void()> on_writable;
   };
 
   virtual ~Connection() = default;

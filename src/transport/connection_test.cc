@@ -21,14 +21,12 @@ class ConnectionTest : public testing::Test {
   struct End {
     Connection::Handlers MakeHandlers() {
       return {.on_frame = [this](FrameType, SharedBytes frame) { frames.push_back(std::move(frame)); },
-              .on_closed = [this](const Error& cause) { error = cause; },
-              .on_writable = [this] { ++writable_count; }};
+              .on_closed = [this](const Error& cause) { error = cause; }};
     }
 
     std::unique_ptr<Connection> connection;
     std::vector<SharedBytes> frames;
     std::optional<Error> error;
-    int writable_count = 0;
   };
 
   void StartDial(const Credentials& credentials = kCredentials, const std::string& host = "127.0.0.1") {
@@ -70,7 +68,7 @@ TEST_F(ConnectionTest, CarriesFramesOfEverySizeInOrderFromBeforeTheHandshake) {
   for (size_t index = 0; index < expected.size(); ++index) {
     ASSERT_TRUE(std::ranges::equal(server_.frames[index].view(), expected[index])) << index;
   }
-  EXPECT_EQ(client_.writable_count, 1);
+  EXPECT_EQ(client_.connection->GetQueuedSize(), 0U);
   EXPECT_EQ(server_.connection->GetPeer().rank, 3U);
 }
 

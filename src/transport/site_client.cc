@@ -81,7 +81,6 @@ class SiteClient::Implementation {
       HandleFrame(index, type, std::move(frame));
     };
     handlers.on_closed = [this, index](const Error& error) { HandleClosed(index, error); };
-    if (callbacks_.on_writable) handlers.on_writable = [this, index] { callbacks_.on_writable(index); };
     const ExpectedPeer peer{ClientRole::kGateway, static_cast<Rank>(index), credentials_.identity.site};
     gateways_[index].connection = dialer_(index, credentials_.ExpectPeer(peer), std::move(handlers));
   }
@@ -202,11 +201,6 @@ void SiteClient::Send(size_t gateway_index, FrameType type, ByteView header, Sha
   if (Connection* connection = implementation_->FindConnection(gateway_index)) {
     connection->Send(type, header, std::move(payload));
   }
-}
-
-size_t SiteClient::GetQueuedSize(size_t gateway_index) const {
-  const Connection* connection = implementation_->FindConnection(gateway_index);
-  return connection ? connection->GetQueuedSize() : 0;
 }
 
 void SiteClient::Flush() {

@@ -19,8 +19,6 @@ class SiteClient {
     std::function<void(size_t gateway_index, FrameType, SharedBytes)> on_frame;
     // Every gateway has refused the handshake: wrong secret, other job or other protocol version.
     std::function<void(const Error&)> on_fatal_error;
-    // The send queue for this gateway has become empty.
-    std::function<void(size_t gateway_index)> on_writable;
   };
 
   // As Dial, for the gateway with the given index.
@@ -35,7 +33,6 @@ class SiteClient {
   bool IsConnected(size_t gateway_index) const;
   // As Connection::Send. The frame is dropped if the gateway is not connected.
   void Send(size_t gateway_index, FrameType type, ByteView header, SharedBytes payload = {});
-  size_t GetQueuedSize(size_t gateway_index) const;
   void Flush();
   // The numeric address from which this process reaches a connected gateway.
   std::string GetLocalHost(size_t gateway_index) const;

@@ -99,6 +99,13 @@ std::string FormatAddress(const SocketAddress& address) {
 SocketAddress GetLocalAddress(int socket) { return QueryAddress(socket, getsockname); }
 SocketAddress GetRemoteAddress(int socket) { return QueryAddress(socket, getpeername); }
 
+ResolvedAddress ResolveFirstAddress(const SocketAddress& address) {
+  std::string error;
+  const std::vector<ResolvedAddress> addresses = ResolveAddress(address, 0, error);
+  if (addresses.empty()) throw Error(ErrorCode::kSystem, error);
+  return addresses.front();
+}
+
 // Shared with the lookup thread, which may outlive the resolver and its loop.
 struct Resolver::Lookup {
   FileDescriptor done_event{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};

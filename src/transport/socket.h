@@ -18,6 +18,9 @@ std::string FormatAddress(const SocketAddress& address);  // "host:port"
 SocketAddress GetLocalAddress(int socket);
 SocketAddress GetRemoteAddress(int socket);
 
+// Blocks, and returns the address that ListenOn would try first. Throws kSystem.
+ResolvedAddress ResolveFirstAddress(const SocketAddress& address);
+
 // Resolves a name on a thread of its own, so that a slow name server does not stall the loop.
 class Resolver {
  public:

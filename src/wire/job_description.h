@@ -91,8 +91,6 @@ struct JobDescription {
   uint32_t GetWorldSize() const;
   // `rank` must be below GetWorldSize().
   SiteIndex GetSiteOfRank(Rank rank) const;
-  // Whether a site other than `site` is configured with workers.
-  bool HasWorkersOutside(SiteIndex site) const { return GetWorldSize() - 1 > sites.at(site).worker_count; }
   // Throws kInvalidArgument if no site has this name.
   SiteIndex GetSiteIndex(std::string_view name) const;
 };

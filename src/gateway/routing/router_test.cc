@@ -7,6 +7,7 @@
 #include "gateway/link/credentials.h"
 #include "gateway/link/tls_stream.h"
 #include "gateway/routing/router_thread.h"
+#include "testing/run_until.h"
 #include "transport/socket.h"
 #include "wire/frame_type.h"
 
@@ -75,12 +76,7 @@ class RouterTest : public testing::Test {
     return gateway;
   }
 
-  bool RunUntil(const std::function<bool()>& condition) {
-    std::unique_lock lock(loop_.mutex());
-    const TimePoint deadline = GetMonotonicTime() + 30s;
-    while (!condition() && GetMonotonicTime() < deadline) loop_.RunOnce(lock, 10ms);
-    return condition();
-  }
+  bool RunUntil(const std::function<bool()>& condition) { return metacomm::RunUntil(loop_, condition, 30s); }
 
   bool RunUntilConnected() {
     return RunUntil([&] {

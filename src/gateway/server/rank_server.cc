@@ -93,11 +93,6 @@ class RankServer::Implementation {
       HandleFrame(id, type, std::move(frame));
     };
     handlers.on_closed = [this, id](const Error&) { RemoveClient(id); };
-    if (IsEnsembleRole(identity.role)) {
-      handlers.on_writable = [this, id] {
-        if (callbacks_.on_writable) callbacks_.on_writable(id);
-      };
-    }
     connection->SetHandlers(std::move(handlers));
     clients_.try_emplace(id, scheduler_, std::move(connection), clock_.GetTime());
     if (identity.role == ClientRole::kMpiRank) {
@@ -113,19 +108,6 @@ class RankServer::Implementation {
     if (!client) return;
     client->connection->Send(type, header, std::move(payload));
     client->sent_time = clock_.GetTime();
-  }
-
-  size_t GetQueuedSize(ClientId id) {
-    const Client* client = FindClient(id);
-    return client ? client->connection->GetQueuedSize() : 0;
-  }
-
-  void Disconnect(ClientId id) {
-    Client* client = FindClient(id);
-    if (!client) return;
-    client->connection->Flush();
-    client->connection->SetHandlers({});
-    client->removal_timer.Start(0s, [this, id] { RemoveClient(id); });
   }
 
  private:
@@ -223,7 +205,8 @@ class RankServer::Implementation {
   bool DeliverToClient(const Packet& packet) {
     const ClientId id = FindRank({ClientRole::kMpiRank, {GetRankOfEndpoint(packet.destination)}});
     if (id == 0) return false;
-    if (GetQueuedSize(id) < (total_backlog_ < kMaxTotalBacklog ? kMaxPacketBacklog : kMinPacketBacklog)) {
+    if (clients_.at(id).connection->GetQueuedSize() <
+        (total_backlog_ < kMaxTotalBacklog ? kMaxPacketBacklog : kMinPacketBacklog)) {
       Send(id, FrameType::kPacket, EncodePacketHeader(packet), packet.payload);
       total_backlog_ += packet.payload.size();
     }
@@ -428,8 +411,5 @@ void RankServer::AddConnection(std::unique_ptr<Connection> connection) {
 void RankServer::Send(ClientId client, FrameType type, ByteView header, SharedBytes payload) {
   implementation_->Send(client, type, header, std::move(payload));
 }
-
-void RankServer::Disconnect(ClientId client) { implementation_->Disconnect(client); }
-size_t RankServer::GetQueuedSize(ClientId client) const { return implementation_->GetQueuedSize(client); }
 
 }  // namespace metacomm

@@ -15,18 +15,16 @@ class RankServer {
  public:
   // Any callback may be empty. They are called from the loop only, for masters and workers.
   struct Callbacks {
-    // An earlier connection of the same process, or of any master, is reported as disconnected first.
+    // An earlier connection of the same process is reported as disconnected first.
     std::function<void(ClientId, const ClientIdentity&)> on_connected;
     // A FrameType::kEnsemble frame. A kProtocol exception closes the connection.
     std::function<void(ClientId, SharedBytes)> on_frame;
-    // Once per on_connected, also after Disconnect. It says nothing about the process's liveness.
+    // Once per on_connected. It says nothing about the process's liveness.
     std::function<void(ClientId)> on_disconnected;
     // On every gateway of the site, once per incarnation of any rank, after on_disconnected. Without a
     // notice, the process was silent towards all of the site's gateways; if it was only paused, it may
     // connect, and be reported dead, again. A newer incarnation may already be connected.
     std::function<void(Rank, Incarnation, const std::optional<ExitNotice>&)> on_rank_died;
-    // The client's send queue has become empty.
-    std::function<void(ClientId)> on_writable;
   };
 
   // Installs the router's handlers for rank packets and Service::kMembership.
@@ -37,10 +35,8 @@ class RankServer {
   // Takes a connection that the Listener on the gateway's site_address has accepted from a rank or agent.
   void AddConnection(std::unique_ptr<Connection> connection);
 
-  // As Connection::Send. These have no effect on a client that is gone.
+  // As Connection::Send. Has no effect on a client that is gone.
   void Send(ClientId client, FrameType type, ByteView header, SharedBytes payload = {});
-  void Disconnect(ClientId client);
-  size_t GetQueuedSize(ClientId client) const;
 
  private:
   class Implementation;

@@ -27,9 +27,9 @@ class RankServerTest : public testing::Test {
       Events& events = events_[index];
       RankServer::Callbacks callbacks;
       callbacks.on_connected = [&](ClientId, const ClientIdentity&) { events.emplace_back("connected"); };
-      callbacks.on_frame = [&](ClientId client, const SharedBytes& frame) {
+      callbacks.on_frame = [&](ClientId, const SharedBytes& frame) {
         events.emplace_back(AsText(frame));
-        if (events.back() == "disconnect me") server.Disconnect(client);
+        if (events.back() == "malformed") throw Error(ErrorCode::kProtocol, "malformed frame");
       };
       callbacks.on_disconnected = [&](ClientId) { events.emplace_back("disconnected"); };
       callbacks.on_rank_died = [&](Rank, Incarnation, const std::optional<ExitNotice>& notice) {
@@ -87,7 +87,7 @@ TEST_F(RankServerTest, DeliversAnExitThatHappenedWhileEveryGatewayWasDown) {
   const auto agent = Connect(job_.MakeContext(0, 0), ClientRole::kAgent);
   gateways_ = {};
   agent->ReportExit(exit_notice_);
-  RunFor(300ms);
+  ASSERT_TRUE(RunUntil(loop_, [&] { return !agent->IsConnected(0) && !agent->IsConnected(1); }));
   EXPECT_TRUE(agent->HasUnacknowledgedExits());
   StartGateway(1);
   EXPECT_THAT(WaitForEvents(1, 1), ElementsAre("exited with 3"));
@@ -95,11 +95,11 @@ TEST_F(RankServerTest, DeliversAnExitThatHappenedWhileEveryGatewayWasDown) {
 
 TEST_F(RankServerTest, TreatsAClosedConnectionAsSuspicionOnly) {
   const auto worker = Connect(worker_context_);
-  worker->Send(0, FrameType::kEnsemble, AsBytes("disconnect me"));
+  worker->Send(0, FrameType::kEnsemble, AsBytes("malformed"));
   // A frame that a worker may not send closes its connection too.
   worker->Send(1, FrameType::kExitNotice, Serialize(exit_notice_));
   RunFor(kReissueTimeout);
-  EXPECT_THAT(WaitForEvents(0, 4), ElementsAre("connected", "disconnect me", "disconnected", "connected"));
+  EXPECT_THAT(WaitForEvents(0, 4), ElementsAre("connected", "malformed", "disconnected", "connected"));
   EXPECT_THAT(WaitForEvents(1, 3), ElementsAre("connected", "disconnected", "connected"));
 }
 
