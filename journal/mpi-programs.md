@@ -52,7 +52,7 @@ the run. The reference is a run without faults under MPICH.
 | HMMER 3.4 `hmmbuild`, 60 alignments | Status 0; identical models apart from their dates, in the order of arrival | Proposes the table, and names the final reduction |
 | schwimmbad's `MPIPool`, three maps of 200, `portable_bytes` | Status 0; identical results | Proposes the table that was used |
 | `hmmsearch`, one kill, its block and ready tags | Status 1, naming the `MPI_Send` of the hits | Says that it does not fit |
-| `hmmsearch`, one kill, `"any"` tags | Status 0; the same 27,000 hits. The worker replays all its messages. | |
+| `hmmsearch`, one kill, `"any"` tags | Killed in its first task: status 0 and all hits. Killed in its second: status 1 from `MPI_Finalize`, naming the send of the hits. | |
 
 `hmmbuild` was refused at first, because it ends with an `MPI_Reduce` of the workers' CPU times. No runtime can tell that
 from a sum of results, so `stateless_collectives` leaves the statement to the user.
