@@ -12,6 +12,8 @@ class ByteQueue {
  public:
   void AppendCopy(ByteView bytes);
   void AppendShared(SharedBytes bytes);
+  // Counts bytes as appended and released. The queue must be empty.
+  void Skip(size_t size) { begin_offset_ = end_offset_ += size; }
   // Releases the bytes before `offset`, which must lie within the queue or at its end.
   void DiscardUntil(uint64_t offset);
 

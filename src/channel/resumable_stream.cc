@@ -7,6 +7,8 @@ namespace metacomm {
 namespace {
 
 constexpr uint32_t kAcknowledgementRequestFlag = uint32_t{1} << 31;
+// The size of the one chunk of a permanent path.
+constexpr uint32_t kEndlessSize = kAcknowledgementRequestFlag - 1;
 // An acknowledgement waits for at most one chunk in the other direction.
 constexpr uint64_t kMaxChunkSize = 2 << 20;
 // A one-way flow is acknowledged after this many bytes, which bounds what the sender retains.
@@ -31,8 +33,14 @@ void ResumableStream::StartPath() {
   header_end_ = kPreambleSize;
 }
 
+void ResumableStream::MakePathPermanent() {
+  is_path_permanent_ = true;
+  HandleAcknowledgement(write_offset_);
+}
+
 void ResumableStream::StartChunk(uint64_t available_size) {
-  const auto size = static_cast<uint32_t>(std::min(available_size, kMaxChunkSize));
+  const auto size =
+      is_path_permanent_ ? kEndlessSize : static_cast<uint32_t>(std::min(available_size, kMaxChunkSize));
   const auto acknowledged_size =
       static_cast<uint32_t>(std::min<uint64_t>(received_offset_ - announced_offset_, UINT32_MAX));
   const bool is_request = acknowledged_offset_ < requested_offset_;
@@ -40,9 +48,9 @@ void ResumableStream::StartChunk(uint64_t available_size) {
   StoreBigEndian(&header_[4], acknowledged_size);
   header_begin_ = 0;
   header_end_ = kChunkHeaderSize;
-  chunk_end_offset_ = write_offset_ + size;
+  chunk_end_offset_ = is_path_permanent_ ? UINT64_MAX : write_offset_ + size;
   announced_offset_ += acknowledged_size;
-  needs_chunk_ = announced_offset_ < received_offset_;
+  needs_chunk_ = announced_offset_ < received_offset_ && !is_path_permanent_;
 }
 
 void ResumableStream::RecordWrite(size_t size) {
@@ -55,6 +63,16 @@ void ResumableStream::RecordWrite(size_t size) {
 }
 
 void ResumableStream::AppendAndWrite(ByteWritable& path, std::span<const ByteView> pieces) {
+  if (chunk_end_offset_ == UINT64_MAX && !HasOutput()) {
+    size_t skipped_size = path.Write(pieces);
+    queue_.Skip(skipped_size);
+    acknowledged_offset_ = write_offset_ += skipped_size;
+    for (const ByteView piece : pieces) {
+      if (skipped_size < piece.size()) queue_.AppendCopy(piece.subspan(skipped_size));
+      skipped_size -= std::min(skipped_size, piece.size());
+    }
+    return;
+  }
   std::array<ByteView, 4> chunk = {ByteView(header_).first(kChunkHeaderSize)};
   METACOMM_CHECK(pieces.size() < chunk.size());
   const size_t size = GetTotalSize(pieces);
@@ -111,13 +129,14 @@ void ResumableStream::HandlePreamble(Input& input, const uint8_t* preamble) {
 void ResumableStream::HandleChunkHeader(Input& input, const uint8_t* header) {
   const auto size = LoadBigEndian<uint32_t>(header);
   input.missing_size = size & ~kAcknowledgementRequestFlag;
+  if (input.missing_size == kEndlessSize) input.missing_size = UINT64_MAX;
   input.is_acknowledgement_requested = (size & kAcknowledgementRequestFlag) != 0;
   if (const auto acknowledged_size = LoadBigEndian<uint32_t>(header + 4); acknowledged_size != 0) {
     HandleAcknowledgement(input.acknowledged_offset += acknowledged_size);
   }
 }
 
-void ResumableStream::HandleInput(Input& input, ByteView bytes) {
+void ResumableStream::ParseInput(Input& input, ByteView bytes) {
   while (!bytes.empty() && (input.generation == 0 || IsCurrent(input))) {
     if (input.missing_size == 0) {
       const size_t header_size = input.generation == 0 ? kPreambleSize : kChunkHeaderSize;
@@ -133,7 +152,7 @@ void ResumableStream::HandleInput(Input& input, ByteView bytes) {
       }
       input.generation == 0 ? HandlePreamble(input, header) : HandleChunkHeader(input, header);
     } else {
-      const size_t size = std::min<size_t>(input.missing_size, bytes.size());
+      const size_t size = std::min<uint64_t>(input.missing_size, bytes.size());
       const size_t duplicate_size = std::min<uint64_t>(received_offset_ - input.offset, size);
       input.missing_size -= size;
       input.offset += size;
@@ -151,7 +170,7 @@ void ResumableStream::HandleInput(Input& input, ByteView bytes) {
 std::span<uint8_t> ResumableStream::GetDirectBuffer(const Input& input) {
   if (!IsCurrent(input) || input.offset != received_offset_) return {};
   const std::span<uint8_t> buffer = sink_.GetDirectBuffer();
-  return buffer.first(std::min<size_t>(buffer.size(), input.missing_size));
+  return buffer.first(std::min<uint64_t>(buffer.size(), input.missing_size));
 }
 
 }  // namespace metacomm

@@ -34,7 +34,7 @@ class ResumableStream {
     uint32_t generation = 0;  // 0 until the preamble has arrived.
     uint64_t offset = 0;
     uint64_t acknowledged_offset = 0;
-    uint32_t missing_size = 0;  // Of the current chunk.
+    uint64_t missing_size = 0;  // Of the current chunk.
     bool is_acknowledgement_requested = false;
     uint8_t header_size = 0;
     std::array<uint8_t, kPreambleSize> header;
@@ -53,6 +53,9 @@ class ResumableStream {
 
   // Starts the output on a new path, from the first unacknowledged byte. Needed before the first Write.
   void StartPath();
+  // States that the peer will get all that is written on the current path, which is then never replaced.
+  void MakePathPermanent();
+  bool is_path_permanent() const { return is_path_permanent_; }
   // Writes until there is nothing to send or `path` is full.
   void Write(ByteWritable& path);
   // Appends at most three pieces, and writes. If nothing precedes them, they are written before they are
@@ -63,7 +66,13 @@ class ResumableStream {
   }
 
   // Throws kProtocol. Input from a path that the peer has replaced is ignored.
-  void HandleInput(Input& input, ByteView bytes);
+  void HandleInput(Input& input, ByteView bytes) {
+    if (input.missing_size <= bytes.size() || input.offset != received_offset_ || !IsCurrent(input))
+      return ParseInput(input, bytes);
+    input.missing_size -= bytes.size();
+    received_offset_ = input.offset += bytes.size();
+    sink_.HandleInput(bytes);
+  }
   std::span<uint8_t> GetDirectBuffer(const Input& input);
   // Whether `input` is the path on which the peer last started.
   bool IsCurrent(const Input& input) const {
@@ -73,12 +82,13 @@ class ResumableStream {
  private:
   void StartChunk(uint64_t available_size);
   void RecordWrite(size_t size);
+  void ParseInput(Input& input, ByteView bytes);
   void HandlePreamble(Input& input, const uint8_t* preamble);
   void HandleChunkHeader(Input& input, const uint8_t* header);
   void HandleAcknowledgement(uint64_t offset);
 
   ByteSink& sink_;
-  const bool is_path_permanent_;
+  bool is_path_permanent_;
 
   ByteQueue queue_;
   uint32_t output_generation_ = 0;

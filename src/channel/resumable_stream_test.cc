@@ -115,6 +115,24 @@ TEST(ResumableStreamTest, RetainsNothingForAPermanentPath) {
   EXPECT_TRUE(sender.stream.queue().empty());
 }
 
+TEST(ResumableStreamTest, KeepsEveryByteWhenAPathBecomesPermanentAtAnyMoment) {
+  for (int permanent_step = 0; permanent_step < 40; ++permanent_step) {
+    Side sender;
+    Side receiver;
+    for (int step = 0; step < 40; ++step) {
+      if (step == 1) sender.StartPath(100);
+      if (step == 1 + permanent_step) sender.stream.MakePathPermanent();
+      const Bytes bytes(step * 37 % 150, static_cast<uint8_t>(step));
+      sender.stream.AppendAndWrite(sender.paths.back(), std::array<ByteView, 2>{bytes, bytes});
+      for (int count = 0; count < 2; ++count)
+        sender.sent.insert(sender.sent.end(), bytes.begin(), bytes.end());
+      if (step % 3 == 0) ExchangeUntilIdle(sender, receiver);
+    }
+    EXPECT_EQ(receiver.received, sender.sent);
+    EXPECT_EQ(sender.stream.queue().empty(), sender.stream.is_path_permanent());
+  }
+}
+
 TEST(ResumableStreamTest, RefusesAPathThatStartsPastAGap) {
   Side sender;
   Side receiver;

@@ -2,8 +2,6 @@
 
 #include <sys/resource.h>
 
-#include <unordered_map>
-
 #include "messaging/peer_link.h"
 #include "messaging/progress_engine.h"
 #include "transport/socket.h"
@@ -62,11 +60,9 @@ class Messenger::Implementation {
 
   std::mutex& mutex() { return loop_.mutex(); }
   ProgressEngine& engine() { return engine_; }
+  Transport& transport() { return *transport_; }
 
-  PeerLink* FindLink(Rank peer) const {
-    const auto link = links_.find(peer);
-    return link == links_.end() ? nullptr : link->second.get();
-  }
+  PeerLink* FindLink(Rank peer) const { return peer < links_.size() ? links_[peer].get() : nullptr; }
 
   // Returns null if `peer` has ended.
   PeerLink* FindOrCreateLink(Rank peer) {
@@ -85,7 +81,8 @@ class Messenger::Implementation {
     METACOMM_CHECK(peer != context_.rank);
     if (ended_.Contains(peer)) return nullptr;
     const bool is_in_same_site = GetSiteOfEndpoint(context_.job, endpoint) == context_.site;
-    static_cast<void>(links_.extract(peer));
+    DestroyLink(peer);
+    if (peer >= links_.size()) links_.resize(peer + 1);
     return (links_[peer] = std::make_unique<PeerLink>(environment_, endpoint, incarnation, is_in_same_site))
         .get();
   }
@@ -96,7 +93,7 @@ class Messenger::Implementation {
   void Finalize(Lock& lock) {
     engine_.WaitUntil(lock, [this] {
       bool is_delivered = true;
-      for (const auto& [peer, link] : links_) is_delivered &= link->CheckDelivery();
+      for (const auto& link : links_) is_delivered &= !link || link->CheckDelivery();
       return is_delivered;
     });
     Leave(lock);
@@ -126,6 +123,11 @@ class Messenger::Implementation {
     }
   }
 
+  // It leaves links_ first, since releasing its payloads runs the caller's code.
+  void DestroyLink(Rank peer) {
+    if (peer < links_.size()) std::exchange(links_[peer], nullptr).reset();
+  }
+
   void ReportAbort(int exit_status, const std::string& reason) {
     if (!std::exchange(is_leaving_, true)) receiver_.HandleAbort(exit_status, reason);
   }
@@ -152,9 +154,10 @@ class Messenger::Implementation {
         changed_ranks.push_back(link->peer());
     }
     if (events.has_path_changed) {
-      for (const auto& [peer, link] : links_) {
+      for (const auto& link : links_) {
+        if (!link) continue;
         link->HandlePathChange();
-        changed_ranks.push_back(peer);
+        changed_ranks.push_back(link->peer());
       }
     }
     for (const Rank peer : changed_ranks) FindLink(peer)->Flush();
@@ -171,9 +174,11 @@ class Messenger::Implementation {
     const RangeSet deaths = changes.dead.Subtract(ended_);
     ended_.Insert(deaths);
     dead_.Insert(deaths);
-    // A link is destroyed outside the map, since releasing its payloads runs the caller's code.
     for (const RangeSet* ranks : {&changes.finalized, &deaths}) {
-      ranks->ForEach([this](uint64_t rank) { static_cast<void>(links_.extract(rank)); });
+      ranks->ForEach([this](uint64_t rank) {
+        if (PeerLink* link = FindLink(rank)) link->DrainInput();
+        DestroyLink(rank);
+      });
     }
     deaths.ForEach([this](uint64_t rank) {
       if (!is_leaving_) receiver_.HandlePeerDeath(rank);
@@ -187,8 +192,8 @@ class Messenger::Implementation {
   const std::unique_ptr<Transport> transport_;
   StreamConnector connector_;
   PeerLink::Environment environment_;
-  std::unordered_map<Rank, std::unique_ptr<PeerLink>> links_;
-  RangeSet ended_;  // Finalized or dead.
+  std::vector<std::unique_ptr<PeerLink>> links_;  // By rank; null for most.
+  RangeSet ended_;                                // Finalized or dead.
   RangeSet dead_;
   bool is_leaving_ = false;
   ProgressEngine engine_;  // Last, so that its thread ends first.
@@ -219,6 +224,18 @@ uint64_t Messenger::SendShared(Rank destination, ByteView header, SharedBytes pa
 void Messenger::SendCopy(Rank destination, ByteView header, ByteView payload) {
   if (PeerLink* link = implementation_->FindOrCreateLink(destination)) link->SendCopy(header, payload);
 }
+
+bool Messenger::TrySendCopy(Rank destination, ByteView header, ByteView payload) {
+  PeerLink* link = implementation_->FindLink(destination);
+  if (!link || !ShouldCopy(*link, payload)) return false;
+  link->SendCopy(header, payload);
+  return true;
+}
+
+Messenger::Batch::Batch(Messenger& messenger) : transport_(messenger.implementation_->transport()) {
+  transport_.BeginBatch();
+}
+Messenger::Batch::~Batch() { transport_.EndBatch(); }
 
 bool Messenger::IsSendComplete(Rank destination, uint64_t ticket) const {
   if (ticket == 0) return true;

@@ -11,12 +11,26 @@
 
 namespace metacomm {
 
+class Transport;
+
 // Callers hold mutex() for every method except the constructor, the destructor and mutex itself; the layer
 // above can guard its own state with it. Holding it for long delays messages but not heartbeats. Background
 // threads make progress while no caller does.
 class Messenger {
  public:
   using Lock = std::unique_lock<std::mutex>;
+
+  // The sends during its life are faster, but may arrive only after it. The thread must not wait meanwhile.
+  class Batch {
+   public:
+    explicit Batch(Messenger& messenger);
+    Batch(const Batch&) = delete;
+    Batch& operator=(const Batch&) = delete;
+    ~Batch();
+
+   private:
+    Transport& transport_;
+  };
 
   // Blocks until a gateway of the site is connected; throws kProtocol if all of them refuse. `receiver` is
   // not called before Start.
@@ -34,6 +48,8 @@ class Messenger {
   uint64_t SendShared(Rank destination, ByteView header, SharedBytes payload);
   // The same with a copy of the payload.
   void SendCopy(Rank destination, ByteView header, ByteView payload);
+  // The same, but only if Send would be complete at once.
+  bool TrySendCopy(Rank destination, ByteView header, ByteView payload);
   // Whether the payload may be reused. This is true at once for up to 64 KiB while less than 8 MiB is queued
   // for `destination`, and for a destination that is dead or finalized.
   bool IsSendComplete(Rank destination, uint64_t ticket) const;

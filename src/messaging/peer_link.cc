@@ -139,9 +139,11 @@ void PeerLink::ScheduleDial() {
 }
 
 void PeerLink::HandleDirectStream(std::unique_ptr<Stream> stream) {
+  if (direct_ && stream_.is_path_permanent()) return;
   if (!stream) return ScheduleDial();
   direct_ = std::move(stream);
   direct_input_ = {};
+  has_direct_input_ = false;
   direct_->Start(*this);
   stream_.StartPath();
   WriteOutput();
@@ -149,6 +151,7 @@ void PeerLink::HandleDirectStream(std::unique_ptr<Stream> stream) {
 
 void PeerLink::HandleInput(ByteView bytes) {
   stream_.HandleInput(direct_input_, bytes);
+  if (!std::exchange(has_direct_input_, true) && direct_->MakePermanent()) stream_.MakePathPermanent();
   if (stream_.HasOutput()) WriteOutput();
 }
 

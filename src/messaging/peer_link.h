@@ -36,7 +36,7 @@ class PeerLink final : private StreamHandler, private ByteWritable {
   uint64_t SendShared(ByteView header, SharedBytes payload);
   bool HasReleased(uint64_t offset) const { return stream_.queue().begin_offset() >= offset; }
   uint64_t GetQueuedSize() const { return stream_.queue().size(); }
-  // Whether the peer has received everything. If not, it is asked to confirm.
+  // Whether the peer has, or will get, everything. If not, it is asked to confirm.
   bool CheckDelivery();
 
   // Follow these two with Flush. HandlePacket throws kProtocol.
@@ -45,6 +45,10 @@ class PeerLink final : private StreamHandler, private ByteWritable {
   void Flush();
   // The outcome from the StreamConnector.
   void HandleDirectStream(std::unique_ptr<Stream> stream);
+  // Delivers what the peer has written before its end.
+  void DrainInput() {
+    if (direct_) direct_->DrainInput();
+  }
   bool IsDirect() const { return direct_ != nullptr; }
 
  private:
@@ -83,6 +87,7 @@ class PeerLink final : private StreamHandler, private ByteWritable {
 
   std::unique_ptr<Stream> direct_;
   ResumableStream::Input direct_input_;
+  bool has_direct_input_ = false;
   std::optional<SocketAddress> peer_address_;  // Set if this rank dials.
   Timer dial_timer_;
   Duration dial_delay_{};

@@ -18,7 +18,19 @@ namespace metacomm {
 namespace {
 
 // The dialer writes the first ring. The segment is an anonymous file, so no crash can leave it behind.
-using Segment = std::array<RingMemory, 2>;
+struct Segment {
+  // It leaves kOpen once, so the two ends agree on whether the socket's close ends the stream.
+  enum class State : uint32_t { kOpen, kPermanent, kClosed };
+
+  std::array<RingMemory, 2> rings;
+  std::atomic<State> state;
+
+  // Returns whether it now has `new_state`.
+  bool SettleState(State new_state) {
+    State old_state = State::kOpen;
+    return state.compare_exchange_strong(old_state, new_state) || old_state == new_state;
+  }
+};
 struct SegmentDeleter {
   void operator()(Segment* segment) const { munmap(segment, sizeof(Segment)); }
 };
@@ -26,6 +38,8 @@ using SegmentPointer = std::unique_ptr<Segment, SegmentDeleter>;
 
 // Bounds the delay of other streams.
 constexpr int kMaxRecordsPerPoll = 64;
+// How long a rank sleeps while a permanent stream has lost its socket.
+constexpr Duration kUnwatchedPollInterval = 2ms;
 constexpr bool kIsBigEndian = std::endian::native == std::endian::big;
 
 struct SegmentDescription {
@@ -42,27 +56,42 @@ SegmentPointer MapSegment(const FileDescriptor& file) {
   return SegmentPointer(address == MAP_FAILED ? nullptr : static_cast<Segment*>(address));
 }
 
+class ShmStream;
+
+// The streams of a transport that are started.
+struct StreamSet {
+  std::vector<ShmStream*> members;
+  bool is_in_batch = false;
+};
+
 // The socket carries one byte to wake a sleeping peer, and shows the peer's exit.
 class ShmStream final : public Stream {
  public:
-  ShmStream(EventLoop& loop, std::vector<ShmStream*>& streams, FileDescriptor socket, SegmentPointer segment,
+  ShmStream(EventLoop& loop, StreamSet& streams, FileDescriptor socket, SegmentPointer segment,
             bool is_dialer)
       : loop_(loop),
         streams_(streams),
         socket_(std::move(socket)),
         segment_(std::move(segment)),
-        output_((*segment_)[is_dialer ? 0 : 1]),
-        input_((*segment_)[is_dialer ? 1 : 0]) {}
+        output_(segment_->rings[is_dialer ? 0 : 1]),
+        input_(segment_->rings[is_dialer ? 1 : 0]) {}
 
   ~ShmStream() override {
     loop_.Unwatch(socket_.get());
-    std::erase(streams_, this);
+    std::erase(streams_.members, this);
   }
 
   void Start(StreamHandler& handler) override {
     handler_ = &handler;
-    streams_.push_back(this);
+    streams_.members.push_back(this);
     loop_.Watch(socket_.get(), EPOLLIN, [this](uint32_t) { HandleSocketEvent(); });
+  }
+
+  bool MakePermanent() override { return segment_->SettleState(Segment::State::kPermanent); }
+
+  void DrainInput() override {
+    constexpr int kMaxRecordCount = RingMemory::kCapacity / RingMemory::kLineSize;
+    for (int count = 0; count < kMaxRecordCount && Poll();) count += kMaxRecordsPerPoll;
   }
 
   size_t Write(std::span<const ByteView> pieces) override {
@@ -78,7 +107,9 @@ class ShmStream final : public Stream {
     return written_size;
   }
 
-  bool Poll() {
+  bool Poll() { return (reader_.HasRecord() || is_write_blocked_) && TransferRecords(); }
+
+  bool TransferRecords() {
     int count = 0;
     for (; count < kMaxRecordsPerPoll && reader_.HasRecord(); ++count) {
       const ByteView record = reader_.PeekRecord();
@@ -98,25 +129,42 @@ class ShmStream final : public Stream {
     input_.is_reader_sleeping.store(is_sleeping, std::memory_order_relaxed);
   }
 
- private:
-  void WakePeer() {
-    // Pairs with the fence in PrepareToSleep: the peer sees the new state, or this end sees its flag.
-    std::atomic_thread_fence(std::memory_order_seq_cst);
+  // Needs a fence after the writes. That pairs with the fence in PrepareToSleep: the peer sees the new state,
+  // or this end sees its flag.
+  void FinishWrites() {
+    if (!std::exchange(has_written_, false)) return;
     std::atomic<uint32_t>& flag = output_.is_reader_sleeping;
     if (flag.load(std::memory_order_relaxed) != 0 && flag.exchange(0) != 0)
       send(socket_.get(), "", 1, MSG_NOSIGNAL);
+  }
+
+  bool has_socket() const { return has_socket_; }
+
+ private:
+  // A fence waits for the cache misses of the writes, so those of a batch overlap only without it.
+  void WakePeer() {
+    has_written_ = true;
+    if (streams_.is_in_batch) return;
+    std::atomic_thread_fence(std::memory_order_seq_cst);
+    FinishWrites();
   }
 
   void HandleSocketEvent() {
     uint8_t buffer[64];
     const ssize_t size = recv(socket_.get(), buffer, sizeof buffer, 0);
     if (size > 0 || (size < 0 && (errno == EAGAIN || errno == EINTR))) return;
+    if (!segment_->SettleState(Segment::State::kClosed)) {
+      loop_.Unwatch(socket_.get());
+      shutdown(socket_.get(), SHUT_RDWR);
+      has_socket_ = false;
+      return;
+    }
     // What the peer wrote before it closed is still delivered.
     if (!Poll()) handler_->HandleClose();
   }
 
   EventLoop& loop_;
-  std::vector<ShmStream*>& streams_;
+  StreamSet& streams_;
   const FileDescriptor socket_;
   const SegmentPointer segment_;
   RingMemory& output_;
@@ -125,10 +173,12 @@ class ShmStream final : public Stream {
   RingReader reader_{input_};
   StreamHandler* handler_ = nullptr;
   bool is_write_blocked_ = false;
+  bool has_written_ = false;  // Since FinishWrites.
+  bool has_socket_ = true;
 };
 
 struct ShmOffer final : StreamOffer {
-  ShmOffer(EventLoop& loop, std::vector<ShmStream*>& streams) : loop(loop), streams(streams) {}
+  ShmOffer(EventLoop& loop, StreamSet& streams) : loop(loop), streams(streams) {}
 
   Bytes GetDescription() const override { return Serialize(description); }
   std::unique_ptr<Stream> CreateStream(FileDescriptor socket, ByteView) override {
@@ -137,7 +187,7 @@ struct ShmOffer final : StreamOffer {
   }
 
   EventLoop& loop;
-  std::vector<ShmStream*>& streams;
+  StreamSet& streams;
   FileDescriptor file;  // The dialer keeps it open until the listener has answered.
   SegmentPointer segment;
   SegmentDescription description;
@@ -174,27 +224,37 @@ class ShmTransport final : public Transport {
     return offer->segment ? std::move(offer) : nullptr;
   }
 
-  bool NeedsPolling() const override { return !streams_.empty(); }
+  bool NeedsPolling() const override { return !streams_.members.empty(); }
 
   bool Poll() override {
     bool has_progressed = false;
-    for (ShmStream* stream : streams_) has_progressed |= stream->Poll();
+    for (ShmStream* stream : streams_.members) has_progressed |= stream->Poll();
     return has_progressed;
   }
 
   Duration PrepareToSleep() override {
-    for (ShmStream* stream : streams_) stream->SetSleeping(true);
+    for (ShmStream* stream : streams_.members) stream->SetSleeping(true);
     std::atomic_thread_fence(std::memory_order_seq_cst);
-    return Poll() ? Duration::zero() : Transport::PrepareToSleep();
+    if (Poll()) return Duration::zero();
+    return std::ranges::all_of(streams_.members, &ShmStream::has_socket) ? Transport::PrepareToSleep()
+                                                                         : kUnwatchedPollInterval;
+  }
+
+  void BeginBatch() override { streams_.is_in_batch = true; }
+
+  void EndBatch() override {
+    streams_.is_in_batch = false;
+    std::atomic_thread_fence(std::memory_order_seq_cst);
+    for (ShmStream* stream : streams_.members) stream->FinishWrites();
   }
 
   void FinishSleep() override {
-    for (ShmStream* stream : streams_) stream->SetSleeping(false);
+    for (ShmStream* stream : streams_.members) stream->SetSleeping(false);
   }
 
  private:
   EventLoop& loop_;
-  std::vector<ShmStream*> streams_;  // Those that are started.
+  StreamSet streams_;
 };
 
 }  // namespace

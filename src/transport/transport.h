@@ -21,6 +21,10 @@ class Stream : public ByteWritable {
  public:
   // Needed before the first Write.
   virtual void Start(StreamHandler& handler) = 0;
+  // Call it once the other end has written. After true, neither end gets HandleClose or loses a written byte,
+  // provided that it calls DrainInput when the other has exited.
+  virtual bool MakePermanent() { return false; }
+  virtual void DrainInput() {}
 };
 
 // One end's resources for a stream that the other end may still decline.
@@ -52,6 +56,10 @@ class Transport {
   // Arranges for new input or space to wake the loop, and returns how long the loop may wait. It may poll.
   virtual Duration PrepareToSleep() { return 1h; }
   virtual void FinishSleep() {}
+
+  // Peers may not notice the writes between these calls until the second. Nothing may wait in between.
+  virtual void BeginBatch() {}
+  virtual void EndBatch() {}
 };
 
 // `name` is tcp, shm or ofi, and `host` the numeric address of this rank. Throws kInvalidArgument if the

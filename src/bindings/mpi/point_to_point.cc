@@ -12,7 +12,7 @@ namespace {
 // The object behind an MPI_Message.
 struct ProbedMessage {
   CommunicatorPtr communicator;
-  Message message;
+  MessagePtr message;
 };
 
 HandleTable<ProbedMessage>& GetMessageTable() {
@@ -27,6 +27,16 @@ HandleTable<ProbedMessage>& GetMessageTable() {
 // Buffered sends copy to the heap, so the attached buffer only sets their largest size.
 std::atomic<void*> attached_buffer = nullptr;
 std::atomic<int> attached_size = 0;
+
+// Returns whether the send is complete. Otherwise nothing has happened.
+bool TrySend(Communicator& communicator, const Buffer& buffer, int destination, int tag, SendMode mode) {
+  const Datatype& datatype = buffer.datatype();
+  if (mode != SendMode::kStandard || !datatype.is_identity()) return false;
+  CheckDestination(communicator, destination, tag);
+  Engine::Lock lock = communicator.engine().AcquireLock();
+  return communicator.engine().TrySend(lock, communicator.context(), Lane::kPointToPoint, destination, tag,
+                                       datatype.message_type(), buffer.GetBytes());
+}
 
 // Returns with the lock held.
 Engine::Lock StartSend(Communicator& communicator, Request& request, const Buffer& buffer, int destination,
@@ -85,9 +95,10 @@ int Send(const char* function, SendMode mode, const void* buf, int count, MPI_Da
          int tag, MPI_Comm comm) {
   return GuardCall(comm, function, [&] {
     Communicator& communicator = *GetCommunicator(comm);
+    const Buffer buffer(buf, count, datatype);
+    if (TrySend(communicator, buffer, dest, tag, mode)) return;
     Request request;
-    FinishBlockingCall(communicator,
-                       StartSend(communicator, request, {buf, count, datatype}, dest, tag, mode), request,
+    FinishBlockingCall(communicator, StartSend(communicator, request, buffer, dest, tag, mode), request,
                        MPI_STATUS_IGNORE);
   });
 }
@@ -95,8 +106,14 @@ int Send(const char* function, SendMode mode, const void* buf, int count, MPI_Da
 int CreateSend(const char* function, SendMode mode, bool is_persistent, const void* buf, int count,
                MPI_Datatype datatype, int dest, int tag, MPI_Comm comm, MPI_Request* handle) {
   return GuardCall(comm, function, [&] {
+    Dereference(handle) = MPI_REQUEST_NULL;
+    const Buffer buffer(buf, count, datatype);
+    if (!is_persistent && TrySend(*GetCommunicator(comm), buffer, dest, tag, mode)) {
+      *handle = kCompletedSendHandle;
+      return;
+    }
     CreateRequest(GetCommunicator(comm), is_persistent, handle,
-                  [=, buffer = Buffer(buf, count, datatype)](Communicator& communicator, Request& request) {
+                  [=](Communicator& communicator, Request& request) {
                     StartSend(communicator, request, buffer, dest, tag, mode);
                   });
   });
@@ -137,7 +154,7 @@ void Probe(int source, int tag, MPI_Comm comm, int* flag, MPI_Message* handle, M
   Context& context = communicator->context();
   MatchQueue& queue = context.GetQueue(Lane::kPointToPoint);
   Engine::Lock lock = engine.AcquireLock();
-  const Message* message = nullptr;
+  Message* message = nullptr;
   std::optional<MpiError> error;
   const auto find_message = [&] {
     message = queue.FindMessage(source, tag);
@@ -179,7 +196,7 @@ int ReceiveProbed(const char* function, void* buf, int count, MPI_Datatype datat
       const MPI_Message old_handle = std::exchange(*handle, MPI_MESSAGE_NULL);
       if (old_handle == MPI_MESSAGE_NO_PROC) return StartReceive(owner, request, buffer, MPI_PROC_NULL, 0);
       GetMessageTable().Remove(old_handle);
-      PrepareReceive(request, owner, buffer, probed->message.source, probed->message.tag);
+      PrepareReceive(request, owner, buffer, probed->message->source, probed->message->tag);
       Engine::Lock lock = owner.engine().AcquireLock();
       owner.engine().StartMatchedReceive(lock, request, std::move(probed->message));
       return lock;

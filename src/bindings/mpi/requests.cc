@@ -7,7 +7,11 @@
 namespace metacomm::mpi {
 
 HandleTable<PendingCall>& GetRequestTable() {
-  static auto& table = *new HandleTable<PendingCall>(HandleKind::kRequest, MPI_ERR_REQUEST, "request");
+  static auto& table = *[] {
+    auto* result = new HandleTable<PendingCall>(HandleKind::kRequest, MPI_ERR_REQUEST, "request");
+    result->Insert(std::make_shared<PendingCall>(PendingCall{.is_active = true}));
+    return result;
+  }();
   return table;
 }
 
@@ -68,7 +72,7 @@ class RequestList {
                                    : goal == Goal::kAll || entries_.size() == 1 ? Stall::Kind::kExclusive
                                                                                 : Stall::Kind::kAnyOf;
     size_t ready_count = 0;  // With kAll, of the first entries.
-    uint64_t failure_count = 0;
+    uint32_t failure_count = 0;
     const auto scan = [&] {
       // A pending request ends the scan, so that the total time is linear, unless a later one may have
       // failed.
@@ -125,9 +129,12 @@ class RequestList {
         GetEngine().ReportConsumption(lock, entry.call->request);
       }
       if (!entry.is_complete || !must_release) continue;
-      entry.call->is_active = false;
-      if (!entry.call->restart)
-        GetRequestTable().Remove(std::exchange(handles_[entry.index], MPI_REQUEST_NULL));
+      if (entry.call->restart) {
+        entry.call->is_active = false;
+      } else if (const MPI_Request handle = std::exchange(handles_[entry.index], MPI_REQUEST_NULL);
+                 handle != kCompletedSendHandle) {
+        GetRequestTable().Remove(handle);
+      }
     }
   }
 
@@ -317,7 +324,7 @@ int PMPI_Cancel(MPI_Request* request) {
 
 int PMPI_Request_free(MPI_Request* request) {
   return GuardCall(__func__, [&] {
-    DetachRequest(GetRequestTable().Remove(Dereference(request)));
+    if (Dereference(request) != kCompletedSendHandle) DetachRequest(GetRequestTable().Remove(*request));
     *request = MPI_REQUEST_NULL;
   });
 }

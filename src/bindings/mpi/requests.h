@@ -16,6 +16,9 @@ struct PendingCall {
   uint64_t operation_number = 0;  // Of a collective operation, in the communicator's OperationQueue.
 };
 
+// All sends that were complete at their start share this request, which is never removed.
+constexpr MPI_Request kCompletedSendHandle = GetFirstHandle(HandleKind::kRequest);
+
 HandleTable<PendingCall>& GetRequestTable();
 
 // Returns the request of a non-blocking collective operation, which calls `operation` in its turn.

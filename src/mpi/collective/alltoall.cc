@@ -79,7 +79,12 @@ void RunAlltoall(Communicator& communicator, const BufferParts& inputs, const Bu
   blocks.reserve(size);
   for (const Buffer& part : inputs.empty() ? outputs : inputs)
     blocks.push_back(PackContribution(part, inputs.empty()));
-  const std::vector<Block> parts = IsCompact(call) ? std::vector<Block>() : ExchangeSmallParts(call, blocks);
+  if (IsCompact(call)) {
+    call.ExchangeWithOthers([&](int rank) -> auto& { return blocks[rank]; },
+                            [&](int rank) -> auto& { return outputs[rank]; });
+    return outputs[call.rank()].Unpack(blocks[call.rank()]);
+  }
+  const std::vector<Block> parts = ExchangeSmallParts(call, blocks);
   // Each rank starts with its neighbors, so that no rank is the first destination of all.
   for (int distance = 1; distance < size; ++distance) {
     const int destination = (call.rank() + distance) % size;
@@ -87,7 +92,7 @@ void RunAlltoall(Communicator& communicator, const BufferParts& inputs, const Bu
   }
   for (int distance = 1; distance < size; ++distance) {
     const int source = (call.rank() + size - distance) % size;
-    if (parts.empty() || IsDirectPartMarker(parts[source])) call.ReceiveInto(source, outputs[source]);
+    if (IsDirectPartMarker(parts[source])) call.ReceiveInto(source, outputs[source]);
   }
   call.Finish();
   if (!IsDirectPartMarker(blocks[call.rank()])) outputs[call.rank()].Unpack(blocks[call.rank()]);

@@ -4,6 +4,7 @@ namespace metacomm::mpi {
 
 CollectiveCall::CollectiveCall(Communicator& communicator, int tag)
     : communicator_(communicator), engine_(communicator.engine()), tag_(tag) {
+  if (engine_.failure_event_count() == 0) return;
   Engine::Lock lock = engine_.AcquireLock();
   if (const auto error = engine_.FindError(lock, communicator.context(), Lane::kCollective, MPI_PROC_NULL)) {
     throw MpiError(*error);
@@ -29,11 +30,24 @@ Request& CollectiveCall::AddRequest(int peer_rank) {
 }
 
 void CollectiveCall::Send(int destination, const Block& block) {
+  Engine::Lock lock = engine_.AcquireLock();
+  Send(lock, destination, block);
+}
+
+void CollectiveCall::Send(Engine::Lock& lock, int destination, const Block& block) {
+  if (engine_.TrySend(lock, communicator_.context(), Lane::kCollective, destination, tag_, block.type,
+                      block.bytes))
+    return;
   Request& request = AddRequest(destination);
   request.block = block;
-  Engine::Lock lock = engine_.AcquireLock();
   engine_.StartSend(lock, request, SendMode::kStandard);
   if (engine_.IsComplete(lock, request) && request.status.MPI_ERROR == MPI_SUCCESS) requests_.pop_back();
+}
+
+void CollectiveCall::SendToOthers(const Block& block) {
+  Engine::Lock lock = engine_.AcquireLock();
+  const Messenger::Batch batch = engine_.StartBatch(lock);
+  VisitOthers([&](int other) { Send(lock, other, block); });
 }
 
 void CollectiveCall::SendToAll(const std::vector<int>& destinations, const Block& block) {
@@ -42,10 +56,20 @@ void CollectiveCall::SendToAll(const std::vector<int>& destinations, const Block
 }
 
 void CollectiveCall::ReceiveInto(int source, const Buffer& buffer) {
+  Engine::Lock lock = engine_.AcquireLock();
+  ReceiveInto(lock, source, buffer);
+}
+
+void CollectiveCall::ReceiveInto(Engine::Lock& lock, int source, const Buffer& buffer) {
   Request& request = AddRequest(source);
   buffer.AttachTo(request);
-  Engine::Lock lock = engine_.AcquireLock();
   engine_.StartReceive(lock, request);
+}
+
+uint64_t CollectiveCall::ReceiveAndFinish(int source, const Buffer& buffer) {
+  Engine::Lock lock = engine_.AcquireLock();
+  ReceiveInto(lock, source, buffer);
+  return Finish(lock);
 }
 
 std::vector<Block> CollectiveCall::ReceiveAll(const std::vector<int>& sources) {
@@ -75,12 +99,19 @@ Block CollectiveCall::Receive(int source) {
 
 void CollectiveCall::Finish() {
   if (requests_.empty()) return;
-  {
-    Engine::Lock lock = engine_.AcquireLock();
-    for (Request& request : requests_) engine_.Wait(lock, request);
+  Engine::Lock lock = engine_.AcquireLock();
+  Finish(lock);
+}
+
+uint64_t CollectiveCall::Finish(Engine::Lock& lock) {
+  for (Request& request : requests_) engine_.Wait(lock, request);
+  uint64_t received_size = 0;
+  for (const Request& request : requests_) {
+    request.ThrowIfFailed();
+    received_size += GetStatusSize(request.status);
   }
-  for (const Request& request : requests_) request.ThrowIfFailed();
   requests_.clear();
+  return received_size;
 }
 
 }  // namespace metacomm::mpi

@@ -36,7 +36,32 @@ class CollectiveCall {
   // Waits for every request, and throws the first error.
   void Finish();
 
+  // These two end with Finish, and return the portable size of all that they have received.
+  uint64_t ReceiveAndFinish(int source, const Buffer& buffer);
+  // Sends get_block(rank) to every other rank, and receives from it into get_buffer(rank).
+  template <typename BlockGetter, typename BufferGetter>
+  uint64_t ExchangeWithOthers(const BlockGetter& get_block, const BufferGetter& get_buffer) {
+    Engine::Lock lock = engine_.AcquireLock();
+    {
+      const Messenger::Batch batch = engine_.StartBatch(lock);
+      VisitOthers([&](int other) { Send(lock, other, get_block(other)); });
+      VisitOthers([&](int other) { ReceiveInto(lock, other, get_buffer(other)); });
+    }
+    return Finish(lock);
+  }
+  void SendToOthers(const Block& block);
+
  private:
+  // Each rank starts with its successor, so that no rank is the first destination of all.
+  template <typename Visitor>
+  void VisitOthers(const Visitor& visit) const {
+    const int own_rank = rank(), size = communicator_.size();
+    for (int other = own_rank + 1; other < own_rank + size; ++other)
+      visit(other < size ? other : other - size);
+  }
+  void Send(Engine::Lock& lock, int destination, const Block& block);
+  void ReceiveInto(Engine::Lock& lock, int source, const Buffer& buffer);
+  uint64_t Finish(Engine::Lock& lock);
   Request& AddRequest(int peer_rank);
 
   Communicator& communicator_;

@@ -10,6 +10,10 @@ namespace {
 // parts go directly, because their headers are negligible and a leader would have to store them all.
 constexpr uint64_t kMaxBundledPartSize = 4096;
 
+// The largest broadcast that its root sends to each rank of a single round. An empty message announces a
+// tree.
+constexpr uint64_t kMaxSingleRoundSize = 4096;
+
 // Converts the bundle of `team` into its members' parts, except that of `skipped_rank`.
 void UnpackBundle(const Block& encoded, const Team& team, const BufferParts& outputs, int skipped_rank = -1) {
   const std::vector<Block> blocks = DecodeBundle(encoded, team.size());
@@ -38,7 +42,16 @@ void ThrowIfRefused(const Block& block) {
 
 void RunBroadcast(Communicator& communicator, int root, const Buffer& buffer) {
   CollectiveCall call(communicator, CollectiveTag::kBroadcast);
-  const Block block = BroadcastBlock(call, root, call.rank() == root ? PackContribution(buffer) : Block());
+  Block block = call.rank() == root ? PackContribution(buffer) : Block();
+  bool needs_tree = true;
+  // The root decides, because a receiver's count may be larger than its own.
+  if (HasSingleRound(call) && call.rank() == root) {
+    needs_tree = block.type && (block.bytes.empty() || block.bytes.size() > kMaxSingleRoundSize);
+    call.SendToOthers(needs_tree ? GetDirectPartMarker() : block);
+  } else if (HasSingleRound(call)) {
+    if (call.ReceiveAndFinish(root, buffer) != 0) return;
+  }
+  if (needs_tree) block = BroadcastBlock(call, root, std::move(block));
   call.Finish();
   if (call.rank() == root) return ThrowIfRefused(block);
   buffer.Unpack(block);
@@ -138,12 +151,8 @@ void RunAllgather(Communicator& communicator, const std::optional<Buffer>& input
   CollectiveCall call(communicator);
   if (IsCompact(call)) {
     const Block block = PackContribution(input ? *input : outputs[call.rank()]);
-    for (int distance = 1; distance < communicator.size(); ++distance) {
-      const int peer = (call.rank() + distance) % communicator.size();
-      call.Send(peer, block);
-      call.ReceiveInto(peer, outputs[peer]);
-    }
-    call.Finish();
+    call.ExchangeWithOthers([&](int) -> auto& { return block; },
+                            [&](int rank) -> auto& { return outputs[rank]; });
     return input ? outputs[call.rank()].Unpack(block) : ThrowIfRefused(block);
   }
   const SiteLayout& layout = communicator.GetLayout(Order::kBySite);

@@ -8,6 +8,8 @@ namespace {
 // From this portable size per rank, each rank of a compact communicator reduces one slice of the values.
 constexpr uint64_t kMinSliceSize = 4096;
 
+constexpr uint64_t kMaxSingleRoundOperandSize = 256;
+
 Block CombineAll(const Combiner& combine, const std::vector<Block>& blocks) {
   Block result = blocks.front();
   for (size_t index = 1; index < blocks.size(); ++index) result = combine(result, blocks[index]);
@@ -91,10 +93,32 @@ Block ReduceSlices(CollectiveCall& call, const Reducer& reducer, const Block& in
   return CombineInTreeOrder(MakeCombiner(slice_reducer), CollectBlocks(call, team, get_input(call.rank())));
 }
 
+// Every rank combines all the operands in the order of CombineInTreeOrder, without allocating.
+void ReduceInSingleRound(CollectiveCall& call, const Reducer& reducer, const Block& input,
+                         const Buffer& output) {
+  const int size = call.communicator().size();
+  alignas(std::max_align_t) uint8_t operands[kMaxSingleRoundRankCount][kMaxSingleRoundOperandSize];
+  const Buffer first(operands[0], static_cast<int64_t>(output.count()), reducer.datatype());
+  const auto get_operand = [&](int rank) { return first.Displace(operands[rank] - operands[0]); };
+  const uint64_t received_size = call.ExchangeWithOthers([&](int) -> auto& { return input; }, get_operand);
+  if (received_size != (size - 1) * first.count() * first.datatype().portable_size())
+    throw MpiError(MPI_ERR_COUNT, "another rank has a count below " + std::to_string(first.count()));
+  get_operand(call.rank()).Unpack(input);
+  VisitTreeSteps(
+      size, [&](size_t left, size_t right) { reducer.CombineInMemory(operands[left], operands[right]); });
+  output.Unpack(first.PackOrBorrow());
+}
+
 }  // namespace
 
 void RunBarrier(Communicator& communicator) {
   CollectiveCall call(communicator, CollectiveTag::kBarrier);
+  if (HasSingleRound(call)) {
+    static const auto& nothing = *new Buffer(nullptr, 0, MPI_INT);
+    static const auto& block = *new Block(nothing.PackOrBorrow());
+    call.ExchangeWithOthers([](int) -> auto& { return block; }, [](int) -> auto& { return nothing; });
+    return;
+  }
   ReduceAtEverySite(call, [](const Block& left, const Block&) { return left; }, Block());
   call.Finish();
 }
@@ -114,16 +138,12 @@ void RunAllreduce(Communicator& communicator, const Reducer& reducer, const Bloc
   if (output.count() * output.datatype().portable_size() >= kMinSliceSize * communicator.size() &&
       IsCompact(call)) {
     const Block result = ReduceSlices(call, reducer, input, output.count());
-    for (int distance = 1; distance < communicator.size(); ++distance) {
-      const int peer = (call.rank() + distance) % communicator.size();
-      call.ReceiveInto(peer, GetSlice(call, output, peer));
-    }
-    for (int distance = 1; distance < communicator.size(); ++distance) {
-      call.Send((call.rank() + distance) % communicator.size(), result);
-    }
-    call.Finish();
+    call.ExchangeWithOthers([&](int) -> auto& { return result; },
+                            [&](int rank) { return GetSlice(call, output, rank); });
     return GetSlice(call, output, call.rank()).Unpack(result);
   }
+  if (reducer.is_portable() && reducer.GetOperandSize() <= kMaxSingleRoundOperandSize && HasSingleRound(call))
+    return ReduceInSingleRound(call, reducer, input, output);
   // All ranks must get the same bits, so one rank computes a result that depends on the architecture.
   const Block result = reducer.is_portable()
                            ? ReduceAtEverySite(call, MakeCombiner(reducer), input)

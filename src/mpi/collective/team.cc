@@ -22,6 +22,11 @@ bool IsCompact(const CollectiveCall& call) {
          communicator.GetLayout(Order::kBySite).teams().size() == 1;
 }
 
+bool HasSingleRound(const CollectiveCall& call) {
+  return call.communicator().size() <= kMaxSingleRoundRankCount &&
+         call.communicator().engine().has_shared_memory() && IsCompact(call);
+}
+
 Block BroadcastInTeam(CollectiveCall& call, const Team& team, int source, Block block) {
   if (call.is_flat()) {
     if (call.rank() != source) return call.Receive(source);
@@ -78,11 +83,8 @@ std::optional<Block> BundleInTeam(CollectiveCall& call, const Team& team, const 
 }
 
 Block CombineInTreeOrder(const Combiner& combine, std::vector<Block> blocks) {
-  for (size_t distance = 1; distance < blocks.size(); distance *= 2) {
-    for (size_t index = 0; index + distance < blocks.size(); index += 2 * distance) {
-      blocks[index] = combine(blocks[index], blocks[index + distance]);
-    }
-  }
+  VisitTreeSteps(blocks.size(),
+                 [&](size_t left, size_t right) { blocks[left] = combine(blocks[left], blocks[right]); });
   return blocks.front();
 }
 

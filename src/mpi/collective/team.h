@@ -13,6 +13,9 @@ size_t FindIndex(const Team& team, int rank);
 Team GetLeaders(const SiteLayout& layout);
 // Whether all ranks are at one site, and so few that each may talk to every other.
 bool IsCompact(const CollectiveCall& call);
+constexpr int kMaxSingleRoundRankCount = 8;
+// Whether they also share memory, and are so few that one round of small messages is faster than a tree.
+bool HasSingleRound(const CollectiveCall& call);
 
 // A binomial tree from `source`, which alone passes a block. Returns it on every member.
 Block BroadcastInTeam(CollectiveCall& call, const Team& team, int source, Block block);
@@ -25,6 +28,15 @@ std::vector<Block> CollectBlocks(CollectiveCall& call, Team ranks, const Block& 
 std::vector<Block> ExchangeBlocks(CollectiveCall& call, const Team& ranks, const Block& own_block);
 // Returns the team's bundle on its first member.
 std::optional<Block> BundleInTeam(CollectiveCall& call, const Team& team, const Block& block);
+
+// Calls visit(left, right) for the pairs of a binomial tree of `size` operands. Each result replaces the
+// left.
+template <typename Visitor>
+void VisitTreeSteps(size_t size, const Visitor& visit) {
+  for (size_t distance = 1; distance < size; distance *= 2) {
+    for (size_t index = 0; index + distance < size; index += 2 * distance) visit(index, index + distance);
+  }
+}
 
 // These three combine the same operands: those of a binomial tree in rank order.
 Block CombineInTreeOrder(const Combiner& combine, std::vector<Block> blocks);

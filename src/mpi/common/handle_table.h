@@ -23,6 +23,10 @@ enum class HandleKind : uint8_t {
   kInfo,
 };
 
+constexpr int kIndexBitCount = 24;
+
+constexpr int GetFirstHandle(HandleKind kind) { return static_cast<int>(kind) << kIndexBitCount; }
+
 // Maps integer handles to objects. The first insertions get the indices 0, 1, ..., which makes the
 // predefined handles. Thread-safe; Get takes no lock, because slots never move.
 template <typename Object>
@@ -30,9 +34,7 @@ class HandleTable {
  public:
   // An invalid handle gives an MpiError of `error_class` that names `object_name`.
   HandleTable(HandleKind kind, int error_class, const char* object_name)
-      : first_handle_(static_cast<int>(kind) << kIndexBitCount),
-        error_class_(error_class),
-        object_name_(object_name) {}
+      : first_handle_(GetFirstHandle(kind)), error_class_(error_class), object_name_(object_name) {}
 
   int Insert(std::shared_ptr<Object> object) {
     const std::lock_guard lock(mutex_);
@@ -61,7 +63,6 @@ class HandleTable {
   }
 
  private:
-  static constexpr int kIndexBitCount = 24;
   static constexpr uint32_t kCapacity = uint32_t{1} << kIndexBitCount;
   static constexpr uint32_t kChunkSize = 4096;
   using Chunk = std::array<std::shared_ptr<Object>, kChunkSize>;

@@ -155,6 +155,13 @@ uint64_t CopyMemoryImage(const Type& type, ByteView packed, void* destination, u
 
 }  // namespace
 
+Block MakeOwned(const Block& block) {
+  if (!block.is_borrowed) return block;
+  const auto storage = AllocateBlockStorage(block.bytes.size());
+  std::ranges::copy(block.bytes.view(), storage.get());
+  return {block.type, {storage, {storage.get(), block.bytes.size()}}};
+}
+
 uint64_t GetPortableMessageSize(const Type& type, uint64_t packed_size) {
   return packed_size == 0 ? 0 : packed_size / type.size() * GetPortableSize(type);
 }

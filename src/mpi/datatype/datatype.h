@@ -19,6 +19,9 @@ struct Block {
   bool is_borrowed = false;  // `bytes` does not keep its storage alive.
 };
 
+// Copies the bytes if they are borrowed.
+Block MakeOwned(const Block& block);
+
 inline Block MakeErrorBlock(const std::exception& error) {
   return {nullptr, SharedBytes::Copy(AsBytes(error.what()))};
 }

@@ -18,7 +18,7 @@ using Real16 = long double;
 
 template <typename Value, typename Function>
 Kernel MakeKernel(Function /*function*/) {
-  // The operands may be unaligned, and `result` may be `right`.
+  // The operands may be unaligned, and `result` may be either.
   return [](const uint8_t* left, const uint8_t* right, uint8_t* result, size_t count) {
     for (size_t offset = 0; offset < count * sizeof(Value); offset += sizeof(Value)) {
       Value left_value, right_value;

@@ -40,6 +40,13 @@ class Reducer {
   // Returns `left` op `right`, or an error block if an operand is one or cannot be converted.
   Block Combine(const Block& left, const Block& right) const;
 
+  // The rest is for a predefined operation, on values of datatype() in memory.
+  const DatatypePtr& datatype() const { return datatype_; }
+  uint64_t GetOperandSize() const {
+    return count_ * static_cast<uint64_t>(datatype_->memory_type()->extent());
+  }
+  void CombineInMemory(uint8_t* left, const uint8_t* right) const { kernel_(left, right, left, count_); }
+
  private:
   struct Operand {
     std::shared_ptr<std::max_align_t[]> storage;

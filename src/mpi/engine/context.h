@@ -10,7 +10,9 @@ namespace metacomm::mpi {
 // before this rank has opened it. Once open, `id`, `group` and `rank` are constant; the rest needs the
 // engine's lock.
 struct Context {
-  ContextId id = 0;
+  explicit Context(ContextId context_id) : id(context_id) {}
+
+  ContextId id;
   GroupPtr group;  // Null until open.
   int rank = 0;
 

@@ -40,7 +40,7 @@ Engine::Peer& Engine::CreatePeer(Rank process) {
 
 Context& Engine::LookUpContext(ContextId id) {
   std::shared_ptr<Context>& context = contexts_[id];
-  if (!context) context = std::make_shared<Context>(Context{.id = id});
+  if (!context) context = std::make_shared<Context>(id);
   latest_context_ = context.get();
   return *context;
 }
@@ -96,7 +96,7 @@ void Engine::FailRequests() {
   };
   for (const auto& [id, context] : contexts_) {
     for (MatchQueue& queue : context->queues) {
-      for (Request* request : std::deque(queue.receives())) {
+      for (Request* request : queue.ListReceives()) {
         if (fail_if_affected(*request, request->rank)) queue.RemoveReceive(*request);
       }
     }
@@ -153,8 +153,8 @@ void Engine::HandleRevocation(Context& context, Rank revoker) {
   if (context.revoker) return;
   context.revoker = revoker;
   for (MatchQueue& queue : context.queues) {
-    while (const Message* message = queue.FindMessage(MPI_ANY_SOURCE, MPI_ANY_TAG)) {
-      ReturnCredit(queue.TakeMessage(*message));
+    while (Message* message = queue.FindMessage(MPI_ANY_SOURCE, MPI_ANY_TAG)) {
+      ReturnCredit(*queue.TakeMessage(*message));
     }
   }
   FailRequests();

@@ -32,6 +32,8 @@ class Engine final : private MessageReceiver {
   ~Engine() override;
 
   const ProcessContext& process() const { return process_; }
+  // Whether the site's transport is shm.
+  bool has_shared_memory() const { return has_shared_memory_; }
   Lock AcquireLock() { return Lock(messenger_.mutex()); }
 
   // `group` has the processes that messages can name, and `rank` is the source of those that this one sends.
@@ -39,11 +41,15 @@ class Engine final : private MessageReceiver {
   // Pending requests still complete.
   void CloseContext(Context& context);
 
+  // A standard send that needs no request. Returns false, and has sent nothing, unless it is complete.
+  bool TrySend(Lock& lock, const Context& context, Lane lane, int rank, int tag, const TypePtr& type,
+               ByteView payload);
+  Messenger::Batch StartBatch(Lock& /*lock*/) { return Messenger::Batch(messenger_); }
   // These report errors in the request, except for fatal ones.
   void StartSend(Lock& lock, Request& request, SendMode mode);
   void StartReceive(Lock& lock, Request& request);
   // Receives a message that TakeMessage returned.
-  void StartMatchedReceive(Lock& lock, Request& request, Message message);
+  void StartMatchedReceive(Lock& lock, Request& request, MessagePtr message);
   // The request then completes whatever other ranks do.
   void Cancel(Lock& lock, Request& request);
   // These start and end a request that stands for the work of another thread.
@@ -90,8 +96,8 @@ class Engine final : private MessageReceiver {
 
   // The error that ends an operation with `rank` now, if any. Any failure ends a collective operation.
   std::optional<MpiError> FindError(Lock& lock, Context& context, Lane lane, int rank) const;
-  // Counts the deaths and revocations, which may end any request.
-  uint64_t failure_event_count() const { return failure_event_count_; }
+  // Counts the deaths and revocations, which may end any request. Needs no lock.
+  uint32_t failure_event_count() const { return failure_event_count_; }
   void Revoke(Context& context);
   // Returns the decision, once this rank has the notice of each failure in it. Works on a revoked context.
   AgreementMessage Agree(Context& context, uint32_t flag);
@@ -118,7 +124,7 @@ class Engine final : private MessageReceiver {
 
     // The message that is arriving. Its payload goes to the request's buffer, or else to message.block.
     Request* arriving_request = nullptr;
-    std::optional<Message> arriving_message;
+    MessagePtr arriving_message;
     std::optional<uint64_t> unmatched_address;  // Its context id * 2 + lane, if no receive has matched.
   };
 
@@ -145,13 +151,14 @@ class Engine final : private MessageReceiver {
   uint32_t AnnounceType(Rank destination, Peer& peer, const TypePtr& type);
   void Transmit(Request& request, ByteView header);
   uint8_t* BeginEnvelope(Rank sender, MessageKind kind, ByteReader& reader, size_t payload_size);
-  uint8_t* BeginPayload(Peer& peer, Request* request, const TypePtr& type, size_t payload_size);
+  uint8_t* BeginPayload(Peer& peer, Request* request, const TypePtr& type, const MessageEnvelope& envelope);
+  void CompleteReceive(Request& request, MessagePtr message);
   void HandleControl(Rank sender, MessageKind kind, ByteReader& reader);
   void HandleSendAnswer(Rank sender, MessageKind kind, uint64_t transfer_id);
-  void MatchMessage(uint64_t address, Message message);
-  void AcceptMessage(Request& request, const Message& message);
-  void DeliverMessage(Request& request, Message message);
-  void ReturnCredit(const Message& message);
+  void MatchMessage(uint64_t address, MessagePtr message);
+  void AcceptMessage(Request& request, const MessageEnvelope& envelope);
+  void DeliverMessage(Request& request, MessagePtr message);
+  void ReturnCredit(const MessageEnvelope& envelope);
 
   void StartReissue(Lock& lock);
   // Ends the job if this process has loaded other code than an earlier one.
@@ -169,9 +176,11 @@ class Engine final : private MessageReceiver {
   const ProcessContext process_;
   const Rank world_size_;
   const int64_t eager_window_;
+  const bool has_shared_memory_ = process_.job.sites.at(process_.site).transport == "shm";
   std::vector<std::unique_ptr<Peer>> peers_;
   std::unordered_map<ContextId, std::shared_ptr<Context>> contexts_;
   Context* latest_context_ = nullptr;
+  MessagePool messages_;
   uint64_t next_transfer_id_ = 1;
   std::unordered_map<uint64_t, Request*> awaiting_sends_;  // By transfer id.
 
@@ -179,7 +188,7 @@ class Engine final : private MessageReceiver {
 
   std::atomic<uint32_t> pending_operation_count_ = 0;
   std::set<Rank> dead_processes_;
-  uint64_t failure_event_count_ = 0;
+  std::atomic<uint32_t> failure_event_count_ = 0;
   const std::atomic<bool>& is_tolerant_;
   bool is_finalizing_ = false;
   std::set<Rank> abort_voters_;

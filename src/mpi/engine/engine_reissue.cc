@@ -14,13 +14,15 @@ void Engine::StartReissue(Lock& lock) {
   ReissueEndpoint::Environment environment{
       process_, messenger_,
       [this](const Envelope& envelope, const Block& block, Receipt receipt) {
-        MatchMessage(envelope.address, {.sender = envelope.peer,
-                                        .source = envelope.source,
-                                        .tag = envelope.tag,
-                                        .size = block.bytes.size(),
-                                        .transfer_id = envelope.transfer_id,
-                                        .block = block,
-                                        .receipt = receipt});
+        MessagePtr message = messages_.Create({.sender = envelope.peer,
+                                               .source = envelope.source,
+                                               .tag = envelope.tag,
+                                               .size = block.bytes.size(),
+                                               .transfer_id = envelope.transfer_id,
+                                               .receipt = receipt},
+                                              block.type);
+        message->block.bytes = block.bytes;
+        MatchMessage(envelope.address, std::move(message));
         messenger_.NotifyWaiters();
       },
       [this](Rank receiver, uint64_t transfer_id) {

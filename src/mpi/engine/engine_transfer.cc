@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <climits>
 
-#include "mpi/datatype/block_storage.h"
 #include "mpi/engine/engine.h"
 
 namespace metacomm::mpi {
@@ -17,12 +16,21 @@ constexpr uint64_t kMessageOverhead = 128;
 // still awaits its match, but the receive needs no round trip.
 constexpr uint64_t kMaxUnofferedSize = 512;
 
-void CompleteReceive(Request& request, Block block) {
-  request.state = State::kDone;
-  if (request.datatype == nullptr) {
-    request.block = std::move(block);
-    return;
+// Whether the payload is the same bytes as the values in the buffer. If so, it sets the size in the status.
+bool PrepareDirectReceive(Request& request, const TypePtr& type, size_t payload_size) {
+  const Datatype* datatype = request.datatype;
+  if (datatype == nullptr || !datatype->is_identity() || !type ||
+      type->id() != datatype->message_type()->id() ||
+      payload_size > request.count * datatype->packed_size()) {
+    return false;
   }
+  SetStatusSize(request.status, datatype->portable_size() == datatype->packed_size()
+                                    ? payload_size
+                                    : GetPortableMessageSize(*type, payload_size));
+  return true;
+}
+
+void ConvertIntoBuffer(Request& request, const Block& block) {
   try {
     SetStatusSize(request.status, request.datatype->Unpack(block, request.buffer, request.count));
   } catch (const std::exception&) {
@@ -34,6 +42,20 @@ void CompleteReceive(Request& request, Block block) {
 }
 
 }  // namespace
+
+bool Engine::TrySend(Lock& /*lock*/, const Context& context, Lane lane, int rank, int tag,
+                     const TypePtr& type, ByteView payload) {
+  if (MayHaveError(context) || reissue_ || rank == MPI_PROC_NULL) return false;
+  const Rank destination = context.group->members()[rank];
+  Peer& peer = GetPeer(destination);
+  const auto cost = static_cast<int64_t>(payload.size() + kMessageOverhead);
+  if (cost > peer.credit || destination == process_.rank) return false;
+  const MessageHeader header(MessageKind::kEager, MakeAddress(context.id, lane), context.rank, tag,
+                             AnnounceType(destination, peer, type), 0);
+  if (!messenger_.TrySendCopy(destination, header, payload)) return false;
+  peer.credit -= cost;
+  return true;
+}
 
 void Engine::StartSend(Lock& /*lock*/, Request& request, SendMode mode) {
   request.is_send = true;
@@ -129,7 +151,7 @@ void Engine::HandleSendAnswer(Rank sender, MessageKind kind, uint64_t transfer_i
 
 void Engine::StartReceive(Lock& /*lock*/, Request& request) {
   MatchQueue& queue = request.context->GetQueue(request.lane);
-  if (const Message* message = queue.FindMessage(request.rank, request.tag)) {
+  if (Message* message = queue.FindMessage(request.rank, request.tag)) {
     DeliverMessage(request, queue.TakeMessage(*message));
     return DeliverOwnMessages();
   }
@@ -143,7 +165,7 @@ void Engine::StartReceive(Lock& /*lock*/, Request& request) {
   queue.AddReceive(request);
 }
 
-void Engine::StartMatchedReceive(Lock& /*lock*/, Request& request, Message message) {
+void Engine::StartMatchedReceive(Lock& /*lock*/, Request& request, MessagePtr message) {
   DeliverMessage(request, std::move(message));
   DeliverOwnMessages();
 }
@@ -202,8 +224,9 @@ uint8_t* Engine::BeginMessage(Rank sender, ByteView header, size_t payload_size)
     if (kind == MessageKind::kPayload) {
       Peer& peer = GetPeer(sender);
       const auto awaited = peer.awaited_payloads.extract(reader.ReadVarint());
-      return awaited ? BeginPayload(peer, awaited.mapped().request, awaited.mapped().type, payload_size)
-                     : BeginPayload(peer, nullptr, nullptr, payload_size);
+      return awaited
+                 ? BeginPayload(peer, awaited.mapped().request, awaited.mapped().type, {.size = payload_size})
+                 : BeginPayload(peer, nullptr, nullptr, {.size = payload_size});
     }
     if (payload_size != 0) throw Error(ErrorCode::kProtocol, "a control message has a payload");
     HandleControl(sender, kind, reader);
@@ -218,50 +241,40 @@ uint8_t* Engine::BeginMessage(Rank sender, ByteView header, size_t payload_size)
 uint8_t* Engine::BeginEnvelope(Rank sender, MessageKind kind, ByteReader& reader, size_t payload_size) {
   Peer& peer = GetPeer(sender);
   const uint64_t address = reader.ReadVarint();
-  Message message{.sender = sender};
-  message.source = static_cast<int>(reader.ReadVarint(world_size_ - 1));
-  message.tag = static_cast<int>(reader.ReadVarint(INT_MAX));
+  MessageEnvelope envelope{.sender = sender};
+  envelope.source = static_cast<int>(reader.ReadVarint(world_size_ - 1));
+  envelope.tag = static_cast<int>(reader.ReadVarint(INT_MAX));
   const TypePtr& type = peer.received_types.GetType(reader.ReadVarint());
-  message.transfer_id = reader.ReadVarint();
-  message.is_offered = kind == MessageKind::kOffer;
-  message.size = message.is_offered ? reader.ReadVarint() : payload_size;
-  if (type && type->size() == 0 && message.size != 0) {
+  envelope.transfer_id = reader.ReadVarint();
+  envelope.is_offered = kind == MessageKind::kOffer;
+  envelope.size = envelope.is_offered ? reader.ReadVarint() : payload_size;
+  if (type && type->size() == 0 && envelope.size != 0) {
     throw Error(ErrorCode::kProtocol, "the message has a payload, but its type is empty");
   }
-  if (message.is_offered) {
-    message.block.type = type;
-    MatchMessage(address, std::move(message));
+  if (envelope.is_offered) {
+    MatchMessage(address, messages_.Create(envelope, type));
     return nullptr;
   }
+
   MatchQueue& queue = GetContext(GetContextId(address)).GetQueue(GetLane(address));
-  if (Request* request = queue.TakeReceive(message.source, message.tag)) {
-    AcceptMessage(*request, message);
-    return BeginPayload(peer, request, type, payload_size);
+  Request* const request = queue.TakeReceive(envelope.source, envelope.tag);
+  if (request != nullptr) {
+    AcceptMessage(*request, envelope);
+  } else {
+    peer.unmatched_address = address;
   }
-  uint8_t* const storage = BeginPayload(peer, nullptr, type, payload_size);
-  message.block = std::move(peer.arriving_message->block);
-  peer.arriving_message = std::move(message);
-  peer.unmatched_address = address;
-  return storage;
+  return BeginPayload(peer, request, type, envelope);
 }
 
-uint8_t* Engine::BeginPayload(Peer& peer, Request* request, const TypePtr& type, size_t payload_size) {
+uint8_t* Engine::BeginPayload(Peer& peer, Request* request, const TypePtr& type,
+                              const MessageEnvelope& envelope) {
   peer.arriving_request = request;
   if (request != nullptr) {
     request->state = State::kReceiving;
-    const Datatype* datatype = request->datatype;
-    if (datatype != nullptr && datatype->is_identity() && type &&
-        type->id() == datatype->message_type()->id() &&
-        payload_size <= request->count * datatype->packed_size()) {
-      SetStatusSize(request->status, datatype->portable_size() == datatype->packed_size()
-                                         ? payload_size
-                                         : GetPortableMessageSize(*type, payload_size));
-      return static_cast<uint8_t*>(request->buffer);
-    }
+    if (PrepareDirectReceive(*request, type, envelope.size)) return static_cast<uint8_t*>(request->buffer);
   }
-  const auto storage = AllocateBlockStorage(payload_size);
-  peer.arriving_message = Message{.block = {type, {storage, ByteView(storage.get(), payload_size)}}};
-  return storage.get();
+  peer.arriving_message = messages_.Create(envelope, type);
+  return peer.arriving_message->AllocatePayload(envelope.size);
 }
 
 void Engine::EndMessage(Rank sender) {
@@ -272,53 +285,66 @@ void Engine::EndMessage(Rank sender) {
     if (request != nullptr) request->state = State::kDone;
     return;
   }
-  Message message = *std::exchange(peer.arriving_message, std::nullopt);
+  MessagePtr message = std::move(peer.arriving_message);
   if (request != nullptr) {
-    CompleteReceive(*request, std::move(message.block));
+    CompleteReceive(*request, std::move(message));
   } else if (const auto address = std::exchange(peer.unmatched_address, std::nullopt)) {
     MatchMessage(*address, std::move(message));
   }
 }
 
-void Engine::MatchMessage(uint64_t address, Message message) {
+void Engine::MatchMessage(uint64_t address, MessagePtr message) {
   Context& context = GetContext(GetContextId(address));
-  if (context.revoker) return ReturnCredit(message);
+  if (context.revoker) return ReturnCredit(*message);
   MatchQueue& queue = context.GetQueue(GetLane(address));
-  if (Request* request = queue.TakeReceive(message.source, message.tag)) {
+  if (Request* request = queue.TakeReceive(message->source, message->tag)) {
     return DeliverMessage(*request, std::move(message));
   }
   queue.AddMessage(std::move(message));
 }
 
-void Engine::AcceptMessage(Request& request, const Message& message) {
-  request.status.MPI_SOURCE = message.source;
-  request.status.MPI_TAG = message.tag;
-  if (reissue_ && message.sender != process_.rank) {
-    if (message.transfer_id != 0) reissue_->SendAcceptance(message.sender, message.transfer_id);
-    request.receipt = message.receipt;
-    return reissue_->HandleMatch(message.receipt);
+void Engine::AcceptMessage(Request& request, const MessageEnvelope& envelope) {
+  request.status.MPI_SOURCE = envelope.source;
+  request.status.MPI_TAG = envelope.tag;
+  if (reissue_ && envelope.sender != process_.rank) {
+    if (envelope.transfer_id != 0) reissue_->SendAcceptance(envelope.sender, envelope.transfer_id);
+    request.receipt = envelope.receipt;
+    return reissue_->HandleMatch(envelope.receipt);
   }
-  if (message.transfer_id != 0) {
-    SendControl(message.sender, MessageHeader(MessageKind::kAccept, message.transfer_id));
+  if (envelope.transfer_id != 0) {
+    SendControl(envelope.sender, MessageHeader(MessageKind::kAccept, envelope.transfer_id));
   }
-  ReturnCredit(message);
+  ReturnCredit(envelope);
 }
 
-void Engine::DeliverMessage(Request& request, Message message) {
-  AcceptMessage(request, message);
-  if (!message.is_offered) return CompleteReceive(request, std::move(message.block));
-  if (const auto error = FindError(*request.context, request.lane, message.source))
+void Engine::DeliverMessage(Request& request, MessagePtr message) {
+  AcceptMessage(request, *message);
+  if (!message->is_offered) return CompleteReceive(request, std::move(message));
+  if (const auto error = FindError(*request.context, request.lane, message->source))
     return request.Fail(*error);
   request.state = State::kAwaitingPeer;
-  GetPeer(message.sender).awaited_payloads[message.transfer_id] = {&request, std::move(message.block.type)};
+  GetPeer(message->sender).awaited_payloads[message->transfer_id] = {&request, message->block.type};
 }
 
-void Engine::ReturnCredit(const Message& message) {
-  if (message.is_offered) return;
-  Peer& peer = GetPeer(message.sender);
-  peer.consumed_size += message.size + kMessageOverhead;
+void Engine::CompleteReceive(Request& request, MessagePtr message) {
+  request.state = State::kDone;
+  const Block& block = message->block;
+  if (request.datatype == nullptr) {
+    request.block = MakeOwned(block);
+  } else if (PrepareDirectReceive(request, block.type, block.bytes.size())) {
+    std::ranges::copy(block.bytes.view(), static_cast<uint8_t*>(request.buffer));
+  } else {
+    ConvertIntoBuffer(request, block);
+  }
+  messages_.Recycle(std::move(message));
+}
+
+void Engine::ReturnCredit(const MessageEnvelope& envelope) {
+  if (envelope.is_offered) return;
+  Peer& peer = GetPeer(envelope.sender);
+  peer.consumed_size += envelope.size + kMessageOverhead;
   if (peer.consumed_size < static_cast<uint64_t>(eager_window_) / 4) return;
-  SendControl(message.sender, MessageHeader(MessageKind::kCredit, std::exchange(peer.consumed_size, 0)));
+  SendControl(envelope.sender, MessageHeader(MessageKind::kCredit, std::exchange(peer.consumed_size, 0)));
 }
 
 void Engine::HandleControl(Rank sender, MessageKind kind, ByteReader& reader) {
@@ -333,9 +359,9 @@ void Engine::HandleControl(Rank sender, MessageKind kind, ByteReader& reader) {
     case MessageKind::kCancel: {
       MatchQueue& queue = GetContext(reader.ReadVarint()).GetQueue(Lane::kPointToPoint);
       const uint64_t transfer_id = reader.ReadVarint();
-      const Message* message = queue.FindTransfer(sender, transfer_id);
+      Message* message = queue.FindTransfer(sender, transfer_id);
       if (message == nullptr) return;
-      ReturnCredit(queue.TakeMessage(*message));
+      ReturnCredit(*queue.TakeMessage(*message));
       return SendControl(sender, MessageHeader(MessageKind::kCancelled, transfer_id));
     }
     case MessageKind::kCredit:

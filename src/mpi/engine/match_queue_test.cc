@@ -21,10 +21,10 @@ TEST(MatchQueueTest, ReceiveTakesTheEarliestMatchingMessage) {
   MatchQueue queue;
   uint64_t size = 0;
   for (const auto& [source, tag] : {std::pair{2, 0}, {1, 0}, {1, 7}, {2, 7}}) {
-    queue.AddMessage({.source = source, .tag = tag, .size = size++});
+    queue.AddMessage(MessagePool().Create({.source = source, .tag = tag, .size = size++}, nullptr));
   }
   const auto take_size = [&](int source, int tag) {
-    return queue.TakeMessage(*queue.FindMessage(source, tag)).size;
+    return queue.TakeMessage(*queue.FindMessage(source, tag))->size;
   };
   EXPECT_EQ(queue.FindMessage(3, MPI_ANY_TAG), nullptr);
   EXPECT_EQ(take_size(MPI_ANY_SOURCE, 7), 2);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mpi/common/address.h"
+#include "mpi/common/intrusive_list.h"
 #include "mpi/datatype/datatype.h"
 #include "wire/job_description.h"
 
@@ -47,7 +48,8 @@ struct Request {
   bool is_transmitting = false;  // The messenger may still read the payload of message `sequence`.
   uint64_t sequence = 0;
   uint64_t transfer_id = 0;
-  uint64_t receipt = 0;  // Of the message that has matched, until Engine::ReportConsumption.
+  uint64_t receipt = 0;      // Of the message that has matched, until Engine::ReportConsumption.
+  ListLinks<Request> links;  // While it is posted.
   MPI_Status status = kEmptyStatus;
   std::string error_message;  // If status.MPI_ERROR is set.
 

@@ -39,11 +39,4 @@ void ReissueEndpoint::Transmit(Rank destination, ByteView header, const Block& b
   }
 }
 
-Block ReissueEndpoint::MakeOwned(const Block& block) {
-  if (!block.is_borrowed) return block;
-  const auto storage = AllocateBlockStorage(block.bytes.size());
-  std::ranges::copy(block.bytes.view(), storage.get());
-  return {block.type, {storage, {storage.get(), block.bytes.size()}}};
-}
-
 }  // namespace metacomm::mpi

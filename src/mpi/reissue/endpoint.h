@@ -49,7 +49,6 @@ class ReissueEndpoint {
 
   virtual void HandleMessage(Rank sender, const SharedBytes& header, SharedBytes payload) = 0;
   void Transmit(Rank destination, ByteView header, const Block& block) const;
-  static Block MakeOwned(const Block& block);
 
   const Environment environment_;
 

@@ -41,6 +41,10 @@ class Buffer {
     return result;
   }
 
+  // The type must be an identity.
+  ByteView GetBytes() const {
+    return {static_cast<const uint8_t*>(address_), static_cast<size_t>(count_ * datatype_->packed_size())};
+  }
   Block Pack() const { return datatype_->Pack(address_, count_); }
   Block PackOrBorrow() const { return datatype_->PackOrBorrow(address_, count_); }
   void Unpack(const Block& block) const { datatype_->Unpack(block, address_, count_); }
