@@ -44,7 +44,12 @@ one again, with its results suppressed. The test forms `counted` and `generation
 | It polls for its next task while it computes, and another message is pending | A filler was delivered, and the count of suppressed results took the real answer | Results are suppressed from the filler's consumption, and none is delivered during a task. |
 | A filler has another number of results than the task had | The rest of the count swallowed a real result | All results of a filler are suppressed; nothing is counted. |
 | A repeated answer is shorter than the first | The next answer was suppressed in its place | Refused. |
+| Tasks of two messages and answers of three, with the default keys | The counts agreed in the middle of a task, and a new process took its second message for the first | A cut needs a result just before it. |
+| It holds one task while it answers another with two messages | The counts agreed once, and the held task was lost | The first agreement over several tasks is not trusted. |
+| It counts its tasks and asks for each | Its fillers came last, so one request too many was suppressed in place of an answer | That request stands for the next one. A request is never matched with an answer. |
 | It probes for an abort message before each task | Each new process counted as idle, so a poison task ran without end | A process is idle only if rank 0 has no unanswered task for it. |
+
+Two of these came from running random combinations of the test program's forms, tables and crashes.
 
 ## Who restarts a rank
 

@@ -131,6 +131,8 @@ bool Replay::DeliverFiller(const Stall& stall) {
   // A loop may also count its tasks across obstacles, but a needless filler costs time.
   uint64_t& count = omitted_input_count_ == 0 && wait_ ? earlier_omitted_input_count_ : omitted_input_count_;
   if (count == 0) return false;
+  // The loop then ends with a filler, and its last real task should have had no request for another.
+  if (has_open_task_ && !is_in_filler_ && is_latest_result_request_) has_surplus_request_ = true;
   count -= std::min<uint64_t>(count, fillers_.size());
   for (const Step& filler : fillers_) deliver_(filler, MakeReceipt(kFillerId, true, true));
   return true;
@@ -167,6 +169,8 @@ MessageRole Replay::ClassifyOutput(const Envelope& envelope) const {
 
 bool Replay::SuppressOutput(MessageRole role, const Envelope& envelope, uint64_t checksum) {
   if (role == MessageRole::kResult && has_open_task_ && is_in_filler_) return true;
+  const bool is_request = IsRequest(role, checksum);
+  if (is_request && !has_open_task_ && std::exchange(has_surplus_request_, false)) return true;
   const auto expected = std::ranges::find_if(expected_outputs_, [&](const Step& other) {
     return other.envelope.peer == envelope.peer && other.envelope.address == envelope.address;
   });
@@ -174,8 +178,11 @@ bool Replay::SuppressOutput(MessageRole role, const Envelope& envelope, uint64_t
   if (expected->role != role || (role != MessageRole::kResult && expected->envelope.tag != envelope.tag)) {
     ThrowMisuse("does not repeat the sends of its earlier process in their order");
   }
-  has_diverged_ |= role == MessageRole::kResult && has_open_task_ &&
-                   (expected->checksum != checksum || expected->envelope.tag != envelope.tag);
+  // A request for work must not take the place of an answer, or the reverse.
+  if (has_taken_task_ && expected->envelope.tag != envelope.tag &&
+      (is_request || IsRequest(role, expected->checksum) || !has_open_task_))
+    ThrowDivergence();
+  has_diverged_ |= role == MessageRole::kResult && has_open_task_ && expected->checksum != checksum;
   if (has_diverged_ && has_taken_new_task_) ThrowDivergence();
   const uint64_t key = expected->id;
   expected_outputs_.erase(expected);
@@ -193,7 +200,7 @@ void Replay::CheckNewOutput(MessageRole role, const Envelope& envelope, uint64_t
   }
   // A request for work may be repeated at any time.
   const bool is_answer_due = has_open_task_ && (rules_.result_message_count == 0 || owed_result_count_ > 0);
-  if (role == MessageRole::kResult && opening_checksums_.contains(checksum) && !is_answer_due) return;
+  if (IsRequest(role, checksum) && !is_answer_due) return;
   if (role != MessageRole::kResult || !is_answer_due) {
     ThrowMisuse("sends rank " + std::to_string(envelope.peer) + " a message with tag " +
                 std::to_string(envelope.tag) + " that is not a declared answer to a task" + consequence);
@@ -210,6 +217,7 @@ bool Replay::CheckOutput(MessageRole role, const Envelope& envelope, uint64_t ch
   if (is_result) {
     owed_result_count_ -= std::min<uint64_t>(owed_result_count_, 1);
     has_stalled_since_result_ = false;
+    is_latest_result_request_ = IsRequest(role, checksum);
   }
   if (is_result || !is_new) return is_new;
   ++sent_other_count_;

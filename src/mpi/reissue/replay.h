@@ -48,6 +48,11 @@ class Replay {
   // Returns false if the output is suppressed. Throws if it may depend on the omitted tasks.
   bool CheckOutput(MessageRole role, const Envelope& envelope, uint64_t checksum);
 
+  // Whether an output is one of the results that preceded the first task.
+  bool IsRequest(MessageRole role, uint64_t checksum) const {
+    return role == MessageRole::kResult && opening_checksums_.contains(checksum);
+  }
+  bool has_omitted_inputs() const { return omitted_input_count_ > 0; }
   bool has_repeated_all_outputs() const { return expected_outputs_.empty(); }
   bool has_open_task() const { return has_open_task_; }
   bool has_unanswered_task() const { return has_open_task_ && result_count_ == 0; }
@@ -96,6 +101,8 @@ class Replay {
   uint64_t owed_result_count_ = 0;   // According to result_messages.
   uint32_t poll_count_ = 0;
   bool has_stalled_since_result_ = false;
+  bool is_latest_result_request_ = false;
+  bool has_surplus_request_ = false;  // It stands for the first request of the next generation.
   bool has_taken_task_ = false;
   bool has_taken_new_task_ = false;  // One that no earlier process is known to have taken.
   bool has_open_task_ = false;

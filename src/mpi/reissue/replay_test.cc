@@ -82,6 +82,22 @@ TEST_F(ReplayTest, RefusesARepeatedAnswerThatIsShorter) {
   EXPECT_THROW(TakeTask(), MpiError);
 }
 
+TEST_F(ReplayTest, KeepsATaskThatIsHeldDuringALongAnswer) {
+  LogTask({});
+  for (int count = 0; count < 5; ++count) LogTask({10, 11});
+  LogTask({});
+  EXPECT_FALSE(log_.has_omitted_tasks());
+}
+
+TEST_F(ReplayTest, OmitsTasksOfTwoMessagesOnceTheirCountsAgreeAgain) {
+  for (int count = 0; count < 5; ++count) {
+    LogTask({});
+    LogTask({10, 11});
+  }
+  LogTask({});
+  EXPECT_EQ(log_.size(), 2U);
+}
+
 TEST_F(ReplayTest, RefusesMoreResultsThanDeclared) {
   rules_.result_message_count = 1;
   LogTask({10});

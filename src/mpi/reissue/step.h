@@ -48,7 +48,7 @@ struct Step {
   bool is_ordered = false;
   Envelope envelope;
   uint64_t count = 0;
-  uint64_t checksum = 0;  // Of an output's payload.
+  uint64_t checksum = 0;  // Of a result's tag and payload.
   Block block;            // Of an input; sent separately.
   METACOMM_FIELDS(kind, role, id, is_replayed, is_ordered, envelope, count, checksum)
 };

@@ -87,14 +87,16 @@ class WorkerEndpoint final : public ReissueEndpoint {
 
   bool SendOutput(MessageRole role, Envelope envelope, const Block& block) {
     const bool is_result = role == MessageRole::kResult;
-    const uint64_t checksum = is_result ? ComputeChecksum(block.bytes) : 0;
+    const uint64_t checksum = is_result ? ComputeChecksum(block.bytes, envelope.tag) : 0;
     if (!replay_->CheckOutput(role, envelope, checksum)) {
       if (rules_.is_trial && replay_->has_diverged()) SendHeader({.kind = WorkerHeader::Kind::kDivergence});
       return false;
     }
     const bool is_partial = is_result && replay_->has_open_task() && rules_.result_message_count > 1 &&
                             replay_->result_count() % rules_.result_message_count != 0;
-    if (is_partial) envelope.transfer_id = 0;
+    // Rank 0 may never receive the request of a loop that still counts the omitted tasks.
+    if (is_partial || (replay_->IsRequest(role, checksum) && replay_->has_omitted_inputs()))
+      envelope.transfer_id = 0;
     SendHeader({is_partial ? WorkerHeader::Kind::kPartialOutput : WorkerHeader::Kind::kOutput,
                 {},
                 role,

@@ -30,13 +30,25 @@ const Step* WorkerLog::FindUnconsumedInput(uint64_t id) const {
 
 // A worker may take several tasks before it answers any, so the counts must agree.
 bool WorkerLog::AreOpenTasksAnswered() const {
-  if (!open_tasks_ || open_tasks_->result_count == 0) return false;
+  if (!open_tasks_ || !open_tasks_->ends_with_result) return false;
   if (rules_.task_message_count == 0) return true;
   if (open_tasks_->input_count % rules_.task_message_count != 0) return false;
   const uint64_t task_count = open_tasks_->input_count / rules_.task_message_count;
   const uint64_t expected_count = task_count * std::max(rules_.result_message_count, 1U);
   return task_count == 1 ? open_tasks_->result_count >= expected_count
                          : open_tasks_->result_count == expected_count;
+}
+
+// Two inputs and two results may also be a task with a long answer, and one that is still held. Then the
+// counts never agree again, so their first agreement is not trusted.
+void WorkerLog::CutTasksIfAnswered() {
+  if (!AreOpenTasksAnswered()) return;
+  const bool is_ambiguous = rules_.result_message_count == 0 && rules_.task_message_count != 0 &&
+                            open_tasks_->input_count > rules_.task_message_count;
+  if (is_ambiguous && !std::exchange(have_counts_agreed_, true)) {
+    open_tasks_->unconfirmed_input_count = open_tasks_->input_count;
+  }
+  if (open_tasks_->unconfirmed_input_count != open_tasks_->input_count) CutOpenTasks();
 }
 
 void WorkerLog::CutOpenTasks() {
@@ -89,10 +101,8 @@ void WorkerLog::DropSupersededSteps() {
 }
 
 void WorkerLog::AppendOtherStep(Step step) {
-  if (AreOpenTasksAnswered()) {
-    CutOpenTasks();
-  } else if (open_tasks_ && open_tasks_->result_count == 0 &&
-             GetLane(step.envelope.address) == Lane::kCollective) {
+  CutTasksIfAnswered();
+  if (open_tasks_ && open_tasks_->result_count == 0 && GetLane(step.envelope.address) == Lane::kCollective) {
     // They were no tasks, but ended a generation or the prologue.
     open_tasks_.reset();
   } else if (open_tasks_) {
@@ -107,9 +117,10 @@ void WorkerLog::RecordConsumption(uint64_t id) {
   if (input.mapped().role != MessageRole::kBarrier) answers_.EndAnswer();
   if (input.mapped().role != MessageRole::kTask) return AppendOtherStep(std::move(input.mapped()));
   has_started_tasks_ = true;
-  if (AreOpenTasksAnswered()) CutOpenTasks();
+  CutTasksIfAnswered();
   if (!open_tasks_) open_tasks_ = {.first_index = trace_.size()};
   ++open_tasks_->input_count;
+  open_tasks_->ends_with_result = false;
   trace_.push_back({std::move(input.mapped())});
 }
 
@@ -121,11 +132,10 @@ void WorkerLog::RecordOutput(MessageRole role, const Envelope& envelope, uint64_
   if (has_started_tasks_) answers_.RecordResult(envelope.tag, portable_size, checksum);
   if (!open_tasks_) return;
   ++open_tasks_->result_count;
+  open_tasks_->ends_with_result = true;
   // Otherwise only the next input shows that the answer is complete.
-  if (rules_.result_message_count != 0 && open_tasks_->result_count % rules_.result_message_count == 0 &&
-      AreOpenTasksAnswered()) {
-    CutOpenTasks();
-  }
+  if (rules_.result_message_count != 0 && open_tasks_->result_count % rules_.result_message_count == 0)
+    CutTasksIfAnswered();
 }
 
 const Step* WorkerLog::FindUnansweredTask() const {

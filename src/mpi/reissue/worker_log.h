@@ -52,11 +52,14 @@ class WorkerLog {
     size_t first_index = 0;  // In the trace.
     uint64_t input_count = 0;
     uint64_t result_count = 0;
+    uint64_t unconfirmed_input_count = 0;
+    bool ends_with_result = false;  // Otherwise a task of several messages may be incomplete.
     bool has_other_steps = false;
   };
 
   MessageRole ClassifyInput(const Envelope& envelope);
   bool AreOpenTasksAnswered() const;
+  void CutTasksIfAnswered();
   void CutOpenTasks();
   void AppendOtherStep(Step step);
   void DropSupersededSteps();
@@ -72,6 +75,7 @@ class WorkerLog {
   AnswerHistory answers_;
   bool has_started_tasks_ = false;
   bool has_omitted_tasks_ = false;
+  bool have_counts_agreed_ = false;  // For several tasks at once.
   bool has_dropped_persistent_messages_ = false;
 };
 
