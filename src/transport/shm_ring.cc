@@ -15,8 +15,8 @@ constexpr uint32_t kPrefixSize = sizeof(uint32_t);
 constexpr uint32_t kMaxRecordSize = 32 << 10;
 // The reader publishes its position in steps of at least this size, to keep that cache line quiet.
 constexpr uint32_t kReleaseStep = kCapacity / 16;
-// The two lines past the last record belong to the writer, which clears their size words.
-constexpr uint32_t kReservedSize = 2 * kLineSize;
+// The line past the last record belongs to the writer, which may clear its prefix.
+constexpr uint32_t kReservedSize = kLineSize;
 
 uint32_t GetPaddedSize(size_t size) { return (kPrefixSize + size + kLineSize - 1) & ~(kLineSize - 1); }
 
@@ -40,22 +40,17 @@ size_t RingWriter::WriteRecord(std::span<const ByteView> pieces, size_t skipped_
   if (!HasSpace()) return 0;
   size = std::min<size_t>(size, std::min(kMaxRecordSize, kCapacity - position_ % kCapacity) - kPrefixSize);
   const uint32_t next_position = position_ + GetPaddedSize(size);
-  // The reader must find no stale size after this record.
-  if (next_position != cleared_position_)
-    memory_.GetRecordSize(next_position).store(0, std::memory_order_relaxed);
+  // The bytes of an earlier, long record may look like the next prefix.
+  if (memory_.HasRecord(next_position)) memory_.GetPrefix(next_position).store(0, std::memory_order_relaxed);
 
   GatherPieces(pieces, skipped_size, {memory_.GetRecordData(position_), size});
-  memory_.GetRecordSize(position_).store(size, std::memory_order_release);
-
-  // Clearing ahead takes that cache miss off the path of the next short message.
+  memory_.GetPrefix(position_).store(RingMemory::GetEmptyPrefix(position_) + size, std::memory_order_release);
   position_ = next_position;
-  cleared_position_ = position_ + kLineSize;
-  memory_.GetRecordSize(cleared_position_).store(0, std::memory_order_relaxed);
   return size;
 }
 
 ByteView RingReader::PeekRecord() const {
-  const uint32_t size = memory_.GetRecordSize(position_).load(std::memory_order_relaxed);
+  const uint32_t size = memory_.GetPrefix(position_).load(std::memory_order_relaxed) % RingMemory::kSizeLimit;
   if (size > kCapacity - position_ % kCapacity - kPrefixSize) {
     throw Error(ErrorCode::kProtocol, "malformed shared-memory record of " + std::to_string(size) + " bytes");
   }

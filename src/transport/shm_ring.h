@@ -1,8 +1,9 @@
 // A byte stream from one process to another through shared memory.
 //
 // It uses only 32-bit atomics: 64-bit ones are not lock-free on every supported ABI, and then do not work
-// between processes. The ring holds records, each a 32-bit size and that many bytes, padded to a cache line.
-// The reader polls the size of the next record, so a short message moves as a single cache line.
+// between processes. The ring holds records, each a 32-bit prefix and its bytes, padded to a cache line. The
+// prefix has the size and the number of the pass through the ring, so that of an earlier pass needs no
+// clearing. The reader polls the prefix of the next record, and a short message moves as a single cache line.
 #pragma once
 
 #include <atomic>
@@ -21,7 +22,13 @@ struct RingMemory {
   alignas(2 * kLineSize) std::atomic<uint32_t> is_reader_sleeping;
   alignas(2 * kLineSize) uint32_t words[kCapacity / sizeof(uint32_t)];
 
-  std::atomic_ref<uint32_t> GetRecordSize(uint32_t position) {
+  static constexpr uint32_t kSizeLimit = 1 << 16;
+  static uint32_t GetEmptyPrefix(uint32_t position) { return (position / kCapacity + 1) * kSizeLimit; }
+
+  bool HasRecord(uint32_t position) {
+    return GetPrefix(position).load(std::memory_order_acquire) - GetEmptyPrefix(position) < kSizeLimit;
+  }
+  std::atomic_ref<uint32_t> GetPrefix(uint32_t position) {
     return std::atomic_ref(words[position % kCapacity / sizeof(uint32_t)]);
   }
   uint8_t* GetRecordData(uint32_t position) {
@@ -46,15 +53,14 @@ class RingWriter {
 
   RingMemory& memory_;
   uint32_t position_ = 0;
-  uint32_t read_position_ = 0;     // As last seen.
-  uint32_t cleared_position_ = 0;  // A line whose size word is known to be zero.
+  uint32_t read_position_ = 0;  // As last seen.
 };
 
 class RingReader {
  public:
   explicit RingReader(RingMemory& memory) : memory_(memory) {}
 
-  bool HasRecord() const { return memory_.GetRecordSize(position_).load(std::memory_order_acquire) != 0; }
+  bool HasRecord() const { return memory_.HasRecord(position_); }
   // Needs HasRecord. Throws kProtocol if the record does not fit the ring.
   ByteView PeekRecord() const;
   // Frees the record of `size` bytes. Returns whether the writer can now see more space.

@@ -175,6 +175,9 @@ bool Replay::SuppressOutput(MessageRole role, const Envelope& envelope, uint64_t
     return other.envelope.peer == envelope.peer && other.envelope.address == envelope.address;
   });
   if (expected == expected_outputs_.end()) return false;
+  // The log lacks a request for which the surplus one of an earlier process stood.
+  if (is_request && has_taken_filler_ && expected->role == role && expected->envelope.tag != envelope.tag)
+    return true;
   if (expected->role != role || (role != MessageRole::kResult && expected->envelope.tag != envelope.tag)) {
     ThrowMisuse("does not repeat the sends of its earlier process in their order");
   }

@@ -52,7 +52,9 @@ class Replay {
   bool IsRequest(MessageRole role, uint64_t checksum) const {
     return role == MessageRole::kResult && opening_checksums_.contains(checksum);
   }
-  bool has_omitted_inputs() const { return omitted_input_count_ > 0; }
+  bool has_omitted_inputs() const {
+    return omitted_input_count_ + earlier_omitted_input_count_ > 0 || has_taken_filler_;
+  }
   bool has_repeated_all_outputs() const { return expected_outputs_.empty(); }
   bool has_open_task() const { return has_open_task_; }
   bool has_unanswered_task() const { return has_open_task_ && result_count_ == 0; }
