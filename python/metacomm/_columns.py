@@ -3,16 +3,18 @@
 from __future__ import annotations
 
 import dataclasses
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 from ._values import (
     BUILTIN_SCHEMAS,
+    TEXT,
     Schema,
     convert_to_array,
     describe_schema,
     get_scalar_schema,
     infer_schema,
+    list_strings,
     make_encoder,
     merge_schemas,
 )
@@ -24,6 +26,7 @@ class Column:
     schema: Schema
     row_count: int
     data: bytes
+    strings: Sequence[str] = ()  # Those among its values.
 
 
 def infer_column_schema(values: list[Any]) -> Schema:
@@ -62,7 +65,8 @@ def pack_column(name: str, values: Any) -> Column:
             return Column(name, schema, len(array), array.astype(array.dtype.name, copy=False).tobytes())
         values = values.tolist() if hasattr(values, "tolist") else list(values)
         schema = infer_column_schema(values) if values else "double"
-        return Column(name, schema, len(values), b"".join(map(make_encoder(schema), values)))
+        strings = values if schema == TEXT else () if isinstance(schema, str) else list_strings(values)
+        return Column(name, schema, len(values), b"".join(map(make_encoder(schema), values)), strings)
     except (TypeError, OverflowError) as error:
         raise TypeError(f"column {name!r}: {error}") from None
 

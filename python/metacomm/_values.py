@@ -123,6 +123,14 @@ def infer_schema(value: Any, is_field: bool = False) -> Schema:
     return schema if is_array or is_field else ("list", schema)
 
 
+def list_strings(value: Any) -> list[str]:
+    """Returns the strings in a value that has a schema."""
+    if isinstance(value, (dict, tuple, list)):
+        items = value.values() if isinstance(value, dict) else value
+        return [text for item in items if not isinstance(item, (float, int)) for text in list_strings(item)]
+    return [value] if isinstance(value, str) else []
+
+
 def parse_declaration(declaration: Any) -> Schema:
     """Parses a `result_type`: a dtype, str, bytes, a pair (dtype, shape), or a dict of them."""
     if isinstance(declaration, dict):

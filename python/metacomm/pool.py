@@ -22,8 +22,9 @@ from ._function.modules import FileCache
 from ._function.packing import pack_function
 from ._job import EnclosingJob, LaunchedJob
 from ._library import ERROR_CORRUPTION, Buffer, check_status, library, make_buffers
+from ._named_files import describe_files
 from ._progress import ProgressBar
-from ._values import infer_schema, make_decoder, make_encoder, parse_declaration, parse_schema
+from ._values import infer_schema, list_strings, make_decoder, make_encoder, parse_declaration, parse_schema
 from .errors import Error, RefusedError, UnitsFailedError
 from .results import Results
 
@@ -104,6 +105,7 @@ class Pool:
         }
         self._shared_schema = infer_schema(dict(shared)) if shared else ("record", ())
         self._shared_inputs = make_encoder(self._shared_schema)(shared)
+        self._shared_strings = list_strings(dict(shared or {}))
         self._shows_progress = progress
         self._accepts_changes = accept_changes
         self._is_temporary = False
@@ -194,20 +196,27 @@ class Pool:
         """Returns the call's first unit id once each of its units has an outcome."""
         if self._is_closed:
             raise ValueError("the pool is closed")
-        packed_function, code_digests = pack_function(function, self._file_cache, self._job.working_directory)
+        packed_function = pack_function(function, self._file_cache, self._job.working_directory)
         first_unit_id, row_count = self._unit_count, columns[0].row_count
+        names = packed_function.strings.union(self._shared_strings, *(column.strings for column in columns))
+        # The files of later calls are often the outputs of earlier ones.
+        file_digests, edited_files = describe_files(
+            names if first_unit_id == 0 else (), self.output_directory
+        )
         header = {
             "first_unit_id": first_unit_id,
             "row_count": row_count,
             "is_table": is_table,
-            "code_digests": code_digests,
+            "code_digests": packed_function.digests,
+            "file_digests": file_digests,
+            "edited_files": edited_files,
             "options": {
                 "input_schema": ("record", [(column.name, column.schema) for column in columns]),
                 "shared_schema": self._shared_schema,
                 **self._result_options,
             },
         }
-        parts = [packed_function, self._shared_inputs, *(column.data for column in columns)]
+        parts = [packed_function.data, self._shared_inputs, *(column.data for column in columns)]
         path = self.output_directory / "calls" / f"{first_unit_id:016x}.call"
 
         def store_call(accepts_changes: bool) -> None:

@@ -1,6 +1,7 @@
 """A function sees on a worker what it would in a serial loop, or is refused."""
 
 import pytest
+from harness import Job
 
 RUN = "\nprint(metacomm.map(simulate, {'x': [1, 2]}, output=output, workers=2)['value'][:].tolist())\n"
 SETTINGS = """
@@ -122,17 +123,53 @@ def test_dataclass_of_the_script_keeps_its_fields(run_script):
 def test_retry_of_a_finished_call_takes_effect(workspace, run_script):
     script = """
         def simulate(item):
-            return item + int(open("offset").read())
+            return item + int(open(f"{name}.txt").read())
+
+        name = "offset"
 
         with metacomm.Pool(output="output", workers=1) as pool:
             first = pool.map(simulate, [1, 2])
             print(first, pool.map(simulate, first))
     """
-    workspace.write_file("offset", "10")
+    workspace.write_file("offset.txt", "10")
     assert run_script(script).stdout == "[11, 12] [21, 22]\n"
-    workspace.write_file("offset", "100")
+    workspace.write_file("offset.txt", "100")
     workspace.run_metacomm("retry", "output", "--units", 1, "--yes")
     assert run_script(script).stdout == "[11, 102] [111, 202]\n"
+
+
+def test_edit_of_a_named_file_is_refused(workspace, run_script):
+    script = """
+        from pathlib import Path
+
+        TERRAIN = Path("terrain").absolute()
+
+        def simulate(member, rain):
+            with open("trace", "a") as trace:
+                print(member, file=trace)
+            return sum(int(open(path).read()) for path in (member, rain, TERRAIN, "soil"))
+
+        options = {"shared": {"rain": "rain"}, "workers": 1, "accept_changes": len(sys.argv) > 1}
+        print(metacomm.map(simulate, {"member": ["member"]}, output="output", **options)["value"][0])
+    """
+    names = ["member", "rain", "terrain", "soil"]
+    for name in [*names, "trace"]:
+        workspace.write_file(name, "1")
+    assert run_script(script).stdout == "4\n"
+    for name in names:
+        workspace.write_file(name, "1")
+    assert run_script(script).stdout == "4\n"
+    for name in names:
+        workspace.write_file(name, "2")
+    terrain_path = workspace.directory / "terrain"
+    refusal = run_script(script, expected_status=1).stderr
+    assert f"in: file {terrain_path}, file member, file rain, file soil." in refusal
+    workspace.run_metacomm("retry", "output", "--units", 0)
+    assert run_script(script, "accept").stdout == "8\n"
+    assert [
+        row["revision"]
+        for row in Job(workspace, workspace.directory / "output", None).export_rows("--provenance")
+    ] == ["2"]
 
 
 def test_source_finder_imports_nothing(workspace, python):

@@ -9,6 +9,7 @@ import hashlib
 import sys
 import types
 from collections.abc import Callable
+from pathlib import PurePath
 from typing import Any
 
 import cloudpickle
@@ -76,7 +77,7 @@ class References:
     module_names: set[str] = dataclasses.field(default_factory=set)
     used_names: set[str] = dataclasses.field(default_factory=set)  # Of variables and attributes.
     function_names: set[str] = dataclasses.field(default_factory=set)  # Of those that travel by value.
-    strings: set[str] = dataclasses.field(default_factory=set)  # The constants of those functions.
+    strings: set[str] = dataclasses.field(default_factory=set)  # Constants, values and paths.
 
 
 class DigestPickler(cloudpickle.CloudPickler):
@@ -93,6 +94,9 @@ class DigestPickler(cloudpickle.CloudPickler):
         return self.hash.hexdigest()
 
     def persistent_id(self, value: Any) -> Any:
+        if isinstance(value, (str, PurePath)):
+            self.references.strings.add(str(value))
+            return None if isinstance(value, str) else str(value)
         if (get_package_name(value), type(value).__name__) in RANDOM_GENERATOR_TYPES:
             if module_name := find_global_generator(value):
                 return module_name
@@ -105,7 +109,6 @@ class DigestPickler(cloudpickle.CloudPickler):
         if isinstance(value, types.CodeType):
             self.references.used_names.update(value.co_names)
             self.references.function_names.add(value.co_name)
-            self.references.strings.update(item for item in value.co_consts if isinstance(item, str))
             counts = (
                 value.co_argcount,
                 value.co_kwonlyargcount,

@@ -43,12 +43,23 @@ def read_module_file(path: Path, module_name: str, cache: FileCache) -> bytes:
 
 
 @functools.cache
+def find_strings(source: bytes) -> frozenset[str]:
+    """Returns the string constants of `source`."""
+    constants = (node.value for node in list_nodes(source) if isinstance(node, ast.Constant))
+    return frozenset(value for value in constants if isinstance(value, str))
+
+
+def list_nodes(source: bytes) -> list[ast.AST]:
+    try:
+        return list(ast.walk(ast.parse(source)))
+    except SyntaxError:  # Such a file of a package fails where it is imported, if it ever is.
+        return []
+
+
+@functools.cache
 def scan_source(source: bytes) -> tuple[frozenset[str], dict[str, set[str]]]:
     """Returns the modules that `source` imports, and the names that each of its definitions uses."""
-    try:
-        nodes = list(ast.walk(ast.parse(source)))
-    except SyntaxError:  # Such a file of a package fails where it is imported, if it ever is.
-        return frozenset(), {}
+    nodes = list_nodes(source)
     modules = {alias.name for node in nodes if isinstance(node, ast.Import) for alias in node.names}
     modules |= {node.module or "" for node in nodes if isinstance(node, ast.ImportFrom) and not node.level}
     uses: dict[str, set[str]] = {}

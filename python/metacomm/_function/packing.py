@@ -12,7 +12,7 @@ import sys
 import types
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import cloudpickle
 
@@ -25,11 +25,25 @@ from .digests import (
     find_global_generator,
     is_importable,
 )
-from .modules import FileCache, ModuleSet, collect_modules, compute_digest, read_module_file, scan_source
+from .modules import (
+    FileCache,
+    ModuleSet,
+    collect_modules,
+    compute_digest,
+    find_strings,
+    read_module_file,
+    scan_source,
+)
 from .unpacking import FunctionPackage, PartialValue, ProcessState, make_cached_function
 
 # Code that uses one of these may reach any variable of a module.
 INTROSPECTION_NAMES = {"getattr", "vars", "globals", "eval", "__dict__"}
+
+
+class PackedFunction(NamedTuple):
+    data: bytes  # For unpack_function.
+    digests: dict[str, str]  # Of its parts, by their descriptions.
+    strings: set[str]  # Those in its code and variables.
 
 
 class FunctionPickler(cloudpickle.CloudPickler):
@@ -160,15 +174,9 @@ class FunctionPacker:
                 )
         return str(path.resolve()), source
 
-    def capture_process_state(self, job_directory: str) -> ProcessState:
+    def capture_process_state(self, job_directory: str, strings: set[str]) -> ProcessState:
         """Takes only the environment variables that the code names: libraries set some to local paths."""
-        sources = [source for _, source in self.modules.sources.values()]
-        environment = {
-            name: value
-            for name, value in read_changed_environment().items()
-            if name in self.references.strings
-            or any(os.fsencode(quote + name + quote) in source for source in sources for quote in "'\"")
-        }
+        environment = {name: value for name, value in read_changed_environment().items() if name in strings}
         for name, value in environment.items():
             self.digests[f"environment variable {name}"] = compute_digest(os.fsencode(value))
         if (directory := os.path.relpath(os.getcwd(), job_directory)) != os.curdir:
@@ -180,7 +188,7 @@ class FunctionPacker:
         ]
         return ProcessState(search_path, sys.argv, environment, directory)
 
-    def pack(self, job_directory: str) -> tuple[bytes, dict[str, str]]:
+    def pack(self, job_directory: str) -> PackedFunction:
         self.follow_references()
         script = self.read_script() if self.unpicklable_globals else None
         if script:
@@ -188,19 +196,21 @@ class FunctionPacker:
             self.modules = collect_modules(
                 self.references.module_names | scan_source(script[1])[0], self.cache
             )
-        process_state = self.capture_process_state(job_directory)
+        strings = self.references.strings.union(
+            *(find_strings(source) for _, source in self.modules.sources.values())
+        )
+        process_state = self.capture_process_state(job_directory, strings)
         file = io.BytesIO()
         script_variables = {id(value): name for name, value in self.unpicklable_globals.items()}
         FunctionPickler(file, script_variables).dump((self.function, self.assignments))
         version = sys.version_info[:2] if self.references.function_names else None
         package = FunctionPackage(file.getvalue(), version, self.modules, process_state, script)
-        return pickle.dumps(package, PICKLE_PROTOCOL), self.digests | self.modules.digests
+        return PackedFunction(
+            pickle.dumps(package, PICKLE_PROTOCOL), self.digests | self.modules.digests, strings
+        )
 
 
-def pack_function(
-    function: Callable[..., Any], cache: FileCache, job_directory: str
-) -> tuple[bytes, dict[str, str]]:
-    """Returns the function for unpack_function, and the digests of its parts by their descriptions."""
+def pack_function(function: Callable[..., Any], cache: FileCache, job_directory: str) -> PackedFunction:
     if not callable(function):
         raise TypeError(f"function has the type {type(function).__name__}; expected a callable")
     return FunctionPacker(function, cache).pack(job_directory)

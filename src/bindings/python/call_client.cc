@@ -41,11 +41,17 @@ std::string CompareInputs(const StoredCall& stored, const StoredCall& call) {
   return "";
 }
 
-std::set<std::string> ListChanges(const StoredCall& stored, const StoredCall& call) {
+std::set<std::string> ListChanges(const StoredCall& stored, const StoredCall& call,
+                                  const std::vector<std::string>& edited_files) {
   std::vector<std::pair<std::string, std::string>> digests;
   std::ranges::set_symmetric_difference(stored.code_digests, call.code_digests, std::back_inserter(digests));
   std::set<std::string> changes;
   for (const auto& [description, digest] : digests) changes.insert(description);
+  for (const std::string& name : edited_files) {
+    const auto file = stored.file_digests.find(name);
+    if (file != stored.file_digests.end() && file->second != call.file_digests.at(name))
+      changes.insert("file " + name);
+  }
   if (!AreEqual(stored.shared_type, call.shared_type) || !AreEqual(stored.shared_inputs, call.shared_inputs))
     changes.insert("shared");
   if (stored.definition.options != call.definition.options)
@@ -98,7 +104,8 @@ void CallClient::DiscardUnstartedCalls() {
   }
 }
 
-void CallClient::StoreCall(uint64_t first_unit_id, const StoredCall& call, bool accepts_changes) {
+void CallClient::StoreCall(uint64_t first_unit_id, const StoredCall& call,
+                           const std::vector<std::string>& edited_files, bool accepts_changes) {
   const std::string path = GetCallPath(output_directory_, first_unit_id);
   const std::optional<StoredCall> stored = ReadCall(path);
   if (!stored) {
@@ -115,7 +122,7 @@ void CallClient::StoreCall(uint64_t first_unit_id, const StoredCall& call, bool 
         ErrorCode::kInvalidArgument,
         fmt::format("{} {}; repeat its inputs, or use another output directory", subject, difference));
   }
-  const std::set<std::string> changes = ListChanges(*stored, call);
+  const std::set<std::string> changes = ListChanges(*stored, call, edited_files);
   if (changes.empty()) return;
   if (accepts_changes) return WriteCall(path, call);
   throw Error(ErrorCode::kInvalidArgument,
@@ -208,12 +215,13 @@ int mc_python_store_call(CallClient* client, const char* header, const mc_array*
         .is_table = fields.at("is_table"),
         .row_count = fields.at("row_count"),
         .code_digests = fields.at("code_digests"),
+        .file_digests = fields.at("file_digests"),
         .definition = {get_part(0), SerializeType(*ParseSchema(fields.at("options").at("input_schema"))),
                        fields.at("options").dump()},
         .shared_type = SerializeType(*ParseSchema(fields.at("options").at("shared_schema"))),
         .shared_inputs = get_part(1)};
     for (size_t index = 2; index < part_count; ++index) call.columns.push_back(get_part(index));
-    client->StoreCall(fields.at("first_unit_id"), call, accepts_changes != 0);
+    client->StoreCall(fields.at("first_unit_id"), call, fields.at("edited_files"), accepts_changes != 0);
     return MC_SUCCESS;
   });
 }

@@ -37,6 +37,7 @@ class CallMaster {
     ensemble.describe_code = [this] {
       Fingerprint fingerprint = {{"Python options", first_call_.definition.options}};
       for (const auto& [name, digest] : first_call_.code_digests) fingerprint["Python " + name] = digest;
+      fingerprint["Python files"] = ComputeDigest(Serialize(first_call_.file_digests));
       return fingerprint;
     };
     ensemble.input_type = first_call_.is_table ? rows_->type() : MakeBlobType();

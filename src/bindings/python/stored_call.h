@@ -22,10 +22,12 @@ struct StoredCall {
   bool is_table = false;  // The one call of metacomm.map, whose function takes the columns by name.
   uint64_t row_count = 0;
   std::map<std::string, std::string> code_digests;  // By description, such as "module hydrology".
+  std::map<std::string, std::string> file_digests;  // Of the files that the call names, by those names.
   CallDefinition definition;
   SharedBytes shared_type, shared_inputs;
   std::vector<SharedBytes> columns;  // The packed values of each field of the input type, in row order.
-  METACOMM_FIELDS(is_table, row_count, code_digests, definition, shared_type, shared_inputs, columns)
+  METACOMM_FIELDS(is_table, row_count, code_digests, file_digests, definition, shared_type, shared_inputs,
+                  columns)
 };
 
 std::string GetCallDirectory(const std::string& output_directory);
