@@ -10,10 +10,10 @@ def program(compile_program):
     return compile_program("programs/ensemble_api.c", "-std=c99", "-Wall", "-Wextra", "-Werror")
 
 
-def run_ensemble(workspace, *program, expected_status, options=()):
+def run_ensemble(workspace, *program, expected_status):
     """Returns the job's standard output and error."""
     configuration = workspace.write_three_site_configuration()
-    arguments = ["run", "--config", configuration, "--output", "output", *options, "--", *program]
+    arguments = ["run", "--config", configuration, "--output", "output", "--", *program]
     completed = workspace.run_metacomm(*arguments, expected_status=expected_status)
     assert "check failed" not in completed.stderr
     return completed.stdout + completed.stderr
@@ -25,9 +25,10 @@ def test_rounds_with_variable_length_fields_and_shared_input(workspace, program)
 
 
 def test_callback_stops_the_run_and_a_resume_replays_the_rounds(workspace, program):
-    assert "the archive is full" in run_ensemble(workspace, program, "stop_at", 30, expected_status=3)
-    output = run_ensemble(workspace, program, "run", expected_status=1, options=["--accept-changes"])
-    assert "handled every round" in output
+    workspace.environment["STOPPING_UNIT"] = "30"
+    assert "the archive is full" in run_ensemble(workspace, program, "run", expected_status=3)
+    del workspace.environment["STOPPING_UNIT"]
+    assert "handled every round" in run_ensemble(workspace, program, "run", expected_status=1)
     workspace.run_command(program, "read", "output")
 
 

@@ -70,6 +70,13 @@ def issue_saved_unit_after_restart(history):
         add_copy(history, event, process="next", time=outcome.time + delay)
 
 
+def issue_saved_unit_once_among_new_ones(history):
+    first, second = (find_event(history, "input", unit=event.unit) for event in history.select("outcome")[:2])
+    time = history.events[-1].time
+    for index, unit in enumerate([first.unit, 10**6, second.unit]):
+        add_copy(history, first, process="next", unit=unit, time=time + (index + 1) / 1000)
+
+
 def delay_reissue(history):
     start = find_event(history, "start", unit=find_saved_read(history).unit)
     fault = {"kind": "fault", "action": "kill", "role": "worker", "time": -99, "end_time": -99}
@@ -166,6 +173,7 @@ ENSEMBLE_CASES = [
     (deliver_wide_input_to_narrow_site, ensemble_checks.check_refusals),
     (fail_valid_unit, ensemble_checks.check_failures),
     (issue_saved_unit_after_restart, ensemble_checks.check_resumption),
+    (issue_saved_unit_once_among_new_ones, ensemble_checks.check_resumption),
     (delay_reissue, ensemble_checks.check_reissue_bound),
     (declare_healthy_rank_dead, ensemble_checks.check_no_false_deaths),
     (count_too_many_deaths, ensemble_checks.check_no_false_deaths),

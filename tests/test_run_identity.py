@@ -196,8 +196,7 @@ def test_removal_stops_manual_sites(workspace, start_manual_run, program):
     job.wait_for_saved_count(10)
     remove_tree(job.output_directory)
     job.wait_for_exit(3)
-    for command in commands:
-        command.wait(120)
+    assert [command.wait(120) for command in commands] == [3] * len(commands)
     assert not job.output_directory.exists()
 
 

@@ -49,7 +49,8 @@ class ProcessRecord {
   // The ensemble has ended or MPI_Finalize has returned, so the rank is not restarted. A worker that only
   // drains on SIGTERM does not call this. A gateway calls it too, which ends a manual start.
   void SetFinished() { page_[kFinishedOffset] = 1; }
-  // MPI_Abort or a fatal MPI error: when this rank exits, the launcher stops every other rank.
+  // MPI_Abort or a fatal MPI error: when this rank exits, the launcher stops every other rank. In an
+  // ensemble, it precedes SetFinished if the output directory was removed.
   void SetAborted() { page_[kAbortedOffset] = 1; }
   void SetExitReason(ExitReason reason) { page_[kExitReasonOffset] = static_cast<uint8_t>(reason); }
 

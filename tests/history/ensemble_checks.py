@@ -11,6 +11,8 @@ from history.value_model import can_hold
 SUCCESS, UNIT_FAILED, CONVERSION = 0, 1, 4
 # How long a result or a release may take to cross the job, on a loaded machine, while no fault is active.
 SETTLING_SECONDS = 3
+# A little less than the time for which a restarted master only audits inputs.
+AUDIT_SECONDS = 0.9
 
 
 def get_final_reads(history):
@@ -138,20 +140,43 @@ def check_failures(history):
             yield f"unit {unit} failed after {len(attempts[unit])} attempts and {fault_count} faults"
 
 
+def count_audit_calls(calls, earlier_units):
+    """Counts a master's calls of make_input before the first that repeats a unit, or names a new one."""
+    remaining_units = set(earlier_units)
+    for index, call in enumerate(calls):
+        if call.unit not in remaining_units:
+            return index
+        remaining_units.remove(call.unit)
+    return len(calls)
+
+
 def check_resumption(history):
     """A restarted master issues no unit whose outcome an earlier master acknowledged.
 
-    It makes such a unit's input once, to compare it with the logged hash. An issue takes a second call.
+    In each round it first audits the inputs of all those units, with one call of make_input each. Any other
+    call is an issue. Only an audit that has lasted for AUDIT_SECONDS goes on between the issues.
     """
-    outcomes = history.group_by("unit", "outcome")
-    checked_inputs = set()
-    for event in history.select("input"):
-        if any(
-            outcome.process != event.process and outcome.time < event.time for outcome in outcomes[event.unit]
-        ):
-            if (event.process, event.unit) in checked_inputs:
-                yield f"{event} follows {outcomes[event.unit][0]}"
-            checked_inputs.add((event.process, event.unit))
+    outcomes, inputs = history.group_by("unit", "outcome"), history.select("input")
+
+    def is_acknowledged(unit, call):
+        return any(outcome.process != call.process and outcome.time < call.time for outcome in outcomes[unit])
+
+    for process, round_index in {(call.process, call.round) for call in inputs}:
+        round_calls = [call for call in inputs if call.round == round_index]
+        calls = [call for call in round_calls if call.process == process]
+        earlier_units = {call.unit for call in round_calls if call.time < calls[0].time}
+        audit_count = count_audit_calls(calls, earlier_units)
+        if audit_count == len(calls):
+            continue
+        unaudited_units = {unit for unit in earlier_units if is_acknowledged(unit, calls[0])}
+        unaudited_units -= {call.unit for call in calls[:audit_count]}
+        if unaudited_units and calls[audit_count].time - calls[0].time < AUDIT_SECONDS:
+            yield f"master {process} did not audit the acknowledged units {sorted(unaudited_units)[:9]}"
+        for call in calls[audit_count:]:
+            if call.unit in unaudited_units:
+                unaudited_units.remove(call.unit)
+            elif is_acknowledged(call.unit, call):
+                yield f"{call} follows {outcomes[call.unit][0]}"
 
 
 def check_reissue_bound(history):

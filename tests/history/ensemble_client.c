@@ -41,8 +41,9 @@ static int MakeInput(uint64_t unit_id, void* buffer, void* context) {
   Input* input = buffer;
   input->unit_id = unit_id;
   MakeValues(HashUnit(unit_id, 2), has_wide_inputs && IsSelected(unit_id, 3, 40), &input->values);
-  RecordEvent("input", "\"unit\":%" PRIu64 ",\"is_poison\":%d,\"values\":%s", unit_id,
-              GetBehavior(unit_id) >= kAlwaysCrashes, FormatValues(&input->values).text);
+  RecordEvent("input", "\"unit\":%" PRIu64 ",\"round\":%" PRIu64 ",\"is_poison\":%d,\"values\":%s", unit_id,
+              unit_id / round_unit_count, GetBehavior(unit_id) >= kAlwaysCrashes,
+              FormatValues(&input->values).text);
   return 0;
 }
 

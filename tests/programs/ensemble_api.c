@@ -1,6 +1,6 @@
 /* Exercises metacomm.h: variable-length fields, shared input, rounds, failures and the reader.
-   Arguments: run | stop_at UNIT | read DIRECTORY | large COUNT SIZE | read_large DIRECTORY COUNT SIZE |
-   invalid
+   Arguments: run | read DIRECTORY | large COUNT SIZE | read_large DIRECTORY COUNT SIZE | invalid
+   With `run`, handle_result stops the job at the unit in the variable STOPPING_UNIT.
  */
 #include <metacomm.h>
 #include <stdio.h>
@@ -230,7 +230,8 @@ int main(int argc, char** argv) {
                                           .result_type = create_array_record("values", MPI_UINT32_T),
                                           .compute_result = compute_large_result});
   } else {
-    if (strcmp(mode, "stop_at") == 0) stopping_unit = strtoul(argv[2], NULL, 10);
+    const char* stopping_text = getenv("STOPPING_UNIT");
+    if (stopping_text != NULL) stopping_unit = strtoul(stopping_text, NULL, 10);
     const int status = mc_run_ensemble(&ensemble);
     CHECK(status == (stopping_unit < kUnitCount ? MC_ERR_STOPPED : MC_ERR_UNIT_FAILED));
     if (status == MC_ERR_UNIT_FAILED && handled_counts[kUnitCount - 1] == 1) puts("handled every round");

@@ -66,15 +66,15 @@ class MasterProcess : private MasterEnvironment {
     const uint64_t failed_count = log_->state().failed_units.size();
     WriteFinalStatus(failed_count == 0 ? JobState::kComplete : JobState::kFailed, "");
     record_.SetFinished();
-    AnnounceEnd();
+    AnnounceEnd({});
     return failed_count;
   }
 
  private:
-  void AnnounceEnd() {
-    for (size_t index = 0; index < client_->GetGatewayCount(); ++index) Send(index, EnsembleEnd{});
+  void AnnounceEnd(const EnsembleEnd& end) {
+    for (size_t index = 0; index < client_->GetGatewayCount(); ++index) Send(index, end);
     client_->Flush();
-    log_->AnnounceEnd();
+    log_->AnnounceEnd(end.is_aborted);
   }
 
   void Start() {
@@ -262,7 +262,7 @@ class MasterProcess : private MasterEnvironment {
         return loop_.Post([this] {
           // Manually started processes have no supervisor to stop them. A replica's directory is only a disk.
           if (record_.GetHolderIndex().value_or(0) == 0) {
-            AnnounceEnd();
+            AnnounceEnd({.is_aborted = true});
           } else {
             record_.SetMasterFault(MasterFault::kDiskError);
           }

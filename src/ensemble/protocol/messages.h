@@ -292,8 +292,9 @@ struct GatewayState {
   uint64_t master_connection = 0;  // Identifies its connection to the master; zero without one.
   uint64_t master_epoch = 0;       // The latest that a gateway of the master's site has admitted.
   bool is_finished = false;
+  bool is_aborted = false;  // As in EnsembleEnd; valid if is_finished.
   bool operator==(const GatewayState&) const = default;
-  METACOMM_FIELDS(is_dispatcher, term, master_connection, master_epoch, is_finished)
+  METACOMM_FIELDS(is_dispatcher, term, master_connection, master_epoch, is_finished, is_aborted)
 };
 
 // From the dispatcher to the site's other gateways.
@@ -349,7 +350,8 @@ struct MasterEpoch {
 
 // From the master to its site's gateways.
 struct EnsembleEnd {
-  METACOMM_FIELDS()
+  bool is_aborted = false;  // The output directory was removed.
+  METACOMM_FIELDS(is_aborted)
 };
 
 // The index of an alternative is its tag on the wire: append only.

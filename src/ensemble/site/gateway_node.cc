@@ -98,8 +98,9 @@ void GatewayNode::HandleClientMessage(uint64_t connection, Message message, Time
     return;
   } else if (const auto* envelope = std::get_if<SiteEnvelope>(&message)) {
     RouteEnvelope(*envelope, now);
-  } else if (std::holds_alternative<EnsembleEnd>(message)) {
+  } else if (const auto* end = std::get_if<EnsembleEnd>(&message)) {
     state_.is_finished = true;
+    state_.is_aborted = end->is_aborted;
   } else if (!relay_.HandleReceiverMessage(connection, message) &&
              !inputs_.HandleMessage(connection, message)) {
     ThrowUnexpectedMessage(message, "the master");
@@ -145,7 +146,10 @@ void GatewayNode::HandleReachabilityChange(GatewayId gateway, TimePoint now) {
 void GatewayNode::HandleGatewayState(GatewayId gateway, const GatewayState& state, TimePoint now) {
   const std::optional<GatewayState> previous = std::exchange(gateways_[gateway].state, state);
   if (gateway.site == context_.job.master_site && id_.site != gateway.site) {
-    if (state.is_finished || state.master_connection != 0) state_.is_finished = state.is_finished;
+    if (state.is_finished || state.master_connection != 0) {
+      state_.is_finished = state.is_finished;
+      state_.is_aborted = state.is_aborted;
+    }
   }
   if (gateway.site == id_.site) {
     FenceMastersBefore(state.master_epoch);

@@ -40,6 +40,7 @@ class GatewayNode {
     admissions_.RecoverAdmissions(file_system);
   }
   bool is_finished() const { return state_.is_finished; }
+  bool is_aborted() const { return state_.is_aborted; }
 
  private:
   struct OtherGateway {

@@ -86,6 +86,7 @@ void WorkerNode::HandleMessage(uint16_t gateway_index, Message message) {
                  [&](const GatewayState& state) {
                    gateways_.at(gateway_index).state = state;
                    is_finished_ = is_finished_ || state.is_finished;
+                   is_aborted_ = is_aborted_ || (state.is_finished && state.is_aborted);
                    SelectDispatcher();
                  },
                  [&](EnsembleDescription& ensemble) {

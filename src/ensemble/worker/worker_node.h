@@ -55,6 +55,7 @@ class WorkerNode {
 
   const EnsembleDescription& ensemble() const { return ensemble_; }
   bool is_finished() const { return is_finished_; }
+  bool is_aborted() const { return is_aborted_; }
   // Whether the process must exit: it drains, its unit has ended or is abandoned, and each result is saved or
   // spooled.
   bool IsDrained() const;
@@ -97,6 +98,7 @@ class WorkerNode {
   EnsembleDescription ensemble_;
   uint64_t prepared_hash_ = 0;
   bool is_finished_ = false;
+  bool is_aborted_ = false;
   bool is_draining_ = false;
   bool needs_flush_ = false;
 

@@ -112,7 +112,8 @@ class WorkerProcess : private WorkerEnvironment {
     node_.Flush();
     ScheduleTick();
     if (node_.is_finished()) {
-      ProcessRecord::Attach().SetFinished();
+      if (node_.is_aborted()) record_.SetAborted();
+      record_.SetFinished();
       // The running unit is a duplicate whose result is no longer needed.
       if (is_computing_) _exit(0);
     }

@@ -97,7 +97,9 @@ class EnsembleService::Implementation : private GatewayEnvironment {
     node_.Tick(now);
     node_.Flush(now);
     streams_.AdjustEncoders(now);
-    if (node_.is_finished()) ProcessRecord::Attach().SetFinished();
+    if (!node_.is_finished()) return;
+    if (node_.is_aborted()) ProcessRecord::Attach().SetAborted();
+    ProcessRecord::Attach().SetFinished();
   }
 
   // Schedules a flush after the current round of events, and returns the time.

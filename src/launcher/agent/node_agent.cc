@@ -415,6 +415,7 @@ void NodeAgent::ReadRecord(Process& process) {
   if (process.holder_slot && process.holder_slot->Update(process.state)) callbacks_.on_state(process.state);
   if (IsService(process.state.role) && !process.state.is_finished && process.record->IsFinished()) {
     process.state.is_finished = true;
+    process.state.is_aborted = process.record->IsAborted();
     callbacks_.on_state(process.state);
   }
   process.state.mode = process.record->GetMode();

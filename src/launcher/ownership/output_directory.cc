@@ -30,7 +30,7 @@ OutputDirectoryLock::OutputDirectoryLock(const Path& output_directory, const std
 }
 
 std::optional<std::string> DescribeDirectoryLoss(const Path& output_directory, const ProcessLock& lock) {
-  if (!lock.IsHeld()) return "the output directory was removed, which cancels the run";
+  if (!lock.IsHeld()) return kRemovalMessage;
   if (!HasPinnedDirectoryMoved(output_directory)) return std::nullopt;
   return "the output directory was renamed; the run can be resumed under its new name";
 }

@@ -24,6 +24,7 @@ class OutputDirectoryLock {
 
 // The time that a master gets to tell manually started processes of the removal of its output directory.
 constexpr Duration kRemovalLinger = 1s;
+constexpr const char* kRemovalMessage = "the output directory was removed, which cancels the run";
 
 // Says why a job must end, if the pinned `output_directory` has been removed with `lock`, or renamed.
 std::optional<std::string> DescribeDirectoryLoss(const Path& output_directory, const ProcessLock& lock);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "launcher/agent/restart_policy.h"
+#include "launcher/ownership/output_directory.h"
 
 namespace metacomm {
 namespace {
@@ -99,6 +100,8 @@ void JobMonitor::UpdateProcess(size_t agent_index, const ProcessState& state) {
       End(*first_rank_failure_);
   } else if (state.role == ProcessRole::kMaster) {
     CheckMaster(entry);
+  } else if (state.is_aborted && state.is_finished && directive_.mode != ProcessMode::kMpi) {
+    End({kExitInterrupted, kRemovalMessage});
   }
   // Workers die routinely, and the status counts them.
   const bool is_notable = state.role == ProcessRole::kWorker ? state.failure_count == 2

@@ -76,8 +76,7 @@ class ForegroundRun {
       if (monitor_.mode() == ProcessMode::kEnsemble)
         LogMessage(FormatSummary(ReadJobStatus(status_directory_)));
     }
-    // The master announces a removal as the end of the ensemble.
-    const JobOutcome outcome = FindLossOfFollowedRun().value_or(*monitor_.outcome());
+    const JobOutcome outcome = *monitor_.outcome();
     if (!outcome.message.empty()) LogMessage(outcome.message);
     return outcome.exit_status;
   }

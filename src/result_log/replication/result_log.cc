@@ -68,10 +68,10 @@ class ThreadedLog : private LogResources, public LogMaster {
     executor.Stop();
   }
 
-  void AnnounceEnd() override {
+  void AnnounceEnd(bool is_aborted) override {
     for (const auto& [index, link] : links_) {
       if (!link.connection || !link.connection->IsOpen()) continue;
-      link.connection->Send(FrameType::kEnsembleEnd, {});
+      link.connection->Send(FrameType::kEnsembleEnd, Serialize(is_aborted));
       link.connection->Flush();
     }
   }
