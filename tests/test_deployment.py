@@ -30,10 +30,12 @@ def test_site_gets_metacomm_and_the_program_once(workspace, program, installed_v
     site = server.describe_site("away", hosts=["127.0.0.[2-4]"], **settings)
     configuration = workspace.write_configuration(assign_ports([{"name": "home", "workers": 0}, site]))
     write_tarball(workspace, MACHINE)
-    for output, copy_count in [("first", 2), ("second", 0)]:
+    for output, copy_count, login_count in [("first", 2, 4), ("second", 0, 8)]:
         job = workspace.run_job(*program, configuration=configuration, output=output)
         job.verify_results()
         assert job.read_output().count("metacomm: copying") == copy_count
+        # One for the deployment, and one for each host's agent.
+        assert server.count_log_lines("Accepted publickey") == login_count
     installed = server.directory / ".metacomm/installed"
     assert len(list(installed.glob("metacomm-*/bin/metacomm"))) == 1
     assert [path.read_bytes() for path in installed.glob("program-*/*")] == [program[0].read_bytes()]

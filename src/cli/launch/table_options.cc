@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/executable.h"
 #include "base/quantity.h"
 #include "launcher/supervisor/control.h"
 #include "launcher/takeover/input_mirror.h"

@@ -4,8 +4,6 @@
 #include <poll.h>
 #include <sys/resource.h>
 
-#include <sstream>
-
 #include "base/error.h"
 #include "base/old_kernel.h"
 
@@ -63,19 +61,6 @@ TemporaryDirectory::TemporaryDirectory(const Path& parent) {
 TemporaryDirectory::~TemporaryDirectory() {
   std::error_code ignored;
   std::filesystem::remove_all(path_, ignored);
-}
-
-std::optional<Path> FindInSearchPath(const std::string& name) {
-  const char* search_path = std::getenv("PATH");
-  const bool has_directory = name.find('/') != std::string::npos;
-  std::istringstream directories(has_directory            ? "."
-                                 : search_path != nullptr ? search_path
-                                                          : "/bin:/usr/bin");
-  for (std::string directory; std::getline(directories, directory, ':');) {
-    Path path = Path(directory) / name;
-    if (access(path.c_str(), X_OK) == 0 && std::filesystem::is_regular_file(path)) return path;
-  }
-  return std::nullopt;
 }
 
 std::string GetExecutablePath() {

@@ -46,8 +46,6 @@ class TemporaryDirectory {
   Path path_;
 };
 
-// Returns the file that execvp would execute.
-std::optional<Path> FindInSearchPath(const std::string& name);
 // The path of the running metacomm executable.
 std::string GetExecutablePath();
 Path GetInstallationPrefix();

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/checksum.h"
+#include "base/executable.h"
 #include "launcher/config/job_files.h"
 #include "launcher/config/layout.h"
 #include "launcher/ownership/service_probe.h"
@@ -27,7 +28,7 @@ constexpr Duration kReplicaTimeout = 60s;
 
 // The path of the executable does not count, since it may differ on the master's next host.
 uint64_t ComputeCommandDigest(const CommandLine& command) {
-  const auto path = command.front() == kMetacommCommand ? std::nullopt : FindInSearchPath(command.front());
+  const auto path = command.front() == kMetacommCommand ? std::nullopt : FindExecutable(command.front());
   const std::string executable = path && access(path->c_str(), R_OK) == 0 ? ReadFile(*path) : "";
   const CommandLine arguments(command.begin() + 1, command.end());
   return ComputeChecksum(Serialize(arguments), ComputeChecksum(AsBytes(executable))) | 1;

@@ -12,6 +12,7 @@
 #include <cstring>
 #include <thread>
 
+#include "base/executable.h"
 #include "base/old_kernel.h"
 #include "launcher/config/host.h"
 
@@ -68,10 +69,6 @@ void ExecuteChild(const SpawnOptions& options, pid_t parent, int null_device, ch
   execvpe(arguments[0], arguments, variables);
 }
 
-std::string ReadMemoryFile(const FileDescriptor& file) {
-  return ReadFile(fmt::format("/proc/self/fd/{}", file.get()));
-}
-
 }  // namespace
 
 ExitCode DecodeWaitStatus(int status) {
@@ -85,16 +82,16 @@ FileDescriptor CreateMemoryFile(std::string_view content) {
   return file;
 }
 
+std::string ReadMemoryFile(const FileDescriptor& file) {
+  return ReadFile(fmt::format("/proc/self/fd/{}", file.get()));
+}
+
 pid_t SpawnProcess(const SpawnOptions& options) {
   static const FileDescriptor null_device = OpenFile("/dev/null", O_RDWR);
-  std::vector<char*> arguments;
-  arguments.reserve(options.command.size() + 2);
+  std::vector<char*> arguments = ListStringPointers(options.command);
   static const std::string emulator = FindEmulator();
-  if (!emulator.empty() && options.command.front() == GetExecutablePath()) {
-    arguments.push_back(const_cast<char*>(emulator.c_str()));
-  }
-  for (const std::string& word : options.command) arguments.push_back(const_cast<char*>(word.c_str()));
-  arguments.push_back(nullptr);
+  if (!emulator.empty() && options.command.front() == GetExecutablePath())
+    arguments.insert(arguments.begin(), const_cast<char*>(emulator.c_str()));
   std::vector<char*> variables;
   for (char** variable = environ; *variable != nullptr; ++variable) {
     const std::string_view prefix(*variable, std::strcspn(*variable, "=") + 1);
@@ -102,19 +99,11 @@ pid_t SpawnProcess(const SpawnOptions& options) {
     if (!IsContextVariable(*variable) && std::ranges::none_of(options.variables, has_same_name))
       variables.push_back(*variable);
   }
-  for (const std::string& variable : options.variables)
-    variables.push_back(const_cast<char*>(variable.c_str()));
-  variables.push_back(nullptr);
+  std::ranges::copy(ListStringPointers(options.variables), std::back_inserter(variables));
 
-  // posix_spawn cannot set the parent-death signal, and fork would copy the page tables for each worker.
-  volatile int exec_error = 0;
   const pid_t parent = getpid();
-  const pid_t pid = vfork();  // NOLINT(bugprone-unsafe-functions)
-  if (pid == 0) {
-    ExecuteChild(options, parent, null_device.get(), arguments.data(), variables.data());
-    exec_error = errno;
-    _exit(127);
-  }
+  const auto [pid, exec_error] = StartChild(
+      [&] { ExecuteChild(options, parent, null_device.get(), arguments.data(), variables.data()); });
   if (pid < 0) ThrowSystemError("cannot create a process for " + options.command.front());
   if (exec_error != 0) {
     waitpid(pid, nullptr, 0);

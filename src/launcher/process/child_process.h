@@ -44,6 +44,7 @@ ExitCode DecodeWaitStatus(int status);
 
 // Returns an anonymous file with `content`, positioned at its start.
 FileDescriptor CreateMemoryFile(std::string_view content);
+std::string ReadMemoryFile(const FileDescriptor& file);
 
 struct CommandResult {
   ExitCode exit;

@@ -10,6 +10,7 @@
 #include "base/checksum.h"
 #include "launcher/process/child_process.h"
 #include "launcher/process/output_pipe.h"
+#include "launcher/ssh/shell_session.h"
 #include "launcher/ssh/site_command.h"
 #include "launcher/ssh/ssh_wrapper.h"
 
@@ -56,7 +57,8 @@ Package DescribePackage(const std::string& stem, const Path& source) {
 
 class SiteDeployment {
  public:
-  SiteDeployment(SiteConfig& site, std::string host) : site_(site), host_(std::move(host)) {}
+  SiteDeployment(SiteConfig& site, std::string host)
+      : site_(site), host_(std::move(host)), session_(site, host_) {}
 
   void Deploy(const PortableBuilds& builds, const CommandLine& program) {
     if (!QuerySite()) return;
@@ -65,18 +67,12 @@ class SiteDeployment {
   }
 
  private:
-  // The script is one word for `sh -c`, so that the login shell need not be sh.
-  CommandResult RunScript(const std::string& script, std::string_view input, Duration timeout) {
-    return RunCommand(wrapper_.WrapCommand(MakeSshCommand(site_, host_, {"sh", "-c", script})), input,
-                      timeout);
-  }
-
   bool QuerySite() {
-    const CommandResult result = RunScript(
+    const CommandResult result = session_.RunScript(
         fmt::format(
             R"sh(echo; echo "{0}machine $(uname -m)"; echo "{0}directory $HOME/.metacomm/installed"; )sh"
             R"sh(echo "{0}packages" $(ls "$HOME/.metacomm/installed" 2>/dev/null); )sh"
-            R"sh(echo "{0}version $({1} 2>/dev/null)")sh",
+            R"sh(echo "{0}version $({1} 2>/dev/null </dev/null)")sh",
             kAnswerMarker, FormatShellCommand(MakeSiteCommand(site_, true, {"--version"}))),
         "", kQueryTimeout);
     std::istringstream lines(result.output);
@@ -163,12 +159,12 @@ class SiteDeployment {
     WriteAll(STDERR_FILENO, fmt::format("metacomm: copying {} to {}:{}\n", package.source.string(), host_,
                                         directory.string()));
     const std::string script = fmt::format(
-        R"sh(set -e; mkdir -p {0}; work=$(mktemp -d {1}.XXXXXX); trap 'rm -rf "$work"' EXIT; cat > "$work/input"; )sh"
+        R"sh(set -e; mkdir -p {0}; work=$(mktemp -d {1}.XXXXXX); trap 'rm -rf "$work"' EXIT; head -c {2} > "$work/input"; )sh"
         R"sh(test "$(wc -c < "$work/input")" -eq {2}; mkdir "$work/files"; cd "$work/files"; ({3}) < ../input; )sh"
         R"sh(cd /; mv -T "$work/files" {1} || test -d {1})sh",
         FormatShellCommand({directory.parent_path()}), FormatShellCommand({directory}), contents.size(),
         unpack_command);
-    const CommandResult result = RunScript(script, contents, kCopyTimeout);
+    const CommandResult result = session_.RunScript(script, contents, kCopyTimeout);
     if (result.exit.IsSuccess()) return directory;
     throw Error(ErrorCode::kInvalidArgument,
                 fmt::format("cannot copy {} to host {} of site {}: {}", package.source.string(), host_,
@@ -177,7 +173,7 @@ class SiteDeployment {
 
   SiteConfig& site_;
   const std::string host_;
-  SshWrapper wrapper_;
+  ShellSession session_;
   std::map<std::string, std::string> answers_;
 };
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/executable.h"
 #include "launcher/process/child_process.h"
 
 namespace metacomm {
@@ -58,7 +59,7 @@ std::string FormatShellCommand(const CommandLine& command) {
 CommandLine SshWrapper::WrapCommand(CommandLine command) {
   if (!IsSshCommand(command)) return command;
   const bool is_ssh = Path(command.front()).filename() == "ssh";
-  const std::optional<Path> executable = FindInSearchPath(is_ssh ? command.front() : "ssh");
+  const std::optional<Path> executable = FindExecutable(is_ssh ? command.front() : "ssh");
   if (!executable) return command;
   if (!directory_) {
     directory_.emplace("/tmp");  // $TMPDIR may be too long for the name of a socket.
@@ -91,10 +92,7 @@ void ExecuteSshIfWrapper(int argument_count, char** arguments) {
     }
   }
   Append(command, given);
-  std::vector<char*> words;
-  for (std::string& word : command) words.push_back(word.data());
-  words.push_back(nullptr);
-  execv(executable, words.data());
+  execv(executable, ListStringPointers(command).data());
   ThrowSystemError(fmt::format("cannot execute {}", executable));
 }
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/executable.h"
 #include "launcher/config/layout.h"
 #include "launcher/takeover/takeover_availability.h"
 #include "liveness/liveness_timing.h"
@@ -240,7 +241,7 @@ std::string LogHolder::FindObstacle() {
   std::error_code ignored;
   if (program.find('/') != std::string::npos && std::filesystem::exists(master.working_directory, ignored))
     program = Path(master.working_directory) / program;
-  const std::optional<Path> path = FindInSearchPath(program);
+  const std::optional<Path> path = FindExecutable(program);
   return path && access(path->c_str(), X_OK) == 0 ? "" : fmt::format("the program {} is missing", program);
 }
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "base/executable.h"
 #include "ensemble/identity/code_pin.h"
 #include "ensemble/identity/fingerprint.h"
 #include "table/input/text.h"

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include "base/executable.h"
 #include "base/file_system.h"
 #include "table/member/pinning/code_search.h"
 #include "table/member/staging/worker_directories.h"

@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "base/executable.h"
 #include "base/old_kernel.h"
 #include "base/orphan_processes.h"
 #include "table/member/process/signal_tracer.h"
@@ -42,13 +43,6 @@ bool ReceiveExactly(int socket, void* data, size_t size) {
     offset += std::max<ssize_t>(count, 0);
   }
   return true;
-}
-
-std::vector<char*> ListPointers(const std::vector<std::string>& strings) {
-  std::vector<char*> pointers(strings.size() + 1);
-  std::ranges::transform(strings, pointers.begin(),
-                         [](const auto& text) { return const_cast<char*>(text.c_str()); });
-  return pointers;
 }
 
 // The loop of the reaper process.
@@ -108,17 +102,12 @@ class Reaper {
   }
 
   pid_t SpawnCommand(const SpawnRequest& request) {
-    std::vector<char*> arguments = ListPointers(request.arguments);
-    std::vector<char*> environment = ListPointers(request.environment);
-    volatile int exec_error = 0;
-    const pid_t pid = vfork();  // NOLINT(bugprone-unsafe-functions)
-    if (pid == 0) {
-      ExecuteChild(request, arguments.data(), environment.data());
-      exec_error = errno;
-      _exit(127);
-    }
-    report_.error_number = pid < 0 ? errno : exec_error;
-    return pid;
+    std::vector<char*> arguments = ListStringPointers(request.arguments);
+    std::vector<char*> environment = ListStringPointers(request.environment);
+    const StartedChild child =
+        StartChild([&] { ExecuteChild(request, arguments.data(), environment.data()); });
+    report_.error_number = child.error_number;
+    return child.pid;
   }
 
   void ReadSignals() {

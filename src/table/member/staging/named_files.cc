@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/executable.h"
 #include "table/input/text.h"
 #include "table/input/text_template.h"
 #include "table/member/staging/checked_file.h"
@@ -301,17 +302,6 @@ bool SelectTree(const fs::path& source, const fs::path& target, size_t max_entry
     }
   }
   return true;
-}
-
-std::optional<std::string> FindExecutable(const std::string& name, const fs::path& working_directory) {
-  const char* search_path = std::getenv("PATH");
-  if (search_path == nullptr) search_path = "/usr/bin:/bin";
-  for (const std::string_view directory :
-       SplitText(name.find('/') != std::string::npos ? "" : search_path, ':')) {
-    const fs::path path = working_directory / directory / name;
-    if (access(path.c_str(), X_OK) == 0 && fs::is_regular_file(path)) return path.string();
-  }
-  return std::nullopt;
 }
 
 std::vector<std::string> GetSiteProgram(const MemberDefinition& definition, const std::string& site_name) {

@@ -26,11 +26,6 @@ struct NamedFiles {
   bool is_executable_found = false;
 };
 
-// Returns the absolute path of an executable file, given a path relative to `working_directory` or a name in
-// PATH.
-std::optional<std::string> FindExecutable(const std::string& name,
-                                          const std::filesystem::path& working_directory);
-
 // Returns the words that replace the first word of the command at a site.
 std::vector<std::string> GetSiteProgram(const MemberDefinition& definition, const std::string& site_name);
 

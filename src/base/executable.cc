@@ -1,0 +1,40 @@
+#include "base/executable.h"
+
+#include <unistd.h>
+
+#include <sstream>
+
+namespace metacomm {
+
+std::optional<std::string> FindExecutable(const std::string& name,
+                                          const std::filesystem::path& working_directory) {
+  const char* search_path = name.find('/') != std::string::npos ? "" : std::getenv("PATH");
+  // An empty entry is the working directory.
+  std::istringstream directories(std::string(search_path != nullptr ? search_path : "/usr/bin:/bin") + ":");
+  for (std::string directory; std::getline(directories, directory, ':');) {
+    const std::filesystem::path path = working_directory / directory / name;
+    if (access(path.c_str(), X_OK) == 0 && std::filesystem::is_regular_file(path)) return path.string();
+  }
+  return std::nullopt;
+}
+
+std::vector<char*> ListStringPointers(const std::vector<std::string>& strings) {
+  std::vector<char*> pointers;
+  pointers.reserve(strings.size() + 1);
+  for (const std::string& text : strings) pointers.push_back(const_cast<char*>(text.c_str()));
+  pointers.push_back(nullptr);
+  return pointers;
+}
+
+StartedChild StartChild(const std::function<void()>& execute) {
+  volatile int exec_error = 0;
+  const pid_t pid = vfork();  // NOLINT(bugprone-unsafe-functions)
+  if (pid == 0) {
+    execute();
+    exec_error = errno;
+    _exit(127);
+  }
+  return {pid, pid < 0 ? errno : exec_error};
+}
+
+}  // namespace metacomm
