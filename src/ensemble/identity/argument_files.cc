@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <set>
 
 #include "base/clock.h"
@@ -35,13 +36,17 @@ struct LaunchRecord {
 };
 
 LaunchRecord ReadRecord(const fs::path& output_directory) {
-  const std::optional<std::string> contents = ReadFileIfExists(output_directory / kRecordFile);
-  return contents ? Deserialize<LaunchRecord>(SharedBytes(Bytes(contents->begin(), contents->end())))
-                  : LaunchRecord();
+  const std::string contents = ReadFileIfExists(output_directory / kRecordFile).value_or("");
+  // A record that was not synced may be empty after a power loss.
+  return contents.empty() ? LaunchRecord() : Deserialize<LaunchRecord>(SharedBytes::Copy(AsBytes(contents)));
 }
 
 void WriteRecord(const fs::path& output_directory, const LaunchRecord& record) {
-  ReplaceFile(output_directory / kRecordFile, AsText(Serialize(record)));
+  // Most commands name no file, and should not wait for a sync.
+  const bool names_file =
+      !record.excluded_names.empty() ||
+      std::ranges::any_of(record.files, [](const auto& entry) { return !entry.second.digest.empty(); });
+  ReplaceFile(output_directory / kRecordFile, AsText(Serialize(record)), {.is_durable = names_file});
 }
 
 std::string DescribeContents(const fs::path& path) {
