@@ -21,3 +21,6 @@ like those of `metacomm worker`, because raising the site's count would renumber
 A site that cannot start ends a new run with status 2. That rule would let a typing mistake in an extension stop a
 healthy ensemble, so a supervisor that continues a run only warns, and the launcher tries a new site's first host before
 it changes anything.
+
+After a takeover, every extension was first refused, because the host of the output directory is sent no job files. The
+launch plan already reaches every holder from the master's, so it now carries the extended job description.

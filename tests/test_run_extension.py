@@ -1,9 +1,13 @@
 """Adding sites and workers to a running ensemble, by repeating `metacomm run`."""
 
+import json
+import tomllib
+
 import pytest
 from cluster_services import SlurmCluster, SshServer
 from harness import wait_until
 from launcher_support import assign_ports, hold_unit, wait_for_workers
+from simulated_hosts import HOSTS, ORIGIN, SimulatedHosts
 
 UNIT_COUNT = 400
 
@@ -107,6 +111,32 @@ def test_mistakes_in_an_extension_leave_the_job_running(workspace, program):
     second_job = workspace.start_job(*program, configuration=configuration)
     wait_until(lambda: "cannot execute /missing" in second_job.read_output())
     job.wait_for_saved_count(job.get_status()["saved_count"] + 20)
+    finish_jobs(workspace, [job, second_job], paths)
+
+
+def test_site_joins_after_a_takeover(workspace, program):
+    paths = [hold_unit(workspace), workspace.write_file("slow", "")]
+    hosts = SimulatedHosts(workspace, "ssh", program)
+    job = hosts.start()
+    hosts.wait_for_takeover_availability(ORIGIN)
+    hosts.freeze_host(ORIGIN)
+    master_host = hosts.wait_for_takeover_availability(HOSTS[-1], [ORIGIN])
+    hosts.thaw_host(ORIGIN)
+    hosts.wait_for_status(
+        ORIGIN, lambda status: status["takeover"]["holders"][0]["role"] in ("follower", "voter")
+    )
+
+    settings = tomllib.loads(hosts.configuration.read_text())
+    [site] = settings.pop("site")
+    [later] = assign_ports([site | {"name": "later", "hosts": ["127.0.0.9"], "workers": 1, "gateways": 1}])
+    workspace.write_configuration([site, later], **settings)
+    refused_job = hosts.start_command(ORIGIN)
+    refused_job.wait_for_exit(2)
+    assert f"its master is on host {master_host}" in refused_job.read_output()
+    [agent_directory] = hosts.get_disk(master_host).glob(".metacomm/x86-*")
+    second_job = hosts.start_command(master_host, agent_directory)
+    wait_until(lambda: any(name == "later" for _, name in read_starts(workspace)))
+    wait_until(lambda: len(json.loads((job.output_directory / "job/job.json").read_text())["sites"]) == 2)
     finish_jobs(workspace, [job, second_job], paths)
 
 

@@ -103,15 +103,16 @@ struct LaunchPlan {
   RunIdentity run;
   uint64_t program_checksum = 0;
   std::string config_text;
-  uint32_t extension_count = 0;  // How often sites or workers were added.
+  uint32_t extension_count = 0;   // How often sites or workers were added.
+  std::string extended_job_text;  // The job description after the latest of those.
   bool is_mpiexec = false;
   bool is_temporary = false;
   bool has_manual_sites = false;
   std::vector<uint16_t> reserved_ports;
   std::vector<AgentPlan> agents;     // Without those that are started manually.
   CommandLine origin_relay_command;  // That of the master's agent, for another host of its site.
-  METACOMM_FIELDS(session, run, program_checksum, config_text, extension_count, is_mpiexec, is_temporary,
-                  has_manual_sites, reserved_ports, agents, origin_relay_command)
+  METACOMM_FIELDS(session, run, program_checksum, config_text, extension_count, extended_job_text, is_mpiexec,
+                  is_temporary, has_manual_sites, reserved_ports, agents, origin_relay_command)
 };
 
 void WriteLaunchPlan(const Path& output_directory, const LaunchPlan& plan);

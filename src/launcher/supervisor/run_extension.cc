@@ -6,6 +6,7 @@
 
 #include "launcher/config/config_extension.h"
 #include "launcher/config/job_directory.h"
+#include "launcher/config/job_files.h"
 #include "launcher/config/layout.h"
 #include "launcher/process/child_process.h"
 #include "launcher/process/output_pipe.h"
@@ -87,6 +88,12 @@ bool HasLinkEmulator(const LaunchPlan& plan) {
 
 }  // namespace
 
+void WriteExtendedJobFiles(const Path& output_directory, const LaunchPlan& plan) {
+  if (plan.extended_job_text.empty()) return;
+  WriteJobFiles(output_directory / kJobDirectory,
+                {{kJobFile, plan.extended_job_text}, {kConfigFile, plan.config_text}});
+}
+
 std::string ExtendRun(LaunchRequest request, LaunchPlan& plan, PortReservation& reservation,
                       const std::function<void(const Path&)>& prepare) {
   const Path& directory = request.output_directory;
@@ -96,14 +103,15 @@ std::string ExtendRun(LaunchRequest request, LaunchPlan& plan, PortReservation& 
   if (status.mode != JobMode::kEnsemble)
     RefuseExtension(directory, "it is still starting, or is an MPI program");
   const HolderState holder = ReadHolderState(directory).value_or(HolderState());
-  if (holder.index != kOriginHolder || holder.IsStandby())
-    RefuseExtension(directory, "its master has moved to another host");
+  if (holder.IsStandby()) {
+    RefuseExtension(directory, fmt::format("its master is on host {}, so repeat this command there",
+                                           ReadJobStatus(directory).master_host));
+  }
   if (const std::string change = FindNonAdditiveChange(current, request.config); !change.empty())
     RefuseExtension(directory, change);
   std::vector<SiteConfig>& sites = request.config.sites;
   for (size_t index = current.sites.size(); index < sites.size(); ++index)
     CheckNewSite(directory, sites[index]);
-  if (prepare) prepare(directory);
 
   PreparedJob prepared{ReadJobDescription(job_directory)};
   if (HasLinkEmulator(plan)) prepared.emulated_links = ReadEmulatorConfiguration(directory);
@@ -113,6 +121,7 @@ std::string ExtendRun(LaunchRequest request, LaunchPlan& plan, PortReservation& 
   plan.config_text = request.config.text;
   ++plan.extension_count;
   std::vector<std::string> additions;
+  const size_t previous_agent_count = plan.agents.size();
   for (size_t index = 0; index < sites.size(); ++index) {
     SiteConfig& site = sites[index];
     if (index >= current.sites.size()) {
@@ -129,15 +138,25 @@ std::string ExtendRun(LaunchRequest request, LaunchPlan& plan, PortReservation& 
           fmt::format("{} {} at site {}", count, count == 1 ? "worker" : "workers", site.name));
     }
   }
+  const bool needs_origin =
+      !prepared.emulated_links.empty() ||
+      std::ranges::any_of(std::span(plan.agents).subspan(previous_agent_count), [](const AgentPlan& agent) {
+        return agent.placement != AgentPlacement::kFixedHost;
+      });
+  if (needs_origin && holder.index != kOriginHolder) {
+    RefuseExtension(directory,
+                    "its master has moved, so it takes only what is reached with ssh, and no emulated link");
+  }
+  if (prepare) prepare(directory);
   if (!prepared.emulated_links.empty()) {
     WriteEmulatorConfiguration(directory, prepared.emulated_links);
     if (!HasLinkEmulator(plan)) AddAgents(plan, {PlanTestbedAgent(request, "+emulator")});
   }
   plan.has_manual_sites = std::ranges::count(sites, LauncherKind::kManual, &SiteConfig::launcher) != 0;
   std::ranges::copy(reservation.ports(), std::back_inserter(plan.reserved_ports));
+  plan.extended_job_text = FormatJobDescription(prepared.job);
   // If the launcher dies before the last write, the same command completes the extension.
-  ReplaceFile(job_directory / kJobFile, FormatJobDescription(prepared.job), {.is_private = true});
-  ReplaceFile(job_directory / kConfigFile, request.config.text, {.is_private = true});
+  WriteExtendedJobFiles(directory, plan);
   WriteLaunchPlan(directory, plan);
   return additions.empty() ? "nothing" : fmt::to_string(fmt::join(additions, ", "));
 }

@@ -16,4 +16,7 @@ namespace metacomm {
 std::string ExtendRun(LaunchRequest request, LaunchPlan& plan, PortReservation& reservation,
                       const std::function<void(const Path& output_directory)>& prepare);
 
+// Stores the job description and the configuration of `plan` if it has been extended.
+void WriteExtendedJobFiles(const Path& output_directory, const LaunchPlan& plan);
+
 }  // namespace metacomm

@@ -18,6 +18,7 @@
 #include "launcher/process/output_pipe.h"
 #include "launcher/ssh/site_access.h"
 #include "launcher/ssh/ssh_wrapper.h"
+#include "launcher/supervisor/run_extension.h"
 #include "launcher/supervisor/status_reader.h"
 #include "launcher/supervisor/status_writer.h"
 #include "launcher/supervisor/supervisor_role.h"
@@ -364,6 +365,9 @@ int RunSupervisor(const Path& output_directory) {
   }
   lock->KeepUntilExit();
   while (true) {
+    // The run may have been extended on another master's host. The other holders get these from a supervisor.
+    if (ReadHolderState(output_directory).value_or(HolderState()).index == kOriginHolder)
+      WriteExtendedJobFiles(output_directory, *plan);
     if (const std::optional<int> exit_status = Supervisor(output_directory, *lock, *plan).Run())
       return *exit_status;
     plan = ReadLaunchPlan(output_directory).value_or(*plan);
