@@ -27,7 +27,7 @@ from ..suite.packet_network import ADDRESSES, PacketNetwork
 from . import models
 
 SCHEDULER_PORT = 8786
-MEMBER_COUNTS = {"landlab": 600, "anuga": 1200, "trivial": 1_000_000}
+MEMBER_COUNTS = {"landlab": 240, "anuga": 1200, "trivial": 1_000_000}
 # Dask would take minutes for as many trivial calls as metacomm needs to reach its rate.
 DASK_TRIVIAL_COUNT = 20_000
 DASK_SETTINGS = {
