@@ -26,7 +26,7 @@ Modules travel as source. An independent check then found nine ways to a wrong n
 variable that the script had set, a reloaded module, a shared random generator, dict keys that we sorted, and a `retry`
 that a finished call ignored. Each is now either carried over or refused, and has a test.
 
-A second check found seven more:
+A second check found eight more:
 
 | Use | Wrong result | Now |
 |---|---|---|
@@ -36,6 +36,7 @@ A second check found seven more:
 | An attribute of a module's object that also holds a lock or a handle | The value from the import | The parts that can be pickled travel. Refusing any difference would also refuse a handle that is opened on first use. |
 | `os.environ` or `os.chdir` between calls of a Pool | The state of the first call | They travel. All changed variables would include the local paths that libraries set at import, so only those that the code names do. |
 | A data file that is edited between two runs of the script | The old results, or a mixture | Refused if the call names the file and it changed after the job's end, which excludes the function's own trace. |
+| `pip install .` of an edited package, with the same version | The old results | Refused, by the hashes in its `RECORD` |
 | `summarize` with repeated ids, as in a bootstrap | Each counted once | Refused |
 
 The wheel bundles Debian 12's cloudpickle 2.2, which crashed the interpreter with Python 3.14, and cannot send a

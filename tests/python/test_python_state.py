@@ -172,6 +172,24 @@ def test_edit_of_a_named_file_is_refused(workspace, run_script):
     ] == ["2"]
 
 
+def test_reinstalled_package_with_the_same_version_is_refused(workspace, run_script):
+    script = (
+        "sys.path.append('site-packages')\nimport routing\nsimulate, output = routing.route, 'output'" + RUN
+    )
+    (workspace.directory / "site-packages/lab_models-1.0.dist-info").mkdir(parents=True)
+
+    def install_package(factor):
+        workspace.write_file("site-packages/routing.py", f"def route(x):\n    return {factor} * x\n")
+        workspace.write_file(
+            "site-packages/lab_models-1.0.dist-info/RECORD", f"routing.py,sha256={factor},30\n"
+        )
+
+    install_package(2)
+    assert run_script(script).stdout == "[2, 4]\n"
+    install_package(30)
+    assert "package routing" in run_script(script, expected_status=1).stderr
+
+
 def test_source_finder_imports_nothing(workspace, python):
     """An import inside find_spec calls it again; with Python 3.13, that made `import numpy` fail."""
     program = (

@@ -9,6 +9,7 @@ import hashlib
 import importlib.abc
 import importlib.machinery
 import importlib.util
+import re
 import sys
 import sysconfig
 from collections.abc import Iterable, Iterator
@@ -16,6 +17,7 @@ from pathlib import Path
 from typing import Any
 
 EXTENSION_SUFFIX = ".so"
+RECORD_PATTERN = re.compile(r"^(\w+)[^,\n]*\.(?:py|so),.*", re.MULTILINE)
 RUNTIME_MODULE_NAMES = ("metacomm", "cloudpickle")
 # The first call of get_path imports a module, so SourceFinder.find_spec must not be its caller.
 STANDARD_LIBRARY_DIRECTORY = sysconfig.get_path("stdlib")
@@ -83,6 +85,24 @@ def find_installed_version(name: str, location: Path) -> str | None:
     return "" if is_system_location(location) else None
 
 
+@functools.cache
+def read_installation_records(directory: Path) -> dict[str, list[str]]:
+    """Returns pip's paths and hashes of the code files in `directory`, by their top-level module."""
+    records: dict[str, list[str]] = {}
+    for path in directory.glob("*.dist-info/RECORD"):
+        for match in RECORD_PATTERN.finditer(path.read_text(errors="replace")):
+            records.setdefault(match[1], []).append(match[0])
+    return records
+
+
+@functools.cache
+def identify_installed_package(name: str, location: Path) -> str:
+    """The version alone would miss `pip install .` after an edit."""
+    records = read_installation_records(location.parent).get(name)
+    digest = compute_digest(repr(sorted(records)).encode()) if records else ""
+    return digest or find_installed_version(name, location) or ""
+
+
 def list_module_files(name: str, location: Path) -> Iterator[tuple[str, Path]]:
     if not location.is_dir():
         yield name, location
@@ -111,8 +131,9 @@ def collect_modules(names: Iterable[str], cache: FileCache) -> ModuleSet:
         if spec is None or not (spec.has_location or spec.submodule_search_locations):
             continue
         for location in map(Path, spec.submodule_search_locations or [str(spec.origin)]):
-            if (version := find_installed_version(name, location)) is not None:
-                modules.digests |= {f"package {name}": version} if version else {}
+            if find_installed_version(name, location) is not None:
+                if identity := identify_installed_package(name, location):
+                    modules.digests[f"package {name}"] = identity
                 continue
             for module_name, path in list_module_files(name, location):
                 contents = read_module_file(path, module_name, cache)
