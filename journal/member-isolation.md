@@ -58,8 +58,10 @@ A model that alone got SIGTERM, as from `earlyoom` or `kill`, and exited with 0 
 `statvfs` shows no quota, so a worker writes 16 KiB and closes the file, every second and after an attempt that wrote
 anything. Two holes showed. A test raised the quota between the model's failed write and the probe, and an empty result
 was saved: now no attempt starts until a probe succeeds. And one worker's cleanup frees the space before another probes,
-so a worker that finds a fault first sets the time of a file that the host's workers check. A fault that begins and ends
-between two probes, with no word on the standard error, still goes unnoticed.
+so a worker that finds a fault first sets the time of a file that the host's workers check. A disk may also be full between two
+probes, when the process that filled it removes its file. Probing more often cannot catch a window of microseconds, but the
+approach takes time. So `statvfs` is sampled at the interval in which 2 GB/s would use up the free space, at least 4 ms, and
+a fall below 16 MiB counts as a fault. A quota, or one large `fallocate`, gives no such warning.
 
 ## Cost
 

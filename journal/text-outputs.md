@@ -28,6 +28,9 @@ documented acceptance of empty rows, so that is a warning. The `""` that pandas 
 | Refuse a final row that equals the mean or sum, under any label | Refuses the center point of a factorial design. |
 | Both: a final row with such a label, or none, most of whose numbers are one statistic of the rows above | Chosen. A scenario that is exactly the mean and comes last cannot be told from a summary, and needs `--text-column`. |
 
+An earlier rule refused any final word below numbered rows. That includes the `base` realization of pyEMU, and `PMF` below
+`10yr` and `100yr`. Such a row now runs if its label is no statistic and its numbers are none.
+
 ## Outputs
 
 - **Trying every delimiter and keeping the reading that parses** was rejected. If the true reading fails on `*****`, a false

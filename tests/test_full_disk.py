@@ -1,11 +1,13 @@
-"""The output directory is on a small file system that fills up."""
+"""The output directory or the members' scratch directory is on a small file system that fills up."""
 
 import contextlib
 import os
 
 import pytest
+from harness import wait_until
 from launcher_support import finish_job, hold_unit
 from notify_support import get_notify_command, wait_for_event
+from table_support import find_processes, list_column, start_table
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system needs root")
 
@@ -58,3 +60,16 @@ def test_job_waits_for_space_and_goes_on(workspace, compile_program, small_disk,
     filler_path.unlink()
     job.wait_for_status(lambda status: status["state"] == "running")
     finish_job(job, last_hold_path)
+
+
+def test_attempt_is_discarded_when_its_disk_becomes_nearly_full(workspace, small_disk):
+    """No test write fails, as none does if another process fills the disk and removes its file at once."""
+    marker = workspace.write_file("first_attempt", "")
+    script = f"echo {{x}} > state; if rm {marker}; then sleep 1000; fi; cat state"
+    configuration = workspace.write_configuration([{"name": "home", "workers": 1}], max_attempts=1)
+    options = ["--scratch-directory", small_disk]
+    job = start_table(workspace, "x\n1\n", "sh", "-c", script, options=options, configuration=configuration)
+    wait_until(lambda: find_processes(workspace, "sleep"))
+    (small_disk / "filler").write_bytes(bytes(95 << 20))
+    job.wait_for_exit()
+    assert list_column(job, "stdout") == ["1\n"]

@@ -41,7 +41,8 @@ class SummaryRowCheck {
       RefuseRow(row, 0, "marks a row of totals");
   }
 
-  // Final rows that start with words, below rows that all start with numbers, are a summary of those.
+  // Final rows that start with words, below rows that all start with numbers, are a summary of those,
+  // unless they have numbers of their own, as the realization "base" of pyEMU has.
   void CheckWordsBelowNumbers() const {
     if (is_text_column_[0]) return;
     const auto get_kind = [&](uint64_t row) { return ClassifyLabel(members_.GetCell(row, 0)); };
@@ -51,7 +52,12 @@ class SummaryRowCheck {
     for (uint64_t row = 0; row < summary_row; ++row) {
       if (get_kind(row) != LabelKind::kNumber) return;
     }
-    RefuseRow(summary_row, 0, "is a word below numbers, as in a row of totals");
+    const std::vector<std::vector<double>> columns = ReadNumericColumns(summary_row);
+    for (uint64_t row = summary_row; row < std::min(members_.row_count(), summary_row + kMaxSummaryRowCount);
+         ++row) {
+      if (IsStatisticLabel(members_.GetCell(row, 0)) || HasStatistic(row, 0, columns).value_or(true))
+        RefuseRow(row, 0, "is a word below numbers, as in a row of totals");
+    }
   }
 
   // Among named rows, "Average" may be a scenario. Its numbers tell.
@@ -64,7 +70,7 @@ class SummaryRowCheck {
     const std::vector<std::vector<double>> columns = ReadNumericColumns(data_row_count);
     for (uint64_t row = data_row_count; row < members_.row_count(); ++row) {
       const size_t label_column = FindLabelColumn(row).value();
-      if (HasStatistic(row, label_column, columns))
+      if (HasStatistic(row, label_column, columns).value_or(false))
         RefuseRow(row, label_column, "labels a row whose numbers are a statistic of the rows above");
     }
   }
@@ -102,9 +108,9 @@ class SummaryRowCheck {
   }
 
   // Whether most numbers after the label are the same statistic of their columns. A constant column shows
-  // nothing.
-  bool HasStatistic(uint64_t row, size_t label_column,
-                    const std::vector<std::vector<double>>& columns) const {
+  // nothing. Returns nullopt if the row has no number to compare.
+  std::optional<bool> HasStatistic(uint64_t row, size_t label_column,
+                                   const std::vector<std::vector<double>>& columns) const {
     std::vector<std::string_view> cells;
     SplitPackedRow(members_.GetPackedRow(row), cells);
     std::array<size_t, kStatisticCount> match_counts{};
@@ -118,6 +124,7 @@ class SummaryRowCheck {
       const uint32_t matches = MatchStatistics(values, cells[column]);
       for (size_t index = 0; index < kStatisticCount; ++index) match_counts[index] += matches >> index & 1;
     }
+    if (number_count == 0) return std::nullopt;
     return 2 * std::ranges::max(match_counts) > number_count;
   }
 

@@ -151,6 +151,8 @@ TEST(TableParserTest, RefusesFinalWordsBelowNumbers) {
   const char* contents = "x,y\n1,2\n3,4\nMean,3\nSD,1\n";
   for (const char* used_name : {"x", "y"})
     EXPECT_THAT(ParseToText(contents, {used_name}), HasSubstr("row 3, column 1 (x): 'Mean' is a word"));
+  EXPECT_THAT(ParseToText("x,y\n1,2\n3,5\nKeskiarvo,3.5\n", {"y"}), HasSubstr("'Keskiarvo' is a word"));
+  EXPECT_THAT(ParseToText("x\n1\n3\nend\n", {"x"}), HasSubstr("'end' is a word"));
   EXPECT_EQ(ParseToText(contents, {"x"}, {.text_columns = {"x"}}), "x|y|\n1|2|\n3|4|\nMean|3|\nSD|1|");
 }
 
@@ -169,7 +171,8 @@ TEST(TableParserTest, RefusesStatisticsBelowNamedRows) {
 TEST(TableParserTest, KeepsScenariosThatAreNamedLikeStatistics) {
   for (const char* contents : {"n,x\ndry,0.7\nwet,1.6\naverage,1.0\n", "n,x\ndry,0.8\naverage,1.0\nwet,1.2\n",
                                "n,x\nmin,1\nmax,3\nmean,2\n", "n,x\na,1\nb,3\nbase,2\n",
-                               "n,x,y\na,1,1\nb,3,2\nmean,2,9\n", "n,x,y\na,1,5\nb,3,5\nmax,9,5\n"}) {
+                               "n,x,y\na,1,1\nb,3,2\nmean,2,9\n", "n,x\n0,1.25\n1,3.5\nbase,2.75\n",
+                               "n,x\n10yr,40\n100yr,75\nPMF,300\n", "n,x,y\na,1,5\nb,3,5\nmax,9,5\n"}) {
     EXPECT_EQ(ParseTable(contents, "t.csv", {}, {"x"}).members.row_count(), 3) << contents;
   }
 }

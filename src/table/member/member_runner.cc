@@ -63,8 +63,10 @@ MemberRunner::MemberRunner(MemberDefinition definition, Options options)
   command_.output_size_limit = collector_.NeedsStandardOutput() ? kMaxResultSize : 0;
   command_.overflow_path = directories_.private_path() + "/standard_output";
   command_.should_abort = [this] {
+    storage_monitor_.SampleFreeSpace();
     return WasTerminatedFromOutside() || storage_monitor_.ProbeStorage(kStorageProbeInterval);
   };
+  command_.get_monitor_interval = [this] { return storage_monitor_.GetSampleInterval(); };
 }
 
 void MemberRunner::PrepareHost() {

@@ -19,7 +19,7 @@ using Captures = std::array<OutputCapture, 2>;
 std::optional<Kind> WaitForReport(const Command& command, const ReaperProcess& reaper, Captures& captures) {
   TimePoint now = GetMonotonicTime();
   const TimePoint deadline = command.timeout > 0s ? now + command.timeout : TimePoint::max();
-  TimePoint monitor_time = now + Command::kMonitorInterval;
+  TimePoint monitor_time = now + command.get_monitor_interval();
   while (true) {
     pollfd events[] = {{reaper.output_pipes()[0].get(), POLLIN},
                        {reaper.output_pipes()[1].get(), POLLIN},
@@ -34,8 +34,8 @@ std::optional<Kind> WaitForReport(const Command& command, const ReaperProcess& r
     now = GetMonotonicTime();
     if (now >= deadline) return Kind::kTimedOut;
     if (now < monitor_time) continue;
-    if (command.should_abort && command.should_abort()) return Kind::kAborted;
-    monitor_time = now + Command::kMonitorInterval;
+    if (command.should_abort()) return Kind::kAborted;
+    monitor_time = now + command.get_monitor_interval();
   }
 }
 

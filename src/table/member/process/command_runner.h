@@ -11,10 +11,9 @@ struct Command {
   // The command is killed when its standard output exceeds this size. If zero, only the tail is kept.
   uint64_t output_size_limit = 0;
   std::string overflow_path;  // A new file for a long standard output.
-  // Optional. Called every kMonitorInterval; the command is killed if it returns true.
-  std::function<bool()> should_abort;
-
-  static constexpr Duration kMonitorInterval = 250ms;
+  // Called after each get_monitor_interval(); the command is killed if it returns true.
+  std::function<bool()> should_abort = [] { return false; };
+  std::function<Duration()> get_monitor_interval = [] { return 1s; };
 };
 
 struct CommandOutcome {

@@ -5,18 +5,25 @@
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 #include <filesystem>
 
 #include "base/file_descriptor.h"
 #include "base/pinned_directory.h"
+#include "base/quantity.h"
 
 namespace metacomm {
 namespace {
 
 namespace fs = std::filesystem;
 using SystemClock = std::chrono::system_clock;
+
+// A file system is nearly full below this free size, and below this fraction of its size.
+constexpr uint64_t kMaxReserveSize = 16 << 20, kSizePerReserve = 32;
+constexpr uint64_t kFastWriteBytesPerMillisecond = 2 << 20;
+constexpr Duration kMinSampleInterval = 4ms, kMaxSampleInterval = 250ms;
 
 // Returns the errno value of a failed write, or 0. statvfs does not show quotas.
 int TryWrite(const std::string& directory) {
@@ -49,6 +56,8 @@ bool StorageMonitor::BeginAttempt() {
   fault_.reset();
   if (!needs_probe) return true;
   start_probe_time_ = probe_time_;
+  free_sizes_.clear();
+  SampleFreeSpace();
   ProbeScratchDirectory();
   return !fault_;
 }
@@ -66,6 +75,30 @@ bool StorageMonitor::ProbeStorage(Duration max_age) {
   for (const std::string& directory : directories_.ListUsedPaths()) ProbeDirectory(directory);
   probe_time_ = GetMonotonicTime();
   return fault_.has_value();
+}
+
+void StorageMonitor::SampleFreeSpace() {
+  for (const std::string& directory : {directories_.private_path(), directories_.temporary_path()}) {
+    struct statvfs file_system{};
+    if (statvfs(directory.c_str(), &file_system) != 0 || file_system.f_blocks == 0) continue;
+    const uint64_t block_size = file_system.f_frsize;
+    const uint64_t free_size = block_size * (geteuid() == 0 ? file_system.f_bfree : file_system.f_bavail);
+    const uint64_t reserve_size =
+        std::min(kMaxReserveSize, block_size * file_system.f_blocks / kSizePerReserve);
+    const uint64_t previous_size = std::exchange(free_sizes_[directory], free_size);
+    if (free_size < reserve_size && previous_size >= reserve_size &&
+        std::ranges::count(directories_.ListUsedPaths(), directory) > 0) {
+      RecordFault(fmt::format("the file system of {} became full, with {} free",
+                              fs::path(directory).parent_path().string(), FormatSize(free_size)));
+    }
+  }
+}
+
+Duration StorageMonitor::GetSampleInterval() const {
+  uint64_t milliseconds = kMaxSampleInterval / 1ms;
+  for (const auto& [directory, free_size] : free_sizes_)
+    milliseconds = std::min(milliseconds, free_size / kFastWriteBytesPerMillisecond);
+  return std::max<Duration>(std::chrono::milliseconds(milliseconds), kMinSampleInterval);
 }
 
 void StorageMonitor::ProbeScratchDirectory() { ProbeDirectory(directories_.private_path()); }

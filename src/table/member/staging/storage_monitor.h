@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 
@@ -23,6 +24,11 @@ class StorageMonitor {
   // Tries a write in each directory that the attempt uses, unless that was done within `max_age`. Returns
   // whether the attempt has had a fault.
   bool ProbeStorage(Duration max_age);
+  // Records a fault if a file system that the attempt uses has become nearly full. The process that fills it
+  // may remove its file at once, so only the approach is certain to be seen.
+  void SampleFreeSpace();
+  // The time that a fast writer needs for the smallest free space in the latest sample, within bounds.
+  Duration GetSampleInterval() const;
   // For an attempt that failed, perhaps because it could not even create a file.
   void ProbeScratchDirectory();
   // Describes the first fault since BeginAttempt that any worker of the host has found.
@@ -41,6 +47,7 @@ class StorageMonitor {
   TimePoint probe_time_;
   std::optional<TimePoint> start_probe_time_;  // Of the latest probe before an attempt.
   std::optional<std::string> fault_;
+  std::map<std::string, uint64_t> free_sizes_;  // By directory, in the latest sample.
 };
 
 }  // namespace metacomm
