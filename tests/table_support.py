@@ -1,5 +1,9 @@
 """Helpers for the tests of table runs."""
 
+import contextlib
+
+import psutil
+
 
 def start_table(workspace, table, *command, options=(), **settings):
     workspace.write_file("members.csv", table)
@@ -24,6 +28,9 @@ def format_numbered_table(row_count):
 
 
 def find_processes(workspace, name):
-    return [
-        process for process in workspace.find_live_processes() if process.as_dict(["name"])["name"] == name
-    ]
+    processes = []
+    for process in workspace.find_live_processes():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if process.name() == name:
+                processes.append(process)
+    return processes
