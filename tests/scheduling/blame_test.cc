@@ -194,6 +194,14 @@ TEST(BlameTest, SingleAttemptIsNotLostToABrokenWorker) {
   }
 }
 
+TEST(BlameTest, SingleAttemptWaitsForWorkersThatHaveYetToGetAUnit) {
+  ModelOptions options =
+      EndWhen(Ending::kFailure, [](const Execution& execution) { return execution.site == 0; });
+  options.job.max_attempts = 1;
+  JobModel model(MakeShape({{1}, MakeRemoteSite(2)}, 20, {1}), options);
+  EXPECT_TRUE(EndsWithin(model, 12, 35));
+}
+
 TEST(BlameTest, BadUnitRunsOnceWithASingleAttempt) {
   for (const Ending ending : {Ending::kFailure, Ending::kCrash}) {
     ModelOptions options =

@@ -19,7 +19,7 @@ BUGS = [(name, f"ensemble/{path}", *edit) for path, rules in RULES.items() for n
 def find_failure(tree, _job_count):
     try:
         output = subprocess.run(
-            ["build/bin/scheduling_test"], cwd=tree, capture_output=True, timeout=120
+            ["build/bin/scheduling_test", "--gtest_fail_fast"], cwd=tree, capture_output=True, timeout=120
         ).stdout
     except subprocess.TimeoutExpired:
         return "timeout"

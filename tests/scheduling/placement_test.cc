@@ -108,6 +108,14 @@ TEST(PlacementTest, SiteHoldsNoMoreInputsThanItCanStore) {
   EXPECT_TRUE(EndsWithin(model, 501, 1000));
 }
 
+TEST(PlacementTest, OverlapsLargeInputsWithComputation) {
+  for (const uint32_t worker_count : {1, 3}) {
+    const JobShape shape = MakeShape({{worker_count}}, 200, {0.064 * worker_count, 60'000'000});
+    JobModel model(shape);
+    EXPECT_TRUE(EndsWithin(model, ComputeLowerBound(shape) / 0.93, 200)) << worker_count;
+  }
+}
+
 TEST(PlacementTest, LearnsThatALinkIsTooSlowForShortRounds) {
   for (const UnitShape& unit : {UnitShape{10, 100'000'000, 8}, UnitShape{10, 8, 100'000'000}}) {
     JobShape shape = MakeShape({{4}, MakeRemoteSite(1)}, 240, unit);
@@ -232,6 +240,14 @@ TEST(CopyTest, CopyOfALostSitesUnitSurvivesItsWorker) {
   shape.sites[2].kills = {{0, 14}, {1, 14}};
   JobModel model(shape);
   EXPECT_TRUE(EndsWithin(model, 23, 14));
+}
+
+TEST(CopyTest, FewUnitsOfASilentSiteAreCopiedBeforeTheSilenceTimeout) {
+  JobShape shape = MakeShape({{4}, MakeRemoteSite(2)}, 60, {0.5});
+  shape.round_count = 10;
+  shape.sites[1].cut_start = 2;
+  JobModel model(shape);
+  EXPECT_TRUE(EndsWithin(model, 12, 64));
 }
 
 TEST(CopyTest, ShortCutCausesNoCopy) {

@@ -18,7 +18,9 @@ constexpr double kLaunchSeconds = 0.5;
 constexpr double kUnscaledSeconds = 1200;
 
 struct ShapeOutcome {
-  double share = 0;  // Of the bound.
+  double share = 0;           // Of the bound.
+  double unpadded_share = 0;  // Without the launch.
+  bool has_lower_bound = false;
   double executions_per_unit = 0;
   bool is_valid = false;
 };
@@ -30,7 +32,7 @@ ShapeOutcome RunShape(uint64_t seed, double report_share, bool prints_executions
   const bool has_ended = model.RunUntil(std::min(100 + 20 * bound, 4e9));
   const double share = (kLaunchSeconds + bound) / (kLaunchSeconds + model.GetTime());
   const ShapeOutcome outcome{
-      std::min(share, 1.0),
+      std::min(share, 1.0), std::min(bound / model.GetTime(), 1.0), shape.HasEqualUnits(),
       static_cast<double>(model.executions.size()) / static_cast<double>(shape.units.size()),
       has_ended && model.failures.empty() && (share <= 1 + 1e-6 || !shape.HasEqualUnits())};
   if (share < report_share || !outcome.is_valid) {
@@ -44,6 +46,19 @@ ShapeOutcome RunShape(uint64_t seed, double report_share, bool prints_executions
                execution.site, execution.worker_index);
   }
   return outcome;
+}
+
+// Sorts `shares`.
+void PrintShares(std::string_view label, std::vector<double>& shares) {
+  if (shares.empty()) return;
+  std::ranges::sort(shares);
+  const auto get_percentage = [&](size_t percentile) {
+    return 100 * shares[shares.size() * percentile / 100];
+  };
+  fmt::print(
+      "{} shapes{}: median {:.1f}%, 10th percentile {:.1f}%, 1st {:.1f}%, worst {:.1f}%; {} below 80%\n",
+      shares.size(), label, get_percentage(50), get_percentage(10), get_percentage(1), get_percentage(0),
+      std::ranges::lower_bound(shares, 0.8) - shares.begin());
 }
 
 // For `python3 -m benchmarks.shapes`, which injects no faults.
@@ -89,22 +104,20 @@ int main(int argument_count, char** arguments) {
   }
   if (std::freopen("/dev/null", "w", stderr) == nullptr) return 2;
 
-  std::vector<double> shares, execution_ratios;
+  std::vector<double> shares, unpadded_shares, bounded_shares, execution_ratios;
   bool is_valid = true;
   for (uint64_t seed = first_seed; seed < first_seed + shape_count; ++seed) {
     const ShapeOutcome outcome = RunShape(seed, std::max(report_share, min_share), prints_executions);
     shares.push_back(outcome.share);
+    unpadded_shares.push_back(outcome.unpadded_share);
+    if (outcome.has_lower_bound) bounded_shares.push_back(outcome.share);
     execution_ratios.push_back(outcome.executions_per_unit);
     is_valid = is_valid && outcome.is_valid;
   }
-  std::ranges::sort(shares);
+  PrintShares("", shares);
+  PrintShares(" without the launch", unpadded_shares);
+  PrintShares(" with a lower bound", bounded_shares);
   std::ranges::sort(execution_ratios);
-  const auto get_percentage = [&](size_t percentile) { return 100 * shares[shape_count * percentile / 100]; };
-  fmt::print(
-      "{} shapes, share of the bound: median {:.1f}%, 10th percentile {:.1f}%, 1st {:.1f}%, worst {:.1f}%; "
-      "{} below 80%\n",
-      shape_count, get_percentage(50), get_percentage(10), get_percentage(1), get_percentage(0),
-      std::ranges::lower_bound(shares, 0.8) - shares.begin());
   fmt::print("executions per unit: median {:.3f}, 90th percentile {:.2f}, worst {:.2f}\n",
              execution_ratios[shape_count / 2], execution_ratios[shape_count * 9 / 10],
              execution_ratios.back());

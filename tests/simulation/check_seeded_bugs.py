@@ -108,8 +108,8 @@ BUGS = [
     (
         "no re-issue after a death",
         "ensemble/site/site_dispatcher_blame.cc",
-        "pool_.Remove(id); ReissueUnits(units);",
-        "pool_.Remove(id);",
+        "pool_.RemoveWorker(id); ReissueUnits(units);",
+        "pool_.RemoveWorker(id);",
     ),
     (
         "a kill counts as a crash",

@@ -6,7 +6,7 @@ class SiteConnection::Handle final : public Connection {
  public:
   Handle(std::shared_ptr<SiteConnection> connection, Side side)
       : connection_(std::move(connection)), side_(side) {}
-  ~Handle() override { connection_->Close(side_); }
+  ~Handle() override { connection_->CloseSide(side_); }
 
   void SetHandlers(Handlers handlers) override { GetEnd().handlers = std::move(handlers); }
 
@@ -53,7 +53,7 @@ void SiteConnection::Deliver(Side receiver, std::function<void(End&)> action) {
   });
 }
 
-void SiteConnection::Confirm() {
+void SiteConnection::ReportConnected() {
   Deliver(kClient, [](const End& end) { end.handlers.on_connected(); });
 }
 
@@ -64,7 +64,7 @@ void SiteConnection::ReportClosure(Side receiver) {
   });
 }
 
-void SiteConnection::Close(Side side) {
+void SiteConnection::CloseSide(Side side) {
   if (!std::exchange(ends_[side].is_closed, true) && !is_broken_)
     ReportClosure(side == kClient ? kGateway : kClient);
 }

@@ -16,11 +16,11 @@ class SiteConnection : public std::enable_shared_from_this<SiteConnection> {
   // Once per side. Destroying the result closes that side.
   std::unique_ptr<Connection> CreateEnd(Side side, Connection::Handlers handlers);
   // Tells the client, after the gateway has accepted the connection.
-  void Confirm();
+  void ReportConnected();
   // The other side reads what was sent, and then the end of the stream.
-  void Close(Side side);
+  void CloseSide(Side side);
   // Nothing more arrives in either direction, and nobody is told.
-  void Break() { is_broken_ = true; }
+  void DropAllFrames() { is_broken_ = true; }
   // Both sides are told.
   void Reset(bool loses_frames);
 

@@ -10,7 +10,7 @@ void EndConnections(const std::vector<std::weak_ptr<SiteConnection>>& connection
                     bool closes_connections) {
   for (const std::weak_ptr<SiteConnection>& entry : connections) {
     if (const auto connection = entry.lock())
-      closes_connections ? connection->Close(side) : connection->Break();
+      closes_connections ? connection->CloseSide(side) : connection->DropAllFrames();
   }
 }
 
@@ -38,7 +38,7 @@ void GatewayProcess::Kill(bool closes_connections) {
 void GatewayProcess::AcceptConnection(const std::shared_ptr<SiteConnection>& connection) {
   connections_.push_back(connection);
   Post(10us, [this, connection] {
-    connection->Confirm();
+    connection->ReportConnected();
     rank_server_->AddConnection(connection->CreateEnd(SiteConnection::kGateway, {}));
   });
 }
@@ -79,7 +79,7 @@ void ClientProcess::ResetConnection(size_t gateway_index) {
 void ClientProcess::BlockGateway(std::optional<uint16_t> gateway_index) {
   blocked_gateway_ = gateway_index;
   if (!gateway_index || *gateway_index >= connections_.size()) return;
-  if (const auto connection = connections_[*gateway_index].lock()) connection->Break();
+  if (const auto connection = connections_[*gateway_index].lock()) connection->DropAllFrames();
 }
 
 void RankProcess::StartConnections() {

@@ -2,14 +2,16 @@
 
 #include <utility>
 
-#include "wire/result_batch.h"
-
 namespace metacomm {
 namespace {
 
 // A capacity is forgotten once the path has been idle for this multiple of its last busy period. That bounds
 // the share of time that is spent on measuring a slow path again.
 constexpr int kIdleTimeFactor = 50;
+// A short sample can exceed the capacity by this factor, since confirmations are batched.
+constexpr double kRateTolerance = 1.5;
+// A queue behind this many bytes needs no second sample.
+constexpr uint64_t kConclusiveSampleSize = 64 << 10;
 // The slowest link that is supported, in bytes per second.
 constexpr double kMinRate = 256e3 / 8;
 
@@ -27,13 +29,11 @@ void TransferModel::RestartSample(TimePoint now) {
   sample_target_size_ = pending_size_;
 }
 
-void TransferModel::Update(uint64_t pending_size, uint64_t delivered_size, Duration round_trip_time,
-                           TimePoint now) {
+void TransferModel::RecordProgress(uint64_t pending_size, uint64_t delivered_size, Duration round_trip_time,
+                                   TimePoint now) {
   if (std::exchange(pending_size_, pending_size) == 0) {
-    if (is_saturated_ && now - progress_time_ > kIdleTimeFactor * (progress_time_ - busy_start_time_)) {
-      is_saturated_ = false;
-      unconfirmed_capacity_ = rate_;
-    }
+    if (IsSaturated() && now - progress_time_ > kIdleTimeFactor * (progress_time_ - busy_start_time_))
+      slow_sample_count_ = 1;
     if (pending_size == 0) return;
     busy_start_time_ = progress_time_ = now;
     RestartSample(now);
@@ -52,16 +52,13 @@ void TransferModel::Update(uint64_t pending_size, uint64_t delivered_size, Durat
 void TransferModel::RecordSample(Duration duration, bool had_queue) {
   const double rate =
       static_cast<double>(sample_size_) / ToSeconds(std::max(duration, timings_->min_interval));
-  const std::optional<double> previous_rate = std::exchange(unconfirmed_capacity_, std::nullopt);
-  if (had_queue && is_saturated_) {
+  if (had_queue && IsSaturated()) {
     rate_ += (rate - rate_) * ToSeconds(duration) / ToSeconds(duration + timings_->restart_time);
-  } else if (had_queue && (previous_rate || sample_size_ >= kMaxBatchPayloadSize)) {
-    is_saturated_ = true;
-    rate_ = std::max(rate, previous_rate.value_or(0));
+  } else if (had_queue) {
+    rate_ = std::max(rate, slow_sample_count_ > 0 ? rate_ : 0);
+    slow_sample_count_ += sample_size_ >= kConclusiveSampleSize ? 2 : 1;
   } else {
-    // One late confirmation of a few bytes may be a peer's pause.
-    if (had_queue) unconfirmed_capacity_ = rate;
-    if (rate > rate_) is_saturated_ = false;
+    if (rate > (IsSaturated() ? kRateTolerance : 1) * rate_) slow_sample_count_ = 0;
     rate_ = std::max(rate_, rate);
   }
 }
@@ -70,7 +67,7 @@ double TransferModel::EstimateDelay(uint64_t size, const PathRate& opposite, Tim
   if (size == 0) return 0;
   // A path is not trusted with more than the window that it has shown to carry.
   const double seconds =
-      is_saturated_ ? static_cast<double>(size) / rate_
+      IsSaturated() ? static_cast<double>(size) / rate_
                     : std::max(0.0, static_cast<double>(size) - GetWindowSize(timings_->jitter_allowance)) /
                           std::max({rate_, opposite.bytes_per_second, kMinRate});
   return EstimateRemainingSeconds(seconds, now - progress_time_, timings_->restart_time);

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <optional>
-
 #include "base/serialization.h"
 #include "ensemble/protocol/scheduler_timings.h"
 
@@ -26,11 +24,12 @@ class TransferModel {
   explicit TransferModel(const SchedulerTimings& timings) : timings_(&timings) {}
 
   // `delivered_size` bytes were confirmed since the previous call, and `pending_size` are now unconfirmed.
-  void Update(uint64_t pending_size, uint64_t delivered_size, Duration round_trip_time, TimePoint now);
+  void RecordProgress(uint64_t pending_size, uint64_t delivered_size, Duration round_trip_time,
+                      TimePoint now);
   // The peer was silent for `duration`, which says nothing about the capacity.
   void DiscountOutage(Duration duration, TimePoint now);
 
-  PathRate GetRate() const { return {rate_, is_saturated_}; }
+  PathRate GetRate() const { return {rate_, IsSaturated()}; }
   // Returns the unconfirmed bytes that keep the path busy, and reveal a higher capacity, if a byte is
   // confirmed `latency` after the decision to send it.
   double GetWindowSize(Duration latency) const { return 2 * rate_ * ToSeconds(latency); }
@@ -38,6 +37,8 @@ class TransferModel {
   double EstimateDelay(uint64_t size, const PathRate& opposite, TimePoint now) const;
 
  private:
+  // One late confirmation may be a peer's pause.
+  bool IsSaturated() const { return slow_sample_count_ > 1; }
   void RestartSample(TimePoint now);
   void RecordSample(Duration duration, bool had_queue);
 
@@ -48,8 +49,8 @@ class TransferModel {
   uint64_t sample_size_ = 0;
   uint64_t sample_target_size_ = 0;  // Unconfirmed at sample_start_time_.
   double rate_ = 0;
-  std::optional<double> unconfirmed_capacity_;
-  bool is_saturated_ = false;
+  // The samples that have shown a queue since a faster one showed none.
+  uint32_t slow_sample_count_ = 0;
 };
 
 }  // namespace metacomm

@@ -14,7 +14,7 @@ MasterSession::MasterSession(const ProcessContext& context, uint64_t term, SiteS
       send_(std::move(send)),
       id_{{context.site, static_cast<uint16_t>(context.rank)}, context.incarnation, term << 32} {}
 
-void MasterSession::Reset(std::optional<TimePoint> start_time) {
+void MasterSession::EndSession(std::optional<TimePoint> start_time) {
   is_open_ = false;
   start_time_ = start_time;
 }

@@ -17,7 +17,7 @@ class MasterSession {
                 DispatcherEnvironment& environment, const SchedulerTimings& timings, SendFunction send);
 
   // Ends the session. The next one begins at `start_time`.
-  void Reset(std::optional<TimePoint> start_time);
+  void EndSession(std::optional<TimePoint> start_time);
   // Returns false for a message of an earlier session.
   bool AcceptMessage(const SessionId& session, TimePoint now);
   bool IsMasterResponsive(TimePoint now) const;

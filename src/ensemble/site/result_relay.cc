@@ -123,7 +123,7 @@ void ResultRelay::RemoveBatch(uint64_t batch_id, bool is_complete) {
   }
   if (held.is_local) {
     backlog_update_.removed_units.Insert(entry.units);
-    // The master's guidance also releases the units that this drops.
+    // The master's directive also releases the units that this drops.
     if (std::exchange(backlog_update_.generation, entry.generation) != entry.generation)
       backlog_update_.saved_units = {};
     if (is_complete) backlog_update_.saved_units.Insert(entry.units);

@@ -48,7 +48,7 @@ void SiteDispatcher::HandleWorkerMessage(uint64_t connection, const ClientIdenti
   // Without a record, the message was meant for an earlier dispatcher on this gateway.
   Worker* worker = pool_.FindWorker(connection);
   if (const auto* attach = std::get_if<WorkerAttach>(&message)) {
-    HandleAttach(pool_.Attach(connection, identity), *attach, now);
+    HandleAttach(pool_.AttachWorker(connection, identity), *attach, now);
   } else if (const auto* progress = std::get_if<WorkerProgress>(&message)) {
     if (worker != nullptr) HandleProgress(*worker, *progress, now);
   } else if (const auto* unit_return = std::get_if<UnitReturn>(&message)) {
@@ -142,7 +142,7 @@ void SiteDispatcher::AwaitWorkerClaims(TimePoint now) {
 }
 
 void SiteDispatcher::ResetSession(bool has_path, TimePoint now) {
-  session_.Reset(has_path ? std::optional(std::max(now, first_session_time_)) : std::nullopt);
+  session_.EndSession(has_path ? std::optional(std::max(now, first_session_time_)) : std::nullopt);
   is_check_due_ = true;
 }
 
@@ -153,7 +153,7 @@ void SiteDispatcher::HandleMasterMessage(const SessionId& session, Message messa
                  [&](EnsembleDescription& ensemble) { HandleDescription(std::move(ensemble), now); },
                  [&](const Lease& lease) { HandleLease(lease); },
                  [&](SiteDirective& directive) { HandleDirective(std::move(directive), now); },
-                 [&](const SessionRejection&) { session_.Reset(now + timings_.report_interval); },
+                 [&](const SessionRejection&) { session_.EndSession(now + timings_.report_interval); },
                  [&](const auto&) { ThrowUnexpectedMessage(message, "the master"); },
              },
              message);
@@ -283,7 +283,8 @@ void SiteDispatcher::CheckWorker(Worker& worker, TimePoint now) {
 
 TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
   const uint64_t backlog_size = state_.GetBacklogSize();
-  result_path_.Update(backlog_size, std::exchange(delivered_size_, 0), session_.round_trip_time(), now);
+  result_path_.RecordProgress(backlog_size, std::exchange(delivered_size_, 0), session_.round_trip_time(),
+                              now);
   if (now >= resume_time_) pool_.ServeRequests([&](Worker& worker) { return AssignNextUnits(worker, now); });
   const TimePoint due_time = check_time_ + (is_check_due_ ? timings_.GetMinInterval(pool_.workers().size())
                                                           : timings_.report_interval);
@@ -296,7 +297,6 @@ TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
 
   const bool is_outage = !session_.IsMasterResponsive(now);
   outage_backlog_size_ = is_outage ? backlog_size : std::min(outage_backlog_size_, backlog_size);
-
   if (is_outage) result_path_.DiscountOutage(timings_.silence_timeout, now);
   // What an outage has left is no sign of a slow path.
   const uint64_t judged_size = result_path_.GetRate().is_capacity
@@ -311,7 +311,6 @@ TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
            .missing_shared_size = state_.GetMissingSharedSize(),
            .death_count = load_.death_count,
            .reissue_count = load_.reissue_count,
-
            .needs_evidence = !state_.leases()[kAwaitingEvidence].empty(),
            .has_control_unit = state_.control_unit().has_value()};
   pool_.CountWorkers(load_);

@@ -17,7 +17,7 @@ class SiteDispatcher {
   // Handles WorkerAttach, WorkerProgress and UnitReturn.
   void HandleWorkerMessage(uint64_t connection, const ClientIdentity& identity, const Message& message,
                            TimePoint now);
-  void HandleWorkerDisconnected(uint64_t connection, TimePoint now) { pool_.Detach(connection, now); }
+  void HandleWorkerDisconnected(uint64_t connection, TimePoint now) { pool_.DetachWorker(connection, now); }
   void HandleWorkerDeath(const ProcessId& id, const std::optional<ExitNotice>& notice, TimePoint now);
   // `update` has been applied to the SiteState.
   void HandleBacklogUpdate(const BacklogUpdate& update);

@@ -61,7 +61,7 @@ void SiteDispatcher::HandleWorkerDeath(const ProcessId& id, const std::optional<
   }
   RangeSet units = std::exchange(worker->units, {});
   if (!worker->is_running_control) units = state_.SubtractHeld(std::move(units));
-  if (worker->connection) pool_.Detach(*worker->connection, now);
+  if (worker->connection) pool_.DetachWorker(*worker->connection, now);
   const bool is_orderly = worker->is_draining || (notice && (notice->is_requested || notice->is_finished));
   if (!is_orderly) {
     ++load_.death_count;
@@ -79,7 +79,7 @@ void SiteDispatcher::HandleWorkerDeath(const ProcessId& id, const std::optional<
       RecordFailure(*worker, *running_unit, reason, description, now);
     }
   }
-  pool_.Remove(id);
+  pool_.RemoveWorker(id);
   ReissueUnits(units);
   is_check_due_ = true;
 }

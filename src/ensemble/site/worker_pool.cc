@@ -13,14 +13,14 @@ void WorkerPool::SetConnection(Worker& worker, std::optional<uint64_t> connectio
   if (connection) workers_by_connection_[*connection] = &worker;
 }
 
-WorkerPool::Worker& WorkerPool::Attach(uint64_t connection, const ClientIdentity& identity) {
+WorkerPool::Worker& WorkerPool::AttachWorker(uint64_t connection, const ClientIdentity& identity) {
   const ProcessId id{identity.rank, identity.incarnation};
   Worker& worker = workers_.try_emplace(id, Worker{id, identity.host, &health_[id.rank]}).first->second;
   SetConnection(worker, connection);
   return worker;
 }
 
-void WorkerPool::Detach(uint64_t connection, TimePoint now) {
+void WorkerPool::DetachWorker(uint64_t connection, TimePoint now) {
   if (Worker* worker = FindWorker(connection)) {
     SetConnection(*worker, std::nullopt);
     SetStartTime(*worker, now);
@@ -37,7 +37,7 @@ WorkerPool::Worker* WorkerPool::FindWorker(const ProcessId& id) {
   return entry == workers_.end() ? nullptr : &entry->second;
 }
 
-void WorkerPool::Remove(const ProcessId& id) {
+void WorkerPool::RemoveWorker(const ProcessId& id) {
   if (Worker* worker = FindWorker(id)) SetConnection(*worker, std::nullopt);
   workers_.erase(ProcessId(id));
 }
@@ -114,7 +114,6 @@ void WorkerPool::CountWorkers(SiteLoad& load) {
     load.assigned_count += worker.units.size();
     if (!IsAvailable(worker)) continue;
     ++load.worker_count;
-
     if (IsSuspect(*worker.health)) continue;
     ++load.usable_count;
     usable_hosts.insert(worker.host);

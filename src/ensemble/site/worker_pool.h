@@ -53,12 +53,12 @@ class WorkerPool {
   WorkerPool(const SiteDirective& directive, const SchedulerTimings& timings)
       : directive_(directive), timings_(timings) {}
 
-  Worker& Attach(uint64_t connection, const ClientIdentity& identity);
-  void Detach(uint64_t connection, TimePoint now);
+  Worker& AttachWorker(uint64_t connection, const ClientIdentity& identity);
+  void DetachWorker(uint64_t connection, TimePoint now);
   // Return null for an unknown worker.
   Worker* FindWorker(uint64_t connection);
   Worker* FindWorker(const ProcessId& id);
-  void Remove(const ProcessId& id);
+  void RemoveWorker(const ProcessId& id);
   // Removes the workers that have had no connection since before `time`.
   void RemoveDetachedBefore(TimePoint time);
   void SetStartTime(Worker& worker, TimePoint time);

@@ -329,9 +329,9 @@ void WorkerNode::Flush() {
   }
   progress_.requested_count = GetRequestCount();
   // While more work is queued, the next request also reports the delivered units.
-  const bool has_news = std::exchange(must_confirm_, false) || progress_.is_draining ||
-                        (!progress_.delivered_units.empty() && queued_count_ == 0);
-  if (dispatcher_ && (progress_.requested_count > 0 || has_news)) {
+  const bool has_progress = std::exchange(must_confirm_, false) || progress_.is_draining ||
+                            (!progress_.delivered_units.empty() && queued_count_ == 0);
+  if (dispatcher_ && (progress_.requested_count > 0 || has_progress)) {
     if (progress_.requested_count > 0) {
       is_request_pending_ = true;
       batch_unit_count_ = progress_.requested_count;

@@ -31,7 +31,6 @@ std::optional<AttemptCounts> AttemptTracker::MergeRecord(SiteIndex site, uint64_
   if (counts == previous && attempts.site) return std::nullopt;
   attempts.site = site;
   attempts.time = now;
-
   DeferIfNeeded(unit_id, attempts.record);
   return counts;
 }

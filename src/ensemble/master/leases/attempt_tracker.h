@@ -37,7 +37,6 @@ class AttemptTracker {
   void DeferIfNeeded(uint64_t unit_id, const AttemptRecord& record);
 
   const JobDescription& job_;
-
   const std::vector<SiteRecord>& sites_;
   std::map<uint64_t, UnitAttempts> attempts_;
   RangeSet deferred_units_;

@@ -7,8 +7,9 @@ namespace {
 
 // A site holds this part of its share in advance. The rest absorbs errors in the estimates.
 constexpr double kAdvanceShare = 0.8;
-// It gets that in this many steps, so that all sites work through the unit ids side by side.
-constexpr uint64_t kAdvanceStepCount = 16;
+// It gets that in this many steps, so that all sites work through the unit ids side by side. A path's window
+// is also filled in this many.
+constexpr uint64_t kStepCount = 16;
 // Averages cover about this many units of each worker.
 constexpr double kAveragingCount = 16;
 // In a site's mean, the whole job's mean counts as this many units.
@@ -56,12 +57,11 @@ struct LeasePlanner::Candidate {
   std::pair<uint64_t, bool> CountMissing(uint64_t share, Duration autonomy) const {
     const uint64_t required_count = std::min(share, needed_count);
     // The site holds enough for `autonomy` even just before a step.
-    const uint64_t advance_count =
-        std::min(static_cast<uint64_t>(kAdvanceShare * static_cast<double>(share)),
-                 forecast.CountNeededFor(autonomy + autonomy * 2 / kAdvanceStepCount));
+    const uint64_t advance_count = std::min(static_cast<uint64_t>(kAdvanceShare * static_cast<double>(share)),
+                                            forecast.CountNeededFor(autonomy + autonomy * 2 / kStepCount));
     const uint64_t target_count = std::max(required_count, advance_count);
     const uint64_t deficit = SubtractOrZero(target_count, unstarted_count);
-    const uint64_t step_count = 1 + target_count / kAdvanceStepCount;
+    const uint64_t step_count = 1 + target_count / kStepCount;
     if (unstarted_count >= required_count && deficit < step_count) return {0, false};
     return {std::min(deficit, std::max(required_count, step_count)),
             unstarted_count < std::max(required_count, target_count / 2)};
@@ -150,11 +150,12 @@ void LeasePlanner::ApplyInputLimits(Candidate& candidate) const {
       std::max(kMinInputWindowSize,
                site.input_path.GetWindowSize(timings_.GetResponseTime(site.load.round_trip_time)));
   const double unit_size = input_size_.GetMean() + kUnitOverheadSize;
-  const double request_size = window_size / kMaxInputRequestCount;
+  // A site can use no input of a lease until all have arrived.
+  const double request_size = window_size / kStepCount;
   // Inputs that exceed the window fill the path only if a second one is on its way.
   const bool has_room = static_cast<double>(site.GetUnconfirmedSize()) +
                                 site.input_request_count * std::max(request_size, unit_size) <=
-                            request_size ||
+                            window_size / 2 ||
                         (site.input_path.GetRate().is_capacity &&
                          site.transfers.size() + site.input_request_count < kMaxInputRequestCount);
   if (!has_room || site.input_request_count >= kMaxInputRequestCount) return;
@@ -162,10 +163,10 @@ void LeasePlanner::ApplyInputLimits(Candidate& candidate) const {
       std::max<uint64_t>(static_cast<uint64_t>(static_cast<double>(site.load.input_capacity) / unit_size),
                          site.load.usable_count + 1);
   candidate.plan.size_limit = static_cast<uint64_t>(request_size);
-  candidate.lease_limit = std::min(
-      {static_cast<uint64_t>(std::ceil(request_size / unit_size)),
-       SubtractOrZero(storage_limit + site.load.backlog_count / 2, site.leases.units().size()),
-       std::max<uint64_t>(timings_.report_interval / kAdvanceStepCount / input_production_time_, 1)});
+  candidate.lease_limit =
+      std::min({static_cast<uint64_t>(std::ceil(request_size / unit_size)),
+                SubtractOrZero(storage_limit + site.load.backlog_count / 2, site.leases.units().size()),
+                std::max<uint64_t>(timings_.report_interval / kStepCount / input_production_time_, 1)});
 }
 
 // A unit's last attempt goes to a site where others have succeeded or, failing that, to one with a worker
@@ -197,10 +198,10 @@ std::vector<LeasePlanner::SitePlan> LeasePlanner::PlanLeases(RangeSet unleased_u
                                                              Duration autonomy, TimePoint now) {
   std::vector<Candidate> candidates = ListCandidates(now);
   RangeSet unstarted_units = unleased_units;
-  for (const SiteRecord& site : sites_) {
-    if (!site.IsActive()) continue;
-    unstarted_units.Insert(site.leases[LeaseState::kInTransit]);
-    unstarted_units.Insert(site.leases[LeaseState::kQueued]);
+  for (const Candidate& candidate : candidates) {
+    if (!candidate.forecast.IsResponsive()) continue;
+    unstarted_units.Insert(candidate.site->leases[LeaseState::kInTransit]);
+    unstarted_units.Insert(candidate.site->leases[LeaseState::kQueued]);
   }
   RangeSet restricted_units;
   for (Candidate& candidate : candidates) {
@@ -234,7 +235,7 @@ std::vector<LeasePlanner::SitePlan> LeasePlanner::PlanLeases(RangeSet unleased_u
 
   bool is_recalling = false;
   for (Candidate& candidate : candidates) {
-    if (short_candidate == nullptr || !candidate.site->IsActive()) continue;
+    if (short_candidate == nullptr || !candidate.forecast.IsResponsive()) continue;
     candidate.plan.recalled_units = candidate.SelectExcess(finish_seconds, short_candidate->excluded_units);
     is_recalling = is_recalling || !candidate.plan.recalled_units.empty();
   }
@@ -254,9 +255,12 @@ void LeasePlanner::PlanCopies(std::vector<Candidate>& candidates, RangeSet ineli
   const double allowance = ToSeconds(timings_.jitter_allowance);
   std::vector<SiteForecast::CopyEstimate> late_copies;
   RangeSet leased_units;
+  // A short delay may cost one copy for each worker, and 0.5% of the work so far.
+  uint64_t cheap_count = 0;
+  for (const SiteRecord& site : sites_) cheap_count += site.load.worker_count + site.saved_count / 200;
   for (const Candidate& candidate : candidates) {
     leased_units.Insert(candidate.site->leases.units());
-    for (SiteForecast::CopyEstimate& copy : candidate.forecast.EstimateCopies()) {
+    for (SiteForecast::CopyEstimate& copy : candidate.forecast.EstimateCopies(cheap_count)) {
       if (copy.save_seconds > first_idle->forecast.GetFirstSaveSeconds() + allowance) {
         late_copies.push_back(std::move(copy));
       } else {

@@ -91,7 +91,7 @@ void LeaseScheduler::HandleHello(SiteIndex index, uint16_t portal, const Session
   site.term = hello.term;
   site.sent_size = site.load.received_size = site.input_request_count = 0;
   site.transfers.clear();
-  site.input_path.Update(0, 0, site.load.round_trip_time, now);
+  site.input_path.RecordProgress(0, 0, site.load.round_trip_time, now);
   site.executions.clear();
   site.directive_time = {};
   const RangeSet previous_units = site.leases.units();
@@ -115,7 +115,8 @@ void LeaseScheduler::HandleReport(SiteIndex index, const SiteReport& report, Tim
   site.counters[{site.session->incarnation, site.term}] = {site.load.death_count, site.load.reissue_count};
   site.max_worker_count = std::max(site.max_worker_count, site.load.worker_count);
   if (site.load.worker_count > 0) site.worker_time = now;
-  if (site.IsMany(site.saved_count) && site.load.backlog_delay < timings_.jitter_allowance)
+  if (site.saved_count > 2 * uint64_t{site.load.worker_count} &&
+      site.load.backlog_delay < timings_.jitter_allowance)
     site.prompt_time = now;
   if (report.links) site.links = *report.links;
   if (report.quarantined_workers) site.quarantined_workers = *report.quarantined_workers;
@@ -151,7 +152,7 @@ void LeaseScheduler::HandleReport(SiteIndex index, const SiteReport& report, Tim
 }
 
 void LeaseScheduler::ConfirmTransfers(SiteRecord& site, uint64_t delivered_size, TimePoint now) {
-  site.input_path.Update(site.GetUnconfirmedSize(), delivered_size, site.load.round_trip_time, now);
+  site.input_path.RecordProgress(site.GetUnconfirmedSize(), delivered_size, site.load.round_trip_time, now);
   for (; !site.transfers.empty() && site.transfers.front().end_offset <= site.load.received_size;
        site.transfers.pop_front()) {
     const RangeSet& units = site.transfers.front().units;
@@ -205,6 +206,8 @@ void LeaseScheduler::HandleOutcomes(const RangeSet& units, std::optional<SiteInd
     if (!leased_units.empty()) {
       site.leases.Erase(leased_units);
       site.directive.finished_units.Insert(leased_units);
+      // Its storage may have limited its queue.
+      has_changed_ = has_changed_ || site.leases[kQueued].size() <= site.load.usable_count;
     }
     site.refused_units.Erase(units);
     site.failed_units.Erase(units);
@@ -291,14 +294,22 @@ void LeaseScheduler::ResolveDeferredUnits(TimePoint now) {
   for (const UnitFailure& failure : attempts_.FindFailures(has_other_work, unit_time, now)) FailUnit(failure);
 }
 
-// Whether a worker that has not failed is running or has yet to start, or any worker can run a control unit.
+// Whether a worker that has not failed runs a unit, has one to run or has yet to start, or any worker can run
+// a control unit.
 bool LeaseScheduler::IsSuccessExpected(TimePoint now) const {
-  return (!HaveAllWorkersStarted(now, timings_.silence_timeout) && now < start_time_ + job_.site_autonomy) ||
-         std::ranges::any_of(sites_, [&](const SiteRecord& site) {
-           const bool can_run_control =
-               site.load.has_control_unit && now < site.worker_time + timings_.silence_timeout;
-           return site.IsActive() && (site.load.trusted_running_count > 0 || can_run_control);
-         });
+  if (!HaveAllWorkersStarted(now, timings_.silence_timeout) && now < start_time_ + job_.site_autonomy)
+    return true;
+  RangeSet unstarted_units = SelectWithoutOutcome(round_units_).Subtract(attempts_.deferred_units());
+  for (const SiteRecord& site : sites_) {
+    unstarted_units.Erase(site.leases[kStarted]);
+    unstarted_units.Erase(site.failed_units);
+  }
+  return std::ranges::any_of(sites_, [&](const SiteRecord& site) {
+    return site.IsActive() &&
+           (site.load.trusted_running_count > 0 ||
+            (site.load.trusted_count > 0 && !unstarted_units.Subtract(site.refused_units).empty()) ||
+            (site.load.has_control_unit && now < site.worker_time + timings_.silence_timeout));
+  });
 }
 
 // Sends a control unit if the site needs one. Returns false if the site must charge failures without

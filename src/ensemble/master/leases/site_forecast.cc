@@ -24,6 +24,9 @@ SiteForecast::SiteForecast(const SiteRecord& site, const UnitCosts& costs, const
       now_(std::min(now, site.contact_time + timings.heartbeat_interval)),
       unit_seconds_(costs.seconds),
       latency_seconds_(ToSeconds(site.load.round_trip_time) / 2),
+      silence_seconds_(EstimateRemainingSeconds(
+          0, now - site.contact_time,
+          timings.heartbeat_interval + timings.GetResponseTime(site.load.round_trip_time))),
       input_seconds_(site.input_path.GetRate().EstimateSeconds(costs.input_size, site.load.result_rate)),
       result_seconds_(site.load.result_rate.EstimateSeconds(costs.result_size, site.input_path.GetRate())),
       input_delay_(latency_seconds_ + site.input_path.EstimateDelay(site.GetUnconfirmedSize(),
@@ -32,7 +35,7 @@ SiteForecast::SiteForecast(const SiteRecord& site, const UnitCosts& costs, const
       result_delay_(ToSeconds(site.load.backlog_delay)) {
   const SiteLoad& load = site.load;
   // Hosts may have the shared files that a gateway has lost.
-  if (!site.IsActive() || (load.missing_shared_size > 0 && load.running_count == 0)) return;
+  if (!IsResponsive() || (load.missing_shared_size > 0 && load.running_count == 0)) return;
   std::vector<double> ready_seconds;
   ready_seconds.reserve(load.usable_count);
   for (const auto& [id, execution] : site.executions)
@@ -91,10 +94,13 @@ uint64_t SiteForecast::CountNeededFor(Duration duration) const {
   return CountSavedWithin(unit_latency + ToSeconds(duration));
 }
 
-std::vector<SiteForecast::CopyEstimate> SiteForecast::EstimateCopies() const {
+std::vector<SiteForecast::CopyEstimate> SiteForecast::EstimateCopies(uint64_t cheap_count) const {
   const SiteRecord& site = *site_;
   if (site.contact != SiteContact::kConnected) return {{kInfinity, site.leases.units()}};
   if (!site.session) return {{0, site.leases.units()}};
+  cheap_count += site.load.worker_count;
+  if (silence_seconds_ > 0 && site.leases.units().size() <= cheap_count)
+    return {{silence_seconds_, site.leases.units()}};
   // A queued unit that would be saved sooner elsewhere is recalled instead.
   std::vector<CopyEstimate> copies = {{0, site.leases[LeaseState::kQueued]}};
   const double sending_seconds = result_seconds_ + latency_seconds_;
@@ -109,7 +115,7 @@ std::vector<SiteForecast::CopyEstimate> SiteForecast::EstimateCopies() const {
 
   // A path that has become slow gets as long as a silent one, before many results are computed again.
   const bool may_recover = site.prompt_time && now_ - *site.prompt_time < timings_->silence_timeout &&
-                           site.IsMany(site.load.backlog_count);
+                           site.load.backlog_count > cheap_count;
   const double backlog_seconds = may_recover ? 0 : ToSeconds(site.load.backlog_delay);
   RangeSet backlog = site.leases[LeaseState::kStarted];
   for (const auto& [id, execution] : site.executions) {

@@ -30,7 +30,9 @@ class SiteForecast {
   // Infinite without workers.
   double GetFirstSaveSeconds() const;
   // Covers every unit that the site holds, those with several copies once for each.
-  std::vector<CopyEstimate> EstimateCopies() const;
+  // A site that holds more than `cheap_count` units besides its running ones gets silence_timeout to recover.
+  std::vector<CopyEstimate> EstimateCopies(uint64_t cheap_count) const;
+  bool IsResponsive() const { return site_->IsActive() && silence_seconds_ == 0; }
 
  private:
   double EstimateRemainingTime(const SiteRecord::Execution& execution) const;
@@ -39,6 +41,7 @@ class SiteForecast {
   const SchedulerTimings* timings_;
   TimePoint now_;
   double unit_seconds_, latency_seconds_;
+  double silence_seconds_;  // For which a site that has missed its heartbeat is expected to stay silent.
   double input_seconds_, result_seconds_;   // For which one unit occupies each path.
   double input_delay_, result_delay_;       // Until each path has delivered what it already has to.
   std::vector<double> first_save_seconds_;  // Of each worker's next unit, ascending.

@@ -34,7 +34,7 @@ struct SiteRecord {
 
   bool IsActive() const { return session && contact == SiteContact::kConnected; }
   bool HasSucceeded() const { return saved_count > 0 || load.has_control_unit; }
-  bool IsMany(uint64_t unit_count) const { return unit_count > 2 * uint64_t{load.worker_count}; }
+
   uint64_t GetUnconfirmedSize() const { return sent_size - load.received_size; }
 
   SiteContact contact = SiteContact::kWaiting;
