@@ -1,10 +1,12 @@
 """Old hosts, and sites that lack metacomm or the program. This build stands in for a portable one."""
 
 import platform
+import shutil
 
 import pytest
 from cluster_services import SshServer
-from launcher_support import assign_ports
+from launcher_support import assign_ports, hold_unit
+from simulated_hosts import HOSTS, ORIGIN, SimulatedHosts
 
 MACHINE = platform.machine()
 
@@ -53,6 +55,21 @@ def test_table_run_uses_the_sent_program(workspace):
         "./it's a model", "{x}", configuration=configuration, options=["--table", "table.csv"]
     )
     assert [row["stdout"] for row in job.export_rows()] == ["7"]
+
+
+def test_replica_takes_over_with_the_sent_program(workspace, program):
+    workspace.environment["HOME"] = str(workspace.directory)
+    path = shutil.copy(program[0], workspace.directory / "model")
+    hold_path = hold_unit(workspace)
+    hosts = SimulatedHosts(workspace, "ssh", [path, *program[1:]], site={"send_program": True})
+    hosts.start()
+    hosts.wait_for_takeover_availability(ORIGIN)
+    hosts.freeze_host(ORIGIN)
+    path.unlink()
+    hosts.kill_host(ORIGIN, loses_disk=True)
+    hosts.wait_for_takeover_availability(HOSTS[-1], [ORIGIN])
+    hold_path.unlink()
+    hosts.wait_for_status(HOSTS[-1], lambda status: status["state"] == "complete")
 
 
 def test_missing_and_damaged_builds_are_named(workspace, program):

@@ -69,8 +69,9 @@ std::vector<std::string> ExcludeChangedFiles(LaunchRecord& record, fs::file_time
     record.excluded_names.insert(name);
     if (file.digest.empty()) continue;
     warnings.push_back(fmt::format(
-        "warning: {} changed while the job was running. Unless the program wrote it, workers that started "
-        "later computed with the new contents: `metacomm retry --units` computes their results again",
+        "warning: {} changed while the job was running, and is no longer compared at a resume. If you edited "
+        "it, "
+        "the results may be a mixture of both versions: use another --output, or `metacomm retry --units`",
         name));
   }
   record.has_ended = true;

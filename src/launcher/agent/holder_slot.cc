@@ -50,7 +50,7 @@ void HolderSlot::StartHolder() {
                                                             options_.job_directory, log_directory_, run_file);
   const std::string& working_directory = options_.plan.working_directory;
   MasterCommand command{
-      is_origin ? range_.command : options_.master_command,
+      is_origin ? range_.command : options_.plan.master_command,
       working_directory.empty() ? std::filesystem::current_path().string() : working_directory};
   holder_.emplace(loop_,
                   LogHolderOptions{.context = {.job = job_,

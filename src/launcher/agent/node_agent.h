@@ -23,8 +23,7 @@ struct NodeAgentOptions {
   bool shows_all_output = false;
   Path code_directory;  // For pinned code. The agents of one launch may share it.
   bool allows_takeover = true;
-  uint64_t session = 0;        // Of the launch plan; 0 for a manual start.
-  CommandLine master_command;  // For a replica that takes over; empty for the command of the first master.
+  uint64_t session = 0;  // Of the launch plan; 0 for a manual start.
 };
 
 class NodeAgent {

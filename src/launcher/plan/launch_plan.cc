@@ -66,7 +66,9 @@ class SitePlanner {
     }
     if (index_ == config.master_site) {
       for (uint32_t index = 0; index < config.replica_count; ++index) {
-        AddRange(GetHost(config.replica_hosts, index), MakeServiceRange(ProcessRole::kReplica, index));
+        AgentPlan& agent =
+            AddRange(GetHost(config.replica_hosts, index), MakeServiceRange(ProcessRole::kReplica, index));
+        if (!site_.sent_program.empty()) agent.master_command = GetWorkerCommand(site_, request_.program);
       }
       AddRange("", {ProcessRole::kMaster, kMasterRank, 1, GetRankCommand(site_, request_.program)});
     }

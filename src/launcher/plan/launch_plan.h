@@ -54,7 +54,9 @@ struct AgentPlan {
   std::string working_directory;
   std::vector<ProcessRange> ranges;
   AgentPlacement placement = AgentPlacement::kFixedHost;
-  METACOMM_FIELDS(name, site, host, is_remote, relay_command, working_directory, ranges, placement)
+  CommandLine master_command;  // For a replica that takes over; empty for the command of the first master.
+  METACOMM_FIELDS(name, site, host, is_remote, relay_command, working_directory, ranges, placement,
+                  master_command)
 };
 
 bool HasRole(const AgentPlan& agent, ProcessRole role);

@@ -58,10 +58,11 @@ class ForegroundRun {
   int Run() {
     AdoptOrphans();
     for (size_t index = 0; index < plans_.size(); ++index) {
+      plans_[index].master_command = GetMasterCommand();
       agents_.emplace_back(
           loop_,
           NodeAgentOptions{plans_[index], run_, job_directory_, directory_, STDIN_FILENO, true,
-                           code_directory_.path(), true, 0, GetMasterCommand()},
+                           code_directory_.path(), true, 0},
           NodeAgent::Callbacks{
               [this, index](const ProcessState& state) { monitor_.UpdateProcess(index, state); },
               [](int stream, std::string_view text) { WriteAll(stream, text); }});
