@@ -145,9 +145,15 @@ class Workspace:
                     processes.append(process)
         return processes
 
+    def find_slurm_steps(self):
+        """slurmstepd clears its environment, and waits for ever if its srun was killed."""
+        processes = psutil.process_iter(["name", "cwd"]) if "SLURM_CONF" in self.environment else []
+        identity = {"name": "slurmstepd", "cwd": str(self.directory)}
+        return [process for process in processes if process.info == identity]
+
     def kill_live_processes(self):
         def kill_remaining():
-            processes = self.find_live_processes()
+            processes = self.find_live_processes() + self.find_slurm_steps()
             for process in processes:
                 with contextlib.suppress(psutil.NoSuchProcess):
                     process.kill()
