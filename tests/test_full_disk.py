@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import time
 
 import pytest
 from harness import wait_until
@@ -73,3 +74,19 @@ def test_attempt_is_discarded_when_its_disk_becomes_nearly_full(workspace, small
     (small_disk / "filler").write_bytes(bytes(95 << 20))
     job.wait_for_exit()
     assert list_column(job, "stdout") == ["1\n"]
+
+
+def test_status_names_the_cause_while_another_writer_takes_all_space(workspace, compile_program, small_disk):
+    first_hold_path, last_hold_path = hold_unit(workspace, 50), hold_unit(workspace, UNIT_COUNT - 1)
+    program = [compile_program("programs/scheduling_probe.c"), UNIT_COUNT, 1, WORD_COUNT]
+    job = workspace.start_job(*program, output="disk/output", options=["--workers", 1])
+    job.wait_for_saved_count(1)
+    filler_path = fill_disk(small_disk)
+    first_hold_path.unlink()
+    job.wait_for_status(is_waiting_for_space)
+    with job.pause_process("master"):
+        fill_disk(small_disk)
+        fill_time = time.time()
+    job.wait_for_status(lambda status: status["updated_at"] > fill_time + 1 and is_waiting_for_space(status))
+    filler_path.unlink()
+    finish_job(job, last_hold_path)

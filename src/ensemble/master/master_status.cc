@@ -25,6 +25,22 @@ std::string GetSyncedStatusPath(const ProcessContext& context) {
   return context.output_directory + "/master_status.synced.json";
 }
 
+// Other writers may take the space that the log has reserved for this. The file is then overwritten, if its
+// blocks suffice.
+void StoreStatusFile(const std::string& path, std::string contents, bool is_durable) {
+  constexpr uint64_t kBlockSize = 4096;
+  try {
+    ReplaceFile(path, contents, {.is_durable = is_durable});
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kDiskFull) throw;
+    const std::unique_ptr<File> file = GetPosixFileSystem().OpenFile(path, OpenMode::kWrite);
+    const uint64_t size = file->GetSize();
+    if (contents.size() > (size + kBlockSize - 1) / kBlockSize * kBlockSize) throw;
+    contents.resize(std::max<uint64_t>(contents.size(), size), ' ');
+    file->Write(0, AsBytes(contents));
+  }
+}
+
 }  // namespace
 
 OperatorControl ReadOperatorControl(const std::string& output_directory) {
@@ -208,9 +224,9 @@ void MasterStatus::Write(const std::string& contents, bool must_sync) {
   try {
     if (must_sync || GetMonotonicTime() >= next_sync_time_) {
       next_sync_time_ = GetMonotonicTime() + kSyncInterval;
-      ReplaceFile(GetSyncedStatusPath(context_), contents);
+      StoreStatusFile(GetSyncedStatusPath(context_), contents, true);
     }
-    ReplaceFile(GetStatusPath(context_), contents, {.is_durable = false});
+    StoreStatusFile(GetStatusPath(context_), contents, false);
   } catch (const Error& error) {
     LogMessage(error.what());
   }

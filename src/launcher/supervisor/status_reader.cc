@@ -62,7 +62,10 @@ void AddDiskWarning(const Path& output_directory, JobStatus& status) {
   std::error_code error;
   const std::filesystem::space_info space =
       std::filesystem::space(output_directory / kResultLogDirectory, error);
-  if (!error) CheckDiskSpace(space.available, space.capacity, status);
+  if (error) return;
+  CheckDiskSpace(space.available, space.capacity, status);
+  if (status.state == JobState::kStalled && !status.is_current && space.available == 0)
+    status.message = "no space is left on the disk of the output directory, and " + status.message;
 }
 
 JobStatus ReadJobStatus(const Path& output_directory, bool includes_processes) {
