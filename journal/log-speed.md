@@ -44,8 +44,30 @@ page cache. The price is that a reader or a lagging replica reads recent results
   as `experiments/log_overlapped_direct_write.patch`.
 - Reno saved about 11% of system time, with no visible effect on the elapsed time.
 
-## What remains
+## On an idle machine
 
-In a real job no thread is saturated: the master's loop uses 0.35 core and each gateway 0.4. Copy, write and sync
-of a group run in sequence, and the master admits only 24 MiB of uncommitted data to stay within 64 MB, so every
-scheduling delay idles the disk.
+One 8-core virtual machine ran the workers, the gateways and the master, for 6 GB of 20 KB results. The writer thread
+was timed over 3 GB: 0.2 s idle, 1.5 s in copy and write, 0.3 s in sync. Single runs vary by 10%, and the disk's own rate
+by a factor of two within minutes (1.4 to 3.1 GB/s).
+
+| Guess | Trial | MB/s |
+|---|---|---|
+| | Unchanged, `-O3` | 1540, 1568, 1576, 1359 |
+| A convoy: one group takes the whole window, and the disk waits while the next arrives | Groups of at most 8 MiB | 1528 |
+| The window is too small | 32 and 48 MiB (with the next row's change) | 1517, 1479 |
+| The copy should overlap the write | A copying thread; pieces of 4, 2+6 and 3+10 MiB | 1465, 1432, 1530, 1381, 1388 |
+| The sync should overlap the next write | Upper bound: no sync at all | 1684, 1479 |
+| Both | Upper bound: no copy and no sync | 1750, 1649 |
+| The copy is slow | At `-O1`, where `std::ranges::copy` was a loop over bytes | 1009 |
+
+Only the last was a defect, in builds that do not vectorize the loop; the copy is now `memcpy`. A perfect pipeline would
+gain 10 to 20%, at the price of several writes in flight in the code that decides what is durable, so it was not built.
+
+The rest is the machine. A loop of only copy, direct write and sync, 8 MiB at a time, reached 2205 MB/s alone, 1441 beside
+four processes that copy memory, and 1223 beside seven. The benchmark's probe, which does not copy or sync, fell from
+about 2300 to 2112 and 1185. The job itself keeps four of the eight cores busy, so its rate equals that loop's under the
+same load. The probe also wrote a third of the job's volume, which favoured it; it now writes all of it.
+
+With results of 100 MB, the first is saved after 1.0 to 1.6 s, because eight workers fault in their buffers and their
+fragments interleave. Huge pages for those buffers cut the system time from about 20 to 16.5 s, and did not raise the
+rate (1197, 1189, 1176 against 1234, 1295, 1297), so they were not kept.

@@ -191,13 +191,16 @@ def make_ingest_scenario(result_size: int, worker_count: int) -> Scenario:
     def run_ingest(options: Options) -> Iterator[Figure]:
         workload = Workload("random", 12_000_000_000 // result_size, size=result_size)
         job = Job(workload, (Site("x86", worker_count),), None, 30).scale_length(options.scale)
-        probe_size = job.workload.units * result_size // 3
-        disk_rate = measure_disk_rate(options.scratch_directory, probe_size)
+        # A disk may absorb a smaller volume faster than it sustains.
+        probe_size = job.workload.units * result_size
+        disk_rates = [measure_disk_rate(options.scratch_directory, probe_size)]
         record = run_metacomm(job, options)
-        disk_rate = max(disk_rate, measure_disk_rate(options.scratch_directory, probe_size))
+        disk_rates.append(measure_disk_rate(options.scratch_directory, probe_size))
+        disk_rate = max(disk_rates)
         yield from report_rates(record)
         yield Figure("ingest", record.rate * result_size / 1e6, "MB/s")
         yield Figure("synced sequential rate of the disk", disk_rate / 1e6, "MB/s")
+        yield Figure("slower probe of the disk", min(disk_rates) / 1e6, "MB/s")
         yield Figure(SHARE_OF_LIMIT, 100 * record.rate * result_size / disk_rate, "%", minimum=80)
         # A worker must hold its own result, so the memory goal applies only to small ones.
         yield from (

@@ -134,8 +134,11 @@ class PosixFile : public File {
       const size_t size =
           std::min<uint64_t>(kDirectBufferSize, cursor.remaining_size() / page_size * page_size);
       PartCursor next = cursor;
-      for (uint8_t* end = buffer.get(); end < buffer.get() + size;) {
-        end = std::ranges::copy(next.TakeBytes(buffer.get() + size - end), end).out;
+      for (size_t copied_size = 0; copied_size < size;) {
+        const ByteView bytes = next.TakeBytes(size - copied_size);
+        // In GCC 12, std::ranges::copy of these iterators is a loop over bytes.
+        std::memcpy(buffer.get() + copied_size, bytes.data(), bytes.size());
+        copied_size += bytes.size();
       }
       if (pwrite(direct_descriptor_.get(), buffer.get(), size, offset) != static_cast<ssize_t>(size)) {
         direct_descriptor_ = {};
