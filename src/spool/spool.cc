@@ -132,7 +132,7 @@ SharedBytes Spool::Read(uint64_t id) {
               fmt::format("the spool entry in {} at offset {} is damaged", path, offset));
 }
 
-void Spool::ReleaseEntries(uint64_t id) {
+void Spool::ReleaseEntry(uint64_t id) {
   const auto entry = locations_.extract(id);
   if (!entry) return;
   const uint64_t number = entry.mapped().segment_number;

@@ -34,7 +34,7 @@ class Spool {
   // Throws kCorruption if the entry is damaged, and kNotFound if it was released.
   SharedBytes Read(uint64_t id);
   // Deletes the entry's segment if it was the last unreleased one there. Ignores an unknown id.
-  void ReleaseEntries(uint64_t id);
+  void ReleaseEntry(uint64_t id);
   // The size of the segment files in bytes.
   uint64_t GetSize() const { return size_; }
 

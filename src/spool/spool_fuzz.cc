@@ -27,7 +27,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     Spool spool(disk, "spool", 1);
     for (const Spool::Entry& entry : spool.recovered_entries()) {
       METACOMM_CHECK(spool.Read(entry.id).size() == entry.size);
-      spool.ReleaseEntries(entry.id);
+      spool.ReleaseEntry(entry.id);
     }
     METACOMM_CHECK(spool.GetSize() == 0);
   } catch (const Error& error) {

@@ -33,13 +33,13 @@ TEST_F(SpoolTest, DeletesSegmentsWhoseEntriesAreReleased) {
   for (uint64_t& id : ids) id = spool_->Append(Bytes(300));
   EXPECT_EQ(spool_->GetSize(), disk_.GetUsedSize());
   for (const uint64_t id : ids) {
-    if (id != ids[7]) spool_->ReleaseEntries(id);
+    if (id != ids[7]) spool_->ReleaseEntry(id);
   }
   EXPECT_EQ(spool_->Read(ids[7]).size(), 300U);
   EXPECT_THAT([&] { spool_->Read(ids[6]); }, ThrowsWithText("has no entry"));
   EXPECT_LT(disk_.GetUsedSize(), 2 * kSegmentSize);
-  spool_->ReleaseEntries(ids[7]);
-  spool_->ReleaseEntries(ids[7]);
+  spool_->ReleaseEntry(ids[7]);
+  spool_->ReleaseEntry(ids[7]);
   EXPECT_EQ(spool_->GetSize(), 0U);
   EXPECT_EQ(disk_.GetUsedSize(), 0U);
 }
@@ -79,7 +79,7 @@ TEST_F(SpoolTest, KeepsSyncedEntriesUnderSeededFaults) {
         synced_entries.merge(entries);
       } else if (action < 37) {
         auto& entries = random() % 4 == 0 ? unsynced_entries : synced_entries;
-        if (!entries.empty()) spool_->ReleaseEntries(entries.extract(entries.begin()).key());
+        if (!entries.empty()) spool_->ReleaseEntry(entries.extract(entries.begin()).key());
       } else if (action < 39) {
         disk_.ScheduleFailures(random() % 4, 1);
       } else {

@@ -68,7 +68,7 @@ void GatewayStorage::WriteState(const PersistentGatewayState& state) {
 void GatewayStorage::RecoverBatches(ResultRelay& relay) {
   for (const Spool::Entry& entry : spool_.recovered_entries()) {
     if (!TryOperation([&] { entry_ids_[relay.RecoverBatch(spool_.Read(entry.id))] = entry.id; })) {
-      TryOperation([&] { spool_.ReleaseEntries(entry.id); });
+      TryOperation([&] { spool_.ReleaseEntry(entry.id); });
     }
   }
 }
@@ -101,7 +101,7 @@ void GatewayStorage::ReleaseBatches(const RangeSet& batch_ids) {
   for (const auto& [begin, end] : batch_ids.ranges()) {
     for (auto entry = entry_ids_.lower_bound(begin); entry != entry_ids_.end() && entry->first < end;
          entry = entry_ids_.erase(entry)) {
-      TryOperation([&] { spool_.ReleaseEntries(entry->second); });
+      TryOperation([&] { spool_.ReleaseEntry(entry->second); });
     }
   }
 }
