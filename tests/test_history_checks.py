@@ -1,12 +1,11 @@
 """Each check of the history checker must detect a real history that was doctored to break its promise."""
 
-import copy
-
 import pytest
 from history import ensemble_checks, message_checks, reissue_checks
 from history.ensemble_checks import CONVERSION, SUCCESS, UNIT_FAILED, get_final_reads
-from history.record import find_violations
+from history.record import assert_doctored_histories_are_detected
 from history.scenarios import run_ensemble_scenario, run_message_scenario, run_reissue_scenario
+from history.takeover_scenario import check_no_replacement
 from history.value_model import can_hold
 
 
@@ -165,6 +164,8 @@ ENSEMBLE_CASES = [
     (lose_acknowledged_result, ensemble_checks.check_durability),
     (lose_acknowledged_result, ensemble_checks.check_completion),
     (replace_result_by_duplicate, ensemble_checks.check_durability),
+    (lose_acknowledged_result, check_no_replacement),
+    (replace_result_by_duplicate, check_no_replacement),
     (handle_unit_twice, ensemble_checks.check_single_outcome),
     (report_wrong_exit_status, ensemble_checks.check_completion),
     (save_result_of_other_unit, ensemble_checks.check_exact_values),
@@ -201,7 +202,13 @@ REISSUE_CASES = [
 @pytest.mark.parametrize(
     ("source", "run_scenario", "seed", "checks", "cases"),
     [
-        ("ensemble_client.c", run_ensemble_scenario, 6, ensemble_checks.ENSEMBLE_CHECKS, ENSEMBLE_CASES),
+        (
+            "ensemble_client.c",
+            run_ensemble_scenario,
+            6,
+            [*ensemble_checks.ENSEMBLE_CHECKS, check_no_replacement],
+            ENSEMBLE_CASES,
+        ),
         ("message_client.c", run_message_scenario, 6, message_checks.MESSAGE_CHECKS, MESSAGE_CASES),
         ("reissue_client.c", run_reissue_scenario, 6, reissue_checks.REISSUE_CHECKS, REISSUE_CASES),
     ],
@@ -211,12 +218,7 @@ def test_every_check_detects_a_doctored_history(
     workspace, compile_program, source, run_scenario, seed, checks, cases
 ):
     history = run_scenario(workspace, compile_program(f"history/{source}"), seed, 1)
-    assert find_violations(history, checks) == {}
-    assert {check for _, check in cases} == set(checks)
-    for doctor_history, check in cases:
-        doctored_history = copy.deepcopy(history)
-        doctor_history(doctored_history)
-        assert list(check(doctored_history)), f"{check.__name__} misses {doctor_history.__name__}"
+    assert_doctored_histories_are_detected(history, checks, cases)
 
 
 @pytest.mark.parametrize(

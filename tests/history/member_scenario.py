@@ -107,6 +107,19 @@ class MemberScenario:
         self.record_event("scenario", unit_count=self.unit_count)
         return History(self.history_directory)
 
+    def run_without_faults(self):
+        """Retries some units after the end of the job."""
+        self.history_directory.mkdir()
+        configuration = self.workspace.write_configuration([{"name": "local", "workers": 2}])
+
+        def start_job():
+            return self.start_job(configuration, self.workspace.directory / "output")
+
+        job = start_job()
+        job.wait_for_exit()
+        self.retry_saved_units(job.output_directory)
+        return self.finish_run(job, start_job)
+
     def run_with_process_faults(self, duration):
         output_directory = self.workspace.directory / "output"
         configuration, site_names = write_configuration(

@@ -1,6 +1,7 @@
 """The history of one run: the events of the clients, and the faults and exits that the test recorded."""
 
 import collections
+import copy
 import json
 import time
 from types import SimpleNamespace
@@ -39,3 +40,13 @@ class History:
 def find_violations(history, checks):
     """Returns the messages of each check that has any, by the check's name."""
     return {check.__name__: messages for check in checks if (messages := list(check(history)))}
+
+
+def assert_doctored_histories_are_detected(history, checks, cases):
+    """Each case is a function that breaks a promise in `history`, and the check that must notice it."""
+    assert find_violations(history, checks) == {}
+    assert {check for _, check in cases} == set(checks)
+    for doctor_history, check in cases:
+        doctored_history = copy.deepcopy(history)
+        doctor_history(doctored_history)
+        assert list(check(doctored_history)), f"{check.__name__} misses {doctor_history.__name__}"

@@ -5,6 +5,7 @@ Usage: python3 tests/simulation/check_seeded_bugs.py SCRATCH_DIRECTORY [JOB_COUN
 
 import re
 import shutil
+import signal
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -57,7 +58,7 @@ BUGS = [
         "voters change without the previous ones",
         "result_log/state/holder_set.cc",
         "if (previous_voters.empty()) return value;",
-        "if (value > 0) return value;",
+        "if (!voters.empty()) return value;",
     ),
     (
         "readers see uncommitted records",
@@ -147,6 +148,8 @@ def run_simulation(tree, *command):
         return "timeout"
     if completed.returncode == 0:
         return None
+    # A patch that only crashes the simulator shows nothing about its checks.
+    assert completed.returncode != -signal.SIGSEGV, f"{command} crashed"
     lines = re.findall(r"^.*\bseed \d+.*$", completed.stdout, re.MULTILINE)
     return lines[0] if lines else f"exit status {completed.returncode}"
 
@@ -167,6 +170,13 @@ def find_failure(tree, job_count):
     return None
 
 
+def seed_bug(source, original, replacement):
+    pattern = r"\s*".join(map(re.escape, re.findall(r"\w+|\S", original)))
+    mutated, match_count = re.subn(pattern, replacement, source)
+    assert match_count == 1, f"{match_count} matches of {original!r}"
+    return mutated
+
+
 def check_bugs(tree, job_count, bugs, targets, find_failure):
     """Returns how many of `bugs` go undetected by `find_failure`, which runs the CMake `targets`."""
     shutil.copytree(
@@ -179,10 +189,7 @@ def check_bugs(tree, job_count, bugs, targets, find_failure):
     for name, relative_path, original, replacement in bugs:
         path = tree / "src" / relative_path
         source = path.read_text()
-        pattern = r"\s*".join(map(re.escape, re.findall(r"\w+|\S", original)))
-        mutated, match_count = re.subn(pattern, replacement, source)
-        assert match_count == 1, f"{relative_path} has {match_count} matches of {original!r}"
-        path.write_text(mutated)
+        path.write_text(seed_bug(source, original, replacement))
         command = ["cmake", "--build", "build", "-j", str(job_count), "-t", *targets]
         subprocess.run(command, cwd=tree, check=True, stdout=subprocess.DEVNULL)
         failure = find_failure(tree, job_count)

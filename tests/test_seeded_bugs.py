@@ -1,0 +1,13 @@
+"""check_seeded_bugs.py is too slow for every test run, so this only checks that its patches still apply."""
+
+import pytest
+from harness import SOURCE_DIRECTORY
+from simulation.check_seeded_bugs import BUGS, seed_bug
+
+
+@pytest.mark.parametrize(
+    ("path", "original", "replacement"), [pytest.param(*bug[1:], id=bug[0]) for bug in BUGS]
+)
+def test_patch_changes_its_source_file(path, original, replacement):
+    source = (SOURCE_DIRECTORY / "src" / path).read_text()
+    assert seed_bug(source, original, replacement) != source
