@@ -49,6 +49,12 @@ def test_files_and_directories_of_a_member(workspace):
     assert "identical" in workspace.run_metacomm("rerun", "output", 1).stderr
 
 
+def test_directory_with_a_table_bin_of_its_own_is_staged(workspace):
+    workspace.write_file("model/soil/table.bin", "lookup")
+    job = run_table(workspace, "x\n1\n", "sh", "-c", "cat soil/*", options=["--shared-input", "model:."])
+    assert list_column(job, "stdout") == ["lookup"]
+
+
 def test_file_of_many_rows_is_shared(workspace):
     """400 members would need 200 MB, which this link cannot carry before the timeout."""
     digests = [write_random_file(workspace, f"rain/{storm}", 500_000) for storm in range(2)]

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <filesystem>
+#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "base/checksum.h"
@@ -93,6 +94,16 @@ void StoreTableJob(const TableJob& job, const std::string& output_directory) {
   WriteValue(writer, job);
   writer.WriteFixed(ComputeChecksum(writer.bytes()));
   ReplaceFile(GetTableJobPath(output_directory), AsText(writer.bytes()));
+}
+
+bool HasTableJob(const std::string& directory) {
+  const std::string path = GetTableJobPath(directory);
+  std::error_code error;
+  if (!std::filesystem::is_regular_file(path, error)) return false;
+  const std::string_view expected_prefix = kSignature.substr(0, kSignature.rfind(' '));
+  std::string prefix(expected_prefix.size(), '\0');
+  std::ifstream(path).read(prefix.data(), static_cast<std::streamsize>(prefix.size()));
+  return prefix == expected_prefix;
 }
 
 std::optional<TableJob> LoadTableJob(const std::string& output_directory) {

@@ -116,6 +116,8 @@ constexpr std::string_view kExecutableDigestField = "executable_sha256";
 
 // Replaces `output_directory`/table.bin durably.
 void StoreTableJob(const TableJob& job, const std::string& output_directory);
+// Whether `directory` has a table.bin of any version. A model may have a file of that name too.
+bool HasTableJob(const std::string& directory);
 // Returns nullopt if the file does not exist. Throws kCorruption if it is damaged or of a later version.
 std::optional<TableJob> LoadTableJob(const std::string& output_directory);
 

@@ -287,7 +287,7 @@ bool SelectTree(const fs::path& source, const fs::path& target, size_t max_entry
     std::error_code error;
     if (entry.is_regular_file(error)) {
       selection.source_paths.emplace(NormalizePath(entry_target), entry.path());
-    } else if (entry.is_directory(error) && !IsRegularFile(entry.path() / "table.bin")) {
+    } else if (entry.is_directory(error) && !HasTableJob(entry.path())) {
       if (NormalizePath(entry_target) != ".") selection.directories.insert(NormalizePath(entry_target));
       unlisted_directories.emplace_back(entry.path(), entry_target);
     }
