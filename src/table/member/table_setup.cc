@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/quantity.h"
-#include "table/input/parameter_table.h"
+#include "table/input/parser/parameter_table.h"
 #include "table/input/sha256_digest.h"
 #include "table/member/input_options.h"
 #include "table/member/pinning/pinned_files.h"

@@ -1,8 +1,8 @@
 // Turns the options of `metacomm run --table` into a validated job.
 #pragma once
 
+#include "table/input/parser/table_parser.h"
 #include "table/input/table_job.h"
-#include "table/input/table_parser.h"
 
 namespace metacomm {
 

@@ -9,7 +9,7 @@
 #include "datatype/scalar.h"
 #include "table/input/text.h"
 #include "table/output/formats/array_formats.h"
-#include "table/output/text_reader.h"
+#include "table/output/text/text_reader.h"
 
 namespace metacomm {
 namespace {

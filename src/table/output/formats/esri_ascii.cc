@@ -6,7 +6,7 @@
 #include "table/input/record_reader.h"
 #include "table/input/text.h"
 #include "table/output/formats/array_formats.h"
-#include "table/output/text_reader.h"
+#include "table/output/text/text_reader.h"
 
 namespace metacomm {
 namespace {

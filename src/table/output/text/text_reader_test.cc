@@ -1,4 +1,4 @@
-#include "table/output/text_reader.h"
+#include "table/output/text/text_reader.h"
 
 #include <gmock/gmock.h>
 

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "table/input/table_parser.h"
+#include "table/input/parser/table_parser.h"
 
 namespace metacomm {
 

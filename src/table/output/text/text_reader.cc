@@ -1,4 +1,4 @@
-#include "table/output/text_reader.h"
+#include "table/output/text/text_reader.h"
 
 #include <fmt/format.h>
 
@@ -9,10 +9,10 @@
 #include <utility>
 
 #include "table/input/number_text.h"
-#include "table/input/summary_rows.h"
+#include "table/input/parser/summary_rows.h"
 #include "table/input/text.h"
-#include "table/output/final_number.h"
-#include "table/output/text_cells.h"
+#include "table/output/text/final_number.h"
+#include "table/output/text/text_cells.h"
 
 namespace metacomm {
 namespace {

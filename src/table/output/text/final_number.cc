@@ -1,4 +1,4 @@
-#include "table/output/final_number.h"
+#include "table/output/text/final_number.h"
 
 #include <algorithm>
 #include <optional>

@@ -1,4 +1,4 @@
-#include "table/input/table_parser.h"
+#include "table/input/parser/table_parser.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "table/input/summary_rows.h"
+#include "table/input/parser/summary_rows.h"
 
 #include <algorithm>
 #include <array>

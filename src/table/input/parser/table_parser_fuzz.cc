@@ -1,7 +1,7 @@
 // Parses arbitrary text as a table. It must be refused, or give rows with one cell for each column.
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "table/input/table_parser.h"
+#include "table/input/parser/table_parser.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace metacomm;

@@ -2,7 +2,7 @@
 // unchanged in meaning (docs/table-inputs.md).
 #pragma once
 
-#include "table/input/table_parser.h"
+#include "table/input/parser/table_parser.h"
 
 namespace metacomm {
 

@@ -1,4 +1,4 @@
-#include "table/input/parameter_table.h"
+#include "table/input/parser/parameter_table.h"
 
 #include <fmt/format.h>
 

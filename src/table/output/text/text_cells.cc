@@ -1,4 +1,4 @@
-#include "table/output/text_cells.h"
+#include "table/output/text/text_cells.h"
 
 #include <fmt/format.h>
 

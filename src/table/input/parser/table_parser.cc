@@ -1,4 +1,4 @@
-#include "table/input/table_parser.h"
+#include "table/input/parser/table_parser.h"
 
 #include <fmt/format.h>
 
@@ -6,8 +6,8 @@
 #include <map>
 
 #include "table/input/number_text.h"
+#include "table/input/parser/summary_rows.h"
 #include "table/input/record_reader.h"
-#include "table/input/summary_rows.h"
 #include "table/input/text.h"
 
 namespace metacomm {
