@@ -46,6 +46,9 @@ self-describing ones after 1,000 changes of one to three bytes.
 | A Fortran file ends within a record | Saved as raw numbers, with its markers, at every aligned size | Fails if the markers match up to the end, or if the floats are plausible only without the first word. |
 | A grid ends within its last number | Saved with `12.3` for `12.345` | Fails if the lines above prove a fixed format. Requiring a final line end was rejected: many writers omit it. |
 
+With the child process, a member that only copies a small file takes 9 ms of CPU for classic NetCDF, 13 ms for NetCDF-4 and
+7 ms for TIFF, against 4 ms for `.npy`, which has none (300 members, once, on a loaded machine).
+
 A file that ends within its first record and has the other byte order than its executable still passes for raw numbers
 unless `format=fortran` or a whole `shape` is declared. The same test in both orders would refuse raw files with tiny values.
 

@@ -69,7 +69,7 @@ bool ConvertElement(ScalarFormat format, const uint8_t* source, ScalarFormat sto
 template <typename Number>
 void ConvertNumbers(ScalarFormat format, ByteView part, ScalarFormat stored_format, uint8_t* output) {
   if (format == stored_format) {
-    std::ranges::copy(part, output);
+    std::copy_n(part.data(), part.size(), output);
   } else if (format.size == sizeof(Number) && format.encoding == stored_format.encoding) {
     for (size_t offset = 0; offset < part.size(); offset += sizeof(Number)) {
       std::reverse_copy(&part[offset], &part[offset] + sizeof(Number), output + offset);
