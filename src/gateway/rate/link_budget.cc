@@ -6,7 +6,12 @@ namespace metacomm {
 namespace {
 
 constexpr double kPacketSeconds = 0.006;
-constexpr size_t kMinPacketSize = 2700;  // Two TCP segments.
+constexpr size_t kMinPacketSize = 2700;  // Nearly two TCP segments.
+// With an MTU of 1500. A packet that ends just past a segment would need another TCP/IP header.
+constexpr size_t kSegmentSize = 1448;
+constexpr size_t kTlsRecordSize = 16 << 10, kTlsRecordOverhead = 22;
+constexpr size_t kPacketOverhead =
+    4 + sizeof(PacketHeader) + 1;  // The frame's header and the channel's class.
 constexpr Duration kBacklogExpiry = 30ms;
 constexpr Duration kSaturationDelay = 300ms;
 constexpr Duration kMinReportInterval = 2ms;
@@ -38,8 +43,10 @@ void LinkBudget::Refill(TimePoint now) {
 }
 
 size_t LinkBudget::GetPacketSize() const {
-  return static_cast<size_t>(
-      std::clamp<double>(controller_.capacity() * kPacketSeconds, kMinPacketSize, kMaxPacketSize));
+  const auto target_size = static_cast<size_t>(
+      std::clamp<double>(controller_.capacity() * kPacketSeconds, 2 * kSegmentSize, kMaxPacketSize));
+  const size_t size = target_size / kSegmentSize * kSegmentSize;
+  return size - kPacketOverhead - (size / kTlsRecordSize + 1) * kTlsRecordOverhead;
 }
 
 double LinkBudget::GetAllowedDebt(TrafficClass traffic_class) const {

@@ -287,7 +287,9 @@ void RateController::DetectForeignDelay(TimePoint now) {
 // Empties the queue from time to time, to measure the base delay again. If that lowered the base delay, more
 // of the queue may be hidden in it, and a longer drain follows.
 void RateController::ScheduleDrain(double queue_delay, TimePoint now) {
-  if (now < phase_end_ + round_trip_time_ + 100ms || queue_delay < ToSeconds(kBusyDelay)) return;
+  if (!is_capacity_measured_ || now < phase_end_ + round_trip_time_ + 100ms ||
+      queue_delay < ToSeconds(kBusyDelay))
+    return;
   if (phase_mode_ != RateMode::kTracking && base_delay_ < base_before_phase_ - 4ms) {
     StartPhase(RateMode::kDraining, std::clamp(2 * phase_duration_, kMinDrainDuration, kMaxDrainDuration),
                now);

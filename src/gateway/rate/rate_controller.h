@@ -101,7 +101,7 @@ class RateController {
   bool is_capacity_measured_ = false;
   double peak_capacity_ = 0;
   TimePoint peak_time_;
-  double growth_gain_ = 0.5;
+  double growth_gain_ = 1;  // As in TCP's slow start.
   TimePoint growth_round_start_;
 
   double predicted_delay_ = 0;  // Seconds, at predicted_at_.
