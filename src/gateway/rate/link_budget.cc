@@ -7,8 +7,6 @@ namespace {
 
 constexpr double kPacketSeconds = 0.006;
 constexpr size_t kMinPacketSize = 2700;  // Nearly two TCP segments.
-// With an MTU of 1500. A packet that ends just past a segment would need another TCP/IP header.
-constexpr size_t kSegmentSize = 1448;
 constexpr size_t kTlsRecordSize = 16 << 10, kTlsRecordOverhead = 22;
 constexpr size_t kPacketOverhead =
     4 + sizeof(PacketHeader) + 1;  // The frame's header and the channel's class.
@@ -43,9 +41,10 @@ void LinkBudget::Refill(TimePoint now) {
 }
 
 size_t LinkBudget::GetPacketSize() const {
-  const auto target_size = static_cast<size_t>(
-      std::clamp<double>(controller_.capacity() * kPacketSeconds, 2 * kSegmentSize, kMaxPacketSize));
-  const size_t size = target_size / kSegmentSize * kSegmentSize;
+  const auto target_size = static_cast<size_t>(std::clamp<double>(
+      controller_.capacity() * kPacketSeconds, RateController::kMinFullPacketSize, kMaxPacketSize));
+  // A packet that ends just past a segment would need another TCP/IP header.
+  const size_t size = target_size - target_size % RateController::kSegmentSize;
   return size - kPacketOverhead - (size / kTlsRecordSize + 1) * kTlsRecordOverhead;
 }
 

@@ -86,6 +86,11 @@ Duration RateController::GetTargetDelay(TimePoint now) const {
                                        std::exp(-ToSeconds(now - target_raised_at_) / kTargetDecaySeconds));
 }
 
+// A queue of less than one packet would run empty between packets, which lowers the estimate.
+double RateController::GetTargetSeconds(TimePoint now) const {
+  return std::max(ToSeconds(GetTargetDelay(now)), kMinFullPacketSize / capacity_);
+}
+
 void RateController::RaiseTargetDelay(Duration target_delay, TimePoint now) {
   if (target_delay <= GetTargetDelay(now)) return;
   target_increase_ = std::min(target_delay, kMaxTargetDelay) - kMinTargetDelay;
@@ -183,7 +188,7 @@ double RateController::FilterQueueDelay() const {
 // While the bottleneck is busy, the bytes between two probes divided by the time between their arrivals are
 // its capacity. TCP retransmissions on the data streams do not disturb this.
 void RateController::UpdateCapacity(double queue_delay, TimePoint now) {
-  if (queue_delay > ToSeconds(GetTargetDelay(now))) growth_gain_ = 0;
+  if (queue_delay > GetTargetSeconds(now)) growth_gain_ = 0;
   const Probe& end = samples_.back();
   // Little was sent around such a probe, so it shows nothing about the capacity.
   if (end.is_window_closed) return;
@@ -207,11 +212,11 @@ void RateController::UpdateCapacity(double queue_delay, TimePoint now) {
   const double rate = static_cast<double>(end.sent_size - begin->sent_size) / ToSeconds(span);
   // Too high an estimate holds the queue above the target while the site has a backlog. Otherwise, a low rate
   // may come from noise or from an idle moment between two probes.
-  const bool is_overestimated = minimum_delay - base_delay_ > GetTargetDelay(now) / 2 &&
-                                queue_delay > ToSeconds(GetTargetDelay(now)) && begin->is_backlogged;
+  const bool is_overestimated = ToSeconds(minimum_delay - base_delay_) > GetTargetSeconds(now) / 2 &&
+                                queue_delay > GetTargetSeconds(now) && begin->is_backlogged;
   if (rate < capacity_ && !is_overestimated) return;
   // Small differences are mostly noise, which a long round trip would amplify.
-  const double weight = queue_delay > 4 * ToSeconds(GetTargetDelay(now)) ? 1 : 0.25;
+  const double weight = queue_delay > 4 * GetTargetSeconds(now) ? 1 : 0.25;
   // A probe that TCP has sent again gives one far too low rate.
   capacity_ =
       std::clamp(capacity_ + weight * (rate - capacity_), std::max(capacity_ / 2, kMinCapacity), kMaxRate);
@@ -234,7 +239,7 @@ void RateController::GrowCapacity(double queue_delay, TimePoint now) {
   const double rate = static_cast<double>(end.sent_size - begin->sent_size) / ToSeconds(span);
   // A drain empties the queue on purpose.
   const bool is_drained = phase_mode_ == RateMode::kDraining && end.send_time < phase_end_ + minimum_span;
-  if (rate < 0.5 * capacity_ || queue_delay > ToSeconds(GetTargetDelay(now)) || is_drained) {
+  if (rate < 0.5 * capacity_ || queue_delay > GetTargetSeconds(now) || is_drained) {
     growth_round_start_ = now;
   } else if (now - growth_round_start_ > round_trip_time_ + 2 * minimum_span &&
              rate > 0.8 * capacity_ / (1 + growth_gain_)) {
@@ -293,7 +298,7 @@ void RateController::ScheduleDrain(double queue_delay, TimePoint now) {
   if (phase_mode_ != RateMode::kTracking && base_delay_ < base_before_phase_ - 4ms) {
     StartPhase(RateMode::kDraining, std::clamp(2 * phase_duration_, kMinDrainDuration, kMaxDrainDuration),
                now);
-  } else if (now > drain_time_ && queue_delay < 2 * ToSeconds(GetTargetDelay(now))) {
+  } else if (now > drain_time_ && queue_delay < 2 * GetTargetSeconds(now)) {
     // A longer queue is being drained already, and would outlast this phase.
     StartPhase(RateMode::kDraining, kMinDrainDuration + 4 * (GetTargetDelay(now) - kMinTargetDelay), now);
   }
@@ -331,8 +336,8 @@ RatePhase RateController::GetPhase(TimePoint now) const {
 double RateController::GetRate(TimePoint now) const {
   const RateMode mode = GetMode(now);
   if (mode == RateMode::kCompeting) return std::min(kCompetitionRateFactor * capacity_, kMaxRate);
-  const double factor = std::max(
-      1 + (ToSeconds(GetTargetDelay(now)) - PredictQueueDelay(now)) / kResponseSeconds, kMinRateFactor);
+  const double factor =
+      std::max(1 + (GetTargetSeconds(now) - PredictQueueDelay(now)) / kResponseSeconds, kMinRateFactor);
   return capacity_ * (mode == RateMode::kDraining ? std::min(factor, kDrainRateFactor) : factor);
 }
 

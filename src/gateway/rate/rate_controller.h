@@ -15,6 +15,8 @@ namespace metacomm {
 class RateController {
  public:
   static constexpr double kMaxRate = 2e10;
+  // With an MTU of 1500. A full packet has at least two segments.
+  static constexpr size_t kSegmentSize = 1448, kMinFullPacketSize = 2 * kSegmentSize;
 
   // Counts the bytes of any gateway of the site.
   void RecordSent(size_t size, TimePoint now);
@@ -72,6 +74,7 @@ class RateController {
     Duration delay;
   };
 
+  double GetTargetSeconds(TimePoint now) const;
   double PredictQueueDelay(TimePoint now) const;
   double AdvanceQueueDelay(double queue_delay, const Probe& from, const Probe& to) const;
   double FilterQueueDelay() const;
