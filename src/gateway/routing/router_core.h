@@ -153,6 +153,7 @@ class RouterCore {
   }
   void SendPacketFrame(Gateway& neighbor, Lane lane, LinkFrameType type, ByteView header, ByteView payload,
                        size_t level, TimePoint now);
+  void SendDuplicates(Gateway& neighbor, ByteView header, ByteView payload, TimePoint now);
   void SendProbes(Gateway& neighbor, bool carries_packet, TimePoint now);
   void AnnounceRoutes(TimePoint now);
   void SendAcknowledgements(Gateway& peer, TimePoint now);

@@ -152,7 +152,7 @@ TEST(RouterCoreTest, FullReverseDirectionDoesNotLowerTheRate) {
 
 TEST(RouterCoreTest, SmallMessagesDoNotWaitForTheRepairOfALoss) {
   Workload workload(2);
-  workload.links.GetPath(1, 0).loss_period = 200;
+  workload.links.GetPath(1, 0).loss_period = 70;
   workload.links.RunFor(1s);
   EXPECT_LT(workload.Measure(60s).delay_percentile_99, 90ms);
 }

@@ -142,16 +142,25 @@ void RouterCore::SendPacketFrame(Gateway& neighbor, Lane lane, LinkFrameType typ
   if (now >= neighbor.monitor->probed_at() + neighbor.monitor->GetHeartbeatInterval())
     SendProbes(neighbor, true, now);
   SendFrame(neighbor, lane, type, header, payload, level == kSpareLevel, now);
-  if (lane != Lane::kPriority || GetTrafficClass(level) != TrafficClass::kMessage ||
-      !links_.HasRoom(neighbor.id, Lane::kDuplicate)) {
-    return;
+  if (lane == Lane::kPriority && GetTrafficClass(level) == TrafficClass::kMessage &&
+      links_.HasRoom(neighbor.id, Lane::kDuplicate)) {
+    SendDuplicates(neighbor, header, payload, now);
   }
-  // The channel at the destination takes whichever copy arrives first.
+}
+
+// The channel at the destination takes whichever copy arrives first. With only one copy, both streams wait
+// for a retransmission about 1% of the time at 1% loss, so another gateway of the site relays a second.
+void RouterCore::SendDuplicates(Gateway& neighbor, ByteView header, ByteView payload, TimePoint now) {
   Site& site = sites_[neighbor.id.site];
   site.duplicate_bucket.Refill(kMaxDuplicateShare * site.budget.controller().capacity(), 200ms, now);
-  if (!site.duplicate_bucket.CanSend()) return;
-  site.duplicate_bucket.Consume(header.size() + payload.size() + kFrameOverhead);
-  SendFrame(neighbor, Lane::kDuplicate, type, header, payload, false, now);
+  const auto send_copy = [&](Gateway& gateway, Lane lane) {
+    if (!site.duplicate_bucket.CanSend() || !gateway.is_up || !links_.HasRoom(gateway.id, lane)) return;
+    site.duplicate_bucket.Consume(static_cast<double>(header.size() + payload.size() + kFrameOverhead));
+    SendFrame(gateway, lane, LinkFrameType::kPacket, header, payload, false, now);
+  };
+  send_copy(neighbor, Lane::kDuplicate);
+  Gateway& relay = site.gateways[(neighbor.id.index + 1) % site.gateways.size()];
+  if (&relay != &neighbor) send_copy(relay, Lane::kPriority);
 }
 
 void RouterCore::AnnounceRoutes(TimePoint now) {
