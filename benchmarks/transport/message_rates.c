@@ -102,6 +102,27 @@ static void RunAllreduce(size_t size) {
   CheckMessage(size);
 }
 
+static void RunReduce(size_t size) {
+  const int root = (int)(++sequence % rank_count);
+  StampMessage(size);
+  MPI_Reduce(send_buffer, receive_buffer, (int)size / 8, MPI_UINT64_T, MPI_MAX, root, MPI_COMM_WORLD);
+  if (rank == root) CheckMessage(size);
+}
+
+static void RunGather(size_t size) {
+  const int root = (int)(++sequence % rank_count), count = (int)size / 8;
+  StampMessage(size);
+  MPI_Gather(send_buffer, count, MPI_UINT64_T, receive_buffer, count, MPI_UINT64_T, root, MPI_COMM_WORLD);
+  if (rank == root) CheckMessage(size * rank_count);
+}
+
+static void RunScatter(size_t size) {
+  const int root = (int)(++sequence % rank_count), count = (int)size / 8;
+  for (int peer = 1; peer <= rank_count; ++peer) StampMessage(size * peer);
+  MPI_Scatter(send_buffer, count, MPI_UINT64_T, receive_buffer, count, MPI_UINT64_T, root, MPI_COMM_WORLD);
+  CheckMessage(size);
+}
+
 static void RunAllgather(size_t size) {
   ++sequence;
   StampMessage(size);
@@ -147,11 +168,19 @@ static void MeasureHost(void) {
     void (*function)(size_t);
     size_t size;
     int needs_pair;
-  } cases[] = {{"barrier", RunBarrier, 0, 0},           {"ibarrier", RunNonblockingBarrier, 0, 0},
-               {"bcast_8", RunBroadcast, 8, 0},         {"bcast_1m", RunBroadcast, kLargeSize, 0},
-               {"allreduce_8", RunAllreduce, 8, 0},     {"allreduce_1m", RunAllreduce, kLargeSize, 0},
-               {"allgather_8", RunAllgather, 8, 0},     {"alltoall_8", RunAlltoall, 8, 0},
-               {"stream_16x4k", StreamWindow, 4096, 1}, {"waitall_100000", WaitForManySends, 8, 1}};
+  } cases[] = {{"barrier", RunBarrier, 0, 0},
+               {"ibarrier", RunNonblockingBarrier, 0, 0},
+               {"bcast_8", RunBroadcast, 8, 0},
+               {"bcast_1m", RunBroadcast, kLargeSize, 0},
+               {"allreduce_8", RunAllreduce, 8, 0},
+               {"allreduce_1m", RunAllreduce, kLargeSize, 0},
+               {"reduce_8", RunReduce, 8, 0},
+               {"gather_8", RunGather, 8, 0},
+               {"scatter_8", RunScatter, 8, 0},
+               {"allgather_8", RunAllgather, 8, 0},
+               {"alltoall_8", RunAlltoall, 8, 0},
+               {"stream_16x4k", StreamWindow, 4096, 1},
+               {"waitall_100000", WaitForManySends, 8, 1}};
   for (size_t index = 0; index < sizeof cases / sizeof cases[0]; ++index) {
     if (cases[index].needs_pair && rank_count != 2) continue;
     const double seconds = MeasureCall(cases[index].function, cases[index].size);

@@ -38,12 +38,19 @@ void RingWriter::PrefetchRecord() {
 
 size_t RingWriter::WriteRecord(std::span<const ByteView> pieces, size_t skipped_size, size_t size) {
   if (!HasSpace()) return 0;
-  size = std::min<size_t>(size, std::min(kMaxRecordSize, kCapacity - position_ % kCapacity) - kPrefixSize);
+  const size_t max_size = std::min(kMaxRecordSize, kCapacity - position_ % kCapacity) - kPrefixSize;
+  const bool is_whole = skipped_size == 0 && size <= max_size;
+  size = std::min(size, max_size);
   const uint32_t next_position = position_ + GetPaddedSize(size);
   // The bytes of an earlier, long record may look like the next prefix.
   if (memory_.HasRecord(next_position)) memory_.GetPrefix(next_position).store(0, std::memory_order_relaxed);
 
-  GatherPieces(pieces, skipped_size, {memory_.GetRecordData(position_), size});
+  uint8_t* data = memory_.GetRecordData(position_);
+  if (is_whole) {
+    for (const ByteView piece : pieces) data = std::ranges::copy(piece, data).out;
+  } else {
+    GatherPieces(pieces, skipped_size, {data, size});
+  }
   memory_.GetPrefix(position_).store(RingMemory::GetEmptyPrefix(position_) + size, std::memory_order_release);
   position_ = next_position;
   return size;

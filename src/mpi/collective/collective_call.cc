@@ -44,12 +44,6 @@ void CollectiveCall::Send(Engine::Lock& lock, int destination, const Block& bloc
   if (engine_.IsComplete(lock, request) && request.status.MPI_ERROR == MPI_SUCCESS) requests_.pop_back();
 }
 
-void CollectiveCall::SendToOthers(const Block& block) {
-  Engine::Lock lock = engine_.AcquireLock();
-  const Messenger::Batch batch = engine_.StartBatch(lock);
-  VisitOthers([&](int other) { Send(lock, other, block); });
-}
-
 void CollectiveCall::SendToAll(const std::vector<int>& destinations, const Block& block) {
   Engine::Lock lock = engine_.AcquireLock();
   engine_.SendToAll(lock, communicator_.context(), destinations, tag_, block);

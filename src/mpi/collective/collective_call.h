@@ -25,6 +25,13 @@ class CollectiveCall {
   bool is_flat() const { return engine_.is_reissuing(); }
 
   void Send(int destination, const Block& block);
+  // Sends get_block(rank) to every other rank.
+  template <typename BlockGetter>
+  void SendToOthers(const BlockGetter& get_block) {
+    Engine::Lock lock = engine_.AcquireLock();
+    const Messenger::Batch batch = engine_.StartBatch(lock);
+    VisitOthers([&](int other) { Send(lock, other, get_block(other)); });
+  }
   // Only if is_flat.
   void SendToAll(const std::vector<int>& destinations, const Block& block);
   // Finish reports a conversion error.
@@ -36,7 +43,7 @@ class CollectiveCall {
   // Waits for every request, and throws the first error.
   void Finish();
 
-  // These two end with Finish, and return the portable size of all that they have received.
+  // These three end with Finish, and return the portable size of all that they have received.
   uint64_t ReceiveAndFinish(int source, const Buffer& buffer);
   // Sends get_block(rank) to every other rank, and receives from it into get_buffer(rank).
   template <typename BlockGetter, typename BufferGetter>
@@ -49,7 +56,12 @@ class CollectiveCall {
     }
     return Finish(lock);
   }
-  void SendToOthers(const Block& block);
+  template <typename BufferGetter>
+  uint64_t ReceiveFromOthers(const BufferGetter& get_buffer) {
+    Engine::Lock lock = engine_.AcquireLock();
+    VisitOthers([&](int other) { ReceiveInto(lock, other, get_buffer(other)); });
+    return Finish(lock);
+  }
 
  private:
   // Each rank starts with its successor, so that no rank is the first destination of all.

@@ -47,11 +47,12 @@ void RunBroadcast(Communicator& communicator, int root, const Buffer& buffer) {
   // The root decides, because a receiver's count may be larger than its own.
   if (HasSingleRound(call) && call.rank() == root) {
     needs_tree = block.type && (block.bytes.empty() || block.bytes.size() > kMaxSingleRoundSize);
-    call.SendToOthers(needs_tree ? GetDirectPartMarker() : block);
+    const Block marker = needs_tree ? GetDirectPartMarker() : Block();
+    call.SendToOthers([&](int) -> auto& { return needs_tree ? marker : block; });
   } else if (HasSingleRound(call)) {
     if (call.ReceiveAndFinish(root, buffer) != 0) return;
   }
-  if (needs_tree) block = BroadcastBlock(call, root, std::move(block));
+  if (needs_tree) block = BroadcastBlock(call, root, std::move(block), &buffer);
   call.Finish();
   if (call.rank() == root) return ThrowIfRefused(block);
   buffer.Unpack(block);
@@ -62,6 +63,11 @@ void RunGather(Communicator& communicator, int root, const std::optional<Buffer>
   CollectiveCall call(communicator);
   const SiteLayout& layout = communicator.GetLayout(Order::kBySite);
   const Team& root_team = layout.GetTeam(root);
+  if (call.rank() == root && layout.teams().size() == 1) {
+    call.ReceiveFromOthers([&](int rank) -> auto& { return outputs[rank]; });
+    if (input) outputs[root].Unpack(PackContribution(*input));
+    return;
+  }
   if (call.rank() != root) {
     const Team& team = layout.GetTeam(call.rank());
     const Block block = PackContribution(*input);
@@ -103,6 +109,15 @@ void RunScatter(Communicator& communicator, int root, bool is_uniform, const Buf
                 const std::optional<Buffer>& output) {
   CollectiveCall call(communicator);
   const SiteLayout& layout = communicator.GetLayout(Order::kBySite);
+  if (call.rank() == root && IsCompact(call)) {
+    std::vector<Block> blocks(inputs.size());
+    std::ranges::transform(inputs, blocks.begin(),
+                           [](const Buffer& input) { return PackContribution(input); });
+    call.SendToOthers([&](int rank) -> auto& { return blocks[rank]; });
+    call.Finish();
+    if (output) output->Unpack(blocks[root]);
+    return;
+  }
   // The root decides, because a receiver's count or type may be larger than its own.
   const auto may_be_bundled = [&](const Team& team) { return is_uniform && &team != &layout.GetTeam(root); };
   Block own_block;
@@ -138,8 +153,8 @@ void RunScatter(Communicator& communicator, int root, bool is_uniform, const Buf
       own_block = call.Receive(own_team.front());
     }
     if (IsDirectPartMarker(own_block)) {
-      call.ReceiveInto(root, *output);
-      return call.Finish();
+      call.ReceiveAndFinish(root, *output);
+      return;
     }
   }
   call.Finish();

@@ -39,7 +39,9 @@ void RunAlltoall(Communicator& communicator, const BufferParts& inputs, const Bu
 // RunReduce returns the result on `root`.
 std::optional<Block> RunReduce(Communicator& communicator, int root, const Reducer& reducer,
                                const Block& input);
-// `input` may borrow `output`.
+// In these two, `input` may borrow `output`.
+void RunReduceInto(Communicator& communicator, int root, const Reducer& reducer, const Block& input,
+                   const Buffer& output);
 void RunAllreduce(Communicator& communicator, const Reducer& reducer, const Block& input,
                   const Buffer& output);
 // Returns the reduction over all lower ranks, or nothing on rank 0.

@@ -93,14 +93,24 @@ Block ReduceSlices(CollectiveCall& call, const Reducer& reducer, const Block& in
   return CombineInTreeOrder(MakeCombiner(slice_reducer), CollectBlocks(call, team, get_input(call.rank())));
 }
 
-// Every rank combines all the operands in the order of CombineInTreeOrder, without allocating.
+bool FitsSingleRound(const CollectiveCall& call, const Reducer& reducer) {
+  return reducer.is_portable() && reducer.GetOperandSize() <= kMaxSingleRoundOperandSize &&
+         HasSingleRound(call);
+}
+
+// Combines all the operands in the order of CombineInTreeOrder, without allocating. With `must_send`, every
+// rank does so.
 void ReduceInSingleRound(CollectiveCall& call, const Reducer& reducer, const Block& input,
-                         const Buffer& output) {
+                         const Buffer& output, bool must_send) {
   const int size = call.communicator().size();
   alignas(std::max_align_t) uint8_t operands[kMaxSingleRoundRankCount][kMaxSingleRoundOperandSize];
   const Buffer first(operands[0], static_cast<int64_t>(output.count()), reducer.datatype());
-  const auto get_operand = [&](int rank) { return first.Displace(operands[rank] - operands[0]); };
-  const uint64_t received_size = call.ExchangeWithOthers([&](int) -> auto& { return input; }, get_operand);
+  const auto get_operand = [&](int rank) {
+    return first.Displace(rank * int64_t{kMaxSingleRoundOperandSize});
+  };
+  const uint64_t received_size =
+      must_send ? call.ExchangeWithOthers([&](int) -> auto& { return input; }, get_operand)
+                : call.ReceiveFromOthers(get_operand);
   if (received_size != (size - 1) * first.count() * first.datatype().portable_size())
     throw MpiError(MPI_ERR_COUNT, "another rank has a count below " + std::to_string(first.count()));
   get_operand(call.rank()).Unpack(input);
@@ -132,6 +142,20 @@ std::optional<Block> RunReduce(Communicator& communicator, int root, const Reduc
   return result;
 }
 
+void RunReduceInto(Communicator& communicator, int root, const Reducer& reducer, const Block& input,
+                   const Buffer& output) {
+  CollectiveCall call(communicator);
+  if (!FitsSingleRound(call, reducer)) {
+    if (const auto result = RunReduce(communicator, root, reducer, input)) output.Unpack(*result);
+  } else if (call.rank() == root) {
+    ReduceInSingleRound(call, reducer, input, output, false);
+  } else {
+    call.Send(root, input);
+    call.Finish();
+    ThrowIfRefused(input);
+  }
+}
+
 void RunAllreduce(Communicator& communicator, const Reducer& reducer, const Block& input,
                   const Buffer& output) {
   CollectiveCall call(communicator);
@@ -142,8 +166,7 @@ void RunAllreduce(Communicator& communicator, const Reducer& reducer, const Bloc
                             [&](int rank) { return GetSlice(call, output, rank); });
     return GetSlice(call, output, call.rank()).Unpack(result);
   }
-  if (reducer.is_portable() && reducer.GetOperandSize() <= kMaxSingleRoundOperandSize && HasSingleRound(call))
-    return ReduceInSingleRound(call, reducer, input, output);
+  if (FitsSingleRound(call, reducer)) return ReduceInSingleRound(call, reducer, input, output, true);
   // All ranks must get the same bits, so one rank computes a result that depends on the architecture.
   const Block result = reducer.is_portable()
                            ? ReduceAtEverySite(call, MakeCombiner(reducer), input)

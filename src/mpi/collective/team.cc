@@ -27,7 +27,8 @@ bool HasSingleRound(const CollectiveCall& call) {
          call.communicator().engine().has_shared_memory() && IsCompact(call);
 }
 
-Block BroadcastInTeam(CollectiveCall& call, const Team& team, int source, Block block) {
+Block BroadcastInTeam(CollectiveCall& call, const Team& team, int source, Block block,
+                      const Buffer* leaf_buffer) {
   if (call.is_flat()) {
     if (call.rank() != source) return call.Receive(source);
     Team others = team;
@@ -39,6 +40,10 @@ Block BroadcastInTeam(CollectiveCall& call, const Team& team, int source, Block 
   const size_t position = (FindIndex(team, call.rank()) + team.size() - first) % team.size();
   const auto get_member = [&](size_t other_position) { return team[(first + other_position) % team.size()]; };
   size_t distance = position == 0 ? std::bit_ceil(team.size()) : size_t{1} << std::countr_zero(position);
+  if (leaf_buffer != nullptr && position != 0 && (distance == 1 || position + 1 == team.size())) {
+    call.ReceiveInto(get_member(position - distance), *leaf_buffer);
+    return GetDirectPartMarker();
+  }
   if (position != 0) block = call.Receive(get_member(position - distance));
   while ((distance /= 2) > 0) {
     if (position + distance < team.size()) call.Send(get_member(position + distance), block);
@@ -46,7 +51,7 @@ Block BroadcastInTeam(CollectiveCall& call, const Team& team, int source, Block 
   return block;
 }
 
-Block BroadcastBlock(CollectiveCall& call, int root, Block block) {
+Block BroadcastBlock(CollectiveCall& call, int root, Block block, const Buffer* leaf_buffer) {
   const SiteLayout& layout = call.communicator().GetLayout(Order::kBySite);
   const Team& team = layout.GetTeam(call.rank());
   const Team& root_team = layout.GetTeam(root);
@@ -58,7 +63,7 @@ Block BroadcastBlock(CollectiveCall& call, int root, Block block) {
   } else if (call.rank() == source) {
     block = call.Receive(root);
   }
-  return BroadcastInTeam(call, team, source, std::move(block));
+  return BroadcastInTeam(call, team, source, std::move(block), leaf_buffer);
 }
 
 std::vector<Block> CollectBlocks(CollectiveCall& call, Team ranks, const Block& own_block) {

@@ -17,10 +17,12 @@ constexpr int kMaxSingleRoundRankCount = 8;
 // Whether they also share memory, and are so few that one round of small messages is faster than a tree.
 bool HasSingleRound(const CollectiveCall& call);
 
-// A binomial tree from `source`, which alone passes a block. Returns it on every member.
-Block BroadcastInTeam(CollectiveCall& call, const Team& team, int source, Block block);
+// A binomial tree from `source`, which alone passes a block. Returns it on every member. A member that
+// forwards nothing may instead receive it into `leaf_buffer`, and return an empty block.
+Block BroadcastInTeam(CollectiveCall& call, const Team& team, int source, Block block,
+                      const Buffer* leaf_buffer = nullptr);
 // The same for all teams.
-Block BroadcastBlock(CollectiveCall& call, int root, Block block);
+Block BroadcastBlock(CollectiveCall& call, int root, Block block, const Buffer* leaf_buffer = nullptr);
 
 // Returns the blocks of `ranks` in order, with `own_block` for this rank if it is among them.
 std::vector<Block> CollectBlocks(CollectiveCall& call, Team ranks, const Block& own_block);

@@ -16,6 +16,14 @@ constexpr uint64_t kMessageOverhead = 128;
 // still awaits its match, but the receive needs no round trip.
 constexpr uint64_t kMaxUnofferedSize = 512;
 
+// ByteReader::ReadVarint, whose common case the compiler does not inline by itself.
+[[gnu::always_inline]] inline uint64_t ReadField(ByteReader& reader, uint64_t maximum = UINT64_MAX) {
+  const ByteView bytes = reader.remaining();
+  if (bytes.empty() || bytes[0] >= 0x80 || bytes[0] > maximum) return reader.ReadVarint(maximum);
+  reader = ByteReader(bytes.subspan(1));
+  return bytes[0];
+}
+
 // Whether the payload is the same bytes as the values in the buffer. If so, it sets the size in the status.
 bool PrepareDirectReceive(Request& request, const TypePtr& type, size_t payload_size) {
   const Datatype* datatype = request.datatype;
@@ -240,14 +248,14 @@ uint8_t* Engine::BeginMessage(Rank sender, ByteView header, size_t payload_size)
 
 uint8_t* Engine::BeginEnvelope(Rank sender, MessageKind kind, ByteReader& reader, size_t payload_size) {
   Peer& peer = GetPeer(sender);
-  const uint64_t address = reader.ReadVarint();
+  const uint64_t address = ReadField(reader);
   MessageEnvelope envelope{.sender = sender};
-  envelope.source = static_cast<int>(reader.ReadVarint(world_size_ - 1));
-  envelope.tag = static_cast<int>(reader.ReadVarint(INT_MAX));
-  const TypePtr& type = peer.received_types.GetType(reader.ReadVarint());
-  envelope.transfer_id = reader.ReadVarint();
+  envelope.source = static_cast<int>(ReadField(reader, world_size_ - 1));
+  envelope.tag = static_cast<int>(ReadField(reader, INT_MAX));
+  const TypePtr& type = peer.received_types.GetType(ReadField(reader));
+  envelope.transfer_id = ReadField(reader);
   envelope.is_offered = kind == MessageKind::kOffer;
-  envelope.size = envelope.is_offered ? reader.ReadVarint() : payload_size;
+  envelope.size = envelope.is_offered ? ReadField(reader) : payload_size;
   if (type && type->size() == 0 && envelope.size != 0) {
     throw Error(ErrorCode::kProtocol, "the message has a payload, but its type is empty");
   }

@@ -31,8 +31,7 @@ int Reduce(const CollectiveInvocation& invocation, const Operands& operands, int
            input = root == MPI_ROOT ? operands.CheckOutput() : operands.CheckInput(),
            output = is_root ? operands.CheckOutput() : operands.CheckInput()] {
       if (communicator.is_inter()) return RunInterReduce(communicator, root, reducer, output);
-      if (const auto result = RunReduce(communicator, root, reducer, PackContribution(input)))
-        output.Unpack(*result);
+      RunReduceInto(communicator, root, reducer, PackContribution(input), output);
     });
   });
 }
