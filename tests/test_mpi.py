@@ -64,6 +64,15 @@ def test_program_passes_through_the_log_of_reissue(workspace, compile_program, s
     assert SUCCESS_LINE in run_on_three_sites(workspace, program, portable_bytes=True, mpi_reissue=table)
 
 
+@pytest.mark.parametrize("worker_count", [3, 6, 8, 11])
+def test_short_paths_of_small_messages(workspace, compile_program, worker_count):
+    site = {"name": "legacy", "abi": "ppc32", "workers": worker_count, "transport": "shm"}
+    configuration = workspace.write_configuration([{"name": "home", "workers": 0}, site])
+    job = workspace.start_job(compile_program("programs/mpi/small_messages.c"), configuration=configuration)
+    job.wait_for_exit(0)
+    assert f"passed with {worker_count + 1} ranks" in job.read_output()
+
+
 @pytest.mark.parametrize("arguments", [[], ["portable"]])
 def test_bytes_cross_abis_only_if_they_are_declared_portable(workspace, compile_program, arguments):
     program = compile_program("programs/mpi/opaque_bytes.c")

@@ -20,7 +20,8 @@ class Messenger {
  public:
   using Lock = std::unique_lock<std::mutex>;
 
-  // The sends during its life are faster, but may arrive only after it. The thread must not wait meanwhile.
+  // Small sends to several ranks are faster during its life, but may arrive only after it. The thread must
+  // not wait meanwhile.
   class Batch {
    public:
     explicit Batch(Messenger& messenger);

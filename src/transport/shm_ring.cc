@@ -1,6 +1,8 @@
 #include "transport/shm_ring.h"
 
 #include <algorithm>
+#include <cstring>
+#include <utility>
 
 #include "base/error.h"
 #include "channel/gather.h"
@@ -32,8 +34,8 @@ bool RingWriter::HasSpace() {
 #if defined(__x86_64__)
 [[gnu::target("prfchw")]]
 #endif
-void RingWriter::PrefetchRecord() {
-  __builtin_prefetch(memory_.GetRecordData(position_), 1);
+void RingWriter::PrefetchLine(uint32_t distance) {
+  __builtin_prefetch(memory_.GetRecordData(position_ + distance * kLineSize), 1);
 }
 
 size_t RingWriter::WriteRecord(std::span<const ByteView> pieces, size_t skipped_size, size_t size) {
@@ -41,19 +43,35 @@ size_t RingWriter::WriteRecord(std::span<const ByteView> pieces, size_t skipped_
   const size_t max_size = std::min(kMaxRecordSize, kCapacity - position_ % kCapacity) - kPrefixSize;
   const bool is_whole = skipped_size == 0 && size <= max_size;
   size = std::min(size, max_size);
-  const uint32_t next_position = position_ + GetPaddedSize(size);
-  // The bytes of an earlier, long record may look like the next prefix.
-  if (memory_.HasRecord(next_position)) memory_.GetPrefix(next_position).store(0, std::memory_order_relaxed);
-
   uint8_t* data = memory_.GetRecordData(position_);
   if (is_whole) {
-    for (const ByteView piece : pieces) data = std::ranges::copy(piece, data).out;
+    for (const ByteView piece : pieces) data = std::copy_n(piece.data(), piece.size(), data);
   } else {
     GatherPieces(pieces, skipped_size, {data, size});
   }
+  PublishRecord(size);
+  return size;
+}
+
+bool RingWriter::StageRecord(std::span<const ByteView> pieces, size_t size) {
+  if (size > staged_bytes_.size() || !HasSpace()) return false;
+  uint8_t* data = staged_bytes_.data();
+  for (const ByteView piece : pieces) data = std::copy_n(piece.data(), piece.size(), data);
+  staged_size_ = size;
+  return true;
+}
+
+void RingWriter::WriteStagedRecord() {
+  std::memcpy(memory_.GetRecordData(position_), staged_bytes_.data(), staged_bytes_.size());
+  PublishRecord(std::exchange(staged_size_, 0));
+}
+
+void RingWriter::PublishRecord(size_t size) {
+  const uint32_t next_position = position_ + GetPaddedSize(size);
+  // The bytes of an earlier, long record may look like the next prefix.
+  if (memory_.HasRecord(next_position)) memory_.GetPrefix(next_position).store(0, std::memory_order_relaxed);
   memory_.GetPrefix(position_).store(RingMemory::GetEmptyPrefix(position_) + size, std::memory_order_release);
   position_ = next_position;
-  return size;
 }
 
 ByteView RingReader::PeekRecord() const {

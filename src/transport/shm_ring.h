@@ -6,6 +6,7 @@
 // clearing. The reader polls the prefix of the next record, and a short message moves as a single cache line.
 #pragma once
 
+#include <array>
 #include <atomic>
 
 #include "base/bytes.h"
@@ -44,15 +45,23 @@ class RingWriter {
   // Writes one record with a prefix of the concatenated pieces, past their first `skipped_size` bytes.
   // Returns its size, which is 0 if the ring is full. `size` is the number of bytes left, and not 0.
   size_t WriteRecord(std::span<const ByteView> pieces, size_t skipped_size, size_t size);
+  // The same for all of the pieces, if they fit one cache line. The record is written only by
+  // WriteStagedRecord, which must precede any other. Returns false otherwise.
+  bool StageRecord(std::span<const ByteView> pieces, size_t size);
+  bool has_staged_record() const { return staged_size_ != 0; }
+  void WriteStagedRecord();
   bool HasSpace();
-  // Starts to take the next record's cache line from the reader, which polls it.
-  void PrefetchRecord();
+  // Starts to take from the reader the cache line that is `distance` lines past the next record's.
+  void PrefetchLine(uint32_t distance);
 
  private:
   uint32_t GetFreeSize() const;
+  void PublishRecord(size_t size);
 
   RingMemory& memory_;
   uint32_t position_ = 0;
+  uint32_t staged_size_ = 0;
+  std::array<uint8_t, RingMemory::kLineSize - sizeof(uint32_t)> staged_bytes_{};
   uint32_t read_position_ = 0;  // As last seen.
 };
 

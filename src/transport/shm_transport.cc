@@ -40,6 +40,8 @@ using SegmentPointer = std::unique_ptr<Segment, SegmentDeleter>;
 constexpr int kMaxRecordsPerPoll = 64;
 // How long a rank sleeps while a permanent stream has lost its socket.
 constexpr Duration kUnwatchedPollInterval = 2ms;
+// In cache lines, for a one-way flow.
+constexpr uint32_t kPrefetchDistance = 8;
 constexpr bool kIsBigEndian = std::endian::native == std::endian::big;
 
 struct SegmentDescription {
@@ -96,15 +98,29 @@ class ShmStream final : public Stream {
 
   size_t Write(std::span<const ByteView> pieces) override {
     const size_t total_size = GetTotalSize(pieces);
+    WriteStagedRecord();
+    if (streams_.is_in_batch && writer_.StageRecord(pieces, total_size)) {
+      has_written_ = true;
+      return total_size;
+    }
     size_t written_size = 0;
     while (written_size < total_size) {
       const size_t size = writer_.WriteRecord(pieces, written_size, total_size - written_size);
       if (size == 0) break;
       written_size += size;
+      // In a dialog, the reader would have to fetch that line back before it returned each message.
+      if (++unanswered_write_count_ > kPrefetchDistance) writer_.PrefetchLine(kPrefetchDistance);
       WakePeer();
     }
     is_write_blocked_ = written_size < total_size;
     return written_size;
+  }
+
+  void PrefetchOutput() {
+    if (writer_.has_staged_record()) writer_.PrefetchLine(0);
+  }
+  void WriteStagedRecord() {
+    if (writer_.has_staged_record()) writer_.WriteStagedRecord();
   }
 
   bool Poll() { return (reader_.HasRecord() || is_write_blocked_) && TransferRecords(); }
@@ -113,10 +129,8 @@ class ShmStream final : public Stream {
     int count = 0;
     for (; count < kMaxRecordsPerPoll && reader_.HasRecord(); ++count) {
       const ByteView record = reader_.PeekRecord();
+      unanswered_write_count_ = 0;
       handler_->HandleInput(record);
-      // A reply is likely, and its cache miss then overlaps the return to the caller. Any earlier, and the
-      // polling peer takes the line back before the reply is ready.
-      if (count == 0) writer_.PrefetchRecord();
       if (reader_.ReleaseRecord(record.size())) WakePeer();
     }
     if (!is_write_blocked_ || !writer_.HasSpace()) return count > 0;
@@ -141,7 +155,6 @@ class ShmStream final : public Stream {
   bool has_socket() const { return has_socket_; }
 
  private:
-  // A fence waits for the cache misses of the writes, so those of a batch overlap only without it.
   void WakePeer() {
     has_written_ = true;
     if (streams_.is_in_batch) return;
@@ -173,6 +186,7 @@ class ShmStream final : public Stream {
   RingReader reader_{input_};
   StreamHandler* handler_ = nullptr;
   bool is_write_blocked_ = false;
+  uint32_t unanswered_write_count_ = 0;
   bool has_written_ = false;  // Since FinishWrites.
   bool has_socket_ = true;
 };
@@ -242,8 +256,11 @@ class ShmTransport final : public Transport {
 
   void BeginBatch() override { streams_.is_in_batch = true; }
 
+  // Stores and fences wait for each cache miss in turn, so the misses overlap only with the prefetches.
   void EndBatch() override {
     streams_.is_in_batch = false;
+    for (ShmStream* stream : streams_.members) stream->PrefetchOutput();
+    for (ShmStream* stream : streams_.members) stream->WriteStagedRecord();
     std::atomic_thread_fence(std::memory_order_seq_cst);
     for (ShmStream* stream : streams_.members) stream->FinishWrites();
   }

@@ -60,6 +60,15 @@ void CollectiveCall::ReceiveInto(Engine::Lock& lock, int source, const Buffer& b
   engine_.StartReceive(lock, request);
 }
 
+uint64_t CollectiveCall::Exchange(const RankRange& destinations, const Block& block, int source,
+                                  const Buffer& buffer) {
+  Engine::Lock lock = engine_.AcquireLock();
+  for (int rank = destinations.first; rank < destinations.end; rank += destinations.stride)
+    Send(lock, rank, block);
+  ReceiveInto(lock, source, buffer);
+  return Finish(lock);
+}
+
 uint64_t CollectiveCall::ReceiveAndFinish(int source, const Buffer& buffer) {
   Engine::Lock lock = engine_.AcquireLock();
   ReceiveInto(lock, source, buffer);

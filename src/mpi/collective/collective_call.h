@@ -6,6 +6,12 @@
 
 namespace metacomm::mpi {
 
+struct RankRange {
+  int first = 0;
+  int end = 0;  // Exclusive.
+  int stride = 1;
+};
+
 // The messages of one collective operation on one rank. Sends never block, so no order of calls deadlocks.
 // The constructor and the methods that wait throw if a member has died or the communicator is revoked.
 class CollectiveCall {
@@ -29,7 +35,6 @@ class CollectiveCall {
   template <typename BlockGetter>
   void SendToOthers(const BlockGetter& get_block) {
     Engine::Lock lock = engine_.AcquireLock();
-    const Messenger::Batch batch = engine_.StartBatch(lock);
     VisitOthers([&](int other) { Send(lock, other, get_block(other)); });
   }
   // Only if is_flat.
@@ -43,8 +48,9 @@ class CollectiveCall {
   // Waits for every request, and throws the first error.
   void Finish();
 
-  // These three end with Finish, and return the portable size of all that they have received.
+  // These four end with Finish, and return the portable size of all that they have received.
   uint64_t ReceiveAndFinish(int source, const Buffer& buffer);
+  uint64_t Exchange(const RankRange& destinations, const Block& block, int source, const Buffer& buffer);
   // Sends get_block(rank) to every other rank, and receives from it into get_buffer(rank).
   template <typename BlockGetter, typename BufferGetter>
   uint64_t ExchangeWithOthers(const BlockGetter& get_block, const BufferGetter& get_buffer) {
@@ -52,8 +58,8 @@ class CollectiveCall {
     {
       const Messenger::Batch batch = engine_.StartBatch(lock);
       VisitOthers([&](int other) { Send(lock, other, get_block(other)); });
-      VisitOthers([&](int other) { ReceiveInto(lock, other, get_buffer(other)); });
     }
+    VisitOthers([&](int other) { ReceiveInto(lock, other, get_buffer(other)); });
     return Finish(lock);
   }
   template <typename BufferGetter>

@@ -13,6 +13,8 @@ constexpr uint64_t kMaxBundledPartSize = 4096;
 // The largest broadcast that its root sends to each rank of a single round. An empty message announces a
 // tree.
 constexpr uint64_t kMaxSingleRoundSize = 4096;
+// In a binomial tree of so few ranks, only the root sends.
+constexpr int kMaxFlatTreeSize = 3;
 
 // Converts the bundle of `team` into its members' parts, except that of `skipped_rank`.
 void UnpackBundle(const Block& encoded, const Team& team, const BufferParts& outputs, int skipped_rank = -1) {
@@ -46,7 +48,8 @@ void RunBroadcast(Communicator& communicator, int root, const Buffer& buffer) {
   bool needs_tree = true;
   // The root decides, because a receiver's count may be larger than its own.
   if (HasSingleRound(call) && call.rank() == root) {
-    needs_tree = block.type && (block.bytes.empty() || block.bytes.size() > kMaxSingleRoundSize);
+    needs_tree = block.type && (block.bytes.empty() || (block.bytes.size() > kMaxSingleRoundSize &&
+                                                        communicator.size() > kMaxFlatTreeSize));
     const Block marker = needs_tree ? GetDirectPartMarker() : Block();
     call.SendToOthers([&](int) -> auto& { return needs_tree ? marker : block; });
   } else if (HasSingleRound(call)) {

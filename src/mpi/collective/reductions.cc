@@ -8,7 +8,7 @@ namespace {
 // From this portable size per rank, each rank of a compact communicator reduces one slice of the values.
 constexpr uint64_t kMinSliceSize = 4096;
 
-constexpr uint64_t kMaxSingleRoundOperandSize = 256;
+constexpr uint64_t kMaxSmallOperandSize = 256;
 
 Block CombineAll(const Combiner& combine, const std::vector<Block>& blocks) {
   Block result = blocks.front();
@@ -93,41 +93,64 @@ Block ReduceSlices(CollectiveCall& call, const Reducer& reducer, const Block& in
   return CombineInTreeOrder(MakeCombiner(slice_reducer), CollectBlocks(call, team, get_input(call.rank())));
 }
 
-bool FitsSingleRound(const CollectiveCall& call, const Reducer& reducer) {
-  return reducer.is_portable() && reducer.GetOperandSize() <= kMaxSingleRoundOperandSize &&
-         HasSingleRound(call);
+// Whether the operation can combine its operands on the stack.
+bool IsSmall(const Reducer& reducer) {
+  return reducer.is_portable() && reducer.GetOperandSize() <= kMaxSmallOperandSize;
 }
 
-// Combines all the operands in the order of CombineInTreeOrder, without allocating. With `must_send`, every
-// rank does so.
-void ReduceInSingleRound(CollectiveCall& call, const Reducer& reducer, const Block& input,
-                         const Buffer& output, bool must_send) {
+void CheckReceivedSize(uint64_t portable_size, int operand_count, const Buffer& operand) {
+  if (portable_size != operand_count * operand.count() * operand.datatype().portable_size())
+    throw MpiError(MPI_ERR_COUNT, "another rank has a count below " + std::to_string(operand.count()));
+}
+
+// The root's part of a single round.
+void ReduceSmallOperands(CollectiveCall& call, const Reducer& reducer, const Block& input,
+                         const Buffer& output) {
   const int size = call.communicator().size();
-  alignas(std::max_align_t) uint8_t operands[kMaxSingleRoundRankCount][kMaxSingleRoundOperandSize];
+  alignas(std::max_align_t) uint8_t operands[kMaxSingleRoundRankCount][kMaxSmallOperandSize];
   const Buffer first(operands[0], static_cast<int64_t>(output.count()), reducer.datatype());
-  const auto get_operand = [&](int rank) {
-    return first.Displace(rank * int64_t{kMaxSingleRoundOperandSize});
-  };
-  const uint64_t received_size =
-      must_send ? call.ExchangeWithOthers([&](int) -> auto& { return input; }, get_operand)
-                : call.ReceiveFromOthers(get_operand);
-  if (received_size != (size - 1) * first.count() * first.datatype().portable_size())
-    throw MpiError(MPI_ERR_COUNT, "another rank has a count below " + std::to_string(first.count()));
+  const auto get_operand = [&](int rank) { return first.Displace(rank * int64_t{kMaxSmallOperandSize}); };
+  CheckReceivedSize(call.ReceiveFromOthers(get_operand), size - 1, first);
   get_operand(call.rank()).Unpack(input);
-  VisitTreeSteps(
-      size, [&](size_t left, size_t right) { reducer.CombineInMemory(operands[left], operands[right]); });
+  VisitTreeSteps(size, [&](size_t left, size_t right) {
+    reducer.CombineInMemory(operands[left], operands[right], operands[left]);
+  });
   output.Unpack(first.PackOrBorrow());
+}
+
+// As ReduceOnEveryRank, whose messages it has.
+void ReduceSmallOperandsOnEveryRank(CollectiveCall& call, const Reducer& reducer, const Block& input,
+                                    const Buffer& output) {
+  alignas(std::max_align_t) uint8_t own[kMaxSmallOperandSize], other[kMaxSmallOperandSize];
+  const Buffer own_operand(own, static_cast<int64_t>(output.count()), reducer.datatype());
+  const Buffer other_operand(other, static_cast<int64_t>(output.count()), reducer.datatype());
+  if (input.type) own_operand.Unpack(input);
+  Block block = input.type ? own_operand.PackOrBorrow() : input;
+  VisitDoublingSteps(call, [&](const RankRange& destinations, int source) {
+    try {
+      CheckReceivedSize(call.Exchange(destinations, block, source, other_operand), 1, other_operand);
+    } catch (const MpiError& error) {
+      if (error.error_class() == MPIX_ERR_PROC_FAILED || error.error_class() == MPIX_ERR_REVOKED) throw;
+      // The other ranks still wait for this one.
+      if (block.type) block = MakeErrorBlock(error);
+    }
+    if (!block.type) return;
+    reducer.CombineInMemory(source < call.rank() ? other : own, source < call.rank() ? own : other, own);
+    if (!block.is_borrowed) block = own_operand.Pack();
+  });
+  output.Unpack(block);
 }
 
 }  // namespace
 
 void RunBarrier(Communicator& communicator) {
   CollectiveCall call(communicator, CollectiveTag::kBarrier);
-  if (HasSingleRound(call)) {
+  if (IsCompact(call)) {
     static const auto& nothing = *new Buffer(nullptr, 0, MPI_INT);
     static const auto& block = *new Block(nothing.PackOrBorrow());
-    call.ExchangeWithOthers([](int) -> auto& { return block; }, [](int) -> auto& { return nothing; });
-    return;
+    return VisitDoublingSteps(call, [&](const RankRange& destinations, int source) {
+      call.Exchange(destinations, block, source, nothing);
+    });
   }
   ReduceAtEverySite(call, [](const Block& left, const Block&) { return left; }, Block());
   call.Finish();
@@ -145,10 +168,10 @@ std::optional<Block> RunReduce(Communicator& communicator, int root, const Reduc
 void RunReduceInto(Communicator& communicator, int root, const Reducer& reducer, const Block& input,
                    const Buffer& output) {
   CollectiveCall call(communicator);
-  if (!FitsSingleRound(call, reducer)) {
+  if (!IsSmall(reducer) || !HasSingleRound(call)) {
     if (const auto result = RunReduce(communicator, root, reducer, input)) output.Unpack(*result);
   } else if (call.rank() == root) {
-    ReduceInSingleRound(call, reducer, input, output, false);
+    ReduceSmallOperands(call, reducer, input, output);
   } else {
     call.Send(root, input);
     call.Finish();
@@ -166,7 +189,8 @@ void RunAllreduce(Communicator& communicator, const Reducer& reducer, const Bloc
                             [&](int rank) { return GetSlice(call, output, rank); });
     return GetSlice(call, output, call.rank()).Unpack(result);
   }
-  if (FitsSingleRound(call, reducer)) return ReduceInSingleRound(call, reducer, input, output, true);
+  if (IsSmall(reducer) && IsCompact(call))
+    return ReduceSmallOperandsOnEveryRank(call, reducer, input, output);
   // All ranks must get the same bits, so one rank computes a result that depends on the architecture.
   const Block result = reducer.is_portable()
                            ? ReduceAtEverySite(call, MakeCombiner(reducer), input)

@@ -112,21 +112,12 @@ std::optional<Block> ReduceInTeam(CollectiveCall& call, const Team& team, const 
 }
 
 Block ReduceOnEveryRank(CollectiveCall& call, const Combiner& combine, Block block) {
-  for (int distance = 1; distance < call.communicator().size(); distance *= 2) {
-    // Each half holds one partial result. The upper half may be smaller, and then serves several ranks each.
-    const int lower = call.rank() & ~(2 * distance - 1);
-    const int upper = lower + distance;
-    const int upper_size = std::min(distance, call.communicator().size() - upper);
-    if (upper_size <= 0) continue;
-    const int offset = call.rank() % distance;
-    if (call.rank() >= upper) {
-      for (int other = offset; other < distance; other += upper_size) call.Send(lower + other, block);
-      block = combine(call.Receive(lower + offset), block);
-    } else {
-      if (offset < upper_size) call.Send(upper + offset, block);
-      block = combine(block, call.Receive(upper + offset % upper_size));
-    }
-  }
+  VisitDoublingSteps(call, [&](const RankRange& destinations, int source) {
+    for (int rank = destinations.first; rank < destinations.end; rank += destinations.stride)
+      call.Send(rank, block);
+    block =
+        source < call.rank() ? combine(call.Receive(source), block) : combine(block, call.Receive(source));
+  });
   return block;
 }
 

@@ -40,6 +40,26 @@ void VisitTreeSteps(size_t size, const Visitor& visit) {
   }
 }
 
+// Calls visit(destinations, source) for this rank's steps of recursive doubling. It sends its partial result,
+// and combines it with that of `source`, in rank order.
+template <typename Visitor>
+void VisitDoublingSteps(const CollectiveCall& call, const Visitor& visit) {
+  const int rank = call.rank(), size = call.communicator().size();
+  for (int distance = 1; distance < size; distance *= 2) {
+    // Each half holds one partial result. The upper half may be smaller, and then serves several ranks each.
+    const int lower = rank & ~(2 * distance - 1);
+    const int upper = lower + distance;
+    const int upper_size = std::min(distance, size - upper);
+    if (upper_size <= 0) continue;
+    const int offset = rank & (distance - 1);
+    if (rank >= upper) {
+      visit(RankRange{lower + offset, upper, upper_size}, lower + offset);
+    } else {
+      visit(RankRange{upper + offset, upper + upper_size, distance}, upper + offset % upper_size);
+    }
+  }
+}
+
 // These three combine the same operands: those of a binomial tree in rank order.
 Block CombineInTreeOrder(const Combiner& combine, std::vector<Block> blocks);
 // Returns the result on the team's first member.

@@ -157,8 +157,9 @@ uint64_t CopyMemoryImage(const Type& type, ByteView packed, void* destination, u
 
 Block MakeOwned(const Block& block) {
   if (!block.is_borrowed) return block;
+  if (block.bytes.empty()) return {block.type};
   const auto storage = AllocateBlockStorage(block.bytes.size());
-  std::ranges::copy(block.bytes.view(), storage.get());
+  std::copy_n(block.bytes.data(), block.bytes.size(), storage.get());
   return {block.type, {storage, {storage.get(), block.bytes.size()}}};
 }
 

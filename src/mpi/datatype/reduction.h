@@ -45,7 +45,9 @@ class Reducer {
   uint64_t GetOperandSize() const {
     return count_ * static_cast<uint64_t>(datatype_->memory_type()->extent());
   }
-  void CombineInMemory(uint8_t* left, const uint8_t* right) const { kernel_(left, right, left, count_); }
+  void CombineInMemory(const uint8_t* left, const uint8_t* right, uint8_t* result) const {
+    kernel_(left, right, result, count_);
+  }
 
  private:
   struct Operand {

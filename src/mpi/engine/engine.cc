@@ -10,8 +10,8 @@ namespace {
 
 // Each sender may have a window of eager bytes unmatched at each receiver. The windows of one receiver total
 // 1 GiB, within bounds that cover a 20 Mb/s link's round trip many times and keep small messages eager.
-int64_t GetEagerWindow(Rank world_size) {
-  return std::clamp<int64_t>((int64_t{1} << 30) / world_size, 256 << 10, 8 << 20);
+uint64_t GetEagerWindow(Rank world_size) {
+  return std::clamp<uint64_t>((uint64_t{1} << 30) / world_size, 256 << 10, 8 << 20);
 }
 
 // The time after a death in which a program may still install its error handler.
@@ -34,7 +34,7 @@ Engine::Engine(const ProcessContext& process, const std::atomic<bool>& is_tolera
 Engine::~Engine() = default;
 
 Engine::Peer& Engine::CreatePeer(Rank process) {
-  peers_[process] = std::make_unique<Peer>(Peer{.credit = eager_window_});
+  peers_[process] = std::make_unique<Peer>(Peer{.send_limit = eager_window_, .receive_limit = eager_window_});
   return *peers_[process];
 }
 

@@ -114,10 +114,20 @@ class Engine final : private MessageReceiver {
     TypePtr type;
   };
 
+  struct ExcessSend {
+    uint64_t end_offset;
+    uint64_t transfer_id;
+  };
+
   // The state for one other process; it exists only if the two talk.
   struct Peer {
-    int64_t credit = 0;          // The eager bytes that may still be sent.
-    uint64_t consumed_size = 0;  // The credit to return.
+    // In eager bytes since the start. The limits are the ends of the windows.
+    uint64_t send_limit = 0;
+    uint64_t receive_limit = 0;
+    uint64_t sent_size = 0;
+    uint64_t received_size = 0;
+    uint64_t consumed_size = 0;                            // The credit to return.
+    std::unique_ptr<std::deque<ExcessSend>> excess_sends;  // Null until there is one.
     TypeEncoder sent_types;
     TypeDecoder received_types;
     std::unordered_map<uint64_t, AwaitedPayload> awaited_payloads;  // By transfer id.
@@ -158,6 +168,7 @@ class Engine final : private MessageReceiver {
   void MatchMessage(uint64_t address, MessagePtr message);
   void AcceptMessage(Request& request, const MessageEnvelope& envelope);
   void DeliverMessage(Request& request, MessagePtr message);
+  void HandleCredit(Rank sender, uint64_t size);
   void ReturnCredit(const MessageEnvelope& envelope);
 
   void StartReissue(Lock& lock);
@@ -175,7 +186,7 @@ class Engine final : private MessageReceiver {
 
   const ProcessContext process_;
   const Rank world_size_;
-  const int64_t eager_window_;
+  const uint64_t eager_window_;
   const bool has_shared_memory_ = process_.job.sites.at(process_.site).transport == "shm";
   std::vector<std::unique_ptr<Peer>> peers_;
   std::unordered_map<ContextId, std::shared_ptr<Context>> contexts_;

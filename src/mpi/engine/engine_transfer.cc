@@ -13,7 +13,7 @@ using State = Request::State;
 // The credit that an unmatched message takes in addition to its payload.
 constexpr uint64_t kMessageOverhead = 128;
 // Such a payload takes little more memory than its offer would, so it is sent even without credit. The send
-// still awaits its match, but the receive needs no round trip.
+// still awaits its match or the credit, but the receive needs no round trip.
 constexpr uint64_t kMaxUnofferedSize = 512;
 
 // ByteReader::ReadVarint, whose common case the compiler does not inline by itself.
@@ -56,12 +56,12 @@ bool Engine::TrySend(Lock& /*lock*/, const Context& context, Lane lane, int rank
   if (MayHaveError(context) || reissue_ || rank == MPI_PROC_NULL) return false;
   const Rank destination = context.group->members()[rank];
   Peer& peer = GetPeer(destination);
-  const auto cost = static_cast<int64_t>(payload.size() + kMessageOverhead);
-  if (cost > peer.credit || destination == process_.rank) return false;
+  const uint64_t end_offset = peer.sent_size + payload.size() + kMessageOverhead;
+  if (end_offset > peer.send_limit || destination == process_.rank) return false;
   const MessageHeader header(MessageKind::kEager, MakeAddress(context.id, lane), context.rank, tag,
                              AnnounceType(destination, peer, type), 0);
   if (!messenger_.TrySendCopy(destination, header, payload)) return false;
-  peer.credit -= cost;
+  peer.sent_size = end_offset;
   return true;
 }
 
@@ -86,8 +86,8 @@ void Engine::StartSend(Lock& /*lock*/, Request& request, SendMode mode) {
   const uint32_t type_index = AnnounceType(destination, peer, request.GetMessageType());
   const uint64_t address = MakeAddress(context.id, request.lane);
   const uint64_t size = request.GetPayload().size();
-  const auto cost = static_cast<int64_t>(size + kMessageOverhead);
-  const bool lacks_credit = cost > peer.credit && mode != SendMode::kBuffered;
+  const uint64_t end_offset = peer.sent_size + size + kMessageOverhead;
+  const bool lacks_credit = end_offset > peer.send_limit && mode != SendMode::kBuffered;
   request.is_offered = lacks_credit && size > kMaxUnofferedSize;
   if (lacks_credit || mode == SendMode::kSynchronous) {
     request.transfer_id = next_transfer_id_++;
@@ -98,9 +98,14 @@ void Engine::StartSend(Lock& /*lock*/, Request& request, SendMode mode) {
     SendControl(destination, MessageHeader(MessageKind::kOffer, address, context.rank, request.tag,
                                            type_index, request.transfer_id, size));
   } else {
-    peer.credit -= cost;
-    Transmit(request, MessageHeader(MessageKind::kEager, address, context.rank, request.tag, type_index,
-                                    request.transfer_id));
+    peer.sent_size = end_offset;
+    request.is_excess = lacks_credit && mode == SendMode::kStandard;
+    if (request.is_excess) {
+      if (!peer.excess_sends) peer.excess_sends = std::make_unique<std::deque<ExcessSend>>();
+      peer.excess_sends->push_back({end_offset, request.transfer_id});
+    }
+    Transmit(request, MessageHeader(request.is_excess ? MessageKind::kExcessEager : MessageKind::kEager,
+                                    address, context.rank, request.tag, type_index, request.transfer_id));
     if (mode == SendMode::kBuffered) request.is_transmitting = false;
   }
   if (destination == process_.rank) DeliverOwnMessages();
@@ -117,7 +122,7 @@ void Engine::SendControl(Rank destination, ByteView header) {
 void Engine::DeliverOwnMessages() {
   for (; !own_messages_.empty(); own_messages_.pop_front()) {
     const auto& [header, payload] = own_messages_.front();
-    std::ranges::copy(payload, BeginMessage(process_.rank, header, payload.size()));
+    std::copy_n(payload.data(), payload.size(), BeginMessage(process_.rank, header, payload.size()));
     EndMessage(process_.rank);
     messenger_.NotifyWaiters();
   }
@@ -190,8 +195,8 @@ void Engine::Cancel(Lock& /*lock*/, Request& request) {
     request.status.private_is_cancelled = 1;
     messenger_.NotifyWaiters();
   } else if (request.state == State::kAwaitingPeer && request.is_send) {
-    // A logged message cannot be taken back.
-    if (reissue_ && GetProcess(request) != process_.rank) {
+    // A logged message cannot be taken back, nor one whose match may go unanswered.
+    if (request.is_excess || (reissue_ && GetProcess(request) != process_.rank)) {
       return HandleSendAnswer(GetProcess(request), MessageKind::kAccept, request.transfer_id);
     }
     SendControl(GetProcess(request),
@@ -228,7 +233,8 @@ uint8_t* Engine::BeginMessage(Rank sender, ByteView header, size_t payload_size)
     if (reissue_ && sender != process_.rank) return reissue_->BeginMessage(sender, header, payload_size);
     ByteReader reader(header);
     const auto kind = static_cast<MessageKind>(reader.ReadFixed<uint8_t>());
-    if (kind == MessageKind::kEager) return BeginEnvelope(sender, kind, reader, payload_size);
+    if (kind == MessageKind::kEager || kind == MessageKind::kExcessEager)
+      return BeginEnvelope(sender, kind, reader, payload_size);
     if (kind == MessageKind::kPayload) {
       Peer& peer = GetPeer(sender);
       const auto awaited = peer.awaited_payloads.extract(reader.ReadVarint());
@@ -264,6 +270,8 @@ uint8_t* Engine::BeginEnvelope(Rank sender, MessageKind kind, ByteReader& reader
     return nullptr;
   }
 
+  peer.received_size += envelope.size + kMessageOverhead;
+  if (kind == MessageKind::kExcessEager) envelope.excess_end = peer.received_size;
   MatchQueue& queue = GetContext(GetContextId(address)).GetQueue(GetLane(address));
   Request* const request = queue.TakeReceive(envelope.source, envelope.tag);
   if (request != nullptr) {
@@ -319,7 +327,8 @@ void Engine::AcceptMessage(Request& request, const MessageEnvelope& envelope) {
     request.receipt = envelope.receipt;
     return reissue_->HandleMatch(envelope.receipt);
   }
-  if (envelope.transfer_id != 0) {
+  if (envelope.transfer_id != 0 &&
+      (envelope.excess_end == 0 || envelope.excess_end > GetPeer(envelope.sender).receive_limit)) {
     SendControl(envelope.sender, MessageHeader(MessageKind::kAccept, envelope.transfer_id));
   }
   ReturnCredit(envelope);
@@ -340,7 +349,7 @@ void Engine::CompleteReceive(Request& request, MessagePtr message) {
   if (request.datatype == nullptr) {
     request.block = MakeOwned(block);
   } else if (PrepareDirectReceive(request, block.type, block.bytes.size())) {
-    std::ranges::copy(block.bytes.view(), static_cast<uint8_t*>(request.buffer));
+    std::copy_n(block.bytes.data(), block.bytes.size(), static_cast<uint8_t*>(request.buffer));
   } else {
     ConvertIntoBuffer(request, block);
   }
@@ -351,8 +360,18 @@ void Engine::ReturnCredit(const MessageEnvelope& envelope) {
   if (envelope.is_offered) return;
   Peer& peer = GetPeer(envelope.sender);
   peer.consumed_size += envelope.size + kMessageOverhead;
-  if (peer.consumed_size < static_cast<uint64_t>(eager_window_) / 4) return;
+  if (peer.consumed_size < eager_window_ / 4) return;
+  peer.receive_limit += peer.consumed_size;
   SendControl(envelope.sender, MessageHeader(MessageKind::kCredit, std::exchange(peer.consumed_size, 0)));
+}
+
+void Engine::HandleCredit(Rank sender, uint64_t size) {
+  Peer& peer = GetPeer(sender);
+  peer.send_limit += size;
+  if (!peer.excess_sends) return;
+  for (auto& sends = *peer.excess_sends; !sends.empty() && sends.front().end_offset <= peer.send_limit;
+       sends.pop_front())
+    HandleSendAnswer(sender, MessageKind::kAccept, sends.front().transfer_id);
 }
 
 void Engine::HandleControl(Rank sender, MessageKind kind, ByteReader& reader) {
@@ -373,8 +392,7 @@ void Engine::HandleControl(Rank sender, MessageKind kind, ByteReader& reader) {
       return SendControl(sender, MessageHeader(MessageKind::kCancelled, transfer_id));
     }
     case MessageKind::kCredit:
-      peer.credit += static_cast<int64_t>(reader.ReadVarint(kMaxPackedSize));
-      return;
+      return HandleCredit(sender, reader.ReadVarint(kMaxPackedSize));
     case MessageKind::kType: {
       const auto index = static_cast<uint32_t>(reader.ReadVarint(kMaxTypeIndex));
       peer.received_types.Decode({index, {nullptr, reader.remaining()}});

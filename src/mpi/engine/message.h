@@ -19,6 +19,7 @@ struct MessageEnvelope {
   bool is_offered = false;   // The payload is still at the sender.
   uint64_t size = 0;         // Of the payload.
   uint64_t transfer_id = 0;  // Nonzero if the sender awaits the match.
+  uint64_t excess_end = 0;   // Of a kExcessEager: the eager bytes from its sender up to its end.
   uint64_t receipt = 0;      // Nonzero on a worker with [mpi_reissue].
 };
 

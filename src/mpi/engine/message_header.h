@@ -17,12 +17,13 @@ enum class MessageKind : uint8_t {
   kPayload,
   kCancelled,  // The answer to kCancel, if no receive had matched.
   // Others.
-  kCancel,     // Context id, transfer id.
-  kCredit,     // The number of eager bytes that receives have consumed since the previous kCredit.
-  kType,       // Type index, then the type description.
-  kRevoke,     // Context id.
-  kAgreement,  // Context id, source, then the AgreementMessage.
-  kAbortVote,  // The sender has only MPI_ERRORS_ARE_FATAL, and a rank has died.
+  kCancel,       // Context id, transfer id.
+  kCredit,       // The number of eager bytes that receives have consumed since the previous kCredit.
+  kType,         // Type index, then the type description.
+  kRevoke,       // Context id.
+  kAgreement,    // Context id, source, then the AgreementMessage.
+  kAbortVote,    // The sender has only MPI_ERRORS_ARE_FATAL, and a rank has died.
+  kExcessEager,  // As kEager, beyond the window. It needs no kAccept once a kCredit has covered it.
 };
 
 // Builds a header without allocating.

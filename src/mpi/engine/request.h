@@ -45,6 +45,7 @@ struct Request {
   State state = State::kDone;
   bool is_send = false;
   bool is_offered = false;       // The payload is sent only after the match.
+  bool is_excess = false;        // It is sent beyond the window, and awaits its match or more credit.
   bool is_transmitting = false;  // The messenger may still read the payload of message `sequence`.
   uint64_t sequence = 0;
   uint64_t transfer_id = 0;

@@ -13,7 +13,7 @@ constexpr size_t kMaxCopiedSize = 64 << 10;
 uint8_t* ReissueEndpoint::BeginMessage(Rank sender, ByteView header, size_t payload_size) {
   const auto storage = AllocateBlockStorage(payload_size + header.size());
   uint8_t* const header_copy = storage.get() + payload_size;
-  std::ranges::copy(header, header_copy);
+  std::copy_n(header.data(), header.size(), header_copy);
   arriving_messages_[sender] = {{storage, {header_copy, header.size()}},
                                 {storage, {storage.get(), payload_size}}};
   return storage.get();
