@@ -50,8 +50,8 @@ apart.
 | 100 Mb/s | 4,806 to 5,004, 8.9 to 9.4 | 6,542 to 6,558, 10.4 | 214 MB, then 271 MB |
 | 1 Gb/s | 5,112 to 5,188, 5.3 | 10,924 to 11,044, 7.0 | 133 MB, then 327 MB |
 
-The old rate at 1 Gb/s is the credit's limit. The new one leaves the link 75% empty; the 32 workers that compute the grids
-share the cores with the codec, and we did not find out which limits it. On a host with a load of 130, the first version
+The old rate at 1 Gb/s is the credit's limit. The new one leaves the link 75% empty; the limit is the workers, which need 2.1 ms
+for a grid and so 22 cores. The gateways used 4.7 cores, and none of their threads more than 55% of one. On a host with a load of 130, the first version
 reached half the limit at 100 Mb/s: lanes gain nothing without free cores.
 
 A stream ignores up to five periods of an empty link before that link has ever been full. We added this for a loss of ratio

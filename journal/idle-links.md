@@ -55,5 +55,10 @@ timeout that suits a full queue. The receiver instead compares each data stream 
 latter receives, the former is lost. A cut and a pause silence both, so they need no special case.
 
 Without BBR a session has 16 data streams, and so eight times the keepalives. Opening 14 of them only with the first data
-avoided that (8.4% of the idle link now), but at 1% packet loss the link then carried 79% to 91% of TCP's goodput in four runs, against 95% to 96% in
-three runs with all streams open from the start. I did not find out why, and kept the rate.
+avoided that, but at 1% packet loss the link then carried 79% to 91% of TCP's goodput in four runs, against 95% to 96% in
+three runs with all streams open from the start. The likely cause was the rate control's
+[count of bytes that wait in sockets](link-rate-control.md#bytes-that-wait-in-sockets), which later gave the same figures.
+
+The 14 streams now have keepalives only while the session carries data, and TCP's own every 25 s. Streams 1 and 2 take all
+traffic until they are full, so a dropped spare stream matters only under load. On the packet-level link, an idle
+256 kb/s link without BBR went from 8.1% to 4.7%; with BBR it went from 3.2% to 3.9%, with the stream for copies.

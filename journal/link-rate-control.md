@@ -67,6 +67,35 @@ Lowering the estimate whenever the one-way delay rose with the window closed did
 echoes changes the probed gateway, which discards the samples. The simulated link also replaced a silent session at
 once, losing its echoes; its handshake now waits for a FIFO of more than 1 s.
 
+## Bytes that wait in sockets
+
+The controller counted a byte as sent when it entered a socket. During a slow start or after a loss, each stream holds
+back up to 30 KB, which probes overtake. The estimate was then too high while the sockets filled and too low while they
+emptied. With 16 streams at 1% loss it could swing between 0.1 and 10 MB/s for a whole run. The benchmark had hidden that by
+using one loss pattern in every run; it now draws a new one.
+
+| Change | Without | With |
+|---|---|---|
+| Count bytes when `SIOCOUTQNSD` shows that they have left (`loss-1-cubic`) | 79% and 83% of the link, p50 44 to 59 ms | 96% and 96%, p50 13 to 14 ms |
+| The queue holds at least one packet (simulated, two links of 1 Mb/s, eight cases) | 74% to 92% | 90% to 92% |
+| Probes follow the bytes sent while no queue is predicted (with the other changes; 300 results of 10 KB in 16 s, share of the payload that is not results) | 6.7% | 5.6% |
+| Packets end at a segment's end (20 Mb/s, with the other changes) | 98.2% | 98.5% |
+
+The 2 Mb/s link's percentile of 180 to 250 ms came wholly from its first five seconds; later it was 23 ms. On an idle machine
+the old code also gave 24 to 33 ms. Traces showed four causes, which were fixed one after another and not measured apart:
+
+- Data took the priority stream until the data streams had joined, so no probe left in the first round trip.
+- One gateway's first probe waited behind the other's burst. Its base delay was too high, and the drain that should have
+  corrected it ran while the queue was still long.
+- The other gateway took that queue for a longer path, and returned to the "capacity" from before: the initial guess,
+  five times the real one.
+- A drain empties the queue, which the estimate took as a reason to grow.
+
+On a loaded machine the result was 24 to 30 ms in five runs and 944 ms in one, whose first burst overflowed the FIFO.
+
+A 200 MB message on a new 1 Gb/s link spends its first 1.5 s on growing the estimate. A gain above TCP's doubling would
+help only behind the proxy emulator, where TCP has no slow start.
+
 ## What failed
 
 - **Lowering the capacity on any busy sample.** Scheduling noise looks like a queue. On a loaded machine the estimate
