@@ -44,3 +44,12 @@ Of each gap, 2.9 s is the timeout. No worker died.
 | `status` of a superseded output directory showed the counts of its successor, through the replicas' links in `/tmp`. | The links move with the origin, and a superseded directory stands for itself. |
 | A worker was restarted after a takeover, in 1 of 10 provoked runs. The new master knew no duration and assumed 6.9 s for units of 20 ms, so the dispatcher ended a losing copy that was 8 ms old. | A losing copy must itself have run for half of the restart time. |
 | If only the master's process was frozen, its holder waited for it to be fenced, and never followed. | The agent kills it once a master with a later epoch serves. |
+| `retry` in one holder's directory was lost by `--adopt`: the master finished before its agent had merged the other copies. | A resuming master waits for them. Edits of a stopped job go from the output directory to the replicas over ssh. A replica refuses them, since the next run need not hear it. |
+| Large shared inputs and the files of `--input` were only on the master's host. | Holders fetch them in pieces of 1 MiB. The mirror of small files holds each one in memory, so it could not carry them. |
+| A death was counted twice, or not at all (5 of 12 provoked runs), when the dispatcher was paused. | The count and the ids of ended workers are mirrored, and a successor replays the deaths that it saw. Deduplication in the master would not outlive the master. |
+
+## Size of the log
+
+On one machine at a load of 55, with a frozen origin and `reissue_timeout = "5s"`, the first result was saved again after
+3.17 s with a log of 5 GB and a `handle_result`, and after 3.28 s with a table of 2 million rows. The rate was steady
+while the new master checked and replayed the log. It reads at most 128 MiB, those after the checkpoint, before it serves.

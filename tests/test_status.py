@@ -2,9 +2,11 @@
 
 import collections
 import os
+import re
 import signal
 
 import pytest
+from harness import wait_until
 from launcher_support import finish_job, hold_unit, wait_for_restart, wait_for_workers
 from notify_support import get_notify_command, read_events, wait_for_event
 
@@ -118,3 +120,23 @@ def test_failing_notify_command_is_reported_and_does_not_fail_the_job(workspace,
     output = workspace.run_job(probe, 10, 0, 1, configuration=configuration).read_output()
     assert "the notify command for event complete failed" in output
     assert cause in output
+
+
+@pytest.mark.parametrize("is_counted_before", [False, True])
+def test_death_is_counted_once_across_a_change_of_dispatcher(workspace, probe, is_counted_before):
+    hold_path = hold_unit(workspace)
+    configuration = workspace.write_configuration([{"name": "x86", "workers": 3}], reissue_timeout="3s")
+    job = workspace.start_job(probe, 50, 1, 1, configuration=configuration)
+    wait_for_workers(job, 3)
+    job.wait_for_saved_count(49)
+    if is_counted_before:
+        job.kill_process("worker")
+        job.wait_for_status(lambda status: status["worker_death_count"] == 1)
+    log_path = job.output_directory / "logs/x86.log"
+    index, term = re.findall(r"gateway (\d) is the site's dispatcher in term (\d+)", log_path.read_text())[-1]
+    with job.pause_process("gateway", int(index)):
+        job.kill_process("worker", 1)
+        wait_until(lambda: f"dispatcher in term {int(term) + 1}" in log_path.read_text())
+        job.wait_for_status(lambda status: status["worker_death_count"] > is_counted_before)
+    finish_job(job, hold_path)
+    assert job.get_status()["worker_death_count"] == 1 + is_counted_before

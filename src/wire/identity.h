@@ -36,9 +36,8 @@ struct ExitNotice {
   bool is_requested = false;  // The agent or the batch system stopped the process.
   std::string error_output;   // The tail of its standard error.
   bool is_finished = false;   // Its process record shows an orderly end, such as MPI_Finalize.
-  bool is_lost = false;       // It was killed with its agent, whose successor reports it.
   METACOMM_FIELDS(rank, incarnation, exit_status, signal, running_unit, is_requested, error_output,
-                  is_finished, is_lost)
+                  is_finished)
 };
 
 }  // namespace metacomm

@@ -229,10 +229,7 @@ def check_no_false_deaths(history):
         causes += [fault for fault in worker_faults if fault.rank == verdict.rank]
         if verdict.rank != 0 and not causes:
             yield f"the healthy rank {verdict.rank} was declared dead"
-    limit = scenario.worker_count * len(outages)
-    for death in history.select("crash") + worker_faults:
-        pauses = find_faults(faults, death.time, getattr(death, "end_time", death.time))
-        limit += 1 + sum(fault.role == "gateway" and fault.site == death.site for fault in pauses)
+    limit = scenario.worker_count * len(outages) + len(history.select("crash")) + len(worker_faults)
     if (death_count := history.get_last("exit").status["worker_death_count"]) > limit:
         yield f"{death_count} deaths were counted, and at most {limit} happened"
 

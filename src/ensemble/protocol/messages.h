@@ -10,6 +10,7 @@
 #include "ensemble/protocol/input_store.h"
 #include "ensemble/protocol/shared_file_messages.h"
 #include "ensemble/protocol/transfer_model.h"
+#include "wire/identity.h"
 #include "wire/result_batch.h"
 
 namespace metacomm {
@@ -154,6 +155,13 @@ struct LinkReport {
                   sent_bytes_per_second, compression_percentage, outbound_bandwidth, inbound_bandwidth)
 };
 
+// Of a site's workers. It passes from one dispatcher to the next, and restarts only if all gateways do.
+struct DeathCounter {
+  Incarnation id = 0;  // Of the gateway that counted first.
+  uint64_t count = 0;
+  METACOMM_FIELDS(id, count)
+};
+
 // The state of a site at one time.
 struct SiteLoad {
   uint32_t worker_count = 0;
@@ -169,13 +177,14 @@ struct SiteLoad {
   Duration round_trip_time{};
   uint64_t received_size = 0;  // Bytes of leases and shared input in this session.
   uint64_t input_capacity = 0, shared_size = 0, missing_shared_size = 0;
-  uint64_t death_count = 0, reissue_count = 0;  // Since the dispatcher's term began.
-  bool needs_evidence = false;                  // Units or workers wait for any unit to succeed.
+  DeathCounter deaths;
+  uint64_t reissue_count = 0;   // Since the dispatcher's term began.
+  bool needs_evidence = false;  // Units or workers wait for any unit to succeed.
   bool has_control_unit = false;
   METACOMM_FIELDS(worker_count, usable_count, idle_count, running_count, trusted_count, trusted_running_count,
                   leased_count, assigned_count, backlog_count, backlog_size, backlog_delay, result_rate,
-                  round_trip_time, received_size, input_capacity, shared_size, missing_shared_size,
-                  death_count, reissue_count, needs_evidence, has_control_unit)
+                  round_trip_time, received_size, input_capacity, shared_size, missing_shared_size, deaths,
+                  reissue_count, needs_evidence, has_control_unit)
 };
 
 // A worker that has been busy without progress for a report interval. It runs the first of `units`, if any.
@@ -306,7 +315,10 @@ struct LeaseMirror {
   std::vector<InputBlock> inputs;
   AttemptMap attempts;
   uint64_t ensemble_hash = 0;  // Of the description to which `inputs` and `attempts` belong.
-  METACOMM_FIELDS(is_snapshot, changed_units, units_by_state, inputs, attempts, ensemble_hash)
+  std::vector<ProcessId> ended_workers;
+  DeathCounter deaths;  // Valid if ended_workers is not empty.
+  METACOMM_FIELDS(is_snapshot, changed_units, units_by_state, inputs, attempts, ensemble_hash, ended_workers,
+                  deaths)
 };
 
 // From a gateway to its site's dispatcher. One InputCopy answers it, with the first few of `units`, or none.

@@ -110,7 +110,7 @@ void GatewayNode::HandleClientMessage(uint64_t connection, Message message, Time
 void GatewayNode::HandleRankDeath(const ProcessId& id, const std::optional<ExitNotice>& notice,
                                   TimePoint now) {
   if (!dispatcher_) {
-    if (!FindOtherDispatcher()) unreported_deaths_.emplace_back(id, notice);
+    recent_deaths_.push_back({id, notice, now});
     return;
   }
   // Results that the worker sent before it died must not be computed again.
@@ -225,7 +225,9 @@ void GatewayNode::RunElection(TimePoint now) {
     return state.term > state_.term || (state.term == state_.term && sibling < id_);
   };
   if (const std::optional<GatewayId> other = FindOtherDispatcher()) {
-    unreported_deaths_.clear();
+    std::erase_if(recent_deaths_, [&](const Death& death) {
+      return now - death.time > context_.job.reissue_timeout + kStartupWait;
+    });
     if (dispatcher_ && is_better(*other, *gateways_[*other].state)) {
       dispatcher_.reset();
       state_.is_dispatcher = false;
@@ -251,8 +253,8 @@ void GatewayNode::RunElection(TimePoint now) {
   dispatcher_.emplace(context_, state_.term, site_state_, inputs_, send_to_master, now);
   if (has_run_before_ && state_.term == 1) dispatcher_->AwaitWorkerClaims(now);
   dispatcher_->ResetSession(portal_master_connection_ != 0, now);
-  for (const auto& [id, notice] : std::exchange(unreported_deaths_, {}))
-    dispatcher_->HandleWorkerDeath(id, notice, now);
+  for (const Death& death : std::exchange(recent_deaths_, {}))
+    dispatcher_->HandleWorkerDeath(death.id, death.notice, now);
 
   PublishState();
   ForEachReachableSibling([&](GatewayId sibling, const OtherGateway&) { SendMirrorSnapshot(sibling); });

@@ -77,8 +77,13 @@ class GatewayNode {
   SiteInputs inputs_;
 
   std::optional<SiteDispatcher> dispatcher_;
-  // Those that occurred while the site had no dispatcher.
-  std::vector<std::pair<ProcessId, std::optional<ExitNotice>>> unreported_deaths_;
+  struct Death {
+    ProcessId id;
+    std::optional<ExitNotice> notice;
+    TimePoint time;
+  };
+  // Those that the site's dispatcher, if it has one, may not have handled yet.
+  std::vector<Death> recent_deaths_;
 
   std::unordered_map<uint64_t, ClientIdentity> workers_;
   std::map<GatewayId, OtherGateway> gateways_;

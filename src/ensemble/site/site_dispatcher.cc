@@ -309,7 +309,7 @@ TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
            .input_capacity = state_.GetInputCapacity(),
            .shared_size = state_.GetSharedSize(),
            .missing_shared_size = state_.GetMissingSharedSize(),
-           .death_count = load_.death_count,
+           .deaths = state_.deaths(),
            .reissue_count = load_.reissue_count,
            .needs_evidence = !state_.leases()[kAwaitingEvidence].empty(),
            .has_control_unit = state_.control_unit().has_value()};

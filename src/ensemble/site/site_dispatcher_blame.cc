@@ -54,17 +54,18 @@ void SiteDispatcher::HandleReturn(Worker& worker, const UnitReturn& unit_return,
 void SiteDispatcher::HandleWorkerDeath(const ProcessId& id, const std::optional<ExitNotice>& notice,
                                        TimePoint now) {
   Worker* worker = pool_.FindWorker(id);
+  const bool is_announced = notice && (notice->is_requested || notice->is_finished);
   if (worker == nullptr) {
-    // It died together with an earlier dispatcher. ReissueUnaccountedUnits finds its units.
-    if (id.rank != kMasterRank && (!notice || notice->is_lost)) ++load_.death_count;
-    return;
+    // It died with an earlier dispatcher, or while that was silent. ReissueUnaccountedUnits finds its units.
+    const bool is_death = id.rank != kMasterRank && !is_announced && (!notice || notice->signal != 0);
+    return state_.RecordWorkerEnd(id, is_death, context_.incarnation);
   }
   RangeSet units = std::exchange(worker->units, {});
   if (!worker->is_running_control) units = state_.SubtractHeld(std::move(units));
   if (worker->connection) pool_.DetachWorker(*worker->connection, now);
-  const bool is_orderly = worker->is_draining || (notice && (notice->is_requested || notice->is_finished));
+  const bool is_orderly = worker->is_draining || is_announced;
+  state_.RecordWorkerEnd(id, !is_orderly, context_.incarnation);
   if (!is_orderly) {
-    ++load_.death_count;
     const std::string description = DescribeDeath(notice, context_.job.reissue_timeout);
     LogMessage(fmt::format("rank {} on host {} died with {} units: {}", id.rank, worker->host, units.size(),
                            description.substr(0, description.find('\n'))));

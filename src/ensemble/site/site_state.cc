@@ -59,8 +59,24 @@ void SiteState::DescribeLeases(const RangeSet& units, LeaseMirror& mirror) const
   }
 }
 
+void SiteState::AddEndedWorker(const ProcessId& worker) {
+  constexpr size_t kMaxEndedWorkerCount = 8192;
+  ended_workers_.push_back(worker);
+  if (ended_workers_.size() > kMaxEndedWorkerCount) ended_workers_.pop_front();
+}
+
+void SiteState::RecordWorkerEnd(const ProcessId& worker, bool is_death, Incarnation gateway_incarnation) {
+  if (std::ranges::count(ended_workers_, worker) > 0) return;
+  AddEndedWorker(worker);
+  if (is_death && deaths_.count++ == 0) deaths_.id = gateway_incarnation;
+  pending_mirror_.ended_workers.push_back(worker);
+  pending_mirror_.deaths = deaths_;
+}
+
 std::optional<LeaseMirror> SiteState::TakeMirrorUpdate() {
-  if (pending_mirror_.changed_units.empty() && pending_mirror_.attempts.empty()) return std::nullopt;
+  if (pending_mirror_.changed_units.empty() && pending_mirror_.attempts.empty() &&
+      pending_mirror_.ended_workers.empty())
+    return std::nullopt;
   LeaseMirror mirror = std::exchange(pending_mirror_, {});
   DescribeLeases(mirror.changed_units, mirror);
   for (auto& [unit_id, record] : mirror.attempts) record = attempts_[unit_id];
@@ -69,7 +85,10 @@ std::optional<LeaseMirror> SiteState::TakeMirrorUpdate() {
 
 std::vector<LeaseMirror> SiteState::GetMirrorSnapshot() const {
   // The leases come first, so that the receiver does not prune the inputs as they arrive.
-  std::vector<LeaseMirror> messages = {{.is_snapshot = true, .attempts = attempts_}};
+  std::vector<LeaseMirror> messages = {{.is_snapshot = true,
+                                        .attempts = attempts_,
+                                        .ended_workers = {ended_workers_.begin(), ended_workers_.end()},
+                                        .deaths = deaths_}};
   DescribeLeases(leases_.units(), messages.front());
   size_t size = 0;
   for (InputBlock& block : inputs_.Select(leases_.units().Intersect(inputs_.resident_units()))) {
@@ -85,6 +104,11 @@ std::vector<LeaseMirror> SiteState::GetMirrorSnapshot() const {
 void SiteState::ApplyMirror(const LeaseMirror& mirror) {
   pending_mirror_ = {};
   if (mirror.is_snapshot) leases_ = {};
+  if (!mirror.ended_workers.empty()) {
+    if (mirror.is_snapshot) ended_workers_.clear();
+    for (const ProcessId& worker : mirror.ended_workers) AddEndedWorker(worker);
+    deaths_ = mirror.deaths;
+  }
   leases_.Erase(mirror.changed_units);
   for (const auto& [state, units] : mirror.units_by_state) {
     if (UnitState{state} >= kCount) throw Error(ErrorCode::kProtocol, "a lease mirror has an unknown state");

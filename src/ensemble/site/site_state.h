@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "ensemble/protocol/messages.h"
 #include "ensemble/protocol/unit_table.h"
 
@@ -35,6 +37,8 @@ class SiteState {
   void ClearAttempts(const RangeSet& units);
   // The input of this unit is kept after its lease has ended.
   void SetControlUnit(std::optional<uint64_t> unit_id) { control_unit_ = unit_id; }
+  // Has no effect if this dispatcher or a predecessor has recorded the worker lately.
+  void RecordWorkerEnd(const ProcessId& worker, bool is_death, Incarnation gateway_incarnation);
   // Returns the changes since the previous call.
   std::optional<LeaseMirror> TakeMirrorUpdate();
   // Returns the whole state of the leases, with the resident inputs, in messages of bounded size.
@@ -69,6 +73,7 @@ class SiteState {
   const InputStore& inputs() const { return inputs_; }
   InputStore& mutable_inputs() { return inputs_; }
   const AttemptMap& attempts() const { return attempts_; }
+  const DeathCounter& deaths() const { return deaths_; }
   // A unit that has succeeded. Running it again shows whether a failure is the worker's or the unit's.
   std::optional<uint64_t> control_unit() const { return control_unit_; }
 
@@ -79,6 +84,7 @@ class SiteState {
   };
 
   void DescribeLeases(const RangeSet& units, LeaseMirror& mirror) const;
+  void AddEndedWorker(const ProcessId& worker);
 
   EnsembleDescription ensemble_;
   UnitTable<UnitState> leases_;
@@ -86,6 +92,8 @@ class SiteState {
   uint64_t input_capacity_ = uint64_t{96} << 20, shared_size_ = 0, missing_shared_size_ = 0;
   AttemptMap attempts_;
   std::optional<uint64_t> control_unit_;
+  DeathCounter deaths_;
+  std::deque<ProcessId> ended_workers_;  // The latest ones.
   LeaseMirror pending_mirror_;
   std::map<uint16_t, Backlog> backlogs_;
 };

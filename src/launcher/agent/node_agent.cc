@@ -369,7 +369,7 @@ bool NodeAgent::ReadMasterStatus(const Path& output_directory, ProcessState& sta
 void NodeAgent::ReportLostWorkers(const std::vector<ProcessId>& workers) {
   if (!site_client_) return;
   for (const auto& [rank, incarnation] : workers)
-    site_client_->ReportExit({.rank = rank, .incarnation = incarnation, .signal = SIGKILL, .is_lost = true});
+    site_client_->ReportExit({.rank = rank, .incarnation = incarnation, .signal = SIGKILL});
 }
 
 void NodeAgent::ReportExitToGateways(const Process& process) {

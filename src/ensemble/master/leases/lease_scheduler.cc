@@ -112,7 +112,9 @@ void LeaseScheduler::HandleReport(SiteIndex index, const SiteReport& report, Tim
   site.contact = SiteContact::kConnected;
   const uint64_t previous_size = std::exchange(site.load, report.load).received_size;
   ConfirmTransfers(site, site.load.received_size - previous_size, now);
-  site.counters[{site.session->incarnation, site.term}] = {site.load.death_count, site.load.reissue_count};
+  site.counters[{site.session->incarnation, site.term}].reissue_count = site.load.reissue_count;
+  uint64_t& death_count = site.counters[{site.load.deaths.id, 0}].death_count;
+  death_count = std::max(death_count, site.load.deaths.count);
   site.max_worker_count = std::max(site.max_worker_count, site.load.worker_count);
   if (site.load.worker_count > 0) site.worker_time = now;
   if (site.saved_count > 2 * uint64_t{site.load.worker_count} &&

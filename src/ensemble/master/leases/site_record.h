@@ -49,6 +49,7 @@ struct SiteRecord {
   std::vector<LinkReport> links;
   std::vector<QuarantinedWorkers> quarantined_workers;
   // The latest counters of each dispatcher that the site has had, by its incarnation and term.
+  // Deaths are under DeathCounter::id and term 0.
   std::map<std::pair<Incarnation, uint64_t>, DispatcherCounters> counters;
   uint32_t max_worker_count = 0;
   TimePoint worker_time;  // When it last had a worker.
