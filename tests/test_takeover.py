@@ -1,12 +1,14 @@
 """The job outlives the host of its master."""
 
 import collections
+import os
 import shutil
+import signal
 
 import pytest
-from cluster_services import SlurmCluster
+from cluster_services import SlurmCluster, SshServer
 from harness import wait_until
-from launcher_support import hold_unit
+from launcher_support import assign_ports, hold_unit
 from notify_support import get_notify_command, read_events, wait_for_event
 from simulated_hosts import HOSTS, ORIGIN, SimulatedHosts
 from table_support import format_numbered_table
@@ -224,3 +226,27 @@ def test_slurm_allocation_follows_the_master(workspace, program):
     hosts.wait_for_status(find_survivor(), lambda status: status["exit_status"] == 0)
     hosts.get_job(find_survivor()).verify_results()
     wait_until(lambda: not cluster.list_jobs())
+
+
+def test_successor_supervises_over_a_real_ssh_server(workspace, program):
+    server, hold_path = SshServer(workspace), hold_unit(workspace)
+    site = server.describe_site("x86", hosts=HOSTS, workers=len(HOSTS))
+    hosts = SimulatedHosts(workspace, "ssh", program)
+    hosts.configuration = workspace.write_configuration(assign_ports([site]), reissue_timeout="3s")
+    hosts.start()
+    hosts.wait_for_takeover_availability(ORIGIN)
+    hosts.kill_host(ORIGIN, loses_disk=True)
+    hosts.wait_for_takeover_availability(HOSTS[-1], [ORIGIN])
+    job = hosts.get_job(HOSTS[-1])
+
+    def find_agent_pid():
+        return next((agent["pid"] for agent in job.get_status()["agents"] if agent["host"] == HOSTS[0]), None)
+
+    agent_pid = wait_until(find_agent_pid)
+    os.kill(agent_pid, signal.SIGKILL)
+    wait_until(lambda: find_agent_pid() not in (None, agent_pid), description="the restart of the agent")
+    hold_path.unlink()
+    assert (
+        hosts.wait_for_status(HOSTS[-1], lambda status: status["exit_status"] is not None)["exit_status"] == 0
+    )
+    job.verify_results()

@@ -157,7 +157,7 @@ struct LinkReport {
 
 // Of a site's workers. It passes from one dispatcher to the next, and restarts only if all gateways do.
 struct DeathCounter {
-  Incarnation id = 0;  // Of the gateway that counted first.
+  Incarnation id = 0;  // Of the site's first dispatcher.
   uint64_t count = 0;
   METACOMM_FIELDS(id, count)
 };
@@ -316,7 +316,7 @@ struct LeaseMirror {
   AttemptMap attempts;
   uint64_t ensemble_hash = 0;  // Of the description to which `inputs` and `attempts` belong.
   std::vector<ProcessId> ended_workers;
-  DeathCounter deaths;  // Valid if ended_workers is not empty.
+  DeathCounter deaths;  // Its id is 0 if it has not changed.
   METACOMM_FIELDS(is_snapshot, changed_units, units_by_state, inputs, attempts, ensemble_hash, ended_workers,
                   deaths)
 };

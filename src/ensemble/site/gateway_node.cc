@@ -250,6 +250,7 @@ void GatewayNode::RunElection(TimePoint now) {
   ++state_.term;
   LogMessage(fmt::format("gateway {} is the site's dispatcher in term {}", id_.index, state_.term));
   const auto send_to_master = std::bind_front(&GatewayNode::SendToMaster, this);
+  site_state_.StartDeathCounter(context_.incarnation);
   dispatcher_.emplace(context_, state_.term, site_state_, inputs_, send_to_master, now);
   if (has_run_before_ && state_.term == 1) dispatcher_->AwaitWorkerClaims(now);
   dispatcher_->ResetSession(portal_master_connection_ != 0, now);

@@ -58,13 +58,13 @@ void SiteDispatcher::HandleWorkerDeath(const ProcessId& id, const std::optional<
   if (worker == nullptr) {
     // It died with an earlier dispatcher, or while that was silent. ReissueUnaccountedUnits finds its units.
     const bool is_death = id.rank != kMasterRank && !is_announced && (!notice || notice->signal != 0);
-    return state_.RecordWorkerEnd(id, is_death, context_.incarnation);
+    return state_.RecordWorkerEnd(id, is_death);
   }
   RangeSet units = std::exchange(worker->units, {});
   if (!worker->is_running_control) units = state_.SubtractHeld(std::move(units));
   if (worker->connection) pool_.DetachWorker(*worker->connection, now);
   const bool is_orderly = worker->is_draining || is_announced;
-  state_.RecordWorkerEnd(id, !is_orderly, context_.incarnation);
+  state_.RecordWorkerEnd(id, !is_orderly);
   if (!is_orderly) {
     const std::string description = DescribeDeath(notice, context_.job.reissue_timeout);
     LogMessage(fmt::format("rank {} on host {} died with {} units: {}", id.rank, worker->host, units.size(),

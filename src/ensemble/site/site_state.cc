@@ -65,10 +65,10 @@ void SiteState::AddEndedWorker(const ProcessId& worker) {
   if (ended_workers_.size() > kMaxEndedWorkerCount) ended_workers_.pop_front();
 }
 
-void SiteState::RecordWorkerEnd(const ProcessId& worker, bool is_death, Incarnation gateway_incarnation) {
+void SiteState::RecordWorkerEnd(const ProcessId& worker, bool is_death) {
   if (std::ranges::count(ended_workers_, worker) > 0) return;
   AddEndedWorker(worker);
-  if (is_death && deaths_.count++ == 0) deaths_.id = gateway_incarnation;
+  deaths_.count += is_death ? 1 : 0;
   pending_mirror_.ended_workers.push_back(worker);
   pending_mirror_.deaths = deaths_;
 }
@@ -104,7 +104,7 @@ std::vector<LeaseMirror> SiteState::GetMirrorSnapshot() const {
 void SiteState::ApplyMirror(const LeaseMirror& mirror) {
   pending_mirror_ = {};
   if (mirror.is_snapshot) leases_ = {};
-  if (!mirror.ended_workers.empty()) {
+  if (mirror.deaths.id != 0) {
     if (mirror.is_snapshot) ended_workers_.clear();
     for (const ProcessId& worker : mirror.ended_workers) AddEndedWorker(worker);
     deaths_ = mirror.deaths;

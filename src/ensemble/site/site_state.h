@@ -37,8 +37,10 @@ class SiteState {
   void ClearAttempts(const RangeSet& units);
   // The input of this unit is kept after its lease has ended.
   void SetControlUnit(std::optional<uint64_t> unit_id) { control_unit_ = unit_id; }
+  // Continues the mirrored counter if there is one.
+  void StartDeathCounter(Incarnation id) { deaths_.id = deaths_.id != 0 ? deaths_.id : id; }
   // Has no effect if this dispatcher or a predecessor has recorded the worker lately.
-  void RecordWorkerEnd(const ProcessId& worker, bool is_death, Incarnation gateway_incarnation);
+  void RecordWorkerEnd(const ProcessId& worker, bool is_death);
   // Returns the changes since the previous call.
   std::optional<LeaseMirror> TakeMirrorUpdate();
   // Returns the whole state of the leases, with the resident inputs, in messages of bounded size.
