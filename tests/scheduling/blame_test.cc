@@ -28,6 +28,14 @@ TEST(BlameTest, PoisonUnitFailsAfterMaxAttemptsOnDistinctWorkers) {
   }
 }
 
+TEST(BlameTest, LongUnitDoesNotBecomeTheControlUnit) {
+  JobShape shape = MakeShape({{1}}, 10, {1});
+  shape.units[8].seconds = 10;
+  JobModel model(
+      shape, EndWhen(Ending::kFailure, [](const Execution& execution) { return execution.unit_id == 9; }));
+  EXPECT_TRUE(EndsWithin(model, 21, 13, 1));
+}
+
 TEST(BlameTest, UnitThatFailsOnlyAtOneSiteSucceedsAtAnother) {
   JobModel model(MakeShape(MakeThreeSites(4), 600, {1}),
                  EndWhen(Ending::kFailure, [](const Execution& execution) {

@@ -116,6 +116,26 @@ TEST(PlacementTest, OverlapsLargeInputsWithComputation) {
   }
 }
 
+TEST(PlacementTest, SiteStartsBeforeAllInputsOfAShortRoundHaveArrived) {
+  JobShape shape = MakeShape({{0}, {2, 1, 1e6, 0.002}}, 4000, {0.002, 1000});
+  shape.round_count = 10;
+  JobModel model(shape);
+  EXPECT_TRUE(EndsWithin(model, ComputeLowerBound(shape) / 0.8, 4000));
+}
+
+TEST(PlacementTest, InputsThatExceedTheWindowFillALongPath) {
+  const JobShape shape = MakeShape({{0}, {8, 1, 1e6, 0.15}}, 100, {1, 1'500'000});
+  JobModel model(shape);
+  EXPECT_TRUE(EndsWithin(model, ComputeLowerBound(shape) / 0.97, 100));
+}
+
+TEST(PlacementTest, RoundShorterThanARoundTripStaysAtHome) {
+  JobShape shape = MakeShape({{2}, {8, 1, 2.5e6, 0.15}}, 400, {0.05});
+  shape.round_count = 50;
+  JobModel model(shape);
+  EXPECT_TRUE(EndsWithin(model, 1.03 * MeasureHomeMakespan(shape), 400));
+}
+
 TEST(PlacementTest, LearnsThatALinkIsTooSlowForShortRounds) {
   for (const UnitShape& unit : {UnitShape{10, 100'000'000, 8}, UnitShape{10, 8, 100'000'000}}) {
     JobShape shape = MakeShape({{4}, MakeRemoteSite(1)}, 240, unit);

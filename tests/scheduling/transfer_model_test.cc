@@ -38,6 +38,14 @@ TEST_F(TransferModelTest, OnlyAFasterSampleRefutesALateOne) {
   EXPECT_FALSE(model_.GetRate().is_capacity);
 }
 
+TEST_F(TransferModelTest, TransfersThatEndTogetherHaveSharedThePath) {
+  model_.RecordProgress(200'000, 0, 100ms, now_);
+  model_.RecordProgress(100'000, 100'000, 100ms, now_ + 2090ms);
+  model_.RecordProgress(0, 100'000, 100ms, now_ + 2100ms);
+  EXPECT_TRUE(model_.GetRate().is_capacity);
+  EXPECT_DOUBLE_EQ(model_.GetRate().bytes_per_second, 100'000);
+}
+
 TEST_F(TransferModelTest, CapacityLastsUntilItIsExceededOrOld) {
   Transfer(2'000'000, 2100ms);
   Transfer(1000, 110ms);

@@ -33,7 +33,7 @@ void TransferModel::RecordProgress(uint64_t pending_size, uint64_t delivered_siz
                                    TimePoint now) {
   if (std::exchange(pending_size_, pending_size) == 0) {
     if (IsSaturated() && now - progress_time_ > kIdleTimeFactor * (progress_time_ - busy_start_time_))
-      slow_sample_count_ = 1;
+      late_sample_count_ = 1;
     if (pending_size == 0) return;
     busy_start_time_ = progress_time_ = now;
     RestartSample(now);
@@ -41,25 +41,38 @@ void TransferModel::RecordProgress(uint64_t pending_size, uint64_t delivered_siz
     progress_time_ = now;
     sample_size_ += delivered_size;
     const Duration duration = now - sample_start_time_;
-    const bool had_queue = duration > round_trip_time * 5 / 4 + timings_->queue_delay;
-    if (!had_queue && sample_size_ < sample_target_size_) return;
-    const bool includes_latency = had_queue && sample_start_time_ == busy_start_time_;
-    RecordSample(includes_latency ? duration - round_trip_time : duration, had_queue);
+    const Duration max_duration = round_trip_time * 5 / 4 + timings_->queue_delay;
+    if (duration > max_duration) {
+      // The first confirmation of a busy period includes the round trip.
+      late_sample_ = {sample_size_,
+                      sample_start_time_ + (sample_start_time_ == busy_start_time_ ? round_trip_time : 0s),
+                      now};
+      RecordLateSample(now - late_sample_.start_time);
+    } else if (sample_size_ < sample_target_size_) {
+      return;
+    } else if (now < late_sample_.end_time + max_duration && late_sample_.end_time > busy_start_time_) {
+      // Transfers that share the path, as those of a site's gateways do, end together.
+      rate_ = std::max(rate_, ComputeRate(late_sample_.size += sample_size_, now - late_sample_.start_time));
+    } else {
+      const double rate = ComputeRate(sample_size_, duration);
+      if (rate > (IsSaturated() ? kRateTolerance : 1) * rate_) late_sample_count_ = 0;
+      rate_ = std::max(rate_, rate);
+    }
     RestartSample(now);
   }
 }
 
-void TransferModel::RecordSample(Duration duration, bool had_queue) {
-  const double rate =
-      static_cast<double>(sample_size_) / ToSeconds(std::max(duration, timings_->min_interval));
-  if (had_queue && IsSaturated()) {
+double TransferModel::ComputeRate(uint64_t size, Duration duration) const {
+  return static_cast<double>(size) / ToSeconds(std::max(duration, timings_->min_interval));
+}
+
+void TransferModel::RecordLateSample(Duration duration) {
+  const double rate = ComputeRate(sample_size_, duration);
+  if (IsSaturated()) {
     rate_ += (rate - rate_) * ToSeconds(duration) / ToSeconds(duration + timings_->restart_time);
-  } else if (had_queue) {
-    rate_ = std::max(rate, slow_sample_count_ > 0 ? rate_ : 0);
-    slow_sample_count_ += sample_size_ >= kConclusiveSampleSize ? 2 : 1;
   } else {
-    if (rate > (IsSaturated() ? kRateTolerance : 1) * rate_) slow_sample_count_ = 0;
-    rate_ = std::max(rate_, rate);
+    rate_ = std::max(rate, late_sample_count_ > 0 ? rate_ : 0);
+    late_sample_count_ += sample_size_ >= kConclusiveSampleSize ? 2 : 1;
   }
 }
 

@@ -38,9 +38,10 @@ class TransferModel {
 
  private:
   // One late confirmation may be a peer's pause.
-  bool IsSaturated() const { return slow_sample_count_ > 1; }
+  bool IsSaturated() const { return late_sample_count_ > 1; }
   void RestartSample(TimePoint now);
-  void RecordSample(Duration duration, bool had_queue);
+  double ComputeRate(uint64_t size, Duration duration) const;
+  void RecordLateSample(Duration duration);
 
   const SchedulerTimings* timings_;
   uint64_t pending_size_ = 0;
@@ -49,8 +50,12 @@ class TransferModel {
   uint64_t sample_size_ = 0;
   uint64_t sample_target_size_ = 0;  // Unconfirmed at sample_start_time_.
   double rate_ = 0;
+  struct {
+    uint64_t size = 0;
+    TimePoint start_time, end_time;
+  } late_sample_;  // The latest that has shown a queue.
   // The samples that have shown a queue since a faster one showed none.
-  uint32_t slow_sample_count_ = 0;
+  uint32_t late_sample_count_ = 0;
 };
 
 }  // namespace metacomm

@@ -17,7 +17,8 @@ constexpr size_t kMaxBatchUnitCount = 16384;
 constexpr size_t kTargetBatchSize = size_t{256} << 10;
 // The limit on retained results. With the open batch and prefetched inputs, the library stays under 8 MB.
 constexpr size_t kResultBufferSize = size_t{1536} << 10;
-// A large result may keep a part of its own size in transit, to cover the master's sync.
+// A result up to about this size stays in transit while the next unit runs, instead of delaying that by a
+// round trip for each kResultBufferSize.
 constexpr size_t kMaxLargeResultBufferSize = size_t{32} << 20;
 // A worker remembers this many batches of saved units for a dispatcher whose mirror is old: 12 s or more.
 constexpr size_t kMaxSavedRangeCount = 128;
@@ -136,7 +137,8 @@ void WorkerNode::HandleAcknowledgement(const BatchAcknowledgement& acknowledgeme
 }
 
 bool WorkerNode::IsBufferFull() const {
-  return outbox_.total_size() >= std::clamp(result_size_ / 8, kResultBufferSize, kMaxLargeResultBufferSize);
+  return outbox_.total_size() >=
+         std::clamp(result_size_ + result_size_ / 8, kResultBufferSize, kMaxLargeResultBufferSize);
 }
 
 void WorkerNode::ReleaseSpooledBatches() {

@@ -302,10 +302,7 @@ bool LeaseScheduler::IsSuccessExpected(TimePoint now) const {
   if (!HaveAllWorkersStarted(now, timings_.silence_timeout) && now < start_time_ + job_.site_autonomy)
     return true;
   RangeSet unstarted_units = SelectWithoutOutcome(round_units_).Subtract(attempts_.deferred_units());
-  for (const SiteRecord& site : sites_) {
-    unstarted_units.Erase(site.leases[kStarted]);
-    unstarted_units.Erase(site.failed_units);
-  }
+  for (const SiteRecord& site : sites_) unstarted_units.Erase(site.leases[kStarted]);
   return std::ranges::any_of(sites_, [&](const SiteRecord& site) {
     return site.IsActive() &&
            (site.load.trusted_running_count > 0 ||
@@ -324,17 +321,6 @@ bool LeaseScheduler::ObtainEvidence(SiteRecord& site, TimePoint now) {
   if (site.transfers.empty() && site.input_request_count == 0)
     RequestInputs(site, {.units = saved_units.TakeLast(1), .kind = LeaseKind::kControl});
   return true;
-}
-
-// A restarted master first learns what the sites have leased from its predecessor, and last attempts wait for
-// the first result, which shows a site that works.
-RangeSet LeaseScheduler::SelectLeasableUnits(TimePoint now) const {
-  if (is_starting_ && log_.epochs.size() > 1 && std::ranges::any_of(sites_, IsWaiting)) return {};
-  RangeSet units = unleased_units_;
-  if (std::ranges::none_of(sites_, &SiteRecord::HasSucceeded) && IsSuccessExpected(now)) {
-    for (const SiteRecord& site : sites_) units.Erase(site.failed_units);
-  }
-  return units;
 }
 
 void LeaseScheduler::SendDirective(SiteIndex index, TimePoint now) {
@@ -376,7 +362,10 @@ TimePoint LeaseScheduler::ScheduleUnits(TimePoint now) {
   ResolveDeferredUnits(now);
   std::vector<LeasePlanner::SitePlan> plans(sites_.size());
   if (!is_paused_) {
-    plans = planner_.PlanLeases(SelectLeasableUnits(now), attempts_.deferred_units(),
+    // A restarted master first learns what the sites have leased from its predecessor.
+    const bool awaits_claims =
+        is_starting_ && log_.epochs.size() > 1 && std::ranges::any_of(sites_, IsWaiting);
+    plans = planner_.PlanLeases(awaits_claims ? RangeSet() : unleased_units_, attempts_.deferred_units(),
                                 is_starting_ ? Duration::zero() : job_.site_autonomy, now);
   }
   for (size_t index = 0; index < sites_.size(); ++index) {

@@ -84,7 +84,7 @@ class LeaseScheduler {
   void EndStartupIfDue(TimePoint now);
   bool IsSuccessExpected(TimePoint now) const;
   bool ObtainEvidence(SiteRecord& site, TimePoint now);
-  RangeSet SelectLeasableUnits(TimePoint now) const;
+
   void RequestInputs(SiteRecord& site, InputRequest request);
   void SendTransfer(SiteRecord& site, const Message& message, RangeSet units, uint64_t size);
   void SendDirective(SiteIndex index, TimePoint now);

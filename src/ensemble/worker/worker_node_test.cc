@@ -1,0 +1,37 @@
+#include "ensemble/worker/worker_node.h"
+
+#include <gtest/gtest.h>
+
+namespace metacomm {
+namespace {
+
+struct SilentGateway : WorkerEnvironment {
+  void Send(uint16_t /*gateway_index*/, const Message& /*message*/) override {}
+};
+
+// Returns how many units a worker starts while none of their results is acknowledged.
+int CountStartedUnits(size_t result_size) {
+  ProcessContext context;
+  context.job.sites.emplace_back().gateways.resize(1);
+  SilentGateway gateway;
+  WorkerNode node(context, SharedBytes::Copy(AsBytes("type")), gateway);
+  node.HandleConnected(0);
+  node.HandleMessage(0, GatewayState{.is_dispatcher = true, .term = 1});
+  node.HandleMessage(0, Assignment{.inputs = {{.unit_count = 10}}});
+  int count = 0;
+  for (; node.StartUnit({}); ++count) {
+    Bytes result(result_size);
+    node.FinishUnit(result, {});
+    node.Flush();
+  }
+  return count;
+}
+
+TEST(WorkerNodeTest, ComputesWhileOneLargeResultIsInTransit) {
+  EXPECT_EQ(CountStartedUnits(1'000'000), 2);
+  EXPECT_EQ(CountStartedUnits(10'000'000), 2);
+  EXPECT_EQ(CountStartedUnits(40'000'000), 1);
+}
+
+}  // namespace
+}  // namespace metacomm
