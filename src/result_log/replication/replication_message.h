@@ -4,7 +4,7 @@
 
 #include <functional>
 
-#include "result_log/state/log_history.h"
+#include "result_log/storage/log_history.h"
 
 namespace metacomm {
 

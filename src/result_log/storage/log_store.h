@@ -2,9 +2,9 @@
 
 #include <deque>
 
-#include "result_log/state/log_history.h"
 #include "result_log/storage/executor.h"
 #include "result_log/storage/log_directory.h"
+#include "result_log/storage/log_history.h"
 #include "result_log/storage/log_replay.h"
 #include "wire/process_record.h"
 

@@ -42,7 +42,7 @@ export function renderSites(status) {
       ` · Conversions refused: ${formatNumber(status.conversion_refusal_count)} · Revision: ${status.revision}`,
   );
   const { is_available: isAvailable, reason, holders } = status.takeover;
-  const copies = holders.map(({ host, role }) => `${host} (${role})`).join(", ");
+  const copies = holders.map(({ host, role }) => `${host || "the output directory"} (${role})`).join(", ");
   const takeover = `Takeover is ${isAvailable ? "available" : `not available: ${reason}`}${copies && ` · Copies of the log: ${copies}`}`;
   setNotice("takeover", status.ended_at === null ? takeover : "");
 }

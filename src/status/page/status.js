@@ -17,7 +17,7 @@ let connectionError = "";
 function describeQuarantine({ quarantined_workers: workers, ended_at: endTime }) {
   if (workers.length === 0 || endTime !== null) return "";
   const [{ rank, host, reason }] = workers;
-  return `Set aside after repeated failures: ${formatQuantity(workers.length, "worker")}. Rank ${rank} on ${host}: ${reason}`;
+  return `Quarantined after repeated failures: ${formatQuantity(workers.length, "worker")}. Rank ${rank} on ${host}: ${reason}`;
 }
 
 function renderHeader(status, isOld) {
@@ -31,7 +31,7 @@ function renderHeader(status, isOld) {
   setText("master", status.master_host && status.ended_at === null ? `master on ${status.master_host}` : "");
   const mpiNote = status.mode === "mpi" ? "This is an MPI job. Only an ensemble reports units, rates and links." : "";
   setNotice("message", (status.message !== status.state && status.message) || mpiNote);
-  const warnings = [status.disk_warning, ...status.warnings, ...status.rejected_workers, describeQuarantine(status)].filter(Boolean);
+  const warnings = [status.disk_warning, ...status.warnings, describeQuarantine(status)].filter(Boolean);
   getElement("warnings").replaceChildren(...warnings.map((text) => createHtml("p", { class: "notice" }, text)));
 }
 

@@ -1,4 +1,4 @@
-#include "result_log/state/log_history.h"
+#include "result_log/storage/log_history.h"
 
 #include <algorithm>
 
