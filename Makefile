@@ -67,8 +67,9 @@ test-s390x: build-tests
 # Also links with GCC 7 and glibc 2.17, from conda-forge.
 OLD_COMPILERS := $(abspath $(BUILD_DIRECTORY))/portable/old-compilers
 test-portable: build-tests
-	$(MAKE) portable ARCH=x86_64
-	$(MAKE) portable ARCH=ppc32
+	scripts/install_dependencies.sh portable
+	printf '%s\n' x86_64 ppc32 | JOB_COUNT=$(JOB_COUNT) \
+	  xargs --max-procs=0 -I{} packaging/portable/build_tarball.sh {} $(BUILD_DIRECTORY)
 	test -d $(OLD_COMPILERS) || micromamba create --quiet --yes --prefix $(OLD_COMPILERS) --channel conda-forge \
 	  gcc_impl_linux-64=7 gfortran_impl_linux-64=7 sysroot_linux-64=2.17
 	METACOMM_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) METACOMM_PREFIX=$(STAGE_DIRECTORY) \

@@ -14,6 +14,12 @@ have a gateway only after building OpenSSL by hand.
 | Bundle the loader and glibc | Not built. `/proc/self/exe` becomes the loader, and the libraries of a newer host do not load. |
 | A static command that hands over to a dynamic one for glibc 2.17, if that runs | Chosen. It costs a second build and one extra process start. The static one asks `getent` for names that it cannot resolve. |
 
+libnetcdf and libtiff were first loaded from the host, so a ppc32 site could not run a model that writes NetCDF, and a bare
+x86-64 host could not export it. Each variant now links small static builds of them, with HDF5, whose configuration runs
+its probes under qemu. That takes about 4 CPU minutes per variant. The first ppc32 build could neither read a
+NetCDF-4 file of x86-64 nor write one that x86-64 could read: libnetcdf 4.9.0 does not convert the byte order of
+`_Netcdf4Coordinates`. The build patches those two lines.
+
 qemu-user cannot execute a guest binary without `binfmt_misc`, which a test must not change. It emulates
 `/proc/self/exe` but not `/proc/self/task/PID/exe`, so the agent finds its emulator there.
 
@@ -28,3 +34,6 @@ only for glibc 2.36, the tarball has that C library too, and programs link stati
 Copying to each host would take 300 connections and 300 copies over a 20 Mb/s link. One copy into the shared home
 directory is enough. Its name has a checksum and it appears by a rename, so a broken transfer or a second launcher leaves
 no partial installation.
+
+The question to the site and each copy first had a connection of their own, up to three logins. ssh's connection sharing
+would have joined them, but `ssh_command` may be another program. One remote `sh` now reads a script per line.

@@ -33,7 +33,9 @@ portable_packages=(
   g++-powerpc-linux-gnu
   gfortran-aarch64-linux-gnu
   gfortran-powerpc-linux-gnu
+  m4
   perl
+  qemu-user
 )
 test_packages=(
   chromium

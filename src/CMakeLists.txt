@@ -51,7 +51,10 @@ add_library(metacomm_host STATIC ${host_sources})
 target_link_libraries(metacomm_host PUBLIC metacomm OpenSSL::SSL zstd)
 
 add_subdirectory(status_server)
-if(NOT METACOMM_PORTABLE)
+if(METACOMM_PORTABLE)
+  target_compile_definitions(metacomm_host PUBLIC METACOMM_LINKS_FORMAT_LIBRARIES)
+  target_link_libraries(metacomm_host PUBLIC netcdf hdf5_hl hdf5 tiff z zstd)
+else()
   add_subdirectory(python_reader)
 endif()
 

@@ -5,6 +5,8 @@ import re
 import shutil
 from pathlib import Path
 
+import netCDF4
+import numpy
 import psutil
 import pytest
 from cluster_services import SshServer
@@ -16,16 +18,16 @@ pytestmark = pytest.mark.skipif(OLD_COMPILERS is None, reason="run `make test-po
 MEMBER_COUNT = 60
 
 
+def unpack_tarball(workspace, build_directory, architecture):
+    tarball = max(build_directory.glob(f"packages/*-portable-{architecture}.tar.gz"), key=os.path.getmtime)
+    workspace.run_command("tar", "xf", tarball)
+    return workspace.directory / tarball.name.removesuffix(".tar.gz")
+
+
 @pytest.fixture
 def installations(workspace, build_directory):
     """Unpacks the tarballs into the working directory, and leaves only the x86-64 one on the PATH."""
-    directories = {}
-    for architecture in ("x86_64", "ppc32"):
-        tarball = max(
-            build_directory.glob(f"packages/*-portable-{architecture}.tar.gz"), key=os.path.getmtime
-        )
-        workspace.run_command("tar", "xf", tarball)
-        directories[architecture] = workspace.directory / tarball.name.removesuffix(".tar.gz")
+    directories = {name: unpack_tarball(workspace, build_directory, name) for name in ("x86_64", "ppc32")}
     workspace.environment["PATH"] = f"{directories['x86_64'] / 'bin'}:/usr/bin:/bin"
     workspace.environment["XDG_CACHE_HOME"] = str(workspace.directory / "cache")
     return directories
@@ -104,6 +106,60 @@ def test_flood_ensemble_on_two_ssh_sites_that_have_nothing(workspace, installati
     )
     assert {row["site"] for row in job.export_rows("--provenance")} == {"modern", "legacy"}
     workspace.run_command(*program, "--verify", "output")
+
+
+@pytest.mark.parametrize("file_format", ["NETCDF3_CLASSIC", "NETCDF4"])
+def test_ppc32_reads_and_exports_netcdf_and_geotiff(workspace, installations, file_format):
+    values = numpy.arange(6, dtype="f4").reshape(2, 3) / 3
+    with netCDF4.Dataset(workspace.directory / "grid.nc", "w", format=file_format) as file:
+        file.createDimension("row", 2)
+        file.createDimension("column", 3)
+        file.createVariable("flow", "f4", ["row", "column"], zlib=True)[:] = values
+    workspace.run_command(
+        "gdal_translate", "-b", 1, "-co", "COMPRESS=DEFLATE", "NETCDF:grid.nc:flow", "grid.tif"
+    )
+    workspace.write_file("table.csv", "x\n1\n")
+    options = [
+        "--table",
+        "table.csv",
+        "--output-array",
+        "a.nc,variable=flow",
+        "--output-array",
+        "depth=a.tif",
+    ]
+    program = ["sh", "-c", 'cp "$0" a.nc; cp "$1" a.tif', "grid.nc", "grid.tif", "{x}"]
+    job = workspace.run_job(*program, configuration=write_legacy_configuration(workspace), options=options)
+    legacy_command = ["qemu-ppc", installations["ppc32"] / "bin/metacomm"]
+    workspace.run_command(*legacy_command, "export", "output", "--format", "netcdf", "--output", "legacy.nc")
+    with netCDF4.Dataset(workspace.directory / "legacy.nc") as exported:
+        for dataset in (exported, job.export_dataset()):
+            numpy.testing.assert_array_equal(dataset["flow"][0], values)
+            # GDAL puts the last row of a NetCDF grid at the top.
+            numpy.testing.assert_array_equal(dataset["depth"][0], values[::-1])
+
+
+def test_flood_ensemble_on_a_whole_aarch64_site(workspace, installations, build_directory):
+    if not any(build_directory.glob("packages/*-portable-aarch64.tar.gz")):
+        pytest.skip("run `make portable ARCH=aarch64` first")
+    directory = unpack_tarball(workspace, build_directory, "aarch64")
+    sources = (directory / "share/doc/metacomm/examples/flood_ensemble").glob("*.c")
+    compiler = {"METACOMM_CC": "aarch64-linux-gnu-gcc"}
+    workspace.run_command(
+        directory / "bin/mpicc.metacomm",
+        "-O2",
+        "-ffp-contract=off",
+        *sources,
+        "-o",
+        "flood",
+        environment=compiler,
+    )
+    emulator = ["qemu-aarch64", "-L", "/usr/aarch64-linux-gnu"]
+    site = describe_legacy_site(SshServer(workspace), program=[*emulator, "./flood"], send_program=True)
+    sites = [{"name": "home", "workers": 0}, site | {"command_prefix": emulator}]
+    program = [installations["x86_64"] / "libexec/metacomm/flood_ensemble", "--members", MEMBER_COUNT]
+    workspace.run_job(*program, configuration=workspace.write_configuration(assign_ports(sites)))
+    workspace.run_command(*program, "--verify", "output")
+    workspace.run_command(*emulator, directory / "libexec/metacomm.dynamic", "verify", "output")
 
 
 def test_commands_need_no_library_but_glibc_2_17(workspace, installations):

@@ -25,7 +25,7 @@ mkdir -p "$work_directory" "$build_directory/packages"
 build_variant() {
   local directory=$work_directory/$architecture-$1
   local dependencies=$directory-dependencies
-  "$script_directory/build_dependencies.sh" "$work_directory/sources" "$dependencies" "$2" "$openssl_target"
+  "$script_directory/build_dependencies.sh" "$work_directory/sources" "$dependencies" "$2" "$openssl_target" "qemu-$processor"
   cmake -S "$source_directory" -B "$directory" -G Ninja --log-level=WARNING "-DMETACOMM_PORTABLE=$1" \
     -DCMAKE_SYSTEM_NAME=Linux "-DCMAKE_SYSTEM_PROCESSOR=$processor" -DMETACOMM_RANK_LIBRARY_ONLY=OFF \
     "-DCMAKE_C_COMPILER=$2gcc" "-DCMAKE_CXX_COMPILER=$2g++" "-DCMAKE_Fortran_COMPILER=$triplet-gfortran" \
@@ -100,7 +100,8 @@ rm -rf "$root"
 if [[ $architecture == ppc32 ]]; then assemble_static_tree; else assemble_tree_for_old_glibc; fi
 "$triplet-strip" -o "$root/libexec/metacomm/flood_ensemble" "$work_directory/$architecture-static/bin/flood_ensemble"
 mkdir "$root/share/doc/metacomm/licenses"
-for package in libc6 libstdc++6 libssl3 libzstd1 libxxhash-dev libcli11-dev libfmt-dev libtomlplusplus-dev nlohmann-json3-dev libcpp-httplib-dev; do
+for package in libc6 libstdc++6 libssl3 libzstd1 zlib1g libhdf5-103-1 libnetcdf19 libtiff6 \
+  libxxhash-dev libcli11-dev libfmt-dev libtomlplusplus-dev nlohmann-json3-dev libcpp-httplib-dev; do
   [[ ! -e /usr/share/doc/$package/copyright ]] || cp "/usr/share/doc/$package/copyright" "$root/share/doc/metacomm/licenses/$package"
 done
 echo "$architecture" >"$root/libexec/metacomm/portable_architecture"

@@ -19,13 +19,6 @@ struct LibraryName {
 };
 
 void* LoadLibrary(const LibraryName& name) {
-#ifdef METACOMM_STATIC
-  throw Error(
-      ErrorCode::kNotFound,
-      fmt::format("this statically linked metacomm cannot load {}; use a build from source, or the portable "
-                  "build for x86_64 or aarch64 on a host with glibc 2.17 or later",
-                  name.stem));
-#endif
   if (const char* path = std::getenv(name.path_variable)) {
     if (void* library = dlopen(path, RTLD_NOW)) return library;
     throw Error(ErrorCode::kNotFound, fmt::format("{}: {}", name.path_variable, dlerror()));

@@ -1,5 +1,6 @@
 // The libraries of file formats are loaded on first use. libnetcdf alone needs about 45 others, which a
-// worker or gateway should neither load nor require unless it reads that format.
+// worker or gateway should neither load nor require unless it reads that format. The portable builds link
+// small versions of them instead.
 #pragma once
 
 namespace metacomm {
@@ -10,5 +11,10 @@ void* FindTiffFunction(const char* name);
 
 }  // namespace metacomm
 
+#ifdef METACOMM_LINKS_FORMAT_LIBRARIES
+#define NETCDF_FUNCTION(name) (name)
+#define TIFF_FUNCTION(name) (name)
+#else
 #define NETCDF_FUNCTION(name) reinterpret_cast<decltype(&(name))>(::metacomm::FindNetcdfFunction(#name))
 #define TIFF_FUNCTION(name) reinterpret_cast<decltype(&(name))>(::metacomm::FindTiffFunction(#name))
+#endif
