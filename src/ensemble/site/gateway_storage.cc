@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/checksum.h"
+#include "ensemble/input/checked_record.h"
 
 namespace metacomm {
 namespace {
@@ -25,17 +26,6 @@ GatewayStorage::GatewayStorage(FileSystem& file_system, const std::string& direc
       run_id_(run_id),
       has_run_before_(!file_system.ListDirectory(directory + "/spool").empty()),
       spool_(file_system, directory + "/spool", run_id) {}
-
-template <typename Function>
-bool GatewayStorage::TryOperation(Function&& operation) {
-  try {
-    operation();
-    return true;
-  } catch (const Error& error) {
-    LogMessage(error.what());
-    return false;
-  }
-}
 
 PersistentGatewayState GatewayStorage::ReadState() {
   const std::optional<std::string> contents = ReadFileIfExists(state_path_, file_system_);
@@ -62,13 +52,13 @@ void GatewayStorage::WriteState(const PersistentGatewayState& state) {
   writer.WriteFixed(ComputeChecksum(body));
   writer.WriteRaw(body);
   is_state_stale_ =
-      !TryOperation([&] { ReplaceFile(state_path_, AsText(writer.bytes()), {}, file_system_); });
+      !TryStorageOperation([&] { ReplaceFile(state_path_, AsText(writer.bytes()), {}, file_system_); });
 }
 
 void GatewayStorage::RecoverBatches(ResultRelay& relay) {
   for (const Spool::Entry& entry : spool_.recovered_entries()) {
-    if (!TryOperation([&] { entry_ids_[relay.RecoverBatch(spool_.Read(entry.id))] = entry.id; })) {
-      TryOperation([&] { spool_.ReleaseEntry(entry.id); });
+    if (!TryStorageOperation([&] { entry_ids_[relay.RecoverBatch(spool_.Read(entry.id))] = entry.id; })) {
+      TryStorageOperation([&] { spool_.ReleaseEntry(entry.id); });
     }
   }
 }
@@ -77,7 +67,7 @@ bool GatewayStorage::WriteBatches(const std::vector<std::pair<uint64_t, SharedBy
   // A batch is of no use after a restart without its type, which is in the state file.
   if (is_state_stale_) return false;
   RangeSet appended;
-  const bool is_durable = TryOperation([&] {
+  const bool is_durable = TryStorageOperation([&] {
     for (const auto& [batch_id, encoded] : batches) {
       if (entry_ids_.contains(batch_id)) continue;
       const uint64_t entry_id = spool_.Append(encoded);
@@ -93,7 +83,7 @@ bool GatewayStorage::WriteBatches(const std::vector<std::pair<uint64_t, SharedBy
 SharedBytes GatewayStorage::ReadBatch(uint64_t batch_id) {
   SharedBytes encoded;
   const auto entry = entry_ids_.find(batch_id);
-  if (entry != entry_ids_.end()) TryOperation([&] { encoded = spool_.Read(entry->second); });
+  if (entry != entry_ids_.end()) TryStorageOperation([&] { encoded = spool_.Read(entry->second); });
   return encoded;
 }
 
@@ -101,7 +91,7 @@ void GatewayStorage::ReleaseBatches(const RangeSet& batch_ids) {
   for (const auto& [begin, end] : batch_ids.ranges()) {
     for (auto entry = entry_ids_.lower_bound(begin); entry != entry_ids_.end() && entry->first < end;
          entry = entry_ids_.erase(entry)) {
-      TryOperation([&] { spool_.ReleaseEntry(entry->second); });
+      TryStorageOperation([&] { spool_.ReleaseEntry(entry->second); });
     }
   }
 }

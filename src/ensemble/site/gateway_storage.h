@@ -24,9 +24,6 @@ class GatewayStorage {
   void ReleaseBatches(const RangeSet& batch_ids);
 
  private:
-  template <typename Function>
-  bool TryOperation(Function&& operation);
-
   FileSystem& file_system_;
   const std::string state_path_;
   const uint64_t run_id_;

@@ -8,9 +8,8 @@
 #include <csignal>
 
 #include "base/processor_count.h"
-#include "base/thread_variables.h"
-#include "ensemble/identity/code_pin.h"
 #include "launcher/agent/restart_policy.h"
+#include "launcher/agent/spawn_options.h"
 #include "launcher/config/job_files.h"
 #include "launcher/config/layout.h"
 #include "launcher/slurm/slurm_commands.h"
@@ -23,36 +22,6 @@ namespace {
 constexpr Duration kStartRoundDuration = 5ms;
 constexpr Duration kTerminationTimeout = 3s;
 constexpr off_t kMaximumLogSize = 64 << 20;
-
-Path GetDataDirectory(const NodeAgentOptions& options, ProcessRole role, uint32_t index) {
-  switch (role) {
-    case ProcessRole::kMaster:
-      return options.directory / kResultLogDirectory;
-    case ProcessRole::kWorker:
-      return options.directory / "workers" / std::to_string(index);
-    case ProcessRole::kGateway:
-      return options.directory / "gateways" / fmt::format("{}-{}", options.plan.site, index);
-    case ProcessRole::kReplica:
-      return options.directory / kReplicasDirectory / std::to_string(index);
-    default:
-      return {};
-  }
-}
-
-// Keeps the code of a rank, or of an allocation's ranks, as it was when the launch began.
-void UsePinnedCode(const NodeAgentOptions& agent, ProcessRole role, SpawnOptions& options) {
-  const CodePin pin(agent.code_directory /
-                    (role == ProcessRole::kMaster ? "master" : "site-" + agent.plan.site));
-  if (role == ProcessRole::kAllocation) {
-    pin.PinCommand(GetAllocationRankCommand(options.command), options.working_directory);
-    options.variables.push_back(fmt::format("{}={}", kCodeDirectoryVariable, agent.code_directory.string()));
-  } else if (IsRank(role)) {
-    if (options.command.front() != GetExecutablePath())
-      pin.PinCommand(options.command, options.working_directory);
-    for (std::string& variable : pin.PrepareCommand(options.command, options.working_directory))
-      options.variables.push_back(std::move(variable));
-  }
-}
 
 int GetStopSignal(StopStage stage, ProcessRole role) {
   if (stage == StopStage::kDraining) return IsDrainedFirst(role) ? SIGTERM : 0;
@@ -221,33 +190,6 @@ void NodeAgent::StartQueuedProcesses() {
   if (!start_queue_.empty()) loop_.StartTimer(0s, [this] { StartQueuedProcesses(); });
 }
 
-SpawnOptions NodeAgent::MakeSpawnOptions(const Process& process) const {
-  const ProcessState& state = process.state;
-  SpawnOptions options{
-      .command = process.range->command,
-      .variables = {"METACOMM_JOB_DIRECTORY=" + options_.job_directory.string(),
-                    "METACOMM_RUN=" +
-                        FormatRunIdentity(process.holder_slot ? process.holder_slot->run() : options_.run),
-                    "METACOMM_SITE=" + options_.plan.site, "METACOMM_HOST=" + options_.plan.host,
-                    "METACOMM_DATA_DIRECTORY=" + state.data_directory,
-                    fmt::format("METACOMM_{}={}", IsRank(state.role) ? "RANK" : "INDEX", state.index),
-                    fmt::format("METACOMM_INCARNATION={}", state.incarnation)},
-      .working_directory = options_.plan.working_directory};
-  if (process.holder_slot) process.holder_slot->AdjustCommand(state.role, options);
-  if (options.command.front() == kMetacommCommand) options.command.front() = GetExecutablePath();
-  if (state.role == ProcessRole::kMaster) {
-    options.variables.push_back("METACOMM_OUTPUT_DIRECTORY=" +
-                                process.holder_slot->GetOutputDirectory().string());
-    if (process.range->role == ProcessRole::kMaster) options.input = options_.master_input;
-  }
-  if (IsRank(state.role)) {
-    const uint32_t thread_count = job_.sites[job_.GetSiteIndex(options_.plan.site)].cores_per_worker;
-    std::ranges::move(ListThreadVariables(thread_count), std::back_inserter(options.variables));
-  }
-  UsePinnedCode(options_, state.role, options);
-  return options;
-}
-
 void NodeAgent::StartProcess(Process& process) {
   ProcessState& state = process.state;
   for (const auto& pipe : process.pipes) pipe->Flush(true);
@@ -269,7 +211,8 @@ void NodeAgent::StartProcess(Process& process) {
       state.data_directory = ClaimDataDirectory(GetDataDirectory(options_, state.role, state.index),
                                                 {job_.job_id, options_.run});
     }
-    SpawnOptions options = MakeSpawnOptions(process);
+    SpawnOptions options = MakeSpawnOptions(options_, job_, *process.range, state,
+                                            process.holder_slot ? &*process.holder_slot : nullptr);
     FileDescriptor record_file;
     FileDescriptor allocation_input;
     if (state.role == ProcessRole::kAllocation) {

@@ -69,7 +69,6 @@ class NodeAgent {
   void QueueStart(Process& process);
   void StartQueuedProcesses();
   void StartProcess(Process& process);
-  SpawnOptions MakeSpawnOptions(const Process& process) const;
   void FinishIncarnation(Process& process, ExitCode exit);
   // Returns whether the saved count changed.
   bool ReadMasterStatus(const Path& output_directory, ProcessState& state);

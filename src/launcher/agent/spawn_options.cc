@@ -1,0 +1,71 @@
+#include "launcher/agent/spawn_options.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/thread_variables.h"
+#include "ensemble/identity/code_pin.h"
+#include "launcher/config/layout.h"
+#include "launcher/slurm/slurm_commands.h"
+
+namespace metacomm {
+
+Path GetDataDirectory(const NodeAgentOptions& options, ProcessRole role, uint32_t index) {
+  switch (role) {
+    case ProcessRole::kMaster:
+      return options.directory / kResultLogDirectory;
+    case ProcessRole::kWorker:
+      return options.directory / "workers" / std::to_string(index);
+    case ProcessRole::kGateway:
+      return options.directory / "gateways" / fmt::format("{}-{}", options.plan.site, index);
+    case ProcessRole::kReplica:
+      return options.directory / kReplicasDirectory / std::to_string(index);
+    default:
+      return {};
+  }
+}
+
+void UsePinnedCode(const NodeAgentOptions& agent, ProcessRole role, SpawnOptions& options) {
+  const CodePin pin(agent.code_directory /
+                    (role == ProcessRole::kMaster ? "master" : "site-" + agent.plan.site));
+  if (role == ProcessRole::kAllocation) {
+    pin.PinCommand(GetAllocationRankCommand(options.command), options.working_directory);
+    options.variables.push_back(fmt::format("{}={}", kCodeDirectoryVariable, agent.code_directory.string()));
+  } else if (IsRank(role)) {
+    if (options.command.front() != GetExecutablePath())
+      pin.PinCommand(options.command, options.working_directory);
+    for (std::string& variable : pin.PrepareCommand(options.command, options.working_directory))
+      options.variables.push_back(std::move(variable));
+  }
+}
+
+SpawnOptions MakeSpawnOptions(const NodeAgentOptions& agent, const JobDescription& job,
+                              const ProcessRange& range, const ProcessState& state,
+                              const HolderSlot* holder_slot) {
+  SpawnOptions options{
+      .command = range.command,
+      .variables = {"METACOMM_JOB_DIRECTORY=" + agent.job_directory.string(),
+                    "METACOMM_RUN=" +
+                        FormatRunIdentity(holder_slot != nullptr ? holder_slot->run() : agent.run),
+                    "METACOMM_SITE=" + agent.plan.site, "METACOMM_HOST=" + agent.plan.host,
+                    "METACOMM_DATA_DIRECTORY=" + state.data_directory,
+                    fmt::format("METACOMM_{}={}", IsRank(state.role) ? "RANK" : "INDEX", state.index),
+                    fmt::format("METACOMM_INCARNATION={}", state.incarnation)},
+      .working_directory = agent.plan.working_directory};
+  if (holder_slot != nullptr) holder_slot->AdjustCommand(state.role, options);
+  if (options.command.front() == kMetacommCommand) options.command.front() = GetExecutablePath();
+  if (state.role == ProcessRole::kMaster) {
+    METACOMM_CHECK(holder_slot != nullptr);
+    options.variables.push_back("METACOMM_OUTPUT_DIRECTORY=" + holder_slot->GetOutputDirectory().string());
+    if (range.role == ProcessRole::kMaster) options.input = agent.master_input;
+  }
+  if (IsRank(state.role)) {
+    const uint32_t thread_count = job.sites[job.GetSiteIndex(agent.plan.site)].cores_per_worker;
+    std::ranges::move(ListThreadVariables(thread_count), std::back_inserter(options.variables));
+  }
+  UsePinnedCode(agent, state.role, options);
+  return options;
+}
+
+}  // namespace metacomm
