@@ -89,3 +89,15 @@ Python 3.15 imports `glob` lazily, with the same effect. The hook now returns at
 | `summarize` of 20 GB, seconds | 11.4, 3.8, 3.6 | xarray with processes: 22.8, 17.8, 17.4; with threads: 32.2 |
 
 The first pair of summaries ran right after the export. The export itself took 93 s.
+
+| Seconds, each commit on a fresh machine | Commit | metacomm | Dask | Ratio |
+|---|---|---|---|---|
+| landlab, 240 members | 4738f29 | 22.45, 22.08, 22.17 | 24.64, 23.56, 24.98 | 1.11 |
+| ANUGA, polling every 0.5% of the elapsed time instead of 2% | 4738f29 | 12.15, 12.17, 12.39 | 23.22, 23.73, 24.60 | 1.95 |
+| ANUGA, also with the links' faster start | 9f4f4e4 | 12.03, 12.16, 12.09 | 24.67, 25.16, 23.68 | 2.04 |
+| A million trivial calls; 20,000 for Dask | 4738f29 | 1.79, 1.96, 1.98 | 4.56, 4.37, 4.35 | 111 |
+| The same | 9f4f4e4 | 1.90, 1.87, 2.00 | 5.02, 5.01, 4.68 | 132 |
+
+ANUGA passed 2x because Dask was slower in the last set: our own time did not improve on the 11.8 s of b3229a6. The
+trivial calls took 1.5 s at 16b4c81. We did not separate these two slowdowns from the differences between machines.
+Three quarters of the time to read ANUGA-sized results is the kernel clearing the pages of the output arrays.
