@@ -97,6 +97,9 @@ status 0 each time. But an argument may as well name a trace or a summary that t
 | inotify, fanotify | The first does not name the writer. The second needs privileges before Linux 5.13. |
 | Compare only across the time in which no launch runs | Chosen. The program cannot have made that change, and a refusal at a start reaches the user. |
 
+After a killed launch, we first took a file for the program's if it was older than the launch's last status. An audit
+beat that with `mv` of an older file, and with `cp -r` of the project. Now only a change that the supervisor has seen counts.
+
 An edit during a run therefore gets only a warning. No rule that we found separates it from the program's own writes.
 
 ## Retry of results that the program has seen

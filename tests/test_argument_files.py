@@ -1,14 +1,14 @@
 """Files that the arguments of an API program name (docs/revisions.md)."""
 
 import contextlib
-import os
-import time
 
 import psutil
 import pytest
+from harness import wait_until
 from revision_support import HELD_UNIT, UNIT_COUNT, Probe, export_column
 
 WARNING = "external changed while the job was running"
+SHELL_COMMAND = f"exec ./model {UNIT_COUNT} 1 1 'external'"
 
 
 class ProbeWithFile(Probe):
@@ -67,16 +67,44 @@ def test_file_that_changes_during_a_run_is_not_compared(workspace, has_contents)
     assert WARNING not in probe.run().read_output()
 
 
-@pytest.mark.parametrize(("edit_delay", "expected_status"), [(0, 0), (60, 2)])
-def test_killed_launch_may_have_written_only_until_its_end(workspace, edit_delay, expected_status):
-    probe = ProbeWithFile(workspace)
-    probe.change(1)
-    probe.start_held()
-    append_line(workspace)
+def kill_launch(workspace):
     for process in workspace.find_live_processes():
         with contextlib.suppress(psutil.NoSuchProcess):
             process.suspend()
     workspace.kill_live_processes()
+
+
+@pytest.mark.parametrize("has_contents", [False, True])
+def test_file_that_a_killed_launch_has_written_is_not_compared(workspace, has_contents):
+    probe = ProbeWithFile(workspace)
+    if has_contents:
+        probe.change(1)
+    job = probe.start_held()
+    append_line(workspace)
+    if has_contents:
+        wait_until(lambda: WARNING in job.read_output())
+    kill_launch(workspace)
     probe.release()
-    os.utime(workspace.directory / "external", (time.time() + edit_delay,) * 2)
-    probe.run(expected_status=expected_status)
+    probe.run()
+
+
+def test_older_file_that_replaces_the_input_of_a_killed_launch_is_refused(workspace):
+    probe = ProbeWithFile(workspace)
+    older_path = workspace.write_file("older", "2")
+    probe.change(1)
+    probe.start_held()
+    kill_launch(workspace)
+    probe.release()
+    older_path.rename(workspace.directory / "external")
+    assert "file external (" in probe.run(expected_status=2).read_output()
+
+
+@pytest.mark.parametrize("command", [["./wrapper"], ["sh", "wrapper"], ["sh", "-c", SHELL_COMMAND]])
+def test_file_that_a_shell_command_names_is_compared(workspace, command):
+    probe = ProbeWithFile(workspace)
+    probe.get_command = lambda: command
+    workspace.write_file("wrapper", f"#!/bin/sh\n{SHELL_COMMAND}\n", 0o755)
+    probe.change(1)
+    probe.run()
+    probe.change(2)
+    assert "file external (" in probe.run(expected_status=2).read_output()

@@ -9,16 +9,16 @@
 
 namespace metacomm {
 
-// Before the first process of a launch starts. `previous_activity_file` is one that the previous launch has
-// written periodically; it dates the end of a launch that was killed.
+// Before the first process of a launch starts.
 void RecordArgumentFiles(const std::filesystem::path& output_directory,
                          const std::vector<std::string>& command,
-                         const std::filesystem::path& working_directory,
-                         const std::filesystem::path& previous_activity_file);
+                         const std::filesystem::path& working_directory);
 
-// After the last process of a launch has ended: excludes the files that have changed from all later
-// comparisons. Returns a warning for each of them that had contents before the launch. Does not throw.
-std::vector<std::string> ExcludeChangedArgumentFiles(const std::filesystem::path& output_directory);
+// Call periodically during a launch, and with `has_ended` after its last process has ended. Excludes the
+// files that have changed from the comparisons of all later launches. Returns a warning for each of them that
+// had contents before the launch. Does not throw.
+std::vector<std::string> ExcludeChangedArgumentFiles(const std::filesystem::path& output_directory,
+                                                     bool has_ended);
 
 // Returns a component for each compared file, as it was when the launch began.
 Fingerprint ReadArgumentFileDigests(const std::filesystem::path& output_directory);

@@ -96,8 +96,7 @@ class ForegroundRun {
     run_ = SelectRun(directory_, {.config = config,
                                   .master_command = plans_.back().ranges.front().command,
                                   .adopts_run = options.adopts_run});
-    RecordArgumentFiles(directory_, plans_.back().ranges.front().command, plans_.back().working_directory,
-                        directory_ / kMasterStatusFile);
+    RecordArgumentFiles(directory_, plans_.back().ranges.front().command, plans_.back().working_directory);
     std::filesystem::remove(directory_ / kHolderStateFile);
     status_writer_.emplace(status_directory_ = directory_);
   }

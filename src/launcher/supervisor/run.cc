@@ -76,8 +76,7 @@ LaunchPlan PrepareLaunch(RunOptions options, PortReservation& reservation) {
   const CommandLine master_command = GetRankCommand(master_site, options.program);
   options.run = SelectRun(directory, {options.config, master_command, may_share_job, options.adopts_run});
   if (!options.is_temporary) {
-    RecordArgumentFiles(directory, master_command, master_site.working_directory,
-                        directory / kMasterStatusFile);
+    RecordArgumentFiles(directory, master_command, master_site.working_directory);
   }
 
   const uint64_t previous_session = ReadLaunchPlan(directory).value_or(LaunchPlan()).session;

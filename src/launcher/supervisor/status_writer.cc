@@ -86,6 +86,7 @@ void StatusWriter::NotifyOfEnd(const RunStatus& run) {
 
 void StatusWriter::Update(const JobMonitor& monitor) {
   notifier_.Advance();
+  CheckArgumentFiles(monitor);
   if (is_standby_) return;
   if (GetMonotonicTime() >= next_observation_time_ && monitor.mode() == ProcessMode::kEnsemble) {
     next_observation_time_ = GetMonotonicTime() + 1s;
@@ -97,10 +98,22 @@ void StatusWriter::Update(const JobMonitor& monitor) {
   next_write_time_ = start_time + 10 * (GetMonotonicTime() - start_time);
 }
 
-void StatusWriter::Finish(const JobMonitor& monitor) {
-  for (const std::string& warning : ExcludeChangedArgumentFiles(output_directory_)) {
-    if (monitor.mode() == ProcessMode::kEnsemble) LogMessage(warning);
+void StatusWriter::CheckArgumentFiles(const JobMonitor& monitor) {
+  // The files may be on a file server that hangs.
+  if (monitor.mode() != ProcessMode::kEnsemble || GetMonotonicTime() < next_file_check_time_ ||
+      (file_check_.valid() && file_check_.wait_for(0s) != std::future_status::ready)) {
+    return;
   }
+  next_file_check_time_ = GetMonotonicTime() + 1s;
+  file_check_ = std::async(std::launch::async, [directory = output_directory_] {
+    std::ranges::for_each(ExcludeChangedArgumentFiles(directory, false), LogMessage);
+  });
+}
+
+void StatusWriter::Finish(const JobMonitor& monitor) {
+  if (file_check_.valid()) file_check_.wait();
+  const std::vector<std::string> warnings = ExcludeChangedArgumentFiles(output_directory_, true);
+  if (monitor.mode() == ProcessMode::kEnsemble) std::ranges::for_each(warnings, LogMessage);
   Write(monitor, true);
 }
 

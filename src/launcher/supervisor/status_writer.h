@@ -1,5 +1,7 @@
 #pragma once
 
+#include <future>
+
 #include "launcher/supervisor/job_monitor.h"
 #include "launcher/supervisor/notifier.h"
 #include "status/status_history.h"
@@ -25,6 +27,7 @@ class StatusWriter {
   Notifier& notifier() { return notifier_; }
 
  private:
+  void CheckArgumentFiles(const JobMonitor& monitor);
   void LoadPreviousState();
   void Write(const JobMonitor& monitor, bool has_finished);
   RunStatus BuildRunStatus(const JobMonitor& monitor) const;
@@ -44,6 +47,8 @@ class StatusWriter {
   bool is_standby_ = false;
   uint64_t written_revision_ = 0;
   TimePoint next_write_time_;
+  TimePoint next_file_check_time_;
+  std::future<void> file_check_;
 };
 
 }  // namespace metacomm
