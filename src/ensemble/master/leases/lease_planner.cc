@@ -18,8 +18,8 @@ constexpr double kJobMeanWeight = 0.1;
 constexpr double kMinInputWindowSize = 64 << 10;
 // What a gateway needs for a unit besides its input.
 constexpr double kUnitOverheadSize = 16;
-// One request for inputs is made while the previous one is sent.
-constexpr uint32_t kMaxInputRequestCount = 2;
+// A request for inputs lasts until their hashes are durable, so several must share a sync.
+constexpr uint32_t kMaxInputRequestCount = 8;
 
 uint64_t SubtractOrZero(uint64_t left, uint64_t right) { return left - std::min(left, right); }
 
@@ -157,7 +157,7 @@ void LeasePlanner::ApplyInputLimits(Candidate& candidate) const {
                                 site.input_request_count * std::max(request_size, unit_size) <=
                             window_size / 2 ||
                         (site.input_path.GetRate().is_capacity &&
-                         site.transfers.size() + site.input_request_count < kMaxInputRequestCount);
+                         site.transfers.size() + site.input_request_count < 2);
   if (!has_room || site.input_request_count >= kMaxInputRequestCount) return;
   const uint64_t storage_limit =
       std::max<uint64_t>(static_cast<uint64_t>(static_cast<double>(site.load.input_capacity) / unit_size),
