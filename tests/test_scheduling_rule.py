@@ -78,6 +78,17 @@ def test_outage_does_not_fail_the_last_unit(workspace, probe):
     finish_job(job, 6)
 
 
+def test_retry_in_which_nothing_succeeds_ends_with_the_failures(workspace, probe):
+    for unit in range(10, 30):
+        workspace.write_file(f"crash-{unit}", "")
+    options = ["--workers", 3]
+    workspace.run_job(probe, 30, 0, 1, options=options, expected_status=1)
+    workspace.run_metacomm("retry", "output")
+    workspace.write_file("broken-local", "")
+    job = workspace.run_job(probe, 30, 0, 1, options=options, expected_status=1)
+    assert job.get_status()["failed_count"] == 20
+
+
 def test_run_in_which_nothing_succeeds_ends_with_the_failures(workspace, probe):
     workspace.write_file("broken-local", "")
     job = workspace.run_job(probe, 500, 0, 1, options=["--workers", 3], expected_status=1)

@@ -28,6 +28,13 @@ TEST(BlameTest, PoisonUnitFailsAfterMaxAttemptsOnDistinctWorkers) {
   }
 }
 
+TEST(BlameTest, BadLastUnitFailsAlthoughNoUnitCanRunTwice) {
+  JobModel model(MakeShape({{2}}, 6, {1}), EndWhen(Ending::kFailure, [](const Execution& execution) {
+                   return execution.unit_id == 5 || execution.attempt_index > 0;
+                 }));
+  EXPECT_TRUE(EndsWithin(model, 40, 40, 1));
+}
+
 TEST(BlameTest, LongUnitDoesNotBecomeTheControlUnit) {
   JobShape shape = MakeShape({{1}}, 10, {1});
   shape.units[8].seconds = 10;

@@ -224,6 +224,11 @@ uint64_t SiteDispatcher::CountStartableUnits(TimePoint now) const {
 }
 
 void SiteDispatcher::AssignUnits(Worker& worker, const RangeSet& units, bool is_urgent, TimePoint now) {
+  // A damaged spool file takes the inputs of waiting units with it.
+  if (!units.Subtract(state_.inputs().units()).empty()) {
+    if (std::exchange(worker.is_running_control, false)) state_.SetControlUnit(std::nullopt);
+    return state_.SetState(state_.GetWaitingUnits().Subtract(state_.inputs().units()), kReturning);
+  }
   if (worker.units.empty()) pool_.SetStartTime(worker, now);
   worker.requested_count = 0;
   worker.units.Insert(units);

@@ -153,11 +153,11 @@ void LeasePlanner::ApplyInputLimits(Candidate& candidate) const {
   // A site can use no input of a lease until all have arrived.
   const double request_size = window_size / kStepCount;
   // Inputs that exceed the window fill the path only if a second one is on its way.
-  const bool has_room = static_cast<double>(site.GetUnconfirmedSize()) +
-                                site.input_request_count * std::max(request_size, unit_size) <=
-                            window_size / 2 ||
-                        (site.input_path.GetRate().is_capacity &&
-                         site.transfers.size() + site.input_request_count < 2);
+  const bool has_room =
+      static_cast<double>(site.GetUnconfirmedSize()) +
+              site.input_request_count * std::max(request_size, unit_size) <=
+          window_size / 2 ||
+      (site.input_path.GetRate().is_capacity && site.transfers.size() + site.input_request_count < 2);
   if (!has_room || site.input_request_count >= kMaxInputRequestCount) return;
   const uint64_t storage_limit =
       std::max<uint64_t>(static_cast<uint64_t>(static_cast<double>(site.load.input_capacity) / unit_size),

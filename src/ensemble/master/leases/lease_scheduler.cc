@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <ranges>
 
 namespace metacomm {
@@ -22,6 +23,7 @@ LeaseScheduler::LeaseScheduler(const JobDescription& job, const LogState& log, E
       environment_(environment),
       timings_(timings),
       start_time_(now),
+      stall_time_(now),
       sites_(job.sites.size(), SiteRecord(timings_)),
       planner_(sites_, timings_),
       attempts_(job, log, sites_) {
@@ -36,11 +38,13 @@ RangeSet LeaseScheduler::SelectWithoutOutcome(const RangeSet& units) const {
 
 void LeaseScheduler::OpenUnits(uint64_t unit_count) {
   round_units_ = {std::exchange(open_unit_count_, unit_count), unit_count};
+  has_stall_expired_ = false;
   RequeueUnits(round_units_);
 }
 
 void LeaseScheduler::HandleGeneration(const RangeSet& units) {
   ensemble_.SetGeneration(log_.generations.GetGeneration());
+  has_stall_expired_ = false;
   attempts_.EraseRecords(units);
   for (SiteRecord& site : sites_) {
     for (RangeSet* set : {&site.refused_units, &site.failed_units, &site.directive.finished_units})
@@ -311,12 +315,35 @@ bool LeaseScheduler::IsSuccessExpected(TimePoint now) const {
   });
 }
 
+// A program need not be able to make the inputs of an earlier round. What succeeded in an earlier revision,
+// or before a retry of all the units that are left, does not show that any of those can.
+RangeSet LeaseScheduler::SelectControlUnits() const {
+  const GenerationHistory& history = log_.generations;
+  RangeSet units =
+      history.SelectUnitsOfRevision(log_.saved_units.Intersect(round_units_), history.GetRevision());
+  if (history.generations().empty()) return units;
+  const RangeSet& retried_units = history.generations().back().record.discarded_units;
+  return SelectWithoutOutcome(round_units_).Subtract(retried_units).empty() ? units.Intersect(retried_units)
+                                                                            : units;
+}
+
+// A control unit that cannot run twice looks like an outage that never ends. Each unit at stake doubles the
+// wait.
+void LeaseScheduler::CheckStall(TimePoint now) {
+  if (!GetStallCause()) stall_time_ = now;
+  if (stall_time_ == now) return;
+  const double seconds = ToSeconds(timings_.silence_timeout +
+                                   std::min(stall_time_ - start_time_, timings_.max_assumed_unit_time));
+  const auto unit_count = static_cast<double>(SelectWithoutOutcome(round_units_).size());
+  if (ToSeconds(now - stall_time_) > seconds * std::exp2(unit_count)) has_stall_expired_ = true;
+}
+
 // Sends a control unit if the site needs one. Returns false if the site must charge failures without
 // evidence, because no unit is known to succeed and none is expected to.
 bool LeaseScheduler::ObtainEvidence(SiteRecord& site, TimePoint now) {
+  if (has_stall_expired_) return false;
   if (!site.load.needs_evidence || site.load.has_control_unit) return true;
-  // A program need not be able to make the inputs of an earlier round.
-  RangeSet saved_units = log_.saved_units.Intersect(round_units_);
+  RangeSet saved_units = SelectControlUnits();
   if (saved_units.empty()) return IsSuccessExpected(now);
   if (site.transfers.empty() && site.input_request_count == 0)
     RequestInputs(site, {.units = saved_units.TakeLast(1), .kind = LeaseKind::kControl});
@@ -359,6 +386,7 @@ TimePoint LeaseScheduler::ScheduleUnits(TimePoint now) {
   plan_time_ = now;
   for (SiteRecord& site : sites_) CheckSilence(site, now);
   if (is_starting_) EndStartupIfDue(now);
+  CheckStall(now);
   ResolveDeferredUnits(now);
   std::vector<LeasePlanner::SitePlan> plans(sites_.size());
   if (!is_paused_) {

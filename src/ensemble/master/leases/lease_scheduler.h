@@ -83,6 +83,8 @@ class LeaseScheduler {
   bool HaveAllWorkersStarted(TimePoint now, Duration timeout) const;
   void EndStartupIfDue(TimePoint now);
   bool IsSuccessExpected(TimePoint now) const;
+  RangeSet SelectControlUnits() const;
+  void CheckStall(TimePoint now);
   bool ObtainEvidence(SiteRecord& site, TimePoint now);
 
   void RequestInputs(SiteRecord& site, InputRequest request);
@@ -95,6 +97,8 @@ class LeaseScheduler {
   Environment& environment_;
   const SchedulerTimings timings_;
   const TimePoint start_time_;
+  TimePoint stall_time_;            // When the job was last not stalled.
+  bool has_stall_expired_ = false;  // In this round and generation.
   std::vector<SiteRecord> sites_;
   LeasePlanner planner_;
   AttemptTracker attempts_;
