@@ -79,7 +79,9 @@ command was kept. An audit then got mixtures with status 0 from a rebuilt `libk.
 | Option | Outcome |
 |---|---|
 | Record what each member opens, with `LD_AUDIT`, ptrace or fanotify | Not built. `LD_AUDIT` needs a library for each ABI and misses scripts, ptrace slows every system call, and fanotify needs privileges. |
-| Treat each word of the command and its scripts as a possible program, and ask `ldd` and Python for the rest | Chosen. A word that only happens to be a program's name costs one copy. A path that a binary computes is not found. |
+| Treat each word of the command and its scripts as a possible program, and ask `ldd` and Python for the rest | Chosen. A word that only happens to be a program's name costs one copy. Alone it missed 18 of an audit's wrappers, such as `conda run -n`, and reading scripts does not converge. |
+| Also sample `/proc` during each worker's first member | Chosen. It finds any process that lives for more than a few milliseconds. Sampling every member would give new fingerprints late in a run, and each needs the master. ptrace would be exact, but disables setuid container launchers. |
+| Put the copies in directories of their own | Wrong numbers: a package lost its optional data file, and used its defaults. Each copy now lies in a mirror of its path, among links to the originals. |
 | Rely on the copies being first in the search path | Unsound: `DT_RPATH`, an absolute path in a script, and a script's own `PATH` all select the new file. |
 | Also watch a changed file with inotify during each attempt | Chosen. One rule covers those three, and it costs nothing until a file changes. |
 

@@ -11,8 +11,14 @@ MAIN_SOURCE = """
 const char* get_version(void);
 int main(void) { return system(getenv("WAIT")) != 0 || puts(get_version()) < 0; }
 """
+PACKAGE_SOURCE = """
+import os
+from .constants import VERSION
+if not os.path.exists(os.path.dirname(__file__) + "/../data.txt"):
+    VERSION = "without its data"
+"""
 RELOCATABLE_KINDS = ["library", "shared_input_library", "nice", "shell", "absolute", "script", "module"]
-FIXED_KINDS = ["rpath", "absolute_in_shell", "script_with_own_path"]
+FIXED_KINDS = ["rpath", "absolute_in_shell", "script_with_own_path", "variables", "sys_path"]
 
 
 class Model:
@@ -24,7 +30,9 @@ class Model:
         self.installation = workspace.directory / "installation"
         wait = f"while [ $METACOMM_UNIT_ID != 0 -a ! -e {self.gate} ]; do sleep 0.02; done"
         self.environment = {"WAIT": wait, "PYTHONPATH": str(self.installation)}
-        if kind != "script_with_own_path":
+        if kind == "sys_path":
+            del self.environment["PYTHONPATH"]
+        if kind not in ("script_with_own_path", "variables"):
             self.environment["PATH"] = f"{self.installation}/bin:{workspace.environment['PATH']}"
         (self.installation / "bin").mkdir(parents=True)
         self.install_version("old")
@@ -48,7 +56,15 @@ class Model:
         workspace.write_file(
             "main.py", "import os, package\nos.system(os.environ['WAIT'])\nprint(package.VERSION)\n"
         )
+        workspace.write_file(
+            "variables.sh", f'ROOT={workspace.directory}\nBIN="$ROOT/installation/bin"\n${{BIN}}/tool\n'
+        )
+        workspace.write_file(
+            "path.py", f"import sys\nsys.path.insert(0, '{self.installation}')\nimport main\n"
+        )
         self.command = {
+            "variables": ["sh", "variables.sh"],
+            "sys_path": [sys.executable, "path.py"],
             "nice": ["nice", "tool"],
             "shell": ["sh", "-c", "tool {x} > out; cat out"],
             "absolute": ["nice", tool],
@@ -68,8 +84,9 @@ class Model:
             )
             self.workspace.run_command("cc", "-shared", "-fPIC", source, "-o", "new.so")
             (self.workspace.directory / "new.so").rename(self.installation / "libversion.so")
-        elif self.kind == "module":
-            self.workspace.write_file("installation/package/__init__.py", "from .constants import VERSION\n")
+        elif self.kind in ("module", "sys_path"):
+            self.workspace.write_file("installation/package/__init__.py", PACKAGE_SOURCE)
+            self.workspace.write_file("installation/data.txt", "")
             self.workspace.write_file("installation/package/constants.py", f"VERSION = '{version}'\n")
         else:
             self.workspace.write_file("new", f'#!/bin/sh\nsh -c "$WAIT"\necho {version}\n', 0o755)
@@ -112,7 +129,7 @@ def test_resume_after_a_rebuild_needs_a_revision(workspace, kind):
         "library libversion.so"
         if model.is_library()
         else "constants.py"
-        if kind == "module"
+        if kind in ("module", "sys_path")
         else "program tool"
     )
     assert name in job.read_output()
@@ -133,3 +150,33 @@ def test_accepted_edit_of_an_input_file_computes_its_member_again(workspace, has
     run_table(workspace, format_numbered_table(2), *command, options=options, expected_status=2)
     job = run_table(workspace, format_numbered_table(2), *command, options=[*options, "--accept-changes"])
     assert list_column(job, "stdout") == ["10", "99"]
+
+
+def test_program_that_is_installed_earlier_in_the_path_is_not_used(workspace):
+    model = Model(workspace, "shell")
+    model.environment["PATH"] = f"{workspace.directory}/first:{model.environment['PATH']}"
+    job = model.start_job(8)
+    job.wait_for_saved_count(1)
+    path = workspace.write_file("first/tool", "#!/bin/sh\necho newer\n", 0o755)
+    model.gate.touch()
+    job.wait_for_status(lambda status: "has changed since the run started" in str(status))
+    path.unlink()
+    job.wait_for_exit()
+    assert list_column(job, "stdout") == ["old\n"] * 8
+
+
+def test_program_that_no_script_names_is_observed(workspace):
+    def build_model(version):
+        source = f'#include <stdio.h>\n#include <unistd.h>\nint main(void) {{ sleep(2); puts("{version}"); }}'
+        workspace.run_command("cc", workspace.write_file("main.c", source), "-o", "model")
+
+    workspace.write_file("location", str(workspace.directory / "model"))
+    command = ["sh", "-c", "$(cat location)"]
+    options = ["--shared-input", "location", "--append"]
+    build_model("old")
+    run_table(workspace, format_numbered_table(1), *command, options=options)
+    build_model("newer")
+    job = run_table(workspace, format_numbered_table(2), *command, options=options, expected_status=2)
+    assert f"installed {workspace.directory}/model" in job.read_output()
+    job = run_table(workspace, format_numbered_table(2), *command, options=[*options, "--accept-changes"])
+    assert list_column(job, "stdout") == ["old\n", "newer\n"]

@@ -53,6 +53,7 @@ struct EnsembleDefinition {
   // have the same value in every process, and other names in the workers of one site.
   std::function<Fingerprint()> describe_code;
   std::function<std::map<std::string, std::string>()> list_code_files;
+  std::function<bool()> has_gained_code;  // Optional. Called after each unit; true has them called again.
 
   // Master.
   // Stored with the job. `compare_attributes` returns the differences that a new revision may have, and

@@ -105,6 +105,12 @@ bool IsSystemPath(const fs::path& path) {
          (text.starts_with("/usr/") && !text.starts_with("/usr/local/") && !text.starts_with("/usr/src/"));
 }
 
+bool IsTemporaryPath(const fs::path& path) {
+  std::error_code error;
+  return path.native().starts_with((fs::temp_directory_path(error) / "").native()) ||
+         path.native().find("/.cache/") != std::string::npos;
+}
+
 std::optional<ScriptArgument> FindScript(const std::vector<std::string>& command,
                                          const fs::path& working_directory) {
   return FindScriptArgument(command, working_directory, IsRegularFile);

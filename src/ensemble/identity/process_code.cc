@@ -188,9 +188,7 @@ void ProcessCode::AddLibraries() {
       RestartProcess(path.string() + " was replaced after it was loaded");
     // The products of a just-in-time compiler have other names in each process.
     std::error_code error;
-    const bool is_temporary = path.native().starts_with((fs::temp_directory_path(error) / "").native()) ||
-                              path.native().find("/.cache/") != std::string::npos;
-    if (fs::exists(path, error) && !(is_new_file && is_temporary)) AddFile(name, path);
+    if (fs::exists(path, error) && !(is_new_file && IsTemporaryPath(path))) AddFile(name, path);
   }
 }
 

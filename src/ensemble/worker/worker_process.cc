@@ -200,6 +200,7 @@ class WorkerProcess : private WorkerEnvironment {
 
   // Whether the unit that has just ended loaded code that the fingerprint lacked.
   bool HasGainedCode(TimePoint now) {
+    if (ensemble_.has_gained_code) return ensemble_.has_gained_code() && code_.UpdateFingerprint();
     if (now < next_library_check_time_) return false;
     next_library_check_time_ = now + kLibraryCheckInterval;
     return code_.HasLoadedLibrary() && code_.UpdateFingerprint();

@@ -39,11 +39,13 @@ struct RepeatedInput {
   METACOMM_FIELDS(first_unit_id, file)
 };
 
-// Code that members use where it is installed. `file` has that path, and the target of a copy.
+// Code that members use where it is installed, which is the source_path of `file`.
 struct InstalledFile {
   std::string name;  // In a fingerprint.
   InputFile file;
-  METACOMM_FIELDS(name, file)
+  // A variable such as PATH, if one can select the file, and the directory that it must have for that.
+  std::string search_variable, search_directory;
+  METACOMM_FIELDS(name, file, search_variable, search_directory)
 };
 
 // The files that the command names, as one host had them at one time.

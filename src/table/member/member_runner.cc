@@ -16,6 +16,10 @@ namespace fs = std::filesystem;
 using Kind = ExecutionOutcome::Kind;
 
 constexpr Duration kStorageProbeInterval = 1s;
+// A worker's attempts are observed until one succeeds, or this many have failed.
+constexpr int kMaxObservedFailureCount = 4;
+// An observed attempt is sampled at intervals of this fraction of its age.
+constexpr int kObservationIntervalDivisor = 20;
 // A model that writes to its large input files makes each of them a private copy after one attempt.
 constexpr int kMaxRepetitionCount = 16;
 constexpr std::array<std::string_view, 4> kTemporaryVariables = {"TMPDIR", "TMP", "TEMP", "GFORTRAN_TMPDIR"};
@@ -63,10 +67,15 @@ MemberRunner::MemberRunner(MemberDefinition definition, Options options)
   command_.output_size_limit = collector_.NeedsStandardOutput() ? kMaxResultSize : 0;
   command_.overflow_path = directories_.private_path() + "/standard_output";
   command_.should_abort = [this] {
+    if (observed_code_) SampleDescendants(*observed_code_);
     storage_monitor_.SampleFreeSpace();
     return WasTerminatedFromOutside() || storage_monitor_.ProbeStorage(kStorageProbeInterval);
   };
-  command_.get_monitor_interval = [this] { return storage_monitor_.GetSampleInterval(); };
+  command_.get_monitor_interval = [this] {
+    const Duration interval = storage_monitor_.GetSampleInterval();
+    const Duration age = GetMonotonicTime() - attempt_start_time_;
+    return observed_code_ ? std::min(interval, 1ms + age / kObservationIntervalDivisor) : interval;
+  };
 }
 
 void MemberRunner::PrepareHost() {
@@ -126,8 +135,9 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
   process.arguments = std::move(line.arguments);
   line.executable_digest.resize(kExecutableDigestSize);
   SetAttemptVariables(unit_id);
-  InstalledCode& installed_code = stager_.installed_code();
-  installed_code.BeginAttempt(scratch, process);
+  InstalledCode& installed_code = stager_.pinned_files().installed_code();
+  installed_code.BeginAttempt(directories_.private_path() + "/pinned", process);
+  attempt_start_time_ = GetMonotonicTime();
   if (scratch.HasOnlyExecutable()) directories_.MarkStaged();
 
   ExecutionOutcome result = RunCommands({.unit_id = unit_id,
@@ -149,6 +159,14 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
                               change + "the new version is in use; restore it, or restart the run"};
     if (result.kind == Kind::kFailure)
       return ExecutionOutcome{Kind::kHostFault, change + "its pinned copy fails: " + result.message};
+  }
+  if (observed_code_) {
+    const bool is_doubtful = stager_.pinned_files().PinObservedCode(
+        std::exchange(*observed_code_, {}), {directories_.private_path(), directories_.temporary_path()});
+    has_observed_code_ = true;
+    if (result.kind == Kind::kSuccess || ++observed_failure_count_ == kMaxObservedFailureCount)
+      observed_code_.reset();
+    if (is_doubtful) return std::nullopt;
   }
   return result;
 }

@@ -33,6 +33,9 @@ class MemberRunner {
     return ListDigests(stager_.command_files());
   }
 
+  // Whether those may have become more since the previous call.
+  bool TakeObservation() { return std::exchange(has_observed_code_, false); }
+
   // `input` comes from MemberInputReader::PackInput. On success, appends the packed result to `output`.
   ExecutionOutcome RunMember(uint64_t unit_id, ByteView input, Bytes& output);
 
@@ -59,6 +62,10 @@ class MemberRunner {
   MemoryKillCounter memory_kills_;
   CommandRunner command_runner_;
   std::vector<std::string> common_variables_;
+  std::optional<ObservedCode> observed_code_ = ObservedCode();  // While attempts are observed.
+  int observed_failure_count_ = 0;
+  bool has_observed_code_ = false;
+  TimePoint attempt_start_time_;
   Command command_;
   CommandOutcome outcome_;
 };

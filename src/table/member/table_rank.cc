@@ -131,6 +131,7 @@ int RunTableWorker(const ProcessContext& context, const RankArgument& argument) 
         fmt::to_string(std::span(site_program).subspan(site_program.empty() ? 0 : 1));
     return fingerprint;
   };
+  ensemble.has_gained_code = [] { return runner && runner->TakeObservation(); };
   ensemble.compute_result = [&](uint64_t unit_id, const TypePtr&, ByteView input, Bytes& output) {
     ExecutionOutcome outcome = runner->RunMember(unit_id, input.subspan(kArrayLengthSize), output);
     const bool is_site_problem = outcome.kind == ExecutionOutcome::Kind::kRefusal ||

@@ -13,16 +13,27 @@ namespace fs = std::filesystem;
 
 constexpr Duration kQueryTimeout = 5min;
 
+// The arguments are further directories, which are absolute, and names. An installed package counts only if
+// it was built from a local directory (PEP 610); conda's packages have that record too.
 constexpr const char* kModuleQuery = R"(
-import importlib.util, os, sys
-del sys.path[:1 if sys.path[:1] == [""] else 0]
+import glob, importlib.util, os, sys
+sys.path = [path for path in sys.path if path] + [word for word in sys.argv[1:] if word[0] == "/"]
+local_names = set()
+for record in (name for path in sys.path for name in glob.glob(glob.escape(path) + "/*-info/direct_url.json")):
+    read = lambda name: open(os.path.join(os.path.dirname(record), name)).read()
+    try:
+        if "dir_info" in read("direct_url.json") and "conda" not in read("INSTALLER"):
+            local_names.update(line.split("/")[0].split(".")[0] for line in read("RECORD").splitlines())
+    except OSError:
+        continue
 for name in sys.argv[1:]:
     try:
-        spec = importlib.util.find_spec(name)
+        spec = importlib.util.find_spec(name) if name.isidentifier() else None
     except (ImportError, ValueError):
         continue
     for path in (spec.submodule_search_locations or [spec.origin or ""]) if spec else []:
-        if os.path.isabs(path) and "-packages/" not in path and not path.startswith(os.path.dirname(os.__file__)):
+        is_installed = "-packages/" in path or path.startswith(os.path.dirname(os.__file__))
+        if os.path.isabs(path) and (name in local_names or not is_installed):
             print(path)
 )";
 
@@ -64,9 +75,12 @@ std::vector<fs::path> CodeQueries::ListLibraries(const SharedBytes& binary,
   return ListLibraries(fmt::format("/proc/{}/fd/{}", getpid(), fileno(file.get())), directories);
 }
 
-std::vector<fs::path> CodeQueries::LocateModules(const std::string& python_path,
+std::vector<fs::path> CodeQueries::LocateModules(const PythonProcess& python,
+                                                 const std::vector<fs::path>& directories,
                                                  const std::set<std::string>& names) {
-  std::vector<std::string> arguments = {python_path, "-c", kModuleQuery};
+  std::vector<std::string> arguments = python.environment;
+  arguments.insert(arguments.end(), {python.arguments[0], "-c", kModuleQuery});
+  arguments.insert(arguments.end(), directories.begin(), directories.end());
   arguments.insert(arguments.end(), names.begin(), names.end());
   const std::string output = ReadOutput(std::move(arguments));
   std::vector<fs::path> paths;

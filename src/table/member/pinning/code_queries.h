@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <set>
 
+#include "table/member/pinning/code_observer.h"
 #include "table/member/process/command_runner.h"
 
 namespace metacomm {
@@ -17,8 +18,9 @@ class CodeQueries {
   std::vector<std::filesystem::path> ListLibraries(const SharedBytes& binary,
                                                    const std::vector<std::filesystem::path>& directories);
   // Returns the file or the directory of each top-level module of `names` that is not part of the
-  // interpreter's installation. Imports none of them.
-  std::vector<std::filesystem::path> LocateModules(const std::string& python_path,
+  // interpreter's installation. Imports none of them. `directories` are searched last.
+  std::vector<std::filesystem::path> LocateModules(const PythonProcess& python,
+                                                   const std::vector<std::filesystem::path>& directories,
                                                    const std::set<std::string>& names);
 
  private:

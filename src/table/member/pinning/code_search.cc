@@ -11,6 +11,7 @@
 #include "ensemble/identity/fingerprint.h"
 #include "table/input/text.h"
 #include "table/member/pinning/code_queries.h"
+#include "table/member/pinning/script_words.h"
 #include "table/member/staging/file_cache.h"
 #include "table/member/staging/named_files.h"
 
@@ -21,46 +22,15 @@ namespace fs = std::filesystem;
 
 // A larger script is an archive with a short header.
 constexpr size_t kMaxScriptSize = 1 << 20;
-constexpr size_t kMaxPackageEntryCount = 100'000;
+constexpr size_t kMaxPackageEntryCount = 20'000;
 
 bool IsBinary(std::string_view contents) { return contents.starts_with("\177ELF"); }
 
 bool IsShellScript(const fs::path& name, std::string_view contents) {
   const std::string_view first_line = contents.substr(0, contents.find('\n'));
-  return first_line.starts_with("#!") ? first_line.find("sh") != std::string_view::npos
-                                      : name.extension().native().ends_with("sh");
-}
-
-// Replaces a leading "~", "$NAME" or "${NAME}". A variable of the script itself becomes the empty text.
-std::string ExpandPrefix(std::string_view word) {
-  if (!word.starts_with('~') && !word.starts_with('$')) return std::string(word);
-  const size_t slash = std::min(word.find('/'), word.size());
-  std::string name(word.starts_with('~') ? "HOME" : word.substr(1, slash - 1));
-  std::erase_if(name, [](char byte) { return byte == '{' || byte == '}'; });
-  const char* value = std::getenv(name.c_str());
-  return std::string(value != nullptr ? value : "").append(word.substr(slash));
-}
-
-// Returns what may be a path in `text`. In other languages than the shell's, paths are in quotes.
-std::vector<std::string> ListWords(std::string_view text, bool is_shell) {
-  constexpr std::string_view kSeparators = " \t\r;&|()<>`=:,[]'\"";
-  std::vector<std::string> words;
-  for (std::string_view line : SplitText(text, '\n')) {
-    line = TrimWhitespace(line);
-    if (line.starts_with("#!")) {
-      line.remove_prefix(2);
-    } else if (line.starts_with('#')) {
-      continue;
-    } else if (!is_shell) {
-      line.remove_prefix(std::min(line.find_first_of("'\""), line.size()));
-    }
-    for (size_t begin = 0; begin < line.size();) {
-      const size_t end = std::min(line.find_first_of(kSeparators, begin), line.size());
-      if (end > begin) words.push_back(ExpandPrefix(line.substr(begin, end - begin)));
-      begin = end + 1;
-    }
-  }
-  return words;
+  return first_line.starts_with("#!")
+             ? first_line.find("sh") != std::string_view::npos
+             : !HasScriptExtension(name) || name.extension().native().ends_with("sh");
 }
 
 class CodeSearch {
@@ -71,7 +41,7 @@ class CodeSearch {
       for (const InputFile& file : *inputs) member_files_.emplace(fs::path(file.target).filename(), &file);
     }
     if (fs::path(files.executable).is_absolute() && access(files.executable.c_str(), R_OK) == 0) {
-      AddFile(kExecutableComponent, "other" / fs::path(files.executable).filename(), files.executable);
+      AddFile(kExecutableComponent, files.executable);
       ReadInstalledCode(files.executable);
     }
     std::vector<std::string> command = files.program;
@@ -79,13 +49,23 @@ class CodeSearch {
     command.push_back(definition.check_command);
     for (size_t index = 0; index < command.size(); ++index) {
       AddWords({command[index]});  // A path may have spaces.
-      AddWords(ListWords(command[index], true));
-      imported_names_.merge(ListImportedNames(command[index]));
-      if (index > 0 && command[index - 1] == "-m")
-        imported_names_.insert(command[index].substr(0, command[index].find('.')));
+      ReadScript("", command[index]);
     }
+    AddModuleOptions(command);
     for (const InputFile& file : files.staged) {
       if (file.target.ends_with(".py")) imported_names_.merge(ListImportedNames(AsText(ReadContents(file))));
+    }
+  }
+
+  void AddObservedCode(const ObservedCode& observed) {
+    for (const std::string& path : observed.programs) AddProgram(path);
+    for (const std::string& path : observed.libraries) {
+      // Which extension modules of its installation an interpreter has loaded varies.
+      if (path.find("/lib/python") == std::string::npos) AddLibrary(path);
+    }
+    for (const PythonProcess& python : observed.python_processes) {
+      AddModuleOptions(python.arguments);
+      python_processes_.insert({{python.arguments[0]}, python.environment});
     }
   }
 
@@ -95,10 +75,13 @@ class CodeSearch {
       unresolved_words_.pop_front();
       ResolveWord(word);
     }
-    for (const SharedBytes& binary : inline_binaries_)
-      AddLibraries(queries_.ListLibraries(binary, directories_));
-    for (const std::string& path : binary_paths_) AddLibraries(queries_.ListLibraries(path, directories_));
-    AddModules();
+    for (const PythonProcess& python : python_processes_) AddModules(python);
+    for (const SharedBytes& binary : inline_binaries_) {
+      for (const fs::path& path : queries_.ListLibraries(binary, directories_)) AddLibrary(path);
+    }
+    for (const std::string& binary_path : binary_paths_) {
+      for (const fs::path& path : queries_.ListLibraries(binary_path, directories_)) AddLibrary(path);
+    }
     return std::move(found_files_);
   }
 
@@ -108,17 +91,21 @@ class CodeSearch {
   }
 
   // Returns false if the file is known.
-  bool AddFile(std::string name, fs::path target, const fs::path& path) {
+  bool AddFile(std::string name, const fs::path& path, const std::string& search_variable = "",
+               const fs::path& search_directory = {}) {
     if (!known_paths_.insert(path.lexically_normal()).second) return false;
-    if (const size_t count = ++name_counts_[name]; count > 1) {
-      name += fmt::format(" ({})", count);
-      target = fmt::format("other/{}", found_files_.size()) / target;
-    }
-    InputFile file = InputFileDescriber().DescribeFile(path, kInstalledCopyDirectory / target);
+    if (const size_t count = ++name_counts_[name]; count > 1) name += fmt::format(" ({})", count);
+    InputFile file = InputFileDescriber().DescribeFile(path, path.filename());
     file.contents = {};
     file.source_path = path;
-    found_files_.push_back({std::move(name), std::move(file)});
+    found_files_.push_back({std::move(name), std::move(file), search_variable, search_directory});
     return true;
+  }
+
+  void AddModuleOptions(const std::vector<std::string>& words) {
+    for (size_t index = 1; index < words.size(); ++index) {
+      if (words[index - 1] == "-m") imported_names_.insert(words[index].substr(0, words[index].find('.')));
+    }
   }
 
   // A script may change to a directory that it names, or search it for programs and libraries.
@@ -128,20 +115,27 @@ class CodeSearch {
       std::error_code error;
       if (word.starts_with('/') && fs::is_directory(word, error)) {
         AddDirectory(word);
+        AddDirectory(fs::path(word) / "bin");
       } else {
+        if (word.starts_with('/') && word.ends_with("/bin/activate"))
+          AddDirectory(fs::path(word).parent_path());
         unresolved_words_.push_back(word);
       }
     }
   }
 
   void AddDirectory(const fs::path& path) {
-    if (path.has_relative_path() && !IsSystemPath(path / "") && std::ranges::count(directories_, path) == 0)
+    std::error_code error;
+    if (path.has_relative_path() && fs::is_directory(path, error) && !IsSystemPath(path / "") &&
+        std::ranges::count(directories_, path) == 0)
       directories_.push_back(path);
   }
 
   void ReadScript(const fs::path& name, std::string_view contents) {
     if (contents.size() > kMaxScriptSize) return;
-    AddWords(ListWords(contents, IsShellScript(name, contents)));
+    const std::vector<std::string> words = word_reader_.ListWords(contents, IsShellScript(name, contents));
+    AddWords(words);
+    AddModuleOptions(words);
     imported_names_.merge(ListImportedNames(contents));
   }
 
@@ -160,61 +154,73 @@ class CodeSearch {
     binary_paths_.push_back(locate_file_(file));
   }
 
-  void AddProgram(const fs::path& path, const fs::path& subdirectory) {
+  static bool IsUserCode(const fs::path& path) {
     std::error_code error;
-    if (IsSystemPath(path) || !fs::is_regular_file(path, error) || access(path.c_str(), R_OK) != 0) return;
+    return !IsSystemPath(path) && fs::is_regular_file(path, error) && access(path.c_str(), R_OK) == 0;
+  }
+
+  void AddProgram(const fs::path& path, const std::string& search_variable = "") {
+    if (path.filename().native().starts_with("python") && access(path.c_str(), X_OK) == 0 &&
+        path.filename().native().find_first_not_of("python0123456789.") == std::string::npos)
+      python_processes_.insert({{path}});
+    if (!IsUserCode(path)) return;
     const bool is_code = HasScriptExtension(path) || (access(path.c_str(), X_OK) == 0 &&
                                                       (IsScript(path) || IsBinary(AsText(MapFile(path)))));
-    if (is_code && AddFile("program " + path.filename().string(), subdirectory / path.filename(), path))
+    if (is_code && AddFile("program " + path.filename().string(), path, search_variable, path.parent_path()))
       ReadInstalledCode(path);
+  }
+
+  void AddLibrary(const fs::path& path) {
+    if (IsUserCode(path))
+      AddFile("library " + path.filename().string(), path, "LD_LIBRARY_PATH", path.parent_path());
   }
 
   void ResolveWord(const fs::path& word) {
     while (const auto file = member_files_.extract(word.filename())) ReadMemberFile(*file.mapped());
-    if (word.is_absolute() || !word.has_parent_path()) {
-      const std::optional<std::string> path = FindExecutable(word, "/");
-      if (path && python_path_.empty() && word.filename().native().starts_with("python"))
-        python_path_ = *path;
-      if (path || word.is_absolute()) AddProgram(path.value_or(word), word.is_absolute() ? "other" : "bin");
+    if (word.is_absolute()) {
+      AddProgram(word);
+    } else if (const std::optional<std::string> path =
+                   word.has_parent_path() ? std::nullopt : FindExecutable(word, "/")) {
+      AddProgram(*path, "PATH");
     }
     // AddProgram may add directories.
     for (const fs::path& directory : std::vector(directories_))
-      AddProgram((directory / word.relative_path()).lexically_normal(), "other");
+      AddProgram((directory / word.relative_path()).lexically_normal());
   }
 
-  void AddLibraries(const std::vector<fs::path>& paths) {
-    for (const fs::path& path : paths) {
-      if (!IsSystemPath(path)) AddFile("library " + path.filename().string(), "lib" / path.filename(), path);
-    }
-  }
-
-  void AddModules() {
+  void AddModules(const PythonProcess& python) {
     std::set<std::string> queried_names;
-    while (!python_path_.empty()) {
-      std::erase_if(imported_names_,
-                    [&](const std::string& name) { return !queried_names.insert(name).second; });
-      if (imported_names_.empty()) return;
-      FileSelection modules;
-      for (const fs::path& path : queries_.LocateModules(python_path_, std::exchange(imported_names_, {})))
-        SelectTree(path, path.filename(), kMaxPackageEntryCount, modules);
-      for (const auto& [target, path] : modules.source_paths) {
-        if ((!target.ends_with(".py") && !target.ends_with(".so")) || access(path.c_str(), R_OK) != 0)
-          continue;
-        if (AddFile("Python module " + target, fs::path("python") / target, path) && target.ends_with(".py"))
-          imported_names_.merge(ListImportedNames(AsText(MapFile(path))));
+    for (std::set<std::string> names = imported_names_; !names.empty();) {
+      queried_names.insert(names.begin(), names.end());
+      for (const fs::path& root : queries_.LocateModules(python, directories_, std::exchange(names, {}))) {
+        // Any directory is a namespace package, and a named one may have millions of data files.
+        FileSelection modules;
+        SelectTree(root, root.filename(), kMaxPackageEntryCount, modules);
+        for (const auto& [target, path] : modules.source_paths) {
+          if ((!target.ends_with(".py") && !target.ends_with(".so")) || !IsUserCode(path) ||
+              !AddFile("Python module " + target, path, "PYTHONPATH", root.parent_path()))
+            continue;
+          if (target.ends_with(".so")) {
+            binary_paths_.push_back(path);
+          } else {
+            names.merge(ListImportedNames(AsText(MapFile(path))));
+          }
+        }
       }
+      std::erase_if(names, [&](const std::string& name) { return queried_names.contains(name); });
     }
   }
 
   const FileLocator& locate_file_;
   CodeQueries queries_;
+  ScriptWordReader word_reader_;
   std::multimap<fs::path, const InputFile*> member_files_;  // The unread ones, by their last component.
   std::set<std::string> known_words_, imported_names_;
   std::deque<std::string> unresolved_words_;
   std::vector<fs::path> directories_;
   std::vector<std::string> binary_paths_;
   std::vector<SharedBytes> inline_binaries_;
-  std::string python_path_;
+  std::set<PythonProcess> python_processes_;
   std::set<fs::path> known_paths_;
   std::map<std::string, size_t> name_counts_;
   std::vector<InstalledFile> found_files_;
@@ -223,8 +229,10 @@ class CodeSearch {
 }  // namespace
 
 std::vector<InstalledFile> FindInstalledCode(const MemberDefinition& definition, const CommandFiles& files,
-                                             const FileLocator& locate_file) {
-  return CodeSearch(definition, files, locate_file).FindFiles();
+                                             const FileLocator& locate_file, const ObservedCode& observed) {
+  CodeSearch search(definition, files, locate_file);
+  search.AddObservedCode(observed);
+  return search.FindFiles();
 }
 
 }  // namespace metacomm

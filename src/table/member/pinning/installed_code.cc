@@ -1,29 +1,41 @@
 #include "table/member/pinning/installed_code.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <sys/inotify.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 
-#include "table/member/pinning/code_search.h"
+#include "base/executable.h"
+#include "table/input/text.h"
 
 namespace metacomm {
 namespace {
 
 namespace fs = std::filesystem;
 
-bool IsModule(const InputFile& file) {
-  return file.target.starts_with(fmt::format("{}/python/", kInstalledCopyDirectory));
+constexpr std::string_view kBytecodeDirectory = "__pycache__";
+
+fs::path GetMirrorPath(const fs::path& mirror_directory, const fs::path& path) {
+  return mirror_directory / path.lexically_normal().relative_path();
 }
 
-void PrependDirectory(std::string_view variable, const std::string& directory, SpawnRequest& process) {
-  const std::string prefix = fmt::format("{}=", variable);
+// Puts `mirror` before `directory` in the search path `variable`, or else first.
+void SelectMirror(const std::string& variable, const fs::path& directory, const std::string& mirror,
+                  SpawnRequest& process) {
+  const std::string prefix = variable + '=';
   const auto entry = std::ranges::find_if(process.environment,
                                           [&](const std::string& text) { return text.starts_with(prefix); });
-  if (entry == process.environment.end()) return process.environment.push_back(prefix + directory);
-  entry->insert(prefix.size(), directory + ':');
+  if (entry == process.environment.end()) return process.environment.push_back(prefix + mirror);
+  std::vector<std::string_view> parts = SplitText(std::string_view(*entry).substr(prefix.size()), ':');
+  const auto original = std::ranges::find_if(parts, [&](std::string_view part) {
+    std::error_code error;
+    return fs::equivalent(part, directory, error);
+  });
+  parts.insert(original != parts.end() ? original : parts.begin(), mirror);
+  *entry = fmt::format("{}{}", prefix, fmt::join(parts, ":"));
 }
 
 }  // namespace
@@ -34,57 +46,92 @@ FileStamp ReadFileStamp(const std::string& path) {
   return {status.st_ino, status.st_size, status.st_ctim.tv_sec * 1s + status.st_ctim.tv_nsec * 1ns};
 }
 
-bool HasPinnedContents(const InputFile& file) {
-  return access(file.source_path.c_str(), file.is_executable ? R_OK | X_OK : R_OK) == 0 &&
-         InputFileDescriber().DescribeFile(file.source_path, "").sha256 == file.sha256;
+bool HasPinnedContents(const InputFile& file, const std::string& path) {
+  return access(path.c_str(), file.is_executable ? R_OK | X_OK : R_OK) == 0 &&
+         InputFileDescriber().DescribeFile(path, "").sha256 == file.sha256;
 }
 
-InstalledCode::InstalledCode(const std::vector<InstalledFile>& files, const std::vector<FileStamp>& stamps) {
-  for (size_t index = 0; index < files.size(); ++index)
-    entries_.push_back({&files[index].file, stamps[index]});
+std::string InstalledCode::Entry::FindCurrentPath() const {
+  const std::string& path = installed.file.source_path;
+  return installed.search_variable == "PATH" ? FindExecutable(fs::path(path).filename(), "/").value_or(path)
+                                             : path;
 }
 
-void InstalledCode::BeginAttempt(ScratchDirectory& scratch, SpawnRequest& process) {
+void InstalledCode::AddFile(const InstalledFile& installed, const FileStamp& stamp) {
+  entries_.push_back({installed, stamp});
+}
+
+void InstalledCode::BeginAttempt(const fs::path& mirror_directory, SpawnRequest& process) {
   open_events_ = {};
-  bool has_changed_module = false;
   for (Entry& entry : entries_) {
-    if (const FileStamp stamp = ReadFileStamp(entry.file->source_path); stamp != entry.stamp) {
-      entry.is_changed = !HasPinnedContents(*entry.file);
+    const std::string path = entry.FindCurrentPath();
+    if (const FileStamp stamp = ReadFileStamp(path); stamp != entry.stamp) {
+      entry.is_changed = !HasPinnedContents(entry.installed.file, path);
       entry.stamp = stamp;
     }
-    has_changed_module = has_changed_module || (entry.is_changed && IsModule(*entry.file));
   }
   if (FindChangedPath() == nullptr) return;
+  BuildMirror(mirror_directory);
+  std::set<std::pair<std::string, std::string>> search_directories;
   for (const Entry& entry : entries_) {
-    const InputFile& file = *entry.file;
-    // Python takes all modules of a package from one directory.
-    if (!entry.is_changed && !(has_changed_module && IsModule(file))) continue;
-    scratch.AddInputFile(file);
-    if (entry.is_changed) WatchFile(file.source_path);
-    const std::string copy_path = process.working_directory + '/' + file.target;
-    if (process.executable == file.source_path) process.executable = copy_path;
-    std::replace(process.arguments.begin() + 1, process.arguments.end(), file.source_path, copy_path);
+    if (!entry.is_changed) continue;
+    const InstalledFile& installed = entry.installed;
+    const std::string& path = installed.file.source_path;
+    WatchFile(entry.FindCurrentPath());
+    const std::string copy_path = GetMirrorPath(mirror_directory, path);
+    if (process.executable == path) process.executable = copy_path;
+    std::replace(process.arguments.begin() + 1, process.arguments.end(), path, copy_path);
+    if (!installed.search_variable.empty())
+      search_directories.emplace(installed.search_variable, installed.search_directory);
   }
-  for (const auto& [variable, subdirectory] : kSearchedSubdirectories)
-    PrependDirectory(variable, fs::path(process.working_directory) / kInstalledCopyDirectory / subdirectory,
-                     process);
+  for (const auto& [variable, directory] : search_directories)
+    SelectMirror(variable, directory, GetMirrorPath(mirror_directory, directory), process);
+}
+
+// Each copy lies at the path of its original, and everything else is a link to the original tree. So a
+// program finds its libraries and data by any relative path.
+void InstalledCode::BuildMirror(const fs::path& mirror_directory) const {
+  std::set<fs::path> directories, copied_paths;
+  for (const Entry& entry : entries_) {
+    if (!entry.is_changed) continue;
+    const InputFile& file = entry.installed.file;
+    copied_paths.insert(file.source_path);
+    const fs::path copy_path = GetMirrorPath(mirror_directory, file.source_path);
+    fs::create_directories(copy_path.parent_path());
+    const std::string stored_path = cache_->StoreFile(file).path;
+    if (link(stored_path.c_str(), copy_path.c_str()) != 0)
+      fs::copy_file(stored_path, copy_path, fs::copy_options::skip_existing);
+    for (fs::path path = fs::path(file.source_path).lexically_normal(); path.has_relative_path();)
+      directories.insert(path = path.parent_path());
+  }
+  for (const fs::path& directory : directories) {
+    std::error_code error;
+    for (const fs::directory_entry& entry : fs::directory_iterator(directory, error)) {
+      // A new package would take precedence over the module that it has replaced.
+      if (entry.path().filename() != kBytecodeDirectory &&
+          !copied_paths.contains(entry.path().native() + ".py"))
+        fs::create_symlink(entry.path(), GetMirrorPath(mirror_directory, entry.path()), error);
+    }
+  }
 }
 
 // A script may set its own search path, and DT_RPATH comes before LD_LIBRARY_PATH.
-void InstalledCode::WatchFile(const std::string& path) {
+void InstalledCode::WatchFile(const fs::path& path) {
   if (!open_events_) open_events_ = FileDescriptor(inotify_init1(IN_CLOEXEC));
   if (inotify_add_watch(open_events_.get(), path.c_str(), IN_OPEN) < 0 && errno != ENOENT)
-    ThrowSystemError("watch " + path + ", which has changed since the run started");
+    ThrowSystemError(fmt::format("watch {}, which has changed since the run started", path.native()));
+  // Python does not open a module whose bytecode is current.
+  if (path.extension() == ".py") WatchFile(path.parent_path() / kBytecodeDirectory);
 }
 
 bool InstalledCode::HasChangedDuringAttempt() const {
   return std::ranges::any_of(
-      entries_, [](const Entry& entry) { return ReadFileStamp(entry.file->source_path) != entry.stamp; });
+      entries_, [](const Entry& entry) { return ReadFileStamp(entry.FindCurrentPath()) != entry.stamp; });
 }
 
 const std::string* InstalledCode::FindChangedPath() const {
   const auto entry = std::ranges::find(entries_, true, &Entry::is_changed);
-  return entry != entries_.end() ? &entry->file->source_path : nullptr;
+  return entry != entries_.end() ? &entry->installed.file.source_path : nullptr;
 }
 
 bool InstalledCode::WasChangedFileOpened() const {

@@ -1,8 +1,10 @@
 // Keeps a worker's members on the installed code that the run started with (docs/table-members.md).
 #pragma once
 
+#include <filesystem>
+
 #include "table/member/process/reaper_process.h"
-#include "table/member/staging/scratch_directory.h"
+#include "table/member/staging/file_cache.h"
 
 namespace metacomm {
 
@@ -16,35 +18,43 @@ struct FileStamp {
   bool operator==(const FileStamp&) const = default;
 };
 FileStamp ReadFileStamp(const std::string& path);
-// Whether the source_path of `file` has its digest. Throws kSystem.
-bool HasPinnedContents(const InputFile& file);
+// Whether the file at `path` has the digest of `file`. Throws kSystem.
+bool HasPinnedContents(const InputFile& file, const std::string& path);
 
 // An installed file is used where it is for as long as it is the pinned version. After that, members get its
-// copy first in their search path, and the new version is watched.
+// copy through their search path, and the new version is watched.
 class InstalledCode {
  public:
-  InstalledCode() = default;
-  // `files` must outlive this object. Each had its pinned contents at its stamp.
-  InstalledCode(const std::vector<InstalledFile>& files, const std::vector<FileStamp>& stamps);
+  // `cache` has the copies, and must outlive this object.
+  explicit InstalledCode(const FileCache* cache) : cache_(cache) {}
 
-  // Adds the copies of changed files to `scratch`, and makes `process` select them. Throws kSystem.
-  void BeginAttempt(ScratchDirectory& scratch, SpawnRequest& process);
+  // The file had its pinned contents at `stamp`.
+  void AddFile(const InstalledFile& installed, const FileStamp& stamp);
+
+  // Puts the copies of changed files below the new `mirror_directory`, and makes `process` select them.
+  // Throws kSystem or filesystem_error.
+  void BeginAttempt(const std::filesystem::path& mirror_directory, SpawnRequest& process);
   // Whether a file has changed since BeginAttempt.
   bool HasChangedDuringAttempt() const;
-  // Returns the path of a file whose copy the attempt got, or null.
+  // Returns the path of a file that was not the pinned version at BeginAttempt, or null.
   const std::string* FindChangedPath() const;
   // Whether a process of this host has opened a changed file since BeginAttempt.
   bool WasChangedFileOpened() const;
 
  private:
   struct Entry {
-    const InputFile* file = nullptr;
-    FileStamp stamp{};  // When the contents were last compared.
+    InstalledFile installed;
+    FileStamp stamp;  // When the contents were last compared.
     bool is_changed = false;
+
+    // What a member would find without the copy.
+    std::string FindCurrentPath() const;
   };
 
-  void WatchFile(const std::string& path);
+  void BuildMirror(const std::filesystem::path& mirror_directory) const;
+  void WatchFile(const std::filesystem::path& path);
 
+  const FileCache* cache_;
   std::vector<Entry> entries_;
   FileDescriptor open_events_;
 };

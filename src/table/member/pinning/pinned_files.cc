@@ -3,8 +3,11 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+
 #include "base/executable.h"
 #include "base/file_system.h"
+#include "ensemble/identity/code_pin.h"
 #include "table/member/pinning/code_search.h"
 #include "table/member/staging/worker_directories.h"
 
@@ -60,7 +63,7 @@ std::map<std::string, std::string> ListDigests(const CommandFiles& files) {
     const bool is_executable = file.target == fs::path(files.executable).lexically_normal();
     digests[is_executable ? "executable" : "file " + file.target] = file.sha256;
   }
-  for (const auto& [name, file] : files.installed) digests[name] = file.sha256;
+  for (const InstalledFile& installed : files.installed) digests[installed.name] = installed.file.sha256;
   return digests;
 }
 
@@ -70,7 +73,8 @@ PinnedFiles::PinnedFiles(const MemberDefinition& definition, std::string site_na
       site_name_(std::move(site_name)),
       working_directory_(std::move(working_directory)),
       cache_(cache),
-      key_(key) {}
+      key_(key),
+      installed_code_(cache) {}
 
 // A host that sees the working directory of `metacomm run` takes the versions that were there at the start,
 // however much later its workers start.
@@ -107,6 +111,55 @@ bool PinnedFiles::IsModified(const std::string& path) const {
          std::min(status.st_mtime, status.st_ctime) > pin_time_ + kMaxClockSkewSeconds;
 }
 
+std::vector<InstalledFile> PinnedFiles::FindCode(const ObservedCode& observed) const {
+  const auto locate_file = [&](const InputFile& file) { return cache_->StoreFile(file).path; };
+  return FindInstalledCode(definition_, files_, locate_file, observed);
+}
+
+// With a stamp, the other workers need not read the file. It is valid if the contents still match.
+FileStamp PinnedFiles::StoreInstalledFile(const InputFile& file) const {
+  const FileStamp stamp = ReadFileStamp(file.source_path);
+  cache_->StoreFile(file);
+  return HasPinnedContents(file, file.source_path) ? stamp : FileStamp{};
+}
+
+bool PinnedFiles::PinObservedCode(ObservedCode observed,
+                                  const std::vector<std::string>& private_directories) {
+  if (cache_ == nullptr) return false;
+  std::set<fs::path> known_paths;
+  std::error_code error;
+  for (const InstalledFile& installed : files_.installed)
+    known_paths.insert(fs::weakly_canonical(installed.file.source_path, error));
+  std::vector<std::string> prefixes;
+  prefixes.reserve(private_directories.size() + 1);
+  for (const std::string& directory : private_directories)
+    prefixes.push_back(fs::weakly_canonical(directory, error) / "");
+  prefixes.push_back(fs::weakly_canonical(cache_->directory(), error) / "");
+  // What was written since the start may be the product of a just-in-time compiler.
+  const auto is_ignored = [&](const std::string& path) {
+    const fs::path real_path = fs::weakly_canonical(path, error);
+    return IsSystemPath(real_path) || known_paths.contains(real_path) ||
+           std::ranges::any_of(prefixes,
+                               [&](const auto& prefix) { return real_path.native().starts_with(prefix); }) ||
+           (IsModified(path) && IsTemporaryPath(real_path));
+  };
+  std::erase_if(observed.programs, is_ignored);
+  std::erase_if(observed.libraries, is_ignored);
+  if (observed.programs.empty() && observed.libraries.empty() && observed.python_processes.empty())
+    return false;
+  bool has_modified_file = false;
+  for (InstalledFile& installed : FindCode(observed)) {
+    const std::string path = installed.file.source_path;
+    if (is_ignored(path)) continue;
+    // Workers observe different sets of files, so only the whole path is a unique name.
+    installed.name = "installed " + path;
+    installed_code_.AddFile(installed, StoreInstalledFile(installed.file));
+    files_.installed.push_back(std::move(installed));
+    has_modified_file = has_modified_file || IsModified(path);
+  }
+  return has_modified_file;
+}
+
 void PinnedFiles::PinFiles() {
   if (is_pinned_) return;
   if (cache_ == nullptr) {
@@ -125,20 +178,16 @@ void PinnedFiles::PinFiles() {
   } else {
     DescribeStagedFiles();
     if (!files_.is_executable_found) return;
-    files_.installed = FindInstalledCode(definition_, files_,
-                                         [&](const InputFile& file) { return cache_->StoreFile(file).path; });
+    files_.installed = FindCode({});
     for (const InputFile& file : files_.staged) {
       if (!file.is_inline()) cache_->StoreFile(file);
     }
-    for (const auto& [name, file] : files_.installed) {
-      // With a stamp, the other workers need not read the file. It is valid if the contents still match.
-      const FileStamp stamp = ReadFileStamp(file.source_path);
-      cache_->StoreFile(file);
-      stamps.push_back(HasPinnedContents(file) ? stamp : FileStamp{});
-    }
+    for (const InstalledFile& installed : files_.installed)
+      stamps.push_back(StoreInstalledFile(installed.file));
     ReplaceFile(path, AsText(Serialize(PinRecord{files_, stamps})));
   }
-  installed_code_ = InstalledCode(files_.installed, stamps);
+  for (size_t index = 0; index < stamps.size(); ++index)
+    installed_code_.AddFile(files_.installed[index], stamps[index]);
   struct stat status{};
   if (stat(path.c_str(), &status) != 0) ThrowSystemError("read " + path);
   pin_time_ = status.st_mtime;

@@ -1,6 +1,7 @@
 // The version of the command's files that a run started with, whatever happens to the originals afterwards.
 #pragma once
 
+#include "table/member/pinning/code_observer.h"
 #include "table/member/pinning/installed_code.h"
 #include "table/member/staging/named_files.h"
 
@@ -23,6 +24,9 @@ class PinnedFiles {
 
   // Pins the files unless that is done. Throws kSystem; files() is valid if only storing them failed.
   void PinFiles();
+  // Adds the code that is not pinned yet, unless it lies in `private_directories`. Returns whether any of it
+  // was modified since the start, so that the observed attempt may have used another version. Throws kSystem.
+  bool PinObservedCode(ObservedCode observed, const std::vector<std::string>& private_directories);
   // Whether the file at `path`, which is not pinned, was written after the others were.
   bool IsModified(const std::string& path) const;
   const CommandFiles& files() const { return files_; }
@@ -30,6 +34,8 @@ class PinnedFiles {
 
  private:
   void DescribeStagedFiles();
+  std::vector<InstalledFile> FindCode(const ObservedCode& observed) const;
+  FileStamp StoreInstalledFile(const InputFile& file) const;
 
   const MemberDefinition& definition_;
   const std::string site_name_;

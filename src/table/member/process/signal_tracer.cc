@@ -43,13 +43,15 @@ bool IsTerminationSignal(int signal_number) {
          signal_number == SIGHUP;
 }
 
+std::vector<pid_t> ListDescendants() {
+  std::vector<pid_t> descendants;
+  AppendChildren(getpid(), descendants);
+  for (size_t index = 0; index < descendants.size(); ++index) AppendChildren(descendants[index], descendants);
+  return descendants;
+}
+
 void TraceSignalHandlers() {
-  std::vector<pid_t> pending;
-  AppendChildren(getpid(), pending);
-  while (!pending.empty()) {
-    const pid_t pid = pending.back();
-    pending.pop_back();
-    AppendChildren(pid, pending);
+  for (const pid_t pid : ListDescendants()) {
     const uint64_t handler_mask = ReadStatusField(pid, "SigCgt:", 16);
     const auto has_handler = [&](int number) { return (handler_mask >> (number - 1) & 1) != 0; };
     // The runtime of Go, which preempts with SIGURG, handles every signal. Container launchers are written in

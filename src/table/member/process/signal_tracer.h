@@ -4,10 +4,14 @@
 
 #include <sys/types.h>
 
+#include <vector>
+
 namespace metacomm {
 
 // The signals with which an operator or a batch system ends a process.
 bool IsTerminationSignal(int signal_number);
+
+std::vector<pid_t> ListDescendants();
 
 // Becomes the tracer of each descendant of this process that has a handler for SIGTERM, until that
 // descendant calls exec. Does nothing where ptrace is forbidden.
