@@ -14,6 +14,8 @@ constexpr Duration kSpinDuration = 250us;
 constexpr Duration kYieldInterval = 10us;
 // A yield that takes longer shows that another thread needs this processor.
 constexpr Duration kContendedYieldDuration = 8us;
+// Another rank contends for each yield, but a background thread only for one.
+constexpr uint32_t kMovingYieldCount = 3;
 constexpr Duration kMinSpinSuspension = 100us;
 constexpr Duration kMaxSpinSuspension = 200ms;
 // While memory is being polled, the clock and the loop's descriptors are checked less often.
@@ -102,12 +104,12 @@ bool ProgressEngine::YieldProcessor(Lock& lock, TimePoint now) {
   sched_yield();
   const TimePoint end_time = GetMonotonicTime();
   const bool is_contended = end_time - now >= kContendedYieldDuration;
-  const bool must_move = is_contended && !has_moved_;
-  if (must_move) MoveToAnotherProcessor();
+  contended_yield_count_ = is_contended ? contended_yield_count_ + 1 : 0;
+  if (contended_yield_count_ == kMovingYieldCount) MoveToAnotherProcessor();
   lock.lock();
-  has_moved_ = must_move;
   if (!is_contended) spin_suspension_ /= 2;
-  if (!is_contended || must_move) return true;
+  if (contended_yield_count_ <= kMovingYieldCount) return true;
+  contended_yield_count_ = 0;
   spin_suspension_ = std::clamp(4 * spin_suspension_, kMinSpinSuspension, kMaxSpinSuspension);
   spin_resume_time_ = end_time + spin_suspension_;
   return false;
@@ -132,7 +134,7 @@ bool ProgressEngine::SpinForEvents(Lock& lock, const std::function<bool()>& is_d
       yield_time = now + kYieldInterval;
     } else if (now >= yield_time) {
       if (!YieldProcessor(lock, now)) return is_done();
-      if (has_moved_) sleep_time = TimePoint::max();
+      if (contended_yield_count_ > 0) sleep_time = TimePoint::max();
       yield_time = now + kYieldInterval;
     }
   }

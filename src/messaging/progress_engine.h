@@ -45,7 +45,7 @@ class ProgressEngine {
   TimePoint progress_end_time_;
   TimePoint spin_resume_time_;
   Duration spin_suspension_{};
-  bool has_moved_ = false;  // To another processor, at the latest yield.
+  uint32_t contended_yield_count_ = 0;  // In a row.
 
   // The background thread reads these without the mutex, so as not to contend with a busy caller.
   std::atomic<bool> is_caller_active_ = false;

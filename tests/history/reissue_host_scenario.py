@@ -12,7 +12,7 @@ FAULTS = ["freeze", "reboot", "empty_disk"]
 
 
 def run_reissue_host_scenario(workspace, client, seed):
-    """Each fault hits a host with two workers, and perhaps a gateway. The job must go on without that host."""
+    """Each fault hits a host with two workers, and perhaps a gateway. The job must go on without it."""
     generator = random.Random(seed)
     directory = workspace.directory / "history"
     directory.mkdir()
