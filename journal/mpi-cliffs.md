@@ -58,6 +58,7 @@ receive. The later changes cut both. Figures marked "busy" are from a loaded 32-
 | An all-to-all round stages its records, prefetches their lines and then writes them | Allgather 2.96 to 2.30 us. It slowed Scatter from 0.81 to 1.08 us, so only such rounds do it. |
 | Recursive doubling with operands on the stack | Allreduce, busy: 2.5 to 2.1 us |
 | Credit also ends a send beyond the window, whose match then needs no answer | The sender's Waitall, busy: 23 to 15 ms; the receives: 17 to 8 ms |
+| A rank moves to another processor only after three contended yields in a row. After one, a background thread made it move onto another rank's core. Later than the table of timings. | Eight ranks on eight cores: Ibarrier 4.6 to 3.2 us, Bcast of 1 MiB 324 to 203 us. A ring of 16 ranks on two cores: 33 to 23 us per hop. |
 | A leaf of a broadcast receives into its buffer | 1 MiB between two ranks, busy: 96 to 60 us |
 
 | Tried and dropped | Result |

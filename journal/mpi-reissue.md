@@ -40,7 +40,7 @@ one again, with its results suppressed. The test forms `counted` and `generation
 
 | Program | What happened | Rule now |
 |---|---|---|
-| The stop message has a task's tag, and the worker answers it with its accumulated total | Status 0 with the total of the last process only | The last answer is refused if it is unlike the two before it. Refusing every answer that ends the loop would also refuse a task that is marked as the last. |
+| The stop message has a task's tag, and the worker answers it with its accumulated total | Status 0 with the total of the last process only | An answer that ends the loop is refused, unless all workers send the same one or the table has `stop_tags`. The first rule refused it only if it was unlike the worker's other answers, and missed a total with their tag and size. |
 | It polls for its next task while it computes, and another message is pending | A filler was delivered, and the count of suppressed results took the real answer | Results are suppressed from the filler's consumption, and none is delivered during a task. |
 | A filler has another number of results than the task had | The rest of the count swallowed a real result | All results of a filler are suppressed; nothing is counted. |
 | A repeated answer is shorter than the first | The next answer was suppressed in its place | Refused. |

@@ -96,7 +96,8 @@ def test_task_that_crashes_every_attempt_is_named(workspace, start_job, form):
         ("sends_total task:13:1", {}, "MPI_Send", "tag 5 that is not a declared answer"),
         ("sends_total counted task:13:1", {}, "MPI_Send", "tag 5 that is not a declared answer"),
         ("sends_total task:13:1", {"result_tags": "any"}, "MPI_Send", "not a declared answer"),
-        ("sends_total task:20:1", ANY_TAGS, "MPI_Finalize", "with tag 5, is unlike its answers"),
+        ("sends_total task:20:1", ANY_TAGS, "MPI_Finalize", "with tag 5, which may report"),
+        ("sends_total same_tags task:20:1", {}, "MPI_Finalize", "with tag 2, which may report"),
         ("long_answers task:13:1", {"result_messages": 1}, "MPI_Send", "set result_messages"),
         ("reduces task:13:1", {}, "MPI_Allreduce", "contributes to a collective operation"),
         ("long_answers stamped synchronous between:13:1", {}, "MPI_Ssend", "its answer differs"),
@@ -112,6 +113,11 @@ def test_misuse_ends_the_job_and_names_the_call(start_job, arguments, table, cal
 
 def test_worker_that_dies_in_its_prologue_may_contribute_later(start_job):
     start_job("reduces", "sends_total", "prologue:3:2").wait_for_exit(0)
+
+
+@pytest.mark.parametrize(("form", "table"), [("constant", {}), ("plain", {"stop_tags": [9]})])
+def test_last_answer_passes_if_it_is_constant_or_declared(start_job, form, table):
+    start_job("sends_total", "same_tags", form, "task:20:1", table=table).wait_for_exit(0)
 
 
 def test_memory_does_not_grow_with_tasks_or_generations(start_job):
@@ -226,12 +232,20 @@ def test_killed_agent_does_not_end_the_job(workspace, start_job):
         ("stateful", "a fresh process answers a task differently"),
         ("reduces", "contributes to a reduction"),
         ("sends_total", "a message with tag 5 that is no answer"),
+        ("sends_total same_tags", "with tag 2, which may report"),
+        ("sends_total same_tags constant", "This table fits"),
     ],
 )
 def test_preflight_proposes_a_table_or_says_why_not(workspace, compile_program, form, expected_text):
     program = compile_program("programs/mpi/master_worker.c")
     output = workspace.run_metacomm(
-        "preflight", "--workers", 2, "--", program, "generations", *form.split()
+        "preflight",
+        "--workers",
+        2,
+        "--",
+        program,
+        "long" if "same_tags" in form else "generations",
+        *form.split(),
     ).stdout
     assert expected_text in output
 

@@ -47,16 +47,17 @@ bool HasLine(const std::string& trace, const std::string& line) {
   return trace.find('\n' + line + '\n') != std::string::npos;
 }
 
-// Returns why the program does not fit `rules`, or nothing.
-std::string CompareAnswers(const RunOptions& options, const MpiReissueRules& rules, Duration timeout) {
+// Returns why the program does not fit `rules`, or nothing. With `must_finish`, rank 0 also checks the last
+// answers.
+std::string CompareAnswers(const RunOptions& options, const MpiReissueRules& rules, bool must_finish,
+                           Duration timeout) {
   const MpiTrial trial = RunMpiTrial(options, rules, timeout, [&](const std::string& trace) {
-    return HasLine(trace, "same") || HasLine(trace, "different") ? Duration() : timeout;
+    return (HasLine(trace, "same") && !must_finish) || HasLine(trace, "different") ? Duration() : timeout;
   });
-  if (HasLine(trial.trace, "same")) return "";
+  if (HasLine(trial.trace, "same") && trial.failure.empty()) return "";
   if (HasLine(trial.trace, "different")) {
     return "a fresh process answers a task differently from one that has run other tasks: the worker keeps "
-           "state, "
-           "or its answers hold times, random numbers or uninitialized bytes";
+           "state, or its answers hold times, random numbers or uninitialized bytes";
   }
   return trial.failure.empty() ? "the run was too short to repeat a task in a fresh process; see --wait"
                                : "the run with a restarted worker failed: " + trial.failure;
@@ -85,7 +86,8 @@ int RunMpiPreflight(RunOptions options, Duration timeout) {
   const std::string problem =
       !analysis.problem.empty()
           ? analysis.problem
-          : CompareAnswers(options, declared_rules.is_enabled() ? declared_rules : analysis.rules, timeout);
+          : CompareAnswers(options, declared_rules.is_enabled() ? declared_rules : analysis.rules,
+                           trial.has_ended && analysis.ends_with_answer, timeout);
   if (!problem.empty()) {
     fmt::print("re-issue: the program does not fit\n  reason: {}\n", problem);
     return declared_rules.is_enabled() ? kExitFailure : kExitSuccess;

@@ -9,6 +9,7 @@ struct MpiTraceAnalysis {
   MpiReissueRules rules;  // Not enabled if no worker has answered enough tasks.
   bool has_later_broadcasts = false;
   bool has_later_contributions = false;  // Of workers, to collective operations.
+  bool ends_with_answer = false;         // A worker's last message is one, and may be a report instead.
   std::string problem;                   // Why the program does not fit.
 };
 

@@ -107,6 +107,7 @@ class MasterEndpoint final : public ReissueEndpoint {
       for (const Rank rank : restarted_ranks_) AnnounceWait(workers_[rank], MessageRole::kFinalize, true);
       return finalized_count_ + 1 == workers_.size();
     });
+    CheckLastAnswers();
     // The workers have all that they need, and wait for this.
     environment_.messenger.Leave(lock);
   }
@@ -134,6 +135,7 @@ class MasterEndpoint final : public ReissueEndpoint {
     std::unique_ptr<Process> process;  // Null until the first has said hello.
     uint32_t death_count = 0;          // Since a process last sent something new, or was idle.
     bool has_finalized = false;
+    bool lacked_tasks_at_result = false;  // At the latest.
   };
 
   void AddInput(Rank sender, Envelope envelope, Block block) {
@@ -220,9 +222,14 @@ class MasterEndpoint final : public ReissueEndpoint {
     worker.log.RecordOutput(header.role, envelope,
                             block.type ? GetPortableMessageSize(*block.type, block.bytes.size()) : 0,
                             header.checksum);
+    if (header.role == MessageRole::kResult) worker.lacked_tasks_at_result = worker.process->lacks_tasks;
     if (header.role != MessageRole::kResult) ++worker.process->received_other_count;
     if (header.role == MessageRole::kFinalize) {
-      if (header.has_stopped_at_result && worker.process->lacks_tasks) CheckFinalAnswer(worker);
+      if (auto answer = worker.log.FindLastAnswer(); answer && header.has_stopped_at_result) {
+        answer->rank = worker.rank;
+        answer->lacks_tasks = worker.lacked_tasks_at_result;
+        last_answers_.push_back(*answer);
+      }
       finalized_count_ += std::exchange(worker.has_finalized, true) ? 0 : 1;
       return;
     }
@@ -232,21 +239,21 @@ class MasterEndpoint final : public ReissueEndpoint {
     environment_.deliver(envelope, block, 0);
   }
 
-  static void CheckFinalAnswer(const Worker& worker) {
-    const std::optional<int> tag = worker.log.FindUnusualAnswer();
-    if (!tag) return;
+  void CheckLastAnswers() const {
+    const LastAnswer* const answer = FindSuspectAnswer(last_answers_);
+    // With stop_tags, the table states that every message with a task's tag is a task.
+    if (answer == nullptr || !job_.mpi_reissue.stop_tags.empty()) return;
     AbortJob(fmt::format(
-        "fatal error in MPI_Finalize on rank {}: this worker was restarted, and its last MPI_Send or similar "
-        "call, with tag {}, is unlike its answers and follows a stop message, so it may depend on the tasks "
-        "of "
-        "its earlier process",
-        worker.rank, *tag));
+        "fatal error in MPI_Finalize on rank {}: this worker was restarted, and left its loop after an "
+        "MPI_Send "
+        "or similar call with tag {}, which may report on the tasks of its earlier process; if that is an "
+        "ordinary answer, set stop_tags in [mpi_reissue] to any other tag",
+        answer->rank, answer->first_tag));
   }
 
   void HandleHello(Worker& worker, Incarnation incarnation) {
     if (worker.process) HandleDeath(worker);
-    worker.process =
-        std::make_unique<Process>(Process{incarnation, worker.log.has_omitted_tasks() && !trial_});
+    worker.process = std::make_unique<Process>(Process{incarnation, worker.log.has_omitted_tasks()});
     const std::vector<Step> steps = worker.log.MakeReplay();
     SendControl(worker, {.kind = MasterHeader::Kind::kWelcome,
                          .position = steps.size(),
@@ -279,6 +286,7 @@ class MasterEndpoint final : public ReissueEndpoint {
   const JobDescription& job_;
   std::vector<Worker> workers_;  // By rank; the first is unused.
   std::set<Rank> restarted_ranks_;
+  std::vector<LastAnswer> last_answers_;
   size_t finalized_count_ = 0;
   bool has_warned_ = false;
   std::optional<TrialRecorder> trial_;

@@ -108,21 +108,24 @@ TEST_F(ReplayTest, RefusesMoreResultsThanDeclared) {
   EXPECT_THROW(SendResult(21), MpiError);
 }
 
-TEST_F(ReplayTest, LastAnswerIsUnusualOnlyInWhatTheOthersShare) {
+TEST_F(ReplayTest, LastAnswerIsTrustedOnlyIfItIsAConstantAcknowledgement) {
   for (const uint64_t checksum : {10, 20, 30}) LogTask({checksum});
-  EXPECT_EQ(log_.FindUnusualAnswer(), std::nullopt);
-  for (const uint64_t checksum : {0, 0, 60}) LogTask({checksum});
-  EXPECT_EQ(log_.FindUnusualAnswer(), kResultTag);
-  LogInput(kOtherTag);
-  EXPECT_EQ(log_.FindUnusualAnswer(), std::nullopt);
-}
+  const LastAnswer intact = log_.FindLastAnswer().value();
+  LastAnswer restarted = intact;
+  restarted.lacks_tasks = true;
+  const auto is_suspect = [](const std::vector<LastAnswer>& answers) {
+    return FindSuspectAnswer(answers) != nullptr;
+  };
+  EXPECT_FALSE(is_suspect({intact, restarted}));
+  EXPECT_TRUE(is_suspect({restarted, restarted}));
+  LastAnswer other_shape = restarted;
+  other_shape.previous_shape = intact.shape + 1;
+  EXPECT_TRUE(is_suspect({intact, other_shape}));
+  ++restarted.checksum;
+  EXPECT_TRUE(is_suspect({intact, restarted}));
 
-TEST_F(ReplayTest, ReportIsUnusualAfterThatOfAnEarlierRound) {
-  for (const int tag : {kResultTag, kResultTag, kOtherTag, kResultTag, kOtherTag}) {
-    LogTask({});
-    log_.RecordOutput(MessageRole::kResult, {.tag = tag}, tag, tag);
-  }
-  EXPECT_EQ(log_.FindUnusualAnswer(), kOtherTag);
+  LogInput(kOtherTag);
+  EXPECT_FALSE(log_.FindLastAnswer());
 }
 
 }  // namespace

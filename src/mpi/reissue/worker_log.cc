@@ -152,8 +152,8 @@ const Step* WorkerLog::FindCurrentTask() const {
   return task == nullptr && open_tasks_ ? &trace_[open_tasks_->first_index].step : task;
 }
 
-std::optional<int> WorkerLog::FindUnusualAnswer() const {
-  return unconsumed_inputs_.empty() ? answers_.FindUnusualAnswer() : std::nullopt;
+std::optional<LastAnswer> WorkerLog::FindLastAnswer() const {
+  return unconsumed_inputs_.empty() ? answers_.current() : std::nullopt;
 }
 
 std::vector<Step> WorkerLog::MakeReplay() const {

@@ -8,7 +8,7 @@
 
 #include <map>
 
-#include "mpi/reissue/answer_history.h"
+#include "mpi/reissue/last_answer.h"
 #include "mpi/reissue/step.h"
 
 namespace metacomm::mpi {
@@ -33,8 +33,8 @@ class WorkerLog {
   const Step* FindUnansweredTask() const;
   // The same, or else of a task whose answer may be incomplete.
   const Step* FindCurrentTask() const;
-  // As in AnswerHistory, if no message for the worker has followed.
-  std::optional<int> FindUnusualAnswer() const;
+  // The latest answer, if no message for the worker has followed it.
+  std::optional<LastAnswer> FindLastAnswer() const;
   bool has_omitted_tasks() const { return has_omitted_tasks_; }
 
   bool has_started_tasks() const { return has_started_tasks_; }
@@ -72,7 +72,7 @@ class WorkerLog {
   uint64_t input_count_ = 0;
   uint32_t prologue_message_count_ = 0;
   uint64_t answer_count_ = 0;
-  AnswerHistory answers_;
+  AnswerTracker answers_;
   bool has_started_tasks_ = false;
   bool has_omitted_tasks_ = false;
   bool have_counts_agreed_ = false;  // For several tasks at once.

@@ -82,7 +82,7 @@ static void run_prologue(void) {
 
 static void send_task(int task, int worker) {
   if (has_option("speaks_first")) receive_integer(worker, kReadyTag, MPI_STATUS_IGNORE);
-  send_integer(task, worker, task < 0 ? kEndTag : kTaskTag);
+  send_integer(task, worker, task < 0 && !has_option("same_tags") ? kEndTag : kTaskTag);
   if (task >= 0 && has_option("long_tasks")) send_integer(3 * task, worker, kTaskTag);
 }
 
@@ -166,6 +166,7 @@ int main(int argc, char** argv) {
   setrlimit(RLIMIT_CORE, &(struct rlimit){0, 0});
   start_test(&argc, &argv);
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  if (has_option("long")) tasks_per_worker = 20;
   run_prologue();
   MPI_Request early_barrier = MPI_REQUEST_NULL;
   if (has_option("early_barrier") && rank != 0) MPI_Ibarrier(comm, &early_barrier);
@@ -188,9 +189,10 @@ int main(int argc, char** argv) {
   MPI_Wait(&early_barrier, MPI_STATUS_IGNORE);
   if (is_long) CHECK(get_peak_kibibytes() - early_peak < 2000);
   if (has_option("reduces")) MPI_Allreduce(MPI_IN_PLACE, &total, 1, MPI_INT, MPI_SUM, comm);
-  if (has_option("sends_total") && rank != 0) send_integer(total, 0, kTotalTag);
+  const int total_tag = has_option("same_tags") ? kResultTag : kTotalTag;
+  if (has_option("sends_total") && rank != 0) send_integer(has_option("constant") ? 0 : total, 0, total_tag);
   for (int worker = 1; worker < size && has_option("sends_total") && rank == 0; ++worker) {
-    receive_integer(worker, kTotalTag, MPI_STATUS_IGNORE);
+    receive_integer(worker, total_tag, MPI_STATUS_IGNORE);
   }
   if (rank != 0) reach_point("barrier", rank);
   MPI_Barrier(comm);
