@@ -8,17 +8,15 @@ void OrderedTasks::Submit(size_t lane_index, size_t size, Task task) {
   Entry& entry = entries_.emplace_back(Entry{size});
   pending_size_ += size;
   lane.load += size;
-  lane.thread.Submit(
-      [this, &lane, &entry, size, task = std::move(task), lifetime = std::weak_ptr(lifetime_)] {
-        if (is_stopped_) return;
-        Completion completion = task();
-        lane.load -= size;
-        scheduler_.Post([this, &entry, completion = std::move(completion), lifetime]() mutable {
-          if (lifetime.expired()) return;
-          entry.completion = std::move(completion);
-          RunCompletions();
-        });
-      });
+  lane.queue.Submit([this, &lane, &entry, size, task = std::move(task), lifetime = std::weak_ptr(lifetime_)] {
+    Completion completion = task();
+    lane.load -= size;
+    scheduler_.Post([this, &entry, completion = std::move(completion), lifetime]() mutable {
+      if (lifetime.expired()) return;
+      entry.completion = std::move(completion);
+      RunCompletions();
+    });
+  });
 }
 
 void OrderedTasks::Append(size_t size, Completion completion) {

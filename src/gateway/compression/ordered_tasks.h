@@ -3,19 +3,18 @@
 #include <atomic>
 
 #include "base/event_scheduler.h"
-#include "base/task_thread.h"
+#include "gateway/compression/task_queue.h"
 
 namespace metacomm {
 
-// Runs tasks on one thread per lane, and their completions on the scheduler's thread in the order of
-// submission. Destroying it drops what is pending; a completion must not do that.
+// Runs the tasks of each lane in order on other threads, and their completions on the scheduler's thread in
+// the order of submission. Destroying it drops what is pending; a completion must not do that.
 class OrderedTasks {
  public:
   using Completion = std::function<void()>;
   using Task = std::function<Completion()>;
 
   explicit OrderedTasks(EventScheduler& scheduler) : scheduler_(scheduler) {}
-  ~OrderedTasks() { is_stopped_ = true; }
 
   // `task` must not throw. `size` counts as pending until its completion runs.
   void Submit(size_t lane_index, size_t size, Task task);
@@ -34,7 +33,7 @@ class OrderedTasks {
   };
   struct Lane {
     std::atomic<size_t> load = 0;
-    TaskThread thread;
+    TaskQueue queue;
   };
 
   void RunCompletions();
@@ -43,7 +42,6 @@ class OrderedTasks {
   std::deque<Entry> entries_;
   size_t pending_size_ = 0;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
-  std::atomic<bool> is_stopped_ = false;
   std::deque<Lane> lanes_;
 };
 
