@@ -21,8 +21,8 @@ after the transforms were written, and no parameter was changed for it.
 | MODFLOW model.hds | 1.09 | 1.28 | 1.54 / 1.49 | 1.62 / 1.58 |
 
 That is 1.9x and 1.6x the best peer. Five of the nine files are then at the cost of their values as typed arrays, most of
-which is the noise in the low bits. More would need one variable to be predicted from another, such as a total from its
-terms, which was not tried.
+which is the noise in the low bits. One variable can then
+only be predicted from another; see [below](#variables-that-depend-on-each-other).
 
 ## Text
 
@@ -83,8 +83,44 @@ all fragments share one model, whose search finds the same fragment of an earlie
 | Prose | 3.11 | 2.67 | 2.81 | 2.86 |
 | A log with times and irregular lines | 10.6 | 9.8 at 15 MB/s | 10.3 at 3 MB/s | 11.0 at 1 MB/s |
 
-The slowest level uses 16. A grid of a few integer classes, whose rows recur in other members, gets 194 where xz gets
-2,180; the difference is 260 bytes per member, less than the protocol's own.
+The slowest level used 16, until [context mixing](byte-model.md) replaced it.
+
+## Variables that depend on each other
+
+Bytes per member over 100 members, with each change added to the ones before:
+
+| File | Before | Layout | Siblings | Near decimals |
+|---|---|---|---|---|
+| Raven Hydrographs.nc, own rainfall | 35,618 | 35,186 | 35,186 | 27,221 |
+| Raven WatershedStorage.nc, own rainfall | 171,903 | 170,238 | 169,795 | 154,268 |
+| The same with shared rainfall | 117,881 | 117,133 | 111,187 | 111,666 |
+| Raven WatershedStorage.csv, own rainfall | 42,640 | 42,615 | 39,390 | 39,390 |
+| ANUGA flood.sww, shared rainfall | 61,978 | 58,799 | 58,799 | 58,799 |
+| MODFLOW model.hds, shared rainfall | 60,908 | 60,909 | 59,881 | 59,881 |
+| Six gauges in a CSV | 14,278 | 13,337 | 12,198 | 12,198 |
+| MODFLOW model.cbc | 127,049 | 103,605 | | |
+
+- **Layout.** The search took a byte that equals the previous member's as free. Noisy doubles, whose top byte is equal, then
+  looked cheaper as raw bytes, and a third of MODFLOW's budget file stayed in the remainder. The first equal byte now costs 4
+  bits (118,128 to 103,604 bytes), signs are compared apart from magnitudes (125,989 to 118,128), and a flow that is stored
+  for both of its cells matches its negative. Runs are also cut after NetCDF's padding, so that each variable is one array.
+- **Siblings.** The earlier arrays of the same result join the fit: their values and residuals before the lag filter, and their
+  errors after it. The gain was expected to be 25 to 50% for Raven's storages, whose total is the sum of seven columns, and is 5 to
+  8%. The relation holds only if the arrays are aligned to the value, which needed the padding removed, and a fit through a Gram
+  matrix finds about 21 of the 45 bits. Used from the first member on, siblings spoiled the start of the lag filter by 11% in one test.
+- **Near decimals.** Raven writes its rainfall as 1.9405839999999999, so no decimal mapping fitted. Rounding it and coding the
+  difference in units of the last place takes it from 15 KB to under 7. Applied to values that already had an exact mapping, it lost 6 to
+  20%, and with a required saving of 1 bit per value, not 4, it lost 3% with shared rainfall.
+
+Not tried: choosing for each index the earlier indices that predict it. ANUGA's vertex values are means of the adjacent
+triangles', which a fixed set of lags cannot express.
+
+## Many sites
+
+The master site's one gateway, with 170 KB of input and 300 KB of results per member: 499 MB with 8 remote sites (and a second
+gateway to share them), and 687 MB with 24, of which 250 MB remain without compression. The first guess was the working memory of 48 threads;
+ten shared threads changed nothing (714 MB, now with prediction for inputs). The four zstd streams of each site took
+the rest. With windows in proportion to the history, 8 sites take 464 MB and 24 take 521 MB.
 
 ## On the link
 

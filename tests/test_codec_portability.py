@@ -70,17 +70,36 @@ def commands(build_directory, tmp_path_factory):
     return [*cross_commands, [build_directory / "bin" / "transcode_arrays"]]
 
 
-def test_every_architecture_decodes_every_other(commands):
-    transforms = [lambda _, flow: flow, lambda _, flow: round(flow - 1, 3), make_grid_value]
-    for value_format, transform in itertools.product("df", transforms):
-        original = make_ensemble(value_format, transform)
-        arguments = [str(struct.calcsize(value_format)), str(VALUE_COUNT)]
-        for encoder in commands:
-            stream = subprocess.check_output([*encoder, "encode", *arguments], input=original)
-            assert len(stream) < 0.7 * len(original)
-            for decoder in commands:
-                decoded = subprocess.check_output([*decoder, "decode", *arguments], input=stream)
-                assert decoded == original, (value_format, transforms.index(transform), encoder, decoder)
+def transcode_everywhere(commands, original, *arguments):
+    """Returns the stream of each architecture, after checking that every architecture decodes it."""
+
+    def transcode(encoder):
+        stream = subprocess.check_output([*encoder, "encode", *arguments], input=original)
+        for decoder in commands:
+            decoded = subprocess.check_output([*decoder, "decode", *arguments], input=stream)
+            assert decoded == original, (encoder, decoder)
+        return stream
+
+    with ThreadPoolExecutor() as pool:
+        return list(pool.map(transcode, commands))
+
+
+TRANSFORMS = {
+    "flow": lambda _, flow: flow,
+    "decimal": lambda _, flow: round(flow - 1, 3),
+    "near-decimal": lambda _, flow: round(flow, 3) + 0.1,
+    "grid": make_grid_value,
+}
+
+
+@pytest.mark.parametrize("value_format", "df")
+@pytest.mark.parametrize("name", TRANSFORMS)
+def test_every_architecture_decodes_every_other(commands, name, value_format):
+    original = make_ensemble(value_format, TRANSFORMS[name])
+    for stream in transcode_everywhere(
+        commands, original, str(struct.calcsize(value_format)), str(VALUE_COUNT)
+    ):
+        assert len(stream) < 0.7 * len(original)
 
 
 def format_table(flows):
@@ -111,8 +130,5 @@ def test_every_architecture_restores_files_from_every_other(commands, name):
     members = struct.iter_unpack(f"<{VALUE_COUNT}d", make_ensemble("d", lambda _, flow: flow))
     files = [FILE_FORMATS[name](flows) for flows in itertools.islice(members, 20)]
     original = b"".join(struct.pack(">I", len(file)) + file for file in files)
-    for encoder in commands:
-        stream = subprocess.check_output([*encoder, "encode"], input=original)
+    for stream in transcode_everywhere(commands, original):
         assert len(zlib.compress(stream)) < 0.7 * len(zlib.compress(original))
-        for decoder in commands:
-            assert subprocess.check_output([*decoder, "decode"], input=stream) == original, (encoder, decoder)

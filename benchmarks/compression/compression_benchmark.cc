@@ -26,6 +26,7 @@ const std::map<std::string, CompressionLevel> kLevels{{"none", CompressionLevel:
                                                       {"zstd", CompressionLevel::kZstd},
                                                       {"delta", CompressionLevel::kDelta},
                                                       {"fast", CompressionLevel::kFastPrediction},
+                                                      {"arrays", CompressionLevel::kArrayPrediction},
                                                       {"prediction", CompressionLevel::kPrediction},
                                                       {"slow", CompressionLevel::kSlowPrediction}};
 

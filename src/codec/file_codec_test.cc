@@ -96,6 +96,52 @@ TEST(FileCodecTest, NumbersThatFollowMessagesAreSplitAgain) {
   EXPECT_LT(MeasureSeries(make_file, 600), MeasureSeries(make_flows, 200) * 5 / 4);
 }
 
+// Returns the mean frame size for files of 3,000 noisy values in each of the variables that `derive` returns.
+size_t MeasureVariables(const std::function<std::vector<double>(double, double)>& derive) {
+  return MeasureSeries([&](std::mt19937_64& random) {
+    std::uniform_real_distribution<double> noise(1, 2);
+    std::vector<std::vector<double>> variables;
+    for (int index = 0; index < 3000; ++index) {
+      const double first = noise(random), second = noise(random);
+      const std::vector<double> values = derive(first, second);
+      variables.resize(values.size());
+      for (size_t column = 0; column < values.size(); ++column) variables[column].push_back(values[column]);
+    }
+    ByteWriter file;
+    for (std::vector<double>& variable : variables) {
+      variable.resize(3100, 9.969209968386869e36);  // NetCDF's padding.
+      file.WriteRaw(PackValues<double>(variable));
+    }
+    return file.TakeBytes();
+  });
+}
+
+TEST(FileCodecTest, TotalIsPredictedFromItsTerms) {
+  const size_t size =
+      MeasureVariables([](double first, double second) { return std::vector{first, second}; });
+  EXPECT_LT(MeasureVariables(
+                [](double first, double second) { return std::vector{first, second, first + second}; }),
+            size * 13 / 10);
+}
+
+TEST(FileCodecTest, ValuesNearDecimalsCostLittleMoreThanThose) {
+  const size_t size =
+      MeasureVariables([](double value, double) { return std::vector{std::round(1e4 * value) / 1e4 + 0.1}; });
+  EXPECT_LT(size, 3000 * (14 + 4) / 8);
+}
+
+TEST(FileCodecTest, FlowThatIsStoredWithBothSignsIsCodedOnce) {
+  const size_t size = MeasureSeries([](std::mt19937_64& random) {
+    std::vector<double> flows;
+    for (int cell = 0; cell < 1000; ++cell) {
+      flows.push_back(cell == 0 ? 1 : -flows.back());
+      flows.push_back(std::normal_distribution<double>()(random));
+    }
+    return PackValues<double>(flows);
+  });
+  EXPECT_LT(size, 1000 * 8);
+}
+
 TEST(FileCodecTest, LevelMayChangeWithinASeries) {
   FileEncoder encoder(size_t{1} << 20);
   FileDecoder decoder;

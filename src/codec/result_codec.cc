@@ -99,9 +99,10 @@ class StreamState {
       EncodeDeltas(GetTypeState(batch->type_id).layout, *batch, zstd_, writer);
     } else {
       const auto effort = level == CompressionLevel::kFastPrediction ? PlanningEffort::kLow
-                          : level == CompressionLevel::kPrediction   ? PlanningEffort::kMedium
+                          : level <= CompressionLevel::kPrediction   ? PlanningEffort::kMedium
                                                                      : PlanningEffort::kHigh;
-      predictor_.Encode(GetTypeState(batch->type_id).layout, *batch, effort, writer);
+      predictor_.Encode(GetTypeState(batch->type_id).layout, *batch, effort,
+                        level >= CompressionLevel::kPrediction, writer);
     }
     backoffs_[static_cast<size_t>(method)].RecordOutcome(batch->payload, writer.bytes().size() - header_size);
     return writer.TakeBytes();
@@ -180,7 +181,7 @@ class StreamState {
   bool has_started_ = false;
   std::map<uint64_t, TypeState> types_;
   HeaderCodec headers_;
-  ZstdStream zstd_{1};
+  ZstdStream zstd_{1, history_size_};
   std::array<MethodBackoff, static_cast<size_t>(Method::kPrediction) + 1> backoffs_;  // By method.
 };
 

@@ -11,12 +11,13 @@ namespace metacomm {
 
 // In order of increasing CPU cost and compression. The level may change with every batch.
 enum class CompressionLevel : uint8_t {
-  kNone,            // One copy.
-  kZstd,            // zstd over the stream.
-  kDelta,           // Byte planes of each field, differenced, then zstd.
-  kFastPrediction,  // Arrays are predicted from a few similar earlier results.
-  kPrediction,      // The same with many. Other bytes get context mixing instead of zstd.
-  kSlowPrediction,  // With twice as many: up to 7% fewer bytes for up to four times the CPU.
+  kNone,             // One copy.
+  kZstd,             // zstd over the stream.
+  kDelta,            // Byte planes of each field, differenced, then zstd.
+  kFastPrediction,   // Arrays are predicted from a few similar earlier results.
+  kArrayPrediction,  // The same with many.
+  kPrediction,       // Other bytes get context mixing, and not zstd.
+  kSlowPrediction,   // With twice as many results: up to 7% fewer bytes for up to four times the CPU.
 };
 
 // The memory for earlier results and model state, at each end of one stream. Other state adds up to 12 MiB.

@@ -155,7 +155,7 @@ TEST(ResultCodecTest, HistoryStaysWithinItsSize) {
     for (uint64_t unit = 0; unit < 200; ++unit) {
       ByteWriter writer;
       codec.Encode(layout, ParseResultBatch(MakeBatch(*type, unit, {generator.MakeResult(*type)})),
-                   PlanningEffort::kLow, writer);
+                   PlanningEffort::kLow, true, writer);
       ASSERT_LE(codec.state_size(), history_size);
     }
     // The models alone exceed the smaller size, and are discarded.

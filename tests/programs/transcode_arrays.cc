@@ -51,16 +51,20 @@ int main(int argc, char** argv) {
       {value_size == 4 ? Encoding::kBinary32 : Encoding::kBinary64, value_size, ByteOrder::kLittle}, 0);
   Bytes array(value_size * std::stoul(argv[3]));
   ByteWriter output;
+  SiblingArrays siblings;
+  size_t member_count = 0;
   for (ByteReader reader(AsBytes(input)); !reader.remaining().empty();) {
+    // Every eighth member has the one before as a sibling.
+    if (++member_count % 8 != 0) siblings = {};
     if (std::string_view(argv[1]) == "encode") {
       RangeEncoder encoder;
-      model->Encode(encoder, reader.ReadRaw(array.size()), true, PlanningEffort::kHigh);
+      model->Encode(encoder, reader.ReadRaw(array.size()), siblings, true, PlanningEffort::kHigh);
       ByteWriter frame;
       encoder.Finish(frame);
       output.WriteBlob(frame.bytes());
     } else {
       RangeDecoder decoder(reader.ReadBlob());
-      model->Decode(decoder, array, true);
+      model->Decode(decoder, array, siblings, true);
       output.WriteRaw(array);
     }
   }

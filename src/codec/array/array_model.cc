@@ -1,5 +1,6 @@
 #include "codec/array/array_model.h"
 
+#include "codec/array/decimal_rounding.h"
 #include "codec/array/value_coder.h"
 #include "datatype/precision.h"
 
@@ -67,16 +68,45 @@ METACOMM_VECTORIZED void CombineMembers(const MemberList<Number>& history, const
   }
 }
 
+METACOMM_VECTORIZED void AddWeighted(Weight weight, const std::vector<double>& values,
+                                     std::vector<double>& sums) {
+  if (weight.mantissa == 0) return;
+  const double factor = weight.GetValue();
+  for (size_t index = 0; index < sums.size(); ++index) sums[index] += factor * values[index];
+}
+
+void CombineSiblings(const ArrayPlan& plan, ArrayWorkspace& workspace) {
+  for (size_t index = 0; index < workspace.siblings.size(); ++index) {
+    AddWeighted(plan.sibling_weights[2 * index], workspace.siblings[index].numbers, workspace.bases);
+    AddWeighted(plan.sibling_weights[2 * index + 1], workspace.siblings[index].residuals, workspace.bases);
+  }
+}
+
+void CombineSiblingErrors(const ArrayPlan& plan, ArrayWorkspace& workspace) {
+  workspace.sibling_errors.assign(workspace.padded_count, 0);
+  for (size_t index = 0; index < workspace.siblings.size(); ++index)
+    AddWeighted(plan.sibling_error_weights[index], workspace.siblings[index].errors,
+                workspace.sibling_errors);
+}
+
 template <typename Number>
 class TypedArrayModel final : public ArrayModel {
  public:
   TypedArrayModel(ScalarFormat format, size_t row_length, double precision)
       : format_(format), declared_row_length_(row_length), precision_(precision) {}
 
-  void Encode(RangeEncoder& encoder, ByteView packed, bool grows_filter, PlanningEffort effort) override {
+  void Encode(RangeEncoder& encoder, ByteView packed, SiblingArrays& siblings, bool grows_filter,
+              PlanningEffort effort) override {
     if (!constant_.empty() && encoder.CodeBit(constant_flags_, std::ranges::equal(packed, constant_))) return;
     ArrayWorkspace& workspace = PrepareWorkspace(packed.size() / format_.size);
-    const ValueMapping mapping = ValueMapping::Analyze(format_, precision_, packed, workspace.codes);
+    ValueMapping mapping = ValueMapping::Analyze(format_, precision_, packed, workspace.codes);
+    const bool has_all_digits = format_.encoding == Encoding::kBinary64 &&
+                                mapping.parameters().kind == ValueMapping::Kind::kBinary &&
+                                mapping.parameters().count == 0;
+    const Bytes rounded =
+        has_all_digits ? RoundToDecimals(format_.byte_order, packed, GetLatestNumbers()) : Bytes();
+    if (encoder.CodeBit(rounding_flags_, !rounded.empty()))
+      mapping = ValueMapping::Analyze(format_, 0, rounded, workspace.codes);
     for (size_t index = 0; index < workspace.count; ++index)
       workspace.numbers[index] = mapping.ToNumber(workspace.codes[index]);
     const bool is_constant =
@@ -84,29 +114,41 @@ class TypedArrayModel final : public ArrayModel {
     CodeMapping(encoder, mapping.parameters());
     CodeRowLength(encoder, workspace);
     ExtendState(workspace, grows_filter);
+    // Siblings would disturb the first arrays' training of the lag filter.
+    CodeSiblingUse(encoder, !members_.empty() && array_count_ == 3 && planner_.ShouldTrySiblings(effort),
+                   siblings, workspace);
     ArrayPlan plan = planner_.PlanNeighbors(members_, statistics_, mapping, workspace, effort);
     CombineMembers(members_, plan, workspace);
+    CombineSiblings(plan, workspace);
     planner_.PlanLags(statistics_.filter, workspace, plan);
-    CodePlan(encoder, plan);
-    AddMember(workspace, value_coder_.Encode(encoder, mapping, plan, statistics_, workspace));
+    CombineSiblingErrors(plan, workspace);
+    CodePlan(encoder, workspace.siblings.size(), plan);
+    AddMember(workspace, siblings, value_coder_.Encode(encoder, mapping, plan, statistics_, workspace));
     planner_.AddMember(members_.size());
+    corrections_.Encode(encoder, format_.byte_order, rounded, packed);
     CodeConstancy(encoder, is_constant, packed);
   }
 
-  void Decode(RangeDecoder& decoder, std::span<uint8_t> packed, bool grows_filter) override {
+  void Decode(RangeDecoder& decoder, std::span<uint8_t> packed, SiblingArrays& siblings,
+              bool grows_filter) override {
     if (!constant_.empty() && decoder.CodeBit(constant_flags_, false)) {
       std::copy_n(constant_.begin(), std::min(constant_.size(), packed.size()), packed.begin());
       return;
     }
     ArrayWorkspace& workspace = PrepareWorkspace(packed.size() / format_.size);
+    const bool is_rounded = decoder.CodeBit(rounding_flags_, false) && format_.size == 8;
     const ValueMapping mapping(format_, CodeMapping(decoder, {}));
     CodeRowLength(decoder, workspace);
     ExtendState(workspace, grows_filter);
+    CodeSiblingUse(decoder, false, siblings, workspace);
     ArrayPlan plan;
-    CodePlan(decoder, plan);
+    CodePlan(decoder, workspace.siblings.size(), plan);
     CombineMembers(members_, plan, workspace);
-    AddMember(workspace, value_coder_.Decode(decoder, mapping, plan, statistics_, workspace));
+    CombineSiblings(plan, workspace);
+    CombineSiblingErrors(plan, workspace);
+    AddMember(workspace, siblings, value_coder_.Decode(decoder, mapping, plan, statistics_, workspace));
     mapping.StoreCodes(workspace.codes, packed.data());
+    if (is_rounded) corrections_.Decode(decoder, format_.byte_order, packed);
     CodeConstancy(decoder, false, packed);
   }
 
@@ -118,7 +160,7 @@ class TypedArrayModel final : public ArrayModel {
   size_t GetMemberCount() const override { return members_.size(); }
 
   size_t GetStateSize() const override {
-    constexpr size_t kFixedStateSize = 24 << 10;
+    constexpr size_t kFixedStateSize = 28 << 10;
     static_assert(sizeof(*this) < kFixedStateSize);
     return kFixedStateSize + members_size_ + constant_.size() + GetFilterSize() +
            statistics_.error_counts.size() * 2 * sizeof(float);
@@ -205,8 +247,28 @@ class TypedArrayModel final : public ArrayModel {
     return std::min<size_t>(coder.CodeRaw(index, static_cast<int>(std::bit_width(last_index))), last_index);
   }
 
+  std::span<const double> GetLatestNumbers() const {
+    if constexpr (std::is_same_v<Number, double>) {
+      if (!members_.empty()) return members_.back().numbers;
+    }
+    return {};
+  }
+
   template <typename Coder>
-  void CodePlan(Coder& coder, ArrayPlan& plan) {
+  void CodeSiblingUse(Coder& coder, bool is_used, const SiblingArrays& siblings, ArrayWorkspace& workspace) {
+    workspace.siblings.clear();
+    if (!coder.CodeBit(sibling_flags_, is_used)) return;
+    const size_t padding = padding_lengths_.CodeBounded(
+        coder, workspace.count - CountUnpadded({workspace.numbers.data(), workspace.count}), workspace.count);
+    workspace.siblings = siblings.SelectArrays(workspace.count - padding, workspace.padded_count);
+  }
+
+  template <typename Coder>
+  void CodePlan(Coder& coder, size_t sibling_count, ArrayPlan& plan) {
+    plan.sibling_weights.resize(2 * sibling_count);
+    plan.sibling_error_weights.resize(sibling_count);
+    for (Weight& weight : plan.sibling_weights) CodeWeight(coder, weight, 3, exponents_[3]);
+    for (Weight& weight : plan.sibling_error_weights) CodeWeight(coder, weight, 3, exponents_[3]);
     if (!members_.empty()) {
       plan.reference_index = CodeMemberIndex(coder, plan.reference_index.value_or(0));
       plan.is_relative = coder.CodeBit(relative_flags_, plan.is_relative);
@@ -220,7 +282,9 @@ class TypedArrayModel final : public ArrayModel {
     for (Weight& weight : plan.lag_corrections) CodeWeight(coder, weight, 2, exponents_[2]);
   }
 
-  void AddMember(const ArrayWorkspace& workspace, std::vector<int8_t> excesses) {
+  void AddMember(const ArrayWorkspace& workspace, SiblingArrays& siblings, std::vector<int8_t> excesses) {
+    siblings.AddArray(workspace.count, workspace.numbers.data(),
+                      &workspace.padded_residuals[statistics_.filter.max_lag()], workspace.errors.data());
     members_.push_back({{workspace.numbers.begin(), workspace.numbers.end()}, std::move(excesses)});
     members_size_ += GetMemberSize(members_.back());
   }
@@ -239,12 +303,15 @@ class TypedArrayModel final : public ArrayModel {
   uint64_t fill_code_ = 0, step_bits_ = 0, escape_word_ = 0;
   Bytes constant_;  // The latest array that equalled the one before it.
 
-  std::array<int, 3> exponents_{};
+  std::array<int, 4> exponents_{};
 
   ValueCoder value_coder_;
-  BitModel relative_flags_, constant_flags_, constancy_flags_, escape_flags_;
-  IntegerModel mapping_kinds_, mapping_counts_, word_changes_, row_lengths_, neighbor_counts_;
-  std::array<IntegerModel, 3> mantissas_, exponent_changes_;  // Of the reference, the neighbors and the lags.
+  RoundingCorrections corrections_;
+  BitModel rounding_flags_, relative_flags_, sibling_flags_, constant_flags_, constancy_flags_, escape_flags_;
+  IntegerModel mapping_kinds_, mapping_counts_, word_changes_, row_lengths_, padding_lengths_,
+      neighbor_counts_;
+  // Of the reference, the neighbors, the lags and the siblings.
+  std::array<IntegerModel, 4> mantissas_, exponent_changes_;
 };
 
 }  // namespace

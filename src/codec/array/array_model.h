@@ -18,11 +18,13 @@ class ArrayModel {
   static std::unique_ptr<ArrayModel> Create(ScalarFormat format, size_t row_length, double precision = 0);
   virtual ~ArrayModel() = default;
 
-  // Both add the array as a member, unless it has been the same in the last three calls. It has from
-  // kMinValueCount to kMaxValueCount values. `grows_filter` allows the lag filter its own coefficients for
-  // each index of this array.
-  virtual void Encode(RangeEncoder& encoder, ByteView packed, bool grows_filter, PlanningEffort effort) = 0;
-  virtual void Decode(RangeDecoder& decoder, std::span<uint8_t> packed, bool grows_filter) = 0;
+  // Both add the array as a member and to `siblings`, unless it has been the same in the last three calls. It
+  // has from kMinValueCount to kMaxValueCount values. `grows_filter` allows the lag filter its own
+  // coefficients for each index of this array.
+  virtual void Encode(RangeEncoder& encoder, ByteView packed, SiblingArrays& siblings, bool grows_filter,
+                      PlanningEffort effort) = 0;
+  virtual void Decode(RangeDecoder& decoder, std::span<uint8_t> packed, SiblingArrays& siblings,
+                      bool grows_filter) = 0;
   virtual void RemoveOldestMember() = 0;
   virtual size_t GetMemberCount() const = 0;
   // The bytes of state. It is equal at both ends and on every architecture.

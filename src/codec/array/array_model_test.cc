@@ -22,12 +22,13 @@ class ArrayStream {
   double Transfer(const std::vector<Value>& values) {
     const ByteView packed(reinterpret_cast<const uint8_t*>(values.data()), values.size() * sizeof(Value));
     RangeEncoder range_encoder;
-    encoder_->Encode(range_encoder, packed, true, PlanningEffort::kHigh);
+    SiblingArrays encoder_siblings, decoder_siblings;
+    encoder_->Encode(range_encoder, packed, encoder_siblings, true, PlanningEffort::kHigh);
     ByteWriter writer;
     range_encoder.Finish(writer);
     RangeDecoder range_decoder(writer.bytes());
     Bytes decoded(packed.size());
-    decoder_->Decode(range_decoder, decoded, true);
+    decoder_->Decode(range_decoder, decoded, decoder_siblings, true);
     EXPECT_TRUE(AsText(decoded) == AsText(packed));
     EXPECT_EQ(encoder_->GetStateSize(), decoder_->GetStateSize());
     return 8 * static_cast<double>(writer.bytes().size()) / static_cast<double>(values.size());

@@ -237,13 +237,22 @@ ArrayPlan ArrayPlanner<Number>::PlanNeighbors(const MemberList<Number>& history,
 
   const Rows& rows = GetRows();
   FitProblem problem = rows.MakeProblem(kNeighborCost);
+  // The siblings' columns precede those of the members.
+  const size_t sibling_column_count = 2 * workspace.siblings.size();
   bool has_chosen_target = false;
   plan.is_relative = true;
   problem.fill_rows = [&](std::span<const uint32_t> runs, size_t column_count, double* matrix,
                           size_t stride) {
     const std::vector<double> coefficients = GatherCoefficients(filter, numbers, runs);
     const std::vector<double> zeros(runs.size() * kRunLength);
-    double* const reference = matrix + stride;
+    for (size_t column = 0; column < sibling_column_count; ++column) {
+      const SiblingArray& sibling = workspace.siblings[column / 2];
+      const double* const values = (column % 2 == 0 ? sibling.numbers : sibling.residuals).data();
+      FilterRuns(values, values, runs, filter.lags(), coefficients.data(), zeros.data(),
+                 matrix + (column + 1) * stride);
+    }
+    column_count -= sibling_column_count;
+    double* const reference = matrix + (sibling_column_count + 1) * stride;
     for (size_t column = 0; column < column_count; ++column) {
       FilterRuns(members[column]->numbers.data(),
                  members[std::min(column + 1, column_count - 1)]->numbers.data(), runs, filter.lags(),
@@ -263,8 +272,11 @@ ArrayPlan ArrayPlanner<Number>::PlanNeighbors(const MemberList<Number>& history,
     for (size_t row = 0; row < zeros.size() && plan.is_relative; ++row) matrix[row] -= reference[row];
   };
   for (FitIteration& iteration : iterations)
-    iteration.column_count = std::min(iteration.column_count, members.size());
-  const std::vector<Weight> weights = FitWeights(problem, iterations);
+    iteration.column_count = std::min(iteration.column_count, members.size()) + sibling_column_count;
+  std::vector<Weight> weights = FitWeights(problem, iterations);
+  weights.resize(std::max(weights.size(), sibling_column_count));
+  plan.sibling_weights.assign(weights.begin(), weights.begin() + std::ssize(workspace.siblings) * 2);
+  weights.erase(weights.begin(), weights.begin() + std::ssize(plan.sibling_weights));
   if (!weights.empty()) plan.reference_weight = weights[0];
   for (size_t column = 1; column < weights.size(); ++column) {
     if (weights[column].mantissa != 0) plan.neighbors.push_back({indices[column], weights[column]});
@@ -278,12 +290,10 @@ ArrayPlan ArrayPlanner<Number>::PlanNeighbors(const MemberList<Number>& history,
 template <typename Number>
 void ArrayPlanner<Number>::PlanLags(const LagFilter& filter, const ArrayWorkspace& workspace,
                                     ArrayPlan& plan) {
-  if (lag_skip_count_ > 0) {
-    --lag_skip_count_;
-    return;
-  }
-  constexpr FitIteration kIteration{kLagCount, 512};
-  constexpr std::array kIterations{kIteration, kIteration, kIteration, kIteration};
+  plan.sibling_error_weights.resize(workspace.siblings.size());
+  if (workspace.siblings.empty() && lag_backoff_.TrySkip()) return;
+  const FitIteration iteration{kLagCount + workspace.siblings.size(), 512};
+  const std::array iterations{iteration, iteration, iteration, iteration};
   std::vector<double> residuals(workspace.padded_count);
   for (size_t index = 0; index < residuals.size(); ++index) {
     residuals[index] = workspace.numbers[index] != 0 ? workspace.numbers[index] - workspace.bases[index] : 0;
@@ -294,17 +304,23 @@ void ArrayPlanner<Number>::PlanLags(const LagFilter& filter, const ArrayWorkspac
     const std::vector<double> zeros(runs.size() * kRunLength);
     FilterRuns(residuals.data(), residuals.data(), runs, filter.lags(),
                GatherCoefficients(filter, workspace.numbers.data(), runs).data(), zeros.data(), matrix);
-    for (size_t lag = 0; lag < kLagCount; ++lag) {
+    for (size_t column = 0; column < iteration.column_count; ++column) {
       for (size_t run = 0; run < runs.size(); ++run) {
-        std::copy_n(&residuals[runs[run] - filter.lags()[lag]], kRunLength,
-                    matrix + (lag + 1) * stride + run * kRunLength);
+        std::copy_n(column < kLagCount ? &residuals[runs[run] - filter.lags()[column]]
+                                       : &workspace.siblings[column - kLagCount].errors[runs[run]],
+                    kRunLength, matrix + (column + 1) * stride + run * kRunLength);
       }
     }
   };
-  std::ranges::copy(FitWeights(problem, kIterations), plan.lag_corrections.begin());
-  const bool is_useful = plan.GetLagCorrections() != LagWeights{};
-  lag_skip_count_ = lag_skip_interval_ =
-      is_useful ? lag_skip_interval_ / 2 : std::min<size_t>(lag_skip_interval_ + 1, 32);
+  std::vector<Weight> weights = FitWeights(problem, iterations);
+  weights.resize(iteration.column_count);
+  std::copy_n(weights.begin(), kLagCount, plan.lag_corrections.begin());
+  std::copy(weights.begin() + kLagCount, weights.end(), plan.sibling_error_weights.begin());
+  lag_backoff_.RecordOutcome(plan.GetLagCorrections() != LagWeights{});
+  const auto is_used = [](Weight weight) { return weight.mantissa != 0; };
+  if (!workspace.siblings.empty())
+    sibling_backoff_.RecordOutcome(std::ranges::any_of(plan.sibling_weights, is_used) ||
+                                   std::ranges::any_of(plan.sibling_error_weights, is_used));
 }
 
 template class ArrayPlanner<float>;

@@ -15,6 +15,22 @@ using Signature = std::array<int16_t, kSignatureSize>;
 // Returns the distance between rows if the numbers look like a grid, otherwise 0.
 size_t DetectRowLength(std::span<const double> numbers);
 
+// Makes a search rarer while it finds nothing that is worth its cost.
+class SearchBackoff {
+ public:
+  bool TrySkip() {
+    if (skip_count_ == 0) return false;
+    --skip_count_;
+    return true;
+  }
+  void RecordOutcome(bool is_useful) {
+    skip_count_ = interval_ = is_useful ? interval_ / 2 : std::min<size_t>(interval_ + 1, 32);
+  }
+
+ private:
+  size_t skip_count_ = 0, interval_ = 0;
+};
+
 template <typename Number>
 class ArrayPlanner {
  public:
@@ -24,6 +40,9 @@ class ArrayPlanner {
                           const ValueMapping& mapping, const ArrayWorkspace& workspace,
                           PlanningEffort effort);
   void PlanLags(const LagFilter& filter, const ArrayWorkspace& workspace, ArrayPlan& plan);
+  bool ShouldTrySiblings(PlanningEffort effort) {
+    return effort != PlanningEffort::kLow && !sibling_backoff_.TrySkip();
+  }
   // Call when the array that was planned last has become the newest of `member_count` members.
   void AddMember(size_t member_count) {
     if (signatures_.size() >= member_count + member_count / 4)
@@ -40,8 +59,7 @@ class ArrayPlanner {
   double signature_floor_ = 0;
   // The recent number of neighbors that were worth their cost; it limits the number of candidates.
   float mean_neighbor_count_ = kMaxNeighborCount;
-  // Lag corrections are sought less often while they are not worth their cost.
-  size_t lag_skip_count_ = 0, lag_skip_interval_ = 0;
+  SearchBackoff lag_backoff_, sibling_backoff_;
 };
 
 }  // namespace metacomm

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "codec/array/lag_filter.h"
+#include "codec/array/sibling_arrays.h"
 #include "codec/array/value_mapping.h"
 #include "codec/array/weight_fit.h"
 
@@ -37,7 +38,9 @@ struct IndexStatistics {
 };
 
 // The encoder's choices. The base prediction is
-//   (is_relative + reference_weight) * reference + sum(weight * (neighbor - reference)).
+//   (is_relative + reference_weight) * reference + sum(weight * (neighbor - reference))
+// plus the weighted numbers and residuals of the siblings. Their weighted errors are added after the lag
+// filter.
 struct ArrayPlan {
   struct Neighbor {
     size_t member_index = 0;
@@ -49,6 +52,8 @@ struct ArrayPlan {
   Weight reference_weight;
   std::vector<Neighbor> neighbors;                // The most similar first.
   std::array<Weight, kLagCount> lag_corrections;  // Added to the lag filter's coefficients at every index.
+  std::vector<Weight> sibling_weights;            // Of each sibling's numbers, then its residuals.
+  std::vector<Weight> sibling_error_weights;
 
   LagWeights GetLagCorrections() const {
     LagWeights corrections;
@@ -91,6 +96,8 @@ struct ArrayWorkspace {
   size_t count = 0, padded_count = 0;
   std::vector<uint64_t> codes;
   std::vector<double> numbers;
+  std::vector<SiblingArray> siblings;  // Empty unless the plan uses them.
+  std::vector<double> sibling_errors;  // Their weighted sum.
   // From the plan's members.
   std::vector<double> references, bases;
   std::vector<double> spreads;                      // The sum of the neighbors' distances from the reference.

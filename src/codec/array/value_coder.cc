@@ -178,7 +178,7 @@ METACOMM_VECTORIZED void ValueCoder::CodeValues(Coder& shared_coder, const Value
     }
     // What depends on the latest value is added last, so that the rest is computed while that value is
     // decoded.
-    double estimate = base;
+    double estimate = base + workspace.sibling_errors[index];
 #pragma GCC unroll 8
     for (size_t lag = kLagCount; lag > 0; --lag)
       estimate += coefficients[lag - 1][index % kLaneCount] * *(residuals + index - lags[lag - 1]);

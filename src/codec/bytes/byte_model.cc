@@ -8,8 +8,16 @@ constexpr size_t kMinSpanSize = 16, kMaxSpanSize = 256;
 constexpr uint32_t kMinSpanMatchLength = 8;
 // After a match of this length, a flag says whether it continues. Otherwise all 8 bits are coded.
 constexpr uint32_t kMinTextMatchLength = 8, kMinGridMatchLength = 40;
+constexpr size_t kMaxReferenceCount = 128;
 // A match with this many misses in its last 32 bytes is no longer aligned.
 constexpr int kMaxMissCount = 12;
+
+bool IsAlmostCertain(BitModel model) { return model.probability() < 16 || model.probability() > 65536 - 16; }
+
+// The first bits of a bucket may have been coded without it.
+int CountObservations(const std::array<BitCounter, 16>& counters) {
+  return std::max({counters[1] & 15, counters[2] & 15, counters[3] & 15, counters[4] & 15, counters[8] & 15});
+}
 
 // Up to 7.
 uint32_t ClassifyLength(uint32_t length) { return std::min<uint32_t>(std::bit_width(length), 7); }
@@ -22,7 +30,7 @@ ByteModel::ByteModel(size_t window_size)
       hit_counters_(window_size / 4 / sizeof(BitCounter)) {}
 
 size_t ByteModel::GetStateSize(size_t window_size) {
-  constexpr size_t kFixedStateSize = 24 << 10;
+  constexpr size_t kFixedStateSize = 32 << 10;
   static_assert(sizeof(ByteModel) <= kFixedStateSize);
   return kFixedStateSize + (MatchWindow::kStateFactor + 2) * window_size + window_size / 4;
 }
@@ -42,15 +50,34 @@ ByteModel::Contexts ByteModel::ComputeContexts(uint64_t offset) const {
                 word_hash_ | uint64_t{previous_word_hash_ & 0xffff} << 32 | left << 48,
                 above | left << 8 | column_ << 16,
                 aligned | (match.misses & 3) << 24};
+  } else if (!has_classes_) {
+    contexts = {column_,
+                (recent & 0xff) | column_ % cell_size_ << 8,
+                recent & 0xffff,
+                recent & 0xffffff,
+                above | (recent & 0xff) << 8 | get_byte(row_size_ + 1) << 16,
+                offset << 16 | (recent & 0xffff),
+                get_byte(match.distance) | (match.misses & 3) << 8 | column_ << 10};
   } else {
     const uint64_t adjacent =
         left | above << 8 | get_byte(row_size_ - cell_size_) << 16 | get_byte(row_size_ + cell_size_) << 24;
-    contexts = {left | column_ % cell_size_ << 8,
+    // The sums of the similar grids: at this cell, and their errors at the adjacent ones.
+    const auto sum_references = [&](uint32_t distance) {
+      uint64_t sum = 0;
+      for (const uint32_t reference_distance : reference_distances_)
+        sum += get_byte(reference_distance + distance);
+      return sum;
+    };
+    const uint64_t sum = sum_references(0);
+    const uint64_t error = (reference_distances_.size() * (left + above) - sum_references(cell_size_) -
+                            sum_references(row_size_)) &
+                           0xfff;
+    contexts = {sum | (adjacent & 0xffff) << 12 | uint64_t{column_ % cell_size_} << 28,
+                sum | error << 12,
                 recent & 0xffffff,
-                adjacent,
                 adjacent | get_byte(2 * cell_size_) << 32 | get_byte(2 * row_size_) << 40 |
                     get_byte(match.distance) << 48,
-                offset << 16 | (adjacent & 0xffff),
+                offset,
                 offset << 32 | adjacent,
                 aligned | get_byte(match.distance + cell_size_) << 24 |
                     get_byte(match.distance + row_size_) << 32 | above << 40};
@@ -61,15 +88,19 @@ ByteModel::Contexts ByteModel::ComputeContexts(uint64_t offset) const {
   return hashes;
 }
 
-inline ByteModel::Bucket& ByteModel::FindBucket(uint32_t hash) {
-  const size_t index = hash >> 10 & (buckets_.size() - 1);
-  Bucket &first = buckets_[index], &second = buckets_[index ^ 1];
-  const auto tag = static_cast<BitCounter>(hash);
-  if (first.counters[0] == tag) return first;
-  if (second.counters[0] == tag) return second;
-  Bucket& rarer = (first.counters[1] & 15) <= (second.counters[1] & 15) ? first : second;
-  rarer.counters = {tag};
-  return rarer;
+inline void ByteModel::FindBuckets(Contexts hashes, uint32_t prefix,
+                                   std::span<Bucket*, kContextCount> buckets) {
+  const auto get_index = [&](uint32_t hash) { return hash >> 10 & (buckets_.size() - 1); };
+  for (uint32_t& hash : hashes) __builtin_prefetch(&buckets_[get_index(hash += prefix * 0x9e3779b1)]);
+  for (size_t index = 0; index < kContextCount; ++index) {
+    Bucket &first = buckets_[get_index(hashes[index])], &second = buckets_[get_index(hashes[index]) ^ 1];
+    const auto tag = static_cast<BitCounter>(hashes[index]);
+    buckets[index] = first.counters[0] == tag ? &first : &second;
+    if (buckets[index]->counters[0] == tag) continue;
+    buckets[index] =
+        CountObservations(first.counters) <= CountObservations(second.counters) ? &first : &second;
+    buckets[index]->counters = {tag};
+  }
 }
 
 template <typename Coder>
@@ -78,23 +109,29 @@ uint8_t ByteModel::CodeLiteral(Coder& coder, const Contexts& contexts, uint8_t b
   const uint32_t expected = 256 + window_.GetByte(match.distance);
   const uint32_t state = 1 + 4 * std::min(match.length, 14U) + 2 * is_miss +
                          (window_.GetByte(window_.aligned_match().distance) == (expected & 255));
+  auto& bit_models = literal_bits_[has_classes_ ? column_ % cell_size_ : GridShape::kMaxCellSize + is_text_];
   uint32_t prefix = 1;
   for (int shift = 7; shift >= 0;) {
-    Contexts hashes;
-    for (size_t index = 0; index < kContextCount; ++index) {
-      hashes[index] = contexts[index] + prefix * 0x9e3779b1;
-      __builtin_prefetch(&buckets_[hashes[index] >> 10 & (buckets_.size() - 1)]);
-    }
-    std::array<Bucket*, kContextCount> buckets;
-    for (size_t index = 0; index < kContextCount; ++index) buckets[index] = &FindBucket(hashes[index]);
+    const uint32_t nibble_prefix = prefix;
+    std::array<Bucket*, kContextCount> buckets{};
     for (uint32_t node = 1; node < 16; --shift) {
+      bool bit = (byte >> shift & 1) != 0;
+      // Most bits of a class never vary, and need no contexts.
+      if (BitModel& model = bit_models[prefix]; IsAlmostCertain(model)) {
+        bit = coder.CodeBit(model, bit);
+        node = 2 * node + bit;
+        prefix = 2 * prefix + bit;
+        continue;
+      }
+      if (buckets[0] == nullptr) FindBuckets(contexts, nibble_prefix, buckets);
       Mixer::Inputs inputs;
       for (size_t index = 0; index < kContextCount; ++index) inputs[index] = &buckets[index]->counters[node];
       const bool is_consistent = expected >> (shift + 1) == prefix;
       inputs.back() =
           &literal_match_counters_[is_consistent * (16 * state + 2 * shift + (expected >> shift & 1))];
       const size_t mixer_index = 8 * is_text_ + 4 * is_miss + 2 * (shift < 4) + is_consistent;
-      const bool bit = literal_mixers_[mixer_index].CodeBit(coder, inputs, (byte >> shift & 1) != 0);
+      bit = literal_mixers_[mixer_index].CodeBit(coder, inputs, bit);
+      bit_models[prefix].Update(bit);
       node = 2 * node + bit;
       prefix = 2 * prefix + bit;
     }
@@ -109,8 +146,8 @@ uint8_t ByteModel::CodeByte(Coder& coder, const Contexts& contexts, uint8_t byte
   const bool is_stable = volatility == 0 && std::popcount(aligned.misses) < kMaxMissCount;
   const bool is_aligned = aligned.length >= hashed.length || (is_stable && aligned.length != 0);
   const MatchWindow::Match& match = is_aligned ? aligned : hashed;
-  if (!is_miss &&
-      (match.length >= (is_text_ ? kMinTextMatchLength : kMinGridMatchLength) || (is_aligned && is_stable))) {
+  if (!is_miss && (match.length >= (has_classes_ ? kMinGridMatchLength : kMinTextMatchLength) ||
+                   (is_aligned && is_stable))) {
     const uint8_t expected = window_.GetByte(match.distance);
     const size_t mixer_index = 4 * is_text_ + 2 * is_aligned +
                                (expected == window_.GetByte((is_aligned ? hashed : aligned).distance));
@@ -165,7 +202,9 @@ void ByteModel::CodeShape(Coder& coder, Series& series, ByteView bytes) {
     if constexpr (Coder::kIsEncoder) shape = DetectGridShape(bytes);
     shape.row_size = row_sizes_.CodeBounded(coder, shape.row_size, GridShape::kMaxRowSize);
     shape.cell_size = cell_sizes_.CodeBounded(coder, shape.cell_size - 1, GridShape::kMaxCellSize - 1) + 1;
+    shape.has_classes = coder.CodeBit(class_flags_, shape.has_classes);
   }
+  has_classes_ = shape.has_classes;
   is_text_ = shape.row_size == 0;
   row_size_ = shape.row_size;
   cell_size_ = shape.cell_size;
@@ -193,13 +232,36 @@ METACOMM_VECTORIZED void ByteModel::CodeBytes(Coder& coder, std::span<uint8_t> b
 }
 
 template <typename Coder>
-void ByteModel::Code(Coder& coder, Series& series, ByteView previous, std::span<uint8_t> bytes) {
-  CodeShape(coder, series, bytes);
-  if (!series.position || window_.position() - *series.position > window_.size() * 3 / 4) {
-    series.position = window_.position();
+void ByteModel::CodeReference(Coder& coder, Series& series, ByteView previous, ByteView bytes) {
+  std::vector<uint64_t>& positions = series.positions;
+  std::erase_if(positions,
+                [&](uint64_t position) { return window_.position() - position > window_.size() * 3 / 4; });
+  if (positions.empty()) {
+    positions.push_back(window_.position());
     window_.AppendKnownBytes(previous);
   }
-  window_.AlignWith(*std::exchange(series.position, window_.position()));
+  const bool is_grid = has_classes_ && previous.size() == bytes.size();
+  const size_t count = is_grid ? std::min(positions.size(), kMaxReferenceCount) : 1;
+  positions.erase(positions.begin(), positions.end() - static_cast<ptrdiff_t>(count));
+  // Each is the number of bytes that differ, and the age.
+  std::vector<std::pair<size_t, size_t>> ranking(count);
+  for (size_t age = 0; Coder::kIsEncoder && count > 1 && age < count; ++age)
+    ranking[age] = {window_.CountSampleChanges(positions[count - 1 - age], bytes), age};
+  std::ranges::sort(ranking);
+  for (size_t rank = 0; rank < reference_distances_.size(); ++rank) {
+    const size_t age =
+        rank < count ? coder.CodeRaw(ranking[rank].second, static_cast<int>(std::bit_width(count - 1))) : 0;
+    reference_distances_[rank] =
+        static_cast<uint32_t>(window_.position() - positions[count - 1 - std::min(age, count - 1)]);
+  }
+  window_.AlignWith(window_.position() - reference_distances_[0]);
+  positions.push_back(window_.position());
+}
+
+template <typename Coder>
+void ByteModel::Code(Coder& coder, Series& series, ByteView previous, std::span<uint8_t> bytes) {
+  CodeShape(coder, series, bytes);
+  CodeReference(coder, series, previous, bytes);
   CodeBytes(coder, bytes);
 }
 

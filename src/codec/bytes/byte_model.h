@@ -3,8 +3,6 @@
 // output.
 #pragma once
 
-#include <optional>
-
 #include "codec/bytes/grid_shape.h"
 #include "codec/bytes/match_window.h"
 #include "codec/bytes/mixer.h"
@@ -14,9 +12,10 @@ namespace metacomm {
 // One object either encodes or decodes.
 class ByteModel {
  public:
-  // What the model keeps about the latest string of a series.
+  // What the model keeps about a series.
   struct Series {
-    std::optional<uint64_t> position;  // In the window.
+    // In the window: of the latest string, and of the grids of the same size before it. Newest last.
+    std::vector<uint64_t> positions;
     GridShape shape;
     uint32_t string_count = 0;
   };
@@ -41,6 +40,9 @@ class ByteModel {
 
   template <typename Coder>
   void CodeShape(Coder& coder, Series& series, ByteView bytes);
+  // Aligns the window with an earlier string: for a grid the most similar one, otherwise the latest.
+  template <typename Coder>
+  void CodeReference(Coder& coder, Series& series, ByteView previous, ByteView bytes);
   template <typename Coder>
   void CodeBytes(Coder& coder, std::span<uint8_t> bytes);
   // Returns the number of bytes that equal the aligned match.
@@ -52,7 +54,7 @@ class ByteModel {
   uint8_t CodeLiteral(Coder& coder, const Contexts& contexts, uint8_t byte, bool is_miss);
   Contexts ComputeContexts(uint64_t offset) const;
   // A new context replaces the rarer of the two in its cache line.
-  Bucket& FindBucket(uint32_t hash);
+  void FindBuckets(Contexts hashes, uint32_t prefix, std::span<Bucket*, kContextCount> buckets);
   void TrackText(uint8_t byte);
 
   MatchWindow window_;
@@ -61,12 +63,15 @@ class ByteModel {
   BitCounter literal_match_counters_[1024] = {}, hit_match_counters_[4096] = {};
   std::array<Mixer, 8> hit_mixers_;
   std::array<Mixer, 16> literal_mixers_;
-  BitModel span_flags_[4][8];
+  // By the position in a class, or else the kind of string, and by the bits before.
+  BitModel literal_bits_[GridShape::kMaxCellSize + 2][256];
+  BitModel span_flags_[4][8], class_flags_;
   IntegerModel row_sizes_, cell_sizes_;
   uint32_t span_outcomes_ = 0;
 
   // Of the current string.
-  bool is_text_ = false;
+  std::array<uint32_t, 8> reference_distances_{};  // To the most similar grids.
+  bool is_text_ = false, has_classes_ = false;
   uint32_t row_size_ = 0, cell_size_ = 1, column_ = 0, word_hash_ = 0, previous_word_hash_ = 0;
 };
 

@@ -1,7 +1,7 @@
 #include "codec/bytes/grid_shape.h"
 
 #include <algorithm>
-#include <bitset>
+#include <array>
 #include <tuple>
 #include <vector>
 
@@ -13,15 +13,18 @@ namespace {
 constexpr size_t kSampleCount = 512;
 constexpr size_t kMinRowSize = GridShape::kMaxCellSize + 1;
 
-// The remainder of a text has a control byte and an index for each number. A printed grid of classes has few
-// characters and many spaces.
+// Rare bytes, such as those of a header, do not count.
+size_t CountDistinctBytes(ByteView bytes) {
+  std::array<size_t, 256> counts{};
+  for (const uint8_t byte : bytes) ++counts[byte];
+  return std::ranges::count_if(counts, [&](size_t count) { return count > bytes.size() / 2048; });
+}
+
+// The remainder of a text has a control byte and an index for each number.
 bool HasWords(ByteView bytes) {
   const size_t printable_count =
       std::ranges::count_if(bytes, [](uint8_t byte) { return byte >= ' ' && byte <= '~'; });
-  std::bitset<256> characters;
-  for (const uint8_t byte : bytes.subspan(bytes.size() / 2)) characters.set(byte);
-  return characters.count() > 12 && printable_count > bytes.size() / 2 &&
-         std::ranges::count(bytes, 0) < std::ssize(bytes) / 8;
+  return printable_count > bytes.size() / 2 && std::ranges::count(bytes, 0) < std::ssize(bytes) / 8;
 }
 
 size_t DetectCellSize(ByteView bytes) {
@@ -37,7 +40,9 @@ size_t DetectCellSize(ByteView bytes) {
 
 GridShape DetectGridShape(ByteView bytes) {
   const size_t max_size = std::min(GridShape::kMaxRowSize, bytes.size() / 4);
-  if (max_size < kMinRowSize || HasWords(bytes)) return {};
+  const size_t distinct_count = CountDistinctBytes(bytes);
+  // Digits and delimiters alone are a printed grid.
+  if (max_size < kMinRowSize || (distinct_count > 12 && HasWords(bytes))) return {};
   const size_t cell_size = DetectCellSize(bytes);
   // Inside a uniform area, all distances would match.
   std::vector<uint32_t> offsets;
@@ -52,7 +57,7 @@ GridShape DetectGridShape(ByteView bytes) {
       votes[size] += (*(byte - size) == *byte) + (*(left - size) == *left);
   }
   return {static_cast<size_t>(std::max_element(votes.begin() + kMinRowSize, votes.end()) - votes.begin()),
-          cell_size};
+          cell_size, distinct_count <= 64};
 }
 
 }  // namespace metacomm

@@ -10,6 +10,7 @@ struct GridShape {
 
   size_t row_size = 0;  // Or 0 for text.
   size_t cell_size = 1;
+  bool has_classes = false;  // The bytes have few distinct values.
 };
 
 // The row size is the distance at which changes between adjacent cells recur most often.

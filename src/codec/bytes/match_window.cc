@@ -27,6 +27,16 @@ size_t MatchWindow::MeasureStableSpan(size_t max_size) const {
   return max_size;
 }
 
+size_t MatchWindow::CountSampleChanges(uint64_t position, ByteView bytes) const {
+  constexpr size_t kBlockSize = 64, kBlockCount = 128;
+  size_t change_count = 0;
+  for (size_t start = 0; start < bytes.size(); start += std::max(kBlockSize, bytes.size() / kBlockCount)) {
+    for (size_t offset = start; offset < std::min(start + kBlockSize, bytes.size()); ++offset)
+      change_count += bytes[offset] != bytes_[(position + offset) & index_mask_];
+  }
+  return change_count;
+}
+
 void MatchWindow::AlignWith(uint64_t reference_position) {
   aligned_ = {
       .distance = static_cast<uint32_t>(std::clamp<uint64_t>(position_ - reference_position, 1, size())),

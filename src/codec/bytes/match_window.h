@@ -41,6 +41,9 @@ class MatchWindow {
   // Returns how many of the next bytes of the aligned match have no volatility, up to `max_size`.
   size_t MeasureStableSpan(size_t max_size) const;
 
+  // Compares a sample of `bytes` with the string at `position`.
+  size_t CountSampleChanges(uint64_t position, ByteView bytes) const;
+
   // Starts a string whose predecessor is at `reference_position`.
   void AlignWith(uint64_t reference_position);
   // In text, the aligned match skips or repeats bytes where a number or a line has another length.

@@ -35,9 +35,9 @@ void ArrayHistory::CodeSegments(BatchContext<Coder>& context, SegmentModels& mod
         has_filter && filter_size_ + count * LagFilter::kIndexStateSize <= max_size_ / 2;
     const std::span<uint8_t> packed = bytes.first(count * value_size);
     if constexpr (Coder::kIsEncoder) {
-      model->Encode(context.coder, packed, grows_filter, context.effort);
+      model->Encode(context.coder, packed, context.siblings, grows_filter, context.effort);
     } else {
-      model->Decode(context.coder, packed, grows_filter);
+      model->Decode(context.coder, packed, context.siblings, grows_filter);
     }
     filter_size_ += model->GetFilterSize();
     ResizeState(old_size, model->GetStateSize());

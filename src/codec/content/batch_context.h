@@ -17,6 +17,7 @@ struct BatchContext {
   PlanningEffort effort = PlanningEffort::kHigh;
   bool mixes_contexts = false;  // Whether byte strings go to the byte model, and not to zstd.
   size_t inflation_budget = kMaxInflatedSize;
+  SiblingArrays siblings;
   // The bytes that bypass the models.
   ByteWriter zstd_input;
   ByteReader zstd_output{{}};
@@ -25,7 +26,7 @@ struct BatchContext {
     if constexpr (Coder::kIsEncoder) {
       zstd_input.WriteRaw(bytes);
     } else {
-      std::ranges::copy(zstd_output.ReadRaw(bytes.size()), bytes.begin());
+      std::copy_n(zstd_output.ReadRaw(bytes.size()).data(), bytes.size(), bytes.data());
     }
   }
 };

@@ -28,7 +28,7 @@ void ContentModel::Code(BatchContext<Coder>& context, ArrayHistory& history, std
     }
     const Bytes joined = JoinContainer(container);
     if (joined.size() != content.size()) ThrowSizeMismatch();
-    std::ranges::copy(joined, content.begin());
+    std::copy(joined.begin(), joined.end(), content.begin());
   }
 }
 

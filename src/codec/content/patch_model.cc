@@ -38,14 +38,32 @@ std::vector<Edit> FindEdits(ByteView previous, ByteView current) {
   return edits;
 }
 
-// A few edits of a long string are much faster than the byte model, and leave its window to other strings.
-bool IsAlmostEqual(ByteView previous, ByteView current) {
-  constexpr size_t kMinSize = 64 << 10, kBytesPerChange = 512;
-  return current.size() >= kMinSize && previous.size() == current.size() &&
-         CountChanges(previous, current) < current.size() / kBytesPerChange;
+// The byte model codes about 1 MB/s of bytes that it cannot copy.
+bool IsMixingWorthwhile(ByteView previous, ByteView current, PlanningEffort effort) {
+  // The level of a stream must be able to change several times per second.
+  constexpr size_t kMaxSize = 256 << 10;
+  constexpr size_t kMinPatchedSize = 64 << 10, kBytesPerChange = 512;
+  if (current.size() > kMaxSize && effort != PlanningEffort::kHigh) return false;
+  if (IsNoise(current)) return false;
+  // A few edits of a long string are much faster, and leave the window to other strings.
+  return current.size() < kMinPatchedSize || previous.size() != current.size() ||
+         CountChanges(previous, current) >= current.size() / kBytesPerChange;
 }
 
 }  // namespace
+
+bool IsNoise(ByteView bytes) {
+  constexpr size_t kSampleCount = 4096, kBlockCount = 64;
+  if (bytes.size() < kSampleCount) return false;
+  std::array<uint32_t, 256> counts{};
+  size_t equal_pair_count = 0;
+  for (size_t block = 0; block < kBlockCount; ++block) {
+    for (const uint8_t byte : bytes.subspan(bytes.size() / kBlockCount * block, kSampleCount / kBlockCount))
+      equal_pair_count += counts[byte]++;
+  }
+  // In noise, one pair in 256 is equal.
+  return equal_pair_count < kSampleCount * kSampleCount / 2 / 240;
+}
 
 template <typename Coder>
 void PatchModel::CodeEdits(BatchContext<Coder>& context, Bytes& bytes) {
@@ -63,7 +81,7 @@ void PatchModel::CodeEdits(BatchContext<Coder>& context, Bytes& bytes) {
                          : copy_sizes_.CodeBounded(coder, edit.copy_size - 1, rest.size() - 1) + 1;
     ByteReader source(previous_);
     source.ReadRaw(edit.is_from_end ? previous_.size() - rest.size() : bytes.size() - rest.size());
-    std::ranges::copy(source.ReadRaw(edit.copy_size), rest.begin());
+    std::copy_n(source.ReadRaw(edit.copy_size).data(), edit.copy_size, rest.data());
     rest = rest.subspan(edit.copy_size);
   }
   context.CodeBytes(rest);
@@ -83,11 +101,12 @@ void PatchModel::Code(BatchContext<Coder>& context, ArrayHistory& history, size_
                 "malformed frame: a template exceeds " + std::to_string(max_size) + " bytes");
   bytes.resize(size);
   if (context.mixes_contexts && history.HasByteModel(size) &&
-      coder.CodeBit(mixing_flags_, Coder::kIsEncoder && !IsAlmostEqual(previous_, bytes))) {
+      coder.CodeBit(mixing_flags_,
+                    Coder::kIsEncoder && IsMixingWorthwhile(previous_, bytes, context.effort))) {
     history.GetByteModel().Code(coder, series_, previous_, bytes);
   } else {
     CodeEdits(context, bytes);
-    series_.position.reset();
+    series_.positions.clear();
   }
   history.ResizeState(previous_.size(), bytes.size());
   previous_ = Bytes(bytes);

@@ -5,6 +5,9 @@
 
 namespace metacomm {
 
+// Whether a sample of the bytes is uniformly distributed. False if they are few.
+bool IsNoise(ByteView bytes);
+
 // One object either encodes or decodes.
 class PatchModel {
  public:

@@ -98,7 +98,8 @@ void PlainModel::CodeParts(BatchContext<Coder>& context, ArrayHistory& history, 
 template <typename Coder>
 void PlainModel::Code(BatchContext<Coder>& context, ArrayHistory& history, size_t max_size, Bytes& content,
                       std::span<const size_t> boundaries) {
-  const bool is_split = context.coder.CodeBit(split_flags_, choice_.is_split());
+  const bool is_noise = Coder::kIsEncoder && IsNoise(content);
+  const bool is_split = context.coder.CodeBit(split_flags_, choice_.is_split() && !is_noise);
   size_t start_bit_count = 0;
   if constexpr (Coder::kIsEncoder) start_bit_count = context.coder.GetBitCount();
   if (is_split) {
@@ -107,7 +108,7 @@ void PlainModel::Code(BatchContext<Coder>& context, ArrayHistory& history, size_
     contents_.Code(context, history, max_size, content);
   }
   if constexpr (Coder::kIsEncoder) {
-    if (context.mixes_contexts && !content.empty() && history.HasByteModel(content.size()))
+    if (context.mixes_contexts && !content.empty() && !is_noise && history.HasByteModel(content.size()))
       choice_.AddContent(content, context.coder.GetBitCount() - start_bit_count);
   }
 }

@@ -15,13 +15,14 @@ class SplitChoice {
   void AddContent(ByteView content, size_t bit_count);
 
  private:
-  void Decide();
+  void Decide(size_t content_size);
 
   bool is_split_ = true;
   uint64_t content_count_ = 0, decision_content_count_ = 3;
-  double split_cost_ = 0;  // Bits per byte, when it was last measured.
-  // The estimate that led to coding bytes, and the real cost over it. Samples lack the real model's history.
-  double estimate_ = 0, estimate_factor_ = 0.8;
+  double max_byte_cost_ = 0;  // From the last cost of the split.
+  double excess_ = 0;         // The sum of the relative costs above that, since the split was left.
+  // Samples lack the history of the real model, so their cost may be this many times as high.
+  double estimate_tolerance_ = 1.2;
   // Of the last contents before the next decision.
   std::vector<Bytes> samples_;
   std::vector<double> costs_;

@@ -99,6 +99,7 @@ void PredictionCodec::CodeResult(BatchContext<Coder>& context, const ColumnLayou
                                  std::vector<ColumnModels>& models, std::vector<Bytes>& columns,
                                  size_t max_size) {
   context.result_size = 0;
+  context.siblings = {};
   for (size_t index = 0; index < columns.size(); ++index) {
     const Column& column = layout.columns()[index];
     const size_t size = column.format.size;
@@ -155,8 +156,8 @@ void PredictionCodec::EnforceHistorySize() {
 }
 
 void PredictionCodec::Encode(const ColumnLayout& layout, const ResultBatch& batch, PlanningEffort effort,
-                             ByteWriter& writer) {
-  BatchContext<RangeEncoder> context{.effort = effort, .mixes_contexts = effort != PlanningEffort::kLow};
+                             bool mixes_contexts, ByteWriter& writer) {
+  BatchContext<RangeEncoder> context{.effort = effort, .mixes_contexts = mixes_contexts};
   if (batch.fragment) {
     Bytes payload(batch.payload.view().begin(), batch.payload.view().end());
     CodeFragment(context, layout, batch, payload);

@@ -14,11 +14,11 @@ namespace metacomm {
 // One object either encodes or decodes.
 class PredictionCodec {
  public:
-  explicit PredictionCodec(size_t history_size) : history_(history_size) {}
+  explicit PredictionCodec(size_t history_size) : history_(history_size), zstd_(9, history_size) {}
 
   // Unless `batch` is a fragment, each of its results must be one valid value of the layout's type.
   void Encode(const ColumnLayout& layout, const ResultBatch& batch, PlanningEffort effort,
-              ByteWriter& writer);
+              bool mixes_contexts, ByteWriter& writer);
   // Returns the payload of `batch`, which is not yet set. Throws kProtocol.
   Bytes Decode(const ColumnLayout& layout, const ResultBatch& batch, size_t payload_size, ByteReader& reader);
 
@@ -69,7 +69,7 @@ class PredictionCodec {
 
   ArrayHistory history_;
   std::map<uint64_t, std::vector<ColumnModels>> models_;  // By type id.
-  ZstdStream zstd_{9};
+  ZstdStream zstd_;
 };
 
 }  // namespace metacomm

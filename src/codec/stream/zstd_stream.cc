@@ -1,12 +1,16 @@
 #include "codec/stream/zstd_stream.h"
 
+#include <algorithm>
+#include <bit>
+
 #include "base/error.h"
 
 namespace metacomm {
 namespace {
 
 // Two results of the maximum batch size.
-constexpr int kWindowLog = 21;
+constexpr int kMaxWindowLog = 21;
+constexpr int kMinWindowLog = 17;
 
 size_t CheckStatus(size_t status, ErrorCode code = ErrorCode::kSystem) {
   if (ZSTD_isError(status) != 0) throw Error(code, std::string("zstd: ") + ZSTD_getErrorName(status));
@@ -15,15 +19,19 @@ size_t CheckStatus(size_t status, ErrorCode code = ErrorCode::kSystem) {
 
 }  // namespace
 
+ZstdStream::ZstdStream(int level, size_t history_size)
+    : level_(level),
+      window_log_(
+          std::clamp(static_cast<int>(std::bit_width(history_size)) - 4, kMinWindowLog, kMaxWindowLog)) {}
+
 void ZstdStream::Compress(ByteView input, Bytes& output) {
   if (input.empty()) return;
   if (!compressor_) {
     compressor_.reset(ZSTD_createCCtx());
     if (!compressor_) throw std::bad_alloc();
     CheckStatus(ZSTD_CCtx_setParameter(compressor_.get(), ZSTD_c_compressionLevel, level_));
-    CheckStatus(ZSTD_CCtx_setParameter(compressor_.get(), ZSTD_c_windowLog, kWindowLog));
-    if (level_ > 3) CheckStatus(ZSTD_CCtx_setParameter(compressor_.get(), ZSTD_c_hashLog, 19));
-    if (level_ > 9) CheckStatus(ZSTD_CCtx_setParameter(compressor_.get(), ZSTD_c_chainLog, 20));
+    CheckStatus(ZSTD_CCtx_setParameter(compressor_.get(), ZSTD_c_windowLog, window_log_));
+    if (level_ > 3) CheckStatus(ZSTD_CCtx_setParameter(compressor_.get(), ZSTD_c_hashLog, window_log_ - 2));
   }
   ZSTD_inBuffer source{input.data(), input.size(), 0};
   for (size_t pending_size = 1; pending_size != 0;) {
@@ -40,7 +48,7 @@ void ZstdStream::Decompress(ByteView input, std::span<uint8_t> output) {
   if (!decompressor_) {
     decompressor_.reset(ZSTD_createDCtx());
     if (!decompressor_) throw std::bad_alloc();
-    CheckStatus(ZSTD_DCtx_setParameter(decompressor_.get(), ZSTD_d_windowLogMax, kWindowLog));
+    CheckStatus(ZSTD_DCtx_setParameter(decompressor_.get(), ZSTD_d_windowLogMax, kMaxWindowLog));
   }
   ZSTD_inBuffer source{input.data(), input.size(), 0};
   ZSTD_outBuffer destination{output.data(), output.size(), 0};

@@ -13,7 +13,8 @@ class ZstdStream {
   // A block's header and tables outweigh any gain on less.
   static constexpr size_t kMinUsefulSize = 24;
 
-  explicit ZstdStream(int level) : level_(level) {}
+  // The compressor's window is an eighth of `history_size`, from 128 KiB to 2 MiB.
+  ZstdStream(int level, size_t history_size);
 
   // Appends blocks that end at the end of `input`.
   void Compress(ByteView input, Bytes& output);
@@ -22,7 +23,7 @@ class ZstdStream {
   void Decompress(ByteView input, std::span<uint8_t> output);
 
  private:
-  int level_;
+  int level_, window_log_;
   std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> compressor_{nullptr, ZSTD_freeCCtx};
   std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> decompressor_{nullptr, ZSTD_freeDCtx};
 };

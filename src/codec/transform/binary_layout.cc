@@ -51,10 +51,32 @@ size_t FindRowLength(ByteView content, ValueRun run) {
   return DetectRowLength(numbers);
 }
 
+// Returns the offsets at which a long stretch of one nonzero value ends, such as the padding after a
+// variable, if enough values for an array follow before the next one.
+std::vector<size_t> FindVariableStarts(ByteView content, ValueRun run) {
+  constexpr size_t kMinPaddingLength = 64;
+  const size_t size = run.format.size;
+  std::vector<size_t> starts;
+  uint64_t previous_word = 0;
+  for (size_t offset = run.offset, length = 0; offset < GetEnd(run); offset += size, ++length) {
+    const uint64_t word = LoadWord(&content[offset], size, kNativeByteOrder);
+    if (word == previous_word) continue;
+    if (length >= kMinPaddingLength && previous_word != 0) {
+      if (!starts.empty() && offset - starts.back() < kMinArrayLength * size) starts.pop_back();
+      starts.push_back(offset);
+    }
+    previous_word = word;
+    length = 0;
+  }
+  if (!starts.empty() && GetEnd(run) - starts.back() < kMinArrayLength * size) starts.pop_back();
+  return starts;
+}
+
 }  // namespace
 
 void BinarySplitter::AddPart(ValueRun run, size_t row_length) {
-  size_t index = first_open_index_;
+  // A long run has an array of its own, whose indices then correspond to those of other variables.
+  size_t index = run.size < kMinArrayLength * run.format.size ? first_open_index_ : arrays_.size();
   while (index < arrays_.size() &&
          (arrays_[index].format != run.format || arrays_[index].size >= kMinArrayLength * run.format.size))
     ++index;
@@ -62,6 +84,16 @@ void BinarySplitter::AddPart(ValueRun run, size_t row_length) {
   if (index == arrays_.size()) arrays_.push_back({.format = run.format, .row_length = row_length});
   arrays_[index].size += run.size;
   parts_.push_back({run, index});
+}
+
+void BinarySplitter::AddSection(size_t content_size, ValueRun section, size_t row_length) {
+  const size_t value_size = section.format.size;
+  // The number of arrays is limited.
+  const size_t max_size =
+      std::max({kPartLength, kPartRowCount * row_length, content_size / value_size / 128}) * value_size;
+  for (; section.size > max_size + max_size / 2; section.size -= max_size, section.offset += max_size)
+    AddPart({section.offset, max_size, section.format}, row_length);
+  AddPart(section, row_length);
 }
 
 void BinarySplitter::AddRun(ByteView content, ValueRun run, std::span<const size_t> boundaries) {
@@ -73,12 +105,12 @@ void BinarySplitter::AddRun(ByteView content, ValueRun run, std::span<const size
       section.size = (*boundary - run.offset) / value_size * value_size;
     run = {GetEnd(section), run.size - section.size, run.format};
     const size_t row_length = section.size > kPartLength * value_size ? FindRowLength(content, section) : 0;
-    // The number of arrays is limited.
-    const size_t max_size =
-        std::max({kPartLength, kPartRowCount * row_length, content.size() / value_size / 128}) * value_size;
-    for (; section.size > max_size + max_size / 2; section.size -= max_size, section.offset += max_size)
-      AddPart({section.offset, max_size, run.format}, row_length);
-    AddPart(section, row_length);
+    for (const size_t start :
+         row_length == 0 ? FindVariableStarts(content, section) : std::vector<size_t>()) {
+      AddSection(content.size(), {section.offset, start - section.offset, run.format}, 0);
+      section = {start, GetEnd(section) - start, run.format};
+    }
+    AddSection(content.size(), section, row_length);
   }
 }
 
@@ -143,7 +175,7 @@ SplitContent BinarySplitter::Split(ByteView content, std::span<const size_t> bou
   const ByteView tail = content.subspan(head.size() + body.size());
   if (!std::equal(body.begin(), body.end(), &image_[start])) {
     Bytes image = image_;
-    std::ranges::copy(body, &image[start]);
+    std::copy_n(body.data(), body.size(), &image[start]);
     UpdateLayout(image, boundaries);
     image_ = std::move(image);
   }

@@ -26,6 +26,7 @@ class BinarySplitter {
   void UpdateLayout(ByteView content, std::span<const size_t> boundaries);
   void ReplaceLayout(ByteView content, std::span<const ValueRun> runs, std::span<const size_t> boundaries);
   void AddRun(ByteView content, ValueRun run, std::span<const size_t> boundaries);
+  void AddSection(size_t content_size, ValueRun section, size_t row_length);
   void AddPart(ValueRun run, size_t row_length);
 
   // The latest content, laid over the earlier ones if its size or start differs a little. The layout refers

@@ -29,8 +29,13 @@ Word LoadOrdered(const uint8_t* source) {
 
 template <typename Word>
 int64_t CountDifferenceBits(Word left, Word right) {
-  return static_cast<int64_t>(
-      std::bit_width(static_cast<Word>(std::max(left, right) - std::min(left, right))));
+  const auto count_bits = [](Word first, Word second) {
+    return static_cast<int64_t>(
+        std::bit_width(static_cast<Word>(std::max(first, second) - std::min(first, second))));
+  };
+  // Floats of opposite signs may have similar magnitudes.
+  if (sizeof(Word) == 2 || (left ^ right) >> (8 * sizeof(Word) - 1) == 0) return count_bits(left, right);
+  return count_bits(static_cast<Word>(left << 1), static_cast<Word>(right << 1)) + 1;
 }
 
 bool IsPlausibleDouble(uint64_t word) { return std::abs(static_cast<int>(word >> 52 & 0x7ff) - 1023) < 330; }
@@ -78,7 +83,10 @@ class LayoutSearch {
  private:
   int64_t GetByteCost(size_t offset) const {
     const uint8_t byte = content_[offset];
-    if (!reference_.empty() && byte == reference_[offset]) return 0;
+    if (!reference_.empty() && byte == reference_[offset]) {
+      // A single equal byte, such as an exponent, takes bits to find.
+      return offset > 0 && content_[offset - 1] != reference_[offset - 1] ? 4 * kBit : 0;
+    }
     if (offset >= 8 && byte == content_[offset - 8]) {
       const bool is_repetition =
           offset >= 12 && std::memcmp(&content_[offset - 4], &content_[offset - 12], 4) == 0;

@@ -13,8 +13,6 @@ constexpr size_t kLaneMemorySize = size_t{364} << 20;
 constexpr size_t kLaneOverheadSize = size_t{12} << 20;
 // For the histories of the inputs to all sites.
 constexpr size_t kInputHistorySize = size_t{32} << 20;
-// With more sites the working memory of the higher levels would exceed the gateway's, so inputs get zstd.
-constexpr size_t kMaxPredictedSiteCount = 8;
 
 }  // namespace
 
@@ -38,17 +36,12 @@ CompressedStreams::CompressedStreams(EventScheduler& scheduler, const ProcessCon
 }
 
 // Results go to the master's site, and inputs to the others.
-StreamEncoder::Options CompressedStreams::GetEncoderOptions(SiteIndex destination) const {
+size_t CompressedStreams::GetHistorySize(SiteIndex destination) const {
   const JobDescription& job = context_.job;
-  if (destination != job.master_site) {
-    const size_t site_count = job.sites.size() - 1;
-    return {kInputHistorySize / site_count, site_count <= kMaxPredictedSiteCount
-                                                ? CompressionLevel::kSlowPrediction
-                                                : CompressionLevel::kZstd};
-  }
+  if (destination != job.master_site) return kInputHistorySize / (job.sites.size() - 1);
   size_t gateway_count = 0;
   for (const SiteDescription& site : job.sites) gateway_count += site.gateways.size();
-  return {ChooseHistorySize(gateway_count - job.sites[job.master_site].gateways.size())};
+  return ChooseHistorySize(gateway_count - job.sites[job.master_site].gateways.size());
 }
 
 // The streams that exist share the memory that their first lanes leave.
@@ -56,7 +49,7 @@ size_t CompressedStreams::GetMaxLaneCount() const {
   size_t stream_count = 0, used_size = 0;
   const auto add_stream = [&](SiteIndex destination) {
     ++stream_count;
-    used_size += GetEncoderOptions(destination).history_size + kLaneOverheadSize;
+    used_size += GetHistorySize(destination) + kLaneOverheadSize;
   };
   for (const auto& [gateway, peer] : peers_) {
     if (peer.encoder) add_stream(gateway.site);
@@ -90,7 +83,7 @@ void CompressedStreams::Send(GatewayId gateway, TrafficClass traffic_class, cons
       router_.SendMessage(gateway, Service::kCompression, TrafficClass::kBulk, header, std::move(body));
       callbacks_.on_progress();
     };
-    encoder.emplace(scheduler_, GetEncoderOptions(gateway.site),
+    encoder.emplace(scheduler_, GetHistorySize(gateway.site),
                     StreamEncoder::Link{send_record, [this, gateway] { return HasLinkRoom(gateway); }});
   }
   encoder->Send(message);

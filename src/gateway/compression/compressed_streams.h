@@ -38,7 +38,7 @@ class CompressedStreams {
     std::optional<StreamDecoder> decoder;
   };
 
-  StreamEncoder::Options GetEncoderOptions(SiteIndex destination) const;
+  size_t GetHistorySize(SiteIndex destination) const;
   size_t GetMaxLaneCount() const;
   bool HasLinkRoom(GatewayId gateway) const;
   void HandleRecord(GatewayId gateway, const SharedBytes& record);

@@ -11,6 +11,7 @@ constexpr int kSamplesPerPeriod = 10;
 constexpr int kMostSamples = 8;
 constexpr int kFewSamples = 3;
 constexpr size_t kAmpleLinkQueueSize = size_t{64} << 10;
+constexpr size_t kMinBacklogSize = size_t{256} << 10;
 // The capacity is measured only on a full link, so after this many periods a lower level is tried anyway.
 constexpr int kMaxStarvedPeriodCount = 30;
 constexpr int kFailedRaisePeriodCount = 2;
@@ -18,7 +19,7 @@ constexpr int kMaxRaiseInterval = 40;
 // On a fast link a low level leaves the encoder idle at times, and a higher one would only be the limit.
 constexpr int kIdlePeriodCount = 20;
 // By level: the ratio of the next lower level over its own. Above that link utilization, stepping down loses.
-constexpr std::array<double, 6> kBreakEvenUtilization = {0, 0.6, 0.85, 0.5, 0.85, 0.95};
+constexpr std::array<double, 7> kBreakEvenUtilization = {0, 0.6, 0.85, 0.5, 0.85, 0.95, 0.95};
 // Even a slow link waits for a stream's first batches. A new lane would then only lose their history.
 constexpr int kStartingPeriodCount = 5;
 // A lane is dropped after this many periods in which the others could have done its work at this load.
@@ -33,7 +34,9 @@ void CompressionControl::AddSample(const Sample& sample, TimePoint now) {
   const bool is_busy = 4 * sample.busy_lane_count >= 3 * lane_count_;
   busy_lane_sum_ += sample.busy_lane_count;
   busy_count_ += is_busy;
-  starved_count_ += is_busy && sample.link_queue_size < kAmpleLinkQueueSize / 4;
+  // Context mixing may keep a lane busy with few results, without holding any back.
+  const bool is_keeping_up = level_ == CompressionLevel::kPrediction && sample.pending_size < kMinBacklogSize;
+  starved_count_ += is_busy && !is_keeping_up && sample.link_queue_size < kAmpleLinkQueueSize / 4;
   ample_count_ += sample.link_queue_size >= kAmpleLinkQueueSize;
   if (++sample_count_ < kSamplesPerPeriod) return;
   const double output_rate =
@@ -63,6 +66,7 @@ bool CompressionControl::ChooseLaneCount(size_t max_lane_count, double link_util
     return false;
   }
   lane_count_ = std::min(link_utilization < 0.5 ? 2 * lane_count_ : lane_count_ + 1, max_lane_count);
+  level_ = std::min(level_, CompressionLevel::kArrayPrediction);
   return true;
 }
 
@@ -72,10 +76,10 @@ void CompressionControl::ChooseLevel(double link_utilization) {
   idle_period_count_ = busy_count_ <= 1 ? std::min(idle_period_count_ + 1, kIdlePeriodCount) : 0;
   starved_period_count_ = starved_count_ >= kMostSamples ? starved_period_count_ + 1 : 0;
   const bool is_link_full = ample_count_ >= kMostSamples;
-  const bool may_raise = level_ < CompressionLevel::kPrediction
-                             ? is_link_full || idle_period_count_ >= kIdlePeriodCount
-                             : level_ == CompressionLevel::kPrediction && is_link_full &&
-                                   busy_count_ <= kFewSamples && lane_count_ == 1;
+  const bool has_spare_time = busy_count_ <= kFewSamples && lane_count_ == 1;
+  const bool may_raise = (is_link_full && level_ < CompressionLevel::kSlowPrediction &&
+                          (level_ < CompressionLevel::kArrayPrediction || has_spare_time)) ||
+                         (idle_period_count_ >= kIdlePeriodCount && level_ < CompressionLevel::kPrediction);
   if (starved_period_count_ > 0) {
     if (index == 0 ||
         (link_utilization >= kBreakEvenUtilization[index] && starved_period_count_ < kMaxStarvedPeriodCount))
@@ -85,7 +89,7 @@ void CompressionControl::ChooseLevel(double link_utilization) {
     // A raise that had to be undone at once is tried ever more rarely.
     if (std::exchange(is_raise_on_trial_, false))
       raise_interval_ = std::min(4 * raise_interval_, kMaxRaiseInterval);
-  } else if (may_raise && level_ < max_level_ && periods_since_raise_ >= raise_interval_) {
+  } else if (may_raise && periods_since_raise_ >= raise_interval_) {
     ++index;
     periods_since_raise_ = idle_period_count_ = 0;
     is_raise_on_trial_ = true;

@@ -16,10 +16,8 @@ class CompressionControl {
     uint64_t output_size = 0;  // Bytes encoded so far.
     double link_capacity = 0;  // Bytes per second; 0 if the link has never been full.
     size_t max_lane_count = 1;
+    size_t pending_size = SIZE_MAX;  // Bytes that wait for a lane or are being encoded.
   };
-
-  explicit CompressionControl(CompressionLevel max_level = CompressionLevel::kSlowPrediction)
-      : max_level_(max_level), level_(std::min(max_level, CompressionLevel::kPrediction)) {}
 
   // Call it about every 10 ms.
   void AddSample(const Sample& sample, TimePoint now);
@@ -31,8 +29,7 @@ class CompressionControl {
   bool ChooseLaneCount(size_t max_lane_count, double link_utilization);
   void ChooseLevel(double link_utilization);
 
-  CompressionLevel max_level_;
-  CompressionLevel level_;
+  CompressionLevel level_ = CompressionLevel::kPrediction;
   size_t lane_count_ = 1;
   // Of the current period.
   TimePoint start_time_;

@@ -10,8 +10,8 @@ namespace {
 // Models a sender with unlimited results for a minute. Returns the input bytes per second that cross the
 // link.
 double MeasureThroughput(double link_rate, double cpu_share, size_t max_lane_count = 1) {
-  constexpr double kRatios[] = {1, 1.8, 2.1, 4, 4.5, 4.7};
-  constexpr double kSpeeds[] = {3e9, 300e6, 200e6, 70e6, 40e6, 15e6};
+  constexpr double kRatios[] = {1, 1.8, 2.1, 4, 4.5, 4.5, 4.7};
+  constexpr double kSpeeds[] = {3e9, 300e6, 200e6, 70e6, 40e6, 40e6, 15e6};
   constexpr double kQueueLimit = 256 << 10, kStepSeconds = 0.01;
   CompressionControl control;
   double queue_size = 0, output_size = 0, input_size = 0, busy_share = 0, capacity = 0;
@@ -54,6 +54,16 @@ TEST(CompressionControlTest, SlowFirstBatchChangesNothing) {
   for (int step = 0; step < 40; ++step) control.AddSample({1, 0, 0, 0, 4}, TimePoint(10ms * step));
   EXPECT_EQ(control.lane_count(), 1);
   EXPECT_EQ(control.level(), CompressionLevel::kPrediction);
+}
+
+TEST(CompressionControlTest, ContextMixingEndsOnlyWhenResultsWait) {
+  CompressionControl control;
+  for (int step = 0; step < 200; ++step) control.AddSample({1, 0, 0, 1e6, 4, 50'000}, TimePoint(10ms * step));
+  EXPECT_EQ(control.lane_count(), 1);
+  EXPECT_EQ(control.level(), CompressionLevel::kPrediction);
+  for (int step = 200; step < 210; ++step)
+    control.AddSample({1, 0, 0, 1e6, 4, 500'000}, TimePoint(10ms * step));
+  EXPECT_EQ(control.level(), CompressionLevel::kArrayPrediction);
 }
 
 TEST(CompressionControlTest, FullLinkGetsOneLane) {

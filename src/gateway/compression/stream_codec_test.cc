@@ -74,8 +74,9 @@ class StreamCodecTest : public testing::Test {
   std::set<size_t> used_lanes_;
   size_t failure_count_ = 0;
   EventLoop loop_;
-  StreamEncoder encoder_{
-      loop_, {}, {std::bind_front(&StreamCodecTest::HandleRecord, this), [] { return true; }}};
+  StreamEncoder encoder_{loop_,
+                         kDefaultHistorySize,
+                         {std::bind_front(&StreamCodecTest::HandleRecord, this), [] { return true; }}};
   StreamDecoder decoder_{loop_,
                          {[this](const Message& message) { delivered_.push_back(GetEncoding(message)); },
                           std::bind_front(&StreamCodecTest::HandleFeedback, this)}};

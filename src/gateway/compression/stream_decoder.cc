@@ -116,7 +116,7 @@ void StreamDecoder::AppendPart(ByteView part) {
                                           " bytes, but its message lacks " +
                                           std::to_string(missing_bytes_.size()));
   }
-  std::ranges::copy(part, missing_bytes_.begin());
+  std::copy_n(part.data(), part.size(), missing_bytes_.data());
   missing_bytes_ = missing_bytes_.subspan(part.size());
   if (!missing_bytes_.empty()) return;
   const SharedBytes message = std::exchange(partial_message_, {});

@@ -6,8 +6,8 @@
 
 namespace metacomm {
 
-// Turns the records of a StreamEncoder back into messages, on one thread per lane. After a record that does
-// not decode, it reports the failure once and ignores all records until the encoder restarts the stream.
+// Turns the records of a StreamEncoder back into messages, with its lanes in parallel. After a record that
+// does not decode, it reports the failure once and ignores all records until the encoder restarts the stream.
 class StreamDecoder {
  public:
   struct Callbacks {

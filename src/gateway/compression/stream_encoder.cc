@@ -15,12 +15,8 @@ Bytes EncodeVarint(uint64_t value, ByteView suffix = {}) {
 
 }  // namespace
 
-StreamEncoder::StreamEncoder(EventScheduler& scheduler, Options options, Link link)
-    : options_(options),
-      link_(std::move(link)),
-      control_(options.max_level),
-      level_(control_.level()),
-      tasks_(scheduler) {}
+StreamEncoder::StreamEncoder(EventScheduler& scheduler, size_t history_size, Link link)
+    : history_size_(history_size), link_(std::move(link)), level_(control_.level()), tasks_(scheduler) {}
 
 void StreamEncoder::Send(const Message& message) {
   const EncodedMessage& encoded = unconfirmed_messages_.emplace_back(EncodeMessage(message));
@@ -88,7 +84,7 @@ void StreamEncoder::Encode(WaitingPart waiting) {
   }
   const size_t lane_index = SelectLane();
   while (lanes_.size() <= lane_index) {
-    const size_t history_size = lanes_.empty() ? options_.history_size : kExtraLaneHistorySize;
+    const size_t history_size = lanes_.empty() ? history_size_ : kExtraLaneHistorySize;
     lanes_.push_back(std::make_shared<Lane>(BatchEncoder(history_size), FileEncoder(history_size)));
   }
   tasks_.Submit(lane_index, size,
@@ -132,7 +128,9 @@ void StreamEncoder::AdjustEffort(size_t link_queue_size, double link_capacity, s
   size_t busy_lane_count = 0;
   for (size_t index = 0; index < control_.lane_count(); ++index)
     busy_lane_count += tasks_.GetLaneLoad(index) > 0;
-  control_.AddSample({busy_lane_count, link_queue_size, output_size_, link_capacity, max_lane_count}, now);
+  control_.AddSample(
+      {busy_lane_count, link_queue_size, output_size_, link_capacity, max_lane_count, tasks_.pending_size()},
+      now);
   level_ = control_.level();
   if (lanes_.size() <= max_lane_count) return;
   lanes_.resize(max_lane_count);

@@ -14,16 +14,13 @@ constexpr size_t kExtraLaneHistorySize = size_t{16} << 20;
 // It retains each message until the StreamDecoder has confirmed it.
 class StreamEncoder {
  public:
-  struct Options {
-    size_t history_size = kDefaultHistorySize;  // Of the first lane.
-    CompressionLevel max_level = CompressionLevel::kSlowPrediction;
-  };
   struct Link {
     std::function<void(ByteView header, SharedBytes body)> send_record;
     std::function<bool()> has_room;  // Call EncodeWaitingMessages when this may have become true.
   };
 
-  StreamEncoder(EventScheduler& scheduler, Options options, Link link);
+  // `history_size` is that of the first lane.
+  StreamEncoder(EventScheduler& scheduler, size_t history_size, Link link);
 
   void Send(const Message& message);
   void EncodeWaitingMessages();
@@ -59,7 +56,7 @@ class StreamEncoder {
   size_t SelectLane() const;
   void SendRecord(RecordKind kind, size_t lane_index, Bytes header, SharedBytes body);
 
-  const Options options_;
+  const size_t history_size_;
   const Link link_;
   StreamTypes types_;
   std::deque<WaitingPart> waiting_parts_;
