@@ -1,7 +1,8 @@
 """Prints the compression ratios of real runs on real models' files, beside those of the best peer.
 
-The corpus directory has MODEL_shared and MODEL_rain from generate_corpus.py, and held_out from
-generate_held_out.py. The peers are Debian's libfpzip1 and the conda-forge packages zstandard, python-
+The corpus directory has MODEL_shared and MODEL_rain from generate_corpus.py, held_out from
+generate_held_out.py, and reports from generate_reports.py.
+The peers are Debian's libfpzip1 and the conda-forge packages zstandard, python-
 blosc2, h5py and hdf5plugin. Neither has pcodec 1.1.0 or OpenZL 0.3.0, so recorded_peers.json has their
 ratios on 300 members; "best*" there is the best of SZ3, zfp and pcodec.
 """

@@ -16,6 +16,13 @@ MODEL_FILES = {
 HELD_OUT_FILES = (
     "swmm.rpt swmm.out flows.prn flows.csv flows.csv.gz depth.nc depth.tif depth_predictor.tif depth.unf"
 )
+REPORT_FILES = {
+    "reports and logs": "model.lst mfsim.lst solver.csv budget.csv run.log prose.txt series.xml records.json "
+    "flooded.geojson summary.json",
+    "integer grids and records": "classes.asc classes.bil classes.npy classes.png millimetres.bil "
+    "model.cbc flows.sqlite",
+    "nearly constant files": "modflow.out score.txt",
+}
 INPUT_FILES = [("raven_rain", "model.rvt"), ("modflow_rain", "model.rcha"), ("held_out", "swmm.inp")]
 
 
@@ -66,6 +73,8 @@ def list_data_sets(corpus: Path) -> list[DataSet]:
             data_sets += [DataSet("typed arrays", directory, value_type=name) for name in value_types]
             data_sets.append(DataSet(f"precision {PRECISION}", directory, precision=PRECISION))
     data_sets += [DataSet("held-out files", corpus / "held_out", name) for name in HELD_OUT_FILES.split()]
+    for group, names in REPORT_FILES.items():
+        data_sets += [DataSet(group, corpus / "reports", name) for name in names.split()]
     data_sets += [
         DataSet("inputs", corpus / directory, name, is_input=True) for directory, name in INPUT_FILES
     ]
