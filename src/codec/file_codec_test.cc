@@ -23,14 +23,15 @@ TEST(FileCodecTest, RestoresEverySizeAtEveryLevel) {
 }
 
 // Returns the mean size of the last 10 of `member_count` frames, after checking all of them.
-size_t MeasureSeries(const std::function<Bytes(std::mt19937_64&)>& make_file, size_t member_count = 30) {
+size_t MeasureSeries(const std::function<Bytes(std::mt19937_64&)>& make_file, size_t member_count = 30,
+                     CompressionLevel level = CompressionLevel::kPrediction) {
   FileEncoder encoder;
   FileDecoder decoder;
   std::mt19937_64 random(1);
   size_t size = 0;
   for (size_t member = 0; member < member_count; ++member) {
     const Bytes file = make_file(random);
-    const Bytes frame = encoder.Encode(file, CompressionLevel::kPrediction);
+    const Bytes frame = encoder.Encode(file, level);
     EXPECT_EQ(decoder.Decode(frame), file);
     if (member + 10 >= member_count) size += frame.size();
   }
@@ -49,6 +50,8 @@ TEST(FileCodecTest, WordsCostLittleMoreThanTheirEntropy) {
     return CopyText(text);
   };
   EXPECT_LT(MeasureSeries(make_file), kWordCount * 3 / 8 * 5 / 4);
+  EXPECT_LT(MeasureSeries(make_file),
+            MeasureSeries(make_file, 30, CompressionLevel::kArrayPrediction) * 3 / 4);
 }
 
 // The 10 fields have 20 bits each, and change the offsets of the text after them.

@@ -101,6 +101,8 @@ TEST(ResultCodecTest, EachLevelCompressesBetterThanTheOneBefore) {
   size_t previous_size = SIZE_MAX;
   // This ensemble has too few parameters for the last level to gain.
   for (int level = 0; level + 1 < kLevelCount; ++level) {
+    // The next level differs only for bytes, which FileCodecTest compares.
+    if (level == static_cast<int>(CompressionLevel::kArrayPrediction)) continue;
     Stream stream({type});
     ResultGenerator generator(5);
     size_t size = 0;

@@ -146,7 +146,7 @@ uint8_t ByteModel::CodeByte(Coder& coder, const Contexts& contexts, uint8_t byte
   const bool is_stable = volatility == 0 && std::popcount(aligned.misses) < kMaxMissCount;
   const bool is_aligned = aligned.length >= hashed.length || (is_stable && aligned.length != 0);
   const MatchWindow::Match& match = is_aligned ? aligned : hashed;
-  if (!is_miss && (match.length >= (has_classes_ ? kMinGridMatchLength : kMinTextMatchLength) ||
+  if (!is_miss && (match.length >= (has_classes_ ? kMinGridMatchLength * cell_size_ : kMinTextMatchLength) ||
                    (is_aligned && is_stable))) {
     const uint8_t expected = window_.GetByte(match.distance);
     const size_t mixer_index = 4 * is_text_ + 2 * is_aligned +
@@ -196,6 +196,18 @@ size_t ByteModel::CodeStableSpan(Coder& coder, std::span<uint8_t> bytes) {
 }
 
 template <typename Coder>
+bool ByteModel::CodeCellPadding(Coder& coder, uint8_t& byte) {
+  constexpr uint32_t kMinProbability = 65536 - 128;
+  BitModel& model = padding_flags_[column_ % cell_size_];
+  const uint8_t above = window_.GetByte(row_size_);
+  if (model.probability() < kMinProbability || !coder.CodeBit(model, byte == above)) return false;
+  byte = above;
+  window_.AppendByte(byte, false);
+  TrackText(byte);
+  return true;
+}
+
+template <typename Coder>
 void ByteModel::CodeShape(Coder& coder, Series& series, ByteView bytes) {
   GridShape& shape = series.shape;
   if (std::has_single_bit(++series.string_count)) {
@@ -215,17 +227,22 @@ template <typename Coder>
 METACOMM_VECTORIZED void ByteModel::CodeBytes(Coder& coder, std::span<uint8_t> bytes) {
   for (size_t offset = 0; offset < bytes.size();) {
     bool is_miss = false;
-    if (window_.aligned_match().length >= kMinSpanMatchLength) {
+    if (window_.aligned_match().length >= kMinSpanMatchLength * cell_size_) {
       if (const size_t size = window_.MeasureStableSpan(std::min(bytes.size() - offset, kMaxSpanSize));
-          size >= kMinSpanSize) {
+          size >= kMinSpanSize * cell_size_) {
         const size_t equal_size = CodeStableSpan(coder, bytes.subspan(offset, size));
         offset += equal_size;
         if (equal_size == size) continue;
         is_miss = true;
       }
     }
+    if (!is_miss && has_classes_ && cell_size_ > 1 && CodeCellPadding(coder, bytes[offset])) {
+      ++offset;
+      continue;
+    }
     const uint8_t byte = bytes[offset] = CodeByte(coder, ComputeContexts(offset), bytes[offset], is_miss);
     ++offset;
+    if (has_classes_) padding_flags_[column_ % cell_size_].Update(byte == window_.GetByte(row_size_));
     window_.AppendByte(byte, is_text_);
     TrackText(byte);
   }

@@ -45,6 +45,10 @@ class ByteModel {
   void CodeReference(Coder& coder, Series& series, ByteView previous, ByteView bytes);
   template <typename Coder>
   void CodeBytes(Coder& coder, std::span<uint8_t> bytes);
+  // Returns true if the byte, such as a delimiter or the top of an integer, is coded as a copy of the one
+  // above.
+  template <typename Coder>
+  bool CodeCellPadding(Coder& coder, uint8_t& byte);
   // Returns the number of bytes that equal the aligned match.
   template <typename Coder>
   size_t CodeStableSpan(Coder& coder, std::span<uint8_t> bytes);
@@ -65,7 +69,7 @@ class ByteModel {
   std::array<Mixer, 16> literal_mixers_;
   // By the position in a class, or else the kind of string, and by the bits before.
   BitModel literal_bits_[GridShape::kMaxCellSize + 2][256];
-  BitModel span_flags_[4][8], class_flags_;
+  BitModel span_flags_[4][8], padding_flags_[GridShape::kMaxCellSize], class_flags_;
   IntegerModel row_sizes_, cell_sizes_;
   uint32_t span_outcomes_ = 0;
 
