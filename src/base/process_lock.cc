@@ -108,7 +108,7 @@ bool UpdateModificationTime(const std::string& path) {
   return utimensat(AT_FDCWD, ResolvePinnedPath(path).c_str(), nullptr, 0) == 0;
 }
 
-bool Rename(const std::string& old_path, const std::string& new_path) {
+bool TryRename(const std::string& old_path, const std::string& new_path) {
   return rename(ResolvePinnedPath(old_path).c_str(), ResolvePinnedPath(new_path).c_str()) == 0;
 }
 
@@ -178,7 +178,7 @@ void CreateFreeLock(const std::string& path) {
     ThrowSystemError("create " + path);
   }
   GetPosixFileSystem().OpenFile(claim_path, OpenMode::kWrite);
-  if (Rename(temporary_path, path)) return;
+  if (TryRename(temporary_path, path)) return;
   if (errno != ENOTEMPTY && errno != EEXIST) ThrowSystemError("create " + path);
   GetPosixFileSystem().RemoveFile(claim_path);
   rmdir(ResolvePinnedPath(temporary_path).c_str());
@@ -199,7 +199,7 @@ std::unique_ptr<ProcessLock> ProcessLock::TryAcquire(const std::string& path, co
     const std::string own_name = FormatOwnClaimName(path);
     const std::string old_claim_path = path + "/" + state.claim_names.front();
     UpdateModificationTime(old_claim_path);
-    if (Rename(old_claim_path, fmt::format("{}/{}", path, own_name))) {
+    if (TryRename(old_claim_path, fmt::format("{}/{}", path, own_name))) {
       // A directory has several claims only after a backup was copied over it.
       for (const std::string& name : state.claim_names) {
         if (name != own_name && name != state.claim_names.front()) {
@@ -228,7 +228,7 @@ ProcessLock::~ProcessLock() {
   if (fences_writes_) write_deadline = TimePoint::max();
   const std::string name =
       is_kept_until_exit_ ? "exiting" + claim_name_.substr(claim_name_.find(',')) : kFreeClaimName;
-  Rename(path_ + "/" + claim_name_, path_ + "/" + name);
+  TryRename(path_ + "/" + claim_name_, path_ + "/" + name);
 }
 
 bool ProcessLock::IsHeld() const {

@@ -105,7 +105,7 @@ bool IsSystemPath(const fs::path& path) {
          (text.starts_with("/usr/") && !text.starts_with("/usr/local/") && !text.starts_with("/usr/src/"));
 }
 
-bool IsTemporaryPath(const fs::path& path) {
+bool IsCompilerCachePath(const fs::path& path) {
   std::error_code error;
   return path.native().starts_with((fs::temp_directory_path(error) / "").native()) ||
          path.native().find("/.cache/") != std::string::npos;

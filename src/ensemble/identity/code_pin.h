@@ -20,7 +20,7 @@ std::filesystem::path GetCodeDirectory();
 // Whether the operating system's packages own `path`.
 bool IsSystemPath(const std::filesystem::path& path);
 // Whether `path` is where just-in-time compilers keep their products.
-bool IsTemporaryPath(const std::filesystem::path& path);
+bool IsCompilerCachePath(const std::filesystem::path& path);
 
 struct ScriptArgument {
   size_t index = 0;

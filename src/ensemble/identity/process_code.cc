@@ -188,7 +188,7 @@ void ProcessCode::AddLibraries() {
       RestartProcess(path.string() + " was replaced after it was loaded");
     // The products of a just-in-time compiler have other names in each process.
     std::error_code error;
-    if (fs::exists(path, error) && !(is_new_file && IsTemporaryPath(path))) AddFile(name, path);
+    if (fs::exists(path, error) && !(is_new_file && IsCompilerCachePath(path))) AddFile(name, path);
   }
 }
 

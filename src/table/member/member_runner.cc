@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/process_lock.h"
 #include "ensemble/worker/drain_signal.h"
 #include "table/member/failure_message.h"
 #include "wire/result_batch.h"
@@ -47,9 +48,8 @@ MemberRunner::MemberRunner(MemberDefinition definition, Options options)
       stager_(definition_, options_.site_name, options_.working_directory,
               options_.cache ? &*options_.cache : nullptr, options_.revision_key),
       directories_(options_.scratch_root),
-      storage_monitor_(
-          directories_,
-          options_.cache ? options_.cache->directory() + "/storage-fault@" + GetLocalHostName() : ""),
+      storage_monitor_(directories_,
+                       options_.cache ? options_.cache->directory() + "/storage-fault@" + GetHostName() : ""),
       command_runner_([this] { directories_.RemoveAll(); }) {
   SpawnRequest& process = command_.process;
   process.working_directory =

@@ -7,6 +7,7 @@
 
 #include "base/executable.h"
 #include "base/file_system.h"
+#include "base/process_lock.h"
 #include "ensemble/identity/code_pin.h"
 #include "table/member/pinning/code_search.h"
 #include "table/member/staging/worker_directories.h"
@@ -141,7 +142,7 @@ bool PinnedFiles::PinObservedCode(ObservedCode observed,
     return IsSystemPath(real_path) || known_paths.contains(real_path) ||
            std::ranges::any_of(prefixes,
                                [&](const auto& prefix) { return real_path.native().starts_with(prefix); }) ||
-           (IsModified(path) && IsTemporaryPath(real_path));
+           (IsModified(path) && IsCompilerCachePath(real_path));
   };
   std::erase_if(observed.programs, is_ignored);
   std::erase_if(observed.libraries, is_ignored);
@@ -169,7 +170,7 @@ void PinnedFiles::PinFiles() {
   const std::string directory = cache_->directory() + "/pinned";
   const FileDescriptor lock = LockDirectory(directory);
   // Hosts that share this directory may have different installed executables.
-  const std::string path = fmt::format("{}/{:016x}-{}@{}", directory, key_, site_name_, GetLocalHostName());
+  const std::string path = fmt::format("{}/{:016x}-{}@{}", directory, key_, site_name_, GetHostName());
   std::vector<FileStamp> stamps;
   if (const std::optional<std::string> contents = ReadFileIfExists(path)) {
     auto record = Deserialize<PinRecord>(SharedBytes::Copy(AsBytes(*contents)));

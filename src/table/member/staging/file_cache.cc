@@ -6,6 +6,7 @@
 
 #include <filesystem>
 
+#include "base/process_lock.h"
 #include "table/input/sha256_digest.h"
 #include "table/member/staging/worker_directories.h"
 
@@ -111,7 +112,7 @@ FileCache::Entry FileCache::StoreFile(const InputFile& file) const {
   const Entry& entry = fs::exists(unlinkable.path) ? unlinkable : linkable;
   if (IsIntact(file, entry.path)) return entry;
   const std::string partial_path =
-      fmt::format("{}.partial.{}.{}", entry.path, GetLocalHostName(), lock ? 0 : getpid());
+      fmt::format("{}.partial.{}.{}", entry.path, GetHostName(), lock ? 0 : getpid());
   WriteCopy(file, partial_path);
   // Another host may have stored it meanwhile, and members may be using that copy.
   if (entry.is_linkable && (fs::exists(linkable.path) || fs::exists(unlinkable.path))) {

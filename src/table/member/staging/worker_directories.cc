@@ -7,11 +7,11 @@
 #include <sys/syscall.h>
 
 #include <array>
-#include <climits>
 #include <csignal>
 #include <random>
 
 #include "base/error.h"
+#include "base/process_lock.h"
 #include "table/input/text.h"
 #include "table/member/staging/checked_file.h"
 
@@ -24,7 +24,7 @@ constexpr std::string_view kScratchName = "member";
 
 // A worker's directory is named by this prefix, its process id, "-" and a random suffix. Other hosts and
 // users may share the parent directory.
-std::string GetDirectoryPrefix() { return fmt::format("metacomm-{}@{}.", geteuid(), GetLocalHostName()); }
+std::string GetDirectoryPrefix() { return fmt::format("metacomm-{}@{}.", geteuid(), GetHostName()); }
 
 void RemoveAbandonedDirectories(const fs::path& root) {
   const std::string prefix = GetDirectoryPrefix();
@@ -71,12 +71,6 @@ bool ClearDirectory(const std::string& path, std::string_view kept_name) {
 }
 
 }  // namespace
-
-std::string GetLocalHostName() {
-  std::array<char, HOST_NAME_MAX + 1> name{};
-  gethostname(name.data(), name.size() - 1);
-  return name.data();
-}
 
 WorkerDirectories::WorkerDirectories(const fs::path& scratch_root) : unused_time_{time(nullptr) - 60, 0} {
   const fs::path temporary_root = GetTemporaryRoot();

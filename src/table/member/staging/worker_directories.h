@@ -44,6 +44,4 @@ class WorkerDirectories {
 };
 
 // The host's name, for files in directories that hosts may share.
-std::string GetLocalHostName();
-
 }  // namespace metacomm
