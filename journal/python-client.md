@@ -33,11 +33,17 @@ A second check found eight more:
 | A list of arrays or tuples as an input | It arrived as nested lists, so `+` concatenated and `(3, 4) in outlets` was false | Items keep their types |
 | `dataclasses.asdict` on a class of the script | Empty, with cloudpickle 2 | Corrected |
 | A member of a `str` enumeration | It arrived as a `str`, so `is` was false | Refused |
-| An attribute of a module's object that also holds a lock or a handle | The value from the import | The parts that can be pickled travel. Refusing any difference would also refuse a handle that is opened on first use. |
+| An attribute of a module's object that also holds a lock or a handle | The value from the import | The parts that can be pickled travel. |
 | `os.environ` or `os.chdir` between calls of a Pool | The state of the first call | They travel. All changed variables would include the local paths that libraries set at import, so only those that the code names do. |
-| A data file that is edited between two runs of the script | The old results, or a mixture | Refused if the call names the file and it changed after the job's end, which excludes the function's own trace. |
+| A data file that is edited between two runs of the script | The old results, or a mixture | Refused if the call names the file, unless it has ever changed while the job ran. |
 | `pip install .` of an edited package, with the same version | The old results | Refused, by the hashes in its `RECORD` |
 | `summarize` with repeated ids, as in a bootstrap | Each counted once | Refused |
+
+Two first versions of these failed an audit. Comparing a file only if its change time was after the job's end missed a
+directory that was swapped in, and a later `chmod` of the output. The changes during a job are now recorded at its end.
+And keeping a worker's own handle without a check hid `model.forcing = Dataset(other)`. A handle must now have a type
+and path that the worker can compare, which also refuses one that a trial run in the script has opened on first use.
+Workers import the user's modules again when a variable changes between calls, since `functools.cache` kept old values.
 
 The wheel bundles Debian 12's cloudpickle 2.2, which crashed the interpreter with Python 3.14, and cannot send a
 `NamedTuple` from 3.12. A requirement of version 3 would make `pip install` need a network, and no later version is

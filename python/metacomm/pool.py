@@ -22,7 +22,7 @@ from ._function.modules import FileCache
 from ._function.packing import pack_function
 from ._job import EnclosingJob, LaunchedJob
 from ._library import ERROR_CORRUPTION, Buffer, check_status, library, make_buffers
-from ._named_files import describe_files
+from ._named_files import NamedFiles
 from ._progress import ProgressBar
 from ._values import infer_schema, list_strings, make_decoder, make_encoder, parse_declaration, parse_schema
 from .errors import Error, RefusedError, UnitsFailedError
@@ -137,6 +137,7 @@ class Pool:
             check_status(library.mc_python_discard_unstarted_calls(self._client))
         self._unit_count = 0
         self._file_cache: FileCache = {}
+        self._named_files = NamedFiles(self.output_directory)
         self._lock = threading.Lock()
         self._is_closed = self._is_interrupted = False
         self._process_id = os.getpid()
@@ -185,6 +186,7 @@ class Pool:
             self._job.stop()
             if self._is_temporary:
                 shutil.rmtree(self.output_directory, ignore_errors=True)
+            self._named_files.exclude_changed_files()
 
     def __enter__(self) -> Pool:
         return self
@@ -199,17 +201,13 @@ class Pool:
         packed_function = pack_function(function, self._file_cache, self._job.working_directory)
         first_unit_id, row_count = self._unit_count, columns[0].row_count
         names = packed_function.strings.union(self._shared_strings, *(column.strings for column in columns))
-        # The files of later calls are often the outputs of earlier ones.
-        file_digests, edited_files = describe_files(
-            names if first_unit_id == 0 else (), self.output_directory
-        )
+        file_digests = self._named_files.add_names(names)
         header = {
             "first_unit_id": first_unit_id,
             "row_count": row_count,
             "is_table": is_table,
             "code_digests": packed_function.digests,
             "file_digests": file_digests,
-            "edited_files": edited_files,
             "options": {
                 "input_schema": ("record", [(column.name, column.schema) for column in columns]),
                 "shared_schema": self._shared_schema,
@@ -228,6 +226,8 @@ class Pool:
             )
 
         store_call(self._accepts_changes)
+        if file_digests:
+            self._named_files.write_record()
         stamp = read_file_stamp(path)
 
         def check_stored_call() -> None:

@@ -4,6 +4,7 @@ import sys
 import textwrap
 
 PREAMBLE = "import os, sys, time\nimport numpy\nimport metacomm\n"
+RUN = "\nprint(metacomm.map(simulate, {'x': [1, 2]}, output=output, workers=2)['value'][:].tolist())\n"
 
 
 def install_wheel(workspace, *venv_options, base_interpreter=sys.executable):

@@ -1,9 +1,8 @@
 """A function sees on a worker what it would in a serial loop, or is refused."""
 
 import pytest
-from harness import Job
+from python_scripts import RUN
 
-RUN = "\nprint(metacomm.map(simulate, {'x': [1, 2]}, output=output, workers=2)['value'][:].tolist())\n"
 SETTINGS = """
 import argparse
 parser = argparse.ArgumentParser()
@@ -138,56 +137,80 @@ def test_retry_of_a_finished_call_takes_effect(workspace, run_script):
     assert run_script(script).stdout == "[11, 102] [111, 202]\n"
 
 
-def test_edit_of_a_named_file_is_refused(workspace, run_script):
-    script = """
-        from pathlib import Path
+HANDLES = """
+import ctypes, netCDF4, threading
 
-        TERRAIN = Path("terrain").absolute()
+class Reach:
+    def __init__(self, length):
+        self.length, self.lock = length, threading.Lock()
 
-        def simulate(member, rain):
-            with open("trace", "a") as trace:
-                print(member, file=trace)
-            return sum(int(open(path).read()) for path in (member, rain, TERRAIN, "soil"))
+library, forcing = ctypes.CDLL("libm.so.6"), netCDF4.Dataset("1.nc")
+reaches, override = [Reach(1), Reach(2)], None
+current = reaches[0]
 
-        options = {"shared": {"rain": "rain"}, "workers": 1, "accept_changes": len(sys.argv) > 1}
-        print(metacomm.map(simulate, {"member": ["member"]}, output="output", **options)["value"][0])
-    """
-    names = ["member", "rain", "terrain", "soil"]
-    for name in [*names, "trace"]:
-        workspace.write_file(name, "1")
-    assert run_script(script).stdout == "4\n"
-    for name in names:
-        workspace.write_file(name, "1")
-    assert run_script(script).stdout == "4\n"
-    for name in names:
-        workspace.write_file(name, "2")
-    terrain_path = workspace.directory / "terrain"
-    refusal = run_script(script, expected_status=1).stderr
-    assert f"in: file {terrain_path}, file member, file rain, file soil." in refusal
-    workspace.run_metacomm("retry", "output", "--units", 0)
-    assert run_script(script, "accept").stdout == "8\n"
-    assert [
-        row["revision"]
-        for row in Job(workspace, workspace.directory / "output", None).export_rows("--provenance")
-    ] == ["2"]
+def simulate(x):
+    reach = override or current
+    return library.cbrt(8 * x**3) * int(forcing.factor) * reach.length * len(reaches)
+"""
 
 
-def test_reinstalled_package_with_the_same_version_is_refused(workspace, run_script):
-    script = (
-        "sys.path.append('site-packages')\nimport routing\nsimulate, output = routing.route, 'output'" + RUN
+@pytest.mark.parametrize(
+    ("change", "expected_text"),
+    [
+        ("helper.reaches[0].length = 10", "[40.0, 80.0]"),
+        ("helper.forcing = netCDF4.Dataset('9.nc')", "variable helper.forcing cannot be pickled"),
+        ("helper.override = helper.Reach(5)", "variable helper.override cannot be pickled"),
+        ("helper.current = helper.reaches[1]", "variable helper.current cannot be pickled"),
+        ("helper.forcing = sqlite3.connect(':memory:')", "neither pickled nor identified"),
+    ],
+)
+def test_module_variable_with_a_handle_is_the_scripts_or_is_refused(
+    workspace, run_script, change, expected_text
+):
+    workspace.write_file("helper.py", HANDLES)
+    script = f"""
+import ctypes, netCDF4, sqlite3
+for scale in (1, 9):
+    with netCDF4.Dataset(f"{{scale}}.nc", "w") as dataset:
+        dataset.factor = scale
+import helper
+helper.library.cbrt.restype, helper.library.cbrt.argtypes = ctypes.c_double, [ctypes.c_double]
+{change}
+simulate, output = helper.simulate, "output"
+"""
+    completed = run_script(script + RUN, expected_status=None)
+    assert expected_text in completed.stdout + completed.stderr
+
+
+def test_caches_and_child_processes_see_the_state_of_each_call(workspace, run_script):
+    workspace.write_file(
+        "helper.py", "import functools\nSCALE = 0\n@functools.cache\ndef get_scale():\n    return SCALE\n"
     )
-    (workspace.directory / "site-packages/lab_models-1.0.dist-info").mkdir(parents=True)
+    run_script("""
+        import helper, subprocess
 
-    def install_package(factor):
-        workspace.write_file("site-packages/routing.py", f"def route(x):\n    return {factor} * x\n")
-        workspace.write_file(
-            "site-packages/lab_models-1.0.dist-info/RECORD", f"routing.py,sha256={factor},30\n"
-        )
+        def simulate(item):
+            return helper.get_scale(), subprocess.getoutput("env | grep ^RAIN=")
 
-    install_package(2)
-    assert run_script(script).stdout == "[2, 4]\n"
-    install_package(30)
-    assert "package routing" in run_script(script, expected_status=1).stderr
+        with metacomm.Pool(workers=1) as pool:
+            for helper.SCALE, os.environ["RAIN"] in (1, "dry"), (9, "dry"), (9, "wet"):
+                assert pool.map(simulate, [0]) == [(helper.SCALE, "RAIN=" + os.environ["RAIN"])]
+    """)
+
+
+def test_ctypes_library_that_the_script_has_not_used_is_taken_from_it(run_script):
+    script = """
+        import ctypes
+
+        library = ctypes.CDLL("libc.so.6")
+
+        def simulate(x):
+            return library.abs(x)
+
+        if __name__ == "__main__":
+            print(metacomm.map(simulate, {"x": [-3]}, output="output", workers=1)["value"][0])
+    """
+    assert run_script(script).stdout == "3\n"
 
 
 def test_source_finder_imports_nothing(workspace, python):

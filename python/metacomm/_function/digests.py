@@ -14,6 +14,7 @@ from typing import Any
 
 import cloudpickle
 
+from .handles import CTYPES_HANDLE_TYPES
 from .unpacking import RANDOM_MODULE_NAMES, get_global_generator
 
 PICKLE_PROTOCOL = 5
@@ -104,6 +105,8 @@ class DigestPickler(cloudpickle.CloudPickler):
                 "the function depends on a random generator, whose copies would give all workers the same "
                 "numbers; create one inside the function, with a seed from the table"
             )
+        if isinstance(value, CTYPES_HANDLE_TYPES):  # cloudpickle may accept one, but cannot restore it.
+            raise TypeError("a ctypes library or function cannot be pickled")
         if isinstance(value, (set, frozenset)):
             return sorted(DigestPickler(self.references).compute_digest(item) for item in value)
         if isinstance(value, types.CodeType):

@@ -45,10 +45,15 @@ def read_module_file(path: Path, module_name: str, cache: FileCache) -> bytes:
 
 
 @functools.cache
-def find_strings(source: bytes) -> frozenset[str]:
-    """Returns the string constants of `source`."""
-    constants = (node.value for node in list_nodes(source) if isinstance(node, ast.Constant))
-    return frozenset(value for value in constants if isinstance(value, str))
+def find_strings(source: bytes) -> list[tuple[str, str]]:
+    """Returns each string constant of the definitions in `source`, after the name of its definition."""
+    return [
+        (definition.name, node.value)
+        for definition in list_nodes(source)
+        if isinstance(definition, (ast.FunctionDef, ast.ClassDef))
+        for node in ast.walk(definition)
+        if isinstance(node, ast.Constant) and isinstance(node.value, str)
+    ]
 
 
 def list_nodes(source: bytes) -> list[ast.AST]:
@@ -168,6 +173,10 @@ class SourceFinder(importlib.abc.MetaPathFinder):
     def __init__(self) -> None:
         self.sources: dict[str, tuple[str, bytes]] = {}
 
+    def unload_modules(self) -> None:
+        for name in self.sources:
+            sys.modules.pop(name, None)
+
     def find_spec(self, fullname: str, path: Any = None, target: Any = None) -> Any:
         if fullname in self.sources:
             loader = SourceLoader(*self.sources[fullname])
@@ -201,5 +210,4 @@ def install_modules(modules: ModuleSet) -> None:
         sys.meta_path.insert(0, source_finder)
     if not modules.sources.items() <= source_finder.sources.items():
         source_finder.sources |= modules.sources
-        for name in modules.sources:
-            sys.modules.pop(name, None)
+        source_finder.unload_modules()

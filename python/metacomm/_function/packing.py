@@ -8,14 +8,15 @@ import enum
 import io
 import os
 import pickle
+import shutil
 import sys
-import types
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import cloudpickle
 
+from .._named_files import MANY_NAMES_COUNT
 from .digests import (
     CACHED_FUNCTION_TYPE,
     PICKLE_PROTOCOL,
@@ -25,6 +26,7 @@ from .digests import (
     find_global_generator,
     is_importable,
 )
+from .handles import ValueSplitter
 from .modules import (
     FileCache,
     ModuleSet,
@@ -34,10 +36,14 @@ from .modules import (
     read_module_file,
     scan_source,
 )
-from .unpacking import FunctionPackage, PartialValue, ProcessState, make_cached_function
+from .unpacking import FunctionPackage, ProcessState, make_cached_function
 
 # Code that uses one of these may reach any variable of a module.
 INTROSPECTION_NAMES = {"getattr", "vars", "globals", "eval", "__dict__"}
+# Code that uses one of these may start a program, which may read any environment variable.
+CHILD_PROCESS_NAMES = {"subprocess", "system", "popen"}
+SYSTEM_PROGRAM_DIRECTORIES = ("/bin/", "/sbin/", "/usr/bin/", "/usr/sbin/")
+LIBRARY_PATH_PARTS = ("-packages/", os.path.join(sys.prefix, "share"), os.path.join(sys.prefix, "lib"))
 
 
 class PackedFunction(NamedTuple):
@@ -80,10 +86,12 @@ def list_module_variables(modules: ModuleSet, used_names: set[str]) -> Iterator[
                 yield owner, name, value
 
 
-def read_changed_environment() -> dict[str, str]:
-    """Returns the environment variables that were set after this process started."""
-    initial_entries = set(os.fsdecode(Path("/proc/self/environ").read_bytes()).split("\0"))
-    return {name: value for name, value in os.environ.items() if f"{name}={value}" not in initial_entries}
+def read_changed_environment() -> dict[str, str | None]:
+    """Returns the environment variables that were set or, with None, removed after this process started."""
+    entries = os.fsdecode(Path("/proc/self/environ").read_bytes()).split("\0")
+    initial = dict(entry.split("=", 1) for entry in entries if "=" in entry)
+    names = sorted(initial.keys() | os.environ.keys())
+    return {name: os.environ.get(name) for name in names if os.environ.get(name) != initial.get(name)}
 
 
 class FunctionPacker:
@@ -100,10 +108,10 @@ class FunctionPacker:
         self.assignments: list[tuple[Any, str, Any]] = []
         self.modules = ModuleSet()
 
-    def add_variable(self, description: str, name: str, value: Any) -> bool:
+    def add_variable(self, description: str, value: Any) -> bool:
         """Returns whether it can be pickled."""
         if isinstance(value, ctypes.CDLL) and Path(str(value._name)).is_file():
-            self.digests[f"library {name}"] = compute_digest(
+            self.digests[f"library of {description}"] = compute_digest(
                 read_module_file(Path(value._name), "", self.cache)
             )
         try:
@@ -115,26 +123,15 @@ class FunctionPacker:
         self.digests[description] = self.digests.get(description, "") + digest
         return True
 
-    def add_parts(self, description: str, value: Any, ancestors: list[Any]) -> PartialValue:
-        """Adds what can be pickled of a dict, or of an object whose class is the user's."""
-        parts = PartialValue()
-        is_record = type(value).__module__ in self.modules.sources or type(value) is types.SimpleNamespace
-        items = value if isinstance(value, dict) else getattr(value, "__dict__", {}) if is_record else {}
-        for key, item in list(items.items()):
-            if not isinstance(key, (str, int)) or any(item is ancestor for ancestor in ancestors):
-                continue
-            if self.add_variable(f"{description}.{key}", str(key), item):
-                parts[key] = item
-            else:
-                parts[key] = self.add_parts(f"{description}.{key}", item, [*ancestors, item])
-        return parts
-
     def follow_references(self) -> None:
+        splitter = ValueSplitter(
+            self.add_variable, lambda kind: kind.__module__ in ("__main__", *self.modules.sources)
+        )
         references, known_count = self.references, -1
         while known_count < len(self.visited_keys) + len(references.used_names):
             known_count = len(self.visited_keys) + len(references.used_names)
             for key, value in list(references.variables.items()):
-                if key not in self.visited_keys and not self.add_variable(f"global {key[1]}", key[1], value):
+                if key not in self.visited_keys and not self.add_variable(f"global {key[1]}", value):
                     self.unpicklable_globals[key[1]] = value
                 self.visited_keys.add(key)
             self.modules = collect_modules(references.module_names, self.cache)
@@ -144,9 +141,7 @@ class FunctionPacker:
             for owner, name, value in list_module_variables(self.modules, references.used_names):
                 description = f"variable {owner.__name__}.{name}"
                 if (id(owner), name) not in self.visited_keys:
-                    if not self.add_variable(description, name, value):
-                        value = self.add_parts(description, value, [value])
-                    self.assignments.append((owner, name, value))
+                    self.assignments.append((owner, name, splitter.split_value(description, value)))
                 self.visited_keys.add((id(owner), name))
 
     def read_script(self) -> tuple[str, bytes]:
@@ -174,11 +169,33 @@ class FunctionPacker:
                 )
         return str(path.resolve()), source
 
+    def starts_programs(self) -> bool:
+        return not CHILD_PROCESS_NAMES.isdisjoint(self.references.used_names | self.references.module_names)
+
+    def collect_strings(self) -> set[str]:
+        """Those that the function reaches. Commands add their words, and the paths of the user's programs."""
+        strings = self.references.strings | {
+            text
+            for _, source in self.modules.sources.values()
+            for name, text in find_strings(source)
+            if name in self.references.used_names
+        }
+        if self.starts_programs() and len(strings) < MANY_NAMES_COUNT:
+            strings |= {word for text in strings if text.isprintable() for word in text.split()}
+            paths = [shutil.which(text) for text in strings if text.isprintable()]
+            strings |= {path for path in paths if path and not path.startswith(SYSTEM_PROGRAM_DIRECTORIES)}
+        return strings
+
     def capture_process_state(self, job_directory: str, strings: set[str]) -> ProcessState:
-        """Takes only the environment variables that the code names: libraries set some to local paths."""
-        environment = {name: value for name, value in read_changed_environment().items() if name in strings}
+        """Libraries set environment variables too, so only those that the code may read are taken."""
+        environment = {
+            name: value
+            for name, value in read_changed_environment().items()
+            if name in strings
+            or (self.starts_programs() and not any(part in str(value) for part in LIBRARY_PATH_PARTS))
+        }
         for name, value in environment.items():
-            self.digests[f"environment variable {name}"] = compute_digest(os.fsencode(value))
+            self.digests[f"environment variable {name}"] = compute_digest(ascii(value).encode())
         if (directory := os.path.relpath(os.getcwd(), job_directory)) != os.curdir:
             self.digests["working directory"] = compute_digest(os.fsencode(directory))
         if "argv" in self.references.used_names:
@@ -196,15 +213,18 @@ class FunctionPacker:
             self.modules = collect_modules(
                 self.references.module_names | scan_source(script[1])[0], self.cache
             )
-        strings = self.references.strings.union(
-            *(find_strings(source) for _, source in self.modules.sources.values())
-        )
+        strings = self.collect_strings()
         process_state = self.capture_process_state(job_directory, strings)
         file = io.BytesIO()
         script_variables = {id(value): name for name, value in self.unpicklable_globals.items()}
         FunctionPickler(file, script_variables).dump((self.function, self.assignments))
         version = sys.version_info[:2] if self.references.function_names else None
-        package = FunctionPackage(file.getvalue(), version, self.modules, process_state, script)
+        variable_digests = {
+            key: digest for key, digest in self.digests.items() if key.startswith("variable ")
+        }
+        package = FunctionPackage(
+            file.getvalue(), version, self.modules, process_state, variable_digests, script
+        )
         return PackedFunction(
             pickle.dumps(package, PICKLE_PROTOCOL), self.digests | self.modules.digests, strings
         )

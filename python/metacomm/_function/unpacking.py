@@ -13,7 +13,8 @@ import types
 from collections.abc import Callable
 from typing import Any
 
-from .modules import ModuleSet, install_modules
+from .handles import merge_value
+from .modules import ModuleSet, install_modules, source_finder
 
 SCRIPT_MODULE_NAME = "__metacomm_main__"
 RANDOM_MODULE_NAMES = ("random", "numpy.random")
@@ -25,12 +26,8 @@ class ProcessState:
 
     search_path: list[str]
     arguments: list[str]  # sys.argv.
-    environment: dict[str, str]
+    environment: dict[str, str | None]  # None removes a variable.
     directory: str  # The working directory, relative to that of the job.
-
-
-class PartialValue(dict[Any, Any]):
-    """The items or attributes that can be pickled, of a dict or object that cannot."""
 
 
 @dataclasses.dataclass
@@ -39,6 +36,7 @@ class FunctionPackage:
     python_version: tuple[int, ...] | None  # Set if the pickle has bytecode.
     modules: ModuleSet
     process_state: ProcessState
+    variable_digests: dict[str, str]  # Of the variables of modules, by their descriptions.
     script: tuple[str, bytes] | None  # Its path and source, if workers must import it.
 
 
@@ -62,21 +60,9 @@ def import_script(path: str, source: bytes) -> types.ModuleType:
     return module
 
 
-def assign_parts(target: Any, parts: PartialValue) -> None:
-    """Does nothing for a `target` that the worker has yet to create."""
-    items = target if isinstance(target, dict) else getattr(target, "__dict__", {})
-    for key, value in parts.items():
-        if isinstance(value, PartialValue):
-            assign_parts(items.get(key), value)
-        else:
-            items[key] = value
-
-
 def assign_variable(owner: Any, name: str, value: Any) -> None:
     """Also changes the imported container, to which a default argument or another variable may refer."""
     imported = vars(owner).get(name)
-    if isinstance(value, PartialValue):
-        return assign_parts(imported, value)
     if imported is not value and type(imported) is type(value):
         if isinstance(imported, (dict, set)):
             imported.clear()
@@ -89,6 +75,7 @@ def assign_variable(owner: Any, name: str, value: Any) -> None:
 get_job_directory = functools.cache(os.getcwd)
 # The worker's own values of the environment variables that the previous function set.
 replaced_environment: dict[str, str | None] = {}
+previous_state: dict[str, str] = {}
 
 
 def restore_process_state(state: ProcessState) -> None:
@@ -114,6 +101,12 @@ def unpack_function(data: bytes) -> Callable[..., Any]:
             + "use one version at every site, or define the function in a module"
         )
     restore_process_state(package.process_state)
+    # Modules may have cached values that they computed from an earlier call's state.
+    state = package.variable_digests | {"": repr(package.process_state)}
+    if any(previous_state.get(key, value) != value for key, value in state.items()):
+        source_finder.unload_modules()
+        import_script.cache_clear()
+    previous_state.update(state)
     install_modules(package.modules)
 
     class FunctionUnpickler(pickle.Unpickler):
@@ -125,8 +118,9 @@ def unpack_function(data: bytes) -> Callable[..., Any]:
             return getattr(import_script(*package.script), name)
 
     function, assignments = FunctionUnpickler(io.BytesIO(package.pickled_function)).load()
+    matches: dict[tuple[str, int], Any] = {}
     for owner, name, value in assignments:
-        assign_variable(owner, name, value)
+        assign_variable(owner, name, merge_value(vars(owner).get(name), value, matches))
     # A module that seeds them at import would give every worker the same numbers.
     for name in set(RANDOM_MODULE_NAMES) & sys.modules.keys():
         sys.modules[name].seed()

@@ -41,16 +41,14 @@ std::string CompareInputs(const StoredCall& stored, const StoredCall& call) {
   return "";
 }
 
-std::set<std::string> ListChanges(const StoredCall& stored, const StoredCall& call,
-                                  const std::vector<std::string>& edited_files) {
+std::set<std::string> ListChanges(const StoredCall& stored, const StoredCall& call) {
   std::vector<std::pair<std::string, std::string>> digests;
   std::ranges::set_symmetric_difference(stored.code_digests, call.code_digests, std::back_inserter(digests));
   std::set<std::string> changes;
   for (const auto& [description, digest] : digests) changes.insert(description);
-  for (const std::string& name : edited_files) {
+  for (const auto& [name, digest] : call.file_digests) {
     const auto file = stored.file_digests.find(name);
-    if (file != stored.file_digests.end() && file->second != call.file_digests.at(name))
-      changes.insert("file " + name);
+    if (file != stored.file_digests.end() && file->second != digest) changes.insert("file " + name);
   }
   if (!AreEqual(stored.shared_type, call.shared_type) || !AreEqual(stored.shared_inputs, call.shared_inputs))
     changes.insert("shared");
@@ -104,8 +102,7 @@ void CallClient::DiscardUnstartedCalls() {
   }
 }
 
-void CallClient::StoreCall(uint64_t first_unit_id, const StoredCall& call,
-                           const std::vector<std::string>& edited_files, bool accepts_changes) {
+void CallClient::StoreCall(uint64_t first_unit_id, const StoredCall& call, bool accepts_changes) {
   const std::string path = GetCallPath(output_directory_, first_unit_id);
   const std::optional<StoredCall> stored = ReadCall(path);
   if (!stored) {
@@ -122,7 +119,7 @@ void CallClient::StoreCall(uint64_t first_unit_id, const StoredCall& call,
         ErrorCode::kInvalidArgument,
         fmt::format("{} {}; repeat its inputs, or use another output directory", subject, difference));
   }
-  const std::set<std::string> changes = ListChanges(*stored, call, edited_files);
+  const std::set<std::string> changes = ListChanges(*stored, call);
   if (changes.empty()) return;
   if (accepts_changes) return WriteCall(path, call);
   throw Error(ErrorCode::kInvalidArgument,
@@ -221,7 +218,7 @@ int mc_python_store_call(CallClient* client, const char* header, const mc_array*
         .shared_type = SerializeType(*ParseSchema(fields.at("options").at("shared_schema"))),
         .shared_inputs = get_part(1)};
     for (size_t index = 2; index < part_count; ++index) call.columns.push_back(get_part(index));
-    client->StoreCall(fields.at("first_unit_id"), call, fields.at("edited_files"), accepts_changes != 0);
+    client->StoreCall(fields.at("first_unit_id"), call, accepts_changes != 0);
     return MC_SUCCESS;
   });
 }

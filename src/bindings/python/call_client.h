@@ -25,10 +25,9 @@ class CallClient {
   // running.
   void DiscardUnstartedCalls();
   // Stores a new call, or compares a repeated one with the stored one. Throws kInvalidArgument, listing the
-  // differences, if it has other inputs or, unless `accepts_changes`, other code or shared inputs. Of the
-  // files, only `edited_files` are compared.
-  void StoreCall(uint64_t first_unit_id, const StoredCall& call, const std::vector<std::string>& edited_files,
-                 bool accepts_changes);
+  // differences, if it has other inputs or, unless `accepts_changes`, other code or shared inputs. A file
+  // that only one of them has is not compared.
+  void StoreCall(uint64_t first_unit_id, const StoredCall& call, bool accepts_changes);
   // Tells the master whether to wait for further calls.
   void SetClosed(bool is_closed);
 

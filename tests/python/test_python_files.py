@@ -1,0 +1,92 @@
+"""A repeated call is refused if a file that it depends on has changed."""
+
+import pytest
+from harness import Job
+from python_scripts import RUN
+
+
+def test_edit_of_a_named_file_is_refused(workspace, run_script):
+    script = """
+        from pathlib import Path
+
+        TERRAIN = Path("terrain").absolute()
+
+        def simulate(member, rain):
+            with open("trace", "a") as trace:
+                print(member, file=trace)
+            return sum(int(open(path).read()) for path in (member, rain, TERRAIN, "soil"))
+
+        options = {"shared": {"rain": "rain"}, "workers": 1, "accept_changes": len(sys.argv) > 1}
+        print(metacomm.map(simulate, {"member": ["member"]}, output="output", **options)["value"][0])
+    """
+    names = ["member", "rain", "terrain", "soil"]
+    for name in [*names, "trace"]:
+        workspace.write_file(name, "1")
+    assert run_script(script).stdout == "4\n"
+    for name in names:
+        workspace.write_file(name, "1")
+    assert run_script(script).stdout == "4\n"
+    for name in names:
+        workspace.write_file(name, "2")
+    terrain_path = workspace.directory / "terrain"
+    refusal = run_script(script, expected_status=1).stderr
+    assert f"in: file {terrain_path}, file member, file rain, file soil." in refusal
+    workspace.run_metacomm("retry", "output", "--units", 0)
+    assert run_script(script, "accept").stdout == "8\n"
+    assert [
+        row["revision"]
+        for row in Job(workspace, workspace.directory / "output", None).export_rows("--provenance")
+    ] == ["2"]
+
+
+@pytest.mark.parametrize(
+    ("expression", "change"),
+    [
+        ("open('forcing/rain').read()", "mv forcing old && mv other forcing"),
+        ("open('forcing/rain').read()", "echo 9 > forcing/rain && chmod -R g+w output"),
+        ("(DIRECTORY / 'rain').read_text()", "echo 9 > forcing/rain"),
+        ("subprocess.check_output(f'./model {x}', shell=True)", "echo 'exit' >> model"),
+    ],
+)
+def test_other_ways_to_change_a_file_are_refused(workspace, run_script, expression, change):
+    commands = "mkdir forcing other; echo 1 > forcing/rain; echo 9 > other/rain; echo 'echo 1' > model"
+    workspace.run_command("sh", "-c", commands + "; chmod +x model")
+    script = "import pathlib, subprocess\nDIRECTORY, output = pathlib.Path('forcing'), 'output'\n"
+    script += f"def simulate(x):\n    return int({expression})" + RUN
+    assert run_script(script).stdout == "[1, 1]\n"
+    workspace.run_command("sh", "-c", change)
+    assert "differs in: file " in run_script(script, expected_status=1).stderr
+
+
+def test_trace_of_a_killed_script_is_not_compared(workspace, run_script):
+    script = """
+        def simulate(item):
+            return open("trace", "a").write("line")
+
+        with metacomm.Pool(output="output", workers=1) as pool:
+            print(pool.map(simulate, [0]), flush=True)
+            if len(sys.argv) > 1:
+                os.kill(os.getpid(), 9)
+            pool.map(simulate, [1])
+    """
+    workspace.write_file("trace", "of an earlier experiment")
+    run_script(script, "kill", expected_status=-9)
+    assert [run_script(script).stdout for _ in range(2)] == ["[4]\n"] * 2
+
+
+def test_reinstalled_package_with_the_same_version_is_refused(workspace, run_script):
+    script = (
+        "sys.path.append('site-packages')\nimport routing\nsimulate, output = routing.route, 'output'" + RUN
+    )
+    (workspace.directory / "site-packages/lab_models-1.0.dist-info").mkdir(parents=True)
+
+    def install_package(factor):
+        workspace.write_file("site-packages/routing.py", f"def route(x):\n    return {factor} * x\n")
+        workspace.write_file(
+            "site-packages/lab_models-1.0.dist-info/RECORD", f"routing.py,sha256={factor},30\n"
+        )
+
+    install_package(2)
+    assert run_script(script).stdout == "[2, 4]\n"
+    install_package(30)
+    assert "package routing" in run_script(script, expected_status=1).stderr
