@@ -45,12 +45,11 @@ def join_names(names: list[str]) -> set[str]:
 
 def find_job_end_time(output_directory: Path) -> int:
     """In nanoseconds of the file system's clock. It is in the future while a job runs."""
-    try:
-        paths = [output_directory / name for name in ("run_status.json", "master_status.json")]
-        has_ended = json.loads(paths[0].read_bytes()).get("ended_at")
-        return max(path.stat().st_mtime_ns for path in paths) + (0 if has_ended else KILLED_JOB_NANOSECONDS)
-    except FileNotFoundError:
-        return 0
+    run_status, master_status = output_directory / "run_status.json", output_directory / "master_status.json"
+    stamps = [read_stamp(str(path)) for path in (run_status, master_status)]
+    has_ended = stamps[0] and json.loads(run_status.read_bytes()).get("ended_at")
+    last_time = max((stamp[1] for stamp in stamps if stamp), default=0)
+    return last_time + (0 if has_ended else KILLED_JOB_NANOSECONDS)
 
 
 class NamedFiles:

@@ -226,7 +226,7 @@ class Pool:
             )
 
         store_call(self._accepts_changes)
-        if file_digests:
+        if file_digests or (first_unit_id == 0 and self._named_files.excluded_names):
             self._named_files.write_record()
         stamp = read_file_stamp(path)
 
