@@ -38,7 +38,7 @@ It models routing and death verdicts instead of running them; those have simulat
 
 Seed 3696 is beyond the 400 that CI runs. This was before the bound was extended to prefetched units.
 
-With takeover there are 23 bugs, and the latest of their first seeds is 24. The five in elections and voter changes fail
+With takeover there are 23 bugs, and the latest of their first seeds is 172. The five in elections and voter changes fail
 at seeds 4 and 5 of the log simulation. One of those patches had only made the simulator crash, which counted as a
 detection; it was corrected, and a crash now ends the script.
 

@@ -71,3 +71,6 @@ same load. The probe also wrote a third of the job's volume, which favoured it; 
 With results of 100 MB, the first is saved after 1.0 to 1.6 s, because eight workers fault in their buffers and their
 fragments interleave. Huge pages for those buffers cut the system time from about 20 to 16.5 s, and did not raise the
 rate (1197, 1189, 1176 against 1234, 1295, 1297), so they were not kept.
+
+The suite gave 1508 MB/s and 64% for 20 KB on that machine. On a second one, with a disk of 3.0 to 3.8 GB/s, it gave 1912
+and 1885 MB/s, which are 50% and 63%: the share depends more on the probe than on the job. Nothing here raised the rate of an `-O3` build.
