@@ -6,6 +6,10 @@ namespace metacomm {
 namespace {
 
 constexpr size_t kMinCompressedPacketSize = 4096;
+// A rank sends its first windows before the link has been measured. These bytes are compressed as for a link
+// of this many bytes per second, which costs a fast link about 20 ms once.
+constexpr size_t kMaxInitialSize = size_t{4} << 20;
+constexpr double kInitialCapacity = 10e6;
 // Of one stage. Further packets are dropped, and their ranks send them again.
 constexpr size_t kMaxPendingSize = size_t{32} << 20;
 
@@ -46,8 +50,13 @@ void PacketCompression::SendPacket(Packet packet) {
   std::function<void(Packet&)> transform;
   if (job_.compression && packet.payload.size() >= kMinCompressedPacketSize &&
       packet.payload.size() <= kMaxFilePartSize && !failed_sites_.contains(site)) {
-    // A link that has never been full is not the bottleneck.
-    if (const double capacity = router_.GetLinkStatistics(site).estimated_capacity; capacity > 0)
+    double capacity = router_.GetLinkStatistics(site).estimated_capacity;
+    if (capacity == 0 && stage.initial_size < kMaxInitialSize) {
+      stage.initial_size += packet.payload.size();
+      capacity = kInitialCapacity;
+    }
+    // After that, a link that has never been full is not the bottleneck.
+    if (capacity > 0)
       transform = [&stage, capacity](Packet& pending) { stage.encoder.CompressPacket(pending, capacity); };
   }
   PassPacket(stage, std::move(packet), std::move(transform), std::bind_front(&Router::SendPacket, &router_));

@@ -27,6 +27,7 @@ class PacketCompression {
 
     PacketEncoder encoder;  // For the thread of `tasks`.
     std::map<std::tuple<Endpoint, Endpoint, TrafficClass>, size_t> pending_counts;
+    size_t initial_size = 0;  // Compressed before the link's capacity was known.
     OrderedTasks tasks;
   };
   using Output = std::function<void(Packet)>;
