@@ -18,11 +18,11 @@ peer codes all members as one stream without frames. Speeds were taken at a load
 | MODFLOW's listing | 9,002 | 6,269 | 5,433 | | | 5,433 |
 | SWMM's input | 86 | 144 | 142 | 65 | | 65 |
 | Classes as bytes | 732 | 2,305 | 2,305 | 736 | 622 | 600 |
-| Classes as text | 911 | 2,559 | 2,560 | 814 | 668 | 657 |
-| Classes as int32 | 1,059 | 1,435 | 1,435 | 1,064 | 856 | 837 |
+| Classes as text | 911 | 2,559 | 2,560 | 814 | 668 | 611 |
+| Classes as int32 | 1,059 | 1,435 | 1,435 | 1,064 | 856 | 632 |
 
-The last column has one more step: a bit that has almost never varied skips the mixer, which also made the classes 1.6
-times as fast.
+The last column has two more steps. A bit that has almost never varied skips the mixer: 2 to 4%, and 1.6 times the speed on
+bytes. Delimiters and the top bytes of integers cost one flag, and match lengths count cells: 657 to 611, and 837 to 632.
 
 Fifteen further kinds (masks, HTML, JSON lines, YAML, pickle, packed records, base64, LZW, npz and others) were then
 generated as a check: 1.07x the peer before, and 1.33x after. The worst was a pickle at 0.76x, because every binary string got the
@@ -52,6 +52,9 @@ zstd, as do strings above 256 KiB unless the link is full and the encoder idle.
 At first the model belonged to the level that also has the usual array predictor. With members that only copy a file, 1,800
 class grids then took 7.7 s and not 5.0, and three times the bytes: the control added lanes, each with a cold model, and then
 fell through several levels. Mixing is now a level of its own, which ends as soon as 256 KiB of results wait.
+
+That costs ratio in `python3 -m benchmarks.compression`, whose members arrive at over 200 per second: the classes as text got 0.95x
+the peer in one run and 0.52x in the next, although the codec by itself has 1.49x. A faster model for grids would close that.
 
 ## Split or bytes
 

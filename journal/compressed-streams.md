@@ -78,3 +78,9 @@ One message of sparse floats at a delay of 40 ms, alternating, two runs each on 
 The rate controller knows the capacity only after the link has been full, and a trial has one worker. So a gateway sends
 filler in the class of messages, which takes no spare detour, and the receiver times it. The site's results wait meanwhile;
 otherwise a short job would end before the measurement.
+
+## A link's first packets
+
+8 MB of a sparse field took 3.5 to 5.2 MB on a link of 8 Mb/s, although zstd gives 2.1. The first 1 to 1.3 MB went uncompressed,
+since the capacity is known only after 0.6 s. Compressing the first 2 MiB regardless changed nothing, because the rank's window then grew
+faster; with 4 MiB the link carries 2.6 to 3.4 MB. Up to 0.9 MB more are packets under 4 KiB, which the rank sends when its window opens a little.
