@@ -54,9 +54,9 @@ The old rate at 1 Gb/s is the credit's limit. The new one leaves the link 75% em
 for a grid and so 22 cores. The gateways used 4.7 cores, and none of their threads more than 55% of one. On a host with a load of 130, the first version
 reached half the limit at 100 Mb/s: lanes gain nothing without free cores.
 
-A stream ignores up to five periods of an empty link before that link has ever been full. We added this for a loss of ratio
-at the start that turned out to be the link's framing, and kept it as a precaution; its gain is not measured. The table
-above predates it.
+For a while a stream ignored up to five periods of an empty link before that link had ever been full. The loss of ratio that
+prompted this turned out to be the link's framing. In three side-by-side pairs of `link_bound_raven`, a member took 58.3, 58.4
+and 55.2 kB with the rule, and 56.7, 57.5 and 55.2 kB without, so it is gone.
 
 ## MPI packets
 

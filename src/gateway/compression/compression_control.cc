@@ -20,8 +20,6 @@ constexpr int kMaxRaiseInterval = 40;
 constexpr int kIdlePeriodCount = 20;
 // By level: the ratio of the next lower level over its own. Above that link utilization, stepping down loses.
 constexpr std::array<double, 7> kBreakEvenUtilization = {0, 0.6, 0.85, 0.5, 0.85, 0.95, 0.95};
-// Even a slow link waits for a stream's first batches. A new lane would then only lose their history.
-constexpr int kStartingPeriodCount = 5;
 // A lane is dropped after this many periods in which the others could have done its work at this load.
 constexpr int kSpareLanePeriodCount = 10;
 constexpr double kMaxLaneUtilization = 0.7;
@@ -42,11 +40,7 @@ void CompressionControl::AddSample(const Sample& sample, TimePoint now) {
   const double output_rate =
       static_cast<double>(sample.output_size - start_output_size_) / ToSeconds(now - start_time_);
   const double link_utilization = sample.link_capacity > 0 ? output_rate / sample.link_capacity : 0;
-  const bool is_starting = sample.link_capacity == 0 && starved_count_ >= kMostSamples &&
-                           starting_period_count_ < kStartingPeriodCount;
-  starting_period_count_ += is_starting;
-  if (!is_starting && !ChooseLaneCount(sample.max_lane_count, link_utilization))
-    ChooseLevel(link_utilization);
+  if (!ChooseLaneCount(sample.max_lane_count, link_utilization)) ChooseLevel(link_utilization);
   busy_lane_sum_ = 0;
   start_time_ = now;
   start_output_size_ = sample.output_size;

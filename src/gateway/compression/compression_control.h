@@ -42,7 +42,6 @@ class CompressionControl {
   int raise_interval_ = kMinRaiseInterval;
   int periods_since_raise_ = 0;
   int starved_period_count_ = 0, idle_period_count_ = 0, spare_lane_period_count_ = 0;
-  int starting_period_count_ = 0;
   bool is_raise_on_trial_ = false;
 };
 

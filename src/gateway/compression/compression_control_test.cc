@@ -49,13 +49,6 @@ TEST(CompressionControlTest, LanesKeepTheRatioOnALinkThatOneCannotFill) {
   EXPECT_GT(MeasureThroughput(30e6, 1, 4), 0.97 * 30e6 * 4.5);
 }
 
-TEST(CompressionControlTest, SlowFirstBatchChangesNothing) {
-  CompressionControl control;
-  for (int step = 0; step < 40; ++step) control.AddSample({1, 0, 0, 0, 4}, TimePoint(10ms * step));
-  EXPECT_EQ(control.lane_count(), 1);
-  EXPECT_EQ(control.level(), CompressionLevel::kPrediction);
-}
-
 TEST(CompressionControlTest, ContextMixingEndsOnlyWhenResultsWait) {
   CompressionControl control;
   for (int step = 0; step < 200; ++step) control.AddSample({1, 0, 0, 1e6, 4, 50'000}, TimePoint(10ms * step));
