@@ -31,6 +31,10 @@ documented acceptance of empty rows, so that is a warning. The `""` that pandas 
 An earlier rule refused any final word below numbered rows. That includes the `base` realization of pyEMU, and `PMF` below
 `10yr` and `100yr`. Such a row now runs if its label is no statistic and its numbers are none.
 
+Only labelled rows at the very end were compared at first, so `CV` below `Mean` disabled the check. Now every labelled row among
+the last 32 is. A label that occurs twice in its column is a level of a factorial design. And `1.0` is the rounded mean of any
+ensemble of multipliers, so without a known label a number of one or two significant digits must match exactly.
+
 ## Outputs
 
 - **Trying every delimiter and keeping the reading that parses** was rejected. If the true reading fails on `*****`, a false

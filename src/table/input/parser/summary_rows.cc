@@ -24,6 +24,22 @@ double GetPrintedUnit(std::string_view number) {
   return std::pow(10.0, exponent - (point == std::string_view::npos ? 0 : mantissa.size() - point - 1));
 }
 
+// Whether `number` has at most two significant digits, as the multiplier 1.0 has.
+bool IsRoundNumber(std::string_view number) {
+  const std::string_view mantissa = number.substr(0, number.find_first_of("eE"));
+  const size_t first = mantissa.find_first_of("123456789");
+  if (first == std::string_view::npos) return true;
+  const std::string_view digits = mantissa.substr(first, mantissa.find_last_of("123456789") - first + 1);
+  return digits.size() - std::ranges::count(digits, '.') <= 2;
+}
+
+// Whether `values` and then `next` increase by one, as row numbers do.
+bool IsCounter(const std::vector<double>& values, double next) {
+  return next == values.back() + 1 && std::ranges::adjacent_find(values, [](double left, double right) {
+                                        return right != left + 1;
+                                      }) == values.end();
+}
+
 class SummaryRowCheck {
  public:
   SummaryRowCheck(const ParsedTable& table, const std::vector<std::string>& text_columns)
@@ -60,18 +76,20 @@ class SummaryRowCheck {
     }
   }
 
-  // Among named rows, "Average" may be a scenario. Its numbers tell.
+  // Among named rows, "Average" may be a scenario. Its numbers tell. Consecutive labelled rows are compared
+  // with the rows above the first of them, whatever follows.
   void CheckStatistics() const {
-    uint64_t data_row_count = members_.row_count();
-    while (data_row_count > 0 && FindLabelColumn(data_row_count - 1)) {
-      if (members_.row_count() - --data_row_count > kMaxSummaryRowCount) return;
-    }
-    if (data_row_count < 2 || data_row_count == members_.row_count()) return;
-    const std::vector<std::vector<double>> columns = ReadNumericColumns(data_row_count);
-    for (uint64_t row = data_row_count; row < members_.row_count(); ++row) {
-      const size_t label_column = FindLabelColumn(row).value();
-      if (HasStatistic(row, label_column, columns).value_or(false))
-        RefuseRow(row, label_column, "labels a row whose numbers are a statistic of the rows above");
+    const uint64_t row_count = members_.row_count();
+    std::optional<std::vector<std::vector<double>>> columns;
+    for (uint64_t row = row_count - std::min(row_count, kMaxSummaryRowCount); row < row_count; ++row) {
+      const std::optional<size_t> label_column = FindLabelColumn(row);
+      if (!label_column) {
+        columns.reset();
+        continue;
+      }
+      if (!columns) columns = ReadNumericColumns(row);
+      if (HasStatistic(row, *label_column, *columns).value_or(false))
+        RefuseRow(row, *label_column, "labels a row whose numbers are a statistic of the rows above");
     }
   }
 
@@ -83,13 +101,20 @@ class SummaryRowCheck {
                           QuoteText(members_.column_names()[column]));
   }
 
-  // The column in which `row` has the name of a statistic, or lacks the label that the first row has.
+  // The column in which `row` has the name of a statistic, or, like the last row, lacks the label that the
+  // first row has. A name that another row has too is the level of a factor.
   std::optional<size_t> FindLabelColumn(uint64_t row) const {
     std::vector<std::string_view> cells;
     SplitPackedRow(members_.GetPackedRow(row), cells);
-    if (cells[0].empty() && !is_text_column_[0] && !members_.GetCell(0, 0).empty()) return 0;
+    if (cells[0].empty() && !is_text_column_[0] && !members_.GetCell(0, 0).empty() &&
+        members_.GetCell(members_.row_count() - 1, 0).empty())
+      return 0;
     for (size_t column = 0; column < cells.size(); ++column) {
-      if (!is_text_column_[column] && IsStatisticLabel(cells[column])) return column;
+      if (is_text_column_[column] || !IsStatisticLabel(cells[column])) continue;
+      for (uint64_t other_row = members_.row_count(); other_row-- > 0;) {
+        if (other_row != row && members_.GetCell(other_row, column) == cells[column]) return std::nullopt;
+      }
+      return column;
     }
     return std::nullopt;
   }
@@ -107,21 +132,27 @@ class SummaryRowCheck {
     return columns;
   }
 
-  // Whether most numbers after the label are the same statistic of their columns. A constant column shows
-  // nothing. Returns nullopt if the row has no number to compare.
+  // Whether most numbers after the label, or else those before it, are the same statistic of their columns. A
+  // constant column shows nothing, nor do row numbers. Returns nullopt if the row has no number to compare.
   std::optional<bool> HasStatistic(uint64_t row, size_t label_column,
                                    const std::vector<std::vector<double>>& columns) const {
     std::vector<std::string_view> cells;
     SplitPackedRow(members_.GetPackedRow(row), cells);
     std::array<size_t, kStatisticCount> match_counts{};
     size_t number_count = 0;
-    for (size_t column = label_column + 1; column < cells.size(); ++column) {
+    // A row of nominal values is near the mean of an ensemble around it, so rounding needs a label as
+    // evidence.
+    const bool has_label = cells[label_column].empty() || IsStatisticLabel(cells[label_column]);
+    for (size_t column = cells.size(); column-- > 0;) {
+      if (column == label_column && number_count > 0) break;
       const std::vector<double>& values = columns[column];
-      if (!ParseNumber<double>(cells[column]) ||
-          std::ranges::adjacent_find(values, std::not_equal_to()) == values.end())
+      const std::optional<double> value = ParseNumber<double>(cells[column]);
+      if (!value || std::ranges::adjacent_find(values, std::not_equal_to()) == values.end() ||
+          (column < label_column && IsCounter(values, *value)))
         continue;
       ++number_count;
-      const uint32_t matches = MatchStatistics(values, cells[column]);
+      const uint32_t matches =
+          MatchStatistics(values, cells[column], has_label || !IsRoundNumber(cells[column]));
       for (size_t index = 0; index < kStatisticCount; ++index) match_counts[index] += matches >> index & 1;
     }
     if (number_count == 0) return std::nullopt;
@@ -168,7 +199,7 @@ bool IsStatisticLabel(std::string_view text) {
   return false;
 }
 
-uint32_t MatchStatistics(std::vector<double> values, std::string_view number) {
+uint32_t MatchStatistics(std::vector<double> values, std::string_view number, bool may_be_rounded) {
   const std::optional<double> value = ParseNumber<double>(number);
   if (!value) return 0;
   std::ranges::sort(values);
@@ -179,7 +210,7 @@ uint32_t MatchStatistics(std::vector<double> values, std::string_view number) {
   for (const double element : values) squares += (element - mean) * (element - mean);
   const double median = std::midpoint(values[(values.size() - 1) / 2], values[values.size() / 2]);
   // A spreadsheet saves rounded cells, but computes the statistic from the exact ones.
-  const double unit = GetPrintedUnit(number);
+  const double unit = may_be_rounded ? GetPrintedUnit(number) : 0;
   const double mean_tolerance = unit * (1 + 1 / std::sqrt(count)) / 2;
   const std::array<std::pair<double, double>, kStatisticCount> statistics = {{
       {sum, unit * (1 + std::sqrt(count)) / 2},

@@ -8,7 +8,7 @@
 
 namespace metacomm {
 
-// More final rows than this with the names of statistics are data.
+// Only this many final rows may be a summary.
 constexpr uint64_t kMaxSummaryRowCount = 32;
 
 // What the first cell of a row is. A date or a time counts as a number, and a missing value as neither.
@@ -21,8 +21,9 @@ bool IsTotalsLabel(std::string_view text);
 bool IsStatisticLabel(std::string_view text);
 
 // Returns a bit for each statistic of `values`, such as their sum or mean, that `number` equals within its
-// printed precision. `values` is not empty, and `number` has the form that NormalizeNumber gives.
-uint32_t MatchStatistics(std::vector<double> values, std::string_view number);
+// printed precision, or exactly unless `may_be_rounded`. `values` is not empty, and `number` has the form
+// that NormalizeNumber gives.
+uint32_t MatchStatistics(std::vector<double> values, std::string_view number, bool may_be_rounded = true);
 
 // Throws kInvalidArgument if the final rows of `table`, whose numbers are normalized, summarize the others.
 // A cell in one of `text_columns` is never the label of such a row.

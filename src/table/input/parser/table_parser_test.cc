@@ -168,6 +168,24 @@ TEST(TableParserTest, RefusesStatisticsBelowNamedRows) {
               HasSubstr("row 3, column 2 (n): 'mean'"));
 }
 
+TEST(TableParserTest, RefusesStatisticsWhereverTheLabelIs) {
+  for (const char* contents :
+       {"n,x,y\na,1,5\nb,2,7\nc,6,9\nMean,3,7\nCV,0.88,0.28\n",
+        "n,x,y\na,1,5\nmax_flow,2,7\nc,6,9\nMean,3,7\nP95,5.6,8.8\nRange,5,4\n",
+        "x,y,note\n1,5,\n2,7,\n6,9,\n3,7,mean\n", "id,x,note\n1,1,\n2,2,\n3,6,\n4,9,sum\n"}) {
+    EXPECT_THAT(ParseToText(contents, {"x"}), testing::ContainsRegex("row 4, .*statistic of the rows above"));
+  }
+}
+
+TEST(TableParserTest, KeepsFactorLevelsAndNominalRows) {
+  for (const char* contents : {"method,x\nnearest,1\nnearest,2\nmean,1\nmean,2\n",
+                               "id,f,x\n1,a.nc,0.02\n2,a.nc,0.04\n3,ens_mean.nc,0.02\n4,ens_mean.nc,0.04\n",
+                               "id,x\n0,a.nc\n1,b.nc\n2,c.nc\n3,ens_mean.nc\n",
+                               "n,x,y\n0,0.913,1.204\n1,1.127,0.871\n2,1.018,0.969\nbase,1.0,1.0\n"}) {
+    EXPECT_EQ(ParseTable(contents, "t.csv", {}, {"x"}).members.row_count(), 4) << contents;
+  }
+}
+
 TEST(TableParserTest, KeepsScenariosThatAreNamedLikeStatistics) {
   for (const char* contents : {"n,x\ndry,0.7\nwet,1.6\naverage,1.0\n", "n,x\ndry,0.8\naverage,1.0\nwet,1.2\n",
                                "n,x\nmin,1\nmax,3\nmean,2\n", "n,x\na,1\nb,3\nbase,2\n",
