@@ -44,7 +44,7 @@ self-describing ones after 1,000 changes of one to three bytes.
 | libnetcdf or HDF5 crashes or loops | 21 of 5,000 changed files; the worker died or hung | The libraries run in a child process with a limit on CPU time. |
 | A GeoTIFF ends within the tags that `gdal_edit` appended | Saved without its scale at 312 of 1,063 sizes | Any read beyond the end fails. |
 | A Fortran file ends within a record | Saved as raw numbers, with its markers, at every aligned size | Fails if the markers match up to the end, or if the floats are plausible only without the first word. |
-| A grid ends within its last number | Saved with `12.3` for `12.345` | Fails if the lines above prove a fixed format. Requiring a final line end was rejected: many writers omit it. |
+| A grid ends within its last number | Saved with `12.3` for `12.345` | Fails without a final line end, which GDAL and `numpy.savetxt` write. Comparing digits with the lines above missed `1199.2` for `1199.25`, and a stricter comparison would fail only some members of a model that writes the shortest form. Other text keeps the comparison, because many writers omit the line end. |
 
 With the child process, a member that only copies a small file takes 9 ms of CPU for classic NetCDF, 13 ms for NetCDF-4 and
 7 ms for TIFF, against 4 ms for `.npy`, which has none (300 members, once, on a loaded machine).

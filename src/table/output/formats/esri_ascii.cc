@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cctype>
 
 #include "table/input/number_text.h"
 #include "table/input/record_reader.h"
@@ -97,6 +98,13 @@ TypedArray ReadEsriAsciiGrid(const OutputDeclaration& declaration, std::string_v
   if (grid.GetElementCount() != CountElements(body.shape)) {
     throw InvalidOutput(fmt::format("has {} values, but its ESRI ASCII header has nrows {} and ncols {}",
                                     grid.GetElementCount(), body.shape[0], body.shape[1]));
+  }
+  // The count of values cannot show a cut within the last one.
+  if (!declaration.allows_ragged_rows && declaration.trailer_size == 0 &&
+      std::isgraph(static_cast<unsigned char>(contents.back())) != 0) {
+    throw InvalidOutput(
+        "is an ESRI ASCII grid without a final line end, so its last number may be incomplete; if the model "
+        "writes none, use --output-column with ragged=yes");
   }
   grid.shape = body.shape;
   grid.has_variable_length = false;
