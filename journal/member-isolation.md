@@ -51,7 +51,21 @@ A model that alone got SIGTERM, as from `earlyoom` or `kill`, and exited with 0 
 | A witness process in the member's group | Sees `kill -- -GROUP` only. |
 | `LD_PRELOAD`, or a tracepoint | Misses static executables; needs privileges. |
 | `ptrace` of every descendant | Exact, but LeakSanitizer, debuggers and setuid programs fail under a tracer. |
-| `ptrace` of the processes whose `SigCgt` has SIGTERM, until they call `exec` | Chosen. No other process can turn the signal into status 0, except with `sigwait`. The reaper reads `/proc` after 10 ms, and later every 250 ms. `si_pid` tells a member's own signals from others. |
+| `ptrace` of the processes whose `SigCgt` has SIGTERM, until they call `exec` | Chosen at first. The reaper reads `/proc` after 10 ms, and later every 250 ms. `si_pid` tells a member's own signals from others. |
+
+But a wrapper without `set -e` turns the death of any child into status 0: 6 of 20 time steps were saved.
+
+| Option | Result |
+|---|---|
+| The shell's `Killed` on standard error | Translated, redirected, and also printed for a script's own helpers. |
+| A pidfd for each descendant | Gives the exit status from Linux 6.15 only, and never the sender. |
+| Trace the shells, and read their SIGCHLD | No sender, and a pipeline's signals merge. |
+| Repeat the attempt, and accept a kill that recurs | Doubles long members, and `earlyoom` recurs too. |
+| Trace every sampled descendant | Chosen. A setuid `exec` under the tracer is seen at once, so the attempt is repeated with that process untraced. Sanitizers are recognized by their terabytes of address space. |
+
+SIGKILL has no sender even for a tracer, and scripts, `timeout` and `mpiexec` use it on their own processes. So it counts only
+where every ancestor is a shell that waits in the foreground, or when the kernel's `oom_kill` counter has risen. Ignoring SIGINT was the
+first mark of a background job, but Bash omits it for `function &`, so a newly opened `/dev/null` as input counts too.
 
 ## Full disks
 

@@ -1,5 +1,6 @@
 """An attempt that a signal or a full file system has damaged is neither saved nor charged to its member."""
 
+import shutil
 import signal
 from pathlib import Path
 
@@ -59,6 +60,54 @@ def test_signal_to_a_wrapped_model(workspace):
     process.terminate()
     job.wait_for_exit()
     assert list_column(job, "stdout") == ["1\nend\nwrapper\n"]
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+@pytest.mark.parametrize(("shell", "consumer"), [("sh", ""), ("bash", " | cat")])
+def test_wrapper_ignores_a_killed_model(workspace, signal_number, shell, consumer):
+    duration = workspace.write_file("duration", "1000")
+    script = f"sleep $(cat {duration}){consumer}; cat {duration}"
+    job = start_table(
+        workspace,
+        "x\n1\n",
+        shell,
+        "-c",
+        f"cat {duration}; {script}",
+        configuration=write_strict_configuration(workspace),
+    )
+    process = wait_until(lambda: find_processes(workspace, "sleep"))[0]
+    duration.write_text("0")
+    wait_until(lambda: is_traced(process))
+    process.send_signal(signal_number)
+    job.wait_for_exit()
+    assert list_column(job, "stdout") == ["00"]
+
+
+WAIT_FOR_TRACER = "while grep -q 'TracerPid:.0' /proc/$pid/status; do sleep 0.02; done"
+
+
+@pytest.mark.parametrize("shell", ["sh", "bash"])
+def test_script_ends_its_own_helpers(workspace, shell):
+    script = "trap : EXIT; monitor() { while :; do sleep 0.05; done; }\n"
+    for helper in ["sleep 1000", "(monitor)", "monitor", "eval exec sleep 1000", "true | sleep 1000"]:
+        for kill in ["kill $pid", "kill -9 $pid", "echo $pid | xargs kill"]:
+            script += f"{helper} & pid=$!; {WAIT_FOR_TRACER}; {kill}; wait\n"
+    script += f"sleep 1000 & pid=$!; {WAIT_FOR_TRACER}; sh -c 'kill $0' $pid; wait\n"
+    script += "timeout -s KILL 0.5 sh -c 'sleep 1000; true'\n"
+    script += "echo end"
+    assert list_column(run_table(workspace, "x\n1\n", shell, "-c", script), "stdout") == ["end\n"]
+
+
+def test_setuid_program_runs_without_a_tracer(workspace):
+    launcher = workspace.directory / "launcher"
+    shutil.copy(shutil.which("echo"), launcher)
+    launcher.chmod(0o4755)
+    marker = workspace.directory / "was_traced"
+    inner = f"pid=$$; [ -e {marker} ] && exec {launcher} untraced; {WAIT_FOR_TRACER}; "
+    inner += f"touch {marker}; exec {launcher} traced"
+    command = ["sh", "-c", 'sh -c "$1"; true', "sh", inner]
+    job = run_table(workspace, "x\n1\n", *command, configuration=write_strict_configuration(workspace))
+    assert list_column(job, "stdout") == ["untraced\n"]
 
 
 def test_traced_model_behaves_as_without_a_tracer(workspace):

@@ -38,10 +38,12 @@ void MemoryKillCounter::BeginAttempt() {
 
 bool MemoryKillCounter::HasKilledProcess() const { return ReadMemoryKillCount() > initial_count_; }
 
-bool WasKilled(const CommandOutcome& outcome) { return GetEndingSignal(outcome) == SIGKILL; }
+bool WasKilled(const CommandOutcome& outcome) {
+  return GetEndingSignal(outcome) == SIGKILL || outcome.trace.has_killed_descendant;
+}
 
 std::optional<std::string> FindInterruption(const CommandOutcome& outcome) {
-  if (const int number = outcome.outside_signal)
+  if (const int number = outcome.trace.outside_signal)
     return fmt::format("interrupted by signal {} ({}) from outside", number, strsignal(number));
   if (const int number = GetEndingSignal(outcome); IsTerminationSignal(number)) {
     if (number == outcome.code) return fmt::format("killed by signal {} ({})", number, strsignal(number));

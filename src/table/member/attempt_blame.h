@@ -18,7 +18,7 @@ class MemoryKillCounter {
   std::optional<TimePoint> read_time_;
 };
 
-// Whether the command, or a child whose status a shell passes on, was ended by SIGKILL.
+// Whether the command or a descendant was ended by SIGKILL.
 bool WasKilled(const CommandOutcome& outcome);
 
 // Returns the description of a signal from outside that the command got, or of a storage error that it

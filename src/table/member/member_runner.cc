@@ -151,7 +151,8 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
   if (result.kind != Kind::kSuccess) storage_monitor_.ProbeScratchDirectory();
   storage_monitor_.ProbeStorage(0s);
   if (std::optional<ExecutionOutcome> fault = FindStorageFault()) return fault;
-  if (scratch.HasModifiedLink() || installed_code.HasChangedDuringAttempt()) return std::nullopt;
+  if (has_lost_privileges_ || scratch.HasModifiedLink() || installed_code.HasChangedDuringAttempt())
+    return std::nullopt;
   if (const std::string* path = installed_code.FindChangedPath()) {
     const std::string change = *path + " has changed since the run started, and ";
     if (installed_code.WasChangedFileOpened())
@@ -180,6 +181,7 @@ std::optional<ExecutionOutcome> MemberRunner::FindStorageFault() {
 
 ExecutionOutcome MemberRunner::RunCommands(FinishedAttempt attempt, const ScratchDirectory& scratch,
                                            Bytes& output) {
+  has_lost_privileges_ = false;
   outcome_ = command_runner_.ExecuteCommand(command_);
   if (outcome_.kind == CommandOutcome::Kind::kNotStarted)
     return DescribeStartFailure(command_.process.executable, outcome_.code);
@@ -189,6 +191,8 @@ ExecutionOutcome MemberRunner::RunCommands(FinishedAttempt attempt, const Scratc
   Kind kind = Kind::kFailure;
   // Returns whether the command has succeeded undisturbed, and otherwise describes how it ended.
   const auto check_outcome = [&](std::string_view prefix, const CommandOutcome& outcome) {
+    has_lost_privileges_ = outcome.trace.has_lost_privileges;
+    if (has_lost_privileges_) return false;
     if (WasKilled(outcome) && memory_kills_.HasKilledProcess()) {
       message.SetSummary(fmt::format("{}killed for lack of memory", prefix));
     } else if (const std::optional<std::string> interruption = FindInterruption(outcome)) {

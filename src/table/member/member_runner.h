@@ -67,6 +67,7 @@ class MemberRunner {
   bool has_observed_code_ = false;
   TimePoint attempt_start_time_;
   Command command_;
+  bool has_lost_privileges_ = false;  // In the latest attempt; see TraceReport.
   CommandOutcome outcome_;
 };
 

@@ -82,7 +82,7 @@ CommandOutcome CommandRunner::ExecuteCommand(const Command& command) {
   const int status = report->wait_status;
   return {.kind = kill_reason.value_or(WIFEXITED(status) ? Kind::kExited : Kind::kSignaled),
           .code = WIFEXITED(status) ? WEXITSTATUS(status) : WTERMSIG(status),
-          .outside_signal = report->outside_signal,
+          .trace = report->trace,
           .standard_output = captures[0].TakeContents(),
           .standard_error = captures[1].TakeContents()};
 }

@@ -13,14 +13,13 @@
 #include "base/executable.h"
 #include "base/old_kernel.h"
 #include "base/orphan_processes.h"
-#include "table/member/process/signal_tracer.h"
 
 namespace metacomm {
 namespace {
 
 // How long descendants may outlive a successful command, as the compressor in `model > >(gzip > out)` does.
 constexpr Duration kDescendantTimeout = 2s;
-// The search for signal handlers is repeated after an eighth of the command's age, within these bounds.
+// The search for descendants is repeated after an eighth of the command's age, within these bounds.
 constexpr Duration kMinSearchInterval = 10ms, kMaxSearchInterval = 250ms;
 constexpr std::array kWatchedSignals = {SIGCHLD, SIGTERM, SIGINT, SIGHUP, SIGUSR1, SIGUSR2, SIGXCPU};
 
@@ -72,7 +71,13 @@ class Reaper {
       if (message->empty()) continue;
       report_ = {};
       const pid_t pid = SpawnCommand(Deserialize<SpawnRequest>(std::move(*message)));
-      if (pid > 0) WaitForDescendants(pid);
+      if (pid > 0) {
+        tracer_.BeginCommand(pid);
+        WaitForDescendants(pid);
+        const int reaper_signal = report_.trace.outside_signal;
+        report_.trace = tracer_.report();
+        if (reaper_signal != 0) report_.trace.outside_signal = reaper_signal;
+      }
       send(kSocketDescriptor, &report_, sizeof report_, MSG_NOSIGNAL);
     }
   }
@@ -93,7 +98,8 @@ class Reaper {
     // An earlier command may have made the pipes non-blocking.
     for (const int descriptor : {STDOUT_FILENO, STDERR_FILENO}) fcntl(descriptor, F_SETFL, 0);
     close(STDIN_FILENO);
-    if (open(request.input_path.c_str(), O_RDONLY) < 0 || chdir(request.working_directory.c_str()) != 0)
+    if (open(request.input_path.c_str(), O_RDONLY | kInheritedInputFlag) < 0 ||
+        chdir(request.working_directory.c_str()) != 0)
       return;
     sigset_t no_signals;
     sigemptyset(&no_signals);
@@ -115,7 +121,7 @@ class Reaper {
     const ssize_t size = read(signals_.get(), signals.data(), sizeof signals);
     for (size_t index = 0; size > 0 && index < size / sizeof signals[0]; ++index) {
       if (signals[index].ssi_signo != SIGCHLD)
-        report_.outside_signal = static_cast<int>(signals[index].ssi_signo);
+        report_.trace.outside_signal = static_cast<int>(signals[index].ssi_signo);
     }
   }
 
@@ -125,7 +131,7 @@ class Reaper {
     TimePoint search_time = start_time + kMinSearchInterval;
     for (TimePoint now = start_time; !deadline || now < *deadline; now = GetMonotonicTime()) {
       if (now >= search_time) {
-        TraceSignalHandlers();
+        tracer_.TraceDescendants();
         search_time = now + std::clamp((now - start_time) / 8, kMinSearchInterval, kMaxSearchInterval);
       }
       pollfd events[] = {{signals_.get(), POLLIN}, {kSocketDescriptor, POLLIN}};
@@ -136,15 +142,13 @@ class Reaper {
       int status = 0;
       pid_t child = 0;
       while ((child = waitpid(-1, &status, WNOHANG)) > 0) {
-        if (WIFSTOPPED(status)) {
-          if (const int number = ResumeTracee(child, status)) report_.outside_signal = number;
-          continue;
-        }
-        if (child != pid) continue;
+        tracer_.HandleWaitStatus(child, status);
+        if (child != pid || WIFSTOPPED(status)) continue;
         report_.wait_status = status;
         deadline = GetMonotonicTime() + (status == 0 ? kDescendantTimeout : 0s);
       }
       if (child < 0) return;
+      if (tracer_.report().has_lost_privileges) break;
     }
     report_.was_killed = !deadline;
     kill(-pid, SIGKILL);
@@ -153,6 +157,7 @@ class Reaper {
 
   const DescriptorPair death_pipe_ = CreatePipe();
   FileDescriptor signals_;
+  SignalTracer tracer_;
   ExitReport report_;
 };
 

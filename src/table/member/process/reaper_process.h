@@ -7,6 +7,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/serialization.h"
+#include "table/member/process/signal_tracer.h"
 
 namespace metacomm {
 
@@ -23,9 +24,8 @@ struct ExitReport {
   int wait_status = 0;
   bool was_killed = false;  // By KillCommand, before the command itself had ended.
   int error_number = 0;     // If not zero, the command did not start.
-  // A signal that the reaper got meanwhile, which a batch system sends to the command too, or one that a
-  // traced descendant got from outside.
-  int outside_signal = 0;
+  // Its outside_signal may also be one that the reaper got, which a batch system sends to the command too.
+  TraceReport trace;
 };
 
 // Runs one command at a time. A failure to create the process throws kSystem.

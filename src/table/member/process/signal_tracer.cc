@@ -2,24 +2,61 @@
 
 #include <fmt/format.h>
 #include <sys/ptrace.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <csignal>
 #include <filesystem>
 #include <fstream>
+#include <utility>
 #include <vector>
 
 namespace metacomm {
 namespace {
 
-// Returns the number after `key` in /proc/PID/status, or 0 if the process is gone.
-uint64_t ReadStatusField(pid_t pid, std::string_view key, int base) {
-  std::ifstream status(fmt::format("/proc/{}/status", pid));
-  for (std::string line; std::getline(status, line);) {
-    if (line.starts_with(key)) return std::strtoull(line.c_str() + key.size(), nullptr, base);
+constexpr std::array<std::string_view, 9> kShellNames = {"sh",    "bash", "dash", "zsh",    "ksh",
+                                                         "ksh93", "csh",  "tcsh", "busybox"};
+// In KiB. Sanitizers reserve more than this, and LeakSanitizer fails under a tracer.
+constexpr uint64_t kMaxTracedAddressSpace = uint64_t{1} << 31;
+
+// The contents of /proc/PID/status, or of a file in its format. All fields are empty or 0 if the process is
+// gone.
+class ProcessStatus {
+ public:
+  explicit ProcessStatus(pid_t pid, std::string_view file = "status") {
+    std::getline(std::ifstream(fmt::format("/proc/{}/{}", pid, file)), text_, '\0');
   }
-  return 0;
+
+  std::string GetName() const { return text_.substr(0, text_.find('\n')); }
+  pid_t GetParentPid() const { return static_cast<pid_t>(GetNumber("PPid", 10)); }
+  bool HasSignal(std::string_view mask_key, int number) const {
+    return (GetNumber(mask_key, 16) >> (number - 1) & 1) != 0;
+  }
+
+  uint64_t GetNumber(std::string_view key, int base) const {
+    const std::string prefix = fmt::format("\n{}:", key);
+    const size_t offset = text_.find(prefix);
+    return offset == std::string::npos ? 0 : std::strtoull(&text_[offset + prefix.size()], nullptr, base);
+  }
+
+ private:
+  std::string text_;
+};
+
+std::filesystem::path ReadProcessLink(pid_t pid, std::string_view name) {
+  std::error_code error;
+  return std::filesystem::read_symlink(fmt::format("/proc/{}/{}", pid, name), error);
+}
+
+// POSIX has a shell start an asynchronous command with SIGINT ignored and a newly opened /dev/null as its
+// input. Bash does only the latter for a function or a builtin.
+bool IsAsynchronous(pid_t pid, const ProcessStatus& status) {
+  if (status.HasSignal("SigIgn", SIGINT)) return true;
+  return ReadProcessLink(pid, "fd/0") == "/dev/null" &&
+         (ProcessStatus(pid, "fdinfo/0").GetNumber("flags", 8) & kInheritedInputFlag) == 0;
 }
 
 void AppendChildren(pid_t pid, std::vector<pid_t>& processes) {
@@ -29,11 +66,6 @@ void AppendChildren(pid_t pid, std::vector<pid_t>& processes) {
     std::ifstream children(task->path() / "children");
     for (pid_t child = 0; children >> child;) processes.push_back(child);
   }
-}
-
-bool IsDescendant(pid_t pid) {
-  while (pid > 1 && pid != getpid()) pid = static_cast<pid_t>(ReadStatusField(pid, "PPid:", 10));
-  return pid == getpid();
 }
 
 }  // namespace
@@ -50,34 +82,97 @@ std::vector<pid_t> ListDescendants() {
   return descendants;
 }
 
-void TraceSignalHandlers() {
+void SignalTracer::BeginCommand(pid_t command_pid) {
+  command_pid_ = command_pid;
+  descendants_ = {{command_pid, {}}};
+  report_ = {};
+}
+
+void SignalTracer::TraceDescendants() {
+  // A parent precedes its children.
   for (const pid_t pid : ListDescendants()) {
-    const uint64_t handler_mask = ReadStatusField(pid, "SigCgt:", 16);
-    const auto has_handler = [&](int number) { return (handler_mask >> (number - 1) & 1) != 0; };
-    // The runtime of Go, which preempts with SIGURG, handles every signal. Container launchers are written in
-    // it, and they execute setuid programs, which get no privileges under a tracer.
-    if (has_handler(SIGTERM) && !has_handler(SIGURG))
-      ptrace(PTRACE_SEIZE, pid, nullptr, static_cast<intptr_t>(PTRACE_O_TRACEEXEC));
+    const ProcessStatus status(pid);
+    const auto parent = descendants_.find(status.GetParentPid());
+    // Job control and timeout(1) create process groups.
+    const bool is_foreground =
+        pid == command_pid_ ||
+        (parent != descendants_.end() && parent->second.is_shell && parent->second.is_foreground &&
+         getpgid(pid) == command_pid_ && !IsAsynchronous(pid, status));
+    // An exiting process loses this link before the state that was read above, and keeps its previous sample.
+    const std::string executable_name = ReadProcessLink(pid, "exe").filename();
+    Descendant& process = descendants_[pid];
+    if (executable_name.empty()) continue;
+    process.name = status.GetName();
+    process.has_handler = status.HasSignal("SigCgt", SIGTERM);
+    process.is_shell = std::ranges::count(kShellNames, executable_name) > 0;
+    process.is_foreground = is_foreground;
+    // The wait status of the command itself shows a signal that it does not handle.
+    if (pid == command_pid_ && !process.has_handler) continue;
+    // The runtime of Go preempts with SIGURG, and each signal stops a tracee.
+    if (status.HasSignal("SigCgt", SIGURG) || status.GetNumber("VmSize", 10) > kMaxTracedAddressSpace ||
+        untraced_names_.contains(process.name))
+      continue;
+    ptrace(PTRACE_SEIZE, pid, nullptr, static_cast<intptr_t>(PTRACE_O_TRACEEXEC));
   }
 }
 
-int ResumeTracee(pid_t pid, int wait_status) {
+void SignalTracer::HandleWaitStatus(pid_t pid, int wait_status) {
   const int signal_number = WSTOPSIG(wait_status);
-  if (const int event = wait_status >> 16; event != 0) {
+  const int event = wait_status >> 16;
+  if (!WIFSTOPPED(wait_status)) {
+    HandleExit(pid, wait_status);
+  } else if (event == PTRACE_EVENT_EXEC) {
+    HandleExec(pid);
+  } else if (event != 0) {
     // A stop for job control lasts until SIGCONT, which causes another stop with SIGTRAP.
-    ptrace(event == PTRACE_EVENT_EXEC ? PTRACE_DETACH
-           : signal_number == SIGTRAP ? PTRACE_CONT
-                                      : PTRACE_LISTEN,
-           pid, nullptr, nullptr);
-    return 0;
+    ptrace(signal_number == SIGTRAP ? PTRACE_CONT : PTRACE_LISTEN, pid, nullptr, nullptr);
+  } else {
+    if (siginfo_t signal{};
+        IsTerminationSignal(signal_number) && ptrace(PTRACE_GETSIGINFO, pid, nullptr, &signal) == 0) {
+      descendants_[pid].has_known_sender = true;
+      if (signal.si_code <= SI_USER && IsFromOutside(pid, signal.si_pid))
+        report_.outside_signal = signal_number;
+    }
+    ptrace(PTRACE_CONT, pid, nullptr, static_cast<intptr_t>(signal_number));
   }
-  siginfo_t signal{};
-  // A sender that has already exited counts as outside: that costs an attempt, and never saves a damaged one.
-  const bool is_from_outside = IsTerminationSignal(signal_number) &&
-                               ptrace(PTRACE_GETSIGINFO, pid, nullptr, &signal) == 0 &&
-                               signal.si_code <= SI_USER && !IsDescendant(signal.si_pid);
-  ptrace(PTRACE_CONT, pid, nullptr, static_cast<intptr_t>(signal_number));
-  return is_from_outside ? signal_number : 0;
+}
+
+void SignalTracer::HandleExit(pid_t pid, int wait_status) {
+  // The entry stays, because a signal that the process has sent may still be pending.
+  const Descendant process = std::exchange(descendants_[pid], {});
+  if (pid == command_pid_ || !WIFSIGNALED(wait_status)) return;
+  const int signal_number = WTERMSIG(wait_status);
+  if (signal_number == SIGKILL) report_.has_killed_descendant = true;
+  // The kernel reports no sender of SIGKILL, or of a signal that another thread has taken.
+  if (IsTerminationSignal(signal_number) && process.is_foreground && !process.has_known_sender)
+    report_.outside_signal = signal_number;
+}
+
+void SignalTracer::HandleExec(pid_t pid) {
+  struct stat executable{};
+  // The link of a setuid program that the user may not read gives EACCES.
+  if (stat(fmt::format("/proc/{}/exe", pid).c_str(), &executable) == 0
+          ? (executable.st_mode & (S_ISUID | S_ISGID)) != 0
+          : errno == EACCES) {
+    untraced_names_.insert(descendants_[pid].name);
+    report_.has_lost_privileges = true;
+    kill(pid, SIGKILL);
+  }
+  ptrace(PTRACE_DETACH, pid, nullptr, nullptr);
+}
+
+bool SignalTracer::IsFromOutside(pid_t pid, pid_t sender_pid) {
+  // In a container's PID namespace, a sender outside it has the id 0.
+  if (ReadProcessLink(pid, "ns/pid") != ReadProcessLink(getpid(), "ns/pid")) return sender_pid == 0;
+  const Descendant& process = descendants_[pid];
+  for (pid_t ancestor = sender_pid; ancestor > 1;) {
+    if (ancestor == getpid() || descendants_.contains(ancestor)) return false;
+    const ProcessStatus status(ancestor);
+    // A sender such as pkill may have exited. Scripts end their background helpers that way too.
+    if (status.GetName().empty()) return process.is_foreground || (process.has_handler && !process.is_shell);
+    ancestor = status.GetParentPid();
+  }
+  return true;
 }
 
 }  // namespace metacomm
