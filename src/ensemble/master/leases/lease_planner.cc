@@ -110,6 +110,12 @@ void LeasePlanner::RecordReturn(const RangeSet& units) {
   for (CopyGroup& group : copy_groups_) group.units.Erase(units);
 }
 
+void LeasePlanner::RecordStarts(const RangeSet& units, TimePoint now) {
+  for (CopyGroup& group : copy_groups_) {
+    if (!group.units.Intersect(units).empty()) group.next_copy_time = now + group.wait;
+  }
+}
+
 UnitCosts LeasePlanner::EstimateCosts(SiteIndex site) const {
   const double job_seconds =
       unit_seconds_.count > 0 ? unit_seconds_.GetMean() : ToSeconds(assumed_unit_time_);
@@ -254,12 +260,15 @@ void LeasePlanner::PlanCopies(std::vector<Candidate>& candidates, RangeSet ineli
   if (first_idle == candidates.end()) return;
   const double allowance = ToSeconds(timings_.jitter_allowance);
   std::vector<SiteForecast::CopyEstimate> late_copies;
-  RangeSet leased_units;
-  // A short delay may cost one copy for each worker, and 0.5% of the work so far.
+  RangeSet leased_units, delayed_units;
+  // A short delay may cost one copy for each worker and 0.5% of the work so far, but no further copy of a
+  // unit.
   uint64_t cheap_count = 0;
   for (const SiteRecord& site : sites_) cheap_count += site.load.worker_count + site.saved_count / 200;
   for (const Candidate& candidate : candidates) {
     leased_units.Insert(candidate.site->leases.units());
+    if (candidate.site->IsActive() && !candidate.forecast.IsResponsive())
+      delayed_units.Insert(candidate.site->leases.units());
     for (SiteForecast::CopyEstimate& copy : candidate.forecast.EstimateCopies(cheap_count)) {
       if (copy.save_seconds > first_idle->forecast.GetFirstSaveSeconds() + allowance) {
         late_copies.push_back(std::move(copy));
@@ -270,7 +279,7 @@ void LeasePlanner::PlanCopies(std::vector<Candidate>& candidates, RangeSet ineli
   }
   std::erase_if(copy_groups_, [&](CopyGroup& group) {
     group.units = group.units.Intersect(leased_units);
-    if (now < group.next_copy_time) ineligible_units.Insert(group.units);
+    ineligible_units.Insert(now < group.next_copy_time ? group.units : group.units.Intersect(delayed_units));
     return group.units.empty();
   });
   // A unit is as late as its earliest copy.
@@ -312,7 +321,8 @@ void LeasePlanner::RecordCopies(const RangeSet& units, double wait_seconds, Time
     groups.push_back({std::move(copied_units), group.copy_count + 1});
   }
   for (CopyGroup& group : groups) {
-    group.next_copy_time = now + FromSeconds(std::min(std::ldexp(wait_seconds, group.copy_count - 1), 1e9));
+    group.wait = FromSeconds(std::min(std::ldexp(wait_seconds, group.copy_count), 1e9));
+    group.next_copy_time = now + group.wait;
     copy_groups_.push_back(std::move(group));
   }
 }

@@ -24,6 +24,8 @@ class LeasePlanner {
   void RecordResults(uint64_t count, uint64_t total_size) { result_size_.Add(count, total_size); }
   // A site has given back `units`, so nothing is gained by waiting for its copies.
   void RecordReturn(const RangeSet& units);
+  // The wait for a further copy of `units` begins again.
+  void RecordStarts(const RangeSet& units, TimePoint now);
 
   // Returns what to do at each site. A site gets units for up to `autonomy` in advance. `exhausted_units` get
   // no further copy.
@@ -49,6 +51,7 @@ class LeasePlanner {
   struct CopyGroup {
     RangeSet units;
     int copy_count = 0;
+    Duration wait{};
     TimePoint next_copy_time;
   };
 

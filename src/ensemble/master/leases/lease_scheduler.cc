@@ -133,6 +133,7 @@ void LeaseScheduler::HandleReport(SiteIndex index, const SiteReport& report, Tim
     site.executions[id] = {execution.units, execution.host, now - execution.age};
 
   ClaimUnits(site, report.claimed_units);
+  planner_.RecordStarts(report.dequeued_units, now);
   site.leases.SetState(report.dequeued_units.Intersect(site.leases[kQueued]), kStarted);
   site.leases.SetState(report.queued_units.Intersect(site.leases[kStarted]), kQueued);
   if (report.generation == ensemble_.generation) {
