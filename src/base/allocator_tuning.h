@@ -9,7 +9,7 @@ namespace metacomm {
 // the range over which glibc adjusts the thresholds by itself.
 inline void RetainFreedBuffers() {
 #ifdef __GLIBC__
-  mallopt(M_MMAP_THRESHOLD, 4 << 20);
+  mallopt(M_MMAP_THRESHOLD, 32 << 20);
   mallopt(M_TRIM_THRESHOLD, 64 << 20);
 #endif
 }

@@ -2,7 +2,6 @@
 
 #include <sys/mman.h>
 
-#include <algorithm>
 #include <cstdint>
 #include <memory>
 
@@ -20,10 +19,6 @@ inline std::shared_ptr<uint8_t[]> AllocateLargeBuffer(size_t size) {
 }
 
 // Returns uninitialized memory. malloc would map a large buffer in small pages each time.
-inline std::shared_ptr<uint8_t[]> AllocateBuffer(size_t size) {
-  constexpr size_t kMinLargeSize = size_t{4} << 20;
-  if (size >= kMinLargeSize) return AllocateLargeBuffer(size);
-  return std::make_shared_for_overwrite<uint8_t[]>(std::max<size_t>(size, 1));
-}
+std::shared_ptr<uint8_t[]> AllocateBuffer(size_t size);
 
 }  // namespace metacomm

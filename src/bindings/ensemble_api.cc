@@ -70,7 +70,7 @@ class ValueBuffer {
   // The value is valid until the next call.
   const void* Unpack(const TypePtr& source_type, ByteView packed) {
     if (is_identity_ && source_type->id() == packed_type()->id() && packed.size() == source_type->size()) {
-      std::ranges::copy(packed, static_cast<uint8_t*>(data_));
+      std::copy_n(packed.data(), packed.size(), static_cast<uint8_t*>(data_));
       return data_;
     }
     arena_.Clear();

@@ -12,6 +12,8 @@ constexpr Duration kPortalWait = 300ms;
 constexpr size_t kMaxMirroredInputSize = 64 << 10;
 constexpr Duration kShareInterval = 2ms;
 constexpr Duration kPruneInterval = 250ms;
+// Large inputs are freed after this many new bytes, so that the next ones reuse their buffers.
+constexpr uint64_t kPruneSize = uint64_t{16} << 20;
 
 }  // namespace
 
@@ -372,6 +374,11 @@ void GatewayNode::Flush(TimePoint now) {
     ShareChanges();
   }
   if (dispatcher_) dispatcher_->DispatchUnits(now);
+  if (site_state_.inputs().resident_size() > pruned_size_ + kPruneSize) {
+    site_state_.Prune();
+    pruned_size_ = UINT64_MAX;
+  }
+  pruned_size_ = std::min<uint64_t>(pruned_size_, site_state_.inputs().resident_size());
 }
 
 // The siblings only seem silent. A stale mirror must not displace the dispatcher.

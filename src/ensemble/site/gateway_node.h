@@ -96,6 +96,7 @@ class GatewayNode {
 
   TimePoint start_time_, share_time_, prune_time_;
   TimePoint earliest_election_time_;
+  uint64_t pruned_size_ = 0;  // The least size of the resident inputs since Flush last pruned them.
 };
 
 }  // namespace metacomm

@@ -16,6 +16,8 @@ constexpr double kAveragingCount = 16;
 constexpr double kJobMeanWeight = 0.1;
 // The inputs in transit on a path about which nothing is known: 2 s at 256 kb/s.
 constexpr double kMinInputWindowSize = 64 << 10;
+// A larger input has a lease of its own, which is sent without a copy.
+constexpr double kMaxLeaseSize = 4 << 20;
 // What a gateway needs for a unit besides its input.
 constexpr double kUnitOverheadSize = 16;
 // A request for inputs lasts until their hashes are durable, so several must share a sync.
@@ -157,7 +159,7 @@ void LeasePlanner::ApplyInputLimits(Candidate& candidate) const {
                site.input_path.GetWindowSize(timings_.GetResponseTime(site.load.round_trip_time)));
   const double unit_size = input_size_.GetMean() + kUnitOverheadSize;
   // A site can use no input of a lease until all have arrived.
-  const double request_size = window_size / kStepCount;
+  const double request_size = std::min(window_size / kStepCount, kMaxLeaseSize);
   // Inputs that exceed the window fill the path only if a second one is on its way.
   const bool has_room =
       static_cast<double>(site.GetUnconfirmedSize()) +
