@@ -114,3 +114,62 @@ uncharged. After that, 1 of 5,000 seeds fails: with one attempt, a worker at suc
 over, and then confirmed its failure.
 
 The price is one unit time when a round's last unit is bad.
+
+A member that cannot run twice (`mkdir` of its own archive) fails as a control unit, so a bad last member stalled the job
+for ever. Nothing tells that from an outage. A fixed timeout would either fail a whole ensemble in a long outage or keep
+a small job waiting, so the wait doubles with each unit at stake: 22 s for that job, and years for 25 units.
+
+## Review of the sweep
+
+By a model that wrote neither the scheduler nor the bound. No reference was changed.
+
+| Question | Finding |
+|---|---|
+| Is the lower bound one? | Yes. Each corner is a necessary condition, so a cut, which makes the expression nonlinear, can only weaken it. The search needs no monotony either: a site that cannot deliver *n* results cannot deliver more. No makespan of 6,000 shapes was below it. |
+| Can it be reached? | Not always. It knows speeds and cuts in advance, ignores `site_autonomy` (seed 1953 is cut for 107 days), and lets a site store any number of inputs. One unit and eight sites of unknown speed can give 25% to any scheduler that runs it once. These shapes still count as misses. |
+| 40% are compared with list scheduling | That is weak for some: the scheduler beat it by over 10% in 68 of 808 shapes, by 2.5 times at most. In 271 of them only the sizes vary. Shares are capped at 100%, and the shapes with a true bound have the same median (99.9%) and 10th percentile (84.8% against 85.0%), so the summary is not flattered. The sweep now prints them apart. |
+| The launch of 0.5 s | It flatters the 20% of shapes under 5 s: the worst of the first 2,000 is 1.8% without it, and 6% with it. The sweep now prints both. |
+| No real gateway | This hid the largest losses. Real processes were 20 to 35 points below the model on the shapes of the next table, for three causes that the model lacks. Only `benchmarks.shapes` can judge large inputs and results. |
+
+## Losses by kind
+
+On real processes, one run each on a loaded machine:
+
+| Cause | Change | Seed: share |
+|---|---|---|
+| A worker sent a large result 1.5 MiB per round trip, before its next unit | One result of up to 32 MiB stays in transit | 883: 65% to 90%; 713: 76% to 86% |
+| Two gateways' confirmations came together, and the second made a slow path look fast | They form one sample | 799: 74% to 83%; 713: 86% to 97% |
+| The codec's context mixer ran on incompressible inputs | It skips noise | 338: 61%, against 92% without compression |
+
+In the model, on the 640 of the first 2,000 shapes whose reference is 0.7 to 100 s, each on top of the previous:
+
+| Change | Mean | Below 80% |
+|---|---|---|
+| Before | 90.8% | 96 |
+| One late sample of 4 KB is a capacity | 91.5% | 83 |
+| Leases of a sixteenth of the window, not half (with a smaller first window of results, which lost 0.2 and was dropped) | 91.8% | 78 |
+| Only a sample 1.5 times as fast refutes a capacity | 92.4% | 71 |
+| The few units of a silent site are copied after a missed heartbeat | 93.3% | 67 |
+| Few includes one unit per worker of the job; an outcome triggers a plan | 93.7% | 63 |
+| 64 KiB instead of 4 KB, since a slow sync would throttle a real site | 93.5% | 69 |
+
+No gain, and dropped: a finite rate for an untested path (93.3% to 93.4%); and, on 596 shapes with few long units (97.9%),
+doubling the factor for overdue executions, quadrupling it at unmeasured sites, or taking their oldest execution as their
+unit time (97.9% to 98.0%, with more copies). Copying up to 10% of the work after a short silence gained 0.5, but breaks
+the promise that delays cost 1% of the executions.
+
+On seeds 2,000 to 3,999, which were not tuned on, the shapes below 80% fell from 162 to 119. What remains is a cut site that
+holds many units (10 s), jobs so short that one copy's 600 ms matters, and one unit per worker at sites of unknown speed.
+
+## Size
+
+Disabling each of about 90 rules showed five that no scenario needed. One was redundant and is gone; four cost time in the sweep
+or by construction, and got scenarios. The code is still about 2,900 lines, against 1,825. Roughly 520 are blame and
+quarantine (75 before), and 120 serve generations, spooled inputs and the status; `unit_timeout` is the worker's. So
+placement, copies and reports alone are about 2,250 lines, and the goal of a shorter scheduler is missed.
+
+## Large inputs
+
+With 10 MB inputs at one site, a third of the processor time went to clearing new pages. Reusing buffers, and eight
+requests for each sync instead of two, cut the system time for 2 GB from 10-12 s to 5-7 s. Inputs still take 1.8 to 2.1
+times as long as results on a loaded machine: all pass through the dispatcher's one thread, while results use every gateway.
