@@ -17,6 +17,7 @@ from .constants import VERSION
 if not os.path.exists(os.path.dirname(__file__) + "/../data.txt"):
     VERSION = "without its data"
 """
+ONE_WORKER = '[[site]]\nname = "local"\nworkers = 1\n'
 RELOCATABLE_KINDS = ["library", "shared_input_library", "nice", "shell", "absolute", "script", "module"]
 FIXED_KINDS = ["rpath", "absolute_in_shell", "script_with_own_path", "variables", "sys_path"]
 
@@ -180,3 +181,94 @@ def test_program_that_no_script_names_is_observed(workspace):
     assert f"installed {workspace.directory}/model" in job.read_output()
     job = run_table(workspace, format_numbered_table(2), *command, options=[*options, "--accept-changes"])
     assert list_column(job, "stdout") == ["old\n", "newer\n"]
+
+
+@pytest.mark.parametrize(("directory", "arguments"), [("modules", ["-m", ".5"]), ("lab-packages", [])])
+def test_module_is_pinned_with_unusual_arguments_or_directory(workspace, directory, arguments):
+    workspace.write_file("main.py", "import constants\n")
+    environment = {"PYTHONPATH": str(workspace.directory / directory)}
+    for row_count, expected_status in [(1, 0), (2, 2)]:
+        workspace.write_file(f"{directory}/constants.py", f"VERSION = {row_count}\n")
+        table = format_numbered_table(row_count)
+        command = [sys.executable, "main.py", *arguments]
+        job = start_table(workspace, table, *command, options=["--append"], environment=environment)
+        job.wait_for_exit(expected_status)
+    assert "constants.py" in job.read_output()
+
+
+def test_script_with_a_relative_path_after_an_option_is_observed(workspace):
+    workspace.write_file("location", str(workspace.directory / "installation"))
+    command = ["sh", "-c", "cd $(cat location) && sh -e model.sh"]
+    options = ["--shared-input", "location", "--append"]
+    for row_count, expected_status in [(1, 0), (2, 2)]:
+        workspace.write_file("installation/model.sh", f"sleep 2\necho {row_count}\n")
+        table = format_numbered_table(row_count)
+        job = run_table(workspace, table, *command, options=options, expected_status=expected_status)
+    assert f"installed {workspace.directory}/installation/model.sh" in job.read_output()
+
+
+def test_module_query_keeps_the_environment_out_of_its_command_line(workspace):
+    # Other users of a host can read command lines. This library records that of every process.
+    source = """
+    #include <stdio.h>
+    #include <stdlib.h>
+    __attribute__((constructor)) static void record_arguments(int count, char** arguments) {
+      FILE* file = fopen(getenv("ARGUMENT_LOG"), "a");
+      for (int index = 0; index < count; ++index) fprintf(file, "%s\\n", arguments[index]);
+      fclose(file);
+    }
+    """
+    workspace.run_command("cc", "-shared", "-fPIC", workspace.write_file("log.c", source), "-o", "log.so")
+    log = workspace.directory / "arguments"
+    environment = {"LD_PRELOAD": str(workspace.directory / "log.so"), "ARGUMENT_LOG": str(log)}
+    environment["API_KEY"] = "private-value"
+    workspace.write_file("main.py", "import time\ntime.sleep(2)\n")
+    command = [sys.executable, "main.py"]
+    start_table(workspace, format_numbered_table(1), *command, environment=environment).wait_for_exit()
+    assert b"find_spec" in log.read_bytes()
+    assert b"private-value" not in log.read_bytes()
+
+
+def build_slow_model(workspace, version):
+    source = f'#include <stdio.h>\n#include <unistd.h>\nint main(void) {{ sleep(2); puts("{version}"); }}'
+    (workspace.directory / version).mkdir()
+    workspace.run_command("cc", workspace.write_file("main.c", source), "-o", f"{version}/model")
+
+
+@pytest.mark.parametrize("invocation", ["$(cat location)/model", "env PATH=$(cat location) model"])
+def test_observed_program_behind_a_switched_link_is_not_used(workspace, invocation):
+    for version in ("old", "newer"):
+        build_slow_model(workspace, version)
+    link, gate = workspace.directory / "current", workspace.directory / "gate"
+    link.symlink_to("old")
+    workspace.write_file("location", str(link))
+    script = f"while [ $METACOMM_UNIT_ID -ge 1 -a ! -e {gate} ]; do sleep 0.02; done; {invocation}"
+    options = ["--shared-input", "location"]
+    job = start_table(
+        workspace,
+        format_numbered_table(2),
+        "sh",
+        "-c",
+        script,
+        options=options,
+        configuration=workspace.write_file("sites.toml", ONE_WORKER),
+    )
+    job.wait_for_saved_count(1)
+    link.unlink()
+    link.symlink_to("newer")
+    gate.touch()
+    job.wait_for_status(lambda status: "has changed since the run started" in str(status))
+    link.unlink()
+    link.symlink_to("old")
+    job.wait_for_exit()
+    assert list_column(job, "stdout") == ["old\n"] * 2
+
+
+def test_link_in_the_scratch_directory_is_not_pinned(workspace):
+    build_slow_model(workspace, "old")
+    workspace.write_file("location", str(workspace.directory / "old"))
+    command = ["sh", "-c", "ln -s $(cat location)/model . && $PWD/model && exit {x}"]
+    job = run_table(
+        workspace, "x\n0\n1\n", *command, options=["--shared-input", "location"], expected_status=1
+    )
+    assert list_column(job, "status") == ["saved", "failed"]

@@ -2,9 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <fstream>
+#include <optional>
 
+#include "table/input/text.h"
 #include "table/member/process/signal_tracer.h"
 
 namespace metacomm {
@@ -22,6 +25,24 @@ std::vector<std::string> ReadStrings(const fs::path& path, char terminator) {
   return strings;
 }
 
+// Returns the absolute path by which the process of `directory` was started as `name`. Unlike its `exe`, that
+// keeps a symbolic link such as "current", which may later select another version.
+std::optional<fs::path> FindInvokedPath(const fs::path& directory, const fs::path& name) {
+  std::vector<fs::path> candidates = {name};
+  if (!name.has_parent_path()) {
+    for (const std::string& variable : ReadStrings(directory / "environ", '\0')) {
+      if (!variable.starts_with("PATH=")) continue;
+      for (const std::string_view entry : SplitText(std::string_view(variable).substr(5), ':'))
+        candidates.push_back(entry / name);
+    }
+  }
+  for (const fs::path& path : candidates) {
+    std::error_code error;
+    if (path.is_absolute() && fs::equivalent(path, directory / "exe", error)) return path;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 void SampleDescendants(ObservedCode& code) {
@@ -32,8 +53,15 @@ void SampleDescendants(ObservedCode& code) {
     const fs::path executable = fs::read_symlink(directory / "exe", error);
     const std::vector<std::string> arguments = ReadStrings(directory / "cmdline", '\0');
     if (error || executable == own_executable || arguments.empty()) continue;
-    code.programs.insert(executable);
-    if (arguments.size() > 1 && arguments[1].starts_with('/')) code.programs.insert(arguments[1]);
+    code.programs.insert({executable, FindInvokedPath(directory, arguments[0]).value_or(executable)});
+    const auto operand = std::find_if(arguments.begin() + 1, arguments.end(),
+                                      [](const std::string& word) { return !word.starts_with('-'); });
+    if (operand != arguments.end() && operand->starts_with('/')) {
+      code.programs.insert(*operand);
+    } else if (operand != arguments.end()) {
+      const fs::path path = fs::read_symlink(directory / "cwd", error) / *operand;
+      if (!error && fs::is_regular_file(path, error)) code.programs.insert(fs::weakly_canonical(path, error));
+    }
     // proc_pid_maps(5): "ADDRESS PERMISSIONS OFFSET DEVICE INODE PATH".
     for (const std::string& line : ReadStrings(directory / "maps", '\n')) {
       const size_t path_offset = line.find('/');

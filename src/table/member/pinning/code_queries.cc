@@ -17,7 +17,7 @@ constexpr Duration kQueryTimeout = 5min;
 // it was built from a local directory (PEP 610); conda's packages have that record too.
 constexpr const char* kModuleQuery = R"(
 import glob, importlib.util, os, sys
-sys.path = [path for path in sys.path if path] + [word for word in sys.argv[1:] if word[0] == "/"]
+sys.path = [path for path in sys.path if path] + [word for word in sys.argv[1:] if word[:1] == "/"]
 local_names = set()
 for record in (name for path in sys.path for name in glob.glob(glob.escape(path) + "/*-info/direct_url.json")):
     read = lambda name: open(os.path.join(os.path.dirname(record), name)).read()
@@ -32,19 +32,23 @@ for name in sys.argv[1:]:
     except (ImportError, ValueError):
         continue
     for path in (spec.submodule_search_locations or [spec.origin or ""]) if spec else []:
-        is_installed = "-packages/" in path or path.startswith(os.path.dirname(os.__file__))
+        is_installed = "/site-packages/" in path or "/dist-packages/" in path
+        is_installed = is_installed or path.startswith(os.path.dirname(os.__file__))
         if os.path.isabs(path) and (name in local_names or not is_installed):
             print(path)
 )";
 
 }  // namespace
 
-std::string CodeQueries::ReadOutput(std::vector<std::string> arguments) {
+std::string CodeQueries::ReadOutput(std::vector<std::string> arguments,
+                                    const std::vector<std::string>& environment) {
   arguments.insert(arguments.begin(), "env");
   Command command{
       .process = {.executable = "/usr/bin/env", .arguments = std::move(arguments), .working_directory = "/"},
       .timeout = kQueryTimeout};
-  for (char** entry = environ; *entry != nullptr; ++entry) command.process.environment.emplace_back(*entry);
+  command.process.environment = environment;
+  for (char** entry = environ; environment.empty() && *entry != nullptr; ++entry)
+    command.process.environment.emplace_back(*entry);
   return std::string(AsText(runner_.ExecuteCommand(command).standard_output));
 }
 
@@ -78,11 +82,10 @@ std::vector<fs::path> CodeQueries::ListLibraries(const SharedBytes& binary,
 std::vector<fs::path> CodeQueries::LocateModules(const PythonProcess& python,
                                                  const std::vector<fs::path>& directories,
                                                  const std::set<std::string>& names) {
-  std::vector<std::string> arguments = python.environment;
-  arguments.insert(arguments.end(), {python.arguments[0], "-c", kModuleQuery});
+  std::vector<std::string> arguments = {python.arguments[0], "-c", kModuleQuery};
   arguments.insert(arguments.end(), directories.begin(), directories.end());
   arguments.insert(arguments.end(), names.begin(), names.end());
-  const std::string output = ReadOutput(std::move(arguments));
+  const std::string output = ReadOutput(std::move(arguments), python.environment);
   std::vector<fs::path> paths;
   for (const std::string_view line : SplitText(output, '\n')) {
     if (line.starts_with('/')) paths.emplace_back(line);

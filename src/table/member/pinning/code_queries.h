@@ -24,8 +24,9 @@ class CodeQueries {
                                                    const std::set<std::string>& names);
 
  private:
-  // `arguments` are those of env(1).
-  std::string ReadOutput(std::vector<std::string> arguments);
+  // `arguments` are those of env(1), which other users can read. An empty `environment` is this process's.
+  std::string ReadOutput(std::vector<std::string> arguments,
+                         const std::vector<std::string>& environment = {});
 
   CommandRunner runner_{[] {}};
 };

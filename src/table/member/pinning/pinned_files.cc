@@ -9,6 +9,7 @@
 #include "base/file_system.h"
 #include "base/process_lock.h"
 #include "ensemble/identity/code_pin.h"
+#include "ensemble/identity/fingerprint.h"
 #include "table/member/pinning/code_search.h"
 #include "table/member/staging/worker_directories.h"
 
@@ -62,7 +63,7 @@ std::map<std::string, std::string> ListDigests(const CommandFiles& files) {
   std::map<std::string, std::string> digests;
   for (const InputFile& file : files.staged) {
     const bool is_executable = file.target == fs::path(files.executable).lexically_normal();
-    digests[is_executable ? "executable" : "file " + file.target] = file.sha256;
+    digests[is_executable ? kExecutableComponent : "file " + file.target] = file.sha256;
   }
   for (const InstalledFile& installed : files.installed) digests[installed.name] = installed.file.sha256;
   return digests;
@@ -131,18 +132,17 @@ bool PinnedFiles::PinObservedCode(ObservedCode observed,
   std::error_code error;
   for (const InstalledFile& installed : files_.installed)
     known_paths.insert(fs::weakly_canonical(installed.file.source_path, error));
-  std::vector<std::string> prefixes;
-  prefixes.reserve(private_directories.size() + 1);
-  for (const std::string& directory : private_directories)
-    prefixes.push_back(fs::weakly_canonical(directory, error) / "");
-  prefixes.push_back(fs::weakly_canonical(cache_->directory(), error) / "");
+  std::set<std::string> prefixes = {fs::weakly_canonical(cache_->directory(), error) / ""};
+  for (const fs::path directory : private_directories)
+    prefixes.insert({directory / "", fs::weakly_canonical(directory, error) / ""});
+  const auto is_private = [&](const std::string& path) {
+    return std::ranges::any_of(prefixes, [&](const auto& prefix) { return path.starts_with(prefix); });
+  };
   // What was written since the start may be the product of a just-in-time compiler.
   const auto is_ignored = [&](const std::string& path) {
     const fs::path real_path = fs::weakly_canonical(path, error);
-    return IsSystemPath(real_path) || known_paths.contains(real_path) ||
-           std::ranges::any_of(prefixes,
-                               [&](const auto& prefix) { return real_path.native().starts_with(prefix); }) ||
-           (IsModified(path) && IsCompilerCachePath(real_path));
+    return IsSystemPath(real_path) || known_paths.contains(real_path) || is_private(path) ||
+           is_private(real_path) || (IsModified(path) && IsCompilerCachePath(real_path));
   };
   std::erase_if(observed.programs, is_ignored);
   std::erase_if(observed.libraries, is_ignored);
