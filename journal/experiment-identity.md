@@ -73,13 +73,13 @@ are compared.
 ### The code of a table run's model
 
 A table worker is not the model, so it cannot list the model's libraries from inside. At first only the first word of the
-command was kept. An audit then got mixtures with status 0 from a rebuilt `libk.so`, from `nice model` and from
+command was kept. A test then got mixtures with status 0 from a rebuilt `libk.so`, from `nice model` and from
 `sh -c 'model > out'`.
 
 | Option | Outcome |
 |---|---|
 | Record what each member opens, with `LD_AUDIT`, ptrace or fanotify | Not built. `LD_AUDIT` needs a library for each ABI and misses scripts, ptrace slows every system call, and fanotify needs privileges. |
-| Treat each word of the command and its scripts as a possible program, and ask `ldd` and Python for the rest | Chosen. A word that only happens to be a program's name costs one copy. Alone it missed 18 of an audit's wrappers, such as `conda run -n`, and reading scripts does not converge. |
+| Treat each word of the command and its scripts as a possible program, and ask `ldd` and Python for the rest | Chosen. A word that only happens to be a program's name costs one copy. Alone it missed 18 tested wrappers, such as `conda run -n`, and reading scripts does not converge. |
 | Also sample `/proc` during each worker's first member | Chosen. It finds any process that lives for more than a few milliseconds. Sampling every member would give new fingerprints late in a run, and each needs the master. ptrace would be exact, but disables setuid container launchers. |
 | Put the copies in directories of their own | Wrong numbers: a package lost its optional data file, and used its defaults. Each copy now lies in a mirror of its path, among links to the originals. |
 | Rely on the copies being first in the search path | Unsound: `DT_RPATH`, an absolute path in a script, and a script's own `PATH` all select the new file. |
@@ -87,7 +87,7 @@ command was kept. An audit then got mixtures with status 0 from a rebuilt `libk.
 
 ## Files that arguments name
 
-An audit edited the configuration file of `./model config.txt`, before a resume and during a run, and got a mixture with
+A test edited the configuration file of `./model config.txt`, before a resume and during a run, and got a mixture with
 status 0 each time. But an argument may as well name a trace or a summary that the program writes.
 
 | Option | Outcome |
@@ -99,7 +99,7 @@ status 0 each time. But an argument may as well name a trace or a summary that t
 | inotify, fanotify | The first does not name the writer. The second needs privileges before Linux 5.13. |
 | Compare only across the time in which no launch runs | Chosen. The program cannot have made that change, and a refusal at a start reaches the user. |
 
-After a killed launch, we first took a file for the program's if it was older than the launch's last status. An audit
+After a killed launch, we first took a file for the program's if it was older than the launch's last status. A test
 beat that with `mv` of an older file, and with `cp -r` of the project. Now only a change that the supervisor has seen counts.
 
 An edit during a run therefore gets only a warning. No rule that we found separates it from the program's own writes.

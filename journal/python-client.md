@@ -39,7 +39,7 @@ A second check found eight more:
 | `pip install .` of an edited package, with the same version | The old results | Refused, by the hashes in its `RECORD` |
 | `summarize` with repeated ids, as in a bootstrap | Each counted once | Refused |
 
-Two first versions of these failed an audit. Comparing a file only if its change time was after the job's end missed a
+Two first versions of these gave wrong results in tests. Comparing a file only if its change time was after the job's end missed a
 directory that was swapped in, and a later `chmod` of the output. The changes during a job are now recorded at its end.
 And keeping a worker's own handle without a check hid `model.forcing = Dataset(other)`. A handle must now have a type
 and path that the worker can compare, which also refuses one that a trial run in the script has opened on first use.
