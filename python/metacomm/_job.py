@@ -27,6 +27,13 @@ def make_job_environment() -> dict[str, str]:
     return {name: value for name, value in os.environ.items() if not name.startswith(prefixes)}
 
 
+def request_retry(output_directory: Path, units: range) -> None:
+    command = [COMMAND_PATH, "retry", str(output_directory), "--yes", f"--units={units[0]}-{units[-1]}"]
+    completed = subprocess.run(command, capture_output=True, text=True)
+    if completed.returncode != 0:
+        raise RefusedError(completed.stderr.strip())
+
+
 class LaunchedJob:
     """`metacomm run`, as a child of this process."""
 

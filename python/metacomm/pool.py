@@ -20,7 +20,7 @@ from . import _worker
 from ._columns import Column, pack_column, pack_table
 from ._function.modules import FileCache
 from ._function.packing import pack_function
-from ._job import EnclosingJob, LaunchedJob
+from ._job import EnclosingJob, LaunchedJob, request_retry
 from ._library import ERROR_CORRUPTION, Buffer, check_status, library, make_buffers
 from ._named_files import NamedFiles
 from ._progress import ProgressBar
@@ -225,6 +225,8 @@ class Pool:
                 )
             )
 
+        if first_unit_id > 0 and not path.exists():
+            self._discard_outcomes(first_unit_id, row_count)
         store_call(self._accepts_changes)
         if file_digests or (first_unit_id == 0 and self._named_files.excluded_names):
             self._named_files.write_record()
@@ -251,6 +253,15 @@ class Pool:
         self._is_interrupted = False
         self._unit_count += row_count
         return first_unit_id
+
+    def _discard_outcomes(self, first_unit_id: int, unit_count: int) -> None:
+        """A host may be lost after a round has reached the replicas, and before its call has."""
+        reply = Buffer()
+        unit_range = ctypes.c_uint64(first_unit_id), ctypes.c_uint64(unit_count)
+        check_status(library.mc_python_get_progress(self._client, *unit_range, ctypes.byref(reply)))
+        progress = reply.parse_json()
+        if progress["saved_count"] + progress["failed_count"] > 0:
+            request_retry(self.output_directory, range(first_unit_id, first_unit_id + unit_count))
 
     def _start_job(self) -> None:
         check_status(library.mc_python_set_closed(self._client, False))

@@ -70,6 +70,9 @@ struct EnsembleDefinition {
   std::function<void(uint64_t unit_id, const std::string& message)> handle_failure;
   // Optional. Called when every unit has been handled; returns the number of units of the next round, or 0.
   std::function<uint64_t(uint64_t unit_count)> plan_next_round;
+  // Optional. Gets a function that a plan_next_round which waits must poll. It throws if the master must stop
+  // or restart, and may call make_input.
+  std::function<void(std::function<void()> poll_master)> accept_master_poll;
   std::function<uint64_t()> get_conversion_refusal_count;  // Optional; for the summary. Must be thread-safe.
 
   // Worker.

@@ -93,6 +93,33 @@ def test_script_resumes_on_an_empty_disk_only_with_its_original_inputs(workspace
     assert process.log_path.read_text() == "correct values\n"
 
 
+def lose_call_with_origin(workspace, python):
+    """As if the origin had been lost before it had sent the call of the held unit."""
+    script = HeldScript(workspace, python, "pool")
+    script.start()
+    script.wait_for_held_unit()
+    name = f"{10:016x}.call"
+    wait_until(lambda: len(list(workspace.directory.rglob(f"holders/*/calls/{name}"))) == len(HOSTS))
+    script.hosts.freeze_host(ORIGIN)
+    for path in list(workspace.directory.rglob(name)):
+        path.unlink()
+    script.lose_origin()
+    script.hold_path.unlink()
+    return script
+
+
+def test_script_repeats_a_call_that_only_the_log_has(workspace, python):
+    process = lose_call_with_origin(workspace, python).start()
+    assert process.wait(60) == 0, process.log_path.read_text()
+    assert process.log_path.read_text() == "correct values\n"
+
+
+def test_other_inputs_for_a_call_that_only_the_log_has_are_refused(workspace, python):
+    process = lose_call_with_origin(workspace, python).start(first_item=2200)
+    assert process.wait(60) == 1
+    assert "inputs (among units" in process.log_path.read_text()
+
+
 @pytest.mark.parametrize("frozen_part", ["host", "master"])
 def test_pool_goes_on_after_a_freeze(workspace, python, frozen_part):
     script = HeldScript(workspace, python, "pool")

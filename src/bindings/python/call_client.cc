@@ -106,7 +106,8 @@ void CallClient::StoreCall(uint64_t first_unit_id, const StoredCall& call, bool 
   const std::string path = GetCallPath(output_directory_, first_unit_id);
   const std::optional<StoredCall> stored = ReadCall(path);
   if (!stored) {
-    if (RefreshLog() <= first_unit_id) return WriteCall(path, call);
+    // The master compares a later call with the round that its log may have.
+    if (first_unit_id > 0 || RefreshLog() == 0) return WriteCall(path, call);
     throw Error(ErrorCode::kInvalidArgument,
                 fmt::format("{} belongs to another program, or {} was removed; use another output directory",
                             output_directory_, path));

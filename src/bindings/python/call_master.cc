@@ -49,7 +49,9 @@ class CallMaster {
       output.insert(output.end(), values.begin(), values.end());
     };
     ensemble.make_input = std::bind_front(&CallMaster::MakeInput, this);
-    if (!first_call_.is_table) ensemble.plan_next_round = std::bind_front(&CallMaster::WaitForCall, this);
+    if (first_call_.is_table) return ensemble;
+    ensemble.plan_next_round = std::bind_front(&CallMaster::WaitForCall, this);
+    ensemble.accept_master_poll = [this](std::function<void()> poll) { poll_master_ = std::move(poll); };
     return ensemble;
   }
 
@@ -89,6 +91,7 @@ class CallMaster {
     const std::string path = GetCallPath(output_directory_, first_unit_id);
     const TimePoint start_time = GetMonotonicTime();
     while (true) {
+      poll_master_();
       const Duration idle_time = GetMonotonicTime() - start_time;
       const bool is_closed = access(GetClosedMarkerPath(output_directory_).c_str(), F_OK) == 0;
       if (access(path.c_str(), F_OK) == 0) break;
@@ -107,6 +110,7 @@ class CallMaster {
 
   const std::string output_directory_;
   const Duration idle_timeout_;
+  std::function<void()> poll_master_;
   StoredCall first_call_;
   std::vector<uint64_t> first_unit_ids_ = {0};
   // Of the one call that is in memory.

@@ -175,6 +175,8 @@ class MasterProcess : private MasterEnvironment {
   // A restarted master asks plan_next_round again for each stored round, after it has handled the outcomes of
   // the earlier rounds, so that the program rebuilds the state from which it makes inputs.
   void RunRounds() {
+    if (ensemble_.accept_master_poll)
+      ensemble_.accept_master_poll([this] { callbacks_->ServeInputRequests(); });
     JobRecord job = job_;
     for (size_t round = 0;; ++round) {
       const uint64_t unit_count = job.round_ends[round];
@@ -236,7 +238,7 @@ class MasterProcess : private MasterEnvironment {
     if (control.is_cancelled)
       throw RunStopped(JobState::kCancelled, ErrorCode::kSystem, "the run was cancelled");
     node_->scheduler().SetControl(control.is_paused || log_->IsDiskFull(), control.excluded_hosts);
-    if (is_round_open_) guard_->ApplyRetries(control.retries);
+    if (is_round_open_ || ensemble_.accept_master_poll) guard_->ApplyRetries(control.retries);
   }
 
   std::string FormatStatus(JobState run_state, const std::string& message) {

@@ -81,7 +81,8 @@ bool LogHolder::HandleMasterExit(MasterExit exit, const std::string& failure) {
   if (election_.report().phase == HolderPhase::kStopping) return false;
   // The cause of an error may be an input that only this host lacks, so the others get one chance.
   const bool is_host_suspect =
-      was_elected_ && (exit == MasterExit::kFailedStart || (exit == MasterExit::kError && failure_.empty()));
+      was_elected_ && (exit == MasterExit::kFailedStart ||
+                       (exit == MasterExit::kError && !std::exchange(has_had_error_, true)));
   if (fault == MasterFault::kDiskError || (is_host_suspect && fault == MasterFault::kNone)) {
     failure_ = "the master " + failure;
     failure_expiry_ = GetMonotonicTime() + kFailureDuration;
