@@ -80,9 +80,10 @@ bool LogHolder::HandleMasterExit(MasterExit exit, const std::string& failure) {
   const MasterFault fault = record_ != nullptr ? record_->GetMasterFault() : MasterFault::kNone;
   if (election_.report().phase == HolderPhase::kStopping) return false;
   // The cause of an error may be an input that only this host lacks, so the others get one chance.
+  // A replica's host may never be able to start a master, but the origin has done so.
   const bool is_host_suspect =
-      was_elected_ && (exit == MasterExit::kFailedStart ||
-                       (exit == MasterExit::kError && !std::exchange(has_had_error_, true)));
+      was_elected_ && (exit == MasterExit::kFailedStart || exit == MasterExit::kError) &&
+      (failure_.empty() || (exit == MasterExit::kFailedStart && options_.index != kOriginHolder));
   if (fault == MasterFault::kDiskError || (is_host_suspect && fault == MasterFault::kNone)) {
     failure_ = "the master " + failure;
     failure_expiry_ = GetMonotonicTime() + kFailureDuration;

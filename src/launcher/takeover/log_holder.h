@@ -82,8 +82,7 @@ class LogHolder {
   std::optional<HolderState> written_state_;
   Task task_ = Task::kNone;
   std::optional<MasterCommand> origin_command_;
-  bool was_elected_ = false;    // Otherwise it has the master because it is the origin.
-  bool has_had_error_ = false;  // Of a master that was elected here.
+  bool was_elected_ = false;  // Otherwise it has the master because it is the origin.
   bool has_asked_for_supervisor_ = false;
   bool is_origin_current_ = false;
   std::string failure_;  // Of its latest master; an obstacle until failure_expiry_.
