@@ -140,3 +140,18 @@ def test_death_is_counted_once_across_a_change_of_dispatcher(workspace, probe, i
         job.wait_for_status(lambda status: status["worker_death_count"] > is_counted_before)
     finish_job(job, hold_path)
     assert job.get_status()["worker_death_count"] == 1 + is_counted_before
+
+
+def test_death_is_counted_once_across_a_restart_of_all_gateways(workspace, probe):
+    hold_path = hold_unit(workspace)
+    configuration = workspace.write_configuration([{"name": "x86", "workers": 3, "gateways": 1}])
+    job = workspace.start_job(probe, 50, 1, 1, configuration=configuration)
+    wait_for_workers(job, 3)
+    job.kill_process("worker")
+    job.wait_for_status(lambda status: status["worker_death_count"] == 1)
+    wait_for_restart(job, job.kill_process("gateway"))
+    # The agent repeats its first notice before it sends the second.
+    job.kill_process("worker", 1)
+    job.wait_for_status(lambda status: status["worker_death_count"] > 1)
+    finish_job(job, hold_path)
+    assert job.get_status()["worker_death_count"] == 2

@@ -45,8 +45,8 @@ class SiteClient::Implementation {
   }
 
   void ReportExit(const ExitNotice& notice) {
-    const SharedBytes& encoded =
-        (exits_[{notice.rank, notice.incarnation}] = {.encoded = Serialize(notice)}).encoded;
+    exits_[{notice.rank, notice.incarnation}] = {.notice = notice};
+    const SharedBytes encoded = Serialize(notice);
     for (Gateway& gateway : gateways_) {
       if (gateway.is_connected) gateway.connection->Send(FrameType::kExitNotice, {}, encoded);
     }
@@ -70,7 +70,7 @@ class SiteClient::Implementation {
   };
 
   struct RetainedExit {
-    SharedBytes encoded;
+    ExitNotice notice;
     std::optional<TimePoint> expiry;  // On clock_; set by the first acknowledgement.
   };
 
@@ -100,15 +100,16 @@ class SiteClient::Implementation {
     gateway.received_size = 0;
     gateway.heard_time = clock_.GetTime();
     for (const auto& [process, exit] : exits_)
-      gateway.connection->Send(FrameType::kExitNotice, {}, exit.encoded);
+      gateway.connection->Send(FrameType::kExitNotice, {}, Serialize(exit.notice));
     if (callbacks_.on_connected) callbacks_.on_connected(index);
   }
 
   void HandleFrame(size_t index, FrameType type, SharedBytes frame) {
     if (type == FrameType::kExitAcknowledgement) {
       const auto exit = exits_.find(Deserialize<ProcessId>(frame));
-      if (exit != exits_.end() && !exit->second.expiry)
-        exit->second.expiry = clock_.GetTime() + kExitRetention;
+      if (exit == exits_.end() || exit->second.expiry) return;
+      exit->second.expiry = clock_.GetTime() + kExitRetention;
+      exit->second.notice.is_repeated = true;
     } else if (type != FrameType::kHeartbeat && callbacks_.on_frame) {
       callbacks_.on_frame(index, type, std::move(frame));
     }

@@ -36,8 +36,9 @@ struct ExitNotice {
   bool is_requested = false;  // The agent or the batch system stopped the process.
   std::string error_output;   // The tail of its standard error.
   bool is_finished = false;   // Its process record shows an orderly end, such as MPI_Finalize.
+  bool is_repeated = false;   // A gateway had acknowledged the notice before the agent sent this copy.
   METACOMM_FIELDS(rank, incarnation, exit_status, signal, running_unit, is_requested, error_output,
-                  is_finished)
+                  is_finished, is_repeated)
 };
 
 }  // namespace metacomm

@@ -57,7 +57,9 @@ void SiteDispatcher::HandleWorkerDeath(const ProcessId& id, const std::optional<
   const bool is_announced = notice && (notice->is_requested || notice->is_finished);
   if (worker == nullptr) {
     // It died with an earlier dispatcher, or while that was silent. ReissueUnaccountedUnits finds its units.
-    const bool is_death = id.rank != kMasterRank && !is_announced && (!notice || notice->signal != 0);
+    // The gateway that acknowledged a repeated notice has counted that death, perhaps under another counter.
+    const bool is_death =
+        id.rank != kMasterRank && !is_announced && (!notice || (notice->signal != 0 && !notice->is_repeated));
     return state_.RecordWorkerEnd(id, is_death);
   }
   RangeSet units = std::exchange(worker->units, {});
