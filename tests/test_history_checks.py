@@ -62,14 +62,27 @@ def fail_valid_unit(history):
     find_saved_read(history).status = UNIT_FAILED
 
 
+def remove_failed_attempts(history):
+    history.events = [event for event in history.events if event.kind not in ("crash", "error")]
+
+
 def issue_saved_unit_after_restart(history):
+    remove_failed_attempts(history)
     outcome = find_event(history, "outcome")
     for delay in (1, 2):
         event = find_event(history, "input", unit=outcome.unit)
         add_copy(history, event, process="next", time=outcome.time + delay)
 
 
+def issue_two_control_units_after_one_failure(history):
+    issue_saved_unit_after_restart(history)
+    add_copy(history, history.events[0], kind="error")
+    assert not list(ensemble_checks.check_resumption(history))
+    add_copy(history, history.group_by("process", "input")["next"][-1])
+
+
 def issue_saved_unit_once_among_new_ones(history):
+    remove_failed_attempts(history)
     first, second = (find_event(history, "input", unit=event.unit) for event in history.select("outcome")[:2])
     time = history.events[-1].time
     for index, unit in enumerate([first.unit, 10**6, second.unit]):
@@ -174,6 +187,7 @@ ENSEMBLE_CASES = [
     (deliver_wide_input_to_narrow_site, ensemble_checks.check_refusals),
     (fail_valid_unit, ensemble_checks.check_failures),
     (issue_saved_unit_after_restart, ensemble_checks.check_resumption),
+    (issue_two_control_units_after_one_failure, ensemble_checks.check_resumption),
     (issue_saved_unit_once_among_new_ones, ensemble_checks.check_resumption),
     (delay_reissue, ensemble_checks.check_reissue_bound),
     (declare_healthy_rank_dead, ensemble_checks.check_no_false_deaths),

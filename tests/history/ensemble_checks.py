@@ -140,43 +140,38 @@ def check_failures(history):
             yield f"unit {unit} failed after {len(attempts[unit])} attempts and {fault_count} faults"
 
 
-def count_audit_calls(calls, earlier_units):
-    """Counts a master's calls of make_input before the first that repeats a unit, or names a new one."""
-    remaining_units = set(earlier_units)
-    for index, call in enumerate(calls):
-        if call.unit not in remaining_units:
-            return index
-        remaining_units.remove(call.unit)
-    return len(calls)
+def find_issues_of_acknowledged_units(history):
+    """Yields each call of make_input that is no audit, for a unit that an earlier master had acknowledged.
+
+    A restarted master audits each such unit with one call. In each round, the audit precedes the first new
+    unit, unless it has lasted for AUDIT_SECONDS. The inputs that sites request are made during the audit too.
+    """
+    outcomes, inputs = history.group_by("unit", "outcome"), history.select("input")
+    for process, round_index in {(call.process, call.round) for call in inputs}:
+        round_calls = [call for call in inputs if call.round == round_index]
+        calls = [call for call in round_calls if call.process == process]
+        earlier_units = {call.unit for call in round_calls if call.time < calls[0].time}
+        unaudited_units = set(earlier_units)
+        for call in calls:
+            if call.unit not in unaudited_units and any(
+                outcome.process != process and outcome.time < call.time for outcome in outcomes[call.unit]
+            ):
+                yield call
+            unaudited_units.discard(call.unit)
+            if call.unit not in earlier_units and call.time - calls[0].time < AUDIT_SECONDS:
+                unaudited_units.clear()
 
 
 def check_resumption(history):
     """A restarted master issues no unit whose outcome an earlier master acknowledged.
 
-    In each round it first audits the inputs of all those units, with one call of make_input each. Any other
-    call is an issue. Only an audit that has lasted for AUDIT_SECONDS goes on between the issues.
+    The exception is a control unit, which tests a worker after a failure. Each failure allows one.
     """
-    outcomes, inputs = history.group_by("unit", "outcome"), history.select("input")
-
-    def is_acknowledged(unit, call):
-        return any(outcome.process != call.process and outcome.time < call.time for outcome in outcomes[unit])
-
-    for process, round_index in {(call.process, call.round) for call in inputs}:
-        round_calls = [call for call in inputs if call.round == round_index]
-        calls = [call for call in round_calls if call.process == process]
-        earlier_units = {call.unit for call in round_calls if call.time < calls[0].time}
-        audit_count = count_audit_calls(calls, earlier_units)
-        if audit_count == len(calls):
-            continue
-        unaudited_units = {unit for unit in earlier_units if is_acknowledged(unit, calls[0])}
-        unaudited_units -= {call.unit for call in calls[:audit_count]}
-        if unaudited_units and calls[audit_count].time - calls[0].time < AUDIT_SECONDS:
-            yield f"master {process} did not audit the acknowledged units {sorted(unaudited_units)[:9]}"
-        for call in calls[audit_count:]:
-            if call.unit in unaudited_units:
-                unaudited_units.remove(call.unit)
-            elif is_acknowledged(call.unit, call):
-                yield f"{call} follows {outcomes[call.unit][0]}"
+    failure_times = [event.time for event in history.select("crash", "error")]
+    issues = sorted(find_issues_of_acknowledged_units(history), key=lambda call: call.time)
+    for index, call in enumerate(issues):
+        if index >= sum(time < call.time for time in failure_times):
+            yield f"{call} issues an acknowledged unit"
 
 
 def check_reissue_bound(history):
@@ -215,10 +210,7 @@ def check_reissue_bound(history):
 
 
 def check_no_false_deaths(history):
-    """A rank is declared silent only if a fault hit it, and no more deaths are counted than happened.
-
-    A dispatcher that was paused during a death may count it, and so may its successor.
-    """
+    """A rank is declared silent only if a fault hit it, and no more deaths are counted than happened."""
     scenario, faults = history.get_last("scenario"), history.select("fault")
     outages = [
         fault for fault in faults if fault.role in ("agent", "job") and fault.action != "kill_launcher"
