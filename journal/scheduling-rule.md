@@ -158,7 +158,11 @@ doubling the factor for overdue executions, quadrupling it at unmeasured sites, 
 unit time (97.9% to 98.0%, with more copies). Copying up to 10% of the work after a short silence gained 0.5, but breaks
 the promise that delays cost 1% of the executions.
 
-On seeds 2,000 to 3,999, which were not tuned on, the shapes below 80% fell from 162 to 119. What remains is a cut site that
+The job simulator then found a third execution of a unit in 6 of 2,500 mild seeds. A second copy now waits two unit times
+from the first one's start, not one from its lease, and never for a short silence. That costs 0.4 of the mean above; with
+one unit time, 1 of the seeds still failed.
+
+On seeds 2,000 to 3,999, which were not tuned on, the shapes below 80% fell from 162 to 119 before that change. What remains is a cut site that
 holds many units (10 s), jobs so short that one copy's 600 ms matters, and one unit per worker at sites of unknown speed.
 
 ## Size
