@@ -61,6 +61,8 @@ void SiteDispatcher::HandleWorkerMessage(uint64_t connection, const ClientIdenti
 // The workers know what they have done since this gateway's mirror was last current.
 void SiteDispatcher::HandleAttach(Worker& worker, const WorkerAttach& attach, TimePoint now) {
   worker.units = attach.units;
+  // It ignores a WorkerStop while it follows another dispatcher. If it drains, it reports that again.
+  worker.is_draining = false;
   pool_.SetStartTime(worker, now - attach.running_time);
   state_.SetState(attach.saved_units.Intersect(state_.leases().units()), kReturning);
   state_.SetState(attach.delivered_units.Intersect(state_.leases().units()), kStarted);

@@ -35,5 +35,26 @@ TEST(SiteDispatcherTest, AssumedUnitTimeDoesNotStopAWorkerThatHasJustStartedALos
   EXPECT_EQ(environment.stop_count, 1);
 }
 
+TEST(SiteDispatcherTest, WorkerThatHasMissedItsStopIsStoppedAgainAfterItAttaches) {
+  ProcessContext context;
+  context.job.reissue_timeout = 60s;
+  SiteState state;
+  StopCounter environment;
+  SessionId session;
+  const TimePoint start_time = TimePoint() + 1h;
+  SiteDispatcher dispatcher(
+      context, 1, state, environment, [&](const SessionId& id, const Message&) { session = id; }, start_time);
+  dispatcher.ResetSession(true, start_time);
+  for (int round = 1; round <= 2; ++round) {
+    const TimePoint now = start_time + round * 3s;
+    dispatcher.HandleWorkerMessage(1, {.rank = 1}, WorkerAttach{.units = RangeSet::Of(5)}, now);
+    dispatcher.DispatchUnits(now);
+    dispatcher.HandleMasterMessage(session, SiteDirective{.finished_units = RangeSet::Of(5), .unit_time = 7s},
+                                   now);
+    dispatcher.DispatchUnits(now + 2s);
+    EXPECT_EQ(environment.stop_count, round);
+  }
+}
+
 }  // namespace
 }  // namespace metacomm
