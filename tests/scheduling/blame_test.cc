@@ -304,6 +304,17 @@ TEST(BlameTest, WorkersRecoverAlthoughTheControlUnitKeepsFailing) {
   EXPECT_GE(model.log.saved_units.size(), 198);
 }
 
+TEST(BlameTest, WorkerRecoversAlthoughTheControlUnitAndTheLastQueuedUnitFail) {
+  uint64_t bad_unit = 0;  // The highest that is probed during the outage.
+  JobModel model(MakeShape({{1}}, 40, {1}), EndWhen(Ending::kFailure, [&](const Execution& execution) {
+                   if (execution.time < 10) return false;
+                   if (execution.time < 20) bad_unit = std::max(bad_unit, execution.unit_id);
+                   return execution.time < 20 || execution.unit_id < 10 || execution.unit_id == bad_unit;
+                 }));
+  model.RunUntil(150);
+  EXPECT_GE(model.log.saved_units.size(), 38);
+}
+
 TEST(BlameTest, RegionOfBadUnitsFailsWithoutDelay) {
   for (const uint64_t first_bad_unit : {100, 1000}) {
     JobModel model(MakeShape(MakeThreeSites(2), 2000, {1}),

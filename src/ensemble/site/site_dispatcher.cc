@@ -90,7 +90,7 @@ void SiteDispatcher::HandleProgress(Worker& worker, const WorkerProgress& progre
   }
   load_.assigned_count -= std::min(load_.assigned_count, progress.delivered_units.size());
   worker.units.Erase(progress.delivered_units);
-  worker.unconfirmed_units = {};
+  worker.unconfirmed_units = worker.reissued_units = {};
   worker.is_draining = worker.is_draining || progress.is_draining;
   pool_.SetStartTime(worker, now - progress.running_time);
   pool_.AddRequest(worker, progress.requested_count);
@@ -113,8 +113,9 @@ RangeSet SiteDispatcher::SelectUnfinished(const RangeSet& units) const {
 }
 
 // Another worker that has one of the units does not count: it may hang, or be silently dead.
-void SiteDispatcher::ReissueUnits(const RangeSet& candidates) {
+void SiteDispatcher::ReissueUnits(const RangeSet& candidates, TimePoint now) {
   const RangeSet units = SelectUnfinished(candidates);
+  if (!units.empty()) reissue_time_ = now;
   load_.reissue_count += units.size();
   state_.SetState(units, kReissued);
   for (const auto& [begin, end] : units.ranges()) {
@@ -136,7 +137,7 @@ void SiteDispatcher::ReissueUnaccountedUnits(TimePoint now) {
   state_.SetState(previous_units, kStarted);
   if (lost_units.empty()) return;
   LogMessage(fmt::format("re-issuing {} units that no worker or gateway of the site has", lost_units.size()));
-  ReissueUnits(lost_units);
+  ReissueUnits(lost_units, now);
 }
 
 void SiteDispatcher::AwaitWorkerClaims(TimePoint now) {
@@ -201,6 +202,9 @@ void SiteDispatcher::HandleLease(const Lease& lease) {
 void SiteDispatcher::HandleDirective(SiteDirective directive, TimePoint now) {
   is_check_due_ = is_check_due_ || !directive.recalled_units.empty() || load_.needs_evidence;
   state_.RemoveLease(directive.finished_units);
+  // A recall that was sent before a re-issue must not delay it by a round trip. The master repeats it.
+  if (now < reissue_time_ + timings_.report_interval)
+    directive.recalled_units.Erase(state_.leases()[kReissued]);
   // A site keeps its units while its only workers restart.
   if (load_.worker_count > 0 || now - worker_presence_time_ >= settling_time_)
     state_.SetState(directive.recalled_units.Intersect(state_.GetWaitingUnits()), kReturning);
@@ -268,8 +272,10 @@ void SiteDispatcher::StopWorker(Worker& worker) {
 
 void SiteDispatcher::CheckWorker(Worker& worker, TimePoint now) {
   // A worker may have died silently while it waited, so another also gets what it does not confirm.
-  if (!worker.unconfirmed_units.empty() && now - worker.assignment_time >= timings_.report_interval)
-    ReissueUnits(std::exchange(worker.unconfirmed_units, {}).Intersect(worker.units));
+  if (!worker.unconfirmed_units.empty() && now - worker.assignment_time >= timings_.report_interval) {
+    worker.reissued_units = std::exchange(worker.unconfirmed_units, {}).Intersect(worker.units);
+    ReissueUnits(worker.reissued_units, now);
+  }
   if (!pool_.IsAvailable(worker)) return;
   if (worker.units.empty()) return AssignProbe(worker, now);
   // A copy that has lost is ended, unless a restart would take longer. A new master only assumes unit_time,

@@ -45,7 +45,7 @@ class SiteDispatcher {
   void ClaimUnits(const RangeSet& units);
   // Returns those of `units` that are leased and whose results no gateway holds.
   RangeSet SelectUnfinished(const RangeSet& units) const;
-  void ReissueUnits(const RangeSet& units);
+  void ReissueUnits(const RangeSet& candidates, TimePoint now);
   void ReissueUnaccountedUnits(TimePoint now);
   uint64_t CountStartableUnits(TimePoint now) const;
   bool AssignNextUnits(Worker& worker, TimePoint now);
@@ -89,6 +89,8 @@ class SiteDispatcher {
   bool has_success_ = false;
   // Even in a run in which nothing has succeeded, the site's hosts get until then to recover from a fault.
   std::optional<TimePoint> recovery_deadline_;
+  TimePoint reissue_time_;      // Of the latest re-issue.
+  uint64_t probe_unit_id_ = 0;  // The latest waiting unit that was assigned as a probe.
 };
 
 }  // namespace metacomm

@@ -64,6 +64,7 @@ void SiteDispatcher::HandleWorkerDeath(const ProcessId& id, const std::optional<
   }
   RangeSet units = std::exchange(worker->units, {});
   if (!worker->is_running_control) units = state_.SubtractHeld(std::move(units));
+  const RangeSet reassigned_units = worker->reissued_units.Intersect(state_.leases()[kStarted]);
   if (worker->connection) pool_.DetachWorker(*worker->connection, now);
   const bool is_orderly = worker->is_draining || is_announced;
   state_.RecordWorkerEnd(id, !is_orderly);
@@ -83,7 +84,9 @@ void SiteDispatcher::HandleWorkerDeath(const ProcessId& id, const std::optional<
     }
   }
   pool_.RemoveWorker(id);
-  ReissueUnits(units);
+  ReissueUnits(units.Subtract(reassigned_units), now);
+  // CheckWorker has already given these units to another worker.
+  state_.SetState(reassigned_units.Intersect(state_.leases()[kRetry]), kStarted);
   is_check_due_ = true;
 }
 
@@ -189,9 +192,12 @@ void SiteDispatcher::AssignProbe(Worker& worker, TimePoint now) {
   // The control unit may itself be at fault, so every second probe is a unit from elsewhere in the ensemble.
   RangeSet units;
   if (is_suspect && (!state_.control_unit() || health.failed_probe_count % 2 == 1)) {
-    for (const UnitState state : {kCopy, kRetry, kReissued, kQueued}) {
-      if (!state_.leases()[state].empty()) units = RangeSet::Of(state_.leases()[state].back());
-    }
+    // That unit may be at fault too, so the site's probes take the waiting units in descending order.
+    const RangeSet waiting_units = state_.GetWaitingUnits();
+    RangeSet untried_units = waiting_units.Intersect({0, probe_unit_id_});
+    if (untried_units.empty()) untried_units = waiting_units;
+    units = untried_units.TakeLast(1);
+    if (!units.empty()) probe_unit_id_ = units.front();
   }
   if (units.empty() && state_.control_unit()) {
     units = RangeSet::Of(*state_.control_unit());

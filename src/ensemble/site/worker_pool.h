@@ -40,6 +40,7 @@ class WorkerPool {
     uint64_t execution_id = 0;   // Changes with start_time.
     TimePoint start_time;        // Of its running unit, its idle time, or its disconnection.
     RangeSet unconfirmed_units;  // Re-issued to it at assignment_time.
+    RangeSet reissued_units;     // Re-issued again, because it has not confirmed them.
     TimePoint assignment_time;
     bool is_draining = false;
     bool is_running_control = false;
