@@ -72,3 +72,40 @@ Sweeps of the history checker never lost or changed a value, but 5 of 53 seeds w
 - With `reissue_timeout = "2s"`, a site counted as silent after 3 s, which several failovers in a row exceed. The timeout
   bounds a worker's silence inside a site and has nothing to say about a link, so the limit is now 10 s for every job.
   The four seeds that had failed this way then passed.
+
+## Audit of the histories for 0.2.0
+
+| Promise | Checked through |
+|---|---|
+| One durable outcome per unit, which only `retry` changes | C, table, Python |
+| Values are exact, or refused | C, table, Python, MPI |
+| Messages in order; with `[mpi_reissue]`, each answer exactly once | MPI |
+| Re-issue within the bound, no false death, no lost work, resumption from the log | C; the restart bound also through MPI |
+| The job outlives a host and its disk | C, table, Python; for a worker's host, MPI |
+| One experiment per revision | C |
+| Only a unit that cannot succeed fails | C, table |
+
+Temporary scenarios covered what the checkers leave out: text, gzip, binary and grid outputs compared byte by byte, with
+shared `--input` files, an outage and `pause`; a `Pool` whose script is killed; collective operations under gateway faults;
+1% and 3% packet loss; and the executions after a restart of every process. All seeds were new.
+
+| Commit | Runs | Failed |
+|---|---|---|
+| 102e4be | 218 | 6: death counts, and `check_resumption` |
+| 42795b6, with both corrected | 194 | 0 |
+| 6787de2, on four loaded cores | 70 | 1: the host-loss scenario |
+| caf241c, on four loaded cores | 115 | 9: two with extra executions, and seven while the machine's disk was full |
+
+No run had a wrong value.
+
+- `worker_death_count` was up to 12 too high. Agents repeat an exit notice for 10 s, and restarted gateways counted it
+  again. Repeated notices are now marked.
+- `check_resumption` reported control units, and inputs that a site requested during the audit. It now allows both. It
+  cannot tell an audit from a master that issues each saved unit in its stead; the limit on executions in
+  `test_workers_continue_through_gateway_and_master_restarts` can.
+- In the host-loss scenario, the job ended before the emptied host returned, so the script began a new run, as documented.
+  The last unit now waits for that host.
+- Open: seed 834010, with 6 s of work and only pauses, delays and resets, ran 990 executions for 900 units. Both gateways
+  of a site and the master had overlapping pauses, as in the first cause of the previous section.
+- Open: after every process was killed, one site computed 33 acknowledged units again. Probably it ran the leases on its
+  disk before it heard the master.
