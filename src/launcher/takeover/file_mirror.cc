@@ -150,8 +150,12 @@ void FileMirror::SendCalls(HolderNetwork::Peer& peer, bool is_master) {
 void FileMirror::SendFiles(HolderNetwork::Peer& peer, bool is_master) {
   if (peer.connection->GetQueuedSize() > kPartSize) return;
   is_master = is_master && has_scanned_as_master_;
-  if (is_master || (is_origin_ && peer.report && peer.report->IsResponsiveMaster()))
+  if (is_master || (is_origin_ && peer.report && peer.report->IsResponsiveMaster())) {
     SendCalls(peer, is_master);
+  } else {
+    // A master that lacks a call has the other holders remove it.
+    std::erase_if(peer.sent_checksums, [](const auto& entry) { return IsCallFile(entry.first); });
+  }
   for (const std::string name : kMirroredFiles) {
     if (is_master || name == kControlFile) {
       SendFile(peer, name, is_master);

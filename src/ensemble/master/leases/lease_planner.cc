@@ -158,8 +158,12 @@ void LeasePlanner::ApplyInputLimits(Candidate& candidate) const {
       std::max(kMinInputWindowSize,
                site.input_path.GetWindowSize(timings_.GetResponseTime(site.load.round_trip_time)));
   const double unit_size = input_size_.GetMean() + kUnitOverheadSize;
-  // A site can use no input of a lease until all have arrived.
-  const double request_size = std::min(window_size / kStepCount, kMaxLeaseSize);
+  // A site can use no input of a lease until all have arrived. But it gets one lease per plan, and with many
+  // workers plans are rare.
+  const double request_size =
+      std::min(std::max(window_size / kStepCount,
+                        std::min(window_size / 2, site.load.usable_count * kUnitOverheadSize)),
+               kMaxLeaseSize);
   // Inputs that exceed the window fill the path only if a second one is on its way.
   const bool has_room =
       static_cast<double>(site.GetUnconfirmedSize()) +
