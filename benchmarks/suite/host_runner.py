@@ -1,7 +1,7 @@
 """Runs a job with log replicas under one `metacomm node` per host, so that the master's host can be lost.
 
-The hosts are addresses in the namespaces of the packet-level link. One replica is on disk. The other two
-copies of the log are in memory, so that the run needs the disk space of one.
+The hosts are addresses in the namespaces of the packet-level link. One replica is on disk. The other copies
+of the log, a spare's among them, are in memory, so that the run needs the disk space of one.
 """
 
 import contextlib
@@ -103,7 +103,9 @@ class HostRun:
         self._sites = dict.fromkeys([MASTER_HOST, *REPLICA_HOSTS], job.sites[0].name)
         self._sites |= {ADDRESSES[site.name]: site.name for site in job.sites}
         self.directories = {
-            host: (memory if host in (MASTER_HOST, REPLICA_HOSTS[1]) else disk) / host for host in self._sites
+            host: (memory if host in (MASTER_HOST, REPLICA_HOSTS[1], ADDRESSES[job.sites[0].name]) else disk)
+            / host
+            for host in self._sites
         }
         self.record = RunRecord(job, launch_time=0)
 

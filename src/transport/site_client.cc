@@ -109,7 +109,6 @@ class SiteClient::Implementation {
       const auto exit = exits_.find(Deserialize<ProcessId>(frame));
       if (exit == exits_.end() || exit->second.expiry) return;
       exit->second.expiry = clock_.GetTime() + kExitRetention;
-      exit->second.notice.is_repeated = true;
     } else if (type != FrameType::kHeartbeat && callbacks_.on_frame) {
       callbacks_.on_frame(index, type, std::move(frame));
     }
@@ -127,6 +126,7 @@ class SiteClient::Implementation {
     gateway.redial_delay = std::min(2 * gateway.redial_delay, kMaxRedialDelay);
 
     if (was_connected) {
+      for (auto& [process, exit] : exits_) exit.notice.is_repeated = exit.expiry.has_value();
       if (callbacks_.on_disconnected) callbacks_.on_disconnected(index);
     } else if (std::ranges::all_of(gateways_, &Gateway::has_refused)) {
       if (!std::exchange(has_failed_, true) && callbacks_.on_fatal_error) callbacks_.on_fatal_error(error);

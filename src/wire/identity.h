@@ -36,7 +36,7 @@ struct ExitNotice {
   bool is_requested = false;  // The agent or the batch system stopped the process.
   std::string error_output;   // The tail of its standard error.
   bool is_finished = false;   // Its process record shows an orderly end, such as MPI_Finalize.
-  bool is_repeated = false;   // A gateway had acknowledged the notice before the agent sent this copy.
+  bool is_repeated = false;   // The notice was acknowledged, and the agent has lost a gateway since.
   METACOMM_FIELDS(rank, incarnation, exit_status, signal, running_unit, is_requested, error_output,
                   is_finished, is_repeated)
 };

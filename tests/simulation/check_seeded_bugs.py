@@ -105,11 +105,16 @@ BUGS = [
         "next_batch_to_send_ = 0;",
         "",
     ),
-    ("no re-issue of orphaned units", "ensemble/site/site_dispatcher.cc", "ReissueUnits(lost_units);", ""),
+    (
+        "no re-issue of orphaned units",
+        "ensemble/site/site_dispatcher.cc",
+        "ReissueUnits(lost_units, now);",
+        "",
+    ),
     (
         "no re-issue after a death",
         "ensemble/site/site_dispatcher_blame.cc",
-        "pool_.RemoveWorker(id); ReissueUnits(units);",
+        "pool_.RemoveWorker(id); ReissueUnits(units.Subtract(reassigned_units), now);",
         "pool_.RemoveWorker(id);",
     ),
     (
