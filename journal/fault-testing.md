@@ -109,3 +109,21 @@ No run had a wrong value.
   of a site and the master had overlapping pauses, as in the first cause of the previous section.
 - Open: after every process was killed, one site computed 33 acknowledged units again. Probably it ran the leases on its
   disk before it heard the master.
+
+## Runs at full size
+
+Each of these found what no smaller test had.
+
+| Run | Found | Outcome |
+|---|---|---|
+| 104,000 simulator seeds | 49 failed, 12 of them by never ending. | After the changes to blame, 14 of 102,400. |
+| Those 14 | A worker that followed another dispatcher ignored its stop, and stayed unused for the rest of the job. Every probe took the same bad unit. A recall in transit delayed a re-issue. | Fixed. Then 6 of 100,800 new seeds failed, and 2 of another 100,640: all by extra executions or a late re-issue, none by a wrong value or a hang. |
+| 20,000 workers | 60% and 67% of the limit, against 95% before leases shrank to a sixteenth of the window. A site gets one lease per plan, and plans are rare with that many workers, so each remote site ran about 1,026 units at a time. The scheduling model did not reproduce it. | A lease on a small window grows with the site's workers: 90% and 93%. |
+| `lab` with the loss of the master's host | The workers' host became a spare, and its copy of the log filled the disk. The job paused, and went on when there was space. | All 2 million members verified, at 91.1% of the roofline. The benchmark now keeps that copy in memory; it has not run at full size since. |
+
+Without the full disk, `lab --scale 0.15` reached 93.3%. In it, 5% of the units ran twice, and their duplicates used the links,
+which are the limit. We did not find out why a gateway now peaks above 512 MB.
+
+A `Pool` could not resume if its host was lost after a round had reached the replicas and before the call had. Waiting
+for the copies would add the mirror's interval to every call. The repeated script now writes the call again and retries
+that round.
