@@ -16,55 +16,55 @@ struct StopCounter : DispatcherEnvironment {
   int stop_count = 0;
 };
 
+class SiteDispatcherTest : public testing::Test {
+ protected:
+  explicit SiteDispatcherTest(Duration reissue_timeout = 60s)
+      : context_{.job = {.reissue_timeout = reissue_timeout}} {
+    dispatcher_.ResetSession(true, now_);
+  }
+
+  // Rank 1 attaches with a unit that the master then reports as finished.
+  void AttachLosingCopy() {
+    dispatcher_.HandleWorkerMessage(1, {.rank = 1}, WorkerAttach{.units = RangeSet::Of(5)}, now_);
+    dispatcher_.DispatchUnits(now_);
+    dispatcher_.HandleMasterMessage(session_,
+                                    SiteDirective{.finished_units = RangeSet::Of(5), .unit_time = 7s}, now_);
+  }
+
+  ProcessContext context_;
+  SiteState state_;
+  StopCounter environment_;
+  SessionId session_;
+  TimePoint now_ = TimePoint() + 1h;
+  SiteDispatcher dispatcher_{
+      context_, 1, state_, environment_, [this](const SessionId& id, const Message&) { session_ = id; },
+      now_};
+};
+
 // A master that has just taken over knows no duration, and assumes twice the age of the oldest execution.
-TEST(SiteDispatcherTest, AssumedUnitTimeDoesNotStopAWorkerThatHasJustStartedALosingCopy) {
-  ProcessContext context;
-  context.job.reissue_timeout = 60s;
-  SiteState state;
-  StopCounter environment;
-  SessionId session;
-  const TimePoint start_time = TimePoint() + 1h;
-  SiteDispatcher dispatcher(
-      context, 1, state, environment, [&](const SessionId& id, const Message&) { session = id; }, start_time);
-  dispatcher.ResetSession(true, start_time);
-  dispatcher.HandleWorkerMessage(1, {.rank = 1}, WorkerAttach{.units = RangeSet::Of(5)}, start_time);
-  dispatcher.DispatchUnits(start_time);
-  dispatcher.HandleMasterMessage(session, SiteDirective{.finished_units = RangeSet::Of(5), .unit_time = 7s},
-                                 start_time);
-  dispatcher.DispatchUnits(start_time + 10ms);
-  EXPECT_EQ(environment.stop_count, 0);
-  dispatcher.DispatchUnits(start_time + 2s);
-  EXPECT_EQ(environment.stop_count, 1);
+TEST_F(SiteDispatcherTest, AssumedUnitTimeDoesNotStopAWorkerThatHasJustStartedALosingCopy) {
+  AttachLosingCopy();
+  dispatcher_.DispatchUnits(now_ + 10ms);
+  EXPECT_EQ(environment_.stop_count, 0);
+  dispatcher_.DispatchUnits(now_ + 2s);
+  EXPECT_EQ(environment_.stop_count, 1);
 }
 
-TEST(SiteDispatcherTest, WorkerThatHasMissedItsStopIsStoppedAgainAfterItAttaches) {
-  ProcessContext context;
-  context.job.reissue_timeout = 60s;
-  SiteState state;
-  StopCounter environment;
-  SessionId session;
-  const TimePoint start_time = TimePoint() + 1h;
-  SiteDispatcher dispatcher(
-      context, 1, state, environment, [&](const SessionId& id, const Message&) { session = id; }, start_time);
-  dispatcher.ResetSession(true, start_time);
+TEST_F(SiteDispatcherTest, WorkerThatHasMissedItsStopIsStoppedAgainAfterItAttaches) {
   for (int round = 1; round <= 2; ++round) {
-    const TimePoint now = start_time + round * 3s;
-    dispatcher.HandleWorkerMessage(1, {.rank = 1}, WorkerAttach{.units = RangeSet::Of(5)}, now);
-    dispatcher.DispatchUnits(now);
-    dispatcher.HandleMasterMessage(session, SiteDirective{.finished_units = RangeSet::Of(5), .unit_time = 7s},
-                                   now);
-    dispatcher.DispatchUnits(now + 2s);
-    EXPECT_EQ(environment.stop_count, round);
+    now_ += 3s;
+    AttachLosingCopy();
+    dispatcher_.DispatchUnits(now_ + 2s);
+    EXPECT_EQ(environment_.stop_count, round);
   }
 }
 
 // A site whose only unit was at rank 1, which has just been killed.
-class ReissueTest : public testing::Test {
+class ReissueTest : public SiteDispatcherTest {
  protected:
   static constexpr uint64_t kUnitId = 5;
 
-  ReissueTest() {
-    dispatcher_.ResetSession(true, now_);
+  ReissueTest() : SiteDispatcherTest(JobDescription().reissue_timeout) {
     dispatcher_.DispatchUnits(now_);
     const auto make_input = [](uint64_t /*unit_id*/, Bytes& output) { output.push_back(0); };
     dispatcher_.HandleMasterMessage(
@@ -81,15 +81,6 @@ class ReissueTest : public testing::Test {
     dispatcher_.DispatchUnits(now_);
   }
   bool HasState(UnitState state) const { return state_.leases()[state].Contains(kUnitId); }
-
-  ProcessContext context_;
-  SiteState state_;
-  StopCounter environment_;
-  SessionId session_;
-  TimePoint now_ = TimePoint() + 1h;
-  SiteDispatcher dispatcher_{
-      context_, 1, state_, environment_, [this](const SessionId& id, const Message&) { session_ = id; },
-      now_};
 };
 
 TEST_F(ReissueTest, RecallTakesAReissuedUnitOnlyAfterReportInterval) {
