@@ -41,6 +41,7 @@ Of each gap, 2.9 s is the timeout. No worker died.
 | A mock ssh makes the standby supervisors descendants of the active one, which killed them before they had recorded the outcome. | Supervisors are spared when orphans are killed. |
 | A Python script that was repeated on an empty disk with other inputs replaced the master's call, and got the results of the old inputs. | The master's calls win, and reach the origin before the log does. The script compares a replaced call again. |
 | A holder without the files of `--input` counted as available, and as the master would have waited ten minutes for them. | Each holder computes the files' stamps, for at most 1% of the time while they match. A sample of rows would miss a partial copy. |
+| A file of `--input` that was edited as the origin died prevented the takeover: the holders, which share the originals, wanted a copy from the dead master. One that had been elected stopped at that file, even if its member was saved. | A holder remembers that it has seen the originals, and a master fails only the member of a modified file. Copying the inputs to every holder would triple them on a shared file system, and leave the gap open during the copy and where space is short. |
 | `status` of a superseded output directory showed the counts of its successor, through the replicas' links in `/tmp`. | The links move with the origin, and a superseded directory stands for itself. |
 | A worker was restarted after a takeover, in 1 of 10 provoked runs. The new master knew no duration and assumed 6.9 s for units of 20 ms, so the dispatcher ended a losing copy that was 8 ms old. | A losing copy must itself have run for half of the restart time. |
 | If only the master's process was frozen, its holder waited for it to be fenced, and never followed. | The agent kills it once a master with a later epoch serves. |

@@ -91,19 +91,25 @@ def test_invalid_input_starts_nothing(workspace, options, expected_text):
     assert not job.output_directory.exists()
 
 
-def test_input_that_changes_during_the_run_is_not_used(workspace):
+def test_input_that_changes_during_the_run_fails_only_its_member(workspace):
     for unit_id in range(3):
         workspace.write_file(f"rain/{unit_id}", "old")
-    settings = {"configuration": workspace.write_configuration([{"name": "home", "workers": 0}])}
-    job = start_table(
-        workspace, "x\n1\n2\n3\n", "cat", "rain", options=["--input", "rain/{unit_id}:rain"], **settings
-    )
+    arguments = (workspace, "x\n1\n2\n3\n", "cat", "rain")
+    options = ["--input", "rain/{unit_id}:rain"]
+    configuration = workspace.write_configuration([{"name": "home", "workers": 0}])
+    job = start_table(*arguments, options=options, configuration=configuration)
     job.wait_for_status(lambda status: status["state"] in ("running", "stalled"))
     workspace.write_file("rain/2", "newer")
     program = (job.output_directory / "table_program").read_text().split()
     workspace.start_command("metacomm", "worker", "--job", "output", "--site", "home", "--", *program)
-    assert job.process.wait(DEFAULT_TIMEOUT) != 0
-    assert "rain/2 was modified after the run started" in job.read_output()
+    assert job.process.wait(DEFAULT_TIMEOUT) == 1
+    assert list_column(job, "stdout") == ["old", "old", ""]
+    assert "--input rain/2 was modified after the run started" in list_column(job, "error")[2]
+
+    workspace.run_metacomm("retry", job.output_directory)
+    configuration = workspace.write_configuration([{"name": "home", "workers": 1}])
+    job = run_table(*arguments, options=options, configuration=configuration)
+    assert list_column(job, "stdout") == ["old", "old", "newer"]
 
 
 def test_cut_site_works_from_its_disks_after_its_gateways_restart(workspace):

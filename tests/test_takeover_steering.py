@@ -119,6 +119,36 @@ def test_status_says_that_the_holders_cannot_read_an_input_file(workspace):
     ]
 
 
+@pytest.mark.parametrize("is_seen_by_holders", [False, True])
+def test_input_files_that_are_edited_as_the_origin_dies_do_not_prevent_the_takeover(
+    workspace, is_seen_by_holders
+):
+    row_count, hold_path = 200, hold_unit(workspace)
+    paths = [workspace.write_file(f"rain/{x}.txt", f"rain {x}\n") for x in range(row_count)]
+    table = workspace.write_file("table.csv", format_numbered_table(row_count))
+    command = ["sh", "-c", f"while test {{x}} != 0 -a -e {hold_path}; do sleep 0.1; done; cat rain.txt"]
+    hosts = start_job(workspace, command, options=["--table", table, "--input", "rain/{x}.txt:rain.txt"])
+    hosts.wait_for_status(ORIGIN, lambda status: status["saved_count"] == 1)
+    for path in (paths[0], paths[-1]):
+        path.write_text("edited\n")
+    if is_seen_by_holders:
+        # Each holder checks all files again after one was missing.
+        moved_path = paths[1].rename(workspace.directory / "moved.txt")
+        hosts.wait_for_status(ORIGIN, lambda status: "--input" in status["takeover"]["reason"])
+    hosts.kill_host(ORIGIN, loses_disk=True)
+    if is_seen_by_holders:
+        moved_path.rename(paths[1])
+    hold_path.unlink()
+    status = hosts.wait_for_status(HOSTS[-1], lambda status: status["exit_status"] is not None)
+    *rows, last_row = hosts.get_job(HOSTS[-1]).export_rows()
+    assert [row["stdout"] for row in rows] == [f"rain {x}\n" for x in range(row_count - 1)]
+    # The first master has rarely sent the last member's file before the edit.
+    if status["exit_status"] == 0:
+        assert last_row["stdout"] == f"rain {row_count - 1}\n"
+    else:
+        assert f"--input rain/{row_count - 1}.txt was modified after the run started" in last_row["error"]
+
+
 def finish_job(workspace, program):
     hold_path = hold_unit(workspace)
     hosts = start_job(workspace, program)

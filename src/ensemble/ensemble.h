@@ -65,6 +65,11 @@ struct EnsembleDefinition {
   std::function<void(uint64_t unit_id, Bytes& output)> make_input;  // Appends the packed input.
   // Whether a revision that has other inputs discards their outcomes. With rounds, it always does.
   bool recomputes_changed_inputs = false;
+  // Optional, both or neither, and not with rounds. Masters with the same nonzero `input_version` make the
+  // same input for a unit, unless one of them withholds it: make_input then appends a substitute, with which
+  // the unit fails.
+  uint64_t input_version = 0;
+  std::function<bool(ByteView input)> is_input_withheld;
   // Optional, both or neither. Called once per unit, after its outcome is durable.
   std::function<void(uint64_t unit_id, const TypePtr& type, ByteView result)> handle_result;
   std::function<void(uint64_t unit_id, const std::string& message)> handle_failure;

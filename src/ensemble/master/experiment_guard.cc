@@ -90,6 +90,10 @@ void ExperimentGuard::Start(MasterNode& node, MasterEnvironment& environment) {
   node_ = &node;
   environment_ = &environment;
   earlier_inputs_ = log_.state().inputs;
+  // This master records inputs before its audit has ended.
+  if (const uint64_t version = earlier_inputs_.verified_version;
+      version != 0 && version != ensemble_.input_version)
+    log_.AppendInputs({.verified_version = 0});
 }
 
 bool ExperimentGuard::HandleMessage(uint16_t gateway_index, const Message& message) {
@@ -126,7 +130,12 @@ void ExperimentGuard::RecordInputs(const std::vector<InputBlock>& inputs) {
   if (ensemble_.input_type->has_fixed_size() && ensemble_.input_type->size() == 0) return;
   InputsRecord record;
   for (const InputBlock& block : inputs) {
-    const RangeSet units = log_.state().inputs.SelectUnrecorded(block.first_unit, block.GetEndUnit());
+    RangeSet units = log_.state().inputs.SelectUnrecorded(block.first_unit, block.GetEndUnit());
+    if (ensemble_.is_input_withheld) {
+      for (uint64_t unit_id = block.first_unit; unit_id < block.GetEndUnit(); ++unit_id) {
+        if (ensemble_.is_input_withheld(block.GetInput(unit_id))) units.Erase(unit_id, unit_id + 1);
+      }
+    }
     recorded_units_.Insert(units);
     for (const auto& [begin, end] : units.ranges()) {
       InputHash& hash = record.hashes.emplace_back(InputHash{begin, end});
@@ -141,20 +150,43 @@ void ExperimentGuard::RecordInputs(const std::vector<InputBlock>& inputs) {
   if (!record.hashes.empty()) log_.AppendInputs(record);
 }
 
+void ExperimentGuard::RecordAuditEnd() {
+  if (log_.state().inputs.verified_version != ensemble_.input_version)
+    log_.AppendInputs({.verified_version = ensemble_.input_version});
+}
+
 std::vector<std::string> ExperimentGuard::ListRejections() const {
   std::vector<std::string> rejections;
   for (const auto& [site, rejection] : revisions_.rejections()) rejections.push_back(rejection);
   return rejections;
 }
 
+bool ExperimentGuard::MakeAuditedInput(uint64_t unit_id, Bytes& output) const {
+  ensemble_.make_input(unit_id, output);
+  if (!ensemble_.is_input_withheld || !ensemble_.is_input_withheld(output)) return true;
+  if (earlier_inputs_.verified_version == ensemble_.input_version) return false;
+  // The skipped hash could hide a change that preceded this start, of this unit or another one.
+  throw RunStopped(
+      JobState::kError, ErrorCode::kCorruption,
+      fmt::format("the input of unit {} was modified before it had been compared with that of the "
+                  "earlier run; resume the run again",
+                  unit_id));
+}
+
 std::function<bool()> ExperimentGuard::StartInputAudit(uint64_t begin, uint64_t end,
-                                                       InputAudit::InputFunction make_input) const {
-  const auto check_entries = [audit =
-                                  std::make_shared<InputAudit>(earlier_inputs_.ListHashes(begin, end),
-                                                               std::move(make_input))](Duration duration) {
+                                                       std::function<void()> before_input,
+                                                       std::function<void()> on_end) const {
+  const auto audit = std::make_shared<InputAudit>(
+      earlier_inputs_.ListHashes(begin, end),
+      [this, before_input = std::move(before_input)](uint64_t unit_id, Bytes& output) {
+        before_input();
+        return MakeAuditedInput(unit_id, output);
+      });
+  const auto check_entries = [audit, on_end = std::move(on_end)](Duration duration) {
     audit->CheckEntries(duration);
     if (const RangeSet& units = audit->changed_units(); !units.empty())
       throw InputsChanged(units, "inputs (among units " + FormatUnitIds(units) + ")");
+    if (audit->IsFinished()) on_end();
     return !audit->IsFinished();
   };
   // To accept changes, it must know all of them.

@@ -46,13 +46,16 @@ class ExperimentGuard {
   void RecordInputs(const std::vector<InputBlock>& inputs);
   // Calls `action` once everything that has been appended to the log is durable.
   void RunWhenDurable(std::function<void()> action);
+  // The audit has found no change, so later masters of this input version may skip withheld inputs.
+  void RecordAuditEnd();
   std::vector<std::string> ListRejections() const;
 
   // ---- On the callback thread. ----
   // Checks a sample of the inputs that earlier masters made for the round [begin, end). Returns a function
-  // that checks some more, and returns whether any are left. Both throw InputsChanged.
-  std::function<bool()> StartInputAudit(uint64_t begin, uint64_t end,
-                                        InputAudit::InputFunction make_input) const;
+  // that checks some more, and returns whether any are left. Both throw InputsChanged. `before_input`
+  // precedes each input, and `on_end` follows the last.
+  std::function<bool()> StartInputAudit(uint64_t begin, uint64_t end, std::function<void()> before_input,
+                                        std::function<void()> on_end) const;
 
   // ---- After the progress thread has ended. ----
   // Appends what follows from `change`. Throws RestartRequired if it is accepted, and refuses otherwise.
@@ -65,6 +68,7 @@ class ExperimentGuard {
   };
 
   void BeginGeneration(const GenerationRecord& generation);
+  bool MakeAuditedInput(uint64_t unit_id, Bytes& output) const;
 
   const EnsembleDefinition& ensemble_;
   ResultLog& log_;

@@ -181,11 +181,9 @@ class MasterProcess : private MasterEnvironment {
     for (size_t round = 0;; ++round) {
       const uint64_t unit_count = job.round_ends[round];
       const uint64_t first_unit = round == 0 ? 0 : job.round_ends[round - 1];
-      const auto continue_audit =
-          guard_->StartInputAudit(first_unit, unit_count, [this](uint64_t unit_id, Bytes& output) {
-            callbacks_->ServeInputRequests();
-            ensemble_.make_input(unit_id, output);
-          });
+      const auto continue_audit = guard_->StartInputAudit(
+          first_unit, unit_count, [this] { callbacks_->ServeInputRequests(); },
+          [this] { loop_.Post([this] { guard_->RecordAuditEnd(); }); });
       loop_.Post([this, job, first_unit, unit_count]() mutable {
         job.result_type = log_->state().job->result_type;
         log_->AppendJob(job);

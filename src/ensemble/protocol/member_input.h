@@ -21,7 +21,9 @@ struct MemberInput {
   SharedBytes packed_row;
   std::set<std::string> directories;
   std::vector<File> files;
-  METACOMM_FIELDS(packed_row, directories, files)
+  // If it is set, the master could not read the files as they were at the start, and the member fails.
+  std::string withholding_reason;
+  METACOMM_FIELDS(packed_row, directories, files, withholding_reason)
 };
 
 }  // namespace metacomm

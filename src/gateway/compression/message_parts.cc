@@ -28,6 +28,7 @@ std::vector<MessagePart> ListMemberFiles(const SharedBytes& input) {
       ReadValue(reader, input, file);
       files.push_back({file.contents, kFirstFileSeries + files.size()});
     }
+    reader.ReadBlob();
     // Other inputs may parse by chance, but hardly to their last byte.
     if (!reader.remaining().empty()) return {};
   } catch (const Error&) {

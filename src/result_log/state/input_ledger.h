@@ -22,7 +22,8 @@ uint64_t HashUniformInputs(uint64_t first_unit, uint64_t unit_count, ByteView in
 struct InputsRecord {
   RangeSet forgotten_units;  // Applied first.
   std::vector<InputHash> hashes;
-  METACOMM_FIELDS(forgotten_units, hashes)
+  std::optional<uint64_t> verified_version;  // Replaces InputLedger::verified_version.
+  METACOMM_FIELDS(forgotten_units, hashes, verified_version)
 };
 
 class InputLedger {
@@ -38,11 +39,14 @@ class InputLedger {
   // Returns the entries that begin in [begin, end).
   std::vector<InputHash> ListHashes(uint64_t begin, uint64_t end) const;
 
+  // Every entry is known to match the inputs of this EnsembleDefinition::input_version, unless it is 0.
+  uint64_t verified_version = 0;
+
  private:
   std::map<uint64_t, InputHash> hashes_;  // By end.
 
  public:
-  METACOMM_FIELDS(hashes_)
+  METACOMM_FIELDS(hashes_, verified_version)
 };
 
 }  // namespace metacomm

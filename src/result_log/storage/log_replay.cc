@@ -117,6 +117,7 @@ void ApplyGeneration(const Record& record, LogState& state) {
 void ApplyInputs(const Record& record, LogState& state) {
   const auto inputs = Deserialize<InputsRecord>(record.body);
   state.inputs.ForgetUnits(inputs.forgotten_units);
+  if (inputs.verified_version) state.inputs.verified_version = *inputs.verified_version;
   if (!state.job) return;
   for (const InputHash& hash : inputs.hashes) state.inputs.AddHash(hash, state.job->round_ends);
 }

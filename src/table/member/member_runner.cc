@@ -89,6 +89,7 @@ void MemberRunner::PrepareHost() {
 ExecutionOutcome MemberRunner::RunMember(uint64_t unit_id, ByteView input, Bytes& output) {
   const size_t initial_size = output.size();
   const MemberInput member_input = UnpackMemberInput(definition_, input);
+  if (!member_input.withholding_reason.empty()) return {Kind::kFailure, member_input.withholding_reason};
   std::optional<ExecutionOutcome> result;
   for (int count = 0; !result && count < kMaxRepetitionCount; ++count) {
     try {

@@ -81,6 +81,12 @@ int RunTableMaster(const ProcessContext& context) {
   };
   ensemble.shared_files = ListSharedFiles(job->definition, context.output_directory);
   ensemble.recomputes_changed_inputs = !job->definition.member_inputs.empty();
+  if (!job->definition.member_inputs.empty()) {
+    ensemble.input_version = ComputeInputVersion(*job);
+    ensemble.is_input_withheld = [&](ByteView input) {
+      return !UnpackMemberInput(job->definition, input.subspan(kArrayLengthSize)).withholding_reason.empty();
+    };
+  }
   MemberInputSource input_source(*job, context.output_directory);
   ensemble.make_input = [&](uint64_t unit_id, Bytes& output) {
     const Bytes input = PackInputWithRetries(input_source, unit_id);

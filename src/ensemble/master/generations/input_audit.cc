@@ -16,12 +16,13 @@ void InputAudit::CheckEntries(Duration duration) {
     const InputHash expected = hashes_.back();
     hashes_.pop_back();
     uint64_t sum = 0;
-    for (uint64_t unit_id = expected.begin; unit_id < expected.end; ++unit_id) {
+    bool is_complete = true;
+    for (uint64_t unit_id = expected.begin; unit_id < expected.end && is_complete; ++unit_id) {
       input.clear();
-      make_input_(unit_id, input);
+      is_complete = make_input_(unit_id, input);
       sum += HashInput(unit_id, input);
     }
-    if (sum != expected.sum) changed_units_.Insert(expected.begin, expected.end);
+    if (is_complete && sum != expected.sum) changed_units_.Insert(expected.begin, expected.end);
     if (GetMonotonicTime() - start_time >= duration) return;
   }
 }

@@ -11,7 +11,8 @@ namespace metacomm {
 // random order, so that the first ones are a sample of the whole round.
 class InputAudit {
  public:
-  using InputFunction = std::function<void(uint64_t unit_id, Bytes& output)>;
+  // Returns false if the input is withheld. Its entry is then skipped.
+  using InputFunction = std::function<bool(uint64_t unit_id, Bytes& output)>;
 
   InputAudit(std::vector<InputHash> hashes, InputFunction make_input);
 

@@ -77,6 +77,10 @@ MemberInput UnpackMemberInput(const MemberDefinition& definition, ByteView packe
   return definition.member_inputs.empty() ? MemberInput{bytes} : Deserialize<MemberInput>(bytes);
 }
 
+uint64_t ComputeInputVersion(const TableJob& job) {
+  return ComputeChecksum(Serialize(job.input_stamps), ComputeChecksum(AsBytes(FormatJobAttributes(job)))) | 1;
+}
+
 MemberInputReader::MemberInputReader(const TableJob& job) : job_(job) {
   const NameIndex columns(job.definition.column_names);
   const auto parse_template = [&](const std::string& text) {
@@ -199,9 +203,13 @@ Bytes MemberInputReader::PackInput(uint64_t unit_id) const {
   }
   // The stamp is taken last, so that it also shows a change during the reads.
   if (StampFiles(unit_id, selection) != job_.input_stamps.at(unit_id)) {
-    throw Error(ErrorCode::kCorruption,
-                fmt::format("--input of unit {}: {} was modified after the run started", unit_id,
-                            input.files.size() == 1 ? selection.source_paths.begin()->second : "a file"));
+    std::vector<std::string> sources;
+    std::vector<std::string_view> cells;
+    SplitPackedRow(AsText(row), cells);
+    for (const Input& option : inputs_) sources.push_back(option.source.Render(unit_id, cells));
+    input = {.packed_row = input.packed_row,
+             .withholding_reason =
+                 fmt::format("--input {} was modified after the run started", fmt::join(sources, " or "))};
   }
   return Serialize(input);
 }

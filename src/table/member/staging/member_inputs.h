@@ -15,6 +15,9 @@ std::filesystem::path GetDefaultTarget(const std::filesystem::path& source);
 // The result refers to `packed`.
 MemberInput UnpackMemberInput(const MemberDefinition& definition, ByteView packed);
 
+// Returns a nonzero number that differs for other rows or other files of --input.
+uint64_t ComputeInputVersion(const TableJob& job);
+
 // Reads the members' files on the master's host.
 class MemberInputReader {
  public:
@@ -28,8 +31,7 @@ class MemberInputReader {
   // Digests the files that more than a few rows name. Later rows do not change the result for earlier ones,
   // whose inputs must stay the same when rows are appended.
   std::map<std::string, RepeatedInput> FindRepeatedInputs() const;
-  // Throws kCorruption if the files differ from their stamp in the job, and other errors if they cannot be
-  // read.
+  // Files that differ from their stamp in the job are withheld. Throws if they cannot be read.
   Bytes PackInput(uint64_t unit_id) const;
 
  private:

@@ -17,6 +17,7 @@ namespace fs = std::filesystem;
 // Of a piece of a shared file, and the minimum of a batch of members' inputs.
 constexpr uint64_t kReplySize = uint64_t{1} << 20;
 constexpr std::string_view kBatchExtension = ".inputs";
+constexpr std::string_view kOriginalsMarker = "has-originals";
 
 // For a piece of the shared file `sha256` or, without that, for a batch of members' inputs.
 struct InputRequest {
@@ -44,11 +45,8 @@ TableJob LoadRequiredJob(const fs::path& directory) {
   return std::move(*job);
 }
 
-// Other rows or files give another name.
 fs::path GetCopyDirectory(const TableJob& job, const fs::path& directory) {
-  const uint64_t key =
-      ComputeChecksum(Serialize(job.input_stamps), ComputeChecksum(AsBytes(FormatJobAttributes(job))));
-  return directory / "member-inputs" / fmt::format("{:016x}", key);
+  return directory / "member-inputs" / fmt::format("{:016x}", ComputeInputVersion(job));
 }
 
 std::set<uint64_t> ListBatchEnds(const fs::path& copy_directory) {
@@ -74,9 +72,15 @@ void MirrorSharedFiles(const TableJob& job, const fs::path& directory, const Inp
   StoreInputFiles(job.definition, directory, read_from_master);
 }
 
-bool HasOriginalInputs(const TableJob& job) {
+// A host that has once seen every file as it was at the start shares the files with the origin. One that is
+// modified later is withheld by any master, so it is no obstacle to a takeover.
+bool HasOriginalInputs(const TableJob& job, const fs::path& copy_directory) {
+  const fs::path marker_path = copy_directory / kOriginalsMarker;
   try {
-    return MemberInputReader(job).ComputeAllStamps() == job.input_stamps;
+    const bool is_unmodified = MemberInputReader(job).ComputeAllStamps() == job.input_stamps;
+    if (fs::exists(marker_path)) return true;
+    if (is_unmodified) ReplaceFile(marker_path, "");
+    return is_unmodified;
   } catch (const std::runtime_error&) {
     return false;
   }
@@ -84,11 +88,13 @@ bool HasOriginalInputs(const TableJob& job) {
 
 void MirrorMemberInputs(const TableJob& job, const fs::path& directory, const InputRequestHandler& fetch) {
   const fs::path copy_directory = GetCopyDirectory(job, directory);
+  if (!fs::exists(copy_directory)) {
+    fs::remove_all(copy_directory.parent_path());
+    GetPosixFileSystem().CreateDirectories(copy_directory);
+  }
   const std::set<uint64_t> batch_ends = ListBatchEnds(copy_directory);
   const uint64_t row_count = job.members.row_count();
-  if (batch_ends.contains(row_count) || HasOriginalInputs(job)) return;
-  if (batch_ends.empty()) fs::remove_all(copy_directory.parent_path());
-  GetPosixFileSystem().CreateDirectories(copy_directory);
+  if (batch_ends.contains(row_count) || HasOriginalInputs(job, copy_directory)) return;
   const uint64_t first_unit_id = batch_ends.empty() ? 0 : *batch_ends.rbegin();
   double copied_size = 0;
   for (uint64_t end = first_unit_id; end < row_count;) {
