@@ -6,7 +6,7 @@ import socket
 from pathlib import Path
 
 from harness import TEST_ID_VARIABLE, wait_until
-from launcher_support import find_free_ports
+from launcher_support import reserve_ports
 
 
 class SshServer:
@@ -21,7 +21,7 @@ class SshServer:
         self.directory.mkdir()
         for key in ("host_key", "user_key"):
             workspace.run_command("ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", self.directory / key)
-        port = find_free_ports(1)
+        port = reserve_ports()
         workspace.write_file(
             f"{name}/sshd_config",
             "".join(f"{line}\n" for line in settings)
@@ -78,7 +78,7 @@ class SlurmCluster:
     def __init__(self, workspace):
         self.workspace = workspace
         directory = workspace.directory / "slurm"
-        port = find_free_ports(4)
+        port = reserve_ports()
         host = socket.gethostname().split(".")[0]
         user = getpass.getuser()
         configuration = workspace.write_file(

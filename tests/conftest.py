@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 from harness import SOURCE_DIRECTORY, Workspace
+from launcher_support import port_reservations
 
 REPORTED_LOG_SIZE = 4000
 
@@ -55,6 +56,7 @@ def workspace(prefix, tmp_path, request):
     workspace = Workspace(prefix, tmp_path)
     yield workspace
     workspace.kill_live_processes()
+    port_reservations.close()
     if request.session.testsfailed == failure_count:
         shutil.rmtree(tmp_path, ignore_errors=True)
         return

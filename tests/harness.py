@@ -2,6 +2,7 @@
 
 import contextlib
 import csv
+import functools
 import json
 import os
 import signal
@@ -26,6 +27,12 @@ def wait_until(get_value, timeout=DEFAULT_TIMEOUT, description="the condition"):
         assert time.monotonic() < deadline, f"timeout of {timeout} s while waiting for {description}"
         time.sleep(0.05)
     return value
+
+
+@functools.cache
+def print_once(text):
+    """pytest shows what a test has printed only if the test fails."""
+    print(text)
 
 
 def format_toml_value(value):
@@ -186,7 +193,10 @@ class Job:
         completed = self.workspace.run_metacomm(
             "status", self.output_directory, "--json", expected_status=None
         )
-        return json.loads(completed.stdout) if completed.stdout.strip() else None
+        if completed.returncode == 0:
+            return json.loads(completed.stdout)
+        print_once(f"status {self.output_directory} exited with {completed.returncode}: {completed.stderr}")
+        return None
 
     def wait_for_status(self, predicate, timeout=DEFAULT_TIMEOUT):
         """Returns the first status for which predicate is true. Fails if the launcher exits before that."""

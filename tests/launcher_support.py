@@ -8,25 +8,31 @@ import psutil
 from harness import wait_until
 
 PORT_COUNT_PER_SITE = 50
+# Below the range of automatically assigned ports.
+FIRST_PORTS = range(10_000, 32_000, PORT_COUNT_PER_SITE)
+# conftest.py closes it after each test.
+port_reservations = contextlib.ExitStack()
 
 
-def find_free_ports(count):
-    """Returns the first of count consecutive free ports, below the range of automatically assigned ports."""
+def reserve_ports():
+    """Returns the first of PORT_COUNT_PER_SITE free ports, which no concurrent test gets until this one ends.
+
+    The lock is the name of an abstract socket, which is as global as the ports and ends with its process.
+    """
     while True:
-        first_port = random.randrange(10_000, 32_000 - count)
-        with contextlib.suppress(OSError):
-            for port in range(first_port, first_port + count):
+        first_port = random.choice(FIRST_PORTS)
+        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+            stack.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0metacomm-test-ports-{first_port}")
+            for port in range(first_port, first_port + PORT_COUNT_PER_SITE):
                 with socket.socket() as probe_socket:
-                    probe_socket.bind(("127.0.0.1", port))
+                    probe_socket.bind(("", port))
+            port_reservations.push(stack.pop_all())
             return first_port
 
 
 def assign_ports(sites):
     """Returns the sites, each with a first_port of its own."""
-    first_port = find_free_ports(len(sites) * PORT_COUNT_PER_SITE)
-    return [
-        site | {"first_port": first_port + index * PORT_COUNT_PER_SITE} for index, site in enumerate(sites)
-    ]
+    return [site | {"first_port": reserve_ports()} for site in sites]
 
 
 def find_processes_named(workspace, *prefixes):

@@ -6,7 +6,7 @@ import socket
 import threading
 
 from harness import wait_until
-from launcher_support import find_free_ports, finish_job, hold_unit, wait_for_workers
+from launcher_support import finish_job, hold_unit, reserve_ports, wait_for_workers
 
 GATEWAY_ADDRESS, RELAY_ADDRESS = "127.0.19.2", "127.0.19.3"
 
@@ -63,7 +63,7 @@ class Relay:
 
 
 def test_data_streams_that_a_relay_drops_are_replaced(workspace, compile_program):
-    first_port = find_free_ports(50)
+    first_port = reserve_ports()
     home = {"name": "home", "workers": 0, "gateways": 1, "address": GATEWAY_ADDRESS, "first_port": first_port}
     sites = [
         home | {"public_addresses": [RELAY_ADDRESS]},
