@@ -3,7 +3,9 @@
 import collections
 import os
 import re
+import shutil
 import signal
+import threading
 
 import pytest
 from harness import wait_until
@@ -155,3 +157,26 @@ def test_death_is_counted_once_across_a_restart_of_all_gateways(workspace, probe
     job.wait_for_status(lambda status: status["worker_death_count"] > 1)
     finish_job(job, hold_path)
     assert job.get_status()["worker_death_count"] == 2
+
+
+def test_status_answers_while_a_replica_removes_its_link(workspace, probe):
+    job = workspace.start_job(probe, 5, 1, 1)
+    job.wait_for_exit()
+    replica_directory = workspace.directory / "replica"
+    replica_directory.mkdir()
+    shutil.copy(job.output_directory / "run_id.json", replica_directory)
+    link = job.output_directory / "holders" / "0"
+    link.parent.mkdir()
+    is_done = threading.Event()
+
+    def toggle_link():
+        while not is_done.is_set():
+            link.symlink_to(replica_directory)
+            link.unlink()
+
+    threading.Thread(target=toggle_link, daemon=True).start()
+    try:
+        for _ in range(100):
+            workspace.run_metacomm("status", job.output_directory)
+    finally:
+        is_done.set()

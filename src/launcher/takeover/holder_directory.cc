@@ -76,11 +76,13 @@ std::optional<Candidate> FindHolder(const Path& path) {
   for (const Path& parent : {path / kHoldersDirectory, GetRegistryDirectory(path, false)}) {
     std::error_code is_missing;
     for (const fs::directory_entry& entry : fs::directory_iterator(parent, is_missing)) {
-      const std::optional<RunFile> run_file = ReadRunFile(entry.path());
+      // A replica removes its link at any time, so it is followed only once.
+      const Path directory = fs::canonical(entry.path(), is_missing);
+      const std::optional<RunFile> run_file = is_missing ? std::nullopt : ReadRunFile(directory);
       if (!run_file ||
           (IsOutputDirectory(path) && ReadRunFile(path).value_or(RunFile()).run.id != run_file->run.id))
         continue;
-      const Candidate candidate = InspectDirectory(fs::canonical(entry.path()));
+      const Candidate candidate = InspectDirectory(directory);
       if (!best || std::tie(candidate.is_live, candidate.is_local, candidate.commit) >
                        std::tie(best->is_live, best->is_local, best->commit)) {
         best = candidate;
