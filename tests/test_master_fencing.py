@@ -2,6 +2,9 @@
 
 import shutil
 
+import psutil
+import pytest
+from harness import wait_until
 from launcher_support import finish_job, hold_unit
 from test_manual_start import create_job_directory, start_master, start_role
 
@@ -11,12 +14,11 @@ UNIT_COUNT = 20
 def start_job_with_held_unit(workspace, program, unit_id):
     create_job_directory(workspace, [{"name": "home", "address": "127.0.0.1", "workers": 1}])
     hold_path = hold_unit(workspace, unit_id)
-    for index in (0, 1):
-        start_role(workspace, "gateway", "--index", index)
+    gateway_commands = [start_role(workspace, "gateway", "--index", index) for index in (0, 1)]
     start_role(workspace, "worker", "--", *program)
     job = start_master(workspace, program, "first")
     job.wait_for_saved_count(unit_id)
-    return job, hold_path
+    return job, hold_path, gateway_commands
 
 
 def copy_output_directory(job, name):
@@ -26,7 +28,7 @@ def copy_output_directory(job, name):
 
 def test_moved_master_fences_the_old_one(workspace, compile_program):
     program = [compile_program("programs/scheduling_probe.c"), UNIT_COUNT, 120, 4]
-    first_job, hold_path = start_job_with_held_unit(workspace, program, 5)
+    first_job, hold_path, _ = start_job_with_held_unit(workspace, program, 5)
     copy_output_directory(first_job, "second")
     second_job = start_master(workspace, program, "second")
     first_job.wait_for_exit(3)
@@ -34,14 +36,22 @@ def test_moved_master_fences_the_old_one(workspace, compile_program):
     finish_job(second_job, hold_path)
 
 
-def test_master_with_an_old_log_does_not_displace_the_current_one(workspace, compile_program):
+@pytest.mark.parametrize("paused_index", [0, 1])
+def test_master_with_an_old_log_does_not_displace_the_current_one(workspace, compile_program, paused_index):
+    """The results pass through one gateway only, but each must refuse the master by itself."""
     program = [compile_program("programs/scheduling_probe.c"), UNIT_COUNT, 120, 4]
     last_hold_path = hold_unit(workspace, 10)
-    first_job, hold_path = start_job_with_held_unit(workspace, program, 5)
+    first_job, hold_path, gateway_commands = start_job_with_held_unit(workspace, program, 5)
     copy_output_directory(first_job, "second")
     hold_path.unlink()
     first_job.wait_for_saved_count(10)
+    wait_until(lambda: len(list(workspace.directory.glob("job/data/gateways/*/state"))) == 2)
+    processes = psutil.Process(gateway_commands[paused_index].pid).children(recursive=True)
+    for process in processes:
+        process.suspend()
     second_job = start_master(workspace, program, "second")
     second_job.wait_for_exit(3)
+    for process in processes:
+        process.resume()
     assert "lacks results that were acknowledged" in second_job.read_output()
     finish_job(first_job, last_hold_path)

@@ -67,6 +67,7 @@ void MasterNode::HandleMasterCheck(uint16_t gateway_index, const MasterCheck& ch
   }
   CheckCommitPoint(gateway_index, check.commit_point);
   environment_.Send(gateway_index, MasterEpoch{log_.epoch()});
+  gateways_.at(gateway_index).is_admitted = true;
 }
 
 void MasterNode::CheckCommitPoint(uint16_t gateway_index, const CommitPoint& point) {
@@ -157,11 +158,12 @@ void MasterNode::HandleCommit(uint64_t sequence, const CommitPoint& point) {
       scheduler_.HandleOutcomes(record.new_units, record.batch.site);
       environment_.HandleSaved(record.batch, record.new_units, record.positions);
     }
+    acknowledged_point_ = point;
     Gateway& gateway = gateways_[record.gateway_index];
     if (gateway.connection_count != record.connection_count) continue;
     gateway.acknowledgement.finished_batches.Insert(record.batch_id);
     if (!record.is_complete) gateway.acknowledgement.incomplete_batches.Insert(record.batch_id);
-    gateway.acknowledgement.commit_point = point;
+    gateway.acknowledgement.commit_point = gateway.known_point = point;
   }
 }
 
@@ -170,6 +172,9 @@ void MasterNode::Flush(TimePoint now) {
     Gateway& gateway = gateways_[index];
     if (!gateway.acknowledgement.finished_batches.empty())
       environment_.Send(index, std::exchange(gateway.acknowledgement, {}));
+    // Otherwise a gateway without results would admit a master with an old log, and fence this one.
+    if (gateway.is_admitted && std::exchange(gateway.known_point, acknowledged_point_) != acknowledged_point_)
+      environment_.Send(index, CommitNotice{acknowledged_point_});
     if (gateway.requested_credit > 0 && log_.GetUncommittedSize() < kMaxUncommittedSize) {
       environment_.Send(index,
                         CreditGrant{std::min(std::exchange(gateway.requested_credit, 0), kMaxCreditGrant)});

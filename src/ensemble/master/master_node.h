@@ -60,7 +60,9 @@ class MasterNode : private LeaseScheduler::Environment {
   struct Gateway {
     uint64_t connection_count = 0;
     uint32_t requested_credit = 0;
+    bool is_admitted = false;
     BatchAcknowledgement acknowledgement;
+    CommitPoint known_point;
   };
   // Something that was appended to the log and takes effect when it is durable.
   struct PendingRecord {
@@ -89,6 +91,7 @@ class MasterNode : private LeaseScheduler::Environment {
   const bool accepts_loss_;
   std::vector<Gateway> gateways_;
   std::deque<PendingRecord> pending_records_;
+  CommitPoint acknowledged_point_;
   uint64_t uncommitted_saved_count_ = 0, uncommitted_failed_count_ = 0;
   uint64_t duplicate_count_ = 0;
   LeaseScheduler scheduler_;

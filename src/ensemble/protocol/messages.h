@@ -354,6 +354,12 @@ struct MasterCheck {
   METACOMM_FIELDS(latest_epoch, commit_point)
 };
 
+// The master has acknowledged results up to this point through another gateway of its site.
+struct CommitNotice {
+  CommitPoint commit_point;
+  METACOMM_FIELDS(commit_point)
+};
+
 // The answer of a master that has passed a MasterCheck. The gateway ignores it until then.
 struct MasterEpoch {
   uint64_t epoch = 0;
@@ -367,12 +373,13 @@ struct EnsembleEnd {
 };
 
 // The index of an alternative is its tag on the wire: append only.
-using Message = std::variant<TypeDefinition, Results, CreditRequest, CreditGrant, BatchAcknowledgement,
-                             CommitCheck, WorkerAttach, WorkerProgress, Assignment, UnitReturn,
-                             EnsembleDescription, SiteHello, SiteReport, WorkerStop, DirectiveRequest, Lease,
-                             SiteDirective, SessionRejection, SiteEnvelope, GatewayState, LeaseMirror,
-                             BacklogUpdate, EnsembleEnd, MasterCheck, MasterEpoch, AdmissionRequest,
-                             AdmissionVerdict, InputCopyRequest, InputCopy, SharedChunkRequest, SharedChunk>;
+using Message =
+    std::variant<TypeDefinition, Results, CreditRequest, CreditGrant, BatchAcknowledgement, CommitCheck,
+                 WorkerAttach, WorkerProgress, Assignment, UnitReturn, EnsembleDescription, SiteHello,
+                 SiteReport, WorkerStop, DirectiveRequest, Lease, SiteDirective, SessionRejection,
+                 SiteEnvelope, GatewayState, LeaseMirror, BacklogUpdate, EnsembleEnd, MasterCheck,
+                 MasterEpoch, AdmissionRequest, AdmissionVerdict, InputCopyRequest, InputCopy,
+                 SharedChunkRequest, SharedChunk, CommitNotice>;
 
 // The encoding is `header` followed by `tail`, which is not copied.
 struct EncodedMessage {

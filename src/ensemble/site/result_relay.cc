@@ -151,7 +151,15 @@ void ResultRelay::SetReceiver(std::optional<Peer> receiver) {
   }
 }
 
+void ResultRelay::SetCommitPoint(const CommitPoint& point) {
+  if (std::exchange(state_.commit_point, point) != point) is_state_changed_ = true;
+}
+
 bool ResultRelay::HandleReceiverMessage(const Peer& receiver, const Message& message) {
+  if (const auto* notice = std::get_if<CommitNotice>(&message)) {
+    SetCommitPoint(notice->commit_point);
+    return true;
+  }
   if (const auto* grant = std::get_if<CreditGrant>(&message)) {
     if (receiver != receiver_) return true;
     outbox_.AddCredit(grant->size);
@@ -160,11 +168,7 @@ bool ResultRelay::HandleReceiverMessage(const Peer& receiver, const Message& mes
   }
   const auto* acknowledgement = std::get_if<BatchAcknowledgement>(&message);
   if (acknowledgement == nullptr) return false;
-  if (receiver == receiver_ && acknowledgement->commit_point &&
-      acknowledgement->commit_point != state_.commit_point) {
-    state_.commit_point = acknowledgement->commit_point;
-    is_state_changed_ = true;
-  }
+  if (receiver == receiver_ && acknowledgement->commit_point) SetCommitPoint(*acknowledgement->commit_point);
   SelectRetained(acknowledgement->finished_batches).ForEach([&](uint64_t batch_id) {
     RemoveBatch(batch_id, !acknowledgement->incomplete_batches.Contains(batch_id));
   });

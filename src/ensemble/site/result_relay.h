@@ -66,6 +66,7 @@ class ResultRelay {
   BatchAcknowledgement* FindAcknowledgement(const HeldBatch& held, uint32_t size);
   RangeSet SelectRetained(const RangeSet& batch_ids) const;
   uint32_t ChooseGatewayCredit() const;
+  void SetCommitPoint(const CommitPoint& point);
   void GrantCredit();
   void ReadAhead();
 
