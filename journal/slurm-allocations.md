@@ -44,3 +44,31 @@ fails. It was billed until its time limit, beside the job that replaced it.
 | Cancel by a name that is unique to the run, before each request and when the agent ends | Chosen. It needs no state, and covers pending jobs. |
 | A task releases the job when `srun` falls silent | Alone, it gives up a place in the queue for a short outage, although the workers could go on. |
 | The same, once the task has no gateway or no work either | Chosen, for a submit host that never returns. |
+
+## A failure of the submit host at any instant
+
+The test of a failed submit host once left its allocation behind, and `slurmctld` had logged no request to end it. The
+guesses were that `srun` had died before any task ran, or that a task had exited on SIGTERM. Both leak, but the test had
+waited for three workers, so neither was the cause. Sweeps of the instant of the kill, with Slurm 22.05.8 and its source:
+
+| Instant | Leaks | Cause |
+|---|---|---|
+| While the job is pending | Not swept | `slurmctld` ends a job whose `srun` it cannot reach with the grant (`src/slurmctld/agent.c`). |
+| 0 to 0.4 s after the grant | 4 of 10, from 0.01 to 0.12 s | `slurmstepd` starts no task if it cannot connect to `srun`; or the next row. |
+| Workers run; the child of `srun` dies 0.5 to 20 ms after the other processes | 1 of 10, at 1.5 ms | That child (`_shepherd_spawn`) kills the step with one request, and ends the job with a second. |
+| Workers run; children die before their parents | 0 of 10 | |
+| Workers drain on SIGTERM, and `srun` is dead | Always | A task assumed that Slurm or `srun` was ending the job. |
+
+The third row was the test's failure. It stopped every process and then killed them, parents first, but the kernel
+continues a stopped process group once that is orphaned. A host that fails does not do that, and the test now kills
+children first. The last row is fixed: a task without work exits only after a heartbeat of `srun`, and otherwise
+releases the allocation. That delays the next request by up to one heartbeat.
+
+The second and third rows remain, if every process on the submit host dies within them. No process of the job exists
+anywhere then, so only Slurm can act:
+
+| Option | Outcome |
+|---|---|
+| `sbatch` holds the allocation, and `srun --jobid` starts the tasks | Has no such instant. Tried with `--no-kill`: setting the first node down ended the whole job, which then waits in the queue again. Node failures are far likelier than a failure of one host within 0.1 s. Users' `srun` options would also have to suit `sbatch`. |
+| A small batch job that starts later, unless it is cancelled, and runs `scancel` | Not built. It needs a free processor, and counts against the user's job limits. |
+| `InactiveLimit` | Does exactly this, but only an administrator can set it, and it is off by default. |

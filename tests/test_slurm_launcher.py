@@ -28,8 +28,19 @@ def write_configuration(workspace, *options, **slurm_settings):
     return workspace.write_configuration(sites, max_attempts=1, reissue_timeout="5s")
 
 
+def count_ancestors(process):
+    try:
+        return len(process.parents())
+    except psutil.NoSuchProcess:
+        return 0
+
+
 def kill_at_once(processes):
-    """No process gets to react to the death of another, as when their host fails."""
+    """No process gets to react to the death of another, as when their host fails.
+
+    Children die first: the kernel sends SIGCONT to a stopped process group whose leader's parent has died.
+    """
+    processes = sorted(processes, key=count_ancestors, reverse=True)
     for signal_number in (signal.SIGSTOP, signal.SIGKILL):
         for process in processes:
             with contextlib.suppress(psutil.NoSuchProcess):
@@ -141,6 +152,18 @@ def test_allocation_releases_itself_when_the_submit_host_fails(workspace, cluste
     kill_at_once([launcher, *launcher.children(recursive=True)])
     assert cluster.list_jobs()
     wait_until(lambda: not cluster.list_jobs())
+
+
+def test_allocation_releases_itself_when_its_workers_drain_without_srun(workspace, cluster, program):
+    workspace.write_file("slow", "")
+    job = workspace.start_job(program[0], 2000, 0, 4, configuration=write_configuration(workspace))
+    status = wait_for_workers(job, 3)
+    [job_id] = cluster.list_jobs()
+    [agent] = [psutil.Process(agent["pid"]) for agent in status["agents"] if agent["site"] == "batch"]
+    agent.suspend()  # It releases nothing, and its gateways still take the workers' last results.
+    kill_at_once(find_processes_named(workspace, "srun"))
+    workspace.run_command("scancel", "--signal=TERM", f"{job_id}.0", expected_status=None)
+    wait_until(lambda: job_id not in cluster.list_jobs())
 
 
 def test_members_get_neither_the_job_step_nor_the_limits_of_the_submit_host(workspace, cluster):

@@ -11,12 +11,13 @@
 #include "ensemble/master/result_type_selector.h"
 #include "export/unit_blocks.h"
 #include "export/variable_union.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm {
 namespace {
 
 void WarnOfPendingRetry(const std::string& output_directory, const LogState& state) {
-  if (access((output_directory + "/control.json").c_str(), R_OK) != 0) return;
+  if (access((output_directory + "/" + kControlFile).c_str(), R_OK) != 0) return;
   const std::vector<RetryRequest> requests = ReadOperatorControl(output_directory).retries;
   if (!requests.empty() && requests.back().id > state.generations.GetRequestId()) {
     fmt::print(

@@ -5,7 +5,6 @@
 #include <csignal>
 
 #include "base/error.h"
-#include "launcher/config/layout.h"
 #include "launcher/supervisor/status_reader.h"
 #include "page_files.h"
 #include "status/metrics.h"
@@ -13,6 +12,7 @@
 #include "status/status_history.h"
 #include "status_server/ensemble_plot.h"
 #include "status_server/failure_summary.h"
+#include "wire/directory_layout.h"
 #include "wire/hmac.h"
 
 namespace metacomm {

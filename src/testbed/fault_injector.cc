@@ -12,6 +12,7 @@
 #include <set>
 
 #include "base/termination_signal.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm {
 namespace {
@@ -83,7 +84,7 @@ class FaultInjector {
 
  private:
   double ReadSavedFraction() const {
-    const Json status = ReadJsonObject(output_directory_ + "/master_status.json");
+    const Json status = ReadJsonObject(output_directory_ + "/" + kMasterStatusFile);
     return status.value("saved_count", 0.0) / std::max(status.value("unit_count", 0.0), 1.0);
   }
 

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/file_system.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm {
 
@@ -140,8 +141,8 @@ ProcessContext LoadProcessContext() {
   ProcessContext context;
   context.job_directory = GetRequiredVariable("METACOMM_JOB_DIRECTORY");
   if (const std::string run = GetVariable("METACOMM_RUN"); !run.empty()) context.run = ParseRunIdentity(run);
-  context.job = ParseJobDescription(ReadFile(context.job_directory + "/job.json"));
-  context.secret = ReadFile(context.job_directory + "/secret");
+  context.job = ParseJobDescription(ReadFile(context.job_directory + "/" + kJobFile));
+  context.secret = ReadFile(context.job_directory + "/" + kSecretFile);
   if (context.secret.empty()) {
     throw Error(ErrorCode::kInvalidArgument,
                 context.job_directory + "/secret is empty; copy the job directory again");

@@ -8,6 +8,7 @@
 
 #include "base/file_system.h"
 #include "base/pinned_directory.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm {
 namespace {
@@ -85,7 +86,7 @@ void PinOutputDirectory(const std::string& output_directory, uint64_t run_id) {
                 fmt::format("{} is no longer the output directory of run {:016x}", output_directory, run_id));
   }
   // `rm -r DIR/*` leaves the directory itself in place.
-  for (const char* name : {"/run", "/logs"}) PinDirectory(output_directory + name);
+  for (const char* name : {kRunDirectory, kLogsDirectory}) PinDirectory(output_directory + "/" + name);
 }
 
 }  // namespace metacomm

@@ -10,6 +10,7 @@
 #include "bindings/python/python_api.h"
 #include "ensemble/ensemble.h"
 #include "ensemble/master/run_stopped.h"
+#include "wire/directory_layout.h"
 #include "wire/job_description.h"
 #include "wire/process_record.h"
 
@@ -84,7 +85,7 @@ class CallMaster {
   // Its `metacomm run` dies with it.
   bool IsScriptRunning() const {
     return ProcessRecord::Attach().HasOriginLauncher() ||
-           FindLockHolder(output_directory_ + "/run/launcher.owner");
+           FindLockHolder(output_directory_ + "/" + kLauncherLock);
   }
 
   uint64_t WaitForCall(uint64_t first_unit_id) {

@@ -2,11 +2,11 @@
 #include "cli/command.h"
 #include "launcher/agent/agent_daemon.h"
 #include "launcher/agent/allocation_task.h"
-#include "launcher/config/layout.h"
 #include "launcher/ownership/rejoin.h"
 #include "launcher/supervisor/supervisor.h"
 #include "launcher/takeover/control_copies.h"
 #include "result_log/reader/stored_runs.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm {
 namespace {

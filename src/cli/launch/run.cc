@@ -6,9 +6,9 @@
 #include "cli/launch/manual_options.h"
 #include "cli/launch/table_options.h"
 #include "launcher/config/job_files.h"
-#include "launcher/config/layout.h"
 #include "launcher/preflight/preflight.h"
 #include "launcher/ssh/deployment.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm {
 namespace {

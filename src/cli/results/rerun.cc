@@ -5,10 +5,10 @@
 #include "datatype/packed_value.h"
 #include "export/run_results.h"
 #include "launcher/config/job_files.h"
-#include "launcher/config/layout.h"
 #include "table/input/text.h"
 #include "table/member/member_runner.h"
 #include "table/member/staging/stored_inputs.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm {
 namespace {

@@ -2,6 +2,7 @@
 
 #include "cli/command.h"
 #include "result_log/reader/verification.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm {
 namespace {
@@ -42,7 +43,9 @@ void PrintReport(const VerificationReport& report, const std::string& log_direct
 int VerifyOutputDirectory(const std::string& output_directory) {
   // A replica's data directory is a log directory itself.
   const bool is_log_directory = ReadFileIfExists(output_directory + "/promise").has_value();
-  const LogDirectory directory(GetPosixFileSystem(), output_directory + (is_log_directory ? "" : "/log"));
+  const LogDirectory directory(GetPosixFileSystem(), is_log_directory
+                                                         ? output_directory
+                                                         : output_directory + "/" + kResultLogDirectory);
   try {
     const VerificationReport report = VerifyLog(directory);
     PrintReport(report, directory.path());

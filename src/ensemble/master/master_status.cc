@@ -7,6 +7,7 @@
 
 #include "base/file_system.h"
 #include "status/status_derivation.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm {
 namespace {
@@ -18,7 +19,7 @@ constexpr Duration kMaxFormatInterval = 1500ms;
 constexpr Duration kReconnectionTimeout = 10s;
 
 std::string GetStatusPath(const ProcessContext& context) {
-  return context.output_directory + "/master_status.json";
+  return context.output_directory + "/" + kMasterStatusFile;
 }
 
 std::string GetSyncedStatusPath(const ProcessContext& context) {
@@ -44,7 +45,7 @@ void StoreStatusFile(const std::string& path, std::string contents, bool is_dura
 }  // namespace
 
 OperatorControl ReadOperatorControl(const std::string& output_directory) {
-  const std::string path = output_directory + "/control.json";
+  const std::string path = output_directory + "/" + kControlFile;
   try {
     const Json control = Json::parse(ReadFileIfExists(path).value_or("{}"));
     return {control.value("paused", false),

@@ -14,13 +14,12 @@
 #include "base/checksum.h"
 #include "launcher/agent/agent_protocol.h"
 #include "launcher/agent/node_agent.h"
-#include "launcher/config/layout.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm {
 namespace {
 
 constexpr Duration kStartTimeout = 60s;
-constexpr size_t kMaximumQueuedOutput = 4 << 20;
 
 Path GetLockPath(const Path& directory, const std::string& name) {
   return directory / kRunDirectory / ("agent-" + name + kLockExtension);
@@ -51,7 +50,7 @@ class SocketPath {
                                                                          : FileDescriptor();
   }
 
-  void Remove() const { unlink(address_.sun_path); }
+  void RemoveFile() const { unlink(address_.sun_path); }
 
  private:
   static FileDescriptor CreateSocket() {
@@ -90,7 +89,7 @@ class AgentDaemon {
         socket_path_(directory, name),
         listener_(socket_path_.Listen()),
         signals_(
-            loop_, [this] { Stop(); },
+            loop_, [this] { StopAgent(); },
             [this](pid_t pid, ExitCode exit) {
               if (agent_) agent_->HandleChildExit(pid, exit);
               CheckProgress();
@@ -103,7 +102,7 @@ class AgentDaemon {
   void Run() {
     AdoptOrphans();
     loop_.Run();
-    socket_path_.Remove();
+    socket_path_.RemoveFile();
     KillChildren(IsSupervisorProcess);
     std::error_code ignored;  // Agents on a shared file system remove the same directory.
     if (removes_directory_) std::filesystem::remove_all(directory_, ignored);
@@ -133,7 +132,7 @@ class AgentDaemon {
     } else if (type == AgentMessageType::kStart) {
       const auto request = Deserialize<StartRequest>(body);
       if (!agent_) StartAgent(request);
-      if (request.session != session_) return Stop();
+      if (request.session != session_) return StopAgent();
       const bool has_more_sites =
           request.plan.is_remote &&
           ParseJobDescription(request.files.at(kJobFile)).sites.size() > agent_->job().sites.size();
@@ -180,7 +179,7 @@ class AgentDaemon {
     }
   }
 
-  void Stop() {
+  void StopAgent() {
     if (!agent_) return loop_.Stop();
     agent_->ApplyDirective({.stop_stage = StopStage::kTerminating});
   }
@@ -195,14 +194,14 @@ class AgentDaemon {
 
   // Ends a daemon that no supervisor will stop.
   void StopIfAbandoned() {
-    if (!lock_.IsHeld()) return Stop();
+    if (!lock_.IsHeld()) return StopAgent();
     const TimePoint now = GetMonotonicTime();
     if (IsAttached()) last_attached_time_ = now;
     const Duration detached_time = now - last_attached_time_;
     if (detached_time < 5s) return;
     if (!agent_ || (detached_time > 30s && HasJobEnded()) ||
         detached_time > std::max<Duration>(2 * agent_->job().site_autonomy, 1h)) {
-      Stop();
+      StopAgent();
     }
   }
 

@@ -9,10 +9,9 @@ namespace {
 class AgentStreamTest : public testing::Test {
  protected:
   AgentStreamTest() {
-    int ends[2];
-    METACOMM_CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends) == 0);
-    agent_end_ = FileDescriptor(ends[0]);
-    supervisor_.emplace(loop_, FileDescriptor(ends[1]), AgentStream::Side::kSupervisor,
+    SocketPair sockets;
+    agent_end_ = std::move(sockets.child_end);
+    supervisor_.emplace(loop_, std::move(sockets.parent_end), AgentStream::Side::kSupervisor,
                         AgentStream::Callbacks{[this](AgentMessageType, const SharedBytes& body) {
                                                  received_ = Deserialize<ProcessOutput>(body).text;
                                                  loop_.Stop();

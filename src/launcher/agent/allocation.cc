@@ -56,7 +56,7 @@ void TaskMessageParser::Parse(std::string_view text, const Handler& handle_messa
   }
 }
 
-FileDescriptor Allocation::Begin(const Directive& directive) {
+FileDescriptor Allocation::PrepareStart(const Directive& directive) {
   Pipe pipe;
   input_ = std::move(pipe.write_end);
   SetNonBlocking(input_.get());
@@ -95,7 +95,7 @@ void Allocation::UpdateState(ProcessState state) {
   callbacks_.on_state(stored);
 }
 
-void Allocation::End() {
+void Allocation::HandleExit() {
   input_ = {};
   for (auto [rank, state] : states_) {
     if (state.pid == 0) continue;

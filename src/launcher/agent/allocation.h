@@ -31,13 +31,13 @@ class Allocation {
   explicit Allocation(AgentCallbacks callbacks) : callbacks_(std::move(callbacks)) {}
 
   // Call before starting srun. Returns its standard input.
-  FileDescriptor Begin(const Directive& directive);
+  FileDescriptor PrepareStart(const Directive& directive);
   void HandleOutput(std::string_view text);
   void SendDirective(const Directive& directive);
   // Call every kAllocationHeartbeatInterval.
   void SendHeartbeat();
   // Call when srun has exited. Reports the workers that were still running as killed.
-  void End();
+  void HandleExit();
   void ReportAllStates() const;
 
   // Whether the current or last allocation got as far as starting its tasks.

@@ -10,8 +10,7 @@
 namespace metacomm {
 namespace {
 
-constexpr Duration kTickInterval = 20ms;
-constexpr size_t kMaximumQueuedOutput = 4 << 20;
+constexpr Duration kCheckInterval = 20ms;
 
 std::string GetSlurmVariable(const char* name) {
   const char* text = std::getenv(name);
@@ -39,7 +38,8 @@ NodeAgentOptions PlanTask(const AllocationShare& share, uint32_t task_index,
 }
 
 // Slurm does not end a job whose srun has died. Its workers are still of use while they reach a gateway, so a
-// task releases it only when it has neither srun nor work.
+// task releases it only when it has neither srun nor work. A task without work exits only after a heartbeat,
+// since srun may have died at any earlier time.
 class AllocationTask {
  public:
   AllocationTask(const AllocationShare& share, const CommandLine& rank_command)
@@ -58,7 +58,7 @@ class AllocationTask {
   void Run() {
     SetNonBlocking(STDOUT_FILENO);
     loop_.Watch(STDIN_FILENO, EPOLLIN, [this](uint32_t) { ReadDirectives(); });
-    loop_.StartPeriodicTimer(kTickInterval, [this] { Tick(); });
+    loop_.StartPeriodicTimer(kCheckInterval, [this] { CheckProgress(); });
     AdoptOrphans();
     loop_.Run();
     KillChildren();
@@ -85,20 +85,19 @@ class AllocationTask {
     parser_.Parse({buffer, static_cast<size_t>(size)}, [this](AgentMessageType, const SharedBytes& body) {
       const auto directive = Deserialize<Directive>(body);
       directive_time_ = clock_.GetTime();
-      may_exit_ |= agent_.IsStopped() || directive.stop_stage != StopStage::kRunning;
+      may_exit_ |= agent_.IsStopped();
       agent_.ApplyDirective(directive);
     });
   }
 
-  // Slurm is ending the job.
+  // Slurm is ending the job, or only this step.
   void HandleTermination() {
-    may_exit_ = true;
     agent_.ApplyDirective({.stop_stage = StopStage::kDraining});
     loop_.StartTimer(kBatchDrainTimeout,
                      [this] { agent_.ApplyDirective({.stop_stage = StopStage::kTerminating}); });
   }
 
-  void Tick() {
+  void CheckProgress() {
     clock_.Update(GetMonotonicTime());
     FlushOutput();
     agent_.SetOutputPaused(output_.size() > kMaximumQueuedOutput);
@@ -122,7 +121,7 @@ class AllocationTask {
   RunningClock clock_{1s, GetMonotonicTime()};
   TimePoint directive_time_ = clock_.GetTime();
   TimePoint gateway_time_ = clock_.GetTime();
-  bool may_exit_ = false;  // Slurm or the agent of srun will release the allocation.
+  bool may_exit_ = false;  // srun has outlived this task's workers, and will release the allocation.
   bool is_abandoned_ = false;
 };
 

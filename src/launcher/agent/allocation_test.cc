@@ -29,9 +29,9 @@ TEST(AllocationTest, IsRenewedForAnEnsembleButNotForMpi) {
   for (const ProcessMode mode : {ProcessMode::kEnsemble, ProcessMode::kMpi}) {
     ProcessState state{.index = 1, .pid = 100, .mode = mode};
     Allocation allocation({.on_state = [&](const ProcessState& reported) { state = reported; }});
-    const FileDescriptor input = allocation.Begin({});
+    const FileDescriptor input = allocation.PrepareStart({});
     allocation.HandleOutput(FormatTaskMessage(0, AgentMessageType::kState, Serialize(state)));
-    allocation.End();
+    allocation.HandleExit();
     EXPECT_EQ(state.pid, 0);
     EXPECT_EQ(state.has_ended, mode == ProcessMode::kMpi);
     EXPECT_EQ(allocation.HasFinished(), mode == ProcessMode::kMpi);

@@ -7,7 +7,7 @@
 #include "launcher/agent/agent_daemon.h"
 #include "launcher/agent/node_agent.h"
 #include "launcher/agent/restart_policy.h"
-#include "launcher/config/layout.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm {
 namespace {
@@ -134,7 +134,7 @@ bool HolderSlot::HandleExit(ProcessState& state) {
   return true;
 }
 
-bool HolderSlot::Update(ProcessState& state) {
+bool HolderSlot::UpdateProcessState(ProcessState& state) {
   const HolderMemory memory = record_ != nullptr ? record_->GetHolderMemory() : memory_;
   // A replica that was started with only a job directory has met a run.
   if (has_takeover_ && !holder_ && run_.id == 0 && memory.run_id != 0) {

@@ -35,7 +35,7 @@ class HolderSlot {
   // job. It is then to be started again at once.
   bool HandleExit(ProcessState& state);
   // Follows the running process. Returns true if it has changed `state`.
-  bool Update(ProcessState& state);
+  bool UpdateProcessState(ProcessState& state);
 
   const RunIdentity& run() const { return run_; }
   Path GetOutputDirectory() const;

@@ -11,8 +11,8 @@
 #include "launcher/agent/restart_policy.h"
 #include "launcher/agent/spawn_options.h"
 #include "launcher/config/job_files.h"
-#include "launcher/config/layout.h"
 #include "launcher/slurm/slurm_commands.h"
+#include "wire/directory_layout.h"
 #include "wire/rank_restart.h"
 
 namespace metacomm {
@@ -216,7 +216,7 @@ void NodeAgent::StartProcess(Process& process) {
     FileDescriptor record_file;
     FileDescriptor allocation_input;
     if (state.role == ProcessRole::kAllocation) {
-      allocation_input = allocations_.at(state.index).Begin(directive_);
+      allocation_input = allocations_.at(state.index).PrepareStart(directive_);
       options.input = allocation_input.get();
     }
     if (IsRank(state.role) || IsService(state.role)) {
@@ -284,7 +284,7 @@ void NodeAgent::FinishIncarnation(Process& process, ExitCode exit) {
   if (process.holder_slot && process.holder_slot->HandleExit(state)) return QueueStart(process);
   if (state.role == ProcessRole::kAllocation) {
     Allocation& allocation = allocations_.at(state.index);
-    allocation.End();
+    allocation.HandleExit();
     summary.has_started_tasks = allocation.HasStarted();
     state.is_finished = allocation.HasFinished();
   }
@@ -355,7 +355,8 @@ void NodeAgent::ScheduleRestart(Process& process) {
 
 void NodeAgent::ReadRecord(Process& process) {
   if (!process.record) return;
-  if (process.holder_slot && process.holder_slot->Update(process.state)) callbacks_.on_state(process.state);
+  if (process.holder_slot && process.holder_slot->UpdateProcessState(process.state))
+    callbacks_.on_state(process.state);
   if (IsService(process.state.role) && !process.state.is_finished && process.record->IsFinished()) {
     process.state.is_finished = true;
     process.state.is_aborted = process.record->IsAborted();
@@ -383,7 +384,7 @@ void NodeAgent::ApplyDirective(const Directive& directive) {
   if (directive.stop_stage <= directive_.stop_stage) return;
   directive_.stop_stage = directive.stop_stage;
   for (HolderSlot* slot : holder_slots_) {
-    if (slot->holder() != nullptr) slot->holder()->Stop(directive.outcome);
+    if (slot->holder() != nullptr) slot->holder()->AnnounceStop(directive.outcome);
   }
   for (auto& [index, allocation] : allocations_) allocation.SendDirective(directive_);
   for (const auto& process : processes_) {

@@ -12,6 +12,9 @@
 
 namespace metacomm {
 
+// The owner of a NodeAgent calls SetOutputPaused when it has more bytes than this left to forward.
+constexpr size_t kMaximumQueuedOutput = 4 << 20;
+
 struct NodeAgentOptions {
   AgentPlan plan;
   RunIdentity run;

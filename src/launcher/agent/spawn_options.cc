@@ -6,8 +6,8 @@
 
 #include "base/thread_variables.h"
 #include "ensemble/identity/code_pin.h"
-#include "launcher/config/layout.h"
 #include "launcher/slurm/slurm_commands.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm {
 

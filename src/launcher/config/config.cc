@@ -54,7 +54,7 @@ HostList SelectHosts(const HostList& hosts, size_t count) {
 Duration ParseBoundedDuration(const ConfigTable& table, std::string_view key, Duration fallback,
                               Duration minimum) {
   const Duration duration = table.GetParsed(key, fallback, ParseDuration);
-  if (duration < minimum) table.Reject(key, "must be at least " + FormatDuration(minimum));
+  if (duration < minimum) table.RejectKey(key, "must be at least " + FormatDuration(minimum));
   return duration;
 }
 
@@ -81,7 +81,7 @@ std::string ParseSiteAbi(const ConfigTable& site) {
 std::string ParsePath(const ConfigTable& table, std::string_view key) {
   std::string path = table.GetString(key);
   if (path.starts_with('~'))
-    table.Reject(key, "'~' is not expanded; expected an absolute path, found " + path);
+    table.RejectKey(key, "'~' is not expanded; expected an absolute path, found " + path);
   return path;
 }
 
@@ -90,7 +90,7 @@ std::vector<std::string> ParseSlurmOptions(const ConfigTable& table) {
   std::vector<std::string> options = table.GetStrings("options");
   for (const std::string& option : options) {
     if (!std::regex_match(option, reserved_syntax)) continue;
-    table.Reject(
+    table.RejectKey(
         "options",
         option + " is not allowed: metacomm sets the tasks of srun, and uses its standard input and output");
   }
@@ -99,7 +99,8 @@ std::vector<std::string> ParseSlurmOptions(const ConfigTable& table) {
 
 void ParsePlacement(const ConfigTable& table, SiteConfig& site) {
   const auto require_launcher = [&](std::string_view key, bool is_allowed, const char* launchers) {
-    if (table.Contains(key) && !is_allowed) table.Reject(key, fmt::format("needs launcher = {}", launchers));
+    if (table.Contains(key) && !is_allowed)
+      table.RejectKey(key, fmt::format("needs launcher = {}", launchers));
   };
   const bool is_slurm = site.launcher == LauncherKind::kSlurm;
   const bool is_remote = site.launcher == LauncherKind::kSsh || is_slurm;
@@ -113,16 +114,16 @@ void ParsePlacement(const ConfigTable& table, SiteConfig& site) {
 
   site.hosts = ParseHosts(table, "hosts");
   if (std::set(site.hosts.begin(), site.hosts.end()).size() != site.hosts.size()) {
-    table.Reject("hosts", "lists a host twice");
+    table.RejectKey("hosts", "lists a host twice");
   }
   if (site.launcher == LauncherKind::kSsh && site.hosts.empty()) {
-    table.Reject("hosts", R"(launcher = "ssh" needs at least one host)");
+    table.RejectKey("hosts", R"(launcher = "ssh" needs at least one host)");
   }
   site.directory = ParsePath(table, "directory");
   site.sends_program = table.GetBoolean("send_program", false);
   site.metacomm_path = ParsePath(table, "metacomm_path");
   site.ssh_command = table.GetStrings("ssh_command", site.ssh_command);
-  if (site.ssh_command.empty()) table.Reject("ssh_command", "must not be empty");
+  if (site.ssh_command.empty()) table.RejectKey("ssh_command", "must not be empty");
   if (const auto slurm =
           table.GetTable("slurm", {"submit_host", "nodes", "nodes_per_allocation", "options"})) {
     site.slurm = {.submit_host = ParseHost(*slurm, "submit_host"),
@@ -137,7 +138,7 @@ void ParsePlacement(const ConfigTable& table, SiteConfig& site) {
     site.gateway_count = std::min<size_t>(candidates.size(), kMaximumGatewayCount);
   }
   if (candidates.size() > site.gateway_count) {
-    table.Reject("gateway_hosts", fmt::format("lists more hosts than gateways = {}", site.gateway_count));
+    table.RejectKey("gateway_hosts", fmt::format("lists more hosts than gateways = {}", site.gateway_count));
   }
   if (candidates.empty()) candidates = site.hosts;
   if (candidates.empty() && is_slurm) {
@@ -145,7 +146,7 @@ void ParsePlacement(const ConfigTable& table, SiteConfig& site) {
   }
   if (candidates.empty() && !site.address.empty()) candidates = {site.address};
   if (candidates.empty()) {
-    table.Reject("gateway_hosts", R"(launcher = "manual" needs gateway_hosts, hosts or address)");
+    table.RejectKey("gateway_hosts", R"(launcher = "manual" needs gateway_hosts, hosts or address)");
   }
   site.gateway_hosts = SelectHosts(candidates, site.gateway_count);
 }
@@ -155,7 +156,7 @@ SiteConfig ParseSite(const ConfigTable& table, SiteIndex index) {
   site.name = table.GetString("name");
   static const std::regex name_syntax(R"(\w[\w.-]{0,47})");
   if (!std::regex_match(site.name, name_syntax)) {
-    table.Reject("name", "each site needs a name of 1 to 48 letters, digits, '_', '.' and '-'");
+    table.RejectKey("name", "each site needs a name of 1 to 48 letters, digits, '_', '.' and '-'");
   }
   const std::vector<std::string> launchers = {"local", "ssh", "slurm", "manual"};
   site.launcher = static_cast<LauncherKind>(
@@ -164,7 +165,7 @@ SiteConfig ParseSite(const ConfigTable& table, SiteIndex index) {
   site.transport = table.GetChoice("transport", {"tcp", "shm", "ofi"});
   site.abi = ParseSiteAbi(table);
   site.program = table.GetStrings("program");
-  if (table.Contains("program") && site.program.empty()) table.Reject("program", "must not be empty");
+  if (table.Contains("program") && site.program.empty()) table.RejectKey("program", "must not be empty");
   site.command_prefix = table.GetStrings("command_prefix");
   site.working_directory = ParsePath(table, "working_directory");
   site.address = ParseHost(table, "address");
@@ -174,14 +175,14 @@ SiteConfig ParseSite(const ConfigTable& table, SiteIndex index) {
   site.cores_per_worker = table.GetInteger("cores_per_worker", 1, 1, 4096);
   ParsePlacement(table, site);
   if (!table.Contains("workers")) {
-    if (site.hosts.empty()) table.Reject("workers", "each site needs a number of workers, which may be 0");
+    if (site.hosts.empty()) table.RejectKey("workers", "each site needs a number of workers, which may be 0");
     site.worker_count = site.hosts.size();
   }
 
   const HostList public_addresses = ParseHosts(table, "public_addresses");
   if (public_addresses.size() > 1 && public_addresses.size() != site.gateway_count) {
-    table.Reject("public_addresses",
-                 fmt::format("needs 1 address or {}, one per gateway", site.gateway_count));
+    table.RejectKey("public_addresses",
+                    fmt::format("needs 1 address or {}, one per gateway", site.gateway_count));
   }
   if (!public_addresses.empty()) site.public_addresses = SelectHosts(public_addresses, site.gateway_count);
   const uint16_t default_port =
@@ -193,7 +194,7 @@ SiteConfig ParseSite(const ConfigTable& table, SiteIndex index) {
 SiteIndex FindSite(const Config& config, const ConfigTable& table, std::string_view key,
                    const std::string& name) {
   const auto site = std::ranges::find(config.sites, name, &SiteConfig::name);
-  if (site == config.sites.end()) table.Reject(key, fmt::format("no site is named \"{}\"", name));
+  if (site == config.sites.end()) table.RejectKey(key, fmt::format("no site is named \"{}\"", name));
   return site - config.sites.begin();
 }
 
@@ -225,10 +226,10 @@ bool AreLinked(const Config& config, SiteIndex first, SiteIndex second) {
 
 LinkConfig ParseLink(const Config& config, const ConfigTable& table) {
   const std::vector<std::string> names = table.GetStrings("sites");
-  if (names.size() != 2 || names[0] == names[1]) table.Reject("sites", "expected the names of two sites");
+  if (names.size() != 2 || names[0] == names[1]) table.RejectKey("sites", "expected the names of two sites");
   const SiteIndex first = FindSite(config, table, "sites", names[0]);
   const SiteIndex second = FindSite(config, table, "sites", names[1]);
-  if (AreLinked(config, first, second)) table.Reject("sites", "an earlier link joins the same sites");
+  if (AreLinked(config, first, second)) table.RejectKey("sites", "an earlier link joins the same sites");
 
   std::optional<EmulationConfig> emulation;
   if (const auto shape = table.GetTable("emulate", {"bandwidth", "delay", "queue"})) {
@@ -236,13 +237,13 @@ LinkConfig ParseLink(const Config& config, const ConfigTable& table) {
                  .delay = shape->GetParsed("delay", Duration(), ParseDuration),
                  .queue = ParseBoundedDuration(*shape, "queue", EmulationConfig().queue, 1ms)};
     if (shape->Contains("bandwidth") && emulation->bits_per_second < 1000) {
-      shape->Reject("bandwidth", "must be at least 1kbit/s");
+      shape->RejectKey("bandwidth", "must be at least 1kbit/s");
     }
   }
   const auto link = OrientLink(config, first, second, emulation);
   if (!link) {
-    table.Reject("sites", emulation ? "an emulated link needs a local site that can dial the other site"
-                                    : "neither site can dial the other; see dial_only and address");
+    table.RejectKey("sites", emulation ? "an emulated link needs a local site that can dial the other site"
+                                       : "neither site can dial the other; see dial_only and address");
   }
   return *link;
 }
@@ -263,7 +264,7 @@ void ParseLinks(const ConfigTable& root, const std::vector<ConfigTable>& site_ta
       is_reachable |= AreLinked(config, site, relay) && AreLinked(config, relay, config.master_site);
     }
     if (!is_reachable) {
-      site_tables[site].Reject(
+      site_tables[site].RejectKey(
           "name", fmt::format("site \"{}\" has no link to the master's site, directly or through one other "
                               "site; see [[link]], dial_only and address",
                               config.sites[site].name));
@@ -277,7 +278,7 @@ void ParseReplicas(const ConfigTable& root, const ConfigTable& site_table, Confi
   HostList candidates = ParseHosts(root, "replica_hosts");
   if (root.Contains("replica_hosts") && (candidates.size() < 2 || candidates.size() > kMaximumReplicaCount ||
                                          site.launcher == LauncherKind::kLocal)) {
-    root.Reject("replica_hosts", "needs two to five hosts, and a master's site that is not local");
+    root.RejectKey("replica_hosts", "needs two to five hosts, and a master's site that is not local");
   }
   // From the end of the list, because gateways take its beginning.
   HostList hosts = site.gateway_hosts;
@@ -289,7 +290,7 @@ void ParseReplicas(const ConfigTable& root, const ConfigTable& site_table, Confi
     if (std::ranges::count(candidates, *host) == 0) candidates.push_back(*host);
   }
   config.replica_count = root.GetInteger("log_replicas", candidates.size() >= 2 ? 2 : 0, 0, 2);
-  if (config.replica_count == 1) root.Reject("log_replicas", "expected 0 or 2, found 1");
+  if (config.replica_count == 1) root.RejectKey("log_replicas", "expected 0 or 2, found 1");
   // The others are spares.
   if (config.replica_count != 0) config.replica_count = std::max<uint32_t>(2, candidates.size());
   if (!hosts.empty()) {
@@ -320,7 +321,7 @@ Config ParseConfig(std::string_view text, const std::string& file_name) {
     config.unit_timeout = ParseBoundedDuration(root, "unit_timeout", {}, kMinUnitTimeout);
   config.max_attempts = root.GetInteger("max_attempts", config.max_attempts, 1, 1'000'000);
   config.spool_size_limit = root.GetParsed("spool_size", config.spool_size_limit, ParseSize);
-  if (config.spool_size_limit < 1'000'000) root.Reject("spool_size", "must be at least 1MB");
+  if (config.spool_size_limit < 1'000'000) root.RejectKey("spool_size", "must be at least 1MB");
   config.compression = root.GetBoolean("compression", config.compression);
   config.mpi_reissue = ParseMpiReissueTable(root);
   config.has_portable_bytes = root.GetBoolean("portable_bytes", false);
@@ -350,12 +351,12 @@ Config ParseConfig(std::string_view text, const std::string& file_name) {
                                                                        "slurm",
                                                                        "send_program"});
   if (site_tables.empty() || site_tables.size() > kMaximumSiteCount) {
-    root.Reject("site", fmt::format("expected 1 to {} [[site]] tables", kMaximumSiteCount));
+    root.RejectKey("site", fmt::format("expected 1 to {} [[site]] tables", kMaximumSiteCount));
   }
   for (const ConfigTable& table : site_tables) {
     SiteConfig site = ParseSite(table, config.sites.size());
     if (std::ranges::count(config.sites, site.name, &SiteConfig::name) != 0) {
-      table.Reject("name", fmt::format("an earlier site is also named \"{}\"", site.name));
+      table.RejectKey("name", fmt::format("an earlier site is also named \"{}\"", site.name));
     }
     config.sites.push_back(std::move(site));
   }

@@ -11,6 +11,10 @@ namespace metacomm {
 
 using CommandLine = std::vector<std::string>;
 
+inline void AppendWords(CommandLine& command, const CommandLine& words) {
+  command.insert(command.end(), words.begin(), words.end());
+}
+
 // Offsets from a site's first_port: gateway G listens for other sites on kLinkPortOffset + G, and so on.
 constexpr uint16_t kLinkPortOffset = 0;
 constexpr uint16_t kSitePortOffset = 20;

@@ -12,12 +12,12 @@ ConfigTable::ConfigTable(const toml::table& table, std::string prefix,
     : table_(table), prefix_(std::move(prefix)) {
   for (const auto& [key, value] : table) {
     if (std::ranges::count(known_keys, key.str()) == 0) {
-      Reject(key.str(), fmt::format("unknown key; the keys here are {}", fmt::join(known_keys, ", ")));
+      RejectKey(key.str(), fmt::format("unknown key; the keys here are {}", fmt::join(known_keys, ", ")));
     }
   }
 }
 
-void ConfigTable::Reject(std::string_view key, const std::string& reason) const {
+void ConfigTable::RejectKey(std::string_view key, const std::string& reason) const {
   const toml::source_region& source = Contains(key) ? table_.get(key)->source() : table_.source();
   throw Error(ErrorCode::kInvalidArgument, fmt::format("{}:{}: {}{}: {}", source.path ? *source.path : "",
                                                        source.begin.line, prefix_, key, reason));
@@ -26,7 +26,8 @@ void ConfigTable::Reject(std::string_view key, const std::string& reason) const 
 void ConfigTable::RejectType(std::string_view key, const std::string& expected) const {
   std::ostringstream found;
   found << table_[key];
-  Reject(key, fmt::format("expected {}, found {}", expected, ContainsTable(key) ? "a table" : found.str()));
+  RejectKey(key,
+            fmt::format("expected {}, found {}", expected, ContainsTable(key) ? "a table" : found.str()));
 }
 
 std::string ConfigTable::GetString(std::string_view key, const std::string& fallback) const {
@@ -81,7 +82,7 @@ std::vector<int> ConfigTable::GetNonNegativeIntegers(std::string_view key) const
   std::vector<int> values;
   for (const toml::node& element : *array) {
     values.push_back(element.is_integer() ? element.value_or(-1) : -1);
-    if (values.back() < 0) Reject(key, "expected integers from 0 to 2147483647");
+    if (values.back() < 0) RejectKey(key, "expected integers from 0 to 2147483647");
   }
   return values;
 }

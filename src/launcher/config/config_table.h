@@ -16,7 +16,7 @@ class ConfigTable {
   ConfigTable(const toml::table& table, std::string prefix, const std::vector<std::string_view>& known_keys);
 
   // Throws kInvalidArgument with the line of `key`, or of the table if it lacks the key.
-  [[noreturn]] void Reject(std::string_view key, const std::string& reason) const;
+  [[noreturn]] void RejectKey(std::string_view key, const std::string& reason) const;
 
   bool Contains(std::string_view key) const { return table_.contains(key); }
   bool ContainsTable(std::string_view key) const { return table_[key].is_table(); }
@@ -47,7 +47,7 @@ class ConfigTable {
     try {
       return function();
     } catch (const Error& error) {
-      Reject(key, error.what());
+      RejectKey(key, error.what());
     }
   }
 

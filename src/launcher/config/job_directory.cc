@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "gateway/link/credentials.h"
-#include "launcher/config/layout.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm {
 namespace {

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "gateway/link/credentials.h"
-#include "launcher/config/layout.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm {
 

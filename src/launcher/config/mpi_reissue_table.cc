@@ -5,7 +5,6 @@
 namespace metacomm {
 namespace {
 
-constexpr int kAnyTag = -1;
 constexpr uint32_t kMaximumMessageCount = 1'000'000;
 
 bool IsAny(const ConfigTable& table, std::string_view key) {
@@ -15,7 +14,7 @@ bool IsAny(const ConfigTable& table, std::string_view key) {
 std::vector<int> ParseRequiredTags(const ConfigTable& table, std::string_view key) {
   if (IsAny(table, key)) return {kAnyTag};
   std::vector<int> tags = table.GetNonNegativeIntegers(key);
-  if (tags.empty()) table.Reject(key, R"(expected a list of tags, or "any")");
+  if (tags.empty()) table.RejectKey(key, R"(expected a list of tags, or "any")");
   return tags;
 }
 
@@ -42,7 +41,8 @@ MpiReissueRules ParseMpiReissueTable(const ConfigTable& root) {
        {std::pair("stop_tags", &rules.stop_tags), {"persistent_tags", &rules.persistent_tags}}) {
     *tags = table->GetNonNegativeIntegers(key);
     const auto common = std::ranges::find_first_of(*tags, rules.task_tags);
-    if (common != tags->end()) table->Reject(key, "tag " + std::to_string(*common) + " is also in task_tags");
+    if (common != tags->end())
+      table->RejectKey(key, "tag " + std::to_string(*common) + " is also in task_tags");
   }
   return rules;
 }

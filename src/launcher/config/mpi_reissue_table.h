@@ -5,6 +5,9 @@
 
 namespace metacomm {
 
+// In a list of MpiReissueRules.
+constexpr int kAnyTag = -1;
+
 // Reads the [mpi_reissue] table of the configuration `root`, if it has one.
 MpiReissueRules ParseMpiReissueTable(const ConfigTable& root);
 

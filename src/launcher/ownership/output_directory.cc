@@ -4,7 +4,7 @@
 
 #include "base/error.h"
 #include "base/pinned_directory.h"
-#include "launcher/config/layout.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm {
 

@@ -3,7 +3,7 @@
 
 #include "base/process_lock.h"
 #include "launcher/config/host.h"
-#include "launcher/config/layout.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm {
 

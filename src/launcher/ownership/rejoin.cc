@@ -1,13 +1,13 @@
 #include "launcher/ownership/rejoin.h"
 
 #include "launcher/config/job_directory.h"
-#include "launcher/config/layout.h"
 #include "launcher/process/child_process.h"
 #include "launcher/ssh/site_command.h"
 #include "launcher/ssh/ssh_wrapper.h"
 #include "launcher/takeover/file_mirror.h"
 #include "launcher/takeover/holder_directory.h"
 #include "liveness/liveness_timing.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm {
 namespace {

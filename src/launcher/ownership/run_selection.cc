@@ -8,7 +8,6 @@
 #include "base/checksum.h"
 #include "base/executable.h"
 #include "launcher/config/job_files.h"
-#include "launcher/config/layout.h"
 #include "launcher/ownership/service_probe.h"
 #include "launcher/plan/launch_plan.h"
 #include "launcher/process/child_process.h"
@@ -16,6 +15,7 @@
 #include "launcher/ssh/ssh_wrapper.h"
 #include "result_log/reader/result_reader.h"
 #include "result_log/storage/log_directory.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm {
 namespace {
@@ -62,7 +62,7 @@ class RunSelector {
         command_digest_(ComputeCommandDigest(request.master_command)),
         stored_run_(FindStoredRun(output_directory, context_.job.job_id)) {}
 
-  RunIdentity Select() const {
+  RunIdentity SelectIdentity() const {
     const RunIdentity run{SelectRunId(), command_digest_};
     WriteRunFile(output_directory_, {context_.job.job_id, run});
     return run;
@@ -162,7 +162,7 @@ class RunSelector {
 }  // namespace
 
 RunIdentity SelectRun(const Path& output_directory, const RunRequest& request) {
-  return RunSelector(output_directory, request).Select();
+  return RunSelector(output_directory, request).SelectIdentity();
 }
 
 }  // namespace metacomm

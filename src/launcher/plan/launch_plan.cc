@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
-#include "launcher/config/layout.h"
 #include "launcher/slurm/slurm_commands.h"
 #include "launcher/ssh/site_command.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm {
 namespace {
@@ -14,10 +14,6 @@ namespace {
 constexpr std::string_view kPlanHeader = "metacomm launch plan 2\n";
 // An agent holds two descriptors per process, so it fits a limit of 1024. Agents also start in parallel.
 constexpr uint32_t kMaximumWorkersPerAgent = 256;
-
-void Append(CommandLine& command, const CommandLine& words) {
-  command.insert(command.end(), words.begin(), words.end());
-}
 
 CommandLine GetWorkerCommand(SiteConfig site, const CommandLine& program) {
   if (!site.sent_program.empty()) site.program = site.sent_program;
@@ -30,7 +26,7 @@ CommandLine MakeRelayCommand(const LaunchRequest& request, const SiteConfig& sit
   if (agent.is_remote) {
     arguments.push_back(GetSiteDirectory(site) / fmt::format("{}-{:016x}", site.name, request.run.id));
   } else {
-    Append(arguments, {request.output_directory, "--output-of-run", std::to_string(request.run.id)});
+    AppendWords(arguments, {request.output_directory, "--output-of-run", std::to_string(request.run.id)});
   }
   return MakeHostCommand(site, host, arguments);
 }
@@ -59,7 +55,7 @@ class SitePlanner {
   SitePlanner(const LaunchRequest& request, const JobDescription& job, SiteIndex index)
       : request_(request), job_(job), index_(index), site_(request.config.sites[index]) {}
 
-  std::vector<AgentPlan> Plan() {
+  std::vector<AgentPlan> PlanAgents() {
     const Config& config = request_.config;
     for (uint32_t index = 0; index < site_.gateway_count; ++index) {
       AddRange(GetHost(site_.gateway_hosts, index), MakeServiceRange(ProcessRole::kGateway, index));
@@ -222,7 +218,7 @@ Path GetSiteDirectory(const SiteConfig& site) {
 
 std::vector<AgentPlan> PlanSiteAgents(const LaunchRequest& request, const JobDescription& job,
                                       SiteIndex site) {
-  return SitePlanner(request, job, site).Plan();
+  return SitePlanner(request, job, site).PlanAgents();
 }
 
 std::vector<AgentPlan> PlanAddedWorkers(const LaunchRequest& request, const JobDescription& job,

@@ -7,13 +7,14 @@
 #include <set>
 #include <sstream>
 
+#include "launcher/config/mpi_reissue_table.h"
+
 namespace metacomm {
 namespace {
 
 // With more distinct tags than this, the tags are taken to number the tasks.
 constexpr size_t kMaxListedTagCount = 3;
 constexpr size_t kMinExchangeCount = 4;
-constexpr int kAnyTag = -1;
 
 struct Event {
   bool is_input = false;

@@ -8,11 +8,11 @@
 #include "base/checksum.h"
 #include "base/quantity.h"
 #include "datatype/scalar.h"
-#include "launcher/config/layout.h"
 #include "launcher/preflight/mpi_preflight.h"
 #include "launcher/supervisor/job_monitor.h"
 #include "launcher/supervisor/status_reader.h"
 #include "result_log/reader/result_reader.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm {
 namespace {

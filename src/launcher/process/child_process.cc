@@ -113,13 +113,6 @@ pid_t SpawnProcess(const SpawnOptions& options) {
   return pid;
 }
 
-Pipe::Pipe() {
-  int ends[2];
-  if (pipe2(ends, O_CLOEXEC) != 0) ThrowSystemError("cannot create a pipe");
-  read_end = FileDescriptor(ends[0]);
-  write_end = FileDescriptor(ends[1]);
-}
-
 void SetNonBlocking(int descriptor, bool is_non_blocking) {
   const int flags = fcntl(descriptor, F_GETFL) & ~O_NONBLOCK;
   fcntl(descriptor, F_SETFL, is_non_blocking ? flags | O_NONBLOCK : flags);

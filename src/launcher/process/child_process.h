@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/descriptor_pairs.h"
 #include "base/event_loop.h"
 #include "base/orphan_processes.h"
 #include "launcher/config/config.h"
@@ -25,10 +26,6 @@ struct SpawnOptions {
 // Throws kInvalidArgument if the command cannot be executed, and kSystem if no process can be created.
 pid_t SpawnProcess(const SpawnOptions& options);
 
-struct Pipe {
-  Pipe();
-  FileDescriptor read_end, write_end;
-};
 void SetNonBlocking(int descriptor, bool is_non_blocking = true);
 
 struct ExitCode {

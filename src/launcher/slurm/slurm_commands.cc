@@ -73,9 +73,8 @@ CommandLine MakeAllocationCommand(const SiteConfig& site, const AllocationShare&
       MakeSiteCommand(site, !site.slurm.submit_host.empty(),
                       {"allocation-task", name_option[0], fmt::format("--first-rank={}", share.first_rank),
                        fmt::format("--count={}", share.worker_count), "--"});
-  for (const CommandLine* words : {&site.slurm.options, &name_option, &task_command}) {
-    command.insert(command.end(), words->begin(), words->end());
-  }
+  for (const CommandLine& words : {site.slurm.options, name_option, task_command})
+    AppendWords(command, words);
   for (const std::string& word : rank_command) command.push_back(HasOnlyColons(word) ? word + ':' : word);
   return command;
 }

@@ -60,7 +60,7 @@ class SiteDeployment {
   SiteDeployment(SiteConfig& site, std::string host)
       : site_(site), host_(std::move(host)), session_(site, host_) {}
 
-  void Deploy(const PortableBuilds& builds, const CommandLine& program) {
+  void DeployPackages(const PortableBuilds& builds, const CommandLine& program) {
     if (!QuerySite()) return;
     if (!builds.empty() && answers_["version"] != "metacomm " METACOMM_VERSION) DeployCommand(builds);
     if (site_.sends_program) DeployProgram(program);
@@ -108,12 +108,12 @@ class SiteDeployment {
                       stem));
     }
     const Package package = DescribePackage(stem, build->second);
-    site_.metacomm_path = Install(package, "tar xzf - --strip-components=1",
-                                  [&] {
-                                    return std::filesystem::is_directory(package.source)
-                                               ? PackDirectory(package.source)
-                                               : ReadFile(package.source);
-                                  }) /
+    site_.metacomm_path = InstallPackage(package, "tar xzf - --strip-components=1",
+                                         [&] {
+                                           return std::filesystem::is_directory(package.source)
+                                                      ? PackDirectory(package.source)
+                                                      : ReadFile(package.source);
+                                         }) /
                           "bin/metacomm";
   }
 
@@ -140,18 +140,19 @@ class SiteDeployment {
     const Path file_name = Path(*word).filename();
     const Package package = DescribePackage("program", *word);
     const std::string quoted_name = FormatShellCommand({"./" + file_name.string()});
-    *word = Install({fmt::format("{}-{:08x}", package.name, ComputeChecksum(AsBytes(file_name.native()))),
-                     package.source},
-                    fmt::format("cat > {0} && chmod +x {0}", quoted_name),
-                    [&] { return ReadFile(package.source); }) /
-            file_name;
+    *word =
+        InstallPackage({fmt::format("{}-{:08x}", package.name, ComputeChecksum(AsBytes(file_name.native()))),
+                        package.source},
+                       fmt::format("cat > {0} && chmod +x {0}", quoted_name),
+                       [&] { return ReadFile(package.source); }) /
+        file_name;
     site_.sent_program = std::move(words);
   }
 
   // Returns the package's directory at the site. It appears only once it is complete, also if two launchers
   // copy it.
-  Path Install(const Package& package, const std::string& unpack_command,
-               const std::function<std::string()>& read_contents) {
+  Path InstallPackage(const Package& package, const std::string& unpack_command,
+                      const std::function<std::string()>& read_contents) {
     Path directory = Path(answers_["directory"]) / package.name;
     if ((" " + answers_["packages"] + " ").find(" " + package.name + " ") != std::string::npos)
       return directory;
@@ -192,8 +193,8 @@ void DeployToSites(Config& config, const CommandLine& program) {
   for (SiteConfig& site : config.sites) {
     const std::string host = ChooseHost(site);
     if (host.empty() || (builds.empty() && !site.sends_program)) continue;
-    deployments.push_back(
-        std::async(std::launch::async, [&, host] { SiteDeployment(site, host).Deploy(builds, program); }));
+    deployments.push_back(std::async(
+        std::launch::async, [&, host] { SiteDeployment(site, host).DeployPackages(builds, program); }));
   }
   for (std::future<void>& deployment : deployments) deployment.get();
 }

@@ -15,16 +15,14 @@ constexpr std::string_view kEndMarker = "metacomm-end-of-script";
 }  // namespace
 
 ShellSession::ShellSession(const SiteConfig& site, const std::string& host) {
-  int ends[2];
-  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0) ThrowSystemError("socketpair");
-  socket_ = FileDescriptor(ends[0]);
-  const FileDescriptor ssh_end(ends[1]);
+  SocketPair sockets;
+  socket_ = std::move(sockets.parent_end);
   // The loop ends at a failure, so that unread input is never taken for a script.
   const std::string loop =
       fmt::format(R"(while read -r script && sh -c "$script"; do echo {}; done)", kEndMarker);
   pid_ = SpawnProcess({.command = wrapper_.WrapCommand(MakeSshCommand(site, host, {"sh", "-c", loop})),
-                       .input = ssh_end.get(),
-                       .output = ssh_end.get(),
+                       .input = sockets.child_end.get(),
+                       .output = sockets.child_end.get(),
                        .error = errors_.get()});
 }
 

@@ -7,7 +7,7 @@ namespace metacomm {
 CommandLine MakeSiteCommand(const SiteConfig& site, bool is_remote, const CommandLine& arguments) {
   CommandLine command = site.command_prefix;
   command.push_back(is_remote && !site.metacomm_path.empty() ? site.metacomm_path : GetExecutablePath());
-  command.insert(command.end(), arguments.begin(), arguments.end());
+  AppendWords(command, arguments);
   return command;
 }
 

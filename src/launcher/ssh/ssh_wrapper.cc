@@ -17,14 +17,10 @@ constexpr const char* kDirectoryVariable = "METACOMM_SSH_DIRECTORY";
 // ssh keeps the first value of an option.
 CommandLine GetCommonOptions() { return {kBatchOption, "-oConnectTimeout=15", "-oServerAliveInterval=15"}; }
 
-void Append(CommandLine& command, const CommandLine& words) {
-  command.insert(command.end(), words.begin(), words.end());
-}
-
 // A user's own shared connection may be the only way past a second factor.
 bool HasControlPath(const std::string& executable, const CommandLine& arguments) {
   CommandLine query = {executable, "-G"};
-  Append(query, arguments);
+  AppendWords(query, arguments);
   const CommandResult result = RunCommand(query, "", 10s);
   return !result.exit.IsSuccess() || result.output.find("\ncontrolpath ") != std::string::npos;
 }
@@ -35,8 +31,8 @@ CommandLine MakeSshCommand(const SiteConfig& site, const std::string& host,
                            const CommandLine& remote_command) {
   CommandLine command = site.ssh_command;
   command.emplace_back("-T");
-  Append(command, GetCommonOptions());
-  Append(command, {host, "exec " + FormatShellCommand(remote_command)});
+  AppendWords(command, GetCommonOptions());
+  AppendWords(command, {host, "exec " + FormatShellCommand(remote_command)});
   return command;
 }
 
@@ -73,7 +69,7 @@ CommandLine SshWrapper::WrapCommand(CommandLine command) {
       "env", fmt::format("PATH={}:{}", directory, search_path ? search_path : "/usr/bin:/bin"),
       fmt::format("{}={}", kExecutableVariable, std::filesystem::absolute(*executable).string()),
       fmt::format("{}={}", kDirectoryVariable, directory)};
-  Append(wrapped, command);
+  AppendWords(wrapped, command);
   return wrapped;
 }
 
@@ -84,14 +80,14 @@ void ExecuteSshIfWrapper(int argument_count, char** arguments) {
   const CommandLine given(arguments + 1, arguments + argument_count);
   CommandLine command = {"ssh"};
   if (!IsSshCommand(given)) {
-    Append(command, GetCommonOptions());
+    AppendWords(command, GetCommonOptions());
     // Forwardings share a connection without limit, whereas sshd allows only 10 sessions on one.
     if (std::ranges::count(given, "-W") != 0 && !HasControlPath(executable, given)) {
-      Append(command,
-             {"-oControlMaster=auto", fmt::format("-oControlPath={}/%C", directory), "-oControlPersist=30"});
+      AppendWords(command, {"-oControlMaster=auto", fmt::format("-oControlPath={}/%C", directory),
+                            "-oControlPersist=30"});
     }
   }
-  Append(command, given);
+  AppendWords(command, given);
   execv(executable, ListStringPointers(command).data());
   ThrowSystemError(fmt::format("cannot execute {}", executable));
 }

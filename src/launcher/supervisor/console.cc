@@ -10,9 +10,9 @@
 #include <thread>
 
 #include "base/error.h"
-#include "launcher/config/layout.h"
 #include "launcher/supervisor/status_reader.h"
 #include "status/status_text.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm {
 
@@ -24,14 +24,14 @@ Console::Console(Path output_directory, ConsoleLevel level)
       is_terminal_(isatty(STDERR_FILENO) != 0),
       next_progress_time_(start_time_ + (is_terminal_ ? 250ms : 1s)) {}
 
-void Console::Update() {
+void Console::UpdateOutput() {
   const TimePoint deadline = GetMonotonicTime() + 100ms;
   while (CopyOutput() && GetMonotonicTime() < deadline) continue;
   if (level_ == ConsoleLevel::kProgress && !is_line_open_ && GetMonotonicTime() >= next_progress_time_)
     ShowProgress();
 }
 
-void Console::Finish() {
+void Console::FinishOutput() {
   while (CopyOutput()) continue;
   ClearProgress();
 }

@@ -17,9 +17,9 @@ class Console {
   Console(Path output_directory, ConsoleLevel level);
 
   // Copies new output from the job's log files, and refreshes the progress when it is due.
-  void Update();
+  void UpdateOutput();
   // Copies the remaining output, and removes the progress line.
-  void Finish();
+  void FinishOutput();
   void PrintMessage(const std::string& message);
   // Whether standard output is a pipe whose reader has gone.
   bool is_output_closed() const { return is_output_closed_; }

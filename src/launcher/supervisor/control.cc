@@ -4,13 +4,13 @@
 
 #include "launcher/agent/agent_daemon.h"
 #include "launcher/config/job_files.h"
-#include "launcher/config/layout.h"
 #include "launcher/ownership/output_directory.h"
 #include "launcher/ownership/rejoin.h"
 #include "launcher/supervisor/status_reader.h"
 #include "launcher/supervisor/supervisor.h"
 #include "launcher/takeover/control_copies.h"
 #include "launcher/takeover/holder_directory.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm {
 namespace {

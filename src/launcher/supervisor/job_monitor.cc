@@ -51,19 +51,19 @@ void JobMonitor::ForEachProcessOf(size_t agent_index, Function function) {
   ++revision_;
 }
 
-std::string JobMonitor::Describe(const Entry& entry) {
+std::string JobMonitor::DescribeFailure(const Entry& entry) {
   const ProcessState& state = entry.state;
   if (entry.agent->site.empty()) return fmt::format("the {} {}", GetRoleName(state.role), state.failure);
   return fmt::format("{} {} (site {}, host {}) {}", IsRank(state.role) ? "rank" : GetRoleName(state.role),
                      state.index, entry.agent->site, state.host, state.failure);
 }
 
-void JobMonitor::Warn(const Entry& entry) {
+void JobMonitor::AddWarning(const Entry& entry) {
   if (entry.state.role == ProcessRole::kAllocation && entry.state.failure_count == 0) {
     warnings_.push_back(
         fmt::format("a Slurm allocation of site {} has ended (requesting another)", entry.agent->site));
   } else if (++warning_counts_[{entry.state.role, entry.agent->site}] <= kMaximumWarningsPerGroup) {
-    warnings_.push_back(Describe(entry) + (entry.state.has_ended ? "" : " (restarting it)"));
+    warnings_.push_back(DescribeFailure(entry) + (entry.state.has_ended ? "" : " (restarting it)"));
   }
 }
 
@@ -94,39 +94,40 @@ void JobMonitor::UpdateProcess(size_t agent_index, const ProcessState& state) {
                             (state.mode == ProcessMode::kMpi && !state.is_finished);
     if (has_failed && !first_rank_failure_) {
       const char* note = state.is_aborted || !state.exit.IsSuccess() ? "" : " (it did not call MPI_Finalize)";
-      first_rank_failure_ = {kExitFailure, Describe(entry) + note, GetShellStatus(state.exit)};
+      first_rank_failure_ = {kExitFailure, DescribeFailure(entry) + note, GetShellStatus(state.exit)};
     }
     if (state.is_aborted || (has_failed && state.is_reissued && !state.is_finished))
-      End(*first_rank_failure_);
+      EndJob(*first_rank_failure_);
   } else if (state.role == ProcessRole::kMaster) {
     CheckMaster(entry);
   } else if (state.is_aborted && state.is_finished && directive_.mode != ProcessMode::kMpi) {
-    End({kExitInterrupted, kRemovalMessage});
+    EndJob({kExitInterrupted, kRemovalMessage});
   }
   // Workers die routinely, and the status counts them.
   const bool is_notable = state.role == ProcessRole::kWorker ? state.failure_count == 2
                           : state.has_ended                  ? !IsRank(state.role) && !state.exit.IsSuccess()
                                                              : state.failure_count <= 1;
-  if (is_new_exit && is_notable && !outcome_) Warn(entry);
+  if (is_new_exit && is_notable && !outcome_) AddWarning(entry);
 }
 
 void JobMonitor::CheckMaster(const Entry& master) {
   const ProcessState& state = master.state;
   if (!state.has_ended) {
     if (state.failure_count < kMaximumFailureCount) return;
-    End({state.mode == ProcessMode::kUnknown ? kExitInvalidUsage : kExitInterrupted,
-         fmt::format("{} (failure {} in a row without a new saved result)", Describe(master),
-                     state.failure_count)});
+    EndJob({state.mode == ProcessMode::kUnknown ? kExitInvalidUsage : kExitInterrupted,
+            fmt::format("{} (failure {} in a row without a new saved result)", DescribeFailure(master),
+                        state.failure_count)});
   } else if (state.final_state == JobState::kComplete) {
-    End(state.exit.IsSuccess() ? JobOutcome{}
-                               : JobOutcome{kExitFailure, "every unit is saved, but " + Describe(master)});
+    EndJob(state.exit.IsSuccess()
+               ? JobOutcome{}
+               : JobOutcome{kExitFailure, "every unit is saved, but " + DescribeFailure(master)});
   } else if (state.final_state) {
-    End({state.final_state == JobState::kFailed    ? kExitFailure
-         : state.final_state == JobState::kRefused ? kExitInvalidUsage
-                                                   : kExitInterrupted,
-         state.final_message});
+    EndJob({state.final_state == JobState::kFailed    ? kExitFailure
+            : state.final_state == JobState::kRefused ? kExitInvalidUsage
+                                                      : kExitInterrupted,
+            state.final_message});
   } else if (state.mode == ProcessMode::kUnknown && state.failure_count > 0) {
-    End({kExitInvalidUsage, Describe(master)});
+    EndJob({kExitInvalidUsage, DescribeFailure(master)});
   }
 }
 
@@ -156,7 +157,7 @@ std::vector<ProcessId> JobMonitor::RecordAgentReplacement(size_t agent_index) {
     if (IsRank(state.role) && !state.is_reissued && state.incarnation != 0 &&
         directive_.mode == ProcessMode::kMpi) {
       state.failure = "was lost with its agent";
-      End({kExitFailure, Describe(entry)});
+      EndJob({kExitFailure, DescribeFailure(entry)});
       directive_.stop_stage = std::max(directive_.stop_stage, StopStage::kDraining);
     }
     if (state.role == ProcessRole::kWorker && state.pid != 0 && directive_.mode == ProcessMode::kEnsemble)
@@ -183,7 +184,7 @@ void JobMonitor::CheckStartFailures(const Group& group) {
   }
   if ((directive_.mode == ProcessMode::kMpi && IsRank(failed->second.state.role)) ||
       std::ranges::all_of(group, cannot_start)) {
-    End({kExitInvalidUsage, Describe(failed->second)});
+    EndJob({kExitInvalidUsage, DescribeFailure(failed->second)});
   }
 }
 
@@ -209,27 +210,27 @@ void JobMonitor::CheckRanks() {
     }
   }
   if (lost_rank != nullptr) {
-    End({kExitFailure, fmt::format("the other ranks have ended, and host {} of rank {} cannot be reached",
-                                   lost_rank->state.host, lost_rank->state.index)});
+    EndJob({kExitFailure, fmt::format("the other ranks have ended, and host {} of rank {} cannot be reached",
+                                      lost_rank->state.host, lost_rank->state.index)});
   } else if (has_ended_rank || has_finished_service) {
-    End(first_rank_failure_.value_or(JobOutcome{}));
+    EndJob(first_rank_failure_.value_or(JobOutcome{}));
   }
 }
 
-void JobMonitor::End(const JobOutcome& outcome) {
+void JobMonitor::EndJob(const JobOutcome& outcome) {
   if (!outcome_) outcome_ = outcome;
 }
 
-void JobMonitor::EndWithoutDrain(const JobOutcome& outcome, Duration linger) {
+void JobMonitor::EndJobWithoutDrain(const JobOutcome& outcome, Duration linger) {
   options_.drain_timeout = 0s;
   options_.linger = linger;
   always_lingers_ = true;
-  End(outcome);
+  EndJob(outcome);
 }
 
-void JobMonitor::Interrupt() {
+void JobMonitor::InterruptJob() {
   if (end_time_) options_.drain_timeout = options_.linger = 0s;
-  End({kExitInterrupted, kInterruptionMessage});
+  EndJob({kExitInterrupted, kInterruptionMessage});
 }
 
 bool JobMonitor::IsDrained() const {
@@ -239,7 +240,7 @@ bool JobMonitor::IsDrained() const {
   });
 }
 
-Directive JobMonitor::Advance(TimePoint now) {
+Directive JobMonitor::UpdateDirective(TimePoint now) {
   if (!outcome_ && std::exchange(checked_revision_, revision_) != revision_) {
     for (const auto& [key, group] : groups_) {
       if (!has_master_moved_) CheckStartFailures(group);

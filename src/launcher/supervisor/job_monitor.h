@@ -28,16 +28,16 @@ class JobMonitor {
   // workers of an ensemble among them.
   std::vector<ProcessId> RecordAgentReplacement(size_t agent_index);
   // Starts the stop. The first outcome is kept.
-  void End(const JobOutcome& outcome);
-  // Like End, but workers get no time to deliver their results. The other processes stop after `linger`.
-  void EndWithoutDrain(const JobOutcome& outcome, Duration linger = 0s);
+  void EndJob(const JobOutcome& outcome);
+  // Like EndJob, but workers get no time to deliver their results. The other processes stop after `linger`.
+  void EndJobWithoutDrain(const JobOutcome& outcome, Duration linger = 0s);
   // The master has moved, so every process has been started before, and a host that is away ends nothing.
   void RecordMasterMove() { has_master_moved_ = true; }
   // A second interruption skips the drain.
-  void Interrupt();
+  void InterruptJob();
 
   // Call often. Returns what every agent should be told.
-  Directive Advance(TimePoint now);
+  Directive UpdateDirective(TimePoint now);
   // Messages for the user since the last call.
   std::vector<std::string> TakeWarnings() { return std::exchange(warnings_, {}); }
 
@@ -62,8 +62,8 @@ class JobMonitor {
 
   template <typename Function>
   void ForEachProcessOf(size_t agent_index, Function function);
-  static std::string Describe(const Entry& entry);
-  void Warn(const Entry& entry);
+  static std::string DescribeFailure(const Entry& entry);
+  void AddWarning(const Entry& entry);
   void CheckMaster(const Entry& master);
   void CheckStartFailures(const Group& group);
   void CheckRanks();

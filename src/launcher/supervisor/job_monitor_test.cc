@@ -14,24 +14,26 @@ using testing::HasSubstr;
 // Agent 0 has the master and a gateway; agents 1 and 2 have one worker each.
 class JobMonitorTest : public testing::Test {
  protected:
-  void Update(ProcessState state) {
+  void ReportState(ProcessState state) {
     state.incarnation = 1;
     monitor_.UpdateProcess(state.role == kWorker ? state.index : 0, state);
   }
-  StopStage Advance(Duration delay = 0s) { return monitor_.Advance(now_ += delay).stop_stage; }
+  StopStage UpdateDirective(Duration delay = 0s) {
+    return monitor_.UpdateDirective(now_ += delay).stop_stage;
+  }
   void StartRanks(ProcessMode mode) {
     for (const uint32_t rank : {0, 1, 2}) {
-      Update({.role = rank == 0 ? kMaster : kWorker, .index = rank, .pid = 100, .mode = mode});
+      ReportState({.role = rank == 0 ? kMaster : kWorker, .index = rank, .pid = 100, .mode = mode});
     }
   }
   void EndMpiRank(uint32_t rank, ExitCode exit, bool is_aborted = false) {
-    Update({.role = rank == 0 ? kMaster : kWorker,
-            .index = rank,
-            .mode = kMpi,
-            .has_ended = true,
-            .exit = exit,
-            .is_aborted = is_aborted,
-            .is_finished = exit.IsSuccess()});
+    ReportState({.role = rank == 0 ? kMaster : kWorker,
+                 .index = rank,
+                 .mode = kMpi,
+                 .has_ended = true,
+                 .exit = exit,
+                 .is_aborted = is_aborted,
+                 .is_finished = exit.IsSuccess()});
   }
 
   std::vector<AgentPlan> agents_ = {
@@ -57,21 +59,21 @@ TEST_F(JobMonitorTest, MapsTheFinalStateOfTheMasterToAnExitStatus) {
 
 TEST_F(JobMonitorTest, DrainsWorkersBeforeTerminatingTheRest) {
   StartRanks(kEnsemble);
-  EXPECT_EQ(Advance(), StopStage::kRunning);
-  monitor_.Interrupt();
-  EXPECT_EQ(Advance(), StopStage::kDraining);
-  Update({.role = kWorker, .index = 1, .has_ended = true});
-  EXPECT_EQ(Advance(1s), StopStage::kDraining);
-  EXPECT_EQ(Advance(1s), StopStage::kTerminating);
+  EXPECT_EQ(UpdateDirective(), StopStage::kRunning);
+  monitor_.InterruptJob();
+  EXPECT_EQ(UpdateDirective(), StopStage::kDraining);
+  ReportState({.role = kWorker, .index = 1, .has_ended = true});
+  EXPECT_EQ(UpdateDirective(1s), StopStage::kDraining);
+  EXPECT_EQ(UpdateDirective(1s), StopStage::kTerminating);
   EXPECT_EQ(monitor_.outcome()->exit_status, kExitInterrupted);
 }
 
 TEST_F(JobMonitorTest, EnsembleEndsOnlyIfNoWorkerOfASiteCanStart) {
-  Update({.role = kMaster, .pid = 100, .mode = kEnsemble});
+  ReportState({.role = kMaster, .pid = 100, .mode = kEnsemble});
   monitor_.RecordAgentFailure(1, 9, "no route to host");
-  EXPECT_EQ(Advance(), StopStage::kRunning);
-  Update({.role = kWorker, .index = 2, .failure_count = 5});
-  EXPECT_NE(Advance(), StopStage::kRunning);
+  EXPECT_EQ(UpdateDirective(), StopStage::kRunning);
+  ReportState({.role = kWorker, .index = 2, .failure_count = 5});
+  EXPECT_NE(UpdateDirective(), StopStage::kRunning);
   EXPECT_EQ(monitor_.outcome()->exit_status, kExitInvalidUsage);
   EXPECT_THAT(monitor_.outcome()->message, HasSubstr("host n1) could not be started: no route to host"));
 }
@@ -79,9 +81,9 @@ TEST_F(JobMonitorTest, EnsembleEndsOnlyIfNoWorkerOfASiteCanStart) {
 TEST_F(JobMonitorTest, EnsembleOutlivesLaterFailuresOfAWholeSite) {
   StartRanks(kEnsemble);
   monitor_.RecordAgentFailure(1, 100, "cut off");
-  Update({.role = kWorker, .index = 2, .has_run = true, .failure_count = 100});
+  ReportState({.role = kWorker, .index = 2, .has_run = true, .failure_count = 100});
   monitor_.RecordAgentReplacement(1);
-  EXPECT_EQ(Advance(), StopStage::kRunning);
+  EXPECT_EQ(UpdateDirective(), StopStage::kRunning);
   EXPECT_EQ(monitor_.ListProcesses().size(), 1);
 }
 
@@ -89,9 +91,9 @@ TEST_F(JobMonitorTest, MpiJobOutlivesARankButReportsItsDeath) {
   StartRanks(kMpi);
   EndMpiRank(2, {.signal = SIGKILL});
   EndMpiRank(0, {});
-  EXPECT_EQ(Advance(), StopStage::kRunning);
+  EXPECT_EQ(UpdateDirective(), StopStage::kRunning);
   EndMpiRank(1, {});
-  EXPECT_EQ(Advance(), StopStage::kTerminating);
+  EXPECT_EQ(UpdateDirective(), StopStage::kTerminating);
   EXPECT_EQ(monitor_.outcome()->exit_status, kExitFailure);
   EXPECT_EQ(monitor_.outcome()->rank_exit_status, 128 + SIGKILL);
 }
@@ -100,23 +102,23 @@ TEST_F(JobMonitorTest, MpiJobDoesNotWaitForEverForALostHost) {
   StartRanks(kMpi);
   monitor_.RecordAgentFailure(2, 100, "no route to host");
   EndMpiRank(0, {});
-  EXPECT_EQ(Advance(), StopStage::kRunning);
+  EXPECT_EQ(UpdateDirective(), StopStage::kRunning);
   EndMpiRank(1, {});
-  EXPECT_NE(Advance(), StopStage::kRunning);
+  EXPECT_NE(UpdateDirective(), StopStage::kRunning);
   EXPECT_EQ(monitor_.outcome()->exit_status, kExitFailure);
 }
 
 TEST_F(JobMonitorTest, MpiAbortEndsTheJobAtOnce) {
   StartRanks(kMpi);
   EndMpiRank(1, {.status = 7}, true);
-  EXPECT_EQ(Advance(), StopStage::kDraining);
+  EXPECT_EQ(UpdateDirective(), StopStage::kDraining);
   EXPECT_EQ(monitor_.outcome()->rank_exit_status, 7);
 }
 
 TEST_F(JobMonitorTest, NewAgentDoesNotRestartMpiRanks) {
   StartRanks(kMpi);
   monitor_.RecordAgentReplacement(2);
-  EXPECT_NE(Advance(), StopStage::kRunning);
+  EXPECT_NE(UpdateDirective(), StopStage::kRunning);
   EXPECT_EQ(monitor_.outcome()->exit_status, kExitFailure);
 }
 

@@ -8,13 +8,13 @@
 #include "ensemble/identity/argument_files.h"
 #include "launcher/agent/node_agent.h"
 #include "launcher/config/job_files.h"
-#include "launcher/config/layout.h"
 #include "launcher/ownership/output_directory.h"
 #include "launcher/ownership/run_selection.h"
 #include "launcher/supervisor/control.h"
 #include "launcher/supervisor/status_reader.h"
 #include "launcher/supervisor/status_writer.h"
 #include "status/status_text.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm {
 namespace {
@@ -39,7 +39,7 @@ class ForegroundRun {
                                 ? 1s
                                 : 0s}),
         signals_(
-            loop_, [this] { monitor_.Interrupt(); },
+            loop_, [this] { monitor_.InterruptJob(); },
             [this](pid_t pid, ExitCode exit) {
               for (NodeAgent& agent : agents_) agent.HandleChildExit(pid, exit);
               if (status_writer_) status_writer_->notifier().HandleChildExit(pid, exit);
@@ -67,13 +67,13 @@ class ForegroundRun {
               [this, index](const ProcessState& state) { monitor_.UpdateProcess(index, state); },
               [](int stream, std::string_view text) { WriteAll(stream, text); }});
     }
-    loop_.StartPeriodicTimer(20ms, [this] { Advance(); });
+    loop_.StartPeriodicTimer(20ms, [this] { SuperviseJob(); });
     loop_.Run();
     if (status_writer_) status_writer_->notifier().WaitForCommands();
     KillChildren();
     agents_.clear();  // They may still be writing files.
     if (status_writer_ && !DescribeDirectoryLoss(status_directory_, *supervisor_lock_)) {
-      status_writer_->Finish(monitor_);
+      status_writer_->WriteFinalStatus(monitor_);
       if (monitor_.mode() == ProcessMode::kEnsemble)
         LogMessage(FormatSummary(ReadJobStatus(status_directory_)));
     }
@@ -108,11 +108,11 @@ class ForegroundRun {
     run_ = ReadRunFile(output_directory).value_or(RunFile()).run;
     loop_.StartPeriodicTimer(500ms, [this, output_directory] {
       if (const std::optional<JobOutcome> loss = FindLossOfFollowedRun())
-        return monitor_.EndWithoutDrain(*loss);
+        return monitor_.EndJobWithoutDrain(*loss);
       const RunStatus run = ReadRunStatus(output_directory);
       if (!run.exit_status || !std::filesystem::exists(output_directory / kLaunchPlanFile)) return;
-      monitor_.End({*run.exit_status <= kExitFailure ? kExitSuccess : kExitInterrupted,
-                    "the run in " + output_directory.string() + " has ended"});
+      monitor_.EndJob({*run.exit_status <= kExitFailure ? kExitSuccess : kExitInterrupted,
+                       "the run in " + output_directory.string() + " has ended"});
     });
   }
 
@@ -154,25 +154,25 @@ class ForegroundRun {
     if (std::exchange(has_seen_outcome_, state.outcome.has_value()) || !state.outcome) return;
     // A replica stays for the resume of a run that was only stopped.
     if (state.index == kOriginHolder || !state.IsStandby() || state.outcome->exit_status <= kExitFailure) {
-      monitor_.End(*state.outcome);
+      monitor_.EndJob(*state.outcome);
     } else {
       ClearControlFlags(status_directory_, {"cancelled"});
     }
   }
 
-  void Advance() {
+  void SuperviseJob() {
     const LogHolder* holder = FindHolder();
     if (holder != nullptr) FollowHolder(*holder);
     const auto loss = launcher_lock_ ? DescribeDirectoryLoss(directory_, *supervisor_lock_) : std::nullopt;
-    if (loss) monitor_.EndWithoutDrain({kExitInterrupted, *loss}, kRemovalLinger);
-    Directive directive = monitor_.Advance(GetMonotonicTime());
+    if (loss) monitor_.EndJobWithoutDrain({kExitInterrupted, *loss}, kRemovalLinger);
+    Directive directive = monitor_.UpdateDirective(GetMonotonicTime());
     // A signal stops only this host, and another one takes over the master.
     const bool is_standby = holder != nullptr && holder->state().IsStandby();
     if (!loss && directive.outcome && (is_standby || directive.outcome->message == kInterruptionMessage))
       directive.outcome.reset();
     for (NodeAgent& agent : agents_) agent.ApplyDirective(directive);
     monitor_.TakeWarnings();  // The agents show every exit here.
-    if (status_writer_ && !loss) status_writer_->Update(monitor_);
+    if (status_writer_ && !loss) status_writer_->UpdateStatus(monitor_);
     if (std::ranges::all_of(agents_, &NodeAgent::IsStopped)) loop_.Stop();
   }
 

@@ -27,7 +27,7 @@ void Notifier::AddEvent(JobEvent event) {
   events_.push_back(std::move(event));
 }
 
-void Notifier::Advance() {
+void Notifier::DeliverEvents() {
   if (pid_ && GetMonotonicTime() > deadline_) kill(-*pid_, SIGKILL);
   while (!pid_ && !events_.empty()) {
     try {
@@ -53,7 +53,7 @@ void Notifier::HandleChildExit(pid_t pid, ExitCode exit) {
 }
 
 void Notifier::WaitForCommands() {
-  for (Advance(); pid_; Advance()) {
+  for (DeliverEvents(); pid_; DeliverEvents()) {
     int status = 0;
     if (waitpid(*pid_, &status, WNOHANG) != 0) {
       HandleChildExit(*pid_, DecodeWaitStatus(status));

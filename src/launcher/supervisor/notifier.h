@@ -18,7 +18,7 @@ class Notifier {
   // Sets the event's time and output directory.
   void AddEvent(JobEvent event);
   // Call often.
-  void Advance();
+  void DeliverEvents();
   // For an owner that reaps its children itself.
   void HandleChildExit(pid_t pid, ExitCode exit);
   // Returns once every event has been handled.

@@ -12,7 +12,6 @@
 #include "ensemble/identity/code_pin.h"
 #include "launcher/agent/agent_daemon.h"
 #include "launcher/config/job_directory.h"
-#include "launcher/config/layout.h"
 #include "launcher/ownership/output_directory.h"
 #include "launcher/ownership/rejoin.h"
 #include "launcher/ownership/run_selection.h"
@@ -25,6 +24,7 @@
 #include "launcher/takeover/holder_directory.h"
 #include "status/status_text.h"
 #include "testbed/fault_schedule.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm {
 namespace {
@@ -109,7 +109,7 @@ class Launcher {
               if (pid != supervisor_child_) return;
               supervisor_child_ = 0;
               supervisor_exit_ = exit;
-              Poll();
+              PollJob();
             }) {}
 
   // `live_plan` is the result of FindLivePlan.
@@ -148,7 +148,7 @@ class Launcher {
       console_->PrintMessage("reattached to the job that is running in " + directory_.string());
     }
     if (!FindLockHolder(directory_ / kSupervisorLock)) supervisor_child_ = StartSupervisor(directory_);
-    loop_.StartPeriodicTimer(20ms, [this] { Poll(); });
+    loop_.StartPeriodicTimer(20ms, [this] { PollJob(); });
     if (options_.should_stop) {
       loop_.StartPeriodicTimer(100ms, [this] {
         if (interruption_count_ == 0 && options_.should_stop(ReadJobStatus(directory_)))
@@ -156,7 +156,7 @@ class Launcher {
       });
     }
     loop_.Run();
-    console_->Finish();
+    console_->FinishOutput();
     if (const std::optional<std::string> loss = DescribeDirectoryLoss(directory_, lock_)) {
       console_->PrintMessage(*loss);
       return kExitInterrupted;
@@ -166,14 +166,14 @@ class Launcher {
   }
 
  private:
-  void Poll() {
+  void PollJob() {
     if (has_ended_) return;
     if (DescribeDirectoryLoss(directory_, lock_)) {
       has_ended_ = supervisor_child_ == 0;
       if (has_ended_) loop_.Stop();
       return;
     }
-    console_->Update();
+    console_->UpdateOutput();
     if (options_.is_mpiexec && console_->is_output_closed())
       interruption_count_ = std::max(interruption_count_, 1);
     if (supervisor_child_ != 0 && forwarded_count_ == interruption_count_) return;

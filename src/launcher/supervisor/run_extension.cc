@@ -7,13 +7,13 @@
 #include "launcher/config/config_extension.h"
 #include "launcher/config/job_directory.h"
 #include "launcher/config/job_files.h"
-#include "launcher/config/layout.h"
 #include "launcher/process/child_process.h"
 #include "launcher/process/output_pipe.h"
 #include "launcher/ssh/site_command.h"
 #include "launcher/ssh/ssh_wrapper.h"
 #include "launcher/supervisor/status_reader.h"
 #include "launcher/takeover/holder_directory.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm {
 namespace {

@@ -4,10 +4,10 @@
 #include <numeric>
 
 #include "launcher/config/job_files.h"
-#include "launcher/config/layout.h"
 #include "launcher/supervisor/supervisor.h"
 #include "result_log/reader/result_reader.h"
 #include "status/status_derivation.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm {
 namespace {

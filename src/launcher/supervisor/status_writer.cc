@@ -2,10 +2,10 @@
 
 #include "ensemble/identity/argument_files.h"
 #include "launcher/config/job_files.h"
-#include "launcher/config/layout.h"
 #include "launcher/supervisor/control.h"
 #include "launcher/supervisor/status_reader.h"
 #include "status/status_derivation.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm {
 namespace {
@@ -84,8 +84,8 @@ void StatusWriter::NotifyOfEnd(const RunStatus& run) {
   notifier_.WaitForCommands();
 }
 
-void StatusWriter::Update(const JobMonitor& monitor) {
-  notifier_.Advance();
+void StatusWriter::UpdateStatus(const JobMonitor& monitor) {
+  notifier_.DeliverEvents();
   CheckArgumentFiles(monitor);
   if (is_standby_) return;
   if (GetMonotonicTime() >= next_observation_time_ && monitor.mode() == ProcessMode::kEnsemble) {
@@ -94,7 +94,7 @@ void StatusWriter::Update(const JobMonitor& monitor) {
   }
   const TimePoint start_time = GetMonotonicTime();
   if (monitor.revision() == written_revision_ || start_time < next_write_time_) return;
-  Write(monitor, false);
+  WriteStatus(monitor, false);
   next_write_time_ = start_time + 10 * (GetMonotonicTime() - start_time);
 }
 
@@ -110,18 +110,18 @@ void StatusWriter::CheckArgumentFiles(const JobMonitor& monitor) {
   });
 }
 
-void StatusWriter::Finish(const JobMonitor& monitor) {
+void StatusWriter::WriteFinalStatus(const JobMonitor& monitor) {
   if (file_check_.valid()) file_check_.wait();
   const std::vector<std::string> warnings = ExcludeChangedArgumentFiles(output_directory_, true);
   if (monitor.mode() == ProcessMode::kEnsemble) std::ranges::for_each(warnings, LogMessage);
-  Write(monitor, true);
+  WriteStatus(monitor, true);
 }
 
 void StatusWriter::SetAgent(const AgentPlan& agent, pid_t pid) {
   agents_[agent.name] = {agent.site, agent.host, pid};
 }
 
-void StatusWriter::Write(const JobMonitor& monitor, bool has_finished) {
+void StatusWriter::WriteStatus(const JobMonitor& monitor, bool has_finished) {
   RunStatus status = BuildRunStatus(monitor);
   if (is_standby_) {
     status = ReadRunStatus(output_directory_);

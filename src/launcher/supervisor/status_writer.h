@@ -16,9 +16,9 @@ class StatusWriter {
   explicit StatusWriter(Path output_directory);
 
   // Call often. It writes after a change, and spends at most a tenth of the time writing.
-  void Update(const JobMonitor& monitor);
+  void UpdateStatus(const JobMonitor& monitor);
   // Records the outcome. Call once every process has exited.
-  void Finish(const JobMonitor& monitor);
+  void WriteFinalStatus(const JobMonitor& monitor);
   // A standby leaves the files to the mirror of the active supervisor's, and adds only the outcome.
   void SetStandby(bool is_standby);
   // Listed under "agents" in processes.json.
@@ -29,7 +29,7 @@ class StatusWriter {
  private:
   void CheckArgumentFiles(const JobMonitor& monitor);
   void LoadPreviousState();
-  void Write(const JobMonitor& monitor, bool has_finished);
+  void WriteStatus(const JobMonitor& monitor, bool has_finished);
   RunStatus BuildRunStatus(const JobMonitor& monitor) const;
   JobStatus DeriveStatus(const RunStatus& run) const;
   void ObserveStatus(const JobMonitor& monitor);

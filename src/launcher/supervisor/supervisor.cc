@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/socket.h>
 
 #include <algorithm>
 #include <csignal>
@@ -12,7 +11,6 @@
 #include "launcher/agent/agent_daemon.h"
 #include "launcher/agent/agent_protocol.h"
 #include "launcher/agent/restart_policy.h"
-#include "launcher/config/layout.h"
 #include "launcher/config/port_reservation.h"
 #include "launcher/ownership/output_directory.h"
 #include "launcher/process/output_pipe.h"
@@ -22,6 +20,7 @@
 #include "launcher/supervisor/status_reader.h"
 #include "launcher/supervisor/status_writer.h"
 #include "launcher/supervisor/supervisor_role.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm {
 namespace {
@@ -72,7 +71,7 @@ class Supervisor {
                                 .is_continuation = is_continuation_}),
         status_writer_(output_directory),
         signals_(
-            loop_, [this] { monitor_.Interrupt(); },
+            loop_, [this] { monitor_.InterruptJob(); },
             [this](pid_t pid, ExitCode exit) { HandleChildExit(pid, exit); }),
         links_(plan_.agents.size()) {
     for (size_t index = 0; index < links_.size(); ++index) {
@@ -81,9 +80,9 @@ class Supervisor {
       if (IsSshCommand(agent.relay_command)) links_[index].access = &site_accesses_[agent.site];
     }
     for (const uint16_t port : plan_.reserved_ports) reservation_.ReservePort(port);
-    loop_.StartPeriodicTimer(10ms, [this] { Advance(); });
+    loop_.StartPeriodicTimer(10ms, [this] { SuperviseJob(); });
     loop_.StartPeriodicTimer(1s, [this] {
-      if (IsAbandoned()) monitor_.End({kExitInterrupted, "the launcher has died"});
+      if (IsAbandoned()) monitor_.EndJob({kExitInterrupted, "the launcher has died"});
       is_superseded_ = !monitor_.outcome() && HasBeenExtended();
       if (is_superseded_) loop_.Stop();
     });
@@ -92,14 +91,14 @@ class Supervisor {
   // Returns nullopt if the run has been extended, and needs a Supervisor with the new plan.
   std::optional<int> Run() {
     AdoptOrphans();
-    Advance();
+    SuperviseJob();
     loop_.Run();
     status_writer_.notifier().WaitForCommands();
     if (is_superseded_) return std::nullopt;
     KillChildren(IsSupervisorProcess);
     std::error_code ignored;
     std::filesystem::remove_all(output_directory_ / kCodeDirectory / std::to_string(plan_.session), ignored);
-    if (lock_.IsHeld()) status_writer_.Finish(monitor_);
+    if (lock_.IsHeld()) status_writer_.WriteFinalStatus(monitor_);
     if (IsAbandoned()) std::filesystem::remove_all(output_directory_);
     return monitor_.outcome()->exit_status;
   }
@@ -126,14 +125,14 @@ class Supervisor {
     next_directory_check_time_ = now + 100ms;
     const std::optional<std::string> loss = DescribeDirectoryLoss(output_directory_, lock_);
     if (loss)
-      monitor_.EndWithoutDrain({kExitInterrupted, *loss}, plan_.has_manual_sites ? kRemovalLinger : 0s);
+      monitor_.EndJobWithoutDrain({kExitInterrupted, *loss}, plan_.has_manual_sites ? kRemovalLinger : 0s);
     has_lost_directory_ = loss.has_value();
   }
 
   void FollowRole(TimePoint now) {
-    role_.Update(now);
+    role_.RefreshState(now);
     if (role_.HasMasterMoved()) monitor_.RecordMasterMove();
-    if (const std::optional<JobOutcome> outcome = role_.GetOutcome()) monitor_.End(*outcome);
+    if (const std::optional<JobOutcome> outcome = role_.GetOutcome()) monitor_.EndJob(*outcome);
     status_writer_.SetStandby(role_.IsStandby());
     for (AgentLink& link : links_) {
       const AgentPlan& agent = plan_.agents[link.index];
@@ -148,12 +147,12 @@ class Supervisor {
   }
 
   Directive GetDirective(TimePoint now) {
-    Directive directive = monitor_.Advance(now);
+    Directive directive = monitor_.UpdateDirective(now);
     if (role_.IsStandby() && !has_lost_directory_) directive.outcome.reset();
     return directive;
   }
 
-  void Advance() {
+  void SuperviseJob() {
     const TimePoint now = GetMonotonicTime();
     CheckDirectory(now);
     // The loss of a replica's directory is that of a disk, and the job goes on without it.
@@ -167,7 +166,7 @@ class Supervisor {
     }
     for (const std::string& warning : monitor_.TakeWarnings()) PrintMessage(warning);
     ManageLinks(now);
-    if (!has_lost_directory_) status_writer_.Update(monitor_);
+    if (!has_lost_directory_) status_writer_.UpdateStatus(monitor_);
 
     if (directive.stop_stage < StopStage::kTerminating) return;
     if (!stop_deadline_) stop_deadline_ = now + kStopTimeout;
@@ -219,19 +218,16 @@ class Supervisor {
     link.failure.clear();
     if (link.access) link.access->StartAttempt(now);
     try {
-      int ends[2];
-      if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0) ThrowSystemError("socketpair");
-      FileDescriptor own_end(ends[0]);
-      const FileDescriptor relay_end(ends[1]);
+      SocketPair sockets;
       Pipe errors;
       link.relay_pid =
           SpawnProcess({.command = ssh_wrapper_.WrapCommand(plan_.agents[link.index].relay_command),
-                        .input = relay_end.get(),
-                        .output = relay_end.get(),
+                        .input = sockets.child_end.get(),
+                        .output = sockets.child_end.get(),
                         .error = errors.write_end.get()});
       link.relay_errors.emplace(loop_, std::move(errors.read_end),
                                 [](std::string_view, bool) { return true; });
-      link.stream.emplace(loop_, std::move(own_end), AgentStream::Side::kSupervisor,
+      link.stream.emplace(loop_, std::move(sockets.parent_end), AgentStream::Side::kSupervisor,
                           AgentStream::Callbacks{
                               [this, &link](auto type, const auto& body) { HandleMessage(link, type, body); },
                               [&link](const std::string& reason) {
@@ -283,7 +279,7 @@ class Supervisor {
                                             agent.host, agent.site, link.failure);
     if (!is_continuation_ && !role_.HasMasterMoved() && !access.has_succeeded() &&
         access.rejection_count() >= kMaximumRejectionCount) {
-      return monitor_.End({kExitInvalidUsage, message});
+      return monitor_.EndJob({kExitInvalidUsage, message});
     }
     PrintMessage(fmt::format("{} (next attempt at this site in {})", message,
                              FormatDuration(GetRejectionDelay(access.rejection_count()))));
@@ -304,7 +300,7 @@ class Supervisor {
   void HandleHello(AgentLink& link, const AgentHello& hello) {
     const AgentPlan& agent = plan_.agents[link.index];
     if (hello.session > plan_.session) {
-      monitor_.End(
+      monitor_.EndJob(
           {kExitInterrupted, "a later `metacomm run` of this job has taken over host " + agent.host});
       link.is_stopped = true;
       return;

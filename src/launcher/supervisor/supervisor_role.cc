@@ -40,7 +40,7 @@ SupervisorRole::SupervisorRole(Path directory, LaunchPlan& plan)
   }
 }
 
-void SupervisorRole::Update(TimePoint now) {
+void SupervisorRole::RefreshState(TimePoint now) {
   if (now < next_read_time_) return;
   next_read_time_ = now + kReadInterval;
   state_ = ReadHolderState(directory_).value_or(state_);

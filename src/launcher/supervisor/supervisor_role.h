@@ -13,7 +13,7 @@ class SupervisorRole {
   SupervisorRole(Path directory, LaunchPlan& plan);
 
   // Reads the state of the holder, at most a few times a second.
-  void Update(TimePoint now);
+  void RefreshState(TimePoint now);
 
   bool IsOrigin() const { return state_.index == kOriginHolder; }
   bool IsStandby() const { return state_.IsStandby(); }

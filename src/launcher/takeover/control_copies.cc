@@ -1,12 +1,12 @@
 #include "launcher/takeover/control_copies.h"
 
 #include "launcher/config/job_files.h"
-#include "launcher/config/layout.h"
 #include "launcher/plan/launch_plan.h"
 #include "launcher/process/child_process.h"
 #include "launcher/ssh/site_command.h"
 #include "launcher/ssh/ssh_wrapper.h"
 #include "launcher/takeover/holder_directory.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm {
 namespace {

@@ -64,12 +64,12 @@ void Election::SetProcessState(const HolderMemory& memory, uint8_t heartbeat_cou
   if (std::exchange(heartbeat_count_, heartbeat_count) != heartbeat_count) heartbeat_time_ = clock_.GetTime();
 }
 
-void Election::Resign() {
+void Election::ResignAsMaster() {
   if (!std::exchange(is_master_, false) || own_.phase == HolderPhase::kStopping) return;
   own_.phase = HolderPhase::kFollowing;
 }
 
-void Election::Stop(const std::optional<JobOutcome>& outcome) {
+void Election::AnnounceStop(const std::optional<JobOutcome>& outcome) {
   own_.phase = HolderPhase::kStopping;
   if (outcome) announced_outcome_ = own_.outcome = outcome;
 }
@@ -117,7 +117,7 @@ bool Election::IsElected() const {
   return winner == &own_ && has_seen_master && copy_count >= 2;
 }
 
-void Election::Advance(TimePoint now) {
+void Election::AdvanceTime(TimePoint now) {
   clock_.Update(now);
   const TimePoint time = clock_.GetTime();
   std::erase_if(peers_, [&](const auto& peer) { return time - peer.second.heard_time > kReportLifetime; });
@@ -140,7 +140,7 @@ void Election::Advance(TimePoint now) {
         own_.phase == HolderPhase::kFrozenMaster && master->promised_epoch > own_.promised_epoch;
     if ((own_.phase == HolderPhase::kStartingMaster || is_outdated) &&
         master->phase == HolderPhase::kServingMaster)
-      Resign();
+      ResignAsMaster();
   }
   own_.has_timed_out = time - master_time_ >= timeout_ && !announced_outcome_;
 

@@ -71,11 +71,11 @@ class Election {
   void SetObstacle(std::string obstacle) { own_.obstacle = std::move(obstacle); }
   void SetLauncher(bool has_launcher) { own_.has_launcher = has_launcher; }
   // This holder's master has ended, and is not to be restarted.
-  void Resign();
+  void ResignAsMaster();
   // `outcome` goes to the other holders. Without it they go on, and elect another master if needed.
-  void Stop(const std::optional<JobOutcome>& outcome);
+  void AnnounceStop(const std::optional<JobOutcome>& outcome);
   // Call it about every kReportInterval, and after each event.
-  void Advance(TimePoint now);
+  void AdvanceTime(TimePoint now);
 
   const HolderReport& report() const { return own_; }
   bool IsMaster() const { return is_master_; }

@@ -41,7 +41,7 @@ class ElectionTest : public testing::Test {
     if (holder.election->IsMaster() && !holder.is_master_frozen)
       holder.heartbeat_count = holder.heartbeat_count % 255 + 1;
     holder.election->SetProcessState(holder.memory, holder.heartbeat_count);
-    holder.election->Advance(now_);
+    holder.election->AdvanceTime(now_);
     for (HolderIndex other = 0; other < holders_.size(); ++other) {
       if (other != index && holders_[other].election && !cuts_.contains(std::minmax(index, other)))
         holders_[other].election->HandleReport(holder.election->report());
@@ -111,7 +111,7 @@ TEST_F(ElectionTest, FrozenMasterProcessIsReplaced) {
 
 TEST_F(ElectionTest, CancelledRunIsNotTakenOver) {
   RunFor(kTimeout);
-  holders_[0].election->Stop(JobOutcome{kExitInterrupted, "cancelled"});
+  holders_[0].election->AnnounceStop(JobOutcome{kExitInterrupted, "cancelled"});
   RunFor(200ms);
   holders_[0].election.reset();
   RunFor(10 * kTimeout);
@@ -126,7 +126,7 @@ TEST_F(ElectionTest, OriginThatLacksResultsDoesNotReportSuccess) {
   StartHolder(0);
   holders_[1].memory.synced_position = 101;
   RunFor(kTimeout);
-  holders_[1].election->Stop(JobOutcome{});
+  holders_[1].election->AnnounceStop(JobOutcome{});
   RunFor(200ms);
   EXPECT_EQ(holders_[0].election->announced_outcome().value().exit_status, kExitInterrupted);
   EXPECT_EQ(holders_[2].election->announced_outcome().value().exit_status, kExitSuccess);

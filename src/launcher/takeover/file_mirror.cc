@@ -9,8 +9,8 @@
 
 #include "base/checksum.h"
 #include "launcher/config/job_files.h"
-#include "launcher/config/layout.h"
 #include "launcher/takeover/control_copies.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm {
 namespace {

@@ -4,8 +4,8 @@
 #include <sys/stat.h>
 
 #include "base/checksum.h"
-#include "launcher/config/layout.h"
 #include "result_log/storage/log_directory.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm {
 namespace {

@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include "base/executable.h"
-#include "launcher/config/layout.h"
 #include "launcher/takeover/takeover_availability.h"
 #include "liveness/liveness_timing.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm {
 namespace {
@@ -41,7 +41,7 @@ LogHolder::LogHolder(EventLoop& loop, LogHolderOptions options, Callbacks callba
                 .on_closed =
                     [this](const auto& peer, ErrorCode) {
                       election_.HandleUnreachable(peer.index, peer.GetStartTime());
-                      if (task_ == Task::kNone) Advance();
+                      if (task_ == Task::kNone) UpdateState();
                     }}),
       mirror_(loop, options_.directory, options_.index == kOriginHolder),
       input_mirror_(loop, options_.directory, std::bind_front(&LogHolder::SendInputRequest, this)),
@@ -94,7 +94,7 @@ bool LogHolder::HandleMasterExit(MasterExit exit, const std::string& failure) {
     if (state_.master_index == options_.index) SendFilesNow();
     return false;
   }
-  election_.Resign();
+  election_.ResignAsMaster();
   task_ = Task::kReplica;
   return true;
 }
@@ -126,11 +126,11 @@ void LogHolder::ForwardMasterOutput(int stream, std::string_view text) {
   SendFrame(kOriginHolder, FrameType::kMasterOutput, Serialize(MasterOutput{stream, std::string(text)}));
 }
 
-void LogHolder::Stop(const std::optional<JobOutcome>& outcome) {
+void LogHolder::AnnounceStop(const std::optional<JobOutcome>& outcome) {
   if (election_.report().phase == HolderPhase::kStopping) return;
-  election_.Stop(outcome);
+  election_.AnnounceStop(outcome);
   state_.has_stopped = true;
-  Advance();
+  UpdateState();
   SendReports();
   network_.ForEachPeer([](HolderNetwork::Peer& peer) { peer.connection->Flush(); });
 }
@@ -139,9 +139,9 @@ void LogHolder::HandleFrame(HolderNetwork::Peer& peer, FrameType type, const Sha
   if (type == FrameType::kHolderReport) {
     peer.report = Deserialize<HolderReport>(frame);
     peer.report->index = peer.index;
-    if (peer.report->outcome) Advance();  // It is compared with the current position.
+    if (peer.report->outcome) UpdateState();  // It is compared with the current position.
     election_.HandleReport(*peer.report);
-    return Advance();
+    return UpdateState();
   }
   if (!peer.report || !election_.IsSameSession(*peer.report)) return;
   if (type == FrameType::kMirroredFile) {
@@ -157,14 +157,14 @@ void LogHolder::HandleFrame(HolderNetwork::Peer& peer, FrameType type, const Sha
   }
 }
 
-void LogHolder::Advance() {
+void LogHolder::UpdateState() {
   if (record_ != nullptr) memory_ = record_->GetHolderMemory();
   uint8_t heartbeat_count = record_ != nullptr && task_ == Task::kMaster ? record_->GetHeartbeatCount() : 0;
   // After the ensemble, the program does its own work for as long as it likes.
   if (heartbeat_count != 0 && record_->IsFinished())
     heartbeat_count = finished_count_ = finished_count_ % 255 + 1;
   election_.SetProcessState(memory_, heartbeat_count);
-  election_.Advance(GetMonotonicTime());
+  election_.AdvanceTime(GetMonotonicTime());
   if (const HolderReport* master = election_.FindMaster()) state_.master_index = master->index;
   const HolderPhase phase = election_.report().phase;
   state_.is_origin_reachable = election_.GetHolders().contains(kOriginHolder);
@@ -262,7 +262,7 @@ void LogHolder::HandleTimer() {
     election_.SetLauncher(mirror_.has_launcher());
   }
   RecordControlCopies();
-  Advance();
+  UpdateState();
   SendReports();
   const bool is_master = election_.IsMaster() && state_.master_index == options_.index;
   network_.ForEachPeer([&](HolderNetwork::Peer& peer) { mirror_.SendFiles(peer, is_master); });

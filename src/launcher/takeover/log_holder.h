@@ -52,7 +52,7 @@ class LogHolder {
   bool HandleMasterExit(MasterExit exit, const std::string& failure);
   void ForwardMasterOutput(int stream, std::string_view text);
   // The agent is stopping its processes. Without `outcome`, the job goes on without this host.
-  void Stop(const std::optional<JobOutcome>& outcome);
+  void AnnounceStop(const std::optional<JobOutcome>& outcome);
 
  private:
   void HandleTimer();
@@ -60,7 +60,7 @@ class LogHolder {
   bool SendInputRequest(const SharedBytes& message);
   // Returns whether the holder is connected.
   bool SendFrame(HolderIndex index, FrameType type, const SharedBytes& frame);
-  void Advance();
+  void UpdateState();
   void UpdateRecord();
   void SendReports();
   void SendFilesNow();

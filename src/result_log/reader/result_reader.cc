@@ -10,6 +10,7 @@
 #include "result_log/reader/log_snapshot.h"
 #include "result_log/reader/position_reader.h"
 #include "result_log/storage/log_replay.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm {
 namespace {
@@ -211,7 +212,7 @@ class ResultReader::Implementation {
 };
 
 ResultReader::ResultReader(const std::string& output_directory)
-    : ResultReader(GetPosixFileSystem(), output_directory + "/log") {}
+    : ResultReader(GetPosixFileSystem(), output_directory + "/" + kResultLogDirectory) {}
 
 ResultReader::ResultReader(FileSystem& file_system, const std::string& log_directory)
     : implementation_(std::make_unique<Implementation>(

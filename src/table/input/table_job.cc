@@ -9,6 +9,7 @@
 #include "base/checksum.h"
 #include "base/file_system.h"
 #include "table/input/text.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm {
 namespace {
@@ -20,7 +21,9 @@ constexpr std::string_view kAttributePrefix = R"({"table_version":1,)";
 
 using Json = nlohmann::ordered_json;
 
-std::string GetTableJobPath(const std::string& output_directory) { return output_directory + "/table.bin"; }
+std::string GetTableJobPath(const std::string& output_directory) {
+  return output_directory + "/" + kTableFile;
+}
 
 // Version 1 has the contents of every file, and ends MemberDefinition and TableJob earlier.
 TableJob ParseVersion1Job(const SharedBytes& bytes) {
