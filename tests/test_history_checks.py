@@ -67,22 +67,39 @@ def remove_failed_attempts(history):
 
 
 def issue_saved_unit_after_restart(history):
-    remove_failed_attempts(history)
-    outcome = find_event(history, "outcome")
+    """Returns the call that follows the audit. Every unit that has failed has had its outcome for long."""
+    event = find_event(history, "input", unit=find_event(history, "outcome").unit)
+    time = history.events[-1].time + 2 * ensemble_checks.SETTLING_SECONDS
     for delay in (1, 2):
-        event = find_event(history, "input", unit=outcome.unit)
-        add_copy(history, event, process="next", time=outcome.time + delay)
+        add_copy(history, event, process="next", time=time + delay)
+    return history.group_by("process", "input")["next"][-1]
+
+
+def issue_control_unit(history):
+    remove_failed_attempts(history)
+    call = issue_saved_unit_after_restart(history)
+    add_copy(history, history.events[0], kind="error", unit=10**6)
+    assert not list(ensemble_checks.check_resumption(history))
+    return call
 
 
 def issue_two_control_units_after_one_failure(history):
-    issue_saved_unit_after_restart(history)
-    add_copy(history, history.events[0], kind="error")
-    assert not list(ensemble_checks.check_resumption(history))
-    add_copy(history, history.group_by("process", "input")["next"][-1])
+    add_copy(history, issue_control_unit(history))
+
+
+def run_control_unit_on_healthy_worker(history):
+    call = issue_control_unit(history)
+    end = find_event(history, "end", execution=find_saved_read(history).execution)
+    add_copy(history, end, process="worker", time=call.time + 1)
+    add_copy(history, end, process="worker", kind="start", unit=call.unit, time=call.time + 2)
+
+
+def skip_audit(history):
+    event = find_event(history, "input")
+    add_copy(history, event, process="next", unit=10**6, time=history.events[-1].time + 1)
 
 
 def issue_saved_unit_once_among_new_ones(history):
-    remove_failed_attempts(history)
     first, second = (find_event(history, "input", unit=event.unit) for event in history.select("outcome")[:2])
     time = history.events[-1].time
     for index, unit in enumerate([first.unit, 10**6, second.unit]):
@@ -188,6 +205,8 @@ ENSEMBLE_CASES = [
     (fail_valid_unit, ensemble_checks.check_failures),
     (issue_saved_unit_after_restart, ensemble_checks.check_resumption),
     (issue_two_control_units_after_one_failure, ensemble_checks.check_resumption),
+    (run_control_unit_on_healthy_worker, ensemble_checks.check_resumption),
+    (skip_audit, ensemble_checks.check_resumption),
     (issue_saved_unit_once_among_new_ones, ensemble_checks.check_resumption),
     (delay_reissue, ensemble_checks.check_reissue_bound),
     (declare_healthy_rank_dead, ensemble_checks.check_no_false_deaths),

@@ -4,6 +4,7 @@ An `outcome` event is a call of handle_result, and so an acknowledgement. A `rea
 mc_read_result. An execution has a `start` event and, unless it is interrupted, an `end`, `crash` or `error`.
 """
 
+import itertools
 import math
 
 from history.value_model import can_hold
@@ -140,37 +141,56 @@ def check_failures(history):
             yield f"unit {unit} failed after {len(attempts[unit])} attempts and {fault_count} faults"
 
 
-def find_issues_of_acknowledged_units(history):
-    """Yields each call of make_input that is no audit, for a unit that an earlier master had acknowledged.
+def is_control_unit(history, call):
+    """Whether `call` can have made a control unit, which tests a worker after a failure.
 
-    A restarted master audits each such unit with one call. In each round, the audit precedes the first new
-    unit, unless it has lasted for AUDIT_SECONDS. The inputs that sites request are made during the audit too.
+    A failed unit must still have awaited its outcome, and no worker may run the unit right after a success.
+    """
+    outcomes = history.group_by("unit", "outcome")
+    has_open_failure = any(
+        failure.time < call.time
+        and all(outcome.time > call.time - SETTLING_SECONDS for outcome in outcomes[failure.unit])
+        for failure in history.select("crash", "error")
+    )
+    return has_open_failure and not any(
+        event.kind == "start" and event.unit == call.unit and event.time > call.time
+        for events in history.group_by("process", "start", "end", "error").values()
+        for previous, event in itertools.pairwise(events)
+        if previous.kind == "end" and can_hold(previous.site, previous.values)
+    )
+
+
+def check_resumption(history):
+    """A restarted master issues no unit whose outcome an earlier master acknowledged.
+
+    In each round it audits the inputs of all those units, with one call of make_input each. That precedes the
+    first new unit, unless it has lasted for AUDIT_SECONDS. Any other call is an issue. The exception is a
+    control unit, and each failure allows at most one.
     """
     outcomes, inputs = history.group_by("unit", "outcome"), history.select("input")
+
+    def is_acknowledged(unit, call):
+        return any(outcome.process != call.process and outcome.time < call.time for outcome in outcomes[unit])
+
+    issues = []
     for process, round_index in {(call.process, call.round) for call in inputs}:
         round_calls = [call for call in inputs if call.round == round_index]
         calls = [call for call in round_calls if call.process == process]
         earlier_units = {call.unit for call in round_calls if call.time < calls[0].time}
         unaudited_units = set(earlier_units)
         for call in calls:
-            if call.unit not in unaudited_units and any(
-                outcome.process != process and outcome.time < call.time for outcome in outcomes[call.unit]
-            ):
-                yield call
+            if call.unit not in unaudited_units and is_acknowledged(call.unit, call):
+                issues.append(call)
             unaudited_units.discard(call.unit)
             if call.unit not in earlier_units and call.time - calls[0].time < AUDIT_SECONDS:
+                if skipped_units := sorted(
+                    unit for unit in unaudited_units if is_acknowledged(unit, calls[0])
+                ):
+                    yield f"master {process} did not audit the acknowledged units {skipped_units[:9]}"
                 unaudited_units.clear()
-
-
-def check_resumption(history):
-    """A restarted master issues no unit whose outcome an earlier master acknowledged.
-
-    The exception is a control unit, which tests a worker after a failure. Each failure allows one.
-    """
     failure_times = [event.time for event in history.select("crash", "error")]
-    issues = sorted(find_issues_of_acknowledged_units(history), key=lambda call: call.time)
-    for index, call in enumerate(issues):
-        if index >= sum(time < call.time for time in failure_times):
+    for index, call in enumerate(sorted(issues, key=lambda call: call.time)):
+        if index >= sum(time < call.time for time in failure_times) or not is_control_unit(history, call):
             yield f"{call} issues an acknowledged unit"
 
 

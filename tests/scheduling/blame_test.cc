@@ -7,15 +7,31 @@ namespace {
 using testing::HasSubstr;
 using testing::Optional;
 
+// Whether `bad_unit` ran three times, and the only other repetition is a control unit that the worker of the
+// second attempt ran before the third. Without it, the same failures could be an outage.
+testing::AssertionResult HasOneControlExecution(const JobModel& model, uint64_t bad_unit) {
+  std::vector<Execution> repetitions;
+  std::ranges::copy_if(model.executions, std::back_inserter(repetitions),
+                       [](const Execution& execution) { return execution.attempt_index > 0; });
+  return testing::AssertionResult(repetitions.size() == 3 && repetitions[0].unit_id == bad_unit &&
+                                  repetitions[1].unit_id != bad_unit && repetitions[2].unit_id == bad_unit &&
+                                  repetitions[1].worker_index == repetitions[0].worker_index)
+         << repetitions.size() << " repetitions";
+}
+
 TEST(BlameTest, PoisonUnitFailsAfterMaxAttemptsOnDistinctWorkers) {
   for (const Ending ending : {Ending::kFailure, Ending::kCrash}) {
     for (const uint64_t poison_unit : {50, 199}) {
       JobModel model(MakeShape({{8}}, 200, {1}), EndWhen(ending, [&](const Execution& execution) {
                        return execution.unit_id == poison_unit;
                      }));
-      // No other unit is left to give evidence against the last one, so a saved unit runs again.
-      const int control_count = poison_unit == 199 ? 1 : 0;
-      EXPECT_TRUE(EndsWithin(model, 26 + control_count, 202 + control_count, 1));
+      if (poison_unit == 199) {
+        // No other unit is left to give evidence. 25 waves, the control unit, and a restart after a crash.
+        EXPECT_TRUE(EndsWithin(model, ending == Ending::kCrash ? 26.1 + kRestartSeconds : 26.1, 203, 1));
+        EXPECT_TRUE(HasOneControlExecution(model, poison_unit));
+      } else {
+        EXPECT_TRUE(EndsWithin(model, 26, 202, 1));
+      }
       std::set<uint32_t> worker_indexes, host_indexes;
       for (const Execution& execution : model.executions) {
         if (execution.unit_id != poison_unit) continue;
@@ -111,7 +127,9 @@ TEST(BlameTest, OnlyWorkerIsRestartedBeforeALastAttempt) {
   JobModel model(MakeShape({{1}}, 10, {1}), EndWhen(Ending::kFailure, [](const Execution& execution) {
                    return execution.restart_count == 0 && execution.unit_id == 9;
                  }));
-  EXPECT_TRUE(EndsWithin(model, 12, 13));
+  // Ten units, the control unit and a restart.
+  EXPECT_TRUE(EndsWithin(model, 11.1 + kRestartSeconds, 13));
+  EXPECT_TRUE(HasOneControlExecution(model, 9));
 }
 
 TEST(BlameTest, BrokenSiteFailsNothingBeforeTheOthersHaveAResult) {
@@ -313,6 +331,17 @@ TEST(BlameTest, WorkerRecoversAlthoughTheControlUnitAndTheLastQueuedUnitFail) {
                  }));
   model.RunUntil(150);
   EXPECT_GE(model.log.saved_units.size(), 38);
+}
+
+TEST(BlameTest, RefusedControlUnitIsReplaced) {
+  JobShape shape = MakeShape({{4}, MakeRemoteSite(1)}, 5, {1});
+  JobModel model(shape, {.job = {.max_attempts = 1}, .get_behaviour = [](const Execution& execution) {
+                           if (execution.unit_id == 4) return Behaviour{Ending::kFailure, 2};
+                           return Behaviour{execution.site == 1 && execution.unit_id == 3 ? Ending::kRefusal
+                                                                                          : Ending::kSuccess};
+                         }});
+  EXPECT_TRUE(EndsWithin(model, 6, 7, 1));
+  EXPECT_EQ(model.execution_counts[3], 2);
 }
 
 TEST(BlameTest, RegionOfBadUnitsFailsWithoutDelay) {

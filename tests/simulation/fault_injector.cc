@@ -102,10 +102,6 @@ void FaultInjector::FailLink() {
     ScheduleUndo(delay += DrawOutage(), [set_cut] { set_cut(false); });
     delay += events_.DrawDuration(500ms);
   }
-  if (delay < SchedulerTimings().silence_timeout - SchedulerTimings().heartbeat_interval) return;
-  RangeSet(0, world_.workload.unit_count)
-      .Subtract(world_.history.acknowledged_units)
-      .ForEach([&](uint64_t unit_id) { ++world_.history.silence_counts[unit_id]; });
 }
 
 void FaultInjector::FailGateway(GatewayId id) {

@@ -155,6 +155,10 @@ void MasterProcess::HandleMessage(uint16_t gateway_index, Message message) {
   if (const auto* results = std::get_if<Results>(&message)) {
     received_units_[{gateway_index, results->batch_id}] = ParseResultBatch(results->tail).units;
   }
+  if (const auto* envelope = std::get_if<SiteEnvelope>(&message);
+      envelope != nullptr && !std::holds_alternative<DirectiveRequest>(DecodeMessage(envelope->tail))) {
+    contact_times_[envelope->session.gateway.site] = now();
+  }
   node_->HandleMessage(gateway_index, message, clock_.GetTime(now()));
 }
 
@@ -173,7 +177,19 @@ void MasterProcess::Send(uint16_t gateway_index, const Message& message) {
   SendToGateway(gateway_index, message);
 }
 
+void MasterProcess::RecordCopies(const RangeSet& units, SiteIndex site) {
+  units.ForEach([&](uint64_t unit_id) {
+    const auto previous = copy_sites_.find(unit_id);
+    if (previous != copy_sites_.end() &&
+        now() - contact_times_[previous->second] >= SchedulerTimings().silence_timeout) {
+      ++world_.history.cut_copy_counts[unit_id];
+    }
+    copy_sites_[unit_id] = site;
+  });
+}
+
 void MasterProcess::MakeInputs(InputRequest request) {
+  if (request.kind == LeaseKind::kCopy) RecordCopies(request.units, request.session.gateway.site);
   Post(200us, [this, request = std::move(request)] {
     const auto make_input = [&](uint64_t unit_id, Bytes& output) {
       world_.workload.MakeInput(unit_id, output);

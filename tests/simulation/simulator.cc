@@ -93,11 +93,10 @@ void RunSeed(uint64_t seed) {
   for (uint64_t unit_id = 0; unit_id < workload.unit_count; ++unit_id) {
     const uint64_t count = world.history.GetExecutionCount(unit_id);
     // Under mild faults, a unit has the original, one for each execution that a death wasted, and one copy. A
-    // further copy needs a further silence.
+    // further copy needs the site of the previous one to be cut off, which nothing tells from its loss.
     const uint64_t wasted_count =
         world.history.interruption_counts[unit_id] + world.history.lost_result_counts[unit_id];
-    const uint64_t limit =
-        is_mild ? 1 + wasted_count + std::max<uint64_t>(world.history.silence_counts[unit_id], 1) : 25;
+    const uint64_t limit = is_mild ? 2 + wasted_count + world.history.cut_copy_counts[unit_id] : 25;
     REQUIRE(count <= limit, "unit {} ran {} times; the limit is {}", unit_id, count, limit);
   }
 }

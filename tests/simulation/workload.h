@@ -53,11 +53,11 @@ class History {
   uint64_t execution_count() const { return executed_units_.size(); }
 
   std::map<uint64_t, uint64_t> interruption_counts;  // By unit: executions whose worker died.
-  // By unit: the silent deaths of workers that had it, and the cuts that outlasted silence_timeout before its
-  // outcome.
-  std::map<uint64_t, uint64_t> silence_counts;
-  std::map<uint64_t, uint64_t> lost_result_counts;  // By unit: unacknowledged results whose worker died.
-  RangeSet acknowledged_units;                      // The master has acknowledged their batches.
+  std::map<uint64_t, uint64_t> lost_result_counts;   // By unit: unacknowledged results whose worker died.
+  // By unit: further copies that were leased when the site of the previous copy had been silent for
+  // silence_timeout.
+  std::map<uint64_t, uint64_t> cut_copy_counts;
+  RangeSet acknowledged_units;  // The master has acknowledged their batches.
   RangeSet retried_units;
 
  private:

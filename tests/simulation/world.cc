@@ -82,10 +82,7 @@ void World::EndWorker(WorkerProcess& worker, std::optional<ExitNotice> notice, D
   worker.Kill(notice.has_value());
   if (worker.running_unit) ++history.interruption_counts[*worker.running_unit];
   worker.computed_units.ForEach([&](uint64_t unit_id) { ++history.lost_result_counts[unit_id]; });
-  if (!notice) {
-    if (worker.running_unit) ++history.silence_counts[*worker.running_unit];
-    worker.queued_units.ForEach([&](uint64_t unit_id) { ++history.silence_counts[unit_id]; });
-  } else {
+  if (notice) {
     notice->running_unit = worker.running_unit;
     notice->rank = worker.context.rank;
     notice->incarnation = worker.context.incarnation;

@@ -99,11 +99,14 @@ class MasterProcess : public RankProcess, private MasterEnvironment {
   void StartNode(LogMaster& log);
   void ApplyRetries(LogMaster& log);
   void RecordHandled(const RangeSet& units);
+  void RecordCopies(const RangeSet& units, SiteIndex site);
 
   RunningClock clock_{SchedulerTimings().report_interval, now()};
   std::optional<MasterNode> node_;
   std::map<std::pair<uint16_t, uint64_t>, RangeSet> received_units_;  // By gateway and batch id.
   RangeSet handled_units_;
+  std::map<SiteIndex, TimePoint> contact_times_;  // Of each site's latest report.
+  std::map<uint64_t, SiteIndex> copy_sites_;      // By unit: where its latest copy went.
 };
 
 // What RunGateway assembles, without sockets and threads.

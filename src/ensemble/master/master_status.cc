@@ -133,7 +133,7 @@ void MasterStatus::AddSchedulerStatus(const MasterNode& node, JobStatus& status,
   const LeaseScheduler& scheduler = node.scheduler();
   status.saved_count = node.GetSavedCount();
   status.failed_count = node.GetFailedCount();
-  status.duplicate_count += node.duplicate_count();
+  status.duplicate_count += node.duplicate_count() + scheduler.duplicate_count();
   counters_.master_reissue_count = previous_reissue_count_ + scheduler.reissue_count();
   status.sites.clear();
   for (size_t index = 0; index < scheduler.sites().size(); ++index) {

@@ -219,9 +219,10 @@ struct SiteReport {
   RangeSet ended_executions;
   std::optional<std::vector<QuarantinedWorkers>> quarantined_workers;
   std::optional<std::vector<LinkReport>> links;
+  uint64_t duplicate_count = 0;  // Results that the gateways have discarded.
   METACOMM_FIELDS(load, claimed_units, queued_units, dequeued_units, returned_units, generation,
                   refused_units, refusal_message, attempts, executed_count, execution_time, executions,
-                  ended_executions, quarantined_workers, links)
+                  ended_executions, quarantined_workers, links, duplicate_count)
 };
 
 // From a site that has not heard the master lately, and so sends no reports. Asks for a SiteDirective.
@@ -342,9 +343,10 @@ struct BacklogUpdate {
   RangeSet saved_units;    // Those of removed_units that have a durable outcome.
   uint64_t backlog_size = 0;
   uint64_t added_size = 0, removed_size = 0;
-  uint64_t generation = 0;  // Of saved_units. A later generation may have discarded their outcomes.
+  uint64_t generation = 0;       // Of saved_units. A later generation may have discarded their outcomes.
+  uint64_t duplicate_count = 0;  // Results that were discarded instead of sent.
   METACOMM_FIELDS(is_snapshot, added_units, removed_units, saved_units, backlog_size, added_size,
-                  removed_size, generation)
+                  removed_size, generation, duplicate_count)
 };
 
 // From a gateway to a master that connects, or that a later master has replaced.

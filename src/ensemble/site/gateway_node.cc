@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kStartupWait = 1s;
 // How long the preferred portal may lag behind another in getting a connection to the master.
 constexpr Duration kPortalWait = 300ms;
+// No sibling replaces a dispatcher that is paused for a shorter time.
+constexpr Duration kMinFailoverPause = 500ms;
 constexpr size_t kMaxMirroredInputSize = 64 << 10;
 constexpr Duration kShareInterval = 2ms;
 constexpr Duration kPruneInterval = 250ms;
@@ -171,6 +173,9 @@ void GatewayNode::HandleGatewayMessage(GatewayId gateway, Message message, TimeP
     RouteEnvelope(*envelope, now);
   } else if (const auto* update = std::get_if<BacklogUpdate>(&message); update != nullptr && is_sibling) {
     ApplyBacklogUpdate(gateway.index, *update);
+  } else if (const auto* directive = std::get_if<SiteDirective>(&message);
+             directive != nullptr && is_sibling) {
+    relay_.RecordFinishedUnits(directive->finished_units, site_state_.ensemble().generation);
   } else if (const auto* mirror = std::get_if<LeaseMirror>(&message); mirror != nullptr && is_sibling) {
     if (dispatcher_ || FindOtherDispatcher() != gateway) return;
     site_state_.ApplyMirror(*mirror);
@@ -202,10 +207,23 @@ void GatewayNode::RouteEnvelope(const SiteEnvelope& envelope, TimePoint now) {
     if (const auto* verdict = std::get_if<AdmissionVerdict>(&message)) admissions_.HandleVerdict(*verdict);
   } else if (dispatcher_) {
     const uint64_t previous_hash = site_state_.ensemble().hash;
-    dispatcher_->HandleMasterMessage(envelope.session, DecodeMessage(envelope.tail), now);
+    Message message = DecodeMessage(envelope.tail);
+    if (const auto* directive = std::get_if<SiteDirective>(&message))
+      ShareFinishedUnits(directive->finished_units);
+    dispatcher_->HandleMasterMessage(envelope.session, std::move(message), now);
     if (site_state_.ensemble().hash == previous_hash) return;
     ForEachReachableSibling([&](GatewayId sibling, const OtherGateway&) { SendMirrorSnapshot(sibling); });
   }
+}
+
+// Tells the site's relays which of their results the master no longer needs.
+void GatewayNode::ShareFinishedUnits(const RangeSet& units) {
+  const SiteDirective directive{.finished_units = units.Subtract(site_state_.SubtractHeld(units))};
+  if (directive.finished_units.empty()) return;
+  relay_.RecordFinishedUnits(directive.finished_units, site_state_.ensemble().generation);
+  ForEachReachableSibling([&](GatewayId sibling, const OtherGateway&) {
+    environment_.Send(sibling, TrafficClass::kControl, directive);
+  });
 }
 
 // Returns the reachable sibling with the best claim to be the dispatcher.
@@ -381,8 +399,13 @@ void GatewayNode::Flush(TimePoint now) {
   pruned_size_ = std::min<uint64_t>(pruned_size_, site_state_.inputs().resident_size());
 }
 
-// The siblings only seem silent. A stale mirror must not displace the dispatcher.
-void GatewayNode::HandlePause(TimePoint now) { earliest_election_time_ = now + kStartupWait; }
+void GatewayNode::HandlePause(Duration duration, TimePoint now) {
+  // The siblings only seem silent. A stale mirror must not displace the dispatcher.
+  earliest_election_time_ = now + kStartupWait;
+  // One of them may have been the dispatcher meanwhile.
+  if (dispatcher_ && context_.job.sites[id_.site].gateways.size() > 1 && duration > kMinFailoverPause)
+    dispatcher_->RevalidateLeases(portal_master_connection_ != 0, now);
+}
 
 void GatewayNode::Tick(TimePoint now) {
   RunElection(now);

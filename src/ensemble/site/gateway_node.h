@@ -31,7 +31,7 @@ class GatewayNode {
   void Flush(TimePoint now);
   void Tick(TimePoint now);
   // This process has just resumed after a pause.
-  void HandlePause(TimePoint now);
+  void HandlePause(Duration duration, TimePoint now);
 
   ResultRelay& relay() { return relay_; }
   // Blocks. Restores what the site needs to go on without the master.
@@ -55,6 +55,7 @@ class GatewayNode {
   LeaseMirror OmitLargeInputs(LeaseMirror mirror) const;
   void SendMirrorSnapshot(GatewayId sibling);
   void ShareChanges();
+  void ShareFinishedUnits(const RangeSet& units);
   void ApplyBacklogUpdate(uint16_t gateway_index, BacklogUpdate update);
   void PublishState();
   void SendMasterCheck(uint64_t connection);

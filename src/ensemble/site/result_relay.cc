@@ -89,6 +89,7 @@ uint64_t ResultRelay::InsertBatch(const SharedBytes& encoded, HeldBatch held) {
   const ResultBatch batch = ParseResultBatch(encoded);
   ResultOutbox::Entry entry = ResultOutbox::MakeEntry(encoded, batch);
   held.is_local = batch.site == site_;
+  held.is_fragment = batch.fragment.has_value();
   if (held.is_local) {
     backlog_update_.added_units.Insert(entry.units);
     backlog_update_.removed_units.Erase(entry.units);
@@ -130,6 +131,32 @@ void ResultRelay::RemoveBatch(uint64_t batch_id, bool is_complete) {
     backlog_update_.removed_size += entry.size;
     backlog_size_ -= entry.size;
     is_backlog_changed_ = true;
+  }
+}
+
+void ResultRelay::RecordFinishedUnits(const RangeSet& units, uint64_t generation) {
+  if (std::exchange(finished_generation_, generation) != generation) finished_units_ = {};
+  finished_units_.Insert(units);
+}
+
+// After a gateway's restart, its spool and its sibling hold the same results, and a copy's result may have
+// been saved.
+void ResultRelay::DiscardDuplicates() {
+  const RangeSet finished_units = std::exchange(finished_units_, {});
+  const auto& entries = outbox_.entries();
+  auto next = finished_units.empty() ? entries.end() : entries.lower_bound(outbox_.next_batch_to_send());
+  while (next != entries.end()) {
+    const auto& [batch_id, entry] = *next++;
+    if (entry.units.empty() || !finished_units.Contains(entry.units.front()) ||
+        entry.generation > finished_generation_ || held_batches_.at(batch_id).is_fragment ||
+        finished_units.Intersect(entry.units) != entry.units) {
+      continue;
+    }
+    backlog_update_.duplicate_count += entry.units.size();
+    // The path has not carried it.
+    const uint64_t removed_size = backlog_update_.removed_size;
+    RemoveBatch(batch_id, false);
+    backlog_update_.removed_size = removed_size;
   }
 }
 
@@ -306,6 +333,7 @@ void ResultRelay::Tick(TimePoint now) {
   if (now >= next_state_write_ ||
       (oldest != held_batches_.end() && oldest->second.arrival_time < now - kSpoolDelay)) {
     next_state_write_ = now + kStateWriteInterval;
+    DiscardDuplicates();
     SpoolBatchesBefore(now - kSpoolDelay);
   }
 }

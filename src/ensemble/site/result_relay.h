@@ -26,6 +26,10 @@ class ResultRelay {
   // Handles CreditGrant and BatchAcknowledgement. Returns false for another message.
   bool HandleReceiverMessage(const Peer& receiver, const Message& message);
 
+  // `units` have outcomes in `generation`, so unsent batches of only such units are discarded within a
+  // second.
+  void RecordFinishedUnits(const RangeSet& units, uint64_t generation);
+
   void HandleSpoolWritten(const RangeSet& batch_ids);
   // The write failed, for example on a full disk. The batches stay in memory.
   void HandleSpoolWriteFailed(const RangeSet& batch_ids, TimePoint now);
@@ -58,11 +62,13 @@ class ResultRelay {
     TimePoint arrival_time;
     bool is_local = false;  // Computed at this site.
     bool is_spooled = false;
+    bool is_fragment = false;
   };
 
   Sender& GetSender(const Peer& peer);
   uint64_t InsertBatch(const SharedBytes& encoded, HeldBatch held);
   void RemoveBatch(uint64_t batch_id, bool is_complete);
+  void DiscardDuplicates();
   BatchAcknowledgement* FindAcknowledgement(const HeldBatch& held, uint32_t size);
   RangeSet SelectRetained(const RangeSet& batch_ids) const;
   uint32_t ChooseGatewayCredit() const;
@@ -92,6 +98,8 @@ class ResultRelay {
   TimePoint next_spool_time_;
   uint64_t next_batch_to_read_ = 0;
   RangeSet batches_to_release_;
+  RangeSet finished_units_;  // Since the latest DiscardDuplicates.
+  uint64_t finished_generation_ = 0;
 
   BacklogUpdate backlog_update_;
   bool is_backlog_changed_ = false;

@@ -104,6 +104,7 @@ void SiteDispatcher::ClaimUnits(const RangeSet& units) {
 
 void SiteDispatcher::HandleBacklogUpdate(const BacklogUpdate& update) {
   delivered_size_ += update.removed_size;
+  session_.pending_report().duplicate_count += update.duplicate_count;
   ClaimUnits(update.added_units.Subtract(update.removed_units));
   state_.RemoveLease(update.saved_units);
 }
@@ -144,6 +145,11 @@ void SiteDispatcher::AwaitWorkerClaims(TimePoint now) {
   first_session_time_ = now + std::min<Duration>(settling_time_, 750ms);  // Workers dial every 200 ms.
 }
 
+void SiteDispatcher::RevalidateLeases(bool has_path, TimePoint now) {
+  resume_time_ = std::max(resume_time_, now + timings_.restart_time);
+  ResetSession(has_path, now);
+}
+
 void SiteDispatcher::ResetSession(bool has_path, TimePoint now) {
   session_.EndSession(has_path ? std::optional(std::max(now, first_session_time_)) : std::nullopt);
   is_check_due_ = true;
@@ -156,7 +162,11 @@ void SiteDispatcher::HandleMasterMessage(const SessionId& session, Message messa
                  [&](EnsembleDescription& ensemble) { HandleDescription(std::move(ensemble), now); },
                  [&](const Lease& lease) { HandleLease(lease); },
                  [&](SiteDirective& directive) { HandleDirective(std::move(directive), now); },
-                 [&](const SessionRejection&) { session_.EndSession(now + timings_.report_interval); },
+                 [&](const SessionRejection&) {
+                   session_.EndSession(now + timings_.report_interval);
+                   // The master can be reached, and a wait for it is about to succeed.
+                   if (resume_time_ > now) resume_time_ = std::max(resume_time_, now + timings_.restart_time);
+                 },
                  [&](const auto&) { ThrowUnexpectedMessage(message, "the master"); },
              },
              message);
@@ -202,9 +212,11 @@ void SiteDispatcher::HandleLease(const Lease& lease) {
 void SiteDispatcher::HandleDirective(SiteDirective directive, TimePoint now) {
   is_check_due_ = is_check_due_ || !directive.recalled_units.empty() || load_.needs_evidence;
   state_.RemoveLease(directive.finished_units);
-  // A recall that was sent before a re-issue must not delay it by a round trip. The master repeats it.
-  if (now < reissue_time_ + timings_.report_interval)
-    directive.recalled_units.Erase(state_.leases()[kReissued]);
+  // A dead worker's unit does not cross a link, which may be cut, while a restarted worker can take it. The
+  // master repeats the recall.
+  if (now < reissue_time_ + timings_.restart_time) {
+    for (const UnitState state : {kRetry, kReissued}) directive.recalled_units.Erase(state_.leases()[state]);
+  }
   // A site keeps its units while its only workers restart.
   if (load_.worker_count > 0 || now - worker_presence_time_ >= settling_time_)
     state_.SetState(directive.recalled_units.Intersect(state_.GetWaitingUnits()), kReturning);

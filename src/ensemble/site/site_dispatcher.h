@@ -27,6 +27,9 @@ class SiteDispatcher {
   // Delays the first session. After a restart of all its gateways, only the workers know which units a site
   // is running, and without their claims the master would lease those again.
   void AwaitWorkerClaims(TimePoint now);
+  // Another dispatcher may have run or returned the leased units. Begins a new session, and starts no unit
+  // until the master has answered, or for restart_time.
+  void RevalidateLeases(bool has_path, TimePoint now);
   void HandleMasterMessage(const SessionId& session, Message message, TimePoint now);
 
   // Assigns units and reports to the master. Call it after each group of other calls, and when the returned
@@ -91,6 +94,7 @@ class SiteDispatcher {
   std::optional<TimePoint> recovery_deadline_;
   TimePoint reissue_time_;      // Of the latest re-issue.
   uint64_t probe_unit_id_ = 0;  // The latest waiting unit that was assigned as a probe.
+  TimePoint probe_cycle_time_;  // When the probes last began again at the highest waiting unit.
 };
 
 }  // namespace metacomm

@@ -64,7 +64,14 @@ void SiteDispatcher::HandleWorkerDeath(const ProcessId& id, const std::optional<
   }
   RangeSet units = std::exchange(worker->units, {});
   if (!worker->is_running_control) units = state_.SubtractHeld(std::move(units));
-  const RangeSet reassigned_units = worker->reissued_units.Intersect(state_.leases()[kStarted]);
+  RangeSet reassigned_units = worker->reissued_units;
+  // A copy that has started during the worker's silence is its unit's re-issue.
+  for (const auto& [other_id, other] : pool_.workers()) {
+    if (!notice && other.connection && other.assignment_time > worker->assignment_time)
+      reassigned_units.Insert(other.units.Intersect(units));
+  }
+  reassigned_units = reassigned_units.Intersect(state_.leases()[kStarted]);
+  if (!units.empty()) reissue_time_ = now;
   if (worker->connection) pool_.DetachWorker(*worker->connection, now);
   const bool is_orderly = worker->is_draining || is_announced;
   state_.RecordWorkerEnd(id, !is_orderly);
@@ -85,7 +92,7 @@ void SiteDispatcher::HandleWorkerDeath(const ProcessId& id, const std::optional<
   }
   pool_.RemoveWorker(id);
   ReissueUnits(units.Subtract(reassigned_units), now);
-  // CheckWorker has already given these units to another worker.
+  // Another worker already has these units.
   state_.SetState(reassigned_units.Intersect(state_.leases()[kRetry]), kStarted);
   is_check_due_ = true;
 }
@@ -195,7 +202,13 @@ void SiteDispatcher::AssignProbe(Worker& worker, TimePoint now) {
     // That unit may be at fault too, so the site's probes take the waiting units in descending order.
     const RangeSet waiting_units = state_.GetWaitingUnits();
     RangeSet untried_units = waiting_units.Intersect({0, probe_unit_id_});
-    if (untried_units.empty()) untried_units = waiting_units;
+    if (untried_units.empty()) {
+      // Until the master can send a control unit, all workers would repeat the same few bad units.
+      const bool has_other_probe = state_.control_unit() || session_.IsMasterResponsive(now);
+      if (!has_other_probe && now < probe_cycle_time_ + timings_.silence_timeout) return;
+      untried_units = waiting_units;
+      if (!untried_units.empty()) probe_cycle_time_ = now;
+    }
     units = untried_units.TakeLast(1);
     if (!units.empty()) probe_unit_id_ = units.front();
   }

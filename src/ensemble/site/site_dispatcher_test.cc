@@ -66,15 +66,18 @@ class ReissueTest : public SiteDispatcherTest {
 
   ReissueTest() : SiteDispatcherTest(JobDescription().reissue_timeout) {
     dispatcher_.DispatchUnits(now_);
-    const auto make_input = [](uint64_t /*unit_id*/, Bytes& output) { output.push_back(0); };
-    dispatcher_.HandleMasterMessage(
-        session_, Lease{.inputs = MakeInputBlocks(RangeSet::Of(kUnitId), make_input)}, now_);
+    LeaseUnit(LeaseKind::kOriginal);
     dispatcher_.HandleMasterMessage(session_, SiteDirective{.unit_time = 1s}, now_);
     RequestUnit(1);
     dispatcher_.DispatchUnits(now_ += 200ms);
     dispatcher_.HandleWorkerDeath({1, 0}, ExitNotice{.signal = SIGKILL}, now_);
   }
 
+  void LeaseUnit(LeaseKind kind) {
+    const auto make_input = [](uint64_t /*unit_id*/, Bytes& output) { output.push_back(0); };
+    dispatcher_.HandleMasterMessage(session_, Lease{kind, MakeInputBlocks(RangeSet::Of(kUnitId), make_input)},
+                                    now_);
+  }
   void RequestUnit(Rank rank) {
     dispatcher_.HandleWorkerMessage(rank, {.rank = rank}, WorkerAttach{}, now_);
     dispatcher_.HandleWorkerMessage(rank, {.rank = rank}, WorkerProgress{.requested_count = 1}, now_);
@@ -83,12 +86,59 @@ class ReissueTest : public SiteDispatcherTest {
   bool HasState(UnitState state) const { return state_.leases()[state].Contains(kUnitId); }
 };
 
-TEST_F(ReissueTest, RecallTakesAReissuedUnitOnlyAfterReportInterval) {
+TEST_F(ReissueTest, RecallTakesAReissuedUnitOnlyAfterRestartTime) {
   const SiteDirective recall{.recalled_units = RangeSet::Of(kUnitId)};
-  dispatcher_.HandleMasterMessage(session_, recall, now_ + 10ms);
+  dispatcher_.HandleMasterMessage(session_, recall, now_ + 2s);
   EXPECT_TRUE(HasState(UnitState::kReissued));
-  dispatcher_.HandleMasterMessage(session_, recall, now_ + 1s);
+  dispatcher_.HandleMasterMessage(session_, recall, now_ + 3s);
   EXPECT_TRUE(HasState(UnitState::kReturning));
+}
+
+TEST_F(ReissueTest, RecallLeavesTheRunningUnitOfAKilledWorker) {
+  RequestUnit(2);
+  dispatcher_.HandleWorkerDeath({2, 0}, ExitNotice{.signal = SIGKILL, .running_unit = kUnitId}, now_ += 10s);
+  dispatcher_.HandleMasterMessage(session_, SiteDirective{.recalled_units = RangeSet::Of(kUnitId)}, now_);
+  EXPECT_TRUE(HasState(UnitState::kRetry));
+}
+
+TEST_F(ReissueTest, CopyThatStartedDuringAWorkersSilenceIsItsReissue) {
+  RequestUnit(2);
+  dispatcher_.HandleWorkerMessage(2, {.rank = 2}, WorkerProgress{}, now_);
+  LeaseUnit(LeaseKind::kCopy);
+  now_ += 100ms;
+  RequestUnit(3);
+  dispatcher_.HandleWorkerDeath({2, 0}, std::nullopt, now_);
+  EXPECT_TRUE(HasState(UnitState::kStarted));
+}
+
+TEST_F(ReissueTest, RevalidatedLeasesWaitWhileTheMasterRejectsTheSession) {
+  dispatcher_.RevalidateLeases(true, now_);
+  for (int count = 0; count < 5; ++count) {
+    now_ += 1s;
+    RequestUnit(2);
+    dispatcher_.HandleMasterMessage(session_, SessionRejection{}, now_);
+  }
+  EXPECT_TRUE(HasState(UnitState::kReissued));
+  // The site does not depend on the master.
+  dispatcher_.DispatchUnits(now_ += 3s);
+  EXPECT_TRUE(HasState(UnitState::kStarted));
+}
+
+TEST_F(ReissueTest, WithoutAControlUnitOrTheMasterAUnitIsAProbeOncePerSilenceTimeout) {
+  dispatcher_.ResetSession(false, now_);
+  const auto count_failures = [&](Duration duration) {
+    int count = 0;
+    for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 200ms) {
+      RequestUnit(2);
+      if (!HasState(UnitState::kStarted)) continue;
+      ++count;
+      const UnitReturn failure{RangeSet::Of(kUnitId), ReturnReason::kHostFault};
+      dispatcher_.HandleWorkerMessage(2, {.rank = 2}, failure, now_);
+    }
+    return count;
+  };
+  EXPECT_EQ(count_failures(9s), kSuspectFailureCount + 1);
+  EXPECT_EQ(count_failures(10s), 1);
 }
 
 TEST_F(ReissueTest, DeathOfAWorkerThatWasReplacedDoesNotReissueItsUnitAgain) {

@@ -91,9 +91,9 @@ class EnsembleService::Implementation : private GatewayEnvironment {
   void Tick() {
     const bool is_active = std::exchange(has_had_event_, false) || streams_.IsEncoding();
     StartTickTimer(is_active ? GatewayNode::kTickInterval : std::min(4 * tick_interval_, kMaxTickInterval));
-    const bool was_paused = clock_.Update(scheduler_.GetTime()) > 0s;
+    const Duration pause = clock_.Update(scheduler_.GetTime());
     const TimePoint now = clock_.GetTime();
-    if (was_paused) node_.HandlePause(now);
+    if (pause > 0s) node_.HandlePause(pause, now);
     node_.Tick(now);
     node_.Flush(now);
     streams_.AdjustEncoders(now);

@@ -84,10 +84,13 @@ void LeaseScheduler::HandleHello(SiteIndex index, uint16_t portal, const Session
   SiteRecord& site = sites_[index];
   const bool is_same_process = site.session && site.session->gateway == session.gateway &&
                                site.session->incarnation == session.incarnation;
-  // A dispatcher without a higher term replaces the known one only once that has missed its heartbeats.
-  const bool is_superseded = is_same_process ? session.index < site.session->index
-                                             : site.session && hello.term <= site.term &&
-                                                   now - site.contact_time < 2 * timings_.heartbeat_interval;
+  // A dispatcher that would lose the site's election replaces the known one only once that has missed its
+  // heartbeats.
+  const bool wins_election = !site.session || hello.term > site.term ||
+                             (hello.term == site.term && session.gateway < site.session->gateway);
+  const bool is_superseded =
+      is_same_process ? session.index < site.session->index
+                      : !wins_election && now - site.contact_time < 2 * timings_.heartbeat_interval;
   if (is_superseded) return environment_.SendToSite(portal, session, SessionRejection{});
 
   site.session = session;
@@ -97,6 +100,7 @@ void LeaseScheduler::HandleHello(SiteIndex index, uint16_t portal, const Session
   site.transfers.clear();
   site.input_path.RecordProgress(0, 0, site.load.round_trip_time, now);
   site.executions.clear();
+  site.control_units = {};
   site.directive_time = {};
   const RangeSet previous_units = site.leases.units();
   site.leases.SetState(previous_units, kStarted);
@@ -124,6 +128,7 @@ void LeaseScheduler::HandleReport(SiteIndex index, const SiteReport& report, Tim
   if (site.saved_count > 2 * uint64_t{site.load.worker_count} &&
       site.load.backlog_delay < timings_.jitter_allowance)
     site.prompt_time = now;
+  duplicate_count_ += report.duplicate_count;
   if (report.links) site.links = *report.links;
   if (report.quarantined_workers) site.quarantined_workers = *report.quarantined_workers;
   planner_.RecordExecutions(index, report.executed_count, report.execution_time);
@@ -344,10 +349,13 @@ void LeaseScheduler::CheckStall(TimePoint now) {
 bool LeaseScheduler::ObtainEvidence(SiteRecord& site, TimePoint now) {
   if (has_stall_expired_) return false;
   if (!site.load.needs_evidence || site.load.has_control_unit) return true;
-  RangeSet saved_units = SelectControlUnits();
-  if (saved_units.empty()) return IsSuccessExpected(now);
-  if (site.transfers.empty() && site.input_request_count == 0)
-    RequestInputs(site, {.units = saved_units.TakeLast(1), .kind = LeaseKind::kControl});
+  const RangeSet saved_units = SelectControlUnits();
+  if (!saved_units.empty() && (!site.transfers.empty() || site.input_request_count > 0)) return true;
+  // A site that asks again could not use the previous one, for example because its ABI refuses it.
+  RangeSet units = saved_units.Subtract(site.control_units).TakeLast(1);
+  if (units.empty()) return IsSuccessExpected(now);
+  site.control_units.Insert(units);
+  RequestInputs(site, {.units = std::move(units), .kind = LeaseKind::kControl});
   return true;
 }
 

@@ -67,6 +67,8 @@ class LeaseScheduler {
   const std::vector<SiteRecord>& sites() const { return sites_; }
   // Copies and expired leases. SiteRecord::counters has the re-issues by the dispatchers.
   uint64_t reissue_count() const { return reissue_count_; }
+  // The results that gateways have discarded.
+  uint64_t duplicate_count() const { return duplicate_count_; }
 
  private:
   void HandleHello(SiteIndex index, uint16_t portal, const SessionId& session, const SiteHello& hello,
@@ -112,7 +114,7 @@ class LeaseScheduler {
   std::set<std::string> excluded_hosts_;
   TimePoint plan_time_;
   bool has_changed_ = true;  // Since plan_time_.
-  uint64_t reissue_count_ = 0;
+  uint64_t reissue_count_ = 0, duplicate_count_ = 0;
 };
 
 }  // namespace metacomm

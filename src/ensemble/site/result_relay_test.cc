@@ -1,0 +1,69 @@
+#include "ensemble/site/result_relay.h"
+
+#include <gmock/gmock.h>
+
+namespace metacomm {
+namespace {
+
+class ResultRelayTest : public testing::Test, private GatewayEnvironment {
+ protected:
+  static constexpr GatewayId kPortal{1, 0};
+
+  void AddResults(RangeSet units, uint64_t generation = 0, std::optional<Fragment> fragment = {}) {
+    const SharedBytes payload = SharedBytes::Copy(Bytes(units.size()));
+    relay_.RecoverBatch(batches_.emplace_back(EncodeResultBatch(
+        {.units = std::move(units), .fragment = fragment, .payload = payload, .generation = generation})));
+  }
+
+  // Returns the first unit of each batch that the relay sends once it has a receiver.
+  std::vector<uint64_t> ForwardResults() {
+    relay_.Tick(TimePoint() + 1h);
+    relay_.SetReceiver(kPortal);
+    relay_.HandleReceiverMessage(kPortal, CreditGrant{1 << 20});
+    for (int count = 0; count < 2; ++count) relay_.Flush();
+    return sent_units_;
+  }
+
+  ProcessContext context_;
+  ResultRelay relay_{context_, *this, {}};
+
+ private:
+  void Send(const Peer& /*peer*/, TrafficClass /*traffic_class*/, const Message& message) override {
+    if (const auto* results = std::get_if<Results>(&message))
+      sent_units_.push_back(ParseResultBatch(results->tail).units.front());
+  }
+  void ReadSpool(uint64_t batch_id) override { relay_.HandleSpoolRead(batch_id, batches_.at(batch_id)); }
+  bool CanSendBulk(const Peer& /*peer*/) override { return true; }
+  bool IsReachable(GatewayId /*gateway*/) override { return true; }
+  std::vector<LinkReport> GetLinkReports() override { return {}; }
+  void RunStorageTask(StorageTask /*task*/) override {}
+  void WriteState(const PersistentGatewayState& /*state*/) override {}
+  void WriteSpool(std::vector<std::pair<uint64_t, SharedBytes>> /*batches*/) override {}
+  void ReleaseSpool(const RangeSet& /*batch_ids*/) override {}
+
+  std::vector<SharedBytes> batches_;
+  std::vector<uint64_t> sent_units_;
+};
+
+TEST_F(ResultRelayTest, DiscardsOnlyBatchesWhoseUnitsAllHaveOutcomes) {
+  AddResults({0, 3});
+  AddResults({3, 6});
+  AddResults({6, 7});
+  relay_.RecordFinishedUnits({0, 5}, 0);
+  EXPECT_THAT(ForwardResults(), testing::ElementsAre(3, 6));
+  const BacklogUpdate update = relay_.TakeBacklogUpdate().value();
+  EXPECT_EQ(update.duplicate_count, 3);
+  EXPECT_EQ(update.removed_units, RangeSet(0, 3));
+  // The rate of the path is measured from removed_size.
+  EXPECT_EQ(update.removed_size, 0);
+}
+
+TEST_F(ResultRelayTest, KeepsTheResultOfARetryAndTheLastFragmentOfALargeResult) {
+  AddResults({0, 1}, 1);
+  AddResults({1, 2}, 0, Fragment{1, kMaxBatchPayloadSize, kMaxBatchPayloadSize + 1});
+  relay_.RecordFinishedUnits({0, 2}, 0);
+  EXPECT_THAT(ForwardResults(), testing::ElementsAre(0, 1));
+}
+
+}  // namespace
+}  // namespace metacomm
