@@ -71,3 +71,13 @@ test programs that were tried in that form pass across the three ABIs.
 The conformance programs avoid two of its faults: `MPI_Reduce` with `MPI_IN_PLACE` at a root other than 0 crashed with 3,000 `long`s,
 and Fortran's `MPI_Testany` did not return `MPI_UNDEFINED` as the index when no request was active. `MPI_Comm_create_group`
 crashed with the group of a split communicator.
+
+## Repeated after the changes to the replay
+
+At 7447a66, with three stand-in sites at 20 Mb/s and 80 ms, 6 workers and three kill seeds each, all 12 runs had status 0:
+mHM (4 kills a run) equal to MPICH; `hmmbuild` (6) equal to a run without MPI, apart from dates and order; schwimmbad (3)
+and mpi4py.futures (4) equal to serial loops.
+
+One misuse is not detected. A set-up message that has a task's tag and that the worker acknowledges is an answered task
+by the table, so it is cut from the replay; up to 48 of 90 answers were wrong. `preflight` refuses such a table. Always
+replaying the first exchange would cover only the first such message, and would cost every restart one task's time.
