@@ -345,11 +345,13 @@ class Results(Mapping[str, Field]):
         quantiles: Sequence[float] = (),
         exceedance: Sequence[float] = (),
         unit_ids: Sequence[int] | None = None,
+        by_position: bool = False,
     ) -> dict[str, numpy.ndarray]:
         """Returns the statistics of `metacomm summarize` for each element of `field`, over the saved units.
 
         The keys are count, mean, standard_deviation, minimum, maximum, quantile (for each of `quantiles`, in
-        percent) and exceedance (the share of the values above each threshold in `exceedance`).
+        percent) and exceedance (the share of the values above each threshold in `exceedance`). Members whose
+        units or coordinates differ are refused, unless `by_position` is true.
         """
         import numpy
 
@@ -363,6 +365,7 @@ class Results(Mapping[str, Field]):
             percentiles=list(map(float, quantiles)),
             thresholds=list(map(float, exceedance)),
             has_unit_ids=unit_ids is not None,
+            by_position=bool(by_position),
             temporary_directory=str(self.output_directory.parent),
         )
         summary, offset = {}, 0

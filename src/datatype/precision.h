@@ -1,6 +1,9 @@
 // Rounds the fields that declare a precision (docs/conversion.md).
 #pragma once
 
+#include <cfloat>
+#include <cmath>
+
 #include "datatype/type.h"
 
 namespace metacomm {
@@ -15,5 +18,12 @@ inline bool CanHavePrecision(ScalarFormat format) {
 // nearest to round-half-even(x / precision) * precision, in exact arithmetic. A value stays unchanged if it,
 // or its replacement, is not finite or is the field's missing value.
 void RoundToPrecision(const Type& type, std::span<uint8_t> packed);
+
+// Returns the double that RoundToPrecision makes of `value` if that is a multiple of `precision` in decimal,
+// such as 0.30000000000000004 for 0.3 and 0.1. Any other value, or a precision of zero, gives `value`.
+inline double MatchRoundedValue(double value, double precision) {
+  const double multiple = precision > 0 ? std::round(value / precision) * precision : value;
+  return std::abs(multiple - value) <= 4 * DBL_EPSILON * std::abs(value) ? multiple : value;
+}
 
 }  // namespace metacomm

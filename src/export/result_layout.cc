@@ -35,6 +35,11 @@ ByteView TakeBytes(ByteView& packed, uint64_t size) {
 
 }  // namespace
 
+std::string ResultVariable::GetAttribute(const std::string& key) const {
+  const auto attribute = attributes.find(key);
+  return attribute == attributes.end() ? "" : attribute->second;
+}
+
 bool ResultVariable::IsCoordinate() const { return attributes.contains(kCoordinateOfAttribute); }
 
 uint64_t ResultVariable::GetElementCount() const { return MultiplyDimensions(shape); }
@@ -70,9 +75,12 @@ ResultLayout::ResultLayout(const ResultLayout& layout, std::vector<ResultVariabl
       return variable.name == own.name && variable.is_text == own.is_text;
     });
     new_indices.push_back(common - variables_.begin());
-    if (common->is_ragged && common->shape.empty() && own.shape.size() + (own.is_ragged ? 1 : 0) > 1) {
-      own.attributes["shape"] = fmt::format("{}{}", own.is_ragged ? "Nx" : "", fmt::join(own.shape, "x"));
-      own.attributes.erase(kDimensionsAttribute);
+    if (common->is_ragged && common->shape.empty() && own.shape.size() + (own.is_ragged ? 1 : 0) > 1)
+      own.attributes[kOwnShapeAttribute] =
+          fmt::format("{}{}", own.is_ragged ? "Nx" : "", fmt::join(own.shape, "x"));
+    if (!common->attributes.contains(kDimensionsAttribute)) {
+      if (auto names = own.attributes.extract(kDimensionsAttribute))
+        own.attributes[kOwnDimensionsAttribute] = names.mapped();
     }
     own.is_ragged = common->is_ragged;
     own.shape = common->shape;
@@ -80,6 +88,18 @@ ResultLayout::ResultLayout(const ResultLayout& layout, std::vector<ResultVariabl
     *common = std::move(own);
   }
   RenumberVariables(new_indices, root_);
+}
+
+std::vector<size_t> ResultLayout::ListCoordinates(size_t variable_index) const {
+  std::vector<size_t> indices;
+  if (variables_[variable_index].attributes.empty()) return indices;
+  for (size_t index = 0; index < variables_.size(); ++index) {
+    const ResultVariable& variable = variables_[index];
+    if (variable.IsCoordinate() &&
+        variable.attributes.at(kCoordinateOfAttribute) == variables_[variable_index].name)
+      indices.push_back(index);
+  }
+  return indices;
 }
 
 void ResultLayout::RenumberVariables(const std::vector<size_t>& new_indices, Node& node) {

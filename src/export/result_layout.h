@@ -8,6 +8,10 @@
 
 namespace metacomm {
 
+// Attributes of one layout's variable, where the members' files disagree about them.
+constexpr const char* kOwnShapeAttribute = "shape";
+constexpr const char* kOwnDimensionsAttribute = "dimension_names";
+
 // One scalar member of a result type, with the dimensions of all the arrays that enclose it.
 struct ResultVariable {
   std::string name;  // The field path without indices, such as "reaches.length".
@@ -28,6 +32,7 @@ struct ResultVariable {
   Bytes missing_value;
   std::map<std::string, std::string> attributes;
 
+  std::string GetAttribute(const std::string& key) const;  // Empty if it is absent.
   // True for a coordinate of another variable, from a file that describes itself.
   bool IsCoordinate() const;
   uint64_t GetElementCount() const;  // The product of `shape`.
@@ -52,6 +57,9 @@ class ResultLayout {
   const TypePtr& type() const { return type_; }
   // A variable-length array inside another array also has a variable "<name>.count" with its lengths.
   const std::vector<ResultVariable>& variables() const { return variables_; }
+
+  // The indices of the coordinates of a variable.
+  std::vector<size_t> ListCoordinates(size_t variable_index) const;
 
   // Replaces the contents of `parts`. Throws kProtocol if `packed` is too short.
   void SplitResult(ByteView packed, VariableParts& parts) const;

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "datatype/packed_value.h"
+#include "datatype/precision.h"
 #include "datatype/scalar.h"
 #include "table/input/text.h"
 
@@ -63,6 +64,43 @@ void ScanField(RunResults& results, const RangeSet& units, const std::string& pa
   if (lookup_error && !is_found) RefuseOption(*lookup_error);
 }
 
+// What a filter's name refers to: a table column, or else the result field at `path`.
+struct Operand {
+  std::optional<size_t> column_index;
+  std::string path;
+  double precision = 0;  // Of a double.
+};
+
+// The prefixes are those of the CSV export.
+Operand ResolveName(const RunResults& results, const std::string& name) {
+  const MemberTable* members = results.GetMembers();
+  const auto& variables = results.job_layout().variables();
+  const auto find_column = [&](const std::string& column) {
+    return members ? NameIndex(members->column_names()).FindName(column) : std::nullopt;
+  };
+  const auto find_variable = [&](std::string path) {
+    for (size_t begin = 0; (begin = path.find('[')) != std::string::npos;)
+      path.erase(begin, std::min(path.find(']', begin), path.size()) - begin + 1);
+    return std::ranges::find(variables, path, &ResultVariable::name);
+  };
+  constexpr std::string_view kColumnPrefix = "parameter.", kFieldPrefix = "result.";
+  if (const auto column_index = find_column(name)) {
+    if (find_variable(name) == variables.end()) return {column_index};
+    RefuseOption(fmt::format("'{0}' is both a table column and a result field; write {1}{0} or {2}{0}", name,
+                             kColumnPrefix, kFieldPrefix));
+  }
+  Operand operand{.path = name};
+  if (find_variable(name) == variables.end()) {
+    if (name.starts_with(kColumnPrefix))
+      operand.column_index = find_column(name.substr(kColumnPrefix.size()));
+    if (name.starts_with(kFieldPrefix)) operand.path.erase(0, kFieldPrefix.size());
+  }
+  const auto variable = find_variable(operand.path);
+  if (variable != variables.end() && variable->format.size == sizeof(double))
+    operand.precision = variable->precision;
+  return operand;
+}
+
 class Condition {
  public:
   explicit Condition(std::string_view text) : text_(text) {
@@ -80,31 +118,41 @@ class Condition {
 
   RangeSet FilterUnits(RunResults& results, const RangeSet& units) const {
     RangeSet matches;
-    const MemberTable* members = results.GetMembers();
-    const auto& variables = results.job_layout().variables();
-    const bool is_field = std::ranges::count(variables, name_, &ResultVariable::name) > 0;
-    const auto column_index =
-        members && !is_field ? NameIndex(members->column_names()).FindName(name_) : std::nullopt;
+    const auto [column_index, path, precision] = ResolveName(results, name_);
     if (!number_ && (!column_index || operator_.find_first_of("<>") == 0)) {
       RefuseOption(fmt::format("--where '{}': '{}' is not a number", text_, operand_));
     }
-    if (column_index) {
-      units.ForEach([&](uint64_t unit_id) {
-        const std::string_view cell = members->GetCell(unit_id, *column_index);
-        const auto value = number_ ? ParseIntegerOrDouble(cell) : std::nullopt;
-        const auto text_order =
-            cell == operand_ ? std::partial_ordering::equivalent : std::partial_ordering::unordered;
-        if (Accepts(value ? *value <=> *number_ : text_order)) matches.Insert(unit_id);
-      });
-    } else {
-      ScanField(results, units, name_, [&](uint64_t unit_id, long double value) {
-        if (Accepts(value <=> *number_)) matches.Insert(unit_id);
-      });
-    }
+    if (column_index) return FilterByColumn(*results.GetMembers(), *column_index, units);
+    const long double number =
+        precision > 0 ? MatchRoundedValue(static_cast<double>(*number_), precision) : *number_;
+    ScanField(results, units, path, [&](uint64_t unit_id, long double value) {
+      if (Accepts(value <=> number)) matches.Insert(unit_id);
+    });
     return matches;
   }
 
  private:
+  RangeSet FilterByColumn(const MemberTable& members, size_t column_index, const RangeSet& units) const {
+    bool is_comparable = false;
+    for (uint64_t row = 0; row < members.row_count() && !is_comparable; ++row)
+      is_comparable =
+          ParseIntegerOrDouble(members.GetCell(row, column_index)).has_value() == number_.has_value();
+    if (!is_comparable) {
+      RefuseOption(fmt::format("--where '{}': the column has {}, such as '{}'", text_,
+                               number_ ? "no numbers, only text" : "only numbers",
+                               members.GetCell(0, column_index)));
+    }
+    RangeSet matches;
+    units.ForEach([&](uint64_t unit_id) {
+      const std::string_view cell = members.GetCell(unit_id, column_index);
+      const auto value = number_ ? ParseIntegerOrDouble(cell) : std::nullopt;
+      const auto text_order =
+          cell == operand_ ? std::partial_ordering::equivalent : std::partial_ordering::unordered;
+      if (Accepts(value ? *value <=> *number_ : text_order)) matches.Insert(unit_id);
+    });
+    return matches;
+  }
+
   bool Accepts(std::partial_ordering order) const {
     if (operator_ == "!=") return !std::is_eq(order);
     if (std::is_eq(order)) return operator_.back() == '=';
@@ -120,14 +168,25 @@ RangeSet RankUnits(RunResults& results, const RangeSet& units, const UnitFilter&
   const uint64_t count = std::max(filter.highest_count, filter.lowest_count);
   if (count == 0) RefuseOption("--by needs --highest or --lowest");
   std::vector<std::pair<long double, uint64_t>> heap;
-  ScanField(results, units, filter.ranking_field, [&](uint64_t unit_id, long double value) {
+  const auto rank_value = [&](uint64_t unit_id, long double value) {
     if (std::isnan(value)) return;
     heap.emplace_back(filter.highest_count > 0 ? -value : value, unit_id);
     std::ranges::push_heap(heap);
     if (heap.size() <= count) return;
     std::ranges::pop_heap(heap);
     heap.pop_back();
-  });
+  };
+  if (const Operand operand = ResolveName(results, filter.ranking_field); operand.column_index) {
+    units.ForEach([&](uint64_t unit_id) {
+      const std::string_view cell = results.GetMembers()->GetCell(unit_id, *operand.column_index);
+      const auto value = ParseIntegerOrDouble(cell);
+      if (!value && !cell.empty())
+        RefuseOption(fmt::format("--by {}: '{}' is not a number", filter.ranking_field, cell));
+      rank_value(unit_id, value.value_or(NAN));
+    });
+  } else {
+    ScanField(results, units, operand.path, rank_value);
+  }
   RangeSet selected;
   for (const auto& [value, unit_id] : heap) selected.Insert(unit_id);
   return selected;

@@ -13,6 +13,8 @@ void MakeRagged(ResultVariable& variable) {
 }
 
 void WidenVariable(ResultVariable other, ResultVariable& variable) {
+  if (other.GetAttribute(kDimensionsAttribute) != variable.GetAttribute(kDimensionsAttribute))
+    variable.attributes.erase(kDimensionsAttribute);
   if (variable.is_ragged == other.is_ragged && variable.shape == other.shape) return;
   if (variable.is_text) {
     // Missing strings are empty.

@@ -181,7 +181,8 @@ RunReader::Reply RunReader::Summarize(const Json& request, const RangeSet& units
   const StatisticsOptions options{.probabilities = ConvertPercentiles(request.at("percentiles")),
                                   .thresholds = request.at("thresholds"),
                                   .temporary_directory = request.at("temporary_directory"),
-                                  .thread_count = GetProcessorCount()};
+                                  .thread_count = GetProcessorCount(),
+                                  .is_by_position = request.at("by_position")};
   const FieldSummary summary =
       SummarizeField(results_, request.at("has_unit_ids") ? units : results_.state().saved_units,
                      FindNumericVariable(results_, request.at("field")), options);

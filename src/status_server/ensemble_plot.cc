@@ -73,7 +73,8 @@ Json BuildEnsemblePlot(const Path& output_directory, const PlotRequest& request)
   const bool is_grid = variable.shape.size() + variable.is_ragged >= 2;
 
   StatisticsOptions options{.temporary_directory = std::filesystem::temp_directory_path(),
-                            .thread_count = kThreadCount};
+                            .thread_count = kThreadCount,
+                            .is_by_position = true};
   if (is_grid) options.thresholds = {request.threshold};
   if (!is_grid) options.probabilities = {0.05, 0.25, 0.5, 0.75, 0.95};
   const uint64_t result_size = state.saved_size / state.saved_units.size() + 1;

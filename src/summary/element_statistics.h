@@ -17,6 +17,7 @@ struct StatisticsOptions {
   std::string temporary_directory;
   size_t memory_limit = size_t{384} << 20;  // Of the buffers, apart from the statistics themselves.
   unsigned thread_count = 1;
+  bool is_by_position = false;  // SummarizeField ignores the members' coordinates and units.
 };
 
 // NaN is not counted. An element without values has the count 0, and NaN for the other statistics.

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <cstring>
 
+#include "datatype/precision.h"
 #include "export/netcdf/netcdf_variable.h"
 #include "export/netcdf/result_survey.h"
 #include "export/selection.h"
@@ -125,9 +126,17 @@ size_t FindNumericVariable(const RunResults& results, const std::string& name) {
 }
 
 FieldSummary SummarizeField(RunResults& results, const RangeSet& units, size_t variable_index,
-                            const StatisticsOptions& options) {
+                            StatisticsOptions options) {
   const RangeSet saved_units = units.Intersect(results.state().saved_units);
   const ResultVariable& source = results.job_layout().variables()[variable_index];
+  if (const auto misalignment =
+          options.is_by_position ? std::nullopt : FindMisalignment(results, saved_units, variable_index)) {
+    throw Error(ErrorCode::kInvalidArgument,
+                fmt::format("cannot summarize {}: {}. Select members that agree, or combine the elements by "
+                            "position with --by-position (by_position=True in Python)",
+                            source.name, *misalignment));
+  }
+  for (double& threshold : options.thresholds) threshold = MatchRoundedValue(threshold, source.precision);
   FieldSummary summary{variable_index, saved_units.size(), source.shape, source.units};
   uint64_t element_count = source.GetElementCount();
   if (source.is_ragged) {

@@ -22,8 +22,9 @@ size_t FindNumericVariable(const RunResults& results, const std::string& name);
 bool IsNumeric(const ResultVariable& variable);
 
 // Summarizes the saved units among `units`. Missing values, and the elements that a shorter array lacks, are
-// not counted. A float32 field is summarized as such, and any other as float64.
+// not counted. A float32 field is summarized as such, and any other as float64. Throws kInvalidArgument
+// if the members' units or coordinates differ.
 FieldSummary SummarizeField(RunResults& results, const RangeSet& units, size_t variable_index,
-                            const StatisticsOptions& options);
+                            StatisticsOptions options);
 
 }  // namespace metacomm

@@ -72,6 +72,8 @@ CommandAction DefineSummarize(CLI::App& command) {
   command.add_option("--status", options->filter.status, "Only saved units are summarized")
       ->check(CLI::IsMember({"saved"}));
   AddUnitFilterOptions(command, options->filter);
+  command.add_flag("--by-position", options->statistics.is_by_position,
+                   "Combine the elements of members whose coordinates or units differ");
   command
       .add_option("--temporary-directory", options->statistics.temporary_directory,
                   "For the copy of a large field that quantiles need; default: that of --output")

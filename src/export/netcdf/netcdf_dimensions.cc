@@ -39,27 +39,16 @@ std::string MakeCfName(std::string name) {
 
 DimensionPlanner::DimensionPlanner(RunResults& results, const ExportContents& contents, RaggedStorage storage,
                                    DatasetWriter& file, NameAllocator& names)
-    : variables_(results.job_layout().variables()),
+    : layout_(results.job_layout()),
+      variables_(layout_.variables()),
       unit_count_(contents.units.size()),
       storage_(storage),
       file_(file),
       names_(names) {
   ExportContents surveyed = contents;
   for (const size_t index : contents.variable_indices)
-    std::ranges::copy(ListCoordinates(index), std::back_inserter(surveyed.variable_indices));
+    std::ranges::copy(layout_.ListCoordinates(index), std::back_inserter(surveyed.variable_indices));
   surveys_ = SurveyVariables(results, surveyed);
-}
-
-std::vector<size_t> DimensionPlanner::ListCoordinates(size_t variable_index) const {
-  std::vector<size_t> indices;
-  if (variables_[variable_index].attributes.empty()) return indices;
-  for (size_t index = 0; index < variables_.size(); ++index) {
-    const ResultVariable& variable = variables_[index];
-    if (variable.IsCoordinate() &&
-        variable.attributes.at(kCoordinateOfAttribute) == variables_[variable_index].name)
-      indices.push_back(index);
-  }
-  return indices;
 }
 
 uint64_t DimensionPlanner::GetFirstLength(size_t variable_index) const {
@@ -99,7 +88,7 @@ DimensionPlanner::Dimension DimensionPlanner::DefineDimension(const std::string&
 DimensionPlanner::Dimension DimensionPlanner::FindSharedDimension(size_t variable_index,
                                                                   const std::string& name, uint64_t length) {
   std::optional<uint64_t> checksum;
-  for (const size_t index : ListCoordinates(variable_index)) {
+  for (const size_t index : layout_.ListCoordinates(variable_index)) {
     if (GetCoordinateName(variables_[index]) == name) checksum = surveys_.at(index).constant_checksum;
   }
   const auto [entry, is_new] = shared_dimensions_.try_emplace({name, length, checksum});
@@ -137,7 +126,7 @@ std::vector<VariablePlan> DimensionPlanner::PlanVariable(size_t variable_index,
     if (!names.empty()) dimensions.try_emplace({names[index], lengths[index]}, dimension);
   }
   std::vector<VariablePlan> plans(1);
-  for (const size_t index : ListCoordinates(variable_index)) {
+  for (const size_t index : layout_.ListCoordinates(variable_index)) {
     if (auto coordinate = PlanCoordinate(index, dimensions, plan)) plans.push_back(std::move(*coordinate));
   }
   plans[0] = std::move(plan);

@@ -47,7 +47,6 @@ class DimensionPlanner {
   // By the name in the member's file and the length.
   using DimensionMap = std::map<std::pair<std::string, uint64_t>, Dimension>;
 
-  std::vector<size_t> ListCoordinates(size_t variable_index) const;
   VariablePlan StartPlan(size_t variable_index) const;
   std::vector<uint64_t> ListLengths(const VariablePlan& plan) const;
   Dimension DefineDimension(const std::string& name, const std::string& collision_prefix, uint64_t length);
@@ -55,6 +54,7 @@ class DimensionPlanner {
   std::optional<VariablePlan> PlanCoordinate(size_t index, const DimensionMap& dimensions,
                                              VariablePlan& owner);
 
+  const ResultLayout& layout_;
   const std::vector<ResultVariable>& variables_;
   uint64_t unit_count_;
   RaggedStorage storage_;

@@ -1,5 +1,7 @@
 #include "export/netcdf/result_survey.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "base/checksum.h"
@@ -9,24 +11,29 @@
 namespace metacomm {
 namespace {
 
-// Equal for equal values from any ABI.
-uint64_t ComputeCoordinateChecksum(const ResultVariable& variable, const std::vector<ByteView>& parts) {
+// Equal for equal attributes and values from any ABI. The values come last.
+Bytes EncodeCoordinate(const ResultVariable& variable, const std::vector<ByteView>& parts) {
   const ScalarFormat format = variable.format;
   std::map<std::string, std::string> attributes = variable.attributes;
   attributes.erase(kCoordinateOfAttribute);
-  uint64_t checksum = ComputeChecksum(Serialize(attributes),
-                                      ComputeChecksum(AsBytes(variable.units + GetFormatName(format))));
-  Bytes swapped;
-  for (ByteView part : parts) {
-    if (format.size > 1 && format.byte_order != kNativeByteOrder) {
-      swapped.assign(part.begin(), part.end());
-      for (auto element = swapped.begin(); element != swapped.end(); element += format.size)
-        std::reverse(element, element + format.size);
-      part = swapped;
-    }
-    checksum = ComputeChecksum(part, checksum);
+  attributes["units"] = variable.units + GetFormatName(format);
+  Bytes encoded = Serialize(attributes);
+  const size_t values_offset = encoded.size();
+  for (const ByteView part : parts) encoded.insert(encoded.end(), part.begin(), part.end());
+  if (format.size > 1 && format.byte_order != kNativeByteOrder) {
+    for (size_t offset = values_offset; offset < encoded.size(); offset += format.size)
+      std::ranges::reverse(std::span(encoded).subspan(offset, format.size));
   }
-  return checksum;
+  return encoded;
+}
+
+std::string DescribeElements(const ResultVariable& variable) {
+  std::string description = fmt::format("the units \"{}\"", variable.units);
+  for (const char* key : {kOwnShapeAttribute, kOwnDimensionsAttribute}) {
+    if (variable.attributes.contains(key))
+      description += fmt::format(", {} {}", key, variable.GetAttribute(key));
+  }
+  return description;
 }
 
 }  // namespace
@@ -52,13 +59,57 @@ std::map<size_t, VariableSurvey> SurveyVariables(RunResults& results, const Expo
       survey.maximum_length = std::max(survey.maximum_length, length);
       survey.total_length += length;
       if (!variable.IsCoordinate() || (!is_first && !survey.constant_checksum)) continue;
-      const uint64_t checksum = ComputeCoordinateChecksum(variable, parts[index]);
+      const uint64_t checksum = ComputeChecksum(EncodeCoordinate(variable, parts[index]));
       survey.constant_checksum =
           is_first || survey.constant_checksum == checksum ? std::optional(checksum) : std::nullopt;
     }
     is_first = false;
   });
   return surveys;
+}
+
+std::optional<std::string> FindMisalignment(RunResults& results, const RangeSet& units,
+                                            size_t variable_index) {
+  const std::vector<size_t> coordinate_indices = results.job_layout().ListCoordinates(variable_index);
+  std::map<uint64_t, std::string> descriptions;  // By type id.
+  for (const auto& [type_id, layout] : results.layouts())
+    descriptions[type_id] = DescribeElements(layout.variables()[variable_index]);
+  if (coordinate_indices.empty() && std::ranges::all_of(descriptions, [&](const auto& entry) {
+        return entry.second == descriptions.begin()->second;
+      })) {
+    return std::nullopt;
+  }
+
+  std::optional<std::string> misalignment;
+  std::optional<std::pair<uint64_t, std::string>> first_member;
+  std::map<size_t, std::pair<uint64_t, Bytes>> longest_coordinates;  // With their units' ids.
+  VariableParts parts;
+  results.reader().ScanResults(units, [&](uint64_t unit_id, const StoredResult& result) {
+    if (misalignment) return;
+    const ResultLayout& layout = results.GetLayout(result.type_id);
+    layout.SplitResult(result.bytes, parts);
+    if (parts[variable_index].empty()) return;
+    const std::string& description = descriptions.at(result.type_id);
+    if (!first_member) first_member = {unit_id, description};
+    if (description != first_member->second) {
+      misalignment = fmt::format("unit {} has {}, but unit {} has {}", unit_id, description,
+                                 first_member->first, first_member->second);
+      return;
+    }
+    for (const size_t index : coordinate_indices) {
+      if (parts[index].empty()) continue;
+      auto& [other_unit_id, longest] = longest_coordinates[index];
+      Bytes encoded = EncodeCoordinate(layout.variables()[index], parts[index]);
+      const auto [own_end, other_end] = std::ranges::mismatch(encoded, longest);
+      if (own_end != encoded.end() && other_end != longest.end()) {
+        misalignment = fmt::format("units {} and {} differ in the coordinate {}", other_unit_id, unit_id,
+                                   layout.variables()[index].name);
+      } else if (encoded.size() > longest.size()) {
+        longest_coordinates[index] = {unit_id, std::move(encoded)};
+      }
+    }
+  });
+  return misalignment;
 }
 
 }  // namespace metacomm

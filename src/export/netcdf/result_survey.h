@@ -16,4 +16,9 @@ struct VariableSurvey {
 // is a coordinate.
 std::map<size_t, VariableSurvey> SurveyVariables(RunResults& results, const ExportContents& contents);
 
+// Says how the saved `units` disagree about the meaning of a variable's elements, if they do: in its units,
+// its dimensions, or its coordinates. An array may end earlier than the others.
+std::optional<std::string> FindMisalignment(RunResults& results, const RangeSet& units,
+                                            size_t variable_index);
+
 }  // namespace metacomm
