@@ -1,6 +1,7 @@
 #include "ensemble/identity/code_pin.h"
 
 #include <fcntl.h>
+#include <fnmatch.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -100,9 +101,15 @@ fs::path GetCodeDirectory() {
 }
 
 bool IsSystemPath(const fs::path& path) {
-  const std::string& text = path.native();
-  return text.starts_with("/lib/") || text.starts_with("/lib64/") || text.starts_with("/bin/") ||
-         (text.starts_with("/usr/") && !text.starts_with("/usr/local/") && !text.starts_with("/usr/src/"));
+  // Clusters mount their users' software at other paths below /usr, such as /usr/projects and /usr/workspace.
+  // Cross compilers have directories such as /usr/aarch64-linux-gnu.
+  constexpr std::array kPatterns = {"/bin/*",          "/sbin/*",      "/lib/*",         "/lib32/*",
+                                    "/lib64/*",        "/usr/bin/*",   "/usr/sbin/*",    "/usr/lib/*",
+                                    "/usr/lib32/*",    "/usr/lib64/*", "/usr/libexec/*", "/usr/share/*",
+                                    "/usr/*-linux-*/*"};
+  return std::ranges::any_of(kPatterns, [&](const char* pattern) {
+    return fnmatch(pattern, path.c_str(), FNM_PATHNAME | FNM_LEADING_DIR) == 0;
+  });
 }
 
 bool IsCompilerCachePath(const fs::path& path) {

@@ -15,14 +15,15 @@ using Fingerprint = std::map<std::string, std::string>;
 constexpr const char* kArgumentsComponent = "arguments";  // Each argument is followed by a zero byte.
 constexpr const char* kExecutableComponent = "executable";
 constexpr const char* kScriptComponent = "script";
+constexpr const char* kLibraryPrefix = "library ";
 constexpr const char* kModulePrefix = "module ";
 // The component "location NAME\nPATH" says where the file of component NAME was. Its value is empty, so
 // another path is no difference.
 constexpr const char* kLocationPrefix = "location ";
 
 std::string ComputeDigest(ByteView bytes);
-// Returns the digest of the file's contents, or "unreadable".
-std::string ComputeFileDigest(const std::string& path);
+// Returns the digest of the first `max_size` bytes of the file, or "unreadable".
+std::string ComputeFileDigest(const std::string& path, uint64_t max_size = UINT64_MAX);
 
 // Returns one phrase for each component that both have with different values. Processes load different
 // libraries and modules, so a component that only one has is no difference.

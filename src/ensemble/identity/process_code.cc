@@ -17,7 +17,6 @@ namespace fs = std::filesystem;
 
 // Precedes the name of an installed Python package in a path.
 constexpr std::string_view kPackagesMarker = "-packages/";
-constexpr const char* kLibraryPrefix = "library ";
 
 Duration ConvertTime(const timespec& time) { return time.tv_sec * 1s + time.tv_nsec * 1ns; }
 
@@ -41,14 +40,6 @@ bool WasWrittenSinceStart(const fs::path& path) {
       ReadClock(CLOCK_BOOTTIME) - Duration(1s) / sysconf(_SC_CLK_TCK) * (start_ticks + 1);
   const Duration file_age = ReadClock(CLOCK_REALTIME) - ConvertTime(status.st_mtim);
   return file_age >= 0s && file_age < process_age;
-}
-
-std::vector<std::string> ReadCommandLine() {
-  std::ifstream file("/proc/self/cmdline");
-  std::vector<std::string> command;
-  for (std::string word; std::getline(file, word, '\0');) command.push_back(word);
-  if (command.empty()) throw Error(ErrorCode::kSystem, "cannot read /proc/self/cmdline");
-  return command;
 }
 
 uint64_t GetLibraryLoadCount() {
@@ -98,6 +89,14 @@ bool IsMappedFileDeleted(const fs::path& path) {
 }
 
 }  // namespace
+
+std::vector<std::string> ReadCommandLine() {
+  std::ifstream file("/proc/self/cmdline");
+  std::vector<std::string> command;
+  for (std::string word; std::getline(file, word, '\0');) command.push_back(word);
+  if (command.empty()) throw Error(ErrorCode::kSystem, "cannot read /proc/self/cmdline");
+  return command;
+}
 
 std::vector<std::string> ListChangedFiles(const Fingerprint& recorded, const Fingerprint& loaded) {
   Fingerprint current;

@@ -35,6 +35,9 @@ class ProcessCode {
   uint64_t library_load_count_ = 0;
 };
 
+// Returns the arguments of this process, from argv[0]. Throws kSystem.
+std::vector<std::string> ReadCommandLine();
+
 // Reads the user's own files that another process has `recorded` and `loaded` lacks, and returns a phrase for
 // each that differs. A file that this host does not have is skipped.
 std::vector<std::string> ListChangedFiles(const Fingerprint& recorded, const Fingerprint& loaded);
