@@ -151,11 +151,14 @@ void MasterCallbacks::HandleLoggedOutcomes(const RangeSet& saved_units, const Ra
   });
 }
 
-void MasterCallbacks::RunRound(uint64_t unit_count, const std::function<bool()>& continue_audit) {
+void MasterCallbacks::RunRound(uint64_t unit_count, const std::function<bool()>& continue_audit,
+                               ArgumentInputWatch* watch) {
   ModifyQueues([&] { open_unit_count_ = unit_count; });
   for (bool is_auditing = true;;) {
     ServeInputRequests();
     is_auditing = is_auditing && continue_audit();
+    const std::optional<Duration> idle_timeout = watch != nullptr ? watch->GetIdleTimeout() : std::nullopt;
+    if (idle_timeout) watch->BeginIdle();
     std::unique_lock lock(mutex_);
     const auto has_logged_outcomes = [&] {
       return (!logged_units_.empty() && logged_units_.front() < unit_count) ||
@@ -165,8 +168,15 @@ void MasterCallbacks::RunRound(uint64_t unit_count, const std::function<bool()>&
       return is_auditing || is_interrupted_ || !queued_outcomes_.empty() ||
              (is_replay_allowed_ && has_logged_outcomes());
     };
-    changed_.wait(lock, [&] { return has_work() || ended_unit_count_ == unit_count; });
-    if (!has_work()) return;
+    const auto is_ready = [&] { return has_work() || ended_unit_count_ == unit_count; };
+    if (!idle_timeout) changed_.wait(lock, is_ready);
+    const bool has_ended = (!idle_timeout || changed_.wait_for(lock, *idle_timeout, is_ready)) && !has_work();
+    if (idle_timeout) {
+      lock.unlock();
+      watch->EndIdle(has_ended);
+      lock.lock();
+    }
+    if (has_ended) return;
     const std::deque<QueuedOutcomes> outcomes = std::exchange(queued_outcomes_, {});
     queued_size_ = 0;
     const RangeSet readable_units(0, is_replay_allowed_ ? unit_count : 0);
