@@ -80,10 +80,28 @@ command was kept. A test then got mixtures with status 0 from a rebuilt `libk.so
 |---|---|
 | Record what each member opens, with `LD_AUDIT`, ptrace or fanotify | Not built. `LD_AUDIT` needs a library for each ABI and misses scripts, ptrace slows every system call, and fanotify needs privileges. |
 | Treat each word of the command and its scripts as a possible program, and ask `ldd` and Python for the rest | Chosen. A word that only happens to be a program's name costs one copy. Alone it missed 18 tested wrappers, such as `conda run -n`, and reading scripts does not converge. |
-| Also sample `/proc` during each worker's first member | Chosen. It finds any process that lives for more than a few milliseconds. Sampling every member would give new fingerprints late in a run, and each needs the master. ptrace would be exact, but disables setuid container launchers. |
+| Also sample `/proc` during each worker's first member | Chosen at first. It misses a process that lives for a few milliseconds. Sampling every member would give new fingerprints late in a run, and each needs the master. |
+| Trace that member from its start, through `fork` and `exec` | Chosen. Exact, and later members cost nothing more. Sampling remains for setuid launchers, for programs that call `ptrace`, and for children of other threads. |
 | Put the copies in directories of their own | Wrong numbers: a package lost its optional data file, and used its defaults. Each copy now lies in a mirror of its path, among links to the originals. |
 | Rely on the copies being first in the search path | Unsound: `DT_RPATH`, an absolute path in a script, and a script's own `PATH` all select the new file. |
 | Also watch a changed file with inotify during each attempt | Chosen. One rule covers those three, and it costs nothing until a file changes. |
+
+A member that compiles to an absolute path changed a pinned file in each attempt, and was repeated for ever.
+
+| Option | Outcome |
+|---|---|
+| Stop pinning what a member writes | With one path and two workers, members run each other's build, with status 0. |
+| Refuse each program that a member writes outside its directories | Refuses `cp model /scratch/run_$ID`, which many wrappers do. |
+| Repeat the attempt once; a file that is written again is a build, and refuse when two units write it | Chosen. |
+
+Switching a pyenv version changes no program, only a file that the shim reads. Setting `PYENV_VERSION` for members would keep
+the run going, but overrides the `.python-version` of a directory that a script enters. So those files are compared instead.
+
+## Environment variables and computed paths
+
+They stay outside the identity. Comparing all variables refuses every resume from another shell or allocation. Comparing
+those that a script names still refuses `$SLURM_JOB_ID` and `$TMPDIR`, and misses `getenv` in a binary. Data at a computed
+path shows only in a trace of each `open`, and is as often a cache or a log.
 
 ## Files that arguments name
 
@@ -102,7 +120,12 @@ status 0 each time. But an argument may as well name a trace or a summary that t
 After a killed launch, we first took a file for the program's if it was older than the launch's last status. A test
 beat that with `mv` of an older file, and with `cp -r` of the project. Now only a change that the supervisor has seen counts.
 
-An edit during a run therefore gets only a warning. No rule that we found separates it from the program's own writes.
+That left an edit during a run with only a warning. No single sign separates it from the program's own writes, but three
+together do well: the file was read and not written by the time of the first result (inotify, from before `main`); it has not merely
+grown; and it changed while the master was in no callback. Each alone would stop a correct job: an old `progress.txt`, a
+buffered trace, and a `best.txt` from which the master starts. The master checks, and discards what it saved since its last
+check. A check by the workers would need no discard, but 20,000 of them would each call `stat` after every unit. A line
+that is appended to a configuration still gets only the warning.
 
 ## Retry of results that the program has seen
 

@@ -61,11 +61,15 @@ But a wrapper without `set -e` turns the death of any child into status 0: 6 of 
 | A pidfd for each descendant | Gives the exit status from Linux 6.15 only, and never the sender. |
 | Trace the shells, and read their SIGCHLD | No sender, and a pipeline's signals merge. |
 | Repeat the attempt, and accept a kill that recurs | Doubles long members, and `earlyoom` recurs too. |
-| Trace every sampled descendant | Chosen. A setuid `exec` under the tracer is seen at once, so the attempt is repeated with that process untraced. Sanitizers are recognized by their terabytes of address space. |
+| Trace every sampled descendant | Chosen. A setuid `exec` under the tracer is seen at once, so the attempt is repeated with that process untraced. Sanitizers and debuggers are recognized by the symbols of their executables. |
 
 SIGKILL has no sender even for a tracer, and scripts, `timeout` and `mpiexec` use it on their own processes. So it counts only
 where every ancestor is a shell that waits in the foreground, or when the kernel's `oom_kill` counter has risen. Ignoring SIGINT was the
 first mark of a background job, but Bash omits it for `function &`, so a newly opened `/dev/null` as input counts too.
+
+That left the children of Python and `mpiexec`. For those we took up the rejected repetition after all: a kill in three attempts
+in a row is the command's own, and stays accepted while each attempt has one. So a script that always kills a helper costs two
+extra attempts per worker, not per member. Two in a row was too likely under a killer that strikes repeatedly.
 
 ## Full disks
 

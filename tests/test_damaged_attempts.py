@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import sys
 from pathlib import Path
 
 import psutil
@@ -110,19 +111,62 @@ def test_setuid_program_runs_without_a_tracer(workspace):
     assert list_column(job, "stdout") == ["untraced\n"]
 
 
-def test_traced_model_behaves_as_without_a_tracer(workspace):
-    """It can be stopped and continued, may signal itself, and has no tracer after exec."""
-    marker = workspace.write_file("hold", "")
-    script = f"trap 'echo handled' TERM; while [ -e {marker} ]; do sleep 0.05; done; kill $$; "
-    script += "exec grep TracerPid /proc/self/status"
-    job = start_table(workspace, "x\n1\n", "sh", "-c", script)
-    process = wait_until(lambda: [shell for shell in find_processes(workspace, "sh") if is_traced(shell)])[0]
+@pytest.mark.parametrize("table", ["x\n1\n", "x\n0\n1\n"], ids=["first_member", "later_member"])
+def test_traced_model_behaves_as_without_a_tracer(workspace, table):
+    """It can be stopped and continued, and may signal itself."""
+    marker, pid_path = workspace.write_file("hold", ""), workspace.write_file("pid", "")
+    script = f"[ {{x}} = 1 ] || exit 0; trap 'echo handled' TERM; echo $$ > {pid_path}; "
+    script += f"while [ -e {marker} ]; do sleep 0.05; done; kill $$; exec echo end"
+    job = start_table(
+        workspace, table, "sh", "-c", script, configuration=write_strict_configuration(workspace)
+    )
+    process = psutil.Process(int(wait_until(pid_path.read_text)))
+    wait_until(lambda: is_traced(process))
     process.suspend()
     wait_until(lambda: process.status() == psutil.STATUS_TRACING_STOP)
     marker.unlink()
     process.resume()
     job.wait_for_exit()
-    assert list_column(job, "stdout") == ["handled\nTracerPid:\t0\n"]
+    assert list_column(job, "stdout")[-1] == "handled\nend\n"
+
+
+def test_program_that_calls_ptrace_is_not_traced(workspace):
+    """The shell is traced when it executes the program, in the first member and in a later one."""
+    source = """
+    #include <stdio.h>
+    #include <sys/ptrace.h>
+    #include <unistd.h>
+    int main(void) {
+      usleep(300000); /* Longer than the interval between two searches for descendants. */
+      printf("%ld", ptrace(PTRACE_TRACEME, 0, 0, 0));
+    }
+    """
+    workspace.run_command("cc", workspace.write_file("main.c", source), "-o", "model")
+    script = f"trap : TERM; pid=$$; {WAIT_FOR_TRACER}; exec {workspace.directory}/model"
+    configuration = write_strict_configuration(workspace)
+    job = run_table(workspace, format_numbered_table(2), "sh", "-c", script, configuration=configuration)
+    assert list_column(job, "stdout") == ["0", "0"]
+
+
+def test_python_ignores_a_killed_child(workspace):
+    duration = workspace.write_file("duration", "1000")
+    script = f"import subprocess; print(subprocess.run(['sleep', open('{duration}').read()]).returncode)"
+    configuration = write_strict_configuration(workspace)
+    job = start_table(workspace, "x\n1\n", sys.executable, "-c", script, configuration=configuration)
+    process = wait_until(lambda: find_processes(workspace, "sleep"))[0]
+    duration.write_text("0")
+    wait_until(lambda: is_traced(process))
+    process.kill()
+    job.wait_for_exit()
+    assert list_column(job, "stdout") == ["0\n"]
+
+
+def test_only_the_first_member_that_kills_its_helper_is_repeated(workspace):
+    log = workspace.directory / "attempts"
+    script = f"echo {{x}} >> {log}; sleep 1000 & pid=$!; {WAIT_FOR_TRACER}; kill -9 $pid; wait"
+    configuration = write_strict_configuration(workspace)
+    run_table(workspace, format_numbered_table(3), "sh", "-c", script, configuration=configuration)
+    assert len(log.read_text().split()) == 5
 
 
 @pytest.mark.parametrize("is_delayed", [False, True], ids=["write", "close"])

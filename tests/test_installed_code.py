@@ -166,18 +166,20 @@ def test_program_that_is_installed_earlier_in_the_path_is_not_used(workspace):
     assert list_column(job, "stdout") == ["old\n"] * 8
 
 
-def test_program_that_no_script_names_is_observed(workspace):
-    def build_model(version):
-        source = f'#include <stdio.h>\n#include <unistd.h>\nint main(void) {{ sleep(2); puts("{version}"); }}'
-        workspace.run_command("cc", workspace.write_file("main.c", source), "-o", "model")
+def build_printer(workspace, version, path):
+    source = f'#include <stdio.h>\nint main(void) {{ puts("{version}"); }}'
+    workspace.run_command("cc", workspace.write_file("main.c", source), "-o", path)
 
+
+@pytest.mark.parametrize("row_count", [1, 2], ids=["finished", "appended"])
+def test_program_that_no_script_names_is_observed(workspace, row_count):
     workspace.write_file("location", str(workspace.directory / "model"))
     command = ["sh", "-c", "$(cat location)"]
     options = ["--shared-input", "location", "--append"]
-    build_model("old")
+    build_printer(workspace, "old", "model")
     run_table(workspace, format_numbered_table(1), *command, options=options)
-    build_model("newer")
-    job = run_table(workspace, format_numbered_table(2), *command, options=options, expected_status=2)
+    build_printer(workspace, "newer", "model")
+    job = run_table(workspace, format_numbered_table(row_count), *command, options=options, expected_status=2)
     assert f"installed {workspace.directory}/model" in job.read_output()
     job = run_table(workspace, format_numbered_table(2), *command, options=[*options, "--accept-changes"])
     assert list_column(job, "stdout") == ["old\n", "newer\n"]
@@ -201,7 +203,7 @@ def test_script_with_a_relative_path_after_an_option_is_observed(workspace):
     command = ["sh", "-c", "cd $(cat location) && sh -e model.sh"]
     options = ["--shared-input", "location", "--append"]
     for row_count, expected_status in [(1, 0), (2, 2)]:
-        workspace.write_file("installation/model.sh", f"sleep 2\necho {row_count}\n")
+        workspace.write_file("installation/model.sh", f"echo {row_count}\n")
         table = format_numbered_table(row_count)
         job = run_table(workspace, table, *command, options=options, expected_status=expected_status)
     assert f"installed {workspace.directory}/installation/model.sh" in job.read_output()
@@ -222,23 +224,22 @@ def test_module_query_keeps_the_environment_out_of_its_command_line(workspace):
     log = workspace.directory / "arguments"
     environment = {"LD_PRELOAD": str(workspace.directory / "log.so"), "ARGUMENT_LOG": str(log)}
     environment["API_KEY"] = "private-value"
-    workspace.write_file("main.py", "import time\ntime.sleep(2)\n")
+    workspace.write_file("main.py", "import time\n")
     command = [sys.executable, "main.py"]
     start_table(workspace, format_numbered_table(1), *command, environment=environment).wait_for_exit()
     assert b"find_spec" in log.read_bytes()
     assert b"private-value" not in log.read_bytes()
 
 
-def build_slow_model(workspace, version):
-    source = f'#include <stdio.h>\n#include <unistd.h>\nint main(void) {{ sleep(2); puts("{version}"); }}'
+def install_printer(workspace, version):
     (workspace.directory / version).mkdir()
-    workspace.run_command("cc", workspace.write_file("main.c", source), "-o", f"{version}/model")
+    build_printer(workspace, version, f"{version}/model")
 
 
 @pytest.mark.parametrize("invocation", ["$(cat location)/model", "env PATH=$(cat location) model"])
 def test_observed_program_behind_a_switched_link_is_not_used(workspace, invocation):
     for version in ("old", "newer"):
-        build_slow_model(workspace, version)
+        install_printer(workspace, version)
     link, gate = workspace.directory / "current", workspace.directory / "gate"
     link.symlink_to("old")
     workspace.write_file("location", str(link))
@@ -265,10 +266,63 @@ def test_observed_program_behind_a_switched_link_is_not_used(workspace, invocati
 
 
 def test_link_in_the_scratch_directory_is_not_pinned(workspace):
-    build_slow_model(workspace, "old")
+    install_printer(workspace, "old")
     workspace.write_file("location", str(workspace.directory / "old"))
     command = ["sh", "-c", "ln -s $(cat location)/model . && $PWD/model && exit {x}"]
     job = run_table(
         workspace, "x\n0\n1\n", *command, options=["--shared-input", "location"], expected_status=1
     )
     assert list_column(job, "status") == ["saved", "failed"]
+
+
+@pytest.mark.parametrize("version_file", [".pyenv/version", ".python-version"])
+def test_switch_of_a_version_manager_is_not_used(workspace, version_file):
+    gate = workspace.directory / "gate"
+    for version in ("old", "newer"):
+        workspace.write_file(f".pyenv/versions/{version}/tool", f"#!/bin/sh\necho {version}\n", 0o755)
+    shim = f"""#!/bin/sh
+        cd {workspace.directory}
+        while [ $METACOMM_UNIT_ID != 0 -a ! -e gate ]; do sleep 0.02; done
+        exec .pyenv/versions/$(cat .python-version 2> /dev/null || cat .pyenv/version)/tool"""
+    workspace.write_file(".pyenv/shims/tool", shim, 0o755)
+    workspace.write_file(".pyenv/version", "old")
+    settings = {
+        "environment": {"PATH": f"{workspace.directory}/.pyenv/shims:{workspace.environment['PATH']}"}
+    }
+    job = start_table(workspace, format_numbered_table(4), "tool", **settings)
+    job.wait_for_saved_count(1)
+    path = workspace.write_file(version_file, "newer")
+    gate.touch()
+    job.wait_for_status(lambda status: f"{path} has changed since the run started" in str(status))
+    path.unlink()
+    workspace.write_file(".pyenv/version", "old")
+    job.wait_for_exit()
+    assert list_column(job, "stdout") == ["old\n"] * 4
+    path.write_text("newer")
+    job = run_table(workspace, format_numbered_table(4), "tool", expected_status=2, **settings)
+    assert f"version file {path}" in job.read_output()
+
+
+def format_build_script(path):
+    return f"printf '#!/bin/sh\\necho %s' {{x}} > {path}.$$; chmod +x {path}.$$; mv {path}.$$ {path}; {path}"
+
+
+@pytest.mark.parametrize("exists", [False, True])
+def test_members_that_build_one_program_are_refused(workspace, exists):
+    path = workspace.directory / "model"
+    if exists:
+        workspace.write_file("model", "#!/bin/sh\n", 0o755)
+    configuration = workspace.write_file("sites.toml", ONE_WORKER)
+    command = ["sh", "-c", format_build_script(path)]
+    job = run_table(
+        workspace, format_numbered_table(3), *command, configuration=configuration, expected_status=1
+    )
+    assert f"members write the program {path}" in workspace.run_metacomm("failures", "output").stdout
+    assert list_column(job, "status")[1:] == ["failed"] * 2
+
+
+@pytest.mark.parametrize("name", ["model_{unit_id}", "model_$$"])
+def test_members_build_their_own_programs_outside_the_scratch_directory(workspace, name):
+    script = format_build_script(workspace.directory / name)
+    job = run_table(workspace, format_numbered_table(6), "sh", "-c", script)
+    assert list_column(job, "stdout") == [f"{index}\n" for index in range(6)]

@@ -23,6 +23,7 @@ struct ExecutionOutcome {
   Kind kind = Kind::kSuccess;
   std::string message;  // The first line groups failures; later lines may have details, up to 16 KiB in all.
   TypePtr result_type;  // Of a success, if the ensemble declares none.
+  bool has_new_code = false;  // The execution may have added to EnsembleDefinition::describe_code.
 };
 
 // A file that workers read in chunks, because it is too large to be part of the shared input.
@@ -48,12 +49,11 @@ struct EnsembleDefinition {
   // unless this is set.
   bool has_custom_fingerprint = false;
   std::string shared_input_digest;  // Optional. Stands for a shared input whose bytes vary.
-  // Optional; they add components. A worker calls them after accept_shared_input, and again if a unit loads a
-  // library. The files, by component name, are digested and pinned. Names that start with kModulePrefix must
-  // have the same value in every process, and other names in the workers of one site.
+  // Optional; they add components. A worker calls them after accept_shared_input, and again after a unit that
+  // loads a library or has new code. The files, by component name, are digested and pinned. Names that start
+  // with kModulePrefix must have the same value in every process, and other names in the workers of one site.
   std::function<Fingerprint()> describe_code;
   std::function<std::map<std::string, std::string>()> list_code_files;
-  std::function<bool()> has_gained_code;  // Optional. Called after each unit; true has them called again.
 
   // Master.
   // Stored with the job. `compare_attributes` returns the differences that a new revision may have, and

@@ -198,12 +198,10 @@ class WorkerProcess : private WorkerEnvironment {
     ExitWithError(verdict.message);
   }
 
-  // Whether the unit that has just ended loaded code that the fingerprint lacked.
-  bool HasGainedCode(TimePoint now) {
-    if (ensemble_.has_gained_code) return ensemble_.has_gained_code() && code_.UpdateFingerprint();
+  bool HasLoadedLibrary(TimePoint now) {
     if (now < next_library_check_time_) return false;
     next_library_check_time_ = now + kLibraryCheckInterval;
-    return code_.HasLoadedLibrary() && code_.UpdateFingerprint();
+    return code_.HasLoadedLibrary();
   }
 
   void ComputeUnits() {
@@ -246,7 +244,8 @@ class WorkerProcess : private WorkerEnvironment {
       result.clear();
       ExecutionOutcome outcome = Execute(unit, result);
       now = GetMonotonicTime();
-      const bool has_gained_code = HasGainedCode(now);
+      const bool has_gained_code =
+          (outcome.has_new_code || HasLoadedLibrary(now)) && code_.UpdateFingerprint();
       lock.lock();
       if (has_gained_code && !RequestAdmission(lock, node_.ensemble().hash))
         outcome = {ExecutionOutcome::Kind::kInterruption, "the job changed while the unit was running"};

@@ -42,10 +42,11 @@ struct RepeatedInput {
 // Code that members use where it is installed, which is the source_path of `file`.
 struct InstalledFile {
   std::string name;  // In a fingerprint.
-  InputFile file;
+  InputFile file;    // Without a digest, the file must not exist.
   // A variable such as PATH, if one can select the file, and the directory that it must have for that.
   std::string search_variable, search_directory;
-  METACOMM_FIELDS(name, file, search_variable, search_directory)
+  bool selects_version = false;  // It is no code, but tells a tool such as pyenv which program to run.
+  METACOMM_FIELDS(name, file, search_variable, search_directory, selects_version)
 };
 
 // The files that the command names, as one host had them at one time.

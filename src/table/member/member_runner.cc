@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "base/process_lock.h"
 #include "ensemble/worker/drain_signal.h"
@@ -19,8 +20,12 @@ using Kind = ExecutionOutcome::Kind;
 constexpr Duration kStorageProbeInterval = 1s;
 // A worker's attempts are observed until one succeeds, or this many have failed.
 constexpr int kMaxObservedFailureCount = 4;
-// An observed attempt is sampled at intervals of this fraction of its age.
-constexpr int kObservationIntervalDivisor = 20;
+// If pinned files are written during this many attempts in a row, with this pause between them, and no
+// attempt on the host has ever been undisturbed, the command writes them itself.
+constexpr int kMaxDisturbedAttemptCount = 4;
+constexpr Duration kDisturbedAttemptPause = 1s;
+// SIGKILL has no known sender. A program that kills its own processes does so in this many attempts in a row.
+constexpr int kOwnKillStreak = 3;
 // A model that writes to its large input files makes each of them a private copy after one attempt.
 constexpr int kMaxRepetitionCount = 16;
 constexpr std::array<std::string_view, 4> kTemporaryVariables = {"TMPDIR", "TMP", "TEMP", "GFORTRAN_TMPDIR"};
@@ -37,6 +42,13 @@ std::vector<std::string> ListInheritedVariables() {
     }
   }
   return variables;
+}
+
+// The kernel stamps files with this clock.
+Duration GetFileTime() {
+  timespec time{};
+  clock_gettime(CLOCK_REALTIME_COARSE, &time);
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
 }
 
 }  // namespace
@@ -63,19 +75,15 @@ MemberRunner::MemberRunner(MemberDefinition definition, Options options)
       process.environment.push_back(fmt::format("{}={}", name, directories_.temporary_path()));
   }
   common_variables_ = process.environment;
+  process.is_observed = options_.cache.has_value();
   command_.timeout = definition_.timeout;
   command_.output_size_limit = collector_.NeedsStandardOutput() ? kMaxResultSize : 0;
   command_.overflow_path = directories_.private_path() + "/standard_output";
   command_.should_abort = [this] {
-    if (observed_code_) SampleDescendants(*observed_code_);
     storage_monitor_.SampleFreeSpace();
     return WasTerminatedFromOutside() || storage_monitor_.ProbeStorage(kStorageProbeInterval);
   };
-  command_.get_monitor_interval = [this] {
-    const Duration interval = storage_monitor_.GetSampleInterval();
-    const Duration age = GetMonotonicTime() - attempt_start_time_;
-    return observed_code_ ? std::min(interval, 1ms + age / kObservationIntervalDivisor) : interval;
-  };
+  command_.get_monitor_interval = [this] { return storage_monitor_.GetSampleInterval(); };
 }
 
 void MemberRunner::PrepareHost() {
@@ -90,7 +98,8 @@ ExecutionOutcome MemberRunner::RunMember(uint64_t unit_id, ByteView input, Bytes
   const size_t initial_size = output.size();
   const MemberInput member_input = UnpackMemberInput(definition_, input);
   if (!member_input.withholding_reason.empty()) return {Kind::kFailure, member_input.withholding_reason};
-  std::optional<ExecutionOutcome> result;
+  const size_t component_count = pinned_files().observed_components().size();
+  std::optional<ExecutionOutcome> result = refusal_;
   for (int count = 0; !result && count < kMaxRepetitionCount; ++count) {
     try {
       result = RunAttempt(unit_id, member_input, output);
@@ -106,8 +115,9 @@ ExecutionOutcome MemberRunner::RunMember(uint64_t unit_id, ByteView input, Bytes
     if (options_.kept_directory.empty()) outcome_ = {};
     directories_.ClearAttempt();
   }
-  return result.value_or(
-      ExecutionOutcome{Kind::kInterruption, "input files were modified during each attempt"});
+  if (!result) result = {Kind::kInterruption, "input files were modified during each attempt"};
+  result->has_new_code = pinned_files().observed_components().size() > component_count;
+  return *std::move(result);
 }
 
 void MemberRunner::SetAttemptVariables(uint64_t unit_id) {
@@ -136,9 +146,8 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
   process.arguments = std::move(line.arguments);
   line.executable_digest.resize(kExecutableDigestSize);
   SetAttemptVariables(unit_id);
-  InstalledCode& installed_code = stager_.pinned_files().installed_code();
-  installed_code.BeginAttempt(directories_.private_path() + "/pinned", process);
-  attempt_start_time_ = GetMonotonicTime();
+  stager_.pinned_files().installed_code().BeginAttempt(directories_.private_path() + "/pinned", process);
+  attempt_start_time_ = GetFileTime();
   if (scratch.HasOnlyExecutable()) directories_.MarkStaged();
 
   ExecutionOutcome result = RunCommands({.unit_id = unit_id,
@@ -152,25 +161,50 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
   if (result.kind != Kind::kSuccess) storage_monitor_.ProbeScratchDirectory();
   storage_monitor_.ProbeStorage(0s);
   if (std::optional<ExecutionOutcome> fault = FindStorageFault()) return fault;
-  if (has_lost_privileges_ || scratch.HasModifiedLink() || installed_code.HasChangedDuringAttempt())
+  if (has_lost_privileges_ || scratch.HasModifiedLink()) return std::nullopt;
+  if (result.kind == Kind::kSuccess) {
+    kill_streak_ = has_killed_descendant_ ? std::min(kill_streak_ + 1, kOwnKillStreak) : 0;
+    if (kill_streak_ > 0 && kill_streak_ < kOwnKillStreak) return std::nullopt;
+  }
+  return CheckCode(unit_id, std::move(result));
+}
+
+ExecutionOutcome MemberRunner::RefuseSharedBuild(const std::string& path) {
+  return refusal_.emplace(ExecutionOutcome{
+      Kind::kRefusal, fmt::format("members write the program {} and would run each other's version; build it "
+                                  "before the run, or in the scratch directory or $TMPDIR",
+                                  path)});
+}
+
+std::optional<ExecutionOutcome> MemberRunner::CheckCode(uint64_t unit_id, ExecutionOutcome result) {
+  PinnedFiles& pinned = stager_.pinned_files();
+  const InstalledCode& installed_code = pinned.installed_code();
+  if (const std::string* path = installed_code.FindWrittenPath()) {
+    if (pinned.HasUndisturbedAttempt()) return std::nullopt;
+    if (++disturbed_attempt_count_ == kMaxDisturbedAttemptCount) return RefuseSharedBuild(*path);
+    std::this_thread::sleep_for(kDisturbedAttemptPause);
     return std::nullopt;
+  }
+  disturbed_attempt_count_ = 0;
+  if (result.kind == Kind::kSuccess && installed_code.FindChangedPath() == nullptr)
+    pinned.RecordUndisturbedAttempt();
   if (const std::string* path = installed_code.FindChangedPath()) {
     const std::string change = *path + " has changed since the run started, and ";
-    if (installed_code.WasChangedFileOpened())
+    if (installed_code.WasChangedFileUsed())
       return ExecutionOutcome{Kind::kHostFault,
                               change + "the new version is in use; restore it, or restart the run"};
     if (result.kind == Kind::kFailure)
       return ExecutionOutcome{Kind::kHostFault, change + "its pinned copy fails: " + result.message};
   }
-  if (observed_code_) {
-    const bool is_doubtful = stager_.pinned_files().PinObservedCode(
-        std::exchange(*observed_code_, {}), {directories_.private_path(), directories_.temporary_path()});
-    has_observed_code_ = true;
-    if (result.kind == Kind::kSuccess || ++observed_failure_count_ == kMaxObservedFailureCount)
-      observed_code_.reset();
-    if (is_doubtful) return std::nullopt;
-  }
-  return result;
+  if (const std::optional<std::string> path = pinned.CheckMemberBuilds(unit_id))
+    return RefuseSharedBuild(*path);
+  if (!command_.process.is_observed) return result;
+  const bool is_settled = pinned.PinObservedCode(std::exchange(observed_code_, {}),
+                                                 {directories_.private_path(), directories_.temporary_path()},
+                                                 unit_id, attempt_start_time_);
+  if (result.kind == Kind::kSuccess || ++observed_failure_count_ == kMaxObservedFailureCount)
+    command_.process.is_observed = false;
+  return is_settled ? std::optional(std::move(result)) : std::nullopt;
 }
 
 std::optional<ExecutionOutcome> MemberRunner::FindStorageFault() {
@@ -182,7 +216,8 @@ std::optional<ExecutionOutcome> MemberRunner::FindStorageFault() {
 
 ExecutionOutcome MemberRunner::RunCommands(FinishedAttempt attempt, const ScratchDirectory& scratch,
                                            Bytes& output) {
-  has_lost_privileges_ = false;
+  has_lost_privileges_ = has_killed_descendant_ = false;
+  observed_code_ = {};
   outcome_ = command_runner_.ExecuteCommand(command_);
   if (outcome_.kind == CommandOutcome::Kind::kNotStarted)
     return DescribeStartFailure(command_.process.executable, outcome_.code);
@@ -193,6 +228,8 @@ ExecutionOutcome MemberRunner::RunCommands(FinishedAttempt attempt, const Scratc
   // Returns whether the command has succeeded undisturbed, and otherwise describes how it ended.
   const auto check_outcome = [&](std::string_view prefix, const CommandOutcome& outcome) {
     has_lost_privileges_ = outcome.trace.has_lost_privileges;
+    has_killed_descendant_ = has_killed_descendant_ || outcome.trace.has_killed_descendant;
+    observed_code_.Merge(outcome.trace.code);
     if (has_lost_privileges_) return false;
     if (WasKilled(outcome) && memory_kills_.HasKilledProcess()) {
       message.SetSummary(fmt::format("{}killed for lack of memory", prefix));

@@ -28,13 +28,8 @@ class MemberRunner {
 
   // Puts the files that all members get on this host. If that fails, each attempt tries again.
   void PrepareHost();
-  // The digests of the command's files, as members get them. Valid after PrepareHost.
-  std::map<std::string, std::string> ListPinnedDigests() const {
-    return ListDigests(stager_.command_files());
-  }
-
-  // Whether those may have become more since the previous call.
-  bool TakeObservation() { return std::exchange(has_observed_code_, false); }
+  // Valid after PrepareHost.
+  const PinnedFiles& pinned_files() { return stager_.pinned_files(); }
 
   // `input` comes from MemberInputReader::PackInput. On success, appends the packed result to `output`.
   ExecutionOutcome RunMember(uint64_t unit_id, ByteView input, Bytes& output);
@@ -44,8 +39,11 @@ class MemberRunner {
   const CommandOutcome& latest_outcome() const { return outcome_; }
 
  private:
-  // Returns nullopt if an input file changed during the attempt, which must then be repeated.
+  // Returns nullopt if the attempt must be repeated, as after a change of an input file.
   std::optional<ExecutionOutcome> RunAttempt(uint64_t unit_id, const MemberInput& input, Bytes& output);
+  // Returns what becomes of an attempt that has ended with `result`, given the code that it has used.
+  std::optional<ExecutionOutcome> CheckCode(uint64_t unit_id, ExecutionOutcome result);
+  ExecutionOutcome RefuseSharedBuild(const std::string& path);
   // Runs the command and the check, and collects the outputs.
   ExecutionOutcome RunCommands(FinishedAttempt attempt, const ScratchDirectory& scratch, Bytes& output);
   // Returns the outcome of an attempt that a full file system may have damaged.
@@ -62,12 +60,15 @@ class MemberRunner {
   MemoryKillCounter memory_kills_;
   CommandRunner command_runner_;
   std::vector<std::string> common_variables_;
-  std::optional<ObservedCode> observed_code_ = ObservedCode();  // While attempts are observed.
   int observed_failure_count_ = 0;
-  bool has_observed_code_ = false;
-  TimePoint attempt_start_time_;
+  ObservedCode observed_code_;               // In the latest attempt.
+  Duration attempt_start_time_{};            // On the clock of FileStamp.
+  int disturbed_attempt_count_ = 0;          // Consecutive ones during which a pinned file was written.
+  std::optional<ExecutionOutcome> refusal_;  // Of all further members.
+  int kill_streak_ = 0;                      // Consecutive successful attempts with a killed descendant.
   Command command_;
-  bool has_lost_privileges_ = false;  // In the latest attempt; see TraceReport.
+  // In the latest attempt; see TraceReport.
+  bool has_lost_privileges_ = false, has_killed_descendant_ = false;
   CommandOutcome outcome_;
 };
 

@@ -131,13 +131,14 @@ int RunTableWorker(const ProcessContext& context, const RankArgument& argument) 
     runner->PrepareHost();
   };
   ensemble.describe_code = [&] {
-    Fingerprint fingerprint = DescribeCommandCode(runner->ListPinnedDigests(), !site_program.empty());
+    const PinnedFiles& pinned = runner->pinned_files();
+    Fingerprint fingerprint = DescribeCommandCode(ListDigests(pinned.files()), !site_program.empty());
+    fingerprint.insert(pinned.observed_components().begin(), pinned.observed_components().end());
     // The first word is a path, whose contents count instead.
     fingerprint["arguments of the site's program"] =
         fmt::to_string(std::span(site_program).subspan(site_program.empty() ? 0 : 1));
     return fingerprint;
   };
-  ensemble.has_gained_code = [] { return runner && runner->TakeObservation(); };
   ensemble.compute_result = [&](uint64_t unit_id, const TypePtr&, ByteView input, Bytes& output) {
     ExecutionOutcome outcome = runner->RunMember(unit_id, input.subspan(kArrayLengthSize), output);
     const bool is_site_problem = outcome.kind == ExecutionOutcome::Kind::kRefusal ||

@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <set>
 
-#include "table/member/pinning/code_observer.h"
+#include "table/member/process/code_observer.h"
 #include "table/member/process/command_runner.h"
 
 namespace metacomm {

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <deque>
 
 #include "base/executable.h"
@@ -35,8 +36,11 @@ bool IsShellScript(const fs::path& name, std::string_view contents) {
 
 class CodeSearch {
  public:
-  CodeSearch(const MemberDefinition& definition, const CommandFiles& files, const FileLocator& locate_file)
-      : locate_file_(locate_file) {
+  CodeSearch(const MemberDefinition& definition, const CommandFiles& files, fs::path working_directory,
+             const FileLocator& locate_file)
+      : working_directory_(std::move(working_directory)), locate_file_(locate_file) {
+    for (const InstalledFile& installed : files.installed)
+      pinned_paths_.insert(fs::path(installed.file.source_path).lexically_normal());
     for (const auto* inputs : {&definition.templates, &definition.shared_inputs, &files.staged}) {
       for (const InputFile& file : *inputs) member_files_.emplace(fs::path(file.target).filename(), &file);
     }
@@ -57,7 +61,12 @@ class CodeSearch {
     }
   }
 
+  // The scripts of the command only supply the directories and module names for this search.
   void AddObservedCode(const ObservedCode& observed) {
+    ResolveWords();
+    binary_paths_.clear();
+    inline_binaries_.clear();
+    python_processes_.clear();
     for (const std::string& path : observed.programs) AddProgram(path);
     for (const std::string& path : observed.libraries) {
       // Which extension modules of its installation an interpreter has loaded varies.
@@ -70,11 +79,7 @@ class CodeSearch {
   }
 
   std::vector<InstalledFile> FindFiles() {
-    while (!unresolved_words_.empty()) {
-      const std::string word = std::move(unresolved_words_.front());
-      unresolved_words_.pop_front();
-      ResolveWord(word);
-    }
+    ResolveWords();
     for (const PythonProcess& python : python_processes_) AddModules(python);
     for (const SharedBytes& binary : inline_binaries_) {
       for (const fs::path& path : queries_.ListLibraries(binary, directories_)) AddLibrary(path);
@@ -86,20 +91,46 @@ class CodeSearch {
   }
 
  private:
+  void ResolveWords() {
+    while (!unresolved_words_.empty()) {
+      const std::string word = std::move(unresolved_words_.front());
+      unresolved_words_.pop_front();
+      ResolveWord(word);
+    }
+  }
+
   SharedBytes ReadContents(const InputFile& file) const {
     return file.is_inline() ? file.contents : MapFile(locate_file_(file));
   }
 
-  // Returns false if the file is known.
+  // Returns false if this search has met the file before.
   bool AddFile(std::string name, const fs::path& path, const std::string& search_variable = "",
                const fs::path& search_directory = {}) {
     if (!known_paths_.insert(path.lexically_normal()).second) return false;
+    if (pinned_paths_.contains(path.lexically_normal())) return true;
     if (const size_t count = ++name_counts_[name]; count > 1) name += fmt::format(" ({})", count);
-    InputFile file = InputFileDescriber().DescribeFile(path, path.filename());
-    file.contents = {};
-    file.source_path = path;
-    found_files_.push_back({std::move(name), std::move(file), search_variable, search_directory});
+    found_files_.push_back({std::move(name), DescribeInstalledFile(path), search_variable, search_directory});
     return true;
+  }
+
+  // The programs in ROOT/shims of pyenv, rbenv and the like select a version by the first of these files that
+  // exists. The scratch directories are usually below the working directory.
+  void AddVersionFiles(const fs::path& root) {
+    constexpr std::array kLocalFiles = {std::pair{"pyenv", ".python-version"},
+                                        std::pair{"rbenv", ".ruby-version"},
+                                        std::pair{"plenv", ".perl-version"}};
+    const auto add_file = [&](const fs::path& path) {
+      const size_t previous_count = found_files_.size();
+      AddFile("version file " + path.string(), path);
+      if (found_files_.size() > previous_count) found_files_.back().selects_version = true;
+    };
+    for (const auto& [manager, file_name] : kLocalFiles) {
+      if (root.filename().native().find(manager) == std::string::npos) continue;
+      for (fs::path directory = working_directory_; directory.has_relative_path();
+           directory = directory.parent_path())
+        add_file(directory / file_name);
+    }
+    add_file(root / "version");
   }
 
   void AddModuleOptions(const std::vector<std::string>& words) {
@@ -143,6 +174,7 @@ class CodeSearch {
     const SharedBytes contents = MapFile(path);
     if (IsBinary(AsText(contents))) return binary_paths_.push_back(path);
     AddDirectory(path.parent_path());
+    if (path.parent_path().filename() == "shims") AddVersionFiles(path.parent_path().parent_path());
     ReadScript(path, AsText(contents));
   }
 
@@ -211,6 +243,7 @@ class CodeSearch {
     }
   }
 
+  const fs::path working_directory_;
   const FileLocator& locate_file_;
   CodeQueries queries_;
   ScriptWordReader word_reader_;
@@ -221,17 +254,25 @@ class CodeSearch {
   std::vector<std::string> binary_paths_;
   std::vector<SharedBytes> inline_binaries_;
   std::set<PythonProcess> python_processes_;
-  std::set<fs::path> known_paths_;
+  std::set<fs::path> known_paths_, pinned_paths_;
   std::map<std::string, size_t> name_counts_;
   std::vector<InstalledFile> found_files_;
 };
 
 }  // namespace
 
+InputFile DescribeInstalledFile(const fs::path& path) {
+  InputFile file = fs::exists(path) ? InputFileDescriber().DescribeFile(path, path.filename()) : InputFile();
+  file.contents = {};
+  file.source_path = path;
+  return file;
+}
+
 std::vector<InstalledFile> FindInstalledCode(const MemberDefinition& definition, const CommandFiles& files,
-                                             const FileLocator& locate_file, const ObservedCode& observed) {
-  CodeSearch search(definition, files, locate_file);
-  search.AddObservedCode(observed);
+                                             const fs::path& working_directory,
+                                             const FileLocator& locate_file, const ObservedCode* observed) {
+  CodeSearch search(definition, files, working_directory, locate_file);
+  if (observed != nullptr) search.AddObservedCode(*observed);
   return search.FindFiles();
 }
 

@@ -4,7 +4,6 @@
 #include <fmt/ranges.h>
 #include <sys/inotify.h>
 #include <sys/ioctl.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 
@@ -40,13 +39,8 @@ void SelectMirror(const std::string& variable, const fs::path& directory, const 
 
 }  // namespace
 
-FileStamp ReadFileStamp(const std::string& path) {
-  struct stat status{};
-  if (stat(path.c_str(), &status) != 0) return {.size = -1};
-  return {status.st_ino, status.st_size, status.st_ctim.tv_sec * 1s + status.st_ctim.tv_nsec * 1ns};
-}
-
 bool HasPinnedContents(const InputFile& file, const std::string& path) {
+  if (file.sha256.empty()) return !ReadFileStamp(path).exists();
   return access(path.c_str(), file.is_executable ? R_OK | X_OK : R_OK) == 0 &&
          InputFileDescriber().DescribeFile(path, "").sha256 == file.sha256;
 }
@@ -93,7 +87,7 @@ void InstalledCode::BeginAttempt(const fs::path& mirror_directory, SpawnRequest&
 void InstalledCode::BuildMirror(const fs::path& mirror_directory) const {
   std::set<fs::path> directories, copied_paths;
   for (const Entry& entry : entries_) {
-    if (!entry.is_changed) continue;
+    if (!entry.is_changed || entry.installed.selects_version) continue;
     const InputFile& file = entry.installed.file;
     copied_paths.insert(file.source_path);
     const fs::path copy_path = GetMirrorPath(mirror_directory, file.source_path);
@@ -124,9 +118,11 @@ void InstalledCode::WatchFile(const fs::path& path) {
   if (path.extension() == ".py") WatchFile(path.parent_path() / kBytecodeDirectory);
 }
 
-bool InstalledCode::HasChangedDuringAttempt() const {
-  return std::ranges::any_of(
-      entries_, [](const Entry& entry) { return ReadFileStamp(entry.FindCurrentPath()) != entry.stamp; });
+const std::string* InstalledCode::FindWrittenPath() const {
+  for (const Entry& entry : entries_) {
+    if (ReadFileStamp(entry.FindCurrentPath()) != entry.stamp) return &entry.installed.file.source_path;
+  }
+  return nullptr;
 }
 
 const std::string* InstalledCode::FindChangedPath() const {
@@ -134,7 +130,11 @@ const std::string* InstalledCode::FindChangedPath() const {
   return entry != entries_.end() ? &entry->installed.file.source_path : nullptr;
 }
 
-bool InstalledCode::WasChangedFileOpened() const {
+bool InstalledCode::WasChangedFileUsed() const {
+  // Without a version file, members get another version, and open nothing that could be watched.
+  if (std::ranges::any_of(
+          entries_, [](const Entry& entry) { return entry.is_changed && entry.installed.selects_version; }))
+    return true;
   int event_size = 0;
   return open_events_ && (ioctl(open_events_.get(), FIONREAD, &event_size) != 0 || event_size > 0);
 }

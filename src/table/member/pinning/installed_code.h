@@ -3,22 +3,13 @@
 
 #include <filesystem>
 
+#include "ensemble/identity/file_stamp.h"
 #include "table/member/process/reaper_process.h"
 #include "table/member/staging/file_cache.h"
 
 namespace metacomm {
 
-// Differs after any change of a file.
-struct FileStamp {
-  uint64_t inode_number = 0;
-  int64_t size = 0;  // -1 for a missing file.
-  Duration change_time{};
-  METACOMM_FIELDS(inode_number, size, change_time)
-
-  bool operator==(const FileStamp&) const = default;
-};
-FileStamp ReadFileStamp(const std::string& path);
-// Whether the file at `path` has the digest of `file`. Throws kSystem.
+// Whether the file at `path` has the digest of `file`, or is missing if that has none. Throws kSystem.
 bool HasPinnedContents(const InputFile& file, const std::string& path);
 
 // An installed file is used where it is for as long as it is the pinned version. After that, members get its
@@ -34,12 +25,12 @@ class InstalledCode {
   // Puts the copies of changed files below the new `mirror_directory`, and makes `process` select them.
   // Throws kSystem or filesystem_error.
   void BeginAttempt(const std::filesystem::path& mirror_directory, SpawnRequest& process);
-  // Whether a file has changed since BeginAttempt.
-  bool HasChangedDuringAttempt() const;
+  // Returns the path of a file that was written since BeginAttempt, or null.
+  const std::string* FindWrittenPath() const;
   // Returns the path of a file that was not the pinned version at BeginAttempt, or null.
   const std::string* FindChangedPath() const;
-  // Whether a process of this host has opened a changed file since BeginAttempt.
-  bool WasChangedFileOpened() const;
+  // Whether a process of this host has opened a changed file since BeginAttempt, or one selects a version.
+  bool WasChangedFileUsed() const;
 
  private:
   struct Entry {

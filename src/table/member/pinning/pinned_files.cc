@@ -9,7 +9,6 @@
 #include "base/file_system.h"
 #include "base/process_lock.h"
 #include "ensemble/identity/code_pin.h"
-#include "ensemble/identity/fingerprint.h"
 #include "table/member/pinning/code_search.h"
 #include "table/member/staging/worker_directories.h"
 
@@ -19,6 +18,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr time_t kMaxClockSkewSeconds = 1;  // Between file servers.
+constexpr const char* kUndisturbedSuffix = ".undisturbed";
 
 struct PinRecord {
   CommandFiles files;
@@ -55,7 +55,7 @@ CommandFiles DescribeNamedFiles(const MemberDefinition& definition, const std::s
 CommandFiles DescribeCommandFiles(const MemberDefinition& definition, const std::string& site_name,
                                   const fs::path& working_directory) {
   CommandFiles files = DescribeNamedFiles(definition, site_name, working_directory);
-  files.installed = FindInstalledCode(definition, files, &InputFile::source_path);
+  files.installed = FindInstalledCode(definition, files, working_directory, &InputFile::source_path);
   return files;
 }
 
@@ -65,7 +65,10 @@ std::map<std::string, std::string> ListDigests(const CommandFiles& files) {
     const bool is_executable = file.target == fs::path(files.executable).lexically_normal();
     digests[is_executable ? kExecutableComponent : "file " + file.target] = file.sha256;
   }
-  for (const InstalledFile& installed : files.installed) digests[installed.name] = installed.file.sha256;
+  for (const InstalledFile& installed : files.installed) {
+    if (!installed.name.empty())
+      digests[installed.name] = installed.file.sha256.empty() ? "none" : installed.file.sha256;
+  }
   return digests;
 }
 
@@ -76,7 +79,13 @@ PinnedFiles::PinnedFiles(const MemberDefinition& definition, std::string site_na
       working_directory_(std::move(working_directory)),
       cache_(cache),
       key_(key),
-      installed_code_(cache) {}
+      installed_code_(cache),
+      builds_(cache != nullptr ? fmt::format("{}/pinned/{:016x}-builds", cache->directory(), key) : "") {}
+
+// Hosts that share the cache's directory may have different installed executables.
+std::string PinnedFiles::GetRecordPath() const {
+  return fmt::format("{}/pinned/{:016x}-{}@{}", cache_->directory(), key_, site_name_, GetHostName());
+}
 
 // A host that sees the working directory of `metacomm run` takes the versions that were there at the start,
 // however much later its workers start.
@@ -113,21 +122,40 @@ bool PinnedFiles::IsModified(const std::string& path) const {
          std::min(status.st_mtime, status.st_ctime) > pin_time_ + kMaxClockSkewSeconds;
 }
 
-std::vector<InstalledFile> PinnedFiles::FindCode(const ObservedCode& observed) const {
+std::vector<InstalledFile> PinnedFiles::FindCode(const ObservedCode* observed) const {
   const auto locate_file = [&](const InputFile& file) { return cache_->StoreFile(file).path; };
-  return FindInstalledCode(definition_, files_, locate_file, observed);
+  return FindInstalledCode(definition_, files_, working_directory_, locate_file, observed);
 }
 
 // With a stamp, the other workers need not read the file. It is valid if the contents still match.
 FileStamp PinnedFiles::StoreInstalledFile(const InputFile& file) const {
   const FileStamp stamp = ReadFileStamp(file.source_path);
-  cache_->StoreFile(file);
+  if (!file.sha256.empty()) cache_->StoreFile(file);
   return HasPinnedContents(file, file.source_path) ? stamp : FileStamp{};
 }
 
-bool PinnedFiles::PinObservedCode(ObservedCode observed,
-                                  const std::vector<std::string>& private_directories) {
-  if (cache_ == nullptr) return false;
+void PinnedFiles::PinObservedFile(InstalledFile installed) {
+  const InputFile& file = installed.file;
+  installed_code_.AddFile(installed, StoreInstalledFile(file));
+  // Workers observe different sets of files, so only the whole path is a unique name. The master of a
+  // finished run computes the same digest from the location.
+  const std::string name = "installed " + file.source_path;
+  observed_components_[name] = file.sha256.empty() ? "none" : ComputeFileDigest(cache_->StoreFile(file).path);
+  observed_components_[kLocationPrefix + name + '\n' + file.source_path] = "";
+  installed.name.clear();
+  files_.installed.push_back(std::move(installed));
+}
+
+bool PinnedFiles::IsCopyOfKnownFile(const InputFile& file) const {
+  const auto has_digest = [&](const InputFile& known) { return known.sha256 == file.sha256; };
+  return std::ranges::any_of(files_.staged, has_digest) ||
+         std::ranges::any_of(definition_.shared_inputs, has_digest) ||
+         std::ranges::any_of(files_.installed, has_digest, &InstalledFile::file);
+}
+
+bool PinnedFiles::PinObservedCode(ObservedCode observed, const std::vector<std::string>& private_directories,
+                                  uint64_t unit_id, Duration start_time) {
+  if (cache_ == nullptr) return true;
   std::set<fs::path> known_paths;
   std::error_code error;
   for (const InstalledFile& installed : files_.installed)
@@ -138,27 +166,53 @@ bool PinnedFiles::PinObservedCode(ObservedCode observed,
   const auto is_private = [&](const std::string& path) {
     return std::ranges::any_of(prefixes, [&](const auto& prefix) { return path.starts_with(prefix); });
   };
-  // What was written since the start may be the product of a just-in-time compiler.
   const auto is_ignored = [&](const std::string& path) {
     const fs::path real_path = fs::weakly_canonical(path, error);
     return IsSystemPath(real_path) || known_paths.contains(real_path) || is_private(path) ||
-           is_private(real_path) || (IsModified(path) && IsCompilerCachePath(real_path));
+           is_private(real_path) || builds_.HasFile(path);
   };
   std::erase_if(observed.programs, is_ignored);
   std::erase_if(observed.libraries, is_ignored);
   if (observed.programs.empty() && observed.libraries.empty() && observed.python_processes.empty())
-    return false;
-  bool has_modified_file = false;
-  for (InstalledFile& installed : FindCode(observed)) {
+    return true;
+  for (InstalledFile& installed : FindCode(&observed)) {
     const std::string path = installed.file.source_path;
     if (is_ignored(path)) continue;
-    // Workers observe different sets of files, so only the whole path is a unique name.
-    installed.name = "installed " + path;
-    installed_code_.AddFile(installed, StoreInstalledFile(installed.file));
-    files_.installed.push_back(std::move(installed));
-    has_modified_file = has_modified_file || IsModified(path);
+    const FileStamp stamp = ReadFileStamp(path);
+    // A just-in-time compiler's products are libraries.
+    const bool is_compiler_product = !installed.name.starts_with("program ") && IsCompilerCachePath(path);
+    if (stamp.change_time < start_time && !IsModified(path)) {
+      PinObservedFile(std::move(installed));
+    } else if (!is_compiler_product && !IsCopyOfKnownFile(installed.file)) {
+      builds_.RecordWriter(path, unit_id);
+      written_files_.emplace_back(std::move(installed), stamp);
+    }
   }
-  return has_modified_file;
+  return written_files_.empty();
+}
+
+std::optional<std::string> PinnedFiles::CheckMemberBuilds(uint64_t unit_id) {
+  for (; !written_files_.empty(); written_files_.pop_back()) {
+    auto& [installed, stamp] = written_files_.back();
+    const std::string path = installed.file.source_path;
+    installed.file = DescribeInstalledFile(path);
+    if (ReadFileStamp(path) == stamp) {
+      PinObservedFile(installed);
+    } else {
+      builds_.AddFile(path, stamp);
+    }
+  }
+  return builds_.FindSharedFile(unit_id);
+}
+
+void PinnedFiles::RecordUndisturbedAttempt() {
+  if (cache_ == nullptr || has_undisturbed_attempt_) return;
+  fs::create_directories(GetRecordPath() + kUndisturbedSuffix);
+  has_undisturbed_attempt_ = true;
+}
+
+bool PinnedFiles::HasUndisturbedAttempt() const {
+  return cache_ != nullptr && fs::exists(GetRecordPath() + kUndisturbedSuffix);
 }
 
 void PinnedFiles::PinFiles() {
@@ -167,10 +221,8 @@ void PinnedFiles::PinFiles() {
     files_ = DescribeCommandFiles(definition_, site_name_, working_directory_);
     return;
   }
-  const std::string directory = cache_->directory() + "/pinned";
-  const FileDescriptor lock = LockDirectory(directory);
-  // Hosts that share this directory may have different installed executables.
-  const std::string path = fmt::format("{}/{:016x}-{}@{}", directory, key_, site_name_, GetHostName());
+  const std::string path = GetRecordPath();
+  const FileDescriptor lock = LockDirectory(fs::path(path).parent_path());
   std::vector<FileStamp> stamps;
   if (const std::optional<std::string> contents = ReadFileIfExists(path)) {
     auto record = Deserialize<PinRecord>(SharedBytes::Copy(AsBytes(*contents)));
@@ -179,7 +231,7 @@ void PinnedFiles::PinFiles() {
   } else {
     DescribeStagedFiles();
     if (!files_.is_executable_found) return;
-    files_.installed = FindCode({});
+    files_.installed = FindCode(nullptr);
     for (const InputFile& file : files_.staged) {
       if (!file.is_inline()) cache_->StoreFile(file);
     }

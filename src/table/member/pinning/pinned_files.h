@@ -1,8 +1,9 @@
 // The version of the command's files that a run started with, whatever happens to the originals afterwards.
 #pragma once
 
-#include "table/member/pinning/code_observer.h"
-#include "table/member/pinning/installed_code.h"
+#include "ensemble/identity/fingerprint.h"
+#include "table/member/pinning/member_builds.h"
+#include "table/member/process/code_observer.h"
 #include "table/member/staging/named_files.h"
 
 namespace metacomm {
@@ -24,17 +25,30 @@ class PinnedFiles {
 
   // Pins the files unless that is done. Throws kSystem; files() is valid if only storing them failed.
   void PinFiles();
-  // Adds the code that is not pinned yet, unless it lies in `private_directories`. Returns whether any of it
-  // was modified since the start, so that the observed attempt may have used another version. Throws kSystem.
-  bool PinObservedCode(ObservedCode observed, const std::vector<std::string>& private_directories);
+  // Adds the code that is not pinned yet, unless it lies in `private_directories`. Returns false if some was
+  // written since the run or the attempt started, which must then be repeated. `start_time` is the attempt's,
+  // on the clock of FileStamp. Throws kSystem or filesystem_error.
+  bool PinObservedCode(ObservedCode observed, const std::vector<std::string>& private_directories,
+                       uint64_t unit_id, Duration start_time);
+  // Call after each attempt. What PinObservedCode has found written is the member's build if it was written
+  // again, and is pinned otherwise. Returns a build that another member writes too. Throws likewise.
+  std::optional<std::string> CheckMemberBuilds(uint64_t unit_id);
+  // Notes, and tells, whether any attempt on this host has ended without a write to the pinned files.
+  void RecordUndisturbedAttempt();
+  bool HasUndisturbedAttempt() const;
   // Whether the file at `path`, which is not pinned, was written after the others were.
   bool IsModified(const std::string& path) const;
+  // The components of the observed files, with their locations.
+  const Fingerprint& observed_components() const { return observed_components_; }
   const CommandFiles& files() const { return files_; }
   InstalledCode& installed_code() { return installed_code_; }
 
  private:
   void DescribeStagedFiles();
-  std::vector<InstalledFile> FindCode(const ObservedCode& observed) const;
+  std::string GetRecordPath() const;
+  std::vector<InstalledFile> FindCode(const ObservedCode* observed) const;
+  void PinObservedFile(InstalledFile installed);
+  bool IsCopyOfKnownFile(const InputFile& file) const;
   FileStamp StoreInstalledFile(const InputFile& file) const;
 
   const MemberDefinition& definition_;
@@ -44,6 +58,10 @@ class PinnedFiles {
   const uint64_t key_;
   CommandFiles files_;
   InstalledCode installed_code_;
+  MemberBuilds builds_;
+  std::vector<std::pair<InstalledFile, FileStamp>> written_files_;  // Neither pinned nor builds yet.
+  Fingerprint observed_components_;
+  bool has_undisturbed_attempt_ = false;
   bool is_pinned_ = false;
   time_t pin_time_ = 0;
 };

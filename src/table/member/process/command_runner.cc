@@ -14,9 +14,9 @@ namespace {
 using Kind = CommandOutcome::Kind;
 using Captures = std::array<OutputCapture, 2>;
 
-// Returns nullopt when the reaper has a report, and otherwise the reason for which the command must be
+// Returns kExited when the reaper has a report, and otherwise the reason for which the command must be
 // killed.
-std::optional<Kind> WaitForReport(const Command& command, const ReaperProcess& reaper, Captures& captures) {
+Kind WaitForReport(const Command& command, const ReaperProcess& reaper, Captures& captures) {
   TimePoint now = GetMonotonicTime();
   const TimePoint deadline = command.timeout > 0s ? now + command.timeout : TimePoint::max();
   TimePoint monitor_time = now + command.get_monitor_interval();
@@ -26,7 +26,7 @@ std::optional<Kind> WaitForReport(const Command& command, const ReaperProcess& r
                        {reaper.report_descriptor(), POLLIN}};
     const Duration wait_time = std::min(deadline, monitor_time) - now;
     poll(events, std::size(events), std::chrono::ceil<std::chrono::milliseconds>(wait_time).count());
-    if (events[2].revents != 0) return std::nullopt;
+    if (events[2].revents != 0) return Kind::kExited;
     for (size_t index = 0; index < captures.size(); ++index) {
       if (events[index].revents != 0) captures[index].ReadAvailable(events[index].fd);
     }
@@ -50,12 +50,12 @@ CommandOutcome CommandRunner::ExecuteCommand(const Command& command) {
   if (!reaper_) reaper_.emplace(clean_up_);
   Captures captures = {OutputCapture(command.overflow_path, command.output_size_limit), OutputCapture()};
   reaper_->StartCommand(command.process);
-  std::optional<Kind> kill_reason;
+  Kind kind = Kind::kExited;
   std::optional<ExitReport> report;
   bool has_ended = false;
   try {
-    kill_reason = WaitForReport(command, *reaper_, captures);
-    if (kill_reason) reaper_->KillCommand();
+    kind = WaitForReport(command, *reaper_, captures);
+    if (kind != Kind::kExited) reaper_->KillCommand();
     report = reaper_->ReadReport();
     has_ended = true;
     for (size_t index = 0; index < captures.size(); ++index)
@@ -70,19 +70,19 @@ CommandOutcome CommandRunner::ExecuteCommand(const Command& command) {
     throw;
   }
   if (captures[0].IsTooLarge()) {
-    kill_reason = Kind::kOutputTooLarge;
+    kind = Kind::kOutputTooLarge;
     DiscardOutput(*reaper_);
   }
   if (!report) {
     reaper_.reset();
     report = {.wait_status = SIGKILL};
   }
-  if (kill_reason == Kind::kTimedOut && !report->was_killed) kill_reason.reset();
+  if (kind == Kind::kTimedOut && !report->was_killed) kind = Kind::kExited;
   if (report->error_number != 0) return {Kind::kNotStarted, report->error_number};
   const int status = report->wait_status;
-  return {.kind = kill_reason.value_or(WIFEXITED(status) ? Kind::kExited : Kind::kSignaled),
+  return {.kind = kind == Kind::kExited && !WIFEXITED(status) ? Kind::kSignaled : kind,
           .code = WIFEXITED(status) ? WEXITSTATUS(status) : WTERMSIG(status),
-          .trace = report->trace,
+          .trace = std::move(report->trace),
           .standard_output = captures[0].TakeContents(),
           .standard_error = captures[1].TakeContents()};
 }

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
@@ -10,6 +11,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "base/descriptor_pairs.h"
 #include "base/executable.h"
 #include "base/old_kernel.h"
 #include "base/orphan_processes.h"
@@ -21,18 +23,12 @@ namespace {
 constexpr Duration kDescendantTimeout = 2s;
 // The search for descendants is repeated after an eighth of the command's age, within these bounds.
 constexpr Duration kMinSearchInterval = 10ms, kMaxSearchInterval = 250ms;
+// Tracees that stop all the time must not delay a request to kill them.
+constexpr int kMaxStopBatchSize = 256;
 constexpr std::array kWatchedSignals = {SIGCHLD, SIGTERM, SIGINT, SIGHUP, SIGUSR1, SIGUSR2, SIGXCPU};
 
 // The descriptors of the reaper. 0 to 2 are also those of the command.
 constexpr int kSocketDescriptor = 3;
-
-using DescriptorPair = std::array<FileDescriptor, 2>;
-
-DescriptorPair CreatePipe() {
-  int descriptors[2];
-  if (pipe2(descriptors, O_CLOEXEC) != 0) ThrowSystemError("create a pipe");
-  return {FileDescriptor(descriptors[0]), FileDescriptor(descriptors[1])};
-}
 
 // Returns false at the end of the stream.
 bool ReceiveExactly(int socket, void* data, size_t size) {
@@ -42,6 +38,33 @@ bool ReceiveExactly(int socket, void* data, size_t size) {
     offset += std::max<ssize_t>(count, 0);
   }
   return true;
+}
+
+std::optional<Bytes> ReceiveMessage(int socket) {
+  uint32_t size = 0;
+  if (!ReceiveExactly(socket, &size, sizeof size)) return std::nullopt;
+  Bytes body(size);
+  if (!ReceiveExactly(socket, body.data(), size)) return std::nullopt;
+  return body;
+}
+
+// A failure means that the peer has died, which ReceiveMessage tells.
+void SendMessage(int socket, ByteView body) {
+  const auto size = static_cast<uint32_t>(body.size());
+  std::string message(reinterpret_cast<const char*>(&size), sizeof size);
+  message += AsText(body);
+  for (std::string_view rest = message; !rest.empty();) {
+    const ssize_t count = send(socket, rest.data(), rest.size(), MSG_NOSIGNAL);
+    if (count < 0 && errno != EINTR) return;
+    rest.remove_prefix(std::max<ssize_t>(count, 0));
+  }
+}
+
+// Returns an integer that this process shares with the children that it forks. It is never freed.
+int* MapSharedInteger() {
+  void* memory = mmap(nullptr, sizeof(int), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) ThrowSystemError("mmap");
+  return static_cast<int*>(memory);
 }
 
 // The loop of the reaper process.
@@ -58,43 +81,39 @@ class Reaper {
     for (int number = 1; number < SIGRTMIN; ++number) signal(number, SIG_DFL);
     // Closing one end of a pipe signals the owner of the other end. Only this process keeps this pipe, so its
     // death sends SIGKILL to the command's whole group. PR_SET_PDEATHSIG would reach only the direct child.
-    for (const FileDescriptor& end : death_pipe_) {
-      fcntl(end.get(), F_SETSIG, SIGKILL);
-      fcntl(end.get(), F_SETFL, O_ASYNC);
+    for (const int end : ListDeathPipeEnds()) {
+      fcntl(end, F_SETSIG, SIGKILL);
+      fcntl(end, F_SETFL, O_ASYNC);
     }
   }
 
   // Returns when the worker has closed the socket.
   void ServeRequests() {
-    while (std::optional<Bytes> message = ReceiveMessage()) {
+    while (std::optional<Bytes> message = ReceiveMessage(kSocketDescriptor)) {
       // An empty message asks to kill a command, which has already ended.
       if (message->empty()) continue;
       report_ = {};
       const pid_t pid = SpawnCommand(Deserialize<SpawnRequest>(std::move(*message)));
       if (pid > 0) {
-        tracer_.BeginCommand(pid);
         WaitForDescendants(pid);
         const int reaper_signal = report_.trace.outside_signal;
         report_.trace = tracer_.report();
         if (reaper_signal != 0) report_.trace.outside_signal = reaper_signal;
       }
-      send(kSocketDescriptor, &report_, sizeof report_, MSG_NOSIGNAL);
+      report_.error_number = std::exchange(*start_error_number_, 0);
+      SendMessage(kSocketDescriptor, Serialize(report_));
     }
   }
 
  private:
-  static std::optional<Bytes> ReceiveMessage() {
-    uint32_t size = 0;
-    if (!ReceiveExactly(kSocketDescriptor, &size, sizeof size)) return std::nullopt;
-    Bytes body(size);
-    if (!ReceiveExactly(kSocketDescriptor, body.data(), size)) return std::nullopt;
-    return body;
+  std::array<int, 2> ListDeathPipeEnds() const {
+    return {death_pipe_.read_end.get(), death_pipe_.write_end.get()};
   }
 
   // Runs between vfork and exec, so it makes only system calls. Returns if exec fails.
   void ExecuteChild(const SpawnRequest& request, char** arguments, char** environment) const {
     setpgid(0, 0);
-    for (const FileDescriptor& end : death_pipe_) fcntl(end.get(), F_SETOWN, -getpid());
+    for (const int end : ListDeathPipeEnds()) fcntl(end, F_SETOWN, -getpid());
     // An earlier command may have made the pipes non-blocking.
     for (const int descriptor : {STDOUT_FILENO, STDERR_FILENO}) fcntl(descriptor, F_SETFL, 0);
     close(STDIN_FILENO);
@@ -110,10 +129,27 @@ class Reaper {
   pid_t SpawnCommand(const SpawnRequest& request) {
     std::vector<char*> arguments = ListStringPointers(request.arguments);
     std::vector<char*> environment = ListStringPointers(request.environment);
-    const StartedChild child =
-        StartChild([&] { ExecuteChild(request, arguments.data(), environment.data()); });
-    report_.error_number = child.error_number;
+    const auto execute = [&] { ExecuteChild(request, arguments.data(), environment.data()); };
+    if (request.is_observed) return SpawnObservedCommand(execute);
+    const StartedChild child = StartChild(execute);
+    *start_error_number_ = child.error_number;
+    tracer_.BeginCommand(child.pid, false);
     return child.pid;
+  }
+
+  // The child waits for its tracer, which vfork would suspend.
+  pid_t SpawnObservedCommand(const std::function<void()>& execute) {
+    Pipe start_pipe;
+    const pid_t pid = fork();
+    if (pid == 0) {
+      start_pipe.write_end = {};
+      if (char byte = 0; read(start_pipe.read_end.get(), &byte, 1) == 0) execute();
+      *start_error_number_ = errno;
+      _exit(127);
+    }
+    if (pid < 0) *start_error_number_ = errno;
+    if (pid > 0) tracer_.BeginCommand(pid, true);
+    return pid;
   }
 
   void ReadSignals() {
@@ -141,7 +177,10 @@ class Reaper {
       ReadSignals();
       int status = 0;
       pid_t child = 0;
-      while ((child = waitpid(-1, &status, WNOHANG)) > 0) {
+      // A tracee that continues signals its next stop.
+      for (int stop_count = 0;
+           stop_count < kMaxStopBatchSize && (child = waitpid(-1, &status, WNOHANG)) > 0;) {
+        stop_count += WIFSTOPPED(status) ? 1 : 0;
         tracer_.HandleWaitStatus(child, status);
         if (child != pid || WIFSTOPPED(status)) continue;
         report_.wait_status = status;
@@ -155,7 +194,8 @@ class Reaper {
     KillChildren();
   }
 
-  const DescriptorPair death_pipe_ = CreatePipe();
+  const Pipe death_pipe_;
+  int* const start_error_number_ = MapSharedInteger();
   FileDescriptor signals_;
   SignalTracer tracer_;
   ExitReport report_;
@@ -182,21 +222,20 @@ class Reaper {
 }  // namespace
 
 ReaperProcess::ReaperProcess(const std::function<void()>& clean_up) {
-  int sockets[2];
-  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets) != 0) ThrowSystemError("socketpair");
-  socket_ = FileDescriptor(sockets[0]);
-  const FileDescriptor reaper_socket(sockets[1]);
-  std::array<DescriptorPair, 2> pipes = {CreatePipe(), CreatePipe()};
+  SocketPair sockets;
+  socket_ = std::move(sockets.parent_end);
+  std::array<Pipe, 2> pipes;
   AdoptOrphans();
   sigset_t all_signals, previous_signals;
   sigfillset(&all_signals);
   pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
   pid_ = fork();
-  if (pid_ == 0) RunReaper({pipes[0][1].get(), pipes[1][1].get(), reaper_socket.get()}, clean_up);
+  if (pid_ == 0)
+    RunReaper({pipes[0].write_end.get(), pipes[1].write_end.get(), sockets.child_end.get()}, clean_up);
   pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
   if (pid_ < 0) ThrowSystemError("create the reaper process");
   for (size_t index = 0; index < pipes.size(); ++index) {
-    output_pipes_[index] = std::move(pipes[index][0]);
+    output_pipes_[index] = std::move(pipes[index].read_end);
     fcntl(output_pipes_[index].get(), F_SETFL, O_NONBLOCK);
   }
 }
@@ -206,24 +245,15 @@ ReaperProcess::~ReaperProcess() {
   while (pid_ > 0 && waitpid(pid_, nullptr, 0) < 0 && errno == EINTR) continue;
 }
 
-// A failure means that the reaper has died, which ReadReport tells.
-void ReaperProcess::SendMessage(ByteView body) {
-  const auto size = static_cast<uint32_t>(body.size());
-  std::string message(reinterpret_cast<const char*>(&size), sizeof size);
-  message += AsText(body);
-  for (std::string_view rest = message; !rest.empty();) {
-    const ssize_t count = send(socket_.get(), rest.data(), rest.size(), MSG_NOSIGNAL);
-    if (count < 0 && errno != EINTR) return;
-    rest.remove_prefix(std::max<ssize_t>(count, 0));
-  }
+void ReaperProcess::StartCommand(const SpawnRequest& request) {
+  SendMessage(socket_.get(), Serialize(request));
 }
 
-void ReaperProcess::StartCommand(const SpawnRequest& request) { SendMessage(Serialize(request)); }
-
-void ReaperProcess::KillCommand() { SendMessage({}); }
+void ReaperProcess::KillCommand() { SendMessage(socket_.get(), {}); }
 
 std::optional<ExitReport> ReaperProcess::ReadReport() {
-  if (ExitReport report; ReceiveExactly(socket_.get(), &report, sizeof report)) return report;
+  if (std::optional<Bytes> message = ReceiveMessage(socket_.get()))
+    return Deserialize<ExitReport>(std::move(*message));
   // The descendants are now those of this process.
   KillChildren();
   pid_ = 0;

@@ -17,7 +17,8 @@ struct SpawnRequest {
   std::vector<std::string> environment;
   std::string working_directory;
   std::string input_path = "/dev/null";
-  METACOMM_FIELDS(executable, arguments, environment, working_directory, input_path)
+  bool is_observed = false;  // Whether the TraceReport lists its code.
+  METACOMM_FIELDS(executable, arguments, environment, working_directory, input_path, is_observed)
 };
 
 struct ExitReport {
@@ -26,6 +27,7 @@ struct ExitReport {
   int error_number = 0;     // If not zero, the command did not start.
   // Its outside_signal may also be one that the reaper got, which a batch system sends to the command too.
   TraceReport trace;
+  METACOMM_FIELDS(wait_status, was_killed, error_number, trace)
 };
 
 // Runs one command at a time. A failure to create the process throws kSystem.
@@ -48,8 +50,6 @@ class ReaperProcess {
   const std::array<FileDescriptor, 2>& output_pipes() const { return output_pipes_; }
 
  private:
-  void SendMessage(ByteView body);
-
   FileDescriptor socket_;
   std::array<FileDescriptor, 2> output_pipes_;
   pid_t pid_ = 0;

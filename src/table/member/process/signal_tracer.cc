@@ -19,8 +19,9 @@ namespace {
 
 constexpr std::array<std::string_view, 9> kShellNames = {"sh",    "bash", "dash", "zsh",    "ksh",
                                                          "ksh93", "csh",  "tcsh", "busybox"};
-// In KiB. Sanitizers reserve more than this, and LeakSanitizer fails under a tracer.
-constexpr uint64_t kMaxTracedAddressSpace = uint64_t{1} << 31;
+constexpr size_t kMaxCachedExecutableCount = 1000;
+// Bounds the time and the memory that the observation of one command costs.
+constexpr int kMaxObservedExecCount = 10'000;
 
 // The contents of /proc/PID/status, or of a file in its format. All fields are empty or 0 if the process is
 // gone.
@@ -68,13 +69,7 @@ void AppendChildren(pid_t pid, std::vector<pid_t>& processes) {
   }
 }
 
-}  // namespace
-
-bool IsTerminationSignal(int signal_number) {
-  return signal_number == SIGKILL || signal_number == SIGTERM || signal_number == SIGINT ||
-         signal_number == SIGHUP;
-}
-
+// A parent precedes its children.
 std::vector<pid_t> ListDescendants() {
   std::vector<pid_t> descendants;
   AppendChildren(getpid(), descendants);
@@ -82,37 +77,61 @@ std::vector<pid_t> ListDescendants() {
   return descendants;
 }
 
-void SignalTracer::BeginCommand(pid_t command_pid) {
+}  // namespace
+
+bool IsTerminationSignal(int signal_number) {
+  return signal_number == SIGKILL || signal_number == SIGTERM || signal_number == SIGINT ||
+         signal_number == SIGHUP;
+}
+
+void SignalTracer::BeginCommand(pid_t command_pid, bool is_observed) {
   command_pid_ = command_pid;
+  is_observed_ = is_observed;
   descendants_ = {{command_pid, {}}};
   report_ = {};
+  // A command that has needed a setuid program is only sampled.
+  remaining_exec_count_ = is_observed && untraced_names_.empty() ? kMaxObservedExecCount : 0;
+  if (remaining_exec_count_ == 0) return;
+  constexpr intptr_t kOptions =
+      PTRACE_O_TRACEFORK | PTRACE_O_TRACEVFORK | PTRACE_O_TRACEEXEC | PTRACE_O_TRACEEXIT;
+  ptrace(PTRACE_SEIZE, command_pid, nullptr, kOptions);
+}
+
+const SignalTracer::Descendant& SignalTracer::SampleProcess(pid_t pid) {
+  const ProcessStatus status(pid);
+  const auto parent = descendants_.find(status.GetParentPid());
+  // Job control and timeout(1) create process groups.
+  const bool is_foreground =
+      pid == command_pid_ ||
+      (parent != descendants_.end() && parent->second.is_shell && parent->second.is_foreground &&
+       getpgid(pid) == command_pid_ && !IsAsynchronous(pid, status));
+  // An exiting process loses this link before the state that was read above, and keeps its previous sample.
+  const std::string executable_name = ReadProcessLink(pid, "exe").filename();
+  Descendant& process = descendants_[pid];
+  if (executable_name.empty()) return process;
+  process.name = status.GetName();
+  process.has_handler = status.HasSignal("SigCgt", SIGTERM);
+  process.is_shell = std::ranges::count(kShellNames, executable_name) > 0;
+  process.is_foreground = is_foreground;
+  // The runtime of Go preempts with SIGURG, and each signal stops a tracee.
+  process.is_traceable = !status.HasSignal("SigCgt", SIGURG) && !untraced_names_.contains(process.name);
+  return process;
+}
+
+bool SignalTracer::NeedsOwnTracer(pid_t pid) {
+  if (ptrace_callers_.size() >= kMaxCachedExecutableCount) ptrace_callers_.clear();
+  const auto [entry, is_new] = ptrace_callers_.try_emplace(ReadProcessLink(pid, "exe"));
+  if (is_new) entry->second = MayCallPtrace(pid);
+  return entry->second;
 }
 
 void SignalTracer::TraceDescendants() {
-  // A parent precedes its children.
   for (const pid_t pid : ListDescendants()) {
-    const ProcessStatus status(pid);
-    const auto parent = descendants_.find(status.GetParentPid());
-    // Job control and timeout(1) create process groups.
-    const bool is_foreground =
-        pid == command_pid_ ||
-        (parent != descendants_.end() && parent->second.is_shell && parent->second.is_foreground &&
-         getpgid(pid) == command_pid_ && !IsAsynchronous(pid, status));
-    // An exiting process loses this link before the state that was read above, and keeps its previous sample.
-    const std::string executable_name = ReadProcessLink(pid, "exe").filename();
-    Descendant& process = descendants_[pid];
-    if (executable_name.empty()) continue;
-    process.name = status.GetName();
-    process.has_handler = status.HasSignal("SigCgt", SIGTERM);
-    process.is_shell = std::ranges::count(kShellNames, executable_name) > 0;
-    process.is_foreground = is_foreground;
+    if (is_observed_) ObserveProcess(pid, report_.code);
+    const Descendant& process = SampleProcess(pid);
     // The wait status of the command itself shows a signal that it does not handle.
-    if (pid == command_pid_ && !process.has_handler) continue;
-    // The runtime of Go preempts with SIGURG, and each signal stops a tracee.
-    if (status.HasSignal("SigCgt", SIGURG) || status.GetNumber("VmSize", 10) > kMaxTracedAddressSpace ||
-        untraced_names_.contains(process.name))
-      continue;
-    ptrace(PTRACE_SEIZE, pid, nullptr, static_cast<intptr_t>(PTRACE_O_TRACEEXEC));
+    if (process.is_traceable && (pid != command_pid_ || process.has_handler) && !NeedsOwnTracer(pid))
+      ptrace(PTRACE_SEIZE, pid, nullptr, static_cast<intptr_t>(PTRACE_O_TRACEEXEC));
   }
 }
 
@@ -123,6 +142,15 @@ void SignalTracer::HandleWaitStatus(pid_t pid, int wait_status) {
     HandleExit(pid, wait_status);
   } else if (event == PTRACE_EVENT_EXEC) {
     HandleExec(pid);
+  } else if (event == PTRACE_EVENT_FORK || event == PTRACE_EVENT_VFORK) {
+    SampleProcess(pid);
+    ptrace(PTRACE_CONT, pid, nullptr, nullptr);
+  } else if (event == PTRACE_EVENT_EXIT) {
+    // By now the process has loaded its libraries.
+    if (remaining_exec_count_ > 0) ObserveProcess(pid, report_.code);
+    // timeout(1) leaves the foreground after exec. A process without a sample may have been about to.
+    if (descendants_[pid].is_foreground) SampleProcess(pid);
+    ptrace(PTRACE_CONT, pid, nullptr, nullptr);
   } else if (event != 0) {
     // A stop for job control lasts until SIGCONT, which causes another stop with SIGTRAP.
     ptrace(signal_number == SIGTRAP ? PTRACE_CONT : PTRACE_LISTEN, pid, nullptr, nullptr);
@@ -157,6 +185,11 @@ void SignalTracer::HandleExec(pid_t pid) {
     untraced_names_.insert(descendants_[pid].name);
     report_.has_lost_privileges = true;
     kill(pid, SIGKILL);
+  } else if (remaining_exec_count_ > 0) {
+    --remaining_exec_count_;
+    ObserveProcess(pid, report_.code);
+    SampleProcess(pid);
+    if (!NeedsOwnTracer(pid)) return static_cast<void>(ptrace(PTRACE_CONT, pid, nullptr, nullptr));
   }
   ptrace(PTRACE_DETACH, pid, nullptr, nullptr);
 }
@@ -164,7 +197,7 @@ void SignalTracer::HandleExec(pid_t pid) {
 bool SignalTracer::IsFromOutside(pid_t pid, pid_t sender_pid) {
   // In a container's PID namespace, a sender outside it has the id 0.
   if (ReadProcessLink(pid, "ns/pid") != ReadProcessLink(getpid(), "ns/pid")) return sender_pid == 0;
-  const Descendant& process = descendants_[pid];
+  const Descendant& process = SampleProcess(pid);
   for (pid_t ancestor = sender_pid; ancestor > 1;) {
     if (ancestor == getpid() || descendants_.contains(ancestor)) return false;
     const ProcessStatus status(ancestor);
