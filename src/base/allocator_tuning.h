@@ -14,4 +14,13 @@ inline void RetainFreedBuffers() {
 #endif
 }
 
+// For a process whose threads take turns at holding most of its memory. By default each thread has its own
+// arena, whose free memory no other thread uses, so the process keeps the sum of their peaks
+// (journal/gateway-memory.md). Call it before the first thread starts.
+inline void ShareFreedMemoryAmongThreads() {
+#ifdef __GLIBC__
+  mallopt(M_ARENA_MAX, 1);
+#endif
+}
+
 }  // namespace metacomm

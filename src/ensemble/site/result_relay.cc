@@ -312,6 +312,11 @@ void ResultRelay::Flush() {
   }
   if (receiver_ && environment_.CanSendBulk(*receiver_)) {
     outbox_.SendBatches(state_.types, [&](const Message& message, const ResultOutbox::Entry*) {
+      // The spool has it for another receiver, and its acknowledgement may take as long as the master is
+      // down.
+      const auto* results = std::get_if<Results>(&message);
+      if (results != nullptr && held_batches_.at(results->batch_id).is_spooled)
+        outbox_.SetEncoded(results->batch_id, {});
       const bool is_request = std::holds_alternative<CreditRequest>(message);
       environment_.Send(*receiver_, is_request ? TrafficClass::kControl : TrafficClass::kBulk, message);
       return environment_.CanSendBulk(*receiver_);

@@ -24,6 +24,7 @@ class ResultRelayTest : public testing::Test, private GatewayEnvironment {
     return sent_units_;
   }
 
+  std::vector<std::weak_ptr<void>> read_batches_;
   ProcessContext context_;
   ResultRelay relay_{context_, *this, {}};
 
@@ -32,7 +33,11 @@ class ResultRelayTest : public testing::Test, private GatewayEnvironment {
     if (const auto* results = std::get_if<Results>(&message))
       sent_units_.push_back(ParseResultBatch(results->tail).units.front());
   }
-  void ReadSpool(uint64_t batch_id) override { relay_.HandleSpoolRead(batch_id, batches_.at(batch_id)); }
+  void ReadSpool(uint64_t batch_id) override {
+    const auto copy = std::make_shared<SharedBytes>(batches_.at(batch_id));
+    read_batches_.emplace_back(copy);
+    relay_.HandleSpoolRead(batch_id, {copy, copy->view()});
+  }
   bool CanSendBulk(const Peer& /*peer*/) override { return true; }
   bool IsReachable(GatewayId /*gateway*/) override { return true; }
   std::vector<LinkReport> GetLinkReports() override { return {}; }
@@ -63,6 +68,15 @@ TEST_F(ResultRelayTest, KeepsTheResultOfARetryAndTheLastFragmentOfALargeResult) 
   AddResults({1, 2}, 0, Fragment{1, kMaxBatchPayloadSize, kMaxBatchPayloadSize + 1});
   relay_.RecordFinishedUnits({0, 2}, 0);
   EXPECT_THAT(ForwardResults(), testing::ElementsAre(0, 1));
+}
+
+TEST_F(ResultRelayTest, KeepsNoSpooledBatchInMemoryAfterSendingIt) {
+  AddResults({0, 1});
+  AddResults({1, 2});
+  EXPECT_THAT(ForwardResults(), testing::ElementsAre(0, 1));
+  EXPECT_EQ(std::ranges::count_if(read_batches_, &std::weak_ptr<void>::expired), 2);
+  // A new receiver gets them from the spool again.
+  EXPECT_THAT(ForwardResults(), testing::ElementsAre(0, 1, 0, 1));
 }
 
 }  // namespace

@@ -37,6 +37,7 @@ void CheckDescriptorLimit(const ProcessContext& context) {
 int RunGateway(const ProcessContext& context) {
   CheckDescriptorLimit(context);
   RetainFreedBuffers();
+  ShareFreedMemoryAmongThreads();
   // Threads that start later inherit the blocked signals.
   const FileDescriptor termination_signal = OpenTerminationSignal();
   EventLoop loop;
