@@ -30,3 +30,19 @@ last checkpoint: 20 reads of the log in all.
 
 Each round appended the whole job record, with the ends of all earlier rounds. A round is now a record of about 37 bytes;
 4,000 rounds of one result give a log of 488 kB.
+
+## Inputs again: one thread received and sent
+
+On 8 idle cores, inputs still took 1.5 times as long as results. The dispatcher's thread was busy for 1.3 s of the 1.9 s, nearly all
+in the kernel, and the master's I/O thread for 1.0 s. No copy was left in either. Medians of three to five runs:
+
+| Option | Inputs | Results | Verdict |
+|---|---|---|---|
+| Before | 2.1 s | 1.4 s | |
+| `SO_RCVLOWAT` of 256 KiB to 2 MiB during a large frame | 1.9 to 2.0 s | 1.2 to 1.4 s | Wake-ups were a fifth of the profile, but they did not become fewer: BBR paces the loopback too. |
+| The same with cubic | 1.6 s | 1.3 s | It needs both, and hides a slow sender's signs of life. |
+| `vmsplice` | | | Not built. The receiver would read a buffer that the sender may have reused. |
+| Write a payload of 4 MiB or more on a thread of its own | 1.66 s, against 2.29 s alternating with it | 1.44 s, 1.59 s | Chosen. It relieves the master and the gateway alike. |
+
+On a loaded host, clearing new huge pages took half of the gateway's time. That looked like misses of the buffer cache, but was only the first
+use of its 130 MB, which a virtual machine must get from its host.

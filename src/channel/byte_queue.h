@@ -17,6 +17,13 @@ class ByteQueue {
   // Releases the bytes before `offset`, which must lie within the queue or at its end.
   void DiscardUntil(uint64_t offset);
 
+  // Returns the first piece if it is shared, and otherwise nothing.
+  SharedBytes GetSharedFront() const {
+    if (chunks_.empty() || chunks_.front().bytes.empty()) return {};
+    const Chunk& chunk = chunks_.front();
+    return chunk.bytes.Slice(chunk.bytes.view().last(chunk.end_offset - begin_offset_));
+  }
+
   // Calls `function(ByteView)` for the consecutive pieces from `offset` on, while it returns true.
   template <typename Function>
   void ForEachPiece(uint64_t offset, Function&& function) const {

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "channel/byte_queue.h"
+#include "transport/background_write.h"
 #include "transport/socket.h"
 #include "transport/timer.h"
 
@@ -17,6 +18,8 @@ constexpr Duration kHandshakeTimeout = 10s;
 constexpr size_t kReadBufferSize = 128 << 10;
 constexpr int kMaxReadsPerEvent = 8;  // Bounds the delay of the loop's other connections.
 constexpr size_t kMaxWritePieceCount = 128;
+// Above any batch of results, so that a worker never needs another thread.
+constexpr size_t kMinBackgroundWriteSize = 4 << 20;
 
 // One per thread, so that an idle connection holds no buffer.
 uint8_t* GetReadBuffer() {
@@ -93,6 +96,7 @@ class SocketConnection final : public Connection {
   void Stop() {
     *is_active_ = false;
     timer_.Cancel();
+    background_write_.reset();
     if (socket_) loop_.Unwatch(socket_.get());
   }
 
@@ -212,12 +216,40 @@ class SocketConnection final : public Connection {
     loop_.SetEvents(socket_.get(), is_blocked ? EPOLLIN | EPOLLOUT : EPOLLIN);
   }
 
+  // The reader reports the close, after the frames that the peer sent before it.
+  void HandleWriteFailure() {
+    has_write_failed_ = true;
+    queue_.DiscardUntil(queue_.end_offset());
+    shutdown(socket_.get(), SHUT_RDWR);
+  }
+
+  // Returns whether another thread writes the front of the queue.
+  bool WriteInBackground() {
+    if (background_write_) return true;
+    if (queue_.size() < kMinBackgroundWriteSize) return false;
+    SharedBytes bytes = queue_.GetSharedFront();
+    if (bytes.size() < kMinBackgroundWriteSize) return false;
+    const uint64_t end_offset = queue_.begin_offset() + bytes.size();
+    const auto complete = [this, end_offset, is_active = is_active_](bool is_complete) {
+      if (!*is_active) return;
+      background_write_.reset();
+      queue_.DiscardUntil(end_offset);
+      if (!is_complete) HandleWriteFailure();
+      WriteOrBlock();
+    };
+    background_write_ = BackgroundWrite::TryStart(
+        socket_.get(), std::move(bytes),
+        [&loop = loop_, complete](bool is_complete) { loop.Post(std::bind_front(complete, is_complete)); });
+    return background_write_ != nullptr;
+  }
+
   void Write() {
-    while (!queue_.empty()) {
+    while (!queue_.empty() && !WriteInBackground()) {
       iovec pieces[kMaxWritePieceCount];
       msghdr message{.msg_iov = pieces};
       uint64_t offered_size = 0;
       queue_.ForEachPiece(queue_.begin_offset(), [&](ByteView piece) {
+        if (offered_size > 0 && piece.size() >= kMinBackgroundWriteSize) return false;
         pieces[message.msg_iovlen++] = {const_cast<uint8_t*>(piece.data()), piece.size()};
         offered_size += piece.size();
         return message.msg_iovlen < kMaxWritePieceCount && offered_size < kMaxFrameSize;
@@ -229,17 +261,14 @@ class SocketConnection final : public Connection {
       } else if (errno == EAGAIN) {
         return;
       } else if (errno != EINTR) {
-        // The reader reports the close, after the frames that the peer sent before it.
-        has_write_failed_ = true;
-        queue_.DiscardUntil(queue_.end_offset());
-        shutdown(socket_.get(), SHUT_RDWR);
+        HandleWriteFailure();
       }
     }
   }
 
   void WriteOrBlock() {
     Write();
-    SetWriteBlocked(!queue_.empty());
+    SetWriteBlocked(!queue_.empty() && !background_write_);
   }
 
   EventLoop& loop_;
@@ -257,6 +286,7 @@ class SocketConnection final : public Connection {
   FrameParser parser_;
   uint64_t received_size_ = 0;
   ByteQueue queue_;
+  std::unique_ptr<BackgroundWrite> background_write_;
   bool reads_ahead_ = true;
   bool is_write_deferred_ = false;
   bool is_write_blocked_ = false;

@@ -31,7 +31,7 @@ class Connection {
   // see GetQueuedSize. Frames sent before authentication wait for it; those sent after a close are dropped.
   // Throws kInvalidArgument if the frame exceeds kMaxFrameSize.
   virtual void Send(FrameType type, ByteView header, SharedBytes payload = {}) = 0;
-  // Writes now as much as the socket accepts.
+  // Writes now as much as the socket accepts, up to a payload of several MB, which another thread may write.
   virtual void Flush() = 0;
   // Bytes that the socket has not yet accepted.
   virtual size_t GetQueuedSize() const = 0;

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <netinet/in.h>
+#include <poll.h>
 
 #include <random>
 
@@ -58,7 +59,7 @@ TEST_F(ConnectionTest, CarriesFramesOfEverySizeInOrderFromBeforeTheHandshake) {
   std::mt19937 random(1);
   std::vector<Bytes> expected;
   for (int count = 0; count < 600; ++count) {
-    Bytes& frame = expected.emplace_back(random() % (1 << random() % 22));
+    Bytes& frame = expected.emplace_back(count % 100 < 2 ? 6 << 20 : random() % (1 << random() % 22));
     for (size_t index = 0; index < frame.size(); index += 31) frame[index] = random();
     const size_t header_size = std::min<size_t>(frame.size(), random() % 100);
     client_.connection->Send(FrameType::kEnsemble, ByteView(frame).first(header_size),
@@ -85,6 +86,40 @@ TEST_F(ConnectionTest, DeliversFlushedFramesBeforeTheClose) {
   ASSERT_TRUE(RunUntil(loop_, [&] { return server_.error.has_value(); }));
   EXPECT_EQ(server_.error->code(), ErrorCode::kSystem);
   EXPECT_EQ(server_.frames.size(), 1U);
+}
+
+// Larger than the buffers of a socket.
+const SharedBytes& GetLargePayload() {
+  static const SharedBytes payload = Bytes(size_t{96} << 20);
+  return payload;
+}
+
+TEST_F(ConnectionTest, WritesALargePayloadWhileTheLoopDoesNotRun) {
+  Connect();
+  server_.connection->DisableReadAhead();
+  const FileDescriptor receiver = server_.connection->ReleaseSocket();
+  client_.connection->Send(FrameType::kEnsemble, {}, GetLargePayload());
+  client_.connection->Flush();
+  Bytes buffer(1 << 20);
+  for (size_t size = 0; size < sizeof(FrameHeader) + GetLargePayload().size();) {
+    pollfd request{receiver.get(), POLLIN, 0};
+    ASSERT_EQ(poll(&request, 1, 60'000), 1);
+    size += std::max<ssize_t>(recv(receiver.get(), buffer.data(), buffer.size(), 0), 0);
+  }
+  EXPECT_TRUE(RunUntil(loop_, [&] { return client_.connection->GetQueuedSize() == 0; }));
+}
+
+TEST_F(ConnectionTest, ClosesAtEitherEndDuringALargeWrite) {
+  for (const bool is_closed_by_sender : {true, false}) {
+    client_ = {};
+    server_ = {};
+    Connect();
+    client_.connection->Send(FrameType::kEnsemble, {}, GetLargePayload());
+    client_.connection->Flush();
+    (is_closed_by_sender ? client_ : server_).connection.reset();
+    ASSERT_TRUE(RunUntil(loop_, [&] { return (is_closed_by_sender ? server_ : client_).error.has_value(); }));
+    EXPECT_TRUE(server_.frames.empty());
+  }
 }
 
 TEST_F(ConnectionTest, ReportsAWrongSecret) {
