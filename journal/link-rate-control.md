@@ -116,3 +116,21 @@ help only behind the proxy emulator, where TCP has no slow start.
 - **Round robin by packets** gave a relayed sender 20% of a link instead of 25%. The scheduler now counts bytes.
 - **Retiring an incarnation whenever another became reachable.** Seed 88 of the fault simulation had a relay report a
   predecessor that a fresh gateway had never seen, and the live one stayed unreachable. Relays can now only raise it.
+
+## A detour beside the relay's own traffic
+
+In the lab's run the arm site's link was 86% to 90% full, although legacy had a backlog that it could have relayed. The tests had
+covered an idle relay and a saturated one. A relay offered nothing once its own packets had waited for tokens during 300 ms. But spare traffic
+takes all idle tokens, so beside it every packet waits: the relay took its own offer for an overload, withdrew it, and began again.
+
+Simulated, with random arrivals at the relay; the share of its link that is used, of at most 0.99:
+
+| Change, cumulative | Own load 0.4, single messages | 0.7, bursts of 50 KB | 0.85, single messages | 0.4, bursts of 200 KB |
+|---|---|---|---|---|
+| Before | 0.83 | 0.86 | 0.89 | 0.83 |
+| Overload means a queue that has not been empty for 300 ms | 0.99 | 0.90 | 0.95 | 0.85 |
+| The relay queues 100 ms of the capacity, not 50 ms of the offer | 0.99 | 0.93 | 0.97 | 0.89 |
+| The own rate is averaged over 1 s, not 0.4 s | 0.99 | 0.92 | 0.97 | 0.89 |
+| And an overload must last 1 s | 0.99 | 0.97 | 0.98 | 0.95 |
+
+A queue of 200 ms with offers down to 2% of the capacity gave no more. The relay's own traffic and the delay of small messages are unchanged.

@@ -76,12 +76,12 @@ struct LinkUsage {
   uint32_t sent_size = 0;      // Bytes since the previous report.
   uint32_t spare_size = 0;     // The part of sent_size that was spare traffic.
   bool is_backlogged = false;  // It has more to send than it can.
-  bool is_saturated = false;   // That has been so for a while, not counting spare traffic.
+  bool is_overloaded = false;  // Its queue has not been empty for a while, not counting spare traffic.
   uint16_t detour_user_count = 0;
   uint64_t capacity = 0;  // Bytes per second; 0 until it has been measured.
   Duration target_delay{};
   RatePhase phase;
-  METACOMM_FIELDS(site, sent_size, spare_size, is_backlogged, is_saturated, detour_user_count, capacity,
+  METACOMM_FIELDS(site, sent_size, spare_size, is_backlogged, is_overloaded, detour_user_count, capacity,
                   target_delay, phase)
 };
 

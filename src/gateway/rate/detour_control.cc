@@ -5,8 +5,8 @@ namespace {
 
 constexpr Duration kRequestInterval = 100ms;
 constexpr Duration kRequestExpiry = 400ms;
-// The relay's queue absorbs this much variation of its own traffic.
-constexpr double kTargetQueueSeconds = 0.05;
+// The relay's queue fills a gap of this length in its own traffic.
+constexpr double kTargetQueueSeconds = 0.1;
 
 }  // namespace
 
@@ -29,14 +29,15 @@ TokenBucket& DetourLease::RefillBucket(TimePoint now) {
 uint64_t DetourOfferer::ComputeOffer(GatewayId requester, bool is_required, size_t queued_size,
                                      Duration round_trip_time, const LinkBudget& budget, TimePoint now) {
   request_times_[requester] = now;
-  const double site_rate = is_required ? budget.controller().capacity() : budget.GetSpareRate(now);
-  const double rate =
-      site_rate / static_cast<double>(GetUserCount(now) + budget.GetSiblingDetourUserCount(now));
+  const double capacity = budget.controller().capacity();
+  const double site_rate = is_required ? capacity : budget.GetSpareRate(now);
+  if (site_rate == 0) return 0;
+  const auto user_count = static_cast<double>(GetUserCount(now) + budget.GetSiblingDetourUserCount(now));
   // The correction is stable if its time constant exceeds the feedback delay.
   const double response_seconds = 2 * ToSeconds(round_trip_time + kRequestInterval);
   const double correction =
-      (rate * kTargetQueueSeconds - static_cast<double>(queued_size)) / response_seconds;
-  return static_cast<uint64_t>(std::max(0.0, rate + correction));
+      (capacity / user_count * kTargetQueueSeconds - static_cast<double>(queued_size)) / response_seconds;
+  return static_cast<uint64_t>(std::max(0.0, site_rate / user_count + correction));
 }
 
 uint16_t DetourOfferer::GetUserCount(TimePoint now) const {

@@ -12,6 +12,7 @@ constexpr size_t kPacketOverhead =
     4 + sizeof(PacketHeader) + 1;  // The frame's header and the channel's class.
 constexpr Duration kBacklogExpiry = 30ms;
 constexpr Duration kSaturationDelay = 300ms;
+constexpr Duration kOverloadDelay = 1s;
 constexpr Duration kMinReportInterval = 2ms;
 constexpr Duration kReportExpiry = 200ms;
 
@@ -34,6 +35,8 @@ double LinkBudget::GetShare(double site_rate, TimePoint now) const {
 }
 
 void LinkBudget::Refill(TimePoint now) {
+  if (last_regular_backlog_ < refilled_at_) drained_at_ = refilled_at_;
+  refilled_at_ = now;
   controller_.UpdateWindow(now);
   bucket_.LimitDebt(2 * GetAllowedDebt(TrafficClass::kControl));
   // The depth makes up for a late wake-up; a burst of that length stays below the target delay.
@@ -84,6 +87,11 @@ bool LinkBudget::IsSaturated(TimePoint now) const {
          now - regular_backlog_start_ >= kSaturationDelay;
 }
 
+// Spare traffic takes the idle tokens, so beside it every other packet waits, and IsSaturated says nothing.
+bool LinkBudget::IsOverloaded(TimePoint now) const {
+  return IsSaturated(now) && now - drained_at_ >= kOverloadDelay;
+}
+
 bool LinkBudget::IsInUse(TimePoint now) const { return now - last_use_ < 500ms; }
 
 std::optional<LinkUsage> LinkBudget::TakeUsage(uint16_t detour_user_count, TimePoint now) {
@@ -97,7 +105,7 @@ std::optional<LinkUsage> LinkBudget::TakeUsage(uint16_t detour_user_count, TimeP
     return std::nullopt;
   }
   usage_.is_backlogged = is_backlogged;
-  usage_.is_saturated = IsSaturated(now);
+  usage_.is_overloaded = IsOverloaded(now);
   usage_.detour_user_count = detour_user_count;
   usage_.capacity = controller_.is_capacity_measured() ? static_cast<uint64_t>(controller_.capacity()) : 0;
   usage_.target_delay = controller_.GetTargetDelay(now);
@@ -136,10 +144,10 @@ void LinkBudget::HandleUsage(uint16_t gateway_index, const LinkUsage& usage, Tim
 }
 
 double LinkBudget::GetSpareRate(TimePoint now) const {
-  const bool is_any_sibling_saturated = std::ranges::any_of(siblings_, [&](const auto& entry) {
-    return entry.second.usage.is_saturated && now - entry.second.reported_at <= kReportExpiry;
+  const bool is_any_sibling_overloaded = std::ranges::any_of(siblings_, [&](const auto& entry) {
+    return entry.second.usage.is_overloaded && now - entry.second.reported_at <= kReportExpiry;
   });
-  if (IsSaturated(now) || is_any_sibling_saturated) return 0;
+  if (IsOverloaded(now) || is_any_sibling_overloaded) return 0;
   const double rate = controller_.capacity() - regular_meter_.GetRate(now);
   return rate < 0.05 * controller_.capacity() ? 0 : rate;
 }

@@ -13,7 +13,7 @@ class LinkBudget {
  public:
   static constexpr size_t kMaxPacketSize = 65000;
 
-  // Call before CanSend.
+  // Call once in each round of transmission, before CanSend.
   void Refill(TimePoint now);
   // A higher class may borrow more, so it does not wait for the tokens that a lower one has spent.
   bool CanSend(TrafficClass traffic_class) const {
@@ -63,13 +63,16 @@ class LinkBudget {
     return traffic_class != TrafficClass::kControl && controller_.IsWindowClosed();
   }
   double GetAllowedDebt(TrafficClass traffic_class) const;
+  bool IsOverloaded(TimePoint now) const;
   double GetShare(double site_rate, TimePoint now) const;
 
   RateController controller_;
   TokenBucket bucket_;
   size_t unsent_size_ = 0;
   std::map<uint16_t, Sibling> siblings_;
-  RateMeter regular_meter_{400ms};  // The site's traffic, other than spare traffic.
+  RateMeter regular_meter_{1s};  // The site's traffic, other than spare traffic.
+  TimePoint refilled_at_;
+  TimePoint drained_at_;  // The latest round of transmission that left only spare traffic waiting.
   TimePoint last_use_;
   TimePoint last_backlog_;
   TimePoint regular_backlog_start_;

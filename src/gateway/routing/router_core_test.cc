@@ -42,12 +42,13 @@ class Workload {
     }
   }
 
-  // Sends small messages from kSender to kReceiver meanwhile.
-  Measurement Measure(Duration duration) {
+  // Sends small messages from kSender to kReceiver meanwhile, and calls `on_step` every 20 ms.
+  Measurement Measure(Duration duration, const std::function<void()>& on_step = {}) {
     received_sizes_.clear();
     delays_.clear();
     for (Duration elapsed{}; elapsed < duration; elapsed += 20ms) {
       Send(kSender, kReceiver, TrafficClass::kMessage, 10);
+      if (on_step) on_step();
       links.RunFor(20ms);
     }
     Measurement result;
@@ -379,6 +380,29 @@ TEST(RouterCoreTest, FullLinkUsesOnlyTheSpareCapacityOfDetour) {
   const uint64_t detour_size = workload.links.GetPath(1, 2).carried_size;
   for (const auto& [sender, share] : workload.Measure(10s).link_share_by_sender) EXPECT_GT(share, 0.47);
   EXPECT_LT(workload.links.GetPath(1, 2).carried_size - detour_size, 100'000);
+}
+
+TEST(RouterCoreTest, DetourFillsTheGapsInTheRelaysOwnTraffic) {
+  constexpr size_t kMessageSize = 5'000;
+  for (const auto& [load, burst_length] : {std::pair(0.4, 1), std::pair(0.7, 10), std::pair(0.85, 1)}) {
+    Workload workload(3);
+    workload.SaturateLink(1);
+    std::mt19937 random(1);
+    std::poisson_distribution<int> burst_count(load * kLinkRate * 0.02 / kMessageSize / burst_length);
+    const auto send_bursts = [&, length = burst_length] {
+      for (int count = burst_count(random); count > 0; --count) {
+        const auto index = static_cast<uint16_t>(random() % 2);
+        for (int message = 0; message < length; ++message)
+          workload.Send({2, index}, {0, index}, TrafficClass::kBulk, kMessageSize);
+      }
+    };
+    workload.Measure(5s, send_bursts);
+    Workload::Measurement result = workload.Measure(30s, send_bursts);
+    EXPECT_GT(result.link_share, 1.92) << load;
+    const double relay_share = result.link_share_by_sender[{2, 0}] + result.link_share_by_sender[{2, 1}];
+    EXPECT_NEAR(relay_share, load, 0.05);
+    EXPECT_LT(result.delay_percentile_99, 110ms);
+  }
 }
 
 TEST(RouterCoreTest, RankPacketsAreBoundedFairAndAheadOfBulkData) {
