@@ -394,6 +394,14 @@ TEST(RecoveryTest, DispatcherWithAnOldMirrorRepeatsAlmostNothing) {
   EXPECT_TRUE(EndsWithin(model, 22, 7530));
 }
 
+TEST(ReportTest, RestartedSiteDoesNotWaitForItsOldSessionToExpire) {
+  JobModel model(MakeShape({{4}}, 1000, {0.2}));
+  model.RunUntil(10);
+  model.GetSite(0).RestartGateway();
+  model.RunUntil(11);
+  EXPECT_GE(CountExecutions(model, [](const Execution& execution) { return execution.time > 10; }), 12);
+}
+
 TEST(ReportTest, BusySiteWithLongUnitsSendsLittle) {
   JobModel model(MakeShape({{4}, {64, 1, 32'000, 0.08}}, 680, {600}));
   model.RunUntil(1000);

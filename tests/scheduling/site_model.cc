@@ -152,7 +152,11 @@ void SiteModel::RestartGateway() {
       .is_snapshot = true, .added_units = state_.GetHeldUnits(), .backlog_size = backlog_size_};
   state_ = {};
   state_.ApplyBacklogUpdate(0, backlog);
+  for (const auto& worker : processes_) worker->Deliver(GatewayState{});
+  ++context_.incarnation;
+  term_ = 0;
   ReplaceDispatcher({});
+  dispatcher_->SetFirstAfterRestart();
 }
 
 void SiteModel::ResetSession() {

@@ -55,7 +55,7 @@ class SiteModel : private DispatcherEnvironment {
 
   JobModel& model_;
   const SiteShape& shape_;
-  const ProcessContext context_;
+  ProcessContext context_;
   LinkModel downlink_, uplink_;
   SiteState state_;
   uint64_t term_ = 0;

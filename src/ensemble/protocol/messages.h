@@ -235,7 +235,9 @@ struct SiteHello {
   uint64_t term = 0;
   uint64_t ensemble_hash = 0;
   SiteReport report;
-  METACOMM_FIELDS(term, ensemble_hash, report)
+  // All gateways of the site have restarted and elected the sender, so a session with a higher term is void.
+  bool is_first_after_restart = false;
+  METACOMM_FIELDS(term, ensemble_hash, report, is_first_after_restart)
 };
 
 enum class LeaseKind : uint8_t {

@@ -273,6 +273,7 @@ void GatewayNode::RunElection(TimePoint now) {
   site_state_.StartDeathCounter(context_.incarnation);
   dispatcher_.emplace(context_, state_.term, site_state_, inputs_, send_to_master, now);
   if (has_run_before_ && state_.term == 1) dispatcher_->AwaitWorkerClaims(now);
+  if (knows_all && state_.term == 1) dispatcher_->SetFirstAfterRestart();
   dispatcher_->ResetSession(portal_master_connection_ != 0, now);
   for (const Death& death : std::exchange(recent_deaths_, {}))
     dispatcher_->HandleWorkerDeath(death.id, death.notice, now);

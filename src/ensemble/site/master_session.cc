@@ -23,6 +23,7 @@ bool MasterSession::AcceptMessage(const SessionId& session, TimePoint now) {
   if (!is_open_ || session != id_) return false;
   if (!IsMasterResponsive(now)) report_time_ = {};
   contact_time_ = now;
+  is_first_after_restart_ = false;
   return true;
 }
 
@@ -101,8 +102,9 @@ void MasterSession::SendReport(SiteLoad load, TimePoint now) {
   report_time_ = now;
   report_.generation = state_.ensemble().generation;
   SiteReport report = std::exchange(report_, {});
-  send_(id_,
-        is_first ? Message(SiteHello{term_, state_.ensemble().hash, std::move(report)}) : std::move(report));
+  send_(id_, is_first ? Message(SiteHello{term_, state_.ensemble().hash, std::move(report),
+                                          is_first_after_restart_})
+                      : std::move(report));
 }
 
 }  // namespace metacomm

@@ -25,6 +25,8 @@ class MasterSession {
   // heartbeat is due. Ends the leases on the units that it returns.
   void SendReport(SiteLoad load, TimePoint now);
 
+  // See SiteHello. It applies until the master has answered.
+  void SetFirstAfterRestart() { is_first_after_restart_ = true; }
   void RecordTransfer(uint64_t size) { received_size_ += size; }
   SiteReport& pending_report() { return report_; }
   Duration round_trip_time() const { return round_trip_time_; }
@@ -43,6 +45,7 @@ class MasterSession {
   SessionId id_;
   std::optional<TimePoint> start_time_;
   bool is_open_ = false;
+  bool is_first_after_restart_ = false;
   TimePoint contact_time_, report_time_, link_report_time_;
   Duration round_trip_time_{};
   uint64_t received_size_ = 0;

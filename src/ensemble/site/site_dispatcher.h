@@ -27,6 +27,8 @@ class SiteDispatcher {
   // Delays the first session. After a restart of all its gateways, only the workers know which units a site
   // is running, and without their claims the master would lease those again.
   void AwaitWorkerClaims(TimePoint now);
+  // No gateway of the site has been the dispatcher since its start.
+  void SetFirstAfterRestart() { session_.SetFirstAfterRestart(); }
   // Another dispatcher may have run or returned the leased units. Begins a new session, and starts no unit
   // until the master has answered, or for restart_time.
   void RevalidateLeases(bool has_path, TimePoint now);

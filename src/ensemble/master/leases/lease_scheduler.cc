@@ -86,7 +86,7 @@ void LeaseScheduler::HandleHello(SiteIndex index, uint16_t portal, const Session
                                site.session->incarnation == session.incarnation;
   // A dispatcher that would lose the site's election replaces the known one only once that has missed its
   // heartbeats.
-  const bool wins_election = !site.session || hello.term > site.term ||
+  const bool wins_election = !site.session || hello.is_first_after_restart || hello.term > site.term ||
                              (hello.term == site.term && session.gateway < site.session->gateway);
   const bool is_superseded =
       is_same_process ? session.index < site.session->index
