@@ -12,7 +12,7 @@ PYTEST_WORKER_COUNT ?= $(shell echo $$(($(JOB_COUNT) < 8 ? 2 : $(JOB_COUNT) / 4)
 STAGE_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/stage
 CMAKE_OPTIONS += $(if $(wildcard $(BUILD_DIRECTORY)/CMakeCache.txt),,-G Ninja)
 
-.PHONY: build build-cross build-tests clean demo dependencies end-to-end-tests install lint packages portable sanitize test unit-tests test-portable test-s390x
+.PHONY: build build-cross build-portable build-s390x build-tests clean demo dependencies end-to-end-tests install lint packages portable sanitize test unit-tests test-portable test-s390x
 .NOTPARALLEL:
 
 build:
@@ -58,26 +58,30 @@ end-to-end-tests: build-tests build-cross
 	METACOMM_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) METACOMM_PREFIX=$(STAGE_DIRECTORY) \
 	  $(PYTHON) -m pytest --numprocesses $(PYTEST_WORKER_COUNT)
 
-test-s390x: build-tests
-	scripts/build_s390x_gateway.sh $(BUILD_DIRECTORY)/s390x
+build-s390x: dependencies
+	JOB_COUNT=$(JOB_COUNT) scripts/build_s390x_gateway.sh $(BUILD_DIRECTORY)/s390x
+
+test-s390x: build-tests build-s390x
 	METACOMM_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) METACOMM_PREFIX=$(STAGE_DIRECTORY) \
 	  METACOMM_S390X_GATEWAY=$(abspath $(BUILD_DIRECTORY))/s390x/bin/metacomm \
 	  $(PYTHON) -m pytest tests/test_big_endian_gateway.py
 
-# Also links with GCC 7 and glibc 2.17, from conda-forge.
+# The three tarballs, and GCC 7 with glibc 2.17 from conda-forge, with which the tests link.
 OLD_COMPILERS := $(abspath $(BUILD_DIRECTORY))/portable/old-compilers
-test-portable: build-tests
-	scripts/install_dependencies.sh portable
-	printf '%s\n' x86_64 ppc32 | JOB_COUNT=$(JOB_COUNT) \
+build-portable:
+	scripts/install_dependencies.sh build portable
+	printf '%s\n' x86_64 aarch64 ppc32 | JOB_COUNT=$(JOB_COUNT) \
 	  xargs --max-procs=0 -I{} packaging/portable/build_tarball.sh {} $(BUILD_DIRECTORY)
 	test -d $(OLD_COMPILERS) || micromamba create --quiet --yes --prefix $(OLD_COMPILERS) --channel conda-forge \
 	  gcc_impl_linux-64=7 gfortran_impl_linux-64=7 sysroot_linux-64=2.17
+
+test-portable: build-tests build-portable
 	METACOMM_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) METACOMM_PREFIX=$(STAGE_DIRECTORY) \
 	  METACOMM_OLD_COMPILERS=$(OLD_COMPILERS) $(PYTHON) -m pytest --numprocesses $(PYTEST_WORKER_COUNT) tests/test_portable.py
 
 lint: build-tests
 	scripts/install_dependencies.sh lint
-	scripts/lint.sh $(BUILD_DIRECTORY)
+	JOB_COUNT=$(JOB_COUNT) scripts/lint.sh $(BUILD_DIRECTORY)
 
 sanitize: dependencies
 	scripts/install_dependencies.sh sanitize

@@ -6,6 +6,7 @@ set -uo pipefail
 build_directory=$(realpath "${1:?usage: scripts/lint.sh BUILD_DIRECTORY}")
 cd "$(dirname "$0")/.." || exit
 PATH=$PATH:${XDG_CACHE_HOME:-$HOME/.cache}/metacomm/tools/bin
+job_count=${JOB_COUNT:-$(nproc)}
 failed_checks=()
 
 list_files() {
@@ -19,13 +20,13 @@ run_check() {
 }
 
 check_cpp_format() {
-  list_files '*.c' '*.cc' '*.h' '*.hpp' | xargs -0 -P "$(nproc)" -n 32 clang-format-19 --dry-run --Werror
+  list_files '*.c' '*.cc' '*.h' '*.hpp' | xargs -0 -P "$job_count" -n 32 clang-format-19 --dry-run --Werror
 }
 
 # The largest files start first, so that none is left to run alone at the end.
 analyze_cpp() {
   list_files '*.cc' | xargs -0 ls --zero -S |
-    xargs -0 -P "$(nproc)" -n 1 clang-tidy-19 --quiet -p "$build_directory" \
+    xargs -0 -P "$job_count" -n 1 clang-tidy-19 --quiet -p "$build_directory" \
       --extra-arg=-Wno-unknown-warning-option 2>&1 | sed '/^[0-9]* warnings\? generated\.$/d'
 }
 

@@ -139,8 +139,6 @@ def test_ppc32_reads_and_exports_netcdf_and_geotiff(workspace, installations, fi
 
 
 def test_flood_ensemble_on_a_whole_aarch64_site(workspace, installations, build_directory):
-    if not any(build_directory.glob("packages/*-portable-aarch64.tar.gz")):
-        pytest.skip("run `make portable ARCH=aarch64` first")
     directory = unpack_tarball(workspace, build_directory, "aarch64")
     sources = (directory / "share/doc/metacomm/examples/flood_ensemble").glob("*.c")
     compiler = {"METACOMM_CC": "aarch64-linux-gnu-gcc"}
