@@ -28,6 +28,20 @@ def write_configuration(workspace, *options, **slurm_settings):
     return workspace.write_configuration(sites, max_attempts=1, reissue_timeout="5s")
 
 
+def wait_for_worker_processes(job, minimum_incarnation=0):
+    """Returns the status entries of the three workers. The master can know of them before the supervisor."""
+
+    def find_workers():
+        entries = [
+            entry for entry in job.find_processes("worker") if entry["incarnation"] >= minimum_incarnation
+        ]
+        return entries if len(entries) == 3 else None
+
+    entries = wait_until(find_workers, description="three worker processes")
+    wait_for_workers(job, 3)
+    return entries
+
+
 def count_ancestors(process):
     try:
         return len(process.parents())
@@ -52,22 +66,17 @@ def test_allocation_is_renewed_and_outlives_a_failed_node(workspace, cluster, pr
     delay_path = workspace.write_file("slow", "")
     job = workspace.start_job(program[0], 2000, 0, 4, configuration=write_configuration(workspace))
     job.wait_for_saved_count(1)
-    wait_for_workers(job, 3)
+    first_workers = wait_for_worker_processes(job)
     [first_id] = cluster.list_jobs()
-    first_workers = job.find_processes("worker")
     assert [entry["host"] for entry in first_workers] == ["node1", "node1", "node2"]
 
     # Slurm ends a cancelled job as it ends one whose time is up: with SIGTERM, then SIGKILL.
     workspace.run_command("scancel", first_id)
-    latest_incarnation = max(entry["incarnation"] for entry in first_workers)
-    wait_until(
-        lambda: sum(entry["incarnation"] > latest_incarnation for entry in job.find_processes("worker")) == 3
-    )
-    wait_for_workers(job, 3)
+    second_workers = wait_for_worker_processes(job, max(entry["incarnation"] for entry in first_workers) + 1)
     [second_id] = cluster.list_jobs()
     assert second_id != first_id
 
-    failed_node = job.find_processes("worker", rank=1)[0]["host"]
+    failed_node = second_workers[0]["host"]
     workspace.run_command("scontrol", "update", f"NodeName={failed_node}", "State=DOWN", "Reason=test")
     wait_for_workers(job, 1)
     assert cluster.list_jobs() == [second_id]
@@ -115,8 +124,8 @@ def test_next_allocation_runs_the_program_that_the_job_started_with(workspace, c
     probe.options = ["--config", write_configuration(workspace)]
     job = probe.start_held()
     probe.change(2)
+    first_workers = wait_for_worker_processes(job)
     [first_id] = cluster.list_jobs()
-    first_workers = job.find_processes("worker")
     workspace.run_command("scancel", "--signal=KILL", first_id)
     wait_until(lambda: not any(psutil.pid_exists(entry["pid"]) for entry in first_workers))
     probe.release()
@@ -157,9 +166,11 @@ def test_allocation_releases_itself_when_the_submit_host_fails(workspace, cluste
 def test_allocation_releases_itself_when_its_workers_drain_without_srun(workspace, cluster, program):
     workspace.write_file("slow", "")
     job = workspace.start_job(program[0], 2000, 0, 4, configuration=write_configuration(workspace))
-    status = wait_for_workers(job, 3)
+    wait_for_worker_processes(job)
     [job_id] = cluster.list_jobs()
-    [agent] = [psutil.Process(agent["pid"]) for agent in status["agents"] if agent["site"] == "batch"]
+    [agent] = [
+        psutil.Process(agent["pid"]) for agent in job.get_status()["agents"] if agent["site"] == "batch"
+    ]
     agent.suspend()  # It releases nothing, and its gateways still take the workers' last results.
     kill_at_once(find_processes_named(workspace, "srun"))
     workspace.run_command("scancel", "--signal=TERM", f"{job_id}.0", expected_status=None)
