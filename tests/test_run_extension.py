@@ -9,7 +9,8 @@ from harness import wait_until
 from launcher_support import assign_ports, hold_unit, wait_for_workers
 from simulated_hosts import HOSTS, ORIGIN, SimulatedHosts
 
-UNIT_COUNT = 400
+# Slow units outlast the steps of a test, so no worker becomes idle and starts a copy of unit 0.
+UNIT_COUNT = 5000
 
 
 @pytest.fixture

@@ -104,8 +104,12 @@ std::string ExtendRun(LaunchRequest request, LaunchPlan& plan, PortReservation& 
     RefuseExtension(directory, "it is still starting, or is an MPI program");
   const HolderState holder = ReadHolderState(directory).value_or(HolderState());
   if (holder.IsStandby()) {
-    RefuseExtension(directory, fmt::format("its master is on host {}, so repeat this command there",
-                                           ReadJobStatus(directory).master_host));
+    // The mirrored status can still be that of the previous master.
+    const HolderIndex index = holder.master_index.value_or(kOriginHolder);
+    const std::string host = index == kOriginHolder
+                                 ? ReadJobStatus(directory).master_host
+                                 : ReadJobDescription(job_directory).replicas.at(index - 1).host;
+    RefuseExtension(directory, fmt::format("its master is on host {}, so repeat this command there", host));
   }
   if (const std::string change = FindNonAdditiveChange(current, request.config); !change.empty())
     RefuseExtension(directory, change);
