@@ -160,6 +160,13 @@ std::optional<std::string> RoundToField(std::string_view cell, size_t width) {
   return std::nullopt;
 }
 
+std::optional<std::string> FormatAsInteger(std::string_view cell) {
+  constexpr double kMaxExactInteger = 0x1p53;
+  const std::optional<double> value = ParseRealCell(cell);
+  if (!value || std::abs(*value) >= kMaxExactInteger || std::trunc(*value) != *value) return std::nullopt;
+  return std::to_string(static_cast<int64_t>(*value));
+}
+
 bool IsMissingValueMarker(std::string_view text) {
   constexpr std::string_view kMarkers[] = {"nan", "inf", "infinity", "na", "n/a", "null", "#n/a"};
   // Spreadsheets translate the name of an error, but keep its punctuation.

@@ -20,6 +20,8 @@ bool MayBeList(std::string_view text, char decimal_mark);
 // decimal point, without which Fortran's F, E and G descriptors scale a value. Returns nullopt if `cell` is
 // no number with a decimal point as its mark, or if no such text is short enough.
 std::optional<std::string> FormatRealField(std::string_view cell, size_t width);
+// Returns a real number such as "1e2" as the text of an integer, or nullopt unless it is exactly one.
+std::optional<std::string> FormatAsInteger(std::string_view cell);
 // Returns the value of `cell` with as many significant digits as FormatRealField can write in `width` bytes.
 std::optional<std::string> RoundToField(std::string_view cell, size_t width);
 

@@ -159,6 +159,8 @@ AttributeComparison CompareJobAttributes(const TableJob& job, const std::string&
       files.update(value);
       for (const auto& [target, digest] : files.items()) {
         if (stored_value.value(target, "") == value.value(target, "")) continue;
+        // The table may lie in a shared directory. Its rows are compared on their own.
+        if (stored_value.contains(target) && value.value(target, "none") == job.table_sha256) continue;
         comparison.differences.push_back(fmt::format("{} {}{}",
                                                      key == "templates" ? "template" : "shared input", target,
                                                      !value.contains(target)         ? " (removed)"

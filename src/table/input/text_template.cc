@@ -151,12 +151,16 @@ std::optional<size_t> FindShellScript(const std::vector<std::string>& command, s
 
 std::optional<std::string> FixedField::FormatCell(std::string_view cell) const {
   const CellKind kind = ClassifyCell(cell);
+  if (kind == CellKind::kReal && is_integer) {
+    const std::optional<std::string> integer = FormatAsInteger(cell);
+    return integer ? FormatCell(*integer) : std::nullopt;
+  }
   if (kind == CellKind::kReal || (kind == CellKind::kInteger && is_real)) return FormatRealField(cell, width);
   return cell.size() <= width ? std::optional<std::string>(cell) : std::nullopt;
 }
 
 std::optional<std::string> FixedField::RoundCell(std::string_view cell) const {
-  if (ClassifyCell(cell) == CellKind::kInteger && !is_real) return std::nullopt;
+  if (is_integer || (ClassifyCell(cell) == CellKind::kInteger && !is_real)) return std::nullopt;
   return RoundToField(cell, width);
 }
 
@@ -182,7 +186,8 @@ std::optional<TextTemplate::Placeholder> TextTemplate::ParsePestField(std::strin
   auto placeholder = FindPlaceholder(TrimWhitespace(content), columns);
   const bool is_real = placeholder.has_value();
   if (!placeholder) placeholder = FindPlaceholder(RemoveIntegerSuffix(TrimWhitespace(content)), columns);
-  if (placeholder) placeholder->field = {placeholder->field.column_index, content.size() + 2, is_real};
+  if (placeholder)
+    placeholder->field = {placeholder->field.column_index, content.size() + 2, is_real, !is_real};
   return placeholder;
 }
 
@@ -275,7 +280,12 @@ std::optional<CellProblem> TextTemplate::CheckCells(std::span<const std::string_
     if (placeholder.kind != Placeholder::Kind::kColumn) continue;
     const FixedField& field = placeholder.field;
     const std::string_view cell = cells[field.column_index];
-    if (field.width > 0 && cell.size() >= field.width && !field.FormatCell(cell)) {
+    if (field.is_integer && ClassifyCell(cell) == CellKind::kReal && !FormatAsInteger(cell)) {
+      return CellProblem{field.column_index,
+                         fmt::format("{} is no integer, but its field in {} is declared as one",
+                                     QuoteText(cell), source_name_)};
+    }
+    if (field.width > 0 && (field.is_integer || cell.size() >= field.width) && !field.FormatCell(cell)) {
       return CellProblem{
           field.column_index,
           fmt::format("{} does not fit the field of {} characters in {}; widen the field{}", QuoteText(cell),

@@ -20,9 +20,10 @@ struct CellProblem {
 struct FixedField {
   size_t column_index = 0;
   size_t width = 0;
-  bool is_real = false;  // An integer cell is written as a real number.
+  bool is_real = false;     // An integer cell is written as a real number.
+  bool is_integer = false;  // A real cell is written as an integer, and must be one.
 
-  // Returns nullopt if `cell` is too wide.
+  // Returns nullopt if `cell` is too wide, or a fraction where an integer is required.
   std::optional<std::string> FormatCell(std::string_view cell) const;
   // Returns the nearest number that is not too wide, or nullopt if there is none or `cell` is no real number.
   std::optional<std::string> RoundCell(std::string_view cell) const;

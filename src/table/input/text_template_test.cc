@@ -49,6 +49,9 @@ TEST(TextTemplateTest, RealFieldsHaveADecimalPoint) {
   EXPECT_EQ(RenderText(kTemplate, "0715"), "   0715");
   EXPECT_THAT(RenderText(kTemplate, "1234567"), HasSubstr("does not fit"));
   EXPECT_EQ(RenderText("ptf ~\n~a:integer~", "25"), "         25");
+  EXPECT_EQ(RenderText("ptf ~\n~a:integer~", "1e2"), "        100");
+  EXPECT_THAT(RenderText("ptf ~\n~a:integer~", "2.5"), HasSubstr("is no integer"));
+  EXPECT_THAT(RenderText("ptf ~\n~a:integer~", "1e14"), HasSubstr("does not fit"));
   EXPECT_EQ(RenderText("{a:6}", "1e-05"), "1.e-05");
 }
 

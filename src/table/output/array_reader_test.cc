@@ -120,6 +120,8 @@ TEST(ArrayReaderTest, EsriGridFollowsItsHeader) {
   const std::string header = "NCOLS 2\r\nnrows 2\r\nxllcenter 10\r\nyllcenter 0\r\ncellsize 0,5\r\n";
   EXPECT_EQ(ReadToText("", header + "1 2,5 3\r\n4\r\n"), "2x2: 1 2.5 3 4");
   EXPECT_EQ(ReadToText(",missing=-1", header + "NODATA_value -9\n1 -9 -1 4\n"), "2x2: 1 -1 -1 4");
+  EXPECT_EQ(ReadToText(",missing=-1", header + "NODATA_value -3.40282e+38\n1 -3.4028235e+38 -3e38 4\n"),
+            "2x2: 1 -1 -3e+38 4");
   EXPECT_THAT(ReadToText("", header + "1 2 3\r\n"), HasSubstr("has 3 values, but its ESRI ASCII header"));
   EXPECT_THAT(ReadToText("", header + "1.25 2.25\n3.25 4.2"), HasSubstr("without a final line end"));
   EXPECT_EQ(ReadToText("", header + "1.25 2.25\n3.25 4.2 "), "2x2: 1.25 2.25 3.25 4.2");

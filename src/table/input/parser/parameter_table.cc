@@ -58,7 +58,7 @@ void FitCellsToFields(const std::vector<TextTemplate>& templates, bool rounds, M
     for (const FixedField& field : text_template.ListFixedFields()) {
       std::optional<FixedField>& narrowest = narrowest_fields[field.column_index];
       if (!narrowest || field.width < narrowest->width) narrowest = field;
-      if (!field.is_real) has_plain_field[field.column_index] = true;
+      if (!field.is_real && !field.is_integer) has_plain_field[field.column_index] = true;
     }
   }
   if (!rounds && std::ranges::count(has_plain_field, true) == 0) return;

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cctype>
+#include <cmath>
 
+#include "datatype/scalar.h"
 #include "table/input/number_text.h"
 #include "table/input/record_reader.h"
 #include "table/input/text.h"
@@ -67,6 +69,19 @@ void AddAxis(const GridHeader& header, const std::string& axis, uint64_t length,
   grid.AddCoordinate(axis, positions);
 }
 
+// GIS programs mark cells with the lowest float, and print it with other digits in the header than in the
+// cells.
+void UnifyMissingValues(TypedArray& grid) {
+  constexpr double kMinMagnitude = 1e30, kTolerance = 1e-5;
+  if (grid.missing_value.empty()) return;
+  const double marker = ReadDouble(grid.format, grid.missing_value.data()).value_or(0);
+  if (std::abs(marker) < kMinMagnitude) return;
+  for (size_t offset = 0; offset < grid.elements.size(); offset += grid.format.size) {
+    if (std::abs(ReadDouble(grid.format, &grid.elements[offset]).value_or(0) / marker - 1) < kTolerance)
+      std::ranges::copy(grid.missing_value, &grid.elements[offset]);
+  }
+}
+
 }  // namespace
 
 bool IsEsriAsciiGrid(std::string_view contents) {
@@ -111,6 +126,7 @@ TypedArray ReadEsriAsciiGrid(const OutputDeclaration& declaration, std::string_v
   grid.dimension_names = {"y", "x"};
   if (const auto marker = header.values.find("nodata_value"); marker != header.values.end())
     grid.missing_value = ParseElement(grid.format, marker->second).value_or(Bytes());
+  UnifyMissingValues(grid);
   AddAxis(header, "y", grid.shape[0], grid);
   AddAxis(header, "x", grid.shape[1], grid);
   return grid;

@@ -317,6 +317,18 @@ bool HasEmptyTabCell(const OutputDeclaration& declaration, const TextLayout& lay
   return has_empty_cell;
 }
 
+// pandas heads unnamed columns with "0,1,2", after an empty cell if it writes the index. Among numbers
+// without decimals, or with fewer columns, such a row is as likely to be data.
+bool StartsWithColumnNumbers(std::string_view text) {
+  std::string_view line = TrimWhitespace(TakeLine(text));
+  const bool has_index = line.starts_with(',');
+  line.remove_prefix(has_index ? 1 : 0);
+  if (!line.starts_with(has_index ? "0" : "0,1,2")) return false;
+  size_t number = 0;
+  const auto is_next = [&](std::string_view cell) { return cell == std::to_string(number++); };
+  return std::ranges::all_of(SplitText(line, ','), is_next) && text.find('.') != kNotFound;
+}
+
 // Tabs may be delimiters, or whitespace that aligns columns.
 TypedArray ReadTabbedText(const OutputDeclaration& declaration, const TextLayout& tab_layout,
                           const TextLayout& whitespace_layout, std::string_view text) {
@@ -356,6 +368,11 @@ TypedArray ReadTextArray(const OutputDeclaration& declaration, std::string_view 
     throw InvalidOutput(
         "is incomplete: it has no final line end, and its last number has fewer digits than those above");
   const std::vector<TextLayout> layouts = ListTextLayouts(declaration, text);
+  if (!declaration.allows_ragged_rows && layouts[0].header_cell_count == 0 && StartsWithColumnNumbers(text)) {
+    throw InvalidOutput(
+        "starts with the numbers of its columns, which may be a header; omit that line with skip=1, or keep "
+        "it with ragged=yes");
+  }
   if (layouts.size() > 1) return ReadTabbedText(declaration, layouts[0], layouts[1], text);
   return TextReading(declaration, layouts[0], text).ReadArray();
 }

@@ -38,6 +38,13 @@ void ExpectProblems(std::initializer_list<TextCase> cases) {
     EXPECT_THAT(ReadToText(text_case), testing::HasSubstr(text_case.expected)) << text_case.text;
 }
 
+TEST(TextReaderTest, RefusesAHeaderOfColumnNumbers) {
+  ExpectProblems({{",column=2", "0,1,2\n5.5,6.5,7.5\n", "skip=1"}, {",column=2", ",0\n0,6.5\n", "skip=1"}});
+  ExpectValues({{",column=2,skip=1", "0,1,2\n5.5,6.5,7.5\n", "6.5"},
+                {",column=2,ragged=yes", "0,1,2\n5.5,6.5,7.5\n", "1 6.5"},
+                {",column=2", "0,1,2\n5,6,7\n", "1 6"}});
+}
+
 TEST(TextReaderTest, SelectsColumns) {
   using namespace std::string_view_literals;
   ExpectValues({{",column=q", "Report\n t  Q\n 1  1.5D+01\n 2  +2.5-101\n", "15 2.5e-101"},
