@@ -33,6 +33,17 @@ site's own build, made after the start, would then have been replaced by the mas
 `TMPDIR` was first planned below the scratch directory. That path easily exceeds the 108 bytes of a socket's name, which
 Python's `multiprocessing` needs, so it is below the system's directory.
 
+`--template model/x.rvp.tpl` without a target filled a file that Raven never read, and every member saved the base run.
+
+| Option | Result |
+|---|---|
+| Warn when all results are equal | Comes at the end, and misses one wrong target among several. |
+| Fail when an own file is not opened | Fails a model that reads a file only for some parameter values, and `ls` or `stat`. |
+| Fail when the model opened another file in its place | Chosen. inotify shows it, during each worker's first member. |
+
+Members that `cd` to one absolute directory still overwrite each other. Times and inotify do not name the writer, so they cannot tell
+that from members with file names of their own, or from the user's editor. It would take a trace of each `open`.
+
 ## Processes
 
 The earlier journal rejected a watchdog process. But only a living ancestor can find a descendant that called `setsid`

@@ -202,3 +202,14 @@ def test_reported_write_error_is_not_saved(workspace):
     script = f"if rm {marker}; then /bin/echo {{x}} > /dev/full; else echo {{x}}; fi; true"
     settings = {"configuration": write_strict_configuration(workspace), "environment": {"LC_ALL": "C"}}
     assert list_column(run_table(workspace, "x\n1\n", "sh", "-c", script, **settings), "stdout") == ["1\n"]
+
+
+@pytest.mark.parametrize(("helper_output", "expected_status"), [("flow", "failed"), ("log", "saved")])
+def test_background_process_outlives_the_command(workspace, helper_output, expected_status):
+    script = f"echo {{x}} > flow; exec >> {helper_output}; sleep 1000 &"
+    settings = {"configuration": write_strict_configuration(workspace), "options": ["--output-file", "flow"]}
+    job = run_table(
+        workspace, "x\n1\n", "sh", "-c", script, expected_status=int(expected_status == "failed"), **settings
+    )
+    assert list_column(job, "status") == [expected_status]
+    assert ("still writing flow" in list_column(job, "error")[0]) == (expected_status == "failed")

@@ -65,14 +65,27 @@ class InputOptionReader {
       RefuseOption("--shared-input", text, fmt::format("it has more than {} entries", kMaxSharedEntryCount));
     if (tree.source_paths.empty()) RefuseOption("--shared-input", text, "the directory has no files");
     definition_.shared_directories.merge(tree.directories);
+    std::vector<std::string> withheld_paths;
     // A model's directory that has been used has old versions of the filled templates and the outputs.
     for (const auto& [file_target, source_path] : tree.source_paths) {
-      if (!template_targets_.contains(file_target) && !outputs_.contains(file_target))
-        AddSharedFile(source_path, file_target);
+      if (template_targets_.contains(file_target)) continue;
+      if (!outputs_.contains(file_target)) AddSharedFile(source_path, file_target);
+      if (IsOutput(file_target)) withheld_paths.push_back(source_path);
     }
+    if (withheld_paths.empty()) return;
+    fmt::print(stderr,
+               "metacomm: warning: members do not get {}{}, as part of a declared output; use --input for a "
+               "file that the model also reads\n",
+               withheld_paths[0],
+               withheld_paths.size() > 1 ? fmt::format(" and {} more", withheld_paths.size() - 1) : "");
   }
 
  private:
+  bool IsOutput(fs::path target) const {
+    while (!target.empty() && !outputs_.contains(target)) target = target.parent_path();
+    return !target.empty();
+  }
+
   void ClaimTarget(std::string_view option, const std::string& source, const std::string& target) {
     if (!targets_.insert(target).second)
       RefuseOption(option, source, "another input also has the target " + target);

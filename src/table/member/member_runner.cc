@@ -9,6 +9,7 @@
 #include "base/process_lock.h"
 #include "ensemble/worker/drain_signal.h"
 #include "table/member/failure_message.h"
+#include "table/member/input_use_watch.h"
 #include "wire/result_batch.h"
 
 namespace metacomm {
@@ -147,6 +148,8 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
   line.executable_digest.resize(kExecutableDigestSize);
   SetAttemptVariables(unit_id);
   stager_.pinned_files().installed_code().BeginAttempt(directories_.private_path() + "/pinned", process);
+  std::optional<InputUseWatch> input_use;
+  if (!is_input_use_shown_) input_use.emplace(scratch, process.arguments);
   attempt_start_time_ = GetFileTime();
   if (scratch.HasOnlyExecutable()) directories_.MarkStaged();
 
@@ -165,6 +168,11 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
   if (result.kind == Kind::kSuccess) {
     kill_streak_ = has_killed_descendant_ ? std::min(kill_streak_ + 1, kOwnKillStreak) : 0;
     if (kill_streak_ > 0 && kill_streak_ < kOwnKillStreak) return std::nullopt;
+  }
+  if (input_use && result.kind == Kind::kSuccess) {
+    const std::optional<std::string> problem = input_use->FindProblem(stager_.HasArgumentPlaceholders());
+    if (problem) result = {Kind::kFailure, *problem};
+    is_input_use_shown_ = !problem;
   }
   return CheckCode(unit_id, std::move(result));
 }
@@ -225,6 +233,7 @@ ExecutionOutcome MemberRunner::RunCommands(FinishedAttempt attempt, const Scratc
 
   FailureMessage message;
   Kind kind = Kind::kFailure;
+  const auto is_output = std::bind_front(&ScratchDirectory::IsOutput, &scratch);
   // Returns whether the command has succeeded undisturbed, and otherwise describes how it ended.
   const auto check_outcome = [&](std::string_view prefix, const CommandOutcome& outcome) {
     has_lost_privileges_ = outcome.trace.has_lost_privileges;
@@ -238,6 +247,11 @@ ExecutionOutcome MemberRunner::RunCommands(FinishedAttempt attempt, const Scratc
       message.SetSummary(std::string(prefix) + *interruption, outcome.code > 128);
     } else if (!outcome.is_success()) {
       message.SetExitSummary(prefix, outcome, command_.timeout);
+    } else if (const auto path = std::ranges::find_if(outcome.unfinished_paths, is_output);
+               path != outcome.unfinished_paths.end()) {
+      message.SetSummary(fmt::format(
+          "{}the command ended while a background process was still writing {}; add `wait` to the script",
+          prefix, fs::path(*path).filename().native()));
     } else {
       return true;
     }

@@ -60,6 +60,7 @@ class MemberRunner {
   MemoryKillCounter memory_kills_;
   CommandRunner command_runner_;
   std::vector<std::string> common_variables_;
+  bool is_input_use_shown_ = false;  // By InputUseWatch, in one successful attempt.
   int observed_failure_count_ = 0;
   ObservedCode observed_code_;               // In the latest attempt.
   Duration attempt_start_time_{};            // On the clock of FileStamp.

@@ -34,6 +34,10 @@ MemberStager::MemberStager(const MemberDefinition& definition, const std::string
   }
 }
 
+bool MemberStager::HasArgumentPlaceholders() const {
+  return std::ranges::any_of(argument_templates_, &TextTemplate::has_placeholders);
+}
+
 void MemberStager::StoreCommonFiles() {
   pinned_files_.PinFiles();
   for (const InputFile& file : definition_.shared_inputs) {

@@ -26,6 +26,7 @@ class MemberStager {
   // Throws kSystem or filesystem_error, and kInvalidArgument for what cannot be staged on any host.
   CommandLine StageMember(uint64_t unit_id, std::span<const std::string_view> cells, const MemberInput& input,
                           ScratchDirectory& scratch);
+  bool HasArgumentPlaceholders() const;
   PinnedFiles& pinned_files() { return pinned_files_; }
 
  private:

@@ -83,6 +83,7 @@ CommandOutcome CommandRunner::ExecuteCommand(const Command& command) {
   return {.kind = kind == Kind::kExited && !WIFEXITED(status) ? Kind::kSignaled : kind,
           .code = WIFEXITED(status) ? WEXITSTATUS(status) : WTERMSIG(status),
           .trace = std::move(report->trace),
+          .unfinished_paths = std::move(report->unfinished_paths),
           .standard_output = captures[0].TakeContents(),
           .standard_error = captures[1].TakeContents()};
 }

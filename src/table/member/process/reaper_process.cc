@@ -190,6 +190,7 @@ class Reaper {
       if (tracer_.report().has_lost_privileges) break;
     }
     report_.was_killed = !deadline;
+    if (deadline && report_.wait_status == 0) report_.unfinished_paths = ListPathsOpenForWriting();
     kill(-pid, SIGKILL);
     KillChildren();
   }

@@ -27,7 +27,9 @@ struct ExitReport {
   int error_number = 0;     // If not zero, the command did not start.
   // Its outside_signal may also be one that the reaper got, which a batch system sends to the command too.
   TraceReport trace;
-  METACOMM_FIELDS(wait_status, was_killed, error_number, trace)
+  // What the descendants that outlived a successful command had open for writing when they were killed.
+  std::set<std::string> unfinished_paths;
+  METACOMM_FIELDS(wait_status, was_killed, error_number, trace, unfinished_paths)
 };
 
 // Runs one command at a time. A failure to create the process throws kSystem.

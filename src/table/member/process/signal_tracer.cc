@@ -84,6 +84,21 @@ bool IsTerminationSignal(int signal_number) {
          signal_number == SIGHUP;
 }
 
+std::set<std::string> ListPathsOpenForWriting() {
+  namespace fs = std::filesystem;
+  std::set<std::string> paths;
+  for (const pid_t pid : ListDescendants()) {
+    std::error_code error;
+    for (fs::directory_iterator link(fmt::format("/proc/{}/fd", pid), error), end; link != end;
+         link.increment(error)) {
+      // The permissions of the link are the descriptor's access mode.
+      if ((link->symlink_status(error).permissions() & fs::perms::owner_write) != fs::perms::none)
+        paths.insert(fs::read_symlink(*link, error));
+    }
+  }
+  return paths;
+}
+
 void SignalTracer::BeginCommand(pid_t command_pid, bool is_observed) {
   command_pid_ = command_pid;
   is_observed_ = is_observed;

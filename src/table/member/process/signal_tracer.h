@@ -21,6 +21,9 @@ constexpr int kInheritedInputFlag = O_APPEND;
 // The signals with which an operator or a batch system ends a process.
 bool IsTerminationSignal(int signal_number);
 
+// Of all descendants of this process.
+std::set<std::string> ListPathsOpenForWriting();
+
 struct TraceReport {
   int outside_signal = 0;              // A termination signal that a descendant got from outside the command.
   bool has_killed_descendant = false;  // SIGKILL, from any sender, ended a descendant.

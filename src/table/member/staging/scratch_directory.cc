@@ -30,15 +30,28 @@ bool ScratchDirectory::IsReserved(const std::string& target) const {
   });
 }
 
-void ScratchDirectory::RecordOutputMatch(const std::string& target) {
-  const auto is_match = [&](const std::string& glob) {
+bool ScratchDirectory::MatchesOutputGlob(const std::string& target) const {
+  return std::ranges::any_of(output_globs_, [&](const std::string& glob) {
     return fnmatch(glob.c_str(), target.c_str(), FNM_PATHNAME | FNM_LEADING_DIR) == 0;
-  };
-  if (std::ranges::none_of(output_globs_, is_match)) return;
+  });
+}
+
+bool ScratchDirectory::IsOutput(const fs::path& path) const {
+  const std::string target = path.lexically_relative(fs::weakly_canonical(path_));
+  return IsReserved(target) || MatchesOutputGlob(target);
+}
+
+// A link already has an old time.
+void ScratchDirectory::BackdateFile(const std::string& target) const {
   const std::string path = path_ + '/' + target;
-  // The member may write within the same tick of the clock. A link already has an old time.
-  const fs::file_time_type old_time = fs::file_time_type::clock::now() - 1h;
-  if (fs::last_write_time(path) > old_time) fs::last_write_time(path, old_time);
+  if (fs::last_write_time(path) > old_time_) fs::last_write_time(path, old_time_);
+}
+
+void ScratchDirectory::RecordOutputMatch(const std::string& target) {
+  if (!MatchesOutputGlob(target)) return;
+  // The member may write within the same tick of the clock.
+  BackdateFile(target);
+  const std::string path = path_ + '/' + target;
   output_matches_.emplace_back(path, fs::last_write_time(path));
 }
 
@@ -66,12 +79,15 @@ bool ScratchDirectory::ClaimTarget(const std::string& target) {
 }
 
 void ScratchDirectory::AddContents(const std::string& target, ByteView contents, bool is_executable) {
-  if (ClaimTarget(target)) WriteNewFile(path_ + '/' + target, contents, is_executable);
+  if (!ClaimTarget(target)) return;
+  WriteNewFile(path_ + '/' + target, contents, is_executable);
+  own_files_.insert(target);
 }
 
 void ScratchDirectory::AddDirectoryEntry(const std::string& target, ByteView contents, bool is_executable) {
   if (IsReserved(target) || !ClaimTarget(target)) return;
   WriteNewFile(path_ + '/' + target, contents, is_executable);
+  own_files_.insert(target);
   RecordOutputMatch(target);
 }
 
@@ -85,6 +101,8 @@ bool ScratchDirectory::AddCopy(const std::string& target, const std::string& sou
 void ScratchDirectory::AddInputFile(const InputFile& file) {
   if (IsReserved(file.target) || !ClaimTarget(file.target)) return;
   PlaceInputFile(file, file.size > kMaxCopiedSize);
+  // Otherwise make takes an old product for up to date with the member's own files.
+  if (!own_files_.empty()) BackdateFile(file.target);
   RecordOutputMatch(file.target);
 }
 

@@ -31,9 +31,16 @@ class ScratchDirectory {
   // member.
   void AddExecutable(const InputFile& file);
 
+  const std::string& path() const { return path_; }
+  const std::set<std::string>& files() const { return files_; }
+  // Those of AddContents and AddDirectoryEntry.
+  const std::set<std::string>& own_files() const { return own_files_; }
   bool HasTarget(const std::string& target) const {
     return files_.contains(target) || outputs_.contains(target);
   }
+  // Whether the file at the absolute `path`, which has no symbolic links, is a declared output or part of
+  // one.
+  bool IsOutput(const std::filesystem::path& path) const;
   // Removes the added files that match the glob of an output, unless the member has written them.
   void RemoveUnchangedOutputs() const;
   // Whether the member has nothing here to write to, so that any write changes the time of the directory.
@@ -46,13 +53,17 @@ class ScratchDirectory {
   bool ClaimTarget(const std::string& target);
   void CreateParentDirectories(const std::string& target);
   bool IsReserved(const std::string& target) const;
+  bool MatchesOutputGlob(const std::string& target) const;
   void PlaceInputFile(const InputFile& file, bool should_link);
+  void BackdateFile(const std::string& target) const;
   void RecordOutputMatch(const std::string& target);
 
   std::string path_;
   const FileCache* cache_;
+  // Later than the time of a link.
+  const std::filesystem::file_time_type old_time_ = std::filesystem::file_time_type::clock::now() - 1h;
   bool has_executable_ = false;
-  std::set<std::string> files_, directories_, outputs_;
+  std::set<std::string> files_, own_files_, directories_, outputs_;
   std::vector<std::string> output_globs_;
   std::vector<const InputFile*> linked_files_;
   std::vector<std::pair<std::string, std::filesystem::file_time_type>> output_matches_;
