@@ -250,7 +250,7 @@ def test_preflight_proposes_a_table_or_says_why_not(workspace, compile_program, 
     assert expected_text in output
 
 
-def test_restarted_worker_keeps_its_library_after_a_rebuild(workspace):
+def start_job_with_rebuild(workspace, rebuild_command):
     # Each process appends the version that it has loaded.
     for version, name in [(1, "libversion.so"), (2, "rebuilt.so")]:
         body = f'FILE* file = fopen("versions", "a"); fputs("{version}", file); fclose(file);'
@@ -262,9 +262,24 @@ def test_restarted_worker_keeps_its_library_after_a_rebuild(workspace):
     link_options = ["-Wl,--no-as-needed", "-L.", "-lversion", f"-Wl,-rpath,{workspace.directory}"]
     source = SOURCE_DIRECTORY / "tests/programs/mpi/master_worker.c"
     workspace.run_command("mpicc.metacomm", source, "-o", "model", *link_options)
-    # A rank rebuilds the library after it has ended, and thus before its restart.
-    script = '#!/bin/sh\n./model "$@"\nstatus=$?\nmv rebuilt.so libversion.so 2>/dev/null\nexit $status\n'
+    workspace.run_command("mpicc.metacomm", source, "-O1", "-o", "rebuilt_model", *link_options)
+    # A rank rebuilds after it has ended, and thus before its restart.
+    script = f'#!/bin/sh\n./model "$@"\nstatus=$?\n{rebuild_command} 2>/dev/null\nexit $status\n'
     workspace.write_file("wrapper", script, 0o755)
     configuration = workspace.write_three_site_configuration(mpi_reissue=TABLE)
-    workspace.start_job("./wrapper", "task:13:1", configuration=configuration).wait_for_exit(0)
+    return workspace.start_job("./wrapper", "task:13:1", configuration=configuration)
+
+
+def test_restarted_worker_keeps_its_library_after_a_rebuild(workspace):
+    start_job_with_rebuild(workspace, "mv rebuilt.so libversion.so").wait_for_exit(0)
     assert (workspace.directory / "versions").read_text() == "1" * 8
+
+
+@pytest.mark.parametrize(
+    ("files", "component"),
+    [("rebuilt.so libversion.so", "library libversion.so"), ("rebuilt_model model", "executable")],
+)
+def test_rebuilt_worker_on_a_host_without_the_pinned_code_ends_the_job(workspace, files, component):
+    job = start_job_with_rebuild(workspace, f'rm -rf "${{METACOMM_CODE_DIRECTORY:?}}"; mv {files}')
+    job.wait_for_exit(1)
+    assert f"differs from the code with which the job started in: {component}" in job.read_output()

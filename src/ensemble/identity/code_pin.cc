@@ -22,7 +22,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kCopiesDirectory = "files";
-constexpr const char* kValuesDirectory = "values";
 constexpr const char* kRevisionFile = "revision";
 constexpr std::string_view kPartialSuffix = ".partial-copy";
 
@@ -201,17 +200,6 @@ std::vector<fs::path> CodePin::ListChangedOriginals() const {
     if (IsRegularFile(original) && !HasSameContents(original, entry->path())) originals.push_back(original);
   }
   return originals;
-}
-
-std::string CodePin::RecordFirstValue(const std::string& key, const std::string& value) const {
-  if (directory_.empty()) return value;
-  // A symbolic link is created with its contents, atomically, on network file systems too.
-  const fs::path link = directory_ / kValuesDirectory / ComputeDigest(AsBytes(key));
-  std::error_code error;
-  fs::create_directories(link.parent_path(), error);
-  fs::create_symlink(value, link, error);
-  const fs::path stored_value = fs::read_symlink(link, error);
-  return error ? value : stored_value.string();
 }
 
 uint32_t CodePin::ReadRevision() const {

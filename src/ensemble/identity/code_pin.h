@@ -56,9 +56,6 @@ class CodePin {
   // Returns the originals that exist and differ from their copies.
   std::vector<std::filesystem::path> ListChangedOriginals() const;
 
-  // Stores the short text `value` under `key` unless a process has stored one, and returns the stored one.
-  std::string RecordFirstValue(const std::string& key, const std::string& value) const;
-
   // The revision in which the master admitted the pinned code, or 0.
   uint32_t ReadRevision() const;
   void WriteRevision(uint32_t revision) const;

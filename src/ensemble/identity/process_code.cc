@@ -109,22 +109,6 @@ std::vector<std::string> ListChangedFiles(const Fingerprint& recorded, const Fin
   return ListDifferences(recorded, current);
 }
 
-std::vector<std::string> PinAndCompareRankCode(uint32_t rank) {
-  // Never destroyed, because exit handlers may call MPI.
-  static auto& code = *new ProcessCode(*new EnsembleDefinition());
-  if (!code.HasLoadedLibrary() || !code.UpdateFingerprint()) return {};
-  code.PinFiles(0);
-  Fingerprint recorded;
-  for (const auto& [name, value] : code.fingerprint()) {
-    if (name.starts_with(kLocationPrefix) || name == kArgumentsComponent) continue;
-    // The ranks of `mpiexec a : b` have different programs.
-    const std::string key =
-        name.starts_with(kLibraryPrefix) ? name : name + " of rank " + std::to_string(rank);
-    recorded[name] = code.pin().RecordFirstValue(key, value);
-  }
-  return ListDifferences(recorded, code.fingerprint());
-}
-
 void RestartProcess(const std::string& reason) {
   LogMessage("restarting, because " + reason);
   std::fflush(nullptr);

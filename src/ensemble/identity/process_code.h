@@ -42,11 +42,6 @@ std::vector<std::string> ReadCommandLine();
 // each that differs. A file that this host does not have is skipped.
 std::vector<std::string> ListChangedFiles(const Fingerprint& recorded, const Fingerprint& loaded);
 
-// For an MPI rank that may be restarted, and that no master admits: pins the code that the process has gained
-// since the previous call. Returns a phrase for each part that differs from what an earlier process of the
-// launch and site has loaded. It is cheap if nothing was loaded. Not thread-safe.
-std::vector<std::string> PinAndCompareRankCode(uint32_t rank);
-
 // Exits, and has the agent start this process again at once.
 [[noreturn]] void RestartProcess(const std::string& reason);
 

@@ -172,8 +172,8 @@ class Engine final : private MessageReceiver {
   void ReturnCredit(const MessageEnvelope& envelope);
 
   void StartReissue(Lock& lock);
-  // Ends the job if this process has loaded other code than an earlier one.
-  void CheckCode() const;
+  // Rank 0 ends the job if this process has loaded other code than an earlier one.
+  void ReportLoadedCode() const;
   void SendLogged(Request& request, SendMode mode);
   void CheckNotReissuing() const;
 

@@ -1,14 +1,8 @@
-#include <fmt/format.h>
-#include <fmt/ranges.h>
-
-#include "ensemble/identity/process_code.h"
 #include "mpi/engine/engine.h"
-#include "wire/process_record.h"
 
 namespace metacomm::mpi {
 
 void Engine::StartReissue(Lock& lock) {
-  CheckCode();
   // An acceptance for an earlier process of this rank must not complete a send of this one.
   next_transfer_id_ = process_.incarnation << 10;
   ReissueEndpoint::Environment environment{
@@ -31,19 +25,15 @@ void Engine::StartReissue(Lock& lock) {
   reissue_ = process_.rank == kMasterRank ? ReissueEndpoint::CreateForMaster(std::move(environment))
                                           : ReissueEndpoint::CreateForWorker(std::move(environment));
   reissue_->Start(lock);
+  ReportLoadedCode();
 }
 
-void Engine::CheckCode() const {
-  const std::vector<std::string> differences = PinAndCompareRankCode(process_.rank);
-  if (differences.empty()) return;
-  LogMessage(fmt::format("this rank differs from the code with which the job started in: {}",
-                         fmt::join(differences, "; ")));
-  ProcessRecord::Attach().SetAborted();
-  ExitProcess(1);
+void Engine::ReportLoadedCode() const {
+  if (const std::optional<RankCode> code = PinLoadedCode(process_.site)) reissue_->ReportCode(*code);
 }
 
 void Engine::SendLogged(Request& request, SendMode mode) {
-  CheckCode();
+  ReportLoadedCode();
   const Context& context = *request.context;
   request.transfer_id = mode == SendMode::kSynchronous ? next_transfer_id_++ : 0;
   const Envelope envelope{GetProcess(request), MakeAddress(context.id, request.lane), context.rank,
@@ -58,7 +48,7 @@ void Engine::SendLogged(Request& request, SendMode mode) {
 
 void Engine::SendToAll(Lock& /*lock*/, const Context& context, std::span<const int> ranks, int tag,
                        const Block& block) {
-  CheckCode();
+  ReportLoadedCode();
   std::vector<Rank> destinations;
   for (const int rank : ranks) destinations.push_back(context.group->members()[rank]);
   reissue_->SendToAll(destinations, {0, MakeAddress(context.id, Lane::kCollective), context.rank, tag},

@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "messaging/messenger.h"
+#include "mpi/reissue/rank_code.h"
 #include "mpi/reissue/replay.h"
 
 namespace metacomm::mpi {
@@ -32,6 +33,8 @@ class ReissueEndpoint {
 
   // A worker waits for its replay.
   virtual void Start(Lock& /*lock*/) {}
+  // Rank 0 ends the job if `code` differs from its record, before it takes a later message of this process.
+  virtual void ReportCode(const RankCode& code) = 0;
   // Copies a borrowed block. Returns whether handle_acceptance will follow.
   virtual bool Send(const Envelope& envelope, const Block& block) = 0;
   // The same for several destinations; envelope.peer is ignored.

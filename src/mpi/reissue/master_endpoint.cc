@@ -1,5 +1,6 @@
 // Rank 0: logs and relays the workers' messages, and hands each new process its replay.
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <cstdio>
 
@@ -54,6 +55,8 @@ class MasterEndpoint final : public ReissueEndpoint {
           {rank, WorkerLog(job_.mpi_reissue, trial_ ? TrialRecorder::kUsedTaskCount : UINT64_MAX)});
     }
   }
+
+  void ReportCode(const RankCode& code) override { CheckCode(kMasterRank, code); }
 
   bool Send(const Envelope& envelope, const Block& block) override {
     AddInput(kMasterRank, envelope, MakeOwned(block));
@@ -177,6 +180,7 @@ class MasterEndpoint final : public ReissueEndpoint {
     Worker& worker = workers_.at(sender);
     if (header.kind == WorkerHeader::Kind::kHello) return HandleHello(worker, header.checksum);
     if (!worker.process) throw Error(ErrorCode::kProtocol, "the worker has not said hello");
+    if (header.kind == WorkerHeader::Kind::kCode) return CheckCode(sender, Deserialize<RankCode>(payload));
     if (header.kind == WorkerHeader::Kind::kAcceptance) return RelayAcceptance(sender, header.envelope);
     Block block{worker.process->received_types.Decode(header.type), std::move(payload)};
     auto& partial_answer = worker.process->partial_answer;
@@ -186,6 +190,13 @@ class MasterEndpoint final : public ReissueEndpoint {
     }
     for (const auto& [part, part_block] : std::exchange(partial_answer, {})) Record(worker, part, part_block);
     Record(worker, header, block);
+  }
+
+  void CheckCode(Rank rank, const RankCode& code) {
+    const std::vector<std::string> differences = code_record_.Add(rank, code);
+    if (differences.empty()) return;
+    AbortJob(fmt::format("rank {} differs from the code with which the job started in: {}", rank,
+                         fmt::join(differences, "; ")));
   }
 
   void Record(Worker& worker, const WorkerHeader& header, const Block& block) {
@@ -286,6 +297,7 @@ class MasterEndpoint final : public ReissueEndpoint {
   const JobDescription& job_;
   std::vector<Worker> workers_;  // By rank; the first is unused.
   std::set<Rank> restarted_ranks_;
+  RankCodeRecord code_record_;
   std::vector<LastAnswer> last_answers_;
   size_t finalized_count_ = 0;
   bool has_warned_ = false;

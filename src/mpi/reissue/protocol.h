@@ -17,6 +17,7 @@ struct WorkerHeader {
     kIdle,        // The process has survived its replay, and waits.
     kAcceptance,  // For envelope.peer and envelope.transfer_id.
     kDivergence,  // A repeated result differs; only in a trial.
+    kCode,        // The payload is a RankCode.
   };
 
   Kind kind = Kind::kHello;

@@ -28,6 +28,11 @@ class WorkerEndpoint final : public ReissueEndpoint {
     });
   }
 
+  void ReportCode(const RankCode& code) override {
+    Transmit(kMasterRank, Serialize(WorkerHeader{.kind = WorkerHeader::Kind::kCode}),
+             {nullptr, SharedBytes::Copy(Serialize(code))});
+  }
+
   bool Send(const Envelope& envelope, const Block& block) override {
     return SendOutput(replay_->ClassifyOutput(envelope), envelope, block);
   }
