@@ -55,12 +55,15 @@ JobModel::JobModel(JobShape job_shape, ModelOptions model_options)
 
 JobModel::~JobModel() = default;
 
-void JobModel::RestartMaster() {
+void JobModel::RestartMaster(Duration replay_time) {
   log.epochs.emplace_back();
   scheduler_.emplace(job, log, EnsembleDescription{.hash = 1, .tail = GetZeroBytes(shape.shared_input_size)},
                      static_cast<LeaseScheduler::Environment&>(*this), events.now(), timings);
-  for (uint64_t count = shape.GetRoundSize(); count <= open_unit_count_; count += shape.GetRoundSize())
-    scheduler_->OpenUnits(count);
+  scheduler_->OpenUnits(shape.GetRoundSize());
+  events.Schedule(replay_time, [this, end = open_unit_count_] {
+    for (uint64_t count = 2 * shape.GetRoundSize(); count <= end; count += shape.GetRoundSize())
+      scheduler_->OpenUnits(count);
+  });
   for (const auto& site : sites_) site->ResetSession();
   alarm_.RequestAt(events.now());
 }

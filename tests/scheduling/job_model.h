@@ -54,8 +54,8 @@ class JobModel : private LeaseScheduler::Environment {
 
   // Returns whether every unit has an outcome by `time`.
   bool RunUntil(double time);
-  // Replaces the master, which keeps only its log.
-  void RestartMaster();
+  // Replaces the master, which keeps only its log. It opens the rounds after the first `replay_time` later.
+  void RestartMaster(Duration replay_time = {});
 
   double GetTime() const { return ToSeconds(events.now() - start_time_); }
   TimePoint ToTimePoint(double time) const { return start_time_ + FromSeconds(time); }

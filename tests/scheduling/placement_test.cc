@@ -382,6 +382,32 @@ TEST(RecoveryTest, RestartedMasterWaitsForTheSitesClaims) {
   EXPECT_TRUE(EndsWithin(model, 101, 12));
 }
 
+TEST(RecoveryTest, RestartedMasterCopiesNothingBeforeTheSitesClaims) {
+  JobShape shape = MakeShape({{2}, MakeRemoteSite(1)}, 1000, {0.1});
+  shape.units[0].seconds = 30;
+  shape.sites[1].cut_start = 1.9;
+  shape.sites[1].cut_end = 4.5;
+  JobModel model(shape, {.job = {.site_autonomy = 500ms}});
+  model.RunUntil(2);
+  model.RestartMaster();
+  model.RunUntil(10);
+  EXPECT_EQ(model.execution_counts[0], 1);
+}
+
+// The program makes a round's inputs from the results of the earlier rounds.
+TEST(RecoveryTest, RestartedMasterCopiesNoUnitOfARoundThatItHasNotReached) {
+  JobShape shape = MakeShape({{4}}, 8, {1});
+  shape.round_count = 2;
+  JobModel model(shape, EndWhen(Ending::kHang, [](const Execution& execution) {
+                   return execution.unit_id == 7 && execution.attempt_index == 0;
+                 }));
+  model.RunUntil(1.5);
+  model.RestartMaster(20s);
+  model.RunUntil(21);
+  EXPECT_EQ(model.execution_counts[7], 1);
+  EXPECT_TRUE(EndsWithin(model, 23, 9));
+}
+
 TEST(RecoveryTest, DispatcherWithAnOldMirrorRepeatsAlmostNothing) {
   JobShape shape = MakeShape({{0}, MakeRemoteSite(3)}, 7500, {0.008});
   shape.sites[1].cut_start = 6.9;

@@ -206,7 +206,7 @@ void LeasePlanner::ExcludeLastAttempts(std::vector<Candidate>& candidates) const
 }
 
 std::vector<LeasePlanner::SitePlan> LeasePlanner::PlanLeases(RangeSet unleased_units,
-                                                             const RangeSet& exhausted_units,
+                                                             const RangeSet& noncopyable_units,
                                                              Duration autonomy, TimePoint now) {
   std::vector<Candidate> candidates = ListCandidates(now);
   RangeSet unstarted_units = unleased_units;
@@ -251,7 +251,7 @@ std::vector<LeasePlanner::SitePlan> LeasePlanner::PlanLeases(RangeSet unleased_u
     candidate.plan.recalled_units = candidate.SelectExcess(finish_seconds, short_candidate->excluded_units);
     is_recalling = is_recalling || !candidate.plan.recalled_units.empty();
   }
-  if (!is_recalling) PlanCopies(candidates, exhausted_units, now);
+  if (!is_recalling) PlanCopies(candidates, noncopyable_units, now);
 
   std::vector<SitePlan> plans(sites_.size());
   for (Candidate& candidate : candidates) plans[candidate.index] = std::move(candidate.plan);

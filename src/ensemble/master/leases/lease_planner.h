@@ -27,9 +27,9 @@ class LeasePlanner {
   // The wait for a further copy of `units` begins again.
   void RecordStarts(const RangeSet& units, TimePoint now);
 
-  // Returns what to do at each site. A site gets units for up to `autonomy` in advance. `exhausted_units` get
-  // no further copy.
-  std::vector<SitePlan> PlanLeases(RangeSet unleased_units, const RangeSet& exhausted_units,
+  // Returns what to do at each site. A site gets units for up to `autonomy` in advance. `noncopyable_units`
+  // get no copy.
+  std::vector<SitePlan> PlanLeases(RangeSet unleased_units, const RangeSet& noncopyable_units,
                                    Duration autonomy, TimePoint now);
   UnitCosts EstimateCosts(SiteIndex site) const;
   // Zero until a unit has ended at `site`.

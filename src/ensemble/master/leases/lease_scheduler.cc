@@ -229,6 +229,7 @@ void LeaseScheduler::HandleOutcomes(const RangeSet& units, std::optional<SiteInd
 }
 
 void LeaseScheduler::RequestInputs(SiteRecord& site, InputRequest request) {
+  METACOMM_CHECK(request.units.back() < open_unit_count_);
   request.session = site.session.value();
   ++site.input_request_count;
   environment_.MakeInputs(std::move(request));
@@ -398,11 +399,13 @@ TimePoint LeaseScheduler::ScheduleUnits(TimePoint now) {
   CheckStall(now);
   ResolveDeferredUnits(now);
   std::vector<LeasePlanner::SitePlan> plans(sites_.size());
-  if (!is_paused_) {
-    // A restarted master first learns what the sites have leased from its predecessor.
-    const bool awaits_claims =
-        is_starting_ && log_.epochs.size() > 1 && std::ranges::any_of(sites_, IsWaiting);
-    plans = planner_.PlanLeases(awaits_claims ? RangeSet() : unleased_units_, attempts_.deferred_units(),
+  // A restarted master first learns what the sites have leased from its predecessor.
+  const bool awaits_claims = is_starting_ && log_.epochs.size() > 1 && std::ranges::any_of(sites_, IsWaiting);
+  if (!is_paused_ && !awaits_claims) {
+    // While it replays earlier rounds, the sites hold units whose inputs the program cannot make yet.
+    RangeSet excluded_units(open_unit_count_, UINT64_MAX);
+    excluded_units.Insert(attempts_.deferred_units());
+    plans = planner_.PlanLeases(unleased_units_, excluded_units,
                                 is_starting_ ? Duration::zero() : job_.site_autonomy, now);
   }
   for (size_t index = 0; index < sites_.size(); ++index) {
