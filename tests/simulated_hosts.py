@@ -120,3 +120,15 @@ class SimulatedHosts:
             return status["takeover"]["is_available"] and status["master_host"] not in ("", *lost_hosts)
 
         return self.wait_for_status(host, is_available)["master_host"]
+
+    def wait_for_following_origin(self, host):
+        """Returns the master's host, once a user on this host sees the origin follow another master."""
+
+        def is_following(status):
+            roles = [holder["role"] for holder in status["takeover"]["holders"]]
+            # All hosts share /tmp, where the origin finds a replica's status while its own is outdated.
+            if host == ORIGIN and status["output_directory"] != str(self.get_output_directory(ORIGIN)):
+                return False
+            return "master" in roles and roles[0] in ("follower", "voter") and status["master_host"] != ORIGIN
+
+        return self.wait_for_status(host, is_following)["master_host"]

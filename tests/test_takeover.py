@@ -41,16 +41,6 @@ def count_starts(workspace):
     )
 
 
-def wait_for_origin(hosts, host):
-    """Waits until a user on this host sees the origin follow another master."""
-
-    def is_following(status):
-        roles = [holder["role"] for holder in status["takeover"]["holders"]]
-        return "master" in roles and roles[0] in ("follower", "voter")
-
-    hosts.wait_for_status(host, is_following)
-
-
 def wait_for_end(hosts, host):
     hosts.wait_for_status(host, lambda status: (status["state"], status["exit_status"]) == ("complete", 0))
     wait_until(lambda: not hosts.workspace.find_live_processes(), description="the exit of all processes")
@@ -90,8 +80,7 @@ def test_frozen_host_follows_and_gets_the_results(workspace, program, launcher):
     hosts.freeze_host(ORIGIN)
     master_host = hosts.wait_for_takeover_availability(find_survivor(), [ORIGIN])
     hosts.thaw_host(ORIGIN)
-    wait_for_origin(hosts, ORIGIN)
-    assert hosts.get_status(ORIGIN)["master_host"] == master_host
+    assert hosts.wait_for_following_origin(ORIGIN) == master_host
     live_pids = {process.pid for process in workspace.find_live_processes()}
     assert {worker["pid"] for worker in workers} <= live_pids
     hold_path.unlink()
@@ -119,7 +108,7 @@ def test_host_returns_and_catches_up(workspace, program, launcher, disk):
     if disk == "old":
         snapshot.rename(hosts.get_disk(ORIGIN))
     job = hosts.start_command(ORIGIN)
-    wait_for_origin(hosts, master_host)
+    hosts.wait_for_following_origin(master_host)
     assert live_pids <= {process.pid for process in workspace.find_live_processes()}
     hold_path.unlink()
     job.wait_for_exit()
@@ -131,7 +120,7 @@ def test_results_are_written_back_without_a_command(workspace, program):
     hosts.kill_host(ORIGIN)
     hosts.wait_for_takeover_availability(find_survivor(), [ORIGIN])
     hosts.thaw_host(ORIGIN)
-    wait_for_origin(hosts, find_survivor())
+    hosts.wait_for_following_origin(find_survivor())
     hold_path.unlink()
     wait_for_end(hosts, ORIGIN)
     workspace.run_metacomm("verify", hosts.get_output_directory(ORIGIN) / "log")
