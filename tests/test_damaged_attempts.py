@@ -1,5 +1,6 @@
 """An attempt that a signal or a full file system has damaged is neither saved nor charged to its member."""
 
+import contextlib
 import shutil
 import signal
 import sys
@@ -44,8 +45,11 @@ def test_outside_signal(workspace, signal_number, trap, victims):
     processes = dict(zip(["sleep", "model", "reaper", "worker"], [sleeper, *sleeper.parents()], strict=False))
     if victims == ["model"] and trap != "-":
         wait_until(lambda: is_traced(processes["model"]))
-    for name in victims:
-        processes[name].send_signal(signal_number)
+    processes[victims[0]].send_signal(signal_number)
+    for name in victims[1:]:
+        # The first victim may have ended it already.
+        with contextlib.suppress(psutil.NoSuchProcess):
+            processes[name].send_signal(signal_number)
     job.wait_for_exit()
     assert list_column(job, "stdout") == ["1\nend\n"]
 

@@ -16,6 +16,8 @@ PERSISTENT = {"persistent_tags": [4], "persistent_broadcasts": True}
 SUCCESS_LINE = "passed with 7 ranks"
 # There are 24 tasks in a generation.
 CRASHES = ["task:1:1", "task:13:2", "after:20:1", "prologue:2:1", "barrier:4:1", "finalize:5:1"]
+# Some worker gets four tasks. The replay after an earlier crash may be complete, which makes its total right.
+CRASH_AFTER_OMITTED_TASKS = "ordinal:4:1"
 LATE_CRASHES = ["task:60:1", "task:100:2", "after:119:1", "task:143:1", "barrier:4:1"]
 
 
@@ -96,8 +98,18 @@ def test_task_that_crashes_every_attempt_is_named(workspace, start_job, form):
         ("sends_total task:13:1", {}, "MPI_Send", "tag 5 that is not a declared answer"),
         ("sends_total counted task:13:1", {}, "MPI_Send", "tag 5 that is not a declared answer"),
         ("sends_total task:13:1", {"result_tags": "any"}, "MPI_Send", "not a declared answer"),
-        ("sends_total task:20:1", ANY_TAGS, "MPI_Finalize", "with tag 5, which may report"),
-        ("sends_total same_tags task:20:1", {}, "MPI_Finalize", "with tag 2, which may report"),
+        (
+            f"sends_total {CRASH_AFTER_OMITTED_TASKS}",
+            ANY_TAGS,
+            "MPI_Finalize",
+            "with tag 5, which may report",
+        ),
+        (
+            f"sends_total same_tags {CRASH_AFTER_OMITTED_TASKS}",
+            {},
+            "MPI_Finalize",
+            "with tag 2, which may report",
+        ),
         ("long_answers task:13:1", {"result_messages": 1}, "MPI_Send", "set result_messages"),
         ("reduces task:13:1", {}, "MPI_Allreduce", "contributes to a collective operation"),
         ("long_answers stamped synchronous between:13:1", {}, "MPI_Ssend", "its answer differs"),
@@ -117,7 +129,7 @@ def test_worker_that_dies_in_its_prologue_may_contribute_later(start_job):
 
 @pytest.mark.parametrize(("form", "table"), [("constant", {}), ("plain", {"stop_tags": [9]})])
 def test_last_answer_passes_if_it_is_constant_or_declared(start_job, form, table):
-    start_job("sends_total", "same_tags", form, "task:20:1", table=table).wait_for_exit(0)
+    start_job("sends_total", "same_tags", form, CRASH_AFTER_OMITTED_TASKS, table=table).wait_for_exit(0)
 
 
 def test_memory_does_not_grow_with_tasks_or_generations(start_job):

@@ -123,9 +123,7 @@ def test_site_joins_after_a_takeover(workspace, program):
     hosts.freeze_host(ORIGIN)
     master_host = hosts.wait_for_takeover_availability(HOSTS[-1], [ORIGIN])
     hosts.thaw_host(ORIGIN)
-    hosts.wait_for_status(
-        ORIGIN, lambda status: status["takeover"]["holders"][0]["role"] in ("follower", "voter")
-    )
+    hosts.wait_for_following_origin(ORIGIN)
 
     settings = tomllib.loads(hosts.configuration.read_text())
     [site] = settings.pop("site")
@@ -158,9 +156,8 @@ def test_slurm_site_gets_another_allocation(workspace, program):
 
 
 def test_table_run_gets_a_site_with_its_own_program(workspace):
-    script = (
-        '#!/bin/sh\necho $1 >> "{0}/started"\nwhile [ -e "{0}/hold-0" ]; do sleep 0.05; done\nprintf {1}$1\n'
-    )
+    script = '#!/bin/sh\ncd "{0}"\necho $1 >> started\n'
+    script += "while [ -e hold-0 -a ! -e release-$1 ]; do sleep 0.05; done\nprintf {1}$1\n"
     for name in ("first", "second"):
         workspace.write_file(name, script.format(workspace.directory, name), 0o755)
     workspace.write_file("table.csv", "x\n" + "".join(f"{number}\n" for number in range(40)))
@@ -178,6 +175,10 @@ def test_table_run_gets_a_site_with_its_own_program(workspace):
         wait_until(lambda count=count: len(started_path.read_text().split()) == count)
         wait_for_workers(jobs[0], count)
     first_id, second_id = started_path.read_text().split()
+    # While the other members are held, no worker is idle and may copy these two.
+    for unit_id in (first_id, second_id):
+        workspace.write_file(f"release-{unit_id}", "")
+    jobs[0].wait_for_saved_count(2)
     hold_path.unlink()
     for job in jobs:
         job.wait_for_exit()

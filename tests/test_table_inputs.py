@@ -124,7 +124,7 @@ def test_cut_site_works_from_its_disks_after_its_gateways_restart(workspace):
     }
     job = start_table(workspace, format_numbered_table(member_count), "sh", "-c", script, **settings)
 
-    def are_inputs_spooled(index):
+    def list_spooled_units(index):
         directory = job.output_directory / f"gateways/far-{index}/inputs"
         ranges = [re.fullmatch(r"\w+-(\d+)-(\d+)-\d+", path.name) for path in directory.glob("*")]
         units = {unit for match in ranges if match for unit in range(int(match[1]), int(match[2]))}
@@ -133,15 +133,20 @@ def test_cut_site_works_from_its_disks_after_its_gateways_restart(workspace):
         times = [path.stat().st_mtime_ns for path in paths]
         checkpoint = directory / "pending"
         is_current = checkpoint.exists() and checkpoint.stat().st_mtime_ns >= max(times, default=0)
-        return units >= set(range(6, member_count)) and is_current
+        return units & set(range(6, member_count)) if is_current else set()
 
-    wait_until(lambda: are_inputs_spooled(0) and are_inputs_spooled(1), description="the spooled inputs")
+    def find_spooled_share():
+        """A site gets 80% of its share in advance, in 16 steps, and the rest when its workers need it."""
+        units = list_spooled_units(0) & list_spooled_units(1)
+        return units if len(units) >= 0.7 * (member_count - 6) else None
+
+    spooled_units = wait_until(find_spooled_share, description="the spooled inputs")
     workspace.run_metacomm("testbed", "cut", "output", "far")
     kill_far_gateways(job)
     for entry in job.find_processes("worker", site="far"):
         job.kill_process("worker", pid=entry["pid"])
     gate.touch()
-    wait_until(lambda: len(set(trace.read_text().split())) == member_count, description="every member")
+    wait_until(lambda: set(map(int, trace.read_text().split())) >= spooled_units, description="those members")
     workspace.run_metacomm("testbed", "heal", "output", "far")
     job.wait_for_exit()
     assert list_column(job, "stdout") == expected

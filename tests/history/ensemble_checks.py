@@ -168,9 +168,14 @@ def check_resumption(history):
     control unit, and each failure allows at most one.
     """
     outcomes, inputs = history.group_by("unit", "outcome"), history.select("input")
+    start_times = {event.process: event.time for event in reversed(history.select("input", "outcome"))}
 
     def is_acknowledged(unit, call):
-        return any(outcome.process != call.process and outcome.time < call.time for outcome in outcomes[unit])
+        """A later master does not count: a frozen one makes inputs until it learns of its successor."""
+        return any(
+            start_times[outcome.process] < start_times[call.process] and outcome.time < call.time
+            for outcome in outcomes[unit]
+        )
 
     issues = []
     for process, round_index in {(call.process, call.round) for call in inputs}:

@@ -3,7 +3,8 @@
    Arguments without a colon select its form; see the calls of has_option. POINT:NUMBER:TIMES makes a worker
    die that often, and `hang_` before POINT makes it stop instead. NUMBER is a task at the points `task`,
    `between` (the parts of its answer) and `after`, and a rank at `prologue`, `replay`, `barrier` and
-   `finalize`. Each execution of a task appends a line to the file `executions`. */
+   `finalize`. At `ordinal`, it is the count of tasks that the process has begun. Each execution of a task
+   appends a line to the file `executions`. */
 #include <fcntl.h>
 #include <signal.h>
 #include <sys/resource.h>
@@ -122,8 +123,9 @@ static int answer_task(int task) {
     fclose(file);
   }
   reach_point("task", task);
+  reach_point("ordinal", ++executed_count);
   while (has_option("gated") && task >= size - 1 && access("gate", F_OK) != 0) usleep(10000);
-  send_integer(scale * task + parameters[1] + (has_option("stateful") ? executed_count++ : 0), 0, kResultTag);
+  send_integer(scale * task + parameters[1] + (has_option("stateful") ? executed_count : 0), 0, kResultTag);
   for (int part = 0; part < 2 && has_option("long_answers"); ++part) {
     if (part == 1) reach_point("between", task);
     send_integer(has_option("stamped") ? getpid() : task, 0, kResultTag);
