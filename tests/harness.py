@@ -29,6 +29,19 @@ def wait_until(get_value, timeout=DEFAULT_TIMEOUT, description="the condition"):
     return value
 
 
+def wait_until_stopped(pid):
+    """SIGSTOP is asynchronous. A thread in state D may wait for a stopped child, and runs no user code."""
+
+    def is_stopped():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            for name in os.listdir(f"/proc/{pid}/task"):
+                if Path(f"/proc/{pid}/task/{name}/stat").read_text().rpartition(") ")[2][0] in "RS":
+                    return False
+        return True
+
+    wait_until(is_stopped, description=f"the stop of process {pid}")
+
+
 @functools.cache
 def print_once(text):
     """pytest shows what a test has printed only if the test fails."""
@@ -243,6 +256,7 @@ class Job:
         """Stops the process for the duration of the with block."""
         entry = self.signal_process(role, signal.SIGSTOP, index, **attributes)
         try:
+            wait_until_stopped(entry["pid"])
             yield entry
         finally:
             with contextlib.suppress(ProcessLookupError):

@@ -6,7 +6,7 @@ import signal
 import socket
 
 import psutil
-from harness import Job, wait_until
+from harness import Job, wait_until, wait_until_stopped
 from launcher_support import assign_ports
 
 HOST_VARIABLE = "END_TO_END_TEST_HOST"
@@ -20,6 +20,12 @@ mkdir -p "$(dirname "$0")/$host" && cd "$(dirname "$0")/$host" || exit 255
 export {HOST_VARIABLE}=$host
 exec sh -c "$command"
 """
+
+
+def send_signals(processes, signal_number):
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.send_signal(signal_number)
 
 
 class SimulatedHosts:
@@ -69,17 +75,24 @@ class SimulatedHosts:
             self.start_command(host)
         return self.start_command(ORIGIN)
 
-    def signal_host(self, host, signal_number):
-        """Returns whether any process has got the signal. A stopped parent first, so that none reacts."""
+    def find_processes(self, host):
         processes = []
         for process in self.workspace.find_live_processes():
             with contextlib.suppress(psutil.Error, OSError):
                 if process.environ().get(HOST_VARIABLE) == host:
                     processes.append(process)
-        for number in (signal.SIGSTOP, signal_number):
-            for process in processes:
-                with contextlib.suppress(psutil.NoSuchProcess):
-                    process.send_signal(number)
+        return processes
+
+    def signal_host(self, host, signal_number):
+        """Returns whether any process has got the signal. All are stopped first, so that none reacts."""
+        processes = []
+        # A process may start another before it stops.
+        while new_processes := [process for process in self.find_processes(host) if process not in processes]:
+            send_signals(new_processes, signal.SIGSTOP)
+            for process in new_processes:
+                wait_until_stopped(process.pid)
+            processes += new_processes
+        send_signals(processes, signal_number)
         return bool(processes)
 
     def freeze_host(self, host):
