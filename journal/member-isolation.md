@@ -41,8 +41,10 @@ Python's `multiprocessing` needs, so it is below the system's directory.
 | Fail when an own file is not opened | Fails a model that reads a file only for some parameter values, and `ls` or `stat`. |
 | Fail when the model opened another file in its place | Chosen. inotify shows it, during each worker's first member. |
 
-Members that `cd` to one absolute directory still overwrite each other. Times and inotify do not name the writer, so they cannot tell
-that from members with file names of their own, or from the user's editor. It would take a trace of each `open`.
+Members that `cd` to one absolute directory overwrote each other. Times and inotify do not name the writer, so they cannot tell
+that from members with file names of their own, or from the user's editor, and a trace of each `open` slows the model. The
+descriptors of a traced process do name it. They are read at each `exec`, exit and sample, which finds redirections and a
+model's open outputs. Files outside the process's working directory do not count: those are mostly logs and caches.
 
 ## Processes
 

@@ -76,7 +76,11 @@ MemberRunner::MemberRunner(MemberDefinition definition, Options options)
       process.environment.push_back(fmt::format("{}={}", name, directories_.temporary_path()));
   }
   common_variables_ = process.environment;
-  process.is_observed = options_.cache.has_value();
+  if (options_.cache) {
+    is_observing_ = true;
+    writers_ = {fmt::format("{}/pinned/{:016x}-writers", options_.cache->directory(), options_.revision_key),
+                options_.rank};
+  }
   command_.timeout = definition_.timeout;
   command_.output_size_limit = collector_.NeedsStandardOutput() ? kMaxResultSize : 0;
   command_.overflow_path = directories_.private_path() + "/standard_output";
@@ -128,6 +132,14 @@ void MemberRunner::SetAttemptVariables(uint64_t unit_id) {
   environment.push_back(fmt::format("METACOMM_SEED={}", DeriveSeed(unit_id)));
 }
 
+Observation MemberRunner::DescribeObservation() const {
+  Observation observation{.writers = writers_};
+  for (const fs::path directory :
+       {directories_.private_path(), directories_.temporary_path(), options_.cache.value().directory()})
+    observation.private_prefixes.insert({directory / "", fs::weakly_canonical(directory) / ""});
+  return observation;
+}
+
 std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const MemberInput& input,
                                                          Bytes& output) {
   directories_.PrepareAttempt();
@@ -148,6 +160,8 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
   line.executable_digest.resize(kExecutableDigestSize);
   SetAttemptVariables(unit_id);
   stager_.pinned_files().installed_code().BeginAttempt(directories_.private_path() + "/pinned", process);
+  writers_.unit_id = unit_id;
+  process.observation = is_observing_ ? std::optional(DescribeObservation()) : std::nullopt;
   std::optional<InputUseWatch> input_use;
   if (!is_input_use_shown_) input_use.emplace(scratch, process.arguments);
   attempt_start_time_ = GetFileTime();
@@ -164,6 +178,12 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
   if (result.kind != Kind::kSuccess) storage_monitor_.ProbeScratchDirectory();
   storage_monitor_.ProbeStorage(0s);
   if (std::optional<ExecutionOutcome> fault = FindStorageFault()) return fault;
+  if (const auto path = FindContendedFile(outcome_.trace.overwritten_paths, writers_, attempt_start_time_)) {
+    return refusal_.emplace(ExecutionOutcome{
+        Kind::kRefusal, fmt::format("members run in one directory and overwrite each other's {}; stay in the "
+                                    "scratch directory, and stage the model with --shared-input",
+                                    *path)});
+  }
   if (has_lost_privileges_ || scratch.HasModifiedLink()) return std::nullopt;
   if (result.kind == Kind::kSuccess) {
     kill_streak_ = has_killed_descendant_ ? std::min(kill_streak_ + 1, kOwnKillStreak) : 0;
@@ -174,7 +194,7 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
     if (problem) result = {Kind::kFailure, *problem};
     is_input_use_shown_ = !problem;
   }
-  return CheckCode(unit_id, std::move(result));
+  return CheckCode(std::move(result));
 }
 
 ExecutionOutcome MemberRunner::RefuseSharedBuild(const std::string& path) {
@@ -184,7 +204,7 @@ ExecutionOutcome MemberRunner::RefuseSharedBuild(const std::string& path) {
                                   path)});
 }
 
-std::optional<ExecutionOutcome> MemberRunner::CheckCode(uint64_t unit_id, ExecutionOutcome result) {
+std::optional<ExecutionOutcome> MemberRunner::CheckCode(ExecutionOutcome result) {
   PinnedFiles& pinned = stager_.pinned_files();
   const InstalledCode& installed_code = pinned.installed_code();
   if (const std::string* path = installed_code.FindWrittenPath()) {
@@ -204,14 +224,14 @@ std::optional<ExecutionOutcome> MemberRunner::CheckCode(uint64_t unit_id, Execut
     if (result.kind == Kind::kFailure)
       return ExecutionOutcome{Kind::kHostFault, change + "its pinned copy fails: " + result.message};
   }
-  if (const std::optional<std::string> path = pinned.CheckMemberBuilds(unit_id))
+  if (const std::optional<std::string> path = pinned.CheckMemberBuilds(writers_))
     return RefuseSharedBuild(*path);
-  if (!command_.process.is_observed) return result;
-  const bool is_settled = pinned.PinObservedCode(std::exchange(observed_code_, {}),
-                                                 {directories_.private_path(), directories_.temporary_path()},
-                                                 unit_id, attempt_start_time_);
+  const std::optional<Observation>& observation = command_.process.observation;
+  if (!observation) return result;
+  const bool is_settled =
+      pinned.PinObservedCode(std::exchange(observed_code_, {}), *observation, attempt_start_time_);
   if (result.kind == Kind::kSuccess || ++observed_failure_count_ == kMaxObservedFailureCount)
-    command_.process.is_observed = false;
+    is_observing_ = false;
   return is_settled ? std::optional(std::move(result)) : std::nullopt;
 }
 

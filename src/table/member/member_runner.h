@@ -18,6 +18,7 @@ class MemberRunner {
     std::filesystem::path scratch_root;
     // Shared by the workers of the host. Without one, every file is copied from its source.
     std::optional<FileCache> cache;
+    uint32_t rank = 0;
     uint64_t revision_key = 0;  // See PinnedFiles.
     // If not empty, the only attempt runs in this new directory, which is kept.
     std::filesystem::path kept_directory;
@@ -42,8 +43,9 @@ class MemberRunner {
   // Returns nullopt if the attempt must be repeated, as after a change of an input file.
   std::optional<ExecutionOutcome> RunAttempt(uint64_t unit_id, const MemberInput& input, Bytes& output);
   // Returns what becomes of an attempt that has ended with `result`, given the code that it has used.
-  std::optional<ExecutionOutcome> CheckCode(uint64_t unit_id, ExecutionOutcome result);
+  std::optional<ExecutionOutcome> CheckCode(ExecutionOutcome result);
   ExecutionOutcome RefuseSharedBuild(const std::string& path);
+  Observation DescribeObservation() const;
   // Runs the command and the check, and collects the outputs.
   ExecutionOutcome RunCommands(FinishedAttempt attempt, const ScratchDirectory& scratch, Bytes& output);
   // Returns the outcome of an attempt that a full file system may have damaged.
@@ -61,6 +63,8 @@ class MemberRunner {
   CommandRunner command_runner_;
   std::vector<std::string> common_variables_;
   bool is_input_use_shown_ = false;  // By InputUseWatch, in one successful attempt.
+  WriterRegistry writers_;
+  bool is_observing_ = false;
   int observed_failure_count_ = 0;
   ObservedCode observed_code_;               // In the latest attempt.
   Duration attempt_start_time_{};            // On the clock of FileStamp.

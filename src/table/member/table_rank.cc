@@ -124,6 +124,7 @@ int RunTableWorker(const ProcessContext& context, const RankArgument& argument) 
         .scratch_root = definition.scratch_directory.empty() ? data_directory
                                                              : fs::absolute(definition.scratch_directory),
         .cache = FileCache(data_directory.parent_path() / "shared-inputs" / site_name, read_from_master),
+        .rank = static_cast<uint32_t>(context.rank),
         .revision_key = ComputeChecksum(packed, launch_key)};
     const auto program = definition.site_programs.find(site_name);
     if (program != definition.site_programs.end()) site_program = program->second;

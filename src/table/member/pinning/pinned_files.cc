@@ -79,8 +79,7 @@ PinnedFiles::PinnedFiles(const MemberDefinition& definition, std::string site_na
       working_directory_(std::move(working_directory)),
       cache_(cache),
       key_(key),
-      installed_code_(cache),
-      builds_(cache != nullptr ? fmt::format("{}/pinned/{:016x}-builds", cache->directory(), key) : "") {}
+      installed_code_(cache) {}
 
 // Hosts that share the cache's directory may have different installed executables.
 std::string PinnedFiles::GetRecordPath() const {
@@ -153,23 +152,16 @@ bool PinnedFiles::IsCopyOfKnownFile(const InputFile& file) const {
          std::ranges::any_of(files_.installed, has_digest, &InstalledFile::file);
 }
 
-bool PinnedFiles::PinObservedCode(ObservedCode observed, const std::vector<std::string>& private_directories,
-                                  uint64_t unit_id, Duration start_time) {
-  if (cache_ == nullptr) return true;
+bool PinnedFiles::PinObservedCode(ObservedCode observed, const Observation& observation,
+                                  Duration start_time) {
   std::set<fs::path> known_paths;
   std::error_code error;
   for (const InstalledFile& installed : files_.installed)
     known_paths.insert(fs::weakly_canonical(installed.file.source_path, error));
-  std::set<std::string> prefixes = {fs::weakly_canonical(cache_->directory(), error) / ""};
-  for (const fs::path directory : private_directories)
-    prefixes.insert({directory / "", fs::weakly_canonical(directory, error) / ""});
-  const auto is_private = [&](const std::string& path) {
-    return std::ranges::any_of(prefixes, [&](const auto& prefix) { return path.starts_with(prefix); });
-  };
   const auto is_ignored = [&](const std::string& path) {
     const fs::path real_path = fs::weakly_canonical(path, error);
-    return IsSystemPath(real_path) || known_paths.contains(real_path) || is_private(path) ||
-           is_private(real_path) || builds_.HasFile(path);
+    return IsSystemPath(real_path) || known_paths.contains(real_path) || observation.IsPrivate(path) ||
+           observation.IsPrivate(real_path) || build_stamps_.contains(path);
   };
   std::erase_if(observed.programs, is_ignored);
   std::erase_if(observed.libraries, is_ignored);
@@ -184,14 +176,14 @@ bool PinnedFiles::PinObservedCode(ObservedCode observed, const std::vector<std::
     if (stamp.change_time < start_time && !IsModified(path)) {
       PinObservedFile(std::move(installed));
     } else if (!is_compiler_product && !IsCopyOfKnownFile(installed.file)) {
-      builds_.RecordWriter(path, unit_id);
+      observation.writers.RecordWriter(path);
       written_files_.emplace_back(std::move(installed), stamp);
     }
   }
   return written_files_.empty();
 }
 
-std::optional<std::string> PinnedFiles::CheckMemberBuilds(uint64_t unit_id) {
+std::optional<std::string> PinnedFiles::CheckMemberBuilds(const WriterRegistry& writers) {
   for (; !written_files_.empty(); written_files_.pop_back()) {
     auto& [installed, stamp] = written_files_.back();
     const std::string path = installed.file.source_path;
@@ -199,10 +191,17 @@ std::optional<std::string> PinnedFiles::CheckMemberBuilds(uint64_t unit_id) {
     if (ReadFileStamp(path) == stamp) {
       PinObservedFile(installed);
     } else {
-      builds_.AddFile(path, stamp);
+      build_stamps_[path] = stamp;
     }
   }
-  return builds_.FindSharedFile(unit_id);
+  for (auto& [path, known_stamp] : build_stamps_) {
+    const FileStamp stamp = ReadFileStamp(path);
+    // A later member may remove the files of an earlier one.
+    if (std::exchange(known_stamp, stamp) == stamp || !stamp.exists()) continue;
+    writers.RecordWriter(path);
+    if (writers.HasOtherWriter(path, false)) return path;
+  }
+  return std::nullopt;
 }
 
 void PinnedFiles::RecordUndisturbedAttempt() {

@@ -2,8 +2,7 @@
 #pragma once
 
 #include "ensemble/identity/fingerprint.h"
-#include "table/member/pinning/member_builds.h"
-#include "table/member/process/code_observer.h"
+#include "table/member/pinning/installed_code.h"
 #include "table/member/staging/named_files.h"
 
 namespace metacomm {
@@ -25,14 +24,14 @@ class PinnedFiles {
 
   // Pins the files unless that is done. Throws kSystem; files() is valid if only storing them failed.
   void PinFiles();
-  // Adds the code that is not pinned yet, unless it lies in `private_directories`. Returns false if some was
-  // written since the run or the attempt started, which must then be repeated. `start_time` is the attempt's,
-  // on the clock of FileStamp. Throws kSystem or filesystem_error.
-  bool PinObservedCode(ObservedCode observed, const std::vector<std::string>& private_directories,
-                       uint64_t unit_id, Duration start_time);
+  // Adds the code that is not pinned yet, unless it is the member's own. Returns false if some was written
+  // since the run or the attempt started, which must then be repeated. `start_time` is the attempt's, on the
+  // clock of FileStamp. Throws kSystem or filesystem_error.
+  bool PinObservedCode(ObservedCode observed, const Observation& observation, Duration start_time);
   // Call after each attempt. What PinObservedCode has found written is the member's build if it was written
-  // again, and is pinned otherwise. Returns a build that another member writes too. Throws likewise.
-  std::optional<std::string> CheckMemberBuilds(uint64_t unit_id);
+  // again, and is pinned otherwise. Returns a build that both this attempt and another unit's have written.
+  // Throws likewise.
+  std::optional<std::string> CheckMemberBuilds(const WriterRegistry& writers);
   // Notes, and tells, whether any attempt on this host has ended without a write to the pinned files.
   void RecordUndisturbedAttempt();
   bool HasUndisturbedAttempt() const;
@@ -58,7 +57,7 @@ class PinnedFiles {
   const uint64_t key_;
   CommandFiles files_;
   InstalledCode installed_code_;
-  MemberBuilds builds_;
+  std::map<std::string, FileStamp> build_stamps_;                   // By path, as of the previous attempt.
   std::vector<std::pair<InstalledFile, FileStamp>> written_files_;  // Neither pinned nor builds yet.
   Fingerprint observed_components_;
   bool has_undisturbed_attempt_ = false;

@@ -15,6 +15,7 @@
 #include "base/executable.h"
 #include "base/old_kernel.h"
 #include "base/orphan_processes.h"
+#include "table/member/process/process_status.h"
 
 namespace metacomm {
 namespace {
@@ -130,15 +131,15 @@ class Reaper {
     std::vector<char*> arguments = ListStringPointers(request.arguments);
     std::vector<char*> environment = ListStringPointers(request.environment);
     const auto execute = [&] { ExecuteChild(request, arguments.data(), environment.data()); };
-    if (request.is_observed) return SpawnObservedCommand(execute);
+    if (request.observation) return SpawnObservedCommand(execute, *request.observation);
     const StartedChild child = StartChild(execute);
     *start_error_number_ = child.error_number;
-    tracer_.BeginCommand(child.pid, false);
+    tracer_.BeginCommand(child.pid, std::nullopt);
     return child.pid;
   }
 
   // The child waits for its tracer, which vfork would suspend.
-  pid_t SpawnObservedCommand(const std::function<void()>& execute) {
+  pid_t SpawnObservedCommand(const std::function<void()>& execute, const Observation& observation) {
     Pipe start_pipe;
     const pid_t pid = fork();
     if (pid == 0) {
@@ -148,7 +149,7 @@ class Reaper {
       _exit(127);
     }
     if (pid < 0) *start_error_number_ = errno;
-    if (pid > 0) tracer_.BeginCommand(pid, true);
+    if (pid > 0) tracer_.BeginCommand(pid, observation);
     return pid;
   }
 
@@ -158,6 +159,13 @@ class Reaper {
     for (size_t index = 0; size > 0 && index < size / sizeof signals[0]; ++index) {
       if (signals[index].ssi_signo != SIGCHLD)
         report_.trace.outside_signal = static_cast<int>(signals[index].ssi_signo);
+    }
+  }
+
+  void RecordUnfinishedPaths() {
+    for (const pid_t pid : ListDescendants()) {
+      for (const WritableDescriptor& file : ListFilesOpenForWriting(pid))
+        report_.unfinished_paths.insert(file.path);
     }
   }
 
@@ -190,7 +198,7 @@ class Reaper {
       if (tracer_.report().has_lost_privileges) break;
     }
     report_.was_killed = !deadline;
-    if (deadline && report_.wait_status == 0) report_.unfinished_paths = ListPathsOpenForWriting();
+    if (deadline && report_.wait_status == 0) RecordUnfinishedPaths();
     kill(-pid, SIGKILL);
     KillChildren();
   }

@@ -17,8 +17,8 @@ struct SpawnRequest {
   std::vector<std::string> environment;
   std::string working_directory;
   std::string input_path = "/dev/null";
-  bool is_observed = false;  // Whether the TraceReport lists its code.
-  METACOMM_FIELDS(executable, arguments, environment, working_directory, input_path, is_observed)
+  std::optional<Observation> observation;
+  METACOMM_FIELDS(executable, arguments, environment, working_directory, input_path, observation)
 };
 
 struct ExitReport {

@@ -9,10 +9,9 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
-#include <filesystem>
-#include <fstream>
 #include <utility>
-#include <vector>
+
+#include "table/member/process/process_status.h"
 
 namespace metacomm {
 namespace {
@@ -23,58 +22,12 @@ constexpr size_t kMaxCachedExecutableCount = 1000;
 // Bounds the time and the memory that the observation of one command costs.
 constexpr int kMaxObservedExecCount = 10'000;
 
-// The contents of /proc/PID/status, or of a file in its format. All fields are empty or 0 if the process is
-// gone.
-class ProcessStatus {
- public:
-  explicit ProcessStatus(pid_t pid, std::string_view file = "status") {
-    std::getline(std::ifstream(fmt::format("/proc/{}/{}", pid, file)), text_, '\0');
-  }
-
-  std::string GetName() const { return text_.substr(0, text_.find('\n')); }
-  pid_t GetParentPid() const { return static_cast<pid_t>(GetNumber("PPid", 10)); }
-  bool HasSignal(std::string_view mask_key, int number) const {
-    return (GetNumber(mask_key, 16) >> (number - 1) & 1) != 0;
-  }
-
-  uint64_t GetNumber(std::string_view key, int base) const {
-    const std::string prefix = fmt::format("\n{}:", key);
-    const size_t offset = text_.find(prefix);
-    return offset == std::string::npos ? 0 : std::strtoull(&text_[offset + prefix.size()], nullptr, base);
-  }
-
- private:
-  std::string text_;
-};
-
-std::filesystem::path ReadProcessLink(pid_t pid, std::string_view name) {
-  std::error_code error;
-  return std::filesystem::read_symlink(fmt::format("/proc/{}/{}", pid, name), error);
-}
-
 // POSIX has a shell start an asynchronous command with SIGINT ignored and a newly opened /dev/null as its
 // input. Bash does only the latter for a function or a builtin.
 bool IsAsynchronous(pid_t pid, const ProcessStatus& status) {
   if (status.HasSignal("SigIgn", SIGINT)) return true;
   return ReadProcessLink(pid, "fd/0") == "/dev/null" &&
          (ProcessStatus(pid, "fdinfo/0").GetNumber("flags", 8) & kInheritedInputFlag) == 0;
-}
-
-void AppendChildren(pid_t pid, std::vector<pid_t>& processes) {
-  std::error_code error;
-  for (std::filesystem::directory_iterator task(fmt::format("/proc/{}/task", pid), error), end; task != end;
-       task.increment(error)) {
-    std::ifstream children(task->path() / "children");
-    for (pid_t child = 0; children >> child;) processes.push_back(child);
-  }
-}
-
-// A parent precedes its children.
-std::vector<pid_t> ListDescendants() {
-  std::vector<pid_t> descendants;
-  AppendChildren(getpid(), descendants);
-  for (size_t index = 0; index < descendants.size(); ++index) AppendChildren(descendants[index], descendants);
-  return descendants;
 }
 
 }  // namespace
@@ -84,28 +37,13 @@ bool IsTerminationSignal(int signal_number) {
          signal_number == SIGHUP;
 }
 
-std::set<std::string> ListPathsOpenForWriting() {
-  namespace fs = std::filesystem;
-  std::set<std::string> paths;
-  for (const pid_t pid : ListDescendants()) {
-    std::error_code error;
-    for (fs::directory_iterator link(fmt::format("/proc/{}/fd", pid), error), end; link != end;
-         link.increment(error)) {
-      // The permissions of the link are the descriptor's access mode.
-      if ((link->symlink_status(error).permissions() & fs::perms::owner_write) != fs::perms::none)
-        paths.insert(fs::read_symlink(*link, error));
-    }
-  }
-  return paths;
-}
-
-void SignalTracer::BeginCommand(pid_t command_pid, bool is_observed) {
+void SignalTracer::BeginCommand(pid_t command_pid, std::optional<Observation> observation) {
   command_pid_ = command_pid;
-  is_observed_ = is_observed;
+  observation_ = std::move(observation);
   descendants_ = {{command_pid, {}}};
   report_ = {};
   // A command that has needed a setuid program is only sampled.
-  remaining_exec_count_ = is_observed && untraced_names_.empty() ? kMaxObservedExecCount : 0;
+  remaining_exec_count_ = observation_ && untraced_names_.empty() ? kMaxObservedExecCount : 0;
   if (remaining_exec_count_ == 0) return;
   constexpr intptr_t kOptions =
       PTRACE_O_TRACEFORK | PTRACE_O_TRACEVFORK | PTRACE_O_TRACEEXEC | PTRACE_O_TRACEEXIT;
@@ -133,6 +71,14 @@ const SignalTracer::Descendant& SignalTracer::SampleProcess(pid_t pid) {
   return process;
 }
 
+void SignalTracer::ObserveDescendant(pid_t pid) {
+  ObserveProcess(pid, report_.code);
+  // At once, so that the member that ends first sees the other writers.
+  for (const std::string& path : ListOverwrittenFiles(pid, *observation_)) {
+    if (report_.overwritten_paths.insert(path).second) observation_->writers.RecordWriter(path);
+  }
+}
+
 bool SignalTracer::NeedsOwnTracer(pid_t pid) {
   if (ptrace_callers_.size() >= kMaxCachedExecutableCount) ptrace_callers_.clear();
   const auto [entry, is_new] = ptrace_callers_.try_emplace(ReadProcessLink(pid, "exe"));
@@ -142,7 +88,7 @@ bool SignalTracer::NeedsOwnTracer(pid_t pid) {
 
 void SignalTracer::TraceDescendants() {
   for (const pid_t pid : ListDescendants()) {
-    if (is_observed_) ObserveProcess(pid, report_.code);
+    if (observation_) ObserveDescendant(pid);
     const Descendant& process = SampleProcess(pid);
     // The wait status of the command itself shows a signal that it does not handle.
     if (process.is_traceable && (pid != command_pid_ || process.has_handler) && !NeedsOwnTracer(pid))
@@ -162,7 +108,7 @@ void SignalTracer::HandleWaitStatus(pid_t pid, int wait_status) {
     ptrace(PTRACE_CONT, pid, nullptr, nullptr);
   } else if (event == PTRACE_EVENT_EXIT) {
     // By now the process has loaded its libraries.
-    if (remaining_exec_count_ > 0) ObserveProcess(pid, report_.code);
+    if (remaining_exec_count_ > 0) ObserveDescendant(pid);
     // timeout(1) leaves the foreground after exec. A process without a sample may have been about to.
     if (descendants_[pid].is_foreground) SampleProcess(pid);
     ptrace(PTRACE_CONT, pid, nullptr, nullptr);
@@ -202,7 +148,7 @@ void SignalTracer::HandleExec(pid_t pid) {
     kill(pid, SIGKILL);
   } else if (remaining_exec_count_ > 0) {
     --remaining_exec_count_;
-    ObserveProcess(pid, report_.code);
+    ObserveDescendant(pid);
     SampleProcess(pid);
     if (!NeedsOwnTracer(pid)) return static_cast<void>(ptrace(PTRACE_CONT, pid, nullptr, nullptr));
   }
