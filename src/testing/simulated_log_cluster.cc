@@ -154,7 +154,8 @@ bool SimulatedLogCluster::RunStep(size_t index) {
       node.master->HandleConnect(holder);
     });
   }
-  for (const auto queue : {Executor::Queue::kCommit, Executor::Queue::kCheckpoint, Executor::Queue::kRead}) {
+  for (const auto queue : {Executor::Queue::kCommit, Executor::Queue::kCheckpoint, Executor::Queue::kRead,
+                           Executor::Queue::kCopy}) {
     if (node.executor->HasStep(queue)) actions.emplace_back([&, queue] { node.executor->RunStep(queue); });
   }
   if (node.needs_flush) {

@@ -106,6 +106,9 @@ void MasterNode::HandleResults(uint16_t gateway_index, const Results& results) {
   uncommitted_saved_count_ += outcome.new_units.size();
   const bool is_complete =
       !outcome.has_stale_units && (!batch->fragment || state.HasOutcome(batch->units.front()));
+  // The log frees a batch before its acknowledgement, which also waits for the commit file.
+  if (batch->fragment || !environment_.ReadsPayloads()) batch->payload = {};
+  pending_payload_size_ += batch->payload.size();
   pending_records_.push_back({outcome.sequence, gateway_index, gateway.connection_count, results.batch_id,
                               is_complete, std::move(*batch), std::move(outcome.new_units),
                               std::move(outcome.positions)});
@@ -153,6 +156,7 @@ void MasterNode::HandleCommit(uint64_t sequence, const CommitPoint& point) {
       environment_.HandleFailed(*record.failure);
       continue;
     }
+    pending_payload_size_ -= record.batch.payload.size();
     if (!record.new_units.empty()) {
       uncommitted_saved_count_ -= record.new_units.size();
       scheduler_.HandleOutcomes(record.new_units, record.batch.site);
@@ -175,7 +179,8 @@ void MasterNode::Flush(TimePoint now) {
     // Otherwise a gateway without results would admit a master with an old log, and fence this one.
     if (gateway.is_admitted && std::exchange(gateway.known_point, acknowledged_point_) != acknowledged_point_)
       environment_.Send(index, CommitNotice{acknowledged_point_});
-    if (gateway.requested_credit > 0 && log_.GetUncommittedSize() < kMaxUncommittedSize) {
+    if (gateway.requested_credit > 0 &&
+        std::max(log_.GetUncommittedSize(), pending_payload_size_) < kMaxUncommittedSize) {
       environment_.Send(index,
                         CreditGrant{std::min(std::exchange(gateway.requested_credit, 0), kMaxCreditGrant)});
     }

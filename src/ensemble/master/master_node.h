@@ -13,6 +13,8 @@ class MasterEnvironment {
   virtual void Send(uint16_t gateway_index, const Message& message) = 0;
   // Ends in MasterNode::HandleInputs. Requests are answered in order.
   virtual void MakeInputs(InputRequest request) = 0;
+  // Whether HandleSaved reads the payload of a batch that is no fragment. Otherwise the payload is empty.
+  virtual bool ReadsPayloads() const { return true; }
   // `units` of `batch` are now durable. For a fragment, the whole result is. `positions` are those of
   // ResultLog::AppendOutcome.
   virtual void HandleSaved(const ResultBatch& batch, const RangeSet& units,
@@ -91,6 +93,7 @@ class MasterNode : private LeaseScheduler::Environment {
   const bool accepts_loss_;
   std::vector<Gateway> gateways_;
   std::deque<PendingRecord> pending_records_;
+  size_t pending_payload_size_ = 0;
   CommitPoint acknowledged_point_;
   uint64_t uncommitted_saved_count_ = 0, uncommitted_failed_count_ = 0;
   uint64_t duplicate_count_ = 0;

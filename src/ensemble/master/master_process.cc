@@ -327,6 +327,7 @@ class MasterProcess : private MasterEnvironment {
     });
   }
   void MakeInputs(InputRequest request) override { callbacks_->RequestInputs(std::move(request)); }
+  bool ReadsPayloads() const override { return static_cast<bool>(ensemble_.handle_result); }
   void HandleSaved(const ResultBatch& batch, const RangeSet& units,
                    const std::vector<uint64_t>& positions) override {
     status_.RecordSave();
