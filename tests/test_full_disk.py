@@ -63,6 +63,31 @@ def test_job_waits_for_space_and_goes_on(workspace, compile_program, small_disk,
     finish_job(job, last_hold_path)
 
 
+def test_job_waits_for_replicas_whose_disks_are_full(workspace, compile_program, small_disk):
+    program = [compile_program("programs/scheduling_probe.c"), UNIT_COUNT, 1, WORD_COUNT]
+    configuration = workspace.write_configuration([{"name": "x86", "workers": 1}], log_replicas=2)
+    (workspace.directory / "output").mkdir()
+    (workspace.directory / "output/replicas").symlink_to(small_disk)
+    first_hold_path, last_hold_path = hold_unit(workspace, 50), hold_unit(workspace, UNIT_COUNT - 1)
+    job = workspace.start_job(*program, configuration=configuration)
+    job.wait_for_saved_count(1)
+    # The replicas' reserves must not leave room for the remaining results.
+    wait_until(lambda: [path.stat().st_size for path in small_disk.glob("*/reserve")] == [1 << 20] * 2)
+    for path in small_disk.glob("*/reserve"):
+        path.unlink()
+    filler_path = fill_disk(small_disk)
+    first_hold_path.unlink()
+    assert "of replica " in job.wait_for_status(is_waiting_for_space)["message"]
+    master = job.kill_process("master")
+    job.wait_for_status(
+        lambda status: status["incarnation"] > master["incarnation"] and is_waiting_for_space(status)
+    )
+    filler_path.unlink()
+    job.wait_for_status(lambda status: status["state"] == "running")
+    finish_job(job, last_hold_path)
+    assert "exited" not in job.read_output()
+
+
 def test_attempt_is_discarded_when_its_disk_becomes_nearly_full(workspace, small_disk):
     """No test write fails, as none does if another process fills the disk and removes its file at once."""
     marker = workspace.write_file("first_attempt", "")

@@ -207,20 +207,27 @@ bool LogMaster::Contains(const CommitPoint& point) const {
   return !header || header->previous_hash == kAnyHash || header->previous_hash == point.chained_hash;
 }
 
+bool LogMaster::IsWaitingForSpace() const {
+  return IsDiskFull() || std::ranges::any_of(GetAwaitedHolders(), [this](HolderIndex index) {
+           return replicator_.IsFollowerDiskFull(index);
+         });
+}
+
 std::string LogMaster::DescribeWait() const {
   if (IsDiskFull()) return DescribeFullDisk(store_.options().directory);
   std::vector<std::string> names;
   for (const HolderIndex index : GetAwaitedHolders()) {
     names.push_back(index == kOriginHolder ? "the host of the output directory"
                                            : fmt::format("replica {}", index - 1));
+    if (replicator_.IsFollowerDiskFull(index)) return DescribeFullDisk(names.back());
   }
   if (names.empty()) return "";
   return fmt::format("the result log is waiting for {}{}", fmt::join(names, " and "),
                      IsReady() ? "" : ", which may have the only copy of saved results");
 }
 
-std::string DescribeFullDisk(const std::string& directory) {
-  return fmt::format("no space is left on the disk of {}; the job goes on when there is space", directory);
+std::string DescribeFullDisk(const std::string& owner) {
+  return fmt::format("no space is left on the disk of {}; the job goes on when there is space", owner);
 }
 
 }  // namespace metacomm

@@ -37,6 +37,8 @@ class LogMaster : public ResultLog {
   bool IsReady() const { return replicator_.IsReady(); }
   HolderIndex holder_index() const { return store_.options().holder_index; }
   std::set<HolderIndex> GetAwaitedHolders() const { return replicator_.GetAwaitedHolders(); }
+  // Whether this disk is full, or that of an awaited holder.
+  bool IsWaitingForSpace() const;
 
   AppendOutcome AppendBatch(const SharedBytes& encoded, const ResultBatch& parsed) override;
   uint64_t AppendType(uint64_t type_id, ByteView description) override;
@@ -76,7 +78,7 @@ class LogMaster : public ResultLog {
   bool is_error_reported_ = false;
 };
 
-// The cause of a wait for space.
-std::string DescribeFullDisk(const std::string& directory);
+// The cause of a wait for space. `owner` is a directory or a holder.
+std::string DescribeFullDisk(const std::string& owner);
 
 }  // namespace metacomm

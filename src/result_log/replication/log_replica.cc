@@ -32,6 +32,8 @@ void LogReplica::HandleFrame(uint64_t connection_id, const SharedBytes& frame) {
   }
   switch (message.kind) {
     case Kind::kProbe:
+      if (std::exchange(has_reported_full_disk_, store_.is_disk_full()) != store_.is_disk_full())
+        SendToMaster({.kind = Kind::kDiskState, .value = store_.is_disk_full()});
       return SendToMaster({.kind = Kind::kProbeReply, .value = message.value});
     case Kind::kStart:
       return HandleStart(message.position);
@@ -66,6 +68,7 @@ void LogReplica::HandlePromiseRequest(uint64_t connection_id, const ReplicationM
   store_.SetPromise(message.epoch, message.value);
   master_connection_ = connection_id;
   master_commit_position_ = 0;
+  has_reported_full_disk_ = false;
   SendToMaster({.kind = Kind::kPromise, .summary = summary});
 }
 

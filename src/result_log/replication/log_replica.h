@@ -13,8 +13,8 @@ class LogReplica {
   LogReplica(FileSystem& file_system, Executor& executor, LogOptions options, SendFunction send,
              std::function<void(const Error&)> on_error);
 
-  // `connection_id` is unique for each connection. After kProtocol the caller closes the connection; any
-  // other exception is fatal.
+  // `connection_id` is unique for each connection. After kProtocol the caller closes the connection; after
+  // any other exception it destroys this object.
   void HandleFrame(uint64_t connection_id, const SharedBytes& frame);
   // Starts to sync the appended records. Call it after each round of frames.
   void Flush() { store_.Flush(); }
@@ -43,6 +43,7 @@ class LogReplica {
   bool is_started_ = false;  // The master of master_connection_ has sent kStart.
   bool has_started_scrubber_ = false;
   bool has_failed_ = false;
+  bool has_reported_full_disk_ = false;      // On master_connection_.
   std::optional<uint64_t> denied_position_;  // The master had no intact copy; it may repair its own first.
   uint64_t master_commit_position_ = 0;
 };

@@ -67,6 +67,11 @@ void LogReplicator::HandleFrame(HolderIndex index, const SharedBytes& frame) {
   const auto message = ReplicationMessage::Parse(frame);
   if (message.epoch != epoch_) return;  // It answers a request from before TakeEpoch.
   Follower& follower = followers_.at(index);
+  // It is no sign of life, so that a spare replaces a voter that cannot open its log.
+  if (message.kind == Kind::kDiskState) {
+    follower.is_disk_full = message.value != 0;
+    return;
+  }
   follower.heard_time = clock_.GetTime();
   if (message.kind == Kind::kRejection) {
     HandleRejection(message.value);

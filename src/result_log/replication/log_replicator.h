@@ -42,8 +42,12 @@ class LogReplicator {
   bool IsVerified() const { return is_verified_; }
   // This holder and those that have promised.
   HolderTokens GetPresentHolders() const;
-  // The silent holders that keep the log from being ready, from committing or from repairing damage.
+  // The holders that keep the log from being ready, from committing or from repairing damage. They are
+  // silent, or their disks are full.
   std::set<HolderIndex> GetAwaitedHolders() const;
+  bool IsFollowerDiskFull(HolderIndex index) const {
+    return followers_.contains(index) && followers_.at(index).is_disk_full;
+  }
   // Whether the holder is this one, is silent, or has every committed record.
   bool IsCurrentOrSilent(HolderIndex index) const;
 
@@ -54,6 +58,7 @@ class LogReplicator {
   struct Follower {
     TimePoint heard_time;  // On clock_. Unlike the other fields, it outlives a connection.
     bool is_connected = false;
+    bool is_disk_full = false;
     std::optional<LogSummary> summary;  // Set once it has promised epoch_ on this connection.
     uint64_t answered_probe = 0;
     bool is_started = false;

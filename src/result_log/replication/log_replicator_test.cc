@@ -263,9 +263,13 @@ TEST_F(LogReplicatorTest, ReplicaWithFullDiskVotesAgainWhenThereIsSpace) {
   cluster_.StopProcess(1);
   GetDisk(0).SetCapacity(GetDisk(0).GetUsedSize());
   EXPECT_FALSE(SaveUnits(100, 110));
+  RunFor(500ms);
+  EXPECT_THAT(GetLog().DescribeWait(), testing::HasSubstr("no space is left on the disk of replica 0"));
   GetDisk(0).ClearFailures();
   RunFor(1s);
   ExpectUnits({0, 110});
+  RunFor(500ms);
+  EXPECT_EQ(GetLog().DescribeWait(), "");
 }
 
 TEST_F(LogReplicatorTest, ReplicaRefusesMalformedAndUnexpectedFrames) {

@@ -135,14 +135,14 @@ bool LogReplicator::NeedsCopy(HolderIndex index) const {
 std::set<HolderIndex> LogReplicator::GetAwaitedHolders() const {
   const HolderSet holder_set = is_recovered_ ? store_.state().holder_set : GetLatestHolderSet();
   HolderTokens holders = GetPresentHolders();
-  std::set<HolderIndex> silent_voters = GetAbsentVoters(holder_set);
+  std::set<HolderIndex> awaited_voters = GetAbsentVoters(holder_set);
   for (const auto& [index, token] : GetPresentHolders()) {
-    if (!IsSilent(index)) continue;
+    if (!IsSilent(index) && !IsFollowerDiskFull(index)) continue;
     holders.erase(index);
-    if (holder_set.HasVoter(index, token)) silent_voters.insert(index);
+    if (holder_set.HasVoter(index, token)) awaited_voters.insert(index);
   }
   if (is_recovered_ && holder_set.IsQuorum(holders) && !scrubber_.GetDamagePosition()) return {};
-  return silent_voters;
+  return awaited_voters;
 }
 
 }  // namespace metacomm

@@ -19,18 +19,9 @@ constexpr Duration kDialInterval = 100ms;
 }  // namespace
 
 ReplicaServer::ReplicaServer(EventLoop& loop, const ProcessContext& context)
-    : loop_(loop),
-      context_(context),
-      executor_(loop),
-      replica_(
-          GetPosixFileSystem(), executor_, MakeLogOptions(context, context.rank + 1),
-          [this](uint64_t connection_id, ByteView header, const SharedBytes& payload) {
-            const auto entry = connections_.find(connection_id);
-            if (entry != connections_.end()) entry->second->Send(FrameType::kReplication, header, payload);
-          },
-          [](const Error& error) { throw error; }) {
+    : loop_(loop), context_(context) {
   RunTimer();
-  const HolderIndex index = replica_.store().options().holder_index;
+  const HolderIndex index = MakeLogOptions(context, context.rank + 1).holder_index;
   if (index == kOriginHolder) {
     DialMaster();
     return;
@@ -43,11 +34,51 @@ ReplicaServer::ReplicaServer(EventLoop& loop, const ProcessContext& context)
                     });
 }
 
-ReplicaServer::~ReplicaServer() { executor_.Stop(); }
+ReplicaServer::~ReplicaServer() { executor_->Stop(); }
+
+void ReplicaServer::Close() {
+  if (replica_) RunGuarded([this] { replica_->Close(); });
+}
+
+void ReplicaServer::OpenReplica() {
+  replica_.emplace(GetPosixFileSystem(), executor_.emplace(loop_),
+                   MakeLogOptions(context_, context_.rank + 1), std::bind_front(&ReplicaServer::Send, this),
+                   [](const Error& error) { throw error; });
+  is_wait_reported_ = false;
+  // The masters ask for a promise again on their next connections.
+  connections_.clear();
+}
+
+void ReplicaServer::RunGuarded(const std::function<void()>& operation) {
+  try {
+    operation();
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kDiskFull) throw;
+    if (!std::exchange(is_wait_reported_, true))
+      LogMessage(std::string(error.what()) + "; waiting for space");
+    executor_->Stop();
+    if (replica_) connections_.clear();
+    replica_.reset();
+    LogDirectory(GetPosixFileSystem(), context_.data_directory).RemoveReserve();
+  }
+}
+
+// Repeating it keeps the connections open.
+void ReplicaServer::ReportFullDisk() {
+  std::erase_if(waiting_epochs_, [this](const auto& entry) { return !connections_.contains(entry.first); });
+  for (const auto& [connection_id, epoch] : waiting_epochs_)
+    Send(connection_id, Serialize(ReplicationMessage{ReplicationMessage::Kind::kDiskState, epoch, 0, 1}), {});
+}
+
+void ReplicaServer::Send(uint64_t connection_id, ByteView header, const SharedBytes& payload) {
+  const auto entry = connections_.find(connection_id);
+  if (entry != connections_.end()) entry->second->Send(FrameType::kReplication, header, payload);
+}
 
 void ReplicaServer::RunTimer() {
   timer_.Start(1s, [this] { RunTimer(); });
-  replica_.HandleTimer();
+  RunGuarded([this] { replica_ ? replica_->HandleTimer() : OpenReplica(); });
+  ReportFullDisk();
 }
 
 void ReplicaServer::DialMaster() {
@@ -74,14 +105,18 @@ void ReplicaServer::AddConnection(std::unique_ptr<Connection> connection) {
 }
 
 void ReplicaServer::HandleFrame(uint64_t connection_id, const SharedBytes& frame) {
+  if (!replica_) {
+    waiting_epochs_[connection_id] = ReplicationMessage::Parse(frame).epoch;
+    return ReportFullDisk();
+  }
   if (!std::exchange(*is_flush_deferred_, true)) {
     loop_.Defer([this, weak_flag = std::weak_ptr(is_flush_deferred_)] {
       if (weak_flag.expired()) return;
       *is_flush_deferred_ = false;
-      replica_.Flush();
+      if (replica_) replica_->Flush();
     });
   }
-  replica_.HandleFrame(connection_id, frame);
+  RunGuarded([&] { replica_->HandleFrame(connection_id, frame); });
 }
 
 void RunReplica(const ProcessContext& context) {

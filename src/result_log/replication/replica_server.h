@@ -9,7 +9,8 @@ namespace metacomm {
 
 // Follows masters with the copy of the result log in context.data_directory. A replica listens at its address
 // in the job. The origin has none, and dials the master that its ProcessRecord names.
-// A disk error propagates from EventLoop::Run. Destroy it while the loop is not running.
+// A full disk makes it wait, and any other disk error propagates from EventLoop::Run. Destroy it while the
+// loop is not running.
 class ReplicaServer {
  public:
   ReplicaServer(EventLoop& loop, const ProcessContext& context);
@@ -17,9 +18,14 @@ class ReplicaServer {
 
   uint16_t GetPort() const { return listener_->GetPort(); }
   // Blocks to write a final checkpoint.
-  void Close() { replica_.Close(); }
+  void Close();
 
  private:
+  void OpenReplica();
+  // Runs `operation`, and closes the replica if that finds the disk full. The timer opens it again.
+  void RunGuarded(const std::function<void()>& operation);
+  void ReportFullDisk();
+  void Send(uint64_t connection_id, ByteView header, const SharedBytes& payload);
   void AddConnection(std::unique_ptr<Connection> connection);
   void HandleFrame(uint64_t connection_id, const SharedBytes& frame);
   void RunTimer();
@@ -27,9 +33,12 @@ class ReplicaServer {
 
   EventLoop& loop_;
   const ProcessContext context_;
-  ThreadExecutor executor_;
+  std::optional<ThreadExecutor> executor_;
   std::map<uint64_t, std::unique_ptr<Connection>> connections_;
-  LogReplica replica_;
+  std::optional<LogReplica> replica_;  // Empty while it waits for space.
+  std::map<uint64_t, uint64_t>
+      waiting_epochs_;  // By connection id, of the masters that have asked meanwhile.
+  bool is_wait_reported_ = false;
   std::optional<Listener> listener_;
   uint64_t next_connection_id_ = 0;
   Timer timer_{loop_};

@@ -20,6 +20,7 @@ struct ReplicationMessage {
     kAcknowledgement = 8,  // Replica. It has synced everything before `position`.
     kFetch = 9,            // Either side. Requests the records at `position`.
     kRecords = 10,         // The reply; it has no records if they are missing or damaged.
+    kDiskState = 11,       // Replica, also without a promise. `value` is 1 while it waits for space, else 0.
   };
 
   Kind kind = Kind::kProbe;

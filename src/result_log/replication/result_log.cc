@@ -78,9 +78,10 @@ class ThreadedLog : private LogResources, public LogMaster {
 
   // Omits a wait that has just begun, and adds the state of each connection.
   std::string DescribeWait() const override {
-    if (!is_wait_reported_ && !IsDiskFull()) return "";
+    if (IsWaitingForSpace()) return LogMaster::DescribeWait();
+    if (!is_wait_reported_) return "";
     std::string message = LogMaster::DescribeWait();
-    for (const HolderIndex index : IsDiskFull() ? std::set<HolderIndex>() : GetAwaitedHolders()) {
+    for (const HolderIndex index : GetAwaitedHolders()) {
       if (index == kOriginHolder) continue;
       const Link& link = links_.at(index);
       message += fmt::format("; {}:{}: {}", link.address.host, link.address.port,
