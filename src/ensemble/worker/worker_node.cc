@@ -17,6 +17,8 @@ constexpr size_t kMaxBatchUnitCount = 16384;
 constexpr size_t kTargetBatchSize = size_t{256} << 10;
 // The limit on retained results. With the open batch and prefetched inputs, the library stays under 8 MB.
 constexpr size_t kResultBufferSize = size_t{1536} << 10;
+// Spooled batches are only second copies, and fill this much for as long as a link is behind.
+constexpr size_t kSpooledResultBufferSize = size_t{768} << 10;
 // A result up to about this size stays in transit while the next unit runs, instead of delaying that by a
 // round trip for each kResultBufferSize.
 constexpr size_t kMaxLargeResultBufferSize = size_t{32} << 20;
@@ -136,13 +138,15 @@ void WorkerNode::HandleAcknowledgement(const BatchAcknowledgement& acknowledgeme
   ReleaseSpooledBatches();
 }
 
-bool WorkerNode::IsBufferFull() const {
+bool WorkerNode::HasFilledBuffer(size_t min_size) const {
   return outbox_.total_size() >=
-         std::clamp(result_size_ + result_size_ / 8, kResultBufferSize, kMaxLargeResultBufferSize);
+         std::clamp(result_size_ + result_size_ / 8, min_size, kMaxLargeResultBufferSize);
 }
 
+bool WorkerNode::IsBufferFull() const { return HasFilledBuffer(kResultBufferSize); }
+
 void WorkerNode::ReleaseSpooledBatches() {
-  while ((is_draining_ || IsBufferFull()) && !spooled_batches_.empty()) {
+  while (!spooled_batches_.empty() && (is_draining_ || HasFilledBuffer(kSpooledResultBufferSize))) {
     outbox_.Remove(spooled_batches_.TakeFirst(1).front());
   }
 }

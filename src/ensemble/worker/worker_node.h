@@ -78,6 +78,7 @@ class WorkerNode {
   uint64_t EndExecution();
   void CloseBatch();
   void InsertBatch(const ResultBatch& batch);
+  bool HasFilledBuffer(size_t min_size) const;
   bool IsBufferFull() const;
   void ReleaseSpooledBatches();
   void CutFragments();

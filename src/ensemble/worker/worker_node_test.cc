@@ -33,5 +33,30 @@ TEST(WorkerNodeTest, ComputesWhileOneLargeResultIsInTransit) {
   EXPECT_EQ(CountStartedUnits(40'000'000), 1);
 }
 
+TEST(WorkerNodeTest, KeepsSpooledResultsInHalfOfItsBuffer) {
+  struct : WorkerEnvironment {
+    void Send(uint16_t /*gateway_index*/, const Message& message) override {
+      if (const auto* results = std::get_if<Results>(&message)) sent_size += results->tail.size();
+    }
+    size_t sent_size = 0;
+  } gateway;
+  ProcessContext context;
+  context.job.sites.emplace_back().gateways.resize(1);
+  WorkerNode node(context, SharedBytes::Copy(AsBytes("type")), gateway);
+  node.HandleConnected(0);
+  node.HandleMessage(0, GatewayState{.is_dispatcher = true, .term = 1});
+  node.HandleMessage(0, Assignment{.inputs = {{.unit_count = 100}}});
+  while (node.StartUnit({})) {
+    Bytes result(20'000);
+    node.FinishUnit(result, {});
+    node.HandleMessage(0, BatchAcknowledgement{.spooled_batches = {0, 1000}});
+  }
+  node.Flush();
+  node.HandleMessage(0, CreditGrant{4 << 20});
+  node.Flush();
+  EXPECT_GT(gateway.sent_size, 500'000U);
+  EXPECT_LT(gateway.sent_size, 800'000U);
+}
+
 }  // namespace
 }  // namespace metacomm

@@ -217,6 +217,8 @@ void LogReplicator::SendRecords(HolderIndex index) {
 // A follower that has fallen behind the chunks in memory is served from the disk.
 void LogReplicator::StartRead(HolderIndex index) {
   Follower& follower = followers_.at(index);
+  // Unlike chunks, these bytes are not shared with the other followers, so at most two reads are in flight.
+  if (follower.sent_position - follower.acknowledged_position > store_.options().read_size) return;
   if (follower.damage_position && scrubber_.IsPending(*follower.damage_position)) return;
   follower.damage_position.reset();
   follower.read_number = ++read_number_;

@@ -51,6 +51,20 @@ TEST_F(LogReplicatorTest, NeedsOneReplicaToAcknowledge) {
   ExpectUnits({0, 120}, 0);
 }
 
+TEST_F(LogReplicatorTest, CatchUpHoldsAtMostTwoReadsInMemory) {
+  cluster_.StopProcess(0);
+  for (uint64_t unit_id = 100; unit_id < 500; unit_id += 5) ASSERT_TRUE(SaveUnits(unit_id, unit_id + 5));
+  cluster_.StartReplica(0);
+  size_t max_queued_size = 0;
+  do {
+    while (cluster_.RunStep(kMaster))
+      max_queued_size = std::max(max_queued_size, cluster_.GetQueuedSize(kMaster, 0));
+  } while (cluster_.RunStep(0));
+  EXPECT_GT(max_queued_size, 0U);
+  EXPECT_LT(max_queued_size, 5 * cluster_.log_options.read_size / 2);
+  ExpectUnits({0, 500}, 0);
+}
+
 TEST_F(LogReplicatorTest, PausedReplicaNeitherStallsNorGrowsMemory) {
   cluster_.GetNode(0).is_paused = true;
   for (uint64_t unit_id = 100; unit_id < 1000; unit_id += 5) ASSERT_TRUE(SaveUnits(unit_id, unit_id + 5));
