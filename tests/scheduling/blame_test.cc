@@ -44,6 +44,15 @@ TEST(BlameTest, PoisonUnitFailsAfterMaxAttemptsOnDistinctWorkers) {
   }
 }
 
+TEST(BlameTest, SlowLastAttemptIsNotCopiedEarly) {
+  JobModel model(MakeShape({{4}}, 8, {1}), {.get_behaviour = [](const Execution& execution) {
+                   if (execution.unit_id != 7) return Behaviour{};
+                   return Behaviour{Ending::kFailure, execution.attempt_index == 2 ? 3 : 0.001};
+                 }});
+  EXPECT_TRUE(EndsWithin(model, 7, 11, 1));
+  EXPECT_EQ(model.execution_counts[7], 3);
+}
+
 TEST(BlameTest, BadLastUnitFailsAlthoughNoUnitCanRunTwice) {
   JobModel model(MakeShape({{2}}, 6, {1}), EndWhen(Ending::kFailure, [](const Execution& execution) {
                    return execution.unit_id == 5 || execution.attempt_index > 0;

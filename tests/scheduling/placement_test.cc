@@ -145,6 +145,14 @@ TEST(PlacementTest, LearnsThatALinkIsTooSlowForShortRounds) {
   }
 }
 
+TEST(PlacementTest, WindowsShrinkInAShortRound) {
+  for (const UnitShape& unit : {UnitShape{0.0016, 80, 1000}, UnitShape{0.0016, 8000, 80}}) {
+    const JobShape shape = MakeShape({{15}, {11, 1, 500'000, 0.02}}, 8000, unit);
+    JobModel model(shape);
+    EXPECT_TRUE(EndsWithin(model, ComputeLowerBound(shape) / 0.85, 8000)) << shape.Describe();
+  }
+}
+
 TEST(PlacementTest, ExpectsResultsToBeAsSlowAsInputs) {
   const JobShape shape = MakeShape({{2}, {4, 1, 1e5, 0.08}}, 10, {20, 2'000'000, 6'000'000});
   JobModel model(shape);
@@ -293,6 +301,25 @@ TEST(CopyTest, ResultsBehindALargeOneAreCopiedOnlyAfterTheSilenceTimeout) {
     const bool is_brief = result_size == 1'000'000;
     EXPECT_TRUE(EndsWithin(delayed_model, is_brief ? 10 : 17, is_brief ? 1206 : 1400)) << result_size;
   }
+}
+
+TEST(CopyTest, ManyLeasesOnAStalledPathAreLateOnlyAfterTheSilenceTimeout) {
+  const SchedulerTimings timings;
+  const TimePoint start_time = TimePoint() + 1h;
+  const auto is_late = [&](uint64_t unit_count, Duration stall_time) {
+    SiteRecord site(timings);
+    site.session.emplace();
+    site.contact = SiteContact::kConnected;
+    site.contact_time = start_time + stall_time;
+    site.leases.SetState({0, unit_count}, LeaseState::kInTransit);
+    site.transfers.push_back({site.leases.units(), site.sent_size = 1000});
+    site.input_path.RecordProgress(site.sent_size, 0, {}, start_time);
+    return std::ranges::any_of(SiteForecast(site, {0.1}, timings, site.contact_time).EstimateCopies(10),
+                               [](const auto& copy) { return copy.save_seconds > 1; });
+  };
+  EXPECT_TRUE(is_late(10, 5s));
+  EXPECT_FALSE(is_late(11, 5s));
+  EXPECT_TRUE(is_late(11, 11s));
 }
 
 TEST(CopyTest, TricklingLinkIsBypassed) {

@@ -250,7 +250,8 @@ struct Lease {
   LeaseKind kind = LeaseKind::kOriginal;
   std::vector<InputBlock> inputs;
   AttemptMap attempts;
-  METACOMM_FIELDS(kind, inputs, attempts)
+  double window_scale = 1;  // The part of its slack that a path's window keeps, as the round's end nears.
+  METACOMM_FIELDS(kind, inputs, attempts, window_scale)
 
   // The size that counts toward the window of leases in transit.
   uint64_t GetSize() const;

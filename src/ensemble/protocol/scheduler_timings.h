@@ -40,7 +40,9 @@ struct SchedulerTimings {
     return min_interval + interval_per_worker * worker_count;
   }
   // The longest time in which a request is answered over a path without a queue.
-  Duration GetResponseTime(Duration round_trip_time) const { return 2 * round_trip_time + jitter_allowance; }
+  Duration GetResponseTime(Duration round_trip_time, double allowance_scale = 1) const {
+    return 2 * round_trip_time + FromSeconds(allowance_scale * ToSeconds(jitter_allowance));
+  }
 };
 
 // Returns the seconds that an activity still needs, if it was expected to take `expected_seconds`. Once it is

@@ -29,6 +29,8 @@ class TransferModel {
   // The peer was silent for `duration`, which says nothing about the capacity.
   void DiscountOutage(Duration duration, TimePoint now);
 
+  // Of the latest confirmation, or of the first transfer since the path was idle.
+  TimePoint progress_time() const { return progress_time_; }
   PathRate GetRate() const { return {rate_, IsSaturated()}; }
   // Returns the unconfirmed bytes that keep the path busy, and reveal a higher capacity, if a byte is
   // confirmed `latency` after the decision to send it.

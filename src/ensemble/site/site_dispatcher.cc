@@ -193,6 +193,7 @@ void SiteDispatcher::HandleLease(const Lease& lease) {
   session_.RecordTransfer(lease.GetSize());
   is_check_due_ = true;
   const RangeSet units = GetUnits(lease.inputs);
+  window_scale_ = lease.window_scale;
   state_.AddInputs(lease.inputs);
   if (lease.kind == LeaseKind::kControl && !units.empty()) return state_.SetControlUnit(units.front());
   const RangeSet new_units = units.Subtract(state_.leases().units());
@@ -229,15 +230,15 @@ void SiteDispatcher::HandleDirective(SiteDirective directive, TimePoint now) {
 // busy.
 uint64_t SiteDispatcher::CountStartableUnits(TimePoint now) const {
   if (!session_.IsMasterResponsive(now)) return UINT64_MAX;
-  const double window_size =
-      result_path_.GetWindowSize(directive_.unit_time + timings_.GetResponseTime(session_.round_trip_time()));
+  const double window_size = result_path_.GetWindowSize(
+      directive_.unit_time + timings_.GetResponseTime(session_.round_trip_time(), window_scale_));
   const double backlog_size =
       static_cast<double>(state_.GetBacklogSize()) - static_cast<double>(outage_backlog_size_);
   const double result_size = std::max(static_cast<double>(directive_.result_size), 1.0);
   const double free_size =
       result_path_.GetRate().is_capacity
           ? window_size - backlog_size - static_cast<double>(load_.assigned_count) * result_size
-          : std::max(window_size, kMinResultWindowSize) - backlog_size;
+          : std::max(window_size, window_scale_ * kMinResultWindowSize) - backlog_size;
   return static_cast<uint64_t>(std::clamp(std::ceil(free_size / result_size), 0.0, 1e15));
 }
 

@@ -88,7 +88,8 @@ class SiteDispatcher {
   TimePoint check_time_, accounting_time_;
   TimePoint first_session_time_;
   TimePoint worker_presence_time_;
-  TimePoint resume_time_;  // No unit starts before it.
+  TimePoint resume_time_;    // No unit starts before it.
+  double window_scale_ = 1;  // Of the latest Lease.
   bool is_check_due_ = true;
 
   bool has_success_ = false;

@@ -143,7 +143,6 @@ std::vector<LeasePlanner::Candidate> LeasePlanner::ListCandidates(TimePoint now)
     candidate.needed_count = std::max<uint64_t>(
         candidate.forecast.CountNeededFor(timings_.GetResponseTime(site.load.round_trip_time)),
         site.load.idle_count);
-    ApplyInputLimits(candidate);
   }
   std::ranges::stable_sort(
       candidates, {}, [](const Candidate& candidate) { return candidate.forecast.GetFirstSaveSeconds(); });
@@ -154,9 +153,9 @@ std::vector<LeasePlanner::Candidate> LeasePlanner::ListCandidates(TimePoint now)
 // Bounds a lease by the path's window, the site's storage, and the time that other sites wait for make_input.
 void LeasePlanner::ApplyInputLimits(Candidate& candidate) const {
   const SiteRecord& site = *candidate.site;
-  const double window_size =
-      std::max(kMinInputWindowSize,
-               site.input_path.GetWindowSize(timings_.GetResponseTime(site.load.round_trip_time)));
+  const double window_size = std::max(
+      window_scale_ * kMinInputWindowSize,
+      site.input_path.GetWindowSize(timings_.GetResponseTime(site.load.round_trip_time, window_scale_)));
   const double unit_size = input_size_.GetMean() + kUnitOverheadSize;
   // A site can use no input of a lease until all have arrived. But it gets one lease per plan, and with many
   // workers plans are rare.
@@ -228,8 +227,15 @@ std::vector<LeasePlanner::SitePlan> LeasePlanner::PlanLeases(RangeSet unleased_u
     return count;
   });
 
+  // What is queued on a path cannot be recalled, so the windows shrink before the end of a round.
+  const double queue_seconds = unstarted_units.empty() ? INFINITY : finish_seconds / 4;
+  window_scale_ =
+      std::clamp(queue_seconds, ToSeconds(timings_.queue_delay), ToSeconds(timings_.jitter_allowance)) /
+      ToSeconds(timings_.jitter_allowance);
+
   const Candidate* short_candidate = nullptr;
   for (Candidate& candidate : candidates) {
+    if (candidate.site->IsActive()) ApplyInputLimits(candidate);
     const uint64_t share = candidate.GetShare(finish_seconds);
     RangeSet& units = candidate.plan.leased_units;
     // Units that other sites cannot take come first, even if the site must then give back others.
@@ -243,6 +249,9 @@ std::vector<LeasePlanner::SitePlan> LeasePlanner::PlanLeases(RangeSet unleased_u
     if (!available_units.empty()) candidate.needed_count = 0;
     units = available_units.TakeFirst(std::min(count, candidate.lease_limit));
     unleased_units.Erase(units);
+    // A copy of a last attempt may exceed max_attempts, so it waits like a further copy.
+    for (const SiteRecord& site : sites_)
+      RecordCopies(units.Intersect(site.failed_units), candidate.index, now);
   }
 
   bool is_recalling = false;
@@ -310,14 +319,16 @@ void LeasePlanner::PlanCopies(std::vector<Candidate>& candidates, RangeSet ineli
       units.Insert(copied_units);
     }
     if (units.empty()) continue;
-    RecordCopies(units, EstimateCosts(candidate.index).seconds + allowance, now);
+    RecordCopies(units, candidate.index, now);
     candidate.plan.leased_units = std::move(units);
     candidate.plan.kind = LeaseKind::kCopy;
   }
 }
 
 // Each further copy of a unit waits twice as long.
-void LeasePlanner::RecordCopies(const RangeSet& units, double wait_seconds, TimePoint now) {
+void LeasePlanner::RecordCopies(const RangeSet& units, SiteIndex site, TimePoint now) {
+  if (units.empty()) return;
+  const double wait_seconds = EstimateCosts(site).seconds + ToSeconds(timings_.jitter_allowance);
   std::vector<CopyGroup> groups = {{units, 1}};
   for (CopyGroup& group : copy_groups_) {
     RangeSet copied_units = group.units.Intersect(units);

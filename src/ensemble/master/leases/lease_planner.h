@@ -32,6 +32,8 @@ class LeasePlanner {
   std::vector<SitePlan> PlanLeases(RangeSet unleased_units, const RangeSet& noncopyable_units,
                                    Duration autonomy, TimePoint now);
   UnitCosts EstimateCosts(SiteIndex site) const;
+  // As in Lease.
+  double window_scale() const { return window_scale_; }
   // Zero until a unit has ended at `site`.
   Duration GetMeasuredUnitTime(SiteIndex site) const {
     return FromSeconds(site_unit_seconds_[site].GetMean());
@@ -59,7 +61,7 @@ class LeasePlanner {
   void ExcludeLastAttempts(std::vector<Candidate>& candidates) const;
   void ApplyInputLimits(Candidate& candidate) const;
   void PlanCopies(std::vector<Candidate>& candidates, RangeSet ineligible_units, TimePoint now);
-  void RecordCopies(const RangeSet& units, double wait_seconds, TimePoint now);
+  void RecordCopies(const RangeSet& units, SiteIndex site, TimePoint now);
 
   const std::vector<SiteRecord>& sites_;
   const SchedulerTimings& timings_;
@@ -68,6 +70,7 @@ class LeasePlanner {
   Duration assumed_unit_time_;                        // Until a unit has ended.
   Duration input_production_time_ = Duration::max();  // Per unit.
   std::vector<CopyGroup> copy_groups_;
+  double window_scale_ = 1;
 };
 
 }  // namespace metacomm

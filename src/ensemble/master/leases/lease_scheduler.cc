@@ -237,7 +237,7 @@ void LeaseScheduler::RequestInputs(SiteRecord& site, InputRequest request) {
 
 void LeaseScheduler::HandleInputs(const InputRequest& request, std::vector<InputBlock> inputs,
                                   Duration production_time, TimePoint now) {
-  Lease lease{request.kind, std::move(inputs)};
+  Lease lease{.kind = request.kind, .inputs = std::move(inputs), .window_scale = planner_.window_scale()};
   RangeSet units = GetUnits(lease.inputs);
   const uint64_t size = lease.GetSize();
   planner_.RecordInputs(units.size(), size, production_time);

@@ -105,7 +105,11 @@ std::vector<SiteForecast::CopyEstimate> SiteForecast::EstimateCopies(uint64_t ch
   std::vector<CopyEstimate> copies = {{0, site.leases[LeaseState::kQueued]}};
   const double sending_seconds = result_seconds_ + latency_seconds_;
   RangeSet requested_units = site.leases[LeaseState::kInTransit];
+  // A path that has stalled gets as long as a silent site, before many units are computed twice.
+  const bool may_resume = requested_units.size() > cheap_count &&
+                          now_ - site.input_path.progress_time() < timings_->silence_timeout;
   for (const SiteRecord::Transfer& transfer : site.transfers) {
+    if (may_resume) break;
     const double delay = site.input_path.EstimateDelay(transfer.end_offset - site.load.received_size,
                                                        site.load.result_rate, site.contact_time);
     copies.push_back({delay + unit_seconds_ + sending_seconds, transfer.units.Intersect(requested_units)});
