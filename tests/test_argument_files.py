@@ -56,7 +56,7 @@ def test_file_that_changes_during_a_run_is_not_compared(workspace, has_contents)
     if has_contents:
         probe.change(1)
     job = probe.start_held()
-    workspace.write_file("external", "1\nline")
+    append_line(workspace)
     job.kill_process("master")
     for rank in (1, 2):
         job.kill_process("worker", rank=rank)
@@ -67,9 +67,13 @@ def test_file_that_changes_during_a_run_is_not_compared(workspace, has_contents)
     assert WARNING not in probe.run().read_output()
 
 
-def wait_for_input_record(workspace):
+def wait_for_idle_master(workspace, job):
+    """Returns when it treats `external` as an input, and has only woken to check that for a while."""
     path = workspace.directory / "output/argument_inputs"
     wait_until(lambda: path.exists() and b"external" in path.read_bytes())
+    master = psutil.Process(job.find_processes("master")[0]["pid"])
+    switch_count = master.num_ctx_switches().voluntary
+    wait_until(lambda: master.num_ctx_switches().voluntary > switch_count + 8)
 
 
 @pytest.mark.parametrize("is_master_killed", [False, True])
@@ -78,7 +82,7 @@ def test_edit_of_an_input_stops_the_run(workspace, resumed_value, is_master_kill
     probe = ProbeWithFile(workspace)
     probe.change(1)
     job = probe.start_held()
-    wait_for_input_record(workspace)
+    wait_for_idle_master(workspace, job)
     if is_master_killed:
         with job.pause_process("master"):
             probe.change(2)
@@ -99,7 +103,7 @@ def test_master_rewrites_a_file_that_the_program_reads(workspace):
     probe = ProbeWithFile(workspace, "--rewrite=external")
     probe.change(1)
     job = probe.start_held()
-    wait_for_input_record(workspace)
+    wait_for_idle_master(workspace, job)
     probe.release()
     job.wait_for_exit()
     assert (workspace.directory / "external").read_text() == "01"

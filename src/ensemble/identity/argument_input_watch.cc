@@ -127,9 +127,8 @@ void ArgumentInputWatch::StoreInputs() const {
   }
 }
 
-std::optional<Duration> ArgumentInputWatch::GetIdleTimeout() const {
-  if (!candidates_.empty()) return kFirstOutcomeCheckInterval;
-  return inputs_.empty() ? std::nullopt : std::optional(kCheckInterval);
+Duration ArgumentInputWatch::GetCheckInterval() const {
+  return candidates_.empty() ? kCheckInterval : kFirstOutcomeCheckInterval;
 }
 
 void ArgumentInputWatch::BeginIdle() {
@@ -140,7 +139,7 @@ void ArgumentInputWatch::BeginIdle() {
   if (std::erase_if(inputs_, is_written) > 0) StoreInputs();
 }
 
-void ArgumentInputWatch::EndIdle(bool is_forced) {
+void ArgumentInputWatch::CheckForEdits(bool is_forced) {
   const TimePoint now = GetMonotonicTime();
   const bool has_write = ReadEvents();
   if (!has_write && !is_forced && now < next_check_time_ && candidates_.empty()) return;

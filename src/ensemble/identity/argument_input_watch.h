@@ -3,7 +3,6 @@
 #pragma once
 
 #include <functional>
-#include <optional>
 
 #include "base/clock.h"
 #include "base/file_descriptor.h"
@@ -32,11 +31,13 @@ class ArgumentInputWatch {
   ArgumentInputWatch(const ArgumentInputWatch&) = delete;
   ArgumentInputWatch& operator=(const ArgumentInputWatch&) = delete;
 
-  // How long the thread may be idle between BeginIdle and EndIdle; nullopt if nothing is watched.
-  std::optional<Duration> GetIdleTimeout() const;
+  bool IsActive() const { return !candidates_.empty() || !inputs_.empty(); }
+  // Call after callbacks have run. What they have written is no input.
   void BeginIdle();
-  // Throws ArgumentInputEdited. Unless `is_forced`, an edit on another host may be noticed a timeout later.
-  void EndIdle(bool is_forced);
+  // Call before callbacks run, and after each GetCheckInterval until then. Throws ArgumentInputEdited. Unless
+  // `is_forced`, an edit on another host may be noticed an interval later.
+  void CheckForEdits(bool is_forced);
+  Duration GetCheckInterval() const;
 
  private:
   struct File {

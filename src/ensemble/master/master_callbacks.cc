@@ -157,8 +157,8 @@ void MasterCallbacks::RunRound(uint64_t unit_count, const std::function<bool()>&
   for (bool is_auditing = true;;) {
     ServeInputRequests();
     is_auditing = is_auditing && continue_audit();
-    const std::optional<Duration> idle_timeout = watch != nullptr ? watch->GetIdleTimeout() : std::nullopt;
-    if (idle_timeout) watch->BeginIdle();
+    const bool is_watching = watch != nullptr && watch->IsActive();
+    if (is_watching) watch->BeginIdle();
     std::unique_lock lock(mutex_);
     const auto has_logged_outcomes = [&] {
       return (!logged_units_.empty() && logged_units_.front() < unit_count) ||
@@ -169,14 +169,15 @@ void MasterCallbacks::RunRound(uint64_t unit_count, const std::function<bool()>&
              (is_replay_allowed_ && has_logged_outcomes());
     };
     const auto is_ready = [&] { return has_work() || ended_unit_count_ == unit_count; };
-    if (!idle_timeout) changed_.wait(lock, is_ready);
-    const bool has_ended = (!idle_timeout || changed_.wait_for(lock, *idle_timeout, is_ready)) && !has_work();
-    if (idle_timeout) {
+    for (bool is_idle = is_watching; is_idle;) {
+      is_idle = !changed_.wait_for(lock, watch->GetCheckInterval(), is_ready);
+      const bool has_round_ended = !is_idle && !has_work();
       lock.unlock();
-      watch->EndIdle(has_ended);
+      watch->CheckForEdits(has_round_ended);
       lock.lock();
     }
-    if (has_ended) return;
+    changed_.wait(lock, is_ready);
+    if (!has_work()) return;
     const std::deque<QueuedOutcomes> outcomes = std::exchange(queued_outcomes_, {});
     queued_size_ = 0;
     const RangeSet readable_units(0, is_replay_allowed_ ? unit_count : 0);
