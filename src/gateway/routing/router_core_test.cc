@@ -370,6 +370,19 @@ TEST(RouterCoreTest, DetourReplacesCutLinkAndSharesTheRelayFairly) {
   EXPECT_GT(workload.Measure(5s).link_share, 1.9);
 }
 
+TEST(RouterCoreTest, BacklogOfMessagesStaysAtItsSenderWhenItTakesARelay) {
+  Workload workload(3, 1);
+  workload.links.GetPath(2, 0).bytes_per_second = kLinkRate / 5;
+  workload.SetCut(0, 1, true);
+  workload.links.RunFor(5s);
+  for (int count = 0; count < 200; ++count)
+    workload.Send(kSender, kReceiver, TrafficClass::kMessage, 100'000);
+  workload.links.RunFor(8s);
+  EXPECT_LT(workload.links.GetCore({2, 0}).GetTotalQueuedSize(), 1'000'000);
+  workload.links.RunFor(40s);
+  workload.ExpectAllDelivered();
+}
+
 TEST(RouterCoreTest, FullLinkUsesOnlyTheSpareCapacityOfDetour) {
   Workload workload(3);
   workload.SaturateLink(1);

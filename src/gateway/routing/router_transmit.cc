@@ -312,9 +312,11 @@ bool RouterCore::TransmitChannelPacket(Gateway& neighbor, Gateway& peer, size_t 
   const uint64_t queued_size = peer.channels->GetChannel(traffic_class).GetQueuedSize();
   if (level == kSpareLevel && queued_size == 0) return false;
 
-  // A relay that forwards over a link between sites sets the rate of bulk data.
+  // A relay that forwards over a link between sites sets the rate. Otherwise it would get the whole window.
+  const bool is_rate_limited = traffic_class == TrafficClass::kBulk ||
+                               (traffic_class == TrafficClass::kMessage && queued_size > kMaxSmallPacketSize);
   TokenBucket* detour_bucket = nullptr;
-  if (traffic_class == TrafficClass::kBulk && neighbor.id.site != peer.id.site) {
+  if (is_rate_limited && neighbor.id.site != peer.id.site) {
     DetourLease& lease = sites_[peer.id.site].leases[neighbor.id];
     if (lease.TakeRequest(now))
       SendValue(neighbor, LinkFrameType::kDetourRequest, DetourRequest{peer.id.site, level != kSpareLevel},
