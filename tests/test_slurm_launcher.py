@@ -61,6 +61,11 @@ def kill_at_once(processes):
                 process.send_signal(signal_number)
 
 
+def fail_submit_host(job):
+    launcher = psutil.Process(job.process.pid)
+    kill_at_once([launcher, *launcher.children(recursive=True)])
+
+
 def test_allocation_is_renewed_and_outlives_a_failed_node(workspace, cluster, program):
     # Units keep running through both faults: 3 workers need over 2 minutes for these.
     delay_path = workspace.write_file("slow", "")
@@ -157,9 +162,16 @@ def test_allocation_releases_itself_when_the_submit_host_fails(workspace, cluste
     hold_unit(workspace)
     job = workspace.start_job(*program, configuration=write_configuration(workspace))
     wait_for_workers(job, 3)
-    launcher = psutil.Process(job.process.pid)
-    kill_at_once([launcher, *launcher.children(recursive=True)])
+    fail_submit_host(job)
     assert cluster.list_jobs()
+    wait_until(lambda: not cluster.list_jobs())
+
+
+def test_pending_allocation_of_a_failed_submit_host_ends_when_it_is_granted(workspace, cluster, program):
+    job = workspace.start_job(*program, configuration=write_configuration(workspace, "--hold"))
+    [job_id] = wait_until(cluster.list_jobs)
+    fail_submit_host(job)
+    workspace.run_command("scontrol", "release", job_id)
     wait_until(lambda: not cluster.list_jobs())
 
 
