@@ -115,3 +115,13 @@ def test_status_names_the_cause_while_another_writer_takes_all_space(workspace, 
     job.wait_for_status(lambda status: status["updated_at"] > fill_time + 1 and is_waiting_for_space(status))
     filler_path.unlink()
     finish_job(job, last_hold_path)
+
+
+def test_start_on_a_full_disk_has_the_exit_status_of_a_resumable_job(workspace, small_disk):
+    workspace.write_file("table.csv", "x\n1\n")
+    options = {"output": "disk/output", "options": ["--workers", 1, "--table", "table.csv"]}
+    filler_path = fill_disk(small_disk)
+    job = workspace.run_job("echo", "{x}", expected_status=3, **options)
+    assert "No space left" in job.read_output()
+    filler_path.unlink()
+    workspace.run_job("echo", "{x}", **options).verify_results()

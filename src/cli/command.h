@@ -9,12 +9,13 @@
 namespace metacomm {
 
 // Runs a parsed subcommand and returns the exit status. An Error is printed, and gives status 2 if its code
-// is kInvalidArgument and 1 otherwise.
+// is kInvalidArgument and the command's `error_exit_status` otherwise.
 using CommandAction = std::function<int()>;
 
 struct CommandRegistration {
   // `define` adds the options to `command` and returns the action.
-  CommandRegistration(const char* name, const char* description, CommandAction (*define)(CLI::App& command));
+  CommandRegistration(const char* name, const char* description, CommandAction (*define)(CLI::App& command),
+                      int error_exit_status = 1);
 };
 
 // Adds the positional words "PROGRAM ARGUMENT...". Those that follow "--" are stored exactly as given.

@@ -14,6 +14,7 @@ namespace {
 struct Command {
   const char* description;
   CommandAction (*define)(CLI::App&);
+  int error_exit_status;
 };
 
 std::map<std::string, Command>& GetCommands() {
@@ -49,7 +50,8 @@ void AcceptHolderDirectories(CLI::App& command) {
   }
 }
 
-int RunCommandLine(int argument_count, char** arguments) {
+// Sets `error_exit_status` once the command is known.
+int RunCommandLine(int argument_count, char** arguments, int& error_exit_status) {
   CLI::App application("Runs one job across unlike clusters.", "metacomm");
   application.set_version_flag("--version", "metacomm " METACOMM_VERSION);
   application.require_subcommand(1);
@@ -64,7 +66,9 @@ int RunCommandLine(int argument_count, char** arguments) {
   } catch (const CLI::ParseError& error) {
     return application.exit(error) == 0 ? 0 : 2;
   }
-  return actions.at(application.get_subcommands().front()->get_name())();
+  const std::string name = application.get_subcommands().front()->get_name();
+  error_exit_status = GetCommands().at(name).error_exit_status;
+  return actions.at(name)();
 }
 
 }  // namespace
@@ -80,20 +84,21 @@ CLI::Option* AddProgramOption(CLI::App& command, std::vector<std::string>& progr
 }
 
 CommandRegistration::CommandRegistration(const char* name, const char* description,
-                                         CommandAction (*define)(CLI::App&)) {
-  GetCommands()[name] = {description, define};
+                                         CommandAction (*define)(CLI::App&), int error_exit_status) {
+  GetCommands()[name] = {description, define, error_exit_status};
 }
 
 }  // namespace metacomm
 
 int main(int argument_count, char** arguments) {
+  int error_exit_status = 1;
   try {
     metacomm::ExecuteSshIfWrapper(argument_count, arguments);
     metacomm::AdaptToHost(arguments);
-    return metacomm::RunCommandLine(argument_count, arguments);
+    return metacomm::RunCommandLine(argument_count, arguments, error_exit_status);
   } catch (const std::exception& exception) {
     std::fprintf(stderr, "metacomm: %s\n", exception.what());
     const auto* error = dynamic_cast<const metacomm::Error*>(&exception);
-    return error != nullptr && error->code() == metacomm::ErrorCode::kInvalidArgument ? 2 : 1;
+    return error != nullptr && error->code() == metacomm::ErrorCode::kInvalidArgument ? 2 : error_exit_status;
   }
 }

@@ -2,6 +2,7 @@
 
 #include "cli/launch/manual_options.h"
 #include "gateway/link/link_manager.h"
+#include "launcher/config/job_outcome.h"
 
 namespace metacomm {
 namespace {
@@ -18,7 +19,7 @@ CommandAction DefineGateway(CLI::App& command) {
   return DefineService(command, ProcessRole::kGateway, RunGateway, WatchLinksForRun);
 }
 
-const CommandRegistration kGateway("gateway", "Run one gateway of a site", DefineGateway);
+const CommandRegistration kGateway("gateway", "Run one gateway of a site", DefineGateway, kExitInterrupted);
 
 }  // namespace
 }  // namespace metacomm

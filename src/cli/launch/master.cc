@@ -1,4 +1,5 @@
 #include "cli/launch/manual_options.h"
+#include "launcher/config/job_outcome.h"
 
 namespace metacomm {
 namespace {
@@ -16,7 +17,8 @@ CommandAction DefineMaster(CLI::App& command) {
   };
 }
 
-const CommandRegistration kMaster("master", "Run the master alone, and restart it if it dies", DefineMaster);
+const CommandRegistration kMaster("master", "Run the master alone, and restart it if it dies", DefineMaster,
+                                  kExitInterrupted);
 
 }  // namespace
 }  // namespace metacomm

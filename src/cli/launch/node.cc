@@ -1,4 +1,5 @@
 #include "cli/launch/manual_options.h"
+#include "launcher/config/job_outcome.h"
 
 namespace metacomm {
 namespace {
@@ -15,7 +16,7 @@ CommandAction DefineNode(CLI::App& command) {
 }
 
 const CommandRegistration kNode("node", "Run every process that a manual site assigns to this host",
-                                DefineNode);
+                                DefineNode, kExitInterrupted);
 
 }  // namespace
 }  // namespace metacomm

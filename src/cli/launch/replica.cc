@@ -1,4 +1,5 @@
 #include "cli/launch/manual_options.h"
+#include "launcher/config/job_outcome.h"
 #include "result_log/replication/replica_server.h"
 
 namespace metacomm {
@@ -11,7 +12,8 @@ CommandAction DefineReplica(CLI::App& command) {
   });
 }
 
-const CommandRegistration kRegistration("replica", "Run one replica of the result log", DefineReplica);
+const CommandRegistration kRegistration("replica", "Run one replica of the result log", DefineReplica,
+                                        kExitInterrupted);
 
 }  // namespace
 }  // namespace metacomm

@@ -6,6 +6,7 @@
 #include "cli/launch/manual_options.h"
 #include "cli/launch/table_options.h"
 #include "launcher/config/job_files.h"
+#include "launcher/config/job_outcome.h"
 #include "launcher/preflight/preflight.h"
 #include "launcher/ssh/deployment.h"
 #include "wire/directory_layout.h"
@@ -91,7 +92,7 @@ CommandAction DefinePreflight(CLI::App& command) {
 
 const CommandRegistration kPreflight("preflight", "Try one unit at each site, and project the whole run",
                                      DefinePreflight);
-const CommandRegistration kRun("run", "Start, resume or reattach to a job", DefineRun);
+const CommandRegistration kRun("run", "Start, resume or reattach to a job", DefineRun, kExitInterrupted);
 
 }  // namespace
 }  // namespace metacomm

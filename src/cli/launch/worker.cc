@@ -1,4 +1,5 @@
 #include "cli/launch/manual_options.h"
+#include "launcher/config/job_outcome.h"
 
 namespace metacomm {
 namespace {
@@ -20,7 +21,8 @@ CommandAction DefineWorker(CLI::App& command) {
   return [arguments] { return StartWorkers(arguments->options, arguments->first_rank, arguments->count); };
 }
 
-const CommandRegistration kWorker("worker", "Add workers to a job, and restart those that die", DefineWorker);
+const CommandRegistration kWorker("worker", "Add workers to a job, and restart those that die", DefineWorker,
+                                  kExitInterrupted);
 
 }  // namespace
 }  // namespace metacomm
