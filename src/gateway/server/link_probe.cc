@@ -3,6 +3,8 @@
 namespace metacomm {
 namespace {
 
+// The first route may lead through a sibling, whose queue would compete with the direct session.
+constexpr Duration kStartDelay = 500ms;
 // The rate control and TCP get this long to find the capacity.
 constexpr Duration kRampTime = 1500ms;
 constexpr Duration kSampleTime = 1500ms;
@@ -26,7 +28,7 @@ LinkProbe::LinkProbe(EventScheduler& scheduler, const ProcessContext& context, R
   Router::Handlers handlers;
   handlers.on_session = [this, is_measured](GatewayId peer) {
     if (is_measured && context_.rank == 0 && peer.site == context_.job.master_site && transfers_.empty())
-      SendFiller(peer);
+      start_timer_.Start(kStartDelay, [this, peer] { SendFiller(peer); });
   };
   handlers.on_message = [this](GatewayId peer, TrafficClass traffic_class, const SharedBytes& message) {
     if (traffic_class == TrafficClass::kMessage) return HandleFiller(peer, message.size());

@@ -2,6 +2,7 @@
 
 #include "ensemble/protocol/messages.h"
 #include "gateway/routing/router.h"
+#include "transport/timer.h"
 
 namespace metacomm {
 
@@ -41,6 +42,7 @@ class LinkProbe {
   SharedBytes filler_;
   Bandwidth result_;
   TimePoint end_time_ = TimePoint::min();
+  Timer start_timer_{scheduler_};
 };
 
 }  // namespace metacomm
