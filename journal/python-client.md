@@ -45,6 +45,23 @@ And keeping a worker's own handle without a check hid `model.forcing = Dataset(o
 and path that the worker can compare, which also refuses one that a trial run in the script has opened on first use.
 Workers import the user's modules again when a variable changes between calls, since `functools.cache` kept old values.
 
+A third check found these, and the race in [python-shared-files.md](python-shared-files.md):
+
+| Use | Wrong result | Now |
+|---|---|---|
+| A module function that is patched and restored between calls, a deleted variable, a cached file | The earlier call's state | Modules are imported again when anything that they may have seen differs, not only a variable of both calls. |
+| A file that the script writes before each call | A rerun got the first run's results | Only a change during a call excludes a file, and each call has its own digests. |
+| A module edited after its import | The new text ran | Refused if the bytecode of a used function differs. The import time is not recorded, so times cannot tell. |
+| An iterator, or `spawn` on one `SeedSequence` | 2 distinct values in 8 rows | Refused, except a module's counter and one sequence for each row. |
+| Default arguments, function attributes, views of one array, Fortran order | The values of the import; copies | They travel. |
+| A Series or DataFrame as a result | Swapped columns | Labels are field names. |
+| A rollback of the output directory, which loses a call's file | Acknowledged results were computed again | The script compares its inputs with the log's hashes, and keeps the results. |
+
+Two attempts failed. Comparing a DataArray's dimensions with those of the worker's earlier results did nothing, because
+the failed unit was retried first on a fresh worker; it would need the labels in the result type. And a worker of
+`metacomm run -- python SCRIPT` cannot start again with a fixed `PYTHONHASHSEED` without repeating the script's side
+effects, so only workers that `map` launches agree on the order of sets.
+
 The wheel bundles Debian 12's cloudpickle 2.2, which crashed the interpreter with Python 3.14, and cannot send a
 `NamedTuple` from 3.12. A requirement of version 3 would make `pip install` need a network, and no later version is
 available to a Debian 12 build. So the four differences that matter, found by comparing the two versions function by

@@ -6,6 +6,7 @@ import dataclasses
 from collections.abc import Mapping, Sequence
 from typing import Any
 
+from ._labels import check_same_labels
 from ._values import (
     BUILTIN_SCHEMAS,
     TEXT,
@@ -91,7 +92,9 @@ def split_table(table: Any) -> list[tuple[Any, Any]]:
 
 def pack_table(table: Any) -> list[Column]:
     columns: dict[str, Column] = {}
-    for name, values in split_table(table):
+    items = split_table(table)
+    check_same_labels({f"column {name!r}": values for name, values in items})
+    for name, values in items:
         if not isinstance(name, str) or not name or name in columns:
             raise ValueError(f"the column name {name!r} is repeated, empty or not a str")
         columns[name] = pack_column(name, values)

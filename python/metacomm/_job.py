@@ -19,19 +19,15 @@ from .errors import Error, RefusedError, StoppedError
 EXIT_INVALID_USAGE = 2
 PR_SET_PDEATHSIG = 1
 MPI_LAUNCHER_PREFIXES = ("PMI_", "PMIX_", "OMPI_")
+# Gives a set of strings the same order in every worker.
+HASH_SEED_VARIABLE = {"PYTHONHASHSEED": "0"}
 
 
 def make_job_environment() -> dict[str, str]:
     """If mpiexec started this script, a worker that imports mpi4py must not join that MPI job."""
     prefixes = MPI_LAUNCHER_PREFIXES if os.environ.keys() & {"PMI_RANK", "PMIX_RANK"} else ()
-    return {name: value for name, value in os.environ.items() if not name.startswith(prefixes)}
-
-
-def request_retry(output_directory: Path, units: range) -> None:
-    command = [COMMAND_PATH, "retry", str(output_directory), "--yes", f"--units={units[0]}-{units[-1]}"]
-    completed = subprocess.run(command, capture_output=True, text=True)
-    if completed.returncode != 0:
-        raise RefusedError(completed.stderr.strip())
+    environment = HASH_SEED_VARIABLE | dict(os.environ)
+    return {name: value for name, value in environment.items() if not name.startswith(prefixes)}
 
 
 class LaunchedJob:
@@ -68,7 +64,12 @@ class LaunchedJob:
         )
 
     def is_running(self) -> bool:
-        return self.process is not None and self.process.poll() is None
+        """A KeyboardInterrupt in Popen.poll can leave its lock held, which blocks Popen.wait for ever."""
+        options = os.WEXITED | os.WNOHANG | os.WNOWAIT
+        try:
+            return self.process is not None and os.waitid(os.P_PID, self.process.pid, options) is None
+        except ChildProcessError:
+            return False
 
     def wait_for_end(self) -> Error | None:
         """Returns the reason if the job has not computed all of its calls. Its messages are in the error."""
@@ -98,9 +99,12 @@ class LaunchedJob:
 class EnclosingJob:
     """The job of `metacomm run -- python SCRIPT`, whose master runs on a thread of this process."""
 
-    has_started = False
+    exists = False
 
     def __init__(self) -> None:
+        if EnclosingJob.exists:
+            raise Error("under `metacomm run`, a script has one call of metacomm.map or one metacomm.Pool")
+        EnclosingJob.exists = True
         self.output_directory = Path(os.environ["METACOMM_OUTPUT_DIRECTORY"])
         self.working_directory = os.getcwd()
         self.thread = threading.Thread(target=self.run_master, daemon=True)
@@ -120,9 +124,8 @@ class EnclosingJob:
         return False
 
     def start(self) -> None:
-        if EnclosingJob.has_started:
-            raise Error("under `metacomm run`, a script has one call of metacomm.map or one metacomm.Pool")
-        EnclosingJob.has_started = True
+        if self.thread.ident is not None:
+            raise StoppedError("the master has ended before this call")
         self.thread.start()
 
     def is_running(self) -> bool:

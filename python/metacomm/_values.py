@@ -7,6 +7,7 @@ A schema is the hashable form of a type, and its JSON form is what the library r
     ("vector", "float")                 one dimension of variable length; "char" is a str, and "byte" a bytes
     ("vector", ("vector", "char"))      a list of items of one type, other than numbers
     ("list", ("vector", "double"))      the same array or tuple, which an input's decoder turns into a list
+    ("fortran", ("array", ...))         the same array, which an input's decoder puts in Fortran order
     ("record", (("peak", "double"),))   a dict, or a tuple if the names are empty
 
 NumPy is imported only for values that need it.
@@ -22,6 +23,8 @@ import struct
 import sys
 from collections.abc import Callable
 from typing import Any
+
+from ._labels import check_same_labels
 
 Schema = Any
 Encoder = Callable[[Any], bytes]
@@ -51,12 +54,21 @@ SCALAR_FORMATS = {"double": struct.Struct("=d"), "int64_t": struct.Struct("=q"),
 VECTOR_LENGTH = struct.Struct(">I")
 
 
+def list_array_parts(value: Any) -> list[Any]:
+    """Returns `value` or, of nested lists, the items other than built-in numbers."""
+    if not isinstance(value, (list, tuple)):
+        return [value]
+    return [part for item in value if type(item) not in BUILTIN_SCHEMAS for part in list_array_parts(item)]
+
+
 def convert_to_array(value: Any) -> Any:
     """Returns `value` as a NumPy array. Raises TypeError if that would change or drop anything."""
     import numpy
 
-    if "numpy.ma" in sys.modules and numpy.ma.is_masked(value):
+    parts = list_array_parts(value)
+    if "numpy.ma" in sys.modules and any(map(numpy.ma.is_masked, parts)):
         raise TypeError("a masked array would lose its mask; use its method filled(numpy.nan)")
+    check_same_labels({f"item {index}": part for index, part in enumerate(parts)})
     array = numpy.asarray(value)
     if isinstance(value, (list, tuple)) and array.dtype.kind in "fc":
         for item in numpy.asarray(value, dtype=object).flat:
@@ -120,6 +132,8 @@ def infer_schema(value: Any, is_field: bool = False) -> Schema:
     array = convert_to_array(value)
     element = get_scalar_schema(array.dtype)
     schema = ("array", element, array.shape) if array.shape else element
+    if not is_field and array.ndim > 1 and array.flags.f_contiguous and not array.flags.c_contiguous:
+        return "fortran", schema
     return schema if is_array or is_field else ("list", schema)
 
 
@@ -156,6 +170,8 @@ def describe_schema(schema: Schema) -> str:
         return DTYPE_NAMES[schema]
     if schema in (TEXT, BYTES):
         return "str" if schema == TEXT else "bytes"
+    if schema[0] == "fortran":
+        return describe_schema(schema[1])
     if schema[0] == "list":
         return "list of " + describe_schema(schema[1])
     if schema[0] == "record":
@@ -174,6 +190,8 @@ def merge_schemas(left: Schema, right: Schema) -> Schema | None:
         return left
     if isinstance(left, str) or isinstance(right, str):
         return None
+    if "fortran" in (left[0], right[0]):
+        return merge_schemas(*(side[1] if side[0] == "fortran" else side for side in (left, right)))
     if "list" in (left[0], right[0]):
         merged = merge_schemas(left[1], right[1]) if left[0] == right[0] else None
         return merged and ("list", merged)
@@ -208,7 +226,7 @@ def make_encoder(schema: Schema) -> Encoder:
         return encode_integer
     if schema in SCALAR_FORMATS:
         return SCALAR_FORMATS[schema].pack
-    if schema[0] == "list":
+    if schema[0] in ("list", "fortran"):
         return make_encoder(schema[1])
     if schema == BYTES:
         return lambda value: add_length(value, len(value))
@@ -267,6 +285,8 @@ def make_list_decoder(schema: Schema, copies_arrays: bool) -> Decoder:
 def make_array_decoder(schema: Schema, copies_arrays: bool) -> Decoder:
     import numpy
 
+    order: Any = "F" if schema[0] == "fortran" else "C"
+    schema = schema[1] if order == "F" else schema
     dtype = numpy.dtype(DTYPE_NAMES[schema if isinstance(schema, str) else schema[1]])
 
     def decode_array(buffer: Any, offset: int) -> tuple[Any, int]:
@@ -275,8 +295,8 @@ def make_array_decoder(schema: Schema, copies_arrays: bool) -> Decoder:
             shape = VECTOR_LENGTH.unpack_from(buffer, offset)
             offset += VECTOR_LENGTH.size
         array = numpy.frombuffer(buffer, dtype, math.prod(shape), offset).reshape(shape)
-        if copies_arrays or not array.flags.aligned:
-            array = array.copy()
+        if copies_arrays or not array.flags.aligned or order == "F":
+            array = array.copy(order)
         array.flags.writeable = copies_arrays
         return array if shape else array[()], offset + array.nbytes
 

@@ -7,11 +7,13 @@ import errno
 import json
 import sys
 import traceback
-from collections.abc import Callable
 from typing import Any, NoReturn
 
+from ._file_locks.guard import FileGuard
 from ._function.unpacking import unpack_function
+from ._labels import convert_labelled_values
 from ._library import ComputeFunction, PrepareFunction, check_status, library
+from ._named_files import list_possible_paths
 from ._values import (
     Encoder,
     Schema,
@@ -50,7 +52,17 @@ class Call:
         self.shared = make_decoder(parse_schema(self.options["shared_schema"]), False)(shared_inputs, 0)[0]
         self.is_field = self.is_table or self.options["schema"] is not None
         self.result_types: dict[Schema, tuple[int, Encoder]] = {}
-        self.function: Callable[..., Any] = unpack_function(packed_function)
+        self.function, package = unpack_function(packed_function)
+        self.starts_programs = package.starts_programs
+        self.strings = package.strings
+
+    def run_function(self, packed_row: bytes) -> Any:
+        row = self.decode_row(packed_row, 0)[0]
+        return (
+            self.function(**row, **self.shared)
+            if self.is_table
+            else self.function(row["item"], **self.shared)
+        )
 
     def register_result_type(self, schema: Schema) -> tuple[int, Encoder]:
         declared_schema = parse_schema(self.options["schema"]) or schema
@@ -69,6 +81,7 @@ class Call:
 class Worker:
     def __init__(self) -> None:
         self.call: Call | None = None
+        self.file_guard = FileGuard()
         self.call_arguments: tuple[dict[str, Any], bytes, memoryview]
 
     def prepare_call(self, header: bytes, function: Any, shared_inputs: Any) -> None:
@@ -79,11 +92,10 @@ class Worker:
         try:
             if (call := self.call) is None:
                 call = self.call = Call(*self.call_arguments)
-            row = call.decode_row(ctypes.string_at(address, size), 0)[0]
-            if call.is_table:
-                result = call.function(**row, **call.shared)
-            else:
-                result = call.function(row["item"], **call.shared)
+                self.file_guard.prepare_call(list_possible_paths(call.strings), call.starts_programs)
+            result = self.file_guard.call_function(call.run_function, ctypes.string_at(address, size))
+            if call.is_field and "pandas" in sys.modules:
+                result = convert_labelled_values(result)
             schema = infer_schema(result, call.is_field)
             type_index, encode = call.result_types.get(schema) or call.register_result_type(schema)
             packed = encode(result)

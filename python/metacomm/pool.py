@@ -6,6 +6,7 @@ import atexit
 import ctypes
 import json
 import math
+import numbers
 import os
 import shutil
 import tempfile
@@ -18,9 +19,10 @@ from typing import Any, TypeVar
 
 from . import _worker
 from ._columns import Column, pack_column, pack_table
+from ._file_locks.lock_file import LockFileMonitor
 from ._function.modules import FileCache
-from ._function.packing import pack_function
-from ._job import EnclosingJob, LaunchedJob, request_retry
+from ._function.packing import FunctionPacker
+from ._job import EnclosingJob, LaunchedJob
 from ._library import ERROR_CORRUPTION, Buffer, check_status, library, make_buffers
 from ._named_files import NamedFiles
 from ._progress import ProgressBar
@@ -41,6 +43,11 @@ def make_failure_error(failures: dict[int, str], unit_count: int, directory: Pat
         f"and `metacomm retry {directory}` clears them. Unit {unit_id}: {failures[unit_id]}",
         failures,
     )
+
+
+def pack_shared_inputs(shared: Mapping[str, Any] | None) -> tuple[Any, bytes]:
+    schema = infer_schema(dict(shared)) if shared else ("record", ())
+    return schema, make_encoder(schema)(shared)
 
 
 def read_file_stamp(path: Path) -> tuple[int, int] | None:
@@ -103,8 +110,8 @@ class Pool:
             "units": dict(units or {}),
             "precision": {name: float(step) for name, step in (precision or {}).items()},
         }
-        self._shared_schema = infer_schema(dict(shared)) if shared else ("record", ())
-        self._shared_inputs = make_encoder(self._shared_schema)(shared)
+        self._shared = shared
+        self._shared_schema, self._shared_inputs = pack_shared_inputs(shared)
         self._shared_strings = list_strings(dict(shared or {}))
         self._shows_progress = progress
         self._accepts_changes = accept_changes
@@ -138,6 +145,7 @@ class Pool:
         self._unit_count = 0
         self._file_cache: FileCache = {}
         self._named_files = NamedFiles(self.output_directory)
+        self._lock_file_monitor = LockFileMonitor(self._job.working_directory)
         self._lock = threading.Lock()
         self._is_closed = self._is_interrupted = False
         self._process_id = os.getpid()
@@ -154,6 +162,10 @@ class Pool:
 
         The items must have one type. `chunksize` is ignored, since batches are sized by measurement.
         """
+        if chunksize is not None and not isinstance(chunksize, numbers.Integral):
+            raise TypeError(
+                f"chunksize has the type {type(chunksize).__name__}; Pool.map takes only one iterable"
+            )
         column = pack_column(
             "item",
             iterable if hasattr(iterable, "shape") and not hasattr(iterable, "columns") else list(iterable),
@@ -161,6 +173,11 @@ class Pool:
         if column.row_count == 0:
             return []
         with self._lock:
+            if pack_shared_inputs(self._shared) != (self._shared_schema, self._shared_inputs):
+                raise ValueError(
+                    "shared has changed since the Pool was created, and it is sent only once; pass values "
+                    "that change in the items, or in a global variable"
+                )
             first_unit_id = self._run_call(function, [column], is_table=False)
             schema, buffer = self._read_outcomes(first_unit_id, column.row_count, reads_values=True)
             decode, offset, results = make_decoder(schema), 0, []
@@ -187,6 +204,7 @@ class Pool:
             if self._is_temporary:
                 shutil.rmtree(self.output_directory, ignore_errors=True)
             self._named_files.exclude_changed_files()
+            self._lock_file_monitor.remove_unused_file()
 
     def __enter__(self) -> Pool:
         return self
@@ -198,10 +216,11 @@ class Pool:
         """Returns the call's first unit id once each of its units has an outcome."""
         if self._is_closed:
             raise ValueError("the pool is closed")
-        packed_function = pack_function(function, self._file_cache, self._job.working_directory)
+        packer = FunctionPacker(function, self._file_cache)
         first_unit_id, row_count = self._unit_count, columns[0].row_count
-        names = packed_function.strings.union(self._shared_strings, *(column.strings for column in columns))
-        file_digests = self._named_files.add_names(names)
+        strings = packer.collect_strings().union(self._shared_strings)
+        file_digests = self._named_files.digest_files(strings.union(*(column.strings for column in columns)))
+        packed_function = packer.pack(self._job.working_directory, strings, self._named_files.change_count)
         header = {
             "first_unit_id": first_unit_id,
             "row_count": row_count,
@@ -225,8 +244,6 @@ class Pool:
                 )
             )
 
-        if first_unit_id > 0 and not path.exists():
-            self._discard_outcomes(first_unit_id, row_count)
         store_call(self._accepts_changes)
         if file_digests or (first_unit_id == 0 and self._named_files.excluded_names):
             self._named_files.write_record()
@@ -252,16 +269,8 @@ class Pool:
             raise
         self._is_interrupted = False
         self._unit_count += row_count
+        self._named_files.exclude_changed_files()
         return first_unit_id
-
-    def _discard_outcomes(self, first_unit_id: int, unit_count: int) -> None:
-        """A host may be lost after a round has reached the replicas, and before its call has."""
-        reply = Buffer()
-        unit_range = ctypes.c_uint64(first_unit_id), ctypes.c_uint64(unit_count)
-        check_status(library.mc_python_get_progress(self._client, *unit_range, ctypes.byref(reply)))
-        progress = reply.parse_json()
-        if progress["saved_count"] + progress["failed_count"] > 0:
-            request_retry(self.output_directory, range(first_unit_id, first_unit_id + unit_count))
 
     def _start_job(self) -> None:
         check_status(library.mc_python_set_closed(self._client, False))
@@ -278,6 +287,7 @@ class Pool:
                 was_running, poll_time = self._job.is_running(), time.monotonic()
                 status = library.mc_python_get_progress(self._client, *unit_range, ctypes.byref(reply))
                 check_call()
+                self._lock_file_monitor.report_contention()
                 # A master repairs a damaged log from its replicas, or else stops and names the damage.
                 if status != ERROR_CORRUPTION:
                     check_status(status)

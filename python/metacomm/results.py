@@ -95,6 +95,13 @@ class Field:
     def __repr__(self) -> str:
         return f"<metacomm.Field {self.name!r}, shape {self.shape}>"
 
+    def __eq__(self, other: object) -> bool:
+        if isinstance(other, Field):
+            return self is other
+        raise TypeError(f"the field {self.name} is not an array; index it with [:] before comparing it")
+
+    __hash__ = object.__hash__
+
     def __iter__(self) -> Iterator[Any]:
         block_length = self._get_block_length() if importlib.util.find_spec("numpy") else 0
         for first in range(0, len(self), block_length or len(self)):
@@ -120,9 +127,10 @@ class Field:
             indexed_count = sum(item is not None for item in keys[1:])
             keys = keys[1:] if indexed_count == self.ndim else (slice(None), *keys)
         unit_key, element_keys = keys[0], keys[1:]
-        if isinstance(unit_key, (int, numpy.integer)):
-            value = self._read_rows(numpy.array([self._results._check_unit(int(unit_key))]))[0]
-            return value[element_keys] if element_keys else value
+        if isinstance(unit_key, (int, numpy.integer)) and not isinstance(unit_key, bool):
+            rows = self._read_rows(numpy.array([self._results._check_unit(int(unit_key))]))
+            # With an array among the keys, the integer affects the order of the axes.
+            return rows[0][element_keys] if element_keys and rows.ndim == 1 else rows[(0, *element_keys)]
         unit_ids = self._select_unit_ids(unit_key)
         if not all(
             item is None or item is Ellipsis or isinstance(item, (int, slice)) for item in element_keys

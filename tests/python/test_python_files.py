@@ -74,6 +74,31 @@ def test_trace_of_a_killed_script_is_not_compared(workspace, run_script):
     assert [run_script(script).stdout for _ in range(2)] == ["[4]\n"] * 2
 
 
+def test_file_that_the_script_writes_before_each_call_is_compared(run_script):
+    script = """
+        with metacomm.Pool(output="output", workers=1) as pool:
+            for rain in sys.argv[1:]:
+                open("rain", "w").write(rain)
+                print(*pool.map(lambda item: open("rain").read(), [0]))
+    """
+    assert [run_script(script, 1, 2).stdout for _ in range(2)] == ["1\n2\n"] * 2
+    for arguments, expected_output in [((5, 6), ""), ((1, 1), "1\n")]:
+        completed = run_script(script, *arguments, expected_status=1)
+        assert completed.stdout == expected_output and "differs in: file rain" in completed.stderr
+
+
+def test_lazy_dataset_is_identified_by_its_file(workspace, python, run_script):
+    write_dataset = (
+        "import sys, xarray; xarray.Dataset({'p': ('t', [int(sys.argv[1])])}).to_netcdf('rain.nc')"
+    )
+    script = "import xarray\nrain, output = xarray.open_dataset('rain.nc', lock=False), 'output'\n"
+    script += "def simulate(x):\n    return x * int(rain.p.sum())" + RUN
+    workspace.run_command(python, "-c", write_dataset, 3)
+    assert [run_script(script).stdout for _ in range(2)] == ["[3, 6]\n"] * 2
+    workspace.run_command(python, "-c", write_dataset, 4)
+    assert "differs in: file " in run_script(script, expected_status=1).stderr
+
+
 def test_reinstalled_package_with_the_same_version_is_refused(workspace, run_script):
     script = (
         "sys.path.append('site-packages')\nimport routing\nsimulate, output = routing.route, 'output'" + RUN

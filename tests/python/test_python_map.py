@@ -173,6 +173,25 @@ def test_interrupt_stops_the_job_and_the_script_resumes_it(workspace, python):
     assert saved_ids and all(executions.count(unit_id) == 1 for unit_id in saved_ids)
 
 
+def test_interrupt_after_any_step_of_a_poll_lets_the_job_stop(run_script):
+    run_script("""
+        import contextlib, pathlib, subprocess, tempfile
+
+        def interrupt_step(frame, event, argument):
+            if event == "c_return" and next(steps) == interrupted_step:
+                raise KeyboardInterrupt
+
+        for interrupted_step in range(5):
+            job, steps = metacomm._job.LaunchedJob(pathlib.Path("output"), []), iter(range(100))
+            job.process, job.messages = subprocess.Popen(["true"]), tempfile.TemporaryFile()
+            with contextlib.suppress(KeyboardInterrupt):
+                sys.setprofile(interrupt_step)
+                job.is_running()
+                sys.setprofile(None)
+            job.stop()
+    """)
+
+
 def test_job_outlives_its_script_and_keeps_its_version(workspace, python):
     job = start_blocked_run(workspace, python)
     workspace.write_file("helper.py", "def compute(index):\n    return -1000\n")
@@ -263,6 +282,10 @@ def test_global_that_cannot_be_pickled_is_taken_from_the_script(run_script):
         ('{"a": "text"}', "expected a sequence"),
         ('[{"a": 1}, {"b": 1}]', "row 1 has the columns"),
         ("[]", "no rows"),
+        (
+            '{name: __import__("pandas").Series([1, 2], list(name)) for name in ("ab", "ba")}',
+            "different labels",
+        ),
     ],
 )
 def test_table_that_would_change_is_refused(run_script, table, expected_message):
@@ -288,6 +311,45 @@ def test_script_runs_under_metacomm_run(workspace, python):
             in workspace.run_job(python, "model.py", 2, configuration=configuration).read_output()
         )
     workspace.run_job(python, "model.py", 3, configuration=configuration, expected_status=2)
+
+
+def test_second_call_under_metacomm_run_is_refused(workspace, python):
+    write_script(workspace, "for x in (1, 2):\n    metacomm.map(lambda x: x, {'x': [x]})\n")
+    job = workspace.run_job(python, "model.py", options=["--workers", 1], expected_status=1)
+    assert "a script has one call of metacomm.map" in job.read_output()
+
+
+def test_labels_of_a_result_are_kept(run_script):
+    run_script("""
+        import pandas, pytest, xarray
+
+        def simulate(index):
+            step = 1 - 2 * index
+            return {
+                "score": pandas.Series({"nse": 0.5, "kge": 0.25}, dtype="f4").iloc[::step],
+                "gauge": xarray.DataArray([1.0, 2, 3], {"gauge": [7, 9, 8]})[::step],
+                "frame": pandas.DataFrame({"count": [2**53 + 1], "flow": [2.5]}).iloc[:, ::step],
+                "flow": pandas.Series([1.0, 2.0], pandas.date_range("2020-01-01", periods=2)),
+            }
+
+        results = metacomm.map(simulate, {"index": [0, 1]}, output="output", workers=1)
+        expected = {
+            "score.nse": 0.5, "score.kge": 0.25, "gauge.7": 1, "gauge.8": 3, "gauge.9": 2,
+            "frame.count": [2**53 + 1], "frame.flow": [2.5], "flow": [1, 2],
+        }
+        assert {name: results[name][:].tolist() for name in results} == {
+            name: [value] * 2 for name, value in expected.items()
+        }
+        assert results["score.nse"].dtype == "f4"
+
+        values = [
+            [numpy.ma.masked_equal([1.0, -9999], -9999)] * 2,
+            [pandas.Series({"a": 1, "b": 2}), pandas.Series({"b": 2, "a": 1})],
+        ]
+        with pytest.raises(metacomm.UnitsFailedError) as error:
+            metacomm.map(lambda index: values[index], {"index": [0, 1]}, output="other", workers=1)
+        assert "lose its mask" in error.value.failures[0] and "different labels" in error.value.failures[1]
+    """)
 
 
 def test_interactive_session_in_an_environment_with_nothing_else(workspace):

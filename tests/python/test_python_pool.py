@@ -1,5 +1,6 @@
 """metacomm.Pool: repeated calls that are durable across restarts."""
 
+import pytest
 from harness import Job, wait_until
 from python_scripts import write_script
 
@@ -90,6 +91,41 @@ def test_calls_may_differ_in_function_and_types(workspace, run_script):
             assert pool.map(lambda item, base: -item, [1]) == [-1]
         assert not pool.output_directory.exists()
     """)
+
+
+def test_arguments_that_would_be_ignored_are_refused(run_script):
+    run_script("""
+        import pytest
+
+        shared = {"rain": numpy.ones(2)}
+        with metacomm.Pool(workers=1, shared=shared) as pool:
+            with pytest.raises(TypeError, match="only one iterable"):
+                pool.map(lambda left, right=0, rain=None: left + right, [1], [10])
+            shared["rain"] *= 5
+            with pytest.raises(ValueError, match="shared has changed"):
+                pool.map(lambda item, rain: rain.sum(), [1])
+    """)
+
+
+@pytest.mark.parametrize("accepts_changes", [False, True])
+def test_results_of_a_call_whose_file_is_lost_are_kept_for_its_inputs(workspace, run_script, accepts_changes):
+    script = """
+        def simulate(item):
+            return item, time.time_ns()
+
+        with metacomm.Pool(output="output", workers=1, accept_changes=len(sys.argv) > 2) as pool:
+            for item in (0, int(sys.argv[1]), 2):
+                print(pool.map(simulate, [item]))
+    """
+    expected_output = run_script(script, 1).stdout
+    path = workspace.directory / f"output/calls/{1:016x}.call"
+    path.unlink()
+    if accepts_changes:
+        assert "[(9, " in run_script(script, 9, "accept").stdout
+        return
+    for _ in range(2):
+        assert "had another input at index 0" in run_script(script, 9, expected_status=1).stderr
+    assert run_script(script, 1).stdout == expected_output
 
 
 def test_workers_persist_between_calls(run_script):

@@ -46,6 +46,7 @@ def test_fields_are_indexed_like_arrays(run_script):
         0, -1, index[7, 1], index[:], index[::-7], index[5:5], index[...], index[..., 2], index[:, 1, ::2],
         [9, 3, 9, -2], [[1, 2], [4, 5]], mask, index[mask, 1], index[[1, 2], [0, 3], [4, 4]],
         index[2:9, [1, 0]], index[:, None, 1], index[..., 1, 2, 3], index[:, 0, [1, 2]],
+        index[0, None, :, [1, 2]],
     ]:
         numpy.testing.assert_equal(field[key], depth[key])
         assert numpy.shape(field[key]) == numpy.shape(depth[key]), key
@@ -53,9 +54,11 @@ def test_fields_are_indexed_like_arrays(run_script):
     numpy.testing.assert_equal(list(field), list(depth))
     assert results["steps"][2:5].tolist() == [2, None, 4] and results["wave"][5] == 5j
     assert [None if row is None else len(row) for row in results["events"][:6]] == [0, 1, 2, None, 0, 1]
-    for key in [3, 200, [200], 0.5]:
+    for key in [3, 200, [200], 0.5, True]:
         with pytest.raises(metacomm.UnitsFailedError if key == 3 else IndexError):
             field[key]
+    with pytest.raises(TypeError, match="before comparing"):
+        results["steps"] == 1
     frame = results.to_pandas()
     assert list(frame) == ["status", "index", "steps", "wave", "error"]
     assert frame.loc[3, "error"] == "ValueError: no convergence" and frame["steps"].sum() == 19897

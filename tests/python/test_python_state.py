@@ -40,6 +40,13 @@ def test_reloaded_module_is_used(workspace, run_script):
     [
         ("generator = numpy.random.default_rng(1)", "generator.random()", "global generator: the function"),
         ("import random\ndraws = {'a': random.Random(1).random}", "draws['a']()", "a random generator"),
+        (
+            "seeds = numpy.random.SeedSequence(1)",
+            "seeds.spawn(1)[0].entropy",
+            "calls spawn on a SeedSequence",
+        ),
+        ("import itertools\ncounter = itertools.count()", "next(counter)", "global counter: the function"),
+        ("rain = iter([1, 2])", "next(rain)", "an iterator of the type list_iterator"),
         ("import importlib", "importlib.import_module('helper').VALUE", "add `import helper`"),
     ],
 )
@@ -47,6 +54,129 @@ def test_state_that_cannot_travel_is_refused(workspace, run_script, definition, 
     workspace.write_file("helper.py", "VALUE = 1\n")
     script = f"{definition}\noutput = 'output'\ndef simulate(x):\n    return {expression}" + RUN
     assert expected_message in run_script(script, expected_status=1).stderr
+
+
+def test_seed_sequence_of_each_row_and_counter_of_a_module_are_accepted(workspace, run_script):
+    workspace.write_file("helper.py", "import itertools\nnode_ids = itertools.count()\n")
+    run_script("""
+        import helper
+
+        seeds = numpy.random.SeedSequence(1).spawn(2)
+
+        def simulate(item):
+            next(helper.node_ids)
+            return numpy.random.default_rng(seeds[item].spawn(2)[1]).random()
+
+        with metacomm.Pool(workers=1) as pool:
+            assert pool.map(simulate, [0, 1]) == [simulate(0), simulate(1)]
+    """)
+
+
+def test_function_that_was_edited_after_its_import_is_refused(workspace, run_script):
+    workspace.write_file("helper.py", "def simulate(x):\n    return 2 * x\ndef plot():\n    pass\n")
+    script = "import helper\nsimulate, output = helper.simulate, 'first'\n"
+    script += "open('helper.py', 'w').write('# Moved.\\ndef simulate(x):\\n    return 2 * x\\n')" + RUN
+    script += (
+        "open('helper.py', 'w').write('def simulate(x):\\n    return 100 * x\\n')\noutput = 'second'" + RUN
+    )
+    completed = run_script(script, expected_status=1)
+    assert completed.stdout == "[2, 4]\n" and "helper.py was edited after" in completed.stderr
+
+
+FUNCTION_STATE = """
+import dataclasses, functools, types
+
+MISSING, settings = object(), types.SimpleNamespace(rain=1)
+
+class Reach:
+    def __init__(self, length=1):
+        self.length = length
+
+@functools.cache
+def get_factor(*, factor=1):
+    return factor
+
+def simulate(item, bound=settings, limit=MISSING, step=dataclasses.MISSING):
+    assert step is dataclasses.MISSING
+    return bound.rain, simulate.scale, get_factor(), Reach().length, limit is MISSING
+
+simulate.scale = 1
+"""
+
+
+def test_defaults_and_attributes_of_functions_reach_the_workers(workspace, run_script):
+    workspace.write_file("helper.py", FUNCTION_STATE)
+    run_script("""
+        import helper
+
+        helper.settings.rain, helper.simulate.scale, SLOPE = 2, 3, 6
+        helper.get_factor.__wrapped__.__kwdefaults__["factor"] = 4
+        helper.Reach.__init__.__defaults__ = (5,)
+        with metacomm.Pool(workers=1) as pool:
+            assert pool.map(helper.simulate, [0]) == [(2, 3, 4, 5, True)]
+            assert pool.map(lambda item: globals().get("SLOPE", 1), [0]) == [6]
+    """)
+
+
+def test_call_does_not_see_the_module_state_of_an_earlier_call(workspace, run_script):
+    helper = """
+import functools
+
+@functools.cache
+def read_rain():
+    return int(open("rain").read())
+
+def route(item):
+    return item * globals().get("SCALE", 1) * read_rain()
+"""
+    workspace.write_file("helper.py", helper)
+    workspace.write_file("rain", "1")
+    run_script("""
+        import helper
+
+        simulate, route = lambda item: helper.route(item), helper.route
+        with metacomm.Pool(workers=1) as pool:
+            for change in [
+                "", "open('rain', 'w').write('5')", "helper.route = abs", "helper.route = route",
+                "helper.SCALE = 3", "del helper.SCALE",
+            ]:
+                exec(change)
+                helper.read_rain.cache_clear()
+                assert pool.map(simulate, [-1]) == [simulate(-1)], change
+    """)
+
+
+def test_arrays_keep_their_views_and_order(run_script):
+    run_script("""
+        grid = numpy.zeros(6).reshape(2, 3)
+        outlet = grid[::-1, 1]
+        terrain = numpy.asfortranarray(numpy.arange(6.0).reshape(2, 3))
+
+        def simulate(item, terrain):
+            grid[:] = item
+            return outlet.copy(), terrain.ravel("K")
+
+        with metacomm.Pool(workers=1, shared={"terrain": terrain}) as pool:
+            numpy.testing.assert_equal(pool.map(simulate, [terrain]), [simulate(terrain, terrain)])
+    """)
+
+
+@pytest.mark.parametrize("command_prefix", [[], ["env", "-u", "PYTHONHASHSEED"]])
+def test_workers_agree_on_the_order_of_a_set(workspace, run_script, command_prefix):
+    workspace.environment.pop("PYTHONHASHSEED", None)
+    workspace.write_file(
+        "job.toml", f"[[site]]\nname = 'local'\nworkers = 2\ncommand_prefix = {command_prefix}\n"
+    )
+    run_script("""
+        def simulate(index):
+            open(f"started-{index}", "a").close()
+            while not os.path.exists(f"started-{1 - index}"):
+                time.sleep(0.01)
+            return " ".join({f"gauge{number}" for number in range(100)})
+
+        orders = metacomm.map(simulate, {"index": [0, 1]}, output="output", config="job.toml")["value"]
+        assert orders[0] == orders[1]
+    """)
 
 
 def test_each_worker_has_its_own_global_generators(workspace, run_script):

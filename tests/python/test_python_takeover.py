@@ -116,9 +116,8 @@ def test_script_repeats_a_call_that_only_the_log_has(workspace, python):
 
 def test_other_inputs_for_a_call_that_only_the_log_has_are_refused(workspace, python):
     process = lose_call_with_origin(workspace, python).start(first_item=2200)
-    # Each holder is tried, and then the origin again.
     assert process.wait(180) == 1
-    assert "inputs (among units" in process.log_path.read_text()
+    assert "had another input at index 0" in process.log_path.read_text()
 
 
 @pytest.mark.parametrize("frozen_part", ["host", "master"])

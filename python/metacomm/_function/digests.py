@@ -58,8 +58,8 @@ def find_names(code: types.CodeType) -> tuple[frozenset[str], frozenset[str]]:
     return frozenset(variables), frozenset(modules)
 
 
-class RandomGeneratorError(TypeError):
-    """A function depends on the state of a random generator."""
+class SequenceStateError(TypeError):
+    """A function advances a random generator or an iterator, of which each worker would have a copy."""
 
 
 def find_global_generator(value: Any) -> str | None:
@@ -79,15 +79,21 @@ class References:
     used_names: set[str] = dataclasses.field(default_factory=set)  # Of variables and attributes.
     function_names: set[str] = dataclasses.field(default_factory=set)  # Of those that travel by value.
     strings: set[str] = dataclasses.field(default_factory=set)  # Constants, values and paths.
+    # A function that calls globals(), by the id of that dict.
+    reflected_namespaces: dict[int, Any] = dataclasses.field(default_factory=dict)
+    # By their ids.
+    arrays: dict[int, Any] = dataclasses.field(default_factory=dict)
+    seed_sequences: dict[int, Any] = dataclasses.field(default_factory=dict)
 
 
 class DigestPickler(cloudpickle.CloudPickler):
     """Hashes a value, without what varies between processes: file names, line numbers, the order of sets."""
 
-    def __init__(self, references: References) -> None:
+    def __init__(self, references: References, allows_iterators: bool = False) -> None:
         self.hash = hashlib.sha256()
         super().__init__(types.SimpleNamespace(write=self.hash.update), PICKLE_PROTOCOL)
         self.references = references
+        self.allows_iterators = allows_iterators
         self.definition_indices: dict[int, int] = {}
 
     def compute_digest(self, value: Any) -> str:
@@ -98,10 +104,29 @@ class DigestPickler(cloudpickle.CloudPickler):
         if isinstance(value, (str, PurePath)):
             self.references.strings.add(str(value))
             return None if isinstance(value, str) else str(value)
-        if (get_package_name(value), type(value).__name__) in RANDOM_GENERATOR_TYPES:
+        package_name, type_name = get_package_name(value), type(value).__name__
+        if package_name == "numpy" and type_name in ("ndarray", "SeedSequence"):
+            (self.references.arrays if type_name == "ndarray" else self.references.seed_sequences)[
+                id(value)
+            ] = value
+        # The state of xarray's lazy variables includes random ids.
+        if type_name == "SerializableLock":
+            return type_name
+        if (package_name, type_name) == ("xarray", "CachingFileManager"):
+            return value._opener, value._args, repr(value._mode), value._kwargs
+        if (
+            package_name in ("builtins", "itertools")
+            and hasattr(type(value), "__next__")
+            and not self.allows_iterators
+        ):
+            raise SequenceStateError(
+                f"the function depends on an iterator of the type {type_name}, whose copies would give all "
+                "workers the same items; make them a column of the table"
+            )
+        if (package_name, type_name) in RANDOM_GENERATOR_TYPES:
             if module_name := find_global_generator(value):
                 return module_name
-            raise RandomGeneratorError(
+            raise SequenceStateError(
                 "the function depends on a random generator, whose copies would give all workers the same "
                 "numbers; create one inside the function, with a seed from the table"
             )
@@ -144,6 +169,8 @@ class DigestPickler(cloudpickle.CloudPickler):
             return value.__name__, value.__bases__, [(name, vars(value)[name]) for name in names]
         variables, module_names = find_names(value.__code__)
         self.references.module_names |= module_names
+        if "globals" in variables:
+            self.references.reflected_namespaces[id(value.__globals__)] = value
         for name in sorted(variables & value.__globals__.keys()):
             self.references.variables[id(value.__globals__), name] = value.__globals__[name]
         return value.__code__, value.__defaults__, value.__kwdefaults__, value.__closure__, vars(value)

@@ -121,7 +121,7 @@ def list_module_files(name: str, location: Path) -> Iterator[tuple[str, Path]]:
 def collect_modules(names: Iterable[str], cache: FileCache) -> ModuleSet:
     """Returns the user's modules that can be reached from the modules `names` through import statements."""
     modules = ModuleSet()
-    pending_names = list(names)
+    pending_names = sorted(names)
     visited_names = {"", "__main__", *RUNTIME_MODULE_NAMES, *sys.builtin_module_names}
     while pending_names:
         name = pending_names.pop().partition(".")[0]
@@ -145,7 +145,7 @@ def collect_modules(names: Iterable[str], cache: FileCache) -> ModuleSet:
                 modules.digests[f"module {module_name}"] = digest = compute_digest(contents)
                 if path.suffix == ".py":
                     modules.sources[module_name] = (str(path), contents)
-                    pending_names += scan_source(contents)[0]
+                    pending_names += sorted(scan_source(contents)[0])
                 else:
                     modules.extension_digests[str(path)] = digest
     return modules

@@ -4,25 +4,25 @@ from __future__ import annotations
 
 import ast
 import ctypes
-import enum
 import io
 import os
 import pickle
 import shutil
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import cloudpickle
 
-from .._named_files import MANY_NAMES_COUNT
+from .._named_files import MANY_NAMES_COUNT, select_file_names
+from .definitions import WorkerObject, check_loaded_code, list_module_variables
 from .digests import (
     CACHED_FUNCTION_TYPE,
     PICKLE_PROTOCOL,
     DigestPickler,
-    RandomGeneratorError,
     References,
+    SequenceStateError,
     find_global_generator,
     is_importable,
 )
@@ -36,10 +36,14 @@ from .modules import (
     read_module_file,
     scan_source,
 )
-from .unpacking import FunctionPackage, ProcessState, make_cached_function
+from .unpacking import (
+    FunctionPackage,
+    ProcessState,
+    get_global_namespace,
+    make_array_view,
+    make_cached_function,
+)
 
-# Code that uses one of these may reach any variable of a module.
-INTROSPECTION_NAMES = {"getattr", "vars", "globals", "eval", "__dict__"}
 # Code that uses one of these may start a program, which may read any environment variable.
 CHILD_PROCESS_NAMES = {"subprocess", "system", "popen"}
 SYSTEM_PROGRAM_DIRECTORIES = ("/bin/", "/sbin/", "/usr/bin/", "/usr/sbin/")
@@ -49,13 +53,31 @@ LIBRARY_PATH_PARTS = ("-packages/", os.path.join(sys.prefix, "share"), os.path.j
 class PackedFunction(NamedTuple):
     data: bytes  # For unpack_function.
     digests: dict[str, str]  # Of its parts, by their descriptions.
-    strings: set[str]  # Those in its code and variables.
+
+
+def find_array_views(arrays: Iterable[Any]) -> dict[int, Any]:
+    """Returns the base of each view, by its id, if another of `arrays` has all of that memory too."""
+    groups: dict[int, tuple[Any, list[Any]]] = {}
+    for array in arrays:
+        base = array.base if type(array.base) is type(array) else array
+        if base.flags.forc and not base.dtype.hasobject and array.size:
+            groups.setdefault(id(base), (base, []))[1].append(array)
+    return {
+        id(array): base
+        for base, members in groups.values()
+        if len(members) > 1 and any(member.nbytes == base.nbytes for member in members)
+        for array in members
+        if array is not base
+    }
 
 
 class FunctionPickler(cloudpickle.CloudPickler):
-    def __init__(self, file: io.BytesIO, script_variables: dict[int, str]) -> None:
+    def __init__(
+        self, file: io.BytesIO, script_variables: dict[int, str], array_bases: dict[int, Any]
+    ) -> None:
         super().__init__(file, PICKLE_PROTOCOL)
         self.script_variables = script_variables
+        self.array_bases = array_bases
 
     def persistent_id(self, value: Any) -> tuple[str, str] | None:
         if type(value).__name__ in ("Random", "RandomState") and (name := find_global_generator(value)):
@@ -65,25 +87,17 @@ class FunctionPickler(cloudpickle.CloudPickler):
     def reducer_override(self, value: Any) -> Any:
         if type(value) is CACHED_FUNCTION_TYPE and not is_importable(value):
             return make_cached_function, (value.__wrapped__, value.cache_parameters())
-        return super().reducer_override(value)
-
-
-def list_module_variables(modules: ModuleSet, used_names: set[str]) -> Iterator[tuple[Any, str, Any]]:
-    """Yields the owner, name and value of each used variable of the user's modules and their classes."""
-    owners: list[Any] = [sys.modules[name] for name in modules.sources if name in sys.modules]
-    for owner in owners:
-        module_name = owner.__module__ if isinstance(owner, type) else owner.__name__
-        for name, value in list(vars(owner).items()):
-            is_definition = (getattr(value, "__module__", None), getattr(value, "__name__", None)) == (
-                module_name,
-                name,
+        if (base := self.array_bases.get(id(value))) is not None:
+            offset = value.ctypes.data - base.ctypes.data
+            return make_array_view, (
+                base,
+                offset,
+                value.flags.writeable,
+                value.shape,
+                value.dtype,
+                value.strides,
             )
-            if is_definition and isinstance(value, type) and not issubclass(value, enum.Enum):
-                owners.append(value)
-            is_descriptor = isinstance(owner, type) and hasattr(value, "__get__") and not callable(value)
-            is_used = name in used_names or not used_names.isdisjoint(INTROSPECTION_NAMES)
-            if is_used and not (is_definition or is_descriptor or name.startswith("__")):
-                yield owner, name, value
+        return super().reducer_override(value)
 
 
 def read_changed_environment() -> dict[str, str | None]:
@@ -98,6 +112,8 @@ class FunctionPacker:
     """Follows a function's references until it has all the variables and modules that they reach."""
 
     def __init__(self, function: Callable[..., Any], cache: FileCache) -> None:
+        if not callable(function):
+            raise TypeError(f"function has the type {type(function).__name__}; expected a callable")
         self.function = function
         self.cache = cache
         self.references = References()
@@ -107,6 +123,20 @@ class FunctionPacker:
         # For assign_variable, after a worker has imported the modules.
         self.assignments: list[tuple[Any, str, Any]] = []
         self.modules = ModuleSet()
+        self.follow_references()
+        check_loaded_code(self.modules, self.references.used_names)
+        # Each of several sequences may belong to one row.
+        if len(self.references.seed_sequences) == 1 and "spawn" in self.references.used_names:
+            raise SequenceStateError(
+                "the function calls spawn on a SeedSequence, whose copies would give all workers the same "
+                "seeds; spawn them in the script, and let each row select one by its index"
+            )
+        self.script = self.read_script() if self.unpicklable_globals else None
+        if self.script:
+            self.digests["script"] = compute_digest(self.script[1])
+            self.modules = collect_modules(
+                self.references.module_names | scan_source(self.script[1])[0], cache
+            )
 
     def add_variable(self, description: str, value: Any) -> bool:
         """Returns whether it can be pickled."""
@@ -115,13 +145,22 @@ class FunctionPacker:
                 read_module_file(Path(value._name), "", self.cache)
             )
         try:
-            digest = DigestPickler(self.references).compute_digest(value)
-        except RandomGeneratorError as error:
-            raise RandomGeneratorError(f"{description}: {error}") from None
+            # In a module, an iterator usually makes ids for objects.
+            digest = DigestPickler(self.references, description.startswith("variable ")).compute_digest(value)
+        except SequenceStateError as error:
+            raise SequenceStateError(f"{description}: {error}") from None
         except Exception:
             return False
         self.digests[description] = self.digests.get(description, "") + digest
         return True
+
+    def add_reflected_globals(self) -> None:
+        """cloudpickle omits the variables that a function reads as globals()["NAME"]."""
+        for namespace_id, function in self.references.reflected_namespaces.items():
+            for name in sorted(self.references.strings & function.__globals__.keys()):
+                if (namespace_id, name) not in self.references.variables:
+                    value = self.references.variables[namespace_id, name] = function.__globals__[name]
+                    self.assignments.append((WorkerObject(get_global_namespace, function), name, value))
 
     def follow_references(self) -> None:
         splitter = ValueSplitter(
@@ -130,6 +169,7 @@ class FunctionPacker:
         references, known_count = self.references, -1
         while known_count < len(self.visited_keys) + len(references.used_names):
             known_count = len(self.visited_keys) + len(references.used_names)
+            self.add_reflected_globals()
             for key, value in list(references.variables.items()):
                 if key not in self.visited_keys and not self.add_variable(f"global {key[1]}", value):
                     self.unpicklable_globals[key[1]] = value
@@ -138,11 +178,11 @@ class FunctionPacker:
             for _, source in self.modules.sources.values():
                 for name, names in scan_source(source)[1].items():
                     references.used_names |= names if name in references.used_names else set()
-            for owner, name, value in list_module_variables(self.modules, references.used_names):
-                description = f"variable {owner.__name__}.{name}"
-                if (id(owner), name) not in self.visited_keys:
-                    self.assignments.append((owner, name, splitter.split_value(description, value)))
-                self.visited_keys.add((id(owner), name))
+            for variable in list_module_variables(self.modules, references.used_names):
+                if (variable.owner_id, variable.name) not in self.visited_keys:
+                    value = splitter.split_value(f"variable {variable.description}", variable.value)
+                    self.assignments.append((variable.owner, variable.name, value))
+                self.visited_keys.add((variable.owner_id, variable.name))
 
     def read_script(self) -> tuple[str, bytes]:
         """Returns the main script, if importing it gives the unpicklable globals as they are here."""
@@ -205,32 +245,22 @@ class FunctionPacker:
         ]
         return ProcessState(search_path, sys.argv, environment, directory)
 
-    def pack(self, job_directory: str) -> PackedFunction:
-        self.follow_references()
-        script = self.read_script() if self.unpicklable_globals else None
-        if script:
-            self.digests["script"] = compute_digest(script[1])
-            self.modules = collect_modules(
-                self.references.module_names | scan_source(script[1])[0], self.cache
-            )
-        strings = self.collect_strings()
+    def pack(self, job_directory: str, strings: set[str], file_change_count: int) -> PackedFunction:
+        """`strings` are those of collect_strings and of the shared inputs."""
         process_state = self.capture_process_state(job_directory, strings)
         file = io.BytesIO()
         script_variables = {id(value): name for name, value in self.unpicklable_globals.items()}
-        FunctionPickler(file, script_variables).dump((self.function, self.assignments))
-        version = sys.version_info[:2] if self.references.function_names else None
-        variable_digests = {
-            key: digest for key, digest in self.digests.items() if key.startswith("variable ")
-        }
+        array_bases = find_array_views(self.references.arrays.values())
+        FunctionPickler(file, script_variables, array_bases).dump((self.function, self.assignments))
+        variable_digests = sorted(item for item in self.digests.items() if item[0].startswith("variable "))
         package = FunctionPackage(
-            file.getvalue(), version, self.modules, process_state, variable_digests, script
+            pickled_function=file.getvalue(),
+            python_version=sys.version_info[:2] if self.references.function_names else None,
+            modules=self.modules,
+            process_state=process_state,
+            state_digest=compute_digest(ascii((variable_digests, process_state, file_change_count)).encode()),
+            script=self.script,
+            strings=select_file_names(strings),
+            starts_programs=self.starts_programs(),
         )
-        return PackedFunction(
-            pickle.dumps(package, PICKLE_PROTOCOL), self.digests | self.modules.digests, strings
-        )
-
-
-def pack_function(function: Callable[..., Any], cache: FileCache, job_directory: str) -> PackedFunction:
-    if not callable(function):
-        raise TypeError(f"function has the type {type(function).__name__}; expected a callable")
-    return FunctionPacker(function, cache).pack(job_directory)
+        return PackedFunction(pickle.dumps(package, PICKLE_PROTOCOL), self.digests | self.modules.digests)

@@ -5,6 +5,7 @@ from __future__ import annotations
 import dataclasses
 import functools
 import importlib
+import inspect
 import io
 import os
 import pickle
@@ -13,11 +14,12 @@ import types
 from collections.abc import Callable
 from typing import Any
 
-from .handles import merge_value
+from .handles import get_parts, merge_value
 from .modules import ModuleSet, install_modules, source_finder
 
 SCRIPT_MODULE_NAME = "__metacomm_main__"
 RANDOM_MODULE_NAMES = ("random", "numpy.random")
+DEFAULTS_NAMES = ("__defaults__", "__kwdefaults__")
 
 
 @dataclasses.dataclass
@@ -36,8 +38,10 @@ class FunctionPackage:
     python_version: tuple[int, ...] | None  # Set if the pickle has bytecode.
     modules: ModuleSet
     process_state: ProcessState
-    variable_digests: dict[str, str]  # Of the variables of modules, by their descriptions.
+    state_digest: str  # Of what the modules may have seen: their variables, the process state and files.
     script: tuple[str, bytes] | None  # Its path and source, if workers must import it.
+    strings: list[str]  # Those that may name a file for every unit.
+    starts_programs: bool
 
 
 def get_global_generator(module_name: str) -> Any:
@@ -46,6 +50,13 @@ def get_global_generator(module_name: str) -> Any:
         if module_name == "random"
         else importlib.import_module(module_name).mtrand._rand
     )
+
+
+def make_array_view(base: Any, offset: int, is_writeable: bool, *layout: Any) -> Any:
+    """`layout` is the shape, dtype and strides."""
+    view = type(base)(layout[0], layout[1], base, offset, layout[2])
+    view.flags.writeable = is_writeable and base.flags.writeable
+    return view
 
 
 def make_cached_function(function: Callable[..., Any], parameters: dict[str, Any]) -> Any:
@@ -60,9 +71,39 @@ def import_script(path: str, source: bytes) -> types.ModuleType:
     return module
 
 
+def get_variable(owner: Any, name: str) -> Any:
+    return getattr(owner, name) if name in DEFAULTS_NAMES else vars(owner).get(name)
+
+
+def get_global_namespace(function: types.FunctionType) -> Any:
+    """Returns an object whose attributes are the global variables of `function`."""
+    namespace = type("GlobalNamespace", (), {})()
+    namespace.__dict__ = function.__globals__
+    return namespace
+
+
+def unwrap_function(owner: Any, name: str) -> Any:
+    return inspect.unwrap(vars(owner)[name])
+
+
+def keep_sentinels(imported: Any, defaults: Any, replaced_ids: set[int]) -> Any:
+    """A default such as dataclasses.MISSING has no state, and a copy of it would fail the test `is`."""
+    imported_parts, parts = get_parts(imported), dict(get_parts(defaults))
+    for key, part in parts.items():
+        imported_part = imported_parts.get(key)
+        if type(imported_part) is type(part) and id(imported_part) not in replaced_ids and is_stateless(part):
+            parts[key] = imported_part
+    return parts if isinstance(defaults, dict) else tuple(parts.values())
+
+
+def is_stateless(value: Any) -> bool:
+    kind: Any = type(value)
+    return kind is object or (kind.__new__ is object.__new__ and getattr(value, "__dict__", None) == {})
+
+
 def assign_variable(owner: Any, name: str, value: Any) -> None:
     """Also changes the imported container, to which a default argument or another variable may refer."""
-    imported = vars(owner).get(name)
+    imported = get_variable(owner, name)
     if imported is not value and type(imported) is type(value):
         if isinstance(imported, (dict, set)):
             imported.clear()
@@ -75,7 +116,6 @@ def assign_variable(owner: Any, name: str, value: Any) -> None:
 get_job_directory = functools.cache(os.getcwd)
 # The worker's own values of the environment variables that the previous function set.
 replaced_environment: dict[str, str | None] = {}
-previous_state: dict[str, str] = {}
 
 
 def restore_process_state(state: ProcessState) -> None:
@@ -91,7 +131,14 @@ def restore_process_state(state: ProcessState) -> None:
             os.environ[name] = value
 
 
-def unpack_function(data: bytes) -> Callable[..., Any]:
+@functools.lru_cache(maxsize=1)
+def reset_modules(state_digest: str) -> None:
+    """Acts if `state_digest` has changed, since modules keep an earlier call's variables and caches."""
+    source_finder.unload_modules()
+    import_script.cache_clear()
+
+
+def unpack_function(data: bytes) -> tuple[Callable[..., Any], FunctionPackage]:
     package: FunctionPackage = pickle.loads(data)
     if package.python_version not in (None, sys.version_info[:2]):
         raise ImportError(
@@ -101,12 +148,7 @@ def unpack_function(data: bytes) -> Callable[..., Any]:
             + "use one version at every site, or define the function in a module"
         )
     restore_process_state(package.process_state)
-    # Modules may have cached values that they computed from an earlier call's state.
-    state = package.variable_digests | {"": repr(package.process_state)}
-    if any(previous_state.get(key, value) != value for key, value in state.items()):
-        source_finder.unload_modules()
-        import_script.cache_clear()
-    previous_state.update(state)
+    reset_modules(package.state_digest)
     install_modules(package.modules)
 
     class FunctionUnpickler(pickle.Unpickler):
@@ -119,9 +161,14 @@ def unpack_function(data: bytes) -> Callable[..., Any]:
 
     function, assignments = FunctionUnpickler(io.BytesIO(package.pickled_function)).load()
     matches: dict[tuple[str, int], Any] = {}
+    replaced_ids = {id(get_variable(owner, name)) for owner, name, _ in assignments}
     for owner, name, value in assignments:
-        assign_variable(owner, name, merge_value(vars(owner).get(name), value, matches))
+        imported = get_variable(owner, name)
+        value = merge_value(imported, value, matches)
+        assign_variable(
+            owner, name, keep_sentinels(imported, value, replaced_ids) if name in DEFAULTS_NAMES else value
+        )
     # A module that seeds them at import would give every worker the same numbers.
     for name in set(RANDOM_MODULE_NAMES) & sys.modules.keys():
         sys.modules[name].seed()
-    return function
+    return function, package

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "bindings/api_error.h"
+#include "bindings/python/call_protocol.h"
 #include "bindings/python/python_api.h"
 #include "bindings/python/schema.h"
 #include "ensemble/master/master_status.h"
@@ -46,10 +47,7 @@ std::set<std::string> ListChanges(const StoredCall& stored, const StoredCall& ca
   std::ranges::set_symmetric_difference(stored.code_digests, call.code_digests, std::back_inserter(digests));
   std::set<std::string> changes;
   for (const auto& [description, digest] : digests) changes.insert(description);
-  for (const auto& [name, digest] : call.file_digests) {
-    const auto file = stored.file_digests.find(name);
-    if (file != stored.file_digests.end() && file->second != digest) changes.insert("file " + name);
-  }
+  for (const std::string& name : ListChangedFiles(stored, call)) changes.insert("file " + name);
   if (!AreEqual(stored.shared_type, call.shared_type) || !AreEqual(stored.shared_inputs, call.shared_inputs))
     changes.insert("shared");
   if (stored.definition.options != call.definition.options)
@@ -105,8 +103,21 @@ void CallClient::DiscardUnstartedCalls() {
 void CallClient::StoreCall(uint64_t first_unit_id, const StoredCall& call, bool accepts_changes) {
   const std::string path = GetCallPath(output_directory_, first_unit_id);
   const std::optional<StoredCall> stored = ReadCall(path);
+  new_call_.reset();
+  if (first_unit_id == 0) {
+    first_call_.code_digests = call.code_digests;
+    first_call_.file_digests = call.file_digests;
+    first_call_.definition.options = call.definition.options;
+  } else if (!stored) {
+    StoredCall owned_call = call;
+    for (SharedBytes& column : owned_call.columns) column = SharedBytes::Copy(column);
+    new_call_ = NewCall{first_unit_id,
+                        CallRows(owned_call),
+                        SerializeChangedDefinition(first_call_, call),
+                        accepts_changes,
+                        {}};
+  }
   if (!stored) {
-    // The master compares a later call with the round that its log may have.
     if (first_unit_id > 0 || RefreshLog() == 0) return WriteCall(path, call);
     throw Error(ErrorCode::kInvalidArgument,
                 fmt::format("{} belongs to another program, or {} was removed; use another output directory",
@@ -147,6 +158,40 @@ bool CallClient::HaveOneResultType(const RangeSet& units) {
   });
 }
 
+bool CallClient::VerifyNewCall(const RangeSet& units) {
+  if (!new_call_ || !reader_ || !reader_->state().job) return true;
+  const JobRecord& job = *reader_->state().job;
+  const uint64_t begin = new_call_->first_unit_id, end = begin + units.size();
+  const auto report_difference = [&](const std::string& difference) {
+    if (new_call_->accepts_changes) return false;
+    GetPosixFileSystem().RemoveFile(GetCallPath(output_directory_, begin));
+    throw Error(
+        ErrorCode::kInvalidArgument,
+        fmt::format("the call that begins at unit {} of {} {}. Repeat that call, or compute it and all "
+                    "later ones again with accept_changes=True",
+                    begin, output_directory_, difference));
+  };
+  if (const auto round_end = std::ranges::upper_bound(job.round_ends, begin);
+      round_end != job.round_ends.end() && *round_end != end)
+    return report_difference(fmt::format("had {} inputs, and now has {}", *round_end - begin, units.size()));
+  Bytes input;
+  for (const InputHash& hash : reader_->state().inputs.ListHashes(begin, end)) {
+    // Only a master that has this call extends a verified entry.
+    if (!new_call_->verified_units.Intersect({hash.begin, hash.end}).empty()) continue;
+    uint64_t sum = 0;
+    for (uint64_t unit_id = hash.begin; unit_id < hash.end; ++unit_id, input.clear()) {
+      AppendPoolInput(new_call_->changed_definition, new_call_->rows, unit_id - begin, input);
+      sum += HashInput(unit_id, input);
+    }
+    if (sum != hash.sum) {
+      return report_difference(fmt::format("had another input at index {} to {}, or another function",
+                                           hash.begin - begin, hash.end - begin - 1));
+    }
+    new_call_->verified_units.Insert(hash.begin, hash.end);
+  }
+  return true;
+}
+
 CallClient::Progress CallClient::GetProgress(const RangeSet& units) {
   const auto count_outcomes = [&] {
     if (!reader_) return Progress();
@@ -156,7 +201,7 @@ CallClient::Progress CallClient::GetProgress(const RangeSet& units) {
   RefreshLog();
   Progress progress = count_outcomes();
   // The master turns results of another type into failures, and may not have done so yet.
-  progress.has_ended = progress.saved_count + progress.failed_count == units.size() &&
+  progress.has_ended = VerifyNewCall(units) && progress.saved_count + progress.failed_count == units.size() &&
                        ListPendingRetries().empty() &&
                        (HaveOneSignature(reader_->state().types) || HaveOneResultType(units));
   return progress;

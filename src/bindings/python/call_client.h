@@ -31,11 +31,24 @@ class CallClient {
   // Tells the master whether to wait for further calls.
   void SetClosed(bool is_closed);
 
+  // Throws kInvalidArgument if the log has a round with other inputs than the latest call, which was new.
   Progress GetProgress(const RangeSet& units);
   // Uses the snapshot of the latest GetProgress, which must have reported the end.
   Outcomes ReadOutcomes(const RangeSet& units, bool reads_values);
 
  private:
+  // A later call without a stored file. A lost or restored disk may lack the file of a round that the log
+  // has.
+  struct NewCall {
+    uint64_t first_unit_id = 0;
+    CallRows rows;
+    SharedBytes changed_definition;
+    bool accepts_changes = false;
+    RangeSet verified_units;
+  };
+
+  // Compares new_call_ with the log's input hashes. Returns false until the master has accepted a change.
+  bool VerifyNewCall(const RangeSet& units);
   // Returns the number of units in the log's rounds, after extending the snapshot.
   uint64_t RefreshLog();
   // The requests of `metacomm retry` that only a running master can apply.
@@ -44,6 +57,8 @@ class CallClient {
 
   std::string output_directory_;
   std::optional<ResultReader> reader_;
+  StoredCall first_call_;  // Only its digests and options.
+  std::optional<NewCall> new_call_;
 };
 
 }  // namespace metacomm::python

@@ -62,9 +62,7 @@ class CallMaster {
     // A late request may name a unit of an earlier round.
     const uint64_t first_unit_id = *std::prev(std::ranges::upper_bound(first_unit_ids_, unit_id));
     if (first_unit_id != loaded_unit_id_) LoadCall(first_unit_id);
-    Bytes row;
-    rows_->AppendRow(unit_id - first_unit_id, row);
-    AppendBlob(Serialize(PoolInput{changed_definition_, std::move(row)}), output);
+    AppendPoolInput(changed_definition_, *rows_, unit_id - first_unit_id, output);
   }
 
   // Returns the row count.
@@ -74,11 +72,7 @@ class CallMaster {
     if (!call) throw Error(ErrorCode::kSystem, path + " was removed");
     rows_.emplace(*call);
     loaded_unit_id_ = first_unit_id;
-    CallDefinition& definition = call->definition;
-    if (call->code_digests == first_call_.code_digests) definition.function = {};
-    const bool is_unchanged =
-        definition.function.empty() && definition.options == first_call_.definition.options;
-    changed_definition_ = is_unchanged ? Bytes() : Serialize(definition);
+    changed_definition_ = SerializeChangedDefinition(first_call_, *call);
     return call->row_count;
   }
 

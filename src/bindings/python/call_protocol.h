@@ -23,6 +23,23 @@ inline void AppendBlob(ByteView blob, Bytes& output) {
   output.insert(output.end(), blob.begin(), blob.end());
 }
 
+// Returns PoolInput::definition for the units of `call`. Of `first_call`, it uses the digests and options.
+inline Bytes SerializeChangedDefinition(const StoredCall& first_call, const StoredCall& call) {
+  CallDefinition definition = call.definition;
+  if (call.code_digests == first_call.code_digests && ListChangedFiles(first_call, call).empty())
+    definition.function = {};
+  const bool is_unchanged =
+      definition.function.empty() && definition.options == first_call.definition.options;
+  return is_unchanged ? Bytes() : Serialize(definition);
+}
+
+inline void AppendPoolInput(const SharedBytes& definition, const CallRows& rows, uint64_t row_index,
+                            Bytes& output) {
+  Bytes row;
+  rows.AppendRow(row_index, row);
+  AppendBlob(Serialize(PoolInput{definition, std::move(row)}), output);
+}
+
 // Returns the blob at the start of `packed`, and moves `packed` past it.
 inline ByteView TakeBlob(ByteView& packed) {
   ByteReader reader(packed);

@@ -71,7 +71,7 @@ TypePtr ParseSchema(const Json& schema) {
     const auto name = schema.get<std::string>();
     return Type::MakeScalar(FindCType(name).value(), GetNativeAbi());
   }
-  if (schema.at(0) == "list") return ParseSchema(schema.at(1));
+  if (schema.at(0) == "list" || schema.at(0) == "fortran") return ParseSchema(schema.at(1));
   if (schema.at(0) == "array") return Type::MakeArray(ParseSchema(schema.at(1)), schema.at(2));
   if (schema.at(0) == "vector") return Type::MakeVariableArray(ParseSchema(schema.at(1)));
   std::vector<Field> fields;

@@ -13,6 +13,15 @@ constexpr uint32_t kCallFormatVersion = 1;
 
 }  // namespace
 
+std::vector<std::string> ListChangedFiles(const StoredCall& left, const StoredCall& right) {
+  std::vector<std::string> names;
+  for (const auto& [name, digest] : right.file_digests) {
+    const auto file = left.file_digests.find(name);
+    if (file != left.file_digests.end() && file->second != digest) names.push_back(name);
+  }
+  return names;
+}
+
 std::string GetCallDirectory(const std::string& output_directory) { return output_directory + "/calls"; }
 
 std::string GetCallPath(const std::string& output_directory, uint64_t first_unit_id) {

@@ -30,6 +30,9 @@ struct StoredCall {
                   columns)
 };
 
+// Returns the names of the files that both calls have, with different digests.
+std::vector<std::string> ListChangedFiles(const StoredCall& left, const StoredCall& right);
+
 std::string GetCallDirectory(const std::string& output_directory);
 // Calls are named after their first unit.
 std::string GetCallPath(const std::string& output_directory, uint64_t first_unit_id);

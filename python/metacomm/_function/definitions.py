@@ -1,0 +1,121 @@
+"""The state of the user's loaded modules, which may differ from what importing their source gives."""
+
+from __future__ import annotations
+
+import enum
+import functools
+import importlib.machinery
+import inspect
+import sys
+import types
+import warnings
+from collections.abc import Callable, Iterator
+from typing import Any, NamedTuple
+
+from .digests import CACHED_FUNCTION_TYPE, DigestPickler, References
+from .modules import ModuleSet
+from .unpacking import DEFAULTS_NAMES, unwrap_function
+
+# Code that uses one of these may reach any variable of a module.
+INTROSPECTION_NAMES = {"getattr", "vars", "globals", "eval", "__dict__"}
+FUNCTION_TYPES = (types.FunctionType, staticmethod, classmethod, CACHED_FUNCTION_TYPE)
+
+
+class WorkerObject:
+    """Is unpickled as `find_object(*arguments)`."""
+
+    def __init__(self, find_object: Callable[..., Any], *arguments: Any) -> None:
+        self.reduction = find_object, arguments
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return self.reduction
+
+
+class Variable(NamedTuple):
+    description: str
+    owner: Any  # A module, a class, or the WorkerObject of a function.
+    owner_id: int
+    name: str
+    value: Any
+
+
+def is_attribute_named(owner: Any, name: str, used_names: set[str]) -> bool:
+    """Code that names a class may call its special methods."""
+    return (owner.__name__ if name.startswith("__") else name) in used_names
+
+
+def list_used_attributes(modules: ModuleSet, used_names: set[str]) -> Iterator[tuple[Any, str, Any, bool]]:
+    """Of modules and classes: yields the owner, name and value, and whether that is a definition."""
+    owners: list[Any] = [sys.modules[name] for name in modules.sources if name in sys.modules]
+    uses_any_name = not used_names.isdisjoint(INTROSPECTION_NAMES)
+    for owner in owners:
+        module_name = owner.__module__ if isinstance(owner, type) else owner.__name__
+        for name, value in list(vars(owner).items()):
+            identity = getattr(value, "__module__", None), getattr(value, "__name__", None)
+            is_definition = identity == (module_name, name)
+            if is_definition and isinstance(value, type) and not issubclass(value, enum.Enum):
+                owners.append(value)
+            if uses_any_name or is_attribute_named(owner, name, used_names):
+                yield owner, name, value, is_definition
+
+
+def find_source_function(modules: ModuleSet, value: Any) -> types.FunctionType | None:
+    """Returns the function behind the decorators of `value`, if the source of its module defines it."""
+    function = inspect.unwrap(value) if isinstance(value, FUNCTION_TYPES) else None  # type: ignore[arg-type]
+    if not isinstance(function, types.FunctionType) or function.__module__ not in modules.sources:
+        return None
+    return function if function.__code__.co_filename == modules.sources[function.__module__][0] else None
+
+
+def list_module_variables(modules: ModuleSet, used_names: set[str]) -> Iterator[Variable]:
+    """Yields the used variables of modules and classes, and their functions' defaults and attributes."""
+    for owner, name, value, is_definition in list_used_attributes(modules, used_names):
+        description, is_named = f"{owner.__name__}.{name}", is_attribute_named(owner, name, used_names)
+        is_descriptor = isinstance(owner, type) and hasattr(value, "__get__") and not callable(value)
+        if not (is_definition or is_descriptor or name.startswith("__")):
+            yield Variable(description, owner, id(owner), name, value)
+        elif is_definition and is_named and (function := find_source_function(modules, value)):
+            attributes = {key: getattr(function, key) for key in DEFAULTS_NAMES if getattr(function, key)}
+            attributes |= {key: item for key, item in vars(function).items() if key in used_names}
+            for key, item in attributes.items():
+                worker_function = WorkerObject(unwrap_function, owner, name)
+                yield Variable(f"{description}.{key}", worker_function, id(function), key, item)
+
+
+@functools.cache
+def compute_code_digest(code: types.CodeType) -> str:
+    return DigestPickler(References()).compute_digest(code)
+
+
+@functools.cache
+def list_source_code(path: str, source: bytes) -> list[types.CodeType]:
+    try:
+        with warnings.catch_warnings():
+            warnings.simplefilter("ignore")
+            code_objects = [compile(source, path, "exec", dont_inherit=True)]
+    except SyntaxError:
+        return []
+    for code in code_objects:
+        code_objects += [constant for constant in code.co_consts if isinstance(constant, types.CodeType)]
+    return code_objects
+
+
+def check_loaded_code(modules: ModuleSet, used_names: set[str]) -> None:
+    """Raises ImportError if a used function is not in the source that workers would get."""
+    for _, name, value, is_definition in list_used_attributes(modules, used_names):
+        if not is_definition or not (function := find_source_function(modules, value)):
+            continue
+        # Another loader, such as pytest's, may rewrite the code.
+        if type(function.__globals__.get("__loader__")) is not importlib.machinery.SourceFileLoader:
+            continue
+        path, source = modules.sources[function.__module__]
+        candidates = [
+            code for code in list_source_code(path, source) if code.co_name == function.__code__.co_name
+        ]
+        if function.__code__ not in candidates and compute_code_digest(function.__code__) not in map(
+            compute_code_digest, candidates
+        ):
+            raise ImportError(
+                f"{path} was edited after this process imported it, and its function {name} differs; call "
+                f"importlib.reload on the module {function.__module__}, or start Python again"
+            )
