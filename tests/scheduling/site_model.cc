@@ -213,7 +213,8 @@ void SiteModel::RelayResults(Worker& worker, const Results& results) {
   const RangeSet units = ParseResultBatch(results.tail).units;
   uint64_t total_size = 0;
   units.ForEach([&](uint64_t unit_id) { total_size += model_.shape.units[unit_id].result_size; });
-  UpdateBacklog({.added_units = units, .added_size = total_size});
+  backlog_size_ += total_size;
+  UpdateBacklog({.added_units = units});
   for (uint64_t offset = 0; offset < total_size; offset += kMaxBatchPayloadSize) {
     const uint64_t size = std::min<uint64_t>(total_size - offset, kMaxBatchPayloadSize);
     const RangeSet ended_units = offset + size == total_size ? units : RangeSet();
@@ -231,7 +232,7 @@ void SiteModel::RelayResults(Worker& worker, const Results& results) {
 }
 
 void SiteModel::UpdateBacklog(BacklogUpdate update) {
-  update.backlog_size = backlog_size_ += update.added_size - update.removed_size;
+  update.backlog_size = backlog_size_ -= update.removed_size;
   max_backlog_size_ = std::max(max_backlog_size_, backlog_size_);
   state_.ApplyBacklogUpdate(0, update);
   dispatcher_->HandleBacklogUpdate(update);

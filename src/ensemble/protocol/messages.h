@@ -345,11 +345,11 @@ struct BacklogUpdate {
   RangeSet removed_units;  // No longer held.
   RangeSet saved_units;    // Those of removed_units that have a durable outcome.
   uint64_t backlog_size = 0;
-  uint64_t added_size = 0, removed_size = 0;
+  uint64_t removed_size = 0;
   uint64_t generation = 0;       // Of saved_units. A later generation may have discarded their outcomes.
   uint64_t duplicate_count = 0;  // Results that were discarded instead of sent.
-  METACOMM_FIELDS(is_snapshot, added_units, removed_units, saved_units, backlog_size, added_size,
-                  removed_size, generation, duplicate_count)
+  METACOMM_FIELDS(is_snapshot, added_units, removed_units, saved_units, backlog_size, removed_size,
+                  generation, duplicate_count)
 };
 
 // From a gateway to a master that connects, or that a later master has replaced.

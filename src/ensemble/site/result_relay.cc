@@ -93,7 +93,6 @@ uint64_t ResultRelay::InsertBatch(const SharedBytes& encoded, HeldBatch held) {
   if (held.is_local) {
     backlog_update_.added_units.Insert(entry.units);
     backlog_update_.removed_units.Erase(entry.units);
-    backlog_update_.added_size += entry.size;
     backlog_size_ += entry.size;
     is_backlog_changed_ = true;
   }

@@ -80,18 +80,19 @@ class LeaseScheduler {
   // Makes those of `candidates` available that no site has and that have no outcome.
   void RequeueUnits(const RangeSet& candidates);
   void FailUnit(const UnitFailure& failure);
-  void ResolveDeferredUnits(TimePoint now);
   void CheckSilence(SiteRecord& site, TimePoint now);
   bool HaveAllWorkersStarted(TimePoint now, Duration timeout) const;
   void EndStartupIfDue(TimePoint now);
+  void RequestInputs(SiteRecord& site, InputRequest request);
+  void SendTransfer(SiteRecord& site, const Message& message, RangeSet units, uint64_t size);
+  void SendDirective(SiteIndex index, TimePoint now);
+
+  // lease_scheduler_blame.cc
+  void ResolveDeferredUnits(TimePoint now);
   bool IsSuccessExpected(TimePoint now) const;
   RangeSet SelectControlUnits() const;
   void CheckStall(TimePoint now);
   bool ObtainEvidence(SiteRecord& site, TimePoint now);
-
-  void RequestInputs(SiteRecord& site, InputRequest request);
-  void SendTransfer(SiteRecord& site, const Message& message, RangeSet units, uint64_t size);
-  void SendDirective(SiteIndex index, TimePoint now);
 
   const JobDescription& job_;
   const LogState& log_;
