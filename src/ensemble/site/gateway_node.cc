@@ -208,9 +208,12 @@ void GatewayNode::RouteEnvelope(const SiteEnvelope& envelope, TimePoint now) {
   } else if (dispatcher_) {
     const uint64_t previous_hash = site_state_.ensemble().hash;
     Message message = DecodeMessage(envelope.tail);
-    if (const auto* directive = std::get_if<SiteDirective>(&message))
-      ShareFinishedUnits(directive->finished_units);
+    const auto* directive = std::get_if<SiteDirective>(&message);
+    const RangeSet finished_units = directive != nullptr ? directive->finished_units : RangeSet();
     dispatcher_->HandleMasterMessage(envelope.session, std::move(message), now);
+    // The dispatcher ignores an earlier session's directive, and would re-issue a leased unit that has no
+    // result.
+    ShareFinishedUnits(finished_units.Subtract(site_state_.leases().units()));
     if (site_state_.ensemble().hash == previous_hash) return;
     ForEachReachableSibling([&](GatewayId sibling, const OtherGateway&) { SendMirrorSnapshot(sibling); });
   }

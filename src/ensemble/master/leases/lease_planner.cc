@@ -153,9 +153,10 @@ std::vector<LeasePlanner::Candidate> LeasePlanner::ListCandidates(TimePoint now)
 // Bounds a lease by the path's window, the site's storage, and the time that other sites wait for make_input.
 void LeasePlanner::ApplyInputLimits(Candidate& candidate) const {
   const SiteRecord& site = *candidate.site;
-  const double window_size = std::max(
-      window_scale_ * kMinInputWindowSize,
-      site.input_path.GetWindowSize(timings_.GetResponseTime(site.load.round_trip_time, window_scale_)));
+  const double scale = GetWindowScale(site);
+  const double window_size =
+      std::max(scale * kMinInputWindowSize,
+               site.input_path.GetWindowSize(timings_.GetResponseTime(site.load.round_trip_time, scale)));
   const double unit_size = input_size_.GetMean() + kUnitOverheadSize;
   // A site can use no input of a lease until all have arrived. But it gets one lease per plan, and with many
   // workers plans are rare.

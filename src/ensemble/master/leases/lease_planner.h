@@ -32,8 +32,8 @@ class LeasePlanner {
   std::vector<SitePlan> PlanLeases(RangeSet unleased_units, const RangeSet& noncopyable_units,
                                    Duration autonomy, TimePoint now);
   UnitCosts EstimateCosts(SiteIndex site) const;
-  // As in Lease.
-  double window_scale() const { return window_scale_; }
+  // As in Lease. At the master's site, the windows cover the log's sync instead of a link.
+  double GetWindowScale(const SiteRecord& site) const { return site.is_remote ? window_scale_ : 1; }
   // Zero until a unit has ended at `site`.
   Duration GetMeasuredUnitTime(SiteIndex site) const {
     return FromSeconds(site_unit_seconds_[site].GetMean());

@@ -29,6 +29,7 @@ LeaseScheduler::LeaseScheduler(const JobDescription& job, const LogState& log, E
   timings_.Validate();
   ensemble_.SetGeneration(log.generations.GetGeneration());
   for (SiteRecord& site : sites_) site.contact_time = now;
+  sites_.at(job.master_site).is_remote = false;
 }
 
 RangeSet LeaseScheduler::SelectWithoutOutcome(const RangeSet& units) const {
@@ -236,11 +237,12 @@ void LeaseScheduler::RequestInputs(SiteRecord& site, InputRequest request) {
 
 void LeaseScheduler::HandleInputs(const InputRequest& request, std::vector<InputBlock> inputs,
                                   Duration production_time, TimePoint now) {
-  Lease lease{.kind = request.kind, .inputs = std::move(inputs), .window_scale = planner_.window_scale()};
+  SiteRecord& site = sites_[request.session.gateway.site];
+  Lease lease{
+      .kind = request.kind, .inputs = std::move(inputs), .window_scale = planner_.GetWindowScale(site)};
   RangeSet units = GetUnits(lease.inputs);
   const uint64_t size = lease.GetSize();
   planner_.RecordInputs(units.size(), size, production_time);
-  SiteRecord& site = sites_[request.session.gateway.site];
   if (site.session != request.session) return;
   --site.input_request_count;
   const RangeSet omitted_units = request.units.Subtract(units).Intersect(site.leases[kInTransit]);

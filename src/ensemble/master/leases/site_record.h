@@ -37,6 +37,7 @@ struct SiteRecord {
 
   uint64_t GetUnconfirmedSize() const { return sent_size - load.received_size; }
 
+  bool is_remote = true;  // False for the master's site.
   SiteContact contact = SiteContact::kWaiting;
   TimePoint contact_time;
   std::optional<SessionId> session;
