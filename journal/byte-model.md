@@ -56,6 +56,15 @@ fell through several levels. Mixing is now a level of its own, which ends as soo
 That costs ratio in `python3 -m benchmarks.compression`, whose members arrive at over 200 per second: the classes as text got 0.95x
 the peer in one run and 0.52x in the next, although the codec by itself has 1.49x. A faster model for grids would close that.
 
+Mixing also ended on a full link, whenever it could not fill that link itself, although it has a third of the bytes. The control now measures
+both levels, and keeps mixing while its input rate exceeds the link's capacity times the lower level's ratio. 1,500 class grids at 1 Mb/s, in twelve
+pairs side by side at a load of 40 to 75: 1,970 bytes each before (1,530 to 2,730), and 1,420 after (930 to 1,970); nine pairs gained. Two pairs at 2 Mb/s were equal.
+A model in which a change of level costs nothing says the opposite, 17% less throughput, since alternating uses both the processor and the link. The
+real codec does not reach its ratio in short turns. Mixing on several lanes was not tried.
+
+The "100 bytes per member" of small files are mostly no cost per member. Two members take 25.0 kB, for the TLS handshakes of four sessions; 300 take 35 kB, 3,300 take 89 kB and
+10,000 take 225 kB. So a member costs 20 bytes, of which 8 are the checksum from worker to log, and nothing was changed.
+
 ## Split or bytes
 
 The choice matters by a factor of up to 3 in either direction.

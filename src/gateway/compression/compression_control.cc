@@ -40,11 +40,31 @@ void CompressionControl::AddSample(const Sample& sample, TimePoint now) {
   const double output_rate =
       static_cast<double>(sample.output_size - start_output_size_) / ToSeconds(now - start_time_);
   const double link_utilization = sample.link_capacity > 0 ? output_rate / sample.link_capacity : 0;
+  RecordPeriod(sample, ToSeconds(now - start_time_));
+  if (level_ == CompressionLevel::kPrediction && IsMixingFaster(sample.link_capacity)) starved_count_ = 0;
   if (!ChooseLaneCount(sample.max_lane_count, link_utilization)) ChooseLevel(link_utilization);
   busy_lane_sum_ = 0;
   start_time_ = now;
+  start_input_size_ = sample.input_size;
   start_output_size_ = sample.output_size;
   sample_count_ = busy_count_ = starved_count_ = ample_count_ = 0;
+}
+
+void CompressionControl::RecordPeriod(const Sample& sample, double seconds) {
+  constexpr double kDecay = 0.9;
+  const bool is_mixing = level_ == CompressionLevel::kPrediction;
+  // Only a busy encoder shows its speed.
+  if (is_mixing ? busy_count_ < kMostSamples : level_ != CompressionLevel::kArrayPrediction) return;
+  LevelHistory& history = is_mixing ? mixing_history_ : array_history_;
+  history = {kDecay * history.input_size + static_cast<double>(sample.input_size - start_input_size_),
+             kDecay * history.output_size + static_cast<double>(sample.output_size - start_output_size_),
+             kDecay * history.seconds + std::min(seconds, 1.0)};
+}
+
+// Context mixing can triple the ratio, and then carries more than a full link without it.
+bool CompressionControl::IsMixingFaster(double link_capacity) const {
+  return link_capacity > 0 && mixing_history_.input_size * array_history_.output_size >
+                                  link_capacity * mixing_history_.seconds * array_history_.input_size;
 }
 
 bool CompressionControl::ChooseLaneCount(size_t max_lane_count, double link_utilization) {

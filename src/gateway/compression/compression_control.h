@@ -17,6 +17,7 @@ class CompressionControl {
     double link_capacity = 0;  // Bytes per second; 0 if the link has never been full.
     size_t max_lane_count = 1;
     size_t pending_size = SIZE_MAX;  // Bytes that wait for a lane or are being encoded.
+    uint64_t input_size = 0;         // From which output_size was encoded.
   };
 
   // Call it about every 10 ms.
@@ -25,15 +26,23 @@ class CompressionControl {
   size_t lane_count() const { return lane_count_; }
 
  private:
+  // Sums over about the last ten periods at one level.
+  struct LevelHistory {
+    double input_size = 0, output_size = 0, seconds = 0;
+  };
+
+  void RecordPeriod(const Sample& sample, double seconds);
+  bool IsMixingFaster(double link_capacity) const;
   // Returns true if it has added lanes.
   bool ChooseLaneCount(size_t max_lane_count, double link_utilization);
   void ChooseLevel(double link_utilization);
 
   CompressionLevel level_ = CompressionLevel::kPrediction;
   size_t lane_count_ = 1;
+  LevelHistory array_history_, mixing_history_;
   // Of the current period.
   TimePoint start_time_;
-  uint64_t start_output_size_ = 0;
+  uint64_t start_input_size_ = 0, start_output_size_ = 0;
   int sample_count_ = 0, busy_count_ = 0, starved_count_ = 0, ample_count_ = 0;
   size_t busy_lane_sum_ = 0;
 

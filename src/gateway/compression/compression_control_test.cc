@@ -59,6 +59,26 @@ TEST(CompressionControlTest, ContextMixingEndsOnlyWhenResultsWait) {
   EXPECT_EQ(control.level(), CompressionLevel::kArrayPrediction);
 }
 
+// Context mixing has a ratio of 30, but cannot fill the link. The next lower level has a ratio of 8.
+TEST(CompressionControlTest, ContextMixingContinuesWhileItCarriesMoreThanAFullLinkWithoutIt) {
+  for (const uint64_t mixing_rate : {600'000, 1'200'000}) {
+    CompressionControl control;
+    CompressionControl::Sample sample{.link_capacity = 100e3};
+    int mixing_step_count = 0;
+    for (int step = 0; step < 1000; ++step) {
+      const bool is_mixing = control.level() == CompressionLevel::kPrediction;
+      const uint64_t size = (is_mixing ? mixing_rate : 800'000) / 100;
+      sample.input_size += size;
+      sample.output_size += size / (is_mixing ? 30 : 8);
+      sample.busy_lane_count = is_mixing ? 1 : 0;
+      sample.link_queue_size = is_mixing ? 0 : 256 << 10;
+      control.AddSample(sample, TimePoint(10ms * step));
+      mixing_step_count += is_mixing;
+    }
+    EXPECT_EQ(mixing_step_count > 900, mixing_rate > 800'000) << mixing_step_count;
+  }
+}
+
 TEST(CompressionControlTest, FullLinkGetsOneLane) {
   CompressionControl control;
   for (int step = 0; step < 20; ++step)

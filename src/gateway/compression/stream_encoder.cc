@@ -79,6 +79,7 @@ void StreamEncoder::Encode(WaitingPart waiting) {
     types_.AddDefinition(DecodeMessage(EncodedMessage{waiting.header, waiting.part.bytes}.Join()));
   if (waiting.kind != RecordKind::kResults && waiting.kind != RecordKind::kCodedPart) {
     return tasks_.Append(size, [this, waiting = std::move(waiting)] {
+      input_size_ += waiting.part.bytes.size();
       SendRecord(waiting.kind, 0, waiting.header, waiting.part.bytes);
     });
   }
@@ -96,6 +97,7 @@ void StreamEncoder::Encode(WaitingPart waiting) {
                       result_sizes_.first += waiting.part.bytes.size();
                       result_sizes_.second += frame.size();
                     }
+                    input_size_ += waiting.part.bytes.size();
                     SendRecord(waiting.kind, lane_index, waiting.header, frame);
                   };
                 });
@@ -128,9 +130,9 @@ void StreamEncoder::AdjustEffort(size_t link_queue_size, double link_capacity, s
   size_t busy_lane_count = 0;
   for (size_t index = 0; index < control_.lane_count(); ++index)
     busy_lane_count += tasks_.GetLaneLoad(index) > 0;
-  control_.AddSample(
-      {busy_lane_count, link_queue_size, output_size_, link_capacity, max_lane_count, tasks_.pending_size()},
-      now);
+  control_.AddSample({busy_lane_count, link_queue_size, output_size_, link_capacity, max_lane_count,
+                      tasks_.pending_size(), input_size_},
+                     now);
   level_ = control_.level();
   if (lanes_.size() <= max_lane_count) return;
   lanes_.resize(max_lane_count);

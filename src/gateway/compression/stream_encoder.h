@@ -66,7 +66,7 @@ class StreamEncoder {
   std::vector<std::shared_ptr<Lane>> lanes_;
   CompressionControl control_;
   std::atomic<CompressionLevel> level_;
-  uint64_t output_size_ = 0;
+  uint64_t input_size_ = 0, output_size_ = 0;
   std::pair<uint64_t, uint64_t> result_sizes_;
   OrderedTasks tasks_;  // Last, because its threads read the other members.
 };
