@@ -44,5 +44,7 @@ in the kernel, and the master's I/O thread for 1.0 s. No copy was left in either
 | `vmsplice` | | | Not built. The receiver would read a buffer that the sender may have reused. |
 | Write a payload of 4 MiB or more on a thread of its own | 1.66 s, against 2.29 s alternating with it | 1.44 s, 1.59 s | Chosen. It relieves the master and the gateway alike. |
 
+In a second series of seven, inputs took 1.36 times as long as results before (1.02 to 1.41), and 1.04 times after (0.93 to 1.24).
+
 On a loaded host, clearing new huge pages took half of the gateway's time. That looked like misses of the buffer cache, but was only the first
 use of its 130 MB, which a virtual machine must get from its host.

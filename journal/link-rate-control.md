@@ -134,3 +134,28 @@ Simulated, with random arrivals at the relay; the share of its link that is used
 | And an overload must last 1 s | 0.99 | 0.97 | 0.98 | 0.95 |
 
 A queue of 200 ms with offers down to 2% of the capacity gave no more. The relay's own traffic and the delay of small messages are unchanged.
+
+On real processes at 5 Mb/s, the relay's link went from 86% to 99% full.
+
+## Where the lab's run loses its time
+
+From the saved results and started units of each site in steps of 3 s, at `--scale 0.15` on 8 cores:
+
+| Loss | Size | Remedy |
+|---|---|---|
+| After the kill of a gateway with a backlog, its spool and its workers' buffers both cross the link | 14,000 results, 4.5% of the time | Relays discard batches whose units are finished. The share of the roofline does not show this loss, since it counts these bytes as the cost of a result. |
+| The detour leaves the relay's link idle | Up to 15% of that link | Above |
+| The arm site cannot fill its link during the cut | About 1%; 2% of the full run, where the ratio is higher | None: the roofline counts that link as full |
+| Start: handshakes, admission, the first unit and TCP's slow start | 2.5 s, 1% | None tried |
+
+The first guess for the first row was a lost spool: a portal was killed just after a takeover, and 18 s of results seemed to be missing. A run with
+only those two faults lost nothing. The duplicates had merely reached the front of the queue during the outage.
+
+With the first two remedies, a run on another such machine took 240 s and reached 94.8%, against 236 s and 247 s, both at 94.5%, before. So no
+gain shows there. The gateways, workers and link emulator nearly fill the 8 cores, and the ratio varied from 3.96 to 4.24 among the three runs.
+
+## Messages through a relay
+
+Only bulk data followed a relay's offer. When preflight's filler began on a route through the sibling gateway, which is not paced, the channel's window of
+32 MiB piled up there, and the site's results waited for minutes. A backlog of messages now follows the offer too: no hang in 192 runs, but one
+measured 1.2 of 4 Mb/s. The filler now also starts 0.5 s after the first session; the lowest of 240 runs is 2.9 Mb/s.
