@@ -289,6 +289,8 @@ def test_switch_of_a_version_manager_is_not_used(workspace, version_file):
     settings = {
         "environment": {"PATH": f"{workspace.directory}/.pyenv/shims:{workspace.environment['PATH']}"}
     }
+    # A second worker's attempt could span both the creation and the removal of the file.
+    settings["configuration"] = workspace.write_file("sites.toml", ONE_WORKER)
     job = start_table(workspace, format_numbered_table(4), "tool", **settings)
     job.wait_for_saved_count(1)
     path = workspace.write_file(version_file, "newer")
