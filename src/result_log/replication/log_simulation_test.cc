@@ -250,7 +250,8 @@ class Simulation {
       for (const auto& [unit_id, outcome] : ReadOutcomes(cluster_.GetNode(index).disk))
         RecordOutcome(unit_id, outcome);
     } catch (const Error& error) {
-      EXPECT_TRUE(error.code() == ErrorCode::kNotFound || is_disk_lost_ || index == Cluster::kSpareMasterNode)
+      EXPECT_TRUE(error.code() == ErrorCode::kNotFound || is_disk_lost_ ||
+                  unverified_disks_.contains(index) || index == Cluster::kSpareMasterNode)
           << error.what();
     }
   }
@@ -329,6 +330,7 @@ class Simulation {
     if (Draw(2) == 0) cluster_.GetNode(index).memory = {};
     cluster_.StopProcess(index);
     Trace("lose disk", index);
+    unverified_disks_.insert(index);
     disk.ClearFailures();
     if (Draw(3) == 0) return disk.CopyFrom(SimulatedFileSystem(), false);
     if (Draw(2) == 0 || names.empty()) return disk.CopyFrom(snapshots_[index], true);
@@ -384,6 +386,7 @@ class Simulation {
 
   void CheckDisk(size_t index, const LogMaster& master) {
     SCOPED_TRACE("node " + std::to_string(index));
+    unverified_disks_.erase(index);
     SimulatedFileSystem& disk = cluster_.GetNode(index).disk;
     const VerificationReport report = VerifyLog(LogDirectory(disk, "log"));
     ASSERT_TRUE(report.damaged_ranges.empty()) << DescribeDamage(report.damaged_ranges[0]);
@@ -412,6 +415,7 @@ class Simulation {
   uint64_t fault_interval_ = 0;
   std::array<Client, Cluster::kNodeCount> clients_;
   std::array<SimulatedFileSystem, Cluster::kNodeCount> snapshots_;
+  std::set<size_t> unverified_disks_;  // Since LoseDisk. No master repairs a spare that it does not need.
   Outcomes acknowledged_;
   CommitPoint latest_point_;
   LogHistory latest_history_;  // Of the ready master with the highest epoch.
