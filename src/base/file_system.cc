@@ -16,6 +16,7 @@
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "base/large_buffer.h"
 #include "base/pinned_directory.h"
 #include "base/process_lock.h"
 
@@ -25,6 +26,7 @@ namespace {
 // Direct writes take a third of the CPU time of buffered ones, and reach the disk's rate
 // (journal/log-speed.md).
 constexpr size_t kMinDirectWriteSize = size_t{512} << 10;
+constexpr size_t kDirectBufferSize = size_t{8} << 20;
 constexpr std::string_view kTemporaryMarker = ".tmp";
 
 // Consumes a sequence of byte ranges from the front.
@@ -74,8 +76,7 @@ class PosixFile : public File {
   void WriteParts(uint64_t offset, std::span<const ByteView> parts) override {
     ProcessLock::WaitForWritePermission();
     PartCursor cursor(parts);
-    if (direct_descriptor_ && parts.size() == 1 && parts[0].size() >= kMinDirectWriteSize)
-      WriteDirect(offset, cursor);
+    if (direct_descriptor_ && cursor.remaining_size() >= kMinDirectWriteSize) WriteDirect(offset, cursor);
     WriteBuffered(offset, cursor, cursor.remaining_size());
   }
 
@@ -123,22 +124,29 @@ class PosixFile : public File {
     }
   }
 
-  // Writes up to the last whole page of the cursor's only part, if that is aligned. No page gets both
-  // buffered and direct writes. After any failure it leaves the rest to WriteBuffered, which either succeeds
-  // or reports the cause.
+  // Writes up to the last whole page. No page gets both buffered and direct writes. After any failure it
+  // leaves the rest to WriteBuffered, which either succeeds or reports the cause.
   void WriteDirect(uint64_t& offset, PartCursor& cursor) {
     static const uint64_t page_size = sysconf(_SC_PAGESIZE);
     WriteBuffered(offset, cursor, (page_size - offset % page_size) % page_size);
-    PartCursor next = cursor;
-    const ByteView pages = next.TakeBytes(cursor.remaining_size() / page_size * page_size);
-    if (reinterpret_cast<uintptr_t>(pages.data()) % page_size != 0) return;
-    if (pwrite(direct_descriptor_.get(), pages.data(), pages.size(), offset) !=
-        static_cast<ssize_t>(pages.size())) {
-      direct_descriptor_ = {};
-      return;
+    thread_local const std::shared_ptr<uint8_t[]> buffer = AllocateLargeBuffer(kDirectBufferSize);
+    while (cursor.remaining_size() >= page_size) {
+      const size_t size =
+          std::min<uint64_t>(kDirectBufferSize, cursor.remaining_size() / page_size * page_size);
+      PartCursor next = cursor;
+      for (size_t copied_size = 0; copied_size < size;) {
+        const ByteView bytes = next.TakeBytes(size - copied_size);
+        // In GCC 12, std::ranges::copy of these iterators is a loop over bytes.
+        std::memcpy(buffer.get() + copied_size, bytes.data(), bytes.size());
+        copied_size += bytes.size();
+      }
+      if (pwrite(direct_descriptor_.get(), buffer.get(), size, offset) != static_cast<ssize_t>(size)) {
+        direct_descriptor_ = {};
+        return;
+      }
+      cursor = next;
+      offset += size;
     }
-    cursor = next;
-    offset += pages.size();
   }
 
   struct stat GetStatus() const {

@@ -42,9 +42,7 @@ enum class OpenMode {
   kRead,
   kWrite,         // Also readable. Creates the file if it does not exist, and keeps its contents otherwise.
   kWritePrivate,  // As kWrite; a new file is accessible only to its owner.
-  // As kWrite. A large write of one part bypasses the page cache, if the file system allows it and the part's
-  // address equals its offset modulo the page size.
-  kWriteDirect,
+  kWriteDirect,   // As kWrite; large writes bypass the page cache where the file system allows it.
 };
 
 class FileSystem {

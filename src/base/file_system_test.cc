@@ -9,7 +9,6 @@
 #include <thread>
 
 #include "base/error.h"
-#include "base/large_buffer.h"
 #include "testing/simulated_file_system.h"
 
 namespace metacomm {
@@ -76,21 +75,14 @@ TEST_F(PosixFileSystemTest, WritesManyPartsPastFourGibibytes) {
 
 TEST_F(PosixFileSystemTest, DirectWritesOfAnyAlignmentReadBack) {
   const auto file = file_system_.OpenFile(path_, OpenMode::kWriteDirect);
-  const auto buffer = AllocateLargeBuffer(4 << 20);
   std::mt19937 random(1);
   std::string expected;
-  for (const size_t size : {1 << 20, 5, (3 << 20) + 1, 600000, 4096}) {
+  for (const size_t size : {1 << 20, 5, (9 << 20) + 1, 600000, 4096}) {
     std::string text(size, ' ');
     std::ranges::generate(text, std::ref(random));
     const ByteView bytes = AsBytes(text);
     file->WriteParts(expected.size(), std::array{bytes.first(3), ByteView(), bytes.subspan(3)});
     expected += text;
-    for (const size_t misalignment : {0, 1}) {
-      uint8_t* const address = buffer.get() + expected.size() % (64 << 10) + misalignment;
-      std::ranges::copy(bytes, address);
-      file->Write(expected.size(), {address, size});
-      expected += text;
-    }
     ASSERT_TRUE(ReadFile(path_) == expected) << size;
   }
 }

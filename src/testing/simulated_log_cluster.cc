@@ -154,8 +154,7 @@ bool SimulatedLogCluster::RunStep(size_t index) {
       node.master->HandleConnect(holder);
     });
   }
-  for (const auto queue : {Executor::Queue::kCommit, Executor::Queue::kCheckpoint, Executor::Queue::kRead,
-                           Executor::Queue::kCopy}) {
+  for (const auto queue : {Executor::Queue::kCommit, Executor::Queue::kCheckpoint, Executor::Queue::kRead}) {
     if (node.executor->HasStep(queue)) actions.emplace_back([&, queue] { node.executor->RunStep(queue); });
   }
   if (node.needs_flush) {

@@ -23,12 +23,7 @@ BUGS = [
         "pending_records_.front().sequence <= sequence",
         "sequence + 1 > 0",
     ),
-    (
-        "no sync of the log",
-        "result_log/storage/log_store.cc",
-        "parts.end())); segments_->Sync();",
-        "parts.end()));",
-    ),
+    ("no sync of the log", "result_log/storage/log_store.cc", "parts); storage.Sync();", "parts);"),
     (
         "commit without a replica",
         "result_log/replication/log_replicator.cc",

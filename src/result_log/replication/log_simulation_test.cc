@@ -38,8 +38,6 @@ class Simulation {
     cluster_.replication_options.replica_count = replica_count_;
     cluster_.log_options.segment_size = 200 << Draw(8);
     cluster_.log_options.checkpoint_interval = 4096 << Draw(6);
-    cluster_.log_options.min_copied_group_size = 50 << Draw(6);
-    cluster_.log_options.max_copied_group_size = 200 << Draw(8);
     cluster_.replication_options.holder_timeout = 800ms;
     fault_interval_ = 20 << Draw(4);
   }

@@ -12,8 +12,8 @@ namespace metacomm {
 class Executor {
  public:
   // The tasks of one queue run in order, one at a time.
-  enum class Queue { kCommit, kCheckpoint, kRead, kCopy };
-  static constexpr size_t kQueueCount = 4;
+  enum class Queue { kCommit, kCheckpoint, kRead };
+  static constexpr size_t kQueueCount = 3;
 
   // Receives the exception of the task, if it threw one.
   using Completion = std::function<void(const std::optional<Error>&)>;

@@ -1,7 +1,6 @@
 #include "result_log/storage/log_store.h"
 
 #include <algorithm>
-#include <cstring>
 #include <utility>
 
 namespace metacomm {
@@ -13,14 +12,11 @@ constexpr size_t kMaxCopiedChunkSize = size_t{256} << 10;
 // Replaying a record takes about as long as reading and checking this many bytes.
 constexpr uint64_t kRecordReplayCost = 2048;
 
-std::vector<SharedBytes> ListParts(std::deque<LogChunk>::const_iterator chunk,
-                                   const std::deque<LogChunk>::const_iterator& end) {
-  std::vector<SharedBytes> parts;
-  for (; chunk != end; ++chunk) {
-    if (!chunk->head.empty()) parts.push_back(chunk->head);
-    if (!chunk->body.empty()) parts.push_back(chunk->body);
-  }
-  return parts;
+void WriteChunks(Storage& storage, const std::vector<LogChunk>& chunks) {
+  std::vector<ByteView> parts;
+  for (const LogChunk& chunk : chunks) parts.insert(parts.end(), {chunk.head, chunk.body});
+  storage.WriteParts(chunks.front().position, parts);
+  storage.Sync();
 }
 
 }  // namespace
@@ -142,8 +138,7 @@ void LogStore::StorePromise(const Promise& promise) {
 
 void LogStore::Drain() {
   Flush();
-  while (is_writing_ || is_copying_)
-    executor_.Drain(is_writing_ ? Executor::Queue::kCommit : Executor::Queue::kCopy);
+  executor_.Drain(Executor::Queue::kCommit);
   executor_.Drain(Executor::Queue::kCheckpoint);
   if (has_failed_) throw Error(ErrorCode::kSystem, "a write to " + options_.directory + " has failed");
   if (is_writing_suspended_) throw Error(ErrorCode::kDiskFull, "no space is left for " + options_.directory);
@@ -287,72 +282,25 @@ void LogStore::Flush() {
   if (size_since_checkpoint_ >= std::max(options_.checkpoint_interval, uint64_t{16} * checkpoint_size_)) {
     PrepareCheckpoint();
   }
-  AdvanceWrites();
+  StartWrite();
 }
 
-void LogStore::AdvanceWrites() {
-  if (is_copying_ || has_failed_ || is_writing_suspended_) return;
-  if (!is_writing_) {
-    // After a failed write, the copy no longer follows the synced records.
-    if (next_group_.position() != synced_position_) next_group_.Reset(synced_position_);
-    if (!next_group_.empty() || (synced_position_ < flushed_position_ && !IsCopyDue())) StartWrite();
-  }
-  if (IsCopyDue()) StartCopy();
-}
-
-std::deque<LogChunk>::const_iterator LogStore::FindChunk(uint64_t position) const {
-  return std::ranges::lower_bound(chunks_, position, {}, &LogChunk::position);
-}
-
-bool LogStore::IsCopyDue() const {
-  return next_group_.end_position() < flushed_position_ &&
-         flushed_position_ - next_group_.position() >= options_.min_copied_group_size &&
-         next_group_.HasSpaceUpTo(FindChunk(next_group_.end_position())->end_position);
-}
-
-void LogStore::StartCopy() {
-  is_copying_ = true;
-  const auto first = FindChunk(next_group_.end_position());
-  const auto end = std::partition_point(first, chunks_.cend(), [&](const LogChunk& chunk) {
-    return next_group_.HasSpaceUpTo(chunk.end_position);
+void LogStore::StartWrite() {
+  if (is_writing_ || has_failed_ || is_writing_suspended_ || synced_position_ == flushed_position_) return;
+  is_writing_ = true;
+  const auto first = std::partition_point(chunks_.begin(), chunks_.end(), [&](const LogChunk& chunk) {
+    return chunk.position < synced_position_;
   });
   executor_.Submit(
-      Executor::Queue::kCopy,
-      [parts = ListParts(first, end), destination = next_group_.Extend(std::prev(end)->end_position)] {
-        size_t offset = 0;
-        for (const SharedBytes& part : parts) {
-          // In GCC 12, std::ranges::copy of these iterators is a loop over bytes.
-          std::memcpy(destination.get() + offset, part.data(), part.size());
-          offset += part.size();
-        }
-      },
-      [this](const std::optional<Error>&) {
-        is_copying_ = false;
-        AdvanceWrites();
-      });
-}
-
-// Writes next_group_ or, if that is empty, all unsynced chunks.
-void LogStore::StartWrite() {
-  is_writing_ = true;
-  const uint64_t end_position = next_group_.empty() ? flushed_position_ : next_group_.end_position();
-  std::vector<SharedBytes> parts = next_group_.empty() ? ListParts(FindChunk(synced_position_), chunks_.end())
-                                                       : std::vector{next_group_.GetContents()};
-  if (!next_group_.empty()) std::swap(next_group_, written_group_);
-  next_group_.Reset(end_position);
-  executor_.Submit(
       Executor::Queue::kCommit,
-      [this, position = synced_position_, parts = std::move(parts)] {
-        segments_->WriteParts(position, std::vector<ByteView>(parts.begin(), parts.end()));
-        segments_->Sync();
-      },
-      [this, end_position](const std::optional<Error>& error) {
+      [this, chunks = std::vector(first, chunks_.end())] { WriteChunks(*segments_, chunks); },
+      [this, end_position = flushed_position_](const std::optional<Error>& error) {
         is_writing_ = false;
         if (CheckFailure(error)) return;
         is_disk_full_ = is_writing_suspended_;
         synced_position_ = end_position;
         SaveMemory(synced_position_);
-        AdvanceWrites();
+        StartWrite();
         callbacks_.on_synced();
       });
 }
@@ -393,7 +341,7 @@ void LogStore::HandleTimer() {
   if (is_writing_suspended_ && !is_writing_) StartReservation();
 }
 
-// AdvanceWrites then repeats every unsynced byte, so a write or sync that failed leaves no hole.
+// StartWrite then repeats every unsynced byte, so a write or sync that failed leaves no hole.
 void LogStore::StartReservation() {
   is_writing_ = true;
   executor_.Submit(
@@ -404,7 +352,7 @@ void LogStore::StartReservation() {
         is_writing_suspended_ = false;
         is_disk_full_ = synced_position_ < flushed_position_;
         if (is_commit_file_dirty_) WriteCommitFile(commit_point_);
-        AdvanceWrites();
+        StartWrite();
         callbacks_.on_synced();
       });
 }

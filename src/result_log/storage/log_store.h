@@ -3,7 +3,6 @@
 #include <deque>
 
 #include "result_log/storage/executor.h"
-#include "result_log/storage/group_buffer.h"
 #include "result_log/storage/log_directory.h"
 #include "result_log/storage/log_history.h"
 #include "result_log/storage/log_replay.h"
@@ -20,10 +19,6 @@ struct LogOptions {
   size_t read_size = size_t{4} << 20;  // Bytes per step of a catch-up, a repair or a background check.
   // The size of a file that is removed when the disk is full, so that the status can still be written.
   size_t reserve_size = size_t{1} << 20;
-  // A group commit of at least the first size is copied to a GroupBuffer while the previous one is written,
-  // and ends at the second size.
-  size_t min_copied_group_size = size_t{512} << 10;
-  size_t max_copied_group_size = size_t{8} << 20;
   // What the previous process of this holder passed to `save_memory` last, if that is known. The holder keeps
   // its token if the disk has all of that, and otherwise takes `new_token`, which must be unique and nonzero.
   HolderMemory memory;
@@ -123,12 +118,6 @@ class LogStore {
   void SaveMemory(uint64_t synced_position) const;
   void RemoveCheckpoint();
   void AddChunk(SharedBytes body);
-  // Starts the write and the copy that are possible now.
-  void AdvanceWrites();
-  std::deque<LogChunk>::const_iterator FindChunk(uint64_t position) const;
-  // Whether the chunks from next_group_.end_position() should be added to next_group_.
-  bool IsCopyDue() const;
-  void StartCopy();
   void StartWrite();
   void StartReservation();
   // Returns false after an error, which it reports.
@@ -155,8 +144,6 @@ class LogStore {
   uint64_t flushed_position_ = 0;
   std::deque<LogChunk> chunks_;
   uint64_t synced_position_ = 0;
-  GroupBuffer written_group_{options_.max_copied_group_size};
-  GroupBuffer next_group_{options_.max_copied_group_size};
   CommitPoint commit_point_;
   CommitPoint synced_commit_point_;
   uint64_t unchecked_end_position_ = 0;
@@ -168,7 +155,6 @@ class LogStore {
   std::shared_ptr<PendingCheckpoint> pending_checkpoint_;
 
   bool is_writing_ = false;
-  bool is_copying_ = false;  // The end of next_group_ is not filled yet.
   bool is_checkpointing_ = false;
   bool is_commit_file_dirty_ = false;
   bool is_syncing_commit_file_ = false;

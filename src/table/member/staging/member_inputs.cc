@@ -204,6 +204,7 @@ Bytes MemberInputReader::PackInput(uint64_t unit_id) const {
   // The stamp is taken last, so that it also shows a change during the reads.
   if (StampFiles(unit_id, selection) != job_.input_stamps.at(unit_id)) {
     std::vector<std::string> sources;
+    sources.reserve(inputs_.size());
     std::vector<std::string_view> cells;
     SplitPackedRow(AsText(row), cells);
     for (const Input& option : inputs_) sources.push_back(option.source.Render(unit_id, cells));
