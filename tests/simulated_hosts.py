@@ -1,5 +1,6 @@
 """Hosts on one machine. Each is a loopback address, a directory, and the processes that inherit its name."""
 
+import collections
 import contextlib
 import shutil
 import signal
@@ -20,6 +21,13 @@ mkdir -p "$(dirname "$0")/$host" && cd "$(dirname "$0")/$host" || exit 255
 export {HOST_VARIABLE}=$host
 exec sh -c "$command"
 """
+
+
+def count_starts(workspace):
+    """Returns the number of executions of each unit of scheduling_probe.c."""
+    return collections.Counter(
+        int(line.split()[0]) for line in (workspace.directory / "starts").read_text().splitlines()
+    )
 
 
 def send_signals(processes, signal_number):
@@ -125,6 +133,12 @@ class SimulatedHosts:
             return wait_until(get_matching_status)
         except AssertionError as error:
             raise AssertionError(f"{error}; the last status on {host} was {self.get_status(host)}") from None
+
+    def wait_for_exit(self, host, expected_statuses=(0,)):
+        """Returns the job's final status on `host`."""
+        status = self.wait_for_status(host, lambda status: status["exit_status"] is not None)
+        assert status["exit_status"] in expected_statuses, status
+        return status
 
     def wait_for_takeover_availability(self, host, lost_hosts=()):
         """Returns the master's host, once it is none of lost_hosts and the job would survive its loss."""

@@ -18,22 +18,22 @@ class ProbeRun:
         self.command = [program, UNIT_COUNT, 0, WORD_COUNT]
         self.output_directory = workspace.directory / "output"
 
-    def start(self, replica_count):
+    def start_job(self, replica_count):
         sites = [{"name": "x86", "workers": 3}]
         configuration = self.workspace.write_configuration(sites, log_replicas=replica_count)
         return self.workspace.start_job(
             *self.command, configuration=configuration, output=self.output_directory.name
         )
 
-    def finish(self, replica_count):
-        job = self.start(replica_count)
+    def finish_job(self, replica_count):
+        job = self.start_job(replica_count)
         job.wait_for_exit()
         job.verify_results()
         return job
 
     def start_and_hold_last_unit(self, replica_count):
         self.workspace.write_file(f"hold-{UNIT_COUNT - 1}", "")
-        job = self.start(replica_count)
+        job = self.start_job(replica_count)
         job.wait_for_saved_count(UNIT_COUNT // 2)
         return job
 
@@ -56,34 +56,34 @@ def probe(workspace, compile_program):
 
 
 def test_damage_is_repaired_from_replica(probe):
-    job = probe.finish(2)
+    job = probe.finish_job(2)
     execution_count = probe.count_executions()
     probe.zero_block()
     report = job.verify_results(expected_status=1).stdout
     assert "0000000000000000.log at offset" in report
     assert "affecting unit ids" in report
-    probe.finish(2)
+    probe.finish_job(2)
     assert probe.count_executions() == execution_count
 
 
 def test_damage_without_replica_needs_explicit_recovery(probe, workspace):
-    probe.finish(0)
+    probe.finish_job(0)
     execution_count = probe.count_executions()
     probe.zero_block()
-    job = probe.start(0)
+    job = probe.start_job(0)
     job.wait_for_exit(3)
     assert "affecting unit ids" in job.read_output()
     assert probe.count_executions() == execution_count
     workspace.run_metacomm("recover", probe.output_directory)
-    probe.finish(0)
+    probe.finish_job(0)
     assert 0 < probe.count_executions() - execution_count < UNIT_COUNT
 
 
 def test_master_with_empty_disk_catches_up(probe):
-    probe.finish(2)
+    probe.finish_job(2)
     execution_count = probe.count_executions()
     shutil.rmtree(probe.output_directory / "log")
-    probe.finish(2)
+    probe.finish_job(2)
     assert probe.count_executions() == execution_count
 
 
@@ -113,13 +113,13 @@ def test_master_restarts_while_one_replica_is_paused(probe):
 
 
 def test_copied_directory_resumes_with_other_replica_count(probe, workspace):
-    probe.finish(2)
+    probe.finish_job(2)
     execution_count = probe.count_executions()
     workspace.run_command("cp", "-r", "output", "copy")
     probe.output_directory = workspace.directory / "copy"
     shutil.rmtree(workspace.directory / "output")
     for replica_count in (0, 2):
-        probe.finish(replica_count)
+        probe.finish_job(replica_count)
     assert probe.count_executions() == execution_count
 
 

@@ -1,6 +1,5 @@
 """The job outlives the host of its master."""
 
-import collections
 import os
 import shutil
 import signal
@@ -10,7 +9,7 @@ from cluster_services import SlurmCluster, SshServer
 from harness import wait_until
 from launcher_support import assign_ports, hold_unit
 from notify_support import get_notify_command, read_events, wait_for_event
-from simulated_hosts import HOSTS, ORIGIN, SimulatedHosts
+from simulated_hosts import HOSTS, ORIGIN, SimulatedHosts, count_starts
 from table_support import format_numbered_table
 
 UNIT_COUNT = 400
@@ -33,12 +32,6 @@ def start_held_job(workspace, launcher, program, **options):
 
 def find_survivor(*lost_hosts):
     return next(host for host in reversed(HOSTS) if host not in lost_hosts)
-
-
-def count_starts(workspace):
-    return collections.Counter(
-        int(line.split()[0]) for line in (workspace.directory / "starts").read_text().splitlines()
-    )
 
 
 def wait_for_end(hosts, host):
@@ -235,7 +228,5 @@ def test_successor_supervises_over_a_real_ssh_server(workspace, program):
     os.kill(agent_pid, signal.SIGKILL)
     wait_until(lambda: find_agent_pid() not in (None, agent_pid), description="the restart of the agent")
     hold_path.unlink()
-    assert (
-        hosts.wait_for_status(HOSTS[-1], lambda status: status["exit_status"] is not None)["exit_status"] == 0
-    )
+    hosts.wait_for_exit(HOSTS[-1])
     job.verify_results()

@@ -9,7 +9,7 @@ import signal
 import pytest
 from harness import wait_until
 from launcher_support import hold_unit
-from simulated_hosts import HOSTS, ORIGIN, SimulatedHosts
+from simulated_hosts import HOSTS, ORIGIN, SimulatedHosts, count_starts
 from table_support import format_numbered_table
 
 UNIT_COUNT = 40
@@ -37,12 +37,6 @@ def read_replica_controls(hosts):
     return [json.loads(path.read_text()) for path in paths]
 
 
-def count_starts(workspace, unit_id):
-    return [line.split()[0] for line in (workspace.directory / "starts").read_text().splitlines()].count(
-        str(unit_id)
-    )
-
-
 @pytest.mark.parametrize("launcher", ["ssh", "manual"])
 def test_steering_command_returns_once_the_other_holders_have_its_change(workspace, program, launcher):
     hold_unit(workspace)
@@ -61,7 +55,7 @@ def test_successor_applies_a_retry_that_the_lost_master_never_read(workspace, pr
     hold_path = hold_unit(workspace, UNIT_COUNT - 1)
     hosts = start_job(workspace, program)
     hosts.wait_for_status(ORIGIN, lambda status: status["saved_count"] == UNIT_COUNT - 1)
-    start_count = count_starts(workspace, 7)
+    start_count = count_starts(workspace)[7]
     run_steering_command(hosts, "pause")
     hosts.wait_for_status(ORIGIN, lambda status: status["state"] == "paused")
     hosts.get_job(ORIGIN).signal_process("master", signal.SIGSTOP)
@@ -73,7 +67,7 @@ def test_successor_applies_a_retry_that_the_lost_master_never_read(workspace, pr
     hold_path.unlink()
     run_steering_command(hosts, "resume")
     hosts.wait_for_status(HOSTS[-1], lambda status: status["exit_status"] == 0)
-    assert count_starts(workspace, 7) > start_count
+    assert count_starts(workspace)[7] > start_count
     assert [row["status"] for row in hosts.get_job(HOSTS[-1]).export_rows()] == ["saved"] * UNIT_COUNT
 
 
@@ -139,7 +133,7 @@ def test_input_files_that_are_edited_as_the_origin_dies_do_not_prevent_the_takeo
     if is_seen_by_holders:
         moved_path.rename(paths[1])
     hold_path.unlink()
-    status = hosts.wait_for_status(HOSTS[-1], lambda status: status["exit_status"] is not None)
+    status = hosts.wait_for_exit(HOSTS[-1], (0, 1))
     *rows, last_row = hosts.get_job(HOSTS[-1]).export_rows()
     assert [row["stdout"] for row in rows] == [f"rain {x}\n" for x in range(row_count - 1)]
     # The first master has rarely sent the last member's file before the edit.
@@ -168,17 +162,17 @@ def adopt_run(hosts):
 
 def test_empty_directory_adopts_a_run_that_has_ended(workspace, program):
     hosts = finish_job(workspace, program)
-    start_count = count_starts(workspace, 7)
+    start_count = count_starts(workspace)[7]
     adopt_run(hosts)
-    assert count_starts(workspace, 7) == start_count
+    assert count_starts(workspace)[7] == start_count
 
 
 def test_retry_of_a_stopped_job_outlives_the_output_directory(workspace, program):
     hosts = finish_job(workspace, program)
-    start_count = count_starts(workspace, 7)
+    start_count = count_starts(workspace)[7]
     assert COPY_WARNING not in run_steering_command(hosts, "retry", "--units", 7).stderr
     adopt_run(hosts)
-    assert count_starts(workspace, 7) > start_count
+    assert count_starts(workspace)[7] > start_count
 
 
 def test_retry_of_a_stopped_job_warns_if_no_replica_answers(workspace, program):
@@ -222,9 +216,7 @@ def test_table_run_outlives_the_only_host_with_its_input_files(workspace):
         for directory in list(hosts.get_disk(host).rglob("workers/shared-inputs")):
             shutil.rmtree(directory)
     hold_path.unlink()
-    assert (
-        hosts.wait_for_status(survivor, lambda status: status["exit_status"] is not None)["exit_status"] == 0
-    )
+    hosts.wait_for_exit(survivor)
     digest = hashlib.sha256(terrain).hexdigest()
     assert [row["stdout"] for row in hosts.get_job(survivor).export_rows()] == [
         f"rain {x}\n{digest}  -\n" for x in range(row_count)
