@@ -344,6 +344,16 @@ TEST(AutonomyTest, SiteKeepsComputingWhileItsBacklogDrains) {
   EXPECT_TRUE(EndsWithin(model, ComputeLowerBound(shape) / 0.99, 4000));
 }
 
+TEST(AutonomyTest, LinkBoundSiteDrainsItsBacklogBeforeItComputesMore) {
+  JobShape shape = MakeShape({{10}, MakeRemoteSite(40)}, 6000, {1, 8, 150'000});
+  shape.sites[1].cut_start = 10;
+  shape.sites[1].cut_end = 30;
+  JobModel model(shape);
+  model.RunUntil(100);
+  EXPECT_LT(model.scheduler().sites()[1].load.backlog_count, 100);
+  EXPECT_TRUE(EndsWithin(model, ComputeLowerBound(shape) / 0.97, 6010));
+}
+
 TEST(AutonomyTest, AllWorkersOfALinkBoundSiteComputeDuringACut) {
   JobShape shape = MakeShape({{0}, MakeRemoteSite(32)}, 4000, {1, 8, 1'000'000});
   shape.sites[1].cut_start = 20;

@@ -232,13 +232,16 @@ uint64_t SiteDispatcher::CountStartableUnits(TimePoint now) const {
   if (!session_.IsMasterResponsive(now)) return UINT64_MAX;
   const double window_size = result_path_.GetWindowSize(
       directive_.unit_time + timings_.GetResponseTime(session_.round_trip_time(), window_scale_));
-  const double backlog_size =
-      static_cast<double>(state_.GetBacklogSize()) - static_cast<double>(outage_backlog_size_);
   const double result_size = std::max(static_cast<double>(directive_.result_size), 1.0);
+  // Workers that are slower than the path must not wait for the backlog that an outage has left.
+  const PathRate rate = result_path_.GetRate();
+  const bool is_link_bound = rate.is_capacity && load_.usable_count * result_size >
+                                                     rate.bytes_per_second * ToSeconds(directive_.unit_time);
+  const double backlog_size = static_cast<double>(state_.GetBacklogSize()) -
+                              static_cast<double>(is_link_bound ? 0 : outage_backlog_size_);
   const double free_size =
-      result_path_.GetRate().is_capacity
-          ? window_size - backlog_size - static_cast<double>(load_.assigned_count) * result_size
-          : std::max(window_size, window_scale_ * kMinResultWindowSize) - backlog_size;
+      rate.is_capacity ? window_size - backlog_size - static_cast<double>(load_.assigned_count) * result_size
+                       : std::max(window_size, window_scale_ * kMinResultWindowSize) - backlog_size;
   return static_cast<uint64_t>(std::clamp(std::ceil(free_size / result_size), 0.0, 1e15));
 }
 
