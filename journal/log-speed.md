@@ -74,3 +74,44 @@ rate (1197, 1189, 1176 against 1234, 1295, 1297), so they were not kept.
 
 The suite gave 1508 MB/s and 64% for 20 KB on that machine. On a second one, with a disk of 3.0 to 3.8 GB/s, it gave 1912
 and 1885 MB/s, which are 50% and 63%: the share depends more on the probe than on the job. Nothing here raised the rate of an `-O3` build.
+
+## On 32 idle cores
+
+The disk is virtual: its host copies each request from the guest's memory, one at a time. A standalone test wrote 3 GB
+with direct writes, in six or more runs each:
+
+| Source of the bytes | MB/s |
+|---|---|
+| One block of 16 MiB again and again, without syncs, as the benchmark's probe does | 2560 to 4700, median 3900 |
+| New memory for each write, a sync after 16 MiB, no copy | 2070 to 3490, median 3300 |
+| Copy, write and sync in sequence, as the log does | 1870 to 2900, median 2200 |
+| Two or three threads that each copy and write, with or without `fallocate` | 1810 to 2920, median 2500 |
+| The same with non-temporal stores | 1760 to 3010, median 2300 |
+
+So a copy costs most of its time even where it overlaps the write. Upper bounds for the real job, 8 GB, two runs each (a
+third was disturbed by the host), with probes of 2100 to 2570 MB/s:
+
+| Trial | 20 KB results, MB/s | 100 MB results, MB/s |
+|---|---|---|
+| Unchanged: the writer copies and writes for 83% of the time, and syncs for 10% | 1889, 1849 | 1677, 1719 |
+| Upper bound: no copy | 2295, 2224 | 1969, 2019 |
+| Upper bound: no write at all | 2469, 2411 | 2133, 2003 |
+| Groups of at most 6 and 8 MiB | 1784, 1832 | 1692, 1657 |
+| 4 MiB instead of 1.5 in each worker's buffer | 2008, 1883 | |
+| 12 MiB uncommitted instead of 24 | | 1588, 1671 |
+
+Without any write, the limit is the event loops of the gateways and the master, whose profiles are socket copies and
+checksums. The first 100 MB result also takes 0.8 s of a 7 s run.
+
+The first bound promised 20%, so the pipeline was built: a second thread copies the next group into one of two aligned
+buffers while the writer writes and syncs the other in place. It passed the log's simulator. In the suite, alternating:
+
+| | 20 KB results, MB/s | 100 MB results, MB/s |
+|---|---|---|
+| In sequence | 1825, 1848, 1880 | 1750, 1675, 1783 |
+| Pipeline | 1958, 1913, 1851 | 1760, 1663, 1607 |
+
+The writer then waited for 15 to 20% of the time, and its writes were slower. Larger buffers in the workers, smaller groups
+and less read-ahead on the sockets changed nothing. The pipeline costs 8 MB and a second state in the commit path, so it
+was removed, and is kept as `experiments/log_copy_thread.patch`. The remaining step is to receive batches straight into
+aligned memory, which needs their positions before their bytes arrive, or padding in the format.
