@@ -122,7 +122,7 @@ Each of these found what no smaller test had.
 | `lab` with the loss of the master's host | The workers' host became a spare, and its copy of the log filled the disk. The job paused, and went on when there was space. | All 2 million members verified, at 91.1% of the roofline. The benchmark now keeps that copy in memory; it has not run at full size since. |
 
 Without the full disk, `lab --scale 0.15` reached 93.3%. In it, 5% of the units ran twice, and their duplicates used the links,
-which are the limit. We did not find out why a gateway now peaks above 512 MB.
+which are the limit (see scheduling-rule.md). We did not find out why a gateway now peaks above 512 MB.
 
 A `Pool` could not resume if its host was lost after a round had reached the replicas and before the call had. Waiting
 for the copies would add the mirror's interval to every call. The repeated script now writes the call again and retries

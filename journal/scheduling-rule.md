@@ -165,12 +165,92 @@ one unit time, 1 of the seeds still failed.
 On seeds 2,000 to 3,999, which were not tuned on, the shapes below 80% fell from 162 to 119 before that change. What remains is a cut site that
 holds many units (10 s), jobs so short that one copy's 600 ms matters, and one unit per worker at sites of unknown speed.
 
+## Repeated executions
+
+Twelve of about 300,000 simulator seeds, and a few runs on real processes, ran a unit too often or too late. Traces of
+every lease and assignment gave these causes:
+
+| Cause | Change |
+|---|---|
+| A site's ABI refused the control unit, and the master sent it again for ever (257 executions) | It sends another one each time |
+| A new dispatcher had no control unit and no master, so all its workers probed one bad unit | A unit is then a probe once per 10 s |
+| A silent death re-issued a unit whose copy had just started at the same site | That copy is the re-issue |
+| A recall took a killed worker's unit across a link that was then cut | The site keeps it for 3 s |
+| A paused dispatcher woke with leases that its successor had returned | It asks the master first |
+| Two dispatchers had the same term. The master rejected the winner for 2 s, which ran the stale leases from its disk | The master breaks ties as the site does, and a rejection extends the wait |
+| Leases behind a paused gateway were copied after 3 s, and then ran too | Many of them wait 10 s, like a silent site's |
+| A last attempt was copied | It counts as a copy itself |
+| A restarted master copied a unit of a round that it had not replayed yet. **The input, and so the saved result, was wrong** | No input is made beyond the open round |
+
+The causes on real processes were read from recorded histories, and then tested in isolation; those runs do not repeat.
+
+Three limits had been loosened. None can be met as it was, so each now names the exact exception:
+
+| Limit | Why the first one cannot hold | Now |
+|---|---|---|
+| One copy of a unit under mild faults | In seed 5396 the sites of the original and of the copy are both cut for 10 s, which nothing tells from their loss | One copy, and a further one only if the previous copy's site was cut, and silent for 10 s. The loosened limit gave one to every open unit for any long cut, and one for each silent death |
+| A bad last unit costs only its attempts | Until a control unit has run, it looks like an outage | Exactly one more execution, on the worker that failed, and 0.1 s of slack in time instead of about 1 s |
+| A restarted master issues no saved unit | The same | Only while a failed unit awaits its outcome, and never to a worker that has just succeeded. The audit is required again |
+
+With these limits, 2 of 102,400 new seeds failed. Both came from the discarding below, which had acted on a directive that
+the dispatcher ignored.
+
+## Duplicates on a link-bound run
+
+We took the 3% to 7% of extra executions in `lab` for copies made during the cut. The trace showed none then. All came at
+the end, and copied the backlog of the site that had been cut, for two reasons:
+
+- After a gateway's restart, its spool and its sibling held the same results: 31,500 for 14,600 unsaved units. Both sets
+  crossed the link. Gateways now discard unsent results whose units are finished.
+- The backlog of an outage did not count toward the window, so it never drained, and each outage of the master added to
+  it: 31,000 results, or 130 s, near the end. It now counts where the workers are faster than the link.
+
+Forbidding those copies would only leave the master's site idle. At `--scale 0.1` on a loaded machine, one run each:
+
+| | Executions per unit | Share of the roofline |
+|---|---|---|
+| Before, at twice the load | 1.054 | 78% |
+| Gateways discard duplicates | 1.094, with another fault seed | 90% |
+| And the backlog counts | 1.000, with that seed | 94% |
+
+With only the discarding, two runs at `--scale 0.15` on 8 idle cores gave 1.025 and 1.075, at 93.7% and 93.3%.
+
+## Short rounds
+
+The 106 of the first 2,000 shapes that stay below 80% (130 before) are of four kinds. The bound knows every rate, speed and
+cut in advance. It was not changed.
+
+| Kind | Shapes | Worst | Loss | What the bound ignores |
+|---|---|---|---|---|
+| Units under 1 s, bound under 15 s | 63 | 27% | 0.6 s in the median, at most 3.6 s | A link's rate is known only after it has had a queue. In seed 730 the bound is 36 ms, and one result of 1.6 MB takes 50 s on the slowest supported link. Part of the loss is the 600 ms that a copy must gain |
+| A site is cut for 1.6 s or more | 22 | 8% | 4.9 s in the median, at most 10.6 s | A cut of a site with many units must last 10 s, or short cuts would cost over 1% of the executions. In seed 810 the bound is 0.37 s |
+| At most four units per worker | 17 | 58% | Up to 0.7 of the bound | A site's speed is known only after a unit has ended there |
+| Others | 4 | 72% | | One is a cut of 107 days against a `site_autonomy` of 12 hours. Three have skewed units |
+
+These explain why 80% cannot hold for every shape. They do not show that the rule loses no more than it must.
+
+On the 476 shapes of the first 2,000 that have several sites and a bound under 15 s, each change by itself:
+
+| Change | Mean | Below 80% | Kept |
+|---|---|---|---|
+| None | 87.1% | 111 | |
+| Windows shrink before the end of a round | 88.8% | 89 | Yes, at remote sites. At the master's, it cost 2 s runs of 20 KB results up to a third of their rate |
+| An unmeasured path is twice as fast as it has shown | 88.9% | 91 | No: large inputs never tried such a path, and 7 shapes of 15 to 200 s fell below 60%, against 1 |
+| The same, with at most 600 ms for one transfer | 88.2% | 93 to 97 | No: 12 fewer shapes on top of the shrinking windows, for two more special cases |
+| A copy must gain 180 ms instead of 600 ms | | 87 | No: load alone would cause copies |
+| A silent site's units are copied at once, however many | | 110 | No: a short cut would cost over 1% of the executions |
+
 ## Size
 
-Disabling each of about 90 rules showed five that no scenario needed. One was redundant and is gone; four cost time in the sweep
-or by construction, and got scenarios. The code is still about 2,900 lines, against 1,825. Roughly 520 are blame and
-quarantine (75 before), and 120 serve generations, spooled inputs and the status; `unit_timeout` is the worker's. So
-placement, copies and reports alone are about 2,250 lines, and the goal of a shorter scheduler is missed.
+The 1,825 lines of release 0.1.0 are `lease_scheduler`, `lease_balancer`, `throughput_model`, `host_quarantine`,
+`site_dispatcher`, `site_state` and `worker_pool`. Their successors are `master/leases/`, `site_dispatcher`, `site_state`,
+`worker_pool`, `master_session`, `transfer_model`, `scheduler_timings` and `unit_table`, with about 3,030 lines. The named
+constants fell from 39 to 19, plus the 9 timings.
+
+The two do not cover the same work. Blame and quarantine are roughly 560 lines (75 before), and 120 serve generations,
+spooled inputs and the status. Placement, copies and reports alone are still about 2,350, so the goal of a shorter scheduler
+is missed. Disabling each of about 90 rules showed five that no scenario needed. One was redundant and is gone; four cost
+time in the sweep or by construction, and got scenarios.
 
 ## Large inputs
 

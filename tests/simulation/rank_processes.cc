@@ -180,8 +180,9 @@ void MasterProcess::Send(uint16_t gateway_index, const Message& message) {
 void MasterProcess::RecordCopies(const RangeSet& units, SiteIndex site) {
   units.ForEach([&](uint64_t unit_id) {
     const auto previous = copy_sites_.find(unit_id);
-    if (previous != copy_sites_.end() &&
-        now() - contact_times_[previous->second] >= SchedulerTimings().silence_timeout) {
+    const TimePoint start_time = now() - SchedulerTimings().silence_timeout;
+    if (previous != copy_sites_.end() && contact_times_[previous->second] <= start_time &&
+        world_.history.cut_end_times[previous->second] > start_time) {
       ++world_.history.cut_copy_counts[unit_id];
     }
     copy_sites_[unit_id] = site;

@@ -54,10 +54,11 @@ class History {
 
   std::map<uint64_t, uint64_t> interruption_counts;  // By unit: executions whose worker died.
   std::map<uint64_t, uint64_t> lost_result_counts;   // By unit: unacknowledged results whose worker died.
-  // By unit: further copies that were leased when the site of the previous copy had been silent for
+  // By unit: further copies that were leased when the site of the previous copy had been cut, and silent for
   // silence_timeout.
   std::map<uint64_t, uint64_t> cut_copy_counts;
-  RangeSet acknowledged_units;  // The master has acknowledged their batches.
+  std::map<SiteIndex, TimePoint> cut_end_times;  // Of the last cut of any of the site's links.
+  RangeSet acknowledged_units;                   // The master has acknowledged their batches.
   RangeSet retried_units;
 
  private:
