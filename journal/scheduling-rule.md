@@ -167,7 +167,7 @@ holds many units (10 s), jobs so short that one copy's 600 ms matters, and one u
 
 ## Repeated executions
 
-Twelve of about 300,000 simulator seeds, and a few runs on real processes, ran a unit too often or too late. Traces of
+Twelve simulator seeds, and a few runs on real processes, ran a unit too often or too late. Traces of
 every lease and assignment gave these causes:
 
 | Cause | Change |
@@ -234,11 +234,14 @@ On the 476 shapes of the first 2,000 that have several sites and a bound under 1
 | Change | Mean | Below 80% | Kept |
 |---|---|---|---|
 | None | 87.1% | 111 | |
-| Windows shrink before the end of a round | 88.8% | 89 | Yes, at remote sites. At the master's, it cost 2 s runs of 20 KB results up to a third of their rate |
+| Windows shrink before the end of a round | 88.8% | 89 | Yes, at remote sites. At the master's, it cost 2 s runs of 20 KB results up to 37% of their rate, on noisy machines |
 | An unmeasured path is twice as fast as it has shown | 88.9% | 91 | No: large inputs never tried such a path, and 7 shapes of 15 to 200 s fell below 60%, against 1 |
 | The same, with at most 600 ms for one transfer | 88.2% | 93 to 97 | No: 12 fewer shapes on top of the shrinking windows, for two more special cases |
 | A copy must gain 180 ms instead of 600 ms | | 87 | No: load alone would cause copies |
 | A silent site's units are copied at once, however many | | 110 | No: a short cut would cost over 1% of the executions |
+
+On real processes, the shrinking windows changed little: the median of 30 shapes went from 96.4% to 95.8%, and the worst from
+56% to 62%, in one run each.
 
 ## Size
 
