@@ -37,3 +37,23 @@ no partial installation.
 
 The question to the site and each copy first had a connection of their own, up to three logins. ssh's connection sharing
 would have joined them, but `ssh_command` may be another program. One remote `sh` now reads a script per line.
+
+## The time of CI
+
+CI took 21 minutes on 32 cores without the aarch64 tarball. The tests took about 7 of them and mostly wait; the rest was
+compiling and clang-tidy, one stage after another. In processor seconds, on a loaded machine:
+
+| Work | Seconds |
+|---|---|
+| The ppc32 tarball with its libraries, without precompiled headers | 3,140 |
+| The five builds of the three tarballs, without their libraries, with precompiled headers | 9,750 |
+| The s390x gateway, with precompiled headers | 1,240 |
+| clang-tidy, from a sample of 10 of 553 files | About 7,200 |
+
+| Option | Outcome, on a sample of 21 files that took 101 s |
+|---|---|
+| Precompiled standard headers | 81 s. Chosen for cross builds. |
+| The same with nlohmann/json, or also fmt | 102 s and 100 s |
+| `-O2` | 92 s, but the tarballs are what users run. |
+| Unity builds | Not tried: names in anonymous namespaces would have to be unique across files. |
+| All builds side by side, then lint on half of the cores beside the tests | Chosen. Builds never run beside the tests. |
