@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import socket
 
 import pytest
 from cluster_services import SlurmCluster, SshServer
@@ -64,6 +65,14 @@ def test_job_survives_the_loss_of_two_masters_with_their_disks(workspace, progra
     assert not hosts.get_disk(ORIGIN).joinpath("output").exists()
     names = [event["event"] for event in read_events(workspace) if event["event"] != "stalled"]
     assert names == ["master_moved", "master_moved", "complete"]
+
+
+def test_move_is_notified_if_no_status_of_the_origin_was_mirrored(workspace, program):
+    hosts, _ = start_held_job(workspace, "manual", program, notify=get_notify_command(workspace))
+    hosts.kill_host(ORIGIN, loses_disk=True)
+    for path in list(workspace.directory.glob("hosts/*/output/holders/*/*_status.json")):
+        path.unlink()
+    assert f"from host {socket.gethostname()} to" in wait_for_event(workspace, "master_moved")["message"]
 
 
 @pytest.mark.parametrize("launcher", LAUNCHERS)

@@ -4,6 +4,7 @@
 #include "launcher/config/job_files.h"
 #include "launcher/supervisor/control.h"
 #include "launcher/supervisor/status_reader.h"
+#include "launcher/takeover/holder_directory.h"
 #include "status/status_derivation.h"
 #include "wire/directory_layout.h"
 
@@ -72,6 +73,11 @@ void StatusWriter::ObserveStatus(const JobMonitor& monitor) {
   if (HasEnded(status.state) || monitor.outcome()) return;
   AddDiskWarning(output_directory_, status);
   if (status.updated_at >= started_at_) RecordHistory(status);
+  // The origin may have been lost before its master's first status was mirrored.
+  if (notified_.master_host.empty() && status.previous_master_host.empty() &&
+      ReadHolderState(output_directory_).value_or(HolderState()).index != kOriginHolder) {
+    status.previous_master_host = ReadMasterCommand(output_directory_).value_or(MasterCommand()).origin_host;
+  }
   const NotifiedConditions previous = notified_;
   for (JobEvent& event : DetectEvents(status, notified_)) notifier_.AddEvent(std::move(event));
   if (notified_ != previous) written_revision_ = 0;
