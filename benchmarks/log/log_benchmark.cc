@@ -13,7 +13,7 @@
 #include <numeric>
 #include <random>
 
-#include "base/allocator_tuning.h"
+#include "base/system/allocator_tuning.h"
 #include "result_log/reader/result_reader.h"
 #include "result_log/reader/verification.h"
 #include "result_log/replication/replica_server.h"

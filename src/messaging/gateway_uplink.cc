@@ -1,6 +1,6 @@
 #include "messaging/gateway_uplink.h"
 
-#include "base/background_thread.h"
+#include "base/system/background_thread.h"
 
 namespace metacomm {
 

@@ -2,7 +2,7 @@
 
 #include <sched.h>
 
-#include "base/background_thread.h"
+#include "base/system/background_thread.h"
 
 namespace metacomm {
 namespace {

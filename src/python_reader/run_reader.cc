@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/processor_count.h"
+#include "base/system/processor_count.h"
 #include "bindings/python/call_protocol.h"
 #include "bindings/python/schema.h"
 #include "export/netcdf/netcdf_export.h"

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "base/file_system.h"
+#include "base/files/file_system.h"
 
 namespace metacomm {
 

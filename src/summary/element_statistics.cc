@@ -9,8 +9,8 @@
 #include <future>
 
 #include "base/error.h"
-#include "base/file_descriptor.h"
-#include "base/large_buffer.h"
+#include "base/system/file_descriptor.h"
+#include "base/system/large_buffer.h"
 #include "summary/rank_selection.h"
 
 namespace metacomm {

@@ -10,7 +10,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "base/termination_signal.h"
+#include "base/system/termination_signal.h"
 #include "testbed/link_proxy.h"
 
 namespace metacomm {

@@ -11,7 +11,7 @@
 #include <random>
 #include <set>
 
-#include "base/termination_signal.h"
+#include "base/system/termination_signal.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {

@@ -5,7 +5,7 @@
 #include <deque>
 #include <map>
 
-#include "base/event_loop.h"
+#include "base/system/event_loop.h"
 #include "testbed/link_queue.h"
 #include "transport/socket.h"
 

@@ -5,7 +5,7 @@
 
 #include <system_error>
 
-#include "base/background_thread.h"
+#include "base/system/background_thread.h"
 
 namespace metacomm {
 namespace {

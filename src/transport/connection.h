@@ -2,7 +2,7 @@
 // EventLoop and follows its locking rule.
 #pragma once
 
-#include "base/event_loop.h"
+#include "base/system/event_loop.h"
 #include "wire/frame.h"
 #include "wire/handshake.h"
 

@@ -8,8 +8,8 @@
 #include <bit>
 #include <filesystem>
 
-#include "base/old_kernel.h"
 #include "base/serialization.h"
+#include "base/system/old_kernel.h"
 #include "channel/gather.h"
 #include "transport/shm_ring.h"
 #include "wire/hmac.h"

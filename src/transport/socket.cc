@@ -10,7 +10,7 @@
 #include <algorithm>
 #include <cstring>
 
-#include "base/background_thread.h"
+#include "base/system/background_thread.h"
 
 namespace metacomm {
 namespace {

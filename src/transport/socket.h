@@ -3,7 +3,7 @@
 
 #include <sys/socket.h>
 
-#include "base/event_loop.h"
+#include "base/system/event_loop.h"
 #include "wire/job_description.h"
 
 namespace metacomm {

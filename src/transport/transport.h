@@ -2,7 +2,7 @@
 // starts as an authenticated TCP socket, over which a transport may negotiate something faster.
 #pragma once
 
-#include "base/event_loop.h"
+#include "base/system/event_loop.h"
 #include "channel/resumable_stream.h"
 
 namespace metacomm {

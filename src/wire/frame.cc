@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "base/byte_stream.h"
-#include "base/large_buffer.h"
+#include "base/system/large_buffer.h"
 
 namespace metacomm {
 namespace {

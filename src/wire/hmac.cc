@@ -6,7 +6,7 @@
 #include <cerrno>
 
 #include "base/byte_stream.h"
-#include "base/old_kernel.h"
+#include "base/system/old_kernel.h"
 
 namespace metacomm {
 namespace {

@@ -4,7 +4,7 @@
 #include <cstdlib>
 #include <nlohmann/json.hpp>
 
-#include "base/file_system.h"
+#include "base/files/file_system.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {

@@ -7,7 +7,7 @@
 #include <cstdlib>
 
 #include "base/error.h"
-#include "base/old_kernel.h"
+#include "base/system/old_kernel.h"
 
 namespace metacomm {
 

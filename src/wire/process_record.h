@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "base/file_descriptor.h"
+#include "base/system/file_descriptor.h"
 
 namespace metacomm {
 

@@ -6,8 +6,8 @@
 #include <nlohmann/json.hpp>
 #include <sstream>
 
-#include "base/file_system.h"
-#include "base/pinned_directory.h"
+#include "base/files/file_system.h"
+#include "base/files/pinned_directory.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {

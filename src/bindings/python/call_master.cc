@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <thread>
 
-#include "base/process_lock.h"
+#include "base/files/process_lock.h"
 #include "bindings/api_error.h"
 #include "bindings/python/call_protocol.h"
 #include "bindings/python/python_api.h"

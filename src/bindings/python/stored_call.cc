@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/checksum.h"
-#include "base/file_system.h"
+#include "base/files/file_system.h"
 #include "datatype/packed_value.h"
 
 namespace metacomm::python {

@@ -1,7 +1,7 @@
 #include "launcher/supervisor/run.h"
 
-#include "base/processor_count.h"
 #include "base/quantity.h"
+#include "base/system/processor_count.h"
 #include "cli/command.h"
 #include "cli/launch/manual_options.h"
 #include "cli/launch/table_options.h"

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "base/executable.h"
 #include "base/quantity.h"
+#include "base/system/executable.h"
 #include "launcher/supervisor/control.h"
 #include "launcher/takeover/input_mirror.h"
 #include "table/member/staging/mirrored_inputs.h"

@@ -1,6 +1,6 @@
 #include <fmt/ranges.h>
 
-#include "base/thread_variables.h"
+#include "base/system/thread_variables.h"
 #include "cli/command.h"
 #include "datatype/packed_value.h"
 #include "export/run_results.h"

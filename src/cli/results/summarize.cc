@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
-#include "base/allocator_tuning.h"
-#include "base/processor_count.h"
+#include "base/system/allocator_tuning.h"
+#include "base/system/processor_count.h"
 #include "cli/results/unit_filter_options.h"
 #include "export/output_file.h"
 #include "launcher/config/host.h"

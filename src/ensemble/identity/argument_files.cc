@@ -10,7 +10,7 @@
 #include <utility>
 
 #include "base/error.h"
-#include "base/file_system.h"
+#include "base/files/file_system.h"
 #include "base/serialization.h"
 #include "ensemble/identity/code_pin.h"
 

@@ -5,8 +5,8 @@
 #include <functional>
 
 #include "base/clock.h"
-#include "base/file_descriptor.h"
 #include "base/range_set.h"
+#include "base/system/file_descriptor.h"
 #include "ensemble/identity/argument_files.h"
 #include "ensemble/identity/file_stamp.h"
 

@@ -12,8 +12,8 @@
 #include <sstream>
 
 #include "base/error.h"
-#include "base/file_descriptor.h"
-#include "base/file_system.h"
+#include "base/files/file_system.h"
+#include "base/system/file_descriptor.h"
 #include "ensemble/identity/fingerprint.h"
 
 namespace metacomm {

@@ -7,7 +7,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
-#include "base/file_descriptor.h"
+#include "base/system/file_descriptor.h"
 
 namespace metacomm {
 namespace {

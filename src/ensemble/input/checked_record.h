@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "base/file_system.h"
+#include "base/files/file_system.h"
 
 namespace metacomm {
 

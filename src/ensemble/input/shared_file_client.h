@@ -3,7 +3,7 @@
 #include <condition_variable>
 #include <set>
 
-#include "base/event_loop.h"
+#include "base/system/event_loop.h"
 #include "ensemble/protocol/messages.h"
 
 namespace metacomm {

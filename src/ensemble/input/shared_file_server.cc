@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/file_system.h"
+#include "base/files/file_system.h"
 
 namespace metacomm {
 

@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "base/task_thread.h"
+#include "base/system/task_thread.h"
 #include "ensemble/ensemble.h"
 #include "ensemble/protocol/shared_file_messages.h"
 

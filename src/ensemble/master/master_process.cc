@@ -3,10 +3,10 @@
 
 #include <future>
 
-#include "base/allocator_tuning.h"
-#include "base/pinned_directory.h"
-#include "base/process_lock.h"
-#include "base/task_thread.h"
+#include "base/files/pinned_directory.h"
+#include "base/files/process_lock.h"
+#include "base/system/allocator_tuning.h"
+#include "base/system/task_thread.h"
 #include "ensemble/ensemble_roles.h"
 #include "ensemble/identity/process_code.h"
 #include "ensemble/input/shared_file_server.h"

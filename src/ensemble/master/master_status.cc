@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "base/file_system.h"
+#include "base/files/file_system.h"
 #include "status/status_derivation.h"
 #include "wire/directory_layout.h"
 

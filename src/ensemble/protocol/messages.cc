@@ -4,7 +4,7 @@
 #include <array>
 #include <utility>
 
-#include "base/large_buffer.h"
+#include "base/system/large_buffer.h"
 
 namespace metacomm {
 namespace {

@@ -1,6 +1,6 @@
 #include "gateway/compression/compressed_streams.h"
 
-#include "base/processor_count.h"
+#include "base/system/processor_count.h"
 
 namespace metacomm {
 namespace {

@@ -1,7 +1,7 @@
 // A StreamEncoder and a StreamDecoder, joined directly.
 #include <gtest/gtest.h>
 
-#include "base/event_loop.h"
+#include "base/system/event_loop.h"
 #include "ensemble/protocol/member_input.h"
 #include "gateway/compression/stream_decoder.h"
 #include "gateway/compression/stream_encoder.h"

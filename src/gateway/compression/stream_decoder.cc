@@ -2,7 +2,7 @@
 
 #include <bit>
 
-#include "base/large_buffer.h"
+#include "base/system/large_buffer.h"
 #include "wire/frame.h"
 
 namespace metacomm {

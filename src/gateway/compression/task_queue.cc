@@ -4,7 +4,7 @@
 #include <mutex>
 #include <vector>
 
-#include "base/background_thread.h"
+#include "base/system/background_thread.h"
 
 namespace metacomm {
 

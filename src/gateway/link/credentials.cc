@@ -8,8 +8,8 @@
 #include <cstdio>
 
 #include "base/error.h"
-#include "base/file_descriptor.h"
-#include "base/old_kernel.h"
+#include "base/system/file_descriptor.h"
+#include "base/system/old_kernel.h"
 #include "gateway/link/openssl_support.h"
 
 namespace metacomm {

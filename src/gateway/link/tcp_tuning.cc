@@ -10,7 +10,7 @@
 #include <cstdlib>
 #include <string_view>
 
-#include "base/file_descriptor.h"
+#include "base/system/file_descriptor.h"
 
 namespace metacomm {
 namespace {

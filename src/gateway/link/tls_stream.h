@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "base/event_loop.h"
+#include "base/system/event_loop.h"
 #include "gateway/link/link_protocol.h"
 #include "gateway/link/tls_context.h"
 

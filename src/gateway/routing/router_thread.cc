@@ -1,6 +1,6 @@
 #include "gateway/routing/router_thread.h"
 
-#include "base/background_thread.h"
+#include "base/system/background_thread.h"
 
 namespace metacomm {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/file_system.h"
+#include "base/files/file_system.h"
 #include "gateway/routing/router.h"
 #include "gateway/server/rank_server.h"
 

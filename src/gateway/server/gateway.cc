@@ -4,9 +4,9 @@
 #include <sys/epoll.h>
 #include <sys/resource.h>
 
-#include "base/allocator_tuning.h"
-#include "base/task_thread.h"
-#include "base/termination_signal.h"
+#include "base/system/allocator_tuning.h"
+#include "base/system/task_thread.h"
+#include "base/system/termination_signal.h"
 #include "gateway/routing/router_thread.h"
 #include "gateway/server/ensemble_service.h"
 #include "gateway/server/rank_server.h"

@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <csignal>
 
-#include "base/processor_count.h"
+#include "base/system/processor_count.h"
 #include "launcher/agent/restart_policy.h"
 #include "launcher/agent/spawn_options.h"
 #include "launcher/config/job_files.h"

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "base/thread_variables.h"
+#include "base/system/thread_variables.h"
 #include "ensemble/identity/code_pin.h"
 #include "launcher/slurm/slurm_commands.h"
 #include "wire/directory_layout.h"

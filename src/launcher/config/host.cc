@@ -5,7 +5,7 @@
 #include <sys/resource.h>
 
 #include "base/error.h"
-#include "base/old_kernel.h"
+#include "base/system/old_kernel.h"
 
 namespace metacomm {
 

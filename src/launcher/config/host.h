@@ -9,10 +9,10 @@
 #include <optional>
 #include <string>
 
-#include "base/file_descriptor.h"
-#include "base/file_system.h"
-#include "base/pinned_directory.h"
-#include "base/process_lock.h"
+#include "base/files/file_system.h"
+#include "base/files/pinned_directory.h"
+#include "base/files/process_lock.h"
+#include "base/system/file_descriptor.h"
 
 namespace metacomm {
 

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "base/processor_count.h"
+#include "base/system/processor_count.h"
 #include "launcher/config/job_directory.h"
 
 namespace metacomm {

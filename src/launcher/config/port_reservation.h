@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "base/file_descriptor.h"
+#include "base/system/file_descriptor.h"
 
 namespace metacomm {
 

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/error.h"
-#include "base/pinned_directory.h"
+#include "base/files/pinned_directory.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {

@@ -1,7 +1,7 @@
 // Which process may use an output directory (docs/internals/ownership.md).
 #pragma once
 
-#include "base/process_lock.h"
+#include "base/files/process_lock.h"
 #include "launcher/config/host.h"
 #include "wire/directory_layout.h"
 

@@ -4,9 +4,9 @@
 
 #include <list>
 
-#include "base/file_system.h"
-#include "base/pinned_directory.h"
-#include "base/termination_signal.h"
+#include "base/files/file_system.h"
+#include "base/files/pinned_directory.h"
+#include "base/system/termination_signal.h"
 #include "result_log/reader/stored_runs.h"
 #include "transport/listener.h"
 

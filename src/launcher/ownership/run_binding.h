@@ -4,7 +4,7 @@
 #include <functional>
 #include <memory>
 
-#include "base/event_loop.h"
+#include "base/system/event_loop.h"
 #include "wire/job_description.h"
 
 namespace metacomm {

@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "base/checksum.h"
-#include "base/executable.h"
+#include "base/system/executable.h"
 #include "launcher/config/job_files.h"
 #include "launcher/ownership/service_probe.h"
 #include "launcher/plan/launch_plan.h"

@@ -12,8 +12,8 @@
 #include <cstring>
 #include <thread>
 
-#include "base/executable.h"
-#include "base/old_kernel.h"
+#include "base/system/executable.h"
+#include "base/system/old_kernel.h"
 #include "launcher/config/host.h"
 
 namespace metacomm {

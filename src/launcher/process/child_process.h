@@ -5,9 +5,9 @@
 #include <string>
 #include <vector>
 
-#include "base/descriptor_pairs.h"
-#include "base/event_loop.h"
-#include "base/orphan_processes.h"
+#include "base/system/descriptor_pairs.h"
+#include "base/system/event_loop.h"
+#include "base/system/orphan_processes.h"
 #include "launcher/config/config.h"
 
 namespace metacomm {

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "base/event_loop.h"
+#include "base/system/event_loop.h"
 
 namespace metacomm {
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "base/executable.h"
+#include "base/system/executable.h"
 #include "launcher/process/child_process.h"
 
 namespace metacomm {

@@ -6,7 +6,7 @@
 #include <atomic>
 #include <set>
 
-#include "base/task_thread.h"
+#include "base/system/task_thread.h"
 #include "launcher/config/host.h"
 #include "launcher/takeover/holder_network.h"
 

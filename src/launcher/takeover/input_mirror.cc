@@ -4,8 +4,8 @@
 #include <condition_variable>
 #include <mutex>
 
-#include "base/background_thread.h"
 #include "base/serialization.h"
+#include "base/system/background_thread.h"
 
 namespace metacomm {
 namespace {

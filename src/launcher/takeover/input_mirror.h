@@ -5,7 +5,7 @@
 #include <functional>
 #include <memory>
 
-#include "base/event_loop.h"
+#include "base/system/event_loop.h"
 #include "launcher/config/host.h"
 
 namespace metacomm {

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "base/executable.h"
+#include "base/system/executable.h"
 #include "launcher/takeover/takeover_availability.h"
 #include "liveness/liveness_timing.h"
 #include "wire/directory_layout.h"

@@ -2,8 +2,8 @@
 
 #include <utility>
 
-#include "base/background_thread.h"
 #include "base/clock.h"
+#include "base/system/background_thread.h"
 
 namespace metacomm::mpi {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "base/large_buffer.h"
+#include "base/system/large_buffer.h"
 #include "result_log/reader/verification.h"
 
 namespace metacomm {

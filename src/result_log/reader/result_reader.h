@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "base/file_system.h"
+#include "base/files/file_system.h"
 #include "result_log/state/log_state.h"
 
 namespace metacomm {

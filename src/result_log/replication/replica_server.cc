@@ -4,8 +4,8 @@
 
 #include <utility>
 
-#include "base/allocator_tuning.h"
-#include "base/termination_signal.h"
+#include "base/system/allocator_tuning.h"
+#include "base/system/termination_signal.h"
 #include "result_log/replication/holder_process.h"
 
 namespace metacomm {

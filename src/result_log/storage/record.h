@@ -4,7 +4,7 @@
 #include <array>
 #include <optional>
 
-#include "base/file_system.h"
+#include "base/files/file_system.h"
 
 namespace metacomm {
 

@@ -4,8 +4,8 @@
 #include <deque>
 #include <mutex>
 
-#include "base/event_loop.h"
-#include "base/task_thread.h"
+#include "base/system/event_loop.h"
+#include "base/system/task_thread.h"
 #include "result_log/storage/executor.h"
 
 namespace metacomm {

@@ -7,7 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/checksum.h"
-#include "base/file_system.h"
+#include "base/files/file_system.h"
 #include "table/input/text.h"
 #include "wire/directory_layout.h"
 

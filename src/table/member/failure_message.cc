@@ -7,7 +7,7 @@
 #include <cstring>
 #include <filesystem>
 
-#include "base/file_system.h"
+#include "base/files/file_system.h"
 #include "base/quantity.h"
 #include "table/input/text.h"
 

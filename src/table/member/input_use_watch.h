@@ -6,7 +6,7 @@
 #include <optional>
 #include <span>
 
-#include "base/file_descriptor.h"
+#include "base/system/file_descriptor.h"
 #include "table/member/staging/scratch_directory.h"
 
 namespace metacomm {

@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <thread>
 
-#include "base/process_lock.h"
+#include "base/files/process_lock.h"
 #include "ensemble/worker/drain_signal.h"
 #include "table/member/failure_message.h"
 #include "table/member/input_use_watch.h"

@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "base/checksum.h"
-#include "base/pinned_directory.h"
+#include "base/files/pinned_directory.h"
 #include "ensemble/identity/code_pin.h"
 #include "table/member/member_runner.h"
 #include "table/member/staging/mirrored_inputs.h"

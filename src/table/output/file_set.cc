@@ -6,7 +6,7 @@
 #include <set>
 
 #include "base/byte_stream.h"
-#include "base/file_system.h"
+#include "base/files/file_system.h"
 #include "table/input/text.h"
 #include "table/output/output_declaration.h"
 #include "table/output/typed_array.h"

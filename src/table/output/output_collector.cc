@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "base/file_system.h"
+#include "base/files/file_system.h"
 #include "base/quantity.h"
 #include "datatype/precision.h"
 #include "table/output/array_reader.h"

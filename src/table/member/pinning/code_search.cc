@@ -7,7 +7,7 @@
 #include <array>
 #include <deque>
 
-#include "base/executable.h"
+#include "base/system/executable.h"
 #include "ensemble/identity/code_pin.h"
 #include "ensemble/identity/fingerprint.h"
 #include "table/input/text.h"

@@ -7,7 +7,7 @@
 
 #include <algorithm>
 
-#include "base/executable.h"
+#include "base/system/executable.h"
 #include "table/input/text.h"
 
 namespace metacomm {

@@ -5,9 +5,9 @@
 
 #include <algorithm>
 
-#include "base/executable.h"
-#include "base/file_system.h"
-#include "base/process_lock.h"
+#include "base/files/file_system.h"
+#include "base/files/process_lock.h"
+#include "base/system/executable.h"
 #include "ensemble/identity/code_pin.h"
 #include "table/member/pinning/code_search.h"
 #include "table/member/staging/worker_directories.h"

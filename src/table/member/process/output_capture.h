@@ -3,7 +3,7 @@
 #include <string>
 
 #include "base/bytes.h"
-#include "base/file_descriptor.h"
+#include "base/system/file_descriptor.h"
 
 namespace metacomm {
 

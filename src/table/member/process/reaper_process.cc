@@ -11,10 +11,10 @@
 #include <algorithm>
 #include <csignal>
 
-#include "base/descriptor_pairs.h"
-#include "base/executable.h"
-#include "base/old_kernel.h"
-#include "base/orphan_processes.h"
+#include "base/system/descriptor_pairs.h"
+#include "base/system/executable.h"
+#include "base/system/old_kernel.h"
+#include "base/system/orphan_processes.h"
 #include "table/member/process/process_status.h"
 
 namespace metacomm {

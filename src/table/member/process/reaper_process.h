@@ -5,8 +5,8 @@
 #include <array>
 #include <functional>
 
-#include "base/file_descriptor.h"
 #include "base/serialization.h"
+#include "base/system/file_descriptor.h"
 #include "table/member/process/signal_tracer.h"
 
 namespace metacomm {

@@ -11,7 +11,7 @@
 #include <filesystem>
 
 #include "base/error.h"
-#include "base/pinned_directory.h"
+#include "base/files/pinned_directory.h"
 
 namespace metacomm {
 

@@ -6,7 +6,7 @@
 
 #include <filesystem>
 
-#include "base/process_lock.h"
+#include "base/files/process_lock.h"
 #include "table/input/sha256_digest.h"
 #include "table/member/staging/worker_directories.h"
 

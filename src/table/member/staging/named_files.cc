@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <cstring>
 
-#include "base/executable.h"
+#include "base/system/executable.h"
 #include "table/input/text.h"
 #include "table/input/text_template.h"
 #include "table/member/staging/checked_file.h"

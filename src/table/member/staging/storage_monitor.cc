@@ -10,9 +10,9 @@
 #include <cstring>
 #include <filesystem>
 
-#include "base/file_descriptor.h"
-#include "base/pinned_directory.h"
+#include "base/files/pinned_directory.h"
 #include "base/quantity.h"
+#include "base/system/file_descriptor.h"
 
 namespace metacomm {
 namespace {

@@ -11,7 +11,7 @@
 #include <random>
 
 #include "base/error.h"
-#include "base/process_lock.h"
+#include "base/files/process_lock.h"
 #include "table/input/text.h"
 #include "table/member/staging/checked_file.h"
 

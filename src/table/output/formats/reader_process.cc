@@ -11,8 +11,8 @@
 #include <cstring>
 #include <memory>
 
-#include "base/old_kernel.h"
 #include "base/serialization.h"
+#include "base/system/old_kernel.h"
 
 namespace metacomm {
 namespace {

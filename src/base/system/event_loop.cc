@@ -1,4 +1,4 @@
-#include "base/event_loop.h"
+#include "base/system/event_loop.h"
 
 #include <sys/epoll.h>
 #include <sys/eventfd.h>

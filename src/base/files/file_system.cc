@@ -1,4 +1,4 @@
-#include "base/file_system.h"
+#include "base/files/file_system.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -15,10 +15,10 @@
 #include <random>
 
 #include "base/error.h"
-#include "base/file_descriptor.h"
-#include "base/large_buffer.h"
-#include "base/pinned_directory.h"
-#include "base/process_lock.h"
+#include "base/files/pinned_directory.h"
+#include "base/files/process_lock.h"
+#include "base/system/file_descriptor.h"
+#include "base/system/large_buffer.h"
 
 namespace metacomm {
 namespace {

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/event_scheduler.h"
-#include "base/file_descriptor.h"
+#include "base/system/file_descriptor.h"
 
 namespace metacomm {
 

@@ -1,4 +1,4 @@
-#include "base/old_kernel.h"
+#include "base/system/old_kernel.h"
 
 #include <fcntl.h>
 #include <sys/syscall.h>

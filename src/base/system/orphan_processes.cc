@@ -1,4 +1,4 @@
-#include "base/orphan_processes.h"
+#include "base/system/orphan_processes.h"
 
 #include <sys/prctl.h>
 #include <sys/ptrace.h>

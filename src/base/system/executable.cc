@@ -1,4 +1,4 @@
-#include "base/executable.h"
+#include "base/system/executable.h"
 
 #include <unistd.h>
 

@@ -1,7 +1,7 @@
 // A lock is a directory with one empty file, the claim, whose name identifies the holder and whose
 // modification time is the last renewal. A process takes the lock by renaming a claim that no longer counts,
 // which only one contender can do.
-#include "base/process_lock.h"
+#include "base/files/process_lock.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -14,12 +14,12 @@
 #include <random>
 #include <sstream>
 
-#include "base/background_thread.h"
 #include "base/checksum.h"
 #include "base/error.h"
-#include "base/file_descriptor.h"
-#include "base/file_system.h"
-#include "base/pinned_directory.h"
+#include "base/files/file_system.h"
+#include "base/files/pinned_directory.h"
+#include "base/system/background_thread.h"
+#include "base/system/file_descriptor.h"
 
 namespace metacomm {
 namespace {

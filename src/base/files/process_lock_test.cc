@@ -1,4 +1,4 @@
-#include "base/process_lock.h"
+#include "base/files/process_lock.h"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
@@ -9,8 +9,8 @@
 #include <filesystem>
 
 #include "base/error.h"
-#include "base/file_system.h"
-#include "base/pinned_directory.h"
+#include "base/files/file_system.h"
+#include "base/files/pinned_directory.h"
 
 namespace metacomm {
 namespace {

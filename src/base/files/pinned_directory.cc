@@ -1,4 +1,4 @@
-#include "base/pinned_directory.h"
+#include "base/files/pinned_directory.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>

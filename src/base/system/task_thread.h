@@ -6,7 +6,7 @@
 #include <future>
 #include <mutex>
 
-#include "base/background_thread.h"
+#include "base/system/background_thread.h"
 
 namespace metacomm {
 

@@ -1,4 +1,4 @@
-#include "base/large_buffer.h"
+#include "base/system/large_buffer.h"
 
 #include <gtest/gtest.h>
 

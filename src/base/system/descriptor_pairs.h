@@ -5,7 +5,7 @@
 #include <sys/socket.h>
 
 #include "base/error.h"
-#include "base/file_descriptor.h"
+#include "base/system/file_descriptor.h"
 
 namespace metacomm {
 

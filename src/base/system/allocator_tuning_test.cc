@@ -1,4 +1,4 @@
-#include "base/allocator_tuning.h"
+#include "base/system/allocator_tuning.h"
 
 #include <gtest/gtest.h>
 
