@@ -30,8 +30,11 @@ fails. This was tested with a replaced host name on one machine, not on NFS or L
 - A stopped worker kept its locks, and the repeat of its unit waited for ever: the job declares such a worker dead, but
   does not kill it. A waiting worker now does. Its watchdog thread first blocked in the audit hook, on reading `/proc`.
 - A unit that edits a file in place has read it before the lock, perhaps while it was truncated. It is now repeated.
+  That never ended for a temporary file that the unit's own program edits, so new files are exempt and repeats are bounded.
+- `tempfile.NamedTemporaryFile` passes its directory to `open`, which locked `/tmp` and serialized every unit.
 
 ## Cost
 
 A unit that opens no file makes no system call for this. A million trivial calls on 8 workers, alternately, at a load
 average of about 80: 2.84, 3.56, 1.74 and 1.80 s before; 3.85, 3.32, 1.42 and 1.25 s after. The load hides any difference.
+On an idle machine, 16 workers then made 528,000 to 586,000 calls per second, 96 to 104 times the rate of Dask.

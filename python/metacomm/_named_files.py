@@ -6,6 +6,7 @@ import hashlib
 import itertools
 import json
 import os
+import re
 import stat
 import sys
 import time
@@ -21,6 +22,7 @@ MAX_JOIN_DEPTH = 3
 # A worker checks these files for each unit that starts a program.
 MAX_WATCHED_COUNT = 300
 MAX_NAME_LENGTH = 255
+APPEND_PATTERN = re.compile(r">>\s*([^\s;&|]+)")
 SHELL_CHARACTERS = "<>&|;'\""
 # The workers of a killed job may have written for this long after its last status.
 KILLED_JOB_NANOSECONDS = 10 * 10**9
@@ -57,9 +59,10 @@ def join_names(names: list[str]) -> set[str]:
     return paths
 
 
-def select_file_names(strings: Iterable[str]) -> list[str]:
-    """Returns those that are most likely to name a file."""
+def select_file_names(strings: set[str]) -> list[str]:
+    """Returns those that are most likely to name a file, except files to which a shell command appends."""
     words = {text.removeprefix("2>").strip(SHELL_CHARACTERS) for text in strings if text.isprintable()}
+    words -= {name for text in strings for name in APPEND_PATTERN.findall(text)}
     names = [word for word in words if 0 < len(word) <= MAX_NAME_LENGTH]
     return sorted(names, key=lambda name: ("." not in name, name))[:MAX_WATCHED_COUNT]
 

@@ -121,13 +121,29 @@ def test_stopped_worker_does_not_keep_its_locks(run_script):
     assert run_units(run_script, statements).stdout == "[0, 1]\n"
 
 
+@pytest.mark.parametrize(
+    ("expression", "expected_count"),
+    [("tempfile.mkstemp(dir='.')[1]", 1), ("run_command('mktemp -p .', text=True).strip()", 4)],
+)
+def test_edit_of_a_new_file_by_the_units_own_program_ends(run_script, expression, expected_count):
+    statements = [
+        "open(f'executions-{index}-{os.getpid()}', 'a').write('x')",
+        f"open(path := {expression}).read()",
+        "run_command('echo 1 > ' + path)",
+        "os.remove(path)",
+        "return os.path.getsize(f'executions-{index}-{os.getpid()}')",
+    ]
+    assert run_units(run_script, statements).stdout == f"{[expected_count] * 2}\n"
+
+
 def test_units_with_their_own_files_run_in_parallel(workspace, run_script):
     workspace.write_file("rain.txt", "0")
     statements = [
         "logging.basicConfig(filename='model.log', filemode='w')",
         "open('trace', 'a').write('line')",
         "write_file(f'in-{index}', open('rain.txt').read())",
-        "with tempfile.TemporaryDirectory() as directory:",
+        "run_command('echo line >> shell.log')",
+        "with tempfile.TemporaryDirectory() as directory, tempfile.NamedTemporaryFile('w', dir='.'):",
         "    write_file(directory + '/in', index)",
         "    run_command('cat in > out.txt', cwd=directory)",
         "    write_file(f'ended-{index}', '')",

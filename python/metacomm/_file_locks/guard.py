@@ -37,6 +37,7 @@ REPLACEMENT_EVENTS = {
 AUDITED_EVENTS = {"open", "tempfile.mkdtemp", *PROGRAM_EVENTS, *REPLACEMENT_EVENTS}
 # Units share a log or a memory-mapped array on purpose.
 SHARING_SOURCE_FILES = ("/logging/__init__.py", "/memmap.py")
+MAX_REPEAT_COUNT = 3
 CACHE_DIRECTORY_NAMES = {"__pycache__", ".cache"}
 
 
@@ -71,6 +72,8 @@ class FileGuard:
         self.descriptor = None
         self.is_alone = False
         self.locked_paths: set[str] = set()
+        self.created_paths: set[str] = set()
+        self.repeat_count = 0
         self.private_directories: tuple[str, ...] = ("/dev/", "/proc/")
         self.reset_execution()
 
@@ -188,7 +191,12 @@ class FileGuard:
                 self.claim_links.append(link_path)
         self.locked_paths.add(path)
         # A unit that edits a file in place has read it without the lock, which the next execution keeps.
-        if path in self.read_stamps and (has_waited or self.read_stamps[path] != read_stamp(path)):
+        if path not in self.read_stamps or path in self.created_paths:
+            return
+        # The unit's own program may have changed it, under a name that is new in each execution.
+        has_changed = self.read_stamps[path] != read_stamp(path) and self.repeat_count < MAX_REPEAT_COUNT
+        if has_waited or has_changed:
+            self.repeat_count += 1
             self.is_invalid = True
             raise FileConflict(path)
 
@@ -218,7 +226,11 @@ class FileGuard:
             self.appended_paths.add(path)
         elif flags & os.O_ACCMODE == os.O_RDONLY:
             self.read_stamps.setdefault(path, read_stamp(path))
-        elif not flags & os.O_EXCL:
+        elif flags & os.O_EXCL:
+            if not os.path.lexists(path):
+                self.created_paths.add(path)
+        # tempfile.NamedTemporaryFile passes its directory to open.
+        elif event != "open" or not os.path.isdir(path):
             self.lock_path(path)
             if flags & os.O_TRUNC:
                 self.overwritten_paths.add(path)
