@@ -113,6 +113,13 @@ def test_status_names_the_cause_while_another_writer_takes_all_space(workspace, 
         fill_disk(small_disk)
         fill_time = time.time()
     job.wait_for_status(lambda status: status["updated_at"] > fill_time + 1 and is_waiting_for_space(status))
+    # The supervisor must record the new master, or the status would be "starting".
+    with job.pause_process("master"):
+        fill_disk(small_disk)
+        master = job.kill_process("master")
+    job.wait_for_status(
+        lambda status: status["incarnation"] > master["incarnation"] and is_waiting_for_space(status)
+    )
     filler_path.unlink()
     finish_job(job, last_hold_path)
 

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "base/files/file_system.h"
+#include "base/files/status_file.h"
 #include "status/status_derivation.h"
 #include "wire/directory_layout.h"
 
@@ -24,22 +25,6 @@ std::string GetStatusPath(const ProcessContext& context) {
 
 std::string GetSyncedStatusPath(const ProcessContext& context) {
   return context.output_directory + "/master_status.synced.json";
-}
-
-// Other writers may take the space that the log has reserved for this. The file is then overwritten, if its
-// blocks suffice.
-void StoreStatusFile(const std::string& path, std::string contents, bool is_durable) {
-  constexpr uint64_t kBlockSize = 4096;
-  try {
-    ReplaceFile(path, contents, {.is_durable = is_durable});
-  } catch (const Error& error) {
-    if (error.code() != ErrorCode::kDiskFull) throw;
-    const std::unique_ptr<File> file = GetPosixFileSystem().OpenFile(path, OpenMode::kWrite);
-    const uint64_t size = file->GetSize();
-    if (contents.size() > (size + kBlockSize - 1) / kBlockSize * kBlockSize) throw;
-    contents.resize(std::max<uint64_t>(contents.size(), size), ' ');
-    file->Write(0, AsBytes(contents));
-  }
 }
 
 }  // namespace

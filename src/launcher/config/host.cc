@@ -5,6 +5,7 @@
 #include <sys/resource.h>
 
 #include "base/error.h"
+#include "base/files/status_file.h"
 #include "base/system/old_kernel.h"
 
 namespace metacomm {
@@ -44,7 +45,7 @@ std::string FormatJson(const Json& document, int indentation) {
 }
 
 void WriteStatusFile(const Path& path, const Json& document) {
-  ReplaceFile(path, FormatJson(document), {.is_durable = false});
+  StoreStatusFile(path, FormatJson(document), false);
 }
 
 void CreatePrivateDirectory(const Path& path) {

@@ -27,7 +27,7 @@ bool WriteAll(int descriptor, std::string_view data);
 
 // Replaces invalid UTF-8, which the error output of a program may contain.
 std::string FormatJson(const Json& document, int indentation = -1);
-// Replaces the file atomically, without a sync.
+// Calls StoreStatusFile, without a sync.
 void WriteStatusFile(const Path& path, const Json& document);
 // Creates the directory, with mode 0700, and its parents.
 void CreatePrivateDirectory(const Path& path);
