@@ -236,6 +236,16 @@ class Job:
             if expected_items <= entry.items() and entry.get("pid") and psutil.pid_exists(entry["pid"])
         ]
 
+    def wait_for_process(self, role, **attributes):
+        """Returns the first of find_processes(...). The status lists a process some time after its start."""
+        return wait_until(lambda: self.find_processes(role, **attributes), description=f"a {role}")[0]
+
+    def wait_for_agent(self, site):
+        def find_agents(status):
+            return [agent for agent in status["agents"] if agent["site"] == site]
+
+        return find_agents(self.wait_for_status(find_agents))[0]
+
     def signal_process(self, role, signal_number, index=0, **attributes):
         """Waits for find_processes(...)[index], sends it signal_number, and returns its status entry."""
 

@@ -71,7 +71,7 @@ def wait_for_idle_master(workspace, job):
     """Returns when it treats `external` as an input, and has only woken to check that for a while."""
     path = workspace.directory / "output/argument_inputs"
     wait_until(lambda: path.exists() and b"external" in path.read_bytes())
-    master = psutil.Process(job.find_processes("master")[0]["pid"])
+    master = psutil.Process(job.wait_for_process("master")["pid"])
     switch_count = master.num_ctx_switches().voluntary
     wait_until(lambda: master.num_ctx_switches().voluntary > switch_count + 8)
 

@@ -87,7 +87,7 @@ def test_master_moves_to_an_empty_directory(workspace, program):
     second_master.wait_for_exit(2)
     assert "in use by another run" in second_master.read_output()
 
-    master_pid = first_job.find_processes("master")[0]["pid"]
+    master_pid = first_job.wait_for_process("master")["pid"]
     first_job.process.kill()
     wait_until(lambda: master_pid not in [process.pid for process in workspace.find_live_processes()])
     shutil.rmtree(first_job.output_directory)

@@ -156,7 +156,7 @@ def test_ranks_of_a_lost_site_move_to_the_masters_site(
 ):
     job = start_job("gated", "split_by_host", reissue_timeout=reissue_timeout, site_autonomy=site_autonomy)
     wait_until(lambda: len(read_executions(workspace)) == 12)
-    agent = next(agent for agent in job.get_status()["agents"] if agent["site"] == "arm")
+    agent = job.wait_for_agent("arm")
     psutil.Process(agent["pid"]).suspend()
     for role in ["worker", "gateway"] if has_lost_gateways else ["worker"]:
         for index in range(2):
@@ -179,7 +179,7 @@ def test_ranks_move_to_a_third_site_once_the_masters_site_is_full(workspace, com
     finally:
         os.sched_setaffinity(0, processors)
     wait_until(lambda: len(read_executions(workspace)) == 12)
-    agent = next(agent for agent in job.get_status()["agents"] if agent["site"] == "lost")
+    agent = job.wait_for_agent("lost")
     psutil.Process(agent["pid"]).suspend()
     for index in range(3):
         job.signal_process("worker", signal.SIGSTOP, index, site="lost")
@@ -203,7 +203,7 @@ def test_ranks_of_a_slurm_site_are_restarted(workspace, compile_program, fault):
     if fault == "worker":
         job.kill_process("worker", rank=3)
     elif fault == "node":
-        node = job.find_processes("worker", rank=3)[0]["host"]
+        node = job.wait_for_process("worker", rank=3)["host"]
         workspace.run_command("scontrol", "update", f"NodeName={node}", "State=DOWN", "Reason=test")
     else:
         workspace.run_command("scancel", *cluster.list_jobs())
@@ -228,9 +228,7 @@ def test_rank_of_a_lost_host_moves_to_another_host(workspace, compile_program, l
 def test_killed_agent_does_not_end_the_job(workspace, start_job):
     job = start_job("gated")
     wait_until(lambda: len(read_executions(workspace)) == 12)
-    psutil.Process(
-        next(agent for agent in job.get_status()["agents"] if agent["site"] == "arm")["pid"]
-    ).kill()
+    psutil.Process(job.wait_for_agent("arm")["pid"]).kill()
     wait_until(lambda: len(read_executions(workspace)) >= 14)
     workspace.write_file("gate", "")
     job.wait_for_exit(0)

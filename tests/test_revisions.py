@@ -248,7 +248,7 @@ def test_worker_restarts_with_its_pinned_script_while_its_site_is_cut_off(worksp
     probe.release()
     spools = job.output_directory / "gateways"
     wait_until(lambda: list(spools.glob("remote-*/**/*.spool")), description="a result of the new worker")
-    assert job.find_processes("worker")[0]["pid"] != killed_worker["pid"]
+    assert job.wait_for_process("worker")["pid"] != killed_worker["pid"]
     workspace.run_metacomm("testbed", "heal", "output", "remote")
     job.wait_for_exit()
     assert export_column(job, "argument") == [1] * UNIT_COUNT

@@ -96,7 +96,7 @@ def test_job_outlives_the_launcher_and_ends_by_itself(held_job):
 @pytest.mark.parametrize("kills_supervisor", [False, True])
 def test_same_command_reattaches_to_the_running_processes(held_job, kills_supervisor):
     status = held_job.get_status()
-    master = held_job.find_processes("master")
+    master = [held_job.wait_for_process("master")]
     held_job.process.kill()
     held_job.process.wait()
     if kills_supervisor:
@@ -111,7 +111,7 @@ def test_same_command_reattaches_to_the_running_processes(held_job, kills_superv
 
 def test_job_outlives_its_supervisor_and_agents(held_job):
     status = held_job.wait_for_status(lambda status: len(status["agents"]) == 4)
-    worker = held_job.find_processes("worker", site="arm")[0]
+    worker = held_job.wait_for_process("worker", site="arm")
     for entry in [status["supervisor"], *status["agents"]]:
         os.kill(entry["pid"], signal.SIGKILL)
     wait_for_restart(held_job, worker)

@@ -52,6 +52,7 @@ def finish_jobs(workspace, jobs, paths):
 
 def test_added_workers_restart_nothing(workspace, program):
     job, paths = start_with_running_unit(workspace, program, 2, options=["--workers", 2])
+    wait_until(lambda: len(job.find_processes("worker")) == 2)
     processes = job.get_status()["processes"]
     jobs = [job]
     for worker_count in (3, 5):

@@ -208,7 +208,7 @@ def test_old_job_touches_nothing_of_a_new_job_at_its_path(workspace, program, re
     old_job = workspace.start_job(program[0], 100_000, 1, 4, options=options)
     old_job.wait_for_saved_count(10)
     wait_for_workers(old_job, 2)
-    old_worker_pid = old_job.find_processes("worker")[0]["pid"]
+    old_worker_pid = old_job.wait_for_process("worker")["pid"]
     old_processes = workspace.find_live_processes()
     for process in old_processes:
         process.suspend()
