@@ -117,6 +117,14 @@ def test_host_returns_and_catches_up(workspace, program, launcher, disk):
     workspace.run_metacomm("verify", job.output_directory / "log")
 
 
+def test_stopped_replica_is_read_rather_than_a_running_spare(workspace, program):
+    hosts, _ = start_held_job(workspace, "ssh", program)
+    hosts.wait_for_status(ORIGIN, lambda status: status["saved_count"] == UNIT_COUNT - 1)
+    for host in (ORIGIN, *HOSTS[-2:]):
+        hosts.kill_host(host, loses_disk=host == ORIGIN)
+    assert "saved" in {row["status"] for row in hosts.get_job(HOSTS[-1]).export_rows()}
+
+
 def test_results_are_written_back_without_a_command(workspace, program):
     hosts, hold_path = start_held_job(workspace, "ssh", program)
     hosts.kill_host(ORIGIN)

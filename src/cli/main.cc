@@ -44,9 +44,11 @@ void AcceptHolderDirectories(CLI::App& command) {
   for (const std::string name : {"DIR", "directory"}) {
     CLI::Option* option = command.get_option_no_throw(name);
     if (option == nullptr || !option->get_positional() || command.get_group().empty()) continue;
-    const bool only_reads = name == "DIR" || command.get_name() == "status";
-    option->transform(
-        [only_reads](const std::string& path) { return ResolveOutputDirectory(path, only_reads).string(); });
+    const bool reads_log = name == "DIR";
+    const bool only_reads = reads_log || command.get_name() == "status";
+    option->transform([=](const std::string& path) {
+      return ResolveOutputDirectory(path, only_reads, reads_log).string();
+    });
   }
 }
 

@@ -71,7 +71,11 @@ Candidate InspectDirectory(const Path& directory) {
 }
 
 // Returns the best directory of a replica of the run in `path`, or of any run if `path` has none.
-std::optional<Candidate> FindHolder(const Path& path) {
+std::optional<Candidate> FindHolder(const Path& path, bool needs_log) {
+  const auto get_rank = [needs_log](const Candidate& candidate) {
+    return std::tuple(needs_log && candidate.commit.position > 0, candidate.is_live, candidate.is_local,
+                      candidate.commit);
+  };
   std::optional<Candidate> best;
   for (const Path& parent : {path / kHoldersDirectory, GetRegistryDirectory(path, false)}) {
     std::error_code is_missing;
@@ -83,10 +87,7 @@ std::optional<Candidate> FindHolder(const Path& path) {
           (IsOutputDirectory(path) && ReadRunFile(path).value_or(RunFile()).run.id != run_file->run.id))
         continue;
       const Candidate candidate = InspectDirectory(directory);
-      if (!best || std::tie(candidate.is_live, candidate.is_local, candidate.commit) >
-                       std::tie(best->is_live, best->is_local, best->commit)) {
-        best = candidate;
-      }
+      if (!best || get_rank(candidate) > get_rank(*best)) best = candidate;
     }
   }
   return best;
@@ -134,8 +135,8 @@ void UnregisterHolderDirectory(const Path& output_directory, const Path& holder_
   fs::remove(registry, ignored);
 }
 
-Path ResolveOutputDirectory(const Path& path, bool wants_latest_log) {
-  const std::optional<Candidate> holder = FindHolder(path);
+Path ResolveOutputDirectory(const Path& path, bool wants_latest_log, bool needs_log) {
+  const std::optional<Candidate> holder = FindHolder(path, needs_log);
   if (!holder || !IsOutputDirectory(path)) return holder ? holder->directory : path;
   // The holders now stand for another output directory.
   const std::optional<JobOutcome> outcome = ReadHolderState(path).value_or(HolderState()).outcome;
@@ -149,7 +150,7 @@ Path ResolveOutputDirectory(const Path& path, bool wants_latest_log) {
 }
 
 std::optional<Path> FindLiveHolderDirectory(const Path& path) {
-  const std::optional<Candidate> holder = FindHolder(path);
+  const std::optional<Candidate> holder = FindHolder(path, false);
   return holder && holder->is_local ? std::optional(holder->directory) : std::nullopt;
 }
 
