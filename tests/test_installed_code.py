@@ -289,8 +289,6 @@ def test_switch_of_a_version_manager_is_not_used(workspace, version_file):
     settings = {
         "environment": {"PATH": f"{workspace.directory}/.pyenv/shims:{workspace.environment['PATH']}"}
     }
-    # A second worker's attempt could span both the creation and the removal of the file.
-    settings["configuration"] = workspace.write_file("sites.toml", ONE_WORKER)
     job = start_table(workspace, format_numbered_table(4), "tool", **settings)
     job.wait_for_saved_count(1)
     path = workspace.write_file(version_file, "newer")
@@ -303,6 +301,23 @@ def test_switch_of_a_version_manager_is_not_used(workspace, version_file):
     path.write_text("newer")
     job = run_table(workspace, format_numbered_table(4), "tool", expected_status=2, **settings)
     assert f"version file {path}" in job.read_output()
+
+
+def test_version_file_that_exists_only_during_an_attempt_is_not_used(workspace):
+    shim = f"""#!/bin/sh
+        cd {workspace.directory}
+        if [ $METACOMM_UNIT_ID = 1 ] && mkdir has_switched; then echo newer > .python-version; fi
+        cat .python-version 2> /dev/null || echo old
+        rm -f .python-version; touch unrelated_$$"""
+    workspace.write_file(".pyenv/shims/tool", shim, 0o755)
+    job = run_table(
+        workspace,
+        format_numbered_table(3),
+        "tool",
+        environment={"PATH": f"{workspace.directory}/.pyenv/shims:{workspace.environment['PATH']}"},
+        configuration=workspace.write_file("sites.toml", ONE_WORKER),
+    )
+    assert list_column(job, "stdout") == ["old\n"] * 3
 
 
 def format_build_script(path):

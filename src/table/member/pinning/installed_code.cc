@@ -6,6 +6,9 @@
 #include <sys/ioctl.h>
 
 #include <algorithm>
+#include <array>
+#include <cstring>
+#include <utility>
 
 #include "base/system/executable.h"
 #include "table/input/text.h"
@@ -57,7 +60,9 @@ void InstalledCode::AddFile(const InstalledFile& installed, const FileStamp& sta
 
 void InstalledCode::BeginAttempt(const fs::path& mirror_directory, SpawnRequest& process) {
   open_events_ = {};
+  ReadCreatedPath();
   for (Entry& entry : entries_) {
+    if (entry.installed.file.sha256.empty()) WatchCreation(entry);
     const std::string path = entry.FindCurrentPath();
     if (const FileStamp stamp = ReadFileStamp(path); stamp != entry.stamp) {
       entry.is_changed = !HasPinnedContents(entry.installed.file, path);
@@ -118,11 +123,39 @@ void InstalledCode::WatchFile(const fs::path& path) {
   if (path.extension() == ".py") WatchFile(path.parent_path() / kBytecodeDirectory);
 }
 
+// A file that is created and removed during an attempt has the same stamp before and after. If the watch
+// fails, as at the user's inotify limit, the stamps are still compared.
+void InstalledCode::WatchCreation(Entry& entry) {
+  if (!creation_events_) creation_events_ = FileDescriptor(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
+  const fs::path directory = fs::path(entry.installed.file.source_path).parent_path();
+  entry.directory_watch =
+      inotify_add_watch(creation_events_.get(), directory.c_str(), IN_CREATE | IN_MOVED_TO);
+}
+
+const std::string* InstalledCode::ReadCreatedPath() const {
+  if (!creation_events_) return nullptr;
+  const std::string* created_path = nullptr;
+  std::array<char, 4096> buffer;
+  for (ssize_t size = 0; (size = read(creation_events_.get(), buffer.data(), buffer.size())) > 0;) {
+    inotify_event event;
+    for (size_t offset = 0; std::cmp_less(offset, size); offset += sizeof event + event.len) {
+      std::memcpy(&event, &buffer[offset], sizeof event);
+      if (event.len == 0) continue;
+      for (const Entry& entry : entries_) {
+        const std::string& path = entry.installed.file.source_path;
+        if (entry.directory_watch == event.wd && fs::path(path).filename() == &buffer[offset + sizeof event])
+          created_path = &path;
+      }
+    }
+  }
+  return created_path;
+}
+
 const std::string* InstalledCode::FindWrittenPath() const {
   for (const Entry& entry : entries_) {
     if (ReadFileStamp(entry.FindCurrentPath()) != entry.stamp) return &entry.installed.file.source_path;
   }
-  return nullptr;
+  return ReadCreatedPath();
 }
 
 const std::string* InstalledCode::FindChangedPath() const {

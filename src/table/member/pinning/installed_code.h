@@ -25,7 +25,7 @@ class InstalledCode {
   // Puts the copies of changed files below the new `mirror_directory`, and makes `process` select them.
   // Throws kSystem or filesystem_error.
   void BeginAttempt(const std::filesystem::path& mirror_directory, SpawnRequest& process);
-  // Returns the path of a file that was written since BeginAttempt, or null.
+  // Returns the path of a file that was written since BeginAttempt, or null. Call once per attempt.
   const std::string* FindWrittenPath() const;
   // Returns the path of a file that was not the pinned version at BeginAttempt, or null.
   const std::string* FindChangedPath() const;
@@ -37,6 +37,7 @@ class InstalledCode {
     InstalledFile installed;
     FileStamp stamp;  // When the contents were last compared.
     bool is_changed = false;
+    int directory_watch = -1;  // In `creation_events_`, for a file that is pinned as missing.
 
     // What a member would find without the copy.
     std::string FindCurrentPath() const;
@@ -44,10 +45,14 @@ class InstalledCode {
 
   void BuildMirror(const std::filesystem::path& mirror_directory) const;
   void WatchFile(const std::filesystem::path& path);
+  void WatchCreation(Entry& entry);
+  // Empties `creation_events_`. Returns the path of an entry that was created on this host, or null.
+  const std::string* ReadCreatedPath() const;
 
   const FileCache* cache_;
   std::vector<Entry> entries_;
   FileDescriptor open_events_;
+  FileDescriptor creation_events_;
 };
 
 }  // namespace metacomm
