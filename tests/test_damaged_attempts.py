@@ -117,10 +117,10 @@ def test_setuid_program_runs_without_a_tracer(workspace):
 
 @pytest.mark.parametrize("table", ["x\n1\n", "x\n0\n1\n"], ids=["first_member", "later_member"])
 def test_traced_model_behaves_as_without_a_tracer(workspace, table):
-    """It can be stopped and continued, and may signal itself."""
+    """It can be stopped and continued, and may signal itself. A later member has no tracer after exec."""
     marker, pid_path = workspace.write_file("hold", ""), workspace.write_file("pid", "")
     script = f"[ {{x}} = 1 ] || exit 0; trap 'echo handled' TERM; echo $$ > {pid_path}; "
-    script += f"while [ -e {marker} ]; do sleep 0.05; done; kill $$; exec echo end"
+    script += f"while [ -e {marker} ]; do sleep 0.05; done; kill $$; exec grep TracerPid /proc/self/status"
     job = start_table(
         workspace, table, "sh", "-c", script, configuration=write_strict_configuration(workspace)
     )
@@ -131,7 +131,10 @@ def test_traced_model_behaves_as_without_a_tracer(workspace, table):
     marker.unlink()
     process.resume()
     job.wait_for_exit()
-    assert list_column(job, "stdout")[-1] == "handled\nend\n"
+    outputs = list_column(job, "stdout")
+    assert outputs[-1].startswith("handled\nTracerPid:\t")
+    if len(outputs) > 1:
+        assert outputs[-1] == "handled\nTracerPid:\t0\n"
 
 
 def test_program_that_calls_ptrace_is_not_traced(workspace):
