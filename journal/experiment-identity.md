@@ -120,12 +120,20 @@ status 0 each time. But an argument may as well name a trace or a summary that t
 After a killed launch, we first took a file for the program's if it was older than the launch's last status. A test
 beat that with `mv` of an older file, and with `cp -r` of the project. Now only a change that the supervisor has seen counts.
 
-That left an edit during a run with only a warning. No single sign separates it from the program's own writes, but three
-together do well: the file was read and not written by the time of the first result (inotify, from before `main`); it has not merely
-grown; and it changed while the master was in no callback. Each alone would stop a correct job: an old `progress.txt`, a
-buffered trace, and a `best.txt` from which the master starts. The master checks, and discards what it saved since its last
-check. A check by the workers would need no discard, but 20,000 of them would each call `stat` after every unit. A line
-that is appended to a configuration still gets only the warning.
+That leaves an edit during a run with only a warning. We built a watch that stopped the run if three signs met: the file
+was read and not written by the time of the first result (inotify, from before `main`); it had not merely grown; and it
+changed while the master was in no callback. The master then discarded what it had saved since its last check. The watch
+erred in both directions:
+
+| Case | Outcome |
+|---|---|
+| An edit of a file that the program reads only in `make_shared_input`, the documented safe way | The run stopped, and 59 results that were already acknowledged and handled were discarded. |
+| A worker rewrites a checkpoint that was read at the start | Status 2, and again at each resume with `--accept-changes`. 0.1.0 ran that program. |
+| An edit while `handle_result` takes 60 ms per result | Taken for the master's write: 44 old and 56 new results, with status 0. |
+| A file above 64 MiB is replaced by a larger one | Taken for an append. |
+
+The first and third cannot be corrected without knowing which process reads or writes, and why. So the watch was removed,
+and is kept as `experiments/argument_input_watch.patch`.
 
 ## Retry of results that the program has seen
 

@@ -56,7 +56,7 @@ def test_file_that_changes_during_a_run_is_not_compared(workspace, has_contents)
     if has_contents:
         probe.change(1)
     job = probe.start_held()
-    append_line(workspace)
+    workspace.write_file("external", "1\nline")
     job.kill_process("master")
     for rank in (1, 2):
         job.kill_process("worker", rank=rank)
@@ -65,58 +65,6 @@ def test_file_that_changes_during_a_run_is_not_compared(workspace, has_contents)
     assert (WARNING in job.read_output()) == has_contents
     append_line(workspace)
     assert WARNING not in probe.run().read_output()
-
-
-def wait_for_idle_master(workspace, job):
-    """Returns when it treats `external` as an input, and has only woken to check that for a while."""
-    path = workspace.directory / "output/argument_inputs"
-    wait_until(lambda: path.exists() and b"external" in path.read_bytes())
-    master = psutil.Process(job.wait_for_process("master")["pid"])
-    switch_count = master.num_ctx_switches().voluntary
-    wait_until(lambda: master.num_ctx_switches().voluntary > switch_count + 8)
-
-
-@pytest.mark.parametrize("is_master_killed", [False, True])
-@pytest.mark.parametrize("resumed_value", [1, 2])
-def test_edit_of_an_input_stops_the_run(workspace, resumed_value, is_master_killed):
-    probe = ProbeWithFile(workspace)
-    probe.change(1)
-    job = probe.start_held()
-    wait_for_idle_master(workspace, job)
-    if is_master_killed:
-        with job.pause_process("master"):
-            probe.change(2)
-            job.kill_process("master")
-    else:
-        probe.change(2)
-    probe.release()
-    job.wait_for_exit(2)
-    assert "external, which the program reads, was changed while the job was running" in job.read_output()
-    assert "file external (" in probe.run(expected_status=2).read_output()
-    probe.change(resumed_value)
-    job = probe.run("--accept-changes")
-    assert export_column(job, "external")[-1] == resumed_value
-    assert set(export_column(job, "external")) <= {1, resumed_value}
-
-
-def test_master_rewrites_a_file_that_the_program_reads(workspace):
-    probe = ProbeWithFile(workspace, "--rewrite=external")
-    probe.change(1)
-    job = probe.start_held()
-    wait_for_idle_master(workspace, job)
-    probe.release()
-    job.wait_for_exit()
-    assert (workspace.directory / "external").read_text() == "01"
-    probe.run()
-
-
-def test_rewrite_of_a_file_that_the_program_does_not_read_is_left_alone(workspace):
-    probe = ProbeWithFile(workspace, "progress")
-    workspace.write_file("progress", "of an earlier experiment")
-    job = probe.start_held()
-    workspace.write_file("progress", "half")
-    probe.release()
-    job.wait_for_exit()
 
 
 def kill_launch(workspace):

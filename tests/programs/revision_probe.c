@@ -1,14 +1,12 @@
-/* Usage: revision_probe UNIT_COUNT ARGUMENT [ROUND_COUNT [--rewrite=FILE]]
+/* Usage: revision_probe UNIT_COUNT ARGUMENT [ROUND_COUNT]
  * A result names everything that it was computed with: ARGUMENT, the macro VERSION, the library's version,
  * and the numbers in the files `shared_input`, `input` (plus the sum of the earlier rounds' `external`) and
  * `external`. With -DHAS_LIBRARY the library is linked, and with -DPLUGIN_PATH each unit loads it. Units from
- * the number in the file `hold` on wait. The master prints the sum of `external` that it has handled,
- * and rewrites FILE when it handles the last unit. */
+ * the number in the file `hold` on wait. The master prints the sum of `external` that it has handled. */
 #include <dlfcn.h>
 #include <metacomm.h>
 #include <stdio.h>
 #include <stdlib.h>
-#include <string.h>
 #include <unistd.h>
 
 #ifndef VERSION
@@ -20,7 +18,6 @@ typedef struct {
 } unit_result;
 
 static long argument, round_size, round_count = 1, handled_sum, planned_sum;
-static const char* rewritten_path;
 
 static long read_number(const char* path, long default_value) {
   char text[32];
@@ -68,11 +65,7 @@ static int compute_result(uint64_t unit_id, const void* input, void* result, voi
 }
 
 static int handle_result(uint64_t unit_id, int status, const void* result, void* context) {
-  (void)context;
-  if (rewritten_path != NULL && (long)unit_id == round_size - 1) {
-    FILE* file = fopen(rewritten_path, "w");
-    if (file == NULL || fputs("01", file) < 0 || fclose(file) != 0) abort();
-  }
+  (void)unit_id, (void)context;
   if (status == MC_SUCCESS) handled_sum += ((const unit_result*)result)->external;
   return 0;
 }
@@ -88,7 +81,6 @@ int main(int argument_count, char** arguments) {
   round_size = strtol(arguments[1], NULL, 10);
   argument = strtol(arguments[2], NULL, 10);
   if (argument_count > 3) round_count = strtol(arguments[3], NULL, 10);
-  if (argument_count > 4 && strncmp(arguments[4], "--rewrite=", 10) == 0) rewritten_path = arguments[4] + 10;
   const mc_field fields[] = {{"argument", offsetof(unit_result, argument), MPI_LONG, 1},
                              {"version", offsetof(unit_result, version), MPI_LONG, 1},
                              {"library", offsetof(unit_result, library), MPI_LONG, 1},

@@ -20,7 +20,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kRecordFile = "argument_files";
-constexpr const char* kInputsFile = "argument_inputs";
 // Larger files are compared by size and modification time, so that a launch does not wait for them.
 constexpr uint64_t kMaxDigestedSize = uint64_t{64} << 20;
 
@@ -38,15 +37,10 @@ struct LaunchRecord {
   METACOMM_FIELDS(files, excluded_names, has_ended)
 };
 
-template <typename T>
-T ReadValueFile(const fs::path& path) {
-  const std::string contents = ReadFileIfExists(path).value_or("");
-  // A file that was not synced may be empty after a power loss.
-  return contents.empty() ? T() : Deserialize<T>(SharedBytes::Copy(AsBytes(contents)));
-}
-
 LaunchRecord ReadRecord(const fs::path& output_directory) {
-  return ReadValueFile<LaunchRecord>(output_directory / kRecordFile);
+  const std::string contents = ReadFileIfExists(output_directory / kRecordFile).value_or("");
+  // A record that was not synced may be empty after a power loss.
+  return contents.empty() ? LaunchRecord() : Deserialize<LaunchRecord>(SharedBytes::Copy(AsBytes(contents)));
 }
 
 void WriteRecord(const fs::path& output_directory, const LaunchRecord& record) {
@@ -55,6 +49,16 @@ void WriteRecord(const fs::path& output_directory, const LaunchRecord& record) {
       !record.excluded_names.empty() ||
       std::ranges::any_of(record.files, [](const auto& entry) { return !entry.second.digest.empty(); });
   ReplaceFile(output_directory / kRecordFile, AsText(Serialize(record)), {.is_durable = names_file});
+}
+
+std::string DescribeContents(const fs::path& path) {
+  std::error_code error;
+  const uint64_t size = fs::file_size(path, error);
+  if (error || size == 0) return "";
+  if (size <= kMaxDigestedSize) return ComputeFileDigest(path);
+  const auto time = std::chrono::file_clock::to_sys(fs::last_write_time(path, error));
+  return fmt::format("{} bytes of Unix time {:.6f}", size,
+                     std::chrono::duration<double>(time.time_since_epoch()).count());
 }
 
 // Returns 0 if the file does not exist.
@@ -92,40 +96,11 @@ std::set<std::string> ListCandidateNames(const std::vector<std::string>& command
 
 }  // namespace
 
-std::string DescribeArgumentFile(const fs::path& path) {
-  std::error_code error;
-  const uint64_t size = fs::file_size(path, error);
-  if (error || size == 0) return "";
-  if (size <= kMaxDigestedSize) return ComputeFileDigest(path);
-  const auto time = std::chrono::file_clock::to_sys(fs::last_write_time(path, error));
-  return fmt::format("{} bytes of Unix time {:.6f}", size,
-                     std::chrono::duration<double>(time.time_since_epoch()).count());
-}
-
-bool HasOnlyGrown(const ArgumentInput& input) {
-  std::error_code error;
-  return fs::file_size(input.path, error) > input.size && !error &&
-         (input.size > kMaxDigestedSize || ComputeFileDigest(input.path, input.size) == input.digest);
-}
-
 bool IsElfFile(const fs::path& path) {
   std::error_code error;
   std::string magic(SELFMAG, 0);
   return fs::is_regular_file(path, error) && std::ifstream(path).read(magic.data(), SELFMAG) &&
          magic == ELFMAG;
-}
-
-ArgumentInputs ReadArgumentInputs(const fs::path& output_directory) {
-  return ReadValueFile<ArgumentInputs>(output_directory / kInputsFile);
-}
-
-void WriteArgumentInputs(const fs::path& output_directory, const ArgumentInputs& inputs) {
-  if (std::error_code error; fs::exists(output_directory / kRecordFile, error))
-    ReplaceFile(output_directory / kInputsFile, AsText(Serialize(inputs)), {.is_durable = false});
-}
-
-std::set<std::string> ListExcludedArgumentFiles(const fs::path& output_directory) {
-  return ReadRecord(output_directory).excluded_names;
 }
 
 void RecordArgumentFiles(const fs::path& output_directory, const std::vector<std::string>& command,
@@ -136,7 +111,7 @@ void RecordArgumentFiles(const fs::path& output_directory, const std::vector<std
     const fs::path path = fs::current_path() / working_directory / name;
     if (record.excluded_names.contains(name) || IsElfFile(path)) continue;
     const int64_t modification_time = GetModificationTime(path);
-    ArgumentFile file{path, DescribeArgumentFile(path), modification_time};
+    ArgumentFile file{path, DescribeContents(path), modification_time};
     const auto earlier = previous.files.find(name);
     const bool is_from_killed_launch = !previous.has_ended && earlier != previous.files.end() &&
                                        earlier->second.digest.empty() && !file.digest.empty();
@@ -146,7 +121,6 @@ void RecordArgumentFiles(const fs::path& output_directory, const std::vector<std
       record.files[name] = std::move(file);
     }
   }
-  fs::remove(output_directory / kInputsFile);
   WriteRecord(output_directory, record);
 }
 
@@ -160,12 +134,9 @@ std::vector<std::string> ExcludeChangedArgumentFiles(const fs::path& output_dire
       if (record.excluded_names.contains(name) || (file.digest.empty() && !has_ended)) continue;
       const int64_t time = GetModificationTime(file.path);
       // A write may have the same time as an earlier one, so the last check reads the file in any case.
-      if (time == 0 || (file.modification_time == time && !has_ended)) continue;
-      // The master stops at an edit, or finds that the program writes the file.
-      if (ReadArgumentInputs(output_directory).contains(name)) continue;
-      file.modification_time = time;
+      if (time == 0 || (std::exchange(file.modification_time, time) == time && !has_ended)) continue;
       is_modified = true;
-      if (DescribeArgumentFile(file.path) == file.digest) continue;
+      if (DescribeContents(file.path) == file.digest) continue;
       record.excluded_names.insert(name);
       if (file.digest.empty()) continue;
       warnings.push_back(fmt::format(

@@ -24,16 +24,15 @@ std::string FormatValue(const std::string& name, std::string value) {
 
 std::string ComputeDigest(ByteView bytes) { return fmt::format("{:016x}", ComputeChecksum(bytes)); }
 
-std::string ComputeFileDigest(const std::string& path, uint64_t max_size) {
+std::string ComputeFileDigest(const std::string& path) {
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   Bytes block(size_t{64} << 10);
   uint64_t checksum = 0;
   for (size_t size = 0;;) {
-    const ssize_t count = read(file.get(), &block[size], std::min<uint64_t>(block.size() - size, max_size));
+    const ssize_t count = read(file.get(), &block[size], block.size() - size);
     if (count < 0 && errno == EINTR) continue;
     if (count < 0) return "unreadable";
     size += count;
-    max_size -= count;
     if (count > 0 && size < block.size()) continue;
     checksum = ComputeChecksum({block.data(), std::exchange(size, 0)}, checksum);
     if (count == 0) return fmt::format("{:016x}", checksum);

@@ -22,8 +22,8 @@ constexpr const char* kModulePrefix = "module ";
 constexpr const char* kLocationPrefix = "location ";
 
 std::string ComputeDigest(ByteView bytes);
-// Returns the digest of the first `max_size` bytes of the file, or "unreadable".
-std::string ComputeFileDigest(const std::string& path, uint64_t max_size = UINT64_MAX);
+// Returns the digest of the file's contents, or "unreadable".
+std::string ComputeFileDigest(const std::string& path);
 
 // Returns one phrase for each component that both have with different values. Processes load different
 // libraries and modules, so a component that only one has is no difference.

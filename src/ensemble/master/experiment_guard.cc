@@ -194,17 +194,6 @@ std::function<bool()> ExperimentGuard::StartInputAudit(uint64_t begin, uint64_t 
   return [check_entries] { return check_entries(kAuditStepTime); };
 }
 
-void ExperimentGuard::HandleEditedArgumentInput(const ArgumentInputEdited& edit) {
-  node_ = nullptr;
-  const LogState& state = log_.state();
-  BeginGeneration(PlanDiscard(state, RangeSet(0, state.job.value().unit_count).Subtract(edit.earlier_units)));
-  RefuseRun(
-      fmt::format("{}, which the program reads, was changed while the job was running. The results from "
-                  "before the change "
-                  "are kept. Restore the file and resume, or add --accept-changes to continue as revision {}",
-                  edit.what(), state.generations.GetRevision() + 1));
-}
-
 void ExperimentGuard::HandleChangedInputs(const InputsChanged& change) {
   node_ = nullptr;
   const LogState& state = log_.state();

@@ -3,7 +3,6 @@
 #include <deque>
 
 #include "ensemble/ensemble.h"
-#include "ensemble/identity/argument_input_watch.h"
 #include "ensemble/master/generations/input_audit.h"
 #include "ensemble/master/generations/retry_request.h"
 #include "ensemble/master/generations/revision_keeper.h"
@@ -61,8 +60,6 @@ class ExperimentGuard {
   // ---- After the progress thread has ended. ----
   // Appends what follows from `change`. Throws RestartRequired if it is accepted, and refuses otherwise.
   [[noreturn]] void HandleChangedInputs(const InputsChanged& change);
-  // Discards the outcomes that may follow from the edit, and refuses.
-  [[noreturn]] void HandleEditedArgumentInput(const ArgumentInputEdited& edit);
 
  private:
   struct PendingAction {

@@ -151,14 +151,11 @@ void MasterCallbacks::HandleLoggedOutcomes(const RangeSet& saved_units, const Ra
   });
 }
 
-void MasterCallbacks::RunRound(uint64_t unit_count, const std::function<bool()>& continue_audit,
-                               ArgumentInputWatch* watch) {
+void MasterCallbacks::RunRound(uint64_t unit_count, const std::function<bool()>& continue_audit) {
   ModifyQueues([&] { open_unit_count_ = unit_count; });
   for (bool is_auditing = true;;) {
     ServeInputRequests();
     is_auditing = is_auditing && continue_audit();
-    const bool is_watching = watch != nullptr && watch->IsActive();
-    if (is_watching) watch->BeginIdle();
     std::unique_lock lock(mutex_);
     const auto has_logged_outcomes = [&] {
       return (!logged_units_.empty() && logged_units_.front() < unit_count) ||
@@ -168,15 +165,7 @@ void MasterCallbacks::RunRound(uint64_t unit_count, const std::function<bool()>&
       return is_auditing || is_interrupted_ || !queued_outcomes_.empty() ||
              (is_replay_allowed_ && has_logged_outcomes());
     };
-    const auto is_ready = [&] { return has_work() || ended_unit_count_ == unit_count; };
-    for (bool is_idle = is_watching; is_idle;) {
-      is_idle = !changed_.wait_for(lock, watch->GetCheckInterval(), is_ready);
-      const bool has_round_ended = !is_idle && !has_work();
-      lock.unlock();
-      watch->CheckForEdits(has_round_ended);
-      lock.lock();
-    }
-    changed_.wait(lock, is_ready);
+    changed_.wait(lock, [&] { return has_work() || ended_unit_count_ == unit_count; });
     if (!has_work()) return;
     const std::deque<QueuedOutcomes> outcomes = std::exchange(queued_outcomes_, {});
     queued_size_ = 0;

@@ -5,7 +5,6 @@
 #include <deque>
 
 #include "ensemble/ensemble.h"
-#include "ensemble/identity/argument_input_watch.h"
 #include "ensemble/master/leases/lease_scheduler.h"
 #include "result_log/reader/result_reader.h"
 
@@ -37,8 +36,8 @@ class MasterCallbacks {
 
   // ---- On the callback thread. ----
   // Returns when each unit below `unit_count` has an outcome that has been handled. Meanwhile, it calls
-  // `continue_audit` until that returns false, and tells `watch`, unless that is null, when it is idle.
-  void RunRound(uint64_t unit_count, const std::function<bool()>& continue_audit, ArgumentInputWatch* watch);
+  // `continue_audit` until that returns false.
+  void RunRound(uint64_t unit_count, const std::function<bool()>& continue_audit);
   // Makes the inputs that are waiting, and throws after Abort.
   void ServeInputRequests();
 

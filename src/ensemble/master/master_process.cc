@@ -134,7 +134,6 @@ class MasterProcess : private MasterEnvironment {
     loop_.StartPeriodicTimer(MasterNode::kTickInterval,
                              [this] { Update([&](TimePoint) { clock_.Update(GetMonotonicTime()); }); });
     loop_.StartPeriodicTimer(kStatusInterval, [this] { ExchangeFiles(); });
-    WatchArgumentInputs();
     progress_thread_ = std::thread([this] {
       try {
         loop_.Run();
@@ -164,26 +163,12 @@ class MasterProcess : private MasterEnvironment {
       throw RunStopped(JobState::kCancelled, ErrorCode::kSystem, "the run was cancelled");
   }
 
-  void WatchArgumentInputs() {
-    // A master that polls has the program's code on another thread, which may write at any time.
-    if (ensemble_.has_custom_fingerprint || ensemble_.accept_master_poll) return;
-    input_watch_.emplace(context_.output_directory, [this] {
-      const std::lock_guard lock(loop_.mutex());
-      RangeSet units = log_->state().saved_units;
-      units.Insert(log_->state().failed_units);
-      return units;
-    });
-  }
-
   void RunRoundsOrHandleChange() {
     try {
       RunRounds();
     } catch (const InputsChanged& change) {
       StopProgressThread();
       guard_->HandleChangedInputs(change);
-    } catch (const ArgumentInputEdited& edit) {
-      StopProgressThread();
-      guard_->HandleEditedArgumentInput(edit);
     }
   }
 
@@ -208,7 +193,7 @@ class MasterProcess : private MasterEnvironment {
         is_round_open_ = true;
         Update([&](TimePoint) { node_->scheduler().OpenUnits(unit_count); });
       });
-      callbacks_->RunRound(unit_count, continue_audit, input_watch_ ? &*input_watch_ : nullptr);
+      callbacks_->RunRound(unit_count, continue_audit);
       const uint64_t added_count = ensemble_.plan_next_round ? ensemble_.plan_next_round(unit_count) : 0;
       if (round + 1 < job.round_ends.size()) {
         const uint64_t stored_count = job.round_ends[round + 1] - unit_count;
@@ -340,7 +325,6 @@ class MasterProcess : private MasterEnvironment {
   const EnsembleDefinition& ensemble_;
   ProcessRecord& record_ = ProcessRecord::Attach();
   JobRecord job_;
-  std::optional<ArgumentInputWatch> input_watch_;  // Its destruction precedes the return to the program.
 
   // While the progress thread runs, only it uses the members below, apart from the thread-safe calls.
   EventLoop loop_;
