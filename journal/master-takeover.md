@@ -54,3 +54,11 @@ Of each gap, 2.9 s is the timeout. No worker died.
 On one machine at a load of 55, with a frozen origin and `reissue_timeout = "5s"`, the first result was saved again after
 3.17 s with a log of 5 GB and a `handle_result`, and after 3.28 s with a table of 2 million rows. The rate was steady
 while the new master checked and replayed the log. It reads at most 128 MiB, those after the checkpoint, before it serves.
+
+## Retry requests across a partition
+
+The log first recorded only the highest applied request id. In a fault history, the origin and a spare were cut off and
+confirmed a retry to each other. The new master applied a later request, and so skipped the earlier one after the merge:
+33 units kept their results. A master now looks each id up in the generation records, which it has in memory anyway, and
+a confirmation needs a majority of the voters. Either change alone is too little: an unconfirmed request would still be
+dropped, or the majority could end the job without a confirmed one.

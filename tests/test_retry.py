@@ -1,6 +1,7 @@
 """`metacomm retry` of saved units and of earlier rounds."""
 
 import collections
+import json
 
 import pytest
 from launcher_support import hold_unit
@@ -56,6 +57,26 @@ def test_request_is_applied_once(workspace):
         for path in job.output_directory.glob("master_status*.json"):
             path.unlink()
     assert export_column(job, "external") == [2] + [1] * 11
+
+
+@pytest.mark.parametrize("has_further_request", [False, True])
+def test_request_that_arrives_after_a_later_one_is_applied_once(workspace, has_further_request):
+    probe = Probe(workspace, "external")
+    control_path = probe.run().output_directory / "control.json"
+    for unit_id in (0, 1):
+        workspace.run_metacomm("retry", "output", "--units", unit_id)
+    # The first request is on a disconnected holder while the master applies the second.
+    merged_control = json.loads(control_path.read_text())
+    control_path.write_text(json.dumps(merged_control | {"retries": merged_control["retries"][1:]}))
+    probe.change(2)
+    assert export_column(probe.run(), "external") == [1, 2] + [1] * 10
+    control_path.write_text(json.dumps(merged_control))
+    assert "`metacomm retry` discards" in workspace.run_metacomm("export", "output").stderr
+    if has_further_request:
+        workspace.run_metacomm("retry", "output", "--units", 2)
+    for value in (3, 4):
+        probe.change(value)
+        assert export_column(probe.run(), "external") == [3, 2, 3 if has_further_request else 1] + [1] * 9
 
 
 def test_unknown_unit_or_revision_is_refused(workspace):

@@ -51,6 +51,18 @@ def test_steering_command_returns_once_the_other_holders_have_its_change(workspa
     assert COPY_WARNING in run_steering_command(hosts, "pause").stderr
 
 
+def test_spares_alone_do_not_confirm_a_steering_command(workspace, program):
+    hold_unit(workspace)
+    # No spare replaces a voter within the test.
+    hosts = start_job(workspace, program, reissue_timeout="600s")
+    hosts.wait_for_status(
+        ORIGIN, lambda status: "spare" in [holder["role"] for holder in status["takeover"]["holders"]]
+    )
+    for host in HOSTS[-2:]:
+        hosts.kill_host(host)
+    assert COPY_WARNING in run_steering_command(hosts, "pause").stderr
+
+
 def test_successor_applies_a_retry_that_the_lost_master_never_read(workspace, program):
     hold_path = hold_unit(workspace, UNIT_COUNT - 1)
     hosts = start_job(workspace, program)

@@ -18,8 +18,7 @@ namespace {
 
 void WarnOfPendingRetry(const std::string& output_directory, const LogState& state) {
   if (access((output_directory + "/" + kControlFile).c_str(), R_OK) != 0) return;
-  const std::vector<RetryRequest> requests = ReadOperatorControl(output_directory).retries;
-  if (!requests.empty() && requests.back().id > state.generations.GetRequestId()) {
+  if (!SelectPendingRetries(ReadOperatorControl(output_directory).retries, state.generations).empty()) {
     fmt::print(
         stderr,
         "metacomm: warning: {} still has the outcomes that `metacomm retry` discards when the job runs\n",

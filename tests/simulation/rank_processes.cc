@@ -121,7 +121,8 @@ void MasterProcess::RunLog() {
 }
 
 void MasterProcess::ApplyRetries(LogMaster& log) {
-  for (uint64_t id = log.state().generations.GetRequestId() + 1; id <= world_.retry_requests.size(); ++id) {
+  for (uint64_t id = 1; id <= world_.retry_requests.size(); ++id) {
+    if (log.state().generations.HasAppliedRequest(id)) continue;
     const GenerationRecord generation{.discarded_units = world_.retry_requests[id - 1], .request_id = id};
     if (node_) {
       Flush();  // The acknowledgements that precede the retry.

@@ -79,11 +79,7 @@ uint64_t CallClient::RefreshLog() {
 
 std::vector<RetryRequest> CallClient::ListPendingRetries() const {
   if (!reader_ || !reader_->state().job) return {};
-  std::vector<RetryRequest> requests = ReadOperatorControl(output_directory_).retries;
-  std::erase_if(requests, [&](const RetryRequest& request) {
-    return request.id <= reader_->state().generations.GetRequestId();
-  });
-  return requests;
+  return SelectPendingRetries(ReadOperatorControl(output_directory_).retries, reader_->state().generations);
 }
 
 void CallClient::DiscardUnstartedCalls() {

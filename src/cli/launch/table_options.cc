@@ -103,7 +103,7 @@ void ConfigureTableRun(const TableArguments& arguments, RunOptions& options) {
     const auto retry_rows = [&](const RangeSet& rows) {
       const RetryRequest retry{.unit_ranges = rows.ranges(),
                                .site_counts = CountSiteResults(directory, rows)};
-      UpdateControl(directory, [&](Json& control) { AddRetryRequest(control, retry, 0); });
+      UpdateControl(directory, [&](Json& control) { AddRetryRequest(control, retry, {}); });
     };
     InstallTableJob(*job, directory, {may_append, accepts_changes, retry_rows});
     StoreInputFiles(job->definition, directory);

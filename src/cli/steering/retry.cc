@@ -64,9 +64,8 @@ int RunRetry(RetryArguments arguments) {
     return 0;
   }
   request.site_counts = CountSiteResults(arguments.directory, units);
-  SubmitControlEdit(arguments.directory, [&](Json& control) {
-    AddRetryRequest(control, request, state.generations.GetRequestId());
-  });
+  SubmitControlEdit(arguments.directory,
+                    [&](Json& control) { AddRetryRequest(control, request, state.generations); });
   fmt::print(
       "{} saved and {} failed units will run again: now if the job is running, otherwise when it is "
       "resumed.\n",

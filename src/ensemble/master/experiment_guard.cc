@@ -68,8 +68,7 @@ void ExperimentGuard::BeginGeneration(const GenerationRecord& generation) {
 
 void ExperimentGuard::ApplyRetries(const std::vector<RetryRequest>& requests) {
   const LogState& state = log_.state();
-  for (const RetryRequest& request : requests) {
-    if (request.id <= state.generations.GetRequestId()) continue;
+  for (const RetryRequest& request : SelectPendingRetries(requests, state.generations)) {
     const RetryPlan plan = PlanRetry(state, request);
     const RangeSet& units = plan.generation.discarded_units;
     // A result may follow a failure of the same unit, unless a round is being planned from the failure.

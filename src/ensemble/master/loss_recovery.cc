@@ -44,7 +44,6 @@ void DiscardDependentOutcomes(ResultLog& log, const LogDirectory& directory, boo
       {.revision = state.generations.GetRevision(),
        .discarded_units = RangeSet(keeps_open_units ? unit_count : 0, kUnitIdLimit).Subtract(kept_units),
        .round_count = static_cast<uint64_t>(round_end - job.round_ends.begin()) + 1,
-       .request_id = state.generations.GetRequestId(),
        .gap_count = state.gap_count});
 }
 

@@ -131,9 +131,7 @@ uint64_t MasterNode::BeginGeneration(const GenerationRecord& generation) {
 }
 
 void MasterNode::ReplaceByFailures(const RangeSet& units, const std::string& message) {
-  const GenerationHistory& history = log_.state().generations;
-  BeginGeneration(
-      {.revision = history.GetRevision(), .discarded_units = units, .request_id = history.GetRequestId()});
+  BeginGeneration({.revision = log_.state().generations.GetRevision(), .discarded_units = units});
   units.ForEach([&](uint64_t unit_id) {
     const UnitFailure failure{.unit_id = unit_id, .message = message, .attempt_count = 1};
     AppendFailure(failure);

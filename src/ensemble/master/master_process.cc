@@ -38,7 +38,7 @@ class MasterProcess : private MasterEnvironment {
       RunRoundsOrHandleChange();
       StopProgressThread();
       if (const auto retries = ReadOperatorControl(context_.output_directory).retries;
-          !retries.empty() && retries.back().id > log_->state().generations.GetRequestId()) {
+          !SelectPendingRetries(retries, log_->state().generations).empty()) {
         throw RestartRequired("`metacomm retry` was requested as the last unit ended");
       }
       WaitForWriteBack();

@@ -96,7 +96,7 @@ void PrepareControl(const Path& output_directory, bool accepts_changes) {
   // Release 0.1.0 counted the requests for a retry in control.json, and those applied in master_status.json.
   if (stored.value("retry_generation", 0) >
       ReadJsonFile(output_directory / kMasterStatusFile).value("retry_generation", 0))
-    UpdateControl(output_directory, [](Json& control) { AddRetryRequest(control, {}, 0); });
+    UpdateControl(output_directory, [](Json& control) { AddRetryRequest(control, {}, {}); });
   if (!std::filesystem::exists(output_directory / kJobDirectory / kJobFile) ||
       !(accepts_changes || stored.contains("acceptance_id") || stored.contains("retry_generation"))) {
     return;
@@ -111,11 +111,10 @@ void PrepareControl(const Path& output_directory, bool accepts_changes) {
       false);
 }
 
-void AddRetryRequest(Json& control, RetryRequest request, uint64_t applied_id) {
-  auto requests = control["retries"].get<std::vector<RetryRequest>>();
-  request.id =
-      std::max({GetUnixMicroseconds(), applied_id + 1, requests.empty() ? 0 : requests.back().id + 1});
-  std::erase_if(requests, [&](const RetryRequest& other) { return other.id <= applied_id; });
+void AddRetryRequest(Json& control, RetryRequest request, const GenerationHistory& generations) {
+  auto requests = SelectPendingRetries(control["retries"].get<std::vector<RetryRequest>>(), generations);
+  // Not the successor of a stored id, which a disconnected holder could choose too.
+  request.id = GetUnixMicroseconds();
   requests.push_back(request);
   control["retries"] = requests;
 }

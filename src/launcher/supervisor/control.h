@@ -27,8 +27,8 @@ void ClearControlFlags(const Path& output_directory, const std::vector<std::stri
 // Before a launch: ends a cancellation, and says whether its master may begin a revision.
 void PrepareControl(const Path& output_directory, bool accepts_changes);
 
-// Adds `request` to the document under a new id, and drops those up to `applied_id`, which the log has.
-void AddRetryRequest(Json& control, RetryRequest request, uint64_t applied_id);
+// Adds `request` to the document under a new id, and drops those that `generations` has applied.
+void AddRetryRequest(Json& control, RetryRequest request, const GenerationHistory& generations);
 
 // Stops the job and waits until its processes have exited. Returns false if it was not running.
 bool CancelJob(const Path& output_directory);

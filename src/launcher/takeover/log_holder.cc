@@ -194,16 +194,20 @@ LogHolder::Task LogHolder::SelectTask() const {
   return awaits_files || election_.report().phase == HolderPhase::kUndecided ? Task::kNone : Task::kReplica;
 }
 
-// Every holder that answers must have the edit, or a command on its host would overwrite it.
+// Every holder that answers must have the edit, or a command on its host would overwrite it. They must
+// include a majority of the voters, or the others could elect a master that ends the job without it.
 void LogHolder::RecordControlCopies() {
   const auto holders = election_.GetHolders();
-  std::optional<uint64_t> edit_time;
+  uint64_t edit_time = UINT64_MAX;
+  std::set<HolderIndex> voters;
+  if (election_.report().is_voter) voters.insert(options_.index);
   network_.ForEachPeer([&](const HolderNetwork::Peer& peer) {
     const auto holder = holders.find(peer.index);
-    if (holder != holders.end() && holder->second->start_time == peer.GetStartTime())
-      edit_time = std::min(edit_time.value_or(UINT64_MAX), peer.control_edit_time);
+    if (holder == holders.end() || holder->second->start_time != peer.GetStartTime()) return;
+    edit_time = std::min(edit_time, peer.control_edit_time);
+    if (holder->second->is_voter) voters.insert(peer.index);
   });
-  state_.copied_edit_time = std::max(state_.copied_edit_time, edit_time.value_or(0));
+  if (voters.size() > kVoterCount / 2) state_.copied_edit_time = std::max(state_.copied_edit_time, edit_time);
 }
 
 void LogHolder::SendReports() {

@@ -20,6 +20,11 @@ void GenerationHistory::AddGeneration(GenerationRecord record, uint64_t position
   generations_.push_back({std::move(record), position, std::move(split_units)});
 }
 
+bool GenerationHistory::HasAppliedRequest(uint64_t request_id) const {
+  return std::ranges::any_of(
+      generations_, [&](const Generation& generation) { return generation.record.request_id == request_id; });
+}
+
 RangeSet GenerationHistory::SelectStaleUnits(const RangeSet& units, uint64_t generation) const {
   if (generation == GetGeneration()) return {};
   if (generation == 0) return GetRevision() == 1 ? SelectDiscardedAfter(units, 0) : units;

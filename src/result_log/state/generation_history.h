@@ -16,7 +16,7 @@ struct GenerationRecord {
   // They lose their outcomes and attempts, and accept no result of an earlier generation.
   RangeSet discarded_units;
   uint64_t round_count = 0;  // If nonzero, the job keeps only this many rounds.
-  uint64_t request_id = 0;   // Of the latest `metacomm retry` request that has been applied.
+  uint64_t request_id = 0;   // If nonzero, it applies the `metacomm retry` request with this id.
   uint64_t gap_count = 0;    // If nonzero, it discards what depended on this many gaps.
   // The discarded results by the site that computed them. It applies only if it has the right sum.
   std::map<SiteIndex, uint64_t> site_counts;
@@ -39,7 +39,8 @@ class GenerationHistory {
 
   uint64_t GetGeneration() const { return generations_.empty() ? 0 : generations_.back().record.id; }
   uint32_t GetRevision() const { return generations_.empty() ? 1 : generations_.back().record.revision; }
-  uint64_t GetRequestId() const { return generations_.empty() ? 0 : generations_.back().record.request_id; }
+  // Requests reach a master in any order, so a higher id in the log says nothing about `request_id`.
+  bool HasAppliedRequest(uint64_t request_id) const;
 
   // Returns those of `units` that accept no result of `generation`: all of them if it is unknown or belongs
   // to an earlier revision.

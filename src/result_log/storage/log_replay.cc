@@ -92,7 +92,7 @@ void DeductSiteCounts(const GenerationRecord& generation, uint64_t previous_save
 
 void ApplyGeneration(const Record& record, LogState& state) {
   const auto generation = Deserialize<GenerationRecord>(record.body);
-  const bool is_retry = generation.request_id > state.generations.GetRequestId();
+  const bool is_retry = generation.request_id != 0;
   state.generations.AddGeneration(generation, record.position, state.saved_units, state.failed_units);
   const uint64_t saved_count = state.saved_units.size();
   state.saved_units.Erase(generation.discarded_units);

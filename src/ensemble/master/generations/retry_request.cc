@@ -6,9 +6,15 @@
 
 namespace metacomm {
 
+std::vector<RetryRequest> SelectPendingRetries(std::vector<RetryRequest> requests,
+                                               const GenerationHistory& generations) {
+  std::erase_if(requests,
+                [&](const RetryRequest& request) { return generations.HasAppliedRequest(request.id); });
+  return requests;
+}
+
 GenerationRecord PlanDiscard(const LogState& state, RangeSet units) {
-  GenerationRecord generation{.revision = state.generations.GetRevision(),
-                              .request_id = state.generations.GetRequestId()};
+  GenerationRecord generation{.revision = state.generations.GetRevision()};
   const std::vector<uint64_t>& round_ends = state.job.value().round_ends;
   const auto round_end =
       units.empty() ? round_ends.end() : std::ranges::upper_bound(round_ends, units.front());

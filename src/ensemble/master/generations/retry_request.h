@@ -7,7 +7,7 @@
 namespace metacomm {
 
 struct RetryRequest {
-  uint64_t id = 0;  // Ascending. The log has the latest one that was applied.
+  uint64_t id = 0;  // Unique and nonzero. The log has the ids of the applied requests.
   // It selects the units that meet both conditions or, with neither, the failed units.
   std::optional<std::map<uint64_t, uint64_t>> unit_ranges;
   std::optional<uint32_t> revision;
@@ -20,6 +20,10 @@ struct RetryPlan {
   GenerationRecord generation;
   RangeSet skipped_units;  // Selected, but later rounds depend on them and may not be discarded.
 };
+
+// Returns those of `requests` that no record of `generations` has applied.
+std::vector<RetryRequest> SelectPendingRetries(std::vector<RetryRequest> requests,
+                                               const GenerationHistory& generations);
 
 // `state` must have a job.
 RetryPlan PlanRetry(const LogState& state, const RetryRequest& request);

@@ -37,7 +37,7 @@ void RevisionKeeper::RecordMaster(const Fingerprint& fingerprint) { AddComponent
 
 void RevisionKeeper::BeginRevision() {
   if (std::exchange(has_begun_revision_, true)) return;
-  begin_generation_({.revision = GetRevision() + 1, .request_id = log_.state().generations.GetRequestId()});
+  begin_generation_({.revision = GetRevision() + 1});
   LogMessage(fmt::format("continuing as revision {}", GetRevision()));
   // Code that is already in use in this start belongs to the new revision too.
   for (const auto& [site, components] : used_components_)
