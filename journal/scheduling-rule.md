@@ -260,3 +260,11 @@ time in the sweep or by construction, and got scenarios.
 With 10 MB inputs at one site, a third of the processor time went to clearing new pages. Reusing buffers, and eight
 requests for each sync instead of two, cut the system time for 2 GB from 10-12 s to 5-7 s. Inputs still take 1.8 to 2.1
 times as long as results on a loaded machine: all pass through the dispatcher's one thread, while results use every gateway.
+
+## A link that becomes slow in a job's first second
+
+History seed 520 failed in 2 of 83 runs, both on two cores: its link was slowed when the site had saved 4 results, and 61
+results behind it were computed again (1,263 executions, limit 1,239). A path gets time to recover only once it has been
+prompt. Granting that from the first contact fails `CopyTest.TricklingLinkIsBypassed`, since a link that is slow from the
+start looks the same. Granting it after the first saved result changed nothing in 18 modelled variants of the case, and put
+4 more of the sweep's 2,000 shapes below 80%. Neither was adopted.
