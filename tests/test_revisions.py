@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import re
 
 import pytest
 from harness import SOURCE_DIRECTORY, Job, wait_until
@@ -206,19 +205,23 @@ def run_table(workspace, *options, expected_status=0):
     ("name", "contents", "difference", "expected_output"),
     [
         ("member", '#!/bin/sh\nprintf 2; sh "$@"\n', "executable", "2s3t3i"),
-        ("script.sh", 'printf "S$1"; cat value.txt in\n', "script.sh", "1S3t3i"),
+        ("script.sh", 'printf "S$1"; cat value.txt; head -c 1 in\n', "script.sh", "1S3t3i"),
         ("value.txt", "T{x}", "template value.txt", "1s3T3i"),
-        ("in2", "I", "inputs (among units", "1s3t3I"),
+        ("in2", "I", "inputs (among units 2)", "1s3t3I"),
         ("members.csv", "x\n1\n2\n4\n", "rows", "1s4t4i"),
     ],
 )
 def test_changed_table_run_needs_a_revision(workspace, name, contents, difference, expected_output):
     files = {
         "member": '#!/bin/sh\nprintf 1; sh "$@"\n',
-        "script.sh": 'printf "s$1"; cat value.txt in\n',
+        "script.sh": 'printf "s$1"; cat value.txt; head -c 1 in\n',
         "value.txt": "t{x}",
         "members.csv": "x\n1\n2\n3\n",
-    } | dict.fromkeys(["in0", "in1", "in2"], "i")
+        "in0": "i",
+        # The units of one lease share an input hash. An input above 4 MiB ends its lease.
+        "in1": "i" * (5 << 20),
+        "in2": "i",
+    }
     for file_name, text in files.items():
         workspace.write_file(file_name, text, 0o755)
     rows = run_table(workspace).export_rows()
@@ -226,14 +229,12 @@ def test_changed_table_run_needs_a_revision(workspace, name, contents, differenc
     job = run_table(workspace, expected_status=2)
     assert difference in job.read_output()
     assert job.export_rows() == rows
-    # The units of one lease share an input hash, so the refusal may also name the units before unit 2.
-    first_new_unit = int(re.search(r"among units (\d)", job.read_output())[1]) if name == "in2" else 2
     if name != "members.csv":
         run_table(workspace, "--accept-changes")
         workspace.run_metacomm("retry", "output", "--units", 2)
     job = run_table(workspace, "--accept-changes")
     assert [row["stdout"] for row in job.export_rows()] == ["1s1t1i", "1s2t2i", expected_output]
-    assert export_column(job, "revision") == [1] * first_new_unit + [2] * (3 - first_new_unit)
+    assert export_column(job, "revision") == [1, 1, 2]
 
 
 def test_worker_restarts_with_its_pinned_script_while_its_site_is_cut_off(workspace):

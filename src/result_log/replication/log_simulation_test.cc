@@ -249,7 +249,8 @@ class Simulation {
         RecordOutcome(unit_id, outcome);
     } catch (const Error& error) {
       EXPECT_TRUE(error.code() == ErrorCode::kNotFound || is_disk_lost_ ||
-                  unverified_disks_.contains(index) || index == Cluster::kSpareMasterNode)
+                  (error.code() == ErrorCode::kCorruption && unverified_disks_.contains(index)) ||
+                  index == Cluster::kSpareMasterNode)
           << error.what();
     }
   }
