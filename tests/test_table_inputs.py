@@ -112,6 +112,33 @@ def test_input_that_changes_during_the_run_fails_only_its_member(workspace):
     assert list_column(job, "stdout") == ["old", "old", "newer"]
 
 
+def test_modified_inputs_are_not_blamed_on_workers_without_a_control_unit(workspace):
+    """No input is left unmodified, not even that of a saved member with which a worker could be tested."""
+    member_count = 300
+    paths = [workspace.write_file(f"rain/{index}", f"old {index}") for index in range(member_count)]
+    gate = workspace.directory / "gate"
+    script = f"sleep 0.2; [ {{x}} = 0 ] || until [ -e {gate} ]; do sleep 0.02; done; cat rain"
+    arguments = (workspace, format_numbered_table(member_count), "sh", "-c", script)
+    options = ["--input", "rain/{x}:rain"]
+    # Members take at least 0.2 s, so the site gets few inputs in advance.
+    configuration = workspace.write_configuration([{"name": "home", "workers": 2}], site_autonomy="1s")
+    job = start_table(*arguments, options=options, configuration=configuration)
+    job.wait_for_saved_count(1)
+    for path in paths:
+        path.write_text("modified")
+    for process in wait_until(lambda: (found := job.find_processes("gateway"))[1:] and found):
+        job.kill_process("gateway", pid=process["pid"])
+    gate.touch()
+    job.wait_for_exit(expected_status=1)
+    rows = job.export_rows()
+    assert len(rows) == member_count
+    for index, row in enumerate(rows):
+        if row["stdout"] != f"old {index}":
+            assert row["error"].endswith(f"--input rain/{index} was modified after the run started")
+    assert rows[0]["stdout"] == "old 0"
+    assert rows[-1]["error"]
+
+
 def test_cut_site_works_from_its_disks_after_its_gateways_restart(workspace):
     member_count = 60
     expected = [write_random_file(workspace, f"rain/{index}", 50_000) for index in range(member_count)]
@@ -136,9 +163,9 @@ def test_cut_site_works_from_its_disks_after_its_gateways_restart(workspace):
         return units & set(range(6, member_count)) if is_current else set()
 
     def find_spooled_share():
-        """A site gets 80% of its share in advance, in 16 steps, and the rest when its workers need it."""
+        """A site gets 80% of its share in advance, in 16 steps, so it has at least 15/16 of that."""
         units = list_spooled_units(0) & list_spooled_units(1)
-        return units if len(units) >= 0.7 * (member_count - 6) else None
+        return units if len(units) >= 0.75 * (member_count - 6) else None
 
     spooled_units = wait_until(find_spooled_share, description="the spooled inputs")
     workspace.run_metacomm("testbed", "cut", "output", "far")

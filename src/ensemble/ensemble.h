@@ -66,10 +66,10 @@ struct EnsembleDefinition {
   // Whether a revision that has other inputs discards their outcomes. With rounds, it always does.
   bool recomputes_changed_inputs = false;
   // Optional, both or neither, and not with rounds. Masters with the same nonzero `input_version` make the
-  // same input for a unit, unless one of them withholds it: make_input then appends a substitute, with which
-  // the unit fails.
+  // same input for a unit, unless one of them withholds it: make_input then appends a substitute, for which
+  // get_withholding_reason is not empty. The master sends it to no site, and fails the unit with that reason.
   uint64_t input_version = 0;
-  std::function<bool(ByteView input)> is_input_withheld;
+  std::function<std::string(ByteView input)> get_withholding_reason;
   // Optional, both or neither. Called once per unit, after its outcome is durable.
   std::function<void(uint64_t unit_id, const TypePtr& type, ByteView result)> handle_result;
   std::function<void(uint64_t unit_id, const std::string& message)> handle_failure;

@@ -353,6 +353,54 @@ TEST(BlameTest, RefusedControlUnitIsReplaced) {
   EXPECT_EQ(model.execution_counts[3], 2);
 }
 
+TEST(BlameTest, WithheldUnitsFailWithoutAnExecution) {
+  JobModel model(MakeShape({{2}}, 300, {1}), {.is_input_withheld = [](uint64_t unit_id, double time) {
+                   return time > 10 && unit_id < 290;
+                 }});
+  model.RunUntil(10.5);
+  model.GetSite(0).RestartGateway();
+  ASSERT_TRUE(model.RunUntil(30));
+  EXPECT_TRUE(RangeSet(290, 300).Subtract(model.log.saved_units).empty());
+  EXPECT_GE(model.failures.size(), 268);
+  for (const UnitFailure& failure : model.failures) {
+    EXPECT_EQ(failure.message, "withheld");
+    EXPECT_EQ(failure.attempt_count, 0);
+  }
+  EXPECT_LE(model.executions.size(), 32);
+}
+
+TEST(BlameTest, BadUnitFailsAlthoughEveryControlUnitIsWithheld) {
+  constexpr uint64_t kBadUnit = 10'000;
+  ModelOptions options{.job = {.max_attempts = 1}};
+  options.get_behaviour = [](const Execution& execution) {
+    return execution.unit_id == kBadUnit ? Behaviour{Ending::kFailure, 20} : Behaviour{};
+  };
+  size_t withheld_count = 0;
+  options.is_input_withheld = [&](uint64_t unit_id, double time) {
+    const bool is_withheld = time > 20 && unit_id != kBadUnit;
+    withheld_count += is_withheld;
+    return is_withheld;
+  };
+  JobModel model(MakeShape({{1}}, kBadUnit + 1, {0.001}), options);
+  model.RunUntil(21);
+  model.GetSite(0).RestartGateway();
+  EXPECT_TRUE(EndsWithin(model, 60, kBadUnit + 2, 1));
+  EXPECT_THAT(withheld_count, testing::AllOf(testing::Gt(1), testing::Lt(20)));
+}
+
+TEST(BlameTest, WithheldCopyDoesNotFailAUnitWhoseOriginalRuns) {
+  JobShape shape = MakeShape({{2}, MakeRemoteSite(2)}, 20, {1});
+  shape.units[10].seconds = 20;
+  size_t withheld_count = 0;
+  JobModel model(shape, {.is_input_withheld = [&](uint64_t unit_id, double time) {
+                   const bool is_withheld = time > 4 && unit_id == 10;
+                   withheld_count += is_withheld;
+                   return is_withheld;
+                 }});
+  EXPECT_TRUE(EndsWithin(model, 25, 24));
+  EXPECT_EQ(withheld_count, 1);
+}
+
 TEST(BlameTest, RegionOfBadUnitsFailsWithoutDelay) {
   for (const uint64_t first_bad_unit : {100, 1000}) {
     JobModel model(MakeShape(MakeThreeSites(2), 2000, {1}),

@@ -94,6 +94,10 @@ void JobModel::MakeInputs(InputRequest request) {
   uint64_t total_size = 0, block_size = 0, unit_count = 0;
   request.units.ForEach([&](uint64_t unit_id) {
     if (total_size > request.size_limit) return;
+    if (options.is_input_withheld && options.is_input_withheld(unit_id, GetTime())) {
+      request.withholding_reasons[unit_id] = "withheld";
+      return;
+    }
     if (blocks.empty() || blocks.back().GetEndUnit() != unit_id || block_size >= kMaxBatchPayloadSize) {
       blocks.push_back({unit_id});
       block_size = 0;

@@ -33,6 +33,7 @@ struct ModelOptions {
   // Multiplies every timing of the scheduler, so that a long job has fewer heartbeats.
   double timing_scale = 1;
   std::function<Behaviour(const Execution&)> get_behaviour = [](const Execution&) { return Behaviour{}; };
+  std::function<bool(uint64_t unit_id, double time)> is_input_withheld;  // Optional.
 };
 
 // Calls a function at the earliest time that has been requested since the previous call.

@@ -129,12 +129,7 @@ void ExperimentGuard::RecordInputs(const std::vector<InputBlock>& inputs) {
   if (ensemble_.input_type->has_fixed_size() && ensemble_.input_type->size() == 0) return;
   InputsRecord record;
   for (const InputBlock& block : inputs) {
-    RangeSet units = log_.state().inputs.SelectUnrecorded(block.first_unit, block.GetEndUnit());
-    if (ensemble_.is_input_withheld) {
-      for (uint64_t unit_id = block.first_unit; unit_id < block.GetEndUnit(); ++unit_id) {
-        if (ensemble_.is_input_withheld(block.GetInput(unit_id))) units.Erase(unit_id, unit_id + 1);
-      }
-    }
+    const RangeSet units = log_.state().inputs.SelectUnrecorded(block.first_unit, block.GetEndUnit());
     recorded_units_.Insert(units);
     for (const auto& [begin, end] : units.ranges()) {
       InputHash& hash = record.hashes.emplace_back(InputHash{begin, end});
@@ -162,7 +157,7 @@ std::vector<std::string> ExperimentGuard::ListRejections() const {
 
 bool ExperimentGuard::MakeAuditedInput(uint64_t unit_id, Bytes& output) const {
   ensemble_.make_input(unit_id, output);
-  if (!ensemble_.is_input_withheld || !ensemble_.is_input_withheld(output)) return true;
+  if (!ensemble_.get_withholding_reason || ensemble_.get_withholding_reason(output).empty()) return true;
   if (earlier_inputs_.verified_version == ensemble_.input_version) return false;
   // The skipped hash could hide a change that preceded this start, of this unit or another one.
   throw RunStopped(

@@ -16,6 +16,23 @@ const TypePtr& GetType(std::map<uint64_t, TypePtr>& cache, const LogState& state
   return type;
 }
 
+// Returns the parts of `blocks` that are not withheld, and adds the other units to `request`.
+std::vector<InputBlock> RemoveWithheldInputs(const EnsembleDefinition& ensemble,
+                                             const std::vector<InputBlock>& blocks, InputRequest& request) {
+  std::vector<InputBlock> remaining_blocks;
+  for (const InputBlock& block : blocks) {
+    RangeSet units(block.first_unit, block.GetEndUnit());
+    for (uint64_t unit_id = block.first_unit; unit_id < block.GetEndUnit(); ++unit_id) {
+      std::string reason = ensemble.get_withholding_reason(block.GetInput(unit_id));
+      if (reason.empty()) continue;
+      request.withholding_reasons[unit_id] = std::move(reason);
+      units.Erase(unit_id);
+    }
+    for (const auto& [begin, end] : units.ranges()) remaining_blocks.push_back(block.Slice(begin, end));
+  }
+  return remaining_blocks;
+}
+
 }  // namespace
 
 MasterCallbacks::MasterCallbacks(const EnsembleDefinition& ensemble, std::string log_directory,
@@ -96,6 +113,7 @@ void MasterCallbacks::ServeInputRequests() {
     lock.unlock();
     const TimePoint start_time = GetMonotonicTime();
     std::vector<InputBlock> inputs = MakeInputBlocks(request.units, ensemble_.make_input, request.size_limit);
+    if (ensemble_.get_withholding_reason) inputs = RemoveWithheldInputs(ensemble_, inputs, request);
     handle_inputs_(std::move(request), std::move(inputs), GetMonotonicTime() - start_time);
   }
 }

@@ -83,8 +83,8 @@ int RunTableMaster(const ProcessContext& context) {
   ensemble.recomputes_changed_inputs = !job->definition.member_inputs.empty();
   if (!job->definition.member_inputs.empty()) {
     ensemble.input_version = ComputeInputVersion(*job);
-    ensemble.is_input_withheld = [&](ByteView input) {
-      return !UnpackMemberInput(job->definition, input.subspan(kArrayLengthSize)).withholding_reason.empty();
+    ensemble.get_withholding_reason = [&](ByteView input) {
+      return UnpackMemberInput(job->definition, input.subspan(kArrayLengthSize)).withholding_reason;
     };
   }
   MemberInputSource input_source(*job, context.output_directory);

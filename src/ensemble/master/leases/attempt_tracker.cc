@@ -17,6 +17,10 @@ AttemptTracker::AttemptTracker(const JobDescription& job, const LogState& log,
   }
 }
 
+bool AttemptTracker::IsExhausted(const UnitAttempts& attempts) const {
+  return !attempts.withholding_reason.empty() || attempts.record.IsExhausted(job_.max_attempts);
+}
+
 void AttemptTracker::DeferIfNeeded(uint64_t unit_id, const AttemptRecord& record) {
   if (record.IsExhausted(job_.max_attempts) || record.loss_count + 1 == GetMaxLossCount(job_.max_attempts))
     deferred_units_.Insert(unit_id);
@@ -33,6 +37,13 @@ std::optional<AttemptCounts> AttemptTracker::MergeRecord(SiteIndex site, uint64_
   attempts.time = now;
   DeferIfNeeded(unit_id, attempts.record);
   return counts;
+}
+
+void AttemptTracker::RecordWithheldInput(uint64_t unit_id, const std::string& reason, TimePoint now) {
+  UnitAttempts& attempts = attempts_[unit_id];
+  attempts.withholding_reason = reason;
+  attempts.time = now;
+  deferred_units_.Insert(unit_id);
 }
 
 void AttemptTracker::EraseRecords(const RangeSet& units) {
@@ -54,7 +65,7 @@ AttemptMap AttemptTracker::SelectRecords(const RangeSet& units) const {
 RangeSet AttemptTracker::TakeUnitsToRunLast() {
   RangeSet units;
   deferred_units_.ForEach([&](uint64_t unit_id) {
-    if (!attempts_.at(unit_id).record.IsExhausted(job_.max_attempts)) units.Insert(unit_id);
+    if (!IsExhausted(attempts_.at(unit_id))) units.Insert(unit_id);
   });
   deferred_units_.Erase(units);
   return units;
@@ -64,9 +75,10 @@ std::vector<UnitFailure> AttemptTracker::FindFailures(bool has_other_work, Durat
                                                       TimePoint now) const {
   std::vector<UnitFailure> failures;
   deferred_units_.ForEach([&](uint64_t unit_id) {
-    const auto& [record, site_index, time] = attempts_.at(unit_id);
-    if (!record.IsExhausted(job_.max_attempts)) return;
-    const bool was_killed = record.failure_count < job_.max_attempts;
+    const UnitAttempts& attempts = attempts_.at(unit_id);
+    if (!IsExhausted(attempts)) return;
+    const auto& [record, site_index, time, withholding_reason] = attempts;
+    const bool was_killed = withholding_reason.empty() && record.failure_count < job_.max_attempts;
     const bool has_copy =
         (was_killed && record.has_silent_copy) || std::ranges::any_of(sites_, [&](const SiteRecord& site) {
           return site.contact == SiteContact::kConnected && site.leases.units().Contains(unit_id);
@@ -75,11 +87,11 @@ std::vector<UnitFailure> AttemptTracker::FindFailures(bool has_other_work, Durat
         (has_copy && now < time + kCopyWaitFactor * std::max(unit_time, job_.reissue_timeout))) {
       return;
     }
-    failures.push_back({unit_id,
-                        record.message.empty() ? "the unit used up its attempts before the master restarted"
-                                               : record.message,
-                        site_index ? job_.sites[*site_index].name : "", record.host,
-                        record.failure_count + record.loss_count});
+    const std::string& message = withholding_reason.empty() ? record.message : withholding_reason;
+    failures.push_back(
+        {unit_id, message.empty() ? "the unit used up its attempts before the master restarted" : message,
+         site_index ? job_.sites[*site_index].name : "", record.host,
+         record.failure_count + record.loss_count});
   });
   return failures;
 }

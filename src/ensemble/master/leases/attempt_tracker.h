@@ -15,6 +15,8 @@ class AttemptTracker {
   // Returns the unit's counts if they have changed.
   std::optional<AttemptCounts> MergeRecord(SiteIndex site, uint64_t unit_id, const AttemptRecord& record,
                                            TimePoint now);
+  // The unit has no attempt left. Unless an earlier lease delivers its result, it fails with `reason`.
+  void RecordWithheldInput(uint64_t unit_id, const std::string& reason, TimePoint now);
   void EraseRecords(const RangeSet& units);
   AttemptMap SelectRecords(const RangeSet& units) const;
 
@@ -32,8 +34,10 @@ class AttemptTracker {
     AttemptRecord record;
     std::optional<SiteIndex> site;  // Of the latest attempt.
     TimePoint time;
+    std::string withholding_reason;
   };
 
+  bool IsExhausted(const UnitAttempts& attempts) const;
   void DeferIfNeeded(uint64_t unit_id, const AttemptRecord& record);
 
   const JobDescription& job_;

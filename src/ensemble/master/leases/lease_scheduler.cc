@@ -242,13 +242,15 @@ void LeaseScheduler::HandleInputs(const InputRequest& request, std::vector<Input
       .kind = request.kind, .inputs = std::move(inputs), .window_scale = planner_.GetWindowScale(site)};
   RangeSet units = GetUnits(lease.inputs);
   const uint64_t size = lease.GetSize();
-  planner_.RecordInputs(units.size(), size, production_time);
+  if (!units.empty()) planner_.RecordInputs(units.size(), size, production_time);
   if (site.session != request.session) return;
   --site.input_request_count;
+  if (!request.withholding_reasons.empty()) HandleWithheldInputs(site, request, now);
   const RangeSet omitted_units = request.units.Subtract(units).Intersect(site.leases[kInTransit]);
   site.leases.Erase(omitted_units);
   planner_.RecordReturn(omitted_units);
   RequeueUnits(omitted_units);
+  if (units.empty()) return;
   lease.attempts = attempts_.SelectRecords(units);
   SendTransfer(site, std::move(lease), std::move(units), size);
   ConfirmTransfers(site, 0, now);

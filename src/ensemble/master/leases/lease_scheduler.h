@@ -11,6 +11,8 @@ struct InputRequest {
   RangeSet units;
   uint64_t size_limit = 0;  // Inputs are made in ascending order until they have this many bytes.
   LeaseKind kind = LeaseKind::kOriginal;
+  std::map<uint64_t, std::string>
+      withholding_reasons;  // Set in the answer, by unit. These units have no input.
 };
 
 struct RunningUnit {
@@ -93,6 +95,7 @@ class LeaseScheduler {
   RangeSet SelectControlUnits() const;
   void CheckStall(TimePoint now);
   bool ObtainEvidence(SiteRecord& site, TimePoint now);
+  void HandleWithheldInputs(SiteRecord& site, const InputRequest& request, TimePoint now);
 
   const JobDescription& job_;
   const LogState& log_;

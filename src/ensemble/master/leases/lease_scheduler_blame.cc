@@ -71,6 +71,24 @@ bool LeaseScheduler::ObtainEvidence(SiteRecord& site, TimePoint now) {
   return true;
 }
 
+// No worker gets a withheld input, so none is blamed for it.
+void LeaseScheduler::HandleWithheldInputs(SiteRecord& site, const InputRequest& request, TimePoint now) {
+  if (request.kind == LeaseKind::kControl) {
+    // All saved units may be withheld, so the distance to the next candidate doubles.
+    site.control_units.Insert(
+        SelectControlUnits().Subtract(site.control_units).TakeLast(site.control_units.size()));
+    return;
+  }
+  for (const auto& [unit_id, reason] : request.withholding_reasons) {
+    if (log_.HasOutcome(unit_id)) continue;
+    attempts_.RecordWithheldInput(unit_id, reason, now);
+    unleased_units_.Erase(unit_id);
+    // The site that was to get a copy may itself have the original, so it keeps the lease.
+    if (request.kind == LeaseKind::kCopy && site.leases[kInTransit].Contains(unit_id))
+      site.leases.SetState(RangeSet::Of(unit_id), kStarted);
+  }
+}
+
 std::optional<std::string> LeaseScheduler::GetStallCause() const {
   std::optional<std::string> cause;
   for (const SiteRecord& site : sites_ | std::views::filter(&SiteRecord::IsActive)) {
