@@ -97,7 +97,22 @@ def test_file_from_a_cell_that_changes_during_the_run_fails_its_member(workspace
     settings = {"configuration": configuration, "expected_status": 1}
     job = run_table(workspace, "file\na\nb\n", "sh", "-c", script, "sh", "{file}", **settings)
     assert list_column(job, "stdout")[0] == "old"
-    assert list_column(job, "error")[1].startswith("b was modified after the run started")
+    assert "were modified after the run started, such as b;" in list_column(job, "error")[1]
+
+
+def test_modified_files_from_cells_are_not_blamed_on_the_worker(workspace):
+    """The file of the only saved member, with which the worker could be tested, is modified too."""
+    names = [f"rain{index}" for index in range(30)]
+    for name in names:
+        workspace.write_file(name, "old")
+    configuration = workspace.write_configuration([{"name": "home", "workers": 1}])
+    script = f'cat "$1"; sleep 2.1; touch {workspace.directory}/rain*'
+    settings = {"configuration": configuration, "expected_status": 1}
+    job = run_table(
+        workspace, "\n".join(["file", *names, ""]), "sh", "-c", script, "sh", "{file}", **settings
+    )
+    assert list_column(job, "stdout") == ["old"] + [""] * (len(names) - 1)
+    assert all("were modified after the run started" in error for error in list_column(job, "error")[1:])
 
 
 def test_resume_notices_a_changed_file_from_a_cell(workspace):

@@ -86,8 +86,9 @@ MemberStager::CommandLine MemberStager::StageMember(uint64_t unit_id, std::span<
     SelectMemberFiles(word, working_directory_, selection);
     for (const auto& [target, source_path] : selection.source_paths) {
       if (scratch.AddCopy(target, source_path) && pinned_files_.IsModified(source_path)) {
-        throw Error(ErrorCode::kInvalidArgument,
-                    target + " was modified after the run started; restart the run to use the new version");
+        // The master records a site's latest refusal for all refused units, so it must hold for any of them.
+        throw ModifiedFileError("files that cells name were modified after the run started, such as " +
+                                target + "; restart the run to use the new versions");
       }
     }
     for (const std::string& target : selection.directories) scratch.AddDirectory(target);

@@ -6,6 +6,11 @@
 
 namespace metacomm {
 
+// A file that a cell names is no longer what it was at the start of the run, as this host sees it.
+struct ModifiedFileError : std::runtime_error {
+  using runtime_error::runtime_error;
+};
+
 // Gives each attempt its own input files, and a command line that refers only to those.
 class MemberStager {
  public:
@@ -23,7 +28,8 @@ class MemberStager {
   void StoreCommonFiles();
   const CommandFiles& command_files() const { return pinned_files_.files(); }
 
-  // Throws kSystem or filesystem_error, and kInvalidArgument for what cannot be staged on any host.
+  // Throws kSystem, filesystem_error or ModifiedFileError, and kInvalidArgument for what cannot be staged on
+  // any host.
   CommandLine StageMember(uint64_t unit_id, std::span<const std::string_view> cells, const MemberInput& input,
                           ScratchDirectory& scratch);
   bool HasArgumentPlaceholders() const;

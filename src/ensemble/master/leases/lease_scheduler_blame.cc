@@ -64,21 +64,18 @@ bool LeaseScheduler::ObtainEvidence(SiteRecord& site, TimePoint now) {
   const RangeSet saved_units = SelectControlUnits();
   if (!saved_units.empty() && (!site.transfers.empty() || site.input_request_count > 0)) return true;
   // A site that asks again could not use the previous one, for example because its ABI refuses it.
-  RangeSet units = saved_units.Subtract(site.control_units).TakeLast(1);
+  // That may hold for all saved units, so the distance to the next one doubles.
+  RangeSet units =
+      saved_units.Subtract(site.control_units).TakeLast(std::max<uint64_t>(site.control_units.size(), 1));
   if (units.empty()) return IsSuccessExpected(now);
   site.control_units.Insert(units);
-  RequestInputs(site, {.units = std::move(units), .kind = LeaseKind::kControl});
+  RequestInputs(site, {.units = units.TakeFirst(1), .kind = LeaseKind::kControl});
   return true;
 }
 
 // No worker gets a withheld input, so none is blamed for it.
 void LeaseScheduler::HandleWithheldInputs(SiteRecord& site, const InputRequest& request, TimePoint now) {
-  if (request.kind == LeaseKind::kControl) {
-    // All saved units may be withheld, so the distance to the next candidate doubles.
-    site.control_units.Insert(
-        SelectControlUnits().Subtract(site.control_units).TakeLast(site.control_units.size()));
-    return;
-  }
+  if (request.kind == LeaseKind::kControl) return;  // ObtainEvidence selects another one.
   for (const auto& [unit_id, reason] : request.withholding_reasons) {
     if (log_.HasOutcome(unit_id)) continue;
     attempts_.RecordWithheldInput(unit_id, reason, now);

@@ -60,7 +60,7 @@ struct SiteRecord {
   UnitTable<LeaseState> leases;
   RangeSet refused_units;  // Their inputs or results do not fit this site's ABI.
   RangeSet failed_units;   // It has returned them after a failure, usually for their last attempt.
-  RangeSet control_units;  // Sent in this session.
+  RangeSet control_units;  // Sent or skipped in this session.
 
   uint32_t input_request_count = 0;  // Requests whose inputs are being made.
   uint64_t sent_size = 0;            // In this session.
