@@ -38,6 +38,13 @@ def is_waiting_for_space(status):
     return status["state"] == "stalled" and "no space is left" in status["message"]
 
 
+def restart_waiting_master(job):
+    master = job.kill_process("master")
+    job.wait_for_status(
+        lambda status: status["incarnation"] > master["incarnation"] and is_waiting_for_space(status)
+    )
+
+
 @pytest.mark.parametrize("replica_count", [0, 2])
 def test_job_waits_for_space_and_goes_on(workspace, compile_program, small_disk, replica_count):
     program = compile_program("programs/scheduling_probe.c")
@@ -54,10 +61,7 @@ def test_job_waits_for_space_and_goes_on(workspace, compile_program, small_disk,
     job.wait_for_status(is_waiting_for_space)
     wait_for_event(workspace, "disk_low")
     assert "no space is left" in wait_for_event(workspace, "stalled")["message"]
-    master = job.kill_process("master")
-    job.wait_for_status(
-        lambda status: status["incarnation"] > master["incarnation"] and is_waiting_for_space(status)
-    )
+    restart_waiting_master(job)
     filler_path.unlink()
     job.wait_for_status(lambda status: status["state"] == "running")
     finish_job(job, last_hold_path)
@@ -78,10 +82,7 @@ def test_job_waits_for_replicas_whose_disks_are_full(workspace, compile_program,
     filler_path = fill_disk(small_disk)
     first_hold_path.unlink()
     assert "of replica " in job.wait_for_status(is_waiting_for_space)["message"]
-    master = job.kill_process("master")
-    job.wait_for_status(
-        lambda status: status["incarnation"] > master["incarnation"] and is_waiting_for_space(status)
-    )
+    restart_waiting_master(job)
     filler_path.unlink()
     job.wait_for_status(lambda status: status["state"] == "running")
     finish_job(job, last_hold_path)
@@ -116,10 +117,7 @@ def test_status_names_the_cause_while_another_writer_takes_all_space(workspace, 
     # The supervisor must record the new master, or the status would be "starting".
     with job.pause_process("master"):
         fill_disk(small_disk)
-        master = job.kill_process("master")
-    job.wait_for_status(
-        lambda status: status["incarnation"] > master["incarnation"] and is_waiting_for_space(status)
-    )
+        restart_waiting_master(job)
     filler_path.unlink()
     finish_job(job, last_hold_path)
 

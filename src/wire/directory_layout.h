@@ -27,6 +27,7 @@ constexpr const char* kLockExtension = ".owner";
 constexpr const char* kLauncherLock = "run/launcher.owner";
 constexpr const char* kSupervisorLock = "run/supervisor.owner";
 constexpr const char* kControlLock = "run/control.owner";
+constexpr const char* kMasterLock = "run/master.owner";
 constexpr const char* kStandardInputFifo = "run/stdin";
 
 // In a job directory.

@@ -18,6 +18,7 @@
 #include "ensemble/master/result_type_selector.h"
 #include "ensemble/master/run_stopped.h"
 #include "liveness/running_clock.h"
+#include "wire/directory_layout.h"
 #include "wire/process_record.h"
 
 namespace metacomm {
@@ -353,7 +354,7 @@ class MasterProcess : private MasterEnvironment {
 
 uint64_t RunMaster(const ProcessContext& context, const EnsembleDefinition& ensemble) {
   RetainFreedBuffers();
-  const auto lock = ProcessLock::TryAcquire(context.output_directory + "/run/master.owner");
+  const auto lock = ProcessLock::TryAcquire(context.output_directory + "/" + kMasterLock);
   if (!lock) throw Error(ErrorCode::kFenced, context.output_directory + " is in use by another master");
   lock->FenceWrites();
   GetPosixFileSystem().CreateDirectories(context.data_directory);

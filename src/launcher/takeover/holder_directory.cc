@@ -135,7 +135,7 @@ void UnregisterHolderDirectory(const Path& output_directory, const Path& holder_
   fs::remove(registry, ignored);
 }
 
-Path ResolveOutputDirectory(const Path& path, bool wants_latest_log, bool needs_log) {
+Path ResolveOutputDirectory(const Path& path, bool prefers_latest_log, bool needs_log) {
   const std::optional<Candidate> holder = FindHolder(path, needs_log);
   if (!holder || !IsOutputDirectory(path)) return holder ? holder->directory : path;
   // The holders now stand for another output directory.
@@ -144,7 +144,7 @@ Path ResolveOutputDirectory(const Path& path, bool wants_latest_log, bool needs_
   const Candidate origin = InspectDirectory(path);
   if (origin.is_live || holder->is_live)
     return origin.is_live && (origin.is_local || !holder->is_local) ? path : holder->directory;
-  return wants_latest_log && holder->commit > origin.commit && !FindLockHolder(path / kSupervisorLock)
+  return prefers_latest_log && holder->commit > origin.commit && !FindLockHolder(path / kSupervisorLock)
              ? holder->directory
              : path;
 }

@@ -58,9 +58,9 @@ void UnregisterHolderDirectory(const Path& output_directory, const Path& holder_
 
 // Returns the directory on this host that stands for `path`, which may also be the directory of a replica's
 // agent or the origin's path on another host. That is a holder whose agent runs; else `path`, if it is an
-// output directory and not `wants_latest_log`; else the holder with the latest log; else `path`.
+// output directory and not `prefers_latest_log`; else the holder with the latest log; else `path`.
 // With `needs_log`, a spare is the last choice among the holders, even if only its agent still runs.
-Path ResolveOutputDirectory(const Path& path, bool wants_latest_log, bool needs_log);
+Path ResolveOutputDirectory(const Path& path, bool prefers_latest_log, bool needs_log);
 
 // Returns the directory of a replica whose agent runs on this host, for a path that ResolveOutputDirectory
 // takes.

@@ -36,8 +36,8 @@ class ReplicaServer {
   std::optional<ThreadExecutor> executor_;
   std::map<uint64_t, std::unique_ptr<Connection>> connections_;
   std::optional<LogReplica> replica_;  // Empty while it waits for space.
-  std::map<uint64_t, uint64_t>
-      waiting_epochs_;  // By connection id, of the masters that have asked meanwhile.
+  // By connection id, of the masters that have asked meanwhile.
+  std::map<uint64_t, uint64_t> waiting_epochs_;
   bool is_wait_reported_ = false;
   std::optional<Listener> listener_;
   uint64_t next_connection_id_ = 0;

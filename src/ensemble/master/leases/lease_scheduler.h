@@ -11,8 +11,8 @@ struct InputRequest {
   RangeSet units;
   uint64_t size_limit = 0;  // Inputs are made in ascending order until they have this many bytes.
   LeaseKind kind = LeaseKind::kOriginal;
-  std::map<uint64_t, std::string>
-      withholding_reasons;  // Set in the answer, by unit. These units have no input.
+  // Set in the answer, by unit. These units have no input.
+  std::map<uint64_t, std::string> withholding_reasons;
 };
 
 struct RunningUnit {
