@@ -42,6 +42,12 @@ SHARING_FUNCTIONS = {
         "os.remove('model/out.txt')",
         "return value",
     ],
+    "rewritten output": [
+        "run_command(f'echo {index} > out.txt; sleep 0.5')",
+        "value = int(open('out.txt').read())",
+        "write_file('out.txt', value)",
+        "return value",
+    ],
     "edit in place": [
         "time.sleep(0.2 * index)",
         "text = open('model/in').read()",

@@ -114,7 +114,7 @@ class FileGuard:
                 self.expects_program = True
                 for path in self.named_paths:
                     self.check_named_file(path)
-                changed_paths = self.changed_paths - self.overwritten_paths
+                changed_paths = self.changed_paths
                 self.conflict_count = self.conflict_count + 1 if changed_paths else 0
                 if changed_paths and not self.is_alone:
                     if self.conflict_count > 1:
@@ -150,8 +150,9 @@ class FileGuard:
             time.sleep(max(map(get_stamp_delay, self.named_stamps.values()), default=0))
 
     def check_named_file(self, path: str) -> None:
+        """A lock on `path` is not enough, because another unit's program takes none."""
         is_watched = path in self.named_stamps and path not in self.appended_paths
-        if is_watched and path not in self.locked_paths and read_stamp(path) != self.named_stamps[path]:
+        if is_watched and path not in self.overwritten_paths and read_stamp(path) != self.named_stamps[path]:
             self.changed_paths.add(path)
 
     def report_contention(self, path: str) -> None:
@@ -234,6 +235,8 @@ class FileGuard:
             self.lock_path(path)
             if flags & os.O_TRUNC:
                 self.overwritten_paths.add(path)
+                if path not in self.read_stamps:
+                    self.changed_paths.discard(path)
 
     def make_audit_hook(self) -> Callable[[str, tuple[Any, ...]], None]:
         """The interpreter calls a plain function faster than a bound method."""
