@@ -145,8 +145,13 @@ def test_provider_without_ip_addresses_is_chosen_and_reported(workspace, compile
         "FI_PROVIDER": "shm",
     }
     program = compile_program("programs/launcher_mpi.c")
-    completed = workspace.run_command(
-        "mpiexec.metacomm", "-n", 3, "--transport", "ofi", program, environment=variables
+    # No rank exits, because the real shm provider can crash in fi_cq_read after a peer's exit.
+    process = workspace.start_command(
+        "mpiexec.metacomm", "-n", 3, "--transport", "ofi", program, "wait", environment=variables
     )
-    assert "rank 2 of 3" in completed.stdout
-    assert completed.stderr.count("uses the libfabric provider shm") == 1
+    expected_texts = ["rank 2 of 3 at local has 3", "uses the libfabric provider shm"]
+    wait_until(lambda: all(text in process.log_path.read_text() for text in expected_texts))
+    assert process.poll() is None
+    process.terminate()
+    process.wait(120)
+    assert process.log_path.read_text().count(expected_texts[1]) == 1
