@@ -119,10 +119,23 @@ Each of these found what no smaller test had.
 | 104,000 simulator seeds | 49 failed, 12 of them by never ending. | After the changes to blame, 14 of 102,400. |
 | Those 14 | A worker that followed another dispatcher ignored its stop, and stayed unused for the rest of the job. Every probe took the same bad unit. A recall in transit delayed a re-issue. | Fixed. Then 6 of 100,800 new seeds failed, and 2 of another 100,640: all by extra executions or a late re-issue, none by a wrong value or a hang. |
 | 20,000 workers | 60% and 67% of the limit, against 95% before leases shrank to a sixteenth of the window. A site gets one lease per plan, and plans are rare with that many workers, so each remote site ran about 1,026 units at a time. The scheduling model did not reproduce it. | A lease on a small window grows with the site's workers: 90% and 93%. |
-| `lab` with the loss of the master's host | The workers' host became a spare, and its copy of the log filled the disk. The job paused, and went on when there was space. | All 2 million members verified, at 91.1% of the roofline. The benchmark now keeps that copy in memory; it has not run at full size since. |
+| `lab` with the loss of the master's host | The workers' host became a spare, and its copy of the log filled the disk. The job paused, and went on when there was space. | All 2 million members verified, at 91.1% of the roofline. The benchmark now keeps that copy in memory. After the fixes to duplicates (scheduling-rule.md) and to memory (gateway-memory.md, master-memory.md), it reached 97.5% at 5f4e2e4. |
 
-Without the full disk, `lab --scale 0.15` reached 93.3%. In it, 5% of the units ran twice, and their duplicates used the links,
-which are the limit (see scheduling-rule.md). We did not find out why a gateway now peaks above 512 MB.
+At 8afccc5, 2 of 101,200 new simulator seeds failed (5910328 and 6010044), each because one unit ran three times where
+the limit is two. We did not find the cause. All 23 seeded bugs were detected.
+
+## Tests that failed by chance
+
+Two runs of CI each had one or two failures that no rerun showed. Repeating the whole suite on many machines, in random
+order, gave 39 failures in 26,676 runs, then 4 in 24,346, then 4 in 27,161. Many causes were in the product.
+Delaying every file system call with `strace -e inject` reproduced one race in seconds.
+
+| Failure | Cause |
+|---|---|
+| A master with an old log fenced the current one | A gateway that had relayed no result knew no commit point. All gateways of the site now get it. |
+| `status` failed during a takeover | It followed a replica's link twice, and the replica removed it in between. |
+| A Python unit returned another's value | It stopped watching a file once it had the file's lock, but programs take no lock. |
+| A rank crashed in libfabric's shm provider, which stands in for cxi and efa in one test | 14 of 362 runs on two cores, in `fi_cq_read` while the ranks were exiting. An exchange between all pairs first left 2 of 730. The test now lets no rank exit. |
 
 A `Pool` could not resume if its host was lost after a round had reached the replicas and before the call had. Waiting
 for the copies would add the mirror's interval to every call. The repeated script now writes the call again and retries
