@@ -1,11 +1,11 @@
 #include "transport/background_write.h"
 
-#include <poll.h>
 #include <sys/socket.h>
 
 #include <system_error>
 
 #include "base/system/background_thread.h"
+#include "base/system/blocking_write.h"
 
 namespace metacomm {
 namespace {
@@ -14,19 +14,8 @@ constexpr int kMaxWriteCount = 4;
 
 std::atomic<int> write_count = 0;
 
-bool WriteAll(int socket, ByteView bytes) {
-  while (!bytes.empty()) {
-    const ssize_t size = send(socket, bytes.data(), bytes.size(), MSG_NOSIGNAL);
-    if (size >= 0) {
-      bytes = bytes.subspan(size);
-    } else if (errno == EAGAIN) {
-      pollfd request{socket, POLLOUT, 0};
-      poll(&request, 1, -1);
-    } else if (errno != EINTR) {
-      return false;
-    }
-  }
-  return true;
+ssize_t SendWithoutSignal(int socket, const void* data, size_t size) {
+  return send(socket, data, size, MSG_NOSIGNAL);
 }
 
 }  // namespace
@@ -40,7 +29,7 @@ std::unique_ptr<BackgroundWrite> BackgroundWrite::TryStart(int socket, SharedByt
   try {
     write->thread_ =
         StartBackgroundThread([&self = *write, bytes = std::move(bytes), completion = std::move(completion)] {
-          const bool is_complete = WriteAll(self.socket_, bytes);
+          const bool is_complete = WriteBlocking(self.socket_, bytes, SendWithoutSignal);
           self.has_ended_ = true;
           completion(is_complete);
         });

@@ -1,11 +1,11 @@
 #include "launcher/config/host.h"
 
 #include <fcntl.h>
-#include <poll.h>
 #include <sys/resource.h>
 
 #include "base/error.h"
 #include "base/files/status_file.h"
+#include "base/system/blocking_write.h"
 #include "base/system/old_kernel.h"
 
 namespace metacomm {
@@ -26,18 +26,7 @@ Json ReadJsonFile(const Path& path) {
 }
 
 bool WriteAll(int descriptor, std::string_view data) {
-  while (!data.empty()) {
-    const ssize_t size = write(descriptor, data.data(), data.size());
-    if (size >= 0) {
-      data.remove_prefix(size);
-    } else if (errno == EAGAIN) {
-      pollfd request{descriptor, POLLOUT, 0};
-      poll(&request, 1, -1);
-    } else if (errno != EINTR) {
-      return false;
-    }
-  }
-  return true;
+  return WriteBlocking(descriptor, AsBytes(data), write);
 }
 
 std::string FormatJson(const Json& document, int indentation) {
