@@ -10,6 +10,7 @@
 namespace metacomm {
 namespace {
 
+constexpr uint32_t kSpoolFormatVersion = 2;
 constexpr std::string_view kExtension = ".spool";
 constexpr size_t kHeaderBodySize = sizeof(uint32_t) + sizeof(uint64_t);
 
@@ -48,7 +49,7 @@ void Spool::RecoverSegment(uint64_t number) {
                              scanner.position() - offset, path, offset));
     } else if (record->header.type == RecordType::kSpoolHeader && record->body.size() >= kHeaderBodySize) {
       ByteReader reader(record->body);
-      CheckFormatVersion(reader.ReadFixed<uint32_t>(), path);
+      CheckFormatVersion(reader.ReadFixed<uint32_t>(), path, kSpoolFormatVersion);
       CheckRunId(reader.ReadFixed<uint64_t>(), run_id_, path);
       has_header = true;
     } else if (record->header.type == RecordType::kSpoolEntry && has_header) {
@@ -82,7 +83,7 @@ uint64_t Spool::Append(ByteView bytes) {
   try {
     if (segment.size == 0) {
       ByteWriter header;
-      header.WriteFixed(kLogFormatVersion);
+      header.WriteFixed(kSpoolFormatVersion);
       header.WriteFixed(run_id_);
       write_record(RecordType::kSpoolHeader, header.bytes());
     }

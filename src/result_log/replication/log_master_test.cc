@@ -248,11 +248,11 @@ TEST_F(LogMasterTest, RefusesUnknownFormatVersion) {
   uint64_t position = GetLog().state().end_position;
   uint64_t chained_hash = GetLog().state().chained_hash;
   Bytes body = EncodeEpochRecord(cluster_.log_options.run_id, 9);
-  body[3] = 3;
+  body[3] = 4;
   WriteRecord(*GetDisk().OpenFile(kFirstSegment, OpenMode::kWrite), RecordType::kEpoch, body, position,
               chained_hash);
   StartMaster();
-  EXPECT_THAT(GetError(ErrorCode::kInvalidArgument), HasSubstr("has format version 3"));
+  EXPECT_THAT(GetError(ErrorCode::kInvalidArgument), HasSubstr("has format version 4"));
 }
 
 }  // namespace

@@ -89,6 +89,7 @@ struct LogState {
   // Saved results by the site that computed them. Without GenerationRecord::site_counts, discarded ones are
   // deducted from all sites in proportion.
   std::map<SiteIndex, uint64_t> site_saved_counts;
+  // The fields below are not in a checkpoint of version 2. A new field must be the last one.
   METACOMM_FIELDS(run_id, end_position, chained_hash, epochs, job, types, saved_units, failed_units,
                   saved_size, attempts, partial_results, generations, holder_set, gap_count, fingerprints,
                   inputs, site_saved_counts)

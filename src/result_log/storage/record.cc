@@ -158,12 +158,12 @@ SharedBytes ReadIntactRecords(Storage& storage, uint64_t position, uint64_t end_
   return bytes.Slice(0, offset);
 }
 
-void CheckFormatVersion(uint64_t version, const std::string& source) {
-  if (version >= 1 && version <= kLogFormatVersion) return;
+void CheckFormatVersion(uint64_t version, const std::string& source, uint32_t max_version) {
+  if (version >= 1 && version <= max_version) return;
   throw Error(
       ErrorCode::kInvalidArgument,
       fmt::format("{} has format version {}, but this release of metacomm reads only versions 1 to {}",
-                  source, version, kLogFormatVersion));
+                  source, version, max_version));
 }
 
 void CheckRunId(uint64_t stored_run_id, uint64_t expected_run_id, const std::string& source) {

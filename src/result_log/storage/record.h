@@ -9,7 +9,7 @@
 namespace metacomm {
 
 // The version that is written. Every earlier one is read.
-constexpr uint32_t kLogFormatVersion = 2;
+constexpr uint32_t kLogFormatVersion = 3;
 constexpr size_t kRecordHeaderSize = 32;
 constexpr size_t kMaxRecordBodySize = size_t{256} << 20;
 // As an expected hash, it accepts any predecessor. It is the chained hash of an empty log and after a gap.
@@ -99,8 +99,9 @@ class RecordScanner {
 // record unless the first is damaged or crosses `end_position`.
 SharedBytes ReadIntactRecords(Storage& storage, uint64_t position, uint64_t end_position, size_t size);
 
-// Throws kInvalidArgument, naming `source`, unless this release reads format `version`.
-void CheckFormatVersion(uint64_t version, const std::string& source);
+// Throws kInvalidArgument, naming `source`, unless `version` is between 1 and `max_version`.
+void CheckFormatVersion(uint64_t version, const std::string& source,
+                        uint32_t max_version = kLogFormatVersion);
 // Throws kInvalidArgument, naming `source`, if the ids differ.
 void CheckRunId(uint64_t stored_run_id, uint64_t expected_run_id, const std::string& source);
 
