@@ -3,9 +3,15 @@
 from __future__ import annotations
 
 import dataclasses
+import functools
+import json
+import os
+import sys
 from collections.abc import Mapping, Sequence
+from pathlib import Path
 from typing import Any
 
+from ._adapters import NUMBER_KINDS, get_type_name
 from ._labels import check_same_labels
 from ._values import (
     BUILTIN_SCHEMAS,
@@ -16,9 +22,15 @@ from ._values import (
     get_scalar_schema,
     infer_schema,
     list_strings,
+    make_array_schema,
+    make_decoder,
     make_encoder,
+    mark_numpy_scalar,
     merge_schemas,
+    parse_schema,
 )
+
+TABLE_INDEX_FILE = "table_index"
 
 
 @dataclasses.dataclass
@@ -30,17 +42,28 @@ class Column:
     strings: Sequence[str] = ()  # Those among its values.
 
 
+def remove_number_wrappers(schema: Schema) -> Schema:
+    """Returns `schema` with built-in floats where it has NumPy's, or ints in a list of floats."""
+    if schema[0] == "integers" or (schema[0] == "numpy" and schema[1] != "_Bool"):
+        return schema[1]
+    if schema[0] == "record":
+        return "record", tuple((name, remove_number_wrappers(field)) for name, field in schema[1])
+    return ("vector", remove_number_wrappers(schema[1])) if schema[0] == "vector" else schema
+
+
 def infer_column_schema(values: list[Any]) -> Schema:
+    """A column has one type, so integers among floats become floats, as in a DataFrame."""
     value_types = set(map(type, values))
     if value_types <= BUILTIN_SCHEMAS.keys():
         schemas = {BUILTIN_SCHEMAS[value_type] for value_type in value_types}
     else:
         schemas = set(map(infer_schema, values))
+    if merged := functools.reduce(lambda left, right: left and merge_schemas(left, right), schemas):
+        return merged
+    schemas = set(map(remove_number_wrappers, schemas))
     if schemas == {"double", "int64_t"}:
-        if inexact := [value for value in values if value == value and float(value) != value]:
-            raise TypeError(f"the integer {inexact[0]} is among floats, and has no exact float value")
         return "double"
-    merged: Schema = schemas.pop()
+    merged = schemas.pop()
     for schema in schemas:
         previous, merged = merged, merge_schemas(merged, schema)
         if merged is None:
@@ -56,15 +79,18 @@ def pack_column(name: str, values: Any) -> Column:
             raise TypeError(
                 f"it is a {type(values).__name__}; expected a sequence with one value for each row"
             )
-        if hasattr(values, "__array__") and getattr(values.dtype, "kind", "O") not in "OUST":
+        is_numeric = hasattr(values, "__array__") and getattr(values.dtype, "kind", "O") in NUMBER_KINDS
+        if is_numeric and not (get_type_name(values) == "numpy.MaskedArray" and values.ndim > 1):
             # A nullable pandas column would turn its missing values into NaN, and its integers into floats.
             array = convert_to_array(values)
             if array.dtype.kind != values.dtype.kind or not array.shape:
                 raise TypeError("it has missing values, or is not a sequence")
-            element = get_scalar_schema(array.dtype)
-            schema = ("array", element, array.shape[1:]) if array.ndim > 1 else element
+            schema = make_array_schema(get_scalar_schema(array.dtype), array.shape[1:])
+            # Iteration over a pandas column gives built-in numbers.
+            if get_type_name(values).startswith("numpy."):
+                schema = mark_numpy_scalar(schema)
             return Column(name, schema, len(array), array.astype(array.dtype.name, copy=False).tobytes())
-        values = values.tolist() if hasattr(values, "tolist") else list(values)
+        values = list(values)
         schema = infer_column_schema(values) if values else "double"
         strings = values if schema == TEXT else () if isinstance(schema, str) else list_strings(values)
         return Column(name, schema, len(values), b"".join(map(make_encoder(schema), values)), strings)
@@ -88,6 +114,33 @@ def split_table(table: Any) -> list[tuple[Any, Any]]:
         if row.keys() != rows[0].keys():
             raise ValueError(f"row {index} has the columns {list(row)}, and row 0 has {list(rows[0])}")
     return [(name, [row[name] for row in rows]) for name in (rows[0] if rows else ())]
+
+
+def store_table_index(output_directory: Path, table: Any) -> None:
+    """Keeps the labels of a table's rows for Results.to_pandas, unless they are the unit ids."""
+    path = output_directory / TABLE_INDEX_FILE
+    parts = table.values() if isinstance(table, Mapping) else [table]
+    index = next((part.index for part in parts if hasattr(part, "iloc")), None)
+    if index is None or index.equals(sys.modules["pandas"].RangeIndex(len(index))):
+        return path.unlink(missing_ok=True)
+    try:
+        schema = infer_schema(index)
+    except TypeError as error:
+        raise TypeError(f"the index of the table: {error}") from None
+    with open(path.with_suffix(".new"), "wb") as file:
+        file.write(json.dumps(schema).encode() + b"\n" + make_encoder(schema)(index))
+        file.flush()
+        os.fsync(file.fileno())
+    os.replace(file.name, path)
+
+
+def read_table_index(output_directory: Path) -> Any:
+    """Returns None if the rows have no labels."""
+    path = output_directory / TABLE_INDEX_FILE
+    if not path.exists():
+        return None
+    schema, _, data = path.read_bytes().partition(b"\n")
+    return make_decoder(parse_schema(json.loads(schema)))(data, 0)[0]
 
 
 def pack_table(table: Any) -> list[Column]:

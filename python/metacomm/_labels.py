@@ -33,17 +33,16 @@ def split_by_label(value: Any) -> dict[str, Any]:
 
 
 def convert_labelled_values(value: Any) -> Any:
-    """Turns labels into field names, except ascending numbers or times, whose order cannot vary."""
+    """Turns labels into field names, except ascending numbers or times, which are coordinates."""
     if isinstance(value, dict):
         return {name: convert_labelled_values(part) for name, part in value.items()}
     if type(value) is tuple:
         return tuple(map(convert_labelled_values, value))
-    if type(value).__name__ == "DataArray" and value.ndim == 1:
-        value = value.to_series()
+    series = value.to_series() if type(value).__name__ == "DataArray" and value.ndim == 1 else value
     pandas = sys.modules["pandas"]
     if isinstance(value, pandas.DataFrame) or (
-        isinstance(value, pandas.Series)
-        and (value.index.inferred_type == "string" or not value.index.is_monotonic_increasing)
+        isinstance(series, pandas.Series)
+        and (series.index.inferred_type == "string" or not series.index.is_monotonic_increasing)
     ):
-        return convert_labelled_values(split_by_label(value))
+        return convert_labelled_values(split_by_label(series))
     return value

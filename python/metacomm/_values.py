@@ -6,17 +6,25 @@ A schema is the hashable form of a type, and its JSON form is what the library r
     ("array", "float", (2, 3))          an array of fixed shape
     ("vector", "float")                 one dimension of variable length; "char" is a str, and "byte" a bytes
     ("vector", ("vector", "char"))      a list of items of one type, other than numbers
-    ("list", ("vector", "double"))      the same array or tuple, which an input's decoder turns into a list
-    ("fortran", ("array", ...))         the same array, which an input's decoder puts in Fortran order
     ("record", (("peak", "double"),))   a dict, or a tuple if the names are empty
+
+A wrapper has the packed form of its second element, and tells the decoder what to make of it:
+
+    ("list", ("vector", "double"))      a list, from an array or a tuple
+    ("numpy", "double")                 a NumPy scalar, or a list of them, where built-in numbers would do
+    ("integers", ("list", ...), (0,))   a list of floats, which has ints at these indices
+    ("fortran", ("array", ...))         an array in Fortran order
+    ("adapted", TEXT, ("date",))        the value that _adapters.py makes of these parts and this tag
+    ("annotated", "float", "{...}")     a field with the annotations of an AnnotatedArray, in JSON
 
 NumPy is imported only for values that need it.
 """
 
 from __future__ import annotations
 
-import enum
+import dataclasses
 import functools
+import json
 import math
 import numbers
 import struct
@@ -24,6 +32,7 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
+from ._adapters import NUMBER_KINDS, get_type_name, is_plain_array, join_value, split_value
 from ._labels import check_same_labels
 
 Schema = Any
@@ -52,6 +61,17 @@ BUILTIN_SCHEMAS = {
 # The scalars that are decoded as built-in numbers. The others keep their NumPy type.
 SCALAR_FORMATS = {"double": struct.Struct("=d"), "int64_t": struct.Struct("=q"), "_Bool": struct.Struct("=?")}
 VECTOR_LENGTH = struct.Struct(">I")
+WRAPPERS = ("list", "numpy", "integers", "fortran", "adapted", "annotated")
+
+
+@dataclasses.dataclass
+class AnnotatedArray:
+    """A field of a result, with the annotations of Field in src/datatype/type.h. Bytes are text."""
+
+    values: Any
+    units: str = ""
+    missing_value: bytes = b""
+    attributes: dict[str, str] = dataclasses.field(default_factory=dict)
 
 
 def list_array_parts(value: Any) -> list[Any]:
@@ -84,16 +104,55 @@ def get_scalar_schema(dtype: Any) -> str:
     return C_NAMES[dtype.name]
 
 
-def has_only_numbers(items: list[Any]) -> bool:
-    """Also for nested lists of one shape."""
+def make_array_schema(element: str, shape: tuple[int, ...]) -> Schema:
+    return ("array", element, shape) if shape else element
+
+
+def mark_numpy_scalar(schema: Schema) -> Schema:
+    """The scalars of other dtypes are always decoded as NumPy's."""
+    return ("numpy", schema) if schema in BUILTIN_SCHEMAS.values() else schema
+
+
+def list_number_types(items: list[Any]) -> set[type] | None:
+    """Returns the types in a list of numbers, or in nested lists of one shape. Otherwise returns None."""
     item_types = set(map(type, items))
     if item_types == {list}:
-        return len(set(map(len, items))) == 1 and has_only_numbers([part for item in items for part in item])
-    return all(issubclass(item_type, numbers.Number) for item_type in item_types)
+        is_rectangular = len(set(map(len, items))) == 1
+        return list_number_types([part for item in items for part in item]) if is_rectangular else None
+    is_number = [
+        issubclass(item_type, numbers.Number) or "bool" in item_type.__name__ for item_type in item_types
+    ]
+    return item_types if all(is_number) else None
+
+
+def infer_number_list_schema(items: list[Any]) -> Schema | None:
+    """Returns None unless one array holds `items`, and each can be given its type again."""
+    number_types = list_number_types(items)
+    if number_types is None or (len(number_types) > 1 and number_types != {int, float}):
+        return None
+    array = convert_to_array(items)
+    is_builtin = number_types <= BUILTIN_SCHEMAS.keys()
+    if array.dtype.kind not in NUMBER_KINDS or (is_builtin and array.dtype.kind == "u"):
+        return None
+    if number_types == {int} and array.dtype.kind != "i":
+        return None
+    schema = "list", make_array_schema(get_scalar_schema(array.dtype), array.shape)
+    if len(number_types) == 2:
+        indices = tuple(index for index, item in enumerate(flatten_list(items)) if type(item) is int)
+        return "integers", schema, indices
+    if is_builtin:
+        return schema
+    return ("numpy", schema) if array.dtype.type in number_types else None
+
+
+def flatten_list(items: list[Any]) -> list[Any]:
+    return flatten_list([part for item in items for part in item]) if type(items[0]) is list else items
 
 
 def infer_list_schema(items: list[Any]) -> Schema:
     """Each item keeps its type: as nested lists, arrays would be concatenated by +, and equal no tuple."""
+    if schema := infer_number_list_schema(items):
+        return schema
     schemas = [infer_schema(item) for item in items]
     merged = functools.reduce(lambda left, right: left and merge_schemas(left, right), set(schemas))
     if isinstance(merged, tuple):
@@ -101,40 +160,64 @@ def infer_list_schema(items: list[Any]) -> Schema:
     return "list", ("record", tuple(("", schema) for schema in schemas))
 
 
-def infer_schema(value: Any, is_field: bool = False) -> Schema:
-    """Returns the schema of `value`, or raises TypeError.
+def infer_exact_schema(value: Any) -> Schema | None:
+    if type(value) is dict and value and all(type(key) is str and key for key in value):
+        return "record", tuple([(name, infer_schema(part)) for name, part in value.items()])
+    if type(value) is list:
+        return infer_list_schema(value)
+    if get_type_name(value).startswith("numpy.") and getattr(value, "dtype", None) is not None:
+        if value.dtype.kind in NUMBER_KINDS and type(value) is value.dtype.type:
+            return mark_numpy_scalar(get_scalar_schema(value.dtype))
+        if value.dtype.kind in NUMBER_KINDS and is_plain_array(value) and value.ndim:
+            schema = make_array_schema(get_scalar_schema(value.dtype), value.shape)
+            return schema if value.flags.c_contiguous or not value.flags.f_contiguous else ("fortran", schema)
+    if adapted := split_value(value):
+        return "adapted", infer_schema(adapted[1]), adapted[0]
+    return None
 
-    Python code gets the value back, so a dict keeps its order, a list stays a list, and an array with labels
-    is refused. With `is_field`, it is only stored: fields are sorted by name, and any array-like is an array.
-    """
-    if schema := BUILTIN_SCHEMAS.get(type(value)):
-        return schema
+
+def infer_field_schema(value: Any) -> Schema | None:
     if isinstance(value, dict) and value:
         if invalid_keys := [key for key in value if not isinstance(key, str) or not key]:
             raise TypeError(f"the key {invalid_keys[0]!r} is not a field name; expected a non-empty str")
-        names = sorted(value) if is_field else value
-        return "record", tuple([(name, infer_schema(value[name], is_field)) for name in names])
+        return "record", tuple([(name, infer_schema(value[name], True)) for name in sorted(value)])
+    if isinstance(value, str):
+        return TEXT
+    if isinstance(value, AnnotatedArray):
+        array = value.values
+        schema = (
+            ("array", "char", (*array.shape, array.itemsize))
+            if array.dtype.kind == "S"
+            else make_array_schema(get_scalar_schema(array.dtype), array.shape)
+        )
+        annotations = {
+            "units": value.units,
+            "missing": list(value.missing_value),
+            "attributes": value.attributes,
+        }
+        return "annotated", schema, json.dumps(annotations)
+    if hasattr(value, "__array__") or type(value) is list:
+        array = convert_to_array(value)
+        return make_array_schema(get_scalar_schema(array.dtype), array.shape)
+    return None
+
+
+def infer_schema(value: Any, is_field: bool = False) -> Schema:
+    """Returns the schema of `value`, or raises TypeError.
+
+    The decoded value equals `value` in type, labels and mask. With `is_field`, it is only stored: fields are
+    sorted by name, and any array-like is an array.
+    """
+    if schema := BUILTIN_SCHEMAS.get(type(value)):
+        return schema
     if type(value) is tuple and value:
         return "record", tuple([("", infer_schema(item, is_field)) for item in value])
-    # On a worker, a member of an enumeration would no longer be itself.
-    if isinstance(value, str) and (is_field or not isinstance(value, enum.Enum)):
-        return TEXT
-    if type(value) is list and not is_field and not has_only_numbers(value):
-        return infer_list_schema(value)
-    is_array = hasattr(value, "__array__") and (
-        is_field or type(value).__module__.partition(".")[0] == "numpy"
+    if schema := infer_field_schema(value) if is_field else infer_exact_schema(value):
+        return schema
+    raise TypeError(
+        f"a value of the type {type(value).__name__} is not supported; expected a number, text, a date, a "
+        "path, an array, a Series, DataFrame or DataArray, or a plain list, tuple or dict of them"
     )
-    if not is_array and type(value) is not list:
-        raise TypeError(
-            f"a value of the type {type(value).__name__} is not supported; expected a number, str, bytes, "
-            "list or NumPy array, or a non-empty dict or plain tuple of them"
-        )
-    array = convert_to_array(value)
-    element = get_scalar_schema(array.dtype)
-    schema = ("array", element, array.shape) if array.shape else element
-    if not is_field and array.ndim > 1 and array.flags.f_contiguous and not array.flags.c_contiguous:
-        return "fortran", schema
-    return schema if is_array or is_field else ("list", schema)
 
 
 def list_strings(value: Any) -> list[str]:
@@ -167,13 +250,13 @@ def parse_schema(json_value: Any) -> Schema:
 def describe_schema(schema: Schema) -> str:
     """For example, "{depth: float32[2, 3], peak: float64}"."""
     if isinstance(schema, str):
-        return DTYPE_NAMES[schema]
+        return DTYPE_NAMES.get(schema, schema)
     if schema in (TEXT, BYTES):
         return "str" if schema == TEXT else "bytes"
-    if schema[0] == "fortran":
-        return describe_schema(schema[1])
-    if schema[0] == "list":
-        return "list of " + describe_schema(schema[1])
+    if schema[0] == "adapted":
+        return " ".join(schema[2]).strip()
+    if schema[0] in WRAPPERS:
+        return {"list": "list of ", "numpy": "NumPy "}.get(schema[0], "") + describe_schema(schema[1])
     if schema[0] == "record":
         fields = [f"{name}: " * bool(name) + describe_schema(field) for name, field in schema[1]]
         return "{" + ", ".join(fields) + "}"
@@ -185,16 +268,16 @@ def is_item_list(schema: Schema) -> bool:
 
 
 def merge_schemas(left: Schema, right: Schema) -> Schema | None:
-    """Returns the schema that holds both kinds of value without a cast, if there is one."""
+    """Returns the schema that gives both kinds of value back, if there is one."""
     if left == right:
         return left
     if isinstance(left, str) or isinstance(right, str):
         return None
     if "fortran" in (left[0], right[0]):
         return merge_schemas(*(side[1] if side[0] == "fortran" else side for side in (left, right)))
-    if "list" in (left[0], right[0]):
-        merged = merge_schemas(left[1], right[1]) if left[0] == right[0] else None
-        return merged and ("list", merged)
+    if left[0] in WRAPPERS or right[0] in WRAPPERS:
+        merged = merge_schemas(left[1], right[1]) if (left[0], left[2:]) == (right[0], right[2:]) else None
+        return merged and (left[0], merged, *left[2:])
     if is_item_list(left) and is_item_list(right):
         merged = merge_schemas(left[1], right[1])
         return merged and ("vector", merged)
@@ -215,6 +298,25 @@ def encode_integer(value: int) -> bytes:
     return SCALAR_FORMATS["int64_t"].pack(value)
 
 
+def encode_float(value: float) -> bytes:
+    if (
+        type(value) is not float
+        and value == value
+        and float(value) != getattr(value, "item", lambda: value)()
+    ):
+        raise TypeError(f"the integer {value} is among floats, and has no exact float value")
+    return SCALAR_FORMATS["double"].pack(value)
+
+
+def make_wrapper_encoder(schema: Schema) -> Encoder:
+    if schema[0] == "annotated" and schema[1][:2] == ("array", "char"):
+        return lambda value: value.values.tobytes()
+    encode = make_encoder(schema[1])
+    if schema[0] == "adapted":
+        return lambda value: encode(split_value(value)[1])  # type: ignore[index]
+    return (lambda value: encode(value.values)) if schema[0] == "annotated" else encode
+
+
 def add_length(data: bytes, length: int) -> bytes:
     return VECTOR_LENGTH.pack(length) + data
 
@@ -224,10 +326,12 @@ def make_encoder(schema: Schema) -> Encoder:
     """The encoder does not check its value against `schema`."""
     if schema == "int64_t":
         return encode_integer
+    if schema == "double":
+        return encode_float
     if schema in SCALAR_FORMATS:
         return SCALAR_FORMATS[schema].pack
-    if schema[0] in ("list", "fortran"):
-        return make_encoder(schema[1])
+    if schema[0] in WRAPPERS:
+        return make_wrapper_encoder(schema)
     if schema == BYTES:
         return lambda value: add_length(value, len(value))
     if schema == TEXT:
@@ -262,11 +366,31 @@ def make_record_decoder(schema: Schema, copies_arrays: bool) -> Decoder:
     return decode_record
 
 
-def convert_to_list(value: Any) -> list[Any]:
-    """Numbers of a dtype that is not built in, such as float32, keep it."""
-    if type(value) is not tuple and C_NAMES[value.dtype.name] in BUILTIN_SCHEMAS.values():
-        return value.tolist()
-    return list(value if type(value) is tuple or value.ndim == 1 else map(convert_to_list, value))
+def convert_to_list(value: Any, keeps_dtype: bool = False) -> list[Any]:
+    if type(value) is tuple or (keeps_dtype and value.ndim == 1):
+        return list(value)
+    return [convert_to_list(row, True) for row in value] if keeps_dtype else value.tolist()
+
+
+def restore_integers(floats: Any, indices: tuple[int, ...]) -> list[Any]:
+    items = floats.astype(object)
+    items.put(indices, [int(value) for value in floats.take(indices)])
+    return items.tolist()
+
+
+def make_wrapper_decoder(schema: Schema, copies_arrays: bool) -> Decoder:
+    kind, inner = schema[:2]
+    if kind == "numpy" and isinstance(inner, str):
+        return make_array_decoder(inner, copies_arrays)
+    converters: dict[str, Callable[[Any], Any]] = {
+        "list": convert_to_list,
+        "numpy": lambda array: convert_to_list(array, keeps_dtype=True),
+        "integers": lambda array: restore_integers(array, schema[2]),
+        "adapted": lambda parts: join_value(schema[2], parts),
+    }
+    convert = converters[kind]
+    decode = make_decoder(inner[1] if kind in ("numpy", "integers") else inner, copies_arrays)
+    return lambda buffer, offset: (convert((result := decode(buffer, offset))[0]), result[1])
 
 
 def make_list_decoder(schema: Schema, copies_arrays: bool) -> Decoder:
@@ -311,9 +435,11 @@ def make_decoder(schema: Schema, copies_arrays: bool = True) -> Decoder:
         return lambda buffer, offset: (unpack(buffer, offset)[0], offset + size)
     if schema[0] == "record":
         return make_record_decoder(schema, copies_arrays)
-    if schema[0] == "list":
-        decode = make_decoder(schema[1], copies_arrays)
-        return lambda buffer, offset: (convert_to_list((result := decode(buffer, offset))[0]), result[1])
+    if schema == "double _Complex":
+        decode = make_array_decoder(schema, copies_arrays)
+        return lambda buffer, offset: (complex((result := decode(buffer, offset))[0]), result[1])
+    if schema[0] in WRAPPERS and schema[0] != "fortran":
+        return make_wrapper_decoder(schema, copies_arrays)
     if is_item_list(schema):
         return make_list_decoder(schema, copies_arrays)
     if schema not in (TEXT, BYTES):
@@ -331,10 +457,12 @@ def decode_column(schema: Schema, buffer: Any, row_count: int) -> Any:
     """Returns the consecutive values in `buffer` as one NumPy array."""
     import numpy
 
+    if schema[0] in ("numpy", "integers", "list", "fortran"):
+        return decode_column(schema[1], buffer, row_count)
     if isinstance(schema, str) or schema[0] == "array":
         element, shape = (schema, ()) if isinstance(schema, str) else schema[1:]
         return numpy.frombuffer(buffer, DTYPE_NAMES[element]).reshape(row_count, *shape)
     column, decode, offset = numpy.empty(row_count, object), make_decoder(schema), 0
     for index in range(row_count):
         column[index], offset = decode(buffer, offset)
-    return column
+    return column.astype(schema[2][1]) if schema[0] == "adapted" and schema[2][0] == "scalar" else column

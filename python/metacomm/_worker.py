@@ -9,19 +9,16 @@ import sys
 import traceback
 from typing import Any, NoReturn
 
+from ._fields import choose_stored_schema, prepare_result
 from ._file_locks.guard import FileGuard
 from ._function.unpacking import unpack_function
-from ._labels import convert_labelled_values
 from ._library import ComputeFunction, PrepareFunction, check_status, library
 from ._named_files import list_possible_paths
 from ._values import (
     Encoder,
     Schema,
-    describe_schema,
-    infer_schema,
     make_decoder,
     make_encoder,
-    merge_schemas,
     parse_schema,
 )
 
@@ -50,7 +47,6 @@ class Call:
         self.decode_row = make_decoder(parse_schema(self.options["input_schema"]))
         self.is_table = header["is_table"]
         self.shared = make_decoder(parse_schema(self.options["shared_schema"]), False)(shared_inputs, 0)[0]
-        self.is_field = self.is_table or self.options["schema"] is not None
         self.result_types: dict[Schema, tuple[int, Encoder]] = {}
         self.function, package = unpack_function(packed_function)
         self.starts_programs = package.starts_programs
@@ -65,12 +61,7 @@ class Call:
         )
 
     def register_result_type(self, schema: Schema) -> tuple[int, Encoder]:
-        declared_schema = parse_schema(self.options["schema"]) or schema
-        if merge_schemas(declared_schema, schema) != declared_schema:
-            raise TypeError(
-                f"the result has the type {describe_schema(schema)}, and result_type is "
-                f"{describe_schema(declared_schema)}"
-            )
+        declared_schema = choose_stored_schema(parse_schema(self.options["schema"]), schema)
         type_index = ctypes.c_size_t()
         description = json.dumps(self.options | {"schema": declared_schema}).encode()
         check_status(library.mc_python_register_result_type(description, ctypes.byref(type_index)))
@@ -94,9 +85,7 @@ class Worker:
                 call = self.call = Call(*self.call_arguments)
                 self.file_guard.prepare_call(list_possible_paths(call.strings), call.starts_programs)
             result = self.file_guard.call_function(call.run_function, ctypes.string_at(address, size))
-            if call.is_field and "pandas" in sys.modules:
-                result = convert_labelled_values(result)
-            schema = infer_schema(result, call.is_field)
+            schema, result = prepare_result(result, call.is_table, call.options["schema"] is not None)
             type_index, encode = call.result_types.get(schema) or call.register_result_type(schema)
             packed = encode(result)
             check_status(library.mc_python_set_result(type_index, packed, len(packed)))

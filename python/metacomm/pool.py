@@ -18,7 +18,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from . import _worker
-from ._columns import Column, pack_column, pack_table
+from ._columns import Column, pack_column, pack_table, store_table_index
 from ._file_locks.lock_file import LockFileMonitor
 from ._function.modules import FileCache
 from ._function.packing import FunctionPacker
@@ -178,7 +178,7 @@ class Pool:
                     "shared has changed since the Pool was created, and it is sent only once; pass values "
                     "that change in the items, or in a global variable"
                 )
-            first_unit_id = self._run_call(function, [column], is_table=False)
+            first_unit_id = self._run_call(function, [column])
             schema, buffer = self._read_outcomes(first_unit_id, column.row_count, reads_values=True)
             decode, offset, results = make_decoder(schema), 0, []
             for _ in range(column.row_count):
@@ -212,7 +212,7 @@ class Pool:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    def _run_call(self, function: Callable[..., Any], columns: list[Column], is_table: bool) -> int:
+    def _run_call(self, function: Callable[..., Any], columns: list[Column], table: Any = None) -> int:
         """Returns the call's first unit id once each of its units has an outcome."""
         if self._is_closed:
             raise ValueError("the pool is closed")
@@ -224,7 +224,7 @@ class Pool:
         header = {
             "first_unit_id": first_unit_id,
             "row_count": row_count,
-            "is_table": is_table,
+            "is_table": table is not None,
             "code_digests": packed_function.digests,
             "file_digests": file_digests,
             "options": {
@@ -245,6 +245,8 @@ class Pool:
             )
 
         store_call(self._accepts_changes)
+        if table is not None:
+            store_table_index(self.output_directory, table)
         if file_digests or (first_unit_id == 0 and self._named_files.excluded_names):
             self._named_files.write_record()
         stamp = read_file_stamp(path)
@@ -368,7 +370,7 @@ def map(
         columns = pack_table(table)
         if repeated_names := {column.name for column in columns} & set(shared or ()):
             raise ValueError(f"{min(repeated_names)!r} is both a column and a shared input")
-        pool._run_call(function, columns, is_table=True)
+        pool._run_call(function, columns, table)
     results = Results(pool.output_directory)
     try:
         pool._read_outcomes(0, columns[0].row_count, reads_values=False)

@@ -14,6 +14,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+from ._columns import read_table_index
 from ._reader import Reader
 from ._values import decode_column, parse_schema
 from .errors import Error, UnitsFailedError
@@ -60,7 +61,8 @@ class Field:
     """One result field of all units. It is indexed like a NumPy array whose first index is the unit id.
 
     One unit without a result raises an error. Among several, it has NaN if the field has floats, None if it
-    has objects, and otherwise the array is masked. The field's missing value, if any, is treated likewise.
+    has objects, NaT if it has times, and otherwise the array is masked. The field's missing value, if any, is
+    treated likewise. `dimensions` has the names of its arrays' dimensions, and `coordinates` their labels.
     """
 
     def __init__(self, results: Results, description: dict[str, Any]) -> None:
@@ -68,6 +70,11 @@ class Field:
         self._description = description
         self.name: str = description["name"]
         self.units: str = description["units"]
+        self._attributes: dict[str, str] = description["attributes"]
+        self.dimensions = tuple(filter(None, self._attributes.get("dimensions", "").split("/")))
+        self.coordinates = {
+            part["name"][len(self.name) + 1 :]: Field(results, part) for part in description["coordinates"]
+        }
         self._kind = description["kind"]
         self._is_ragged = description["is_ragged"]
         # The library describes a complex number as a last dimension of 2.
@@ -111,6 +118,8 @@ class Field:
         import numpy
 
         values = self[:]
+        if numpy.ma.isMaskedArray(values) and values.dtype.kind == "f":
+            values = values.filled(numpy.nan)
         if numpy.ma.is_masked(values):
             raise Error(
                 f"the integer field {self.name} has missing values; index it with [:] for a masked array"
@@ -195,23 +204,28 @@ class Field:
         if is_saved.all():
             return rows
         shape = (len(unit_ids), *self.shape[1:])
-        if self.dtype.kind in "fcO":
-            all_rows = numpy.full(shape, None if self.dtype == object else numpy.nan, self.dtype)
+        if self.dtype.kind in "fcOMm" and not numpy.ma.isMaskedArray(rows):
+            all_rows = numpy.full(shape, numpy.nan if self.dtype.kind in "fc" else None, self.dtype)
         else:
             all_rows = numpy.ma.masked_all(shape, self.dtype)
         all_rows[is_saved] = rows
         return all_rows
 
     def _convert_numbers(self, values: numpy.ndarray) -> numpy.ndarray:
-        """Marks the missing values, and restores the booleans and complex numbers that NetCDF lacks."""
+        """Marks the missing values, and restores the booleans, times and complex numbers."""
         import numpy
 
         if self._description["is_boolean"]:
             return values != 0
+        if time_dtype := self._attributes.get("python_dtype"):
+            return values.view(time_dtype)
         if fill_bytes := bytes(self._description["fill_value"]):
             fill_value = numpy.frombuffer(fill_bytes, values.dtype)[0]
             if values.dtype.kind != "f":
                 return numpy.ma.masked_equal(values, fill_value)
+            if "python_masked" in self._attributes:
+                is_missing = numpy.isnan(values) if numpy.isnan(fill_value) else values == fill_value
+                return numpy.ma.array(values, mask=is_missing)
             if not numpy.isnan(fill_value):
                 values[values == fill_value] = numpy.nan
         return values.view(f"c{2 * values.itemsize}") if self._is_complex else values
@@ -397,19 +411,24 @@ class Results(Mapping[str, Field]):
         """Returns a row for each unit with an outcome: its status, its table row, its fields and its error.
 
         The default `fields` are those with one value for each unit. An array field has an array in each cell.
+        The index is that of the DataFrame that metacomm.map was given, or else the unit ids.
         """
         import numpy
         import pandas
 
         unit_ids = self._list_ended_units()
         status = numpy.where(self._saved_units.find_members(unit_ids), "saved", "failed")
-        columns: dict[str, Any] = {"status": status}
+        labels = read_table_index(self.output_directory)
+        index = pandas.Index(unit_ids, name="unit_id") if labels is None else labels[unit_ids]
+        columns: dict[str, Any] = {"status": status} | ({} if labels is None else {"unit_id": unit_ids})
 
         def add_column(name: str, prefix: str, values: Any) -> None:
             while name in columns or name == "error":
                 name = prefix + name
             if values.ndim > 1:
                 values = list(values)
+            elif numpy.ma.isMaskedArray(values) and values.dtype.kind == "f":
+                values = values.filled(numpy.nan)
             elif numpy.ma.isMaskedArray(values):
                 array_type = (
                     pandas.arrays.BooleanArray if values.dtype == bool else pandas.arrays.IntegerArray
@@ -425,4 +444,4 @@ class Results(Mapping[str, Field]):
             columns["error"] = [
                 self.failures.get(unit_id, "").partition("\n")[0] for unit_id in unit_ids.tolist()
             ]
-        return pandas.DataFrame(columns, index=pandas.Index(unit_ids, name="unit_id"))
+        return pandas.DataFrame(columns, index=index)

@@ -42,6 +42,10 @@ std::string ResultVariable::GetAttribute(const std::string& key) const {
 
 bool ResultVariable::IsCoordinate() const { return attributes.contains(kCoordinateOfAttribute); }
 
+std::string ResultVariable::GetLocalName() const {
+  return IsCoordinate() ? name.substr(attributes.at(kCoordinateOfAttribute).size() + 1) : name;
+}
+
 uint64_t ResultVariable::GetElementCount() const { return MultiplyDimensions(shape); }
 
 std::string ResultVariable::GetElementName(uint64_t element_index) const {

@@ -35,6 +35,7 @@ struct ResultVariable {
   std::string GetAttribute(const std::string& key) const;  // Empty if it is absent.
   // True for a coordinate of another variable, from a file that describes itself.
   bool IsCoordinate() const;
+  std::string GetLocalName() const;  // "x" for the coordinate "depth.x"; otherwise `name`.
   uint64_t GetElementCount() const;  // The product of `shape`.
   // "reaches[2].length", for an index below GetElementCount().
   std::string GetElementName(uint64_t element_index) const;

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <set>
 
+#include "datatype/field_attributes.h"
 #include "datatype/scalar.h"
 #include "ensemble/master/master_status.h"
 #include "ensemble/master/result_type_selector.h"
@@ -58,6 +59,9 @@ MemberTable TabulateRows(const python::CallRows& rows, uint64_t row_count) {
     names.push_back(fields[index].name);
   }
   MemberTable members(std::move(names));
+  for (size_t index = 0; index < columns.size(); ++index) {
+    if (fields[columns[index]].type->element()) members.DeclareTextColumn(index);
+  }
   std::vector<std::string> texts(columns.size());
   std::vector<std::string_view> cells(columns.size());
   for (uint64_t row = 0; row < row_count; ++row) {
@@ -80,11 +84,12 @@ RunResults::RunResults(const std::string& output_directory)
   const bool is_table_run = AreTableJobAttributes(job.attributes);
   for (const auto& [type_id, description] : state().types) {
     const TypePtr type = ParseType(description);
-    if (is_table_run || HaveSameSignature(*type, *job_type)) layouts_.emplace(type_id, type);
+    if (is_table_run || HaveSameStructure(type, job_type)) layouts_.emplace(type_id, type);
   }
-  if (is_table_run) UniteLayouts();
-  job_layout_ = is_table_run && !layouts_.empty() ? &layouts_.begin()->second
-                                                  : &layouts_.emplace(job_type->id(), job_type).first->second;
+  const bool is_self_describing = is_table_run || job.attributes == python::kJobAttributes;
+  if (is_self_describing) UniteLayouts();
+  if (!is_self_describing || layouts_.empty()) layouts_.emplace(job_type->id(), job_type);
+  job_layout_ = is_self_describing ? &layouts_.begin()->second : &layouts_.at(job_type->id());
   if (is_table_run) {
     table_job_ = LoadTableJob(output_directory);
     if (!table_job_) {
@@ -103,15 +108,22 @@ RunResults::RunResults(const std::string& output_directory)
 }
 
 void RunResults::UniteLayouts() {
+  const auto get_dimensions = [](const ResultVariable& variable) {
+    return variable.GetAttribute(kDimensionsAttribute);
+  };
   const auto is_like_first = [&](const auto& entry) {
-    return HaveSameSignature(*entry.second.type(), *layouts_.begin()->second.type());
+    const ResultLayout& first = layouts_.begin()->second;
+    return HaveSameSignature(*entry.second.type(), *first.type()) &&
+           std::ranges::equal(entry.second.variables(), first.variables(), {}, get_dimensions,
+                              get_dimensions);
   };
   if (std::ranges::all_of(layouts_, is_like_first)) return;
   // The type of a result that was discarded must not shape the export.
   std::set<uint64_t> type_ids;
   std::vector<ResultLayout> used_layouts;
   reader_->ScanResults(state().saved_units, [&](uint64_t, const StoredResult& result) {
-    if (type_ids.insert(result.type_id).second) used_layouts.push_back(layouts_.at(result.type_id));
+    if (type_ids.insert(result.type_id).second && layouts_.contains(result.type_id))
+      used_layouts.push_back(layouts_.at(result.type_id));
   });
   const std::vector<ResultVariable> variables = UniteVariables(used_layouts);
   layouts_.clear();

@@ -29,8 +29,9 @@ class RunResults {
   // Throws kInvalidArgument, naming `command`, unless this is a table run.
   const TableJob& RequireTableJob(std::string_view command) const;
 
-  // The layout of the master's result type or, in a table run, of one of the results. Every other layout has
-  // variables of the same names and shapes; in a table run, their scalar types and annotations may differ.
+  // The layout of the master's result type or, in a table or Python run, of one of the results. Every other
+  // layout has variables of the same names and shapes; in such a run, their scalar types and annotations may
+  // differ.
   const ResultLayout& job_layout() const { return *job_layout_; }
   // By type id; includes job_layout().
   const std::map<uint64_t, ResultLayout>& layouts() const { return layouts_; }

@@ -133,7 +133,8 @@ class Condition {
 
  private:
   RangeSet FilterByColumn(const MemberTable& members, size_t column_index, const RangeSet& units) const {
-    bool is_comparable = false;
+    const bool is_text = members.IsTextColumn(column_index) && operator_.find_first_of("<>") != 0;
+    bool is_comparable = is_text;
     for (uint64_t row = 0; row < members.row_count() && !is_comparable; ++row)
       is_comparable =
           ParseIntegerOrDouble(members.GetCell(row, column_index)).has_value() == number_.has_value();
@@ -145,7 +146,7 @@ class Condition {
     RangeSet matches;
     units.ForEach([&](uint64_t unit_id) {
       const std::string_view cell = members.GetCell(unit_id, column_index);
-      const auto value = number_ ? ParseIntegerOrDouble(cell) : std::nullopt;
+      const auto value = number_ && !is_text ? ParseIntegerOrDouble(cell) : std::nullopt;
       const auto text_order =
           cell == operand_ ? std::partial_ordering::equivalent : std::partial_ordering::unordered;
       if (Accepts(value ? *value <=> *number_ : text_order)) matches.Insert(unit_id);

@@ -60,28 +60,39 @@ const MemberTable* RunReader::GetMembers(const ReadableVariable& variable) const
   return variable.description.result_variable_index ? nullptr : results_.GetMembers();
 }
 
+RunReader::Json RunReader::DescribeField(size_t variable_index) {
+  Json coordinates = Json::array();
+  for (const size_t index : results_.job_layout().ListCoordinates(variable_index))
+    coordinates.push_back(DescribeField(index));
+  const ResultVariable& source = results_.job_layout().variables()[variable_index];
+  std::map<std::string, std::string> attributes;
+  for (const auto& [type_id, layout] : results_.layouts())
+    attributes.merge(std::map(layout.variables()[variable_index].attributes));
+  const NetcdfVariable& variable =
+      variables_.emplace_back(DescribeResultVariables(results_, variable_index).front(), source.is_text)
+          .description;
+  const bool is_file = source.c_type == CType::kByte && source.is_ragged && source.shape.empty();
+  const std::string dtype = GetDtypeName(variable.type);
+  return {{"name", source.name},
+          {"index", variables_.size() - 1},
+          {"kind", source.is_text      ? "text"
+                   : is_file           ? "bytes"
+                   : dtype == "object" ? "decimal"
+                                       : "number"},
+          {"dtype", dtype},
+          {"is_boolean", source.format.encoding == Encoding::kBool},
+          {"is_complex", GetComponentCount(source.c_type) == 2},
+          {"is_ragged", source.is_ragged},
+          {"shape", source.shape},
+          {"units", source.units},
+          {"fill_value", variable.fill_value},
+          {"attributes", attributes},
+          {"coordinates", coordinates}};
+}
+
 RunReader::Json RunReader::DescribeRun() {
   Json fields = Json::array();
-  for (const size_t index : SelectVariables(results_, {})) {
-    const ResultVariable& source = results_.job_layout().variables()[index];
-    NetcdfVariable variable = DescribeResultVariables(results_, index).front();
-    const bool is_file = source.c_type == CType::kByte && source.is_ragged && source.shape.empty();
-    const std::string dtype = GetDtypeName(variable.type);
-    fields.push_back({{"name", source.name},
-                      {"index", variables_.size()},
-                      {"kind", source.is_text      ? "text"
-                               : is_file           ? "bytes"
-                               : dtype == "object" ? "decimal"
-                                                   : "number"},
-                      {"dtype", dtype},
-                      {"is_boolean", source.format.encoding == Encoding::kBool},
-                      {"is_complex", GetComponentCount(source.c_type) == 2},
-                      {"is_ragged", source.is_ragged},
-                      {"shape", source.shape},
-                      {"units", source.units},
-                      {"fill_value", variable.fill_value}});
-    variables_.push_back({std::move(variable), source.is_text});
-  }
+  for (const size_t index : SelectVariables(results_, {})) fields.push_back(DescribeField(index));
   std::vector<std::string> column_names;
   if (const TableJob* job = results_.table_job()) {
     column_names = job->members.column_names();
@@ -119,7 +130,7 @@ RunReader::Reply RunReader::ReadColumn(size_t column_index) {
     python::AbiConverter converter(rows->type()->fields().at(column_index).type, GetNativeAbi());
     for (uint64_t row = 0; row < results_.unit_count(); ++row)
       AppendBytes(converter.Convert(rows->GetCell(row, column_index)), data);
-    return {python::FormatSchema(*converter.type()), std::move(data)};
+    return {python::FormatSchema(rows->type()->fields()[column_index]), std::move(data)};
   }
   const MemberTable& members = results_.RequireTableJob("reading a column").members;
   if (column_types_.empty()) column_types_ = InferColumnTypes(members);

@@ -39,6 +39,7 @@ class RunReader {
     bool is_masked = false;    // Its integers become floats.
   };
 
+  Json DescribeField(size_t variable_index);
   void CheckOutcomes(const RangeSet& units) const;
   // Null unless the variable may need the table.
   const MemberTable* GetMembers(const ReadableVariable& variable) const;

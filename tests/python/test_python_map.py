@@ -130,14 +130,14 @@ def test_lowest_successful_unit_fixes_the_result_type(workspace, run_script):
             # Units of the other types are saved before unit 1 ends.
             while index == 1 and metacomm.open("output").saved_count < 5:
                 time.sleep(0.02)
-            return [1 / index, 2.5, 3, numpy.float32(4), 5.0][index % 5]
+            return [1 / index, 2.5, True, "4", 5.0][index % 5]
 
         try:
             metacomm.map(simulate, {"index": range(20)}, output="output", workers=4)
         except metacomm.UnitsFailedError as error:
             failures, results = error.failures, error.results
         assert sorted(failures) == [0, 2, 3, 7, 8, 12, 13, 17, 18], failures
-        assert "int64_t" in failures[2] and "double" in failures[2], failures
+        assert "_Bool" in failures[2] and "double" in failures[2], failures
         assert results["value"].dtype == "f8" and results["value"][1] == 2.5
     """)
     assert Job(workspace, workspace.directory / "output", None).get_status()["failed_count"] == 9
@@ -146,7 +146,7 @@ def test_lowest_successful_unit_fixes_the_result_type(workspace, run_script):
 def test_declared_type_units_and_precision(run_script):
     run_script("""
         def simulate(index):
-            return {"flow": numpy.full(index, 0.12345, "f4"), "peak": 1.23456 if index < 5 else 1}
+            return {"flow": numpy.full(index, 0.12345, "f4"), "peak": 1.23456 if index < 5 else True}
 
         try:
             metacomm.map(
@@ -155,7 +155,7 @@ def test_declared_type_units_and_precision(run_script):
             )
         except metacomm.UnitsFailedError as error:
             failures, results = error.failures, error.results
-        assert list(failures) == [5] and "peak: int64" in failures[5], failures
+        assert list(failures) == [5] and "peak: bool" in failures[5], failures
         assert results["flow"][3].tolist() == [numpy.float32(0.12)] * 3 and results["flow"][0].size == 0
         assert results["peak"][0] == 1.0 and results["flow"].units == "m3 s-1"
     """)
@@ -277,7 +277,7 @@ def test_global_that_cannot_be_pickled_is_taken_from_the_script(run_script):
         ('{"a": [2**53 + 1, 0.5]}', "no exact float value"),
         ('{"a": [2**64]}', "outside the range of int64"),
         ('{"a": numpy.ma.array([1.0, 2.0], mask=[0, 1])}', "would lose its mask"),
-        ('{"a": numpy.array(["2020-01-01"], "M8[ns]")}', "datetime64"),
+        ('{"a": numpy.array([1], "f2")}', "float16"),
         ('__import__("pandas").DataFrame({"a": [1, None]}, dtype="Int64")', "missing values"),
         ('{"a": "text"}', "expected a sequence"),
         ('[{"a": 1}, {"b": 1}]', "row 1 has the columns"),

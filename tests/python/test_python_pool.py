@@ -83,7 +83,7 @@ def test_calls_may_differ_in_function_and_types(workspace, run_script):
             for function, items in calls:
                 numpy.testing.assert_equal(pool.map(function, items), [function(item, 1.5) for item in items])
             try:
-                pool.map(lambda item, base: [0.5, 1][item] / (item < 3) if item != 1 else 1, range(4))
+                pool.map(lambda item, base: [0.5, 1][item] / (item < 3) if item != 1 else "1", range(4))
             except metacomm.UnitsFailedError as error:
                 failures = list(error.failures.values())
             first_words = [message.split()[0] for message in failures]

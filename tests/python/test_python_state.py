@@ -227,8 +227,8 @@ def test_containers_keep_their_kind_and_order(run_script):
         items = [{"n": 1, "k": [2.5]}, {"n": 2, "k": [1.0, 3.0]}]
         with metacomm.Pool(workers=1, shared={"weights": [1, 2]}) as pool:
             assert repr(pool.map(describe, items)) == repr([describe(item, [1, 2]) for item in items])
-            with pytest.raises(TypeError, match="Series"):
-                pool.map(describe, [pandas.Series([1.0])])
+            with pytest.raises(TypeError, match="Period"):
+                pool.map(describe, [pandas.Period("2020-01")])
     """)
 
 

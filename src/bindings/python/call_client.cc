@@ -150,7 +150,7 @@ bool CallClient::HaveOneResultType(const RangeSet& units) {
   reader_->ScanResults(units, [&](uint64_t, const StoredResult& result) { type_ids.insert(result.type_id); });
   const auto& types = reader_->state().types;
   return std::ranges::all_of(type_ids, [&](uint64_t type_id) {
-    return HaveSameSignature(*ParseType(types.at(type_id)), *ParseType(types.at(*type_ids.begin())));
+    return HaveSameStructure(ParseType(types.at(type_id)), ParseType(types.at(*type_ids.begin())));
   });
 }
 

@@ -1,5 +1,6 @@
 #include "bindings/python/schema.h"
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 namespace metacomm::python {
@@ -9,6 +10,30 @@ using Json = nlohmann::json;
 
 // Marks the field of a record that exists only to hold the annotations of a result that is not a dict.
 constexpr const char* kBareValueAttribute = "python_bare_value";
+// The schema of a field in JSON, if it has wrappers, which a Type cannot express.
+constexpr const char* kSchemaAttribute = "python_schema";
+
+bool IsWrapper(const Json& schema) {
+  return schema.is_array() && schema[0] != "array" && schema[0] != "vector" && schema[0] != "record";
+}
+
+// Apart from those in the fields of a record.
+bool HasWrapper(const Json& schema) {
+  return IsWrapper(schema) || (schema.is_array() && schema[0] == "vector" && HasWrapper(schema.at(1)));
+}
+
+Field ParseField(std::string name, const Json& schema) {
+  Field field{std::move(name), ParseSchema(schema)};
+  if (schema.is_array() && schema[0] == "annotated") {
+    const Json annotations = Json::parse(schema.at(2).get<std::string>());
+    field.units = annotations.at("units");
+    field.missing_value = annotations.at("missing").get<Bytes>();
+    field.attributes = annotations.at("attributes");
+  } else if (HasWrapper(schema)) {
+    field.attributes[kSchemaAttribute] = schema.dump();
+  }
+  return field;
+}
 
 MemoryTypePtr MakeMemoryType(const Type& type) {
   switch (type.kind()) {
@@ -44,7 +69,13 @@ TypePtr ConvertType(const Type& type, const Abi& abi) {
       break;
   }
   std::vector<Field> fields = type.fields();
-  for (Field& field : fields) field.type = ConvertType(*field.type, abi);
+  for (Field& field : fields) {
+    const Type* scalar = field.type.get();
+    while (scalar->element()) scalar = scalar->element().get();
+    if (!field.missing_value.empty() && scalar->format().byte_order != abi.byte_order)
+      std::ranges::reverse(field.missing_value);
+    field.type = ConvertType(*field.type, abi);
+  }
   return Type::MakeRecord(std::move(fields));
 }
 
@@ -56,7 +87,7 @@ TypePtr AnnotateFields(const TypePtr& type, const std::string& prefix, Json& opt
     Field& field = fields[index];
     const std::string name = prefix + type->GetFieldName(index);
     field.type = AnnotateFields(field.type, name + '.', options);
-    field.units = options["units"].value(name, "");
+    field.units = options["units"].value(name, field.units);
     field.precision = options["precision"].value(name, 0.0);
     options["units"].erase(name);
     options["precision"].erase(name);
@@ -71,19 +102,23 @@ TypePtr ParseSchema(const Json& schema) {
     const auto name = schema.get<std::string>();
     return Type::MakeScalar(FindCType(name).value(), GetNativeAbi());
   }
-  if (schema.at(0) == "list" || schema.at(0) == "fortran") return ParseSchema(schema.at(1));
+  if (IsWrapper(schema)) return ParseSchema(schema.at(1));
   if (schema.at(0) == "array") return Type::MakeArray(ParseSchema(schema.at(1)), schema.at(2));
   if (schema.at(0) == "vector") return Type::MakeVariableArray(ParseSchema(schema.at(1)));
   std::vector<Field> fields;
-  for (const Json& field : schema.at(1)) fields.push_back({field.at(0), ParseSchema(field.at(1))});
+  for (const Json& field : schema.at(1)) fields.push_back(ParseField(field.at(0), field.at(1)));
   return Type::MakeRecord(std::move(fields));
 }
 
 TypePtr ParseResultType(const Json& options) {
-  TypePtr type = ParseSchema(options.at("schema"));
-  if (options.at("units").empty() && options.at("precision").empty()) return type;
-  if (type->kind() != Type::Kind::kRecord)
-    type = Type::MakeRecord({{"value", type, "", 0, {}, {{kBareValueAttribute, ""}}}});
+  const Json& schema = options.at("schema");
+  Field value = ParseField("value", schema);
+  TypePtr type = value.type;
+  if (!HasWrapper(schema) && options.at("units").empty() && options.at("precision").empty()) return type;
+  if (HasWrapper(schema) || type->kind() != Type::Kind::kRecord) {
+    value.attributes[kBareValueAttribute] = "";
+    type = Type::MakeRecord({std::move(value)});
+  }
   Json unused_options = options;
   type = AnnotateFields(type, "", unused_options);
   for (const char* option : {"units", "precision"}) {
@@ -95,9 +130,14 @@ TypePtr ParseResultType(const Json& options) {
   return type;
 }
 
+Json FormatSchema(const Field& field) {
+  const auto schema = field.attributes.find(kSchemaAttribute);
+  return schema == field.attributes.end() ? FormatSchema(*field.type) : Json::parse(schema->second);
+}
+
 Json FormatSchema(const Type& type) {
   if (type.fields().size() == 1 && type.fields()[0].attributes.contains(kBareValueAttribute))
-    return FormatSchema(*type.fields()[0].type);
+    return FormatSchema(type.fields()[0]);
   switch (type.kind()) {
     case Type::Kind::kScalar:
       return GetCTypeName(type.c_type());
@@ -109,8 +149,7 @@ Json FormatSchema(const Type& type) {
       break;
   }
   Json fields = Json::array();
-  for (const Field& field : type.fields())
-    fields.push_back(Json::array({field.name, FormatSchema(*field.type)}));
+  for (const Field& field : type.fields()) fields.push_back(Json::array({field.name, FormatSchema(field)}));
   return Json::array({"record", fields});
 }
 

@@ -14,6 +14,7 @@ TypePtr ParseSchema(const nlohmann::json& schema);
 // one with the field "value" if it has either. Throws kInvalidArgument if they name a field that it lacks.
 TypePtr ParseResultType(const nlohmann::json& options);
 nlohmann::json FormatSchema(const Type& type);
+nlohmann::json FormatSchema(const Field& field);
 
 // Converts packed values of one type to another ABI.
 class AbiConverter {

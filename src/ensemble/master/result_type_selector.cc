@@ -5,15 +5,72 @@
 #include <algorithm>
 #include <utility>
 
+#include "datatype/field_attributes.h"
 #include "result_log/reader/result_reader.h"
 
 namespace metacomm {
+namespace {
+
+// With their names, and without coordinates. Any other type than a record is the one field "value".
+std::vector<Field> ListDataFields(const TypePtr& type) {
+  if (type->kind() != Type::Kind::kRecord) return {{"value", type}};
+  std::vector<Field> fields;
+  for (size_t index = 0; index < type->fields().size(); ++index) {
+    if (!type->fields()[index].attributes.contains(kCoordinateOfAttribute))
+      fields.emplace_back(type->fields()[index]).name = type->GetFieldName(index);
+  }
+  return fields;
+}
+
+std::string GetDimensionNames(const Field& field) {
+  const auto names = field.attributes.find(kDimensionsAttribute);
+  return names == field.attributes.end() ? "" : names->second;
+}
+
+bool IsRealNumber(const Type& type) {
+  return type.component_count() == 1 && type.c_type() != CType::kChar && type.c_type() != CType::kByte &&
+         (type.format().is_float() || type.format().is_integer());
+}
+
+bool HaveSameMeaning(const Field& left, const Field& right) {
+  const std::string left_names = GetDimensionNames(left), right_names = GetDimensionNames(right);
+  if (left.name != right.name || left.precision != right.precision ||
+      (!left.units.empty() && !right.units.empty() && left.units != right.units) ||
+      left.attributes.contains(kTimeTypeAttribute) != right.attributes.contains(kTimeTypeAttribute) ||
+      (!left_names.empty() && !right_names.empty() && left_names != right_names))
+    return false;
+  const Type *first = left.type.get(), *second = right.type.get();
+  for (; first->element() && first->kind() == second->kind() && first->shape() == second->shape();
+       first = first->element().get())
+    second = second->element().get();
+  if (first->element() || first->kind() != second->kind()) return false;
+  if (first->kind() == Type::Kind::kRecord)
+    return first == left.type.get() ? HaveSameStructure(left.type, right.type)
+                                    : HaveSameSignature(*first, *second);
+  return first->c_type() == second->c_type() || (IsRealNumber(*first) && IsRealNumber(*second));
+}
+
+std::string DescribeResultType(const TypePtr& type) {
+  std::string description = DescribeType(*type);
+  for (const Field& field : ListDataFields(type)) {
+    if (const std::string names = GetDimensionNames(field); !names.empty())
+      description += fmt::format(", {} by {}", field.name, names);
+    if (!field.units.empty()) description += fmt::format(", {} in {}", field.name, field.units);
+  }
+  return description;
+}
+
+}  // namespace
+
+bool HaveSameStructure(const TypePtr& left, const TypePtr& right) {
+  return std::ranges::equal(ListDataFields(left), ListDataFields(right), HaveSameMeaning);
+}
 
 TypePtr MakeUndeterminedType() { return Type::MakeRecord({}); }
 
 bool HaveOneSignature(const std::map<uint64_t, SharedBytes>& types) {
   return types.size() <= 1 || std::ranges::all_of(types, [&](const auto& entry) {
-           return HaveSameSignature(*ParseType(entry.second), *ParseType(types.begin()->second));
+           return HaveSameStructure(ParseType(entry.second), ParseType(types.begin()->second));
          });
 }
 
@@ -65,11 +122,11 @@ void ResultTypeSelector::CheckResults(ResultLog& log, MasterNode& node, TimePoin
   if (!type_ || (now < next_check_time_ && !node.HasAllOutcomes(units_.back() + 1))) return;
   for (const auto& [type_id, units] : std::exchange(unchecked_units_, {})) {
     const TypePtr& type = GetType(log.state(), type_id);
-    if (units.empty() || HaveSameSignature(*type, *type_)) continue;
+    if (units.empty() || HaveSameStructure(type, type_)) continue;
     node.ReplaceByFailures(
         units.Intersect(log.state().saved_units),
         fmt::format("the result has the type {}, but the lowest unit that succeeded returned {}",
-                    DescribeType(*type), DescribeType(*type_)));
+                    DescribeResultType(type), DescribeResultType(type_)));
     next_check_time_ = now + check_interval_;
     check_interval_ = std::min<Duration>(2 * check_interval_, 1h);
   }

@@ -9,7 +9,10 @@ namespace metacomm {
 
 // The result type in the job record of an ensemble without a declared one, until a result has decided it.
 TypePtr MakeUndeterminedType();
-// Whether all of the serialized `types` have the same signature.
+// Whether readers can combine results of both types: they differ at most in their coordinates, and in the
+// types of real numbers, which readers widen.
+bool HaveSameStructure(const TypePtr& left, const TypePtr& right);
+// Whether all of the serialized `types` have the same structure.
 bool HaveOneSignature(const std::map<uint64_t, SharedBytes>& types);
 
 // Decides the result type of one round of an ensemble that declares none: it is that of the lowest unit that

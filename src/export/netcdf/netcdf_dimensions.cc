@@ -18,15 +18,11 @@ constexpr uint64_t kMaxPaddingFactor = 4;
 
 // As in the member's file. There are none unless it names all `count`.
 std::vector<std::string> ListDimensionNames(const ResultVariable& variable, size_t count) {
-  const auto attribute = variable.attributes.find(kDimensionsAttribute);
-  if (attribute == variable.attributes.end()) return {};
-  const std::vector<std::string_view> names = SplitText(attribute->second, '/');
+  const std::string attribute = variable.GetAttribute(kDimensionsAttribute);
+  if (attribute.empty()) return {};
+  const std::vector<std::string_view> names = SplitText(attribute, '/');
   return names.size() == count ? std::vector<std::string>(names.begin(), names.end())
                                : std::vector<std::string>();
-}
-
-std::string GetCoordinateName(const ResultVariable& coordinate) {
-  return coordinate.name.substr(coordinate.name.find('.') + 1);
 }
 
 }  // namespace
@@ -89,7 +85,7 @@ DimensionPlanner::Dimension DimensionPlanner::FindSharedDimension(size_t variabl
                                                                   const std::string& name, uint64_t length) {
   std::optional<uint64_t> checksum;
   for (const size_t index : layout_.ListCoordinates(variable_index)) {
-    if (GetCoordinateName(variables_[index]) == name) checksum = surveys_.at(index).constant_checksum;
+    if (variables_[index].GetLocalName() == name) checksum = surveys_.at(index).constant_checksum;
   }
   const auto [entry, is_new] = shared_dimensions_.try_emplace({name, length, checksum});
   if (is_new)
@@ -136,7 +132,7 @@ std::vector<VariablePlan> DimensionPlanner::PlanVariable(size_t variable_index,
 std::optional<VariablePlan> DimensionPlanner::PlanCoordinate(size_t index, const DimensionMap& dimensions,
                                                              VariablePlan& owner) {
   const ResultVariable& variable = variables_[index];
-  const std::string name = GetCoordinateName(variable);
+  const std::string name = variable.GetLocalName();
   VariablePlan plan = StartPlan(index);
   if (variable.is_ragged) plan.rows = owner.rows;
   if (plan.survey.constant_checksum && plan.rows == VariablePlan::Rows::kPerUnit)

@@ -20,6 +20,9 @@ struct ColumnProfile {
 // stay text.
 std::vector<ColumnProfile> ProfileColumns(const MemberTable& members) {
   std::vector<ColumnProfile> profiles(members.column_names().size());
+  for (size_t column = 0; column < profiles.size(); ++column) {
+    if (members.IsTextColumn(column)) profiles[column].type = NC_STRING;
+  }
   std::vector<std::string_view> cells;
   for (uint64_t row = 0; row < members.row_count(); ++row) {
     SplitPackedRow(members.GetPackedRow(row), cells);

@@ -221,6 +221,8 @@ std::map<std::string, std::string> UniteAttributes(const RunResults& results, si
     std::map<std::string, std::string> attributes = variable.attributes;
     attributes.erase(kDimensionsAttribute);
     attributes.erase(kCoordinateOfAttribute);
+    std::erase_if(attributes,
+                  [](const auto& entry) { return entry.first.starts_with(kPythonAttributePrefix); });
     if (!variable.units.empty()) attributes["units"] = variable.units;
     if (variable.precision > 0) attributes["precision"] = fmt::format("{}", variable.precision);
     return attributes;
@@ -337,8 +339,7 @@ std::vector<NetcdfVariable> DescribeResultVariables(const RunResults& results, s
   const ResultVariable& source = results.job_layout().variables()[variable_index];
   std::vector<NetcdfVariable> variables(1);
   std::map<std::string, std::string> attributes = UniteAttributes(results, variable_index, variables);
-  attributes.try_emplace("long_name",
-                         source.name.substr(source.IsCoordinate() ? source.name.find('.') + 1 : 0));
+  attributes.try_emplace("long_name", source.GetLocalName());
   if (!source.IsCoordinate()) attributes["ancillary_variables"] = "status";
   NetcdfVariable variable{.name = source.name,
                           .result_variable_index = variable_index,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -16,6 +17,10 @@ class MemberTable {
   // `cells` has one element per column. No cell contains a NUL byte.
   void AppendRow(std::span<const std::string_view> cells);
 
+  // Its cells are not numbers, whatever they look like.
+  void DeclareTextColumn(size_t column_index) { text_columns_.insert(column_index); }
+  bool IsTextColumn(size_t column_index) const { return text_columns_.contains(column_index); }
+
   const std::vector<std::string>& column_names() const { return column_names_; }
   uint64_t row_count() const { return row_offsets_.size() - 1; }
   // A packed row is its cells, each followed by a NUL byte.
@@ -29,6 +34,7 @@ class MemberTable {
 
  private:
   std::vector<std::string> column_names_;
+  std::set<size_t> text_columns_;
   std::string packed_rows_;
   std::vector<uint64_t> row_offsets_ = {0};
 };

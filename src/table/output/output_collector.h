@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <span>
 
+#include "datatype/field_attributes.h"
 #include "ensemble/ensemble.h"
 #include "table/input/text_template.h"
 #include "table/output/output_declaration.h"
@@ -12,11 +13,6 @@ namespace metacomm {
 
 // The number of hexadecimal digits of the executable's SHA-256 that a result records.
 constexpr size_t kExecutableDigestSize = 16;
-
-// Keys of Field::attributes. The others are attributes of the same name in NetCDF.
-constexpr const char* kDimensionsAttribute = "dimensions";  // Their names, with "/" between them.
-constexpr const char* kCoordinateOfAttribute =
-    "coordinate_of";  // The field, "NAME", whose coordinate "NAME.x" is.
 
 // The job's result type: the standard output, the declared outputs and the digest of the executable. Each
 // result has its own type, in which the member's files may refine those of the outputs, and add coordinates.

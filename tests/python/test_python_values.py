@@ -1,0 +1,156 @@
+"""What is decoded equals what was encoded, in type, labels and mask, or the call is refused."""
+
+from pathlib import Path
+
+RANDOM_VALUES = (Path(__file__).parent / "random_values.py").read_text()
+
+
+def test_random_values_keep_their_type_labels_and_mask(workspace, run_script):
+    workspace.write_file("random_values.py", RANDOM_VALUES)
+    run_script("""
+        import json
+        from metacomm._values import infer_schema, make_decoder, make_encoder, parse_schema
+        from random_values import assert_identical, make_random_value, make_unusual_values
+
+        def encode_and_decode(value):
+            schema = parse_schema(json.loads(json.dumps(infer_schema(value))))
+            packed = make_encoder(schema)(value)
+            decoded, offset = make_decoder(schema)(packed, 0)
+            assert offset == len(packed)
+            return decoded
+
+        for seed in range(3000):
+            value = make_random_value(seed)
+            assert_identical(encode_and_decode(value), value, seed)
+        for index, value in enumerate(make_unusual_values()):
+            try:
+                decoded = encode_and_decode(value)
+            except (TypeError, OverflowError):
+                continue
+            assert_identical(decoded, value, index)
+    """)
+
+
+def test_random_values_cross_unlike_sites_as_inputs_and_results(workspace, run_script):
+    workspace.write_file("random_values.py", RANDOM_VALUES)
+    configuration = workspace.write_three_site_configuration(1)
+    run_script(f"""
+        from random_values import assert_identical, make_random_value
+
+        values = [make_random_value(seed) for seed in range(60)]
+        with metacomm.Pool(config="{configuration}", shared={{"values": values}}) as pool:
+            for seed, value in enumerate(values):
+                items = [(seed, value)] * 3
+                for item, shared in pool.map(lambda item, values: (item[1], values[item[0]]), items):
+                    assert_identical(item, value, seed)
+                    assert_identical(shared, value, seed)
+    """)
+
+
+def test_columns_give_the_values_of_a_serial_loop(run_script):
+    run_script("""
+        import datetime, pathlib, pandas
+
+        table = {
+            "is_frozen": numpy.array([True, False]),
+            "count": numpy.array([1, 2]),
+            "weight": pandas.Series([0.5, 1.5]),
+            "day": [datetime.date(2020, 1, 15), datetime.date(2020, 2, 29)],
+            "start": pandas.Series(pandas.to_datetime(["2020-01-15 06:00", "2020-07-15 06:00"])),
+            "month": numpy.array(["2020-01", "2020-02"], "M8[M]"),
+            "path": [pathlib.Path("a/b.nc"), pathlib.Path("/c")],
+            "reach": ["3.1", "3.10"],
+            "bounds": [[0, 0.5], [1, 1.5]],
+        }
+        results = metacomm.map(lambda **row: repr(row), table, output="output", workers=1)
+        expected = [repr(dict(zip(table, row))) for row in zip(*table.values())]
+        assert results["value"][:].tolist() == expected
+        assert results.table["day"].tolist() == table["day"]
+        assert results.table["month"].dtype == "M8[M]"
+        assert results.to_pandas()["start"].tolist() == table["start"].tolist()
+        assert results.to_xarray()["reach"].values.tolist() == ["3.1", "3.10"]
+    """)
+
+
+def test_results_keep_the_index_of_their_table(workspace, run_script):
+    run_script("""
+        import pandas
+
+        table = pandas.DataFrame({"rain": [1.0, 2.0, 3.0, 4.0], "reach": ["3.1", "3.10", "a", "b"]})
+        table = table.iloc[[3, 2, 0, 1]].copy()
+        metacomm.map(lambda rain, reach: {"peak": 10 * rain}, table, output="output", workers=2)
+        frame = metacomm.open("output").to_pandas()
+        table["peak"] = frame["peak"]
+        assert table["peak"].tolist() == [40, 30, 10, 20]
+        assert frame["unit_id"].tolist() == [0, 1, 2, 3]
+    """)
+    exported = workspace.run_metacomm("export", "output", "--where", "reach=3.10").stdout
+    assert exported.splitlines()[1:] == ["3,saved,2.0,3.10,20,"]
+
+
+def test_real_numbers_of_several_types_are_widened(workspace, run_script):
+    run_script("""
+        def simulate(rain):
+            return {"runoff": max(0, rain - 2.5), "depth": max(0, numpy.float32(rain - 2.5))}
+
+        for name, result_type in (("output", None), ("declared", {"runoff": float, "depth": "f4"})):
+            rain = [1.0, 3.0, 4.0] if result_type is None else [3.0, 4.0]
+            results = metacomm.map(simulate, {"rain": rain}, output=name, workers=2, result_type=result_type)
+            expected = [max(0, value - 2.5) for value in rain]
+            assert results["runoff"][:].tolist() == results["depth"][:].tolist() == expected
+            assert results.summarize("runoff")["maximum"] == 1.5
+            assert results.to_xarray()["runoff"].values.tolist() == expected
+        results = metacomm.map(lambda x: max(0, x), {"x": [-1.0]}, output="one", result_type=float)
+        assert repr(results["value"][:].tolist()) == "[0.0]"
+    """)
+
+
+def test_fields_keep_masks_times_and_coordinates(workspace, run_script):
+    run_script("""
+        import datetime, pandas, pytest, xarray
+
+        days = pandas.date_range("2020-01-01", periods=3, name="time")
+
+        def simulate(index):
+            return {
+                "stage": numpy.ma.array([1.0, numpy.nan, 3.0], mask=[index, 0, 1]),
+                "count": pandas.Series([1, None, index], dtype="Int64"),
+                "peak_day": datetime.date(2020, 1, 1 + index),
+                "peak_time": days[index] if index else pandas.NaT,
+                "basin": {"flow": pandas.Series([1.0, 2.0, index], days)},
+                "gauges": pandas.Series([1.0, 2.0], [101 + index, 102 + index]),
+                "depth": xarray.DataArray(
+                    [[1.0, 2.0], [3.0, 4.0]], {"y": [5.0, 6.0], "x": ["left", "right"]}, attrs={"units": "m"}
+                ),
+            }
+
+        results = metacomm.map(simulate, {"index": [0, 1]}, output="output", workers=2)
+        assert results["stage"][:].mask.tolist() == [[False, False, True], [True, False, True]]
+        assert results["count"][:].tolist() == [[1, None, 0], [1, None, 1]]
+        assert results["peak_day"][:].tolist() == [datetime.date(2020, 1, 1), datetime.date(2020, 1, 2)]
+        assert results["peak_time"][:].tolist() == [None, days[1]]
+        assert results["basin.flow"].coordinates["time"][1].tolist() == days.tolist()
+        assert results["gauges"].coordinates["index"][:].tolist() == [[101, 102], [102, 103]]
+        assert (results["depth"].dimensions, results["depth"].units) == (("y", "x"), "m")
+        assert results.summarize("stage")["count"].tolist() == [1, 0, 0]
+        with pytest.raises(metacomm.RefusedError, match="differ in the coordinate"):
+            results.summarize("gauges")
+        dataset = results.to_xarray()
+        assert dataset["basin_flow"].sel(time="2020-01-03").values.tolist() == [0, 1]
+        assert dataset["depth"].sel(y=6.0, x="left").values.tolist() == [3, 3]
+        assert dataset["peak_day"].values[1] == days[1]
+
+        def make_grid(index):
+            depth = xarray.DataArray([[1.0, 2.0], [3.0, 4.0]], dims=("y", "x"))
+            return depth.T if index else depth
+
+        with pytest.raises(metacomm.UnitsFailedError, match="by x/y, but .* by y/x"):
+            metacomm.map(make_grid, {"index": [0, 1]}, output="transposed", workers=1)
+
+        def make_series(length):
+            return pandas.Series(1.0, days[:length])
+
+        table = {"length": [3, 2]}
+        results = metacomm.map(make_series, table, output="ragged", workers=1, result_type=("f8", None))
+        assert [len(times) for times in results["value"].coordinates["time"]] == [3, 2]
+    """)
