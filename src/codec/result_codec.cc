@@ -31,8 +31,9 @@ std::optional<ResultBatch> ParseRestorableBatch(const SharedBytes& encoded) {
     header.WriteVarint(payload.size());
     batch.payload = payload;
     ByteWriter trailer;
-    if (batch.generation != 0) trailer.WriteVarint(batch.generation);
+    WriteBatchTrailer(batch, trailer);
     if (payload.size() <= kMaxCodedPayloadSize && batch.host.size() <= HeaderCodec::kMaxHostSize &&
+        batch.observation.size() <= HeaderCodec::kMaxObservationSize &&
         std::ranges::equal(header.bytes(), ByteView(encoded.data(), payload.data())) &&
         header.bytes().size() + payload.size() + trailer.bytes().size() + kChecksumSize == encoded.size()) {
       return batch;

@@ -207,6 +207,14 @@ TEST(ResultCodecTest, SourceTableIsBounded) {
   EXPECT_LE(frame_size, 16U + 8 + 5);
 }
 
+TEST(ResultCodecTest, ObservationOfAnotherWorkerCostsAlmostNothing) {
+  Stream stream({});
+  ResultBatch batch{.units = RangeSet::Of(0), .observation = ResultGenerator(1).MakeNoise(200'000)};
+  EXPECT_GT(stream.Transfer(EncodeResultBatch(batch)), 200'000U);
+  batch.rank = 2;
+  EXPECT_LT(stream.Transfer(EncodeResultBatch(batch)), 2'000U);
+}
+
 TEST(ResultCodecTest, SmallBatchCarriesItsWholeChecksum) {
   const TypePtr type = MakeArrayType(CType::kByte, 4);
   const SharedBytes batch = MakeBatch(*type, 0, {Bytes{1, 2, 3, 4}});

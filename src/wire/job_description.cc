@@ -90,6 +90,7 @@ std::string FormatJobDescription(const JobDescription& job) {
                                    {"compression", job.compression},
                                    {"measures_links", job.measures_links},
                                    {"portable_bytes", job.has_portable_bytes},
+                                   {"observe", job.observes_units},
                                    {"mpi_reissue", job.mpi_reissue},
                                    {"sites", job.sites},
                                    {"links", job.links},
@@ -115,6 +116,7 @@ JobDescription ParseJobDescription(std::string_view text) {
     document.at("spool_size_limit").get_to(job.spool_size_limit);
     document.at("compression").get_to(job.compression);
     job.measures_links = document.value("measures_links", false);
+    job.observes_units = document.value("observe", true);
     job.has_portable_bytes = document.value("portable_bytes", false);
     job.mpi_reissue = document.value("mpi_reissue", MpiReissueRules());
     document.at("sites").get_to(job.sites);

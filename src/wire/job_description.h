@@ -85,6 +85,7 @@ struct JobDescription {
   std::vector<SocketAddress> replicas;
   bool measures_links = false;  // Only in the trials of `preflight`.
   bool has_portable_bytes = false;
+  bool observes_units = true;
   MpiReissueRules mpi_reissue;
 
   // The master and the configured workers. An ensemble worker that joins later has a higher rank.

@@ -25,12 +25,17 @@ bool HasConsistentSizes(const ResultBatch& batch) {
 
 }  // namespace
 
+void WriteBatchTrailer(const ResultBatch& batch, ByteWriter& writer) {
+  if (batch.generation != 0 || !batch.observation.empty()) writer.WriteVarint(batch.generation);
+  if (!batch.observation.empty()) writer.WriteBlob(batch.observation);
+}
+
 SharedBytes EncodeResultBatch(const ResultBatch& batch) {
   ByteWriter writer;
   writer.bytes().reserve(batch.payload.size() + batch.host.size() + 3 * batch.result_sizes.size() +
-                         8 * batch.units.ranges().size() + 80);
+                         8 * batch.units.ranges().size() + batch.observation.size() + 80);
   WriteValue(writer, batch);
-  if (batch.generation != 0) writer.WriteVarint(batch.generation);
+  WriteBatchTrailer(batch, writer);
   writer.WriteFixed(ComputeChecksum(writer.bytes()));
   return writer.TakeBytes();
 }
@@ -40,6 +45,7 @@ ResultBatch ParseResultBatch(const SharedBytes& encoded) {
   ResultBatch batch;
   ReadValue(reader, encoded, batch);
   if (reader.remaining().size() > kChecksumSize) batch.generation = reader.ReadVarint();
+  if (reader.remaining().size() > kChecksumSize) ReadValue(reader, encoded, batch.observation);
   if (reader.remaining().size() != kChecksumSize || !HasConsistentSizes(batch)) {
     throw Error(ErrorCode::kProtocol,
                 "malformed result batch: the result sizes do not match the payload size");

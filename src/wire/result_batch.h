@@ -30,6 +30,8 @@ struct ResultBatch {
   std::optional<Fragment> fragment;    // If set, `units` has one element.
   SharedBytes payload;
   uint64_t generation = 0;  // Of the EnsembleDescription under which the units were started.
+  // The files that the units have used, for the master (ensemble/observer/observed_files.h). May be empty.
+  SharedBytes observation;
   METACOMM_FIELDS(type_id, site, rank, incarnation, host, units, result_sizes, fragment, payload)
 
   // Calls function(unit_id, ByteView result) for each unit.
@@ -46,8 +48,10 @@ struct ResultBatch {
   }
 };
 
-// Encoding: the fields in order, the generation unless it is 0, and the checksum of all preceding bytes.
+// Encoding: the fields in order, the trailer, and the checksum of all preceding bytes.
 SharedBytes EncodeResultBatch(const ResultBatch& batch);
+// The trailer has the members after the payload, up to the last one that is not 0 or empty.
+void WriteBatchTrailer(const ResultBatch& batch, ByteWriter& writer);
 // Checks the structure but not the checksum; throws kProtocol. The payload shares `encoded`.
 ResultBatch ParseResultBatch(const SharedBytes& encoded);
 bool HasValidChecksum(ByteView encoded_batch);

@@ -10,7 +10,7 @@ namespace {
 constexpr size_t kMaxSourceCount = 8192;
 
 // The low bits of the first varint; the source index is above them.
-constexpr uint64_t kHasDetails = 1;  // Several unit ranges, result sizes or a fragment.
+constexpr uint64_t kHasDetails = 1;  // Several unit ranges, result sizes, a fragment or an observation.
 constexpr uint64_t kHasUnitGap = 2;
 constexpr int kFlagBitCount = 2;
 
@@ -19,7 +19,8 @@ struct Details {
   RangeSet later_units;
   std::vector<uint32_t> result_sizes;
   std::optional<Fragment> fragment;
-  METACOMM_FIELDS(later_units, result_sizes, fragment)
+  uint32_t observation_size = 0;
+  METACOMM_FIELDS(later_units, result_sizes, fragment, observation_size)
 };
 
 }  // namespace
@@ -36,14 +37,20 @@ void HeaderCodec::Write(const ResultBatch& batch, ByteWriter& writer) {
   if (is_new) next_units_.push_back(0);
   const auto [begin, end] = *batch.units.ranges().begin();
   const uint64_t gap = begin - std::exchange(next_units_[entry->second], batch.units.back() + 1);
-  const bool has_details = batch.units.ranges().size() > 1 || !batch.result_sizes.empty() || batch.fragment;
+  const bool has_details = batch.units.ranges().size() > 1 || !batch.result_sizes.empty() || batch.fragment ||
+                           !batch.observation.empty();
   writer.WriteVarint(entry->second << kFlagBitCount | (gap != 0 ? kHasUnitGap : 0) |
                      (has_details ? kHasDetails : 0));
   if (is_new) WriteValue(writer, entry->first);
   if (gap != 0) writer.WriteVarint(FoldSign(gap));
   writer.WriteVarint(end - begin);
   if (has_details)
-    WriteValue(writer, Details{batch.units.Subtract({begin, end}), batch.result_sizes, batch.fragment});
+    WriteValue(writer, Details{batch.units.Subtract({begin, end}), batch.result_sizes, batch.fragment,
+                               static_cast<uint32_t>(batch.observation.size())});
+  if (batch.observation.empty()) return;
+  Bytes compressed;
+  observations_.Compress(batch.observation, compressed);
+  writer.WriteBlob(compressed);
 }
 
 ResultBatch HeaderCodec::Read(ByteReader& reader) {
@@ -64,6 +71,8 @@ ResultBatch HeaderCodec::Read(ByteReader& reader) {
       details.later_units.size() > kMaxBatchPayloadSize || source.host.size() > kMaxHostSize) {
     throw Error(ErrorCode::kProtocol, "malformed frame: invalid unit range or host");
   }
+  Bytes observation(std::min<size_t>(details.observation_size, kMaxObservationSize));
+  if (!observation.empty()) observations_.Decompress(reader.ReadBlob(), observation);
   details.later_units.Insert(begin, begin + length);
   next_units_[index] = details.later_units.back() + 1;
   return {source.type_id,
@@ -75,7 +84,8 @@ ResultBatch HeaderCodec::Read(ByteReader& reader) {
           std::move(details.result_sizes),
           details.fragment,
           {},
-          source.generation};
+          source.generation,
+          std::move(observation)};
 }
 
 }  // namespace metacomm

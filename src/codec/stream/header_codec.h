@@ -1,6 +1,7 @@
 // Codes the fields of a batch other than its payload, relative to the same worker's previous batch.
 #pragma once
 
+#include "codec/stream/zstd_stream.h"
 #include "wire/result_batch.h"
 
 namespace metacomm {
@@ -9,8 +10,9 @@ namespace metacomm {
 class HeaderCodec {
  public:
   static constexpr size_t kMaxHostSize = 255;
+  static constexpr size_t kMaxObservationSize = size_t{4} << 20;
 
-  // Requires batch.host.size() <= kMaxHostSize.
+  // The batch's host and observation must be within those sizes.
   void Write(const ResultBatch& batch, ByteWriter& writer);
   // Returns the batch without its payload. Throws kProtocol.
   ResultBatch Read(ByteReader& reader);
@@ -32,6 +34,8 @@ class HeaderCodec {
   std::map<Source, size_t> source_indices_;  // Writer.
   std::vector<Source> sources_;              // Reader.
   std::vector<uint64_t> next_units_;         // By source index: the end of its previous batch's units.
+  // Workers report the same files, so its window of 1 MiB spans several lists of a few thousand.
+  ZstdStream observations_{1, size_t{8} << 20};
 };
 
 }  // namespace metacomm

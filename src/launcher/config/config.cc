@@ -312,7 +312,7 @@ Config ParseConfig(std::string_view text, const std::string& file_name) {
   const ConfigTable root(document, "",
                          {"master_site", "reissue_timeout", "site_autonomy", "unit_timeout", "max_attempts",
                           "log_replicas", "replica_hosts", "master_host", "spool_size", "notify",
-                          "compression", "site", "link", "portable_bytes", "mpi_reissue"});
+                          "compression", "site", "link", "portable_bytes", "observe", "mpi_reissue"});
   Config config;
   config.text = text;
   config.reissue_timeout = ParseBoundedDuration(root, "reissue_timeout", config.reissue_timeout, 100ms);
@@ -324,6 +324,7 @@ Config ParseConfig(std::string_view text, const std::string& file_name) {
   if (config.spool_size_limit < 1'000'000) root.RejectKey("spool_size", "must be at least 1MB");
   config.compression = root.GetBoolean("compression", config.compression);
   config.mpi_reissue = ParseMpiReissueTable(root);
+  config.observes_units = root.GetBoolean("observe", true);
   config.has_portable_bytes = root.GetBoolean("portable_bytes", false);
   config.notify_command = root.GetStrings("notify");
   config.master_host = ParseHost(root, "master_host");

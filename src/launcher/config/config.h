@@ -85,6 +85,7 @@ struct Config {
   bool measures_links = false;  // Set by `preflight`, not by the file.
   CommandLine notify_command;
   bool has_portable_bytes = false;
+  bool observes_units = true;
   MpiReissueRules mpi_reissue;
   uint32_t replica_count = 0;              // Spares included.
   std::string master_host;                 // The name of the output directory's host, if configured.

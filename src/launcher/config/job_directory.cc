@@ -86,6 +86,7 @@ PreparedJob DescribeJob(const Config& config, uint64_t job_id, PortReservation& 
                                .compression = config.compression,
                                .measures_links = config.measures_links}};
   JobDescription& job = prepared.job;
+  job.observes_units = config.observes_units;
   job.has_portable_bytes = config.has_portable_bytes;
   job.mpi_reissue = config.mpi_reissue;
   DescribeNewSites(config, reservation, prepared);

@@ -196,6 +196,12 @@ uint64_t LogMaster::AppendInputs(const InputsRecord& record) {
   return FinishAppend();
 }
 
+uint64_t LogMaster::AppendObservation(const SharedBytes& contents) {
+  store_.Append(RecordType::kObservation,
+                Serialize(ObservationRecord{state().observation_position, contents}));
+  return FinishAppend();
+}
+
 bool LogMaster::Contains(const CommitPoint& point) const {
   if (point.position == 0) return true;
   if (point.position > commit_point().position || !store_.GetHistory().Contains(point)) return false;

@@ -48,6 +48,7 @@ class LogMaster : public ResultLog {
   uint64_t AppendGeneration(GenerationRecord record) override;
   uint64_t AppendFingerprint(const FingerprintRecord& record) override;
   uint64_t AppendInputs(const InputsRecord& record) override;
+  uint64_t AppendObservation(const SharedBytes& contents) override;
   const LogState& state() const override { return store_.state(); }
   bool Contains(const CommitPoint& point) const override;
   CommitPoint commit_point() const override { return store_.commit_point(); }

@@ -63,6 +63,7 @@ class ResultLog {
   // Idempotent; the latest record of each site applies.
   virtual uint64_t AppendFingerprint(const FingerprintRecord& record) = 0;
   virtual uint64_t AppendInputs(const InputsRecord& record) = 0;
+  virtual uint64_t AppendObservation(const SharedBytes& contents) = 0;
 
   // Includes records that are appended but not yet saved. Its end_position is the latest sequence number.
   virtual const LogState& state() const = 0;

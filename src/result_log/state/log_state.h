@@ -31,6 +31,13 @@ struct FingerprintRecord {
   METACOMM_FIELDS(site, revision, acceptance_id, components)
 };
 
+// Files that units have used. These records form a linked list, so that the state need not hold them.
+struct ObservationRecord {
+  uint64_t previous_position = 0;  // 0 in the first.
+  SharedBytes contents;            // A serialized LoggedObservation (ensemble/observer/observed_files.h).
+  METACOMM_FIELDS(previous_position, contents)
+};
+
 struct AttemptCounts {
   uint32_t failure_count = 0;
   uint32_t loss_count = 0;
@@ -89,10 +96,11 @@ struct LogState {
   // Saved results by the site that computed them. Without GenerationRecord::site_counts, discarded ones are
   // deducted from all sites in proportion.
   std::map<SiteIndex, uint64_t> site_saved_counts;
+  uint64_t observation_position = 0;  // Of the latest ObservationRecord, or 0.
   // The fields below are not in a checkpoint of version 2. A new field must be the last one.
   METACOMM_FIELDS(run_id, end_position, chained_hash, epochs, job, types, saved_units, failed_units,
                   saved_size, attempts, partial_results, generations, holder_set, gap_count, fingerprints,
-                  inputs, site_saved_counts)
+                  inputs, site_saved_counts, observation_position)
 
   bool HasOutcome(uint64_t unit_id) const {
     return saved_units.Contains(unit_id) || failed_units.Contains(unit_id);

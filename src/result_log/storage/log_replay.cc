@@ -174,6 +174,9 @@ void ApplyBody(const Record& record, const ResultBatch* batch, LogState& state, 
     }
     case RecordType::kInputs:
       return ApplyInputs(record, state);
+    case RecordType::kObservation:
+      state.observation_position = record.position;
+      return;
     case RecordType::kGap:
       ++state.gap_count;
       return;

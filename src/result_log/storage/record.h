@@ -32,6 +32,7 @@ enum class RecordType : uint32_t {
   kFingerprint = 14,
   kInputs = 15,
   kRound = 16,
+  kObservation = 21,
 };
 
 struct RecordHeader {
