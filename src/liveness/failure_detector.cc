@@ -60,6 +60,12 @@ bool FailureDetector::HandleExit(ProcessId process) {
   return is_first_report;
 }
 
+bool FailureDetector::HandleSilence(ProcessId process) {
+  if (endings_.contains(process)) return false;
+  RecordEnding(process, Ending::kSilent);
+  return true;
+}
+
 LivenessReport FailureDetector::HandleReport(const LivenessReport& report, TimePoint now) {
   for (const ProcessId& process : report.members) {
     if (!endings_.contains(process)) AddMember(process);
@@ -105,12 +111,16 @@ FailureDetector::TickOutcome FailureDetector::Tick(TimePoint now, Connectivity c
   const TimePoint time = clock_.GetTime();
   TickOutcome outcome;
   outcome.report.members = std::exchange(new_members_, {});
+  const Duration suspicion_timeout = timing_.client_heartbeat_interval * 3 / 2;
+  if (!restarts_timeouts && time - oldest_evidence_time_ < suspicion_timeout) return outcome;
+  oldest_evidence_time_ = time;
   for (auto& [process, member] : members_) {
     if (restarts_timeouts) member.evidence_time = time;
+    oldest_evidence_time_ = std::min(oldest_evidence_time_, member.evidence_time);
     const Duration silence = time - member.evidence_time;
     if (silence >= timing_.rank_timeout) {
       outcome.dead.push_back(process);
-    } else if (silence >= timing_.client_heartbeat_interval * 3 / 2) {
+    } else if (silence >= suspicion_timeout) {
       outcome.report.suspects.push_back(process);
     }
   }

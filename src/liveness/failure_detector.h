@@ -47,6 +47,9 @@ class FailureDetector {
   // Returns true if the process has neither exited nor been declared dead before.
   bool HandleExit(ProcessId process);
 
+  // The process's agent has judged it dead. Returns as HandleExit.
+  bool HandleSilence(ProcessId process);
+
   // Returns the answer for the report's sender, which may be empty.
   LivenessReport HandleReport(const LivenessReport& report, TimePoint now);
   // For a gateway that has just started.
@@ -69,6 +72,7 @@ class FailureDetector {
   const LivenessTiming timing_;
   RunningClock clock_;
   std::map<ProcessId, Member> members_;
+  TimePoint oldest_evidence_time_ = clock_.GetTime();  // No member's evidence_time is earlier.
   std::vector<ProcessId> new_members_;
   std::map<ProcessId, Ending> endings_;
   std::deque<ProcessId> ending_order_;

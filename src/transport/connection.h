@@ -39,13 +39,14 @@ class Connection {
   virtual uint64_t GetReceivedSize() const = 0;
   // Authenticated and not closed.
   virtual bool IsOpen() const = 0;
-  // These need an authenticated connection.
+  // The remaining methods need an authenticated connection.
   virtual const ClientIdentity& GetPeer() const = 0;
-  virtual std::string GetLocalHost() const = 0;  // Numeric.
+  // Numeric. This and the following have no effect on a connection without a socket of its own.
+  virtual std::string GetLocalHost() const { return ""; }
   // Stops reading past the current frame. Call it inside on_connected or a Listener's handler.
-  virtual void DisableReadAhead() = 0;
+  virtual void DisableReadAhead() {}
   // Takes the socket, for use without framing, inside on_frame. Needs DisableReadAhead.
-  virtual FileDescriptor ReleaseSocket() = 0;
+  virtual FileDescriptor ReleaseSocket() { return {}; }
 };
 
 // Resolves `address` in the background, connects and authenticates. Every failure, a timeout included, is

@@ -6,6 +6,7 @@
 #include "liveness/liveness_timing.h"
 #include "liveness/running_clock.h"
 #include "transport/timer.h"
+#include "transport/tunnel.h"
 
 namespace metacomm {
 namespace {
@@ -15,13 +16,32 @@ constexpr Duration kMaxRedialDelay = 200ms;
 constexpr Duration kExitRetention = 10s;
 // How long no gateway may be reachable before the cause is logged.
 constexpr Duration kOutageReportDelay = 10s;
+// A worker leaves its agent once this many heartbeats in a row have no answer. That takes at most 0.3 of
+// reissue_timeout, so the gateways hear the worker before they declare the agent's workers dead.
+constexpr int kMaxUnansweredHeartbeatCount = 2;
+// A worker's traffic is heavy once its cost exceeds kTunnelBurstCost plus kTunnelCostPerSecond for each
+// second of its life. A second hop then takes more processor time than the heartbeats of direct connections.
+constexpr double kTunnelBurstCost = 4 << 20;
+constexpr double kTunnelCostPerSecond = 1 << 20;
+// A frame costs its size, within these limits. The upper one keeps a single large shared input from counting.
+constexpr size_t kMinFrameCost = 64 << 10;
+constexpr size_t kMaxFrameCost = 1 << 20;
+
+SiteClient::AgentDialer MakeAgentDialer(EventLoop& loop, ClientRole role) {
+  const char* socket_name = std::getenv(kAgentSocketVariable);
+  if (role != ClientRole::kWorker || socket_name == nullptr) return {};
+  return [&loop, address = SocketAddress{socket_name}](const Credentials& credentials,
+                                                       Connection::Handlers handlers) {
+    return Dial(loop, address, credentials, std::move(handlers));
+  };
+}
 
 }  // namespace
 
 class SiteClient::Implementation {
  public:
   Implementation(EventScheduler& scheduler, Dialer dialer, const ProcessContext& context, ClientRole role,
-                 Callbacks callbacks)
+                 Callbacks callbacks, const AgentDialer& agent_dialer)
       : scheduler_(scheduler),
         dialer_(std::move(dialer)),
         credentials_(MakeCredentials(context, role)),
@@ -29,11 +49,15 @@ class SiteClient::Implementation {
         timing_(context.job.reissue_timeout),
         clock_(timing_.gateway_heartbeat_interval * 3 / 2, scheduler.GetTime()),
         random_(context.incarnation),
-        check_timer_(scheduler) {
+        check_timer_(scheduler),
+        agent_timer_(scheduler) {
     while (gateways_.size() < context.job.sites.at(context.site).gateways.size())
       gateways_.emplace_back(scheduler);
-    for (size_t index = 0; index < gateways_.size(); ++index) DialGateway(index);
-    check_timer_.Start(timing_.gateway_heartbeat_interval, [this] { CheckGateways(); });
+    if (agent_dialer) {
+      DialAgent(agent_dialer);
+    } else {
+      UseDirectConnections();
+    }
   }
 
   size_t GetGatewayCount() const { return gateways_.size(); }
@@ -42,6 +66,18 @@ class SiteClient::Implementation {
   Connection* FindConnection(size_t index) const {
     const Gateway& gateway = gateways_.at(index);
     return gateway.is_connected ? gateway.connection.get() : nullptr;
+  }
+
+  bool IsRefused() const { return std::ranges::all_of(gateways_, &Gateway::has_refused); }
+
+  void Send(size_t index, FrameType type, ByteView header, SharedBytes payload) {
+    Gateway& gateway = gateways_.at(index);
+    if (!gateway.is_connected) return;
+    if (gateway.path == Path::kEndingTunnel)
+      return gateway.held_frames.push_back({type, Bytes(header.begin(), header.end()), std::move(payload)});
+    const size_t size = header.size() + payload.size();
+    gateway.connection->Send(type, header, std::move(payload));
+    RecordTraffic(size);
   }
 
   void ReportExit(const ExitNotice& notice) {
@@ -57,10 +93,21 @@ class SiteClient::Implementation {
   }
 
  private:
+  // A tunnel's move to a direct connection passes through these in order.
+  enum class Path : uint8_t {
+    kTunnel,
+    kEndingTunnel,  // kTunnelMove is sent, and further frames are held until the gateway returns it.
+    kContinuation,  // A direct connection, on which the gateway has yet to confirm that it continues the
+                    // tunnel.
+    kDirect,
+  };
+
   struct Gateway {
     explicit Gateway(EventScheduler& scheduler) : redial_timer(scheduler) {}
 
     std::unique_ptr<Connection> connection;
+    Path path = Path::kDirect;
+    std::vector<OutgoingFrame> held_frames;
     bool is_connected = false;
     bool has_refused = false;
     Timer redial_timer;
@@ -74,15 +121,93 @@ class SiteClient::Implementation {
     std::optional<TimePoint> expiry;  // On clock_; set by the first acknowledgement.
   };
 
-  void DialGateway(size_t index) {
+  void DialAgent(const AgentDialer& agent_dialer) {
     Connection::Handlers handlers;
-    handlers.on_connected = [this, index] { HandleConnected(index); };
+    handlers.on_frame = [this](FrameType type, const SharedBytes& frame) {
+      if (type == FrameType::kTunnel) tunnels_->HandleFrame(frame);
+    };
+    handlers.on_closed = [this](const Error&) { LeaveAgent(); };
+    agent_ = agent_dialer(credentials_.ExpectPeer({ClientRole::kAgent}), std::move(handlers));
+    tunnels_.emplace(*agent_,
+                     TunnelEndpoint::Callbacks{std::bind_front(&Implementation::AcceptTunnel, this)});
+    agent_timer_.Start(timing_.client_heartbeat_interval, [this] { CheckAgent(); });
+  }
+
+  void AcceptTunnel(std::unique_ptr<Connection> tunnel) {
+    const size_t index = tunnel->GetPeer().rank;
+    if (is_direct_ || index >= gateways_.size() || gateways_[index].connection) return;
+    tunnel->SetHandlers(MakeHandlers(index));
+    gateways_[index].connection = std::move(tunnel);
+    gateways_[index].path = Path::kTunnel;
+    HandleConnected(index);
+  }
+
+  // It counts checks instead of time, so a pause of this process does not count against the agent.
+  void CheckAgent() {
+    const uint64_t received_size = agent_->GetReceivedSize();
+    if (std::exchange(agent_received_size_, received_size) != received_size) unanswered_heartbeat_count_ = 0;
+    if (unanswered_heartbeat_count_++ == kMaxUnansweredHeartbeatCount || (is_direct_ && tunnels_->empty()))
+      return LeaveAgent();
+    agent_->Send(FrameType::kHeartbeat, {});
+    agent_timer_.Start(timing_.client_heartbeat_interval, [this] { CheckAgent(); });
+  }
+
+  void LeaveAgent() {
+    agent_timer_.Cancel();
+    tunnels_->CloseTunnels();
+    tunnels_.reset();
+    agent_.reset();
+    UseDirectConnections();
+  }
+
+  void RecordTraffic(size_t frame_size) {
+    if (is_direct_) return;
+    traffic_cost_ += static_cast<double>(std::clamp(frame_size, kMinFrameCost, kMaxFrameCost));
+    if (traffic_cost_ >
+        kTunnelBurstCost + kTunnelCostPerSecond * ToSeconds(scheduler_.GetTime() - start_time_))
+      UseDirectConnections();
+  }
+
+  void UseDirectConnections() {
+    if (std::exchange(is_direct_, true)) return;
+    for (size_t index = 0; index < gateways_.size(); ++index) {
+      Gateway& gateway = gateways_[index];
+      if (gateway.connection) {
+        gateway.connection->Send(FrameType::kTunnelMove, {});
+        gateway.path = Path::kEndingTunnel;
+      } else {
+        DialGateway(index);
+      }
+    }
+    CheckGateways();
+  }
+
+  void HandleTunnelMove(size_t index) {
+    Gateway& gateway = gateways_[index];
+    if (gateway.path != Path::kEndingTunnel)
+      return HandleClosed(index, Error(ErrorCode::kSystem, "the gateway continues a tunnel that has ended"));
+    DialGateway(index);
+    gateway.path = Path::kContinuation;
+    for (OutgoingFrame& frame : std::exchange(gateway.held_frames, {}))
+      gateway.connection->Send(frame.type, frame.header, std::move(frame.payload));
+  }
+
+  Connection::Handlers MakeHandlers(size_t index) {
+    Connection::Handlers handlers;
+    handlers.on_connected = [this, index] {
+      if (!gateways_[index].is_connected) HandleConnected(index);
+    };
     handlers.on_frame = [this, index](FrameType type, SharedBytes frame) {
       HandleFrame(index, type, std::move(frame));
     };
     handlers.on_closed = [this, index](const Error& error) { HandleClosed(index, error); };
+    return handlers;
+  }
+
+  void DialGateway(size_t index) {
     const ExpectedPeer peer{ClientRole::kGateway, static_cast<Rank>(index), credentials_.identity.site};
-    gateways_[index].connection = dialer_(index, credentials_.ExpectPeer(peer), std::move(handlers));
+    gateways_[index].connection = dialer_(index, credentials_.ExpectPeer(peer), MakeHandlers(index));
+    gateways_[index].path = Path::kDirect;
   }
 
   void HandleConnected(size_t index) {
@@ -105,11 +230,18 @@ class SiteClient::Implementation {
   }
 
   void HandleFrame(size_t index, FrameType type, SharedBytes frame) {
-    if (type == FrameType::kExitAcknowledgement) {
+    if (Path& path = gateways_[index].path; path == Path::kContinuation) {
+      path = Path::kDirect;
+      if (type != FrameType::kTunnelMove)
+        HandleClosed(index, Error(ErrorCode::kSystem, "the gateway does not continue the tunnel"));
+    } else if (type == FrameType::kTunnelMove) {
+      HandleTunnelMove(index);
+    } else if (type == FrameType::kExitAcknowledgement) {
       const auto exit = exits_.find(Deserialize<ProcessId>(frame));
       if (exit == exits_.end() || exit->second.expiry) return;
       exit->second.expiry = clock_.GetTime() + kExitRetention;
     } else if (type != FrameType::kHeartbeat && callbacks_.on_frame) {
+      RecordTraffic(frame.size());
       callbacks_.on_frame(index, type, std::move(frame));
     }
   }
@@ -119,16 +251,19 @@ class SiteClient::Implementation {
     const bool was_connected = std::exchange(gateway.is_connected, false);
     gateway.has_refused = !was_connected && error.code() == ErrorCode::kProtocol;
     gateway.connection.reset();
-    // The jitter spreads out the clients of a gateway that restarts.
-    const double jitter = std::uniform_real_distribution(0.5, 1.0)(random_);
-    gateway.redial_timer.Start(FromSeconds(ToSeconds(gateway.redial_delay) * jitter),
-                               [this, index] { DialGateway(index); });
-    gateway.redial_delay = std::min(2 * gateway.redial_delay, kMaxRedialDelay);
+    gateway.held_frames.clear();
+    if (is_direct_) {
+      // The jitter spreads out the clients of a gateway that restarts.
+      const double jitter = std::uniform_real_distribution(0.5, 1.0)(random_);
+      gateway.redial_timer.Start(FromSeconds(ToSeconds(gateway.redial_delay) * jitter),
+                                 [this, index] { DialGateway(index); });
+      gateway.redial_delay = std::min(2 * gateway.redial_delay, kMaxRedialDelay);
+    }
 
     if (was_connected) {
       for (auto& [process, exit] : exits_) exit.notice.is_repeated = exit.expiry.has_value();
       if (callbacks_.on_disconnected) callbacks_.on_disconnected(index);
-    } else if (std::ranges::all_of(gateways_, &Gateway::has_refused)) {
+    } else if (IsRefused()) {
       if (!std::exchange(has_failed_, true) && callbacks_.on_fatal_error) callbacks_.on_fatal_error(error);
     } else if (clock_.GetTime() - connected_time_ > kOutageReportDelay &&
                !std::exchange(has_reported_outage_, true)) {
@@ -151,10 +286,13 @@ class SiteClient::Implementation {
       has_reported_outage_ = false;
       const uint64_t received_size = gateway.connection->GetReceivedSize();
       if (std::exchange(gateway.received_size, received_size) != received_size) gateway.heard_time = time;
+      // The agent checks the gateway of a tunnel.
+      if (gateway.path == Path::kEndingTunnel) gateway.heard_time = time;
       // The bytes noticed at heard_time arrived up to one interval earlier.
       if (time - gateway.heard_time + timing_.gateway_heartbeat_interval / 2 >= timing_.gateway_timeout) {
         HandleClosed(index, Error(ErrorCode::kSystem, "the gateway is silent"));
-      } else if (is_heartbeat_due && gateway.connection->GetQueuedSize() == 0) {
+      } else if (is_heartbeat_due && gateway.path == Path::kDirect &&
+                 gateway.connection->GetQueuedSize() == 0) {
         gateway.connection->Send(FrameType::kHeartbeat, {});
       }
     }
@@ -174,21 +312,32 @@ class SiteClient::Implementation {
   TimePoint connected_time_ = clock_.GetTime();
   bool has_reported_outage_ = false;
   bool has_failed_ = false;
+
+  bool is_direct_ = false;  // This process dials the gateways. It never returns to its agent.
+  std::unique_ptr<Connection> agent_;
+  std::optional<TunnelEndpoint> tunnels_;
+  Timer agent_timer_;
+  uint64_t agent_received_size_ = 0;
+  int unanswered_heartbeat_count_ = 0;
+  const TimePoint start_time_ = scheduler_.GetTime();
+  double traffic_cost_ = 0;
 };
 
 SiteClient::SiteClient(EventLoop& loop, const ProcessContext& context, ClientRole role, Callbacks callbacks)
-    : SiteClient(
-          loop,
-          [&loop, gateways = context.job.sites.at(context.site).gateways](
-              size_t index, const Credentials& credentials, Connection::Handlers handlers) {
-            return Dial(loop, gateways[index].site_address, credentials, std::move(handlers));
-          },
-          context, role, std::move(callbacks)) {}
+    : SiteClient(loop, MakeSocketDialer(loop, context), context, role, std::move(callbacks),
+                 MakeAgentDialer(loop, role)) {}
+
+SiteClient::Dialer SiteClient::MakeSocketDialer(EventLoop& loop, const ProcessContext& context) {
+  return [&loop, gateways = context.job.sites.at(context.site).gateways](
+             size_t index, const Credentials& credentials, Connection::Handlers handlers) {
+    return Dial(loop, gateways[index].site_address, credentials, std::move(handlers));
+  };
+}
 
 SiteClient::SiteClient(EventScheduler& scheduler, Dialer dialer, const ProcessContext& context,
-                       ClientRole role, Callbacks callbacks)
+                       ClientRole role, Callbacks callbacks, const AgentDialer& agent_dialer)
     : implementation_(std::make_unique<Implementation>(scheduler, std::move(dialer), context, role,
-                                                       std::move(callbacks))) {}
+                                                       std::move(callbacks), agent_dialer)) {}
 
 SiteClient::~SiteClient() = default;
 
@@ -199,10 +348,14 @@ bool SiteClient::IsConnected(size_t gateway_index) const {
 }
 
 void SiteClient::Send(size_t gateway_index, FrameType type, ByteView header, SharedBytes payload) {
-  if (Connection* connection = implementation_->FindConnection(gateway_index)) {
-    connection->Send(type, header, std::move(payload));
-  }
+  implementation_->Send(gateway_index, type, header, std::move(payload));
 }
+
+Connection* SiteClient::FindConnection(size_t gateway_index) const {
+  return implementation_->FindConnection(gateway_index);
+}
+
+bool SiteClient::IsRefused() const { return implementation_->IsRefused(); }
 
 void SiteClient::Flush() {
   for (size_t index = 0; index < GetGatewayCount(); ++index) {

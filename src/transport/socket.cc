@@ -6,6 +6,7 @@
 #include <nss.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <sys/un.h>
 
 #include <algorithm>
 #include <cstring>
@@ -43,7 +44,17 @@ int LookUpHost(const std::string& host, const std::string& port, const addrinfo&
 }
 #endif
 
+ResolvedAddress ResolveLocalAddress(std::string_view name) {
+  ResolvedAddress address;
+  auto& local_address = reinterpret_cast<sockaddr_un&>(address.storage);
+  local_address.sun_family = AF_UNIX;
+  const size_t name_size = name.copy(local_address.sun_path + 1, sizeof local_address.sun_path - 1);
+  address.size = offsetof(sockaddr_un, sun_path) + 1 + name_size;
+  return address;
+}
+
 std::vector<ResolvedAddress> ResolveAddress(const SocketAddress& address, int flags, std::string& error) {
+  if (address.host.starts_with(kLocalSocketPrefix)) return {ResolveLocalAddress(address.host.substr(1))};
   const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* list = nullptr;
   const int status = LookUpHost(address.host, std::to_string(address.port), hints, &list);
@@ -68,6 +79,7 @@ SocketAddress QueryAddress(int socket, int (*query)(int, sockaddr*, socklen_t*))
   char host[NI_MAXHOST];
   char port[NI_MAXSERV];
   if (query(socket, reinterpret_cast<sockaddr*>(&address.storage), &address.size) != 0 ||
+      address.storage.ss_family == AF_UNIX ||
       getnameinfo(AsSockaddr(address), address.size, host, sizeof host, port, sizeof port,
                   NI_NUMERICHOST | NI_NUMERICSERV) != 0) {
     return {};
@@ -170,7 +182,10 @@ int GetConnectError(int socket) {
   if (getsockopt(socket, SOL_SOCKET, SO_ERROR, &error, &size) != 0) return errno;
   if (error != 0) return error;
   // Dialing a local port on which nobody listens can connect a socket to itself.
-  return GetLocalAddress(socket).GetFields() == GetRemoteAddress(socket).GetFields() ? ECONNREFUSED : 0;
+  const SocketAddress local_address = GetLocalAddress(socket);
+  const bool is_self_connected =
+      local_address.port != 0 && local_address.GetFields() == GetRemoteAddress(socket).GetFields();
+  return is_self_connected ? ECONNREFUSED : 0;
 }
 
 }  // namespace metacomm

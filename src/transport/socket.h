@@ -1,4 +1,4 @@
-// Non-blocking TCP sockets and name resolution.
+// Non-blocking stream sockets and name resolution.
 #pragma once
 
 #include <sys/socket.h>
@@ -8,13 +8,16 @@
 
 namespace metacomm {
 
+// A SocketAddress whose host starts with this names a Unix socket in the abstract namespace, and has no port.
+constexpr char kLocalSocketPrefix = '@';
+
 struct ResolvedAddress {
   sockaddr_storage storage{};
   socklen_t size = sizeof storage;
 };
 
 std::string FormatAddress(const SocketAddress& address);  // "host:port"
-// Numeric addresses; the host is empty if the socket has none.
+// Numeric addresses; the host is empty if the socket has no IP address.
 SocketAddress GetLocalAddress(int socket);
 SocketAddress GetRemoteAddress(int socket);
 

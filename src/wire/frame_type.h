@@ -28,6 +28,14 @@ enum class FrameType : uint8_t {
   kMasterOutput = 18,  // To the origin: output of the master.
   kInputRequest = 19,  // To the master's holder: for a piece of the input files.
   kInputReply = 20,
+  // Between an agent and a worker or gateway: transport/tunnel.h. The other four travel only inside it.
+  kTunnel = 24,
+  kTunnelOpen = 25,     // From the agent: the ClientIdentity of the other end.
+  kTunnelClose = 26,    // Empty.
+  kWorkerSilence = 27,  // Agent to gateway; empty. It closes the tunnel, whose worker is dead.
+  // Empty. The last frame of a tunnel in each direction, and the gateway's first on the direct connection
+  // that continues it.
+  kTunnelMove = 28,
 };
 
 }  // namespace metacomm

@@ -7,6 +7,7 @@
 #include "gateway/server/rank_restarter.h"
 #include "liveness/failure_detector.h"
 #include "transport/timer.h"
+#include "transport/tunnel.h"
 #include "wire/membership.h"
 
 namespace metacomm {
@@ -72,7 +73,7 @@ class RankServer::Implementation {
 
   void SetCallbacks(Callbacks callbacks) { callbacks_ = std::move(callbacks); }
 
-  void AddConnection(std::unique_ptr<Connection> connection) {
+  void AddConnection(std::unique_ptr<Connection> connection, bool is_tunnel = false) {
     const ClientIdentity identity = connection->GetPeer();
     if (identity.site != own_id_.site || identity.role > ClientRole::kAgent) {
       return LogMessage("refused a client on host " + identity.host + ": not a rank or agent of this site");
@@ -85,16 +86,17 @@ class RankServer::Implementation {
         return connection->Flush();
       }
       const RankKey key = MakeRankKey(identity.role, {identity.rank, identity.incarnation});
-      RemoveClient(FindRank(key));
+      const ClientId previous_id = FindRank(key);
+      if (!is_tunnel && previous_id != 0 && clients_.at(previous_id).held_frames)
+        return ContinueTunnel(previous_id, std::move(connection));
+      RemoveClient(previous_id);
       ranks_[key] = id;
     }
-    Connection::Handlers handlers;
-    handlers.on_frame = [this, id](FrameType type, SharedBytes frame) {
-      HandleFrame(id, type, std::move(frame));
-    };
-    handlers.on_closed = [this, id](const Error&) { RemoveClient(id); };
-    connection->SetHandlers(std::move(handlers));
-    clients_.try_emplace(id, scheduler_, std::move(connection), clock_.GetTime());
+    connection->SetHandlers(MakeHandlers(id));
+    Client& client =
+        clients_.try_emplace(id, scheduler_, std::move(connection), clock_.GetTime()).first->second;
+    if (!is_tunnel) direct_clients_[id] = &client;
+    if (identity.role == ClientRole::kAgent) client.tunnels = AcceptTunnels(*client.connection);
     if (identity.role == ClientRole::kMpiRank) {
       Send(id, FrameType::kMembership, Serialize(membership_), {});
       UpdateMembership({.joined = RangeSet::Of(identity.rank)});
@@ -106,6 +108,8 @@ class RankServer::Implementation {
   void Send(ClientId id, FrameType type, ByteView header, SharedBytes payload) {
     Client* client = FindClient(id);
     if (!client) return;
+    if (client->held_frames)
+      return client->held_frames->push_back({type, Bytes(header.begin(), header.end()), std::move(payload)});
     client->connection->Send(type, header, std::move(payload));
     client->sent_time = clock_.GetTime();
   }
@@ -116,6 +120,8 @@ class RankServer::Implementation {
         : connection(std::move(accepted)), removal_timer(scheduler), heard_time(time), sent_time(time) {}
 
     std::unique_ptr<Connection> connection;
+    std::unique_ptr<TunnelEndpoint> tunnels;                // An agent's.
+    std::optional<std::vector<OutgoingFrame>> held_frames;  // Set while its tunnel moves.
     Timer removal_timer;
     std::unique_ptr<ExitNotice> exit;  // Reported when the client is removed.
     uint64_t received_size = connection->GetReceivedSize();
@@ -156,12 +162,53 @@ class RankServer::Implementation {
     return 0;
   }
 
+  Connection::Handlers MakeHandlers(ClientId id) {
+    return {.on_frame = std::bind_front(&Implementation::HandleFrame, this, id),
+            .on_closed = [this, id](const Error&) { RemoveClient(id); }};
+  }
+
+  std::unique_ptr<TunnelEndpoint> AcceptTunnels(Connection& agent) {
+    TunnelEndpoint::Callbacks callbacks;
+    callbacks.on_opened = [this](std::unique_ptr<Connection> tunnel) {
+      if (tunnel->GetPeer().role == ClientRole::kWorker) AddConnection(std::move(tunnel), true);
+    };
+    callbacks.on_peer_silent = [this](const ClientIdentity& worker) {
+      if (!detector_.HandleSilence({worker.rank, worker.incarnation})) return;
+      LogMessage("rank " + std::to_string(worker.rank) + " is silent towards its agent: declared dead");
+      ReportDeath({worker.rank, worker.incarnation}, std::nullopt);
+    };
+    return std::make_unique<TunnelEndpoint>(agent, std::move(callbacks));
+  }
+
+  // The worker dials once it has received everything that was sent through the tunnel.
+  void EndTunnel(ClientId id) {
+    Client& client = clients_.at(id);
+    client.connection->Send(FrameType::kTunnelMove, {});
+    client.connection->SetHandlers({});
+    client.held_frames.emplace();
+    if (!client.exit) client.removal_timer.Start(timing_.rank_timeout, [this, id] { RemoveClient(id); });
+  }
+
+  void ContinueTunnel(ClientId id, std::unique_ptr<Connection> connection) {
+    Client& client = *(direct_clients_[id] = &clients_.at(id));
+    client.removal_timer.Cancel();
+    client.heard_time = clock_.GetTime();
+    client.connection = std::move(connection);
+    client.connection->SetHandlers(MakeHandlers(id));
+    client.connection->Send(FrameType::kTunnelMove, {});
+    for (OutgoingFrame& frame : *client.held_frames)
+      client.connection->Send(frame.type, frame.header, std::move(frame.payload));
+    client.held_frames.reset();
+  }
+
   void RemoveClient(ClientId id) {
     Client* client = FindClient(id);
     if (!client) return;
+    if (client->tunnels) client->tunnels->CloseTunnels();
     const ClientIdentity identity = client->connection->GetPeer();
     const std::unique_ptr<ExitNotice> exit = std::move(client->exit);
     clients_.erase(id);
+    direct_clients_.erase(id);
     if (restarter_) restarter_->RemoveAgent(id);
     ranks_.erase(MakeRankKey(identity.role, {identity.rank, identity.incarnation}));
     if (IsEnsembleRole(identity.role) && callbacks_.on_disconnected) callbacks_.on_disconnected(id);
@@ -173,6 +220,10 @@ class RankServer::Implementation {
     if (type == FrameType::kHeartbeat) return;
     if (type == FrameType::kEnsemble && IsEnsembleRole(identity.role)) {
       if (callbacks_.on_frame) callbacks_.on_frame(id, std::move(frame));
+    } else if (type == FrameType::kTunnel && identity.role == ClientRole::kAgent) {
+      clients_.at(id).tunnels->HandleFrame(frame);
+    } else if (type == FrameType::kTunnelMove && !direct_clients_.contains(id)) {
+      EndTunnel(id);
     } else if (type == FrameType::kPacket && identity.role == ClientRole::kMpiRank) {
       RoutePacket(identity.rank, ParsePacket(frame));
     } else if (type == FrameType::kMembership && identity.role == ClientRole::kMpiRank) {
@@ -306,21 +357,31 @@ class RankServer::Implementation {
     return site_peers_.empty() ? Connectivity::kNormal : Connectivity::kOtherSitesOnly;
   }
 
+  void RecordSignOfLife(const Client& client, TimePoint now) {
+    const auto record = [&](const ClientIdentity& identity) {
+      detector_.HandleSignOfLife({identity.rank, identity.incarnation}, now);
+    };
+    if (client.tunnels) {
+      client.tunnels->ForEachPeer(record);
+    } else {
+      record(client.connection->GetPeer());
+    }
+  }
+
   // Notes signs of life, sends heartbeats, and closes the connections that have been silent for too long.
   void CheckClients(TimePoint now) {
     clock_.Update(now);
     const TimePoint time = clock_.GetTime();
     std::vector<ClientId> silent_clients;
     total_backlog_ = 0;
-    for (auto& [id, client] : clients_) {
+    for (const auto& [id, entry] : direct_clients_) {
+      Client& client = *entry;
       const uint64_t received_size = client.connection->GetReceivedSize();
       const ClientIdentity& identity = client.connection->GetPeer();
       if (identity.role == ClientRole::kMpiRank) total_backlog_ += client.connection->GetQueuedSize();
       if (std::exchange(client.received_size, received_size) != received_size) {
         client.heard_time = time;
-        if (identity.role != ClientRole::kAgent) {
-          detector_.HandleSignOfLife({identity.rank, identity.incarnation}, now);
-        }
+        RecordSignOfLife(client, now);
       }
       if (time - client.heard_time >= timing_.rank_timeout) {
         silent_clients.push_back(id);
@@ -388,8 +449,9 @@ class RankServer::Implementation {
   std::vector<GatewayId> site_peers_;
   std::vector<GatewayId> remote_peers_;
   std::unordered_map<ClientId, Client> clients_;
-  std::map<RankKey, ClientId> ranks_;  // MPI ranks sort last.
-  uint64_t total_backlog_ = 0;         // Queued for MPI ranks at the last tick, or added since.
+  std::unordered_map<ClientId, Client*> direct_clients_;  // Those that are not behind an agent.
+  std::map<RankKey, ClientId> ranks_;                     // MPI ranks sort last.
+  uint64_t total_backlog_ = 0;  // Queued for MPI ranks at the last tick, or added since.
   ClientId next_client_id_ = 1;
   Membership membership_;
   Membership unannounced_;

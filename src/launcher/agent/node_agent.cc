@@ -63,7 +63,7 @@ NodeAgent::NodeAgent(EventLoop& loop, NodeAgentOptions options, Callbacks callba
                                  .incarnation = GetUnixMicroseconds(),
                                  .host = plan.host,
                                  .run = options_.run};
-    site_client_ = std::make_unique<SiteClient>(loop_, context, ClientRole::kAgent, MakeGatewayCallbacks());
+    site_client_ = std::make_unique<AgentUplink>(loop_, context, MakeGatewayCallbacks());
   }
   loop_.StartPeriodicTimer(100ms, [this] {
     for (const auto& [pid, process] : running_processes_) ReadRecord(*process);
@@ -225,6 +225,8 @@ void NodeAgent::StartProcess(Process& process) {
       options.inherited_descriptor = record_file.get();
       options.variables.push_back(fmt::format("METACOMM_RECORD_DESCRIPTOR={}", record_file.get()));
     }
+    if (state.role == ProcessRole::kWorker)
+      options.variables.push_back(fmt::format("{}={}", kAgentSocketVariable, site_client_->socket_name()));
     std::array<Pipe, 2> pipes;
     options.output = pipes[0].write_end.get();
     options.error = pipes[1].write_end.get();
@@ -331,7 +333,6 @@ void NodeAgent::ReportExitToGateways(const Process& process) {
                         has_drained;
   if (!process.pipes.empty()) notice.error_output = process.pipes.back()->tail();
   site_client_->ReportExit(notice);
-  site_client_->Flush();
 }
 
 void NodeAgent::ScheduleRestart(Process& process) {

@@ -5,10 +5,10 @@
 #include <memory>
 #include <unordered_map>
 
+#include "launcher/agent/agent_uplink.h"
 #include "launcher/agent/allocation.h"
 #include "launcher/agent/holder_slot.h"
 #include "launcher/process/output_pipe.h"
-#include "transport/site_client.h"
 
 namespace metacomm {
 
@@ -87,7 +87,7 @@ class NodeAgent {
   Callbacks callbacks_;
   JobDescription job_;
   Directive directive_;
-  std::unique_ptr<SiteClient> site_client_;
+  std::unique_ptr<AgentUplink> site_client_;
   std::map<uint32_t, Allocation> allocations_;  // By index.
   std::vector<std::unique_ptr<Process>> processes_;
   std::unordered_map<pid_t, Process*> running_processes_;

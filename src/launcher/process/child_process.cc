@@ -21,7 +21,8 @@ namespace {
 
 bool IsContextVariable(std::string_view assignment) {
   constexpr std::string_view kPrefix = "METACOMM_";
-  constexpr std::array<std::string_view, 12> kNames = {"RUN",
+  constexpr std::array<std::string_view, 13> kNames = {"RUN",
+                                                       "AGENT_SOCKET",
                                                        "JOB_DIRECTORY",
                                                        "SITE",
                                                        "RANK",
