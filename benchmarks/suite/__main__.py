@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from .fault_scenarios import FAULT_SCENARIOS
+from .host_scenarios import HOST_SCENARIOS
 from .job import Options
 from .link_fidelity import run_link_fidelity
 from .peer_runner import PEER_NAMES
@@ -19,7 +20,8 @@ from .record import BenchmarkError
 from .scale_scenarios import SCALE_SCENARIOS
 from .throughput_scenarios import THROUGHPUT_SCENARIOS
 
-SCENARIOS = THROUGHPUT_SCENARIOS | FAULT_SCENARIOS | SCALE_SCENARIOS | {"link-fidelity": run_link_fidelity}
+SCENARIOS = THROUGHPUT_SCENARIOS | FAULT_SCENARIOS | SCALE_SCENARIOS | HOST_SCENARIOS
+SCENARIOS["link-fidelity"] = run_link_fidelity
 GROUPS = {"throughput": list(THROUGHPUT_SCENARIOS), "faults": list(FAULT_SCENARIOS)}
 REPORT_VERSION = 1
 
@@ -79,7 +81,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--forcing", dest="forcing_path", type=resolve_path, help="daily CSV instead of stochastic weather")
     add("--rainfall-sigma", type=float, default=0, help="gives each member its own rainfall")
     add("--seed", type=int, default=1, help="of the data and the faults; each repetition adds 1")
-    add("--workers", dest="worker_limit", type=int, help="number of workers of design-target")
+    add("--workers", dest="worker_limit", type=int, help="number of workers of design-target and hosts-*")
     add("--json", type=Path, help="adds the figures to this report")
     add("--plot", type=Path, help="plots the report as PNG or SVG")
     arguments = parser.parse_args()

@@ -2,6 +2,7 @@
 #include <metacomm.h>
 #include <stdio.h>
 
+#include "execution.h"
 #include "member_types.h"
 #include "verification.h"
 #include "workload.h"
@@ -13,6 +14,12 @@ static int make_input(uint64_t unit_id, void* input, void* work) {
 
 static int compute_result(uint64_t unit_id, const void* input, void* result, void* work) {
   execute_unit(work, unit_id, input, result);
+  return 0;
+}
+
+static int trace_saved_result(uint64_t unit_id, int status, const void* result, void* work) {
+  (void)status, (void)result, (void)work;
+  trace_event("saved", unit_id);
   return 0;
 }
 
@@ -45,6 +52,7 @@ int main(int argument_count, char** arguments) {
   mc_ensemble ensemble = {.unit_count = work->unit_count,
                           .make_input = make_input,
                           .compute_result = compute_result,
+                          .handle_result = work->traces_saves ? trace_saved_result : NULL,
                           .context = work};
   int status = create_types(work, &ensemble);
   if (status == MC_SUCCESS && argument_count == 3) {

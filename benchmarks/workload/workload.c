@@ -56,6 +56,8 @@ workload* create_workload(const char* specification) {
       work->tail_fraction = parse_number(key, value);
     } else if (strcmp(key, "tail_factor") == 0) {
       work->tail_factor = parse_number(key, value);
+    } else if (strcmp(key, "traces_saves") == 0) {
+      work->traces_saves = parse_number(key, value) != 0;
     } else if (strcmp(key, "seed") == 0) {
       seed = (uint64_t)parse_number(key, value);
     } else if (strcmp(key, "rainfall_sigma") == 0) {

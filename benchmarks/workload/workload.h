@@ -6,6 +6,7 @@
      seconds, sigma  mean and lognormal sigma of the duration to which a unit is padded
      tail_fraction, tail_factor   that share of the units takes that many times longer
      seed, forcing, rainfall_sigma, trace   as the options of flood_ensemble
+     traces_saves    1 makes metacomm's master add a line "saved" to the trace for each durable result
 
    The environment variable WORKLOAD_SLOWDOWN multiplies the durations in one process. */
 #ifndef WORKLOAD_H
@@ -30,6 +31,7 @@ typedef struct {
   size_t input_size; /* A uint64_t for KIND_RANDOM and KIND_NOISY; otherwise a member_input. */
   size_t result_size;
   double mean_seconds, sigma, tail_fraction, tail_factor, slowdown;
+  int traces_saves;
   basin_model basin;
   double base_hydrograph[MAXIMUM_DAY_COUNT];
 } workload;

@@ -37,7 +37,7 @@ int open_execution_trace(const char* path) {
   return -1;
 }
 
-static void trace_event(const char* event, uint64_t unit_id) {
+void trace_event(const char* event, uint64_t unit_id) {
   if (trace_descriptor < 0) return;
   const char* site = getenv("METACOMM_SITE");
   /* dprintf issues one write, which O_APPEND keeps whole. */

@@ -13,6 +13,9 @@ double draw_unit_seconds(uint64_t unit_id, double mean_seconds, double sigma);
  * Returns 0, or -1 after printing the reason. */
 int open_execution_trace(const char* path);
 
+/* Appends a line that starts with `event` to the trace, if one is open. */
+void trace_event(const char* event, uint64_t unit_id);
+
 /* Returns the start time, for end_execution. */
 double begin_execution(uint64_t unit_id);
 

@@ -12,7 +12,7 @@ namespace metacomm {
 namespace {
 
 constexpr std::string_view kPlanHeader = "metacomm launch plan 2\n";
-// An agent holds two descriptors per process, so it fits a limit of 1024. Agents also start in parallel.
+// An agent holds three descriptors per worker, so it fits a limit of 1024. Agents also start in parallel.
 constexpr uint32_t kMaximumWorkersPerAgent = 256;
 
 CommandLine GetWorkerCommand(SiteConfig site, const CommandLine& program) {
