@@ -67,10 +67,10 @@ typedef struct mc_ensemble { /* zero-initialize; later members default to zero *
   int (*make_input)(uint64_t unit_id, void* input, void* context);
   /* Worker. A nonzero return is a failed attempt. */
   int (*compute_result)(uint64_t unit_id, const void* input, void* result, void* context);
-  /* Master, optional. Called once per unit in each master process, only after the outcome is durable;
-     a restarted master replays earlier outcomes without holding up dispatch. `status` is MC_SUCCESS,
-     MC_ERR_CONVERSION (saved, but this ABI cannot hold it) or MC_ERR_UNIT_FAILED; `result` is NULL unless
-     MC_SUCCESS, and mc_get_last_error then gives the reason. Refusals are also counted in the summary. */
+  /* Master, optional. Called once per unit in each master process, after the outcome is durable, in the order
+     of the log; a restarted master replays that order. `status` is MC_SUCCESS, MC_ERR_CONVERSION (saved, but
+     this ABI cannot hold it) or MC_ERR_UNIT_FAILED; `result` is NULL unless MC_SUCCESS, and
+     mc_get_last_error then gives the reason. Refusals are also counted in the summary. */
   int (*handle_result)(uint64_t unit_id, int status, const void* result, void* context);
   void* context;
 
@@ -86,6 +86,10 @@ typedef struct mc_ensemble { /* zero-initialize; later members default to zero *
 /* Returns on the master alone, when the ensemble has ended: MC_SUCCESS (0) if every unit has a saved result.
    Workers exit inside it. */
 int mc_run_ensemble(const mc_ensemble* ensemble);
+
+/* In handle_result: adds `count` units with the next ids, which start once it has returned. A restarted
+   master replays the outcomes, and the program must then add the same units, with the same inputs. */
+int mc_add_units(uint64_t count);
 
 /* In a callback: returns `size` zeroed bytes for the data of an mc_array, or NULL if memory is exhausted.
    They are freed once the callback's output has been packed. Thread-safe. */

@@ -47,6 +47,9 @@ const SharedInput& GetSharedInput() {
   return value;
 }
 
+// In handle_result or handle_error: adds `count` units with the next ids.
+inline void AddUnits(uint64_t count) { detail::Check(mc_add_units(count)); }
+
 // The members mean what those of mc_ensemble do. An exception from compute_result is a failed attempt, and
 // one from another callback stops the run; its text is the failure message.
 template <typename Input, typename Result, typename SharedInput = char>

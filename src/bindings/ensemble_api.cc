@@ -49,6 +49,8 @@ class CallbackState {
 
 CallbackState callback_state;
 std::atomic<const void*> shared_input_pointer = nullptr;
+// Set during handle_result.
+thread_local std::optional<uint64_t> added_unit_count;
 
 // One value in user memory, with its conversions.
 class ValueBuffer {
@@ -130,7 +132,7 @@ class EnsembleAdapter {
     if (ensemble_.handle_result != nullptr) {
       definition.handle_result = std::bind_front(&EnsembleAdapter::HandleResult, this);
       definition.handle_failure = [this](uint64_t unit_id, const std::string& message) {
-        ReportOutcome(unit_id, SetLastError(MC_ERR_UNIT_FAILED, message), nullptr);
+        return ReportOutcome(unit_id, SetLastError(MC_ERR_UNIT_FAILED, message), nullptr);
       };
     }
     if (ensemble_.plan_next_round != nullptr) {
@@ -173,7 +175,7 @@ class EnsembleAdapter {
     callback_state.Clear();
   }
 
-  void HandleResult(uint64_t unit_id, const TypePtr& type, ByteView packed) {
+  uint64_t HandleResult(uint64_t unit_id, const TypePtr& type, ByteView packed) {
     const void* result = nullptr;
     try {
       result = result_.Unpack(type, packed);
@@ -182,21 +184,25 @@ class EnsembleAdapter {
       SetLastError(MC_ERR_CONVERSION, error.what());
       ++refusal_count_;
     }
-    ReportOutcome(unit_id, result != nullptr ? MC_SUCCESS : MC_ERR_CONVERSION, result);
+    return ReportOutcome(unit_id, result != nullptr ? MC_SUCCESS : MC_ERR_CONVERSION, result);
   }
 
-  void ReportOutcome(uint64_t unit_id, int status, const void* result) const {
-    CheckMasterCallback(ensemble_.handle_result(unit_id, status, result, ensemble_.context), "handle_result",
-                        unit_id);
+  // Returns the number of units that the program adds.
+  uint64_t ReportOutcome(uint64_t unit_id, int status, const void* result) const {
+    added_unit_count = 0;
+    const int returned_status = ensemble_.handle_result(unit_id, status, result, ensemble_.context);
+    const uint64_t count = *std::exchange(added_unit_count, std::nullopt);
+    CheckMasterCallback(returned_status, "handle_result", unit_id);
     callback_state.Clear();
+    return count;
   }
 
   uint64_t PlanNextRound(uint64_t unit_count) const {
-    uint64_t added_unit_count = 0;
-    CheckMasterCallback(ensemble_.plan_next_round(unit_count, &added_unit_count, ensemble_.context),
+    uint64_t round_size = 0;
+    CheckMasterCallback(ensemble_.plan_next_round(unit_count, &round_size, ensemble_.context),
                         "plan_next_round");
     callback_state.Clear();
-    return added_unit_count;
+    return round_size;
   }
 
   ExecutionOutcome ComputeResult(uint64_t unit_id, const TypePtr& type, ByteView packed, Bytes& output) {
@@ -255,6 +261,19 @@ int mc_run_ensemble(const mc_ensemble* ensemble) {
   // A program that only exits with the status would otherwise hide the reason.
   if (status == MC_ERR_INVALID_ARGUMENT) std::fprintf(stderr, "mc_run_ensemble: %s\n", mc_get_last_error());
   return status;
+}
+
+int mc_add_units(uint64_t count) {
+  return GuardApiCall([&] {
+    if (!added_unit_count)
+      throw Error(ErrorCode::kInvalidArgument, "mc_add_units must be called in handle_result, on its thread");
+    if (count > kMaxUnitCount - *added_unit_count) {
+      throw Error(ErrorCode::kInvalidArgument, "count " + std::to_string(count) + " exceeds the limit of " +
+                                                   std::to_string(kMaxUnitCount) + " units");
+    }
+    *added_unit_count += count;
+    return MC_SUCCESS;
+  });
 }
 
 void* mc_allocate(size_t size) {

@@ -9,6 +9,8 @@
 
 namespace metacomm {
 
+constexpr uint64_t kMaxUnitCount = uint64_t{1} << 40;
+
 // How one execution of a unit ended.
 struct ExecutionOutcome {
   enum class Kind : uint8_t {
@@ -41,9 +43,10 @@ using SharedFileReader = std::function<void(const std::string& digest, uint64_t 
 struct EnsembleDefinition {
   uint64_t unit_count = 0;
   // The types in which this process packs inputs, shared input and results. The shared type may be null.
-  // Without a result type, the lowest successful unit of each round decides it, and others fail if they
-  // differ.
+  // Without a result type, each result has its own.
   TypePtr input_type, shared_input_type, result_type;
+  // The lowest successful unit decides the result type, and others fail if they differ. No unit is added.
+  bool selects_result_type = false;
 
   // The fingerprint has the process's arguments, executable, script and libraries and the shared input,
   // unless this is set.
@@ -70,9 +73,10 @@ struct EnsembleDefinition {
   // get_withholding_reason is not empty. The master sends it to no site, and fails the unit with that reason.
   uint64_t input_version = 0;
   std::function<std::string(ByteView input)> get_withholding_reason;
-  // Optional, both or neither. Called once per unit, after its outcome is durable.
-  std::function<void(uint64_t unit_id, const TypePtr& type, ByteView result)> handle_result;
-  std::function<void(uint64_t unit_id, const std::string& message)> handle_failure;
+  // Optional, both or neither. Called once per unit, after its outcome is durable, in the order of the log.
+  // They return the number of units to add.
+  std::function<uint64_t(uint64_t unit_id, const TypePtr& type, ByteView result)> handle_result;
+  std::function<uint64_t(uint64_t unit_id, const std::string& message)> handle_failure;
   // Optional. Called when every unit has been handled; returns the number of units of the next round, or 0.
   std::function<uint64_t(uint64_t unit_count)> plan_next_round;
   // Optional. Gets a function that a plan_next_round which waits must poll. It throws if the master must stop

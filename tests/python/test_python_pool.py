@@ -87,7 +87,7 @@ def test_calls_may_differ_in_function_and_types(workspace, run_script):
             except metacomm.UnitsFailedError as error:
                 failures = list(error.failures.values())
             first_words = [message.split()[0] for message in failures]
-            assert first_words == ["the", "IndexError:", "IndexError:"], failures
+            assert first_words == ["IndexError:", "IndexError:"], failures
             assert pool.map(lambda item, base: -item, [1]) == [-1]
         assert not pool.output_directory.exists()
     """)

@@ -46,7 +46,15 @@ module metacomm
 
   public :: mc_describe_field, mc_describe_variable_field, mc_create_record_type, mc_run_ensemble, mc_allocate, &
     mc_get_shared_input, mc_set_failure_message, mc_get_last_error, mc_open_results, mc_get_unit_counts, &
-    mc_read_result, mc_read_field, mc_close_results, mc_set_field_precision
+    mc_read_result, mc_read_field, mc_close_results, mc_set_field_precision, mc_add_units
+
+  interface mc_add_units
+    integer(c_int) function add_units(count) bind(C, name="mc_add_units")
+      import
+      integer(c_int64_t), value :: count
+    end function
+    module procedure add_default_integer_units
+  end interface
 
   interface mc_set_field_precision
     module procedure set_double_precision, set_single_precision
@@ -230,6 +238,12 @@ contains
     read (text, *) decimal_step
     if (transfer(real(decimal_step, c_float), 0_c_int32_t) /= transfer(step, 0_c_int32_t)) decimal_step = step
     set_single_precision = set_double_precision(record_type, name, decimal_step)
+  end function
+
+  integer function add_default_integer_units(count)
+    integer(c_int32_t), intent(in) :: count
+
+    add_default_integer_units = add_units(int(count, c_int64_t))
   end function
 
   integer function mc_set_failure_message(message)

@@ -101,6 +101,7 @@ void CallClient::StoreCall(uint64_t first_unit_id, const StoredCall& call, bool 
   const std::optional<StoredCall> stored = ReadCall(path);
   new_call_.reset();
   if (first_unit_id == 0) {
+    first_call_.is_table = call.is_table;
     first_call_.code_digests = call.code_digests;
     first_call_.file_digests = call.file_digests;
     first_call_.definition.options = call.definition.options;
@@ -197,9 +198,10 @@ CallClient::Progress CallClient::GetProgress(const RangeSet& units) {
   RefreshLog();
   Progress progress = count_outcomes();
   // The master turns results of another type into failures, and may not have done so yet.
-  progress.has_ended = VerifyNewCall(units) && progress.saved_count + progress.failed_count == units.size() &&
-                       ListPendingRetries().empty() &&
-                       (HaveOneSignature(reader_->state().types) || HaveOneResultType(units));
+  progress.has_ended =
+      VerifyNewCall(units) && progress.saved_count + progress.failed_count == units.size() &&
+      ListPendingRetries().empty() &&
+      (!first_call_.is_table || HaveOneSignature(reader_->state().types) || HaveOneResultType(units));
   return progress;
 }
 

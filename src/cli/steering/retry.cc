@@ -32,11 +32,18 @@ GenerationRecord ConfirmRetry(const LogState& state, RetryRequest& request) {
   RetryRequest confirmed_request = request;
   confirmed_request.may_discard_rounds = true;
   GenerationRecord generation = PlanRetry(state, confirmed_request).generation;
-  const std::vector<uint64_t>& round_ends = state.job.value().round_ends;
-  const std::string consequence = fmt::format(
-      "units {} belong to earlier rounds; retrying them discards the {} rounds after round {}, with {} units",
-      FormatUnitList(plan.skipped_units, 10), round_ends.size() - generation.round_count,
-      generation.round_count, round_ends.back() - round_ends[generation.round_count - 1]);
+  const JobRecord& job = state.job.value();
+  const uint64_t discarded_count = job.unit_count - state.FindDependentUnit(plan.skipped_units.front());
+  const std::string unit_list = FormatUnitList(plan.skipped_units, 10);
+  const std::string consequence =
+      generation.round_count < job.round_ends.size()
+          ? fmt::format(
+                "units {} belong to earlier rounds; retrying them discards the {} rounds after round {}, "
+                "with {} units",
+                unit_list, job.round_ends.size() - generation.round_count, generation.round_count,
+                discarded_count)
+          : fmt::format("retrying units {} discards the {} units that were added after them", unit_list,
+                        discarded_count);
   if (AskForConfirmation(consequence + ". Discard them?")) {
     request = confirmed_request;
     return generation;
@@ -82,7 +89,7 @@ CommandAction DefineRetry(CLI::App& command) {
       ->type_name("N")
       ->check(CLI::Range(1, INT32_MAX).description(""));
   command.add_flag("--yes", arguments->request.may_discard_rounds,
-                   "Discard the rounds that were planned from those units, without asking");
+                   "Discard the units that were planned from those units, without asking");
   return [arguments] { return RunRetry(*arguments); };
 }
 

@@ -11,9 +11,7 @@
 namespace metacomm {
 namespace {
 
-// A restarted master checks inputs for this long before it leases units, and checks the others meanwhile.
-constexpr Duration kAuditSampleTime = 1s;
-constexpr Duration kAuditStepTime = 10ms;
+constexpr const char* kRetryRestartReason = "`metacomm retry` discards outcomes that the program has handled";
 
 }  // namespace
 
@@ -50,7 +48,7 @@ ExperimentGuard::ExperimentGuard(const ProcessContext& context, const EnsembleDe
       RefuseRun(FormatRefusal(differences, state.generations.GetRevision()));
     revisions_.BeginRevision();
     // Otherwise the saved results stand for themselves, whatever inputs the new revision makes.
-    if (!ensemble.plan_next_round && !ensemble.recomputes_changed_inputs)
+    if (!AddsDependentUnits() && !ensemble.recomputes_changed_inputs)
       log.AppendInputs({.forgotten_units = {0, job.unit_count}});
   }
   log.AppendJob(job);
@@ -71,14 +69,14 @@ void ExperimentGuard::ApplyRetries(const std::vector<RetryRequest>& requests) {
   for (const RetryRequest& request : SelectPendingRetries(requests, state.generations)) {
     const RetryPlan plan = PlanRetry(state, request);
     const RangeSet& units = plan.generation.discarded_units;
-    // A result may follow a failure of the same unit, unless a round is being planned from the failure.
+    // A result may follow a failure of the same unit, unless units are added in response to the failure.
     const bool changes_handled_outcomes =
-        ensemble_.plan_next_round ? !units.empty()
-                                  : ensemble_.handle_result && !units.Intersect(state.saved_units).empty();
-    if (node_ != nullptr && changes_handled_outcomes)
-      throw RestartRequired("`metacomm retry` discards outcomes that the program has handled");
+        AddsDependentUnits() ? !units.empty()
+                             : ensemble_.handle_result && !units.Intersect(state.saved_units).empty();
+    if (node_ != nullptr && changes_handled_outcomes) throw RestartRequired(kRetryRestartReason);
+    has_discarded_outcomes_ |= node_ != nullptr && ensemble_.handle_result && !units.empty();
     if (!plan.skipped_units.empty()) {
-      LogMessage(fmt::format("{} units are not retried, because later rounds were planned from them",
+      LogMessage(fmt::format("{} units are not retried, because later units were added in response to them",
                              plan.skipped_units.size()));
     }
     BeginGeneration(plan.generation);
@@ -167,25 +165,20 @@ bool ExperimentGuard::MakeAuditedInput(uint64_t unit_id, Bytes& output) const {
                   unit_id));
 }
 
-std::function<bool()> ExperimentGuard::StartInputAudit(uint64_t begin, uint64_t end,
-                                                       std::function<void()> before_input,
-                                                       std::function<void()> on_end) const {
-  const auto audit = std::make_shared<InputAudit>(
-      earlier_inputs_.ListHashes(begin, end),
-      [this, before_input = std::move(before_input)](uint64_t unit_id, Bytes& output) {
-        before_input();
-        return MakeAuditedInput(unit_id, output);
-      });
-  const auto check_entries = [audit, on_end = std::move(on_end)](Duration duration) {
-    audit->CheckEntries(duration);
-    if (const RangeSet& units = audit->changed_units(); !units.empty())
-      throw InputsChanged(units, "inputs (among units " + FormatUnitIds(units) + ")");
-    if (audit->IsFinished()) on_end();
-    return !audit->IsFinished();
-  };
-  // To accept changes, it must know all of them.
-  check_entries(revisions_.accepts_master_changes() ? Duration::max() : kAuditSampleTime);
-  return [check_entries] { return check_entries(kAuditStepTime); };
+InputAudit ExperimentGuard::MakeInputAudit() const {
+  return {earlier_inputs_.ListHashes(0, UINT64_MAX),
+          std::bind_front(&ExperimentGuard::MakeAuditedInput, this)};
+}
+
+bool ExperimentGuard::AddsDependentUnits() const {
+  return ensemble_.plan_next_round || !log_.state().dependent_units.empty();
+}
+
+void ExperimentGuard::RecordAddition(const AdditionRecord& addition) {
+  const uint64_t stored_count = log_.state().job.value().unit_count;
+  if (addition.end_unit <= stored_count) return;
+  if (has_discarded_outcomes_) throw RestartRequired(kRetryRestartReason);
+  log_.AppendAddition({addition.kind, stored_count, addition.end_unit});
 }
 
 void ExperimentGuard::HandleChangedInputs(const InputsChanged& change) {
@@ -195,19 +188,14 @@ void ExperimentGuard::HandleChangedInputs(const InputsChanged& change) {
     // What this master has leased may have changed too, and nothing else would show that.
     if (!recorded_units_.empty()) BeginGeneration(PlanDiscard(state, recorded_units_));
     RefuseRun(FormatRefusal({change.what()}, state.generations.GetRevision()) +
-              (ensemble_.plan_next_round ? ", which computes those units and all later rounds again"
+              (AddsDependentUnits() ? ", which computes those units and all later rounds again"
                : ensemble_.recomputes_changed_inputs ? ", which computes those units again"
                                                      : ""));
   }
   revisions_.BeginRevision();
-  if (ensemble_.plan_next_round || ensemble_.recomputes_changed_inputs) {
+  if (AddsDependentUnits() || ensemble_.recomputes_changed_inputs) {
     // The program, or the export, pairs each result with the current input.
-    GenerationRecord generation = PlanDiscard(state, change.units);
-    const std::vector<uint64_t>& round_ends = state.job.value().round_ends;
-    if (change.units.back() + 1 == INT64_MAX)
-      generation.round_count =
-          std::ranges::upper_bound(round_ends, change.units.front()) - round_ends.begin();
-    BeginGeneration(generation);
+    BeginGeneration(PlanDiscard(state, change.units));
   } else {
     log_.AppendInputs({.forgotten_units = change.units});
   }

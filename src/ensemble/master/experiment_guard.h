@@ -10,7 +10,7 @@
 
 namespace metacomm {
 
-// The program makes other inputs for `units`. If they end at INT64_MAX, it no longer plans their rounds.
+// The program makes other inputs for `units`. If they end at INT64_MAX, it no longer adds them.
 class InputsChanged : public Error {
  public:
   InputsChanged(RangeSet units, const std::string& difference)
@@ -49,13 +49,13 @@ class ExperimentGuard {
   // The audit has found no change, so later masters of this input version may skip withheld inputs.
   void RecordAuditEnd();
   std::vector<std::string> ListRejections() const;
+  // Stores the units that the log lacks. May throw RestartRequired.
+  void RecordAddition(const AdditionRecord& addition);
 
-  // ---- On the callback thread. ----
-  // Checks a sample of the inputs that earlier masters made for the round [begin, end). Returns a function
-  // that checks some more, and returns whether any are left. Both throw InputsChanged. `before_input`
-  // precedes each input, and `on_end` follows the last.
-  std::function<bool()> StartInputAudit(uint64_t begin, uint64_t end, std::function<void()> before_input,
-                                        std::function<void()> on_end) const;
+  // ---- For the callback thread. ----
+  // The audit of the inputs that earlier masters made.
+  InputAudit MakeInputAudit() const;
+  bool accepts_changes() const { return revisions_.accepts_master_changes(); }
 
   // ---- After the progress thread has ended. ----
   // Appends what follows from `change`. Throws RestartRequired if it is accepted, and refuses otherwise.
@@ -68,6 +68,7 @@ class ExperimentGuard {
   };
 
   void BeginGeneration(const GenerationRecord& generation);
+  bool AddsDependentUnits() const;
   bool MakeAuditedInput(uint64_t unit_id, Bytes& output) const;
 
   const EnsembleDefinition& ensemble_;
@@ -77,8 +78,9 @@ class ExperimentGuard {
   MasterNode* node_ = nullptr;
   MasterEnvironment* environment_ = nullptr;
   std::deque<PendingAction> pending_actions_;
-  InputLedger earlier_inputs_;  // As of Start; constant afterwards.
-  RangeSet recorded_units_;     // This master has made their first inputs.
+  bool has_discarded_outcomes_ = false;  // That the program may have handled.
+  InputLedger earlier_inputs_;           // As of Start; constant afterwards.
+  RangeSet recorded_units_;              // This master has made their first inputs.
 };
 
 }  // namespace metacomm

@@ -9,8 +9,6 @@
 namespace metacomm {
 namespace {
 
-constexpr uint64_t kMaxUnitCount = uint64_t{1} << 40;
-
 std::optional<std::string> CompareSignatures(const char* name, ByteView stored_description,
                                              const Type& type) {
   const TypePtr stored_type = ParseType(stored_description);
@@ -47,9 +45,11 @@ JobRecord ReconcileJob(const std::optional<JobRecord>& stored, const EnsembleDef
   } else if (stored->attributes != ensemble.attributes) {
     RefuseRun("the output directory belongs to another kind of job; use another --output");
   }
-  const bool has_rounds = stored->round_ends.size() > 1;
-  const uint64_t first_round_count = has_rounds ? stored->round_ends.front() : stored->unit_count;
-  if (ensemble.unit_count < first_round_count || (has_rounds && ensemble.unit_count != first_round_count)) {
+  const uint64_t first_round_count =
+      stored->round_ends.empty() ? stored->unit_count : stored->round_ends.front();
+  const bool has_added_units = stored->unit_count > first_round_count;
+  if (ensemble.unit_count < first_round_count ||
+      (has_added_units && ensemble.unit_count != first_round_count)) {
     RefuseRun(fmt::format("the output directory belongs to a job with unit_count {}, and this run has {}",
                           first_round_count, ensemble.unit_count));
   }
@@ -67,7 +67,7 @@ JobRecord ReconcileJob(const std::optional<JobRecord>& stored, const EnsembleDef
                     "a job have one type, so use another --output",
                     *difference));
   }
-  if (has_rounds) {
+  if (has_added_units) {
     job.unit_count = stored->unit_count;
     job.round_ends = stored->round_ends;
   }

@@ -28,10 +28,8 @@ void DiscardDependentOutcomes(ResultLog& log, const LogDirectory& directory, boo
   for (const RangeSet* units : {&report.invalid_units, &report.duplicate_units, &report.doubtful_units})
     kept_units.Erase(*units);
   const JobRecord& job = state.job.value();
-  const auto round_end = std::ranges::find_if(job.round_ends, [&](uint64_t end) {
-    return end == job.unit_count || !RangeSet(0, end).Subtract(kept_units).empty();
-  });
-  const uint64_t unit_count = round_end == job.round_ends.end() ? job.unit_count : *round_end;
+  const RangeSet open_units = RangeSet(0, kUnitIdLimit).Subtract(kept_units);
+  const uint64_t unit_count = state.FindDependentUnit(open_units.front());
   kept_units.Erase(unit_count, kUnitIdLimit);
   if (!has_new_gaps && !has_rounds && kept_units.size() == outcome_count) return;
   if (kept_units.size() < outcome_count) {
@@ -43,7 +41,7 @@ void DiscardDependentOutcomes(ResultLog& log, const LogDirectory& directory, boo
   log.AppendGeneration(
       {.revision = state.generations.GetRevision(),
        .discarded_units = RangeSet(keeps_open_units ? unit_count : 0, kUnitIdLimit).Subtract(kept_units),
-       .round_count = static_cast<uint64_t>(round_end - job.round_ends.begin()) + 1,
+       .round_count = job.CountRoundsBelow(unit_count),
        .gap_count = state.gap_count});
 }
 

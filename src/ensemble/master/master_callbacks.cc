@@ -1,20 +1,18 @@
 #include "ensemble/master/master_callbacks.h"
 
-#include "result_log/reader/position_reader.h"
+#include <fmt/format.h>
+
+#include "ensemble/master/experiment_guard.h"
+#include "ensemble/master/job_reconciliation.h"
+#include "result_log/reader/verification.h"
 
 namespace metacomm {
 namespace {
 
-// Up to the first size the queue holds the results themselves, and up to the second their positions.
-constexpr size_t kMaxQueuedPayloadSize = size_t{8} << 20;
-constexpr size_t kMaxQueuedSize = size_t{24} << 20;
-constexpr size_t kQueueEntrySize = 256;
-
-const TypePtr& GetType(std::map<uint64_t, TypePtr>& cache, const LogState& state, uint64_t type_id) {
-  TypePtr& type = cache[type_id];
-  if (!type) type = ParseType(state.types.at(type_id));
-  return type;
-}
+// A restarted master checks inputs for this long during its replay, and again before it opens the last stored
+// units. It checks the others meanwhile.
+constexpr Duration kAuditSampleTime = 1s;
+constexpr Duration kAuditStepTime = 10ms;
 
 // Returns the parts of `blocks` that are not withheld, and adds the other units to `request`.
 std::vector<InputBlock> RemoveWithheldInputs(const EnsembleDefinition& ensemble,
@@ -35,14 +33,25 @@ std::vector<InputBlock> RemoveWithheldInputs(const EnsembleDefinition& ensemble,
 
 }  // namespace
 
-MasterCallbacks::MasterCallbacks(const EnsembleDefinition& ensemble, std::string log_directory,
-                                 const LogState& stored, InputHandler handle_inputs)
+MasterCallbacks::MasterCallbacks(const EnsembleDefinition& ensemble, FileSystem& file_system,
+                                 const std::string& log_directory, const LogState& stored, InputAudit audit,
+                                 bool accepts_changes, Environment& environment)
     : ensemble_(ensemble),
-      log_directory_(std::move(log_directory)),
-      handle_inputs_(std::move(handle_inputs)) {
-  if (!ensemble.handle_result) return;
-  logged_units_ = stored.saved_units;
-  failed_units_ = stored.failed_units;
+      file_system_(file_system),
+      environment_(environment),
+      stored_job_(stored.job.value()),
+      visitor_{[this](uint64_t unit_id, const TypePtr& type, ByteView result) {
+                 HandleOutcome(unit_id, [&] { return ensemble_.handle_result(unit_id, type, result); });
+               },
+               [this](uint64_t unit_id, const std::string& message) {
+                 HandleOutcome(unit_id, [&] { return ensemble_.handle_failure(unit_id, message); });
+               }},
+      audit_(std::move(audit)),
+      accepts_changes_(accepts_changes),
+      replay_audit_time_(kAuditSampleTime),
+      audit_marker_path_(log_directory + "/audit_each_round"),
+      audits_each_round_(ReadFileIfExists(audit_marker_path_, file_system).has_value()) {
+  if (ensemble.handle_result) outcomes_.emplace(LogDirectory(file_system, log_directory), stored);
 }
 
 template <typename Function>
@@ -50,52 +59,30 @@ void MasterCallbacks::ModifyQueues(Function&& change) {
   {
     const std::lock_guard lock(mutex_);
     change();
+    has_changed_ = true;
     is_interrupted_ = !input_requests_.empty() || error_;
   }
   changed_.notify_one();
 }
 
 void MasterCallbacks::RequestInputs(InputRequest request) {
-  ModifyQueues([&] { input_requests_.push_back(std::move(request)); });
+  ModifyQueues([&] { input_requests_.push_back({std::move(request), environment_.GetCallbackTime()}); });
 }
 
 void MasterCallbacks::AddResults(const ResultBatch& batch, const RangeSet& units,
                                  const std::vector<uint64_t>& positions, const LogState& state) {
-  if (!ensemble_.handle_result) return;
-  const TypePtr& type = GetType(live_types_, state, batch.type_id);
-  ModifyQueues([&] {
-    if (queued_size_ > kMaxQueuedSize || units.back() >= open_unit_count_) {
-      logged_units_.Insert(units);
-      is_reader_stale_ = true;
-    } else if (batch.fragment || queued_size_ > kMaxQueuedPayloadSize) {
-      queued_size_ += kQueueEntrySize + sizeof(uint64_t) * positions.size();
-      queued_outcomes_.push_back({units, type, std::nullopt, positions});
-    } else {
-      queued_size_ += kQueueEntrySize + batch.payload.size();
-      queued_outcomes_.push_back({units, type, batch});
-    }
-  });
+  if (outcomes_) ModifyQueues([&] { outcomes_->AddResults(batch, units, positions, state); });
 }
 
-void MasterCallbacks::AddFailure(const UnitFailure& failure) {
-  if (!ensemble_.handle_result) return;
-  ModifyQueues([&] {
-    if (queued_size_ > kMaxQueuedSize || failure.unit_id >= open_unit_count_) {
-      failed_units_.Insert(failure.unit_id);
-      is_reader_stale_ = true;
-    } else {
-      queued_size_ += kQueueEntrySize + failure.message.size();
-      queued_outcomes_.push_back(
-          {.units = RangeSet::Of(failure.unit_id), .failure_message = failure.message});
-    }
-  });
+void MasterCallbacks::AddFailure(const UnitFailure& failure, const LogState& state) {
+  if (outcomes_) ModifyQueues([&] { outcomes_->AddFailure(failure, state); });
 }
 
 void MasterCallbacks::AllowReplay() {
-  ModifyQueues([&] { is_replay_allowed_ = true; });
+  if (outcomes_) ModifyQueues([&] { outcomes_->AllowReplay(); });
 }
 
-void MasterCallbacks::SetRoundEnded(uint64_t unit_count) {
+void MasterCallbacks::SetUnitsEnded(uint64_t unit_count) {
   ModifyQueues([&] { ended_unit_count_ = unit_count; });
 }
 
@@ -103,100 +90,144 @@ void MasterCallbacks::Abort(std::exception_ptr error) {
   ModifyQueues([&] { error_ = std::move(error); });
 }
 
-void MasterCallbacks::ServeInputRequests() {
-  while (is_interrupted_.load(std::memory_order_relaxed)) {
-    std::unique_lock lock(mutex_);
-    if (error_) std::rethrow_exception(error_);
-    InputRequest request = std::move(input_requests_.front());
-    input_requests_.pop_front();
-    is_interrupted_ = !input_requests_.empty();
-    lock.unlock();
-    const TimePoint start_time = GetMonotonicTime();
-    std::vector<InputBlock> inputs = MakeInputBlocks(request.units, ensemble_.make_input, request.size_limit);
-    if (ensemble_.get_withholding_reason) inputs = RemoveWithheldInputs(ensemble_, inputs, request);
-    handle_inputs_(std::move(request), std::move(inputs), GetMonotonicTime() - start_time);
-  }
+bool MasterCallbacks::ServeInputRequest(bool must_share_time) {
+  if (!is_interrupted_.load(std::memory_order_relaxed)) return false;
+  std::unique_lock lock(mutex_);
+  if (error_) std::rethrow_exception(error_);
+  const TimePoint start_time = environment_.GetCallbackTime();
+  if (must_share_time && start_time < next_input_time_) return false;
+  auto [request, arrival_time] = std::move(input_requests_.front());
+  input_requests_.pop_front();
+  is_interrupted_ = !input_requests_.empty();
+  lock.unlock();
+  std::vector<InputBlock> inputs = MakeInputBlocks(request.units, ensemble_.make_input, request.size_limit);
+  if (ensemble_.get_withholding_reason) inputs = RemoveWithheldInputs(ensemble_, inputs, request);
+  const Duration production_time = environment_.GetCallbackTime() - start_time;
+  // Inputs catch up on the time for which a slow handle_result has kept them waiting.
+  next_input_time_ = std::min(std::max(next_input_time_, arrival_time), start_time) + 2 * production_time;
+  environment_.HandleInputs(std::move(request), std::move(inputs), production_time);
+  return true;
 }
 
-void MasterCallbacks::HandleQueuedOutcomes(const std::deque<QueuedOutcomes>& outcomes) {
-  std::optional<PositionReader> reader;
-  for (const QueuedOutcomes& queued : outcomes) {
-    if (!queued.type) {
-      ensemble_.handle_failure(queued.units.front(), queued.failure_message);
-      ServeInputRequests();
-      continue;
+void MasterCallbacks::ServeDueInputRequests() {
+  while (ServeInputRequest(true)) continue;
+}
+
+template <typename Function>
+void MasterCallbacks::HandleOutcome(uint64_t unit_id, Function&& call_handler) {
+  // In a replay, the first outcome of a round follows the last one of the round before.
+  while (unit_id >= unit_count_) {
+    if (handled_count_ < unit_count_ || !PlanRound()) {
+      throw InputsChanged({unit_count_, INT64_MAX},
+                          fmt::format("added units (unit {} is not added before its outcome)", unit_id));
     }
-    const auto handle_result = [&](uint64_t unit_id, ByteView result) {
-      ensemble_.handle_result(unit_id, queued.type, result);
-      ServeInputRequests();
-    };
-    if (!queued.batch && !reader) reader.emplace(LogDirectory(GetPosixFileSystem(), log_directory_));
-    if (queued.positions.size() > 1) {
-      handle_result(queued.units.front(),
-                    reader->ReadFragments(queued.units.front(), queued.positions).bytes);
-      continue;
+  }
+  ++handled_count_;
+  if (const uint64_t added_count = call_handler()) AddUnits(added_count, AdditionKind::kResponse);
+  ServeDueInputRequests();
+}
+
+void MasterCallbacks::AddUnits(uint64_t count, AdditionKind kind) {
+  CheckUnitCount(count);
+  CheckUnitCount(unit_count_ + count);
+  const AdditionRecord addition{kind, unit_count_, unit_count_ + count};
+  audit_.OpenUnits(unit_count_ = addition.end_unit);
+  if (accepts_changes_) {
+    AuditInputs(Duration::max());
+  } else if (unit_count_ < stored_job_.unit_count) {
+    const TimePoint start_time = environment_.GetCallbackTime();
+    AuditInputs(replay_audit_time_);
+    replay_audit_time_ -= environment_.GetCallbackTime() - start_time;
+  } else if (addition.first_unit < stored_job_.unit_count) {
+    AuditInputs(kAuditSampleTime);
+  }
+  environment_.OpenUnits(addition);
+}
+
+bool MasterCallbacks::PlanRound() {
+  if (audits_each_round_) AuditInputs(Duration::max());
+  const uint64_t added_count = ensemble_.plan_next_round ? ensemble_.plan_next_round(unit_count_) : 0;
+  if (unit_count_ < stored_job_.unit_count) {
+    const auto round_end = std::ranges::upper_bound(stored_job_.round_ends, unit_count_);
+    const bool is_round = round_end != stored_job_.round_ends.end();
+    if (!is_round || added_count != *round_end - unit_count_) {
+      throw InputsChanged({unit_count_, INT64_MAX},
+                          is_round ? fmt::format("round {} ({} units instead of {})",
+                                                 round_end - stored_job_.round_ends.begin() + 1, added_count,
+                                                 *round_end - unit_count_)
+                                   : fmt::format("added units ({} in all instead of {})", unit_count_,
+                                                 stored_job_.unit_count));
     }
-    const ResultBatch batch =
-        queued.batch
-            ? *queued.batch
-            : ParseResultBatch(reader->ReadRecord(queued.positions.front(), RecordType::kBatch).body);
-    const bool is_whole = queued.units.size() == batch.units.size();
-    batch.ForEachResult([&](uint64_t unit_id, ByteView result) {
-      if (is_whole || queued.units.Contains(unit_id)) handle_result(unit_id, result);
-    });
   }
+  if (added_count == 0) return false;
+  round_begin_ = unit_count_;
+  AddUnits(added_count, AdditionKind::kRound);
+  return true;
 }
 
-void MasterCallbacks::HandleLoggedOutcomes(const RangeSet& saved_units, const RangeSet& failed_units,
-                                           bool is_reader_stale) {
-  if (!reader_) {
-    reader_.emplace(GetPosixFileSystem(), log_directory_);
-  } else if (is_reader_stale) {
-    reader_->Refresh();
+void MasterCallbacks::AuditInputs(Duration duration) {
+  if (!audit_.FindNextUnit()) return;
+  const TimePoint start_time = environment_.GetCallbackTime();
+  while (audit_.FindNextUnit() && environment_.GetCallbackTime() - start_time < duration) {
+    ServeDueInputRequests();
+    if (audit_.FindNextUnit() < round_begin_) {
+      AuditEarlierRound();
+    } else {
+      audit_.CheckInput();
+    }
   }
-  const LogState& state = reader_->state();
-  METACOMM_CHECK(saved_units.Subtract(state.saved_units).empty());
-  if (!saved_units.empty()) {
-    reader_->ScanResults(saved_units, [&](uint64_t unit_id, const StoredResult& result) {
-      ensemble_.handle_result(unit_id, GetType(logged_types_, state, result.type_id), result.bytes);
-      ServeInputRequests();
-    });
-  }
-  // A unit that is no longer failed is being retried, and its new outcome is added separately.
-  failed_units.Intersect(state.failed_units).ForEach([&](uint64_t unit_id) {
-    ensemble_.handle_failure(unit_id, reader_->ReadFailure(unit_id).message);
-    ServeInputRequests();
-  });
+  if (const RangeSet& units = audit_.changed_units(); !units.empty())
+    throw InputsChanged(units, "inputs (among units " + FormatUnitIds(units) + ")");
+  if (!audit_.FindNextUnit()) environment_.HandleAuditEnd();
 }
 
-void MasterCallbacks::RunRound(uint64_t unit_count, const std::function<bool()>& continue_audit) {
-  ModifyQueues([&] { open_unit_count_ = unit_count; });
-  for (bool is_auditing = true;;) {
-    ServeInputRequests();
-    is_auditing = is_auditing && continue_audit();
+// A program may keep only the state of its latest round, and then makes other inputs for an earlier one, or
+// fails, or crashes. That shows no change, so the next master checks each round while it is the latest.
+void MasterCallbacks::AuditEarlierRound() {
+  const auto write_marker = [&] { ReplaceFile(audit_marker_path_, "", {.is_durable = false}, file_system_); };
+  if (!has_audited_earlier_round_) write_marker();
+  const uint64_t changed_count = audit_.changed_units().size();
+  try {
+    const bool has_ended_entry = audit_.CheckInput();
+    if (audit_.changed_units().size() == changed_count) {
+      if (has_ended_entry && !std::exchange(has_audited_earlier_round_, true))
+        file_system_.RemoveFile(audit_marker_path_);
+      return;
+    }
+  } catch (const Error& error) {
+    LogMessage(error.what());
+  }
+  write_marker();
+  throw RestartRequired(
+      "make_input does not repeat an input of an earlier round, which is checked in order now");
+}
+
+bool MasterCallbacks::RunStep() {
+  if (!std::exchange(has_started_, true))
+    AddUnits(stored_job_.round_ends.front(), AdditionKind::kIndependent);
+  ServeDueInputRequests();
+  std::unique_lock lock(mutex_);
+  const bool have_units_ended = ended_unit_count_ >= unit_count_;
+  lock.unlock();
+  if (outcomes_ && outcomes_->VisitNext(visitor_)) return true;
+  if (have_units_ended && !has_planned_end_) {
+    has_planned_end_ = !PlanRound();
+    return true;
+  }
+  if (audit_.FindNextUnit()) {
+    AuditInputs(kAuditStepTime);
+    return true;
+  }
+  has_ended_ = has_planned_end_;
+  return ServeInputRequest(false);
+}
+
+void MasterCallbacks::Run() {
+  while (!has_ended_) {
+    if (RunStep() || has_ended_) continue;
     std::unique_lock lock(mutex_);
-    const auto has_logged_outcomes = [&] {
-      return (!logged_units_.empty() && logged_units_.front() < unit_count) ||
-             (!failed_units_.empty() && failed_units_.front() < unit_count);
-    };
-    const auto has_work = [&] {
-      return is_auditing || is_interrupted_ || !queued_outcomes_.empty() ||
-             (is_replay_allowed_ && has_logged_outcomes());
-    };
-    changed_.wait(lock, [&] { return has_work() || ended_unit_count_ == unit_count; });
-    if (!has_work()) return;
-    const std::deque<QueuedOutcomes> outcomes = std::exchange(queued_outcomes_, {});
-    queued_size_ = 0;
-    const RangeSet readable_units(0, is_replay_allowed_ ? unit_count : 0);
-    const RangeSet saved_units = logged_units_.Intersect(readable_units);
-    const RangeSet failed_units = failed_units_.Intersect(readable_units);
-    logged_units_.Erase(readable_units);
-    failed_units_.Erase(readable_units);
-    const bool reads_log = !saved_units.empty() || !failed_units.empty();
-    const bool is_reader_stale = reads_log && std::exchange(is_reader_stale_, false);
-    lock.unlock();
-    HandleQueuedOutcomes(outcomes);
-    if (reads_log) HandleLoggedOutcomes(saved_units, failed_units, is_reader_stale);
+    changed_.wait(lock, [&] { return has_changed_; });
+    has_changed_ = false;
   }
 }
 

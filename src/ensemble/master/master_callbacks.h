@@ -5,73 +5,102 @@
 #include <deque>
 
 #include "ensemble/ensemble.h"
+#include "ensemble/master/generations/input_audit.h"
 #include "ensemble/master/leases/lease_scheduler.h"
-#include "result_log/reader/result_reader.h"
+#include "ensemble/master/outcome_queue.h"
 
 namespace metacomm {
 
-// Runs the master's user callbacks on one thread, while the progress thread adds work. Inputs come first, so
-// that slow result handling or a long replay never holds up dispatch. Results that are large or do not fit a
-// bounded queue are read from their positions in the log. Outcomes beyond a second bound, and those of
-// earlier masters, are found through the log's index.
+// Runs the master's user callbacks on one thread, while the progress thread adds work. The program gets the
+// outcomes in the order of the log, and adds units in response. A restarted master replays that order, so the
+// program adds the same units again, and rebuilds the state from which it makes their inputs.
+//
+// Inputs come first, but take at most half of the thread's time while outcomes or the input audit wait.
 class MasterCallbacks {
  public:
-  using InputHandler = std::function<void(InputRequest, std::vector<InputBlock>, Duration production_time)>;
+  // Called on the callback thread.
+  class Environment {
+   public:
+    virtual ~Environment() = default;
+    virtual TimePoint GetCallbackTime() const = 0;  // Also called on the progress thread.
+    virtual void HandleInputs(InputRequest request, std::vector<InputBlock> inputs,
+                              Duration production_time) = 0;
+    // The program can make the inputs of these units. The log may lack them. Ends in SetUnitsEnded.
+    virtual void OpenUnits(const AdditionRecord& addition) = 0;
+    // All stored inputs of the open units match.
+    virtual void HandleAuditEnd() = 0;
+  };
 
-  // `stored` is the state of the log at the start. `handle_inputs` is called on the callback thread.
-  MasterCallbacks(const EnsembleDefinition& ensemble, std::string log_directory, const LogState& stored,
-                  InputHandler handle_inputs);
+  // `stored` is the state of the log at the start. With `accepts_changes`, every stored input is checked
+  // before its unit is opened.
+  MasterCallbacks(const EnsembleDefinition& ensemble, FileSystem& file_system,
+                  const std::string& log_directory, const LogState& stored, InputAudit audit,
+                  bool accepts_changes, Environment& environment);
 
   // ---- On the progress thread. ----
   void RequestInputs(InputRequest request);
   void AddResults(const ResultBatch& batch, const RangeSet& units, const std::vector<uint64_t>& positions,
                   const LogState& state);
-  void AddFailure(const UnitFailure& failure);
+  void AddFailure(const UnitFailure& failure, const LogState& state);
   // The log has been verified, so earlier outcomes may be read.
   void AllowReplay();
-  // Each unit below `unit_count` has a durable outcome, and it has been added.
-  void SetRoundEnded(uint64_t unit_count);
-  // Makes RunRound throw.
+  // Each needed unit below `unit_count` has a durable outcome, and it has been added.
+  void SetUnitsEnded(uint64_t unit_count);
+  // Makes Run and RunStep throw.
   void Abort(std::exception_ptr error);
 
-  // ---- On the callback thread. ----
-  // Returns when each unit below `unit_count` has an outcome that has been handled. Meanwhile, it calls
-  // `continue_audit` until that returns false.
-  void RunRound(uint64_t unit_count, const std::function<bool()>& continue_audit);
-  // Makes the inputs that are waiting, and throws after Abort.
-  void ServeInputRequests();
+  // ---- On the callback thread. Both may throw InputsChanged and RestartRequired. ----
+  // Returns when the program has handled every outcome, and adds no unit.
+  void Run();
+  // Does a part of that without waiting. Returns false if there is nothing to do.
+  bool RunStep();
+  void ServeDueInputRequests();
+  bool has_ended() const { return has_ended_; }
 
  private:
-  struct QueuedOutcomes {
-    RangeSet units;
-    TypePtr type;                      // Null for a failure.
-    std::optional<ResultBatch> batch;  // If it is empty, the results are read from `positions`.
-    std::vector<uint64_t> positions;
-    std::string failure_message;
+  struct QueuedRequest {
+    InputRequest request;
+    TimePoint arrival_time;
   };
 
   template <typename Function>
   void ModifyQueues(Function&& change);
-  void HandleQueuedOutcomes(const std::deque<QueuedOutcomes>& outcomes);
-  void HandleLoggedOutcomes(const RangeSet& saved_units, const RangeSet& failed_units, bool is_reader_stale);
+  // Serves one request, unless `must_share_time` and other work is due. Throws after Abort.
+  bool ServeInputRequest(bool must_share_time);
+  template <typename Function>
+  void HandleOutcome(uint64_t unit_id, Function&& call_handler);
+  void AddUnits(uint64_t count, AdditionKind kind);
+  // Returns whether the program adds a round.
+  bool PlanRound();
+  // Checks stored inputs until `duration` has passed, or none is left.
+  void AuditInputs(Duration duration);
+  void AuditEarlierRound();
 
   const EnsembleDefinition& ensemble_;
-  const std::string log_directory_;
-  InputHandler handle_inputs_;
-  std::map<uint64_t, TypePtr> live_types_;    // Progress thread.
-  std::map<uint64_t, TypePtr> logged_types_;  // Callback thread.
-  std::optional<ResultReader> reader_;
+  FileSystem& file_system_;
+  Environment& environment_;
+  const JobRecord stored_job_;
+  std::optional<OutcomeQueue> outcomes_;  // Only with handle_result.
+  const OutcomeQueue::Visitor visitor_;
+
+  // ---- The callback thread's. ----
+  bool has_started_ = false, has_planned_end_ = false, has_ended_ = false;
+  uint64_t unit_count_ = 0, handled_count_ = 0;
+  uint64_t round_begin_ = 0;  // The first unit of the latest round.
+  TimePoint next_input_time_;
+  InputAudit audit_;
+  const bool accepts_changes_;
+  Duration replay_audit_time_;  // What is left for the audit of units that later ones depend on.
+  // While this file exists, the inputs of a round are checked before the next round is planned.
+  const std::string audit_marker_path_;
+  const bool audits_each_round_;
+  bool has_audited_earlier_round_ = false;
 
   std::mutex mutex_;
   std::condition_variable changed_;
+  bool has_changed_ = false;
   std::atomic<bool> is_interrupted_ = false;  // An input request or an error is waiting.
-  std::deque<InputRequest> input_requests_;
-  std::deque<QueuedOutcomes> queued_outcomes_;
-  size_t queued_size_ = 0;
-  RangeSet logged_units_, failed_units_;  // Saved and failed units to read from the log.
-  bool is_reader_stale_ = true;           // Some of them were added after reader_ was refreshed.
-  bool is_replay_allowed_ = false;
-  uint64_t open_unit_count_ = 0;
+  std::deque<QueuedRequest> input_requests_;
   std::optional<uint64_t> ended_unit_count_;
   std::exception_ptr error_;
 };

@@ -130,6 +130,18 @@ uint64_t MasterNode::BeginGeneration(const GenerationRecord& generation) {
   return sequence;
 }
 
+void MasterNode::WithdrawUnits(const RangeSet& units) {
+  log_.AppendWithdrawal({units});
+  scheduler_.HandleOutcomes(units.Intersect({0, log_.state().job.value().unit_count}), std::nullopt);
+}
+
+void MasterNode::RestoreUnits(const RangeSet& units) {
+  log_.AppendWithdrawal({units, true});
+  // The sites were told that these units had finished, which only a new generation revokes.
+  log_.AppendGeneration({.revision = log_.state().generations.GetRevision()});
+  scheduler_.HandleGeneration(units);
+}
+
 void MasterNode::ReplaceByFailures(const RangeSet& units, const std::string& message) {
   BeginGeneration({.revision = log_.state().generations.GetRevision(), .discarded_units = units});
   units.ForEach([&](uint64_t unit_id) {
@@ -186,15 +198,21 @@ void MasterNode::Flush(TimePoint now) {
   scheduler_.ScheduleUnits(now);
 }
 
-uint64_t MasterNode::GetFailedCount() const {
-  return log_.state().failed_units.size() - uncommitted_failed_count_;
+uint64_t MasterNode::CountNeeded(const RangeSet& units, uint64_t uncommitted_count) const {
+  const uint64_t count = units.size() - units.Intersect(log_.state().withdrawn_units).size();
+  return count - std::min(count, uncommitted_count);
 }
 
 bool MasterNode::HasAllOutcomes(uint64_t unit_count) const {
   const LogState& state = log_.state();
-  if (state.saved_units.size() + state.failed_units.size() < unit_count) return false;
-  if (uncommitted_saved_count_ > 0 || uncommitted_failed_count_ > 0) return false;
-  return RangeSet(0, unit_count).Subtract(state.saved_units).Subtract(state.failed_units).empty();
+  const uint64_t unneeded_count = state.job.value().unit_count - state.CountNeededUnits();
+  if (state.saved_units.size() + state.failed_units.size() + unneeded_count < unit_count) return false;
+  const RangeSet units = RangeSet(0, unit_count).Subtract(state.withdrawn_units);
+  return units.Subtract(state.saved_units).Subtract(state.failed_units).empty() &&
+         std::ranges::none_of(pending_records_, [&](const PendingRecord& record) {
+           return record.failure ? units.Contains(record.failure->unit_id)
+                                 : !units.Intersect(record.new_units).empty();
+         });
 }
 
 }  // namespace metacomm

@@ -44,18 +44,24 @@ class MasterNode : private LeaseScheduler::Environment {
   // Begins a generation, and runs its discarded units again. Returns the sequence number at which that is
   // durable.
   uint64_t BeginGeneration(const GenerationRecord& generation);
+  // The job no longer needs `units`, or needs them again. They keep their outcomes.
+  void WithdrawUnits(const RangeSet& units);
+  void RestoreUnits(const RangeSet& units);
   // Discards the results of `units`, and records that they have failed.
   void ReplaceByFailures(const RangeSet& units, const std::string& message);
 
   void Flush(TimePoint now);
 
-  // Whether each unit below `unit_count` has a durable outcome that has been reported to the environment.
+  // Whether each needed unit below `unit_count` has a durable outcome that has been reported to the
+  // environment.
   bool HasAllOutcomes(uint64_t unit_count) const;
   LeaseScheduler& scheduler() { return scheduler_; }
   const LeaseScheduler& scheduler() const { return scheduler_; }
-  // Durable outcomes.
-  uint64_t GetSavedCount() const { return log_.state().saved_units.size() - uncommitted_saved_count_; }
-  uint64_t GetFailedCount() const;
+  // Durable outcomes of needed units.
+  uint64_t GetSavedCount() const { return CountNeeded(log_.state().saved_units, uncommitted_saved_count_); }
+  uint64_t GetFailedCount() const {
+    return CountNeeded(log_.state().failed_units, uncommitted_failed_count_);
+  }
   uint64_t duplicate_count() const { return duplicate_count_; }
 
  private:
@@ -84,6 +90,7 @@ class MasterNode : private LeaseScheduler::Environment {
     log_.AppendAttempts(unit_id, counts);
   }
   void AppendFailure(const UnitFailure& failure) override;
+  uint64_t CountNeeded(const RangeSet& units, uint64_t uncommitted_count) const;
   void HandleResults(uint16_t gateway_index, const Results& results);
   void HandleMasterCheck(uint16_t gateway_index, const MasterCheck& check);
   void CheckCommitPoint(uint16_t gateway_index, const CommitPoint& point);

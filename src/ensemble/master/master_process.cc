@@ -28,7 +28,7 @@ constexpr Duration kStatusInterval = 200ms;
 // Expires only if the holders' agents cannot connect to each other, as behind a firewall.
 constexpr Duration kControlMergeTimeout = 10s;
 
-class MasterProcess : private MasterEnvironment {
+class MasterProcess : private MasterEnvironment, private MasterCallbacks::Environment {
  public:
   MasterProcess(const ProcessContext& context, const EnsembleDefinition& ensemble)
       : context_(context), ensemble_(ensemble), status_(context) {}
@@ -36,7 +36,7 @@ class MasterProcess : private MasterEnvironment {
   uint64_t Run() {
     try {
       Start();
-      RunRoundsOrHandleChange();
+      RunCallbacks();
       StopProgressThread();
       if (const auto retries = ReadOperatorControl(context_.output_directory).retries;
           !SelectPendingRetries(retries, log_->state().generations).empty()) {
@@ -64,7 +64,7 @@ class MasterProcess : private MasterEnvironment {
                        exception.what());
       throw;
     }
-    const uint64_t failed_count = log_->state().failed_units.size();
+    const uint64_t failed_count = node_->GetFailedCount();
     WriteFinalStatus(failed_count == 0 ? JobState::kComplete : JobState::kFailed, "");
     record_.SetFinished();
     AnnounceEnd({});
@@ -92,27 +92,19 @@ class MasterProcess : private MasterEnvironment {
     EnsembleDescription description = DescribeEnsemble(ensemble_);
     guard_.emplace(context_, ensemble_, description, *log_, control_.acceptance_id);
     DiscardDependentOutcomes(*log_, LogDirectory(GetPosixFileSystem(), context_.data_directory),
-                             control_.accepts_loss, static_cast<bool>(ensemble_.plan_next_round));
+                             control_.accepts_loss,
+                             ensemble_.plan_next_round || !log_->state().dependent_units.empty());
     guard_->ApplyRetries(control_.retries);
-    job_ = log_->state().job.value();
     node_.emplace(context_.job, *log_, std::move(description), static_cast<MasterEnvironment&>(*this),
                   control_.accepts_loss, GetRunningTime());
     guard_->Start(*node_, *this);
     ApplyControl(control_);
-    callbacks_.emplace(
-        ensemble_, context_.data_directory, log_->state(),
-        [this](InputRequest request, std::vector<InputBlock> inputs, Duration production_time) {
-          loop_.Post(
-              [this, request = std::move(request), inputs = std::move(inputs), production_time]() mutable {
-                guard_->RecordInputs(inputs);
-                guard_->RunWhenDurable([this, request = std::move(request), inputs = std::move(inputs),
-                                        production_time]() mutable {
-                  Update([&](TimePoint now) {
-                    node_->HandleInputs(request, std::move(inputs), production_time, now);
-                  });
-                });
-              });
-        });
+    callbacks_.emplace(ensemble_, GetPosixFileSystem(), context_.data_directory, log_->state(),
+                       guard_->MakeInputAudit(), guard_->accepts_changes(),
+                       static_cast<MasterCallbacks::Environment&>(*this));
+    if (ensemble_.selects_result_type)
+      type_selector_.emplace(RangeSet(0, log_->state().job->unit_count), log_->state(),
+                             context_.data_directory);
     client_.emplace(
         loop_, context_, ClientRole::kMaster,
         SiteClient::Callbacks{
@@ -164,49 +156,37 @@ class MasterProcess : private MasterEnvironment {
       throw RunStopped(JobState::kCancelled, ErrorCode::kSystem, "the run was cancelled");
   }
 
-  void RunRoundsOrHandleChange() {
+  void RunCallbacks() {
     try {
-      RunRounds();
+      if (ensemble_.accept_master_poll)
+        ensemble_.accept_master_poll([this] { callbacks_->ServeDueInputRequests(); });
+      callbacks_->Run();
     } catch (const InputsChanged& change) {
       StopProgressThread();
       guard_->HandleChangedInputs(change);
     }
   }
 
-  // A restarted master asks plan_next_round again for each stored round, after it has handled the outcomes of
-  // the earlier rounds, so that the program rebuilds the state from which it makes inputs.
-  void RunRounds() {
-    if (ensemble_.accept_master_poll)
-      ensemble_.accept_master_poll([this] { callbacks_->ServeInputRequests(); });
-    JobRecord job = job_;
-    for (size_t round = 0;; ++round) {
-      const uint64_t unit_count = job.round_ends[round];
-      const uint64_t first_unit = round == 0 ? 0 : job.round_ends[round - 1];
-      const auto continue_audit = guard_->StartInputAudit(
-          first_unit, unit_count, [this] { callbacks_->ServeInputRequests(); },
-          [this] { loop_.Post([this] { guard_->RecordAuditEnd(); }); });
-      loop_.Post([this, job, first_unit, unit_count]() mutable {
-        job.result_type = log_->state().job->result_type;
-        log_->AppendJob(job);
-        if (!ensemble_.result_type)
-          type_selector_.emplace(RangeSet(first_unit, unit_count), log_->state(), context_.data_directory);
-        open_unit_count_ = unit_count;
-        is_round_open_ = true;
-        Update([&](TimePoint) { node_->scheduler().OpenUnits(unit_count); });
+  TimePoint GetCallbackTime() const override { return GetMonotonicTime(); }
+  void HandleInputs(InputRequest request, std::vector<InputBlock> inputs, Duration production_time) override {
+    loop_.Post([this, request = std::move(request), inputs = std::move(inputs), production_time]() mutable {
+      guard_->RecordInputs(inputs);
+      guard_->RunWhenDurable([this, request = std::move(request), inputs = std::move(inputs),
+                              production_time]() mutable {
+        Update([&](TimePoint now) { node_->HandleInputs(request, std::move(inputs), production_time, now); });
       });
-      callbacks_->RunRound(unit_count, continue_audit);
-      const uint64_t added_count = ensemble_.plan_next_round ? ensemble_.plan_next_round(unit_count) : 0;
-      if (round + 1 < job.round_ends.size()) {
-        const uint64_t stored_count = job.round_ends[round + 1] - unit_count;
-        if (added_count == stored_count) continue;
-        throw InputsChanged({unit_count, INT64_MAX}, fmt::format("round {} ({} units instead of {})",
-                                                                 round + 2, added_count, stored_count));
-      }
-      if (added_count == 0) return;
-      CheckUnitCount(added_count);
-      CheckUnitCount(job.unit_count += added_count);
-      job.round_ends.push_back(job.unit_count);
-    }
+    });
+  }
+  void OpenUnits(const AdditionRecord& addition) override {
+    loop_.Post([this, addition] {
+      guard_->RecordAddition(addition);
+      open_unit_count_ = addition.end_unit;
+      is_round_open_ = true;
+      Update([&](TimePoint) { node_->scheduler().OpenUnits(open_unit_count_); });
+    });
+  }
+  void HandleAuditEnd() override {
+    loop_.Post([this] { guard_->RecordAuditEnd(); });
   }
 
   // Applies a change to the node on the progress thread, and flushes after the current round of events.
@@ -228,7 +208,7 @@ class MasterProcess : private MasterEnvironment {
     if (type_selector_ && is_verified_) type_selector_->CheckResults(*log_, *node_, GetMonotonicTime());
     if (is_round_open_ && is_verified_ && node_->HasAllOutcomes(open_unit_count_)) {
       is_round_open_ = false;
-      callbacks_->SetRoundEnded(open_unit_count_);
+      callbacks_->SetUnitsEnded(open_unit_count_);
     }
   }
 
@@ -320,12 +300,11 @@ class MasterProcess : private MasterEnvironment {
     if (type_selector_) type_selector_->AddResults(batch.type_id, units);
     callbacks_->AddResults(batch, units, positions, log_->state());
   }
-  void HandleFailed(const UnitFailure& failure) override { callbacks_->AddFailure(failure); }
+  void HandleFailed(const UnitFailure& failure) override { callbacks_->AddFailure(failure, log_->state()); }
 
   const ProcessContext& context_;
   const EnsembleDefinition& ensemble_;
   ProcessRecord& record_ = ProcessRecord::Attach();
-  JobRecord job_;
 
   // While the progress thread runs, only it uses the members below, apart from the thread-safe calls.
   EventLoop loop_;
@@ -336,7 +315,7 @@ class MasterProcess : private MasterEnvironment {
   std::optional<ExperimentGuard> guard_;
   std::optional<MasterNode> node_;
   std::optional<MasterCallbacks> callbacks_;
-  std::optional<ResultTypeSelector> type_selector_;  // Of the open round, if no result type is declared.
+  std::optional<ResultTypeSelector> type_selector_;
   std::optional<SiteClient> client_;
   uint64_t open_unit_count_ = 0;
   TimePoint next_wait_report_time_;

@@ -183,7 +183,7 @@ std::string MasterStatus::Format(JobState job_state, const std::string& message,
                    .sites = previous_status_.sites,
                    .previous_master_host = previous_status_.master_host};
   if (state != nullptr) {
-    status.unit_count = state->job ? state->job->unit_count : 0;
+    status.unit_count = state->job ? state->CountNeededUnits() : 0;
     status.saved_count = state->saved_units.size();
     status.failed_count = state->failed_units.size();
     status.saved_bytes = state->saved_size;

@@ -14,13 +14,6 @@ bool HasSameDefinition(const JobRecord& left, const JobRecord& right) {
          std::ranges::equal(left.result_type.view(), right.result_type.view());
 }
 
-// A whole job record for each round would make the log grow with the square of the round count.
-bool AddsOneRound(const JobRecord& stored, const JobRecord& job) {
-  return job.round_ends.size() == stored.round_ends.size() + 1 && job.unit_count == job.round_ends.back() &&
-         std::equal(stored.round_ends.begin(), stored.round_ends.end(), job.round_ends.begin()) &&
-         HasSameDefinition(stored, job);
-}
-
 }  // namespace
 
 LogMaster::LogMaster(Environment environment, LogOptions log_options,
@@ -156,12 +149,20 @@ uint64_t LogMaster::AppendType(uint64_t type_id, ByteView description) {
 }
 
 uint64_t LogMaster::AppendJob(const JobRecord& job) {
-  if (state().job && AddsOneRound(*state().job, job)) {
-    store_.Append(RecordType::kRound, Serialize(RoundRecord{job.round_ends.size() - 1, job.unit_count}));
-  } else if (!state().job || !HasSameDefinition(*state().job, job) ||
-             state().job->unit_count != job.unit_count || state().job->round_ends != job.round_ends) {
+  if (!state().job || !HasSameDefinition(*state().job, job) || state().job->unit_count != job.unit_count ||
+      state().job->round_ends != job.round_ends) {
     store_.Append(RecordType::kJob, Serialize(job));
   }
+  return FinishAppend();
+}
+
+uint64_t LogMaster::AppendAddition(const AdditionRecord& record) {
+  store_.Append(RecordType::kAddition, Serialize(record));
+  return FinishAppend();
+}
+
+uint64_t LogMaster::AppendWithdrawal(const WithdrawalRecord& record) {
+  store_.Append(RecordType::kWithdrawal, Serialize(record));
   return FinishAppend();
 }
 

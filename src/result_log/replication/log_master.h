@@ -43,6 +43,8 @@ class LogMaster : public ResultLog {
   AppendOutcome AppendBatch(const SharedBytes& encoded, const ResultBatch& parsed) override;
   uint64_t AppendType(uint64_t type_id, ByteView description) override;
   uint64_t AppendJob(const JobRecord& job) override;
+  uint64_t AppendAddition(const AdditionRecord& record) override;
+  uint64_t AppendWithdrawal(const WithdrawalRecord& record) override;
   uint64_t AppendAttempts(uint64_t unit_id, AttemptCounts counts) override;
   uint64_t AppendFailure(const UnitFailure& failure) override;
   uint64_t AppendGeneration(GenerationRecord record) override;

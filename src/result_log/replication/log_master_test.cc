@@ -119,9 +119,10 @@ TEST_F(LogMasterTest, ReturnedPositionsLocateResultsWhichAreCountedBySite) {
 
 TEST_F(LogMasterTest, LogGrowsLinearlyWithTheRounds) {
   JobRecord job;
+  GetLog().AppendJob(job);
   while (job.unit_count < 2000) {
     job.round_ends.push_back(++job.unit_count);
-    GetLog().AppendJob(job);
+    GetLog().AppendAddition({AdditionKind::kRound, job.unit_count - 1, job.unit_count});
   }
   EXPECT_LT(GetLog().state().end_position, 2000 * 40);
   cluster_.RunUntilIdle();

@@ -55,6 +55,8 @@ class ResultLog {
   virtual uint64_t AppendType(uint64_t type_id, ByteView description) = 0;
   // Idempotent; the latest job record applies.
   virtual uint64_t AppendJob(const JobRecord& job) = 0;
+  virtual uint64_t AppendAddition(const AdditionRecord& record) = 0;
+  virtual uint64_t AppendWithdrawal(const WithdrawalRecord& record) = 0;
   // AppendAttempts and AppendFailure have no effect on a unit that has an outcome.
   virtual uint64_t AppendAttempts(uint64_t unit_id, AttemptCounts counts) = 0;
   virtual uint64_t AppendFailure(const UnitFailure& failure) = 0;

@@ -17,8 +17,31 @@ struct JobRecord {
   uint64_t unit_count = 0;
   std::string attributes;
   SharedBytes input_type, result_type;  // Serialized types.
-  std::vector<uint64_t> round_ends;
+  std::vector<uint64_t> round_ends;     // The first is the unit count with which the job began.
   METACOMM_FIELDS(unit_count, attributes, input_type, result_type, round_ends)
+
+  uint64_t CountRoundsBelow(uint64_t unit_id) const;
+};
+
+enum class AdditionKind : uint8_t {
+  kIndependent,  // The units depend on no outcome.
+  kRound,        // They depend on the outcomes of all earlier units.
+  kResponse,     // They depend on the outcomes that precede the record.
+};
+
+// Adds the units [first_unit, end_unit) to the job.
+struct AdditionRecord {
+  AdditionKind kind = AdditionKind::kIndependent;
+  uint64_t first_unit = 0, end_unit = 0;
+  SharedBytes inputs;  // Empty if the program makes them. Only their source reads them.
+  METACOMM_FIELDS(kind, first_unit, end_unit, inputs)
+};
+
+// The job no longer needs these units, or needs them again. They keep their outcomes.
+struct WithdrawalRecord {
+  RangeSet units;
+  bool is_restored = false;
+  METACOMM_FIELDS(units, is_restored)
 };
 
 // What the master, or the workers of one site, compute with in one revision.
@@ -98,13 +121,24 @@ struct LogState {
   std::map<SiteIndex, uint64_t> site_saved_counts;
   uint64_t observation_position = 0;  // Of the latest ObservationRecord, or 0.
   // The fields below are not in a checkpoint of version 2. A new field must be the last one.
+  // Each of these units, and every later one, may depend on the outcomes of the units before it.
+  RangeSet dependent_units;
+  RangeSet withdrawn_units;  // Those of a limit end at INT64_MAX.
   METACOMM_FIELDS(run_id, end_position, chained_hash, epochs, job, types, saved_units, failed_units,
                   saved_size, attempts, partial_results, generations, holder_set, gap_count, fingerprints,
-                  inputs, site_saved_counts, observation_position)
+                  inputs, site_saved_counts, observation_position, dependent_units, withdrawn_units)
 
   bool HasOutcome(uint64_t unit_id) const {
     return saved_units.Contains(unit_id) || failed_units.Contains(unit_id);
   }
+  // These need a job. Returns dependent_units, with the rounds that format version 2 has stored.
+  RangeSet ListDependentUnits() const;
+  // Returns the first unit that may depend on the outcome of `unit_id`, or the unit count.
+  uint64_t FindDependentUnit(uint64_t unit_id) const;
+  // Returns the job's unit count, or its limit if that is lower.
+  uint64_t GetLimitedUnitCount() const;
+  // Returns the number of units that are not withdrawn.
+  uint64_t CountNeededUnits() const;
 };
 
 }  // namespace metacomm

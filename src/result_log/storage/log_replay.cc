@@ -90,6 +90,18 @@ void DeductSiteCounts(const GenerationRecord& generation, uint64_t previous_save
   }
 }
 
+// The job keeps `round_count` rounds, and the responses below the last range of the discarded units.
+void RemoveAddedUnits(const GenerationRecord& generation, LogState& state) {
+  JobRecord& job = *state.job;
+  if (generation.discarded_units.empty() ||
+      (generation.round_count >= job.round_ends.size() && state.dependent_units.empty()))
+    return;
+  if (generation.round_count < job.round_ends.size()) job.round_ends.resize(generation.round_count);
+  job.unit_count = std::min(job.unit_count, generation.discarded_units.ranges().rbegin()->first);
+  if (!job.round_ends.empty()) job.unit_count = std::max(job.unit_count, job.round_ends.back());
+  state.dependent_units.Erase(job.unit_count, INT64_MAX);
+}
+
 void ApplyGeneration(const Record& record, LogState& state) {
   const auto generation = Deserialize<GenerationRecord>(record.body);
   const bool is_retry = generation.request_id != 0;
@@ -105,10 +117,7 @@ void ApplyGeneration(const Record& record, LogState& state) {
     EraseUnits(state.attempts, begin, end);
     EraseUnits(state.partial_results, begin, end);
   }
-  if (state.job && generation.round_count > 0 && generation.round_count < state.job->round_ends.size()) {
-    state.job->round_ends.resize(generation.round_count);
-    state.job->unit_count = state.job->round_ends.back();
-  }
+  if (state.job && generation.round_count > 0) RemoveAddedUnits(generation, state);
   // A retried unit must get the same input again, unless its round is planned again.
   state.inputs.ForgetUnits(is_retry && state.job ? RangeSet(state.job->unit_count, INT64_MAX)
                                                  : generation.discarded_units);
@@ -129,6 +138,28 @@ void ApplyRound(const Record& record, LogState& state) {
   state.job->round_ends.resize(round.round_index);
   state.job->round_ends.push_back(round.end_unit);
   state.job->unit_count = round.end_unit;
+}
+
+void ApplyAddition(const Record& record, LogState& state) {
+  const auto addition = Deserialize<AdditionRecord>(record.body);
+  if (addition.first_unit >= addition.end_unit || addition.end_unit >= INT64_MAX)
+    throw Error(ErrorCode::kProtocol, "unit id out of range");
+  // After a gap, the job or earlier additions may be missing. A program adds its units again, but stored
+  // inputs are lost.
+  if (!state.job || (addition.first_unit > state.job->unit_count && addition.inputs.empty())) return;
+  state.withdrawn_units.Insert(state.job->unit_count, addition.first_unit);
+  state.job->unit_count = addition.end_unit;
+  if (addition.kind == AdditionKind::kResponse)
+    state.dependent_units.Insert(addition.first_unit, addition.end_unit);
+  if (addition.kind != AdditionKind::kRound) return;
+  state.dependent_units.Insert(addition.first_unit);
+  state.job->round_ends.push_back(addition.end_unit);
+}
+
+void ApplyWithdrawal(const Record& record, LogState& state) {
+  const auto withdrawal = Deserialize<WithdrawalRecord>(record.body);
+  if (withdrawal.is_restored) return state.withdrawn_units.Erase(withdrawal.units);
+  state.withdrawn_units.Insert(withdrawal.units);
 }
 
 // Bodies that the state keeps are copied, so that they do not retain a large read buffer.
@@ -162,6 +193,10 @@ void ApplyBody(const Record& record, const ResultBatch* batch, LogState& state, 
     }
     case RecordType::kRound:
       return ApplyRound(record, state);
+    case RecordType::kAddition:
+      return ApplyAddition(record, state);
+    case RecordType::kWithdrawal:
+      return ApplyWithdrawal(record, state);
     case RecordType::kGeneration:
       return ApplyGeneration(record, state);
     case RecordType::kHolderSet:

@@ -31,8 +31,10 @@ enum class RecordType : uint32_t {
   kGeneration = 13,
   kFingerprint = 14,
   kInputs = 15,
-  kRound = 16,
+  kRound = 16,  // Written only by version 2.
   kObservation = 21,
+  kAddition = 26,
+  kWithdrawal = 27,
 };
 
 struct RecordHeader {

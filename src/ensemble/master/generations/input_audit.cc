@@ -1,30 +1,35 @@
 #include "ensemble/master/generations/input_audit.h"
 
-#include <algorithm>
-
 namespace metacomm {
 
-InputAudit::InputAudit(std::vector<InputHash> hashes, InputFunction make_input)
-    : hashes_(std::move(hashes)), make_input_(std::move(make_input)) {
-  std::ranges::sort(hashes_, {}, &InputHash::sum);
+InputAudit::InputAudit(const std::vector<InputHash>& hashes, InputFunction make_input)
+    : make_input_(std::move(make_input)), unopened_hashes_(hashes.begin(), hashes.end()) {}
+
+void InputAudit::OpenUnits(uint64_t unit_count) {
+  for (; !unopened_hashes_.empty() && unopened_hashes_.front().end <= unit_count;
+       unopened_hashes_.pop_front())
+    open_hashes_.emplace(unopened_hashes_.front().sum, unopened_hashes_.front());
 }
 
-void InputAudit::CheckEntries(Duration duration) {
-  const TimePoint start_time = GetMonotonicTime();
-  Bytes input;
-  while (!hashes_.empty()) {
-    const InputHash expected = hashes_.back();
-    hashes_.pop_back();
-    uint64_t sum = 0;
-    bool is_complete = true;
-    for (uint64_t unit_id = expected.begin; unit_id < expected.end && is_complete; ++unit_id) {
-      input.clear();
-      is_complete = make_input_(unit_id, input);
-      sum += HashInput(unit_id, input);
-    }
-    if (is_complete && sum != expected.sum) changed_units_.Insert(expected.begin, expected.end);
-    if (GetMonotonicTime() - start_time >= duration) return;
+std::optional<uint64_t> InputAudit::FindNextUnit() const {
+  if (current_hash_) return next_unit_;
+  return open_hashes_.empty() ? std::nullopt : std::optional(open_hashes_.begin()->second.begin);
+}
+
+bool InputAudit::CheckInput() {
+  if (!current_hash_) {
+    current_hash_ = open_hashes_.extract(open_hashes_.begin()).mapped();
+    next_unit_ = current_hash_->begin;
+    sum_ = 0;
   }
+  input_.clear();
+  if (make_input_(next_unit_, input_)) {
+    sum_ += HashInput(next_unit_, input_);
+    if (++next_unit_ < current_hash_->end) return false;
+    if (sum_ != current_hash_->sum) changed_units_.Insert(current_hash_->begin, current_hash_->end);
+  }
+  current_hash_.reset();
+  return true;
 }
 
 }  // namespace metacomm

@@ -1,30 +1,40 @@
 #pragma once
 
+#include <deque>
 #include <functional>
+#include <map>
 
-#include "base/clock.h"
 #include "result_log/state/input_ledger.h"
 
 namespace metacomm {
 
 // Makes the inputs of earlier masters again, to find those that have changed. The entries are checked in a
-// random order, so that the first ones are a sample of the whole round.
+// random order, so that the first ones are a sample of all open units.
 class InputAudit {
  public:
   // Returns false if the input is withheld. Its entry is then skipped.
   using InputFunction = std::function<bool(uint64_t unit_id, Bytes& output)>;
 
-  InputAudit(std::vector<InputHash> hashes, InputFunction make_input);
+  // `hashes` are in ascending order.
+  InputAudit(const std::vector<InputHash>& hashes, InputFunction make_input);
 
-  // Checks entries, at least one, until `duration` has passed.
-  void CheckEntries(Duration duration);
-  bool IsFinished() const { return hashes_.empty(); }
+  // The program can now make the inputs of the units below `unit_count`.
+  void OpenUnits(uint64_t unit_count);
+  // Returns the unit whose input CheckInput makes next, or nullopt if all open units have been checked.
+  std::optional<uint64_t> FindNextUnit() const;
+  // Makes one input. Returns whether that ends an entry.
+  bool CheckInput();
   // The units of the entries that differ.
   const RangeSet& changed_units() const { return changed_units_; }
 
  private:
-  std::vector<InputHash> hashes_;
   InputFunction make_input_;
+  std::deque<InputHash> unopened_hashes_;
+  std::multimap<uint64_t, InputHash> open_hashes_;  // By sum.
+  // The entry that is being checked: its next unit, and the sum of the earlier ones.
+  std::optional<InputHash> current_hash_;
+  uint64_t next_unit_ = 0, sum_ = 0;
+  Bytes input_;
   RangeSet changed_units_;
 };
 

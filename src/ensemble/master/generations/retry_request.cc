@@ -15,12 +15,13 @@ std::vector<RetryRequest> SelectPendingRetries(std::vector<RetryRequest> request
 
 GenerationRecord PlanDiscard(const LogState& state, RangeSet units) {
   GenerationRecord generation{.revision = state.generations.GetRevision()};
-  const std::vector<uint64_t>& round_ends = state.job.value().round_ends;
-  const auto round_end =
-      units.empty() ? round_ends.end() : std::ranges::upper_bound(round_ends, units.front());
-  if (round_ends.end() - round_end > 1) {
-    generation.round_count = round_end - round_ends.begin() + 1;
-    units.Insert(*round_end, INT64_MAX);
+  if (!units.empty()) {
+    const uint64_t unit_count =
+        units.back() + 1 == INT64_MAX ? units.front() : state.FindDependentUnit(units.front());
+    if (unit_count < state.job.value().unit_count) {
+      generation.round_count = state.job->CountRoundsBelow(unit_count);
+      units.Insert(unit_count, INT64_MAX);
+    }
   }
   generation.discarded_units = std::move(units);
   return generation;
@@ -55,8 +56,9 @@ RetryPlan PlanRetry(const LogState& state, const RetryRequest& request) {
   }
   if (request.revision) units = state.generations.SelectUnitsOfRevision(std::move(units), *request.revision);
   RangeSet skipped_units;
-  if (!request.may_discard_rounds && job.round_ends.size() > 1)
-    skipped_units = units.Intersect({0, job.round_ends[job.round_ends.size() - 2]});
+  if (const RangeSet dependent_units = state.ListDependentUnits();
+      !request.may_discard_rounds && !dependent_units.empty())
+    skipped_units = units.Intersect({0, dependent_units.back()});
   RetryPlan plan{PlanDiscard(state, units.Subtract(skipped_units)), std::move(skipped_units)};
   plan.generation.request_id = request.id;
   plan.generation.site_counts = request.site_counts;

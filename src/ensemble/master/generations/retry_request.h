@@ -32,7 +32,7 @@ RetryPlan PlanRetry(const LogState& state, const RetryRequest& request);
 // It reads those results or the others, whichever are fewer, which takes too long for a master.
 std::map<SiteIndex, uint64_t> CountSiteResults(const std::string& output_directory, const RangeSet& units);
 
-// Returns the record that discards `units` and, because they were planned from them, all later rounds.
+// Returns the record that discards `units` and all units that may have been added in response to them.
 GenerationRecord PlanDiscard(const LogState& state, RangeSet units);
 
 }  // namespace metacomm

@@ -33,7 +33,7 @@ LeaseScheduler::LeaseScheduler(const JobDescription& job, const LogState& log, E
 }
 
 RangeSet LeaseScheduler::SelectWithoutOutcome(const RangeSet& units) const {
-  return units.Subtract(log_.saved_units).Subtract(log_.failed_units);
+  return units.Subtract(log_.saved_units).Subtract(log_.failed_units).Subtract(log_.withdrawn_units);
 }
 
 void LeaseScheduler::OpenUnits(uint64_t unit_count) {
