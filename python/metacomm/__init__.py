@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import os
 
-from .errors import Error, RefusedError, StoppedError, UnitsFailedError
+from .errors import Error, RefusedError, ResultsWarning, StoppedError, UnitsFailedError
 from .pool import Pool, map
 from .results import Field, Results
 
@@ -14,6 +14,7 @@ __all__ = [
     "Pool",
     "RefusedError",
     "Results",
+    "ResultsWarning",
     "StoppedError",
     "UnitsFailedError",
     "map",

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import warnings
+from collections.abc import Iterable
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
@@ -31,3 +33,12 @@ class UnitsFailedError(Error):
         super().__init__(message)
         self.failures = failures
         self.results = results
+
+
+class ResultsWarning(UserWarning):
+    """The results are partial, come from an earlier revision, or are not known to agree between sites."""
+
+
+def warn_of_results(messages: Iterable[str]) -> None:
+    for message in messages:
+        warnings.warn(message, ResultsWarning, stacklevel=3)

@@ -17,7 +17,7 @@ from typing import TYPE_CHECKING, Any
 from ._columns import read_table_index
 from ._reader import Reader
 from ._values import decode_column, parse_schema
-from .errors import Error, UnitsFailedError
+from .errors import Error, UnitsFailedError, warn_of_results
 
 if TYPE_CHECKING:
     import numpy
@@ -309,6 +309,9 @@ class Results(Mapping[str, Field]):
         self.failed_count = len(self._failed_units)
         self.table = Table(self._reader, self._description["columns"], self.unit_count)
         self._fields = {field["name"]: Field(self, field) for field in self._description["fields"]}
+        self._completeness = self._reader.send_request("assess_units", has_unit_ids=False)[0]
+        self.is_complete: bool = self._completeness["is_complete"]
+        warn_of_results(self._completeness["result_warnings"])
 
     def __getitem__(self, name: str) -> Field:
         if name not in self._fields:
@@ -331,7 +334,12 @@ class Results(Mapping[str, Field]):
 
     @functools.cached_property
     def _dataset_description(self) -> dict[str, Any]:
+        self._warn_of_missing_units()
         return self._reader.send_request("describe_dataset")[0]
+
+    def _warn_of_missing_units(self) -> None:
+        if self._completeness["has_missing_units"]:
+            warn_of_results(self._completeness["warnings"][-1:])
 
     @property
     def saved_units(self) -> numpy.ndarray:
@@ -390,6 +398,8 @@ class Results(Mapping[str, Field]):
             by_position=bool(by_position),
             temporary_directory=str(self.output_directory.parent),
         )
+        completeness = self._reader.send_request("assess_units", ids, has_unit_ids=unit_ids is not None)[0]
+        warn_of_results(completeness["warnings"])
         summary, offset = {}, 0
         for name, dtype, shape in reply:
             summary[name] = numpy.frombuffer(data, dtype, math.prod(shape), offset).reshape(shape)
@@ -416,6 +426,7 @@ class Results(Mapping[str, Field]):
         import numpy
         import pandas
 
+        self._warn_of_missing_units()
         unit_ids = self._list_ended_units()
         status = numpy.where(self._saved_units.find_members(unit_ids), "saved", "failed")
         labels = read_table_index(self.output_directory)

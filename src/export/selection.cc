@@ -207,6 +207,11 @@ RangeSet SelectUnits(RunResults& results, const UnitFilter& filter) {
   return units;
 }
 
+Completeness AssessSelection(const RunResults& results, const UnitFilter& filter) {
+  if (filter.unit_list.empty()) return AssessCompleteness(results.state());
+  return AssessCompleteness(results.state(), ParseUnitList(filter.unit_list, results.unit_count()));
+}
+
 std::vector<size_t> SelectVariables(const RunResults& results, const std::vector<std::string>& field_names) {
   const std::vector<ResultVariable>& variables = results.job_layout().variables();
   std::vector<size_t> indices;

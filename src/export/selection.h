@@ -2,6 +2,7 @@
 #pragma once
 
 #include "export/run_results.h"
+#include "result_log/state/completeness.h"
 
 namespace metacomm {
 
@@ -17,6 +18,9 @@ struct UnitFilter {
 
 // Returns units that have an outcome. A condition on a result field excludes failed units.
 RangeSet SelectUnits(RunResults& results, const UnitFilter& filter);
+
+// Of the units that the filter's unit_list allows. A unit without a result might have passed the conditions.
+Completeness AssessSelection(const RunResults& results, const UnitFilter& filter);
 
 // Returns indices into job_layout().variables(), in ascending order. A name selects the variable of that
 // name and those nested in it. No names select all variables that are not provenance.

@@ -17,6 +17,7 @@ RangeSet CollectUnits(const uint64_t* unit_ids, size_t unit_count) {
 RunReader::Reply AnswerRequest(RunReader& reader, const nlohmann::json& request, const RangeSet& units) {
   const std::string operation = request.at("operation");
   if (operation == "describe_run") return {reader.DescribeRun()};
+  if (operation == "assess_units") return {reader.AssessUnits(request, units)};
   if (operation == "describe_dataset") return {reader.DescribeDataset()};
   if (operation == "read_failures") return {reader.ReadFailures()};
   if (operation == "read_column") return reader.ReadColumn(request.at("column"));

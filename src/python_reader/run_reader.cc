@@ -107,6 +107,15 @@ RunReader::Json RunReader::DescribeRun() {
           {"fields", fields}};
 }
 
+RunReader::Json RunReader::AssessUnits(const Json& request, const RangeSet& units) const {
+  const Completeness completeness =
+      AssessCompleteness(results_.state(), request.at("has_unit_ids") ? units : RangeSet(0, INT64_MAX));
+  return {{"is_complete", completeness.HasAllResults() && completeness.outdated_units.empty()},
+          {"result_warnings", completeness.ListResultWarnings()},
+          {"warnings", completeness.ListWarnings()},
+          {"has_missing_units", !completeness.missing_units.empty()}};
+}
+
 RunReader::Json RunReader::DescribeDataset() {
   const ExportContents contents{SelectUnits(results_, {}), SelectVariables(results_, {})};
   DatasetRecorder recorder;

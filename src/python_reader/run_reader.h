@@ -20,6 +20,8 @@ class RunReader {
 
   // The counts, the table's column names, and the fields. A field's `index` names it in further requests.
   Json DescribeRun();
+  // The Completeness of `units` if the request has_unit_ids, and otherwise of all units.
+  Json AssessUnits(const Json& request, const RangeSet& units) const;
   // The NetCDF export's definitions (DatasetRecorder). A variable without `values` has an `index`.
   Json DescribeDataset();
   Json ReadFailures();

@@ -86,6 +86,7 @@ std::string FormatJobDescription(const JobDescription& job) {
                                    {"site_autonomy_ns", job.site_autonomy.count()},
                                    {"unit_timeout_ns", job.unit_timeout.value_or(0s).count()},
                                    {"max_attempts", job.max_attempts},
+                                   {"result_tolerance", job.result_tolerance},
                                    {"spool_size_limit", job.spool_size_limit},
                                    {"compression", job.compression},
                                    {"measures_links", job.measures_links},
@@ -113,6 +114,10 @@ JobDescription ParseJobDescription(std::string_view text) {
     if (const Duration timeout(document.value("unit_timeout_ns", int64_t{0})); timeout > 0s)
       job.unit_timeout = timeout;
     document.at("max_attempts").get_to(job.max_attempts);
+    // JSON has null for an infinity.
+    if (const auto tolerance = document.find("result_tolerance"); tolerance != document.end())
+      job.result_tolerance =
+          tolerance->is_null() ? std::numeric_limits<double>::infinity() : tolerance->get<double>();
     document.at("spool_size_limit").get_to(job.spool_size_limit);
     document.at("compression").get_to(job.compression);
     job.measures_links = document.value("measures_links", false);

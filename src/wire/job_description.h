@@ -16,6 +16,7 @@ using SiteIndex = uint16_t;
 using Incarnation = uint64_t;
 
 constexpr Rank kMasterRank = 0;
+constexpr double kDefaultResultTolerance = 1e-3;
 
 struct GatewayId {
   SiteIndex site = 0;
@@ -78,6 +79,7 @@ struct JobDescription {
   Duration site_autonomy = 12h;
   std::optional<Duration> unit_timeout;
   uint32_t max_attempts = 3;
+  double result_tolerance = kDefaultResultTolerance;
   uint64_t spool_size_limit = uint64_t{16} << 30;  // Bytes per gateway.
   bool compression = true;
   std::vector<SiteDescription> sites;

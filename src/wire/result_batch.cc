@@ -26,14 +26,16 @@ bool HasConsistentSizes(const ResultBatch& batch) {
 }  // namespace
 
 void WriteBatchTrailer(const ResultBatch& batch, ByteWriter& writer) {
-  if (batch.generation != 0 || !batch.observation.empty()) writer.WriteVarint(batch.generation);
-  if (!batch.observation.empty()) writer.WriteBlob(batch.observation);
+  const bool has_observation = !batch.observation.empty() || batch.context_id != 0;
+  if (batch.generation != 0 || has_observation) writer.WriteVarint(batch.generation);
+  if (has_observation) writer.WriteBlob(batch.observation);
+  if (batch.context_id != 0) writer.WriteVarint(batch.context_id);
 }
 
 SharedBytes EncodeResultBatch(const ResultBatch& batch) {
   ByteWriter writer;
   writer.bytes().reserve(batch.payload.size() + batch.host.size() + 3 * batch.result_sizes.size() +
-                         8 * batch.units.ranges().size() + batch.observation.size() + 80);
+                         8 * batch.units.ranges().size() + batch.observation.size() + 88);
   WriteValue(writer, batch);
   WriteBatchTrailer(batch, writer);
   writer.WriteFixed(ComputeChecksum(writer.bytes()));
@@ -46,6 +48,7 @@ ResultBatch ParseResultBatch(const SharedBytes& encoded) {
   ReadValue(reader, encoded, batch);
   if (reader.remaining().size() > kChecksumSize) batch.generation = reader.ReadVarint();
   if (reader.remaining().size() > kChecksumSize) ReadValue(reader, encoded, batch.observation);
+  if (reader.remaining().size() > kChecksumSize) ReadValue(reader, encoded, batch.context_id);
   if (reader.remaining().size() != kChecksumSize || !HasConsistentSizes(batch)) {
     throw Error(ErrorCode::kProtocol,
                 "malformed result batch: the result sizes do not match the payload size");

@@ -32,6 +32,7 @@ struct ResultBatch {
   uint64_t generation = 0;  // Of the EnsembleDescription under which the units were started.
   // The files that the units have used, for the master (ensemble/observer/observed_files.h). May be empty.
   SharedBytes observation;
+  uint32_t context_id = 0;  // Of the worker; 0 in the results of release 0.2.0 and earlier.
   METACOMM_FIELDS(type_id, site, rank, incarnation, host, units, result_sizes, fragment, payload)
 
   // Calls function(unit_id, ByteView result) for each unit.

@@ -57,11 +57,12 @@ int RunExport(ExportOptions options) {
       if (!file) ThrowSystemError("close " + options.output_path);
     });
   }
-  const LogState& state = results.state();
-  const uint64_t pending_count = results.unit_count() - state.saved_units.size() - state.failed_units.size();
+  const Completeness completeness = AssessSelection(results, options.filter);
+  const uint64_t pending_count = completeness.missing_units.size();
   fmt::print(stderr, "Exported {} of {} units ({} failed){}.\n", contents.units.size(), results.unit_count(),
-             contents.units.Intersect(state.failed_units).size(),
+             contents.units.Intersect(completeness.failed_units).size(),
              pending_count > 0 ? fmt::format("; {} have no outcome yet", pending_count) : "");
+  PrintWarnings(completeness.ListResultWarnings());
   return 0;
 }
 

@@ -2,13 +2,20 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <fstream>
 
 #include "cli/results/unit_filter_options.h"
+#include "table/input/text.h"
 #include "table/output/file_set.h"
 #include "table/output/output_collector.h"
 
 namespace metacomm {
 namespace {
+
+namespace fs = std::filesystem;
+
+// Has the relative path of each extracted file, followed by a zero byte.
+constexpr const char* kManifestFile = ".metacomm-extracted";
 
 struct ExtractOptions {
   std::string output_directory;
@@ -41,6 +48,27 @@ std::map<std::string, std::string> ListFiles(const RunResults& results,
   return files;
 }
 
+// Removes the files that the manifest of an earlier extraction lists, and the directories that are then
+// empty.
+void RemoveEarlierExtraction(const fs::path& directory) {
+  std::ifstream manifest(directory / kManifestFile);
+  for (std::string file; std::getline(manifest, file, '\0');) {
+    std::error_code is_not_empty;
+    fs::path path = NormalizeScratchPath(file, kManifestFile);
+    fs::remove(directory / path);
+    while (!(path = path.parent_path()).empty()) fs::remove(directory / path, is_not_empty);
+  }
+  if (manifest.is_open()) return;
+  for (const auto& entry : fs::directory_iterator(directory)) {
+    const std::string name = entry.path().filename();
+    if (std::to_string(ParseNumber<uint64_t>(name).value_or(0)) != name) continue;
+    throw Error(ErrorCode::kInvalidArgument,
+                fmt::format("--output: {} would be taken for the files of a unit; remove it, or use another "
+                            "directory",
+                            entry.path().string()));
+  }
+}
+
 int ExtractFiles(const ExtractOptions& options) {
   RunResults results(options.output_directory);
   const auto files = ListFiles(results, options.field_names);
@@ -51,13 +79,18 @@ int ExtractFiles(const ExtractOptions& options) {
   for (const auto& [field_name, file] : files)
     path_templates.try_emplace(field_name, file, TextTemplate::Syntax::kBraces, "output " + field_name,
                                columns);
+  const fs::path directory = options.target_directory;
+  fs::create_directories(directory);
+  RemoveEarlierExtraction(directory);
+  std::ofstream manifest(directory / kManifestFile);
   std::vector<std::string_view> cells;
   results.reader().ScanResults(units, [&](uint64_t unit_id, const StoredResult& result) {
     const auto write_file = [&](std::string_view file, ByteView contents) {
-      const auto path = std::filesystem::path(options.target_directory) / std::to_string(unit_id) /
-                        NormalizeScratchPath(file, "extract");
-      std::filesystem::create_directories(path.parent_path());
-      ReplaceFile(path, AsText(contents), {.is_durable = false});
+      const fs::path path = fs::path(std::to_string(unit_id)) / NormalizeScratchPath(file, "extract");
+      if (!(manifest << path.native() << '\0' << std::flush))
+        ThrowSystemError("write " + (directory / kManifestFile).string());
+      fs::create_directories((directory / path).parent_path());
+      ReplaceFile(directory / path, AsText(contents), {.is_durable = false});
     };
     SplitPackedRow(members.GetPackedRow(unit_id), cells);
     for (const auto& [field_name, path_template] : path_templates) {
@@ -71,6 +104,7 @@ int ExtractFiles(const ExtractOptions& options) {
     }
   });
   fmt::print(stderr, "Extracted the files of {} units into {}.\n", units.size(), options.target_directory);
+  PrintWarnings(AssessSelection(results, options.filter).ListWarnings());
   return 0;
 }
 

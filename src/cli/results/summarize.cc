@@ -40,15 +40,7 @@ int RunSummarize(SummarizeOptions options) {
     ExportSummaries(results, units, variable_indices, statistics, path);
   });
   fmt::print(stderr, "Summarized {} of {} units.\n", units.size(), results.unit_count());
-  if (const uint64_t failed_count = state.failed_units.size(); failed_count > 0)
-    fmt::print(stderr, "{} failed units are left out, and may be the extreme ones.\n", failed_count);
-  if (const uint64_t count = results.unit_count() - state.saved_units.size() - state.failed_units.size()) {
-    fmt::print(
-        stderr,
-        "{} units have no outcome yet. The saved ones are not a random sample: units run roughly in table "
-        "order, and fast ones are saved first.\n",
-        count);
-  }
+  PrintWarnings(AssessSelection(results, options.filter).ListWarnings());
   return 0;
 }
 

@@ -1,9 +1,15 @@
 #pragma once
 
+#include <fmt/format.h>
+
 #include "cli/command.h"
 #include "export/selection.h"
 
 namespace metacomm {
+
+inline void PrintWarnings(const std::vector<std::string>& warnings) {
+  for (const std::string& warning : warnings) fmt::print(stderr, "metacomm: warning: {}\n", warning);
+}
 
 // `field_names` must outlive the parse.
 inline void AddFieldOption(CLI::App& command, std::vector<std::string>& field_names) {

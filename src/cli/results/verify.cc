@@ -2,6 +2,7 @@
 
 #include "cli/command.h"
 #include "result_log/reader/verification.h"
+#include "result_log/state/completeness.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {
@@ -16,11 +17,15 @@ void PrintReport(const VerificationReport& report, const std::string& log_direct
   fmt::print("intact records: {}\n", report.record_count);
   if (state.job) fmt::print("units: {}\n", state.job->unit_count);
   fmt::print("saved: {} ({} bytes)\n", state.saved_units.size(), state.saved_size);
-  PrintUnits("failed", state.failed_units);
-  PrintUnits("missing", report.missing_units);
+  const Completeness completeness = AssessCompleteness(state);
+  PrintUnits("failed", completeness.failed_units);
+  PrintUnits("missing", completeness.missing_units);
+  PrintUnits("of an earlier revision", completeness.outdated_units);
+  PrintUnits("of a context that has failed its check", completeness.disputed_units);
   PrintUnits("saved more than once", report.duplicate_units);
   PrintUnits("outside the job or of unknown type", report.invalid_units);
   PrintUnits("possibly discarded by a lost record", report.doubtful_units);
+  for (const std::string& warning : completeness.ListResultWarnings()) fmt::print("warning: {}\n", warning);
   for (const DamagedRange& range : report.damaged_ranges) fmt::print("error: {}\n", DescribeDamage(range));
   if (!state.job) fmt::print("error: the log has no ensemble record\n");
   if (!report.is_checkpoint_consistent) {

@@ -31,9 +31,10 @@ void HeaderCodec::ClearIfFull() {
 
 void HeaderCodec::Write(const ResultBatch& batch, ByteWriter& writer) {
   ClearIfFull();
-  const auto [entry, is_new] = source_indices_.try_emplace(
-      Source{batch.type_id, batch.site, batch.rank, batch.incarnation, batch.host, batch.generation},
-      next_units_.size());
+  const auto [entry, is_new] =
+      source_indices_.try_emplace(Source{batch.type_id, batch.site, batch.rank, batch.incarnation, batch.host,
+                                         batch.generation, batch.context_id},
+                                  next_units_.size());
   if (is_new) next_units_.push_back(0);
   const auto [begin, end] = *batch.units.ranges().begin();
   const uint64_t gap = begin - std::exchange(next_units_[entry->second], batch.units.back() + 1);
@@ -85,7 +86,8 @@ ResultBatch HeaderCodec::Read(ByteReader& reader) {
           details.fragment,
           {},
           source.generation,
-          std::move(observation)};
+          std::move(observation),
+          source.context_id};
 }
 
 }  // namespace metacomm

@@ -25,8 +25,9 @@ class HeaderCodec {
     Incarnation incarnation = 0;
     std::string host;
     uint64_t generation = 0;
+    uint32_t context_id = 0;
     auto operator<=>(const Source&) const = default;
-    METACOMM_FIELDS(type_id, site, rank, incarnation, host, generation)
+    METACOMM_FIELDS(type_id, site, rank, incarnation, host, generation, context_id)
   };
 
   void ClearIfFull();

@@ -309,10 +309,11 @@ void ParseReplicas(const ConfigTable& root, const ConfigTable& site_table, Confi
 
 Config ParseConfig(std::string_view text, const std::string& file_name) {
   const toml::table document = ParseToml(text, file_name);
-  const ConfigTable root(document, "",
-                         {"master_site", "reissue_timeout", "site_autonomy", "unit_timeout", "max_attempts",
-                          "log_replicas", "replica_hosts", "master_host", "spool_size", "notify",
-                          "compression", "site", "link", "portable_bytes", "observe", "mpi_reissue"});
+  const ConfigTable root(
+      document, "",
+      {"master_site", "reissue_timeout", "site_autonomy", "unit_timeout", "max_attempts", "log_replicas",
+       "replica_hosts", "master_host", "spool_size", "notify", "compression", "site", "link",
+       "portable_bytes", "result_tolerance", "observe", "mpi_reissue"});
   Config config;
   config.text = text;
   config.reissue_timeout = ParseBoundedDuration(root, "reissue_timeout", config.reissue_timeout, 100ms);
@@ -325,6 +326,7 @@ Config ParseConfig(std::string_view text, const std::string& file_name) {
   config.compression = root.GetBoolean("compression", config.compression);
   config.mpi_reissue = ParseMpiReissueTable(root);
   config.observes_units = root.GetBoolean("observe", true);
+  config.result_tolerance = root.GetNonNegativeNumber("result_tolerance", config.result_tolerance);
   config.has_portable_bytes = root.GetBoolean("portable_bytes", false);
   config.notify_command = root.GetStrings("notify");
   config.master_host = ParseHost(root, "master_host");

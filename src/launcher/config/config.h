@@ -80,6 +80,7 @@ struct Config {
   Duration site_autonomy = 12h;
   std::optional<Duration> unit_timeout;
   uint32_t max_attempts = 3;
+  double result_tolerance = kDefaultResultTolerance;
   uint64_t spool_size_limit = uint64_t{16} << 30;
   bool compression = true;
   bool measures_links = false;  // Set by `preflight`, not by the file.

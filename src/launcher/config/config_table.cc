@@ -57,6 +57,13 @@ uint32_t ConfigTable::GetInteger(std::string_view key, uint32_t fallback, uint32
   return *value;
 }
 
+double ConfigTable::GetNonNegativeNumber(std::string_view key, double fallback) const {
+  if (!Contains(key)) return fallback;
+  const double value = table_[key].is_number() ? table_[key].value_or(-1.0) : -1;
+  if (!(value >= 0)) RejectType(key, "a number that is not negative, or inf");
+  return value;
+}
+
 bool ConfigTable::GetBoolean(std::string_view key, bool fallback) const {
   if (Contains(key) && !table_[key].is_boolean()) RejectType(key, "true or false");
   return table_[key].value_or(fallback);

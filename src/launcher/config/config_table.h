@@ -27,6 +27,7 @@ class ConfigTable {
   std::string GetChoice(std::string_view key,
                         const std::vector<std::string>& choices) const;  // Or the first.
   uint32_t GetInteger(std::string_view key, uint32_t fallback, uint32_t minimum, uint32_t maximum) const;
+  double GetNonNegativeNumber(std::string_view key, double fallback) const;
   bool GetBoolean(std::string_view key, bool fallback) const;
   std::vector<std::string> GetStrings(std::string_view key, std::vector<std::string> fallback = {}) const;
   std::vector<int> GetNonNegativeIntegers(std::string_view key) const;  // Or none.

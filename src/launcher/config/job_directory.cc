@@ -87,6 +87,7 @@ PreparedJob DescribeJob(const Config& config, uint64_t job_id, PortReservation& 
                                .measures_links = config.measures_links}};
   JobDescription& job = prepared.job;
   job.observes_units = config.observes_units;
+  job.result_tolerance = config.result_tolerance;
   job.has_portable_bytes = config.has_portable_bytes;
   job.mpi_reissue = config.mpi_reissue;
   DescribeNewSites(config, reservation, prepared);

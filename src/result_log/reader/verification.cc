@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "result_log/reader/log_snapshot.h"
+#include "result_log/state/completeness.h"
 #include "result_log/storage/log_replay.h"
 
 namespace metacomm {
@@ -76,7 +77,7 @@ class RecordChecker {
   void CheckUnits() {
     const LogState& state = report_.state;
     const RangeSet all_units(0, state.job ? std::min<uint64_t>(state.job->unit_count, INT64_MAX) : 0);
-    report_.missing_units = all_units.Subtract(state.saved_units).Subtract(state.failed_units);
+    report_.missing_units = AssessCompleteness(state).missing_units;
     if (state.job) report_.invalid_units = state.saved_units.Subtract(all_units);
     for (const auto& [type_id, units] : units_by_unknown_type_) {
       if (!state.types.contains(type_id)) report_.invalid_units.Insert(units);
@@ -97,7 +98,7 @@ class RecordChecker {
 }  // namespace
 
 bool VerificationReport::IsSuccess() const {
-  return state.job && damaged_ranges.empty() && missing_units.empty() && state.failed_units.empty() &&
+  return state.job && damaged_ranges.empty() && AssessCompleteness(state).HasAllResults() &&
          duplicate_units.empty() && invalid_units.empty() && doubtful_units.empty() &&
          is_checkpoint_consistent;
 }

@@ -110,7 +110,9 @@ uint64_t LogMaster::FinishAppend() {
 }
 
 ResultLog::AppendOutcome LogMaster::AppendBatch(const SharedBytes& encoded, const ResultBatch& parsed) {
-  const RangeSet stale_units = state().generations.SelectStaleUnits(parsed.units, parsed.generation);
+  const RangeSet stale_units = state().contexts.IsStale(parsed.context_id, parsed.generation)
+                                   ? parsed.units
+                                   : state().generations.SelectStaleUnits(parsed.units, parsed.generation);
   AppendOutcome outcome{.has_stale_units = !stale_units.empty(), .positions = {state().end_position}};
   if (parsed.fragment) {
     const uint64_t unit_id = parsed.units.front();
@@ -189,6 +191,11 @@ uint64_t LogMaster::AppendFingerprint(const FingerprintRecord& record) {
   const auto stored = state().fingerprints.find(record.site);
   if (stored == state().fingerprints.end() || stored->second != record)
     store_.Append(RecordType::kFingerprint, Serialize(record));
+  return FinishAppend();
+}
+
+uint64_t LogMaster::AppendContext(const ContextRecord& record) {
+  store_.Append(RecordType::kContext, Serialize(record));
   return FinishAppend();
 }
 

@@ -49,6 +49,7 @@ class LogMaster : public ResultLog {
   uint64_t AppendFailure(const UnitFailure& failure) override;
   uint64_t AppendGeneration(GenerationRecord record) override;
   uint64_t AppendFingerprint(const FingerprintRecord& record) override;
+  uint64_t AppendContext(const ContextRecord& record) override;
   uint64_t AppendInputs(const InputsRecord& record) override;
   uint64_t AppendObservation(const SharedBytes& contents) override;
   const LogState& state() const override { return store_.state(); }

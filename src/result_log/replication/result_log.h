@@ -64,6 +64,7 @@ class ResultLog {
   virtual uint64_t AppendGeneration(GenerationRecord record) = 0;
   // Idempotent; the latest record of each site applies.
   virtual uint64_t AppendFingerprint(const FingerprintRecord& record) = 0;
+  virtual uint64_t AppendContext(const ContextRecord& record) = 0;
   virtual uint64_t AppendInputs(const InputsRecord& record) = 0;
   virtual uint64_t AppendObservation(const SharedBytes& contents) = 0;
 

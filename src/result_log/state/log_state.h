@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "result_log/state/context_history.h"
 #include "result_log/state/generation_history.h"
 #include "result_log/state/holder_set.h"
 #include "result_log/state/input_ledger.h"
@@ -124,9 +125,10 @@ struct LogState {
   // Each of these units, and every later one, may depend on the outcomes of the units before it.
   RangeSet dependent_units;
   RangeSet withdrawn_units;  // Those of a limit end at INT64_MAX.
+  ContextHistory contexts;
   METACOMM_FIELDS(run_id, end_position, chained_hash, epochs, job, types, saved_units, failed_units,
                   saved_size, attempts, partial_results, generations, holder_set, gap_count, fingerprints,
-                  inputs, site_saved_counts, observation_position, dependent_units, withdrawn_units)
+                  inputs, site_saved_counts, observation_position, dependent_units, withdrawn_units, contexts)
 
   bool HasOutcome(uint64_t unit_id) const {
     return saved_units.Contains(unit_id) || failed_units.Contains(unit_id);

@@ -26,6 +26,12 @@ void MarkSaved(uint64_t begin, uint64_t end, LogState& state) {
   EraseUnits(state.partial_results, begin, end);
 }
 
+void AddContextResults(const ResultBatch& batch, LogState& state) {
+  const size_t round_count = state.job ? state.job->round_ends.size() : 0;
+  state.contexts.AddResults(batch.context_id, batch.units,
+                            round_count > 1 ? state.job->round_ends[round_count - 2] : 0);
+}
+
 void ApplyFragment(const ResultBatch& batch, uint64_t position, LogState& state, IndexBuilder& index) {
   const uint64_t unit_id = batch.units.front();
   const Fragment& fragment = *batch.fragment;
@@ -43,6 +49,7 @@ void ApplyFragment(const ResultBatch& batch, uint64_t position, LogState& state,
   }
   state.saved_size += fragment.result_size;
   ++state.site_saved_counts[batch.site];
+  AddContextResults(batch, state);
   MarkSaved(unit_id, unit_id + 1, state);
 }
 
@@ -54,6 +61,7 @@ void ApplyBatch(const ResultBatch& batch, uint64_t position, LogState& state, In
   }
   state.saved_size += batch.payload.size();
   state.site_saved_counts[batch.site] += batch.units.size();
+  AddContextResults(batch, state);
 }
 
 void ApplyEpoch(const Record& record, LogState& state) {
@@ -105,6 +113,8 @@ void RemoveAddedUnits(const GenerationRecord& generation, LogState& state) {
 void ApplyGeneration(const Record& record, LogState& state) {
   const auto generation = Deserialize<GenerationRecord>(record.body);
   const bool is_retry = generation.request_id != 0;
+  state.contexts.ApplyGeneration(generation.discarded_units,
+                                 generation.revision != state.generations.GetRevision());
   state.generations.AddGeneration(generation, record.position, state.saved_units, state.failed_units);
   const uint64_t saved_count = state.saved_units.size();
   state.saved_units.Erase(generation.discarded_units);
@@ -212,6 +222,8 @@ void ApplyBody(const Record& record, const ResultBatch* batch, LogState& state, 
     case RecordType::kObservation:
       state.observation_position = record.position;
       return;
+    case RecordType::kContext:
+      return state.contexts.ApplyRecord(Deserialize<ContextRecord>(record.body));
     case RecordType::kGap:
       ++state.gap_count;
       return;

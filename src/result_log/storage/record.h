@@ -33,6 +33,7 @@ enum class RecordType : uint32_t {
   kInputs = 15,
   kRound = 16,  // Written only by version 2.
   kObservation = 21,
+  kContext = 23,
   kAddition = 26,
   kWithdrawal = 27,
 };

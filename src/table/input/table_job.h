@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/serialization.h"
+#include "ensemble/context/value_sample.h"
 #include "table/input/member_table.h"
 
 namespace metacomm {
@@ -112,10 +113,6 @@ struct TableJob {
   METACOMM_FIELDS(table_path, table_sha256, working_directory, definition, members, input_stamps,
                   replaced_row_checksum, cell_file_checksums)
 };
-
-// Result fields that every table run has, apart from its declared outputs.
-constexpr std::string_view kStandardOutputField = "stdout";
-constexpr std::string_view kExecutableDigestField = "executable_sha256";
 
 // Replaces `output_directory`/table.bin durably.
 void StoreTableJob(const TableJob& job, const std::string& output_directory);

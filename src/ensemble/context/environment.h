@@ -1,0 +1,16 @@
+#pragma once
+
+#include "ensemble/identity/fingerprint.h"
+
+namespace metacomm {
+
+// Maps the names of the variables with which this process was started, and "the operating system", to
+// digests. It omits the variables that metacomm, Slurm, ssh or a login session set.
+Fingerprint DescribeEnvironment();
+// `entries` has "NAME=VALUE" entries, each followed by a zero byte.
+Fingerprint DescribeVariables(std::string_view entries);
+
+// Identifies the context of a site's workers that have `environment`. Not zero.
+uint32_t ComputeContextId(const std::string& site_name, const Fingerprint& environment);
+
+}  // namespace metacomm

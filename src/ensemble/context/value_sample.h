@@ -1,0 +1,43 @@
+// The numbers of a result, independent of its ABI and bounded in size, and how far two results differ.
+#pragma once
+
+#include "base/serialization.h"
+#include "datatype/type.h"
+
+namespace metacomm {
+
+// Result fields that every table run has, apart from its declared outputs.
+constexpr std::string_view kStandardOutputField = "stdout";
+constexpr std::string_view kExecutableDigestField = "executable_sha256";
+
+// Larger fields keep a pseudo-random subset of their elements.
+constexpr size_t kMaxSampledElementCount = 16384;
+
+struct FieldSample {
+  // By element index, without missing and non-finite values. The elements of a text are the numbers in it.
+  std::map<uint64_t, double> values;
+  uint32_t halving_count = 0;  // The subset has one of 2^halving_count elements.
+  uint64_t checksum = 0;       // Of a text or of uninterpreted bytes; otherwise 0.
+  bool is_text = false;
+  METACOMM_FIELDS(values, halving_count, checksum, is_text)
+};
+// By field path without indices, such as "reaches.length". A value that is no record has the path "result".
+using ValueSample = std::map<std::string, FieldSample>;
+
+// `packed` has any number of values of `type`. Throws kProtocol if it is malformed.
+// The standard output of a table's member that has numeric outputs too is a log, and has only its checksum.
+ValueSample SampleValues(const Type& type, ByteView packed);
+bool HasNonzeroNumber(const ValueSample& sample);
+
+// Returns the relative L2 difference of each field that has a number in either sample, over the elements that
+// both have. If only one has more than a tenth of the elements, the difference is at least that share.
+std::map<std::string, double> MeasureDifferences(const ValueSample& reference, const ValueSample& sample);
+// Returns the fields without numbers, such as files, whose contents differ.
+std::vector<std::string> ListDifferentFiles(const ValueSample& reference, const ValueSample& sample);
+// Returns "depth by 9.1%, flow by 0.2%" for the largest of `differences`.
+std::string FormatDifferences(const std::map<std::string, double>& differences);
+
+// Multiplies each binary32 and binary64 scalar of the packed value by `factor`, apart from missing values.
+void ScaleFloats(const Type& type, std::span<uint8_t> packed, double factor);
+
+}  // namespace metacomm

@@ -1,0 +1,73 @@
+// The contexts in which units have run, and whether they agree (docs/internals/contexts.md).
+#pragma once
+
+#include "base/range_set.h"
+#include "base/serialization.h"
+
+namespace metacomm {
+
+enum class ContextVerdict : uint8_t {
+  kPending,
+  kReference,
+  kAgreed,     // It is identical to the reference, or has reproduced a result.
+  kUnchecked,  // Its units cannot be repeated.
+  kFailed,
+};
+
+// The workers of one site that have one environment, in the current revision.
+struct ContextRecord {
+  uint32_t id = 0;
+  std::string site;                     // Its name.
+  std::string host, working_directory;  // Of the first worker.
+  std::map<std::string, std::string> environment;
+  uint32_t master_environment_id = 0;  // Of the latest master that has admitted it.
+  uint64_t epoch = 0;                  // In which it became pending, or has failed.
+  ContextVerdict verdict = ContextVerdict::kPending;
+  bool is_resume = false;            // It follows the reference, as the configured workers of the same site.
+  bool has_changed_listing = false;  // A directory that its units list has changed since its verdict.
+  uint64_t min_generation = 0;       // If not 0, it has failed before, and results of earlier ones are stale.
+  bool is_disputed = false;          // It has failed, and the user must decide on its results.
+  double difference = 0;             // As in Reproduction::Outcome.
+  Duration unit_time{};              // Of the reference.
+  std::string message;               // Why it has failed, or what the user should know about its results.
+  METACOMM_FIELDS(id, site, host, working_directory, environment, master_environment_id, epoch, verdict,
+                  is_resume, has_changed_listing, min_generation, is_disputed, difference, unit_time, message)
+
+  bool IsTrusted() const {
+    return verdict == ContextVerdict::kReference || verdict == ContextVerdict::kAgreed;
+  }
+};
+
+class ContextHistory {
+ public:
+  struct Context {
+    ContextRecord record;
+    RangeSet units;  // Its saved results, while it is pending or has failed.
+    METACOMM_FIELDS(record, units)
+  };
+
+  // Replaces the record with the same id.
+  void ApplyRecord(const ContextRecord& record);
+  // `round_begin` is the first unit of the job's latest round.
+  void AddResults(uint32_t context_id, const RangeSet& units, uint64_t round_begin);
+  // A new revision keeps only the failed contexts that still have results.
+  void ApplyGeneration(const RangeSet& discarded_units, bool is_new_revision);
+
+  const Context* FindContext(uint32_t id) const;
+  // Whether the context computed a batch of `generation` before it failed.
+  bool IsStale(uint32_t context_id, uint64_t generation) const;
+  const std::map<uint32_t, Context>& contexts() const { return contexts_; }
+  // The first results of trusted contexts, and so short ones, in the latest round that has any.
+  const RangeSet& reference_units() const { return reference_units_; }
+
+ private:
+  void AddReferenceUnits(RangeSet units);
+
+  std::map<uint32_t, Context> contexts_;
+  RangeSet reference_units_;
+
+ public:
+  METACOMM_FIELDS(contexts_, reference_units_)
+};
+
+}  // namespace metacomm
