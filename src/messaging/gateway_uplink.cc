@@ -5,7 +5,9 @@
 namespace metacomm {
 
 GatewayUplink::GatewayUplink(const ProcessContext& context, std::function<void()> on_events)
-    : rank_(context.rank), on_events_(std::move(on_events)) {
+    : preferred_index_(context.rank %
+                       std::max<size_t>(context.job.sites.at(context.site).GetRegularGatewayCount(), 1)),
+      on_events_(std::move(on_events)) {
   SiteClient::Callbacks callbacks;
   callbacks.on_connected = [this](size_t index) { HandleConnected(index); };
   callbacks.on_disconnected = [this](size_t) { SelectGateway(); };
@@ -38,7 +40,7 @@ void GatewayUplink::HandleConnected(size_t gateway_index) {
 void GatewayUplink::SelectGateway() {
   const size_t count = client_->GetGatewayCount();
   for (size_t step = 0; step < count; ++step) {
-    gateway_index_ = (rank_ + step) % count;
+    gateway_index_ = (preferred_index_ + step) % count;
     if (client_->IsConnected(gateway_index_)) break;
   }
   events_.has_path_changed = true;
@@ -52,6 +54,7 @@ void GatewayUplink::HandleFrame(FrameType type, const SharedBytes& frame) {
     Membership changes = confirmed_.Merge(Deserialize<Membership>(frame));
     known_.Merge(changes);
     changes.joined = {};
+    changes.locations.clear();
     if (changes.empty()) return;
     events_.membership.Merge(changes);
     state_changed_.notify_all();

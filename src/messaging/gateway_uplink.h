@@ -40,7 +40,7 @@ class GatewayUplink {
   void SelectGateway();
   void NotifyEvents();
 
-  const Rank rank_;
+  const size_t preferred_index_;
   const std::function<void()> on_events_;
   EventLoop loop_;  // Its mutex guards the members below.
   std::unique_ptr<SiteClient> client_;

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <random>
+#include <ranges>
 
 #include "liveness/liveness_timing.h"
 #include "liveness/running_clock.h"
@@ -13,6 +14,7 @@ namespace {
 
 constexpr Duration kMinRedialDelay = 10ms;
 constexpr Duration kMaxRedialDelay = 200ms;
+constexpr Duration kSpareRedialDelay = 30s;  // While every regular gateway is connected.
 constexpr Duration kExitRetention = 10s;
 // How long no gateway may be reachable before the cause is logged.
 constexpr Duration kOutageReportDelay = 10s;
@@ -46,6 +48,7 @@ class SiteClient::Implementation {
         dialer_(std::move(dialer)),
         credentials_(MakeCredentials(context, role)),
         callbacks_(std::move(callbacks)),
+        regular_count_(context.job.sites.at(context.site).GetRegularGatewayCount()),
         timing_(context.job.reissue_timeout),
         clock_(timing_.gateway_heartbeat_interval * 3 / 2, scheduler.GetTime()),
         random_(context.incarnation),
@@ -68,7 +71,7 @@ class SiteClient::Implementation {
     return gateway.is_connected ? gateway.connection.get() : nullptr;
   }
 
-  bool IsRefused() const { return std::ranges::all_of(gateways_, &Gateway::has_refused); }
+  bool IsRefused() const { return std::ranges::all_of(gateways_ | std::views::take(regular_count_), &Gateway::has_refused); }
 
   void Send(size_t index, FrameType type, ByteView header, SharedBytes payload) {
     Gateway& gateway = gateways_.at(index);
@@ -120,6 +123,10 @@ class SiteClient::Implementation {
     ExitNotice notice;
     std::optional<TimePoint> expiry;  // On clock_; set by the first acknowledgement.
   };
+
+  bool AreRegularGatewaysConnected() const {
+    return std::ranges::all_of(gateways_ | std::views::take(regular_count_), &Gateway::is_connected);
+  }
 
   void DialAgent(const AgentDialer& agent_dialer) {
     Connection::Handlers handlers;
@@ -255,13 +262,19 @@ class SiteClient::Implementation {
     if (is_direct_) {
       // The jitter spreads out the clients of a gateway that restarts.
       const double jitter = std::uniform_real_distribution(0.5, 1.0)(random_);
-      gateway.redial_timer.Start(FromSeconds(ToSeconds(gateway.redial_delay) * jitter),
+    const bool is_unneeded = index >= regular_count_ && !was_connected && AreRegularGatewaysConnected();
+    const Duration delay = is_unneeded ? kSpareRedialDelay : gateway.redial_delay;
+      gateway.redial_timer.Start(FromSeconds(ToSeconds(delay) * jitter),
                                  [this, index] { DialGateway(index); });
       gateway.redial_delay = std::min(2 * gateway.redial_delay, kMaxRedialDelay);
     }
 
     if (was_connected) {
       for (auto& [process, exit] : exits_) exit.notice.is_repeated = exit.expiry.has_value();
+      for (size_t spare = regular_count_; spare < gateways_.size(); ++spare) {
+        if (is_direct_ && !gateways_[spare].connection)
+          gateways_[spare].redial_timer.Start(kMaxRedialDelay, [this, spare] { DialGateway(spare); });
+      }
       if (callbacks_.on_disconnected) callbacks_.on_disconnected(index);
     } else if (IsRefused()) {
       if (!std::exchange(has_failed_, true) && callbacks_.on_fatal_error) callbacks_.on_fatal_error(error);
@@ -302,6 +315,7 @@ class SiteClient::Implementation {
   const Dialer dialer_;
   Credentials credentials_;
   const Callbacks callbacks_;
+  const size_t regular_count_;  // The other gateways are spares.
   const LivenessTiming timing_;
   RunningClock clock_;
   std::minstd_rand random_;

@@ -12,7 +12,8 @@ namespace metacomm {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SocketAddress, host, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GatewayDescription, site_address, link_address)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SiteDescription, name, cores_per_worker, program_word_count,
-                                                first_rank, worker_count, transport, abi, address, gateways)
+                                                first_rank, worker_count, transport, abi, address, gateways,
+                                                spare_gateway_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkDescription, dialing_site, listening_site, dial_addresses)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MpiReissueRules, task_tags, result_tags, stop_tags, persistent_tags,
                                    has_persistent_broadcasts, task_message_count, result_message_count,
@@ -28,6 +29,10 @@ constexpr int kJobFileVersion = 1;
 
 void CheckSiteIndexes(const JobDescription& job) {
   if (job.master_site >= job.sites.size()) ThrowInvalidJob("master_site is not a site index");
+  for (const SiteDescription& site : job.sites) {
+    if (site.spare_gateway_count >= std::max<size_t>(site.gateways.size(), 1))
+      ThrowInvalidJob("spare_gateway_count of site " + site.name + " leaves no regular gateway");
+  }
   for (const LinkDescription& link : job.links) {
     if (link.dialing_site >= job.sites.size() || link.listening_site >= job.sites.size() ||
         link.dial_addresses.size() != job.sites[link.listening_site].gateways.size()) {

@@ -46,6 +46,11 @@ struct SiteDescription {
   std::vector<GatewayDescription> gateways;
   uint32_t cores_per_worker = 1;
   uint32_t program_word_count = 0;  // Of its `program` setting.
+  // The last of `gateways` are spares, which their agents start only when other gateways are lost.
+  uint32_t spare_gateway_count = 0;
+
+  size_t GetRegularGatewayCount() const { return gateways.size() - spare_gateway_count; }
+  bool IsSpareGateway(size_t index) const { return index >= GetRegularGatewayCount(); }
 };
 
 // The gateways of `dialing_site` dial those of `listening_site`.

@@ -8,6 +8,10 @@ Membership Membership::Merge(const Membership& other) {
     changes.*set = (other.*set).Subtract(this->*set);
     (this->*set).Insert(changes.*set);
   }
+  for (const auto& [rank, location] : other.locations) {
+    if (location.incarnation > locations[rank].incarnation)
+      changes.locations[rank] = locations[rank] = location;
+  }
   if (!abort) changes.abort = abort = other.abort;
   return changes;
 }

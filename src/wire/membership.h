@@ -11,6 +11,13 @@ struct AbortNotice {
   METACOMM_FIELDS(rank, exit_status)
 };
 
+// The latest process of a rank that [mpi_reissue] has restarted.
+struct RankLocation {
+  Incarnation incarnation = 0;
+  SiteIndex site = 0;
+  METACOMM_FIELDS(incarnation, site)
+};
+
 // What is known about the ranks of an MPI job. It only grows, so ranks and gateways pass on what is new to
 // them and exchange all of it when they connect; the loss of any gateway, or of all, loses nothing.
 struct Membership {
@@ -18,12 +25,15 @@ struct Membership {
   RangeSet finalized;
   RangeSet dead;
   std::optional<AbortNotice> abort;
-  METACOMM_FIELDS(joined, finalized, dead, abort)
+  std::map<Rank, RankLocation> locations;
+  METACOMM_FIELDS(joined, finalized, dead, abort, locations)
 
   // Adds `other`, and returns the part of it that was new.
   Membership Merge(const Membership& other);
   bool HasEnded(Rank rank) const { return finalized.Contains(rank) || dead.Contains(rank); }
-  bool empty() const { return joined.empty() && finalized.empty() && dead.empty() && !abort; }
+  bool empty() const {
+    return joined.empty() && finalized.empty() && dead.empty() && !abort && locations.empty();
+  }
 };
 
 }  // namespace metacomm

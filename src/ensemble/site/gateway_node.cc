@@ -259,13 +259,14 @@ void GatewayNode::RunElection(TimePoint now) {
     return;
   }
   if (dispatcher_ || now < earliest_election_time_) return;
-  size_t known_count = 1;
+  const SiteDescription& site = context_.job.sites[id_.site];
+  size_t known_count = site.IsSpareGateway(id_.index) ? 0 : 1;
   bool has_better_sibling = false;
   ForEachReachableSibling([&](GatewayId sibling, const OtherGateway& other) {
-    known_count += other.state.has_value();
+    known_count += other.state && !site.IsSpareGateway(sibling.index);
     has_better_sibling = has_better_sibling || (other.state && is_better(sibling, *other.state));
   });
-  const bool knows_all = known_count == context_.job.sites[id_.site].gateways.size();
+  const bool knows_all = known_count == site.GetRegularGatewayCount();
   if (has_better_sibling || (!knows_all && state_.term == 0 && now < start_time_ + kStartupWait)) return;
 
   ShareChanges();
@@ -355,16 +356,19 @@ void GatewayNode::SelectPortal(TimePoint now) {
   if (id_.site == master_site && portal_ && portal_ != id_ && GetMasterConnection(*portal_) == 0)
     SetPortal(std::nullopt, now);
   const size_t count = context_.job.sites[master_site].gateways.size();
+  const size_t preferred_index = id_.site == master_site
+                                     ? id_.index
+                                     : id_.index % context_.job.sites[master_site].GetRegularGatewayCount();
   std::optional<GatewayId> candidate;
   for (size_t offset = 0; offset < count && !candidate; ++offset) {
-    const GatewayId gateway{master_site, static_cast<uint16_t>((id_.index + offset) % count)};
+    const GatewayId gateway{master_site, static_cast<uint16_t>((preferred_index + offset) % count)};
     if (is_usable(gateway)) candidate = gateway;
   }
   if (!candidate || (portal_ && is_usable(*portal_) && candidate != id_)) {
     portal_alternative_since_.reset();
   } else if (portal_ != candidate) {
     portal_alternative_since_ = portal_alternative_since_.value_or(now);
-    const bool is_preferred = candidate == id_ || (!portal_ && candidate->index == id_.index % count);
+    const bool is_preferred = candidate == id_ || (!portal_ && candidate->index == preferred_index);
     if (is_preferred || now >= *portal_alternative_since_ + kPortalWait) SetPortal(candidate, now);
   }
   const uint64_t connection = portal_ ? GetMasterConnection(*portal_) : 0;

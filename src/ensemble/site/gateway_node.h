@@ -39,6 +39,9 @@ class GatewayNode {
     inputs_.RecoverInputs(file_system);
     admissions_.RecoverAdmissions(file_system);
   }
+  bool has_master() const {
+    return portal_master_connection_ != 0 && (portal_ == id_ || environment_.IsReachable(*portal_));
+  }
   bool is_finished() const { return state_.is_finished; }
   bool is_aborted() const { return state_.is_aborted; }
 

@@ -33,7 +33,8 @@ WorkerNode::WorkerNode(const ProcessContext& context, SharedBytes result_type, W
       batch_prototype_{ComputeChecksum(result_type), context.site, context.rank, context.incarnation,
                        context.host},
       types_{{batch_prototype_.type_id, std::move(result_type)}},
-      gateways_(context.job.sites.at(context.site).gateways.size()) {}
+      gateways_(context.job.sites.at(context.site).gateways.size()),
+      preferred_gateway_(context.rank % context.job.sites[context.site].GetRegularGatewayCount()) {}
 
 void WorkerNode::HandleConnected(uint16_t gateway_index) {
   HandleDisconnected(gateway_index);
@@ -71,7 +72,7 @@ void WorkerNode::SelectRelay() {
   if (relay_ && outbox_.entries().lower_bound(outbox_.next_batch_to_send()) != outbox_.entries().begin())
     return;
   for (size_t offset = 0; offset < gateways_.size(); ++offset) {
-    const uint16_t index = (batch_prototype_.rank + offset) % gateways_.size();
+    const uint16_t index = (preferred_gateway_ + offset) % gateways_.size();
     if (!gateways_[index].is_connected) continue;
     if (relay_ != index) {
       relay_ = index;

@@ -94,6 +94,7 @@ class WorkerNode {
   ResultBatch batch_prototype_;
   TypeRegistry types_;
   std::vector<Gateway> gateways_;
+  const size_t preferred_gateway_;
   std::optional<uint16_t> dispatcher_, relay_;
   uint64_t dispatcher_term_ = 0;
   EnsembleDescription ensemble_;

@@ -40,8 +40,8 @@ size_t CompressedStreams::GetHistorySize(SiteIndex destination) const {
   const JobDescription& job = context_.job;
   if (destination != job.master_site) return kInputHistorySize / (job.sites.size() - 1);
   size_t gateway_count = 0;
-  for (const SiteDescription& site : job.sites) gateway_count += site.gateways.size();
-  return ChooseHistorySize(gateway_count - job.sites[job.master_site].gateways.size());
+  for (const SiteDescription& site : job.sites) gateway_count += site.GetRegularGatewayCount();
+  return ChooseHistorySize(gateway_count - job.sites[job.master_site].GetRegularGatewayCount());
 }
 
 // The streams that exist share the memory that their first lanes leave.

@@ -82,6 +82,7 @@ void LinkManager::AddNeighbors() {
   const std::vector<bool> is_backbone = FindBackboneSites(job_, own_id.site);
   for (auto& [id, neighbor] : neighbors_) {
     neighbor.is_backbone = is_backbone[id.site];
+    neighbor.is_spare = job_.sites[id.site].IsSpareGateway(id.index);
     neighbor.full_stream_count =
         id.site == own_id.site ? LinkSession::kStreamCountInsideSite : LinkSession::kStreamCountWithBbr;
     neighbor.next_join.listener = id;
@@ -105,6 +106,7 @@ std::string LinkManager::FormatGateway(GatewayId id) const {
 
 void LinkManager::RecordError(GatewayId id, const std::string& reason, bool is_urgent) {
   Neighbor& neighbor = neighbors_.at(id);
+  if (neighbor.is_spare) return;
   const GatewayId own_id = hello_.gateway;
   const SocketAddress& address =
       neighbor.dial_address.value_or(job_.sites[own_id.site].gateways[own_id.index].link_address);
@@ -162,6 +164,7 @@ void LinkManager::HandleTick() {
       continue;
     }
     if (neighbor.IsWorking() && neighbor.next_join.stream_index >= neighbor.GetTargetStreamCount()) continue;
+    if (neighbor.is_spare && now - neighbor.dialed_at < keepalive_interval_) continue;
     is_idle = false;
     if (now < neighbor.first_dial_time) continue;
     if (neighbor.is_backbone || neighbor.has_carried_data) {
@@ -205,7 +208,7 @@ void LinkManager::DialStreams(GatewayId id, TimePoint now) {
         });
     if (count >= neighbor.GetTargetStreamCount()) return;
     dial_count = neighbor.GetTargetStreamCount() - count;
-  } else if (neighbor.attempt_count == 0 && neighbor.is_backbone) {
+  } else if (neighbor.attempt_count == 0 && neighbor.is_backbone && !neighbor.is_spare) {
     dial_count = neighbor.full_stream_count;
   }
   neighbor.dialed_at = now;
@@ -372,7 +375,7 @@ bool LinkManager::PrepareSession(const Attempt& attempt, const LinkJoin& join) {
   neighbor.incarnation = attempt.hello->incarnation;
   neighbor.session_number = join.session_number;
   neighbor.session_start_time = attempt.start_time;
-  neighbor.is_stale = false;
+  neighbor.is_stale = neighbor.is_spare = false;
   if (id.site != hello_.gateway.site) {
     neighbor.full_stream_count = attempt.has_bbr && attempt.hello->has_bbr
                                      ? LinkSession::kStreamCountWithBbr

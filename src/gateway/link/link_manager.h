@@ -26,6 +26,7 @@ class LinkManager final : public LinkLayer {
  private:
   struct Neighbor {
     bool is_backbone = false;
+    bool is_spare = false;                      // It need not be running, until it has had a session.
     std::optional<SocketAddress> dial_address;  // Empty if the neighbor dials.
     std::unique_ptr<Resolver> resolver;
     std::vector<ResolvedAddress> resolved_addresses;

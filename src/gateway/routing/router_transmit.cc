@@ -159,8 +159,10 @@ void RouterCore::SendDuplicates(Gateway& neighbor, ByteView header, ByteView pay
     SendFrame(gateway, lane, LinkFrameType::kPacket, header, payload, false, now);
   };
   send_copy(neighbor, Lane::kDuplicate);
-  Gateway& relay = site.gateways[(neighbor.id.index + 1) % site.gateways.size()];
-  if (&relay != &neighbor) send_copy(relay, Lane::kPriority);
+  for (size_t offset = 1; offset < site.gateways.size(); ++offset) {
+    Gateway& relay = site.gateways[(neighbor.id.index + offset) % site.gateways.size()];
+    if (relay.is_up) return send_copy(relay, Lane::kPriority);
+  }
 }
 
 void RouterCore::AnnounceRoutes(TimePoint now) {

@@ -97,6 +97,7 @@ class EnsembleService::Implementation : private GatewayEnvironment {
     node_.Tick(now);
     node_.Flush(now);
     streams_.AdjustEncoders(now);
+    rank_server_.SetRunState({node_.has_master(), node_.is_finished(), node_.is_aborted()});
     if (!node_.is_finished()) return;
     if (node_.is_aborted()) ProcessRecord::Attach().SetAborted();
     ProcessRecord::Attach().SetFinished();

@@ -5,45 +5,74 @@
 namespace metacomm {
 
 bool RankRestarter::HandleConnection(ProcessId process) {
-  Incarnation& latest = latest_incarnations_[process.rank];
-  if (process.incarnation < latest) return false;
-  latest = process.incarnation;
-  missing_ranks_.erase(process.rank);
+  const auto [rank, incarnation] = process;
+  const Incarnation latest = latest_incarnations_[rank];
+  if (incarnation < latest) return false;
+  const bool was_missing = missing_ranks_.erase(rank) != 0;
+  if (incarnation > latest && (latest != 0 || was_missing || job_.GetSiteOfRank(rank) != site_))
+    new_locations_[rank] = {incarnation, site_};
+  latest_incarnations_[rank] = incarnation;
   return true;
+}
+
+void RankRestarter::HandleLocation(Rank rank, const RankLocation& location) {
+  Incarnation& latest = latest_incarnations_[rank];
+  if (location.incarnation < latest) return;
+  if (std::exchange(latest, location.incarnation) < location.incarnation) missing_ranks_.erase(rank);
+  current_sites_[rank] = location.site;
+}
+
+SiteIndex RankRestarter::GetCurrentSite(Rank rank) const {
+  const auto entry = current_sites_.find(rank);
+  return entry == current_sites_.end() ? job_.GetSiteOfRank(rank) : entry->second;
+}
+
+void RankRestarter::HandleMasterContact(TimePoint time) {
+  if (master_time_ && !HasMaster(time)) first_action_time_ = time + timing_.rank_timeout;
+  master_time_ = time;
+}
+
+void RankRestarter::AddMissingRank(Rank rank, ClientId agent, TimePoint now) {
+  // An agent that is being replaced gets a moment to connect.
+  missing_ranks_[rank] = {latest_incarnations_[rank], agent, now + timing_.client_heartbeat_interval};
 }
 
 void RankRestarter::HandleDeath(ProcessId process, bool is_reported_by_agent, TimePoint now) {
   Incarnation& latest = latest_incarnations_[process.rank];
-  if (process.incarnation != 0 && process.incarnation < latest) return;
+  if (process.incarnation == 0 ? GetCurrentSite(process.rank) != site_ : process.incarnation < latest) return;
   latest = std::max(latest, process.incarnation);
-  // An agent that is being replaced gets a moment to connect.
-  missing_ranks_[process.rank] = {latest, is_reported_by_agent ? FindOwner(process.rank) : 0,
-                                  now + timing_.client_heartbeat_interval};
+  AddMissingRank(process.rank, is_reported_by_agent ? FindOwner(process.rank) : 0, now);
 }
 
 void RankRestarter::HandleOrphan(ProcessId process, SiteIndex sender, TimePoint now) {
-  if (const auto missing = missing_ranks_.find(process.rank);
-      missing != missing_ranks_.end() && missing->second.site == sender) {
+  const auto missing = missing_ranks_.find(process.rank);
+  if (missing != missing_ranks_.end() && missing->second.site == sender) {
     missing->second.site.reset();
     capacities_[sender].spare_count = 0;
   }
-  const auto latest = latest_incarnations_.find(process.rank);
-  if (latest == latest_incarnations_.end() || latest->second < process.incarnation)
-    HandleDeath(process, false, now);
+  Incarnation& latest = latest_incarnations_[process.rank];
+  if (process.incarnation < latest || (process.incarnation == latest && missing != missing_ranks_.end()))
+    return;
+  latest = process.incarnation;
+  AddMissingRank(process.rank, 0, now);
 }
 
 void RankRestarter::CheckSites(const std::function<bool(SiteIndex)>& is_reachable, TimePoint now) {
+  if (site_ != job_.master_site) {
+    if (is_reachable(job_.master_site)) HandleMasterContact(now);
+    return;
+  }
   // A move is permanent, so it waits out a short outage.
   constexpr int kSiteTimeoutFactor = 20;
   const Duration timeout =
       std::clamp(job_.site_autonomy, timing_.rank_timeout, kSiteTimeoutFactor * job_.reissue_timeout);
-  for (size_t index = 0; index < job_.sites.size() && site_ == job_.master_site; ++index) {
-    if (index == site_ || is_reachable(index)) reached_times_[index] = now;
+  for (size_t index = 0; index < job_.sites.size(); ++index) {
+    if (index == site_ || is_reachable(index) || !HasMaster(now)) reached_times_[index] = now;
     if (now - reached_times_[index] < timeout) continue;
     reached_times_[index] = now;
-    const SiteDescription& site = job_.sites[index];
-    for (uint32_t offset = 0; offset < site.worker_count; ++offset)
-      HandleOrphan({site.first_rank + offset}, index, now);
+    for (Rank rank = 1, world_size = job_.GetWorldSize(); rank < world_size; ++rank) {
+      if (GetCurrentSite(rank) == index) HandleOrphan({rank, latest_incarnations_[rank]}, index, now);
+    }
     for (auto& [rank, missing] : missing_ranks_) {
       if (missing.site == index) missing.site.reset();
     }
@@ -91,6 +120,7 @@ std::optional<SiteIndex> RankRestarter::ChooseOtherSite(Rank rank, TimePoint now
 
 RankRestarter::Actions RankRestarter::TakeActions(TimePoint now) {
   Actions actions;
+  if (!HasMaster(now) || now < first_action_time_) return actions;
   const bool is_master_site = site_ == job_.master_site;
   for (auto& [rank, missing] : missing_ranks_) {
     if (agents_.contains(missing.agent)) continue;

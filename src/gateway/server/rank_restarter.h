@@ -1,12 +1,14 @@
 // Sees to it that each dead worker of a job with [mpi_reissue] gets a new process: from its own agent, from
 // another agent of the site, at the master's site, whose ABI holds whatever rank 0 sends and accepts, or else
-// at a site that the master's site chooses. No I/O.
+// at a site that the master's site chooses. It acts only while it is in contact with rank 0, because a
+// gateway that is cut off finds every other host silent. No I/O.
 #pragma once
 
 #include <functional>
 
 #include "gateway/server/rank_server.h"
 #include "liveness/liveness_timing.h"
+#include "wire/membership.h"
 #include "wire/rank_restart.h"
 
 namespace metacomm {
@@ -31,6 +33,14 @@ class RankRestarter {
 
   // Returns false if a newer process of the rank is known.
   bool HandleConnection(ProcessId process);
+  // Of the restarted processes that have connected since the last call; for the other gateways.
+  std::map<Rank, RankLocation> TakeNewLocations() { return std::exchange(new_locations_, {}); }
+  void HandleLocation(Rank rank, const RankLocation& location);
+  // At the master's site, rank 0 was heard at `time`. At the others, CheckSites calls this.
+  void HandleMasterContact(TimePoint time);
+  bool HasMaster(TimePoint now) const {
+    return master_time_ && now - *master_time_ < timing_.rank_timeout / 2;
+  }
   // An agent that has reported an exit restarts the rank by itself.
   void HandleDeath(ProcessId process, bool is_reported_by_agent, TimePoint now);
   // A rank for which the site `sender` has no agent. May be repeated.
@@ -52,6 +62,8 @@ class RankRestarter {
     std::optional<SiteIndex> site;  // The other site to which the master's site has given it.
   };
 
+  SiteIndex GetCurrentSite(Rank rank) const;
+  void AddMissingRank(Rank rank, ClientId agent, TimePoint now);
   // Both return 0 if there is none.
   ClientId FindOwner(Rank rank) const;
   ClientId ChooseNewOwner(Rank rank);
@@ -62,7 +74,11 @@ class RankRestarter {
   const SiteIndex site_;
   const LivenessTiming timing_;
   std::map<Rank, Incarnation> latest_incarnations_;
+  std::map<Rank, SiteIndex> current_sites_;  // Of the ranks that have been restarted.
+  std::map<Rank, RankLocation> new_locations_;
   std::map<Rank, MissingRank> missing_ranks_;
+  std::optional<TimePoint> master_time_;  // Of the latest contact.
+  TimePoint first_action_time_;           // After a gap in that contact, the live ranks need time to connect.
   std::map<ClientId, AgentRanks> agents_;
   std::vector<TimePoint> reached_times_;  // By site.
   std::map<SiteIndex, SiteCapacity> capacities_;

@@ -73,6 +73,15 @@ class RankServer::Implementation {
 
   void SetCallbacks(Callbacks callbacks) { callbacks_ = std::move(callbacks); }
 
+  void SetRunState(RunState state) {
+    state.has_master |= restarter_ ? restarter_->HasMaster(clock_.GetTime()) : !membership_.joined.empty();
+    if (std::exchange(run_state_, state) == state) return;
+    for (const auto& [id, client] : clients_) {
+      if (client.connection->GetPeer().role == ClientRole::kAgent)
+        Send(id, FrameType::kRunState, Serialize(state), {});
+    }
+  }
+
   void AddConnection(std::unique_ptr<Connection> connection, bool is_tunnel = false) {
     const ClientIdentity identity = connection->GetPeer();
     if (identity.site != own_id_.site || identity.role > ClientRole::kAgent) {
@@ -100,6 +109,9 @@ class RankServer::Implementation {
     if (identity.role == ClientRole::kMpiRank) {
       Send(id, FrameType::kMembership, Serialize(membership_), {});
       UpdateMembership({.joined = RangeSet::Of(identity.rank)});
+      if (restarter_) UpdateMembership({.locations = restarter_->TakeNewLocations()});
+    } else if (identity.role == ClientRole::kAgent) {
+      Send(id, FrameType::kRunState, Serialize(run_state_), {});
     } else if (IsEnsembleRole(identity.role) && callbacks_.on_connected) {
       callbacks_.on_connected(id, identity);
     }
@@ -313,6 +325,8 @@ class RankServer::Implementation {
       if (!membership_.finalized.Contains(process.rank) && !(notice && notice->is_finished)) {
         restarter_->HandleDeath(process, notice.has_value(), clock_.GetTime());
       }
+    } else if (restarter_ && !notice) {
+      return;  // Rank 0 is silent, but it may be this gateway that is cut off.
     } else if (!membership_.HasEnded(process.rank) && process.rank < world_size_) {
       Membership update;
       (notice && notice->is_finished ? update.finalized : update.dead).Insert(process.rank);
@@ -331,12 +345,24 @@ class RankServer::Implementation {
       if (job_.GetSiteOfRank(rank) == own_id_.site && !membership_.HasEnded(rank))
         detector_.MonitorRank(rank);
     });
+    for (const auto& [rank, location] : changes.locations) FollowLocation(rank, location);
     unannounced_.Merge(changes);
     // Joins are not urgent, and wait for the next tick.
     const bool is_urgent = changes.abort || !changes.dead.empty() || !changes.finalized.empty();
     if (is_urgent && !announcement_timer_.is_pending()) {
       announcement_timer_.Start(kAnnouncementDelay, [this] { AnnounceMembership(); });
     }
+  }
+
+  void FollowLocation(Rank rank, const RankLocation& location) {
+    if (!IsReissued(rank)) return;
+    restarter_->HandleLocation(rank, location);
+    if (location.site == own_id_.site)
+      detector_.HandleReport({.members = {{rank, location.incarnation}}}, scheduler_.GetTime());
+    // An older process is refused when it connects again.
+    const ClientId id = FindRank({ClientRole::kMpiRank, {rank}});
+    if (id != 0 && clients_.at(id).connection->GetPeer().incarnation < location.incarnation)
+      clients_.at(id).removal_timer.Start(0s, [this, id] { RemoveClient(id); });
   }
 
   void AnnounceMembership() {
@@ -404,7 +430,7 @@ class RankServer::Implementation {
       SendToGateway(peer, {.liveness = router_.IsReachable(peer) ? outcome.report : members_only});
     }
     for (const ProcessId& process : outcome.dead) {
-      if (!membership_.finalized.Contains(process.rank)) {
+      if (!membership_.finalized.Contains(process.rank) && !(restarter_ && process.rank == kMasterRank)) {
         LogMessage("rank " + std::to_string(process.rank) +
                    " is silent towards every gateway: declared dead");
       }
@@ -416,6 +442,8 @@ class RankServer::Implementation {
 
   void RestartRanks() {
     const auto is_reachable = [this](GatewayId peer) { return router_.IsReachable(peer); };
+    if (const ClientId master = FindRank({ClientRole::kMpiRank, {kMasterRank}}))
+      restarter_->HandleMasterContact(clients_.at(master).heard_time);
     restarter_->CheckSites(
         [&](SiteIndex site) {
           return std::ranges::any_of(remote_peers_,
@@ -455,6 +483,7 @@ class RankServer::Implementation {
   ClientId next_client_id_ = 1;
   Membership membership_;
   Membership unannounced_;
+  RunState run_state_;
   Timer tick_timer_;
   Timer announcement_timer_;
 };
@@ -469,6 +498,8 @@ void RankServer::SetCallbacks(Callbacks callbacks) { implementation_->SetCallbac
 void RankServer::AddConnection(std::unique_ptr<Connection> connection) {
   implementation_->AddConnection(std::move(connection));
 }
+
+void RankServer::SetRunState(const RunState& state) { implementation_->SetRunState(state); }
 
 void RankServer::Send(ClientId client, FrameType type, ByteView header, SharedBytes payload) {
   implementation_->Send(client, type, header, std::move(payload));

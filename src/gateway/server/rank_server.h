@@ -1,6 +1,7 @@
 #pragma once
 
 #include "transport/connection.h"
+#include "wire/run_state.h"
 
 namespace metacomm {
 
@@ -34,6 +35,9 @@ class RankServer {
   void SetCallbacks(Callbacks callbacks);
   // Takes a connection that the Listener on the gateway's site_address has accepted from a rank or agent.
   void AddConnection(std::unique_ptr<Connection> connection);
+
+  // Passes the state of an ensemble on to the agents.
+  void SetRunState(const RunState& state);
 
   // As Connection::Send. Has no effect on a client that is gone.
   void Send(ClientId client, FrameType type, ByteView header, SharedBytes payload = {});

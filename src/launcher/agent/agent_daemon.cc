@@ -199,7 +199,7 @@ class AgentDaemon {
     if (IsAttached()) last_attached_time_ = now;
     const Duration detached_time = now - last_attached_time_;
     if (detached_time < 5s) return;
-    if (!agent_ || (detached_time > 30s && HasJobEnded()) ||
+    if (!agent_ || (detached_time > 30s && (HasJobEnded() || agent_->DescribeLossOfRun())) ||
         detached_time > std::max<Duration>(2 * agent_->job().site_autonomy, 1h)) {
       StopAgent();
     }

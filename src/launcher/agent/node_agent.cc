@@ -35,6 +35,7 @@ struct NodeAgent::Process {
   ProcessState state;
   TimePoint start_time;
   bool is_waiting_for_mode = false;
+  bool is_idle_spare = false;  // A spare gateway that has not been needed yet.
   std::unique_ptr<ProcessRecord> record;
   std::optional<HolderSlot> holder_slot;
   std::vector<std::unique_ptr<OutputPipe>> pipes;  // Standard output, then standard error.
@@ -53,7 +54,7 @@ NodeAgent::NodeAgent(EventLoop& loop, NodeAgentOptions options, Callbacks callba
     if (range.command.empty()) continue;
     needs_gateways |= IsRank(range.role);
     for (uint32_t offset = 0; offset < range.count; ++offset)
-      AddProcess(range, range.role, range.first_index + offset);
+      needs_gateways |= AddProcess(range, range.role, range.first_index + offset).is_idle_spare;
   }
   if (needs_gateways) {
     const ProcessContext context{.job = job_,
@@ -63,7 +64,9 @@ NodeAgent::NodeAgent(EventLoop& loop, NodeAgentOptions options, Callbacks callba
                                  .incarnation = GetUnixMicroseconds(),
                                  .host = plan.host,
                                  .run = options_.run};
+    site_monitor_.emplace(job_, context.site, GetMonotonicTime());
     site_client_ = std::make_unique<AgentUplink>(loop_, context, MakeGatewayCallbacks());
+    loop_.StartPeriodicTimer(SiteMonitor::kUpdateInterval, [this] { FollowSite(); });
   }
   loop_.StartPeriodicTimer(100ms, [this] {
     for (const auto& [pid, process] : running_processes_) ReadRecord(*process);
@@ -94,20 +97,54 @@ NodeAgent::Process& NodeAgent::AddProcess(const ProcessRange& range, ProcessRole
                    .is_reissued = role == ProcessRole::kWorker && job_.mpi_reissue.is_enabled()};
   if (role == ProcessRole::kAllocation) allocations_.emplace(index, callbacks_);
   if (role == ProcessRole::kMaster || role == ProcessRole::kReplica) CreateHolderSlot(process);
-  QueueStart(process);
+  process.is_idle_spare = role == ProcessRole::kGateway &&
+                          job_.sites[job_.GetSiteIndex(options_.plan.site)].IsSpareGateway(index);
+  if (!process.is_idle_spare) QueueStart(process);
   return process;
 }
 
 SiteClient::Callbacks NodeAgent::MakeGatewayCallbacks() {
-  if (!job_.mpi_reissue.is_enabled()) return {};
   return {.on_connected = [this](size_t) { ReportRanks(); },
+          .on_disconnected = [this](size_t index) { site_monitor_->HandleDisconnection(index); },
           .on_frame =
-              [this](size_t, FrameType type, const SharedBytes& frame) {
+              [this](size_t index, FrameType type, const SharedBytes& frame) {
                 if (type == FrameType::kRestartRank) RestartRank(Deserialize<ProcessId>(frame));
+                if (type == FrameType::kRunState)
+                  site_monitor_->HandleRunState(index, Deserialize<RunState>(frame));
               }};
 }
 
+void NodeAgent::FollowSite() {
+  site_monitor_->AdvanceTime(GetMonotonicTime());
+  const std::optional<RunState> end = site_monitor_->GetFinalState();
+  for (const auto& process : processes_) {
+    ProcessState& state = process->state;
+    if (state.has_ended) continue;
+    if (process->is_idle_spare && site_monitor_->IsSpareNeeded(state.index)) {
+      WriteLog(state, "this spare starts, because a gateway of the site does not answer");
+      process->is_idle_spare = false;
+      QueueStart(*process);
+    }
+    if (!end || !(state.role == ProcessRole::kWorker || process->is_idle_spare)) continue;
+    if (state.pid == 0) {
+      state.has_ended = state.is_finished = true;
+      state.is_aborted = end->is_aborted;
+      callbacks_.on_state(state);
+    } else if (!process->record->IsFinished()) {
+      // It is still starting, or runs a copy that nobody needs.
+      if (end->is_aborted) process->record->SetAborted();
+      process->record->SetFinished();
+      kill(state.pid, SIGKILL);
+    }
+  }
+}
+
+std::optional<std::string> NodeAgent::DescribeLossOfRun() const {
+  return site_monitor_ && holder_slots_.empty() ? site_monitor_->DescribeLossOfRun() : std::nullopt;
+}
+
 void NodeAgent::ReportRanks() {
+  if (!job_.mpi_reissue.is_enabled() || !has_ranks()) return;
   AgentRanks report;
   for (const auto& process : processes_) {
     if (process->state.is_reissued) report.ranks.Insert(process->state.index);
@@ -176,8 +213,8 @@ void NodeAgent::StartQueuedProcesses() {
     Process& process = *start_queue_.front();
     start_queue_.pop_front();
     // A holder's role can change while it waits for a restart.
-    if (process.holder_slot &&
-        (process.state.pid != 0 || process.state.has_ended || !process.holder_slot->GetRole()))
+    if (process.state.pid != 0 || process.state.has_ended ||
+        (process.holder_slot && !process.holder_slot->GetRole()))
       continue;
     const bool is_restart = process.state.incarnation != 0;
     if (directive_.stop_stage == StopStage::kRunning &&

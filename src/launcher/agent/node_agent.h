@@ -8,6 +8,7 @@
 #include "launcher/agent/agent_uplink.h"
 #include "launcher/agent/allocation.h"
 #include "launcher/agent/holder_slot.h"
+#include "launcher/agent/site_monitor.h"
 #include "launcher/process/output_pipe.h"
 
 namespace metacomm {
@@ -56,7 +57,11 @@ class NodeAgent {
   // Whether it has ranks, and each has ended.
   bool HaveRanksEnded() const;
   bool IsConnectedToGateway() const;
-  bool has_ranks() const { return site_client_ != nullptr; }
+  bool has_ranks() const {
+    return HasRole(options_.plan, ProcessRole::kMaster) || HasRole(options_.plan, ProcessRole::kWorker);
+  }
+  // As SiteMonitor::DescribeLossOfRun. A holder of the log learns of the end from the other holders.
+  std::optional<std::string> DescribeLossOfRun() const;
   const JobDescription& job() const { return job_; }
   const std::vector<HolderSlot*>& holder_slots() const { return holder_slots_; }
 
@@ -64,8 +69,9 @@ class NodeAgent {
   struct Process;
 
   Process& AddProcess(const ProcessRange& range, ProcessRole role, uint32_t index);
-  // These three serve [mpi_reissue] (wire/rank_restart.h).
   SiteClient::Callbacks MakeGatewayCallbacks();
+  void FollowSite();
+  // These two serve [mpi_reissue] (wire/rank_restart.h).
   void ReportRanks();
   void RestartRank(ProcessId dead);
   void CreateHolderSlot(Process& process);
@@ -88,6 +94,7 @@ class NodeAgent {
   JobDescription job_;
   Directive directive_;
   std::unique_ptr<AgentUplink> site_client_;
+  std::optional<SiteMonitor> site_monitor_;     // Set with site_client_.
   std::map<uint32_t, Allocation> allocations_;  // By index.
   std::vector<std::unique_ptr<Process>> processes_;
   std::unordered_map<pid_t, Process*> running_processes_;

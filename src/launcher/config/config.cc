@@ -21,8 +21,9 @@ constexpr uint32_t kMaximumSiteCount = 64;
 constexpr uint32_t kMaximumWorkerCount =
     200'000;  // Per site; all sites stay below the ranks of late workers.
 constexpr uint32_t kMaximumGatewayCount = 16;
+constexpr uint32_t kMaximumSpareGatewayCount = 3;
 constexpr uint16_t kDefaultFirstPort = 7400;
-static_assert(kMaximumGatewayCount <= kSitePortOffset - kLinkPortOffset);
+static_assert(kMaximumGatewayCount + kMaximumSpareGatewayCount <= kSitePortOffset - kLinkPortOffset);
 
 using HostList = std::vector<std::string>;
 
@@ -149,6 +150,12 @@ void ParsePlacement(const ConfigTable& table, SiteConfig& site) {
     table.RejectKey("gateway_hosts", R"(launcher = "manual" needs gateway_hosts, hosts or address)");
   }
   site.gateway_hosts = SelectHosts(candidates, site.gateway_count);
+  // Each of these keys ties the gateways to particular hosts.
+  if (table.Contains("gateway_hosts") || table.Contains("public_addresses") || !site.address.empty()) return;
+  for (size_t index = site.gateway_count;
+       index < site.hosts.size() && site.spare_gateway_hosts.size() < kMaximumSpareGatewayCount; ++index) {
+    site.spare_gateway_hosts.push_back(site.hosts[index]);
+  }
 }
 
 SiteConfig ParseSite(const ConfigTable& table, SiteIndex index) {

@@ -45,8 +45,9 @@ struct SiteConfig {
   CommandLine command_prefix;
   std::string address;
 
-  std::vector<std::string> hosts;             // Ranges are expanded.
-  std::vector<std::string> gateway_hosts;     // One per gateway; empty for a local site.
+  std::vector<std::string> hosts;          // Ranges are expanded.
+  std::vector<std::string> gateway_hosts;  // One per gateway; empty for a local site.
+  std::vector<std::string> spare_gateway_hosts;
   std::vector<std::string> public_addresses;  // Where other sites dial each gateway; empty for its host.
   std::string link_listen_address;  // Where its gateways listen for other sites; empty for their host.
   uint16_t first_port = 0;          // 0 selects free ports.

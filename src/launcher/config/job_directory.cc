@@ -29,9 +29,12 @@ SiteDescription DescribeSite(const SiteConfig& site, Rank first_rank, PortReserv
                               site.transport, site.abi,   site.address};
   description.cores_per_worker = site.cores_per_worker;
   description.program_word_count = site.program.size();
-  for (uint32_t index = 0; index < site.gateway_count; ++index) {
-    GatewayDescription gateway{AssignAddress(site, site.gateway_hosts, index, kSitePortOffset, reservation),
-                               AssignAddress(site, site.gateway_hosts, index, kLinkPortOffset, reservation)};
+  description.spare_gateway_count = site.spare_gateway_hosts.size();
+  std::vector<std::string> hosts = site.gateway_hosts;
+  hosts.insert(hosts.end(), site.spare_gateway_hosts.begin(), site.spare_gateway_hosts.end());
+  for (uint32_t index = 0; index < site.gateway_count + description.spare_gateway_count; ++index) {
+    GatewayDescription gateway{AssignAddress(site, hosts, index, kSitePortOffset, reservation),
+                               AssignAddress(site, hosts, index, kLinkPortOffset, reservation)};
     if (!site.link_listen_address.empty()) gateway.link_address.host = site.link_listen_address;
     description.gateways.push_back(gateway);
   }
@@ -42,8 +45,9 @@ void DescribeLink(const Config& config, const LinkConfig& link, PortReservation&
                   PreparedJob& prepared) {
   const SiteConfig& site = config.sites[link.listening_site];
   LinkDescription description{link.dialing_site, link.listening_site};
-  for (uint32_t index = 0; index < site.gateway_count; ++index) {
-    const GatewayDescription& gateway = prepared.job.sites[link.listening_site].gateways[index];
+  const std::vector<GatewayDescription>& gateways = prepared.job.sites[link.listening_site].gateways;
+  for (size_t index = 0; index < gateways.size(); ++index) {
+    const GatewayDescription& gateway = gateways[index];
     description.dial_addresses.push_back(
         {site.public_addresses.empty() ? gateway.site_address.host : site.public_addresses[index],
          gateway.link_address.port});

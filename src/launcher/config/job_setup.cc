@@ -68,7 +68,7 @@ std::string InitializeJob(const Path& config_path, const Path& job_directory) {
                         job_directory.string());
   for (const SiteDescription& site : job.sites) {
     report += fmt::format("  site {}: {} workers from rank {}, {} gateways\n", site.name, site.worker_count,
-                          site.first_rank, site.gateways.size());
+                          site.first_rank, site.GetRegularGatewayCount());
   }
   return report + fmt::format("Start it with: metacomm run --job {} --output DIR -- PROGRAM\n",
                               job_directory.string());

@@ -60,6 +60,9 @@ class SitePlanner {
     for (uint32_t index = 0; index < site_.gateway_count; ++index) {
       AddRange(GetHost(site_.gateway_hosts, index), MakeServiceRange(ProcessRole::kGateway, index));
     }
+    const auto& gateways = job_.sites[index_].gateways;
+    for (uint32_t index = site_.gateway_count; index < gateways.size(); ++index)
+      AddRange(gateways[index].site_address.host, MakeServiceRange(ProcessRole::kGateway, index));
     if (index_ == config.master_site) {
       for (uint32_t index = 0; index < config.replica_count; ++index) {
         AgentPlan& agent =

@@ -87,8 +87,11 @@ void JobMonitor::UpdateProcess(size_t agent_index, const ProcessState& state) {
   directive_.mode = std::max(directive_.mode, state.mode);
   ++revision_;
   if (outcome_) return;
+  // Its agent is stopping by itself, as in a shutdown of the host. The gateways move the rank.
+  if (state.is_reissued && DecideRestart(state, directive_) == RestartDecision::kRestart)
+    entry.state.has_ended = false;
 
-  if (directive_.mode == ProcessMode::kMpi && IsRank(state.role) && state.has_ended) {
+  if (directive_.mode == ProcessMode::kMpi && IsRank(state.role) && entry.state.has_ended) {
     const bool was_killed_when_done = state.is_reissued && state.is_finished && WasKilled(state.exit);
     const bool has_failed = (!state.exit.IsSuccess() && !was_killed_when_done) || state.is_aborted ||
                             (state.mode == ProcessMode::kMpi && !state.is_finished);

@@ -165,6 +165,9 @@ class ForegroundRun {
     if (holder != nullptr) FollowHolder(*holder);
     const auto loss = launcher_lock_ ? DescribeDirectoryLoss(directory_, *supervisor_lock_) : std::nullopt;
     if (loss) monitor_.EndJobWithoutDrain({kExitInterrupted, *loss}, kRemovalLinger);
+    if (std::ranges::all_of(agents_,
+                            [](const NodeAgent& agent) { return agent.DescribeLossOfRun().has_value(); }))
+      monitor_.EndJobWithoutDrain({kExitInterrupted, *agents_.front().DescribeLossOfRun()});
     Directive directive = monitor_.UpdateDirective(GetMonotonicTime());
     // A signal stops only this host, and another one takes over the master.
     const bool is_standby = holder != nullptr && holder->state().IsStandby();

@@ -1,8 +1,10 @@
 #include "mpi/datatype/portable_form.h"
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 
+#include "base/checksum.h"
 #include "datatype/packed_value.h"
 #include "datatype/scalar.h"
 
@@ -159,6 +161,31 @@ Bytes DecodePortable(const Type& type, ByteView portable) {
     return remaining_count > 0;
   });
   return packed;
+}
+
+uint64_t ComputePortableChecksum(const Type* type, ByteView packed, uint64_t seed) {
+  const auto is_portable = [](const Type& scalar, uint64_t) {
+    return !IsTagged(scalar) && scalar.format() == GetScalarFormat(scalar.c_type(), kPortableAbi);
+  };
+  if (type == nullptr || packed.empty() || VisitRuns(*type, 1, is_portable))
+    return ComputeChecksum(packed, seed);
+  const uint64_t count = packed.size() / type->size();
+  Bytes portable(count * GetPortableSize(*type));
+  EncodePortable(*type, packed, portable.data());
+  // binary128 holds every long double, except a double-double whose parts are far apart.
+  constexpr auto kWidestTag = static_cast<uint8_t>(Encoding::kBinary128);
+  uint8_t* position = portable.data();
+  VisitRuns(*type, count, [&](const Type& scalar, uint64_t run_length) {
+    uint8_t* const end = position + run_length * GetPortableSize(scalar);
+    for (; IsTagged(scalar) && position != end; position += kTaggedComponentSize) {
+      std::array<uint8_t, kTaggedComponentSize> widest{kWidestTag};
+      if (ConvertScalar(ParseTag(*position), position + 1, ParseTag(kWidestTag), &widest[1]))
+        std::ranges::copy(widest, position);
+    }
+    position = end;
+    return true;
+  });
+  return ComputeChecksum(portable, seed);
 }
 
 bool HasFormatsOfAbi(const Type& type, const Abi& abi) {

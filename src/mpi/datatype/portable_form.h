@@ -20,6 +20,9 @@ void EncodePortable(const Type& type, ByteView packed, uint8_t* output);
 // it. Throws kConversion, or kInvalidArgument if `portable` cannot be values of `type`.
 Bytes DecodePortable(const Type& type, ByteView portable);
 
+// Equal values have equal checksums on every ABI. `type` may be null for untyped bytes.
+uint64_t ComputePortableChecksum(const Type* type, ByteView packed, uint64_t seed);
+
 // Whether every scalar has the format that `abi` gives to its C type.
 bool HasFormatsOfAbi(const Type& type, const Abi& abi);
 

@@ -1,6 +1,6 @@
 // A worker: follows its replay, and tells rank 0 what its program consumes and sends.
-#include "base/checksum.h"
 #include "mpi/common/process_exit.h"
+#include "mpi/datatype/portable_form.h"
 #include "mpi/reissue/endpoint.h"
 #include "mpi/reissue/protocol.h"
 #include "wire/process_record.h"
@@ -92,7 +92,8 @@ class WorkerEndpoint final : public ReissueEndpoint {
 
   bool SendOutput(MessageRole role, Envelope envelope, const Block& block) {
     const bool is_result = role == MessageRole::kResult;
-    const uint64_t checksum = is_result ? ComputeChecksum(block.bytes, envelope.tag) : 0;
+    const uint64_t checksum =
+        is_result ? ComputePortableChecksum(block.type.get(), block.bytes, envelope.tag) : 0;
     if (!replay_->CheckOutput(role, envelope, checksum)) {
       if (rules_.is_trial && replay_->has_diverged()) SendHeader({.kind = WorkerHeader::Kind::kDivergence});
       return false;

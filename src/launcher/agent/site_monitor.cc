@@ -1,0 +1,72 @@
+#include "launcher/agent/site_monitor.h"
+
+#include "base/quantity.h"
+#include "liveness/liveness_timing.h"
+
+namespace metacomm {
+namespace {
+
+constexpr Duration kFinishTimeout = 2s;
+// Times reissue_timeout. By default, the host of a gateway then has ten minutes to reboot.
+constexpr int kGatewayTimeoutFactor = 20;
+
+}  // namespace
+
+SiteMonitor::SiteMonitor(const JobDescription& job, SiteIndex site, TimePoint now)
+    : regular_count_(job.sites.at(site).GetRegularGatewayCount()),
+      spare_timeout_(LivenessTiming(job.reissue_timeout).holder_timeout),
+      gateway_timeout_(std::max<Duration>(kGatewayTimeoutFactor * job.reissue_timeout, 30s)),
+      // By then, the ranks of a job with [mpi_reissue] have moved elsewhere.
+      master_timeout_(job.mpi_reissue.is_enabled() ? 2 * gateway_timeout_
+                                                   : std::max<Duration>(2 * job.site_autonomy, 1h)),
+      clock_(10 * kUpdateInterval, now),
+      gateways_(job.sites[site].gateways.size(), {.unneeded_time = now}),
+      master_time_(now) {}
+
+void SiteMonitor::HandleRunState(size_t gateway_index, const RunState& state) {
+  Gateway& gateway = gateways_.at(gateway_index);
+  gateway.state = state;
+  gateway.has_had_master |= state.has_master;
+  if (!state.has_ended || final_state_) return;
+  final_state_ = state;
+  end_time_ = clock_.GetTime();
+}
+
+void SiteMonitor::AdvanceTime(TimePoint now) {
+  clock_.Update(now);
+  const TimePoint time = clock_.GetTime();
+  size_t connected_count = 0;
+  for (size_t index = 0; index < gateways_.size(); ++index) {
+    Gateway& gateway = gateways_[index];
+    if (connected_count >= regular_count_) gateway.unneeded_time = time;
+    if (!gateway.state) continue;
+    ++connected_count;
+    // A spare also starts after the end of the run, if its host has missed that.
+    if (index < regular_count_ || gateway.has_had_master) gateway_time_ = time;
+    if (gateway.state->has_master) master_time_ = time;
+  }
+}
+
+bool SiteMonitor::IsSpareNeeded(size_t gateway_index) const {
+  const auto spare_number = static_cast<int>(gateway_index - regular_count_ + 1);
+  return !final_state_ &&
+         clock_.GetTime() - gateways_.at(gateway_index).unneeded_time > spare_number * spare_timeout_;
+}
+
+std::optional<RunState> SiteMonitor::GetFinalState() const {
+  return clock_.GetTime() - end_time_ >= kFinishTimeout ? final_state_ : std::nullopt;
+}
+
+std::optional<std::string> SiteMonitor::DescribeLossOfRun() const {
+  const TimePoint time = clock_.GetTime();
+  if (final_state_) return std::nullopt;
+  if (gateway_time_ && time - *gateway_time_ > gateway_timeout_) {
+    return "no gateway of this site has answered for " + FormatDuration(gateway_timeout_) +
+           ", so the run has probably ended";
+  }
+  if (time - master_time_ <= master_timeout_) return std::nullopt;
+  return "the master has been unreachable for " + FormatDuration(master_timeout_) +
+         ", so the run has probably ended";
+}
+
+}  // namespace metacomm

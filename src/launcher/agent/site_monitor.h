@@ -1,0 +1,48 @@
+// What an agent concludes from its connections to the gateways of its site, without a supervisor: that a
+// spare gateway is needed, and that the run is gone. No I/O.
+#pragma once
+
+#include "liveness/running_clock.h"
+#include "wire/job_description.h"
+#include "wire/run_state.h"
+
+namespace metacomm {
+
+class SiteMonitor {
+ public:
+  static constexpr Duration kUpdateInterval = 100ms;
+
+  SiteMonitor(const JobDescription& job, SiteIndex site, TimePoint now);
+
+  // A gateway sends its state first on each connection.
+  void HandleRunState(size_t gateway_index, const RunState& state);
+  void HandleDisconnection(size_t gateway_index) { gateways_.at(gateway_index).state.reset(); }
+  // Call every kUpdateInterval.
+  void AdvanceTime(TimePoint now);
+
+  // Whether too few of the gateways before this spare have answered for a while. Each spare waits longer than
+  // the one before it, so one loss starts one spare.
+  bool IsSpareNeeded(size_t gateway_index) const;
+  // Set shortly after a gateway has announced the end; workers that heard it have finished by then.
+  std::optional<RunState> GetFinalState() const;
+  // Says why this host should assume that it has missed the end of the run.
+  std::optional<std::string> DescribeLossOfRun() const;
+
+ private:
+  struct Gateway {
+    std::optional<RunState> state;  // Set while it is connected.
+    bool has_had_master = false;
+    TimePoint unneeded_time;  // When enough of the gateways before it were last connected.
+  };
+
+  const size_t regular_count_;
+  const Duration spare_timeout_, gateway_timeout_, master_timeout_;
+  RunningClock clock_;
+  std::vector<Gateway> gateways_;
+  std::optional<TimePoint> gateway_time_;  // Of the latest connection to a gateway that serves the run.
+  TimePoint master_time_;
+  std::optional<RunState> final_state_;
+  TimePoint end_time_;
+};
+
+}  // namespace metacomm

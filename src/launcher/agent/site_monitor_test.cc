@@ -1,0 +1,88 @@
+#include "launcher/agent/site_monitor.h"
+
+#include <gtest/gtest.h>
+
+namespace metacomm {
+namespace {
+
+class SiteMonitorTest : public testing::Test {
+ protected:
+  static JobDescription MakeJob() {
+    return {.reissue_timeout = 10s,
+            .site_autonomy = 1h,
+            .sites = {{.gateways = std::vector<GatewayDescription>(4), .spare_gateway_count = 2}}};
+  }
+
+  void ConnectGateways(std::initializer_list<size_t> indexes, const RunState& state = {.has_master = true}) {
+    for (const size_t index : indexes) monitor_.HandleRunState(index, state);
+  }
+
+  void AdvanceTime(Duration duration) {
+    for (const TimePoint end_time = now_ + duration; now_ < end_time;)
+      monitor_.AdvanceTime(now_ += SiteMonitor::kUpdateInterval);
+  }
+
+  TimePoint now_;
+  SiteMonitor monitor_{MakeJob(), 0, now_};
+};
+
+TEST_F(SiteMonitorTest, EachLostGatewayStartsOneSpare) {
+  ConnectGateways({0, 1});
+  AdvanceTime(1min);
+  monitor_.HandleDisconnection(0);
+  AdvanceTime(5s);
+  EXPECT_FALSE(monitor_.IsSpareNeeded(2));
+  AdvanceTime(2s);
+  EXPECT_TRUE(monitor_.IsSpareNeeded(2));
+  ConnectGateways({2});
+  AdvanceTime(1min);
+  EXPECT_FALSE(monitor_.IsSpareNeeded(3));
+  monitor_.HandleDisconnection(1);
+  AdvanceTime(12s);
+  EXPECT_TRUE(monitor_.IsSpareNeeded(3));
+}
+
+TEST_F(SiteMonitorTest, OwnPauseDoesNotCount) {
+  ConnectGateways({0, 1});
+  AdvanceTime(1s);
+  monitor_.HandleDisconnection(0);
+  monitor_.HandleDisconnection(1);
+  monitor_.AdvanceTime(now_ += 5h);
+  EXPECT_FALSE(monitor_.IsSpareNeeded(2));
+  EXPECT_FALSE(monitor_.DescribeLossOfRun());
+}
+
+TEST_F(SiteMonitorTest, EndOutlivesTheGateways) {
+  ConnectGateways({0}, {.has_ended = true});
+  monitor_.HandleDisconnection(0);
+  EXPECT_FALSE(monitor_.GetFinalState());
+  AdvanceTime(3h);
+  EXPECT_TRUE(monitor_.GetFinalState());
+  EXPECT_FALSE(monitor_.IsSpareNeeded(2));
+  EXPECT_FALSE(monitor_.DescribeLossOfRun());
+}
+
+TEST_F(SiteMonitorTest, SpareWithoutMasterDoesNotHideMissedEnd) {
+  AdvanceTime(30min);
+  EXPECT_FALSE(monitor_.DescribeLossOfRun()) << "the gateways may be started later";
+  ConnectGateways({0});
+  AdvanceTime(1s);
+  monitor_.HandleDisconnection(0);
+  ConnectGateways({2}, {});
+  AdvanceTime(199s);
+  EXPECT_FALSE(monitor_.DescribeLossOfRun());
+  AdvanceTime(2s);
+  EXPECT_TRUE(monitor_.DescribeLossOfRun());
+}
+
+TEST_F(SiteMonitorTest, CutOffSiteWaitsForTwiceItsAutonomy) {
+  ConnectGateways({2});
+  ConnectGateways({2}, {});
+  AdvanceTime(119min);
+  EXPECT_FALSE(monitor_.DescribeLossOfRun());
+  AdvanceTime(2min);
+  EXPECT_TRUE(monitor_.DescribeLossOfRun());
+}
+
+}  // namespace
+}  // namespace metacomm
