@@ -150,6 +150,7 @@ void MasterStatus::AddSchedulerStatus(const MasterNode& node, JobStatus& status,
     status.state = JobState::kStalled;
     status.message = std::move(*cause);
   }
+  stall_detector_.UpdateState(status, now);
   if (status.rate > 0)
     status.eta_seconds =
         static_cast<double>(status.unit_count - status.saved_count - status.failed_count) / status.rate;

@@ -5,6 +5,7 @@
 #include "ensemble/master/master_node.h"
 #include "status/job_status.h"
 #include "status/rate_window.h"
+#include "status/stall_detector.h"
 
 namespace metacomm {
 
@@ -53,6 +54,7 @@ class MasterStatus {
   void AddSchedulerStatus(const MasterNode& node, JobStatus& status, TimePoint now);
 
   const ProcessContext& context_;
+  StallDetector stall_detector_{context_.job.reissue_timeout};
 
   JobStatus previous_status_;  // The last one of the previous master.
   CarriedCounters counters_;
