@@ -3,13 +3,14 @@
 #include "bindings/record_api.h"
 #include "datatype/packed_value.h"
 #include "mpi/datatype/datatype.h"
+#include "result_log/reader/log_location.h"
 #include "result_log/reader/result_reader.h"
 
 using namespace metacomm;
 
 struct mc_results {
  public:
-  explicit mc_results(const char* output_directory) : reader_(output_directory) {}
+  explicit mc_results(const char* output_directory) : reader_(FindResultDirectory(output_directory)) {}
 
   mc_unit_counts GetUnitCounts() const {
     const LogState& state = reader_.state();

@@ -45,9 +45,9 @@ void AcceptHolderDirectories(CLI::App& command) {
     CLI::Option* option = command.get_option_no_throw(name);
     if (option == nullptr || !option->get_positional() || command.get_group().empty()) continue;
     const bool reads_log = name == "DIR";
-    const bool only_reads = reads_log || command.get_name() == "status";
+    const bool is_status = command.get_name() == "status";
     option->transform([=](const std::string& path) {
-      return ResolveOutputDirectory(path, only_reads, reads_log).string();
+      return reads_log ? FindResultDirectory(path) : ResolveOutputDirectory(path, is_status).string();
     });
   }
 }

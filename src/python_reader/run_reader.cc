@@ -10,6 +10,7 @@
 #include "export/selection.h"
 #include "launcher/config/host.h"
 #include "python_reader/dataset_recorder.h"
+#include "result_log/reader/log_location.h"
 #include "summary/field_summary.h"
 #include "table/input/text.h"
 
@@ -47,7 +48,7 @@ std::vector<ByteView> GetParts(const NetcdfVariable& variable, const BlockRows& 
 
 }  // namespace
 
-RunReader::RunReader(const std::string& output_directory) : results_(output_directory) {}
+RunReader::RunReader(const std::string& output_directory) : results_(FindResultDirectory(output_directory)) {}
 
 void RunReader::CheckOutcomes(const RangeSet& units) const {
   const RangeSet missing =

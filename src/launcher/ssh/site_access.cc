@@ -24,6 +24,10 @@ std::string FindAuthenticationFailure(std::string_view error_output) {
   return "";
 }
 
+bool IsSilentSshFailure(int exit_status, std::string_view error_output) {
+  return exit_status == 255 && error_output.empty();
+}
+
 Duration GetRejectionDelay(uint32_t rejection_count) {
   constexpr std::array<Duration, 6> kDelays = {1s, 4s, 30s, 2min, 5min, 15min};
   return kDelays[std::clamp<size_t>(rejection_count, 1, kDelays.size()) - 1];
@@ -57,12 +61,13 @@ void SiteAccess::RecordFailure() {
   ++failure_count_;
 }
 
-void SiteAccess::RecordRejection(TimePoint now) {
+void SiteAccess::RecordRejection(TimePoint now, bool is_repeated) {
   --attempt_count_;
   if (now < resume_time_) return;  // It was in progress at the previous rejection.
-  if (connection_count_ == 0) ++rejection_count_;
+  const bool concerns_site = connection_count_ == 0 || !is_repeated;
+  rejection_count_ += concerns_site ? 1 : 0;
   failure_count_ = 0;
-  resume_time_ = now + GetRejectionDelay(rejection_count_);
+  resume_time_ = now + GetRejectionDelay(concerns_site ? rejection_count_ : 1);
   first_attempt_time_.reset();
   was_last_rejected_ = true;
 }

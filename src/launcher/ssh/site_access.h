@@ -12,6 +12,9 @@ namespace metacomm {
 
 // Returns the line of ssh's standard error that says that the user's or the host's key was rejected, or "".
 std::string FindAuthenticationFailure(std::string_view error_output);
+// Whether ssh has failed by itself and given no cause, as with -q. That may be a rejection, and counts as
+// one.
+bool IsSilentSshFailure(int exit_status, std::string_view error_output);
 // The delay after `rejection_count` authentication failures in a row.
 Duration GetRejectionDelay(uint32_t rejection_count);
 
@@ -25,11 +28,12 @@ class SiteAccess {
   void StartAttempt(TimePoint now);
   void RecordSuccess(TimePoint now);
   void RecordFailure();
-  void RecordRejection(TimePoint now);
+  // `is_repeated`: the previous attempt at the same host was rejected too.
+  void RecordRejection(TimePoint now, bool is_repeated);
   // A connection that had succeeded has closed.
   void RecordDisconnection() { --connection_count_; }
 
-  // In a row, while no host of the site was connected.
+  // In a row. While another host is connected, each host counts once, since it alone may be at fault.
   uint32_t rejection_count() const { return rejection_count_; }
   bool has_succeeded() const { return success_time_.has_value(); }
 

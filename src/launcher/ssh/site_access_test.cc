@@ -36,7 +36,19 @@ TEST(SiteAccessTest, ExpiredCredentialsCauseFewAttemptsInAnHour) {
   size_t attempt_count = 0;
   for (TimePoint now = kStart + 1h; now < kStart + 2h; now += 100ms) {
     for (size_t count = StartAttempts(access, now); count > 0; --count, ++attempt_count)
-      access.RecordRejection(now);
+      access.RecordRejection(now, attempt_count > 0);
+  }
+  EXPECT_EQ(attempt_count, 9);
+}
+
+TEST(SiteAccessTest, SurvivingConnectionDoesNotHideExpiredCredentials) {
+  SiteAccess access;
+  access.StartAttempt(kStart);
+  access.RecordSuccess(kStart);
+  size_t attempt_count = 0;
+  for (TimePoint now = kStart + 1h; now < kStart + 2h; now += 100ms) {
+    for (size_t count = StartAttempts(access, now); count > 0; --count, ++attempt_count)
+      access.RecordRejection(now, false);
   }
   EXPECT_EQ(attempt_count, 9);
 }
@@ -48,7 +60,7 @@ TEST(SiteAccessTest, OneRejectingHostDelaysTheOthersBriefly) {
   for (TimePoint now = kStart; now < kStart + 1min; now += 1s) {
     ASSERT_TRUE(access.MayStartAttempt(now));
     access.StartAttempt(now);
-    access.RecordRejection(now);
+    access.RecordRejection(now, now > kStart);
   }
 }
 

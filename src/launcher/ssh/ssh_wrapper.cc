@@ -14,8 +14,10 @@ constexpr const char* kBatchOption = "-oBatchMode=yes";
 constexpr const char* kExecutableVariable = "METACOMM_SSH_EXECUTABLE";
 constexpr const char* kDirectoryVariable = "METACOMM_SSH_DIRECTORY";
 
-// ssh keeps the first value of an option.
-CommandLine GetCommonOptions() { return {kBatchOption, "-oConnectTimeout=15", "-oServerAliveInterval=15"}; }
+// ssh keeps the first value of an option. LogLevel QUIET in the user's file would hide rejections.
+CommandLine GetCommonOptions() {
+  return {kBatchOption, "-oConnectTimeout=15", "-oServerAliveInterval=15", "-oLogLevel=ERROR"};
+}
 
 // A user's own shared connection may be the only way past a second factor.
 bool HasControlPath(const std::string& executable, const CommandLine& arguments) {

@@ -31,6 +31,8 @@ constexpr size_t kMaximumHandshakeCount = 64;
 constexpr size_t kMaximumHandshakeCountForRetry = 8;
 // After this many rejections by a site that was never reached, the run ends.
 constexpr uint32_t kMaximumRejectionCount = 3;
+// An agent has one connection, which several standbys would otherwise take from each other without a pause.
+constexpr Duration kStandbyRetryDelay = 2s;
 constexpr Duration kHelloTimeout = 120s;
 // From the order to terminate. Agents kill their processes well before this.
 constexpr Duration kStopTimeout = 10s;
@@ -46,7 +48,8 @@ struct AgentLink {
   uint32_t failure_count = 0;
   SiteAccess* access = nullptr;  // Null unless the relay is ssh.
   uint32_t rejection_count = 0;
-  pid_t agent_pid = 0;  // 0 until an agent has answered.
+  bool is_rejected = false;  // The current attempt.
+  pid_t agent_pid = 0;       // 0 until an agent has answered.
   bool has_hello = false;
   bool is_attached = false;  // It has reported states on this connection.
   bool is_stopped = false;
@@ -131,12 +134,13 @@ class Supervisor {
 
   void FollowRole(TimePoint now) {
     role_.RefreshState(now);
-    if (role_.HasMasterMoved()) monitor_.RecordMasterMove();
+    if (role_.HasMasterMoved() || role_.IsStandby()) monitor_.RecordMasterMove();
     if (const std::optional<JobOutcome> outcome = role_.GetOutcome()) monitor_.EndJob(*outcome);
     status_writer_.SetStandby(role_.IsStandby());
     for (AgentLink& link : links_) {
       const AgentPlan& agent = plan_.agents[link.index];
-      link.is_assigned = role_.IsResponsibleFor(agent);
+      // A standby that stops must not stop the other hosts.
+      link.is_assigned = role_.IsResponsibleFor(agent) && !(IsHelping(agent) && monitor_.outcome());
       if (link.is_assigned || link.relay_pid == 0 || std::exchange(link.is_released, true)) continue;
       if (agent.placement == AgentPlacement::kSupervisorHost && link.has_hello) {
         link.stream->Send(AgentMessageType::kDirective, Directive{.stop_stage = StopStage::kTerminating});
@@ -144,6 +148,11 @@ class Supervisor {
         kill(-link.relay_pid, SIGKILL);
       }
     }
+  }
+
+  // Whether a connection to the agent would be that of a standby, in the absence of a master.
+  bool IsHelping(const AgentPlan& agent) const {
+    return role_.IsStandby() && !(role_.IsOrigin() && agent.placement == AgentPlacement::kOrigin);
   }
 
   Directive GetDirective(TimePoint now) {
@@ -161,7 +170,7 @@ class Supervisor {
     const Directive directive = GetDirective(now);
     if (std::exchange(directive_, directive) != directive) {
       for (AgentLink& link : links_) {
-        if (link.has_hello) link.stream->Send(AgentMessageType::kDirective, directive);
+        if (link.has_hello && link.is_assigned) link.stream->Send(AgentMessageType::kDirective, directive);
       }
     }
     for (const std::string& warning : monitor_.TakeWarnings()) PrintMessage(warning);
@@ -245,7 +254,11 @@ class Supervisor {
     if (link == links_.end()) return;
     link->relay_pid = 0;
     link->relay_errors->ReadRemainder();
-    if (link->failure.empty()) link->failure = FindAuthenticationFailure(link->relay_errors->tail());
+    if (link->failure.empty()) {
+      link->failure = FindAuthenticationFailure(link->relay_errors->tail());
+      link->is_rejected =
+          !link->failure.empty() || IsSilentSshFailure(exit.status, link->relay_errors->tail());
+    }
     if (link->failure.empty()) link->failure = GetLastLine(link->relay_errors->tail());
     if (link->failure.empty()) {
       link->failure = plan_.agents[link->index].relay_command.front() + " " + exit.Describe();
@@ -260,8 +273,9 @@ class Supervisor {
       monitor_.RecordAgentFailure(link.index, ++link.failure_count, link.failure);
     }
     link.attempt_time = now + GetRestartDelay(link.failure_count);
+    if (link.is_assigned && IsHelping(plan_.agents[link.index])) link.attempt_time += kStandbyRetryDelay;
     if (link.access) RecordSshOutcome(link, now);
-    link.has_hello = link.is_attached = link.is_released = false;
+    link.has_hello = link.is_attached = link.is_released = link.is_rejected = false;
     link.stream.reset();
     link.relay_errors.reset();
   }
@@ -269,15 +283,15 @@ class Supervisor {
   void RecordSshOutcome(AgentLink& link, TimePoint now) {
     SiteAccess& access = *link.access;
     if (link.has_hello) return access.RecordDisconnection();
-    if (FindAuthenticationFailure(link.failure).empty()) return access.RecordFailure();
+    if (!link.is_rejected) return access.RecordFailure();
     link.attempt_time = now + GetRejectionDelay(++link.rejection_count);
     const uint32_t previous_count = access.rejection_count();
-    access.RecordRejection(now);
+    access.RecordRejection(now, link.rejection_count > 1);
     if (access.rejection_count() == previous_count || monitor_.outcome()) return;
     const AgentPlan& agent = plan_.agents[link.index];
     const std::string message = fmt::format("ssh authentication failed on the way to host {} of site {}: {}",
                                             agent.host, agent.site, link.failure);
-    if (!is_continuation_ && !role_.HasMasterMoved() && !access.has_succeeded() &&
+    if (!is_continuation_ && !role_.HasMasterMoved() && !role_.IsStandby() && !access.has_succeeded() &&
         access.rejection_count() >= kMaximumRejectionCount) {
       return monitor_.EndJob({kExitInvalidUsage, message});
     }

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kReadInterval = 50ms;
 // An active supervisor restarts a dead agent within this time, if the host is well.
 constexpr Duration kAgentTimeout = 5s;
+// Longer than an election.
+constexpr Duration kMasterTimeout = 3s;
 
 Path GetAgentDirectory(const Path& holder_directory) { return holder_directory.parent_path().parent_path(); }
 
@@ -24,6 +26,7 @@ SupervisorRole::SupervisorRole(Path directory, LaunchPlan& plan)
       session_(plan.session),
       state_(ReadHolderState(directory_).value_or(HolderState{.session = session_})),
       agent_time_(GetMonotonicTime()),
+      master_time_(agent_time_),
       has_master_moved_(state_.master_index.value_or(kOriginHolder) != kOriginHolder) {
   if (IsOrigin()) return;
   for (AgentPlan& agent : plan.agents) {
@@ -48,13 +51,17 @@ void SupervisorRole::RefreshState(TimePoint now) {
   if (IsOrigin() || !IsStandby() || IsAgentRunning(GetAgentDirectory(directory_), state_.agent_name))
     agent_time_ = now;
   has_lost_agent_ = now - agent_time_ > kAgentTimeout;
+  if (state_.has_live_master) master_time_ = now;
+  has_lost_master_ = now - master_time_ > kMasterTimeout;
 }
 
 bool SupervisorRole::IsResponsibleFor(const AgentPlan& agent) const {
-  if (agent.placement != AgentPlacement::kOrigin) return !IsStandby();
+  const bool is_holder = HasRole(agent, ProcessRole::kMaster) || HasRole(agent, ProcessRole::kReplica);
+  const bool is_active = !IsStandby() || (is_holder && has_lost_master_ && !GetOutcome());
+  if (agent.placement != AgentPlacement::kOrigin) return is_active;
   if (IsOrigin()) return true;
   // The origin's agent starts a supervisor for the rest of that host.
-  return !IsStandby() && !state_.is_origin_reachable && HasRole(agent, ProcessRole::kMaster);
+  return is_active && !state_.is_origin_reachable && HasRole(agent, ProcessRole::kMaster);
 }
 
 std::optional<JobOutcome> SupervisorRole::GetOutcome() const {

@@ -1,5 +1,6 @@
 // With takeover, the directory of each holder of the log has a supervisor. That of the master's holder is
 // active. The others stand by: they keep only the agents of the output directory's host, if that is theirs.
+// While there is no master, each of them also restarts the holders' agents, which can then elect one.
 #pragma once
 
 #include "launcher/plan/launch_plan.h"
@@ -28,8 +29,10 @@ class SupervisorRole {
   const uint64_t session_;
   HolderState state_;
   TimePoint next_read_time_;
-  TimePoint agent_time_;  // When the holder's agent was last seen running.
+  TimePoint agent_time_;   // When the holder's agent was last seen running.
+  TimePoint master_time_;  // When the holder last heard a master.
   bool has_lost_agent_ = false;
+  bool has_lost_master_ = false;
   bool has_master_moved_ = false;
 };
 

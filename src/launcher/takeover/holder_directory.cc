@@ -1,9 +1,7 @@
 #include "launcher/takeover/holder_directory.h"
 
 #include <fmt/format.h>
-#include <sys/stat.h>
 
-#include "base/checksum.h"
 #include "result_log/storage/log_directory.h"
 #include "wire/directory_layout.h"
 
@@ -12,7 +10,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kHoldersDirectory = "holders";
 // An agent rewrites kTakeoverFile twice a second.
 constexpr double kMaxLiveAgeSeconds = 3;
 
@@ -25,31 +22,11 @@ std::optional<T> ReadSerializedFile(const Path& path) {
   }
 }
 
-// In /tmp whatever TMPDIR is, because it must be local to the host and equal for all of the user's sessions.
-// Returns an empty path if another user has taken the name.
-Path GetRegistryDirectory(const Path& output_directory, bool creates) {
-  const Path root = fmt::format("/tmp/metacomm-holders-{}", geteuid());
-  if (creates) mkdir(root.c_str(), 0700);
-  struct stat status{};
-  if (lstat(root.c_str(), &status) != 0 || !S_ISDIR(status.st_mode) || status.st_uid != geteuid()) return {};
-  std::error_code ignored;
-  const Path path = fs::weakly_canonical(fs::absolute(output_directory, ignored), ignored) / "";
-  return root / fmt::format("{:016x}", ComputeChecksum(AsBytes(path.native())));
-}
-
-std::string GetLinkName(const Path& holder_directory) {
-  return fmt::format("{:016x}", ComputeChecksum(AsBytes(holder_directory.native())));
-}
-
 void ReplaceSymbolicLink(const Path& target, const Path& link) {
   const Path relative_target = fs::relative(target, link.parent_path());
   if (fs::is_symlink(link) && fs::read_symlink(link) == relative_target) return;
   fs::remove(link);
   fs::create_directory_symlink(relative_target, link);
-}
-
-bool IsOutputDirectory(const Path& path) {
-  return ReadRunFile(path) || fs::exists(path / kResultLogDirectory);
 }
 
 struct Candidate {
@@ -71,24 +48,14 @@ Candidate InspectDirectory(const Path& directory) {
 }
 
 // Returns the best directory of a replica of the run in `path`, or of any run if `path` has none.
-std::optional<Candidate> FindHolder(const Path& path, bool needs_log) {
-  const auto get_rank = [needs_log](const Candidate& candidate) {
-    return std::tuple(needs_log && candidate.commit.position > 0, candidate.is_live, candidate.is_local,
-                      candidate.commit);
+std::optional<Candidate> FindHolder(const Path& path) {
+  const auto get_rank = [](const Candidate& candidate) {
+    return std::tuple(candidate.is_live, candidate.is_local, candidate.commit);
   };
   std::optional<Candidate> best;
-  for (const Path& parent : {path / kHoldersDirectory, GetRegistryDirectory(path, false)}) {
-    std::error_code is_missing;
-    for (const fs::directory_entry& entry : fs::directory_iterator(parent, is_missing)) {
-      // A replica removes its link at any time, so it is followed only once.
-      const Path directory = fs::canonical(entry.path(), is_missing);
-      const std::optional<RunFile> run_file = is_missing ? std::nullopt : ReadRunFile(directory);
-      if (!run_file ||
-          (IsOutputDirectory(path) && ReadRunFile(path).value_or(RunFile()).run.id != run_file->run.id))
-        continue;
-      const Candidate candidate = InspectDirectory(directory);
-      if (!best || get_rank(candidate) > get_rank(*best)) best = candidate;
-    }
+  for (const Path& directory : ListLocalHolders(path)) {
+    const Candidate candidate = InspectDirectory(directory);
+    if (!best || get_rank(candidate) > get_rank(*best)) best = candidate;
   }
   return best;
 }
@@ -119,24 +86,8 @@ Path PrepareHolderDirectory(const Path& agent_directory, HolderIndex index, cons
   return directory;
 }
 
-void RegisterHolderDirectory(const Path& output_directory, const Path& holder_directory) {
-  const Path registry = GetRegistryDirectory(output_directory, true);
-  if (registry.empty()) return;
-  std::error_code ignored;
-  fs::create_directory(registry, ignored);
-  fs::create_directory_symlink(holder_directory, registry / GetLinkName(holder_directory), ignored);
-}
-
-void UnregisterHolderDirectory(const Path& output_directory, const Path& holder_directory) {
-  const Path registry = GetRegistryDirectory(output_directory, false);
-  if (registry.empty()) return;
-  std::error_code ignored;
-  fs::remove(registry / GetLinkName(holder_directory), ignored);
-  fs::remove(registry, ignored);
-}
-
-Path ResolveOutputDirectory(const Path& path, bool prefers_latest_log, bool needs_log) {
-  const std::optional<Candidate> holder = FindHolder(path, needs_log);
+Path ResolveOutputDirectory(const Path& path, bool prefers_latest_log) {
+  const std::optional<Candidate> holder = FindHolder(path);
   if (!holder || !IsOutputDirectory(path)) return holder ? holder->directory : path;
   // The holders now stand for another output directory.
   const std::optional<JobOutcome> outcome = ReadHolderState(path).value_or(HolderState()).outcome;
@@ -150,7 +101,7 @@ Path ResolveOutputDirectory(const Path& path, bool prefers_latest_log, bool need
 }
 
 std::optional<Path> FindLiveHolderDirectory(const Path& path) {
-  const std::optional<Candidate> holder = FindHolder(path, false);
+  const std::optional<Candidate> holder = FindHolder(path);
   return holder && holder->is_local ? std::optional(holder->directory) : std::nullopt;
 }
 

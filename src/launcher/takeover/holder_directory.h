@@ -5,6 +5,7 @@
 #include "launcher/config/config.h"
 #include "launcher/config/host.h"
 #include "launcher/takeover/election.h"
+#include "result_log/reader/log_location.h"
 #include "wire/run_identity.h"
 
 namespace metacomm {
@@ -27,13 +28,14 @@ struct HolderState {
   HolderIndex index = kOriginHolder;
   std::string agent_name;
   std::optional<HolderIndex> master_index;  // The latest holder that was known to have the master.
+  bool has_live_master = false;             // This holder hears one now.
   bool is_origin_reachable = false;
   bool has_stopped = false;
   std::optional<JobOutcome> outcome;  // Of the whole run.
   uint64_t copied_edit_time = 0;      // The other holders have the edits of control.json up to this one.
   bool operator==(const HolderState&) const = default;
-  METACOMM_FIELDS(session, index, agent_name, master_index, is_origin_reachable, has_stopped, outcome,
-                  copied_edit_time)
+  METACOMM_FIELDS(session, index, agent_name, master_index, has_live_master, is_origin_reachable, has_stopped,
+                  outcome, copied_edit_time)
 
   bool IsStandby() const { return master_index.value_or(kOriginHolder) != index; }
 };
@@ -51,16 +53,10 @@ void WriteHolderState(const Path& holder_directory, const HolderState& state);
 Path PrepareHolderDirectory(const Path& agent_directory, HolderIndex index, const Path& job_directory,
                             const Path& log_directory, const RunFile& run_file);
 
-// Lets ResolveOutputDirectory find `holder_directory` under the origin's path on this host, or stops that.
-// Errors are ignored.
-void RegisterHolderDirectory(const Path& output_directory, const Path& holder_directory);
-void UnregisterHolderDirectory(const Path& output_directory, const Path& holder_directory);
-
 // Returns the directory on this host that stands for `path`, which may also be the directory of a replica's
 // agent or the origin's path on another host. That is a holder whose agent runs; else `path`, if it is an
 // output directory and not `prefers_latest_log`; else the holder with the latest log; else `path`.
-// With `needs_log`, a spare is the last choice among the holders, even if only its agent still runs.
-Path ResolveOutputDirectory(const Path& path, bool prefers_latest_log, bool needs_log);
+Path ResolveOutputDirectory(const Path& path, bool prefers_latest_log);
 
 // Returns the directory of a replica whose agent runs on this host, for a path that ResolveOutputDirectory
 // takes.

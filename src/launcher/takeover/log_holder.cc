@@ -166,6 +166,7 @@ void LogHolder::UpdateState() {
   election_.SetProcessState(memory_, heartbeat_count);
   election_.AdvanceTime(GetMonotonicTime());
   if (const HolderReport* master = election_.FindMaster()) state_.master_index = master->index;
+  state_.has_live_master = election_.FindMaster() != nullptr;
   const HolderPhase phase = election_.report().phase;
   state_.is_origin_reachable = election_.GetHolders().contains(kOriginHolder);
   UpdateRecord();
