@@ -16,6 +16,7 @@
 
 #include "base/checksum.h"
 #include "base/error.h"
+#include "base/files/file_age.h"
 #include "base/files/file_system.h"
 #include "base/files/pinned_directory.h"
 #include "base/system/background_thread.h"
@@ -119,8 +120,7 @@ struct LockState {
   std::vector<std::string> claim_names;
   std::optional<LockHolder> holder;  // One on another host may have timed out.
   Duration renewal_time{};           // Since the Unix epoch.
-
-  Duration GetAge() const { return std::chrono::system_clock::now().time_since_epoch() - renewal_time; }
+  Duration age{};                    // Of that renewal.
 };
 
 LockState ReadLockState(const std::string& path) {
@@ -138,6 +138,7 @@ LockState ReadLockState(const std::string& path) {
                file && claim->state == "held") {
       state.holder = {claim->host, claim->pid, false};
       state.renewal_time = std::chrono::seconds(file->st_mtim.tv_sec) + Duration(file->st_mtim.tv_nsec);
+      state.age = MeasureFileAge(fmt::format("{}/{}", path, name), path).value_or(0s);
     }
   }
   return state;
@@ -152,9 +153,9 @@ LockState ConfirmLockState(const std::string& path, const LockTiming& timing) {
     // holder must also miss some renewals under observation.
     const Duration observed_time = GetMonotonicTime() - start_time;
     const bool is_age_reliable = first.holder->host == GetHostName() ||
-                                 first.GetAge() > kMaximumClockOffset ||
+                                 first.age + observed_time > kMaximumClockOffset ||
                                  observed_time > 3 * timing.renewal_interval;
-    if (observed_time > timing.timeout || (is_age_reliable && first.GetAge() > timing.timeout)) {
+    if (observed_time > timing.timeout || (is_age_reliable && first.age + observed_time > timing.timeout)) {
       first.holder.reset();
       break;
     }
@@ -263,8 +264,7 @@ void ProcessLock::RenewUntilReleased() {
 
 std::optional<LockHolder> FindLockHolder(const std::string& path, const LockTiming& timing) {
   const LockState state = ReadLockState(path);
-  return state.holder && (state.holder->is_local || state.GetAge() < timing.timeout) ? state.holder
-                                                                                     : std::nullopt;
+  return state.holder && (state.holder->is_local || state.age < timing.timeout) ? state.holder : std::nullopt;
 }
 
 std::optional<LockHolder> ConfirmLockHolder(const std::string& path, const LockTiming& timing) {

@@ -65,7 +65,7 @@ class ProcessLock {
   std::thread renewal_thread_;
 };
 
-// Never blocks. It judges a holder on another host by the time of its last renewal, and so by two clocks.
+// Never blocks. It judges a holder on another host by the age of its last renewal (MeasureFileAge).
 std::optional<LockHolder> FindLockHolder(const std::string& path, const LockTiming& timing = {});
 // Waits until a holder on another host has renewed the lock, has released it, or has timed out.
 std::optional<LockHolder> ConfirmLockHolder(const std::string& path, const LockTiming& timing = {});

@@ -291,6 +291,10 @@ bool WorkerNode::IsDrained() const {
 
 void WorkerNode::Tick(TimePoint now) {
   if (!running_unit_) return;
+  // A long gap between ticks is a suspension of the process, which does not count toward the attempt.
+  constexpr Duration kMaxTickGap = 1s;
+  const Duration gap = now - std::max(std::exchange(tick_time_, now), start_time_);
+  if (gap > kMaxTickGap) start_time_ += gap - kTickInterval;
   running_time_ = now - start_time_;
   if (now - open_time_ >= 2 * kBatchDuration) CloseBatch();
   // Nothing but the end of the process can interrupt the program's code.

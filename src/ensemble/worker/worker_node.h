@@ -95,6 +95,7 @@ class WorkerNode {
   TypeRegistry types_;
   std::vector<Gateway> gateways_;
   const size_t preferred_gateway_;
+  TimePoint tick_time_;
   std::optional<uint16_t> dispatcher_, relay_;
   uint64_t dispatcher_term_ = 0;
   EnsembleDescription ensemble_;

@@ -3,6 +3,7 @@
 #include <csignal>
 #include <numeric>
 
+#include "base/files/file_age.h"
 #include "launcher/config/job_files.h"
 #include "launcher/supervisor/supervisor.h"
 #include "result_log/reader/result_reader.h"
@@ -29,7 +30,8 @@ void ReadCountsFromLog(const Path& output_directory, JobStatus& status) {
     }
     ApportionSavedCount(counts, status);
   } catch (const Error& error) {
-    if (error.code() != ErrorCode::kNotFound) status.message = error.what();
+    if (error.code() != ErrorCode::kNotFound && status.state != JobState::kError)
+      status.message = error.what();
   }
 }
 
@@ -72,13 +74,20 @@ JobStatus ReadJobStatus(const Path& output_directory, bool includes_processes) {
   const JobDescription job = ReadJobDescription(FindJobDirectory(output_directory));
   const bool is_supervised = FindLockHolder(output_directory / kSupervisorLock).has_value();
   const RunStatus run = ReadRunStatus(output_directory);
-  JobStatus status =
-      DeriveJobStatus(job, ConvertOrDefault<JobStatus>(ReadJsonFile(output_directory / kMasterStatusFile)),
-                      run, is_supervised, GetUnixTime());
+  // The master's clock may differ from this host's.
+  const std::optional<Duration> age =
+      is_supervised ? MeasureFileAge(output_directory / kMasterStatusFile, output_directory / kRunDirectory)
+                    : std::nullopt;
+  auto status = ConvertOrDefault<JobStatus>(ReadJsonFile(output_directory / kMasterStatusFile));
+  const double master_time = age ? status.updated_at + ToSeconds(*age) : GetUnixTime();
+  status = DeriveJobStatus(job, std::move(status), run, is_supervised, master_time);
   status.output_directory = std::filesystem::absolute(output_directory);
   status.excluded_hosts =
       ReadJsonFile(output_directory / kControlFile).value("excluded_hosts", std::set<std::string>());
-  if (status.state == JobState::kInterrupted) ReadCountsFromLog(output_directory, status);
+  if (status.state == JobState::kInterrupted || status.state == JobState::kCancelled ||
+      status.state == JobState::kError) {
+    ReadCountsFromLog(output_directory, status);
+  }
   AddDiskWarning(output_directory, status);
   status.takeover = ReadTakeoverStatus(output_directory, job, HasEnded(status.state));
   std::ranges::copy(status.rejected_workers, std::back_inserter(status.warnings));

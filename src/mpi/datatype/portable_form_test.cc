@@ -21,6 +21,18 @@ TEST(PortableFormTest, LongIsEightLittleEndianBytesOnEveryAbi) {
   EXPECT_EQ(DecodePortable(*MakeScalar(CType::kLong, "ppc32"), expected), narrow);
 }
 
+TEST(PortableFormTest, ChecksumDependsOnValuesAndNotOnTheAbi) {
+  const auto compute_checksum = [](CType c_type, const char* abi, const Bytes& packed) {
+    return ComputePortableChecksum(MakeScalar(c_type, abi).get(), packed, 1);
+  };
+  const uint64_t expected = compute_checksum(CType::kLong, "x86_64", {5, 0, 0, 0, 0, 0, 0, 0});
+  EXPECT_EQ(compute_checksum(CType::kLong, "ppc32", {0, 0, 0, 5}), expected);
+  EXPECT_NE(compute_checksum(CType::kLong, "ppc32", {5, 0, 0, 0}), expected);
+  EXPECT_EQ(
+      compute_checksum(CType::kLongDouble, "ppc32", {0x3f, 0xf0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}),
+      compute_checksum(CType::kLongDouble, "x86_64", {0, 0, 0, 0, 0, 0, 0, 0x80, 0xff, 0x3f}));
+}
+
 TEST(PortableFormTest, RefusalNamesTheValue) {
   const Bytes wide = {5, 0, 0, 0, 1, 0, 0, 0};
   EXPECT_THAT([&] { DecodePortable(*MakeScalar(CType::kLong, "ppc32"), wide); },

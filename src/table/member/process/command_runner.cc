@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "liveness/running_clock.h"
 #include "table/member/process/output_capture.h"
 
 namespace metacomm {
@@ -14,24 +15,29 @@ namespace {
 using Kind = CommandOutcome::Kind;
 using Captures = std::array<OutputCapture, 2>;
 
+constexpr Duration kMaxPollDuration = 200ms;
+
 // Returns kExited when the reaper has a report, and otherwise the reason for which the command must be
 // killed.
 Kind WaitForReport(const Command& command, const ReaperProcess& reaper, Captures& captures) {
-  TimePoint now = GetMonotonicTime();
+  // Time during which a batch system has suspended the worker does not count.
+  RunningClock clock(2 * kMaxPollDuration, GetMonotonicTime());
+  TimePoint now = clock.GetTime();
   const TimePoint deadline = command.timeout > 0s ? now + command.timeout : TimePoint::max();
   TimePoint monitor_time = now + command.get_monitor_interval();
   while (true) {
     pollfd events[] = {{reaper.output_pipes()[0].get(), POLLIN},
                        {reaper.output_pipes()[1].get(), POLLIN},
                        {reaper.report_descriptor(), POLLIN}};
-    const Duration wait_time = std::min(deadline, monitor_time) - now;
+    const Duration wait_time = std::min({deadline, monitor_time, now + kMaxPollDuration}) - now;
     poll(events, std::size(events), std::chrono::ceil<std::chrono::milliseconds>(wait_time).count());
     if (events[2].revents != 0) return Kind::kExited;
     for (size_t index = 0; index < captures.size(); ++index) {
       if (events[index].revents != 0) captures[index].ReadAvailable(events[index].fd);
     }
     if (captures[0].IsTooLarge()) return Kind::kOutputTooLarge;
-    now = GetMonotonicTime();
+    clock.Update(GetMonotonicTime());
+    now = clock.GetTime();
     if (now >= deadline) return Kind::kTimedOut;
     if (now < monitor_time) continue;
     if (command.should_abort()) return Kind::kAborted;
