@@ -6,11 +6,11 @@ using namespace metacomm::mpi;
 
 namespace {
 
-HandleTable<AttributeKey>& GetKeyTable() {
+CountedHandleTable<AttributeKey>& GetKeyTable() {
   static auto& table = *[] {
-    auto* result = new HandleTable<AttributeKey>(HandleKind::kAttributeKey, MPI_ERR_KEYVAL, "attribute key");
-    for (int key = MPI_TAG_UB; key <= MPI_LASTUSEDCODE; ++key)
-      result->Insert(std::make_shared<AttributeKey>());
+    auto* result =
+        new CountedHandleTable<AttributeKey>(HandleKind::kAttributeKey, MPI_ERR_KEYVAL, "attribute key");
+    for (int key = MPI_TAG_UB; key <= MPI_LASTUSEDCODE; ++key) result->Insert({});
     return result;
   }();
   return table;
@@ -41,16 +41,13 @@ int* GetPredefinedAttribute(int key) {
 }
 
 int CreateKey(const char* function, const AttributeKey& key, int* handle) {
-  return GuardCall(function, [&] {
-    const auto object = std::make_shared<AttributeKey>(key);
-    Dereference(handle) = object->handle = GetKeyTable().Insert(object);
-  });
+  return GuardCall(function, [&] { Dereference(handle) = GetKeyTable().Insert(key); });
 }
 
 int FreeKey(const char* function, int* handle) {
   return GuardCall(function, [&] {
     GetUserKey(Dereference(handle));
-    GetKeyTable().Remove(std::exchange(*handle, MPI_KEYVAL_INVALID));
+    GetKeyTable().RemoveReference(std::exchange(*handle, MPI_KEYVAL_INVALID));
   });
 }
 

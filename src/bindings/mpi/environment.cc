@@ -18,11 +18,6 @@ int GetErrorClass(int code) {
   return code;
 }
 
-// Each handle of a user's error handler is one reference to it.
-MPI_Errhandler CreateErrorHandlerHandle(const std::shared_ptr<ErrorHandler>& handler) {
-  return handler->function ? GetErrorHandlerTable().Insert(handler) : handler->predefined_handle;
-}
-
 }  // namespace
 
 int PMPI_Init(int* argc, char*** argv) {
@@ -138,14 +133,14 @@ int PMPI_Comm_create_errhandler(MPI_Comm_errhandler_function* comm_errhandler_fn
                                 MPI_Errhandler* errhandler) {
   return GuardCall(__func__, [&] {
     Dereference(comm_errhandler_fn);
-    Dereference(errhandler) = CreateErrorHandlerHandle(std::make_shared<ErrorHandler>(ErrorHandler{
-        .function = [=](MPI_Comm comm, int error_code) { comm_errhandler_fn(&comm, &error_code); }}));
+    Dereference(errhandler) = GetErrorHandlerTable().Insert(
+        {.function = [=](MPI_Comm comm, int error_code) { comm_errhandler_fn(&comm, &error_code); }});
   });
 }
 
 int PMPI_Comm_set_errhandler(MPI_Comm comm, MPI_Errhandler errhandler) {
   return GuardCall(comm, __func__, [&] {
-    const auto& handler = GetErrorHandlerTable().Get(errhandler);
+    const auto handler = GetErrorHandlerTable().Get(errhandler);
     GetLocalCommunicator(comm)->AccessProperties(
         [&](auto& properties) { properties.error_handler = handler; });
     if (errhandler != MPI_ERRORS_ARE_FATAL) TolerateFailures();
@@ -154,7 +149,8 @@ int PMPI_Comm_set_errhandler(MPI_Comm comm, MPI_Errhandler errhandler) {
 
 int PMPI_Comm_get_errhandler(MPI_Comm comm, MPI_Errhandler* errhandler) {
   return GuardCall(comm, __func__, [&] {
-    Dereference(errhandler) = CreateErrorHandlerHandle(GetLocalCommunicator(comm)->GetErrorHandler());
+    Dereference(errhandler) =
+        GetErrorHandlerTable().AddReference(GetLocalCommunicator(comm)->GetErrorHandler());
   });
 }
 
@@ -168,7 +164,7 @@ int PMPI_Comm_call_errhandler(MPI_Comm comm, int errorcode) {
 int PMPI_Errhandler_free(MPI_Errhandler* errhandler) {
   return GuardCall(__func__, [&] {
     if (GetErrorHandlerTable().Get(Dereference(errhandler))->function)
-      GetErrorHandlerTable().Remove(*errhandler);
+      GetErrorHandlerTable().RemoveReference(*errhandler);
     *errhandler = MPI_ERRHANDLER_NULL;
   });
 }

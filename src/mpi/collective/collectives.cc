@@ -33,13 +33,9 @@ bool IsSmallPart(const Buffer& part) {
 Block PackContribution(const Buffer& buffer, bool must_copy) {
   try {
     return must_copy ? buffer.Pack() : buffer.PackOrBorrow();
-  } catch (const Error& error) {
-    return MakeErrorBlock(error);
+  } catch (const Error&) {
+    return MakeErrorBlock(TranslateException());
   }
-}
-
-void ThrowIfRefused(const Block& block) {
-  if (!block.type) throw MpiError(MPI_ERR_CONVERSION, std::string(AsText(block.bytes)));
 }
 
 void RunBroadcast(Communicator& communicator, int root, const Buffer& buffer) {

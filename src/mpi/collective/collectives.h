@@ -15,9 +15,6 @@ using BufferParts = std::vector<Buffer>;
 // the block may refer to the buffer.
 Block PackContribution(const Buffer& buffer, bool must_copy = false);
 
-// An error block tells the other ranks about a refusal; this tells the rank that made it.
-void ThrowIfRefused(const Block& block);
-
 // Direct messages, by the other rank. Those between two ranks match in order. Also for an inter-communicator.
 using Transfers = std::vector<std::pair<int, Buffer>>;
 void RunExchange(Communicator& communicator, const Transfers& sends, const Transfers& receives);

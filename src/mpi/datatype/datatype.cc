@@ -155,6 +155,18 @@ uint64_t CopyMemoryImage(const Type& type, ByteView packed, void* destination, u
 
 }  // namespace
 
+Block MakeErrorBlock(const MpiError& error) {
+  return {nullptr,
+          SharedBytes::Copy(AsBytes(static_cast<char>(error.error_class()) + std::string(error.what())))};
+}
+
+void ThrowIfRefused(const Block& block) {
+  if (block.type) return;
+  const std::string_view text = AsText(block.bytes);
+  if (text.empty()) throw MpiError(MPI_ERR_OTHER, "the ranks disagree about a collective call");
+  throw MpiError(static_cast<uint8_t>(text[0]), std::string(text.substr(1)));
+}
+
 Block MakeOwned(const Block& block) {
   if (!block.is_borrowed) return block;
   if (block.bytes.empty()) return {block.type};
@@ -205,7 +217,7 @@ Block Datatype::PackOrBorrow(const void* source, uint64_t count) const {
 }
 
 uint64_t Datatype::Unpack(const Block& message, void* destination, uint64_t capacity) {
-  if (!message.type) throw Error(ErrorCode::kConversion, std::string(AsText(message.bytes)));
+  if (!message.type) ThrowIfRefused(message);
   if (message.bytes.empty()) return 0;
   if (is_identity_ && message.type->id() == message_type()->id() &&
       message.bytes.size() <= capacity * packed_size_) {

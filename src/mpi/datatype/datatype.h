@@ -6,6 +6,7 @@
 
 #include "datatype/packing.h"
 #include "mpi/common/attribute_list.h"
+#include "mpi/common/error.h"
 #include "mpi/common/handle_table.h"
 #include "mpi/datatype/byte_origin.h"
 
@@ -22,9 +23,10 @@ struct Block {
 // Copies the bytes if they are borrowed.
 Block MakeOwned(const Block& block);
 
-inline Block MakeErrorBlock(const std::exception& error) {
-  return {nullptr, SharedBytes::Copy(AsBytes(error.what()))};
-}
+// The bytes of an error block are the error's class and then its message.
+Block MakeErrorBlock(const MpiError& error);
+// Throws the error of an error block.
+void ThrowIfRefused(const Block& block);
 
 // The portable size of a message of `packed_size` bytes.
 uint64_t GetPortableMessageSize(const Type& type, uint64_t packed_size);

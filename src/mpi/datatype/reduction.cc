@@ -241,8 +241,8 @@ Block Reducer::Combine(const Block& left, const Block& right) const {
     Block block = datatype_->PackOrBorrow(result.address, count_);
     if (block.is_borrowed) block = {block.type, {result.storage, block.bytes}};
     return block;
-  } catch (const std::runtime_error& error) {
-    return MakeErrorBlock(error);
+  } catch (const std::runtime_error&) {
+    return MakeErrorBlock(TranslateException());
   }
 }
 

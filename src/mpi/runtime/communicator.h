@@ -13,9 +13,8 @@
 namespace metacomm::mpi {
 
 struct ErrorHandler {
-  // MPI_ERRORS_ARE_FATAL, MPI_ERRORS_RETURN, or MPI_ERRHANDLER_NULL for one that calls `function`.
-  MPI_Errhandler predefined_handle = MPI_ERRHANDLER_NULL;
-  std::function<void(MPI_Comm comm, int error_code)> function;
+  MPI_Errhandler handle = MPI_ERRHANDLER_NULL;
+  std::function<void(MPI_Comm comm, int error_code)> function;  // Null for a predefined one.
 };
 
 // Two of a rank's first million communicators get the same id with a probability of 5e-8.

@@ -167,12 +167,11 @@ HandleTable<const Group>& GetGroupTable() {
   return table;
 }
 
-HandleTable<ErrorHandler>& GetErrorHandlerTable() {
+CountedHandleTable<ErrorHandler>& GetErrorHandlerTable() {
   static auto& table = *[] {
-    auto* result = new HandleTable<ErrorHandler>(HandleKind::kErrorHandler, MPI_ERR_ARG, "error handler");
-    for (const MPI_Errhandler handle : {MPI_ERRORS_ARE_FATAL, MPI_ERRORS_RETURN}) {
-      result->Insert(std::make_shared<ErrorHandler>(ErrorHandler{handle}));
-    }
+    auto* result =
+        new CountedHandleTable<ErrorHandler>(HandleKind::kErrorHandler, MPI_ERR_ARG, "error handler");
+    for (const MPI_Errhandler handle : {MPI_ERRORS_ARE_FATAL, MPI_ERRORS_RETURN}) result->Insert({handle});
     return result;
   }();
   return table;
@@ -210,7 +209,7 @@ int RaiseError(Communicator* communicator, const char* function, const MpiError&
     if (communicator == nullptr) communicator = communicators->Get(MPI_COMM_WORLD).get();
     const std::shared_ptr<ErrorHandler> handler = communicator->GetErrorHandler();
     location += " on rank " + std::to_string(process->rank);
-    if (handler->predefined_handle != MPI_ERRORS_ARE_FATAL && !is_fatal) {
+    if (handler->handle != MPI_ERRORS_ARE_FATAL && !is_fatal) {
       WarnOfFirstConversionError(location);
       if (handler->function) handler->function(communicator->handle, error.error_class());
       return error.error_class();

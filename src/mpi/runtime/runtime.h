@@ -1,6 +1,7 @@
 // The process-wide state of MPI, and the error handling that all calls share.
 #pragma once
 
+#include "mpi/common/counted_handle_table.h"
 #include "mpi/runtime/communicator.h"
 
 namespace metacomm::mpi {
@@ -31,7 +32,7 @@ void RemoveCommunicator(MPI_Comm handle);
 
 // These have the predefined objects.
 HandleTable<const Group>& GetGroupTable();
-HandleTable<ErrorHandler>& GetErrorHandlerTable();
+CountedHandleTable<ErrorHandler>& GetErrorHandlerTable();
 
 // Ends the whole job, or only this process if it has not joined one.
 [[noreturn]] void AbortJob(int exit_status);

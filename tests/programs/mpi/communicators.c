@@ -114,7 +114,11 @@ static void test_attributes(void) {
   CHECK(!flag);
   MPI_Comm_delete_attr(parent, inherited_key);
   MPI_Comm_set_attr(MPI_COMM_SELF, inherited_key, &rank);
+  const int attached_key = private_key;
   MPI_Comm_free_keyval(&inherited_key);
+  MPI_Comm_free_keyval(&private_key);
+  MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, MPI_COMM_NULL_DELETE_FN, &private_key, NULL);
+  CHECK(private_key != attached_key && MPI_Comm_delete_attr(parent, attached_key) == MPI_SUCCESS);
   MPI_Comm_free_keyval(&private_key);
   MPI_Comm_set_name(child, "child");
   MPI_Comm_get_name(child, name, &length);
@@ -141,6 +145,10 @@ static void test_error_handlers(void) {
   MPI_Comm_dup(WORLD, &parent);
   MPI_Comm_create_errhandler(record_error, &handler);
   MPI_Comm_set_errhandler(parent, handler);
+  const MPI_Errhandler installed_handler = handler;
+  MPI_Errhandler_free(&handler);
+  MPI_Comm_get_errhandler(parent, &handler);
+  CHECK(handler == installed_handler);
   MPI_Errhandler_free(&handler);
   MPI_Comm_dup(parent, &child);
   const int error_code = MPI_Bcast(&value, 1, MPI_INT, size, child);

@@ -85,6 +85,12 @@ static void test_refusals_reach_every_rank(void) {
   }
 }
 
+static void test_count_mismatch_is_no_conversion_error(void) {
+  double values[2] = {1, 2}, results[2];
+  const int error_code = MPI_Allreduce(values, results, rank == 1 ? 1 : 2, MPI_DOUBLE, MPI_SUM, workers);
+  CHECK(size < 3 || error_code == MPI_ERR_COUNT || error_code == MPI_ERR_TRUNCATE);
+}
+
 int main(int argc, char** argv) {
   start_test(&argc, &argv);
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
@@ -94,6 +100,7 @@ int main(int argc, char** argv) {
     test_broadcast_sizes();
     test_reduction_order();
     test_refusals_reach_every_rank();
+    test_count_mismatch_is_no_conversion_error();
   }
   return finish_test();
 }
