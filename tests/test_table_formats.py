@@ -75,6 +75,33 @@ def test_netcdf_variables_equal_their_files(workspace, file_format):
     assert "identical" in workspace.run_metacomm("rerun", "output", 1).stderr
 
 
+def test_values_outside_the_valid_range_are_missing(workspace):
+    variables = {
+        "low": ("f4", {"valid_min": numpy.float32(0)}),
+        "high": ("i2", {"valid_max": numpy.int16(50), "missing_value": numpy.int16(1)}),
+        "packed": ("i2", {"valid_range": numpy.int16([0, 50]), "scale_factor": 10.0}),
+    }
+    with netCDF4.Dataset(path := workspace.directory / "model.nc", "w") as file:
+        file.createDimension("time", 6)
+        for name, (dtype, attributes) in variables.items():
+            file.createVariable(name, dtype, ["time"])[:] = [1, -999, -5, 0, 50, 99]
+            file[name].setncatts(attributes)
+    options = [f"--output-array=result,variable={name}" for name in variables]
+    dataset = run_copies(workspace, [path], *options).export_dataset()
+    with netCDF4.Dataset(path) as file:
+        for name in variables:
+            numpy.testing.assert_array_equal(dataset[name][0], file[name][:].astype("f8").filled(numpy.nan))
+
+
+def test_dimension_coordinates_are_monotonic_numbers(workspace):
+    labels = {"reach": [7, 9, 8], "gauge": ["b", "c"], "y": [2.0, 1.0]}
+    path = workspace.directory / "model.nc"
+    xarray.DataArray(numpy.ones((3, 2, 2)), labels, name="flow").to_netcdf(path)
+    dataset = run_copies(workspace, [path], "--output-array=result,variable=flow").export_dataset()
+    assert dataset.flow.dims == ("realization", "reach_index", "gauge_index", "y")
+    assert {name: dataset.flow[name].values.tolist() for name in labels} == labels
+
+
 def test_members_keep_their_own_time_axes(workspace):
     paths = [
         write_netcdf(workspace.directory / "short.nc", "NETCDF4", 2),
@@ -85,7 +112,7 @@ def test_members_keep_their_own_time_axes(workspace):
     numpy.testing.assert_array_equal(dataset.flow.flow_time, [[0, 24, numpy.nan], [0, 24, 48]])
     assert list(dataset.flow_time_units.values) == ["hours since 2020-10-01", "hours since 1999-01-01"]
     dataset = job.export_dataset("--ragged", "contiguous")
-    assert (dataset.flow.shape, dataset.flow_length.sample_dimension) == ((5, 2), "flow_sample")
+    assert (dataset.flow.shape, dataset.flow.dims[0]) == ((5, 2), "flow_sample")
     assert list(dataset.flow.flow_time.values) == [0, 24, 0, 24, 48]
 
 

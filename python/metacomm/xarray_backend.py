@@ -137,12 +137,20 @@ class MetacommBackend(BackendEntrypoint):
         decode_timedelta: bool = False,
     ) -> xarray.Dataset:
         results = filename_or_obj if isinstance(filename_or_obj, Results) else Results(filename_or_obj)
-        return xarray.decode_cf(
+        dataset = xarray.decode_cf(
             build_dataset(results),
             drop_variables=drop_variables,
             mask_and_scale=mask_and_scale,
             decode_times=decode_times,
             decode_timedelta=decode_timedelta,
+        )
+        # Unlike CF, xarray lets text or unsorted numbers label a dimension.
+        return dataset.swap_dims(
+            {
+                f"{name}_index": name
+                for name, part in dataset.coords.items()
+                if part.dims == (f"{name}_index",)
+            }
         )
 
     def guess_can_open(self, filename_or_obj: Any) -> bool:

@@ -6,20 +6,28 @@
 
 #include "export/netcdf/netcdf_export.h"
 #include "export/netcdf/netcdf_file.h"
+#include "table/input/text.h"
 
 namespace metacomm {
 namespace {
 
-// Returns the id of the dimension, unless `values` is empty.
-std::optional<int> DefineAxis(NetcdfFile& file, NameAllocator& names, const char* name, const char* long_name,
-                              const std::vector<double>& values) {
+struct Axis {
+  int dimension_id = 0;
+  size_t length = 0;
+  std::string auxiliary_name;  // Set if the values are unsorted, which CF forbids a dimension's coordinate.
+};
+
+std::optional<Axis> DefineAxis(NetcdfFile& file, NameAllocator& names, const char* name,
+                               const char* long_name, const std::vector<double>& values) {
   if (values.empty()) return std::nullopt;
   const std::string unique_name = names.AllocateName(name, "summary_");
-  const int dimension_id = file.DefineDimension(unique_name, values.size());
+  const bool is_monotonic = IsStrictlyMonotonic(values);
+  const int dimension_id = file.DefineDimension(
+      is_monotonic ? unique_name : names.AllocateName(unique_name + "_index", "summary_"), values.size());
   const int id = file.DefineVariable(unique_name, NC_DOUBLE, {dimension_id}, {});
   file.SetText(id, "long_name", long_name);
   file.WriteValues(id, {0}, {values.size()}, values.data());
-  return dimension_id;
+  return Axis{dimension_id, values.size(), is_monotonic ? "" : unique_name};
 }
 
 }  // namespace
@@ -29,9 +37,9 @@ void ExportSummaries(RunResults& results, const RangeSet& units, const std::vect
   NetcdfFile file(path);
   const ExportContents contents{units.Intersect(results.state().saved_units), variable_indices};
   NameAllocator names;
-  const auto quantile_dimension =
+  const auto quantile_axis =
       DefineAxis(file, names, "quantile", "probability of the quantile", options.probabilities);
-  const auto threshold_dimension =
+  const auto threshold_axis =
       DefineAxis(file, names, "threshold", "threshold of exceedance", options.thresholds);
   const uint64_t member_count = contents.units.size();
   file.SetAttribute(NC_GLOBAL, "member_count", NC_UINT64, 1, &member_count);
@@ -41,20 +49,21 @@ void ExportSummaries(RunResults& results, const RangeSet& units, const std::vect
     const std::string& field_name = results.job_layout().variables()[plan.variable_index].name;
     const auto write_statistic = [&]<typename Number>(
                                      const std::string& name, const std::vector<Number>& values,
-                                     const std::string& units_text, std::optional<int> axis = {}) {
+                                     const std::string& units_text, const std::optional<Axis>& axis = {}) {
       std::vector<int> dimension_ids = plan.dimension_ids;
       std::vector<size_t> shape(summary.shape.begin(), summary.shape.end());
+      std::string coordinate_names = plan.coordinate_names;
       if (axis) {
-        dimension_ids.insert(dimension_ids.begin(), *axis);
-        shape.insert(shape.begin(),
-                     axis == quantile_dimension ? options.probabilities.size() : options.thresholds.size());
+        dimension_ids.insert(dimension_ids.begin(), axis->dimension_id);
+        shape.insert(shape.begin(), axis->length);
+        coordinate_names = TrimWhitespace(coordinate_names + ' ' + axis->auxiliary_name);
       }
       constexpr bool kIsCount = std::is_integral_v<Number>;
       const int id = file.DefineVariable(names.AllocateName(MakeCfName(field_name) + '_' + name, "summary_"),
                                          kIsCount ? NC_INT64 : NC_DOUBLE, dimension_ids, {});
       file.SetText(id, "long_name", fmt::format("{} of {} over the members", name, field_name));
       if (!units_text.empty()) file.SetText(id, "units", units_text);
-      if (!plan.coordinate_names.empty()) file.SetText(id, "coordinates", plan.coordinate_names);
+      if (!coordinate_names.empty()) file.SetText(id, "coordinates", coordinate_names);
       const double fill_value = NAN;
       if (!kIsCount) file.SetAttribute(id, "_FillValue", NC_DOUBLE, 1, &fill_value);
       if (!values.empty()) file.WriteValues(id, std::vector<size_t>(shape.size()), shape, values.data());
@@ -65,11 +74,10 @@ void ExportSummaries(RunResults& results, const RangeSet& units, const std::vect
     write_statistic("standard_deviation", statistics.standard_deviation, summary.units);
     write_statistic("minimum", statistics.minimum, summary.units);
     write_statistic("maximum", statistics.maximum, summary.units);
-    if (quantile_dimension)
-      write_statistic("quantile", statistics.quantiles, summary.units, quantile_dimension);
-    if (!threshold_dimension) continue;
-    write_statistic("exceedance", summary.exceedance, "1", threshold_dimension);
-    write_statistic("exceedance_count", statistics.exceedance_counts, "1", threshold_dimension);
+    if (quantile_axis) write_statistic("quantile", statistics.quantiles, summary.units, quantile_axis);
+    if (!threshold_axis) continue;
+    write_statistic("exceedance", summary.exceedance, "1", threshold_axis);
+    write_statistic("exceedance_count", statistics.exceedance_counts, "1", threshold_axis);
   }
   file.Close();
 }

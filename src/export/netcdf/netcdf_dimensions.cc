@@ -84,14 +84,17 @@ DimensionPlanner::Dimension DimensionPlanner::DefineDimension(const std::string&
 DimensionPlanner::Dimension DimensionPlanner::FindSharedDimension(size_t variable_index,
                                                                   const std::string& name, uint64_t length) {
   std::optional<uint64_t> checksum;
+  std::string dimension_name = MakeCfName(name.substr(0, kMaxNameSize));
   for (const size_t index : layout_.ListCoordinates(variable_index)) {
-    if (variables_[index].GetLocalName() == name) checksum = surveys_.at(index).constant_checksum;
+    if (variables_[index].GetLocalName() != name) continue;
+    checksum = surveys_.at(index).constant_checksum;
+    // Such labels are an auxiliary coordinate, which keeps the name.
+    if (checksum && !surveys_.at(index).is_monotonic) dimension_name += "_index";
   }
   const auto [entry, is_new] = shared_dimensions_.try_emplace({name, length, checksum});
   if (is_new)
-    entry->second =
-        DefineDimension(MakeCfName(name.substr(0, kMaxNameSize)),
-                        MakeCfName(variables_[variable_index].name.substr(0, kMaxNameSize)) + '_', length);
+    entry->second = DefineDimension(
+        dimension_name, MakeCfName(variables_[variable_index].name.substr(0, kMaxNameSize)) + '_', length);
   return entry->second;
 }
 
@@ -154,7 +157,7 @@ std::optional<VariablePlan> DimensionPlanner::PlanCoordinate(size_t index, const
   }
 
   const bool is_constant = plan.rows == VariablePlan::Rows::kConstant;
-  const bool is_dimension_coordinate = is_constant && names == std::vector{name};
+  const bool is_dimension_coordinate = is_constant && plan.survey.is_monotonic && names == std::vector{name};
   bool is_new = true;
   if (is_constant) {
     std::string& known_name = constant_names_[{name, plan.dimension_ids, *plan.survey.constant_checksum}];

@@ -8,7 +8,7 @@
 
 namespace metacomm {
 
-// How arrays of different lengths are stored. kContiguous is CF's contiguous ragged array.
+// How arrays of different lengths are stored.
 enum class RaggedStorage : uint8_t { kAutomatic, kPadded, kContiguous };
 
 struct VariablePlan {

@@ -241,10 +241,12 @@ class NetcdfExporter {
     ParameterVariables parameters = DescribeParameterVariables(members);
     for (auto& [dimension_name, column_names, variable] : parameters.matrices) {
       const std::string name = names_.AllocateName(dimension_name, "dimension_");
-      const int dimension_id = file_.DefineDimension(name, column_names.size());
+      const int dimension_id =
+          file_.DefineDimension(names_.AllocateName(name + "_index", "dimension_"), column_names.size());
       const int id = file_.DefineVariable(name, NC_STRING, {dimension_id}, {});
       file_.SetText(id, "long_name", "column of the parameter table");
       file_.WriteValues(id, {0}, {column_names.size()}, static_cast<const void*>(column_names.data()));
+      variable.attributes.emplace_back("coordinates", name);
       DefineVariable(std::move(variable), {.dimension_ids = {dimension_id}});
     }
     for (NetcdfVariable& variable : parameters.columns) DefineVariable(std::move(variable), {});
@@ -259,8 +261,10 @@ class NetcdfExporter {
         DefineVariable(std::move(variable), plan);
         plan.name.clear();
       } else if (!is_coordinate || !variable.is_length) {
+        // CF reserves the attribute sample_dimension for features with a location.
         if (variable.is_length && plan.rows == Rows::kContiguous)
-          variable.attributes.emplace_back("sample_dimension", plan.sample_dimension);
+          variable.attributes.emplace_back("comment",
+                                           "consecutive parts of the dimension " + plan.sample_dimension);
         DefineVariable(std::move(variable), {});
       }
     }

@@ -6,7 +6,8 @@
 
 #include "base/checksum.h"
 #include "base/serialization.h"
-#include "table/output/output_collector.h"
+#include "datatype/field_attributes.h"
+#include "datatype/scalar.h"
 
 namespace metacomm {
 namespace {
@@ -25,6 +26,19 @@ Bytes EncodeCoordinate(const ResultVariable& variable, const std::vector<ByteVie
       std::ranges::reverse(std::span(encoded).subspan(offset, format.size));
   }
   return encoded;
+}
+
+bool HasMonotonicNumbers(const ResultVariable& variable, const std::vector<ByteView>& parts) {
+  if (variable.is_text) return false;
+  std::vector<long double> values;
+  for (const ByteView part : parts) {
+    for (size_t offset = 0; offset < part.size(); offset += variable.format.size) {
+      std::string text;
+      AppendScalarText(variable.format, &part[offset], text);
+      values.push_back(std::strtold(text.c_str(), nullptr));
+    }
+  }
+  return IsStrictlyMonotonic(values);
 }
 
 std::string DescribeElements(const ResultVariable& variable) {
@@ -60,6 +74,8 @@ std::map<size_t, VariableSurvey> SurveyVariables(RunResults& results, const Expo
       survey.total_length += length;
       if (!variable.IsCoordinate() || (!is_first && !survey.constant_checksum)) continue;
       const uint64_t checksum = ComputeChecksum(EncodeCoordinate(variable, parts[index]));
+      if (is_first)
+        survey.is_monotonic = variable.shape.size() <= 1 && HasMonotonicNumbers(variable, parts[index]);
       survey.constant_checksum =
           is_first || survey.constant_checksum == checksum ? std::optional(checksum) : std::nullopt;
     }

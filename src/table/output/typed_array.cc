@@ -88,6 +88,24 @@ void TypedArray::AddMissingValue(const Bytes& marker) {
   }
 }
 
+void TypedArray::MarkInvalidValues(double minimum, double maximum) {
+  if (std::isinf(minimum) && std::isinf(maximum)) return;
+  if (format.encoding == Encoding::kBinary32) {
+    minimum = static_cast<float>(minimum);
+    maximum = static_cast<float>(maximum);
+  }
+  for (size_t offset = 0; offset < elements.size(); offset += format.size) {
+    std::optional<double> value = ReadDouble(format, &elements[offset]);
+    if (std::string text; !value) {
+      AppendScalarText(format, &elements[offset], text);
+      value = ParseNumber<double>(text);
+    }
+    if (!value || !(*value < minimum || *value > maximum)) continue;
+    if (missing_value.empty()) missing_value.assign(&elements[offset], &elements[offset] + format.size);
+    std::ranges::copy(missing_value, &elements[offset]);
+  }
+}
+
 void TypedArray::UnpackValues(double scale, double offset, CType unpacked_type) {
   if (scale == 1 && offset == 0) return;
   TypedArray unpacked = unpacked_type == CType::kFloat ? UnpackAs(*this, static_cast<float>(scale),

@@ -48,6 +48,8 @@ struct TypedArray {
   // Makes `marker` the missing value. It replaces the elements that have the previous one, unless that is
   // NaN.
   void AddMissingValue(const Bytes& marker);
+  // Replaces the values outside these bounds by the missing value, which it chooses if there is none.
+  void MarkInvalidValues(double minimum, double maximum);
   // Unless that is the identity, replaces each value by value * scale + offset, computed in `unpacked_type`.
   void UnpackValues(double scale, double offset, CType unpacked_type);
 };

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <cstring>
 
 #include "datatype/scalar.h"
@@ -265,9 +266,40 @@ class NetcdfReader {
     const bool is_single =
         variable.DescribeAttribute(scale.empty() ? "add_offset" : "scale_factor").first == NC_FLOAT &&
         array.format.size < 4;
+    const ValidRange range = ReadValidRange(variable, array.format);
+    // Bounds are packed like the values, unless they are floats that bound packed integers.
+    const bool is_unpacked =
+        range.is_float && !array.format.is_float() && (!scale.empty() || !offset.empty());
+    if (!is_unpacked) array.MarkInvalidValues(range.minimum, range.maximum);
     array.UnpackValues(scale.empty() ? 1 : scale[0], offset.empty() ? 0 : offset[0],
                        is_single ? CType::kFloat : CType::kDouble);
+    if (is_unpacked) array.MarkInvalidValues(range.minimum, range.maximum);
     return array;
+  }
+
+  struct ValidRange {
+    double minimum = -HUGE_VAL, maximum = HUGE_VAL;
+    bool is_float = false;
+  };
+
+  static ValidRange ReadValidRange(const Variable& variable, ScalarFormat format) {
+    ValidRange range;
+    const auto read_bounds = [&](const char* name) {
+      const nc_type type = variable.DescribeAttribute(name).first;
+      range.is_float |= type == NC_FLOAT || type == NC_DOUBLE;
+      std::vector<double> bounds = variable.ReadDoubles(name);
+      for (double& bound : bounds) {
+        // With _Unsigned, an attribute of the variable's type is unsigned too.
+        if (bound < 0 && type == variable.GetType() && format.encoding == Encoding::kUnsigned)
+          bound += std::ldexp(1, 8 * format.size);
+      }
+      return bounds;
+    };
+    if (const auto bounds = read_bounds("valid_min"); !bounds.empty()) range.minimum = bounds[0];
+    if (const auto bounds = read_bounds("valid_max"); !bounds.empty()) range.maximum = bounds[0];
+    if (const auto bounds = read_bounds("valid_range"); bounds.size() == 2)
+      std::tie(range.minimum, range.maximum) = std::pair(bounds[0], bounds[1]);
+    return range;
   }
 
   static void DeclareMissingValues(const Variable& variable, TypedArray& array) {
