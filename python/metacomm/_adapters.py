@@ -48,7 +48,7 @@ def split_objects(items: Any) -> tuple[Any, Any]:
 def join_objects(group_indices: list[int], groups: tuple[list[Any], ...]) -> Any:
     import numpy
 
-    iterators = list(map(iter, groups))
+    iterators = [iter(group) for group in groups]
     return numpy.fromiter((next(iterators[index]) for index in group_indices), object, len(group_indices))
 
 

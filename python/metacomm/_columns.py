@@ -54,6 +54,7 @@ def remove_number_wrappers(schema: Schema) -> Schema:
 def infer_column_schema(values: list[Any]) -> Schema:
     """A column has one type, so integers among floats become floats, as in a DataFrame."""
     value_types = set(map(type, values))
+    schemas: set[Schema]
     if value_types <= BUILTIN_SCHEMAS.keys():
         schemas = {BUILTIN_SCHEMAS[value_type] for value_type in value_types}
     else:

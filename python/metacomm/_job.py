@@ -18,6 +18,7 @@ from .errors import Error, RefusedError, StoppedError
 
 EXIT_INVALID_USAGE = 2
 PR_SET_PDEATHSIG = 1
+THREAD_BINDING_VARIABLES = ("OMP_PROC_BIND", "OMP_PLACES", "GOMP_CPU_AFFINITY", "KMP_AFFINITY")
 MPI_LAUNCHER_PREFIXES = ("PMI_", "PMIX_", "OMPI_")
 # Gives a set of strings the same order in every worker.
 HASH_SEED_VARIABLE = {"PYTHONHASHSEED": "0"}
@@ -50,6 +51,16 @@ class LaunchedJob:
     def start(self) -> None:
         command = [COMMAND_PATH, "run", "--quiet", "--output", str(self.output_directory), *self.options]
         set_process_option = ctypes.CDLL(None).prctl
+
+        def prepare_process() -> None:
+            # If this process is killed, the job goes on, and the same script can reattach to it.
+            set_process_option(PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
+            if processors:
+                os.sched_setaffinity(0, processors)
+
+        # With these variables, a library's OpenMP runtime has bound this thread to one processor.
+        is_bound = any(name in os.environ for name in THREAD_BINDING_VARIABLES)
+        processors = os.sched_getaffinity(os.getppid()) if is_bound else None
         self.messages = tempfile.TemporaryFile()
         self.process = subprocess.Popen(
             [*command, "--", sys.executable, "-m", "metacomm._rank"],
@@ -59,8 +70,7 @@ class LaunchedJob:
             stdout=self.messages,
             stderr=self.messages,
             start_new_session=True,
-            # If this process is killed, the job goes on, and the same script can reattach to it.
-            preexec_fn=lambda: set_process_option(PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL)),
+            preexec_fn=prepare_process,
         )
 
     def is_running(self) -> bool:

@@ -293,6 +293,21 @@ def test_table_that_would_change_is_refused(run_script, table, expected_message)
     assert expected_message in completed.stderr
 
 
+def test_workers_do_not_inherit_the_binding_of_the_script(run_script):
+    run_script(
+        """
+        import ctypes
+
+        processor_count = len(os.sched_getaffinity(0))
+        ctypes.CDLL("libgomp.so.1")
+        assert len(os.sched_getaffinity(0)) == 1
+        results = metacomm.map(lambda x: len(os.sched_getaffinity(0)), {"x": [1]}, output="output", workers=1)
+        assert results["value"][0] == processor_count
+        """,
+        environment={"OMP_PROC_BIND": "true"},
+    )
+
+
 def test_script_runs_under_metacomm_run(workspace, python):
     write_script(
         workspace,

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cstdlib>
 #include <filesystem>
 #include <utility>
 
@@ -11,6 +12,8 @@
 namespace metacomm {
 
 NetcdfFile::NetcdfFile(std::string path) : path_(std::move(path)) {
+  // No other process knows the file yet, and HDF5 would fail on a file system without flock.
+  setenv("HDF5_USE_FILE_LOCKING", "FALSE", 1);
   // An absolute path, because the library interprets some relative ones as URLs.
   const std::string absolute_path = std::filesystem::absolute(path_);
   CheckStatus(NETCDF_FUNCTION(nc_create)(absolute_path.c_str(), NC_NETCDF4 | NC_CLOBBER, &file_id_),

@@ -24,8 +24,9 @@ void CheckSuccess(bool is_successful) {
   }
 }
 
+// FIPS policies allow ECDSA with this curve, and not Ed25519.
 Key GenerateKey() {
-  Key key(EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"));
+  Key key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
   CheckSuccess(key != nullptr);
   return key;
 }
@@ -57,7 +58,7 @@ Certificate IssueCertificate(EVP_PKEY* key, X509* authority, EVP_PKEY* authority
                is_authority ? "critical,CA:TRUE,pathlen:0" : "critical,CA:FALSE");
   AddExtension(subject, NID_key_usage, is_authority ? "critical,keyCertSign" : "critical,digitalSignature");
   if (!is_authority) AddExtension(subject, NID_ext_key_usage, "serverAuth,clientAuth");
-  CheckSuccess(X509_sign(subject, authority_key, nullptr) > 0);
+  CheckSuccess(X509_sign(subject, authority_key, EVP_sha256()) > 0);
   return certificate;
 }
 

@@ -108,7 +108,7 @@ class SiteDeployment {
                       stem));
     }
     const Package package = DescribePackage(stem, build->second);
-    site_.metacomm_path = InstallPackage(package, "tar xzf - --strip-components=1",
+    site_.metacomm_path = InstallPackage(package, "tar xzmf - --strip-components=1",
                                          [&] {
                                            return std::filesystem::is_directory(package.source)
                                                       ? PackDirectory(package.source)

@@ -17,8 +17,18 @@ namespace fs = std::filesystem;
 
 constexpr uint64_t kMaxInlineFileSize = 64 << 10;
 constexpr uint64_t kMaxInlineSize = 8 << 20;
-// Marks an intact copy: any write changes the modification time. 2000-01-01.
-constexpr timespec kIntactTime = {946'684'800, 0};
+constexpr time_t kSecondsPerHour = 3600;
+
+// An intact copy is dated at a full hour, at least an hour before its last change of status. Any write makes
+// the two times equal. A much older date would expose the copy to a purge of the scratch file system.
+timespec ChooseIntactTime(const struct stat& status) {
+  return {(status.st_ctim.tv_sec / kSecondsPerHour - 2) * kSecondsPerHour, 0};
+}
+
+bool HasIntactTime(const struct stat& status) {
+  return status.st_mtim.tv_sec % kSecondsPerHour == 0 && status.st_mtim.tv_nsec == 0 &&
+         status.st_mtim.tv_sec + kSecondsPerHour <= status.st_ctim.tv_sec;
+}
 
 mode_t GetMode(const InputFile& file) { return file.is_executable ? 0755 : 0644; }
 
@@ -47,15 +57,17 @@ bool CompleteCopy(const InputFile& file, const std::string& path, const FileCach
     return false;
   }
   // Without the sync, a file of the right size and time could hold zeros after a power loss.
-  const timespec times[] = {kIntactTime, kIntactTime};
   if (fsync(copy.get()) != 0) {
     const int error_number = errno;
     unlink(path.c_str());
     errno = error_number;
     ThrowSystemError("write " + path);
   }
-  if (fchmod(copy.get(), GetMode(file)) != 0 || futimens(copy.get(), times) != 0)
+  struct stat status{};
+  if (fchmod(copy.get(), GetMode(file)) != 0 || fstat(copy.get(), &status) != 0)
     ThrowSystemError("write " + path);
+  const timespec times[] = {{0, UTIME_NOW}, ChooseIntactTime(status)};
+  if (futimens(copy.get(), times) != 0) ThrowSystemError("write " + path);
   return true;
 }
 
@@ -93,7 +105,7 @@ std::string FileCache::GetPath(const InputFile& file) const {
 bool FileCache::IsIntact(const InputFile& file, const std::string& path) {
   const FileDescriptor copy(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   struct stat status{};
-  return copy && fstat(copy.get(), &status) == 0 && status.st_mtim.tv_sec == kIntactTime.tv_sec &&
+  return copy && fstat(copy.get(), &status) == 0 && HasIntactTime(status) &&
          std::cmp_equal(status.st_size, file.size) && (status.st_mode & S_IRWXU) == (GetMode(file) & S_IRWXU);
 }
 

@@ -18,10 +18,8 @@ constexpr uint64_t kMaxCopiedSizeAcrossFileSystems = 4 << 20;
 }  // namespace
 
 void ScratchDirectory::ReserveOutput(const std::string& target) {
-  const size_t wildcard = target.find_first_of("*?[");
   outputs_.insert(target);
-  if (wildcard != std::string::npos) output_globs_.push_back(target);
-  CreateParentDirectories(target.substr(0, wildcard));
+  if (target.find_first_of("*?[") != std::string::npos) output_globs_.push_back(target);
 }
 
 bool ScratchDirectory::IsReserved(const std::string& target) const {
