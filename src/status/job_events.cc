@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/quantity.h"
+#include "status/slurm_reason.h"
 #include "status/status_text.h"
 
 namespace metacomm {
@@ -22,6 +23,13 @@ std::vector<JobEvent> DetectEvents(const JobStatus& status, NotifiedConditions& 
     }
   }
   for (const SiteStatus& site : status.sites) {
+    if (!IsBlockingReason(site.slurm_reason)) {
+      notified.blocked_sites.erase(site.name);
+    } else if (notified.blocked_sites.insert(site.name).second) {
+      events.push_back({.event = "allocation_blocked",
+                        .message = DescribePendingAllocation(site.name, site.slurm_reason),
+                        .site = site.name});
+    }
     if (site.state == SiteState::kUnreachable && notified.unreachable_sites.insert(site.name).second) {
       events.push_back({.event = "site_unreachable",
                         .message = fmt::format("site {} has not been heard for {}", site.name,

@@ -82,11 +82,14 @@ struct SiteStatus {
   // As the site reported them at last_contact_at.
   uint64_t worker_count = 0, running_count = 0, queued_count = 0, backlog_count = 0, backlog_bytes = 0;
   uint64_t shared_input_bytes = 0, received_shared_input_bytes = 0;  // Of the large files of a table run.
+  uint64_t startable_count = 0;  // The units that more workers of the site could start now.
   double mean_unit_seconds = 0;
   std::vector<PeerLinkStatus> links;
+  std::string slurm_reason;  // Why a requested allocation is pending. ReadJobStatus adds it.
   METACOMM_JSON_FIELDS(SiteStatus, name, abi, state, saved_count, rate, last_contact_at, last_contact_seconds,
                        worker_count, running_count, queued_count, backlog_count, backlog_bytes,
-                       shared_input_bytes, received_shared_input_bytes, mean_unit_seconds, links)
+                       shared_input_bytes, received_shared_input_bytes, startable_count, mean_unit_seconds,
+                       links, slurm_reason)
 };
 
 // A configured link, as the connected sites at its ends report it.
@@ -191,10 +194,11 @@ struct JobStatus {
 // The conditions that `notify` has reported.
 struct NotifiedConditions {
   bool is_stalled = false, is_disk_low = false;
-  std::set<std::string> unreachable_sites;
+  std::set<std::string> unreachable_sites, blocked_sites;
   std::string master_host;
   bool operator==(const NotifiedConditions&) const = default;
-  METACOMM_JSON_FIELDS(NotifiedConditions, is_stalled, is_disk_low, unreachable_sites, master_host)
+  METACOMM_JSON_FIELDS(NotifiedConditions, is_stalled, is_disk_low, unreachable_sites, blocked_sites,
+                       master_host)
 };
 
 // run_status.json, which the supervisor writes.
@@ -205,13 +209,14 @@ struct RunStatus {
   uint64_t master_incarnation = 0;
   std::optional<double> started_at;
   NotifiedConditions notified;
+  std::map<std::string, std::string> pending_reasons;  // By site; see SiteStatus::slurm_reason.
   // Set once the run has ended.
   std::optional<double> ended_at;
   std::optional<int> exit_status;
   int rank_exit_status = 0;
   std::string message;
   METACOMM_JSON_FIELDS(RunStatus, version, mode, supervisor, master_incarnation, started_at, notified,
-                       ended_at, exit_status, rank_exit_status, message)
+                       pending_reasons, ended_at, exit_status, rank_exit_status, message)
 };
 
 // processes.json, which the supervisor writes.

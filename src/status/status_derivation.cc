@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "base/quantity.h"
+#include "status/slurm_reason.h"
 
 namespace metacomm {
 namespace {
@@ -116,6 +117,7 @@ JobStatus DeriveJobStatus(const JobDescription& job, JobStatus status, const Run
     if (has_ended && status.saved_count + status.failed_count == status.unit_count)
       site.queued_count = site.backlog_count = site.backlog_bytes = 0;
   }
+  if (!has_ended) AddPendingReasons(run.pending_reasons, status);
   status.links.clear();
   for (const LinkDescription& link : job.links) {
     const auto [first, second] = std::minmax(link.dialing_site, link.listening_site);

@@ -37,6 +37,7 @@ enum class FrameType : uint8_t {
   // Empty. The last frame of a tunnel in each direction, and the gateway's first on the direct connection
   // that continues it.
   kTunnelMove = 28,
+  kCheckpoint = 32,  // Between a worker and a gateway: ensemble/protocol/checkpoint_messages.h.
 };
 
 }  // namespace metacomm

@@ -86,7 +86,7 @@ void Handshake::HandleGreeting(const SharedBytes& message) {
     RefusePeer(
         "the two processes belong to different runs of one job directory; stop those of the earlier run");
   }
-  if (greeting.identity.role > ClientRole::kReplica) RefusePeer("the greeting has an unknown role");
+  if (greeting.identity.role > ClientRole::kCheckpointClient) RefusePeer("the greeting has an unknown role");
   peer_ = std::move(greeting.identity);
   if (const auto& expected = credentials_.expected_peer;
       expected && (peer_.role != expected->role || peer_.rank != expected->rank ||

@@ -5,7 +5,7 @@
 
 namespace metacomm {
 
-enum class ClientRole : uint8_t { kMaster, kWorker, kMpiRank, kAgent, kGateway, kReplica };
+enum class ClientRole : uint8_t { kMaster, kWorker, kMpiRank, kAgent, kGateway, kReplica, kCheckpointClient };
 
 // What each end of a Connection states about itself in the handshake.
 struct ClientIdentity {

@@ -90,6 +90,7 @@ std::string FormatJobDescription(const JobDescription& job) {
                                    {"reissue_timeout_ns", job.reissue_timeout.count()},
                                    {"site_autonomy_ns", job.site_autonomy.count()},
                                    {"unit_timeout_ns", job.unit_timeout.value_or(0s).count()},
+                                   {"checkpoint_interval_ns", job.checkpoint_interval.count()},
                                    {"max_attempts", job.max_attempts},
                                    {"result_tolerance", job.result_tolerance},
                                    {"spool_size_limit", job.spool_size_limit},
@@ -118,6 +119,8 @@ JobDescription ParseJobDescription(std::string_view text) {
     job.site_autonomy = Duration(document.at("site_autonomy_ns").get<int64_t>());
     if (const Duration timeout(document.value("unit_timeout_ns", int64_t{0})); timeout > 0s)
       job.unit_timeout = timeout;
+    job.checkpoint_interval =
+        Duration(document.value("checkpoint_interval_ns", job.checkpoint_interval.count()));
     document.at("max_attempts").get_to(job.max_attempts);
     // JSON has null for an infinity.
     if (const auto tolerance = document.find("result_tolerance"); tolerance != document.end())

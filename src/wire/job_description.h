@@ -83,6 +83,7 @@ struct JobDescription {
   Duration reissue_timeout = 30s;
   Duration site_autonomy = 12h;
   std::optional<Duration> unit_timeout;
+  Duration checkpoint_interval = 2min;
   uint32_t max_attempts = 3;
   double result_tolerance = kDefaultResultTolerance;
   uint64_t spool_size_limit = uint64_t{16} << 30;  // Bytes per gateway.

@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include <atomic>
 #include <cstdlib>
 
 #include "base/error.h"
@@ -67,6 +68,20 @@ HolderMemory ProcessRecord::GetHolderMemory() const {
   const int offset = kMemoryOffset + (page_[kMemorySelectorOffset] == 0 ? 0 : kMemorySize);
   return {LoadNumber(offset),      LoadNumber(offset + 8),       LoadNumber(offset + 16),
           LoadNumber(offset + 24), LoadNumber(offset + 32) != 0, LoadNumber(offset + 40)};
+}
+
+void ProcessRecord::SetHostDeadline(std::optional<TimePoint> deadline) {
+  const int selector = page_[kDeadlineSelectorOffset] == 0 ? 1 : 0;
+  StoreNumber(kDeadlineOffset + 8 * selector, deadline.value_or(TimePoint()).time_since_epoch().count());
+  std::atomic_thread_fence(std::memory_order_release);
+  page_[kDeadlineSelectorOffset] = selector;
+}
+
+std::optional<TimePoint> ProcessRecord::GetHostDeadline() const {
+  const int offset = kDeadlineOffset + (page_[kDeadlineSelectorOffset] == 0 ? 0 : 8);
+  std::atomic_thread_fence(std::memory_order_acquire);
+  const Duration time(static_cast<int64_t>(LoadNumber(offset)));
+  return time == 0s ? std::nullopt : std::optional(TimePoint(time));
 }
 
 uint64_t ProcessRecord::LoadNumber(int offset) const {

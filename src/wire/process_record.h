@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "base/clock.h"
 #include "base/system/file_descriptor.h"
 
 namespace metacomm {
@@ -14,8 +15,9 @@ enum class ProcessMode : uint8_t { kUnknown, kMpi, kEnsemble };
 // Why a rank exits by its own decision.
 enum class ExitReason : uint8_t {
   kNone,
-  kRestart,   // It must be started again, which is no failure.
-  kRejected,  // The master has turned it away, because it runs another program.
+  kRestart,    // It must be started again, which is no failure.
+  kRejected,   // The master has turned it away, because it runs another program.
+  kTimeLimit,  // No remaining unit fits the remaining time of its host. It is not restarted.
 };
 
 // Why a master has ended, if another host's master would not have.
@@ -76,6 +78,10 @@ class ProcessRecord {
   void SetMergedControlCount(uint8_t count) { page_[kMergedControlCountOffset] = count; }
   uint8_t GetMergedControlCount() const { return page_[kMergedControlCountOffset]; }
 
+  // The agent tells a worker when its host will be lost. This may change at any time.
+  void SetHostDeadline(std::optional<TimePoint> deadline);
+  std::optional<TimePoint> GetHostDeadline() const;
+
   // Agent side. Creates a zeroed page, and stores in `descriptor` the file that the rank must inherit.
   explicit ProcessRecord(FileDescriptor& descriptor);
   ProcessRecord(const ProcessRecord&) = delete;
@@ -109,7 +115,9 @@ class ProcessRecord {
     kMergedControlCountOffset,
     kOriginLauncherOffset,
     kMemoryOffset = 24,
-    kSize = kMemoryOffset + 2 * kMemorySize
+    kDeadlineSelectorOffset = kMemoryOffset + 2 * kMemorySize,  // Which of the two copies is valid.
+    kDeadlineOffset,
+    kSize = kDeadlineOffset + 16
   };
 
   explicit ProcessRecord(volatile uint8_t* page) : page_(page) {}

@@ -1,6 +1,7 @@
 // Options that the single-role commands share.
 #pragma once
 
+#include "base/quantity.h"
 #include "cli/command.h"
 #include "launcher/ownership/run_binding.h"
 #include "launcher/supervisor/manual_start.h"
@@ -15,6 +16,24 @@ inline CLI::Option* AddManualOptions(
   command.add_option(directory_name, options.directory, directory_help)->type_name("DIR");
   command.add_option("--host", options.host, "The name of this host in the job; default: its host name");
   return job->type_name("DIR");
+}
+
+inline void AddTimeLimitOption(CLI::App& command, ManualStartOptions& options) {
+  const auto set_deadline = [&options](const std::string& text) {
+    try {
+      const Duration limit = ParseDuration(text);
+      if (limit <= 0s || limit > 10'000h * 24)
+        throw CLI::ValidationError("--time-limit",
+                                   "expected a positive duration of at most 10000d, found " + text);
+      options.host_deadline = GetMonotonicTime() + limit;
+    } catch (const Error& error) {
+      throw CLI::ValidationError("--time-limit", error.what());
+    }
+  };
+  command
+      .add_option_function<std::string>("--time-limit", set_deadline,
+                                        "This host is lost after this time; default: the Slurm job's limit")
+      ->type_name("DURATION");
 }
 
 inline void AddAdoptOption(CLI::App& command, bool& adopts_run) {

@@ -11,6 +11,7 @@ CommandAction DefineNode(CLI::App& command) {
   command.get_option("--output")->required();
   AddAcceptChangesOption(command, options->accepts_changes);
   AddAdoptOption(command, options->adopts_run);
+  AddTimeLimitOption(command, *options);
   AddProgramOption(command, options->program);
   return [options] { return StartNode(*options); };
 }

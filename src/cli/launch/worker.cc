@@ -17,6 +17,7 @@ CommandAction DefineWorker(CLI::App& command) {
   command.add_option("--count", arguments->count, "Number of workers; default: 1")
       ->check(CLI::Range(1, 8192));
   command.add_option("--first-rank", arguments->first_rank, "Default: a random rank above the world size");
+  AddTimeLimitOption(command, arguments->options);
   AddProgramOption(command, arguments->options.program);
   return [arguments] { return StartWorkers(arguments->options, arguments->first_rank, arguments->count); };
 }

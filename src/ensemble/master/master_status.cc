@@ -145,6 +145,9 @@ void MasterStatus::AddSchedulerStatus(const MasterNode& node, JobStatus& status,
   for (const RunningUnit& unit : scheduler.ListRunningUnits(now))
     status.running_units.push_back(
         {unit.unit_id, status.sites[unit.site].name, unit.host, ToSeconds(unit.age)});
+  const uint64_t unfinished_count = status.unit_count - status.saved_count - status.failed_count;
+  for (SiteStatus& site : status.sites)
+    site.startable_count = unfinished_count - std::min(unfinished_count, status.running_count);
   if (std::optional<std::string> cause = scheduler.GetStallCause();
       cause && status.state == JobState::kRunning) {
     status.state = JobState::kStalled;

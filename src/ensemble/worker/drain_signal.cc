@@ -13,11 +13,14 @@ namespace {
 
 int drain_event_descriptor = -1;
 pid_t worker_process_id = 0;
-std::atomic<bool> was_terminated_from_outside = false;
+std::atomic<bool> was_terminated = false, was_terminated_from_outside = false;
+std::atomic<uint32_t> warning_count = 0;
 
 void RequestDrain(int signal_number, siginfo_t* information, void* /*context*/) {
   if (getpid() == worker_process_id) {
     if (information->si_pid != getppid()) was_terminated_from_outside = true;
+    was_terminated = true;
+    ++warning_count;
     eventfd_write(drain_event_descriptor, 1);
   } else {
     // A child that the program has forked inherits the handler.
@@ -26,7 +29,23 @@ void RequestDrain(int signal_number, siginfo_t* information, void* /*context*/) 
   }
 }
 
+void CountWarning(int /*signal_number*/) { ++warning_count; }
+
 }  // namespace
+
+// Unlike SIG_IGN, a handler is not inherited by the programs that a unit starts.
+void InstallWarningHandlers() {
+  for (const int number : {SIGUSR1, SIGUSR2}) {
+    struct sigaction action{};
+    sigaction(number, nullptr, &action);
+    if (action.sa_handler != SIG_DFL && action.sa_handler != SIG_IGN) continue;
+    action.sa_handler = CountWarning;
+    action.sa_flags = SA_RESTART;
+    sigaction(number, &action, nullptr);
+  }
+}
+
+uint32_t GetWarningCount() { return warning_count; }
 
 int InstallDrainHandler() {
   struct sigaction action{};
@@ -40,6 +59,8 @@ int InstallDrainHandler() {
   sigaction(SIGTERM, &action, nullptr);
   return drain_event_descriptor;
 }
+
+bool WasTerminated() { return was_terminated; }
 
 bool WasTerminatedFromOutside() { return was_terminated_from_outside; }
 

@@ -97,6 +97,7 @@ class WorkerProcess : private WorkerEnvironment {
   }
 
   void WatchDrainSignal() {
+    InstallWarningHandlers();
     const int descriptor = InstallDrainHandler();
     if (descriptor < 0) return;
     loop_.Watch(descriptor, EPOLLIN, [this, descriptor](uint32_t) {

@@ -129,6 +129,8 @@ class AgentDaemon {
   void HandleMessage(AgentMessageType type, const SharedBytes& body) {
     if (type == AgentMessageType::kDirective && is_reporting_) {
       agent_->ApplyDirective(Deserialize<Directive>(body));
+    } else if (type == AgentMessageType::kDemand && is_reporting_) {
+      agent_->SetDemand(Deserialize<SiteDemand>(body));
     } else if (type == AgentMessageType::kStart) {
       const auto request = Deserialize<StartRequest>(body);
       if (!agent_) StartAgent(request);

@@ -12,11 +12,13 @@ constexpr std::string_view kGreetingPrefix = "metacomm agent protocol ";
 constexpr std::string_view kGreeting = "metacomm agent protocol 2\n";
 
 enum class AgentMessageType : uint8_t {
-  kHello,      // From the agent, first: AgentHello.
-  kStart,      // To the agent, in reply: StartRequest.
-  kDirective,  // To the agent: Directive.
-  kState,      // From the agent: ProcessState.
-  kOutput,     // From the agent: ProcessOutput.
+  kHello,       // From the agent, first: AgentHello.
+  kStart,       // To the agent, in reply: StartRequest.
+  kDirective,   // To the agent: Directive.
+  kState,       // From the agent: ProcessState.
+  kOutput,      // From the agent: ProcessOutput.
+  kDemand,      // To an agent that has allocations: SiteDemand.
+  kTaskReport,  // From a task of an allocation: TaskReport.
 };
 
 struct AgentHello {

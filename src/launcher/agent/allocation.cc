@@ -60,8 +60,6 @@ FileDescriptor Allocation::PrepareStart(const Directive& directive) {
   Pipe pipe;
   input_ = std::move(pipe.write_end);
   SetNonBlocking(input_.get());
-  parser_ = {};
-  has_started_ = false;
   SendDirective(directive);
   return std::move(pipe.read_end);
 }
@@ -70,15 +68,25 @@ void Allocation::HandleOutput(std::string_view text) {
   parser_.Parse(text, [this](AgentMessageType type, const SharedBytes& body) {
     has_started_ = true;
     if (type == AgentMessageType::kState) return UpdateState(Deserialize<ProcessState>(body));
+    if (type == AgentMessageType::kTaskReport) return HandleTaskReport(Deserialize<TaskReport>(body));
     const auto output = Deserialize<ProcessOutput>(body);
     callbacks_.on_output(output.stream, output.text);
   });
 }
 
+void Allocation::HandleTaskReport(const TaskReport& report) {
+  busy_tasks_.erase(report.task_index);
+  if (report.is_busy) busy_tasks_.insert(report.task_index);
+  has_been_busy_ |= report.is_busy;
+  if (report.remaining_time) deadline_ = GetMonotonicTime() + *report.remaining_time;
+  if (report.is_stopped) SendHeartbeat();
+}
+
 void Allocation::SendDirective(const Directive& directive) {
-  directive_ = directive;
+  Directive task_directive = directive_ = directive;
+  if (is_releasing_) task_directive.stop_stage = std::max(directive.stop_stage, StopStage::kDraining);
   // A full pipe drops the whole line, which a heartbeat repeats.
-  const std::string line = FormatTaskMessage(0, AgentMessageType::kDirective, Serialize(directive));
+  const std::string line = FormatTaskMessage(0, AgentMessageType::kDirective, Serialize(task_directive));
   std::ignore = write(input_.get(), line.data(), line.size());
 }
 
@@ -86,8 +94,17 @@ void Allocation::SendHeartbeat() {
   if (has_started_) SendDirective(directive_);
 }
 
+void Allocation::BeginRelease() {
+  is_releasing_ = true;
+  SendHeartbeat();
+}
+
 void Allocation::UpdateState(ProcessState state) {
+  has_released_worker_ |= std::exchange(state.is_released, false);
   ProcessState& stored = states_[state.index];
+  // The successor has started this rank.
+  if (is_releasing_ && stored.incarnation != incarnations_[state.index]) return;
+  incarnations_[state.index] = state.incarnation;
   state.has_run |= stored.has_run;
   // A task whose time is up ends its workers, but the next allocation restarts them.
   state.has_ended &= DecideRestart(state, directive_) == RestartDecision::kEnd;
@@ -98,17 +115,13 @@ void Allocation::UpdateState(ProcessState state) {
 void Allocation::HandleExit() {
   input_ = {};
   for (auto [rank, state] : states_) {
-    if (state.pid == 0) continue;
+    if (state.pid == 0 || state.incarnation != incarnations_[rank]) continue;
     state.pid = 0;
     state.has_ended = true;
     state.exit = {.signal = SIGKILL};
     state.failure = "was lost with its Slurm allocation";
     UpdateState(std::move(state));
   }
-}
-
-void Allocation::ReportAllStates() const {
-  for (const auto& [rank, state] : states_) callbacks_.on_state(state);
 }
 
 bool Allocation::HasFinished() const {

@@ -4,12 +4,23 @@
 // node.
 #pragma once
 
+#include <set>
+
 #include "launcher/agent/agent_protocol.h"
 
 namespace metacomm {
 
 // The agent repeats its directive this often, which shows the tasks that srun is alive.
 constexpr Duration kAllocationHeartbeatInterval = 1s;
+
+// From a task, on change.
+struct TaskReport {
+  uint32_t task_index = 0;
+  bool is_busy = false;                    // One of its workers has run a unit within the past second.
+  bool is_stopped = false;                 // It exits at the next directive.
+  std::optional<Duration> remaining_time;  // Of the allocation.
+  METACOMM_FIELDS(task_index, is_busy, is_stopped, remaining_time)
+};
 
 // Encodes one message of a task as lines that are short enough for srun to keep whole.
 std::string FormatTaskMessage(uint32_t task_index, AgentMessageType type, ByteView body);
@@ -25,10 +36,12 @@ class TaskMessageParser {
   std::map<uint32_t, Bytes> partial_messages_;  // By task.
 };
 
-// The agent's side of one allocation after another: the states of their workers, and srun's input.
+// The agent's side of one allocation: the states of its tasks and workers, and srun's input.
 class Allocation {
  public:
-  explicit Allocation(AgentCallbacks callbacks) : callbacks_(std::move(callbacks)) {}
+  // `worker_states` is shared with the allocations before and after this one, which have the same ranks.
+  Allocation(AgentCallbacks callbacks, std::map<Rank, ProcessState>& worker_states)
+      : callbacks_(std::move(callbacks)), states_(worker_states) {}
 
   // Call before starting srun. Returns its standard input.
   FileDescriptor PrepareStart(const Directive& directive);
@@ -36,24 +49,36 @@ class Allocation {
   void SendDirective(const Directive& directive);
   // Call every kAllocationHeartbeatInterval.
   void SendHeartbeat();
+  // The workers finish their running units and deliver their results, and then the allocation ends.
+  void BeginRelease();
   // Call when srun has exited. Reports the workers that were still running as killed.
   void HandleExit();
-  void ReportAllStates() const;
 
-  // Whether the current or last allocation got as far as starting its tasks.
+  // Whether it got as far as starting its tasks.
   bool HasStarted() const { return has_started_; }
   // Whether its workers have ended for good, so that it is not renewed.
   bool HasFinished() const;
+  bool IsBusy() const { return !busy_tasks_.empty(); }
+  bool HasBeenBusy() const { return has_been_busy_; }
+  // Whether a worker has exited because no unit fits the remaining time.
+  bool HasReleasedWorker() const { return has_released_worker_; }
+  // Whether it takes no more work from `time` on.
+  bool IsEndingBefore(TimePoint time) const { return has_released_worker_ || deadline_ <= time; }
+  bool is_releasing() const { return is_releasing_; }
 
  private:
+  void HandleTaskReport(const TaskReport& report);
   void UpdateState(ProcessState state);
 
   AgentCallbacks callbacks_;
+  std::map<Rank, ProcessState>& states_;
+  std::map<Rank, Incarnation> incarnations_;  // The latest that this allocation has stored in states_.
   Directive directive_;
   FileDescriptor input_;
   TaskMessageParser parser_;
-  std::map<Rank, ProcessState> states_;
-  bool has_started_ = false;
+  std::set<uint32_t> busy_tasks_;
+  TimePoint deadline_ = TimePoint::max();
+  bool has_started_ = false, has_been_busy_ = false, has_released_worker_ = false, is_releasing_ = false;
 };
 
 }  // namespace metacomm

@@ -97,6 +97,17 @@ class AllocationTask {
                      [this] { agent_.ApplyDirective({.stop_stage = StopStage::kTerminating}); });
   }
 
+  void SendReport(TimePoint now) {
+    if (agent_.HasRunningUnit()) busy_time_ = now;
+    const bool is_busy = busy_time_ && now - *busy_time_ < 1s;
+    const std::optional<TimePoint> deadline = agent_.GetHostDeadline();
+    const std::tuple state(is_busy, agent_.IsStopped(), deadline);
+    if (std::exchange(reported_state_, state) == state) return;
+    TaskReport report{task_index_, is_busy, agent_.IsStopped()};
+    if (deadline) report.remaining_time = std::max<Duration>(*deadline - GetMonotonicTime(), 0s);
+    SendMessage(AgentMessageType::kTaskReport, report);
+  }
+
   void CheckProgress() {
     clock_.Update(GetMonotonicTime());
     FlushOutput();
@@ -108,6 +119,7 @@ class AllocationTask {
     const bool has_ended = agent_.HaveRanksEnded();
     is_abandoned_ |= now - directive_time_ > timeout && (has_ended || now - gateway_time_ > timeout);
     if (has_ended || is_abandoned_) agent_.ApplyDirective({.stop_stage = StopStage::kTerminating});
+    SendReport(now);
     if (agent_.IsStopped() && (may_exit_ || is_abandoned_)) loop_.Stop();
   }
 
@@ -121,6 +133,8 @@ class AllocationTask {
   RunningClock clock_{1s, GetMonotonicTime()};
   TimePoint directive_time_ = clock_.GetTime();
   TimePoint gateway_time_ = clock_.GetTime();
+  std::optional<TimePoint> busy_time_;
+  std::tuple<bool, bool, std::optional<TimePoint>> reported_state_;
   bool may_exit_ = false;  // srun has outlived this task's workers, and will release the allocation.
   bool is_abandoned_ = false;
 };

@@ -28,7 +28,8 @@ TEST(AllocationTest, ReassemblesInterleavedMessagesAndSkipsOtherLines) {
 TEST(AllocationTest, IsRenewedForAnEnsembleButNotForMpi) {
   for (const ProcessMode mode : {ProcessMode::kEnsemble, ProcessMode::kMpi}) {
     ProcessState state{.index = 1, .pid = 100, .mode = mode};
-    Allocation allocation({.on_state = [&](const ProcessState& reported) { state = reported; }});
+    std::map<Rank, ProcessState> states;
+    Allocation allocation({.on_state = [&](const ProcessState& reported) { state = reported; }}, states);
     const FileDescriptor input = allocation.PrepareStart({});
     allocation.HandleOutput(FormatTaskMessage(0, AgentMessageType::kState, Serialize(state)));
     allocation.HandleExit();

@@ -45,13 +45,28 @@ NodeAgent::NodeAgent(EventLoop& loop, NodeAgentOptions options, Callbacks callba
     : loop_(loop),
       options_(std::move(options)),
       callbacks_(std::move(callbacks)),
-      job_(ReadJobDescription(options_.job_directory)) {
+      job_(ReadJobDescription(options_.job_directory)),
+      allocations_(loop, options_.plan,
+                   {callbacks_,
+                    [this](const ProcessRange& range, const ProcessState& state) {
+                      return MakeSpawnOptions(options_, job_, range, state, nullptr);
+                    },
+                    std::bind_front(&NodeAgent::WriteLog, this)}) {
   RaiseDescriptorLimit();
   RemoveJobStepVariables();
   const AgentPlan& plan = options_.plan;
   bool needs_gateways = false;
   for (const ProcessRange& range : plan.ranges) {
-    if (range.command.empty()) continue;
+    if (range.command.empty() || range.role == ProcessRole::kAllocation) continue;
+    if (range.role == ProcessRole::kWorker && !host_deadline_) {
+      worker_variables_ = BindStepsToNode(options_.directory / "workers",
+                                          job_.sites[job_.GetSiteIndex(plan.site)].cores_per_worker);
+      host_deadline_.emplace(loop_, options_.host_deadline, [this] {
+        for (const auto& [pid, process] : running_processes_) {
+          if (process->record) process->record->SetHostDeadline(GetHostDeadline());
+        }
+      });
+    }
     needs_gateways |= IsRank(range.role);
     for (uint32_t offset = 0; offset < range.count; ++offset)
       needs_gateways |= AddProcess(range, range.role, range.first_index + offset).is_idle_spare;
@@ -71,21 +86,9 @@ NodeAgent::NodeAgent(EventLoop& loop, NodeAgentOptions options, Callbacks callba
   loop_.StartPeriodicTimer(100ms, [this] {
     for (const auto& [pid, process] : running_processes_) ReadRecord(*process);
   });
-  loop_.StartPeriodicTimer(kAllocationHeartbeatInterval, [this] {
-    for (auto& [index, allocation] : allocations_) allocation.SendHeartbeat();
-  });
 }
 
-// An srun that was killed, also with an earlier agent, has left its job behind.
-NodeAgent::~NodeAgent() {
-  for (const ProcessRange& range : options_.plan.ranges) {
-    try {
-      if (!range.release_command.empty()) RunCommand(range.release_command, "", kTerminationTimeout);
-    } catch (const Error& error) {
-      LogMessage(error.what());
-    }
-  }
-}
+NodeAgent::~NodeAgent() = default;
 
 NodeAgent::Process& NodeAgent::AddProcess(const ProcessRange& range, ProcessRole role, uint32_t index) {
   Process& process = *processes_.emplace_back(std::make_unique<Process>());
@@ -95,7 +98,6 @@ NodeAgent::Process& NodeAgent::AddProcess(const ProcessRange& range, ProcessRole
                    .host = options_.plan.host,
                    .data_directory = GetDataDirectory(options_, role, index),
                    .is_reissued = role == ProcessRole::kWorker && job_.mpi_reissue.is_enabled()};
-  if (role == ProcessRole::kAllocation) allocations_.emplace(index, callbacks_);
   if (role == ProcessRole::kMaster || role == ProcessRole::kReplica) CreateHolderSlot(process);
   process.is_idle_spare = role == ProcessRole::kGateway &&
                           job_.sites[job_.GetSiteIndex(options_.plan.site)].IsSpareGateway(index);
@@ -251,13 +253,10 @@ void NodeAgent::StartProcess(Process& process) {
     SpawnOptions options = MakeSpawnOptions(options_, job_, *process.range, state,
                                             process.holder_slot ? &*process.holder_slot : nullptr);
     FileDescriptor record_file;
-    FileDescriptor allocation_input;
-    if (state.role == ProcessRole::kAllocation) {
-      allocation_input = allocations_.at(state.index).PrepareStart(directive_);
-      options.input = allocation_input.get();
-    }
+    if (state.role == ProcessRole::kWorker) AppendWords(options.variables, worker_variables_);
     if (IsRank(state.role) || IsService(state.role)) {
       process.record = std::make_unique<ProcessRecord>(record_file);
+      process.record->SetHostDeadline(GetHostDeadline());
       if (process.holder_slot) process.holder_slot->AttachRecord(*process.record);
       options.inherited_descriptor = record_file.get();
       options.variables.push_back(fmt::format("METACOMM_RECORD_DESCRIPTOR={}", record_file.get()));
@@ -284,6 +283,8 @@ void NodeAgent::StartProcess(Process& process) {
 }
 
 void NodeAgent::HandleChildExit(pid_t pid, ExitCode exit) {
+  allocations_.HandleChildExit(pid, exit);
+  if (host_deadline_) host_deadline_->HandleChildExit(pid);
   const auto entry = running_processes_.extract(pid);
   if (!entry) return;
   kill(-pid, SIGKILL);  // Its descendants.
@@ -316,17 +317,12 @@ void NodeAgent::FinishIncarnation(Process& process, ExitCode exit) {
     state.is_finished = process.record->IsFinished();
     state.is_aborted = process.record->IsAborted();
     summary.exit_reason = process.record->GetExitReason();
+    state.is_released = summary.exit_reason == ExitReason::kTimeLimit;
     summary.was_running_unit = process.record->GetRunningUnit().has_value();
   }
   if (state.role == ProcessRole::kMaster)
     summary.has_saved_results = ReadMasterStatus(process.holder_slot->GetOutputDirectory(), state);
   if (process.holder_slot && process.holder_slot->HandleExit(state)) return QueueStart(process);
-  if (state.role == ProcessRole::kAllocation) {
-    Allocation& allocation = allocations_.at(state.index);
-    allocation.HandleExit();
-    summary.has_started_tasks = allocation.HasStarted();
-    state.is_finished = allocation.HasFinished();
-  }
   CountFailure(state, summary);
   // The gateways have not seen a rank that never called the library, but MPI ranks wait for it.
   if (state.mode != ProcessMode::kUnknown && site_client_) ReportExitToGateways(process);
@@ -410,7 +406,7 @@ void NodeAgent::ReadRecord(Process& process) {
 void NodeAgent::SetJobMode(ProcessMode mode) {
   if (mode <= directive_.mode) return;
   directive_.mode = mode;
-  for (auto& [index, allocation] : allocations_) allocation.SendDirective(directive_);
+  allocations_.SetDirective(directive_);
   for (const auto& process : processes_) {
     for (const auto& pipe : process->pipes) pipe->Flush(false);
     if (process->is_waiting_for_mode) ScheduleRestart(*process);
@@ -424,14 +420,11 @@ void NodeAgent::ApplyDirective(const Directive& directive) {
   for (HolderSlot* slot : holder_slots_) {
     if (slot->holder() != nullptr) slot->holder()->AnnounceStop(directive.outcome);
   }
-  for (auto& [index, allocation] : allocations_) allocation.SendDirective(directive_);
+  allocations_.SetDirective(directive_);
   for (const auto& process : processes_) {
     const ProcessState& state = process->state;
     if (state.pid == 0) {
       if (!state.has_ended) ScheduleRestart(*process);
-    } else if (state.role == ProcessRole::kAllocation && allocations_.at(state.index).HasStarted() &&
-               directive.stop_stage == StopStage::kDraining) {
-      continue;  // A signal would make srun kill the tasks, which drain by themselves.
     } else if (const int signal = GetStopSignal(directive.stop_stage, state.role)) {
       kill(state.pid, signal);
       kill(state.pid, SIGCONT);
@@ -456,20 +449,33 @@ void NodeAgent::FollowAddedSites() {
 
 void NodeAgent::ReportAllStates() {
   for (const auto& process : processes_) callbacks_.on_state(process->state);
-  for (const auto& [index, allocation] : allocations_) allocation.ReportAllStates();
+  allocations_.ReportAllStates();
 }
 
 void NodeAgent::SetOutputPaused(bool is_paused) {
   if (std::exchange(is_output_paused_, is_paused) == is_paused) return;
+  allocations_.SetOutputPaused(is_paused);
   for (const auto& process : processes_) {
     for (const auto& pipe : process->pipes) pipe->SetPaused(is_paused);
   }
 }
 
 bool NodeAgent::IsStopped() const {
-  if (directive_.stop_stage < StopStage::kTerminating || !running_processes_.empty()) return false;
+  if (directive_.stop_stage < StopStage::kTerminating || !running_processes_.empty() ||
+      allocations_.HasRunningSrun())
+    return false;
   return !site_client_ || !site_client_->HasUnacknowledgedExits() ||
          GetMonotonicTime() > last_exit_time_ + 100ms;
+}
+
+bool NodeAgent::HasRunningUnit() const {
+  return std::ranges::any_of(running_processes_, [](const auto& entry) {
+    return entry.second->record && entry.second->record->GetRunningUnit();
+  });
+}
+
+std::optional<TimePoint> NodeAgent::GetHostDeadline() const {
+  return host_deadline_ ? host_deadline_->GetDeadline() : std::nullopt;
 }
 
 bool NodeAgent::IsConnectedToGateway() const {
@@ -487,10 +493,6 @@ bool NodeAgent::HaveRanksEnded() const {
 
 bool NodeAgent::RouteOutput(Process& process, int stream, std::string_view text, bool is_forced) {
   const ProcessRole role = process.state.role;
-  if (role == ProcessRole::kAllocation && stream == STDOUT_FILENO) {
-    allocations_.at(process.state.index).HandleOutput(text);
-    return true;
-  }
   bool is_shown =
       options_.shows_all_output || role == ProcessRole::kMaster || role == ProcessRole::kFaultSchedule;
   if (!is_shown && role == ProcessRole::kWorker) {

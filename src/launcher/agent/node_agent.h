@@ -6,8 +6,9 @@
 #include <unordered_map>
 
 #include "launcher/agent/agent_uplink.h"
-#include "launcher/agent/allocation.h"
+#include "launcher/agent/allocation_manager.h"
 #include "launcher/agent/holder_slot.h"
+#include "launcher/agent/host_deadline.h"
 #include "launcher/agent/site_monitor.h"
 #include "launcher/process/output_pipe.h"
 
@@ -27,7 +28,8 @@ struct NodeAgentOptions {
   bool shows_all_output = false;
   Path code_directory;  // For pinned code. The agents of one launch may share it.
   bool allows_takeover = true;
-  uint64_t session = 0;  // Of the launch plan; 0 for a manual start.
+  uint64_t session = 0;                    // Of the launch plan; 0 for a manual start.
+  std::optional<TimePoint> host_deadline;  // From --time-limit.
 };
 
 class NodeAgent {
@@ -36,7 +38,6 @@ class NodeAgent {
 
   // Starts the processes from the loop, a few in each round.
   NodeAgent(EventLoop& loop, NodeAgentOptions options, Callbacks callbacks);
-  // Releases its Slurm allocations.
   ~NodeAgent();
 
   // Call for each child that exits; unknown ids are ignored.
@@ -51,11 +52,14 @@ class NodeAgent {
   // Calls on_state for every process.
   void ReportAllStates();
   void SetOutputPaused(bool is_paused);
+  void SetDemand(const SiteDemand& demand) { allocations_.SetDemand(demand); }
 
   // Whether it has been told to terminate and its processes have exited.
   bool IsStopped() const;
   // Whether it has ranks, and each has ended.
   bool HaveRanksEnded() const;
+  bool HasRunningUnit() const;
+  std::optional<TimePoint> GetHostDeadline() const;
   bool IsConnectedToGateway() const;
   bool has_ranks() const {
     return HasRole(options_.plan, ProcessRole::kMaster) || HasRole(options_.plan, ProcessRole::kWorker);
@@ -94,8 +98,10 @@ class NodeAgent {
   JobDescription job_;
   Directive directive_;
   std::unique_ptr<AgentUplink> site_client_;
-  std::optional<SiteMonitor> site_monitor_;     // Set with site_client_.
-  std::map<uint32_t, Allocation> allocations_;  // By index.
+  std::optional<SiteMonitor> site_monitor_;  // Set with site_client_.
+  AllocationManager allocations_;
+  std::optional<HostDeadline> host_deadline_;  // If it has workers.
+  std::vector<std::string> worker_variables_;
   std::vector<std::unique_ptr<Process>> processes_;
   std::unordered_map<pid_t, Process*> running_processes_;
   std::vector<HolderSlot*> holder_slots_;

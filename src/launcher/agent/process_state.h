@@ -22,13 +22,15 @@ struct ProcessState {
   bool has_ended = false;                    // It will not be restarted.
   bool has_run = false;                      // Some incarnation got past its start.
   uint32_t failure_count = 0;                // Consecutive incarnations that did not.
-  bool is_reissued = false;  // A worker of a job with [mpi_reissue]. Any agent may take it over.
+  bool is_reissued = false;    // A worker of a job with [mpi_reissue]. Any agent may take it over.
+  std::string pending_reason;  // Of an allocation: why Slurm has not granted it.
 
   // About the last exit.
   ExitCode exit;
   bool is_aborted = false;
   bool is_finished = false;
-  std::string failure;  // What happened, as a predicate: "exited with status 1: <last line of stderr>".
+  bool is_released = false;  // A worker for whose host's remaining time no unit is short enough.
+  std::string failure;       // What happened, as a predicate: "exited with status 1: <last line of stderr>".
   std::optional<JobState> final_state;  // Master: the `state` in master_status.json, if that ends the run.
   std::string final_message;            // Master: its `message`.
 
@@ -38,7 +40,7 @@ struct ProcessState {
 
   METACOMM_FIELDS(role, index, pid, incarnation, host, data_directory, mode, has_ended, has_run, is_reissued,
                   failure_count, exit, is_aborted, is_finished, failure, final_state, final_message,
-                  holder_index, is_idle_spare)
+                  holder_index, is_idle_spare, pending_reason, is_released)
 };
 
 struct AgentCallbacks {

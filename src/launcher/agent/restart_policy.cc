@@ -59,7 +59,7 @@ RestartDecision DecideRestart(const ProcessState& state, const Directive& direct
         state.final_state.has_value() || (state.mode == ProcessMode::kUnknown && !WasKilled(state.exit));
     return has_ended ? RestartDecision::kEnd : RestartDecision::kRestart;
   }
-  if (state.is_finished) return RestartDecision::kEnd;
+  if (state.is_finished || state.is_released) return RestartDecision::kEnd;
   return mode == ProcessMode::kEnsemble || WasKilled(state.exit) ? RestartDecision::kRestart
                                                                  : RestartDecision::kWaitForMode;
 }

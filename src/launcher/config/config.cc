@@ -125,13 +125,14 @@ void ParsePlacement(const ConfigTable& table, SiteConfig& site) {
   site.metacomm_path = ParsePath(table, "metacomm_path");
   site.ssh_command = table.GetStrings("ssh_command", site.ssh_command);
   if (site.ssh_command.empty()) table.RejectKey("ssh_command", "must not be empty");
-  if (const auto slurm =
-          table.GetTable("slurm", {"submit_host", "nodes", "nodes_per_allocation", "options"})) {
+  if (const auto slurm = table.GetTable(
+          "slurm", {"submit_host", "nodes", "nodes_per_allocation", "options", "idle_timeout"})) {
     site.slurm = {.submit_host = ParseHost(*slurm, "submit_host"),
                   .node_count = slurm->GetInteger("nodes", 1, 1, std::max(site.worker_count, 1U)),
                   .nodes_per_allocation =
                       slurm->GetInteger("nodes_per_allocation", kMaximumWorkerCount, 1, kMaximumWorkerCount),
-                  .options = ParseSlurmOptions(*slurm)};
+                  .options = ParseSlurmOptions(*slurm),
+                  .idle_timeout = ParseBoundedDuration(*slurm, "idle_timeout", site.slurm.idle_timeout, 1s)};
   }
 
   HostList candidates = ParseHosts(table, "gateway_hosts");
@@ -320,13 +321,15 @@ Config ParseConfig(std::string_view text, const std::string& file_name) {
       document, "",
       {"master_site", "reissue_timeout", "site_autonomy", "unit_timeout", "max_attempts", "log_replicas",
        "replica_hosts", "master_host", "spool_size", "notify", "compression", "site", "link",
-       "portable_bytes", "result_tolerance", "observe", "mpi_reissue"});
+       "portable_bytes", "result_tolerance", "observe", "checkpoint_interval", "mpi_reissue"});
   Config config;
   config.text = text;
   config.reissue_timeout = ParseBoundedDuration(root, "reissue_timeout", config.reissue_timeout, 100ms);
   config.site_autonomy = ParseBoundedDuration(root, "site_autonomy", config.site_autonomy, 100ms);
   if (root.Contains("unit_timeout"))
     config.unit_timeout = ParseBoundedDuration(root, "unit_timeout", {}, kMinUnitTimeout);
+  config.checkpoint_interval =
+      ParseBoundedDuration(root, "checkpoint_interval", config.checkpoint_interval, 10ms);
   config.max_attempts = root.GetInteger("max_attempts", config.max_attempts, 1, 1'000'000);
   config.spool_size_limit = root.GetParsed("spool_size", config.spool_size_limit, ParseSize);
   if (config.spool_size_limit < 1'000'000) root.RejectKey("spool_size", "must be at least 1MB");

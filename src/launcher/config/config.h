@@ -29,6 +29,7 @@ struct SlurmConfig {
   uint32_t node_count = 1;
   uint32_t nodes_per_allocation = UINT32_MAX;
   CommandLine options;  // Passed to srun.
+  Duration idle_timeout = 2min;
 };
 
 struct SiteConfig {
@@ -80,6 +81,7 @@ struct Config {
   Duration reissue_timeout = 30s;
   Duration site_autonomy = 12h;
   std::optional<Duration> unit_timeout;
+  Duration checkpoint_interval = 2min;
   uint32_t max_attempts = 3;
   double result_tolerance = kDefaultResultTolerance;
   uint64_t spool_size_limit = uint64_t{16} << 30;

@@ -85,6 +85,7 @@ PreparedJob DescribeJob(const Config& config, uint64_t job_id, PortReservation& 
                                .reissue_timeout = config.reissue_timeout,
                                .site_autonomy = config.site_autonomy,
                                .unit_timeout = config.unit_timeout,
+                               .checkpoint_interval = config.checkpoint_interval,
                                .max_attempts = config.max_attempts,
                                .spool_size_limit = config.spool_size_limit,
                                .compression = config.compression,

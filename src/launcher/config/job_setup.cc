@@ -15,6 +15,7 @@ master_site = "local"
 #reissue_timeout = "30s"   # bound from a worker's death, silent or not, to the re-issue of its units
 #site_autonomy = "12h"     # how long a site that is cut off can keep computing
 #unit_timeout = "10m"      # ends an attempt, and counts it as failed; default: none
+#checkpoint_interval = "2m" # how often a member's checkpoint leaves its host
 #max_attempts = 3          # failed executions after which a unit is recorded as failed
 #log_replicas = 2          # 0 or 2; default: 2 if the master's site lists enough hosts
 #spool_size = "16GiB"      # disk space of each gateway for unacknowledged results

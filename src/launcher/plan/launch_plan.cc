@@ -11,7 +11,7 @@
 namespace metacomm {
 namespace {
 
-constexpr std::string_view kPlanHeader = "metacomm launch plan 2\n";
+constexpr std::string_view kPlanHeader = "metacomm launch plan 3\n";
 // An agent holds three descriptors per worker, so it fits a limit of 1024. Agents also start in parallel.
 constexpr uint32_t kMaximumWorkersPerAgent = 256;
 
@@ -124,8 +124,12 @@ class SitePlanner {
     uint32_t index = first_part_;
     for (const auto& share : DivideAllocations(site_, request_.run.id, workers.first_index, workers.count)) {
       AddRange(host,
-               {ProcessRole::kAllocation, index++, 1, MakeAllocationCommand(site_, share, rank_command),
-                MakeReleaseCommand(site_, share)},
+               {ProcessRole::kAllocation,
+                index++,
+                1,
+                MakeAllocationCommand(site_, share, rank_command),
+                {MakeReleaseCommand(site_, share), MakePendingReasonQuery(site_, share), share.worker_count,
+                 site_.slurm.idle_timeout}},
                moves ? 1 : 0);
     }
     AgentPlan& agent = AddRange(host, workers, moves ? 1 : 0);

@@ -29,14 +29,22 @@ inline bool IsRank(ProcessRole role) { return role == ProcessRole::kMaster || ro
 // As the first word of a command, stands for the metacomm executable of the agent that runs the command.
 constexpr const char* kMetacommCommand = "metacomm";
 
+// What the agent needs for a Slurm allocation, apart from the srun command.
+struct AllocationPlan {
+  CommandLine release_command, query_command;  // See slurm_commands.h.
+  uint32_t worker_count = 0;
+  Duration idle_timeout{};
+  METACOMM_FIELDS(release_command, query_command, worker_count, idle_timeout)
+};
+
 // Processes that differ only in their rank, or their index as a gateway or replica.
 struct ProcessRange {
   ProcessRole role = ProcessRole::kWorker;
   uint32_t first_index = 0;
   uint32_t count = 1;
-  CommandLine command;          // Empty for workers that the allocation of the same agent starts.
-  CommandLine release_command;  // Of an allocation; runs when the agent ends.
-  METACOMM_FIELDS(role, first_index, count, command, release_command)
+  CommandLine command;  // Empty for workers that the allocation of the same agent starts.
+  AllocationPlan allocation;
+  METACOMM_FIELDS(role, first_index, count, command, allocation)
 };
 
 enum class AgentPlacement : uint8_t {

@@ -146,6 +146,8 @@ CommandResult RunCommand(const CommandLine& command, std::string_view input, Dur
 SignalHandler::SignalHandler(EventLoop& loop, std::function<void()> on_stop_request,
                              std::function<void(pid_t, ExitCode)> on_child_exit) {
   signal(SIGPIPE, SIG_IGN);
+  // A batch system warns every process of a job with these. Children inherit the disposition.
+  for (const int number : {SIGUSR1, SIGUSR2}) signal(number, SIG_IGN);
   signal(SIGCHLD, SIG_DFL);
   sigset_t signals;
   sigemptyset(&signals);

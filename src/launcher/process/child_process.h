@@ -50,8 +50,8 @@ struct CommandResult {
 // Runs a command to its end, and kills it after `timeout`.
 CommandResult RunCommand(const CommandLine& command, std::string_view input, Duration timeout);
 
-// Delivers SIGINT and SIGTERM, and the exits of children, to callbacks; ignores SIGPIPE. A process has at
-// most one, created before it starts a thread.
+// Delivers SIGINT and SIGTERM, and the exits of children, to callbacks; ignores SIGPIPE, SIGUSR1 and SIGUSR2.
+// A process has at most one, created before it starts a thread.
 class SignalHandler {
  public:
   SignalHandler(EventLoop& loop, std::function<void()> on_stop_request,

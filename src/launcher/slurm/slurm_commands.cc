@@ -5,9 +5,10 @@
 
 #include <algorithm>
 #include <array>
+#include <regex>
+#include <sstream>
 
 #include "launcher/ssh/site_command.h"
-#include "launcher/ssh/ssh_wrapper.h"
 
 namespace metacomm {
 namespace {
@@ -35,6 +36,21 @@ std::optional<std::string> FindOption(const CommandLine& options, const std::str
   return value;
 }
 
+CommandLine AddClusterOption(const SiteConfig& site, CommandLine command) {
+  if (const auto clusters = FindOption(site.slurm.options, "-M", "--clusters"))
+    command.push_back("--clusters=" + *clusters);
+  return command;
+}
+
+// Returns the rest of the first line that starts with `prefix`. With --clusters, squeue prints a heading.
+std::string FindLine(const std::string& output, const std::string& prefix) {
+  std::istringstream lines(output);
+  for (std::string line; std::getline(lines, line);) {
+    if (line.starts_with(prefix)) return line.substr(prefix.size());
+  }
+  return "";
+}
+
 }  // namespace
 
 std::string MakeJobName(const SiteConfig& site, uint64_t run_id, Rank first_rank) {
@@ -46,16 +62,10 @@ std::string MakeJobName(const SiteConfig& site, uint64_t run_id, Rank first_rank
 CommandLine MakeAllocationCommand(const SiteConfig& site, const AllocationShare& share,
                                   const CommandLine& rank_command) {
   const uint32_t workers_per_node = (share.worker_count + share.node_count - 1) / share.node_count;
-  const std::string script =
-      FormatShellCommand(MakeReleaseCommand(site, share)) + R"( < /dev/null; exec "$@")";
   // Without --no-kill, --kill-on-bad-exit=0 and --wait=0, one failed node or task would end the allocation.
   // --input and --output override SLURM_STDINMODE and SLURM_STDOUTMODE. By default, srun would pass on the
   // resource limits of the login node.
-  CommandLine command = {"sh",
-                         "-c",
-                         script,
-                         "sh",
-                         "srun",
+  CommandLine command = {"srun",
                          fmt::format("--nodes={}", share.node_count),
                          fmt::format("--ntasks={}", share.node_count),
                          "--ntasks-per-node=1",
@@ -80,11 +90,35 @@ CommandLine MakeAllocationCommand(const SiteConfig& site, const AllocationShare&
 }
 
 CommandLine MakeReleaseCommand(const SiteConfig& site, const AllocationShare& share) {
-  CommandLine command = {"scancel", "--quiet", "--name=" + share.job_name};
-  if (const auto clusters = FindOption(site.slurm.options, "-M", "--clusters")) {
-    command.push_back("--clusters=" + *clusters);
-  }
-  return command;
+  return AddClusterOption(site, {"scancel", "--quiet", "--name=" + share.job_name});
+}
+
+CommandLine MakePendingReasonQuery(const SiteConfig& site, const AllocationShare& share) {
+  return AddClusterOption(
+      site, {"squeue", "--noheader", "--states=PENDING", "--format=%t %r", "--name=" + share.job_name});
+}
+
+std::string ParsePendingReason(const std::string& output) {
+  const std::string reason = FindLine(output, "PD ");
+  return reason == "None" ? "" : reason;
+}
+
+// The id of an array's last job also selects the array's other jobs, which %A tells apart.
+CommandLine MakeTimeLeftQuery(const std::string& job_id) {
+  return {"squeue", "--noheader", "--states=all", "--format=%A %L", "--jobs=" + job_id};
+}
+
+std::optional<Duration> ParseTimeLeft(const std::string& output, const std::string& job_id) {
+  const std::string text = FindLine(output, job_id + " ");
+  if (text == "UNLIMITED") return Duration::max();
+  if (text == "INVALID") return 0s;  // The job has exceeded its limit.
+  static const std::regex syntax(R"((?:(\d{1,4})-)?(?:(\d\d?):)?(\d\d?):(\d\d))");
+  std::smatch match;
+  if (!std::regex_match(text, match, syntax)) return std::nullopt;
+  const auto get_number = [&](size_t index) { return match[index].matched ? std::stoi(match[index]) : 0; };
+  // Slurm subtracts whole seconds.
+  return std::max<Duration>(
+      get_number(1) * 24h + get_number(2) * 1h + get_number(3) * 1min + (get_number(4) - 1) * 1s, 0s);
 }
 
 CommandLine GetAllocationRankCommand(const CommandLine& allocation_command) {
@@ -139,6 +173,23 @@ void RemoveJobStepVariables() {
     }
   }
   for (const std::string& name : names) unsetenv(name.c_str());
+  setenv("SLURM_OVERLAP", "1", 1);
+}
+
+// No variable stands for --nodelist, and overlapping steps would all start on the job's first node.
+std::vector<std::string> BindStepsToNode(const Path& directory, uint32_t task_count) {
+  const char* node_name = std::getenv("SLURMD_NODENAME");
+  if (node_name == nullptr || std::getenv("SLURM_OVERLAP") == nullptr) return {};
+  std::string lines;
+  for (uint32_t index = 0; index < task_count; ++index) lines += fmt::format("{}\n", node_name);
+  const Path path = directory / fmt::format("slurm-hosts@{}-{}", node_name, task_count);
+  try {
+    std::filesystem::create_directories(directory);
+    ReplaceFile(path, lines, {.is_durable = false});
+  } catch (const std::runtime_error& error) {
+    LogMessage(error.what());
+  }
+  return {"SLURM_HOSTFILE=" + path.string()};
 }
 
 }  // namespace metacomm

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "launcher/config/config.h"
+#include "launcher/config/host.h"
 
 namespace metacomm {
 
@@ -15,11 +16,23 @@ struct AllocationShare {
 
 std::string MakeJobName(const SiteConfig& site, uint64_t run_id, Rank first_rank);
 
-// Releases earlier jobs of `share`, then becomes the srun that requests one and runs `rank_command` there.
+// For scancel and squeue, which wait while the controller is busy.
+constexpr Duration kSlurmCommandTimeout = 1min;
+// For the environment of srun. With the cluster's OOMKillStep, one member that exhausts its memory would end
+// every worker of the allocation. Versions before 24.11 refuse the equivalent option, and ignore this.
+constexpr const char* kNoStepKillAssignment = "SLURM_OOM_KILL_STEP=0";
+
+// The srun that requests a job for `share` and runs `rank_command` there.
 CommandLine MakeAllocationCommand(const SiteConfig& site, const AllocationShare& share,
                                   const CommandLine& rank_command);
 // Releases the running and pending jobs of `share`.
 CommandLine MakeReleaseCommand(const SiteConfig& site, const AllocationShare& share);
+// ParsePendingReason returns why a job of `share` is pending, in Slurm's words, or an empty string.
+CommandLine MakePendingReasonQuery(const SiteConfig& site, const AllocationShare& share);
+std::string ParsePendingReason(const std::string& output);
+// ParseTimeLeft returns a lower bound, Duration::max() for an unlimited job, or nullopt without an answer.
+CommandLine MakeTimeLeftQuery(const std::string& job_id);
+std::optional<Duration> ParseTimeLeft(const std::string& output, const std::string& job_id);
 // Returns the `rank_command` of a result of MakeAllocationCommand.
 CommandLine GetAllocationRankCommand(const CommandLine& allocation_command);
 // Restores `rank_command` from the arguments that a task receives.
@@ -27,6 +40,10 @@ CommandLine UnescapeRankCommand(CommandLine command);
 
 // If this process is in a job step, removes the variables that describe the step and its nodes. An MPI
 // library would take them to mean that srun started the model, or that mpirun may use the whole allocation.
+// Later steps may then share this step's processors, instead of waiting for them for ever.
 void RemoveJobStepVariables();
+// After RemoveJobStepVariables in a job step, returns the variables with which a member's srun starts up to
+// `task_count` tasks on this node. It writes a file in `directory`.
+std::vector<std::string> BindStepsToNode(const Path& directory, uint32_t task_count);
 
 }  // namespace metacomm

@@ -11,5 +11,20 @@ TEST(SlurmCommandsTest, RequestsTheCoresOfEveryWorker) {
   EXPECT_THAT(MakeAllocationCommand(site, share, {"model"}), testing::Contains("--cpus-per-task=12"));
 }
 
+TEST(SlurmCommandsTest, ParsesTheTimeLeftOfOneJobOfAnArray) {
+  EXPECT_EQ(ParseTimeLeft("170 9:00\n17 0:59\n", "17"), 58s);
+  EXPECT_EQ(ParseTimeLeft("17 1:02:03\n", "17"), 1h + 2min + 2s);
+  EXPECT_EQ(ParseTimeLeft("17 2-00:00:01\n", "17"), 48h);
+  EXPECT_EQ(ParseTimeLeft("17 0:00\n", "17"), 0s);
+  EXPECT_EQ(ParseTimeLeft("17 UNLIMITED\n", "17"), Duration::max());
+  EXPECT_EQ(ParseTimeLeft("17 NOT_SET\n", "17"), std::nullopt);
+  EXPECT_EQ(ParseTimeLeft("", "17"), std::nullopt);
+}
+
+TEST(SlurmCommandsTest, ParsesThePendingReason) {
+  EXPECT_EQ(ParsePendingReason("CLUSTER: arm\nPD PartitionTimeLimit\n"), "PartitionTimeLimit");
+  EXPECT_EQ(ParsePendingReason("PD None\n"), "");
+}
+
 }  // namespace
 }  // namespace metacomm

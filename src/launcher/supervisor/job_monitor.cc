@@ -6,6 +6,7 @@
 
 #include "launcher/agent/restart_policy.h"
 #include "launcher/ownership/output_directory.h"
+#include "status/slurm_reason.h"
 
 namespace metacomm {
 namespace {
@@ -60,8 +61,7 @@ std::string JobMonitor::DescribeFailure(const Entry& entry) {
 
 void JobMonitor::AddWarning(const Entry& entry) {
   if (entry.state.role == ProcessRole::kAllocation && entry.state.failure_count == 0) {
-    warnings_.push_back(
-        fmt::format("a Slurm allocation of site {} has ended (requesting another)", entry.agent->site));
+    warnings_.push_back(fmt::format("a Slurm allocation of site {} has ended", entry.agent->site));
   } else if (++warning_counts_[{entry.state.role, entry.agent->site}] <= kMaximumWarningsPerGroup) {
     warnings_.push_back(DescribeFailure(entry) + (entry.state.has_ended ? "" : " (restarting it)"));
   }
@@ -82,6 +82,10 @@ void JobMonitor::UpdateProcess(size_t agent_index, const ProcessState& state) {
   }
   const bool is_new_exit = state.pid == 0 && state.incarnation != 0 &&
                            (entry.state.pid != 0 || entry.state.incarnation != state.incarnation);
+  if (state.pending_reason != entry.state.pending_reason && IsBlockingReason(state.pending_reason) &&
+      ++warning_counts_[{role, entry.agent->site}] <= kMaximumWarningsPerGroup) {
+    warnings_.push_back(DescribePendingAllocation(entry.agent->site, state.pending_reason));
+  }
   entry.state = state;
   entry.is_unreachable = false;
   directive_.mode = std::max(directive_.mode, state.mode);
@@ -202,7 +206,7 @@ void JobMonitor::CheckRanks() {
     for (const auto& [index, entry] : group) {
       if (entry.state.role == ProcessRole::kMaster && !is_mpi) return;
       has_finished_service |= IsService(key.first) && entry.state.is_finished;
-      if (!IsRank(key.first)) continue;
+      if (!IsRank(key.first) || entry.state.is_released) continue;
       if (entry.state.has_ended) {
         has_ended_rank = true;
       } else if (is_mpi && entry.is_unreachable) {
@@ -278,6 +282,18 @@ std::vector<ProcessStatus> JobMonitor::ListProcesses() const {
     }
   }
   return processes;
+}
+
+std::map<std::string, std::string> JobMonitor::ListPendingReasons() const {
+  std::map<std::string, std::string> reasons;
+  for (const auto& [key, group] : groups_) {
+    if (key.first != ProcessRole::kAllocation) continue;
+    for (const auto& [index, entry] : group) {
+      const std::string& reason = entry.state.pending_reason;
+      if (!reason.empty() && !IsBlockingReason(reasons[key.second])) reasons[key.second] = reason;
+    }
+  }
+  return reasons;
 }
 
 Incarnation JobMonitor::GetMasterIncarnation() const {

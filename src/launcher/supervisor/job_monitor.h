@@ -47,6 +47,8 @@ class JobMonitor {
   uint64_t revision() const { return revision_; }
   // The running masters, workers, gateways and replicas, as in `metacomm status --json`.
   std::vector<ProcessStatus> ListProcesses() const;
+  // By site: why Slurm has not granted an allocation.
+  std::map<std::string, std::string> ListPendingReasons() const;
   // 0 if the master has not been started here.
   Incarnation GetMasterIncarnation() const;
 

@@ -21,6 +21,8 @@ namespace {
 
 // Late workers take ranks in [kFirstLateRank, 2^31), which no configured worker has.
 constexpr Rank kFirstLateRank = 1 << 24;
+// For the results that workers hold at --time-limit.
+constexpr Duration kTimeLimitDrainTimeout = 500ms;
 
 bool HaveRole(const std::vector<AgentPlan>& agents, ProcessRole role) {
   return std::ranges::any_of(agents, [&](const AgentPlan& agent) { return HasRole(agent, role); });
@@ -32,6 +34,7 @@ class ForegroundRun {
   ForegroundRun(const ManualStartOptions& options, std::vector<AgentPlan> plans)
       : job_directory_(FindJobDirectory(options.job)),
         program_(options.program),
+        host_deadline_(options.host_deadline),
         plans_(std::move(plans)),
         monitor_(plans_,
                  {.drain_timeout = kBatchDrainTimeout,
@@ -62,10 +65,12 @@ class ForegroundRun {
       agents_.emplace_back(
           loop_,
           NodeAgentOptions{plans_[index], run_, job_directory_, directory_, STDIN_FILENO, true,
-                           code_directory_.path(), true, 0},
-          NodeAgent::Callbacks{
-              [this, index](const ProcessState& state) { monitor_.UpdateProcess(index, state); },
-              [](int stream, std::string_view text) { WriteAll(stream, text); }});
+                           code_directory_.path(), true, 0, host_deadline_},
+          NodeAgent::Callbacks{[this, index](const ProcessState& state) {
+                                 has_released_worker_ |= state.is_released;
+                                 monitor_.UpdateProcess(index, state);
+                               },
+                               [](int stream, std::string_view text) { WriteAll(stream, text); }});
     }
     loop_.StartPeriodicTimer(20ms, [this] { SuperviseJob(); });
     loop_.Run();
@@ -78,6 +83,10 @@ class ForegroundRun {
         LogMessage(FormatSummary(ReadJobStatus(status_directory_)));
     }
     const JobOutcome outcome = *monitor_.outcome();
+    if (has_reached_time_limit_) {
+      LogMessage("no remaining unit fits the time limit of this host");
+      return launcher_lock_ ? kExitInterrupted : kExitSuccess;
+    }
     if (!outcome.message.empty()) LogMessage(outcome.message);
     return outcome.exit_status;
   }
@@ -160,7 +169,22 @@ class ForegroundRun {
     }
   }
 
+  // Like a signal, the limit stops only this host. Its master, gateways and replicas serve until then.
+  void CheckTimeLimit() {
+    const bool is_released = has_released_worker_ && !launcher_lock_ && monitor_.ListProcesses().empty() &&
+                             std::ranges::all_of(agents_, [](const NodeAgent& agent) {
+                               return !agent.has_ranks() || agent.HaveRanksEnded();
+                             });
+    if (monitor_.outcome() ||
+        (!is_released && GetMonotonicTime() < host_deadline_.value_or(TimePoint::max())))
+      return;
+    has_reached_time_limit_ = true;
+    monitor_.InterruptJob();
+    loop_.StartTimer(kTimeLimitDrainTimeout, [this] { monitor_.InterruptJob(); });
+  }
+
   void SuperviseJob() {
+    CheckTimeLimit();
     const LogHolder* holder = FindHolder();
     if (holder != nullptr) FollowHolder(*holder);
     const auto loss = launcher_lock_ ? DescribeDirectoryLoss(directory_, *supervisor_lock_) : std::nullopt;
@@ -181,6 +205,8 @@ class ForegroundRun {
 
   Path job_directory_;
   CommandLine program_;
+  std::optional<TimePoint> host_deadline_;
+  bool has_released_worker_ = false, has_reached_time_limit_ = false;
   Path directory_;
   Path status_directory_;  // The output directory, or the directory of a replica that may take over.
   bool has_seen_outcome_ = false;

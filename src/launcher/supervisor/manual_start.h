@@ -14,6 +14,7 @@ struct ManualStartOptions {
   bool adopts_run = false;  // --adopt.
   CommandLine program;
   bool accepts_changes = false;
+  std::optional<TimePoint> host_deadline;  // From --time-limit.
 };
 
 // Each of these returns an exit status of `metacomm run`, when its ranks have ended or on SIGINT or SIGTERM.

@@ -50,7 +50,8 @@ RunStatus StatusWriter::BuildRunStatus(const JobMonitor& monitor) const {
           .supervisor = SupervisorStatus{GetHostName(), getpid()},
           .master_incarnation = monitor.GetMasterIncarnation(),
           .started_at = started_at_,
-          .notified = notified_};
+          .notified = notified_,
+          .pending_reasons = monitor.ListPendingReasons()};
 }
 
 JobStatus StatusWriter::DeriveStatus(const RunStatus& run) const {
@@ -81,6 +82,7 @@ void StatusWriter::ObserveStatus(const JobMonitor& monitor) {
   const NotifiedConditions previous = notified_;
   for (JobEvent& event : DetectEvents(status, notified_)) notifier_.AddEvent(std::move(event));
   if (notified_ != previous) written_revision_ = 0;
+  observed_status_ = std::move(status);
 }
 
 void StatusWriter::NotifyOfEnd(const RunStatus& run) {

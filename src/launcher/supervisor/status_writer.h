@@ -25,6 +25,8 @@ class StatusWriter {
   void SetAgent(const AgentPlan& agent, pid_t pid);
   // The owner passes it the exits of children, and waits for its commands before it kills them.
   Notifier& notifier() { return notifier_; }
+  // Returns the job's status about once a second, unless this is a standby.
+  std::optional<JobStatus> TakeObservedStatus() { return std::exchange(observed_status_, std::nullopt); }
 
  private:
   void CheckArgumentFiles(const JobMonitor& monitor);
@@ -42,6 +44,7 @@ class StatusWriter {
   Notifier notifier_;
   NotifiedConditions notified_;
   TimePoint next_observation_time_;
+  std::optional<JobStatus> observed_status_;
   double started_at_ = 0;
   std::map<std::string, AgentStatus> agents_;
   bool is_standby_ = false;

@@ -10,6 +10,7 @@
 #include "base/quantity.h"
 #include "launcher/agent/agent_daemon.h"
 #include "launcher/agent/agent_protocol.h"
+#include "launcher/agent/allocation_policy.h"
 #include "launcher/agent/restart_policy.h"
 #include "launcher/config/port_reservation.h"
 #include "launcher/ownership/output_directory.h"
@@ -176,6 +177,7 @@ class Supervisor {
     for (const std::string& warning : monitor_.TakeWarnings()) PrintMessage(warning);
     ManageLinks(now);
     if (!has_lost_directory_) status_writer_.UpdateStatus(monitor_);
+    if (const std::optional<JobStatus> status = status_writer_.TakeObservedStatus()) SendDemand(*status);
 
     if (directive.stop_stage < StopStage::kTerminating) return;
     if (!stop_deadline_) stop_deadline_ = now + kStopTimeout;
@@ -186,6 +188,14 @@ class Supervisor {
                                plan_.agents[link.index].host));
     }
     loop_.Stop();
+  }
+
+  void SendDemand(const JobStatus& status) {
+    for (AgentLink& link : links_) {
+      const AgentPlan& agent = plan_.agents[link.index];
+      if (link.has_hello && link.stream->GetQueuedSize() == 0 && HasRole(agent, ProcessRole::kAllocation))
+        link.stream->Send(AgentMessageType::kDemand, ComputeSiteDemand(status, agent.site));
+    }
   }
 
   static void PrintMessage(const std::string& message) {

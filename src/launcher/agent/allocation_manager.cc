@@ -1,0 +1,217 @@
+#include "launcher/agent/allocation_manager.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "launcher/agent/restart_policy.h"
+#include "launcher/slurm/slurm_commands.h"
+
+namespace metacomm {
+namespace {
+
+constexpr Duration kCheckInterval = 50ms;
+// The demand shows the workers of a new allocation after this time.
+constexpr Duration kWorkerStartTime = 5s;
+// Slurm is asked why a request is pending after half of its age, within these bounds.
+constexpr Duration kMinQueryInterval = 2s, kMaxQueryInterval = 1min;
+constexpr Duration kFinalReleaseTimeout = 3s;
+
+}  // namespace
+
+AllocationManager::AllocationManager(EventLoop& loop, const AgentPlan& plan, Callbacks callbacks)
+    : loop_(loop), callbacks_(std::move(callbacks)), query_(loop) {
+  for (const ProcessRange& range : plan.ranges) {
+    if (range.role != ProcessRole::kAllocation) continue;
+    Share& share = shares_.emplace_back(loop, range);
+    share.state = {.role = range.role, .index = range.first_index, .host = plan.host};
+    // An srun that was killed with an earlier agent has left its job behind.
+    share.release.StartCommand(range.allocation.release_command, kSlurmCommandTimeout, [](const auto&) {});
+  }
+  if (shares_.empty()) return;
+  loop_.StartPeriodicTimer(kCheckInterval, [this] { CheckShares(); });
+  loop_.StartPeriodicTimer(kAllocationHeartbeatInterval, [this] {
+    for (Share& share : shares_) {
+      for (Request& request : share.requests) request.allocation.SendHeartbeat();
+    }
+  });
+}
+
+AllocationManager::~AllocationManager() {
+  for (const Share& share : shares_) {
+    try {
+      RunCommand(share.range.allocation.release_command, "", kFinalReleaseTimeout);
+    } catch (const Error& error) {
+      LogMessage(error.what());
+    }
+  }
+}
+
+void AllocationManager::CheckShares() {
+  if (directive_.stop_stage != StopStage::kRunning) return;
+  const TimePoint now = GetMonotonicTime();
+  uint64_t expected_worker_count = 0;
+  for (Share& share : shares_) {
+    for (Request& request : share.requests) {
+      CheckRequest(share, request, now);
+      if (now < request.start_time.value_or(now) + kWorkerStartTime)
+        expected_worker_count += share.range.allocation.worker_count;
+    }
+  }
+  for (Share& share : shares_) {
+    if (!IsRequestDue(share, now) || !demand_.NeedsWorkers(expected_worker_count)) continue;
+    expected_worker_count += share.range.allocation.worker_count;
+    StartRequest(share, now);
+  }
+}
+
+void AllocationManager::CheckRequest(Share& share, Request& request, TimePoint now) {
+  Allocation& allocation = request.allocation;
+  if (allocation.IsBusy()) share.unused_count = 0;
+  if (allocation.IsBusy() || !demand_.IsSiteIdle(now)) request.needed_time = now;
+  if (!allocation.is_releasing() && now - request.needed_time >= share.range.allocation.idle_timeout) {
+    callbacks_.write_log(share.state,
+                         "releasing the allocation, which has had no work for slurm.idle_timeout");
+    allocation.BeginRelease();
+    if (!allocation.HasStarted()) kill(request.pid, SIGTERM);
+  }
+  if (!allocation.HasStarted()) return QueryPendingReason(share, now);
+  if (request.start_time) return;
+  request.start_time = now;
+  share.queue_time = now - request.request_time;
+  if (!std::exchange(share.state.pending_reason, {}).empty()) callbacks_.agent.on_state(share.state);
+  // The predecessor finishes its running units.
+  if (&request != &share.requests.front()) share.requests.front().allocation.BeginRelease();
+}
+
+// A successor is requested so early that, after a wait like the last one, it starts when the allocation ends.
+bool AllocationManager::IsRequestDue(const Share& share, TimePoint now) {
+  if (share.state.has_ended || share.release.is_running() || now < share.next_request_time) return false;
+  if (share.requests.size() != 1) return share.requests.empty();
+  const Allocation& allocation = share.requests.front().allocation;
+  return allocation.HasBeenBusy() && allocation.IsEndingBefore(now + share.queue_time);
+}
+
+void AllocationManager::StartRequest(Share& share, TimePoint now) {
+  ProcessState& state = share.state;
+  state.incarnation = std::max(state.incarnation + 1, GetUnixMicroseconds());
+  state.failure.clear();
+  Request& request = share.requests.emplace_back(Allocation(callbacks_.agent, share.worker_states), now);
+  try {
+    SpawnOptions options = callbacks_.make_spawn_options(share.range, state);
+    const FileDescriptor input = request.allocation.PrepareStart(directive_);
+    Pipe output, errors;
+    options.input = input.get();
+    options.output = output.write_end.get();
+    options.error = errors.write_end.get();
+    options.variables.emplace_back(kNoStepKillAssignment);
+    state.pid = request.pid = SpawnProcess(options);
+    request.output.emplace(loop_, std::move(output.read_end), [&request](std::string_view text, bool) {
+      request.allocation.HandleOutput(text);
+      return true;
+    });
+    request.errors.emplace(loop_, std::move(errors.read_end), [this, &state](std::string_view text, bool) {
+      callbacks_.write_log(state, text);
+      return true;
+    });
+    callbacks_.agent.on_state(state);
+  } catch (const Error& error) {
+    if (request.pid != 0) return;
+    FinishRequest(share, std::prev(share.requests.end()), {.status = 127},
+                  fmt::format("could not be started: {}", error.what()));
+  }
+}
+
+void AllocationManager::HandleChildExit(pid_t pid, ExitCode exit) {
+  query_.HandleChildExit(pid);
+  for (Share& share : shares_) {
+    share.release.HandleChildExit(pid);
+    const auto request = std::ranges::find(share.requests, pid, &Request::pid);
+    if (request == share.requests.end()) continue;
+    kill(-pid, SIGKILL);  // Its descendants.
+    std::string failure = exit.Describe();
+    if (request->output && request->errors) {
+      for (OutputPipe* pipe : {&*request->output, &*request->errors}) {
+        pipe->ReadRemainder();
+        pipe->Flush(true);
+      }
+      if (const std::string line = GetLastLine(request->errors->tail()); !line.empty())
+        failure += "; its last error output was: " + line;
+    }
+    FinishRequest(share, request, exit, failure);
+  }
+}
+
+void AllocationManager::FinishRequest(Share& share, std::list<Request>::iterator request, ExitCode exit,
+                                      const std::string& failure) {
+  ProcessState& state = share.state;
+  Allocation& allocation = request->allocation;
+  allocation.HandleExit();
+  state.is_finished = allocation.HasFinished();
+  state.exit = exit;
+  CountFailure(state, {.has_started_tasks = allocation.HasStarted() || allocation.is_releasing()});
+  // Otherwise allocations that are too short for any unit would be requested in a tight loop.
+  share.unused_count += allocation.HasReleasedWorker() && !allocation.HasBeenBusy() ? 1 : 0;
+  share.next_request_time = GetMonotonicTime() + GetRestartDelay(state.failure_count + share.unused_count);
+  share.requests.erase(request);
+  state.has_ended = DecideRestart(state, directive_) == RestartDecision::kEnd;
+  if (!state.has_ended) callbacks_.write_log(state, failure);
+  state.pid = share.requests.empty() ? 0 : share.requests.back().pid;
+  if (share.requests.empty() || share.requests.back().start_time) state.pending_reason.clear();
+  state.failure = failure;
+  callbacks_.agent.on_state(state);
+  // A killed srun leaves its job behind.
+  if (share.requests.empty() && !state.has_ended)
+    share.release.StartCommand(share.range.allocation.release_command, kSlurmCommandTimeout,
+                               [](const auto&) {});
+}
+
+void AllocationManager::QueryPendingReason(Share& share, TimePoint now) {
+  const TimePoint request_time = share.requests.back().request_time;
+  const Duration interval = std::clamp((now - request_time) / 2, kMinQueryInterval, kMaxQueryInterval);
+  if (query_.is_running() || now < std::max(query_time_, request_time) + interval) return;
+  query_time_ = now;
+  query_.StartCommand(share.range.allocation.query_command, kSlurmCommandTimeout,
+                      [this, &share](const std::string& output) {
+                        if (share.requests.empty() || share.requests.back().start_time) return;
+                        const std::string reason = ParsePendingReason(output);
+                        if (std::exchange(share.state.pending_reason, reason) != reason)
+                          callbacks_.agent.on_state(share.state);
+                      });
+}
+
+void AllocationManager::SetDirective(const Directive& directive) {
+  const StopStage stage = directive.stop_stage;
+  const bool is_new_stage = std::exchange(directive_, directive).stop_stage != stage;
+  for (Share& share : shares_) {
+    for (Request& request : share.requests) {
+      request.allocation.SendDirective(directive);
+      // A signal would make srun kill the tasks, which drain by themselves.
+      if (!is_new_stage || (stage == StopStage::kDraining && request.allocation.HasStarted())) continue;
+      kill(request.pid, stage == StopStage::kKilling ? SIGKILL : SIGTERM);
+      kill(request.pid, SIGCONT);
+    }
+  }
+}
+
+void AllocationManager::ReportAllStates() const {
+  for (const Share& share : shares_) {
+    callbacks_.agent.on_state(share.state);
+    for (const auto& [rank, state] : share.worker_states) callbacks_.agent.on_state(state);
+  }
+}
+
+void AllocationManager::SetOutputPaused(bool is_paused) {
+  for (Share& share : shares_) {
+    for (Request& request : share.requests) {
+      if (request.output) request.output->SetPaused(is_paused);
+    }
+  }
+}
+
+bool AllocationManager::HasRunningSrun() const {
+  return std::ranges::any_of(shares_, [](const Share& share) { return !share.requests.empty(); });
+}
+
+}  // namespace metacomm

@@ -1,0 +1,34 @@
+// When a Slurm allocation is requested and released. No I/O.
+#pragma once
+
+#include "base/serialization.h"
+#include "status/job_status.h"
+
+namespace metacomm {
+
+// What the supervisor tells the agent that keeps a site's allocations, once a second.
+struct SiteDemand {
+  // The units that more workers of the site could start. Unknown while the master or the site is silent.
+  std::optional<uint64_t> startable_count;
+  bool is_stalled = false;
+  METACOMM_FIELDS(startable_count, is_stalled)
+};
+
+SiteDemand ComputeSiteDemand(const JobStatus& status, const std::string& site_name);
+
+// The agent's view of the demand.
+class DemandTracker {
+ public:
+  void RecordDemand(const SiteDemand& demand, TimePoint now);
+  // Whether work is left for another allocation, beside `expected_worker_count` workers that are on their
+  // way. Without news, the latest answer holds.
+  bool NeedsWorkers(uint64_t expected_worker_count) const { return startable_count_ > expected_worker_count; }
+  // Whether the site is known to have nothing to start. An outage or a stall never shows that.
+  bool IsSiteIdle(TimePoint now) const { return now < idle_expiry_time_; }
+
+ private:
+  uint64_t startable_count_ = UINT64_MAX;
+  TimePoint idle_expiry_time_;
+};
+
+}  // namespace metacomm

@@ -1,0 +1,93 @@
+"""When allocations are requested and released, and what members get inside them, against a real Slurm."""
+
+import pytest
+from cluster_services import SlurmCluster
+from harness import wait_until
+from launcher_support import assign_ports, finish_job, wait_for_workers
+from notify_support import get_notify_command, wait_for_event
+from table_support import format_numbered_table, list_column, run_table, start_table
+
+
+@pytest.fixture
+def cluster(workspace):
+    return SlurmCluster(workspace)
+
+
+def write_configuration(workspace, *options, **slurm_settings):
+    slurm = {"nodes": 2, "options": ["--time=10", *options]} | slurm_settings
+    site = {"name": "batch", "launcher": "slurm", "workers": 2, "address": "127.0.0.1", "slurm": slurm}
+    sites = assign_ports([{"name": "home", "workers": 0}, site])
+    return workspace.write_configuration(sites, max_attempts=1, notify=get_notify_command(workspace))
+
+
+def test_paused_job_releases_its_allocation_until_it_is_resumed(workspace, cluster):
+    hold_path = workspace.write_file("slow", "")
+    script = f"test ! -e {hold_path} || sleep 1"
+    configuration = write_configuration(workspace, idle_timeout="1s")
+    job = start_table(workspace, format_numbered_table(500), "sh", "-c", script, configuration=configuration)
+    job.wait_for_saved_count(1)
+    workspace.run_metacomm("pause", "output")
+    wait_until(lambda: not cluster.list_jobs())
+    wait_for_workers(job, 0)
+    assert not cluster.list_jobs()
+    workspace.run_metacomm("resume", "output")
+    finish_job(job, hold_path)
+    assert job.get_status()["worker_death_count"] == 0
+
+
+def test_request_that_can_never_start_is_reported(workspace, cluster):
+    workspace.run_command("scontrol", "update", "PartitionName=batch", "MaxTime=5")
+    job = start_table(workspace, "x\n1\n", "true", configuration=write_configuration(workspace))
+    assert "reason Partition" in wait_for_event(workspace, "allocation_blocked")["message"]
+    job.wait_for_status(lambda status: status["sites"][1]["slurm_reason"] == "PartitionTimeLimit")
+    assert "PartitionTimeLimit" in workspace.run_metacomm("status", "output").stdout
+    workspace.run_command("scontrol", "update", "PartitionName=batch", "MaxTime=20")
+    job.wait_for_exit()
+
+
+def test_successor_starts_before_the_allocation_ends(workspace, cluster):
+    # Slurm's shortest limit is a minute, so squeue reports the end of the first job as imminent.
+    script = 'case "$*" in *--jobs=1) echo 1 0:03 ;; *) exec /usr/bin/squeue "$@" ;; esac'
+    directory = workspace.write_file("bin/squeue", f"#!/bin/sh\n{script}\n", 0o755).parent
+    hold_path, trace_path = workspace.write_file("hold", ""), workspace.write_file("trace", "")
+    job = start_table(
+        workspace,
+        format_numbered_table(4),
+        *["sh", "-c", f"echo $SLURM_JOB_ID >> {trace_path}; while test -e {hold_path}; do sleep 0.1; done"],
+        configuration=write_configuration(workspace),
+        environment={"PATH": f"{directory}:{workspace.environment['PATH']}"},
+    )
+    wait_until(lambda: sorted(trace_path.read_text().split()) == ["1", "1", "2", "2"])
+    assert sorted(cluster.list_jobs()) == ["1", "2"]
+    finish_job(job, hold_path)
+    assert job.get_status()["worker_death_count"] == 0
+
+
+def test_srun_of_a_member_runs_on_its_node_with_exported_functions(workspace, cluster):
+    job = run_table(
+        workspace,
+        format_numbered_table(8),
+        *["bash", "-c", "load_module; echo $SLURMD_NODENAME $(srun printenv SLURMD_NODENAME)"],
+        configuration=write_configuration(workspace),
+        environment={"BASH_FUNC_load_module%%": "() { printf 'loaded '; }"},
+    )
+    assert set(list_column(job, "stdout")) <= {"loaded node1 node1\n", "loaded node2 node2\n"}
+
+
+def test_run_inside_a_job_step_shares_its_processors(workspace, cluster):
+    workspace.write_file("table.csv", "x\n1\n")
+    configuration = write_configuration(workspace, nodes=1)
+    arguments = ["--config", configuration, "--output", "output", "--table", "table.csv"]
+    workspace.run_command("srun", "-n1", "-c2", "--time=10", "metacomm", "run", *arguments, "--", "true")
+
+
+def test_warning_signal_reaches_the_member_and_ends_nothing(workspace, cluster):
+    trace_path = workspace.directory / "trace"
+    script = f'trap "echo signal >> {trace_path}" USR1; echo start >> {trace_path}; '
+    script += f"until grep -q signal {trace_path}; do sleep 0.1; done"
+    job = start_table(workspace, "x\n1\n", "bash", "-c", script, configuration=write_configuration(workspace))
+    wait_until(trace_path.exists)
+    workspace.run_command("scancel", "--signal=USR1", *cluster.list_jobs())
+    job.wait_for_exit()
+    assert job.get_status()["worker_death_count"] == 0
+    assert "allocation of site batch has ended" not in job.read_output()
