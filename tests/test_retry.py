@@ -1,7 +1,6 @@
 """`metacomm retry` of saved units and of earlier rounds."""
 
 import collections
-import json
 
 import pytest
 from launcher_support import hold_unit
@@ -62,15 +61,16 @@ def test_request_is_applied_once(workspace):
 @pytest.mark.parametrize("has_further_request", [False, True])
 def test_request_that_arrives_after_a_later_one_is_applied_once(workspace, has_further_request):
     probe = Probe(workspace, "external")
-    control_path = probe.run().output_directory / "control.json"
+    queue_directory = probe.run().output_directory / "log/commands"
     for unit_id in (0, 1):
         workspace.run_metacomm("retry", "output", "--units", unit_id)
     # The first request is on a disconnected holder while the master applies the second.
-    merged_control = json.loads(control_path.read_text())
-    control_path.write_text(json.dumps(merged_control | {"retries": merged_control["retries"][1:]}))
+    queue = {path: path.read_bytes() for path in queue_directory.iterdir()}
+    sorted(queue)[-2].unlink()
     probe.change(2)
     assert export_column(probe.run(), "external") == [1, 2] + [1] * 10
-    control_path.write_text(json.dumps(merged_control))
+    for path, contents in queue.items():
+        path.write_bytes(contents)
     assert "`metacomm retry` discards" in workspace.run_metacomm("export", "output").stderr
     if has_further_request:
         workspace.run_metacomm("retry", "output", "--units", 2)

@@ -1,10 +1,10 @@
 """The operator's settings and the run's input files across the loss of the master's host."""
 
 import hashlib
-import json
 import random
 import shutil
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import wait_until
@@ -32,35 +32,55 @@ def run_steering_command(hosts, command, *arguments):
     return hosts.workspace.run_metacomm(command, hosts.get_output_directory(ORIGIN), *arguments)
 
 
-def read_replica_controls(hosts):
-    paths = [path for host in HOSTS[-2:] for path in hosts.get_disk(host).rglob("holders/*/control.json")]
-    return [json.loads(path.read_text()) for path in paths]
+def list_queued_commands(hosts):
+    return [path for host in HOSTS[-2:] for path in hosts.get_disk(host).rglob("*.command")]
+
+
+def expect_uncommitted_pause(hosts):
+    directory = hosts.get_output_directory(ORIGIN)
+    completed = hosts.workspace.run_metacomm("pause", directory, expected_status=1)
+    assert "no master has committed this command" in completed.stderr
 
 
 @pytest.mark.parametrize("launcher", ["ssh", "manual"])
-def test_steering_command_returns_once_the_other_holders_have_its_change(workspace, program, launcher):
+def test_concurrent_commands_on_all_holders_outlive_the_master(workspace, program, launcher):
     hold_unit(workspace)
     hosts = start_job(workspace, program, launcher)
-    excluded_hosts = []
-    for name in ("n1", "n2", "n3"):
-        excluded_hosts.append(name)
-        assert COPY_WARNING not in run_steering_command(hosts, "exclude", name).stderr
-        assert [control["excluded_hosts"] for control in read_replica_controls(hosts)] == [excluded_hosts] * 2
-    for host in HOSTS:
-        hosts.freeze_host(host)
-    assert COPY_WARNING in run_steering_command(hosts, "pause").stderr
+    names = {host: f"n{index}" for index, host in enumerate([ORIGIN, *HOSTS])}
+    with ThreadPoolExecutor(len(names)) as executor:
+        for completed in executor.map(
+            lambda host: workspace.run_metacomm("exclude", hosts.get_output_directory(host), names[host]),
+            names,
+        ):
+            assert not completed.stderr
+    hosts.kill_host(ORIGIN, loses_disk=True)
+    master_host = hosts.wait_for_takeover_availability(HOSTS[-1], [ORIGIN])
+    assert hosts.get_status(master_host)["excluded_hosts"] == sorted(names.values())
+
+
+def test_command_of_a_rebooted_origin_reaches_the_live_master(workspace, program):
+    hold_unit(workspace)
+    hosts = start_job(workspace, program, "manual")
+    hosts.kill_host(ORIGIN)
+    hosts.wait_for_takeover_availability(HOSTS[-1], [ORIGIN])
+    assert COPY_WARNING not in run_steering_command(hosts, "pause").stderr
+    hosts.wait_for_status(HOSTS[-1], lambda status: status["state"] == "paused")
+    workspace.run_metacomm("resume", hosts.get_output_directory(HOSTS[-1]))
+    hosts.start_command(ORIGIN)
+    hosts.wait_for_following_origin(ORIGIN)
+    run_steering_command(hosts, "exclude", "n1")
+    assert hosts.get_status(HOSTS[-1])["state"] != "paused"
 
 
 def test_spares_alone_do_not_confirm_a_steering_command(workspace, program):
     hold_unit(workspace)
-    # No spare replaces a voter within the test.
-    hosts = start_job(workspace, program, reissue_timeout="600s")
+    hosts = start_job(workspace, program)
     hosts.wait_for_status(
         ORIGIN, lambda status: "spare" in [holder["role"] for holder in status["takeover"]["holders"]]
     )
     for host in HOSTS[-2:]:
         hosts.kill_host(host)
-    assert COPY_WARNING in run_steering_command(hosts, "pause").stderr
+    expect_uncommitted_pause(hosts)
 
 
 def test_successor_applies_a_retry_that_the_lost_master_never_read(workspace, program):
@@ -95,8 +115,6 @@ def test_accepted_changes_outlive_the_master(workspace, program):
     hosts.wait_for_status(
         ORIGIN, lambda status: status["revision"] == 2 and status["takeover"]["is_available"]
     )
-    # A site that is still in a batch queue needs the acceptance from whichever master admits it.
-    wait_until(lambda: all("acceptance_id" in control for control in read_replica_controls(hosts)))
     hosts.kill_host(ORIGIN, loses_disk=True)
     hosts.wait_for_takeover_availability(HOSTS[-1], [ORIGIN])
     hold_path.unlink()
@@ -196,12 +214,11 @@ def test_retry_of_a_stopped_job_warns_if_no_replica_answers(workspace, program):
 
 def test_replica_of_a_stopped_job_refuses_steering_commands(workspace, program):
     hosts = finish_job(workspace, program)
-    controls = read_replica_controls(hosts)
     [directory] = hosts.get_disk(HOSTS[-1]).rglob("holders/*")
     for command, *arguments in (["retry", "--units", 7], ["pause"], ["exclude", "n1"], ["recover"]):
         completed = workspace.run_metacomm(command, directory, *arguments, expected_status=2)
         assert "a replica's copy of a job that is not running" in completed.stderr
-    assert read_replica_controls(hosts) == controls
+    assert not list_queued_commands(hosts)
 
 
 def test_table_run_outlives_the_only_host_with_its_input_files(workspace):

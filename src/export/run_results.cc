@@ -8,7 +8,7 @@
 
 #include "datatype/field_attributes.h"
 #include "datatype/scalar.h"
-#include "ensemble/master/master_status.h"
+#include "ensemble/master/requested_steering.h"
 #include "ensemble/master/result_type_selector.h"
 #include "export/unit_blocks.h"
 #include "export/variable_union.h"
@@ -18,8 +18,7 @@ namespace metacomm {
 namespace {
 
 void WarnOfPendingRetry(const std::string& output_directory, const LogState& state) {
-  if (access((output_directory + "/" + kControlFile).c_str(), R_OK) != 0) return;
-  if (!SelectPendingRetries(ReadOperatorControl(output_directory).retries, state.generations).empty()) {
+  if (!ListPendingRetries(output_directory, state).empty()) {
     fmt::print(
         stderr,
         "metacomm: warning: {} still has the outcomes that `metacomm retry` discards when the job runs\n",

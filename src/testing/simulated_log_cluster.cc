@@ -181,7 +181,9 @@ void SimulatedLogCluster::AdvanceTime(Duration duration) {
   now += duration;
   for (Node& node : nodes_) {
     if (node.master && !node.is_paused) node.master->HandleTimer(now);
-    if (node.replica && !node.is_paused) node.replica->HandleTimer();
+    if (!node.replica || node.is_paused) continue;
+    node.replica->HandleTimer();
+    node.replica->PollCommands();
   }
 }
 

@@ -13,7 +13,7 @@ constexpr const char* kMasterStatusFile = "master_status.json";
 constexpr const char* kRunStatusFile = "run_status.json";
 constexpr const char* kStatusHistoryFile = "status_history.json";
 constexpr const char* kProcessesFile = "processes.json";
-constexpr const char* kControlFile = "control.json";
+constexpr const char* kControlFile = "control.json";  // Only releases 0.1.0 and 0.2.0 write it.
 constexpr const char* kTakeoverFile = "takeover.json";
 constexpr const char* kTableFile = "table.bin";
 
@@ -26,7 +26,6 @@ constexpr const char* kHolderStateFile = "run/holder_state";
 constexpr const char* kLockExtension = ".owner";
 constexpr const char* kLauncherLock = "run/launcher.owner";
 constexpr const char* kSupervisorLock = "run/supervisor.owner";
-constexpr const char* kControlLock = "run/control.owner";
 constexpr const char* kMasterLock = "run/master.owner";
 constexpr const char* kStandardInputFifo = "run/stdin";
 

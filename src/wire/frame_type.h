@@ -29,6 +29,8 @@ enum class FrameType : uint8_t {
   kMasterOutput = 18,  // To the origin: output of the master.
   kInputRequest = 19,  // To the master's holder: for a piece of the input files.
   kInputReply = 20,
+  kCommands = 21,  // From a command in an output directory that has no agent: a list of SteeringCommand.
+  kCommandsStored = 22,  // The reply. Empty.
   // Between an agent and a worker or gateway: transport/tunnel.h. The other four travel only inside it.
   kTunnel = 24,
   kTunnelOpen = 25,     // From the agent: the ClientIdentity of the other end.

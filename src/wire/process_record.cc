@@ -55,9 +55,9 @@ std::optional<uint64_t> ProcessRecord::GetRunningUnit() const {
 void ProcessRecord::SetHolderMemory(const HolderMemory& memory) {
   const int selector = page_[kMemorySelectorOffset] == 0 ? 1 : 0;
   int offset = kMemoryOffset + selector * kMemorySize;
-  for (const uint64_t value :
-       {memory.token, memory.promised_epoch, memory.synced_epoch, memory.synced_position,
-        static_cast<uint64_t>(memory.is_voter), memory.run_id}) {
+  for (const uint64_t value : {memory.token, memory.promised_epoch, memory.synced_epoch,
+                               memory.synced_position, static_cast<uint64_t>(memory.is_voter), memory.run_id,
+                               uint64_t{memory.voter_mask}, static_cast<uint64_t>(memory.is_disk_full)}) {
     StoreNumber(offset, value);
     offset += 8;
   }
@@ -66,8 +66,14 @@ void ProcessRecord::SetHolderMemory(const HolderMemory& memory) {
 
 HolderMemory ProcessRecord::GetHolderMemory() const {
   const int offset = kMemoryOffset + (page_[kMemorySelectorOffset] == 0 ? 0 : kMemorySize);
-  return {LoadNumber(offset),      LoadNumber(offset + 8),       LoadNumber(offset + 16),
-          LoadNumber(offset + 24), LoadNumber(offset + 32) != 0, LoadNumber(offset + 40)};
+  return {LoadNumber(offset),
+          LoadNumber(offset + 8),
+          LoadNumber(offset + 16),
+          LoadNumber(offset + 24),
+          LoadNumber(offset + 32) != 0,
+          LoadNumber(offset + 40),
+          static_cast<uint32_t>(LoadNumber(offset + 48)),
+          LoadNumber(offset + 56) != 0};
 }
 
 void ProcessRecord::SetHostDeadline(std::optional<TimePoint> deadline) {

@@ -32,6 +32,8 @@ struct HolderMemory {
   uint64_t synced_position = 0;
   bool is_voter = false;  // According to its own log.
   uint64_t run_id = 0;
+  uint32_t voter_mask = 0;  // Bit I is set if its log names holder I as a voter.
+  bool is_disk_full = false;
 };
 
 class ProcessRecord {
@@ -57,7 +59,7 @@ class ProcessRecord {
   void SetExitReason(ExitReason reason) { page_[kExitReasonOffset] = static_cast<uint8_t>(reason); }
 
   void SetMasterFault(MasterFault fault) { page_[kMasterFaultOffset] = static_cast<uint8_t>(fault); }
-  // A master calls this several times a second while it serves.
+  // A master calls this at each commit while it serves.
   void CountHeartbeat() { page_[kHeartbeatOffset] = page_[kHeartbeatOffset] % 255 + 1; }
 
   // Both sides, for a master or replica. A process that dies in SetHolderMemory leaves the previous value.
@@ -74,9 +76,6 @@ class ProcessRecord {
   void SetOriginLauncher(bool has_launcher) { page_[kOriginLauncherOffset] = has_launcher ? 1 : 0; }
   bool HasOriginLauncher() const { return page_[kOriginLauncherOffset] != 0; }
   std::optional<uint32_t> GetMasterIndex() const { return LoadIndex(kMasterIndexOffset); }
-  // The number of other holders whose control.json the agent has merged into that of this holder.
-  void SetMergedControlCount(uint8_t count) { page_[kMergedControlCountOffset] = count; }
-  uint8_t GetMergedControlCount() const { return page_[kMergedControlCountOffset]; }
 
   // The agent tells a worker when its host will be lost. This may change at any time.
   void SetHostDeadline(std::optional<TimePoint> deadline);
@@ -98,7 +97,7 @@ class ProcessRecord {
 
  private:
   // The rank and the agent may have different ABIs, so fields are single bytes or big-endian.
-  static constexpr int kMemorySize = 48;
+  static constexpr int kMemorySize = 64;
   enum Offset {
     kModeOffset,
     kFinishedOffset,
@@ -112,7 +111,6 @@ class ProcessRecord {
     kMasterIndexOffset,
     kOriginPresentOffset,
     kMemorySelectorOffset,  // Which of the two copies at kMemoryOffset is valid.
-    kMergedControlCountOffset,
     kOriginLauncherOffset,
     kMemoryOffset = 24,
     kDeadlineSelectorOffset = kMemoryOffset + 2 * kMemorySize,  // Which of the two copies is valid.

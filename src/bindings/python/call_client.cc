@@ -10,7 +10,7 @@
 #include "bindings/python/call_protocol.h"
 #include "bindings/python/python_api.h"
 #include "bindings/python/schema.h"
-#include "ensemble/master/master_status.h"
+#include "ensemble/master/requested_steering.h"
 #include "ensemble/master/result_type_selector.h"
 
 namespace metacomm::python {
@@ -79,7 +79,7 @@ uint64_t CallClient::RefreshLog() {
 
 std::vector<RetryRequest> CallClient::ListPendingRetries() const {
   if (!reader_ || !reader_->state().job) return {};
-  return SelectPendingRetries(ReadOperatorControl(output_directory_).retries, reader_->state().generations);
+  return metacomm::ListPendingRetries(output_directory_, reader_->state());
 }
 
 void CallClient::DiscardUnstartedCalls() {
@@ -269,7 +269,7 @@ int mc_python_store_call(CallClient* client, const char* header, const mc_array*
 
 int mc_python_run_accepts_changes(const char* output_directory, int* accepts_changes) {
   return GuardApiCall([&] {
-    *accepts_changes = ReadOperatorControl(output_directory).acceptance_id != 0;
+    *accepts_changes = ReadRequestedSteering(output_directory).acceptance_id != 0;
     return MC_SUCCESS;
   });
 }

@@ -1,10 +1,12 @@
 // The daemons and queries that `metacomm run` starts. They are not listed in the help.
+#include <iostream>
+
 #include "cli/command.h"
 #include "launcher/agent/agent_daemon.h"
 #include "launcher/agent/allocation_task.h"
 #include "launcher/ownership/rejoin.h"
 #include "launcher/supervisor/supervisor.h"
-#include "launcher/takeover/control_copies.h"
+#include "launcher/takeover/command_queue.h"
 #include "result_log/reader/stored_runs.h"
 #include "wire/directory_layout.h"
 
@@ -52,14 +54,15 @@ CommandAction DefineLiveJobFiles(CLI::App& command) {
   };
 }
 
-CommandAction DefineMergeControl(CLI::App& command) {
+CommandAction DefineQueueCommands(CLI::App& command) {
   const auto site_directory = std::make_shared<Path>();
   const auto run_id = std::make_shared<uint64_t>();
   command.group("");
   command.add_option("site_directory", *site_directory)->required();
   command.add_option("run_id", *run_id)->required();
   return [site_directory, run_id] {
-    return MergeControlIntoHolders(*site_directory, *run_id, Json::parse(stdin)) ? 0 : 1;
+    const Bytes commands(std::istreambuf_iterator<char>(std::cin), {});
+    return QueueCommandsOnHolders(*site_directory, *run_id, SharedBytes::Copy(commands)) ? 0 : 1;
   };
 }
 
@@ -89,8 +92,9 @@ const CommandRegistration kStoredRuns("stored-runs", "List the runs that have re
 const CommandRegistration kLiveJobFiles("live-job-files",
                                         "Print the job directory of a run that has a replica on this host",
                                         DefineLiveJobFiles);
-const CommandRegistration kMergeControl("merge-control", "Store a control.json in the replicas on this host",
-                                        DefineMergeControl);
+const CommandRegistration kQueueCommands("queue-commands",
+                                         "Add steering commands to the queues of the replicas on this host",
+                                         DefineQueueCommands);
 const CommandRegistration kSupervisor("supervisor", "Supervise the agents of a run", DefineSupervisor);
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include "base/quantity.h"
 #include "base/system/executable.h"
+#include "ensemble/master/generations/retry_request.h"
 #include "launcher/supervisor/control.h"
 #include "launcher/takeover/input_mirror.h"
 #include "table/member/staging/mirrored_inputs.h"
@@ -103,7 +104,7 @@ void ConfigureTableRun(const TableArguments& arguments, RunOptions& options) {
     const auto retry_rows = [&](const RangeSet& rows) {
       const RetryRequest retry{.unit_ranges = rows.ranges(),
                                .site_counts = CountSiteResults(directory, rows)};
-      UpdateControl(directory, [&](Json& control) { AddRetryRequest(control, retry, {}); });
+      QueueCommand(directory, {.kind = SteeringCommand::Kind::kRetry, .retry = retry});
     };
     InstallTableJob(*job, directory, {may_append, accepts_changes, retry_rows});
     StoreInputFiles(job->definition, directory);

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "cli/command.h"
+#include "ensemble/master/requested_steering.h"
 #include "ensemble/protocol/scheduler_timings.h"
 #include "launcher/config/host_list.h"
 #include "launcher/supervisor/status_reader.h"
@@ -14,36 +15,35 @@
 namespace metacomm {
 namespace {
 
+using Kind = SteeringCommand::Kind;
+
 std::shared_ptr<std::string> AddDirectoryOption(CLI::App& command) {
   auto directory = std::make_shared<std::string>();
   command.add_option("directory", *directory, "Output directory")->required();
   return directory;
 }
 
-CommandAction DefineChange(CLI::App& command, std::function<void(Json&)> change, const char* confirmation) {
-  return [directory = AddDirectoryOption(command), change = std::move(change), confirmation] {
-    SubmitControlEdit(*directory, change);
+CommandAction DefineChange(CLI::App& command, Kind kind, const char* confirmation) {
+  return [directory = AddDirectoryOption(command), kind, confirmation] {
+    SubmitCommand(*directory, {kind});
     std::puts(confirmation);
     return 0;
   };
 }
 
 CommandAction DefinePause(CLI::App& command) {
-  return DefineChange(
-      command, [](Json& control) { control["paused"] = true; },
-      "Paused: running units finish, and no others start until `metacomm resume`.");
+  return DefineChange(command, Kind::kPause,
+                      "Paused: running units finish, and no others start until `metacomm resume`.");
 }
 
 CommandAction DefineResume(CLI::App& command) {
-  return DefineChange(
-      command, [](Json& control) { control["paused"] = false; },
-      "No longer paused. A job that is not running resumes with its `metacomm run` command.");
+  return DefineChange(command, Kind::kResume,
+                      "No longer paused. A job that is not running resumes with its `metacomm run` command.");
 }
 
 CommandAction DefineRecover(CLI::App& command) {
-  return DefineChange(
-      command, [](Json& control) { control["recover"] = true; },
-      "The next run will accept a log that lacks acknowledged results, and recompute them.");
+  return DefineChange(command, Kind::kRecover,
+                      "The next run will accept a log that lacks acknowledged results, and recompute them.");
 }
 
 // Whether each connected site has reported after `time` that it has no running unit and no unsaved result.
@@ -58,9 +58,8 @@ bool IsDrained(const JobStatus& status, double time) {
 void DrainJob(const Path& directory) {
   if (ReadJobStatus(directory).mode == JobMode::kMpi)
     throw Error(ErrorCode::kInvalidArgument, "--drain applies to ensembles, and this is an MPI job");
-  bool was_paused = false;
-  UpdateControl(directory,
-                [&](Json& control) { was_paused = std::exchange(control["paused"], true).get<bool>(); });
+  const bool was_paused = ReadRequestedSteering(directory).is_paused;
+  SubmitCommand(directory, {Kind::kPause});
   std::puts("Waiting for the running units. If this command is interrupted, the job stays paused.");
   std::fflush(stdout);
   const double pause_time = GetUnixTime() + ToSeconds(SchedulerTimings().heartbeat_interval);
@@ -69,10 +68,9 @@ void DrainJob(const Path& directory) {
     std::this_thread::sleep_for(SchedulerTimings().report_interval);
     status = ReadJobStatus(directory);
   } while (!HasEnded(status.state) && !(status.state == JobState::kPaused && IsDrained(status, pause_time)));
-  UpdateControl(directory, [&](Json& control) {
-    control["paused"] = was_paused;
-    control["cancelled"] = !HasEnded(status.state);
-  });
+  // In this order, no master resumes the job before it stops.
+  if (!HasEnded(status.state)) QueueCommand(directory, {Kind::kCancel});
+  if (!was_paused) QueueCommand(directory, {Kind::kResume});
 }
 
 CommandAction DefineCancel(CLI::App& command) {
@@ -99,17 +97,12 @@ CommandAction DefineExclude(CLI::App& command) {
   command.add_option("hosts", arguments->patterns, "Host names, or ranges such as n[001-004]")->required();
   command.add_flag("--undo", arguments->is_undone, "Use these hosts again");
   return [directory, arguments] {
-    std::set<std::string> hosts;
-    SubmitControlEdit(*directory, [&](Json& control) {
-      hosts = control["excluded_hosts"].get<std::set<std::string>>();
-      for (const std::string& pattern : arguments->patterns) {
-        for (const std::string& host : ExpandHostPattern(pattern)) {
-          hosts.erase(host);
-          if (!arguments->is_undone) hosts.insert(host);
-        }
-      }
-      control["excluded_hosts"] = hosts;
-    });
+    SteeringCommand change{arguments->is_undone ? Kind::kInclude : Kind::kExclude};
+    for (const std::string& pattern : arguments->patterns) {
+      for (const std::string& host : ExpandHostPattern(pattern)) change.hosts.insert(host);
+    }
+    SubmitCommand(*directory, change);
+    const std::set<std::string> hosts = ReadRequestedSteering(*directory).excluded_hosts;
     fmt::print("Excluded hosts: {}\n", hosts.empty() ? "none" : fmt::to_string(fmt::join(hosts, ", ")));
     return 0;
   };

@@ -71,8 +71,7 @@ int RunRetry(RetryArguments arguments) {
     return 0;
   }
   request.site_counts = CountSiteResults(arguments.directory, units);
-  SubmitControlEdit(arguments.directory,
-                    [&](Json& control) { AddRetryRequest(control, request, state.generations); });
+  SubmitCommand(arguments.directory, {.kind = SteeringCommand::Kind::kRetry, .retry = request});
   fmt::print(
       "{} saved and {} failed units will run again: now if the job is running, otherwise when it is "
       "resumed.\n",

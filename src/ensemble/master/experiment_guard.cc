@@ -64,9 +64,9 @@ void ExperimentGuard::BeginGeneration(const GenerationRecord& generation) {
   }
 }
 
-void ExperimentGuard::ApplyRetries(const std::vector<RetryRequest>& requests) {
+void ExperimentGuard::ApplyRetries() {
   const LogState& state = log_.state();
-  for (const RetryRequest& request : SelectPendingRetries(requests, state.generations)) {
+  for (const RetryRequest& request : std::vector(state.steering.pending_retries)) {
     const RetryPlan plan = PlanRetry(state, request);
     const RangeSet& units = plan.generation.discarded_units;
     // A result may follow a failure of the same unit, unless units are added in response to the failure.

@@ -32,8 +32,8 @@ class ExperimentGuard {
   ExperimentGuard(const ProcessContext& context, const EnsembleDefinition& ensemble,
                   const EnsembleDescription& description, ResultLog& log, uint64_t acceptance_id);
 
-  // Applies the requests that the log lacks. After Start, it may throw RestartRequired instead.
-  void ApplyRetries(const std::vector<RetryRequest>& requests);
+  // Applies the log's pending retries. After Start, it may throw RestartRequired instead.
+  void ApplyRetries();
   // From now on, the program may have handled outcomes.
   void Start(MasterNode& node, MasterEnvironment& environment);
 

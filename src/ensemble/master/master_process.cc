@@ -25,8 +25,10 @@ namespace metacomm {
 namespace {
 
 constexpr Duration kStatusInterval = 200ms;
-// Expires only if the holders' agents cannot connect to each other, as behind a firewall.
-constexpr Duration kControlMergeTimeout = 10s;
+
+[[noreturn]] void ThrowCancellation() {
+  throw RunStopped(JobState::kCancelled, ErrorCode::kSystem, "the run was cancelled");
+}
 
 class MasterProcess : private MasterEnvironment, private MasterCallbacks::Environment {
  public:
@@ -38,11 +40,9 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
       Start();
       RunCallbacks();
       StopProgressThread();
-      if (const auto retries = ReadOperatorControl(context_.output_directory).retries;
-          !SelectPendingRetries(retries, log_->state().generations).empty()) {
-        throw RestartRequired("`metacomm retry` was requested as the last unit ended");
-      }
       WaitForWriteBack();
+      if (!log_->state().steering.pending_retries.empty())
+        throw RestartRequired("`metacomm retry` was requested as the last unit ended");
     } catch (const RestartRequired& restart) {
       StopProgressThread();
       log_.reset();
@@ -79,26 +79,26 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
   }
 
   void Start() {
-    control_ = ReadOperatorControl(context_.output_directory);
+    const LogDirectory directory(GetPosixFileSystem(), context_.data_directory);
     const auto on_commit = [this](uint64_t sequence, const CommitPoint& point) {
+      if (node_) record_.CountHeartbeat();
       if (node_) guard_->HandleCommit(sequence);
       if (node_) Update([&](TimePoint) { node_->HandleCommit(sequence, point); });
     };
     log_ = ResultLog::Open(loop_, context_,
                            {on_commit, [](const Error& error) { throw error; },
-                            [this](const std::string& cause) { ReportOpeningWait(cause); }},
-                           control_.accepts_loss);
-    if (log_->state().job) AdoptControlOfFollowers();
+                            std::bind_front(&MasterProcess::ReportOpeningWait, this)},
+                           directory.ReadRequestedSteering().accepts_loss);
+    const SteeringState& steering = log_->state().steering;
     EnsembleDescription description = DescribeEnsemble(ensemble_);
-    guard_.emplace(context_, ensemble_, description, *log_, control_.acceptance_id);
-    DiscardDependentOutcomes(*log_, LogDirectory(GetPosixFileSystem(), context_.data_directory),
-                             control_.accepts_loss,
+    guard_.emplace(context_, ensemble_, description, *log_, steering.acceptance_id);
+    DiscardDependentOutcomes(*log_, directory, steering.accepts_loss,
                              ensemble_.plan_next_round || !log_->state().dependent_units.empty());
-    guard_->ApplyRetries(control_.retries);
+    guard_->ApplyRetries();
     node_.emplace(context_.job, *log_, std::move(description), static_cast<MasterEnvironment&>(*this),
-                  control_.accepts_loss, GetRunningTime());
+                  steering.accepts_loss, GetRunningTime());
     guard_->Start(*node_, *this);
-    ApplyControl(control_);
+    ApplySteering();
     callbacks_.emplace(ensemble_, GetPosixFileSystem(), context_.data_directory, log_->state(),
                        guard_->MakeInputAudit(), guard_->accepts_changes(),
                        static_cast<MasterCallbacks::Environment&>(*this));
@@ -126,7 +126,11 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
                 }});
     loop_.StartPeriodicTimer(MasterNode::kTickInterval,
                              [this] { Update([&](TimePoint) { clock_.Update(GetMonotonicTime()); }); });
-    loop_.StartPeriodicTimer(kStatusInterval, [this] { ExchangeFiles(); });
+    loop_.StartPeriodicTimer(kStatusInterval, [this] {
+      Update([&](TimePoint) { ApplySteering(); });
+      ReportStatus();
+    });
+    record_.CountHeartbeat();
     progress_thread_ = std::thread([this] {
       try {
         loop_.Run();
@@ -136,24 +140,12 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
     });
   }
 
-  // A directory that was emptied, rolled back or away lacks requests that other holders have confirmed.
-  void AdoptControlOfFollowers() {
-    if (!record_.GetMasterIndex()) return;  // No agent mirrors the file.
-    const TimePoint deadline = GetMonotonicTime() + kControlMergeTimeout;
-    for (std::unique_lock lock(loop_.mutex());
-         record_.GetMergedControlCount() < log_->GetFollowerCount() && GetMonotonicTime() < deadline;) {
-      loop_.RunOnce(lock, 10ms);
-    }
-    control_ = ReadOperatorControl(context_.output_directory);
-  }
-
-  void ReportOpeningWait(const std::string& cause) {
+  void ReportOpeningWait(const std::string& cause, bool is_cancel_requested) {
+    if (is_cancel_requested) ThrowCancellation();
     has_waited_ |= !cause.empty();
     if (!has_waited_ || GetMonotonicTime() < next_wait_report_time_) return;
     next_wait_report_time_ = GetMonotonicTime() + kStatusInterval;
     status_.Write(FormatStatus(cause.empty() ? JobState::kStarting : JobState::kStalled, cause), false);
-    if (ReadOperatorControl(context_.output_directory).is_cancelled)
-      throw RunStopped(JobState::kCancelled, ErrorCode::kSystem, "the run was cancelled");
   }
 
   void RunCallbacks() {
@@ -200,6 +192,7 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
 
   void Flush() {
     is_flush_scheduled_ = false;
+    if (log_->state().steering.command_ids.size() != applied_command_count_) ApplySteering();
     node_->Flush(GetRunningTime());
     if (!is_verified_ && log_->IsVerified()) {
       is_verified_ = true;
@@ -212,12 +205,12 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
     }
   }
 
-  void ApplyControl(const OperatorControl& control) {
-    control_ = control;
-    if (control.is_cancelled)
-      throw RunStopped(JobState::kCancelled, ErrorCode::kSystem, "the run was cancelled");
-    node_->scheduler().SetControl(control.is_paused || log_->IsDiskFull(), control.excluded_hosts);
-    if (is_round_open_ || ensemble_.accept_master_poll) guard_->ApplyRetries(control.retries);
+  void ApplySteering() {
+    if (log_->IsCancelRequested()) ThrowCancellation();
+    const SteeringState& steering = log_->state().steering;
+    applied_command_count_ = steering.command_ids.size();
+    node_->scheduler().SetControl(steering.is_paused || log_->IsDiskFull(), steering.excluded_hosts);
+    if (is_round_open_ || ensemble_.accept_master_poll) guard_->ApplyRetries();
   }
 
   std::string FormatStatus(JobState run_state, const std::string& message) {
@@ -228,16 +221,14 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
                           GetRunningTime());
   }
 
-  // Writes the status and reads the operator's settings. A slow file system must not stall the progress
-  // thread.
-  void ExchangeFiles() {
-    record_.CountHeartbeat();
-    if (!status_.IsDue() || std::exchange(is_exchanging_files_, true)) return;
+  // A slow file system must not stall the progress thread.
+  void ReportStatus() {
+    if (!status_.IsDue() || std::exchange(is_writing_status_, true)) return;
     const std::string wait = log_->DescribeWait();
     status_.is_disk_full = log_->IsDiskFull();
-    const JobState state = control_.is_paused ? JobState::kPaused
-                           : wait.empty()     ? JobState::kRunning
-                                              : JobState::kStalled;
+    const JobState state = log_->state().steering.is_paused ? JobState::kPaused
+                           : wait.empty()                   ? JobState::kRunning
+                                                            : JobState::kStalled;
     file_thread_.Submit([this, contents = FormatStatus(state, wait)] {
       if (HasLostOutputDirectory(context_.output_directory, context_.run.id)) {
         return loop_.Post([this] {
@@ -251,16 +242,7 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
         });
       }
       status_.Write(contents, false);
-      std::optional<OperatorControl> control;
-      try {
-        control = ReadOperatorControl(context_.output_directory);
-      } catch (const Error& error) {
-        LogMessage(error.what());
-      }
-      loop_.Post([this, control] {
-        is_exchanging_files_ = false;
-        if (control) Update([&](TimePoint) { ApplyControl(*control); });
-      });
+      loop_.Post([this] { is_writing_status_ = false; });
     });
   }
 
@@ -310,7 +292,6 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
   EventLoop loop_;
   RunningClock clock_{SchedulerTimings().report_interval, GetMonotonicTime()};
   MasterStatus status_;
-  OperatorControl control_;
   std::unique_ptr<ResultLog> log_;
   std::optional<ExperimentGuard> guard_;
   std::optional<MasterNode> node_;
@@ -319,11 +300,12 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
   std::optional<SiteClient> client_;
   uint64_t open_unit_count_ = 0;
   TimePoint next_wait_report_time_;
+  size_t applied_command_count_ = 0;
   bool has_waited_ = false;
   bool is_round_open_ = false;
   bool is_verified_ = false;
   bool is_flush_scheduled_ = false;
-  bool is_exchanging_files_ = false;
+  bool is_writing_status_ = false;
   SharedFileServer shared_files_{ensemble_.shared_files};
   TaskThread file_thread_;
   std::thread progress_thread_;

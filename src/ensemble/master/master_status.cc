@@ -29,21 +29,6 @@ std::string GetSyncedStatusPath(const ProcessContext& context) {
 
 }  // namespace
 
-OperatorControl ReadOperatorControl(const std::string& output_directory) {
-  const std::string path = output_directory + "/" + kControlFile;
-  try {
-    const Json control = Json::parse(ReadFileIfExists(path).value_or("{}"));
-    return {control.value("paused", false),
-            control.value("cancelled", false),
-            control.value("recover", false),
-            control.value("excluded_hosts", std::set<std::string>()),
-            control.value("retries", std::vector<RetryRequest>()),
-            control.value("acceptance_id", uint64_t{0})};
-  } catch (const Json::exception& error) {
-    throw Error(ErrorCode::kInvalidArgument, path + ": " + error.what());
-  }
-}
-
 MasterStatus::MasterStatus(const ProcessContext& context) : context_(context) {
   try {
     // The status file is not synced, so a power loss may leave it empty.

@@ -1,26 +1,12 @@
-// The two files through which the master and the commands communicate (docs/status.md).
+// The file through which the master reports to the commands (docs/status.md).
 #pragma once
 
-#include "ensemble/master/generations/retry_request.h"
 #include "ensemble/master/master_node.h"
 #include "status/job_status.h"
 #include "status/rate_window.h"
 #include "status/stall_detector.h"
 
 namespace metacomm {
-
-// The operator's settings in control.json.
-struct OperatorControl {
-  bool is_paused = false;
-  bool is_cancelled = false;
-  bool accepts_loss = false;
-  std::set<std::string> excluded_hosts;
-  std::vector<RetryRequest> retries;
-  uint64_t acceptance_id = 0;  // Identifies the latest start if it had --accept-changes.
-};
-
-// Returns the defaults if the file does not exist.
-OperatorControl ReadOperatorControl(const std::string& output_directory);
 
 // Builds master_status.json. Counters that the log does not have continue from the previous master's file.
 class MasterStatus {

@@ -46,13 +46,4 @@ void WriteJobFiles(const Path& job_directory, const JobFiles& files) {
   }
 }
 
-std::unique_ptr<ProcessLock> LockControlFile(const Path& output_directory) {
-  CreatePrivateDirectory(output_directory / kRunDirectory);
-  for (const TimePoint deadline = GetMonotonicTime() + 10s; GetMonotonicTime() < deadline;
-       std::this_thread::sleep_for(10ms)) {
-    if (auto lock = ProcessLock::TryAcquire(output_directory / kControlLock)) return lock;
-  }
-  throw Error(ErrorCode::kSystem, "timeout while waiting for " + (output_directory / kControlLock).string());
-}
-
 }  // namespace metacomm

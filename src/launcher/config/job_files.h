@@ -20,9 +20,4 @@ JobFiles ReadJobFiles(const Path& job_directory, bool is_complete);
 // Throws kInvalidArgument if `job_directory` has the files of a job with another id.
 void WriteJobFiles(const Path& job_directory, const JobFiles& files);
 
-// The key of control.json that has the Unix time of the operator's latest edit, in microseconds.
-constexpr const char* kControlEditTimeKey = "edited_at";
-// Waits for the lock under which control.json is edited. Throws kSystem after a timeout.
-std::unique_ptr<ProcessLock> LockControlFile(const Path& output_directory);
-
 }  // namespace metacomm

@@ -38,7 +38,7 @@ std::optional<std::string> DescribeDirectoryLoss(const Path& output_directory, c
 std::optional<LockHolder> FindOwnerOnOtherHost(const Path& output_directory) {
   for (const std::string& name : GetPosixFileSystem().ListDirectory(output_directory / kRunDirectory)) {
     const Path lock_name = Path(kRunDirectory) / name;
-    if (!name.ends_with(kLockExtension) || lock_name == kControlLock || lock_name == kLauncherLock) continue;
+    if (!name.ends_with(kLockExtension) || lock_name == kLauncherLock) continue;
     std::optional<LockHolder> holder = ConfirmLockHolder(output_directory / lock_name);
     if (holder && !holder->is_local) return holder;
   }

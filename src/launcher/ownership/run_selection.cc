@@ -79,6 +79,7 @@ class RunSelector {
     if (request_.adopts_run) return FindRunToAdopt();
     // The log is lost, or was never written. Replicas and spools may hold results of the earlier command.
     if (stored_run_ && stored_run_->id != 0 && HasSameCommand(*stored_run_)) return stored_run_->id;
+    LogDirectory(GetPosixFileSystem(), output_directory_ / kResultLogDirectory).CreateLatestMarker();
     return GenerateRandomNumber() | 1;
   }
 

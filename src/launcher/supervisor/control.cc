@@ -1,15 +1,19 @@
 #include "launcher/supervisor/control.h"
 
+#include <fmt/format.h>
+
 #include <thread>
 
+#include "base/quantity.h"
+#include "ensemble/master/requested_steering.h"
 #include "launcher/agent/agent_daemon.h"
 #include "launcher/config/job_files.h"
 #include "launcher/ownership/output_directory.h"
 #include "launcher/ownership/rejoin.h"
 #include "launcher/supervisor/status_reader.h"
 #include "launcher/supervisor/supervisor.h"
-#include "launcher/takeover/control_copies.h"
 #include "launcher/takeover/holder_directory.h"
+#include "liveness/liveness_timing.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {
@@ -18,7 +22,10 @@ namespace {
 // The master gets this long to cancel the job itself, so that its program can clean up.
 constexpr Duration kMasterCancelTimeout = 3s;
 constexpr Duration kStopTimeout = 60s;
-constexpr Duration kCopyTimeout = 5s;
+// A command waits this long beyond the time of two elections.
+constexpr Duration kCommitTimeout = 10s;
+// After this time, a command that no other holder could overrule is left in the queue.
+constexpr Duration kSoleHolderTimeout = 2s;
 
 // Returns whether `condition` became true within `timeout`.
 bool WaitUntil(Duration timeout, const std::function<bool()>& condition) {
@@ -33,6 +40,15 @@ bool IsRunning(const Path& directory) {
   return FindLockHolder(directory / kSupervisorLock) || FindLivePlan(directory);
 }
 
+// Whether no master will read a queue soon: the job is stopped, or its program has not yet called
+// mc_run_ensemble in this launch, or that has returned.
+bool LacksServingMaster(const Path& directory) {
+  if (!IsRunning(directory)) return true;
+  const JobState state = ReadJobStatus(directory).state;
+  return HasEnded(state) || (state == JobState::kStarting &&
+                             !ReadHolderState(directory).value_or(HolderState()).has_seen_master);
+}
+
 }  // namespace
 
 void CheckOutputDirectory(const Path& path) {
@@ -41,82 +57,50 @@ void CheckOutputDirectory(const Path& path) {
   }
 }
 
-void UpdateControl(const Path& output_directory, const std::function<void(Json&)>& change, bool is_mirrored) {
-  CheckOutputDirectory(output_directory);
-  const std::unique_ptr<ProcessLock> lock = LockControlFile(output_directory);
-  Json control = {{"version", 1},
-                  {"paused", false},
-                  {"cancelled", false},
-                  {"excluded_hosts", Json::array()},
-                  {"retries", Json::array()},
-                  {"recover", false}};
-  control.update(ReadJsonFile(output_directory / kControlFile));
-  change(control);
-  if (is_mirrored) {
-    control[kControlEditTimeKey] = std::max(GetUnixMicroseconds(), GetControlEditTime(control) + 1);
-  }
-  ReplaceFile(output_directory / kControlFile, FormatJson(control));
-}
-
-void SubmitControlEdit(const Path& output_directory, const std::function<void(Json&)>& change) {
-  const bool is_replica = ReadHolderState(output_directory).value_or(HolderState()).index != kOriginHolder;
+void SubmitCommand(const Path& holder_directory, const SteeringCommand& command) {
+  CheckOutputDirectory(holder_directory);
+  const bool is_replica = ReadHolderState(holder_directory).value_or(HolderState()).index != kOriginHolder;
   // The next run begins in an output directory, and need not hear this holder.
-  if (is_replica && !IsRunning(output_directory)) {
-    throw Error(ErrorCode::kInvalidArgument,
-                output_directory.string() +
-                    " is a replica's copy of a job that is not running; give this command in the output "
-                    "directory. If that is lost, restore it first with `metacomm run --adopt`");
-  }
-  UpdateControl(output_directory, change);
-  if (!std::filesystem::exists(output_directory / kTakeoverFile)) return;
-  const uint64_t edit_time = GetControlEditTime(ReadJsonFile(output_directory / kControlFile));
-  const auto is_copied = [&] {
-    return ReadHolderState(output_directory).value_or(HolderState()).copied_edit_time >= edit_time;
-  };
-  WaitUntil(kCopyTimeout, [&] { return is_copied() || !IsRunning(output_directory); });
-  if (is_copied() || (!is_replica && !IsRunning(output_directory) && SendControlToReplicas(output_directory)))
-    return;
-  WriteAll(
-      STDERR_FILENO,
-      "metacomm: warning: the log's other holders have not confirmed this change; it may be lost if this "
-      "host fails before they answer\n");
-}
-
-void ClearControlFlags(const Path& output_directory, const std::vector<std::string>& keys) {
-  const Json stored = ReadJsonFile(output_directory / kControlFile);
-  for (const std::string& key : keys) {
-    if (stored.value(key, false))
-      UpdateControl(output_directory, [&](Json& control) { control[key] = false; });
-  }
-}
-
-void PrepareControl(const Path& output_directory, bool accepts_changes) {
-  ClearControlFlags(output_directory, {"cancelled"});
-  const Json stored = ReadJsonFile(output_directory / kControlFile);
-  // Release 0.1.0 counted the requests for a retry in control.json, and those applied in master_status.json.
-  if (stored.value("retry_generation", 0) >
-      ReadJsonFile(output_directory / kMasterStatusFile).value("retry_generation", 0))
-    UpdateControl(output_directory, [](Json& control) { AddRetryRequest(control, {}, {}); });
-  if (!std::filesystem::exists(output_directory / kJobDirectory / kJobFile) ||
-      !(accepts_changes || stored.contains("acceptance_id") || stored.contains("retry_generation"))) {
+  const Error refusal(
+      ErrorCode::kInvalidArgument,
+      holder_directory.string() +
+          " is a replica's copy of a job that is not running; give this command in the output "
+          "directory. If that is lost, restore it first with `metacomm run --adopt`");
+  if (is_replica && !IsRunning(holder_directory)) throw Error(refusal);
+  const uint64_t id = QueueCommand(holder_directory, command);
+  // It is meant for a log that cannot commit, and for the next launch in this directory.
+  if (command.kind == SteeringCommand::Kind::kRecover && !is_replica) return;
+  const LogDirectory log = GetLogDirectory(holder_directory);
+  const auto is_committed = [&] { return log.ReadCommittedSteering().command_ids.contains(id); };
+  const bool has_takeover = std::filesystem::exists(holder_directory / kTakeoverFile);
+  const JobDescription job = ReadJobDescription(holder_directory / kJobDirectory);
+  const Duration timeout = has_takeover
+                               ? kCommitTimeout + 2 * LivenessTiming(job.reissue_timeout).holder_timeout
+                               : kSoleHolderTimeout;
+  const bool is_in_time =
+      WaitUntil(timeout, [&] { return is_committed() || LacksServingMaster(holder_directory); });
+  if (is_committed() || (!has_takeover && !is_replica)) return;
+  if (is_in_time && !is_replica) {
+    if (SendCommandsToReplicas(holder_directory)) return;
+    WriteAll(
+        STDERR_FILENO,
+        "metacomm: warning: the log's other holders have not confirmed this change; it is queued here, and "
+        "is lost if this directory is lost before the job runs\n");
     return;
   }
-  UpdateControl(
-      output_directory,
-      [&](Json& control) {
-        control.erase("retry_generation");
-        control.erase("acceptance_id");
-        if (accepts_changes) control["acceptance_id"] = GetUnixMicroseconds();
-      },
-      false);
+  // Otherwise it could undo a command that another holder confirms later.
+  log.RemoveCommands([id](const SteeringCommand& queued) { return queued.id == id; });
+  if (is_in_time) throw Error(refusal);
+  throw Error(ErrorCode::kSystem,
+              fmt::format("no master has committed this command within {}, so it may or may not take effect; "
+                          "repeat it when `metacomm status` no longer shows a stalled or starting job",
+                          FormatDuration(timeout)));
 }
 
-void AddRetryRequest(Json& control, RetryRequest request, const GenerationHistory& generations) {
-  auto requests = SelectPendingRetries(control["retries"].get<std::vector<RetryRequest>>(), generations);
-  // Not the successor of a stored id, which a disconnected holder could choose too.
-  request.id = GetUnixMicroseconds();
-  requests.push_back(request);
-  control["retries"] = requests;
+void QueueLaunch(const Path& output_directory, bool accepts_changes) {
+  RemoveCancellations(output_directory);
+  QueueCommand(output_directory, {.kind = SteeringCommand::Kind::kLaunch,
+                                  .value = accepts_changes ? GetUnixMicroseconds() : 0});
 }
 
 bool CancelJob(const Path& output_directory) {
@@ -135,7 +119,7 @@ bool CancelJob(const Path& output_directory) {
     StartSupervisor(std::filesystem::canonical(output_directory));  // Only it can reach every agent.
     WaitUntil(kMasterCancelTimeout, [&] { return !has_stopped(); });
   }
-  UpdateControl(output_directory, [](Json& control) { control["cancelled"] = true; });
+  QueueCommand(output_directory, {SteeringCommand::Kind::kCancel});
   const bool is_mpi = ReadRunStatus(output_directory).mode == JobMode::kMpi;
   WaitUntil(is_mpi                                 ? 0s
             : IsStandbyDirectory(output_directory) ? kStopTimeout
@@ -147,6 +131,7 @@ bool CancelJob(const Path& output_directory) {
     return has_stopped();
   });
   if (!is_stopped) throw Error(ErrorCode::kSystem, "the job has not stopped; cancel it on the master's host");
+  RemoveCancellations(output_directory);
   return true;
 }
 

@@ -100,7 +100,7 @@ class ForegroundRun {
     }
     WriteJobFiles(directory_ / kJobDirectory, ReadJobFiles(job_directory_, true));
     std::filesystem::remove(directory_ / kLaunchPlanFile);
-    PrepareControl(directory_, options.accepts_changes);
+    QueueLaunch(directory_, options.accepts_changes);
     const Config config = LoadConfig(job_directory_ / kConfigFile);
     run_ = SelectRun(directory_, {.config = config,
                                   .master_command = plans_.back().ranges.front().command,
@@ -165,7 +165,7 @@ class ForegroundRun {
     if (state.index == kOriginHolder || !state.IsStandby() || state.outcome->exit_status <= kExitFailure) {
       monitor_.EndJob(*state.outcome);
     } else {
-      ClearControlFlags(status_directory_, {"cancelled"});
+      RemoveCancellations(status_directory_);
     }
   }
 

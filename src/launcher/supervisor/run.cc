@@ -63,7 +63,7 @@ LaunchPlan PrepareLaunch(RunOptions options, PortReservation& reservation) {
   }
   const bool may_share_job = std::filesystem::exists(directory / kJobDirectory / kJobFile);
   if (options.prepare) options.prepare(directory);
-  PrepareControl(directory, options.accepts_changes);
+  QueueLaunch(directory, options.accepts_changes);
   for (const char* name : {kRunStatusFile, kProcessesFile, kHolderStateFile, kTakeoverFile})
     std::filesystem::remove(directory / name);
   for (const char* name : {kStandardOutputFile, kStandardErrorFile}) {
@@ -180,7 +180,7 @@ class Launcher {
     const std::optional<LockHolder> supervisor = FindLockHolder(directory_ / kSupervisorLock);
     if (supervisor && forwarded_count_ < interruption_count_) {
       if (forwarded_count_ == 0 && IsStandbyDirectory(directory_)) {
-        UpdateControl(directory_, [](Json& control) { control["cancelled"] = true; });
+        QueueCommand(directory_, {SteeringCommand::Kind::kCancel});
       } else if (!InterruptSupervisor(directory_)) {
         return;
       }

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/files/file_age.h"
+#include "ensemble/master/requested_steering.h"
 #include "launcher/config/job_files.h"
 #include "launcher/supervisor/supervisor.h"
 #include "result_log/reader/result_reader.h"
@@ -82,8 +83,7 @@ JobStatus ReadJobStatus(const Path& output_directory, bool includes_processes) {
   const double master_time = age ? status.updated_at + ToSeconds(*age) : GetUnixTime();
   status = DeriveJobStatus(job, std::move(status), run, is_supervised, master_time);
   status.output_directory = std::filesystem::absolute(output_directory);
-  status.excluded_hosts =
-      ReadJsonFile(output_directory / kControlFile).value("excluded_hosts", std::set<std::string>());
+  status.excluded_hosts = ReadRequestedSteering(output_directory).excluded_hosts;
   if (status.state == JobState::kInterrupted || status.state == JobState::kCancelled ||
       status.state == JobState::kError) {
     ReadCountsFromLog(output_directory, status);

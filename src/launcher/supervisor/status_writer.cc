@@ -151,7 +151,7 @@ void StatusWriter::WriteStatus(const JobMonitor& monitor, bool has_finished) {
     WriteStatusFile(output_directory_ / kProcessesFile, processes);
     WriteStatusFile(output_directory_ / kRunStatusFile, status);
     written_revision_ = monitor.revision();
-    if (has_finished) ClearControlFlags(output_directory_, {"cancelled", "recover"});
+    if (has_finished) RemoveCancellations(output_directory_);
   } catch (const Error&) {
     written_revision_ = 0;  // Tried again later.
   }

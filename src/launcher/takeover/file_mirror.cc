@@ -9,7 +9,6 @@
 
 #include "base/checksum.h"
 #include "launcher/config/job_files.h"
-#include "launcher/takeover/control_copies.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {
@@ -18,9 +17,8 @@ namespace {
 constexpr size_t kPartSize = size_t{4} << 20;
 constexpr Duration kRetryInterval = 2s;
 // The master's command is last, and its arrival shows that the others have been sent.
-constexpr std::array kMirroredFiles = {kControlFile,       kTableFile,        kLaunchPlanFile,
-                                       kMasterStatusFile,  kProcessesFile,    kRunStatusFile,
-                                       kStatusHistoryFile, kMasterCommandFile};
+constexpr std::array kMirroredFiles = {kTableFile,     kLaunchPlanFile,    kMasterStatusFile, kProcessesFile,
+                                       kRunStatusFile, kStatusHistoryFile, kMasterCommandFile};
 
 // As a file, it has the names of the calls, each followed by a newline.
 constexpr std::string_view kCallDirectory = "calls";
@@ -108,11 +106,8 @@ void FileMirror::ReadChangedFiles(bool is_master) {
       }
       AddVersion(std::string(kCallDirectory), names);
     }
-    // The master waits for each holder's document, so a holder without one sends an empty one.
-    if (stamps_.try_emplace(kControlFile).second) AddVersion(kControlFile, "{}");
     for (const std::string name : kMirroredFiles) {
-      if ((is_master || name == kControlFile) && UpdateStamp(name))
-        AddVersion(name, ReadFile(directory_ / name));
+      if (is_master && UpdateStamp(name)) AddVersion(name, ReadFile(directory_ / name));
     }
   } catch (const Error&) {
     stamps_.clear();
@@ -157,7 +152,7 @@ void FileMirror::SendFiles(HolderNetwork::Peer& peer, bool is_master) {
     std::erase_if(peer.sent_checksums, [](const auto& entry) { return IsCallFile(entry.first); });
   }
   for (const std::string name : kMirroredFiles) {
-    if (is_master || name == kControlFile) {
+    if (is_master) {
       SendFile(peer, name, is_master);
     } else {
       peer.sent_checksums.erase(name);
@@ -193,19 +188,6 @@ void FileMirror::HandleFrame(HolderNetwork::Peer& peer, const SharedBytes& frame
   auto file = ReceiveFilePart(peer, frame);
   if (!file) return;
   const auto& [name, contents] = *file;
-  if (name == kControlFile) {
-    const Json control = Json::parse(contents, nullptr, false);
-    if (!control.is_object() || !control.value(kControlEditTimeKey, Json(0)).is_number()) return;
-    peer.control_edit_time = GetControlEditTime(control);
-    return thread_.Submit([this, control, is_from_master, index = peer.index] {
-      try {
-        MergeControlFile(directory_, control, is_from_master);
-        loop_.Post([this, index] { merged_holders_.insert(index); });
-      } catch (const std::exception& error) {
-        LogMessage(error.what());
-      }
-    });
-  }
   if (IsCallFile(name)) return HandleCallFile(name, std::move(file->second), is_from_master);
   if (!is_from_master) return;
   if (name == kCallDirectory) {
@@ -217,6 +199,17 @@ void FileMirror::HandleFrame(HolderNetwork::Peer& peer, const SharedBytes& frame
   thread_.Submit([this, contents] {
     StoreFile(kMasterCommandFile, contents);
     loop_.Post([this, contents] { received_command_ = contents; });
+  });
+}
+
+void FileMirror::RunTask(std::function<void()> task, std::function<void()> on_success) {
+  thread_.Submit([this, task = std::move(task), on_success = std::move(on_success)] {
+    try {
+      task();
+      loop_.Post(on_success);
+    } catch (const std::exception& error) {
+      LogMessage(error.what());
+    }
   });
 }
 

@@ -1,6 +1,5 @@
-// Keeps the files that a master, a supervisor and the steering commands need equal in the directories of all
-// holders. The master's holder sends its own; of two versions of control.json, the later edit wins. A Python
-// script at the origin adds calls to those of the master, and replaces none of them.
+// Copies the files that a master, a supervisor and `status` need from the master's holder to all others. A
+// Python script at the origin adds calls to those of the master, and replaces none of them.
 #pragma once
 
 #include <atomic>
@@ -34,8 +33,8 @@ class FileMirror {
   void WriteFile(const std::string& name, std::string contents);
   // What a master on another host has sent as kMasterCommandFile, once all of its files are written.
   const std::string& received_command() const { return received_command_; }
-  // The number of other holders whose control.json has been merged into this one.
-  size_t GetMergedControlCount() const { return merged_holders_.size(); }
+  // Runs `task` in the background, and then `on_success` on the loop unless it has thrown.
+  void RunTask(std::function<void()> task, std::function<void()> on_success);
   // Whether `metacomm run` had the directory at the latest scan.
   bool has_launcher() const { return has_launcher_; }
   // Why a file that a master needs could not be stored, or an empty string. The write is repeated.
@@ -66,7 +65,6 @@ class FileMirror {
   bool is_scanning_ = false;
   bool has_scanned_as_master_ = false;
   std::string received_command_;
-  std::set<HolderIndex> merged_holders_;
   std::atomic<bool> has_launcher_ = false;
   // These three belong to thread_.
   std::map<std::string, uint64_t> stamps_;

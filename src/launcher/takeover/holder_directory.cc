@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "launcher/takeover/command_queue.h"
 #include "result_log/storage/log_directory.h"
 #include "wire/directory_layout.h"
 
@@ -82,7 +83,9 @@ Path PrepareHolderDirectory(const Path& agent_directory, HolderIndex index, cons
   CreatePrivateDirectory(directory / kRunDirectory);
   ReplaceSymbolicLink(job_directory, directory / kJobDirectory);
   ReplaceSymbolicLink(log_directory, directory / kResultLogDirectory);
-  for (const char* name : {kMasterCommandFile, kRunStatusFile}) fs::remove(directory / name);
+  for (const char* name : {kMasterCommandFile, kRunStatusFile, kTakeoverFile}) fs::remove(directory / name);
+  RemoveCancellations(directory);
+  ImportReplicaControlFile(directory);
   return directory;
 }
 

@@ -32,10 +32,10 @@ struct HolderState {
   bool is_origin_reachable = false;
   bool has_stopped = false;
   std::optional<JobOutcome> outcome;  // Of the whole run.
-  uint64_t copied_edit_time = 0;      // The other holders have the edits of control.json up to this one.
+  bool has_seen_master = false;       // In this launch.
   bool operator==(const HolderState&) const = default;
   METACOMM_FIELDS(session, index, agent_name, master_index, has_live_master, is_origin_reachable, has_stopped,
-                  outcome, copied_edit_time)
+                  outcome, has_seen_master)
 
   bool IsStandby() const { return master_index.value_or(kOriginHolder) != index; }
 };

@@ -20,7 +20,6 @@ class HolderNetwork {
     std::optional<HolderReport> report;              // The latest one.
     std::map<std::string, uint64_t> sent_checksums;  // Of the mirrored files, by name.
     std::string partial_file;                        // The parts so far of the file that it is sending.
-    uint64_t control_edit_time = 0;                  // Of the control.json that it has stored.
     uint64_t received_size = 0;
     uint32_t silent_count = 0;
 

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include "base/system/executable.h"
+#include "ensemble/master/requested_steering.h"
+#include "launcher/takeover/command_queue.h"
 #include "launcher/takeover/takeover_availability.h"
 #include "liveness/liveness_timing.h"
 #include "wire/directory_layout.h"
@@ -73,7 +75,6 @@ void LogHolder::UpdateRecord() {
   record_->SetMasterIndex(state_.master_index.value_or(kOriginHolder));
   record_->SetOriginPresent(state_.is_origin_reachable);
   record_->SetOriginLauncher(origin != holders.end() && origin->second->has_launcher);
-  record_->SetMergedControlCount(mirror_.GetMergedControlCount());
 }
 
 bool LogHolder::HandleMasterExit(MasterExit exit, const std::string& failure) {
@@ -130,6 +131,8 @@ void LogHolder::AnnounceStop(const std::optional<JobOutcome>& outcome) {
   if (election_.report().phase == HolderPhase::kStopping) return;
   election_.AnnounceStop(outcome);
   state_.has_stopped = true;
+  if (outcome && task_ == Task::kMaster && state_.master_index == options_.index && state_.has_seen_master)
+    mirror_.RunTask([this] { GetLogDirectory(options_.directory).CreateLatestMarker(); }, [] {});
   UpdateState();
   SendReports();
   network_.ForEachPeer([](HolderNetwork::Peer& peer) { peer.connection->Flush(); });
@@ -142,6 +145,10 @@ void LogHolder::HandleFrame(HolderNetwork::Peer& peer, FrameType type, const Sha
     if (peer.report->outcome) UpdateState();  // It is compared with the current position.
     election_.HandleReport(*peer.report);
     return UpdateState();
+  }
+  if (type == FrameType::kCommands) {
+    return mirror_.RunTask([this, frame] { QueueReceivedCommands(options_.directory, frame); },
+                           [this, index = peer.index] { SendFrame(index, FrameType::kCommandsStored, {}); });
   }
   if (!peer.report || !election_.IsSameSession(*peer.report)) return;
   if (type == FrameType::kMirroredFile) {
@@ -169,6 +176,7 @@ void LogHolder::UpdateState() {
   state_.has_live_master = election_.FindMaster() != nullptr;
   const HolderPhase phase = election_.report().phase;
   state_.is_origin_reachable = election_.GetHolders().contains(kOriginHolder);
+  state_.has_seen_master = election_.report().has_seen_master;
   UpdateRecord();
   state_.outcome = election_.announced_outcome();
   if (election_.IsSuperseded() && !election_.IsMaster())
@@ -193,22 +201,6 @@ LogHolder::Task LogHolder::SelectTask() const {
   const bool awaits_files = options_.index == kOriginHolder && task_ == Task::kNone &&
                             election_.FindMaster() != nullptr && mirror_.received_command().empty();
   return awaits_files || election_.report().phase == HolderPhase::kUndecided ? Task::kNone : Task::kReplica;
-}
-
-// Every holder that answers must have the edit, or a command on its host would overwrite it. They must
-// include a majority of the voters, or the others could elect a master that ends the job without it.
-void LogHolder::RecordControlCopies() {
-  const auto holders = election_.GetHolders();
-  uint64_t edit_time = UINT64_MAX;
-  std::set<HolderIndex> voters;
-  if (election_.report().is_voter) voters.insert(options_.index);
-  network_.ForEachPeer([&](const HolderNetwork::Peer& peer) {
-    const auto holder = holders.find(peer.index);
-    if (holder == holders.end() || holder->second->start_time != peer.GetStartTime()) return;
-    edit_time = std::min(edit_time, peer.control_edit_time);
-    if (holder->second->is_voter) voters.insert(peer.index);
-  });
-  if (voters.size() > kVoterCount / 2) state_.copied_edit_time = std::max(state_.copied_edit_time, edit_time);
 }
 
 void LogHolder::SendReports() {
@@ -266,7 +258,6 @@ void LogHolder::HandleTimer() {
     election_.SetObstacle(FindObstacle());
     election_.SetLauncher(mirror_.has_launcher());
   }
-  RecordControlCopies();
   UpdateState();
   SendReports();
   const bool is_master = election_.IsMaster() && state_.master_index == options_.index;

@@ -67,7 +67,6 @@ class LogHolder {
   void AdoptOriginCommand();
   std::string FindObstacle();
   Task SelectTask() const;
-  void RecordControlCopies();
   void WriteStatus();
 
   LogHolderOptions options_;

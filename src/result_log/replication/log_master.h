@@ -37,6 +37,8 @@ class LogMaster : public ResultLog {
   bool IsReady() const { return replicator_.IsReady(); }
   HolderIndex holder_index() const { return store_.options().holder_index; }
   std::set<HolderIndex> GetAwaitedHolders() const { return replicator_.GetAwaitedHolders(); }
+  bool NeedsRecovery() const { return replicator_.NeedsRecovery(); }
+  const SteeringState& committed_steering() const { return replicator_.committed_steering(); }
   // Whether this disk is full, or that of an awaited holder.
   bool IsWaitingForSpace() const;
 
@@ -59,7 +61,7 @@ class LogMaster : public ResultLog {
   size_t GetUncommittedSize() const override { return state().end_position - commit_point().position; }
   bool IsVerified() const override { return replicator_.IsVerified(); }
   std::string DescribeWait() const override;
-  size_t GetFollowerCount() const override { return replicator_.GetPresentHolders().size() - 1; }
+  bool IsCancelRequested() const override { return replicator_.IsCancelRequested(); }
   bool IsDiskFull() const override { return store_.is_disk_full(); }
   bool IsWrittenBack() const override { return replicator_.IsCurrentOrSilent(kOriginHolder); }
 

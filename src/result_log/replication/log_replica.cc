@@ -14,7 +14,8 @@ LogReplica::LogReplica(FileSystem& file_system, Executor& executor, LogOptions o
                 has_failed_ = true;
                 on_error_(error);
               }}),
-      scrubber_(store_, executor, [this] { RequestRepair(); }) {}
+      scrubber_(store_, executor, [this] { RequestRepair(); }),
+      poller_(store_.directory(), executor, [this] { SendCommands(); }) {}
 
 void LogReplica::HandleFrame(uint64_t connection_id, const SharedBytes& frame) {
   if (has_failed_) return;
@@ -42,6 +43,8 @@ void LogReplica::HandleFrame(uint64_t connection_id, const SharedBytes& frame) {
                           store_.ReadRecords(message.position));
     case Kind::kRecords:
       return HandleRepair(message);
+    case Kind::kSteering:
+      return poller_.SetCommitted(Deserialize<SteeringState>(message.records));
     case Kind::kAppend:
       if (!is_started_ || message.position != store_.state().end_position) break;
       store_.AppendRecords(message.records);
@@ -65,11 +68,23 @@ void LogReplica::HandlePromiseRequest(uint64_t connection_id, const ReplicationM
   is_started_ = false;
   store_.Drain();
   const LogSummary summary = store_.GetSummary();
+  // A launch that finds a master only joins its run.
+  store_.directory().RemoveCommands(
+      [](const SteeringCommand& command) { return command.kind == SteeringCommand::Kind::kLaunch; });
+  store_.directory().RemoveLatestMarker();
   store_.SetPromise(message.epoch, message.value);
   master_connection_ = connection_id;
   master_commit_position_ = 0;
   has_reported_full_disk_ = false;
+  // They precede the promise, so that a master has them before it can end the run.
+  poller_.ReadQueue();
+  if (!poller_.commands().empty()) SendCommands();
   SendToMaster({.kind = Kind::kPromise, .summary = summary});
+}
+
+void LogReplica::SendCommands() {
+  if (master_connection_ && !has_failed_)
+    SendToMaster({.kind = Kind::kCommands}, Serialize(poller_.commands()));
 }
 
 void LogReplica::HandleStart(uint64_t position) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "result_log/replication/command_poller.h"
 #include "result_log/replication/replication_message.h"
 #include "result_log/storage/log_scrubber.h"
 
@@ -20,6 +21,8 @@ class LogReplica {
   void Flush() { store_.Flush(); }
   // Call it about once a second.
   void HandleTimer();
+  // Call it about every 100 ms.
+  void PollCommands() { poller_.StartPoll(); }
   // Blocks to write a final checkpoint.
   void Close() { store_.Close(); }
 
@@ -33,12 +36,14 @@ class LogReplica {
   void HandleRepair(const ReplicationMessage& message);
   void HandleSync();
   void RequestRepair();
+  void SendCommands();
   void SendToMaster(ReplicationMessage message, const SharedBytes& records = {});
 
   SendFunction send_;
   std::function<void(const Error&)> on_error_;
   LogStore store_;
   LogScrubber scrubber_;
+  CommandPoller poller_;
   std::optional<uint64_t> master_connection_;
   bool is_started_ = false;  // The master of master_connection_ has sent kStart.
   bool has_started_scrubber_ = false;

@@ -16,6 +16,11 @@ LogReplicator::LogReplicator(LogStore& store, Executor& executor, const Replicat
       send_(std::move(send)),
       on_progress_(std::move(on_progress)),
       scrubber_(store, executor, on_progress_),
+      poller_(store.directory(), executor,
+              [this] {
+                has_new_commands_ = true;
+                on_progress_();
+              }),
       clock_(options.holder_timeout / 4, now) {
   for (HolderIndex index = 0; index <= options.replica_count; ++index) {
     if (index != own_index_) followers_[index] = {.heard_time = now};
@@ -54,6 +59,10 @@ void LogReplicator::HandleDisconnect(HolderIndex index) {
 void LogReplicator::HandleTimer(TimePoint now) {
   clock_.Update(now);
   SendProbes();
+  poller_.StartPoll();
+  if (!is_ready_) return;
+  PublishSteering();
+  if (options_.has_takeover) AppendHeartbeat();
 }
 
 void LogReplicator::SendProbes() {
@@ -77,6 +86,9 @@ void LogReplicator::HandleFrame(HolderIndex index, const SharedBytes& frame) {
     HandleRejection(message.value);
   } else if (message.kind == Kind::kPromise && message.summary && !follower.summary) {
     HandlePromise(index, *message.summary);
+  } else if (message.kind == Kind::kCommands) {
+    follower.commands = Deserialize<std::vector<SteeringCommand>>(message.records);
+    has_new_commands_ = true;
   } else if (message.kind == Kind::kProbeReply && follower.summary) {
     follower.answered_probe = message.value;
   } else if (message.kind == Kind::kRecords && message.position == follower.fetch_position) {
@@ -94,7 +106,9 @@ void LogReplicator::HandleFrame(HolderIndex index, const SharedBytes& frame) {
 }
 
 void LogReplicator::HandlePromise(HolderIndex index, const LogSummary& summary) {
-  if (is_recovered_ && !store_.GetHistory().Contains(summary.commit) && !options_.accept_loss) {
+  // Even an accepted loss does not shorten the longer of two logs.
+  if (is_recovered_ && !store_.GetHistory().Contains(summary.commit) &&
+      (!options_.accept_loss || summary.GetSavedSize() > store_.state().end_position)) {
     throw Error(ErrorCode::kCorruption,
                 fmt::format("the result log in {} is older than that of holder {}, which has saved records "
                             "up to position {} of epoch {}; start the master again to catch up",
@@ -151,7 +165,7 @@ void LogReplicator::ThrowDamageError(uint64_t position) const {
 
 void LogReplicator::Advance() {
   if (!is_recovered_) Recover();
-  if (!is_recovered_) return;
+  if (!is_recovered_) return AppendCommands();
   Commit();
   UpdateVoters();
   for (const auto& [index, follower] : followers_) {
@@ -163,7 +177,11 @@ void LogReplicator::Advance() {
     is_verified_ = true;
     store_.RebuildState();
   }
-  if (store_.commit_point().epoch == epoch_ && (is_verified_ || !options_.accept_loss)) is_ready_ = true;
+  if (!is_ready_ && store_.commit_point().epoch == epoch_ && (is_verified_ || !options_.accept_loss)) {
+    store_.directory().RemoveLatestMarker();
+    is_ready_ = has_new_commands_ = true;
+  }
+  AppendCommands();
 }
 
 // Every chunk belongs to this epoch, so earlier records are committed only together with its epoch record.

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "liveness/running_clock.h"
+#include "result_log/replication/command_poller.h"
 #include "result_log/replication/replication_message.h"
 #include "result_log/storage/log_scrubber.h"
 
@@ -16,12 +17,14 @@ struct ReplicationOptions {
   bool accept_loss = false;  // See ResultLog::Open.
   // A voter that is silent for this long is replaced, if there is a spare.
   Duration holder_timeout = 10s;
+  // Whether another holder can become the master. This one then commits a heartbeat record when it is idle.
+  bool has_takeover = false;
   uint64_t window_size = uint64_t{24} << 20;  // Unacknowledged bytes per holder.
 };
 
 // The master's side of the replication protocol: fencing, adoption of the latest log, streaming, commit,
-// repair and the replacement of voters. It also runs a log without replicas. Any method may throw; only
-// kProtocol is not fatal.
+// repair, steering commands and the replacement of voters. It also runs a log without replicas. Any method
+// may throw; only kProtocol is not fatal.
 class LogReplicator {
  public:
   // `on_progress` asks for a call of Advance, after background work.
@@ -40,11 +43,16 @@ class LogReplicator {
   uint64_t epoch() const { return epoch_; }
   bool IsReady() const { return is_ready_; }
   bool IsVerified() const { return is_verified_; }
+  // Whether this launch has a kCancel command. It needs no commit, nor a log that is ready.
+  bool IsCancelRequested() const { return is_cancel_requested_; }
+  const SteeringState& committed_steering() const { return committed_steering_; }
   // This holder and those that have promised.
   HolderTokens GetPresentHolders() const;
   // The holders that keep the log from being ready, from committing or from repairing damage. They are
   // silent, or their disks are full.
   std::set<HolderIndex> GetAwaitedHolders() const;
+  // Whether most voters have empty disks, and the others cannot show that nothing was saved on those.
+  bool NeedsRecovery() const;
   bool IsFollowerDiskFull(HolderIndex index) const {
     return followers_.contains(index) && followers_.at(index).is_disk_full;
   }
@@ -59,7 +67,9 @@ class LogReplicator {
     TimePoint heard_time;  // On clock_. Unlike the other fields, it outlives a connection.
     bool is_connected = false;
     bool is_disk_full = false;
-    std::optional<LogSummary> summary;  // Set once it has promised epoch_ on this connection.
+    std::optional<LogSummary> summary;      // Set once it has promised epoch_ on this connection.
+    std::vector<SteeringCommand> commands;  // Its queue.
+    bool has_steering = false;              // It has been sent committed_steering_.
     uint64_t answered_probe = 0;
     bool is_started = false;
     uint64_t sent_position = 0;
@@ -94,12 +104,21 @@ class LogReplicator {
   // The holders whose disks have voted under `holder_set`, and that have not promised.
   std::set<HolderIndex> GetAbsentVoters(const HolderSet& holder_set) const;
   bool HasHeardAllVoters(const HolderSet& holder_set) const;
+  bool HaveAllAnswered(bool or_is_silent) const;
+  bool IsQuorumConfirmed() const;
+  bool IsLossAccepted() const;
+  bool MayBeOutvotedByEmptyDisks(const HolderSet& holder_set) const;
   bool MayRestartVoting(const HolderSet& holder_set) const;
   void RestartVoting();
   void UpdateVoters();
   HolderTokens SelectVoters() const;
   void AppendHolderSet(const HolderSet& holder_set);
   bool NeedsCopy(HolderIndex index) const;
+
+  // Commands and heartbeats (log_replicator_commands.cc).
+  void AppendCommands();
+  void PublishSteering();
+  void AppendHeartbeat();
 
   // Streaming.
   void StartFollower(HolderIndex index);
@@ -115,6 +134,7 @@ class LogReplicator {
   SendFunction send_;
   std::function<void()> on_progress_;
   LogScrubber scrubber_;
+  CommandPoller poller_;
   std::map<HolderIndex, Follower> followers_;
   RunningClock clock_;
   uint64_t epoch_ = 0;
@@ -122,7 +142,17 @@ class LogReplicator {
   uint64_t confirming_probe_ = 0;  // The first one after the latest promise.
   uint64_t read_number_ = 0;
   uint64_t holder_set_end_position_ = 0;  // Of the latest kHolderSet record of this epoch.
-  bool is_recovered_ = false;             // The epoch record is appended.
+  SteeringState committed_steering_;
+  std::optional<SteeringState> next_steering_;  // As of next_steering_position_.
+  uint64_t next_steering_position_ = 0;
+  uint64_t idle_position_ = 0;  // The log has ended here since idle_time_.
+  TimePoint idle_time_;
+  const bool has_latest_marker_ = store_.directory().HasLatestMarker();
+  const bool has_started_empty_ = store_.state().end_position == 0;
+  bool has_new_commands_ = true;
+  bool has_published_steering_ = false;
+  bool is_cancel_requested_ = false;
+  bool is_recovered_ = false;  // The epoch record is appended.
   bool is_ready_ = false;
   bool is_verified_ = false;
 };

@@ -14,13 +14,15 @@ bool ContainsAllCommits(const LogHistory& history, const std::vector<LogSummary>
 }
 
 // The highest (epoch, position) has every saved record, unless it ends at damage. So logs with every known
-// commit point come first.
+// commit point come first. If none has them all, saved records will be lost, and the longest log loses least.
 const LogSummary& SelectLatestLog(const std::vector<LogSummary>& summaries) {
   return *std::max_element(summaries.begin(), summaries.end(),
                            [&](const LogSummary& left, const LogSummary& right) {
                              const bool is_left_complete = ContainsAllCommits(left.history, summaries);
                              const bool is_right_complete = ContainsAllCommits(right.history, summaries);
                              if (is_left_complete != is_right_complete) return is_right_complete;
+                             if (!is_left_complete && left.GetSavedSize() != right.GetSavedSize())
+                               return left.GetSavedSize() < right.GetSavedSize();
                              return left.history.IsBehind(right.history);
                            });
 }
@@ -67,7 +69,7 @@ bool LogReplicator::AdoptLatestLog() {
     if (divergence < local.commit.position && !options_.accept_loss) {
       throw Error(ErrorCode::kCorruption,
                   fmt::format("the result log in {} and that of a replica have different saved records after "
-                              "position {}; run `metacomm recover` to keep the later log",
+                              "position {}; run `metacomm recover` to keep the longer log",
                               store_.directory().path(), divergence));
     }
     store_.Truncate(divergence);

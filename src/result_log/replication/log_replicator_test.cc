@@ -185,6 +185,7 @@ TEST_F(LogReplicatorTest, FencedMasterGetsNoAcknowledgementFromEmptyOrOldReplica
   cluster_.GetNode(kMaster).is_paused = false;
   for (const SimulatedFileSystem& backup : backups) {
     RestoreDisk(0, backup);
+    RebootHost(0);
     RestartReplica(0);
     RunFor(1h);
     EXPECT_FALSE(SaveUnits(200, 210));
@@ -210,6 +211,94 @@ TEST_F(LogReplicatorTest, ReturningMasterWaitsForBothReplicas) {
   EXPECT_FALSE(GetLog().IsReady());
   RestartReplica(1);
   ExpectUnits({0, 110});
+}
+
+TEST_F(LogReplicatorTest, TwoEmptyDisksDoNotOutvoteAnOldLog) {
+  cluster_.replication_options.has_takeover = true;
+  RebootHost(kMaster);
+  StartMaster(0);
+  ASSERT_TRUE(SaveUnits(100, 110, 0));
+  for (const size_t node : {0, 1}) {
+    EraseDisk(node);
+    RebootHost(node);
+    cluster_.StartReplica(node);
+  }
+  StartMaster();
+  WaitForHolderTimeout();
+  EXPECT_THAT(GetLog().DescribeWait(), HasSubstr("most copies of the result log are empty"));
+  cluster_.replication_options.accept_loss = true;
+  RebootHost(kMaster);
+  StartMaster();
+  EXPECT_TRUE(SaveUnits(100, 101));
+}
+
+TEST_F(LogReplicatorTest, LogThatWasStoppedHereNeedsNoOtherCopy) {
+  cluster_.replication_options.has_takeover = true;
+  RebootHost(kMaster);
+  LogDirectory(GetDisk(), "log").CreateLatestMarker();
+  for (const size_t node : {0, 1}) {
+    EraseDisk(node);
+    cluster_.StartReplica(node);
+  }
+  StartMaster();
+  EXPECT_TRUE(SaveUnits(100, 110));
+  EXPECT_FALSE(LogDirectory(GetDisk(), "log").HasLatestMarker());
+}
+
+TEST_F(LogReplicatorTest, AcceptedLossDoesNotShortenALongerLog) {
+  const SimulatedFileSystem backup = BackUpDisk(kMaster);
+  cluster_.StopProcess(0);
+  ASSERT_TRUE(SaveUnits(100, 150));
+  cluster_.StopProcess(1);
+  RestoreDisk(kMaster, backup);
+  RebootHost(kMaster);
+  cluster_.StartReplica(0);
+  cluster_.replication_options.accept_loss = true;
+  StartMaster();
+  WaitForHolderTimeout();
+  ASSERT_TRUE(SaveUnits(200, 201));
+  RestartReplica(1);
+  EXPECT_THAT(GetError(ErrorCode::kCorruption), HasSubstr("is older than that of holder 2"));
+  for (const size_t node : {size_t{0}, size_t{1}, kMaster}) RebootHost(node);
+  for (const size_t node : {0, 1}) cluster_.StartReplica(node);
+  StartMaster();
+  for (const size_t node : {size_t{0}, size_t{1}, kMaster}) ExpectUnits({0, 150}, node);
+}
+
+TEST_F(LogReplicatorTest, ReplicaWhoseFilesAreRemovedStopsAndLosesItsVote) {
+  GetDisk(0).RemoveFile(kFirstSegment);
+  for (int second = 0; second < 2; ++second) RunFor(1s);
+  EXPECT_THAT(GetError(ErrorCode::kSystem, 0), HasSubstr("were removed"));
+  EXPECT_FALSE(cluster_.GetNode(0).memory.is_voter);
+  RestartReplica(0);
+  ExpectUnits({0, 100}, 0);
+}
+
+TEST_F(LogReplicatorTest, CommandLeavesTheQueueOnlyOnceItIsCommitted) {
+  const LogDirectory directory(GetDisk(0), "log");
+  directory.QueueCommand({.kind = SteeringCommand::Kind::kPause, .id = 1});
+  LogDirectory(GetDisk(1), "log")
+      .QueueCommand({.kind = SteeringCommand::Kind::kExclude, .id = 2, .hosts = {"n1"}});
+  cluster_.GetNode(kMaster).is_paused = true;
+  for (int count = 0; count < 4; ++count) RunFor(100ms);
+  EXPECT_EQ(directory.ListCommands().size(), 1U);
+  EXPECT_FALSE(directory.ReadCommittedSteering().is_paused);
+  cluster_.GetNode(kMaster).is_paused = false;
+  for (int count = 0; count < 4; ++count) RunFor(100ms);
+  EXPECT_TRUE(directory.ListCommands().empty());
+  EXPECT_TRUE(directory.ReadCommittedSteering().is_paused);
+  EXPECT_THAT(directory.ReadCommittedSteering().excluded_hosts, testing::ElementsAre("n1"));
+}
+
+TEST_F(LogReplicatorTest, IdleMasterCommitsHeartbeatsAndOneThatCannotCommitAppendsOnlyOne) {
+  cluster_.replication_options.has_takeover = true;
+  StartMaster();
+  const uint64_t position = GetLog().commit_point().position;
+  WaitForHolderTimeout();
+  EXPECT_GT(GetLog().commit_point().position, position);
+  cluster_.GetNode(0).is_paused = cluster_.GetNode(1).is_paused = true;
+  for (int count = 0; count < 4; ++count) WaitForHolderTimeout();
+  EXPECT_EQ(GetLog().GetUncommittedSize(), kRecordHeaderSize);
 }
 
 TEST_F(LogReplicatorTest, EmptyReplicaCatchesUp) {

@@ -36,27 +36,73 @@ std::set<HolderIndex> LogReplicator::GetAbsentVoters(const HolderSet& holder_set
   return absent_voters;
 }
 
+// The operator accepts a loss for one start, and not for the restarts and takeovers that follow it.
+bool LogReplicator::IsLossAccepted() const {
+  return options_.accept_loss && own_index_ == kOriginHolder && store_.options().memory.token == 0 &&
+         !is_ready_;
+}
+
 bool LogReplicator::HasHeardAllVoters(const HolderSet& holder_set) const {
   const std::set<HolderIndex> absent_voters = GetAbsentVoters(holder_set);
-  // The operator accepts a loss for one start, and not for the restarts and takeovers that follow it.
-  const bool is_first_start = own_index_ == kOriginHolder && store_.options().memory.token == 0 && !is_ready_;
   return absent_voters.empty() ||
-         (options_.accept_loss && is_first_start && GetPresentHolders().size() > 1 &&
+         (IsLossAccepted() && GetPresentHolders().size() > 1 &&
           std::ranges::all_of(absent_voters, [this](HolderIndex index) { return IsSilent(index); }));
+}
+
+bool LogReplicator::HaveAllAnswered(bool or_is_silent) const {
+  return std::ranges::all_of(followers_, [&](const auto& entry) {
+    return entry.second.summary || (or_is_silent && IsSilent(entry.first));
+  });
+}
+
+// Whether no later master had a quorum when the latest promise arrived.
+bool LogReplicator::IsQuorumConfirmed() const {
+  HolderTokens holders = GetPresentHolders();
+  for (const auto& [index, follower] : followers_) {
+    if (follower.answered_probe < confirming_probe_) holders.erase(index);
+  }
+  return store_.state().holder_set.IsQuorum(holders);
+}
+
+// An empty disk proves nothing. If the voters that have one are a majority, they may have saved records, or
+// made spares the voters, without a trace on the other disks.
+bool LogReplicator::MayBeOutvotedByEmptyDisks(const HolderSet& holder_set) const {
+  const bool is_never_committed = std::ranges::all_of(
+      GetSummaries(), [](const LogSummary& summary) { return summary.commit.position == 0; });
+  if (is_never_committed) return !has_latest_marker_ && !HaveAllAnswered(false);
+  const auto has_empty_majority = [&](const HolderTokens& voters) {
+    const size_t empty_count = std::ranges::count_if(voters, [&](const auto& voter) {
+      if (voter.first == own_index_) return has_started_empty_;
+      const auto follower = followers_.find(voter.first);
+      return follower != followers_.end() && follower->second.summary && follower->second.summary->IsEmpty();
+    });
+    return empty_count > voters.size() / 2;
+  };
+  if (!has_empty_majority(holder_set.voters) &&
+      (holder_set.needs_all_previous_voters || !has_empty_majority(holder_set.previous_voters))) {
+    return false;
+  }
+  // Only then can no other master have run since this disk's.
+  const bool is_latest = !has_started_empty_ && (is_ready_ || has_latest_marker_ || !options_.has_takeover ||
+                                                 store_.state().steering.end);
+  return !is_latest || !HaveAllAnswered(false);
 }
 
 // Without a quorum of tokens, only the disks of all voters together show the latest commit: one of them may
 // be old. The answers to one probe show that no later master has run between their promises.
 bool LogReplicator::MayRestartVoting(const HolderSet& holder_set) const {
-  return HasHeardAllVoters(holder_set) && std::ranges::all_of(followers_, [&](const auto& entry) {
-           const auto& [index, follower] = entry;
-           return !follower.summary || follower.answered_probe >= confirming_probe_ ||
-                  (IsSilent(index) && !holder_set.HasIndex(index));
-         });
+  if (!HasHeardAllVoters(holder_set) || (!has_latest_marker_ && !HaveAllAnswered(true))) return false;
+  if (MayBeOutvotedByEmptyDisks(holder_set) && !(IsLossAccepted() && HaveAllAnswered(true))) return false;
+  return std::ranges::all_of(followers_, [&](const auto& entry) {
+    const auto& [index, follower] = entry;
+    return !follower.summary || follower.answered_probe >= confirming_probe_ ||
+           (IsSilent(index) && !holder_set.HasIndex(index));
+  });
 }
 
 // Replaces all voters. Those whose tokens were valid must store the change before anything is committed,
-// because they could otherwise form a quorum with another origin.
+// because they could otherwise form a quorum with another origin. So must the empty ones, which would
+// otherwise look as if they had lost their disks.
 void LogReplicator::RestartVoting() {
   const HolderSet& current = store_.state().holder_set;
   const HolderTokens present_holders = GetPresentHolders();
@@ -67,6 +113,10 @@ void LogReplicator::RestartVoting() {
   }
   for (const auto& [index, token] : present_holders) {
     if (next.voters.size() < kVoterCount) next.voters[index] = token;
+  }
+  for (const auto& [index, token] : next.voters) {
+    if (index != own_index_ && followers_.at(index).summary.value().IsEmpty())
+      next.previous_voters[index] = token;
   }
   AppendHolderSet(next);
 }
@@ -87,19 +137,15 @@ void LogReplicator::UpdateVoters() {
 HolderTokens LogReplicator::SelectVoters() const {
   HolderTokens voters = store_.state().holder_set.voters;
   for (const auto& [index, token] : GetPresentHolders()) {
-    if (voters.contains(index)) {
-      voters[index] = token;
-      continue;
-    }
     const bool is_own = index == own_index_;
     if (!is_own) {
       const Follower& follower = followers_.at(index);
-      if (!follower.is_started || IsSilent(index) ||
+      if (follower.acknowledged_position == 0 || IsSilent(index) ||
           follower.acknowledged_position + options_.window_size < store_.commit_point().position) {
         continue;
       }
     }
-    if (voters.size() >= kVoterCount) {
+    if (!voters.contains(index) && voters.size() >= kVoterCount) {
       auto replaced = std::ranges::find_if(voters, [&](const auto& voter) { return IsSilent(voter.first); });
       if (replaced == voters.end() && !is_own) continue;
       if (replaced == voters.end()) replaced = std::prev(voters.end());
@@ -120,9 +166,11 @@ void LogReplicator::AppendHolderSet(const HolderSet& holder_set) {
 // Every copy is kept current. A spare gets one only while fewer than kVoterCount are in use.
 bool LogReplicator::NeedsCopy(HolderIndex index) const {
   const HolderSet& holder_set = store_.state().holder_set;
-  if (index < kVoterCount || holder_set.HasIndex(index) ||
-      followers_.at(index).summary->history.end_position > 0)
-    return true;
+  const LogSummary& summary = followers_.at(index).summary.value();
+  if (!summary.IsEmpty() || holder_set.HasVoter(index, summary.token)) return true;
+  // A replaced master would make an empty disk look like a witness of its outdated log.
+  if (!IsQuorumConfirmed()) return false;
+  if (index < kVoterCount || holder_set.HasIndex(index)) return true;
   return 1 + std::ranges::count_if(
                  followers_,
                  [&](const auto& entry) {
@@ -130,6 +178,12 @@ bool LogReplicator::NeedsCopy(HolderIndex index) const {
                           !IsSilent(entry.first);
                  }) <
          kVoterCount;
+}
+
+bool LogReplicator::NeedsRecovery() const {
+  const HolderSet holder_set = is_recovered_ ? store_.state().holder_set : GetLatestHolderSet();
+  return !holder_set.voters.empty() && !holder_set.IsQuorum(GetPresentHolders()) &&
+         MayBeOutvotedByEmptyDisks(holder_set);
 }
 
 std::set<HolderIndex> LogReplicator::GetAwaitedHolders() const {
@@ -142,6 +196,10 @@ std::set<HolderIndex> LogReplicator::GetAwaitedHolders() const {
     if (holder_set.HasVoter(index, token)) awaited_voters.insert(index);
   }
   if (is_recovered_ && holder_set.IsQuorum(holders) && !scrubber_.GetDamagePosition()) return {};
+  if (!awaited_voters.empty() || holder_set.IsQuorum(holders)) return awaited_voters;
+  for (const auto& [index, follower] : followers_) {
+    if (!follower.summary) awaited_voters.insert(index);
+  }
   return awaited_voters;
 }
 

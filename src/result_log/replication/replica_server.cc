@@ -15,12 +15,14 @@ namespace {
 constexpr size_t kMaxConnectionCount = 8;
 
 constexpr Duration kDialInterval = 100ms;
+constexpr Duration kPollInterval = 100ms;
 
 }  // namespace
 
 ReplicaServer::ReplicaServer(EventLoop& loop, const ProcessContext& context)
     : loop_(loop), context_(context) {
   RunTimer();
+  PollCommands();
   const HolderIndex index = MakeLogOptions(context, context.rank + 1).holder_index;
   if (index == kOriginHolder) {
     DialMaster();
@@ -79,6 +81,11 @@ void ReplicaServer::RunTimer() {
   timer_.Start(1s, [this] { RunTimer(); });
   RunGuarded([this] { replica_ ? replica_->HandleTimer() : OpenReplica(); });
   ReportFullDisk();
+}
+
+void ReplicaServer::PollCommands() {
+  poll_timer_.Start(kPollInterval, [this] { PollCommands(); });
+  if (replica_) replica_->PollCommands();
 }
 
 void ReplicaServer::DialMaster() {

@@ -29,6 +29,7 @@ class ReplicaServer {
   void AddConnection(std::unique_ptr<Connection> connection);
   void HandleFrame(uint64_t connection_id, const SharedBytes& frame);
   void RunTimer();
+  void PollCommands();
   void DialMaster();
 
   EventLoop& loop_;
@@ -42,6 +43,7 @@ class ReplicaServer {
   std::optional<Listener> listener_;
   uint64_t next_connection_id_ = 0;
   Timer timer_{loop_};
+  Timer poll_timer_{loop_};
   Timer dial_timer_{loop_};
   std::optional<HolderIndex> dialed_index_;
   // Deferred callbacks may outlive this object, and hold it weakly.

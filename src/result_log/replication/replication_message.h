@@ -21,6 +21,8 @@ struct ReplicationMessage {
     kFetch = 9,            // Either side. Requests the records at `position`.
     kRecords = 10,         // The reply; it has no records if they are missing or damaged.
     kDiskState = 11,       // Replica, also without a promise. `value` is 1 while it waits for space, else 0.
+    kCommands = 12,        // Replica. In place of records, the list of its queued SteeringCommands.
+    kSteering = 13,        // Master. In place of records, the committed SteeringState.
   };
 
   Kind kind = Kind::kProbe;

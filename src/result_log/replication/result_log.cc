@@ -119,7 +119,7 @@ class ThreadedLog : private LogResources, public LogMaster {
     if (is_origin_present_ && !was_origin_present && links_.contains(kOriginHolder))
       ExpectHolder(kOriginHolder);
     HandleTimer(GetMonotonicTime());
-    if (GetAwaitedHolders().empty()) wait_start_time_ = time;
+    if (GetAwaitedHolders().empty() && !NeedsRecovery()) wait_start_time_ = time;
     const bool was_reported = std::exchange(is_wait_reported_, time - wait_start_time_ >= kWaitReportDelay);
     if (is_wait_reported_ && !was_reported) LogMessage(DescribeWait());
   }
@@ -193,14 +193,15 @@ std::unique_ptr<ResultLog> ResultLog::Open(EventLoop& loop, const ProcessContext
       .incarnation = context.incarnation,
       .minimum_epoch = static_cast<uint64_t>(unix_time / 1ms),
       .accept_loss = accept_loss,
-      .holder_timeout = LivenessTiming(context.job.reissue_timeout).holder_timeout};
+      .holder_timeout = LivenessTiming(context.job.reissue_timeout).holder_timeout,
+      .has_takeover = ProcessRecord::Attach().GetMasterIndex().has_value()};
   for (std::unique_lock lock(loop.mutex());; std::this_thread::sleep_for(1s)) {
     try {
       status->error.reset();
       auto log = std::make_unique<ThreadedLog>(loop, context, options, callbacks);
       // RunOnce waits after its first deferred callbacks, which may already end the recovery.
       for (loop.RunDeferred(); !status->error && !log->IsReady(); loop.RunOnce(lock, kTimerInterval)) {
-        if (callbacks.on_wait) callbacks.on_wait(log->DescribeWait());
+        if (callbacks.on_wait) callbacks.on_wait(log->DescribeWait(), log->IsCancelRequested());
       }
       if (status->error) throw Error(*status->error);
       status->is_open = true;
@@ -208,7 +209,7 @@ std::unique_ptr<ResultLog> ResultLog::Open(EventLoop& loop, const ProcessContext
     } catch (const Error& error) {
       if (error.code() != ErrorCode::kDiskFull) throw;
       LogDirectory(GetPosixFileSystem(), context.data_directory).RemoveReserve();
-      if (callbacks.on_wait) callbacks.on_wait(DescribeFullDisk(context.data_directory));
+      if (callbacks.on_wait) callbacks.on_wait(DescribeFullDisk(context.data_directory), false);
     }
   }
 }

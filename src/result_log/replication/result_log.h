@@ -17,8 +17,9 @@ struct LogCallbacks {
   std::function<void(uint64_t sequence, CommitPoint point)> on_commit;
   // Nothing more will be committed: kSystem (failed write or sync), kFenced or kCorruption. Called once.
   std::function<void(const Error& error)> on_error;
-  // Optional. Open calls it often, with what DescribeWait returns. An exception ends Open.
-  std::function<void(const std::string& cause)> on_wait;
+  // Optional. Open calls it often, with what DescribeWait and IsCancelRequested return. An exception ends
+  // Open.
+  std::function<void(const std::string& cause, bool is_cancel_requested)> on_wait;
 };
 
 // Used on one thread. Disk I/O and replication run in the background. A record is saved when it is synced
@@ -82,8 +83,8 @@ class ResultLog {
   virtual bool IsVerified() const = 0;
   // Names what keeps the log from committing, or returns an empty string.
   virtual std::string DescribeWait() const = 0;
-  // The other holders that are connected and have promised this epoch.
-  virtual size_t GetFollowerCount() const = 0;
+  // The log appends the commands of every holder's queue by itself; see state().steering.
+  virtual bool IsCancelRequested() const = 0;
   virtual bool IsDiskFull() const = 0;
   // Whether the output directory that the user named has every committed record, or its host is away.
   virtual bool IsWrittenBack() const = 0;

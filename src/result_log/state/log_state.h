@@ -10,6 +10,7 @@
 #include "result_log/state/generation_history.h"
 #include "result_log/state/holder_set.h"
 #include "result_log/state/input_ledger.h"
+#include "result_log/state/steering.h"
 #include "wire/result_batch.h"
 
 namespace metacomm {
@@ -120,15 +121,17 @@ struct LogState {
   // Saved results by the site that computed them. Without GenerationRecord::site_counts, discarded ones are
   // deducted from all sites in proportion.
   std::map<SiteIndex, uint64_t> site_saved_counts;
-  uint64_t observation_position = 0;  // Of the latest ObservationRecord, or 0.
   // The fields below are not in a checkpoint of version 2. A new field must be the last one.
+  uint64_t observation_position = 0;  // Of the latest ObservationRecord, or 0.
   // Each of these units, and every later one, may depend on the outcomes of the units before it.
   RangeSet dependent_units;
   RangeSet withdrawn_units;  // Those of a limit end at INT64_MAX.
   ContextHistory contexts;
+  SteeringState steering;
   METACOMM_FIELDS(run_id, end_position, chained_hash, epochs, job, types, saved_units, failed_units,
                   saved_size, attempts, partial_results, generations, holder_set, gap_count, fingerprints,
-                  inputs, site_saved_counts, observation_position, dependent_units, withdrawn_units, contexts)
+                  inputs, site_saved_counts, observation_position, dependent_units, withdrawn_units, contexts,
+                  steering)
 
   bool HasOutcome(uint64_t unit_id) const {
     return saved_units.Contains(unit_id) || failed_units.Contains(unit_id);

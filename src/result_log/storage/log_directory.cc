@@ -8,6 +8,7 @@ namespace {
 
 constexpr std::string_view kFileMagic = "metacomm";
 constexpr size_t kChecksumSize = 8;
+constexpr std::string_view kCommandExtension = ".command";
 
 std::string EncodeFile(std::initializer_list<ByteView> body_parts) {
   ByteWriter writer;
@@ -47,6 +48,10 @@ std::optional<T> ReadFileValue(FileSystem& file_system, const std::string& path)
   } catch (const Error&) {
     return std::nullopt;
   }
+}
+
+std::string GetCommandPath(const std::string& log_directory, uint64_t id) {
+  return log_directory + "/commands/" + FormatSegmentName(id, kCommandExtension);
 }
 
 }  // namespace
@@ -118,6 +123,64 @@ bool LogDirectory::ReadIndex(const IndexExtent& extent, LogIndex* index) const {
     }
   }
   return scanner.position() == extent.size && scanner.chained_hash() == extent.chained_hash;
+}
+
+void LogDirectory::QueueCommand(const SteeringCommand& command) const {
+  file_system_.CreateDirectories(path_ + "/commands");
+  ReplaceFile(GetCommandPath(path_, command.id), EncodeFile({Serialize(command)}), {}, file_system_);
+}
+
+std::vector<SteeringCommand> LogDirectory::ListCommands() const {
+  std::vector<SteeringCommand> commands;
+  for (const uint64_t id : ListSegments(file_system_, path_ + "/commands", kCommandExtension)) {
+    if (auto command = ReadFileValue<SteeringCommand>(file_system_, GetCommandPath(path_, id)))
+      commands.push_back(std::move(*command));
+  }
+  return commands;
+}
+
+void LogDirectory::RemoveCommands(const std::function<bool(const SteeringCommand&)>& is_removed) const {
+  for (const SteeringCommand& command : ListCommands()) {
+    if (!is_removed(command)) continue;
+    file_system_.RemoveFile(GetCommandPath(path_, command.id));
+    file_system_.SyncDirectory(path_ + "/commands");
+  }
+}
+
+SteeringState LogDirectory::ReadCommittedSteering() const {
+  return ReadFileValue<SteeringState>(file_system_, path_ + "/steering").value_or(SteeringState());
+}
+
+void LogDirectory::WriteCommittedSteering(const SteeringState& steering) const {
+  if (steering != ReadCommittedSteering())
+    ReplaceFile(path_ + "/steering", EncodeFile({Serialize(steering)}), {}, file_system_);
+  RemoveCommands([&](const SteeringCommand& command) { return steering.Contains(command); });
+}
+
+SteeringState LogDirectory::ReadRequestedSteering() const {
+  // In this order, a command that is committed meanwhile is in at least one of the two.
+  const std::vector<SteeringCommand> commands = ListCommands();
+  SteeringState steering = ReadCommittedSteering();
+  for (const SteeringCommand& command : commands) {
+    if (!steering.Contains(command)) steering.Apply(command);
+  }
+  return steering;
+}
+
+bool LogDirectory::HasLatestMarker() const {
+  return file_system_.OpenFile(path_ + "/latest", OpenMode::kRead) != nullptr;
+}
+
+void LogDirectory::CreateLatestMarker() const {
+  file_system_.CreateDirectories(path_);
+  file_system_.OpenFile(path_ + "/latest", OpenMode::kWrite);
+  file_system_.SyncDirectory(path_);
+}
+
+void LogDirectory::RemoveLatestMarker() const {
+  if (!HasLatestMarker()) return;
+  file_system_.RemoveFile(path_ + "/latest");
+  file_system_.SyncDirectory(path_);
 }
 
 void LogDirectory::CreateReserve(size_t size) const {

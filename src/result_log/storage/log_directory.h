@@ -62,6 +62,23 @@ class LogDirectory {
   // file is damaged.
   bool ReadIndex(const IndexExtent& extent, LogIndex* index) const;
 
+  // Commands wait in a holder's queue until it learns that they are committed. Any process may add one.
+  void QueueCommand(const SteeringCommand& command) const;
+  // By ascending id.
+  std::vector<SteeringCommand> ListCommands() const;
+  void RemoveCommands(const std::function<bool(const SteeringCommand&)>& is_removed) const;
+  // What a master has last told this holder. Writing it removes the queued commands that it contains.
+  SteeringState ReadCommittedSteering() const;
+  void WriteCommittedSteering(const SteeringState& steering) const;
+  // The committed state, as the queued commands would change it.
+  SteeringState ReadRequestedSteering() const;
+
+  // The marker says that no other holder has a saved record that this one lacks, because the run is new or
+  // was stopped here. It lasts until the holder joins an epoch.
+  bool HasLatestMarker() const;
+  void CreateLatestMarker() const;
+  void RemoveLatestMarker() const;
+
   // A file of zeros, whose removal frees space on a full disk. After a failure, the file does not exist.
   void CreateReserve(size_t size) const;
   // Ignores errors.

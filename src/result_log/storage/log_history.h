@@ -31,6 +31,9 @@ struct LogSummary {
   HolderSet holder_set;  // At the end of `history`.
   uint64_t token = 0;
   METACOMM_FIELDS(history, commit, holder_set, token)
+
+  bool IsEmpty() const { return history.end_position == 0; }
+  uint64_t GetSavedSize() const { return std::min(commit.position, history.end_position); }
 };
 
 }  // namespace metacomm

@@ -70,6 +70,7 @@ void ApplyEpoch(const Record& record, LogState& state) {
   const auto run_id = reader.ReadFixed<uint64_t>();
   if (!state.epochs.empty()) CheckRunId(run_id, state.run_id, "a part of the result log");
   state.run_id = run_id;
+  state.steering.end.reset();
   state.epochs.push_back({reader.ReadFixed<uint64_t>(), record.position, record.header.GetChainedHash()});
 }
 
@@ -110,12 +111,18 @@ void RemoveAddedUnits(const GenerationRecord& generation, LogState& state) {
   state.dependent_units.Erase(job.unit_count, INT64_MAX);
 }
 
+void RemoveAppliedRetries(LogState& state) {
+  std::erase_if(state.steering.pending_retries,
+                [&](const RetryRequest& request) { return state.generations.HasAppliedRequest(request.id); });
+}
+
 void ApplyGeneration(const Record& record, LogState& state) {
   const auto generation = Deserialize<GenerationRecord>(record.body);
   const bool is_retry = generation.request_id != 0;
   state.contexts.ApplyGeneration(generation.discarded_units,
                                  generation.revision != state.generations.GetRevision());
   state.generations.AddGeneration(generation, record.position, state.saved_units, state.failed_units);
+  RemoveAppliedRetries(state);
   const uint64_t saved_count = state.saved_units.size();
   state.saved_units.Erase(generation.discarded_units);
   state.failed_units.Erase(generation.discarded_units);
@@ -224,6 +231,11 @@ void ApplyBody(const Record& record, const ResultBatch* batch, LogState& state, 
       return;
     case RecordType::kContext:
       return state.contexts.ApplyRecord(Deserialize<ContextRecord>(record.body));
+    case RecordType::kSteering:
+      state.steering.Apply(Deserialize<SteeringCommand>(record.body));
+      return RemoveAppliedRetries(state);
+    case RecordType::kHeartbeat:
+      return;
     case RecordType::kGap:
       ++state.gap_count;
       return;

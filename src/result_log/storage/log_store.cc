@@ -38,6 +38,9 @@ LogStore::LogStore(FileSystem& file_system, Executor& executor, LogOptions optio
                                 GetHistory().Contains({memory.synced_epoch, memory.synced_position});
   token_ = has_lost_nothing ? memory.token : options_.new_token;
   promise_.epoch = std::max({promise_.epoch, GetHistory().GetEpochAt(UINT64_MAX), commit_point_.epoch});
+  // The master of that epoch itself is not refused, although its incarnation is unknown now.
+  if (memory.run_id == options_.run_id && memory.promised_epoch > promise_.epoch)
+    promise_.epoch = memory.promised_epoch - 1;
   commit_file_ = directory_.OpenCommitFile(OpenMode::kWrite);
   RewriteTail();
   // The promise and the segments may have directory entries that a killed process did not sync.
@@ -64,6 +67,7 @@ void LogStore::LoadState() {
   state_ = std::move(checkpoint.state);
   index_extent_ = checkpoint.index;
   checkpoint_position_ = state_.end_position;
+  known_segments_ = segments_->segments();
   index_builder_ = {};
   pending_checkpoint_.reset();
   chunks_.clear();
@@ -126,8 +130,12 @@ void LogStore::SetPromise(uint64_t epoch, Incarnation master_incarnation) {
 // Must precede every message that tells the master of a promise or of synced records.
 void LogStore::SaveMemory(uint64_t synced_position) const {
   if (!options_.save_memory) return;
+  uint32_t voter_mask = 0;
+  for (HolderIndex index = 0; index < 32; ++index)
+    voter_mask |= uint32_t{state_.holder_set.HasIndex(index)} << index;
   options_.save_memory({token_, promise_.epoch, GetHistory().GetEpochAt(synced_position), synced_position,
-                        state_.holder_set.HasVoter(options_.holder_index, token_), options_.run_id});
+                        state_.holder_set.HasVoter(options_.holder_index, token_), options_.run_id,
+                        voter_mask, is_disk_full_});
 }
 
 void LogStore::StorePromise(const Promise& promise) {
@@ -162,6 +170,7 @@ void LogStore::Truncate(uint64_t position) {
   if (segments_->GetSize() > position) {
     segments_->Truncate(position);
     segments_->Sync();
+    known_segments_ = segments_->segments();
   }
   unchecked_end_position_ = std::min(unchecked_end_position_, position);
   if (position < state_.end_position) LoadState();
@@ -339,6 +348,32 @@ bool LogStore::WriteCommitFile(const CommitPoint& point) {
 void LogStore::HandleTimer() {
   SyncCommitPoint();
   if (is_writing_suspended_ && !is_writing_) StartReservation();
+  StartFileCheck();
+}
+
+// Writes and syncs of a removed file succeed, so only the directory shows the loss.
+void LogStore::StartFileCheck() {
+  if (has_failed_ || std::exchange(is_checking_files_, true)) return;
+  const auto segments = std::make_shared<std::optional<std::set<uint64_t>>>();
+  executor_.Submit(
+      Executor::Queue::kCheckpoint,
+      [this, segments, position = synced_position_] {
+        SegmentedStorage storage = directory_.OpenSegments();
+        if (storage.GetSize() >= position && directory_.OpenCommitFile(OpenMode::kRead))
+          *segments = storage.segments();
+      },
+      [this, segments](const std::optional<Error>& error) {
+        is_checking_files_ = false;
+        if (error) return;  // An outage of the file system is no removal.
+        const bool has_all_files = *segments && std::ranges::includes(**segments, known_segments_);
+        if (has_all_files) known_segments_ = **segments;
+        // The removal of a whole output directory ends the run, and is noticed between two checks.
+        if (!std::exchange(has_missed_files_, !has_all_files) || has_all_files) return;
+        CheckFailure(Error(ErrorCode::kSystem, "files of the result log in " + options_.directory +
+                                                   " were removed or replaced while it was open"));
+        if (options_.save_memory)
+          options_.save_memory({.promised_epoch = promise_.epoch, .run_id = options_.run_id});
+      });
 }
 
 // StartWrite then repeats every unsynced byte, so a write or sync that failed leaves no hole.
@@ -351,6 +386,7 @@ void LogStore::StartReservation() {
         if (CheckFailure(error)) return;
         is_writing_suspended_ = false;
         is_disk_full_ = synced_position_ < flushed_position_;
+        SaveMemory(synced_position_);
         if (is_commit_file_dirty_) WriteCommitFile(commit_point_);
         StartWrite();
         callbacks_.on_synced();
@@ -406,6 +442,7 @@ bool LogStore::CheckFailure(const std::optional<Error>& error) {
   if (error && error->code() == ErrorCode::kDiskFull) {
     if (!is_disk_full_) LogMessage(std::string(error->what()) + "; waiting for space");
     is_disk_full_ = is_writing_suspended_ = true;
+    if (!has_failed_) SaveMemory(synced_position_);
     directory_.RemoveReserve();
     return true;
   }

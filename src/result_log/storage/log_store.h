@@ -97,7 +97,8 @@ class LogStore {
   bool Commit(uint64_t position);
   // Starts to sync the commit file if it has changed, unless a sync of it is running.
   void SyncCommitPoint();
-  // Syncs the commit file, and tries a full disk again. Call it about once a second.
+  // Syncs the commit file, tries a full disk again, and reports an error if files have been removed. Call it
+  // about once a second.
   void HandleTimer();
 
  private:
@@ -120,6 +121,7 @@ class LogStore {
   void AddChunk(SharedBytes body);
   void StartWrite();
   void StartReservation();
+  void StartFileCheck();
   // Returns false after an error, which it reports.
   bool WriteCommitFile(const CommitPoint& point);
   void PrepareCheckpoint();
@@ -153,6 +155,10 @@ class LogStore {
   uint64_t size_since_checkpoint_ = 0;
   size_t checkpoint_size_ = 0;
   std::shared_ptr<PendingCheckpoint> pending_checkpoint_;
+
+  std::set<uint64_t> known_segments_;  // As of the latest check of the files.
+  bool is_checking_files_ = false;
+  bool has_missed_files_ = false;  // In that check.
 
   bool is_writing_ = false;
   bool is_checkpointing_ = false;

@@ -32,6 +32,8 @@ enum class RecordType : uint32_t {
   kFingerprint = 14,
   kInputs = 15,
   kRound = 16,  // Written only by version 2.
+  kSteering = 17,
+  kHeartbeat = 18,
   kObservation = 21,
   kContext = 23,
   kAddition = 26,

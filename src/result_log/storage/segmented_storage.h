@@ -31,6 +31,8 @@ class SegmentedStorage : public Storage {
   void StartPrefetch(uint64_t position, uint64_t size) override;
   // Returns "PATH at offset N", for messages.
   std::string DescribePosition(uint64_t position) const;
+  // Their first positions.
+  const std::set<uint64_t>& segments() const { return segments_; }
 
  private:
   // The positions that one file holds or would hold.

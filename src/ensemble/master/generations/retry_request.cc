@@ -6,13 +6,6 @@
 
 namespace metacomm {
 
-std::vector<RetryRequest> SelectPendingRetries(std::vector<RetryRequest> requests,
-                                               const GenerationHistory& generations) {
-  std::erase_if(requests,
-                [&](const RetryRequest& request) { return generations.HasAppliedRequest(request.id); });
-  return requests;
-}
-
 GenerationRecord PlanDiscard(const LogState& state, RangeSet units) {
   GenerationRecord generation{.revision = state.generations.GetRevision()};
   if (!units.empty()) {

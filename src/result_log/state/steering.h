@@ -1,0 +1,82 @@
+// The commands that steer a job, and the state that committing them gives (docs/internals/replication.md).
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "base/serialization.h"
+#include "wire/identity.h"
+
+namespace metacomm {
+
+struct RetryRequest {
+  uint64_t id = 0;  // Unique and nonzero. The generation record that applies the request has it too.
+  // It selects the units that meet both conditions or, with neither, the failed units.
+  std::optional<std::map<uint64_t, uint64_t>> unit_ranges;
+  std::optional<uint32_t> revision;
+  bool may_discard_rounds = false;
+  std::map<SiteIndex, uint64_t> site_counts;  // Of the results that it would have discarded when it was made.
+  bool operator==(const RetryRequest&) const = default;
+  METACOMM_FIELDS(id, unit_ranges, revision, may_discard_rounds, site_counts)
+};
+
+// The master's program has exited, and no other master is to be started.
+struct RunEnd {
+  uint64_t epoch = 0;   // Of that master.
+  int exit_status = 0;  // Of `metacomm run`.
+  std::string message;
+  int program_exit_status = 0;  // 128 plus the signal, if one has ended it.
+  bool operator==(const RunEnd&) const = default;
+  METACOMM_FIELDS(epoch, exit_status, message, program_exit_status)
+};
+
+// Checksums of contents, by path below a holder's directory.
+using FileDigests = std::map<std::string, uint64_t>;
+
+// The body of a kSteering record.
+struct SteeringCommand {
+  enum class Kind : uint8_t {
+    kPause = 1,
+    kResume = 2,
+    kExclude = 3,   // Adds `hosts` to the excluded ones.
+    kInclude = 4,   // Removes them.
+    kRetry = 5,     // `retry` is pending until a generation record applies it.
+    kRecover = 6,   // The next kLaunch accepts a loss.
+    kLaunch = 7,    // Precedes the origin's first master. `value` is its acceptance id.
+    kCancel = 8,    // The master that receives it stops, even if it cannot commit.
+    kSetFiles = 9,  // A holder may run the master only with the files of `file_digests`.
+    kEnd = 10,      // Sets `end`. It is never queued.
+  };
+
+  Kind kind = Kind::kPause;
+  uint64_t id = 0;  // Unique. Commands that reach the master together are appended in this order.
+  uint64_t value = 0;
+  std::set<std::string> hosts;
+  std::optional<RetryRequest> retry;
+  FileDigests file_digests;
+  std::optional<RunEnd> end;
+  bool operator==(const SteeringCommand&) const = default;
+  METACOMM_FIELDS(kind, id, value, hosts, retry, file_digests, end)
+};
+
+struct SteeringState {
+  std::set<uint64_t> command_ids;  // A command may reach several masters, and applies once.
+  bool is_paused = false;
+  bool is_cancelled = false;  // In the latest launch.
+  std::set<std::string> excluded_hosts;
+  std::vector<RetryRequest> pending_retries;
+  uint64_t acceptance_id = 0;  // Identifies the latest launch if it had --accept-changes.
+  bool is_recovery_requested = false;
+  bool accepts_loss = false;  // In the latest launch.
+  FileDigests file_digests;
+  std::optional<RunEnd> end;  // Until the next epoch.
+  bool operator==(const SteeringState&) const = default;
+  METACOMM_FIELDS(command_ids, is_paused, is_cancelled, excluded_hosts, pending_retries, acceptance_id,
+                  is_recovery_requested, accepts_loss, file_digests, end)
+
+  bool Contains(const SteeringCommand& command) const { return command_ids.contains(command.id); }
+  // Throws kProtocol for an unknown kind.
+  void Apply(const SteeringCommand& command);
+};
+
+}  // namespace metacomm
