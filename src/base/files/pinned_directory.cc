@@ -50,8 +50,8 @@ std::string ResolvePinnedPath(const std::string& path) {
 bool HasPinnedDirectoryMoved(const std::string& path) {
   struct stat named{}, pinned{};
   if (stat(path.c_str(), &named) != 0) return errno == ENOENT || errno == ENOTDIR;
-  // On NFS, the handle of a directory that another host has removed is stale.
-  if (stat(ResolvePinnedPath(path).c_str(), &pinned) != 0) return errno == ESTALE;
+  // A stale handle may be temporary, which the directory's lock decides.
+  if (stat(ResolvePinnedPath(path).c_str(), &pinned) != 0) return false;
   return named.st_ino != pinned.st_ino || named.st_dev != pinned.st_dev;
 }
 

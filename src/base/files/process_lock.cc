@@ -113,8 +113,6 @@ bool TryRename(const std::string& old_path, const std::string& new_path) {
   return rename(ResolvePinnedPath(old_path).c_str(), ResolvePinnedPath(new_path).c_str()) == 0;
 }
 
-bool IsAbsenceError(int code) { return code == ENOENT || code == ENOTDIR || code == ESTALE; }
-
 // A lock directory at one moment.
 struct LockState {
   std::vector<std::string> claim_names;
@@ -232,8 +230,14 @@ ProcessLock::~ProcessLock() {
   TryRename(path_ + "/" + claim_name_, path_ + "/" + name);
 }
 
+bool ProcessLock::IsLost(int error_number) const {
+  const TimePoint now = GetMonotonicTime();
+  if (error_number != ESTALE) fresh_time_ = now;
+  return error_number == ENOENT || error_number == ENOTDIR || now - fresh_time_.load() > timing_.stale_timeout;
+}
+
 bool ProcessLock::IsHeld() const {
-  return access(ResolvePinnedPath(path_ + "/" + claim_name_).c_str(), F_OK) == 0 || !IsAbsenceError(errno);
+  return !IsLost(access(ResolvePinnedPath(path_ + "/" + claim_name_).c_str(), F_OK) == 0 ? 0 : errno);
 }
 
 void ProcessLock::FenceWrites() {
@@ -250,11 +254,12 @@ void ProcessLock::RenewUntilReleased() {
   std::unique_lock lock(mutex_);
   while (!release_signal_.wait_for(lock, timing_.renewal_interval, [this] { return is_released_; })) {
     const TimePoint start_time = GetMonotonicTime();
-    // After any other error, such as a full disk, the writer must get its own error instead of waiting.
-    const bool is_held = UpdateModificationTime(path_ + "/" + claim_name_) || !IsAbsenceError(errno);
+    const int error_number = UpdateModificationTime(path_ + "/" + claim_name_) ? 0 : errno;
+    const bool is_lost = IsLost(error_number);
     if (!fences_writes_) continue;
-    if (is_held) {
-      write_deadline = start_time + timing_.timeout / 2;
+    if (!is_lost) {
+      // After any other error, such as a full disk, the writer must get its own error instead of waiting.
+      if (error_number != ESTALE) write_deadline = start_time + timing_.timeout / 2;
     } else if (write_deadline.exchange(TimePoint::min()) == TimePoint::min()) {
       LogMessage("stopping, because the lock " + path_ + " was removed or taken by another host");
       _exit(3);

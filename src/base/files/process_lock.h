@@ -4,6 +4,7 @@
 
 #include <sys/types.h>
 
+#include <atomic>
 #include <condition_variable>
 #include <memory>
 #include <mutex>
@@ -28,6 +29,8 @@ struct LockHolder {
 struct LockTiming {
   Duration renewal_interval = 1s;
   Duration timeout = 20s;
+  // NFS gives ESTALE for good after a removal on another host, and for a while during a server's failover.
+  Duration stale_timeout = 2min;
 };
 
 class ProcessLock {
@@ -53,10 +56,13 @@ class ProcessLock {
  private:
   ProcessLock(std::string path, std::string claim_name, const LockTiming& timing);
   void RenewUntilReleased();
+  // `error_number` is that of an access to the claim, or 0.
+  bool IsLost(int error_number) const;
 
   const std::string path_;
   const std::string claim_name_;
   const LockTiming timing_;
+  mutable std::atomic<TimePoint> fresh_time_ = GetMonotonicTime();  // Of the latest access without ESTALE.
   bool is_kept_until_exit_ = false;
   std::mutex mutex_;
   std::condition_variable release_signal_;
