@@ -143,6 +143,25 @@ def test_failures_are_grouped_and_text_stays_text(workspace, browser):
     assert browser.get_log("browser") == []
 
 
+def test_open_group_of_failures_keeps_its_scroll_position(workspace, browser):
+    workspace.write_file("members.csv", "row\n" + "".join(f"{index}\n" for index in range(182)))
+    configuration = workspace.write_configuration([{"name": "a", "workers": 4}], max_attempts=1)
+    # The lowest unit, which is the group's example, fails last.
+    command = 'while [ {row} = 0 -a ! -e "$0" ]; do sleep 0.1; done; exit $((1 - {row} % 2))'
+    options = ["--table", "members.csv"]
+    marker = workspace.directory / "marker"
+    job = workspace.start_job("sh", "-c", command, marker, configuration=configuration, options=options)
+    job.wait_for_saved_count(1)
+    open_page(browser, start_server(workspace, job.output_directory)[1])
+    wait_for_text(browser, "summary", "90 units")
+    browser.find_element("css selector", "summary").click()
+    wait_until(lambda: len(get_texts(browser, "details tbody tr")) == 90)
+    browser.execute_script("document.querySelector('.members').scrollTop = 700")
+    marker.touch()
+    wait_until(lambda: get_texts(browser, "details td:nth-child(1)") == list(map(str, range(0, 182, 2))))
+    assert browser.execute_script("return document.querySelector('.members').scrollTop") >= 700
+
+
 def test_large_group_of_failures_is_listed_in_pages(workspace, browser):
     workspace.write_file("members.csv", "row\n" + "".join(f"r{index}\n" for index in range(520)))
     configuration = workspace.write_configuration([{"name": "a", "workers": 4}], max_attempts=1)

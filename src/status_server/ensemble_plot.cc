@@ -1,8 +1,10 @@
 #include "status_server/ensemble_plot.h"
 
 #include <algorithm>
+#include <cmath>
 #include <random>
 
+#include "datatype/field_attributes.h"
 #include "summary/field_summary.h"
 
 namespace metacomm {
@@ -12,7 +14,7 @@ namespace {
 constexpr uint64_t kMaxSampleSize = 128 << 20;
 constexpr uint64_t kMinSampleCount = 20, kMaxSampleCount = 10'000;
 constexpr unsigned kThreadCount = 2;
-constexpr uint64_t kMaxPointCount = 2000, kMaxMapWidth = 500;
+constexpr uint64_t kMaxPointCount = 2000, kMaxMapWidth = 500, kBinCount = 40;
 
 // One unit from each of `count` equal parts of `units`. A regular stride could coincide with a table's
 // design.
@@ -35,16 +37,105 @@ RangeSet SampleUnits(const RangeSet& units, uint64_t count) {
   return sample;
 }
 
-// Returns every `row_stride`th row and `column_stride`th column of a row-major matrix.
-Json FormatMatrix(std::span<const double> values, uint64_t column_count, uint64_t row_stride,
-                  uint64_t column_stride) {
-  Json rows = Json::array();
-  for (uint64_t offset = 0; offset < values.size(); offset += row_stride * column_count) {
-    Json& row = rows.emplace_back(Json::array());
-    for (uint64_t column = 0; column < column_count; column += column_stride)
-      row.push_back(values[offset + column]);
+// The indices from `begin` to `end`, in groups of `stride`.
+struct Axis {
+  uint64_t begin = 0, end = 1, stride = 1;
+
+  Json Format() const { return {{"begin", begin}, {"end", end}, {"stride", stride}}; }
+};
+
+Axis ChooseAxis(const PlotWindow& window, uint64_t length, uint64_t max_point_count) {
+  const auto limit = static_cast<double>(length);
+  const double begin = std::fmin(std::fmax(std::floor(window.begin.value_or(0)), 0), limit - 1);
+  const double end = std::fmin(std::fmax(std::ceil(window.end.value_or(limit)), begin + 1), limit);
+  Axis axis{static_cast<uint64_t>(begin), static_cast<uint64_t>(end)};
+  axis.stride =
+      (axis.end - axis.begin - 1) / std::clamp<uint64_t>(window.pixel_count, 1, max_point_count) + 1;
+  return axis;
+}
+
+enum class Extreme : uint8_t { kMinimum, kMaximum };
+
+// Returns the extreme of each group of elements of a row-major matrix, or NaN if the group has only NaN.
+std::vector<std::vector<double>> ReduceMatrix(std::span<const double> values, uint64_t column_count,
+                                              const Axis& rows, const Axis& columns, Extreme extreme) {
+  const auto count_groups = [](const Axis& axis) { return (axis.end - axis.begin - 1) / axis.stride + 1; };
+  std::vector reduced(count_groups(rows), std::vector<double>(count_groups(columns), NAN));
+  for (uint64_t row = rows.begin; row < rows.end; ++row) {
+    for (uint64_t column = columns.begin; column < columns.end; ++column) {
+      double& cell = reduced[(row - rows.begin) / rows.stride][(column - columns.begin) / columns.stride];
+      const double value = values[row * column_count + column];
+      cell = extreme == Extreme::kMinimum ? std::fmin(cell, value) : std::fmax(cell, value);
+    }
   }
-  return rows;
+  return reduced;
+}
+
+Json PlotSeries(const ElementStatistics& statistics, const PlotRequest& request) {
+  const uint64_t length = statistics.count.size();
+  const Axis axis = ChooseAxis(request.columns, length, kMaxPointCount);
+  const auto reduce = [&](const std::vector<double>& values, uint64_t row, Extreme extreme) {
+    return ReduceMatrix(values, length, {row, row + 1}, axis, extreme).front();
+  };
+  Json quantiles = Json::array();
+  for (uint64_t row = 0; row < 5; ++row)
+    quantiles.push_back(reduce(statistics.quantiles, row, row < 2 ? Extreme::kMinimum : Extreme::kMaximum));
+  return {{"columns", axis.Format()},
+          {"quantiles", quantiles},
+          {"lowest_medians", reduce(statistics.quantiles, 2, Extreme::kMinimum)},
+          {"minimum", reduce(statistics.minimum, 0, Extreme::kMinimum)},
+          {"maximum", reduce(statistics.maximum, 0, Extreme::kMaximum)}};
+}
+
+Json PlotMap(const FieldSummary& summary, const PlotRequest& request) {
+  const uint64_t column_count = summary.shape.back(), row_count = summary.shape.end()[-2];
+  const uint64_t layer_size = row_count * column_count, layer_count = summary.exceedance.size() / layer_size;
+  const auto layer = std::span(summary.exceedance)
+                         .subspan(std::min(request.layer_index, layer_count - 1) * layer_size, layer_size);
+  Axis rows = ChooseAxis(request.rows, row_count, kMaxMapWidth);
+  Axis columns = ChooseAxis(request.columns, column_count, kMaxMapWidth);
+  rows.stride = columns.stride = std::max(rows.stride, columns.stride);
+  return {{"layer_count", layer_count},
+          {"threshold", request.threshold},
+          {"rows", rows.Format()},
+          {"columns", columns.Format()},
+          {"exceedance", ReduceMatrix(layer, column_count, rows, columns, Extreme::kMaximum)}};
+}
+
+// Bin i has the values above edge i, up to edge i + 1.
+std::vector<double> ChooseBinEdges(const ElementStatistics& statistics, const PlotWindow& window) {
+  const auto choose_finite = [&](double extreme, size_t quantile_index) {
+    const double value = std::isfinite(extreme) ? extreme : statistics.quantiles[quantile_index];
+    return std::isfinite(value) ? value : 0;
+  };
+  const double low = window.begin.value_or(choose_finite(statistics.minimum[0], 0));
+  const double high = window.end.value_or(choose_finite(statistics.maximum[0], 4));
+  const double width = high > low ? (high - low) / (kBinCount - 1) : std::fmax(std::abs(low), 1) / 1000;
+  std::vector<double> edges(kBinCount + 1);
+  for (size_t index = 0; index < edges.size(); ++index)
+    edges[index] = low + (static_cast<double>(index) - 0.5) * width;
+  return edges;
+}
+
+Json PlotHistogram(const ElementStatistics& statistics, const std::vector<double>& edges,
+                   const std::vector<uint64_t>& exceedance_counts) {
+  std::vector<uint64_t> counts(kBinCount);
+  for (size_t index = 0; index < counts.size(); ++index)
+    counts[index] = exceedance_counts[index] - exceedance_counts[index + 1];
+  return {{"edges", edges}, {"counts", counts}, {"percentiles", statistics.quantiles}};
+}
+
+bool IsScalar(const ResultVariable& variable) { return !variable.is_ragged && variable.shape.empty(); }
+
+std::vector<std::string> ListPlottableFields(const RunResults& results) {
+  std::vector<std::string> names;
+  for (const bool lists_scalars : {false, true}) {
+    for (const ResultVariable& variable : results.job_layout().variables()) {
+      if (IsNumeric(variable) && !variable.IsCoordinate() && IsScalar(variable) == lists_scalars)
+        names.push_back(variable.name);
+    }
+  }
+  return names;
 }
 
 }  // namespace
@@ -60,12 +151,7 @@ Json BuildEnsemblePlot(const Path& output_directory, const PlotRequest& request)
   }
   RunResults& results = *opened;
   const LogState& state = results.state();
-  std::vector<std::string> names;
-  for (const ResultVariable& variable : results.job_layout().variables()) {
-    if (IsNumeric(variable) && !variable.IsCoordinate() &&
-        (variable.is_ragged || variable.GetElementCount() > 1))
-      names.push_back(variable.name);
-  }
+  const std::vector<std::string> names = ListPlottableFields(results);
   if (names.empty() || state.saved_units.empty()) return {{"fields", Json::array()}};
   const std::string& name = request.field_name.empty() ? names.front() : request.field_name;
   const size_t variable_index = FindNumericVariable(results, name);
@@ -79,30 +165,23 @@ Json BuildEnsemblePlot(const Path& output_directory, const PlotRequest& request)
   if (!is_grid) options.probabilities = {0.05, 0.25, 0.5, 0.75, 0.95};
   const uint64_t result_size = state.saved_size / state.saved_units.size() + 1;
   const uint64_t sample_count = std::clamp(kMaxSampleSize / result_size, kMinSampleCount, kMaxSampleCount);
-  const FieldSummary summary =
-      SummarizeField(results, SampleUnits(state.saved_units, sample_count), variable_index, options);
+  const RangeSet sample = SampleUnits(state.saved_units, sample_count);
+  const FieldSummary summary = SummarizeField(results, sample, variable_index, options);
   if (summary.statistics.count.empty()) return {{"fields", names}};
 
   Json plot = {{"field", name},
                {"units", summary.units},
+               {"dimensions", variable.GetAttribute(kDimensionsAttribute)},
                {"member_count", summary.member_count},
                {"saved_count", state.saved_units.size()},
                {"unit_count", results.unit_count()},
                {"layer_count", 1}};
-  const uint64_t column_count = summary.shape.empty() ? 1 : summary.shape.back();
-  if (is_grid) {
-    const uint64_t row_count = summary.shape.end()[-2], layer_size = row_count * column_count;
-    const uint64_t layer_count = summary.exceedance.size() / layer_size;
-    const auto layer = std::span(summary.exceedance)
-                           .subspan(std::min(request.layer_index, layer_count - 1) * layer_size, layer_size);
-    const uint64_t stride = (std::max(row_count, column_count) - 1) / kMaxMapWidth + 1;
-    plot.update({{"layer_count", layer_count},
-                 {"threshold", request.threshold},
-                 {"exceedance", FormatMatrix(layer, column_count, stride, stride)}});
+  if (IsScalar(variable)) {
+    options.thresholds = ChooseBinEdges(summary.statistics, request.columns);
+    const FieldSummary bins = SummarizeField(results, sample, variable_index, options);
+    plot.update(PlotHistogram(summary.statistics, options.thresholds, bins.statistics.exceedance_counts));
   } else {
-    const uint64_t stride = (column_count - 1) / kMaxPointCount + 1;
-    plot.update({{"stride", stride},
-                 {"quantiles", FormatMatrix(summary.statistics.quantiles, column_count, 1, stride)}});
+    plot.update(is_grid ? PlotMap(summary, request) : PlotSeries(summary.statistics, request));
   }
   return {{"fields", names}, {"plot", plot}};
 }

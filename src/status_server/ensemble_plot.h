@@ -1,16 +1,26 @@
 #pragma once
 
+#include <optional>
+
 #include "launcher/config/host.h"
 
 namespace metacomm {
 
-struct PlotRequest {
-  std::string field_name;    // Empty for the first field that can be plotted.
-  uint64_t layer_index = 0;  // Among the grids of a field with more than two dimensions.
-  double threshold = 0;
+// What is shown along one axis: a range of indices or, for a scalar, of values.
+struct PlotWindow {
+  std::optional<double> begin, end;
+  uint64_t pixel_count = 2000;
 };
 
-// Returns {fields, plot} for page/ensemble.js. A large run is plotted from a sample of its members.
+struct PlotRequest {
+  std::string field_name;    // Empty for the first array, or else the first scalar.
+  uint64_t layer_index = 0;  // Among the grids of a field with more than two dimensions.
+  double threshold = 0;
+  PlotWindow columns, rows;
+};
+
+// Returns {fields, plot} for page/ensemble.js. A large run is plotted from a sample of its members. Elements
+// that share a pixel are reduced to their extremes.
 Json BuildEnsemblePlot(const Path& output_directory, const PlotRequest& request);
 
 }  // namespace metacomm

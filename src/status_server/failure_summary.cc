@@ -4,6 +4,7 @@
 #include <span>
 
 #include "table/input/text.h"
+#include "table/member/failure_message.h"
 
 namespace metacomm {
 namespace {
@@ -32,7 +33,8 @@ Json FailureSummary::GetGroups() {
   RefreshGroups();
   Json document = {{"group_count", groups_.size()}, {"groups", Json::array()}};
   for (const FailureGroup& group : std::span(groups_).first(std::min(groups_.size(), kShownGroupCount))) {
-    document["groups"].push_back({{"count", group.units.size()},
+    document["groups"].push_back({{"key", EscapeUnprintable(GetFailureGroupKey(group.example.message))},
+                                  {"count", group.units.size()},
                                   {"unit_id", group.example.unit_id},
                                   {"message", FormatMessage(group.example)}});
   }

@@ -2,6 +2,7 @@
 #include <fmt/ranges.h>
 #include <httplib.h>
 
+#include <cmath>
 #include <csignal>
 
 #include "base/error.h"
@@ -104,6 +105,15 @@ void AddRoute(httplib::Server& server, const std::string& pattern, const char* c
   });
 }
 
+PlotWindow ParseWindow(const httplib::Request& request, const std::string& axis_name) {
+  const auto parse = [&](const char* suffix) -> std::optional<double> {
+    const std::string text = request.get_param_value(axis_name + suffix);
+    return text.empty() ? std::nullopt : std::optional(std::stod(text));
+  };
+  return {parse("_begin"), parse("_end"),
+          static_cast<uint64_t>(std::fmin(std::fmax(parse("_pixels").value_or(1e6), 1), 1e6))};
+}
+
 void ServeStatus(const Path& directory, int port) {
   FailureSummary failures(directory);
   httplib::Server server;
@@ -132,7 +142,8 @@ void ServeStatus(const Path& directory, int port) {
   AddRoute(server, R"(/ensemble\.json)", kJsonType, [&](const httplib::Request& request) {
     return FormatJson(BuildEnsemblePlot(
         directory, {request.get_param_value("field"), std::stoull(request.get_param_value("layer")),
-                    std::stod(request.get_param_value("threshold"))}));
+                    std::stod(request.get_param_value("threshold")), ParseWindow(request, "x"),
+                    ParseWindow(request, "y")}));
   });
   AddRoute(server, "/metrics", "text/plain; version=0.0.4; charset=utf-8",
            [&](const auto&) { return FormatMetrics(MarkSitesStoppedIfEnded(ReadJobStatus(directory))); });

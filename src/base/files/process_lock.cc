@@ -233,7 +233,8 @@ ProcessLock::~ProcessLock() {
 bool ProcessLock::IsLost(int error_number) const {
   const TimePoint now = GetMonotonicTime();
   if (error_number != ESTALE) fresh_time_ = now;
-  return error_number == ENOENT || error_number == ENOTDIR || now - fresh_time_.load() > timing_.stale_timeout;
+  return error_number == ENOENT || error_number == ENOTDIR ||
+         now - fresh_time_.load() > timing_.stale_timeout;
 }
 
 bool ProcessLock::IsHeld() const {

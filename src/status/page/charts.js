@@ -15,7 +15,7 @@ function getMaximumWithoutBursts(values) {
 }
 
 // Returns the first index and the end of each run of true values.
-function findRuns(flags) {
+export function findRuns(flags) {
   const runs = [];
   flags.forEach((flag, index) => {
     if (flag && !flags[index - 1]) runs.push([index, index]);

@@ -1,108 +1,46 @@
-// Plots a field of the results so far: percentile bands of a series, or the exceedance map of a grid.
+// The section with a plot of the results so far: its requests, its controls, and zooming.
 
-import { fetchJson } from "./dom.js";
+import { createHtml, fetchJson, getElement, setText } from "./dom.js";
+import { MAX_LABEL_WIDTH, formatValue } from "./plot_frame.js";
+import { MAP_HEIGHT, drawBands, drawHistogram, drawMap } from "./plots.js";
 
 const REFRESH_INTERVAL_MS = 5000;
-const MARGIN = { left: 64, right: 12, top: 10, bottom: 26 };
-const PLOT_HEIGHT = 300;
+const MIN_DRAG_PIXELS = 6;
+const HINT = "Point at the plot to read values, and drag to zoom.";
 
-const section = document.getElementById("ensemble");
+const section = getElement("ensemble");
 const [fieldInput, layerInput, thresholdInput] = section.querySelectorAll("select, input");
 const canvas = section.querySelector("canvas");
 const caption = section.querySelector("figcaption");
+const selection = getElement("ensemble-selection");
 let requestCount = 0;
-let timer, shownPlot, drawnWidth;
+let zoom = {};
+let timer, shownPlot, drawing, drawnWidth, dragStart;
 
-const getColor = (name) => getComputedStyle(document.body).getPropertyValue(name);
-const formatNumber = (value) => value.toLocaleString("en-US", { maximumSignificantDigits: 4 });
-
-function prepareCanvas(width, height) {
-  canvas.style.width = `${width}px`;
-  [canvas.width, canvas.height] = [width * devicePixelRatio, height * devicePixelRatio];
-  const context = canvas.getContext("2d");
-  context.scale(devicePixelRatio, devicePixelRatio);
-  context.font = "12px system-ui, sans-serif";
-  return context;
-}
-
-function listTicks(low, high) {
-  const magnitude = 10 ** Math.floor(Math.log10((high - low) / 4));
-  const step = magnitude * [1, 2, 5, 10].find((factor) => (high - low) / (factor * magnitude) <= 6);
-  const first = Math.ceil(low / step);
-  return Array.from({ length: Math.floor(high / step) - first + 1 }, (_, index) => (first + index) * step);
-}
-
-// `quantiles` has the 5th, 25th, 50th, 75th and 95th percentiles of every `stride`th element.
-function drawBands({ quantiles, stride }) {
-  const width = canvas.parentElement.clientWidth;
-  const context = prepareCanvas(width, PLOT_HEIGHT);
-  const indices = quantiles[0].map((_, index) => index).filter((index) => quantiles.every((row) => row[index] !== null));
-  if (indices.length === 0) return;
-  const low = Math.min(...indices.map((index) => quantiles[0][index]));
-  const high = Math.max(...indices.map((index) => quantiles[4][index]), low + (Math.abs(low) || 1) * 1e-3);
-  const lastIndex = Math.max(quantiles[0].length - 1, 1);
-  const getX = (index) => MARGIN.left + ((width - MARGIN.left - MARGIN.right) * index) / lastIndex;
-  const getY = (value) => MARGIN.top + ((PLOT_HEIGHT - MARGIN.top - MARGIN.bottom) * (high - value)) / (high - low);
-  for (const value of listTicks(low, high)) {
-    Object.assign(context, { fillStyle: getColor("--line") }).fillRect(MARGIN.left, getY(value), getX(lastIndex) - MARGIN.left, 1);
-    Object.assign(context, { fillStyle: getColor("--muted"), textAlign: "right" });
-    context.fillText(formatNumber(value), MARGIN.left - 6, getY(value) + 4);
+function describeSubject({ exceedance, threshold, percentiles, edges, units, columns }) {
+  const unitText = units ? ` ${units}` : "";
+  if (percentiles) {
+    const format = (value) => (value === null ? "none" : formatValue(value, (edges[1] - edges[0]) / 100));
+    return `Distribution: median ${format(percentiles[2])}${unitText}, 5–95% from ${format(percentiles[0])} to ${format(percentiles[4])}`;
   }
-  context.textAlign = "center";
-  for (const element of listTicks(0, lastIndex * stride).filter(Number.isInteger)) {
-    context.fillText(formatNumber(element), getX(element / stride), PLOT_HEIGHT - 8);
-  }
-  const tracePath = (row, order) => order.forEach((index) => context.lineTo(getX(index), getY(row[index])));
-  Object.assign(context, { fillStyle: getColor("--accent"), strokeStyle: getColor("--accent"), globalAlpha: 0.22, lineWidth: 2 });
-  for (const band of [0, 1]) {
-    context.beginPath();
-    tracePath(quantiles[band], indices);
-    tracePath(quantiles[4 - band], [...indices].reverse());
-    context.fill();
-  }
-  context.globalAlpha = 1;
-  context.beginPath();
-  tracePath(quantiles[2], indices);
-  context.stroke();
-}
-
-// `exceedance` has rows of shares from 0 to 1, or null for a cell without values.
-function drawMap({ exceedance }) {
-  const [rowCount, columnCount] = [exceedance.length, exceedance[0].length];
-  const legendWidth = 64;
-  const scale = Math.min((canvas.parentElement.clientWidth - legendWidth) / columnCount, (1.4 * PLOT_HEIGHT) / rowCount);
-  const [width, height] = [columnCount * scale, Math.max(rowCount * scale, 60)];
-  const context = prepareCanvas(width + legendWidth, height);
-  const getShade = (share) => (share === null ? [150, 150, 150] : [247 - 239 * share, 251 - 203 * share, 255 - 148 * share]);
-  const pixels = Uint8ClampedArray.from(exceedance.flat().flatMap((share) => [...getShade(share), 255]));
-  const image = Object.assign(document.createElement("canvas"), { width: columnCount, height: rowCount });
-  image.getContext("2d").putImageData(new ImageData(pixels, columnCount), 0, 0);
-  context.imageSmoothingEnabled = false;
-  context.drawImage(image, 0, 0, width, rowCount * scale);
-  const gradient = context.createLinearGradient(0, height, 0, 0);
-  for (const share of [0, 1]) gradient.addColorStop(share, `rgb(${getShade(share)})`);
-  Object.assign(context, { fillStyle: gradient }).fillRect(width + 10, 0, 12, height);
-  context.fillStyle = getColor("--muted");
-  for (const share of [0, 0.5, 1]) context.fillText(`${100 * share}%`, width + 27, 10 + (height - 12) * (1 - share));
+  const subject = exceedance ? `Share of members above ${threshold}${unitText}` : "Median, 25–75% and 5–95% bands";
+  const size = exceedance ? `${columns.stride} × ${columns.stride}` : columns.stride;
+  return columns.stride > 1 ? `${subject}; each point has the extremes of ${size} elements` : subject;
 }
 
 function describePlot(plot) {
-  const units = plot.units ? ` ${plot.units}` : "";
-  const subject = plot.exceedance
-    ? `Share of members above ${formatNumber(plot.threshold)}${units}; row 0 is at the top`
-    : `Median, 25–75% and 5–95% bands${units && ` in${units}`}, by array index`;
   const count = (value) => value.toLocaleString("en-US");
   const sample = plot.member_count < plot.saved_count ? `a random sample of ${count(plot.member_count)} of ` : "";
   const bias = plot.saved_count < plot.unit_count
-    ? " The others may differ: units run roughly in table order, and fast ones are saved first."
+    ? " The others may differ: long members may be over-represented or still missing."
     : "";
-  return `${subject}. From ${sample}${count(plot.saved_count)} saved of ${count(plot.unit_count)} members.${bias}`;
+  return `${describeSubject(plot)}. From ${sample}${count(plot.saved_count)} saved of ${count(plot.unit_count)} members.${bias}`;
 }
 
 function renderPlot({ fields, plot }) {
   section.hidden = fields.length === 0;
   if ([...fieldInput.options].map((option) => option.value).join() !== fields.join()) {
-    fieldInput.replaceChildren(...fields.map((name) => new Option(name, name, false, name === plot.field)));
+    fieldInput.replaceChildren(...fields.map((name) => new Option(name, name, false, name === plot?.field)));
   }
   if (!plot) return;
   thresholdInput.parentElement.hidden = !plot.exceedance;
@@ -116,14 +54,23 @@ function renderPlot({ fields, plot }) {
 // The page may still be hidden when the first plot arrives.
 function drawPlot() {
   drawnWidth = canvas.parentElement.clientWidth;
-  if (shownPlot && drawnWidth > 0) (shownPlot.exceedance ? drawMap : drawBands)(shownPlot);
+  if (!shownPlot || drawnWidth === 0) return;
+  drawing = (shownPlot.exceedance ? drawMap : shownPlot.counts ? drawHistogram : drawBands)(canvas, shownPlot);
+  const createEntry = ([name, background, opacity]) => {
+    const swatch = createHtml("span", { class: "swatch" });
+    Object.assign(swatch.style, { background, opacity });
+    return createHtml("span", {}, swatch, name);
+  };
+  getElement("ensemble-legend").replaceChildren(...drawing.legend.map(createEntry));
 }
 
 async function refreshPlot() {
   clearTimeout(timer);
   const requestIndex = ++requestCount;
   const startTime = performance.now();
-  const query = { field: fieldInput.value, layer: layerInput.value || 0, threshold: thresholdInput.value || 0 };
+  const width = canvas.parentElement.clientWidth || document.body.clientWidth - 80;
+  const pixelCounts = { x_pixels: Math.max(width - MAX_LABEL_WIDTH, 1), y_pixels: MAP_HEIGHT };
+  const query = { field: fieldInput.value, layer: layerInput.value || 0, threshold: thresholdInput.value || 0, ...pixelCounts, ...zoom };
   try {
     const reply = await fetchJson(`ensemble.json?${new URLSearchParams(query)}`);
     if (requestIndex === requestCount) renderPlot(reply);
@@ -134,7 +81,51 @@ async function refreshPlot() {
   if (requestIndex === requestCount) timer = setTimeout(refreshPlot, Math.max(REFRESH_INTERVAL_MS, 10 * (performance.now() - startTime)));
 }
 
-fieldInput.addEventListener("change", () => (layerInput.value = 0));
-section.addEventListener("change", refreshPlot);
+function setZoom(newZoom) {
+  zoom = newZoom;
+  getElement("ensemble-reset").hidden = Object.keys(zoom).length === 0;
+  refreshPlot();
+}
+
+// Returns the left, top, right and bottom pixels of the dragged area.
+function getDraggedArea({ offsetX, offsetY }) {
+  const [firstY, secondY] = shownPlot.exceedance ? [dragStart[1], offsetY] : [drawing.frame.top, drawing.frame.bottom];
+  return [Math.min(dragStart[0], offsetX), Math.min(firstY, secondY), Math.max(dragStart[0], offsetX), Math.max(firstY, secondY)];
+}
+
+function trackPointer(event) {
+  if (!drawing) return;
+  setText("ensemble-readout", drawing.describePoint(...drawing.frame.findValues(event.offsetX, event.offsetY)));
+  selection.hidden = !dragStart;
+  if (!dragStart) return;
+  const [left, top, right, bottom] = getDraggedArea(event);
+  Object.assign(selection.style, { left: `${left}px`, top: `${top}px`, width: `${right - left}px`, height: `${bottom - top}px` });
+}
+
+function endDrag(event) {
+  const [left, top, right, bottom] = dragStart && event.type === "pointerup" ? getDraggedArea(event) : [0, 0, 0, 0];
+  dragStart = null;
+  selection.hidden = true;
+  if (right - left < MIN_DRAG_PIXELS) return;
+  const offset = shownPlot.counts ? 0 : 0.5;
+  const [[xBegin, yBegin], [xEnd, yEnd]] = [[left, top], [right, bottom]].map((pixel) => drawing.frame.findValues(...pixel).map((value) => value + offset));
+  setZoom({ x_begin: xBegin, x_end: xEnd, ...(shownPlot.exceedance && { y_begin: yBegin, y_end: yEnd }) });
+}
+
+canvas.addEventListener("pointerdown", (event) => {
+  dragStart = drawing && [event.offsetX, event.offsetY];
+  canvas.setPointerCapture(event.pointerId);
+  trackPointer(event);
+});
+canvas.addEventListener("pointermove", trackPointer);
+for (const type of ["pointerup", "pointercancel"]) canvas.addEventListener(type, endDrag);
+getElement("ensemble-reset").addEventListener("click", () => setZoom({}));
+fieldInput.addEventListener("change", () => {
+  layerInput.value = 0;
+  setText("ensemble-readout", HINT);
+  setZoom({});
+});
+for (const input of [layerInput, thresholdInput]) input.addEventListener("change", refreshPlot);
 new ResizeObserver(() => canvas.parentElement.clientWidth !== drawnWidth && requestAnimationFrame(drawPlot)).observe(canvas.parentElement);
+setText("ensemble-readout", HINT);
 refreshPlot();

@@ -2,20 +2,27 @@
 import { createHtml, fetchJson, getElement, setText } from "./dom.js";
 import { formatNumber, formatQuantity } from "./format.js";
 
-// Appends the next members of the group to its table.
-async function loadMembers(details) {
+// Adds the next page of the group's members to its table or, with `isRefresh`, those that the first page has gained.
+// The rows that are shown stay, and so does their scroll position.
+async function loadMembers(details, isRefresh = false) {
   const [table, button] = [details.querySelector("table"), details.querySelector("button")];
   const body = table.tBodies[0];
   if (button.disabled) return;
   button.disabled = true;
   try {
-    const firstUnit = body.rows.length === 0 ? 0 : Number(body.lastChild.firstChild.textContent) + 1;
+    const getUnitId = (row) => Number(row.firstChild.textContent);
+    const firstUnit = isRefresh || body.rows.length === 0 ? 0 : getUnitId(body.lastChild) + 1;
     const page = await fetchJson(`failed_units.json?group=${details.dataset.unit}&first_unit=${firstUnit}`);
     const createCells = (tag, texts) => createHtml("tr", {}, ...texts.map((text) => createHtml(tag, {}, text)));
     table.tHead.replaceChildren(createCells("th", ["Unit", ...page.column_names, "Last host", "Message"]));
-    body.append(...page.units.map((unit) => createCells("td", [unit.unit_id, ...unit.cells, unit.host, unit.message])));
-    button.hidden = page.remaining_count === 0;
-    button.textContent = `Show more (${formatNumber(page.remaining_count)} left)`;
+    const rows = new Map([...body.rows].map((row) => [getUnitId(row), row]));
+    for (const unit of page.units.filter(({ unit_id: unitId }) => !rows.has(unitId))) {
+      const nextRow = [...rows].find(([unitId]) => unitId > unit.unit_id)?.[1] ?? null;
+      body.insertBefore(createCells("td", [unit.unit_id, ...unit.cells, unit.host, unit.message]), nextRow);
+    }
+    const remainingCount = isRefresh ? page.units.length + page.remaining_count - body.rows.length : page.remaining_count;
+    button.hidden = remainingCount <= 0;
+    button.textContent = `Show more (${formatNumber(remainingCount)} left)`;
   } catch (error) {
     button.hidden = false;
     button.textContent = `Try again (${error.message})`;
@@ -27,7 +34,7 @@ function createGroup(group) {
   const button = createHtml("button", { hidden: "" });
   const details = createHtml(
     "details",
-    { "data-unit": group.unit_id },
+    { "data-key": group.key },
     createHtml("summary", {}, createHtml("b", {}), " ", group.message.split("\n")[0]),
     createHtml("pre", {}, `Unit ${group.unit_id}: ${group.message}`),
     createHtml("div", { class: "members" }, createHtml("table", {}, createHtml("thead", {}), createHtml("tbody", {}))),
@@ -50,17 +57,22 @@ function renderGroups({ groups, group_count: groupCount }) {
       : `the ${groups.length} largest of ${formatNumber(groupCount)} groups; “metacomm failures --json” lists all`,
   );
   const list = getElement("failures");
-  const oldElements = new Map([...list.children].map((details) => [Number(details.dataset.unit), details]));
+  const oldElements = new Map([...list.children].map((details) => [details.dataset.key, details]));
   const elements = groups.map((group) => {
-    const details = oldElements.get(group.unit_id) ?? createGroup(group);
+    const details = oldElements.get(group.key) ?? createGroup(group);
+    details.dataset.unit = group.unit_id;
     const count = details.querySelector("summary b");
     const countText = formatQuantity(group.count, "unit");
-    if (count.textContent !== countText && details.open) details.dispatchEvent(new Event("toggle"));
+    if (group.count < details.querySelector("tbody").rows.length) details.dispatchEvent(new Event("toggle"));
+    else if (count.textContent !== countText && details.open) loadMembers(details, true);
     count.textContent = countText;
     return details;
   });
   if (elements.length !== list.children.length || elements.some((details, index) => details !== list.children[index])) {
+    // Moving an element resets its scroll position.
+    const positions = [...list.querySelectorAll(".members")].map((box) => [box, box.scrollLeft, box.scrollTop]);
     list.replaceChildren(...elements);
+    for (const [box, left, top] of positions) box.scrollTo(left, top);
   }
 }
 

@@ -1,0 +1,104 @@
+// The three plots of a result field. Each returns its frame, its legend, and a function that describes a point.
+
+import { FRAME_HEIGHT, MAX_LABEL_WIDTH, drawFrame, formatValue, getColor } from "./plot_frame.js";
+import { findRuns } from "./charts.js";
+
+export const MAP_HEIGHT = 1.4 * FRAME_HEIGHT;
+const MISSING_SHADE = [150, 150, 150];
+
+const addUnits = (text, units) => (units ? `${text} (${units})` : text);
+
+// Element i covers the values from i - 0.5 to i + 0.5.
+function makeIndexAxis({ begin, end }, dimensionName, defaultName) {
+  return { low: begin - 0.5, high: end - 0.5, isInteger: true, title: `${dimensionName || defaultName} index` };
+}
+
+// Returns the index of the group of elements at `value`, and the text for those elements.
+function findGroup({ begin, end, stride }, value) {
+  const index = Math.floor((Math.min(Math.max(Math.round(value), begin), end - 1) - begin) / stride);
+  const [first, last] = [begin + index * stride, Math.min(begin + (index + 1) * stride, end) - 1];
+  return [index, first === last ? formatValue(first, 1) : `${formatValue(first, 1)}–${formatValue(last, 1)}`];
+}
+
+export function drawBands(canvas, { field, units, dimensions, columns, quantiles, minimum, maximum, lowest_medians: lowestMedians }) {
+  const bands = [
+    ["all members", minimum, maximum, 0.1],
+    ["5–95%", quantiles[0], quantiles[4], 0.22],
+    ["25–75%", quantiles[1], quantiles[3], 0.3],
+    ["median", lowestMedians, quantiles[2], 1],
+  ];
+  const values = bands.flatMap(([, lows, highs]) => [...lows, ...highs]).filter((value) => value !== null);
+  const low = values.length > 0 ? Math.min(...values) : 0;
+  const high = Math.max(...values, low + (Math.abs(low) * 1e-12 || 1e-300));
+  const padding = high - low > 1e-300 && high - low > 2e-12 * Math.abs(low) ? 0.03 * (high - low) : (Math.abs(low) || 1) * 1e-3;
+  const y = { low: low - padding, high: high + padding, title: addUnits(field, units) };
+  const frame = drawFrame(canvas, makeIndexAxis(columns, dimensions, "array"), y);
+  const { context, getX, getY } = frame;
+  const getCenter = (index) => getX(Math.min(columns.begin + (index + 0.5) * columns.stride - 0.5, columns.end - 1));
+  const color = getColor("--accent");
+  Object.assign(context, { fillStyle: color, strokeStyle: color, lineJoin: "round", lineCap: "round" });
+  for (const [, lows, highs, opacity] of bands) {
+    for (const [first, end] of findRuns(lows.map((value, index) => value !== null && highs[index] !== null))) {
+      context.beginPath();
+      for (let index = first; index < end; ++index) context.lineTo(getCenter(index), getY(highs[index]));
+      for (let index = end - 1; index >= first; --index) context.lineTo(getCenter(index) + 0.01, getY(lows[index]));
+      Object.assign(context, { globalAlpha: opacity }).fill();
+      // The outline keeps a peak of one element visible.
+      Object.assign(context, { globalAlpha: Math.min(opacity + 0.2, 1), lineWidth: opacity === 1 ? 2 : 1 }).stroke();
+    }
+  }
+  const describePoint = (x) => {
+    const [index, elements] = findGroup(columns, x);
+    const format = (value) => formatValue(value, Math.min(y.high - y.low, Math.abs(value) || 1) / 1000);
+    const parts = bands.filter(([, lows, highs]) => lows[index] !== null && highs[index] !== null).reverse().map(
+      ([name, lows, highs]) => `${name} ${[...new Set([lows[index], highs[index]].map(format))].join(" to ")}`,
+    );
+    return `Index ${elements}: ${parts.join("; ") || "no value"}`;
+  };
+  return { frame, describePoint, legend: bands.map(([name, , , opacity]) => [name, color, Math.min(1.5 * opacity, 1)]) };
+}
+
+export function drawHistogram(canvas, { field, units, edges, counts }) {
+  const x = { low: edges[0], high: edges.at(-1), title: addUnits(field, units) };
+  const frame = drawFrame(canvas, x, { low: 0, high: Math.max(...counts, 1), isInteger: true, title: "members" });
+  const { context, getX, getY, bottom } = frame;
+  context.fillStyle = getColor("--accent");
+  counts.forEach((count, index) => {
+    const height = count && Math.max(bottom - getY(count), 2);
+    context.fillRect(getX(edges[index]), bottom - height, getX(edges[index + 1]) - getX(edges[index]) - 1, height);
+  });
+  const describePoint = (value) => {
+    const index = Math.max(edges.findLastIndex((edge) => edge < value), 0);
+    const [first, last] = edges.slice(index, index + 2).map((edge) => formatValue(edge, (edges[1] - edges[0]) / 10));
+    return `${first} to ${last}: ${formatValue(counts[index] ?? 0, 1)} members`;
+  };
+  return { frame, describePoint, legend: [] };
+}
+
+// `exceedance` has rows of shares from 0 to 1, or null for a cell without values.
+export function drawMap(canvas, { dimensions, rows, columns, exceedance }) {
+  const [rowCount, columnCount] = [exceedance.length, exceedance[0].length];
+  const [rowName, columnName] = dimensions ? dimensions.split("/").slice(-2) : [];
+  const cover = (axis, count) => ({ ...axis, end: axis.begin + count * axis.stride });
+  const y = makeIndexAxis(cover(rows, rowCount), rowName, "row");
+  const scale = Math.min((canvas.parentElement.clientWidth - MAX_LABEL_WIDTH) / columnCount, MAP_HEIGHT / rowCount);
+  const size = { width: Math.max(columnCount * scale, 40), height: Math.max(rowCount * scale, 60) };
+  const frame = drawFrame(canvas, makeIndexAxis(cover(columns, columnCount), columnName, "column"), { ...y, low: y.high, high: y.low }, size);
+  // Any share above 0 is clearly darker than none.
+  const getShade = (share) => {
+    const depth = share && 0.15 + 0.85 * share;
+    return share === null ? MISSING_SHADE : [247 - 239 * depth, 251 - 203 * depth, 255 - 148 * depth];
+  };
+  const pixels = Uint8ClampedArray.from(exceedance.flat().flatMap((share) => [...getShade(share), 255]));
+  const image = Object.assign(document.createElement("canvas"), { width: columnCount, height: rowCount });
+  image.getContext("2d").putImageData(new ImageData(pixels, columnCount), 0, 0);
+  Object.assign(frame.context, { imageSmoothingEnabled: false }).drawImage(image, frame.left, frame.top, size.width, size.height);
+  const describePoint = (x, yValue) => {
+    const [[column, columnText], [row, rowText]] = [findGroup(columns, x), findGroup(rows, yValue)];
+    const share = exceedance[row][column];
+    const text = share === null ? "no value" : `${columns.stride > 1 ? "up to " : ""}${formatValue(100 * share, 0.01)}% of the members`;
+    return `Row ${rowText}, column ${columnText}: ${text}`;
+  };
+  const legend = [0, 0.01, 0.25, 0.5, 0.75, 1, null].map((share) => [share === null ? "no value" : `${100 * share}%`, `rgb(${getShade(share)})`, 1]);
+  return { frame, describePoint, legend };
+}
