@@ -202,9 +202,17 @@ TEST(ResultCodecTest, SourceTableIsBounded) {
                                                       .payload = Bytes(16)}));
     }
   }
-  // The payload, the checksum and a header, whose source index would take a third byte in a table of all
-  // ranks.
-  EXPECT_LE(frame_size, 16U + 8 + 5);
+  // The payload, the checksum, an empty cost and a header, whose source index would take a third byte in a
+  // table of all ranks.
+  EXPECT_LE(frame_size, 16U + 8 + 2 + 5);
+}
+
+TEST(ResultCodecTest, CostsArriveUnchanged) {
+  Stream stream({});
+  ResultBatch batch{.host = "node", .units = {0, 2}, .payload = Bytes(16)};
+  const size_t first_size = stream.Transfer(EncodeResultBatch(batch));
+  batch.cost = {{7180, 5020}, 300, 1, 2};
+  EXPECT_LT(stream.Transfer(EncodeResultBatch(batch)), first_size + 16);
 }
 
 TEST(ResultCodecTest, ObservationOfAnotherWorkerCostsAlmostNothing) {

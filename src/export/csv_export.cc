@@ -76,7 +76,11 @@ class CsvFormatter {
     for (const size_t index : rounded_indices_)
       AppendCell(names.AllocateName(results_.job_layout().variables()[index].name + ".precision", "result."),
                  header);
-    return header + (options_.includes_provenance ? ",site,host,rank,revision,error\n" : ",error\n");
+    if (!options_.includes_provenance) return header + ",error\n";
+    header += ",site,host,rank,revision,error";
+    for (const char* name : {"seconds", "attempt_count", "peak_memory_bytes", "restart_count"})
+      AppendCell(names.AllocateName(name, "provenance."), header);
+    return header + '\n';
   }
 
   std::string FormatBlock(const UnitBlock& block) const {
@@ -107,12 +111,23 @@ class CsvFormatter {
         AppendCell(std::to_string(outcome.revision), output);
       }
       AppendCell(outcome.failure_message, output);
+      if (options_.includes_provenance) output += FormatCost(outcome);
       output += '\n';
     }
     return output;
   }
 
  private:
+  // What is unknown is empty.
+  static std::string FormatCost(const UnitOutcome& outcome) {
+    const ResultCost& cost = outcome.cost;
+    if (cost.attempt_count == 0) return ",,,,";
+    if (!outcome.layout) return fmt::format(",,{},,", cost.attempt_count);
+    return fmt::format(",{},{},{},{}", ToSeconds(cost.duration), cost.attempt_count,
+                       cost.peak_memory_size > 0 ? std::to_string(cost.peak_memory_size) : "",
+                       cost.restart_count);
+  }
+
   void AppendCell(std::string_view text, std::string& output) const {
     output += ',';
     AppendCsvText(text, options_, output);

@@ -78,7 +78,8 @@ void ProcessUnitBlocks(RunResults& results, const RangeSet& units, const BlockCo
                         .failure_message = EscapeUnprintable(SplitText(failure.message, '\n').front()),
                         .site = failure.site,
                         .host = failure.host,
-                        .revision = results.state().generations.GetUnitRevision(unit_id)});
+                        .revision = results.state().generations.GetUnitRevision(unit_id),
+                        .cost = {.attempt_count = failure.attempt_count}});
   });
   const auto get_row_size = [job = results.table_job()](uint64_t unit_id) {
     return job ? job->members.GetPackedRow(unit_id).size() +
@@ -101,7 +102,8 @@ void ProcessUnitBlocks(RunResults& results, const RangeSet& units, const BlockCo
                             .site = results.GetSiteName(result.site),
                             .host = result.host,
                             .rank = result.rank,
-                            .revision = results.state().generations.GetUnitRevision(unit_id)},
+                            .revision = results.state().generations.GetUnitRevision(unit_id),
+                            .cost = result.cost},
                            bytes.size() + get_row_size(unit_id));
   });
   append_failures_before(UINT64_MAX);

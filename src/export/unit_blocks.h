@@ -22,6 +22,7 @@ struct UnitOutcome {
   std::string host;
   Rank rank = kMasterRank;  // kMasterRank for a failed unit.
   uint32_t revision = 1;
+  ResultCost cost;  // Of a failed unit, only the attempt count.
 };
 
 struct UnitBlock {

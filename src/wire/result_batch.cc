@@ -26,16 +26,20 @@ bool HasConsistentSizes(const ResultBatch& batch) {
 }  // namespace
 
 void WriteBatchTrailer(const ResultBatch& batch, ByteWriter& writer) {
-  const bool has_observation = !batch.observation.empty() || batch.context_id != 0;
+  const bool has_cost = !batch.cost.duration_codes.empty();
+  const bool has_context = batch.context_id != 0 || has_cost;
+  const bool has_observation = !batch.observation.empty() || has_context;
   if (batch.generation != 0 || has_observation) writer.WriteVarint(batch.generation);
   if (has_observation) writer.WriteBlob(batch.observation);
-  if (batch.context_id != 0) writer.WriteVarint(batch.context_id);
+  if (has_context) writer.WriteVarint(batch.context_id);
+  if (has_cost) WriteValue(writer, batch.cost);
 }
 
 SharedBytes EncodeResultBatch(const ResultBatch& batch) {
   ByteWriter writer;
   writer.bytes().reserve(batch.payload.size() + batch.host.size() + 3 * batch.result_sizes.size() +
-                         8 * batch.units.ranges().size() + batch.observation.size() + 88);
+                         8 * batch.units.ranges().size() + batch.observation.size() +
+                         2 * batch.cost.duration_codes.size() + 104);
   WriteValue(writer, batch);
   WriteBatchTrailer(batch, writer);
   writer.WriteFixed(ComputeChecksum(writer.bytes()));
@@ -49,6 +53,7 @@ ResultBatch ParseResultBatch(const SharedBytes& encoded) {
   if (reader.remaining().size() > kChecksumSize) batch.generation = reader.ReadVarint();
   if (reader.remaining().size() > kChecksumSize) ReadValue(reader, encoded, batch.observation);
   if (reader.remaining().size() > kChecksumSize) ReadValue(reader, encoded, batch.context_id);
+  if (reader.remaining().size() > kChecksumSize) ReadValue(reader, encoded, batch.cost);
   if (reader.remaining().size() != kChecksumSize || !HasConsistentSizes(batch)) {
     throw Error(ErrorCode::kProtocol,
                 "malformed result batch: the result sizes do not match the payload size");
@@ -66,9 +71,14 @@ ResultBatch SelectResults(const ResultBatch& batch, const RangeSet& units) {
   ResultBatch selection = batch;
   selection.units = units;
   selection.result_sizes.clear();
+  const bool has_separate_durations = batch.cost.duration_codes.size() == batch.units.size();
+  if (has_separate_durations) selection.cost.duration_codes.clear();
   Bytes payload;
+  size_t next_index = 0;
   batch.ForEachResult([&](uint64_t unit_id, ByteView result) {
+    const size_t index = next_index++;
     if (!units.Contains(unit_id)) return;
+    if (has_separate_durations) selection.cost.duration_codes.push_back(batch.cost.duration_codes[index]);
     payload.insert(payload.end(), result.begin(), result.end());
     if (!batch.result_sizes.empty()) selection.result_sizes.push_back(result.size());
   });

@@ -3,6 +3,7 @@
 
 #include "base/range_set.h"
 #include "wire/job_description.h"
+#include "wire/result_cost.h"
 
 namespace metacomm {
 
@@ -33,6 +34,7 @@ struct ResultBatch {
   // The files that the units have used, for the master (ensemble/observer/observed_files.h). May be empty.
   SharedBytes observation;
   uint32_t context_id = 0;  // Of the worker; 0 in the results of release 0.2.0 and earlier.
+  BatchCost cost;
   METACOMM_FIELDS(type_id, site, rank, incarnation, host, units, result_sizes, fragment, payload)
 
   // Calls function(unit_id, ByteView result) for each unit.

@@ -10,7 +10,7 @@ namespace {
 constexpr size_t kMaxSourceCount = 8192;
 
 // The low bits of the first varint; the source index is above them.
-constexpr uint64_t kHasDetails = 1;  // Several unit ranges, result sizes, a fragment or an observation.
+constexpr uint64_t kHasDetails = 1;  // A field of Details is not empty.
 constexpr uint64_t kHasUnitGap = 2;
 constexpr int kFlagBitCount = 2;
 
@@ -20,7 +20,9 @@ struct Details {
   std::vector<uint32_t> result_sizes;
   std::optional<Fragment> fragment;
   uint32_t observation_size = 0;
-  METACOMM_FIELDS(later_units, result_sizes, fragment, observation_size)
+  uint32_t repeated_attempt_count = 0, restart_count = 0;
+  METACOMM_FIELDS(later_units, result_sizes, fragment, observation_size, repeated_attempt_count,
+                  restart_count)
 };
 
 }  // namespace
@@ -39,7 +41,8 @@ void HeaderCodec::Write(const ResultBatch& batch, ByteWriter& writer) {
   const auto [begin, end] = *batch.units.ranges().begin();
   const uint64_t gap = begin - std::exchange(next_units_[entry->second], batch.units.back() + 1);
   const bool has_details = batch.units.ranges().size() > 1 || !batch.result_sizes.empty() || batch.fragment ||
-                           !batch.observation.empty();
+                           !batch.observation.empty() || batch.cost.repeated_attempt_count > 0 ||
+                           batch.cost.restart_count > 0;
   writer.WriteVarint(entry->second << kFlagBitCount | (gap != 0 ? kHasUnitGap : 0) |
                      (has_details ? kHasDetails : 0));
   if (is_new) WriteValue(writer, entry->first);
@@ -47,7 +50,10 @@ void HeaderCodec::Write(const ResultBatch& batch, ByteWriter& writer) {
   writer.WriteVarint(end - begin);
   if (has_details)
     WriteValue(writer, Details{batch.units.Subtract({begin, end}), batch.result_sizes, batch.fragment,
-                               static_cast<uint32_t>(batch.observation.size())});
+                               static_cast<uint32_t>(batch.observation.size()),
+                               batch.cost.repeated_attempt_count, batch.cost.restart_count});
+  WriteValue(writer, batch.cost.duration_codes);
+  writer.WriteVarint(batch.cost.peak_memory_mebibytes);
   if (batch.observation.empty()) return;
   Bytes compressed;
   observations_.Compress(batch.observation, compressed);
@@ -68,6 +74,10 @@ ResultBatch HeaderCodec::Read(ByteReader& reader) {
   const uint64_t length = reader.ReadVarint(kMaxBatchPayloadSize);
   Details details;
   if ((flags & kHasDetails) != 0) ReadValue(reader, {}, details);
+  BatchCost cost{.repeated_attempt_count = details.repeated_attempt_count,
+                 .restart_count = details.restart_count};
+  ReadValue(reader, {}, cost.duration_codes);
+  ReadValue(reader, {}, cost.peak_memory_mebibytes);
   if (length == 0 || begin > (uint64_t{1} << 63) - length ||
       details.later_units.size() > kMaxBatchPayloadSize || source.host.size() > kMaxHostSize) {
     throw Error(ErrorCode::kProtocol, "malformed frame: invalid unit range or host");
@@ -87,7 +97,8 @@ ResultBatch HeaderCodec::Read(ByteReader& reader) {
           {},
           source.generation,
           std::move(observation),
-          source.context_id};
+          source.context_id,
+          std::move(cost)};
 }
 
 }  // namespace metacomm

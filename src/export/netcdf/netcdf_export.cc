@@ -50,6 +50,7 @@ class NetcdfExporter {
     const std::vector<VariablePlan> plans = PlanResultVariables();
     if (const MemberTable* members = results_.GetMembers()) DefineParameters(*members);
     for (const VariablePlan& plan : plans) DefineResultVariables(plan);
+    for (NetcdfVariable& variable : DescribeCostVariables()) DefineVariable(std::move(variable), {});
     WriteConstants();
   }
 

@@ -335,6 +335,27 @@ std::vector<NetcdfVariable> DescribeOutcomeVariables(bool has_failures) {
   return variables;
 }
 
+std::vector<NetcdfVariable> DescribeCostVariables() {
+  using Parts = const VariableParts&;
+  std::vector<NetcdfVariable> variables = {
+      DescribeScalarVariable("seconds", NC_DOUBLE, "run time of the unit",
+                             [](const UnitOutcome& outcome, Parts) {
+                               const bool is_known = outcome.layout && outcome.cost.attempt_count > 0;
+                               return is_known ? ToSeconds(outcome.cost.duration) : double{NAN};
+                             }),
+      DescribeScalarVariable("attempt_count", NC_UINT, "number of attempts; 0 if unknown",
+                             [](const UnitOutcome& outcome, Parts) { return outcome.cost.attempt_count; }),
+      DescribeScalarVariable("peak_memory_bytes", NC_UINT64, "peak resident memory; 0 if unknown",
+                             [](const UnitOutcome& outcome, Parts) { return outcome.cost.peak_memory_size; }),
+      DescribeScalarVariable("restart_count", NC_UINT,
+                             "number of checkpoints from which the unit was continued",
+                             [](const UnitOutcome& outcome, Parts) { return outcome.cost.restart_count; })};
+  variables[0].attributes.emplace_back("units", "s");
+  variables[0].fill_value = GetFillValue(NC_DOUBLE);
+  for (NetcdfVariable& variable : variables) variable.collision_prefix = "provenance_";
+  return variables;
+}
+
 std::vector<NetcdfVariable> DescribeResultVariables(const RunResults& results, size_t variable_index) {
   const ResultVariable& source = results.job_layout().variables()[variable_index];
   std::vector<NetcdfVariable> variables(1);

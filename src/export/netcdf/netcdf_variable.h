@@ -98,6 +98,8 @@ uint64_t RemovePadding(const BlockRows& rows, size_t variable_index, Slab& slab)
 
 // The realization coordinate, then the status, the provenance and, if there are failures, their messages.
 std::vector<NetcdfVariable> DescribeOutcomeVariables(bool has_failures);
+// They give way to a column or field of the same name.
+std::vector<NetcdfVariable> DescribeCostVariables();
 // The values, in a type that holds those of every ABI in the log. A float wider than double gives its exact
 // decimal text and "<name>_rounded". A ragged variable also gives "<name>_length". An attribute
 // that differs between units gives "<name>_<attribute>".

@@ -16,7 +16,8 @@ constexpr size_t kPageSize = 4096;
 }  // namespace
 
 StoredResult DescribeResult(const ResultBatch& batch) {
-  return {batch.type_id, {}, batch.site, batch.rank, batch.incarnation, batch.host};
+  return {
+      batch.type_id, {}, batch.site, batch.rank, batch.incarnation, batch.host, batch.cost.GetResultCost(0)};
 }
 
 void PositionReader::ThrowIndexError(uint64_t unit_id) const {

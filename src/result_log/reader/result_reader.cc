@@ -49,6 +49,7 @@ class IndexedBatch {
       const size_t index = run->first_index + (unit_id - run->begin);
       result_.bytes = offsets_.empty() ? batch_.payload.Slice(index * uniform_size, uniform_size)
                                        : batch_.payload.Slice(offsets_[index], batch_.result_sizes[index]);
+      if (batch_.cost.duration_codes.size() > 1) result_.cost = batch_.cost.GetResultCost(index);
       visit_result(unit_id, result_);
     }
     return unit_id;
@@ -166,7 +167,9 @@ class ResultReader::Implementation {
         continue;
       }
       StoredResult result = DescribeResult(batch);
+      size_t index = 0;
       batch.ForEachResult([&](uint64_t unit_id, ByteView bytes) {
+        if (batch.cost.duration_codes.size() > 1) result.cost = batch.cost.GetResultCost(index++);
         if (discarded_units.Contains(unit_id)) return;
         result.bytes = batch.payload.Slice(bytes);
         visit_result(unit_id, result);

@@ -14,6 +14,7 @@ struct StoredResult {
   Rank rank = 0;
   Incarnation incarnation = 0;
   std::string host;
+  ResultCost cost;
 };
 
 // A snapshot of the saved records of a log, which a master may be writing. Use an object on one thread at a
