@@ -89,6 +89,8 @@ std::string FormatJobDescription(const JobDescription& job) {
                                    {"master_site", job.master_site},
                                    {"reissue_timeout_ns", job.reissue_timeout.count()},
                                    {"site_autonomy_ns", job.site_autonomy.count()},
+                                   {"stall_timeout_ns", job.stall_timeout.count()},
+                                   {"keeps_id_order", job.keeps_id_order},
                                    {"unit_timeout_ns", job.unit_timeout.value_or(0s).count()},
                                    {"checkpoint_interval_ns", job.checkpoint_interval.count()},
                                    {"max_attempts", job.max_attempts},
@@ -117,6 +119,8 @@ JobDescription ParseJobDescription(std::string_view text) {
     document.at("master_site").get_to(job.master_site);
     job.reissue_timeout = Duration(document.at("reissue_timeout_ns").get<int64_t>());
     job.site_autonomy = Duration(document.at("site_autonomy_ns").get<int64_t>());
+    job.stall_timeout = Duration(document.value("stall_timeout_ns", job.stall_timeout.count()));
+    job.keeps_id_order = document.value("keeps_id_order", false);
     if (const Duration timeout(document.value("unit_timeout_ns", int64_t{0})); timeout > 0s)
       job.unit_timeout = timeout;
     job.checkpoint_interval =

@@ -82,6 +82,8 @@ struct JobDescription {
   SiteIndex master_site = 0;
   Duration reissue_timeout = 30s;
   Duration site_autonomy = 12h;
+  Duration stall_timeout = 1h;
+  bool keeps_id_order = false;  // Otherwise units with a long predicted duration start early.
   std::optional<Duration> unit_timeout;
   Duration checkpoint_interval = 2min;
   uint32_t max_attempts = 3;

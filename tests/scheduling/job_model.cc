@@ -146,6 +146,13 @@ void JobModel::CommitOutcomes(const RangeSet& units, std::optional<SiteIndex> si
   });
 }
 
+double JobModel::ComputeWorkRatio() const {
+  double seconds = 0;
+  for (const Execution& execution : executions)
+    seconds += execution.end_time.value_or(GetTime()) - execution.time;
+  return seconds / saved_seconds;
+}
+
 Behaviour JobModel::StartExecution(Execution execution) {
   execution.attempt_index = execution_counts[execution.unit_id]++;
   execution.time = GetTime();

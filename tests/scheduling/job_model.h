@@ -19,6 +19,7 @@ struct Execution {
   uint32_t worker_index = 0;
   uint32_t restart_count = 0;  // Of the worker.
   double time = 0;
+  std::optional<double> end_time;
 };
 
 enum class Ending : uint8_t { kSuccess, kFailure, kRefusal, kHostFault, kCrash, kKill, kFreeze, kHang };
@@ -34,6 +35,8 @@ struct ModelOptions {
   double timing_scale = 1;
   std::function<Behaviour(const Execution&)> get_behaviour = [](const Execution&) { return Behaviour{}; };
   std::function<bool(uint64_t unit_id, double time)> is_input_withheld;  // Optional.
+  bool has_side_effects = false;
+  std::optional<double> checkpoint_seconds;  // Between the checkpoints of an execution.
 };
 
 // Calls a function at the earliest time that has been requested since the previous call.
@@ -68,6 +71,8 @@ class JobModel : private LeaseScheduler::Environment {
   // `units` is empty for all but the last fragment of a result.
   void SaveResults(SiteIndex site, const RangeSet& units);
   Behaviour StartExecution(Execution execution);
+  // The seconds of all executions, as a multiple of those of one complete execution per unit.
+  double ComputeWorkRatio() const;
 
   const JobShape shape;
   const ModelOptions options;
@@ -78,6 +83,8 @@ class JobModel : private LeaseScheduler::Environment {
   std::vector<Execution> executions;
   std::vector<uint32_t> execution_counts;  // By unit.
   std::vector<UnitFailure> failures;
+  double saved_seconds = 0;  // Of the first complete execution of each unit.
+  RangeSet computed_units;
 
  private:
   void SendToSite(uint16_t portal, const SessionId& session, const Message& message) override;

@@ -27,6 +27,9 @@ struct SiteShape {
   double delay = 50e-6;
   double cut_start = kNever, cut_end = kNever;
   std::vector<Kill> kills;  // In the order of time.
+  // Each worker is preempted this long after its allocation began, and at once gets another.
+  double allocation_seconds = kNever;
+  bool is_time_limit_known = true;
 };
 
 struct UnitShape {

@@ -78,14 +78,14 @@ TEST(PlacementTest, SlowLinksNeverSlowTheJobDown) {
   }
 }
 
-TEST(PlacementTest, FillsALinkInEitherDirectionWithoutComputingAhead) {
+TEST(PlacementTest, FillsALinkInEitherDirection) {
   for (const UnitShape& unit :
        {UnitShape{0.1, 8, 200'000}, UnitShape{0.1, 200'000, 8}, UnitShape{1, 8'000'000, 8}}) {
     const JobShape shape = MakeShape({{2}, MakeRemoteSite(32)}, unit.seconds < 1 ? 4000 : 400, unit);
     JobModel model(shape);
     EXPECT_TRUE(EndsWithin(model, ComputeLowerBound(shape) / 0.97, shape.units.size() + 10))
         << shape.Describe();
-    EXPECT_LT(model.GetSite(1).max_backlog_size(), 20'000'000);
+    EXPECT_LT(model.GetSite(1).max_backlog_size(), 0.55 * 2.5e6 * model.GetTime());
   }
 }
 
@@ -344,12 +344,39 @@ TEST(AutonomyTest, SiteKeepsComputingWhileItsBacklogDrains) {
   EXPECT_TRUE(EndsWithin(model, ComputeLowerBound(shape) / 0.99, 4000));
 }
 
+TEST(AutonomyTest, SlowLinkOrHugeResultIdlesNoWorker) {
+  for (const bool is_link_slow : {true, false}) {
+    JobShape shape = MakeShape({{4}, MakeRemoteSite(100)}, 40'000, {2, 8, 20'000});
+    if (is_link_slow) shape.sites[1].bytes_per_second /= 20;
+    if (!is_link_slow) shape.units[200].result_size = 200'000'000;
+    JobModel model(shape);
+    model.RunUntil(60);
+    EXPECT_GE(
+        CountExecutions(
+            model, [](const Execution& execution) { return execution.site == 1 && execution.time > 20; }),
+        1980);
+  }
+}
+
+TEST(AutonomyTest, NoWorkerPausesAtACutOrARestartOfTheMaster) {
+  JobShape shape = MakeShape({{4}, MakeRemoteSite(40)}, 80'000, {0.4, 8, 20'000});
+  shape.sites[1].cut_start = 10;
+  shape.sites[1].cut_end = 20;
+  JobModel model(shape);
+  model.RunUntil(25);
+  model.RestartMaster();
+  model.RunUntil(35);
+  EXPECT_GE(CountExecutions(
+                model, [](const Execution& execution) { return execution.site == 1 && execution.time > 5; }),
+            2980);
+}
+
 TEST(AutonomyTest, LinkBoundSiteDrainsItsBacklogBeforeItComputesMore) {
   JobShape shape = MakeShape({{10}, MakeRemoteSite(40)}, 6000, {1, 8, 150'000});
   shape.sites[1].cut_start = 10;
   shape.sites[1].cut_end = 30;
   JobModel model(shape);
-  model.RunUntil(100);
+  model.RunUntil(0.99 * ComputeLowerBound(shape));
   EXPECT_LT(model.scheduler().sites()[1].load.backlog_count, 100);
   EXPECT_TRUE(EndsWithin(model, ComputeLowerBound(shape) / 0.97, 6010));
 }

@@ -45,12 +45,22 @@ class SiteModel::Worker : private WorkerEnvironment {
               SharedBytes::Copy(AsBytes("type")), *this) {
     node_.HandleConnected(0);
     Deliver(GatewayState{.is_dispatcher = true, .term = site.term_});
+    if (site.shape_.allocation_seconds == kNever) return;
+    const Duration limit = FromSeconds(site.shape_.allocation_seconds);
+    if (site.shape_.is_time_limit_known) node_.SetHostDeadline(GetTime() + limit);
+    Post(limit, [this] {
+      node_.FailUnit(ReturnReason::kPreemption, "");
+      node_.BeginDrain();
+    });
   }
 
   void Deliver(const Message& message) {
     Post(kSiteDelay, [this, message] {
       node_.HandleMessage(0, message);
-      if (std::holds_alternative<WorkerStop>(message)) ScheduleTicks();
+      const auto* stop = std::get_if<WorkerStop>(&message);
+      if (stop != nullptr) ScheduleTicks();
+      if (stop != nullptr && stop->idle_timeout > 0s)
+        Post(stop->idle_timeout, [this] { node_.Tick(GetTime()); });
     });
   }
 
@@ -58,11 +68,15 @@ class SiteModel::Worker : private WorkerEnvironment {
   const uint64_t connection;
   const ClientIdentity identity;
   bool is_alive = true, is_computing = false;
+  size_t execution_index = 0;
 
  private:
   void Send(uint16_t, const Message& message) override {
     model_.events.Schedule(kSiteDelay, [this, message] { site_.HandleWorkerMessage(*this, message); });
   }
+
+  TimePoint GetTime() const override { return model_.events.now(); }
+  Duration MeasureProcessorTime() const override { return is_hung_ ? 0s : GetTime().time_since_epoch(); }
 
   void Post(Duration delay, std::function<void()> action) {
     model_.events.Schedule(delay, [this, action = std::move(action)] {
@@ -91,9 +105,31 @@ class SiteModel::Worker : private WorkerEnvironment {
     is_computing = true;
     execution.unit_id = unit->id;
     ScheduleTicks();
+    execution_index = model_.executions.size();
     const Behaviour behaviour = model_.StartExecution(execution);
-    if (behaviour.ending != Ending::kHang)
-      Post(FromSeconds(*behaviour.seconds), [this, behaviour] { EndUnit(behaviour.ending); });
+    is_hung_ = behaviour.ending == Ending::kHang;
+    if (model_.options.has_side_effects) node_.RecordSideEffects();
+    const double progress = model_.options.checkpoint_seconds ? site_.checkpoint_seconds_[unit->id] : 0;
+    if (progress > 0) node_.ReportCheckpoint({CheckpointReport::kLoaded, FromSeconds(progress)});
+    if (is_hung_) return;
+    if (model_.options.checkpoint_seconds) ScheduleCheckpoint(progress, *behaviour.seconds);
+    Post(FromSeconds(std::max(*behaviour.seconds - progress, 0.0)), [this, behaviour] {
+      if (behaviour.ending == Ending::kSuccess && !model_.computed_units.Contains(execution.unit_id)) {
+        model_.computed_units.Insert(execution.unit_id);
+        model_.saved_seconds += *behaviour.seconds;
+      }
+      EndUnit(behaviour.ending);
+    });
+  }
+
+  void ScheduleCheckpoint(double progress, double unit_seconds) {
+    progress += *model_.options.checkpoint_seconds;
+    if (progress >= unit_seconds) return;
+    Post(FromSeconds(*model_.options.checkpoint_seconds), [this, progress, unit_seconds] {
+      site_.checkpoint_seconds_[execution.unit_id] = progress;
+      node_.ReportCheckpoint({CheckpointReport::kStored, FromSeconds(progress)});
+      ScheduleCheckpoint(progress, unit_seconds);
+    });
   }
 
   void EndUnit(Ending ending) {
@@ -102,6 +138,7 @@ class SiteModel::Worker : private WorkerEnvironment {
       return site_.EndWorker(execution.worker_index,
                              ExitNotice{.signal = ending == Ending::kCrash ? SIGSEGV : SIGKILL});
     is_computing = false;
+    model_.executions[execution_index].end_time = model_.GetTime();
     Bytes result(1);
     if (ending == Ending::kSuccess) return node_.FinishUnit(result, model_.events.now());
     node_.FailUnit(ending == Ending::kFailure   ? ReturnReason::kFailure
@@ -114,6 +151,7 @@ class SiteModel::Worker : private WorkerEnvironment {
   JobModel& model_;
   WorkerNode node_;
   int remaining_tick_count_ = 0;
+  bool is_hung_ = false;
 };
 
 SiteModel::SiteModel(JobModel& model, SiteIndex index)
@@ -172,6 +210,7 @@ void SiteModel::StartWorker(uint32_t worker_index, uint32_t restart_count) {
 void SiteModel::EndWorker(uint32_t worker_index, std::optional<ExitNotice> notice) {
   Worker& worker = *workers_[worker_index];
   if (!std::exchange(worker.is_alive, false)) return;
+  if (worker.is_computing) model_.executions[worker.execution_index].end_time = model_.GetTime();
   if (notice && !notice->is_requested && worker.is_computing) notice->running_unit = worker.execution.unit_id;
   model_.events.Schedule(notice ? 1ms : model_.job.reissue_timeout * 2 / 3, [this, &worker, notice] {
     dispatcher_->HandleWorkerDisconnected(worker.connection, model_.events.now());

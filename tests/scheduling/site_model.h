@@ -65,6 +65,7 @@ class SiteModel : private DispatcherEnvironment {
   std::vector<Worker*> workers_;                    // By worker index.
   uint64_t backlog_size_ = 0, max_backlog_size_ = 0;
   TimePoint prune_time_;
+  std::map<uint64_t, double> checkpoint_seconds_;  // The progress of each unit.
 };
 
 }  // namespace metacomm::scheduling

@@ -113,19 +113,19 @@ BUGS = [
     ),
     (
         "no re-issue after a death",
-        "ensemble/site/site_dispatcher_blame.cc",
+        "ensemble/site/site_dispatcher_failures.cc",
         "pool_.RemoveWorker(id); ReissueUnits(units.Subtract(reassigned_units), now);",
         "pool_.RemoveWorker(id);",
     ),
     (
         "a kill counts as a crash",
-        "ensemble/site/site_dispatcher_blame.cc",
+        "ensemble/site/site_dispatcher_failures.cc",
         "notice && IsCrash(*notice)",
         "IsCrash(ExitNotice{})",
     ),
     (
         "the first assigned unit is blamed",
-        "ensemble/site/site_dispatcher_blame.cc",
+        "ensemble/site/site_dispatcher_failures.cc",
         "if (!notice && !units.empty())",
         "if (!units.empty())",
     ),

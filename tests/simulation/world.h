@@ -72,6 +72,7 @@ class WorkerProcess : public RankProcess, private WorkerEnvironment {
   void HandleConnected(uint16_t gateway_index) override { node_.HandleConnected(gateway_index); }
   void HandleDisconnected(uint16_t gateway_index) override { node_.HandleDisconnected(gateway_index); }
   void Flush() override;
+  TimePoint GetTime() const override { return now(); }
   void EndUnit(uint64_t unit_id, ByteView input, uint64_t execution_id);
 
   WorkerNode node_;

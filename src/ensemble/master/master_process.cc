@@ -194,6 +194,12 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
     is_flush_scheduled_ = false;
     if (log_->state().steering.command_ids.size() != applied_command_count_) ApplySteering();
     node_->Flush(GetRunningTime());
+    if (node_->scheduler().HasStallTimedOut()) {
+      throw RunStopped(JobState::kError, ErrorCode::kSystem,
+                       fmt::format("the job was stalled for stall_timeout ({:g} s): {}",
+                                   ToSeconds(context_.job.stall_timeout),
+                                   node_->scheduler().GetStallCause().value_or("")));
+    }
     if (!is_verified_ && log_->IsVerified()) {
       is_verified_ = true;
       callbacks_->AllowReplay();

@@ -60,6 +60,7 @@ SiteStatus MasterStatus::BuildSiteStatus(size_t index, const LeaseScheduler& sch
   const Duration unit_time = scheduler.GetUnitTime(index);
   status.rate = site_rates_[index].AddSample(site.saved_count,
                                              std::clamp<Duration>(2 * unit_time, kMinRateWindow, 1h), now);
+  status.startable_count = scheduler.CountStartableUnits(index);
   if (site.contact == SiteContact::kWaiting) {
     const bool is_lost = status.state == SiteState::kUnreachable ||
                          (status.last_contact_at && now - site.contact_time > kReconnectionTimeout);
@@ -127,12 +128,10 @@ void MasterStatus::AddSchedulerStatus(const MasterNode& node, JobStatus& status,
                                           site.name, status.quarantined_workers.size() - previous_count,
                                           example.rank, example.host, example.reason));
   }
+  std::ranges::move(scheduler.ListWarnings(), std::back_inserter(status.warnings));
   for (const RunningUnit& unit : scheduler.ListRunningUnits(now))
     status.running_units.push_back(
         {unit.unit_id, status.sites[unit.site].name, unit.host, ToSeconds(unit.age)});
-  const uint64_t unfinished_count = status.unit_count - status.saved_count - status.failed_count;
-  for (SiteStatus& site : status.sites)
-    site.startable_count = unfinished_count - std::min(unfinished_count, status.running_count);
   if (std::optional<std::string> cause = scheduler.GetStallCause();
       cause && status.state == JobState::kRunning) {
     status.state = JobState::kStalled;

@@ -76,7 +76,13 @@ void AttemptRecord::Merge(const AttemptRecord& other) {
     message = other.message;
   }
   failure_count = std::max(failure_count, other.failure_count);
-  loss_count = std::max(loss_count, other.loss_count);
+  if (other.checkpoint_progress > checkpoint_progress) loss_count = preemption_count = 0;
+  checkpoint_progress = std::max(checkpoint_progress, other.checkpoint_progress);
+  if (other.checkpoint_progress == checkpoint_progress) {
+    loss_count = std::max(loss_count, other.loss_count);
+    preemption_count = std::max(preemption_count, other.preemption_count);
+  }
+  discarded_checkpoint_count = std::max(discarded_checkpoint_count, other.discarded_checkpoint_count);
   failed_ranks.Insert(other.failed_ranks);
   failed_hosts.insert(other.failed_hosts.begin(), other.failed_hosts.end());
   has_silent_copy = has_silent_copy || other.has_silent_copy;

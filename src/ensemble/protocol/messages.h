@@ -2,11 +2,13 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 #include <utility>
 #include <variant>
 
 #include "ensemble/protocol/admission.h"
+#include "ensemble/protocol/duration_index.h"
 #include "ensemble/protocol/input_store.h"
 #include "ensemble/protocol/shared_file_messages.h"
 #include "ensemble/protocol/transfer_model.h"
@@ -66,6 +68,23 @@ struct WorkerAttach {
   METACOMM_FIELDS(ensemble_hash, units, delivered_units, saved_units, running_time)
 };
 
+struct CheckpointReport {
+  enum Kind : uint8_t { kLoaded, kStored, kLimited };  // kLimited only carries a warning.
+  Kind kind = kStored;
+  Duration progress{};  // The compute time of all attempts up to the checkpoint.
+  uint32_t restart_count = 0;
+  std::string warning;
+  uint64_t unit_id = 0;  // Set by WorkerNode.
+  METACOMM_FIELDS(kind, progress, restart_count, warning, unit_id)
+};
+
+// Of a host with a time limit.
+struct HostTime {
+  Duration remaining_time{};
+  Duration time_limit{};  // The most that has remained for this worker.
+  METACOMM_FIELDS(remaining_time, time_limit)
+};
+
 struct WorkerProgress {
   uint32_t requested_count = 0;  // If nonzero, one Assignment of at most this many units answers it.
   RangeSet delivered_units;      // Their results were sent to a gateway.
@@ -73,12 +92,19 @@ struct WorkerProgress {
   Duration execution_time{};
   Duration running_time{};  // Of the running unit.
   bool is_draining = false;
-  METACOMM_FIELDS(requested_count, delivered_units, executed_count, execution_time, running_time, is_draining)
+  bool has_side_effects = false;  // A unit of this worker has had any.
+  uint64_t latest_unit = 0;       // Of the latest success.
+  std::optional<HostTime> host_time;
+  std::vector<CheckpointReport> checkpoints;
+  METACOMM_FIELDS(requested_count, delivered_units, executed_count, execution_time, running_time, is_draining,
+                  has_side_effects, latest_unit, host_time, checkpoints)
 };
 
 // The worker abandons its running unit unless that ends at once, and exits when its results are safe.
 struct WorkerStop {
-  METACOMM_FIELDS()
+  bool releases_host = false;  // No unit fits its host's remaining time, so it is not to be restarted.
+  Duration idle_timeout{};     // If nonzero, it stops only once the unit has used no processor for this long.
+  METACOMM_FIELDS(releases_host, idle_timeout)
 };
 
 struct Assignment {
@@ -87,7 +113,7 @@ struct Assignment {
   METACOMM_FIELDS(is_urgent, inputs)
 };
 
-enum class ReturnReason : uint8_t { kUnstarted, kFailure, kRefusal, kHostFault, kInterruption };
+enum class ReturnReason : uint8_t { kUnstarted, kFailure, kRefusal, kHostFault, kInterruption, kPreemption };
 
 // From a worker: units that it will not deliver.
 struct UnitReturn {
@@ -126,14 +152,21 @@ constexpr uint32_t GetMaxLossCount(uint32_t max_attempts) {
   return kLossesPerFailure * std::max(max_attempts, 3U);
 }
 
+// After this many losses and preemptions, a unit goes to another site.
+constexpr uint32_t kInterruptionsPerMove = 3;
+
 struct AttemptRecord {
   uint32_t failure_count = 0;  // Executions that failed or crashed.
   uint32_t loss_count = 0;     // Executions that were killed, fell silent, or met a fault of their host.
   RangeSet failed_ranks;
   std::set<std::string> failed_hosts;
-  std::string host, message;     // Of the latest attempt.
-  bool has_silent_copy = false;  // A worker that was taken for dead may still deliver.
-  METACOMM_FIELDS(failure_count, loss_count, failed_ranks, failed_hosts, host, message, has_silent_copy)
+  std::string host, message;       // Of the latest attempt.
+  bool has_silent_copy = false;    // A worker that was taken for dead may still deliver.
+  uint32_t preemption_count = 0;   // Executions that a drain or a time limit ended.
+  Duration checkpoint_progress{};  // loss_count and preemption_count restart when it grows.
+  uint32_t discarded_checkpoint_count = 0;
+  METACOMM_FIELDS(failure_count, loss_count, failed_ranks, failed_hosts, host, message, has_silent_copy,
+                  preemption_count, checkpoint_progress, discarded_checkpoint_count)
 
   bool IsExhausted(uint32_t max_attempts) const {
     return failure_count >= max_attempts || loss_count >= GetMaxLossCount(max_attempts);
@@ -165,11 +198,9 @@ struct DeathCounter {
 // The state of a site at one time.
 struct SiteLoad {
   uint32_t worker_count = 0;
-  uint32_t usable_count = 0;  // The workers that are not suspected of failing every unit.
+  uint32_t usable_count = 0;  // The workers whose circuit breaker is closed.
   uint32_t idle_count = 0;    // Of those.
   uint32_t running_count = 0;
-  uint32_t trusted_count = 0;  // The workers whose latest execution did not fail.
-  uint32_t trusted_running_count = 0;
   uint64_t leased_count = 0, assigned_count = 0;
   uint64_t backlog_count = 0, backlog_size = 0;  // Of the results that its gateways hold.
   Duration backlog_delay{};                      // Until the master has them.
@@ -178,13 +209,17 @@ struct SiteLoad {
   uint64_t received_size = 0;  // Bytes of leases and shared input in this session.
   uint64_t input_capacity = 0, shared_size = 0, missing_shared_size = 0;
   DeathCounter deaths;
-  uint64_t reissue_count = 0;   // Since the dispatcher's term began.
-  bool needs_evidence = false;  // Units or workers wait for any unit to succeed.
-  bool has_control_unit = false;
-  METACOMM_FIELDS(worker_count, usable_count, idle_count, running_count, trusted_count, trusted_running_count,
-                  leased_count, assigned_count, backlog_count, backlog_size, backlog_delay, result_rate,
-                  round_trip_time, received_size, input_capacity, shared_size, missing_shared_size, deaths,
-                  reissue_count, needs_evidence, has_control_unit)
+  uint64_t reissue_count = 0;       // Since the dispatcher's term began.
+  bool needs_health_check = false;  // Units or workers wait for any unit to succeed.
+  bool has_canary = false;
+  bool has_healthy_worker = false;  // One whose latest execution did not fail.
+  bool has_side_effects = false;
+  Duration time_limit = Duration::max();  // The longest among its hosts, or its latest hosts.
+  std::string warning;
+  METACOMM_FIELDS(worker_count, usable_count, idle_count, running_count, leased_count, assigned_count,
+                  backlog_count, backlog_size, backlog_delay, result_rate, round_trip_time, received_size,
+                  input_capacity, shared_size, missing_shared_size, deaths, reissue_count, needs_health_check,
+                  has_canary, has_healthy_worker, has_side_effects, time_limit, warning)
 };
 
 // A worker that has been busy without progress for a report interval. It runs the first of `units`, if any.
@@ -192,7 +227,8 @@ struct ExecutionReport {
   RangeSet units;
   std::string host;
   Duration age{};
-  METACOMM_FIELDS(units, host, age)
+  Duration checkpoint_progress{};  // Of the checkpoint from which `age` counts.
+  METACOMM_FIELDS(units, host, age, checkpoint_progress)
 };
 
 struct QuarantinedWorkers {
@@ -209,7 +245,10 @@ struct SiteReport {
   RangeSet claimed_units;  // The site has them without a Lease in this session.
   RangeSet queued_units, dequeued_units;
   RangeSet returned_units;
-  uint64_t generation = 0;  // Of refused_units and `attempts`.
+  uint64_t generation = 0;    // Of the next six fields.
+  RangeSet failed_units;      // An execution has failed, whether or not that counts.
+  RangeSet avoided_units;     // Returned, because another site is more likely to save them.
+  RangeSet outlasting_units;  // Returned, because they take longer than load.time_limit.
   RangeSet refused_units;
   std::string refusal_message;
   AttemptMap attempts;
@@ -217,12 +256,14 @@ struct SiteReport {
   Duration execution_time{};
   std::map<uint64_t, ExecutionReport> executions;  // By an id that is unique in the session.
   RangeSet ended_executions;
+  std::map<uint64_t, Duration> unit_times;  // A sample of the successes.
   std::optional<std::vector<QuarantinedWorkers>> quarantined_workers;
   std::optional<std::vector<LinkReport>> links;
   uint64_t duplicate_count = 0;  // Results that the gateways have discarded.
-  METACOMM_FIELDS(load, claimed_units, queued_units, dequeued_units, returned_units, generation,
-                  refused_units, refusal_message, attempts, executed_count, execution_time, executions,
-                  ended_executions, quarantined_workers, links, duplicate_count)
+  METACOMM_FIELDS(load, claimed_units, queued_units, dequeued_units, returned_units, generation, failed_units,
+                  avoided_units, outlasting_units, refused_units, refusal_message, attempts, executed_count,
+                  execution_time, executions, ended_executions, unit_times, quarantined_workers, links,
+                  duplicate_count)
 };
 
 // From a site that has not heard the master lately, and so sends no reports. Asks for a SiteDirective.
@@ -242,8 +283,8 @@ struct SiteHello {
 
 enum class LeaseKind : uint8_t {
   kOriginal,
-  kCopy,     // Run the units even if the site is running them.
-  kControl,  // Not a lease, but the input of a saved unit, with which the site can test its workers.
+  kCopy,    // Run the units even if the site is running them.
+  kCanary,  // Not a lease, but the input of a saved unit, with which the site can check its workers' health.
 };
 
 struct Lease {
@@ -251,10 +292,23 @@ struct Lease {
   std::vector<InputBlock> inputs;
   AttemptMap attempts;
   double window_scale = 1;  // The part of its slack that a path's window keeps, as the round's end nears.
-  METACOMM_FIELDS(kind, inputs, attempts, window_scale)
+  DurationClasses durations;
+  METACOMM_FIELDS(kind, inputs, attempts, window_scale, durations)
 
   // The size that counts toward the window of leases in transit.
   uint64_t GetSize() const;
+};
+
+// How a site uses the predicted durations. Seconds are those of the site.
+struct DurationDirective {
+  bool is_measured = false;  // Otherwise SiteDirective::unit_time is only assumed.
+  double site_factor = 1;    // From a duration class to the site's seconds.
+  // Of a unit's duration to its prediction: one that is seldom exceeded, and the highest observed.
+  double likely_ratio = 1, max_ratio = 1;
+  double due_seconds = INFINITY;  // A longer unit runs before its turn.
+  double max_seconds = INFINITY;  // A longer unit goes to another site.
+  double finish_seconds = 0;      // Until the sites have saved the units that have not started.
+  METACOMM_FIELDS(is_measured, site_factor, likely_ratio, max_ratio, due_seconds, max_seconds, finish_seconds)
 };
 
 // From the master, on change and as its heartbeat.
@@ -265,11 +319,13 @@ struct SiteDirective {
   uint64_t result_size = 0;
   PathRate input_rate;
   bool is_paused = false;
-
-  bool requires_evidence = true;  // False in a run in which no unit is known to succeed.
+  bool confirms_failures = true;  // False while no unit is expected to succeed.
   std::set<std::string> excluded_hosts;
+  bool has_side_effects = false;
+  DurationDirective durations;
+  DurationClasses changed_durations;
   METACOMM_FIELDS(finished_units, recalled_units, unit_time, result_size, input_rate, is_paused,
-                  requires_evidence, excluded_hosts)
+                  confirms_failures, excluded_hosts, has_side_effects, durations, changed_durations)
 };
 
 // The master does not know this session.

@@ -54,7 +54,8 @@ void MasterSession::DescribeChanges(TimePoint now) {
       continue;
     executions.Insert(worker.execution_id);
     if (!reported_executions_.Contains(worker.execution_id))
-      report_.executions[worker.execution_id] = {worker.units, worker.host, now - worker.start_time};
+      report_.executions[worker.execution_id] = {worker.units, worker.host, now - worker.start_time,
+                                                 worker.checkpoint_progress};
   }
   report_.ended_executions = std::exchange(reported_executions_, executions).Subtract(executions);
 

@@ -10,12 +10,10 @@ namespace {
 // The results that may wait for a path about which nothing is known.
 constexpr double kMinResultWindowSize = 2 << 20;
 
-RangeSet SelectFirst(const RangeSet& units, uint64_t count) {
-  RangeSet selection;
-  for (auto range = units.ranges().begin(); selection.size() < count; ++range)
-    selection.Insert(range->first, std::min(range->second, range->first + count - selection.size()));
-  return selection;
-}
+// A report has at most this many unit_times.
+constexpr size_t kMaxUnitTimeCount = 256;
+// Three default intervals between checkpoints.
+constexpr Duration kCheckpointWarningTime = 6min;
 
 }  // namespace
 
@@ -38,7 +36,7 @@ SiteDispatcher::SiteDispatcher(const ProcessContext& context, uint64_t term, Sit
   timings_.Validate();
   state_.SetState(state_.GetHeldUnits(), kStarted);
   state_.SetState(state_.leases()[kUnaccounted], kStarted);
-  state_.SetState(state_.leases()[kAwaitingEvidence], kRetry);
+  state_.SetState(state_.leases()[kUnconfirmed], kRetry);
   // A snapshot may have been cut short.
   state_.SetState(state_.GetWaitingUnits().Subtract(state_.inputs().units()), kReturning);
 }
@@ -74,25 +72,36 @@ void SiteDispatcher::HandleAttach(Worker& worker, const WorkerAttach& attach, Ti
 }
 
 void SiteDispatcher::HandleProgress(Worker& worker, const WorkerProgress& progress, TimePoint now) {
+  directive_.has_side_effects = directive_.has_side_effects || progress.has_side_effects;
+  if (progress.host_time) {
+    worker.deadline = now + progress.host_time->remaining_time;
+    worker.time_limit = progress.host_time->time_limit;
+    if (load_.worker_count == 0 || worker.time_limit > load_.time_limit) load_.time_limit = worker.time_limit;
+  }
   if (progress.executed_count > 0) {
     // The master waits for the first duration.
-    is_check_due_ = !std::exchange(has_success_, true) || is_check_due_;
-    session_.pending_report().executed_count += progress.executed_count;
-    session_.pending_report().execution_time += progress.execution_time;
-    SettleCharges(*worker.health, Charge::kFailure);
-    pool_.RecordSuccess(worker);
+    is_check_due_ = is_check_due_ || latest_unit_time_ == 0s;
+    latest_unit_time_ = std::max<Duration>(progress.execution_time / progress.executed_count, 1ns);
+    SiteReport& report = session_.pending_report();
+    report.executed_count += progress.executed_count;
+    report.execution_time += progress.execution_time;
+    if (progress.executed_count == 1 && report.unit_times.size() < kMaxUnitTimeCount)
+      report.unit_times[progress.latest_unit] = progress.execution_time;
+    ResolveFailures(*worker.breaker, FailureKind::kFailure);
+    worker.breaker->RecordSuccess();
+    worker.is_running_canary = false;
+    // A short canary answers sooner.
+    if (state_.inputs().units().Contains(progress.latest_unit) &&
+        (!state_.canary() || latest_unit_time_ <= directive_.unit_time))
+      state_.SetCanary(progress.latest_unit);
   }
-  // A short control unit gives evidence sooner.
-  if (!progress.delivered_units.empty() &&
-      state_.inputs().units().Contains(progress.delivered_units.back()) &&
-      (!state_.control_unit() || progress.execution_time <= directive_.unit_time * progress.executed_count)) {
-    state_.SetControlUnit(progress.delivered_units.back());
-  }
+  if (directive_.has_side_effects) state_.SetCanary(std::nullopt);
   load_.assigned_count -= std::min(load_.assigned_count, progress.delivered_units.size());
   worker.units.Erase(progress.delivered_units);
   worker.unconfirmed_units = worker.reissued_units = {};
   worker.is_draining = worker.is_draining || progress.is_draining;
   pool_.SetStartTime(worker, now - progress.running_time);
+  for (const CheckpointReport& checkpoint : progress.checkpoints) HandleCheckpoint(worker, checkpoint, now);
   pool_.AddRequest(worker, progress.requested_count);
   is_check_due_ = is_check_due_ || (worker.units.empty() && state_.leases()[kQueued].empty());
 }
@@ -195,9 +204,11 @@ void SiteDispatcher::HandleLease(const Lease& lease) {
   const RangeSet units = GetUnits(lease.inputs);
   window_scale_ = lease.window_scale;
   state_.AddInputs(lease.inputs);
-  if (lease.kind == LeaseKind::kControl && !units.empty()) return state_.SetControlUnit(units.front());
+  if (lease.kind == LeaseKind::kCanary && !units.empty()) return state_.SetCanary(units.front());
+  durations_.SetClasses(lease.durations);
   const RangeSet new_units = units.Subtract(state_.leases().units());
   state_.ClearAttempts(new_units);
+  if (!new_units.empty()) check_unit_id_ = 0;
   const RangeSet queued_units = lease.kind == LeaseKind::kCopy
                                     ? state_.SubtractHeld(units.Subtract(state_.GetWaitingUnits()))
                                     : new_units;
@@ -208,30 +219,42 @@ void SiteDispatcher::HandleLease(const Lease& lease) {
     state_.ModifyAttempts(unit_id).Merge(record);
     ScheduleRetry(unit_id);
   }
+  ReturnLongUnits();
 }
 
 void SiteDispatcher::HandleDirective(SiteDirective directive, TimePoint now) {
-  is_check_due_ = is_check_due_ || !directive.recalled_units.empty() || load_.needs_evidence;
+  is_check_due_ = is_check_due_ || !directive.recalled_units.empty() || load_.needs_health_check;
   state_.RemoveLease(directive.finished_units);
   // A dead worker's unit does not cross a link, which may be cut, while a restarted worker can take it. The
   // master repeats the recall.
   if (now < reissue_time_ + timings_.restart_time) {
     for (const UnitState state : {kRetry, kReissued}) directive.recalled_units.Erase(state_.leases()[state]);
   }
+  // Checkpoints stay at the site, so a unit moves only once it has waited for workers for as long as it has
+  // run.
+  directive.recalled_units.Intersect(state_.leases()[kRetry]).ForEach([&](uint64_t unit_id) {
+    if (state_.GetAttempts(unit_id).checkpoint_progress > now - worker_presence_time_)
+      directive.recalled_units.Erase(unit_id);
+  });
   // A site keeps its units while its only workers restart.
   if (load_.worker_count > 0 || now - worker_presence_time_ >= settling_time_)
     state_.SetState(directive.recalled_units.Intersect(state_.GetWaitingUnits()), kReturning);
   resume_time_ = directive.is_paused ? TimePoint::max() : now;
+  durations_.SetClasses(std::exchange(directive.changed_durations, {}));
+  directive.has_side_effects = directive.has_side_effects || directive_.has_side_effects;
+  if (directive.has_side_effects) state_.SetCanary(std::nullopt);
   directive_ = std::move(directive);
-  directive_.requires_evidence = directive_.requires_evidence || now < recovery_deadline_;
+  ReturnLongUnits();
+  directive_.confirms_failures = directive_.confirms_failures || now < recovery_deadline_;
 }
 
-// A computed unit cannot be recalled, so a site computes no further ahead than keeps the path of its results
-// busy.
+// A computed unit cannot be recalled, so a site computes no further ahead than its path can deliver well
+// before the other sites finish, or than keeps that path busy.
 uint64_t SiteDispatcher::CountStartableUnits(TimePoint now) const {
   if (!session_.IsMasterResponsive(now)) return UINT64_MAX;
   const double window_size = result_path_.GetWindowSize(
-      directive_.unit_time + timings_.GetResponseTime(session_.round_trip_time(), window_scale_));
+      std::max(directive_.unit_time + timings_.GetResponseTime(session_.round_trip_time(), window_scale_),
+               FromSeconds(directive_.durations.finish_seconds / 4)));
   const double result_size = std::max(static_cast<double>(directive_.result_size), 1.0);
   // Workers that are slower than the path must not wait for the backlog that an outage has left.
   const PathRate rate = result_path_.GetRate();
@@ -248,7 +271,7 @@ uint64_t SiteDispatcher::CountStartableUnits(TimePoint now) const {
 void SiteDispatcher::AssignUnits(Worker& worker, const RangeSet& units, bool is_urgent, TimePoint now) {
   // A damaged spool file takes the inputs of waiting units with it.
   if (!units.Subtract(state_.inputs().units()).empty()) {
-    if (std::exchange(worker.is_running_control, false)) state_.SetControlUnit(std::nullopt);
+    if (std::exchange(worker.is_running_canary, false)) state_.SetCanary(std::nullopt);
     return state_.SetState(state_.GetWaitingUnits().Subtract(state_.inputs().units()), kReturning);
   }
   if (worker.units.empty()) pool_.SetStartTime(worker, now);
@@ -256,34 +279,30 @@ void SiteDispatcher::AssignUnits(Worker& worker, const RangeSet& units, bool is_
   worker.units.Insert(units);
   worker.unconfirmed_units = is_urgent ? units : RangeSet();
   worker.assignment_time = now;
+  worker.resumed_unit.reset();
+  worker.checkpoint_progress = {};
   load_.assigned_count += units.size();
   state_.SetState(units.Intersect(state_.leases().units()), kStarted);
   environment_.Send(*worker.connection, TrafficClass::kBulk,
                     Assignment{is_urgent, state_.inputs().Select(units)});
 }
 
-// Returns whether units remain to be assigned.
-bool SiteDispatcher::AssignNextUnits(Worker& worker, TimePoint now) {
-  const auto& leases = state_.leases();
-  const bool is_urgent = !leases[kReissued].empty();
-  const RangeSet& queue = leases[is_urgent ? kReissued : leases[kQueued].empty() ? kCopy : kQueued];
-  const uint64_t startable_count = std::min(queue.size(), is_urgent ? UINT64_MAX : CountStartableUnits(now));
-  if (startable_count == 0 && leases[kRetry].empty()) return false;
-  if (!pool_.IsAvailable(worker) || pool_.IsSuspect(*worker.health) || AssignRetry(worker, now) ||
-      startable_count == 0)
-    return true;
-  // Near the end of the queue, no worker takes more than its share.
-  const uint64_t count =
-      std::clamp<uint64_t>(queue.size() / pool_.workers().size(), 1, worker.requested_count);
-  AssignUnits(worker, SelectFirst(queue, std::min(count, startable_count)), is_urgent, now);
-  is_check_due_ = is_check_due_ || leases[kQueued].empty();
-  return true;
+// Its agent starts it again.
+void SiteDispatcher::StopWorker(Worker& worker, const WorkerStop& stop) {
+  worker.is_draining = stop.idle_timeout == 0s;
+  environment_.Send(*worker.connection, TrafficClass::kBulk, stop);
 }
 
-// Its agent starts it again.
-void SiteDispatcher::StopWorker(Worker& worker) {
-  worker.is_draining = true;
-  environment_.Send(*worker.connection, TrafficClass::kBulk, WorkerStop{});
+// A late unit with side effects gets no copy. It is ended if it hangs, each time after twice as long.
+void SiteDispatcher::CheckForHang(Worker& worker, TimePoint now) {
+  const Duration age = now - worker.start_time;
+  if (age < timings_.silence_timeout || worker.hang_check_id == worker.execution_id) return;
+  const auto loss_count = static_cast<int>(state_.GetAttempts(worker.units.front()).loss_count);
+  const double seconds = std::max(PredictSeconds(worker.units.front()), ToSeconds(directive_.unit_time)) *
+                         directive_.durations.max_ratio;
+  if (ToSeconds(age) < std::ldexp(2 * seconds + ToSeconds(timings_.silence_timeout), loss_count)) return;
+  worker.hang_check_id = worker.execution_id;
+  StopWorker(worker, {.idle_timeout = age / 2});
 }
 
 void SiteDispatcher::CheckWorker(Worker& worker, TimePoint now) {
@@ -293,16 +312,22 @@ void SiteDispatcher::CheckWorker(Worker& worker, TimePoint now) {
     ReissueUnits(worker.reissued_units, now);
   }
   if (!pool_.IsAvailable(worker)) return;
-  if (worker.units.empty()) return AssignProbe(worker, now);
+  if (worker.units.empty()) {
+    if (worker.IsIdle() && durations_.empty() && PredictSeconds(0) > GetAdmittedSeconds(worker, now))
+      return StopWorker(worker, {.releases_host = true});
+    return AssignHealthCheck(worker, now);
+  }
+  if (directive_.has_side_effects) CheckForHang(worker, now);
   // A copy that has lost is ended, unless a restart would take longer. A new master only assumes unit_time,
   // so the copy itself must have run for a part of that.
   const Duration age = now - worker.start_time;
+  if (age < timings_.restart_time / 2 || worker.is_running_canary ||
+      state_.leases().units().Contains(worker.units.front()) ||
+      !worker.units.Intersect(state_.leases().units()).empty())
+    return;
   const Duration remaining_time =
       FromSeconds(EstimateRemainingSeconds(ToSeconds(directive_.unit_time), age, timings_.jitter_allowance));
-  if (remaining_time <= timings_.restart_time || age < timings_.restart_time / 2 ||
-      worker.is_running_control || !worker.units.Intersect(state_.leases().units()).empty()) {
-    return;
-  }
+  if (remaining_time <= timings_.restart_time) return;
   StopWorker(worker);
   if (age <= directive_.unit_time) return;
   // Otherwise a site that is slow or hangs would never have a duration.
@@ -321,7 +346,12 @@ TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
   check_time_ = now;
   is_check_due_ = false;
   if (now >= accounting_time_ + settling_time_) ReissueUnaccountedUnits(now);
-  SettleOverdueCharges(now);
+  durations_.Prune(state_.leases().units());
+  for (auto& [rank, breaker] : pool_.breakers()) {
+    if (!directive_.confirms_failures) ResolveFailures(breaker, FailureKind::kFailure);
+    if (now > breaker.confirmation_deadline)
+      ResolveFailures(breaker, state_.canary() ? FailureKind::kLoss : FailureKind::kNone);
+  }
   for (auto& [id, worker] : pool_.workers()) CheckWorker(worker, now);
 
   const bool is_outage = !session_.IsMasterResponsive(now);
@@ -340,8 +370,11 @@ TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
            .missing_shared_size = state_.GetMissingSharedSize(),
            .deaths = state_.deaths(),
            .reissue_count = load_.reissue_count,
-           .needs_evidence = !state_.leases()[kAwaitingEvidence].empty(),
-           .has_control_unit = state_.control_unit().has_value()};
+           .needs_health_check = !state_.leases()[kUnconfirmed].empty(),
+           .has_canary = state_.canary().has_value(),
+           .has_side_effects = directive_.has_side_effects,
+           .time_limit = load_.time_limit,
+           .warning = now < checkpoint_warning_time_ + kCheckpointWarningTime ? checkpoint_warning_ : ""};
   pool_.CountWorkers(load_);
   if (load_.worker_count > 0) worker_presence_time_ = now;
   session_.SendReport(load_, now);

@@ -5,8 +5,8 @@
 
 namespace metacomm {
 
-// Hands a site's leased units to its workers, re-issues them, and decides whether a unit or a worker is to
-// blame for a failure, with or without contact to the master (docs/internals/scheduling.md). One gateway of a
+// Hands a site's leased units to its workers, re-issues them, and decides whether a failure is a unit's or a
+// worker's, with or without contact to the master (docs/internals/scheduling.md). One gateway of a
 // site has a dispatcher; a new one starts from the mirrored SiteState. `now` is the process's running time.
 class SiteDispatcher {
  public:
@@ -53,23 +53,33 @@ class SiteDispatcher {
   void ReissueUnits(const RangeSet& candidates, TimePoint now);
   void ReissueUnaccountedUnits(TimePoint now);
   uint64_t CountStartableUnits(TimePoint now) const;
-  bool AssignNextUnits(Worker& worker, TimePoint now);
   void AssignUnits(Worker& worker, const RangeSet& units, bool is_urgent, TimePoint now);
-  void StopWorker(Worker& worker);
+  void StopWorker(Worker& worker, const WorkerStop& stop = {});
+  void CheckForHang(Worker& worker, TimePoint now);
   void CheckWorker(Worker& worker, TimePoint now);
 
-  // site_dispatcher_blame.cc: failures and the evidence for them.
+  // site_dispatcher_selection.cc
+  double PredictSeconds(uint64_t unit_id) const;
+  double GetAdmittedSeconds(const Worker& worker, TimePoint now) const;
+  RangeSet SelectUnits(UnitState state, uint64_t count, double max_seconds);
+  bool AssignNextUnits(Worker& worker, TimePoint now);
+  void ReturnLongUnits();
+  void HandleCheckpoint(Worker& worker, const CheckpointReport& checkpoint, TimePoint now);
+  void RecordPreemption(const Worker& worker, uint64_t unit_id, TimePoint now);
+  void MoveIfInterrupted(uint64_t unit_id, TimePoint now);
+
+  // site_dispatcher_failures.cc
   void HandleReturn(Worker& worker, const UnitReturn& unit_return, TimePoint now);
   void RecordFailure(Worker& worker, uint64_t unit_id, ReturnReason reason, const std::string& message,
                      TimePoint now);
-
-  void ChargeUnit(uint64_t unit_id, Charge charge);
-  // Charges at most `limit` for each of the pending charges of `health`.
-  void SettleCharges(WorkerPool::Health& health, Charge limit);
-  void SettleOverdueCharges(TimePoint now);
+  void RecordFailedCheck(Worker& worker, ReturnReason reason, TimePoint now);
+  void CountFailure(uint64_t unit_id, FailureKind kind);
+  void ReturnFailedUnit(uint64_t unit_id);
+  // Counts each of the unconfirmed failures of `breaker` as at most `max_kind`.
+  void ResolveFailures(CircuitBreaker& breaker, FailureKind max_kind);
   void ScheduleRetry(uint64_t unit_id);
   bool AssignRetry(Worker& worker, TimePoint now);
-  void AssignProbe(Worker& worker, TimePoint now);
+  void AssignHealthCheck(Worker& worker, TimePoint now);
 
   const ProcessContext& context_;
   const SchedulerTimings timings_;
@@ -92,12 +102,17 @@ class SiteDispatcher {
   double window_scale_ = 1;  // Of the latest Lease.
   bool is_check_due_ = true;
 
-  bool has_success_ = false;
+  DurationIndex durations_;
+  Duration latest_unit_time_{};  // Zero before the first success.
+  bool has_checkpoints_ = false;
+  std::string checkpoint_warning_;
+  TimePoint checkpoint_warning_time_;
+
   // Even in a run in which nothing has succeeded, the site's hosts get until then to recover from a fault.
   std::optional<TimePoint> recovery_deadline_;
   TimePoint reissue_time_;      // Of the latest re-issue.
-  uint64_t probe_unit_id_ = 0;  // The latest waiting unit that was assigned as a probe.
-  TimePoint probe_cycle_time_;  // When the probes last began again at the highest waiting unit.
+  uint64_t check_unit_id_ = 0;  // The latest waiting unit that was assigned as a health check.
+  TimePoint check_cycle_time_;  // When those last began again at the highest waiting unit.
 };
 
 }  // namespace metacomm

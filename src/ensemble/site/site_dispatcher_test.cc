@@ -124,7 +124,7 @@ TEST_F(ReissueTest, RevalidatedLeasesWaitWhileTheMasterRejectsTheSession) {
   EXPECT_TRUE(HasState(UnitState::kStarted));
 }
 
-TEST_F(ReissueTest, WithoutAControlUnitOrTheMasterAUnitIsAProbeOncePerSilenceTimeout) {
+TEST_F(ReissueTest, WithoutACanaryOrTheMasterAUnitIsAProbeOncePerSilenceTimeout) {
   dispatcher_.ResetSession(false, now_);
   const auto count_failures = [&](Duration duration) {
     int count = 0;
@@ -137,7 +137,7 @@ TEST_F(ReissueTest, WithoutAControlUnitOrTheMasterAUnitIsAProbeOncePerSilenceTim
     }
     return count;
   };
-  EXPECT_EQ(count_failures(9s), kSuspectFailureCount + 1);
+  EXPECT_EQ(count_failures(9s), kBreakerThreshold + 1);
   EXPECT_EQ(count_failures(10s), 1);
 }
 

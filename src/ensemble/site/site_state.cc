@@ -14,7 +14,7 @@ void SiteState::SetEnsemble(EnsembleDescription ensemble) {
   inputs_ = {};
   shared_size_ = 0;
   for (const auto& [digest, size] : ensemble_.shared_files) shared_size_ += size;
-  control_unit_.reset();
+  canary_.reset();
   pending_mirror_.inputs.clear();
   SetState(GetWaitingUnits(), kReturning);
 }
@@ -44,6 +44,12 @@ void SiteState::RemoveLease(const RangeSet& units) {
 AttemptRecord& SiteState::ModifyAttempts(uint64_t unit_id) {
   pending_mirror_.attempts[unit_id];
   return attempts_[unit_id];
+}
+
+const AttemptRecord& SiteState::GetAttempts(uint64_t unit_id) const {
+  static const AttemptRecord empty_record;
+  const auto entry = attempts_.find(unit_id);
+  return entry != attempts_.end() ? entry->second : empty_record;
 }
 
 void SiteState::ClearAttempts(const RangeSet& units) {
@@ -132,7 +138,7 @@ void SiteState::ApplyBacklogUpdate(uint16_t gateway_index, const BacklogUpdate& 
 
 void SiteState::Prune() {
   RangeSet live_units = leases_.units();
-  if (control_unit_) live_units.Insert(*control_unit_);
+  if (canary_) live_units.Insert(*canary_);
   inputs_.Prune(live_units);
   std::erase_if(attempts_, [&](const auto& entry) { return !leases_.units().Contains(entry.first); });
 }

@@ -9,15 +9,15 @@ namespace metacomm {
 
 // The state of a unit that a site has leased.
 enum class UnitState : uint8_t {
-  kRetry,             // Has a charged attempt. Runs first, and alone.
-  kReissued,          // Its worker or result was lost. Runs before the queue.
-  kQueued,            // Waits for a worker.
-  kCopy,              // Runs elsewhere too, so it waits until the queue is empty.
-  kStarted,           // A worker has it, or a gateway has its result.
-  kAwaitingEvidence,  // Has failed. The next execution by the same worker shows which of them is to blame.
-  kUnaccounted,       // Started, but neither had it at the latest check.
-  kReturning,         // Goes back to the master with the next report.
-  kRefused,           // Likewise, because its input or result does not fit this site's ABI.
+  kRetry,        // Has an AttemptRecord. Runs first, and alone.
+  kReissued,     // Its worker or result was lost. Runs before the queue.
+  kQueued,       // Waits for a worker.
+  kCopy,         // Runs elsewhere too, or is often preempted. Waits for an empty queue.
+  kStarted,      // A worker has it, or a gateway has its result.
+  kUnconfirmed,  // Has failed. That counts once the same worker has passed a health check.
+  kUnaccounted,  // Started, but neither had it at the latest check.
+  kReturning,    // Goes back to the master with the next report.
+  kRefused,      // Likewise, because its input or result does not fit this site's ABI.
   kCount
 };
 
@@ -36,7 +36,7 @@ class SiteState {
   AttemptRecord& ModifyAttempts(uint64_t unit_id);
   void ClearAttempts(const RangeSet& units);
   // The input of this unit is kept after its lease has ended.
-  void SetControlUnit(std::optional<uint64_t> unit_id) { control_unit_ = unit_id; }
+  void SetCanary(std::optional<uint64_t> unit_id) { canary_ = unit_id; }
   // Continues the mirrored counter if there is one.
   void StartDeathCounter(Incarnation id) { deaths_.id = deaths_.id != 0 ? deaths_.id : id; }
   // Has no effect if this dispatcher or a predecessor has recorded the worker lately.
@@ -75,9 +75,11 @@ class SiteState {
   const InputStore& inputs() const { return inputs_; }
   InputStore& mutable_inputs() { return inputs_; }
   const AttemptMap& attempts() const { return attempts_; }
+  // Empty for a unit without a record.
+  const AttemptRecord& GetAttempts(uint64_t unit_id) const;
   const DeathCounter& deaths() const { return deaths_; }
   // A unit that has succeeded. Running it again shows whether a failure is the worker's or the unit's.
-  std::optional<uint64_t> control_unit() const { return control_unit_; }
+  std::optional<uint64_t> canary() const { return canary_; }
 
  private:
   struct Backlog {
@@ -93,7 +95,7 @@ class SiteState {
   InputStore inputs_;
   uint64_t input_capacity_ = uint64_t{96} << 20, shared_size_ = 0, missing_shared_size_ = 0;
   AttemptMap attempts_;
-  std::optional<uint64_t> control_unit_;
+  std::optional<uint64_t> canary_;
   DeathCounter deaths_;
   std::deque<ProcessId> ended_workers_;  // The latest ones.
   LeaseMirror pending_mirror_;

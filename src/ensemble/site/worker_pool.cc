@@ -1,7 +1,5 @@
 #include "ensemble/site/worker_pool.h"
 
-#include <fmt/format.h>
-
 #include <unordered_set>
 
 namespace metacomm {
@@ -15,7 +13,7 @@ void WorkerPool::SetConnection(Worker& worker, std::optional<uint64_t> connectio
 
 WorkerPool::Worker& WorkerPool::AttachWorker(uint64_t connection, const ClientIdentity& identity) {
   const ProcessId id{identity.rank, identity.incarnation};
-  Worker& worker = workers_.try_emplace(id, Worker{id, identity.host, &health_[id.rank]}).first->second;
+  Worker& worker = workers_.try_emplace(id, Worker{id, identity.host, &breakers_[id.rank]}).first->second;
   SetConnection(worker, connection);
   return worker;
 }
@@ -58,40 +56,6 @@ void WorkerPool::AddRequest(Worker& worker, uint32_t count) {
   waiting_.insert(worker.units.empty() ? waiting_.begin() : waiting_.end(), worker.id);
 }
 
-void WorkerPool::RecordSuccess(Worker& worker) {
-  Health& health = *worker.health;
-  // The units were at fault after all, so it takes many more of them to cause the next probe.
-  const bool was_false_alarm =
-      worker.is_running_control && IsSuspect(*worker.health) && health.failed_probe_count == 0;
-  if (health.failure_score > 0)
-    health = {.failure_limit = health.failure_limit * (was_false_alarm ? 2 * kSuspectFailureCount : 1)};
-  worker.is_running_control = false;
-}
-
-bool WorkerPool::RecordFailure(Worker& worker, ReturnReason reason, const std::string& message,
-                               TimePoint now) {
-  Health& health = *worker.health;
-  const bool is_probe = std::exchange(worker.is_running_control, false) || IsSuspect(*worker.health);
-
-  health.host = worker.host;
-  health.reason = message.substr(0, message.find('\n'));
-
-  health.failure_score += reason == ReturnReason::kInterruption ? 1.0 / kLossesPerFailure : 1;
-  if (!is_probe) return false;
-  health.failure_score = std::max(health.failure_score, health.failure_limit);
-  health.next_probe_time =
-      now + std::min(timings_.report_interval * (1 << std::min(health.failed_probe_count, 16U)),
-                     timings_.silence_timeout);
-  if (++health.failed_probe_count > 1) return true;
-  LogMessage(
-      fmt::format("rank {} on host {} is quarantined: {}", worker.id.rank, worker.host, health.reason));
-  // The fault may have hit other workers too, and be over by their next execution.
-  for (auto& [rank, other] : health_) {
-    for (auto& [unit_id, charge] : other.pending_charges) charge = Charge::kLoss;
-  }
-  return true;
-}
-
 bool WorkerPool::IsAvailable(const Worker& worker) const {
   return worker.connection && !worker.is_draining && !directive_.excluded_hosts.contains(worker.host);
 }
@@ -100,40 +64,42 @@ bool WorkerPool::IsSuitableFor(const Worker& worker, const AttemptRecord& record
   // The better workers may all hang.
   const bool has_waited =
       worker.units.empty() && now - worker.start_time > 2 * directive_.unit_time + timings_.jitter_allowance;
-  if (has_waited || record.failed_ranks.empty() || trusted_count_ == 0) return true;
-  return worker.health->failure_score == 0 &&
+  if (has_waited || record.failed_ranks.empty() || !has_healthy_worker_) return true;
+  return worker.breaker->failure_score == 0 &&
          (!record.failed_ranks.Contains(worker.id.rank) || usable_count_ <= record.failed_ranks.size()) &&
          (!record.failed_hosts.contains(worker.host) || usable_host_count_ <= record.failed_hosts.size());
 }
 
 void WorkerPool::CountWorkers(SiteLoad& load) {
   std::unordered_set<std::string_view> usable_hosts;
+  std::string_view previous_host;
+  std::optional<Duration> time_limit;
   for (const auto& [id, worker] : workers_) {
-    const bool is_running = worker.connection && !worker.units.empty();
-    load.running_count += is_running;
+    load.running_count += worker.connection && !worker.units.empty();
     load.assigned_count += worker.units.size();
     if (!IsAvailable(worker)) continue;
+    // A worker reports its limit with its first request.
+    if (worker.requested_count > 0 || !worker.units.empty())
+      time_limit = std::max(time_limit.value_or(0s), worker.time_limit);
     ++load.worker_count;
-    if (IsSuspect(*worker.health)) continue;
+    if (IsOpen(*worker.breaker)) continue;
     ++load.usable_count;
-    usable_hosts.insert(worker.host);
     load.idle_count += worker.IsIdle();
-    if (worker.health->failure_score > 0) continue;
-    ++load.trusted_count;
-    load.trusted_running_count += is_running;
+    if (std::exchange(previous_host, worker.host) != worker.host) usable_hosts.insert(worker.host);
+    load.has_healthy_worker |= worker.breaker->failure_score == 0;
   }
-  trusted_count_ = load.trusted_count;
+  load.time_limit = time_limit.value_or(load.time_limit);
+  has_healthy_worker_ = load.has_healthy_worker;
   usable_count_ = load.usable_count;
   usable_host_count_ = usable_hosts.size();
-  for (const auto& [rank, health] : health_)
-    load.needs_evidence = load.needs_evidence || health.failure_score >= health.failure_limit;
+  for (const auto& [rank, breaker] : breakers_) load.needs_health_check |= IsOpen(breaker);
 }
 
 std::vector<QuarantinedWorkers> WorkerPool::ListQuarantinedWorkers() const {
   std::map<std::string_view, QuarantinedWorkers> hosts;
-  for (const auto& [rank, health] : health_) {
-    if (health.failed_probe_count > 0 && IsSuspect(health))
-      hosts.try_emplace(health.host, QuarantinedWorkers{health.host, {}, health.reason})
+  for (const auto& [rank, breaker] : breakers_) {
+    if (breaker.failed_check_count > 0 && IsOpen(breaker))
+      hosts.try_emplace(breaker.host, QuarantinedWorkers{breaker.host, {}, breaker.reason})
           .first->second.ranks.Insert(rank);
   }
   std::vector<QuarantinedWorkers> list;

@@ -3,37 +3,17 @@
 #include <deque>
 #include <unordered_map>
 
-#include "ensemble/protocol/messages.h"
-#include "ensemble/protocol/scheduler_timings.h"
-#include "wire/identity.h"
+#include "ensemble/site/circuit_breaker.h"
 
 namespace metacomm {
-
-// This many failures with no success between them are no longer taken for the units' fault.
-constexpr uint32_t kSuspectFailureCount = 4;
-
-// What an execution without a result adds to its unit's AttemptRecord.
-enum class Charge : uint8_t { kNothing, kLoss, kFailure };
-using ChargeMap = std::map<uint64_t, Charge>;  // By unit.
 
 // A dispatcher's record of its site's workers: their units, their requests and their health.
 class WorkerPool {
  public:
-  // Of one rank, across its restarts. A suspect worker runs only probes, whose failures are charged to no
-  // unit. It is quarantined from its first failed probe until a probe succeeds.
-  struct Health {
-    double failure_score = 0;  // Since its latest success.
-    double failure_limit = kSuspectFailureCount;
-    uint32_t failed_probe_count = 0;
-    TimePoint next_probe_time;
-    std::string host, reason;
-    ChargeMap pending_charges;    // Its next success confirms them.
-    TimePoint evidence_deadline;  // If it has none by then, it has left or hangs.
-  };
   struct Worker {
     ProcessId id;
     std::string host;
-    Health* health = nullptr;
+    CircuitBreaker* breaker = nullptr;
     std::optional<uint64_t> connection;
     RangeSet units;  // Assigned and not yet delivered or returned.
     uint32_t requested_count = 0;
@@ -43,8 +23,13 @@ class WorkerPool {
     RangeSet reissued_units;     // Re-issued again, because it has not confirmed them.
     TimePoint assignment_time;
     bool is_draining = false;
-    bool is_running_control = false;
-    RangeSet failed_units;  // In this process.
+    bool is_running_canary = false;
+    RangeSet failed_units;       // In this process.
+    uint64_t hang_check_id = 0;  // The execution_id for which it has got an idle_timeout.
+    std::optional<TimePoint> deadline;
+    Duration time_limit = Duration::max();
+    std::optional<uint64_t> resumed_unit;  // Started from a checkpoint.
+    Duration checkpoint_progress{};        // Of its running unit, at start_time.
 
     // A worker with no units and no request is held up, for example by its results or by shared files.
     bool IsIdle() const { return units.empty() && requested_count > 0; }
@@ -80,13 +65,10 @@ class WorkerPool {
     waiting_.insert(waiting_.begin(), unserved.begin(), unserved.end());
   }
 
-  void RecordSuccess(Worker& worker);
-  // Returns whether the execution was a probe.
-  bool RecordFailure(Worker& worker, ReturnReason reason, const std::string& message, TimePoint now);
   // Connected, not draining, and not on a host that the operator has excluded.
   bool IsAvailable(const Worker& worker) const;
-  bool IsSuspect(const Health& health) const {
-    return health.failure_score >= health.failure_limit && directive_.requires_evidence;
+  bool IsOpen(const CircuitBreaker& breaker) const {
+    return breaker.IsOpen() && directive_.confirms_failures;
   }
   // Whether no other worker is worth waiting for, for a unit with this record.
   bool IsSuitableFor(const Worker& worker, const AttemptRecord& record, TimePoint now) const;
@@ -96,7 +78,7 @@ class WorkerPool {
   std::vector<QuarantinedWorkers> ListQuarantinedWorkers() const;
   RangeSet GetAssignedUnits() const;
   std::map<ProcessId, Worker>& workers() { return workers_; }
-  std::map<Rank, Health>& health_by_rank() { return health_; }
+  std::map<Rank, CircuitBreaker>& breakers() { return breakers_; }
 
  private:
   void SetConnection(Worker& worker, std::optional<uint64_t> connection);
@@ -105,11 +87,12 @@ class WorkerPool {
   const SchedulerTimings& timings_;
   std::map<ProcessId, Worker> workers_;
   std::unordered_map<uint64_t, Worker*> workers_by_connection_;
-  std::map<Rank, Health> health_;
+  std::map<Rank, CircuitBreaker> breakers_;
   std::deque<ProcessId> waiting_;
   uint64_t execution_count_ = 0;
   // As in SiteLoad.
-  size_t usable_count_ = 0, usable_host_count_ = 0, trusted_count_ = 0;
+  size_t usable_count_ = 0, usable_host_count_ = 0;
+  bool has_healthy_worker_ = false;
 };
 
 }  // namespace metacomm

@@ -62,7 +62,7 @@ void WorkerNode::SelectDispatcher() {
   progress_.delivered_units = {};
   progress_.is_draining = is_draining_;
   if (!dispatcher_) return;
-  WorkerAttach attach{ensemble_.hash, undelivered_units_, {}, saved_units_, running_time_};
+  WorkerAttach attach{ensemble_.hash, undelivered_units_, {}, saved_units_, GetRunningTime()};
   for (const auto& [batch_id, entry] : outbox_.entries()) attach.delivered_units.Insert(entry.units);
   environment_.Send(*dispatcher_, attach);
 }
@@ -101,7 +101,7 @@ void WorkerNode::HandleMessage(uint16_t gateway_index, Message message) {
                  [&](Assignment& assignment) {
                    if (dispatcher_ != gateway_index) return;
                    is_request_pending_ = false;
-                   must_confirm_ = must_confirm_ || assignment.is_urgent;
+                   must_report_ = must_report_ || assignment.is_urgent;
                    auto position = assignment.is_urgent ? queue_.begin() : queue_.end();
                    for (InputBlock& block : assignment.inputs) {
                      const uint64_t first_unit = block.first_unit;
@@ -111,8 +111,15 @@ void WorkerNode::HandleMessage(uint16_t gateway_index, Message message) {
                    }
                    if (!CanTakeUnits()) ReturnQueuedUnits();
                  },
-                 [&](const WorkerStop&) {
+                 [&](const WorkerStop& stop) {
                    if (dispatcher_ != gateway_index) return;
+                   if (stop.idle_timeout > 0s) {
+                     if (running_unit_)
+                       hang_check_ = {stop.idle_timeout, environment_.MeasureProcessorTime(),
+                                      environment_.GetTime()};
+                     return;
+                   }
+                   is_released_ = is_released_ || stop.releases_host;
                    BeginDrain();
                    stop_tick_count_ = 0;
                  },
@@ -176,15 +183,16 @@ std::optional<WorkerNode::Unit> WorkerNode::StartUnit(TimePoint now) {
 
 uint64_t WorkerNode::EndExecution() {
   is_stalled_ = false;
-  running_time_ = {};
+  running_time_ = resumed_time_ = {};
+  hang_check_.reset();
   return *std::exchange(running_unit_, std::nullopt);
 }
 
 void WorkerNode::FinishUnit(Bytes& result, TimePoint now) {
   if (!running_unit_) return;
-  const uint64_t unit_id = EndExecution();
   ++progress_.executed_count;
-  progress_.execution_time += now - start_time_;
+  progress_.execution_time += resumed_time_ + (now - start_time_);
+  const uint64_t unit_id = progress_.latest_unit = EndExecution();
   const double seconds = std::max(ToSeconds(now - start_time_), 1e-8);
   const double weight = 1.0 / std::max<uint32_t>(batch_unit_count_, 4);
   unit_seconds_ = unit_seconds_ == 0 ? seconds : unit_seconds_ + weight * (seconds - unit_seconds_);
@@ -216,7 +224,7 @@ void WorkerNode::FailUnit(ReturnReason reason, const std::string& message) {
   needs_flush_ = true;
   if (dispatcher_) {
     // The dispatcher must learn of successes and failures in their order.
-    if (progress_.executed_count > 0) environment_.Send(*dispatcher_, std::exchange(progress_, {}));
+    if (progress_.executed_count > 0 || !progress_.checkpoints.empty()) SendProgress();
     environment_.Send(*dispatcher_,
                       UnitReturn{RangeSet::Of(unit_id), reason, message, batch_prototype_.generation});
   }
@@ -285,8 +293,46 @@ void WorkerNode::BeginDrain() {
   ReleaseSpooledBatches();
 }
 
+void WorkerNode::SetHostDeadline(TimePoint deadline) {
+  host_deadline_ = deadline;
+  host_time_limit_ = std::max(host_time_limit_, deadline - environment_.GetTime());
+  must_report_ = needs_flush_ = true;
+}
+
+void WorkerNode::ReportCheckpoint(const CheckpointReport& checkpoint) {
+  if (!running_unit_) return;
+  if (checkpoint.kind == CheckpointReport::kLoaded) resumed_time_ = checkpoint.progress;
+  progress_.checkpoints.emplace_back(checkpoint).unit_id = *running_unit_;
+  must_report_ = needs_flush_ = true;
+}
+
+void WorkerNode::RecordSideEffects() {
+  if (!std::exchange(has_side_effects_, true)) must_report_ = needs_flush_ = true;
+}
+
+bool WorkerNode::IsUnitHung(TimePoint now) {
+  if (!hang_check_ || now < hang_check_->time + hang_check_->idle_timeout) return false;
+  const HangCheck previous = *hang_check_;
+  hang_check_ = {previous.idle_timeout, environment_.MeasureProcessorTime(), now};
+  // The progress thread uses less than this share. The time of a process that has left the tree is lost.
+  constexpr int kIdleDivisor = 200;
+  return std::chrono::abs(hang_check_->processor_time - previous.processor_time) <
+         previous.idle_timeout / kIdleDivisor;
+}
+
 bool WorkerNode::IsDrained() const {
   return is_draining_ && !running_unit_ && !large_result_ && outbox_.entries().empty();
+}
+
+Duration WorkerNode::GetRunningTime() const {
+  return running_time_ > 0s ? environment_.GetTime() - start_time_ : 0s;
+}
+
+Duration WorkerNode::GetTickInterval() const {
+  if (queued_count_ > 0 || stop_tick_count_) return kTickInterval;
+  return std::max(
+      kTickInterval,
+      std::min<Duration>({running_time_ / 2, 10s, unit_timeout_.value_or(Duration::max()) - running_time_}));
 }
 
 void WorkerNode::Tick(TimePoint now) {
@@ -302,6 +348,10 @@ void WorkerNode::Tick(TimePoint now) {
   if (unit_timeout_ && running_time_ > *unit_timeout_) {
     FailUnit(ReturnReason::kFailure,
              fmt::format("the attempt exceeded unit_timeout ({:g} s)", ToSeconds(*unit_timeout_)));
+    return BeginDrain();
+  }
+  if (IsUnitHung(now)) {
+    FailUnit(ReturnReason::kInterruption, "the attempt was late and used no processor time");
     return BeginDrain();
   }
   // Prefetched units must not wait behind an unusually long one.
@@ -324,6 +374,13 @@ uint32_t WorkerNode::GetRequestCount() const {
       1, std::min({size_limit, time_limit, size_t{4} * batch_unit_count_, kMaxBatchUnitCount}));
 }
 
+void WorkerNode::SendProgress() {
+  progress_.running_time = GetRunningTime();
+  progress_.has_side_effects = has_side_effects_;
+  if (host_deadline_) progress_.host_time = {*host_deadline_ - environment_.GetTime(), host_time_limit_};
+  environment_.Send(dispatcher_.value(), std::exchange(progress_, {}));
+}
+
 void WorkerNode::Flush() {
   if (!needs_flush_) return;
   CutFragments();
@@ -340,15 +397,14 @@ void WorkerNode::Flush() {
   }
   progress_.requested_count = GetRequestCount();
   // While more work is queued, the next request also reports the delivered units.
-  const bool has_progress = std::exchange(must_confirm_, false) || progress_.is_draining ||
+  const bool has_progress = std::exchange(must_report_, false) || progress_.is_draining ||
                             (!progress_.delivered_units.empty() && queued_count_ == 0);
   if (dispatcher_ && (progress_.requested_count > 0 || has_progress)) {
     if (progress_.requested_count > 0) {
       is_request_pending_ = true;
       batch_unit_count_ = progress_.requested_count;
     }
-    progress_.running_time = running_time_;
-    environment_.Send(*dispatcher_, std::exchange(progress_, {}));
+    SendProgress();
   }
   progress_.requested_count = 0;
   needs_flush_ = false;

@@ -4,6 +4,7 @@
 
 #include "datatype/type.h"
 #include "ensemble/protocol/result_outbox.h"
+#include "ensemble/worker/processor_time.h"
 
 namespace metacomm {
 
@@ -11,6 +12,8 @@ class WorkerEnvironment {
  public:
   virtual ~WorkerEnvironment() = default;
   virtual void Send(uint16_t gateway_index, const Message& message) = 0;
+  virtual TimePoint GetTime() const { return GetMonotonicTime(); }
+  virtual Duration MeasureProcessorTime() const { return MeasureProcessTreeTime(); }
 };
 
 // The protocol of one ensemble worker, without I/O: it requests units from the site's dispatcher, batches
@@ -44,18 +47,26 @@ class WorkerNode {
   }
   // Returns the unstarted units and takes no more.
   void BeginDrain();
+  // The host is lost at `deadline`, on the environment's clock.
+  void SetHostDeadline(TimePoint deadline);
+  // These are about the running unit.
+  void ReportCheckpoint(const CheckpointReport& checkpoint);
+  void RecordSideEffects();
 
   // Sends what is due.
   void Flush();
   bool needs_flush() const { return needs_flush_; }
-  // Must be called about every kTickInterval while NeedsTick.
+  // Must be called after about GetTickInterval() while NeedsTick. Any other call may shorten that interval.
   void Tick(TimePoint now);
   bool NeedsTick() const { return running_unit_.has_value(); }
+  Duration GetTickInterval() const;
   static constexpr Duration kTickInterval = 250ms;
 
   const EnsembleDescription& ensemble() const { return ensemble_; }
   bool is_finished() const { return is_finished_; }
   bool is_aborted() const { return is_aborted_; }
+  // The worker drains, because no unit fits its host's remaining time.
+  bool is_released() const { return is_released_; }
   // Whether the process must exit: it drains, its unit has ended or is abandoned, and each result is saved or
   // spooled.
   bool IsDrained() const;
@@ -76,12 +87,15 @@ class WorkerNode {
   void HandleAcknowledgement(const BatchAcknowledgement& acknowledgement);
   // Returns the unit that was running.
   uint64_t EndExecution();
+  Duration GetRunningTime() const;
+  bool IsUnitHung(TimePoint now);
   void CloseBatch();
   void InsertBatch(const ResultBatch& batch);
   bool HasFilledBuffer(size_t min_size) const;
   bool IsBufferFull() const;
   void ReleaseSpooledBatches();
   void CutFragments();
+  void SendProgress();
   void ReturnQueuedUnits();
   uint32_t GetRequestCount() const;
   bool CanTakeUnits() const {
@@ -103,7 +117,11 @@ class WorkerNode {
   bool is_finished_ = false;
   bool is_aborted_ = false;
   bool is_draining_ = false;
+  bool is_released_ = false;
+  bool has_side_effects_ = false;
   bool needs_flush_ = false;
+  std::optional<TimePoint> host_deadline_;
+  Duration host_time_limit_{};
 
   // A queued block, with the next unit to run.
   struct QueuedBlock {
@@ -118,13 +136,19 @@ class WorkerNode {
   Duration running_time_{};             // As of the latest tick.
   std::optional<int> stop_tick_count_;  // Since a WorkerStop.
   bool is_stalled_ = false;             // The running unit has taken far longer than expected.
+  Duration resumed_time_{};             // The progress of the checkpoint from which it started.
+  struct HangCheck {
+    Duration idle_timeout{}, processor_time{};
+    TimePoint time;
+  };
+  std::optional<HangCheck> hang_check_;
   RangeSet undelivered_units_, saved_units_;
 
   double unit_seconds_ = 0;                  // Moving average; zero before the first unit.
   size_t input_size_ = 0, result_size_ = 0;  // Of the latest unit.
   uint32_t batch_unit_count_ = 1;
   bool is_request_pending_ = false;
-  bool must_confirm_ = false;  // An urgent assignment has arrived.
+  bool must_report_ = false;  // For example, an urgent assignment has arrived.
   WorkerProgress progress_;
 
   RangeSet open_units_;

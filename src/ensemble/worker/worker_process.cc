@@ -27,7 +27,7 @@ constexpr Duration kLibraryCheckInterval = 1ms;
 
 ReturnReason GetReturnReason(ExecutionOutcome::Kind kind) {
   // The end of an allocation counts toward nothing.
-  if (WasTerminatedFromOutside()) return ReturnReason::kUnstarted;
+  if (WasTerminatedFromOutside()) return ReturnReason::kPreemption;
   switch (kind) {
     case ExecutionOutcome::Kind::kRefusal:
       return ReturnReason::kRefusal;
@@ -133,10 +133,11 @@ class WorkerProcess : private WorkerEnvironment {
   }
 
   void ScheduleTick() {
-    if (is_tick_scheduled_ || !node_.NeedsTick()) return;
-    is_tick_scheduled_ = true;
-    loop_.StartTimer(WorkerNode::kTickInterval, [this] {
-      is_tick_scheduled_ = false;
+    if (!node_.NeedsTick() || tick_interval_ <= node_.GetTickInterval()) return;
+    if (tick_interval_ != Duration::max()) loop_.CancelTimer(tick_timer_);
+    tick_interval_ = node_.GetTickInterval();
+    tick_timer_ = loop_.StartTimer(tick_interval_, [this] {
+      tick_interval_ = Duration::max();
       Update([&] { node_.Tick(GetMonotonicTime()); });
     });
   }
@@ -284,7 +285,8 @@ class WorkerProcess : private WorkerEnvironment {
   std::condition_variable work_available_;
   bool is_computing_ = false;
   bool is_awaiting_verdict_ = false;
-  bool is_tick_scheduled_ = false;
+  EventLoop::TimerId tick_timer_;
+  Duration tick_interval_ = Duration::max();  // Of tick_timer_, while it runs.
 };
 
 }  // namespace

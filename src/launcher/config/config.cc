@@ -317,15 +317,35 @@ void ParseReplicas(const ConfigTable& root, const ConfigTable& site_table, Confi
 
 Config ParseConfig(std::string_view text, const std::string& file_name) {
   const toml::table document = ParseToml(text, file_name);
-  const ConfigTable root(
-      document, "",
-      {"master_site", "reissue_timeout", "site_autonomy", "unit_timeout", "max_attempts", "log_replicas",
-       "replica_hosts", "master_host", "spool_size", "notify", "compression", "site", "link",
-       "portable_bytes", "result_tolerance", "observe", "checkpoint_interval", "mpi_reissue"});
+  const ConfigTable root(document, "",
+                         {"master_site",
+                          "reissue_timeout",
+                          "site_autonomy",
+                          "stall_timeout",
+                          "order",
+                          "unit_timeout",
+                          "max_attempts",
+                          "log_replicas",
+                          "replica_hosts",
+                          "master_host",
+                          "spool_size",
+                          "notify",
+                          "compression",
+                          "site",
+                          "link",
+                          "portable_bytes",
+                          "result_tolerance",
+                          "observe",
+                          "checkpoint_interval",
+                          "mpi_reissue"});
   Config config;
   config.text = text;
   config.reissue_timeout = ParseBoundedDuration(root, "reissue_timeout", config.reissue_timeout, 100ms);
   config.site_autonomy = ParseBoundedDuration(root, "site_autonomy", config.site_autonomy, 100ms);
+  config.stall_timeout = ParseBoundedDuration(root, "stall_timeout", config.stall_timeout, 1s);
+  const std::string order = root.GetString("order", "predicted");
+  if (order != "predicted" && order != "id") root.RejectKey("order", R"(expected "predicted" or "id")");
+  config.keeps_id_order = order == "id";
   if (root.Contains("unit_timeout"))
     config.unit_timeout = ParseBoundedDuration(root, "unit_timeout", {}, kMinUnitTimeout);
   config.checkpoint_interval =

@@ -80,6 +80,8 @@ struct Config {
   SiteIndex master_site = 0;
   Duration reissue_timeout = 30s;
   Duration site_autonomy = 12h;
+  Duration stall_timeout = 1h;
+  bool keeps_id_order = false;
   std::optional<Duration> unit_timeout;
   Duration checkpoint_interval = 2min;
   uint32_t max_attempts = 3;

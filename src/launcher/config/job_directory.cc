@@ -84,6 +84,8 @@ PreparedJob DescribeJob(const Config& config, uint64_t job_id, PortReservation& 
                                .master_site = config.master_site,
                                .reissue_timeout = config.reissue_timeout,
                                .site_autonomy = config.site_autonomy,
+                               .stall_timeout = config.stall_timeout,
+                               .keeps_id_order = config.keeps_id_order,
                                .unit_timeout = config.unit_timeout,
                                .checkpoint_interval = config.checkpoint_interval,
                                .max_attempts = config.max_attempts,

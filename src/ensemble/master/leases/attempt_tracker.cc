@@ -31,6 +31,7 @@ std::optional<AttemptCounts> AttemptTracker::MergeRecord(SiteIndex site, uint64_
   UnitAttempts& attempts = attempts_[unit_id];
   const AttemptCounts previous{attempts.record.failure_count, attempts.record.loss_count};
   attempts.record.Merge(record);
+  if (attempts.record.preemption_count >= kInterruptionsPerMove) preempted_units_.Insert(unit_id);
   const AttemptCounts counts{attempts.record.failure_count, attempts.record.loss_count};
   if (counts == previous && attempts.site) return std::nullopt;
   attempts.site = site;
@@ -49,6 +50,7 @@ void AttemptTracker::RecordWithheldInput(uint64_t unit_id, const std::string& re
 void AttemptTracker::EraseRecords(const RangeSet& units) {
   if (attempts_.empty()) return;
   deferred_units_.Erase(units);
+  preempted_units_.Erase(units);
   for (const auto& [begin, end] : units.ranges())
     attempts_.erase(attempts_.lower_bound(begin), attempts_.lower_bound(end));
 }

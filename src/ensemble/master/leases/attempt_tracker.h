@@ -5,7 +5,7 @@
 
 namespace metacomm {
 
-// The master's record of the attempts that sites have charged to units, and its decision that a unit has
+// The master's record of the attempts that sites have counted for units, and its decision that a unit has
 // failed.
 class AttemptTracker {
  public:
@@ -28,6 +28,8 @@ class AttemptTracker {
 
   // These units are not to be leased: they have no attempt left, or were killed so often that they run last.
   const RangeSet& deferred_units() const { return deferred_units_; }
+  // Those with kInterruptionsPerMove preemptions or more.
+  const RangeSet& preempted_units() const { return preempted_units_; }
 
  private:
   struct UnitAttempts {
@@ -43,7 +45,7 @@ class AttemptTracker {
   const JobDescription& job_;
   const std::vector<SiteRecord>& sites_;
   std::map<uint64_t, UnitAttempts> attempts_;
-  RangeSet deferred_units_;
+  RangeSet deferred_units_, preempted_units_;
 };
 
 }  // namespace metacomm

@@ -138,6 +138,7 @@ std::vector<LeasePlanner::Candidate> LeasePlanner::ListCandidates(TimePoint now)
     const auto index = static_cast<SiteIndex>(candidates.size());
     Candidate& candidate = candidates.emplace_back(
         Candidate{&site, index, SiteForecast(site, EstimateCosts(index), timings_, now), site.refused_units});
+    candidate.excluded_units.Insert(site.outlasting_units);
     if (!site.IsActive()) continue;
     candidate.unstarted_count = site.leases.units().size() - site.leases[LeaseState::kStarted].size();
     candidate.needed_count = std::max<uint64_t>(
@@ -146,7 +147,7 @@ std::vector<LeasePlanner::Candidate> LeasePlanner::ListCandidates(TimePoint now)
   }
   std::ranges::stable_sort(
       candidates, {}, [](const Candidate& candidate) { return candidate.forecast.GetFirstSaveSeconds(); });
-  ExcludeLastAttempts(candidates);
+  ExcludeAvoidedUnits(candidates);
   return candidates;
 }
 
@@ -181,28 +182,26 @@ void LeasePlanner::ApplyInputLimits(Candidate& candidate) const {
                 std::max<uint64_t>(timings_.report_interval / kStepCount / input_production_time_, 1)});
 }
 
-// A unit's last attempt goes to a site where others have succeeded or, failing that, to one with a worker
-// that has not failed. Among equals it avoids the site where it failed.
-void LeasePlanner::ExcludeLastAttempts(std::vector<Candidate>& candidates) const {
-  const auto get_trust = [](const Candidate& candidate) {
-    return candidate.site->HasSucceeded() ? 2 : candidate.site->load.trusted_count > 0 ? 1 : 0;
-  };
-  RangeSet last_attempt_units;
-  for (const SiteRecord& site : sites_) last_attempt_units.Insert(site.failed_units);
-  if (last_attempt_units.empty()) return;
+// A returned unit goes to a site with a healthy worker, and among equals to one that has not returned it.
+void LeasePlanner::ExcludeAvoidedUnits(std::vector<Candidate>& candidates) const {
+  RangeSet returned_units;
+  for (const SiteRecord& site : sites_) returned_units.Insert(site.avoided_units);
   for (Candidate& candidate : candidates) {
     // It does not wait for a site whose workers hang.
     const double max_seconds =
         4 * candidate.forecast.GetFirstSaveSeconds() + ToSeconds(timings_.restart_time);
     for (const Candidate& other : candidates) {
-      if (&other == &candidate || other.forecast.GetFirstSaveSeconds() >= max_seconds ||
-          get_trust(other) < get_trust(candidate))
-        continue;
-      const RangeSet& units =
-          get_trust(other) == get_trust(candidate) ? candidate.site->failed_units : last_attempt_units;
-      candidate.excluded_units.Insert(units.Subtract(other.site->refused_units));
+      const auto order = other.site->load.has_healthy_worker <=> candidate.site->load.has_healthy_worker;
+      if (other.forecast.GetFirstSaveSeconds() >= max_seconds || order < 0) continue;
+      const RangeSet units =
+          order > 0 ? returned_units : candidate.site->avoided_units.Subtract(other.site->avoided_units);
+      candidate.excluded_units.Insert(units.Subtract(other.excluded_units));
     }
   }
+}
+
+DurationDirective LeasePlanner::DescribeDurations(SiteIndex) const {
+  return {.is_measured = unit_seconds_.count > 0, .finish_seconds = finish_seconds_};
 }
 
 std::vector<LeasePlanner::SitePlan> LeasePlanner::PlanLeases(RangeSet unleased_units,
@@ -228,6 +227,7 @@ std::vector<LeasePlanner::SitePlan> LeasePlanner::PlanLeases(RangeSet unleased_u
     return count;
   });
 
+  finish_seconds_ = std::min(finish_seconds, ToSeconds(autonomy));
   // What is queued on a path cannot be recalled, so the windows shrink before the end of a round.
   const double queue_seconds = unstarted_units.empty() ? INFINITY : finish_seconds / 4;
   window_scale_ =
@@ -252,7 +252,7 @@ std::vector<LeasePlanner::SitePlan> LeasePlanner::PlanLeases(RangeSet unleased_u
     unleased_units.Erase(units);
     // A copy of a last attempt may exceed max_attempts, so it waits like a further copy.
     for (const SiteRecord& site : sites_)
-      RecordCopies(units.Intersect(site.failed_units), candidate.index, now);
+      RecordCopies(units.Intersect(site.avoided_units), candidate.index, now);
   }
 
   bool is_recalling = false;
@@ -315,7 +315,9 @@ void LeasePlanner::PlanCopies(std::vector<Candidate>& candidates, RangeSet ineli
       const uint64_t count = SubtractOrZero(std::min(sooner_count, count_idle(candidate)), units.size());
       if (count == 0) break;
       // A site works upward, so its last units are the least likely to have been computed.
-      const RangeSet copied_units = copy->units.Subtract(candidate.site->refused_units).TakeLast(count);
+      const RangeSet copied_units = copy->units.Subtract(candidate.site->refused_units)
+                                        .Subtract(candidate.site->outlasting_units)
+                                        .TakeLast(count);
       copy->units.Erase(copied_units);
       units.Insert(copied_units);
     }

@@ -32,6 +32,8 @@ class LeasePlanner {
   std::vector<SitePlan> PlanLeases(RangeSet unleased_units, const RangeSet& noncopyable_units,
                                    Duration autonomy, TimePoint now);
   UnitCosts EstimateCosts(SiteIndex site) const;
+  // As of the latest plan.
+  DurationDirective DescribeDurations(SiteIndex site) const;
   // As in Lease. At the master's site, the windows cover the log's sync instead of a link.
   double GetWindowScale(const SiteRecord& site) const { return site.is_remote ? window_scale_ : 1; }
   // Zero until a unit has ended at `site`.
@@ -58,7 +60,7 @@ class LeasePlanner {
   };
 
   std::vector<Candidate> ListCandidates(TimePoint now);
-  void ExcludeLastAttempts(std::vector<Candidate>& candidates) const;
+  void ExcludeAvoidedUnits(std::vector<Candidate>& candidates) const;
   void ApplyInputLimits(Candidate& candidate) const;
   void PlanCopies(std::vector<Candidate>& candidates, RangeSet ineligible_units, TimePoint now);
   void RecordCopies(const RangeSet& units, SiteIndex site, TimePoint now);
@@ -70,7 +72,7 @@ class LeasePlanner {
   Duration assumed_unit_time_;                        // Until a unit has ended.
   Duration input_production_time_ = Duration::max();  // Per unit.
   std::vector<CopyGroup> copy_groups_;
-  double window_scale_ = 1;
+  double window_scale_ = 1, finish_seconds_ = 0;
 };
 
 }  // namespace metacomm

@@ -22,7 +22,7 @@ LeaseScheduler::LeaseScheduler(const JobDescription& job, const LogState& log, E
       environment_(environment),
       timings_(timings),
       start_time_(now),
-      stall_time_(now),
+
       sites_(job.sites.size(), SiteRecord(timings_)),
       planner_(sites_, timings_),
       attempts_(job, log, sites_) {
@@ -38,16 +38,17 @@ RangeSet LeaseScheduler::SelectWithoutOutcome(const RangeSet& units) const {
 
 void LeaseScheduler::OpenUnits(uint64_t unit_count) {
   round_units_ = {std::exchange(open_unit_count_, unit_count), unit_count};
-  has_stall_expired_ = false;
+  outage_ = {round_start_time_ = plan_time_};
   RequeueUnits(round_units_);
 }
 
 void LeaseScheduler::HandleGeneration(const RangeSet& units) {
   ensemble_.SetGeneration(log_.generations.GetGeneration());
-  has_stall_expired_ = false;
+  outage_ = {round_start_time_ = plan_time_};
   attempts_.EraseRecords(units);
   for (SiteRecord& site : sites_) {
-    for (RangeSet* set : {&site.refused_units, &site.failed_units, &site.directive.finished_units})
+    for (RangeSet* set :
+         {&site.refused_units, &site.avoided_units, &site.outlasting_units, &site.directive.finished_units})
       set->Erase(units);
     if (site.session) SendTransfer(site, ensemble_, {}, ensemble_.tail.size());
   }
@@ -100,7 +101,7 @@ void LeaseScheduler::HandleHello(SiteIndex index, uint16_t portal, const Session
   site.transfers.clear();
   site.input_path.RecordProgress(0, 0, site.load.round_trip_time, now);
   site.executions.clear();
-  site.control_units = {};
+  site.canaries = {};
   site.directive_time = {};
   const RangeSet previous_units = site.leases.units();
   site.leases.SetState(previous_units, kStarted);
@@ -135,25 +136,15 @@ void LeaseScheduler::HandleReport(SiteIndex index, const SiteReport& report, Tim
   for (const auto& [begin, end] : report.ended_executions.ranges())
     site.executions.erase(site.executions.lower_bound(begin), site.executions.lower_bound(end));
   for (const auto& [id, execution] : report.executions)
-    site.executions[id] = {execution.units, execution.host, now - execution.age};
+    site.executions[id] = {execution.units, execution.host, now - execution.age,
+                           execution.checkpoint_progress};
 
   ClaimUnits(site, report.claimed_units);
   planner_.RecordStarts(report.dequeued_units, now);
   site.leases.SetState(report.dequeued_units.Intersect(site.leases[kQueued]), kStarted);
   site.leases.SetState(report.queued_units.Intersect(site.leases[kStarted]), kQueued);
-  if (report.generation == ensemble_.generation) {
-    for (const auto& [unit_id, record] : report.attempts) {
-      if (log_.HasOutcome(unit_id) || !site.leases.units().Contains(unit_id)) continue;
-      const std::optional<AttemptCounts> counts = attempts_.MergeRecord(index, unit_id, record, now);
-      if (counts) environment_.AppendAttempts(unit_id, *counts);
-      if (!report.returned_units.Contains(unit_id)) continue;
-      for (SiteRecord& other : sites_) other.failed_units.Erase(unit_id);
-      site.failed_units.Insert(unit_id);
-    }
-    site.refused_units.Insert(SelectWithoutOutcome(report.refused_units));
-    if (!report.refused_units.empty())
-      latest_refusal_ = {.message = report.refusal_message, .site = job_.sites[index].name};
-  }
+  has_side_effects_ = has_side_effects_ || site.load.has_side_effects;
+  if (report.generation == ensemble_.generation) RecordFailures(index, report, now);
   // A site that holds no lease has none, whatever message was lost.
   const RangeSet returned_units = (site.load.leased_count == 0 ? site.leases.units() : report.returned_units)
                                       .Subtract(site.leases[kInTransit]);
@@ -212,7 +203,10 @@ void LeaseScheduler::FailUnit(const UnitFailure& failure) {
 }
 
 void LeaseScheduler::HandleOutcomes(const RangeSet& units, std::optional<SiteIndex> site_index) {
-  if (site_index && *site_index < sites_.size()) sites_[*site_index].saved_count += units.size();
+  if (site_index && *site_index < sites_.size()) {
+    sites_[*site_index].saved_count += units.size();
+    outage_ = {plan_time_};
+  }
   for (SiteRecord& site : sites_) {
     const RangeSet leased_units = site.leases.units().Intersect(units);
     if (!leased_units.empty()) {
@@ -221,10 +215,11 @@ void LeaseScheduler::HandleOutcomes(const RangeSet& units, std::optional<SiteInd
       // Its storage may have limited its queue.
       has_changed_ = has_changed_ || site.leases[kQueued].size() <= site.load.usable_count;
     }
-    site.refused_units.Erase(units);
-    site.failed_units.Erase(units);
+    for (RangeSet* set : {&site.refused_units, &site.avoided_units, &site.outlasting_units})
+      set->Erase(units);
   }
   unleased_units_.Erase(units);
+  tried_units_.Erase(units);
   attempts_.EraseRecords(units);
 }
 
@@ -303,10 +298,11 @@ void LeaseScheduler::EndStartupIfDue(TimePoint now) {
 
 void LeaseScheduler::SendDirective(SiteIndex index, TimePoint now) {
   SiteRecord& site = sites_[index];
-  const bool requires_evidence = ObtainEvidence(site, now);
+
   SiteDirective& directive = site.directive;
   const bool is_urgent = !directive.recalled_units.empty() || directive.is_paused != is_paused_ ||
-                         directive.requires_evidence != requires_evidence ||
+                         directive.confirms_failures != outage_.confirms_failures ||
+                         directive.has_side_effects != has_side_effects_ ||
                          directive.excluded_hosts != excluded_hosts_;
   const Duration interval =
       directive.finished_units.empty() ? timings_.heartbeat_interval : timings_.report_interval;
@@ -321,10 +317,14 @@ void LeaseScheduler::SendDirective(SiteIndex index, TimePoint now) {
                static_cast<uint64_t>(costs.result_size),
                site.input_path.GetRate(),
                is_paused_,
-               requires_evidence,
-               excluded_hosts_};
+               outage_.confirms_failures,
+               excluded_hosts_,
+               has_side_effects_,
+               planner_.DescribeDurations(index),
+               std::move(directive.changed_durations)};
   environment_.SendToSite(site.portal, *site.session, directive);
   directive.finished_units = directive.recalled_units = {};
+  directive.changed_durations = {};
 }
 
 TimePoint LeaseScheduler::ScheduleUnits(TimePoint now) {
@@ -333,10 +333,10 @@ TimePoint LeaseScheduler::ScheduleUnits(TimePoint now) {
   const TimePoint due_time =
       plan_time_ + (has_changed_ ? timings_.GetMinInterval(worker_count) : timings_.report_interval);
   if (now < due_time) return due_time;
-  plan_time_ = now;
+  UpdateStallDuration(now - std::exchange(plan_time_, now), now);
   for (SiteRecord& site : sites_) CheckSilence(site, now);
   if (is_starting_) EndStartupIfDue(now);
-  CheckStall(now);
+  UpdateConfirmation(now);
   ResolveDeferredUnits(now);
   std::vector<LeasePlanner::SitePlan> plans(sites_.size());
   // A restarted master first learns what the sites have leased from its predecessor.
@@ -345,7 +345,11 @@ TimePoint LeaseScheduler::ScheduleUnits(TimePoint now) {
     // While it replays earlier rounds, the sites hold units whose inputs the program cannot make yet.
     RangeSet excluded_units(open_unit_count_, UINT64_MAX);
     excluded_units.Insert(attempts_.deferred_units());
-    plans = planner_.PlanLeases(unleased_units_, excluded_units,
+    for (const SiteRecord& site : sites_) {
+      if (has_side_effects_ && site.contact == SiteContact::kConnected)
+        excluded_units.Insert(site.leases.units());
+    }
+    plans = planner_.PlanLeases(unleased_units_.Subtract(SelectUnrunnableUnits()), excluded_units,
                                 is_starting_ ? Duration::zero() : job_.site_autonomy, now);
   }
   for (size_t index = 0; index < sites_.size(); ++index) {
@@ -355,6 +359,15 @@ TimePoint LeaseScheduler::ScheduleUnits(TimePoint now) {
     site.directive.recalled_units.Insert(plan.recalled_units.Subtract(site.recalled_units));
     site.recalled_units.Insert(plan.recalled_units);
     SendDirective(index, now);
+    // Workers that run only health checks have no share, but must try each unit if nothing else succeeds.
+    if (!is_paused_ && site.load.needs_health_check && !site.load.has_canary && GetStallCause() &&
+        site.input_request_count == 0 && site.transfers.empty() &&
+        site.leases[kQueued].Subtract(tried_units_).empty()) {
+      plan = {unleased_units_.Subtract(tried_units_)
+                  .Subtract(site.refused_units)
+                  .Subtract(site.outlasting_units)
+                  .TakeFirst(site.load.worker_count)};
+    }
     if (plan.leased_units.empty()) continue;
     if (plan.kind == LeaseKind::kCopy) reissue_count_ += plan.leased_units.size();
     unleased_units_.Erase(plan.leased_units);
@@ -365,6 +378,21 @@ TimePoint LeaseScheduler::ScheduleUnits(TimePoint now) {
   return now + timings_.report_interval;
 }
 
+uint64_t LeaseScheduler::CountStartableUnits(SiteIndex index) const {
+  if (is_paused_) return 0;
+  const auto count_acceptable = [&, &site = sites_[index]](const RangeSet& units) {
+    return units.size() - units.Intersect(site.refused_units).size() -
+           units.Intersect(site.outlasting_units).size();
+  };
+  uint64_t count = count_acceptable(unleased_units_);
+  for (const SiteRecord& site : sites_) {
+    count += site.contact == SiteContact::kConnected
+                 ? count_acceptable(site.leases[kInTransit]) + count_acceptable(site.leases[kQueued])
+                 : count_acceptable(site.leases.units());
+  }
+  return count;
+}
+
 std::vector<RunningUnit> LeaseScheduler::ListRunningUnits(TimePoint now) const {
   std::vector<RunningUnit> units;
   for (size_t index = 0; index < sites_.size(); ++index) {
@@ -372,7 +400,7 @@ std::vector<RunningUnit> LeaseScheduler::ListRunningUnits(TimePoint now) const {
       // What an unreachable site runs now is unknown.
       if (execution.units.empty() || sites_[index].contact != SiteContact::kConnected) continue;
       units.push_back({execution.units.front(), static_cast<SiteIndex>(index), execution.host,
-                       now - execution.start_time});
+                       execution.checkpoint_progress + (now - execution.start_time)});
     }
   }
   std::ranges::stable_sort(units, std::greater(), &RunningUnit::age);

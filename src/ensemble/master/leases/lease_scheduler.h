@@ -45,6 +45,8 @@ class LeaseScheduler {
   void OpenUnits(uint64_t unit_count);
   // The log has begun a generation that discards the outcomes and attempts of `units`.
   void HandleGeneration(const RangeSet& units);
+  // Units may neither run twice at once, nor again once they are saved.
+  void RecordSideEffects() { has_side_effects_ = true; }
   void SetControl(bool is_paused, std::set<std::string> excluded_hosts);
 
   void HandleSiteMessage(uint16_t portal, const SessionId& session, const Message& message, TimePoint now);
@@ -63,8 +65,12 @@ class LeaseScheduler {
 
   // The oldest first. A unit appears once it has run for a report interval.
   std::vector<RunningUnit> ListRunningUnits(TimePoint now) const;
-  // Why no result can be expected, if every worker is quarantined.
+  // Why no result can be expected: every worker is quarantined, or no site can run the remaining units.
   std::optional<std::string> GetStallCause() const;
+  bool HasStallTimedOut() const { return stall_duration_ > job_.stall_timeout; }
+  std::vector<std::string> ListWarnings() const;
+  // The units that `site` could start now if it had more workers.
+  uint64_t CountStartableUnits(SiteIndex site) const;
   Duration GetUnitTime(SiteIndex site) const { return planner_.GetMeasuredUnitTime(site); }
   const std::vector<SiteRecord>& sites() const { return sites_; }
   // Copies and expired leases. SiteRecord::counters has the re-issues by the dispatchers.
@@ -89,12 +95,15 @@ class LeaseScheduler {
   void SendTransfer(SiteRecord& site, const Message& message, RangeSet units, uint64_t size);
   void SendDirective(SiteIndex index, TimePoint now);
 
-  // lease_scheduler_blame.cc
+  // lease_scheduler_failures.cc
+  void RecordFailures(SiteIndex index, const SiteReport& report, TimePoint now);
   void ResolveDeferredUnits(TimePoint now);
+  RangeSet SelectUnrunnableUnits() const;
+  RangeSet SelectReferenceUnits() const;
+  bool ProvideCanary(SiteRecord& site, TimePoint now);
   bool IsSuccessExpected(TimePoint now) const;
-  RangeSet SelectControlUnits() const;
-  void CheckStall(TimePoint now);
-  bool ObtainEvidence(SiteRecord& site, TimePoint now);
+  void UpdateConfirmation(TimePoint now);
+  void UpdateStallDuration(Duration interval, TimePoint now);
   void HandleWithheldInputs(SiteRecord& site, const InputRequest& request, TimePoint now);
 
   const JobDescription& job_;
@@ -103,8 +112,6 @@ class LeaseScheduler {
   Environment& environment_;
   const SchedulerTimings timings_;
   const TimePoint start_time_;
-  TimePoint stall_time_;            // When the job was last not stalled.
-  bool has_stall_expired_ = false;  // In this round and generation.
   std::vector<SiteRecord> sites_;
   LeasePlanner planner_;
   AttemptTracker attempts_;
@@ -113,10 +120,19 @@ class LeaseScheduler {
   uint64_t open_unit_count_ = 0;
   RangeSet unleased_units_;
   UnitFailure latest_refusal_;
+  TimePoint round_start_time_;
+  // As of the latest success, round or generation.
+  struct Outage {
+    TimePoint start_time;
+    bool confirms_failures = true;
+  } outage_;
+  RangeSet tried_units_;  // They have no outcome, and an execution has failed.
+  Duration stall_duration_{};
+  bool has_side_effects_ = false;
   bool is_starting_ = true;
   bool is_paused_ = false;
   std::set<std::string> excluded_hosts_;
-  TimePoint plan_time_;
+  TimePoint plan_time_ = start_time_ - timings_.report_interval;
   bool has_changed_ = true;  // Since plan_time_.
   uint64_t reissue_count_ = 0, duplicate_count_ = 0;
 };

@@ -23,6 +23,7 @@ struct SiteRecord {
     RangeSet units;
     std::string host;
     TimePoint start_time;
+    Duration checkpoint_progress{};  // At start_time.
   };
   // A message that the site has not confirmed.
   struct Transfer {
@@ -33,7 +34,6 @@ struct SiteRecord {
   explicit SiteRecord(const SchedulerTimings& timings) : input_path(timings) {}
 
   bool IsActive() const { return session && contact == SiteContact::kConnected; }
-  bool HasSucceeded() const { return saved_count > 0 || load.has_control_unit; }
 
   uint64_t GetUnconfirmedSize() const { return sent_size - load.received_size; }
 
@@ -58,9 +58,11 @@ struct SiteRecord {
   std::optional<TimePoint> prompt_time;  // When it last had no queue of results, although it had sent many.
 
   UnitTable<LeaseState> leases;
-  RangeSet refused_units;  // Their inputs or results do not fit this site's ABI.
-  RangeSet failed_units;   // It has returned them after a failure, usually for their last attempt.
-  RangeSet control_units;  // Sent or skipped in this session.
+  RangeSet refused_units;     // Their inputs or results do not fit this site's ABI.
+  RangeSet avoided_units;     // It has returned them, so they go to another site if there is one.
+  RangeSet outlasting_units;  // They take longer than outlasted_limit.
+  Duration outlasted_limit{};
+  RangeSet canaries;  // Sent or skipped in this session.
 
   uint32_t input_request_count = 0;  // Requests whose inputs are being made.
   uint64_t sent_size = 0;            // In this session.

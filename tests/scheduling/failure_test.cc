@@ -1,4 +1,4 @@
-// Whether a unit or a worker is blamed for a failure. Each scenario bounds the makespan and the executions.
+// Whether a failure is a unit's or a worker's. Each scenario bounds the makespan and the executions.
 #include "scenario_support.h"
 
 namespace metacomm::scheduling {
@@ -7,9 +7,9 @@ namespace {
 using testing::HasSubstr;
 using testing::Optional;
 
-// Whether `bad_unit` ran three times, and the only other repetition is a control unit that the worker of the
+// Whether `bad_unit` ran three times, and the only other repetition is a canary that the worker of the
 // second attempt ran before the third. Without it, the same failures could be an outage.
-testing::AssertionResult HasOneControlExecution(const JobModel& model, uint64_t bad_unit) {
+testing::AssertionResult HasOneCanaryExecution(const JobModel& model, uint64_t bad_unit) {
   std::vector<Execution> repetitions;
   std::ranges::copy_if(model.executions, std::back_inserter(repetitions),
                        [](const Execution& execution) { return execution.attempt_index > 0; });
@@ -19,16 +19,16 @@ testing::AssertionResult HasOneControlExecution(const JobModel& model, uint64_t 
          << repetitions.size() << " repetitions";
 }
 
-TEST(BlameTest, PoisonUnitFailsAfterMaxAttemptsOnDistinctWorkers) {
+TEST(FailureTest, PoisonUnitFailsAfterMaxAttemptsOnDistinctWorkers) {
   for (const Ending ending : {Ending::kFailure, Ending::kCrash}) {
     for (const uint64_t poison_unit : {50, 199}) {
       JobModel model(MakeShape({{8}}, 200, {1}), EndWhen(ending, [&](const Execution& execution) {
                        return execution.unit_id == poison_unit;
                      }));
       if (poison_unit == 199) {
-        // No other unit is left to give evidence. 25 waves, the control unit, and a restart after a crash.
+        // No other unit is left as a health check. 25 waves, the canary, and a restart after a crash.
         EXPECT_TRUE(EndsWithin(model, ending == Ending::kCrash ? 26.1 + kRestartSeconds : 26.1, 203, 1));
-        EXPECT_TRUE(HasOneControlExecution(model, poison_unit));
+        EXPECT_TRUE(HasOneCanaryExecution(model, poison_unit));
       } else {
         EXPECT_TRUE(EndsWithin(model, 26, 202, 1));
       }
@@ -44,7 +44,7 @@ TEST(BlameTest, PoisonUnitFailsAfterMaxAttemptsOnDistinctWorkers) {
   }
 }
 
-TEST(BlameTest, SlowLastAttemptIsNotCopiedEarly) {
+TEST(FailureTest, SlowLastAttemptIsNotCopiedEarly) {
   JobModel model(MakeShape({{4}}, 8, {1}), {.get_behaviour = [](const Execution& execution) {
                    if (execution.unit_id != 7) return Behaviour{};
                    return Behaviour{Ending::kFailure, execution.attempt_index == 2 ? 3 : 0.001};
@@ -53,14 +53,63 @@ TEST(BlameTest, SlowLastAttemptIsNotCopiedEarly) {
   EXPECT_EQ(model.execution_counts[7], 3);
 }
 
-TEST(BlameTest, BadLastUnitFailsAlthoughNoUnitCanRunTwice) {
-  JobModel model(MakeShape({{2}}, 6, {1}), EndWhen(Ending::kFailure, [](const Execution& execution) {
-                   return execution.unit_id == 5 || execution.attempt_index > 0;
-                 }));
-  EXPECT_TRUE(EndsWithin(model, 40, 40, 1));
+TEST(FailureTest, BadLastUnitsWithSideEffectsFailWithoutACanary) {
+  for (const auto& [unit_count, seconds] : {std::pair(6, 20), {25, 20}, {105, 450}}) {
+    ModelOptions options = EndWhen(Ending::kFailure, [](const Execution& execution) {
+      return execution.unit_id >= 5 || execution.attempt_index > 0;
+    });
+    options.has_side_effects = true;
+    JobModel model(MakeShape({{4}}, unit_count, {1}), options);
+    EXPECT_TRUE(EndsWithin(model, seconds, 30 + 5 * unit_count, unit_count - 5)) << unit_count;
+    EXPECT_THAT(std::span(model.execution_counts).first(5), testing::Each(1));
+  }
 }
 
-TEST(BlameTest, LongUnitDoesNotBecomeTheControlUnit) {
+TEST(FailureTest, OutageFailsNoUnitWithSideEffectsWithinTheWait) {
+  ModelOptions options = EndWhen(Ending::kFailure, [](const Execution& execution) {
+    return execution.time > 39 && execution.time < 80;
+  });
+  options.has_side_effects = true;
+  JobModel model(MakeShape({{4}}, 18, {10}), options);
+  EXPECT_TRUE(EndsWithin(model, 111, 100));
+}
+
+TEST(FailureTest, StallTimesOutAndFailsNothing) {
+  for (const bool is_cut : {false, true}) {
+    JobShape shape = MakeShape({{4}, MakeRemoteSite(4)}, 400, {1});
+    if (is_cut) shape.sites[1].cut_start = 5;
+    ModelOptions options =
+        EndWhen(Ending::kFailure, [](const Execution& execution) { return execution.time > 10; });
+    options.job.stall_timeout = 100s;
+    JobModel model(shape, options);
+    model.RunUntil(105);
+    EXPECT_FALSE(model.scheduler().HasStallTimedOut());
+    model.RunUntil(115);
+    EXPECT_NE(model.scheduler().HasStallTimedOut(), is_cut);
+    EXPECT_THAT(model.failures, testing::IsEmpty());
+  }
+}
+
+TEST(FailureTest, LateUnitWithSideEffectsIsNotCopied) {
+  JobShape shape = MakeShape(MakeThreeSites(2), 24, {1});
+  shape.units[20].seconds = 500;
+  JobModel model(shape, {.has_side_effects = true});
+  EXPECT_TRUE(EndsWithin(model, 505, 24));
+}
+
+TEST(FailureTest, HungUnitWithSideEffectsIsEndedAfterDoublingWaits) {
+  ModelOptions options = EndWhen(Ending::kHang, [](const Execution& execution) {
+    return execution.unit_id == 7 && execution.attempt_index < 2;
+  });
+  options.has_side_effects = true;
+  JobModel model(MakeShape({{4}}, 8, {1}), options);
+  ASSERT_TRUE(EndsWithin(model, 60, 10));
+  const auto attempts = std::span(model.executions).last(3);
+  EXPECT_GE(attempts[1].time, attempts[0].end_time);
+  EXPECT_NEAR(attempts[2].time - attempts[1].time, 2 * (attempts[1].time - attempts[0].time), 1);
+}
+
+TEST(FailureTest, LongUnitDoesNotBecomeTheCanary) {
   JobShape shape = MakeShape({{1}}, 10, {1});
   shape.units[8].seconds = 10;
   JobModel model(
@@ -68,7 +117,7 @@ TEST(BlameTest, LongUnitDoesNotBecomeTheControlUnit) {
   EXPECT_TRUE(EndsWithin(model, 21, 13, 1));
 }
 
-TEST(BlameTest, UnitThatFailsOnlyAtOneSiteSucceedsAtAnother) {
+TEST(FailureTest, UnitThatFailsOnlyAtOneSiteSucceedsAtAnother) {
   JobModel model(MakeShape(MakeThreeSites(4), 600, {1}),
                  EndWhen(Ending::kFailure, [](const Execution& execution) {
                    return execution.site == 0 && execution.unit_id % 10 == 9;
@@ -76,7 +125,7 @@ TEST(BlameTest, UnitThatFailsOnlyAtOneSiteSucceedsAtAnother) {
   EXPECT_TRUE(EndsWithin(model, 54, 660));
 }
 
-TEST(BlameTest, LastAttemptDoesNotWaitForAHungSite) {
+TEST(FailureTest, LastAttemptDoesNotWaitForAHungSite) {
   JobModel model(MakeShape({{4}, MakeRemoteSite(4)}, 200, {1}),
                  {.get_behaviour = [](const Execution& execution) {
                    if (execution.site == 1 && execution.time > 5) return Behaviour{Ending::kHang};
@@ -85,7 +134,7 @@ TEST(BlameTest, LastAttemptDoesNotWaitForAHungSite) {
   EXPECT_TRUE(EndsWithin(model, 48, 210, 1));
 }
 
-TEST(BlameTest, RetryWaitsForAnotherWorkerButNotForLong) {
+TEST(FailureTest, RetryWaitsForAnotherWorkerButNotForLong) {
   for (const double other_seconds : {20.5, 1000.0}) {
     JobShape shape = MakeShape({{2}}, 21, {1});
     shape.units[0].seconds = other_seconds;
@@ -102,7 +151,7 @@ TEST(BlameTest, RetryWaitsForAnotherWorkerButNotForLong) {
   }
 }
 
-TEST(BlameTest, BrokenWorkerIsQuarantined) {
+TEST(FailureTest, BrokenWorkerIsQuarantined) {
   for (const Ending ending : {Ending::kFailure, Ending::kCrash, Ending::kHostFault, Ending::kKill}) {
     JobModel model(MakeShape({{8}}, 2000, {0.3}), EndWhen(ending, [](const Execution& execution) {
                      return execution.worker_index == 3 && execution.time > 1;
@@ -117,7 +166,7 @@ TEST(BlameTest, BrokenWorkerIsQuarantined) {
   }
 }
 
-TEST(BlameTest, BrokenWorkerOfShortUnitsDoesNotFailItsBatch) {
+TEST(FailureTest, BrokenWorkerOfShortUnitsDoesNotFailItsBatch) {
   JobModel model(MakeShape({{4}}, 40'000, {0.001}),
                  EndWhen(Ending::kHostFault, [](const Execution& execution) {
                    return execution.worker_index == 3 && execution.time > 1;
@@ -125,23 +174,23 @@ TEST(BlameTest, BrokenWorkerOfShortUnitsDoesNotFailItsBatch) {
   EXPECT_TRUE(EndsWithin(model, 13.5, 40'015));
 }
 
-TEST(BlameTest, RestartRepairsAWorkerWithALeak) {
+TEST(FailureTest, RestartRepairsAWorkerWithALeak) {
   JobModel model(MakeShape({{2}}, 400, {1}), EndWhen(Ending::kFailure, [](const Execution& execution) {
                    return execution.worker_index == 1 && execution.restart_count == 0 && execution.time > 10;
                  }));
   EXPECT_TRUE(EndsWithin(model, 203, 408));
 }
 
-TEST(BlameTest, OnlyWorkerIsRestartedBeforeALastAttempt) {
+TEST(FailureTest, OnlyWorkerIsRestartedBeforeALastAttempt) {
   JobModel model(MakeShape({{1}}, 10, {1}), EndWhen(Ending::kFailure, [](const Execution& execution) {
                    return execution.restart_count == 0 && execution.unit_id == 9;
                  }));
-  // Ten units, the control unit and a restart.
+  // Ten units, the canary and a restart.
   EXPECT_TRUE(EndsWithin(model, 11.1 + kRestartSeconds, 13));
-  EXPECT_TRUE(HasOneControlExecution(model, 9));
+  EXPECT_TRUE(HasOneCanaryExecution(model, 9));
 }
 
-TEST(BlameTest, BrokenSiteFailsNothingBeforeTheOthersHaveAResult) {
+TEST(FailureTest, BrokenSiteFailsNothingBeforeTheOthersHaveAResult) {
   for (const uint64_t unit_count : {3, 12, 120}) {
     JobShape shape = MakeShape({{4}, MakeRemoteSite(4)}, unit_count, {600});
     shape.sites[1].cut_start = 0;
@@ -154,13 +203,13 @@ TEST(BlameTest, BrokenSiteFailsNothingBeforeTheOthersHaveAResult) {
   }
 }
 
-TEST(BlameTest, LastAttemptAvoidsASiteThatHasSavedNothing) {
+TEST(FailureTest, LastAttemptAvoidsASiteThatHasSavedNothing) {
   JobModel model(MakeShape({MakeRemoteSite(1), {1}, {1}}, 3, {10}),
                  EndWhen(Ending::kFailure, [](const Execution& execution) { return execution.site != 0; }));
   EXPECT_TRUE(EndsWithin(model, 55, 30));
 }
 
-TEST(BlameTest, OutageOfEveryWorkerStallsTheJobAndFailsNothing) {
+TEST(FailureTest, OutageOfEveryWorkerStallsTheJobAndFailsNothing) {
   for (const Ending ending : {Ending::kFailure, Ending::kHostFault}) {
     // In the middle of the run, and in its last wave.
     for (const double start : {20.5, 48.5}) {
@@ -174,7 +223,7 @@ TEST(BlameTest, OutageOfEveryWorkerStallsTheJobAndFailsNothing) {
   }
 }
 
-TEST(BlameTest, OutageOutlastsARestartOfTheMasterAndTheDispatcher) {
+TEST(FailureTest, OutageOutlastsARestartOfTheMasterAndTheDispatcher) {
   JobModel model(MakeShape({{4}}, 400, {1}), EndWhen(Ending::kFailure, [](const Execution& execution) {
                    return execution.time > 20 && execution.time < 200;
                  }));
@@ -184,7 +233,7 @@ TEST(BlameTest, OutageOutlastsARestartOfTheMasterAndTheDispatcher) {
   EXPECT_TRUE(EndsWithin(model, 295, 550));
 }
 
-TEST(BlameTest, OutageAtTheStartOfARoundFailsNothing) {
+TEST(FailureTest, OutageAtTheStartOfARoundFailsNothing) {
   JobShape shape = MakeShape({{8}}, 32, {10});
   shape.round_count = 4;
   JobModel model(shape, EndWhen(Ending::kFailure, [](const Execution& execution) {
@@ -194,7 +243,7 @@ TEST(BlameTest, OutageAtTheStartOfARoundFailsNothing) {
 }
 
 // Four workers run 16 units of 10 s. The last `unit_count` units start at 40 s.
-TEST(BlameTest, OutageFailsNoneOfTheLastFewUnits) {
+TEST(FailureTest, OutageFailsNoneOfTheLastFewUnits) {
   for (const Ending ending : {Ending::kFailure, Ending::kCrash, Ending::kHostFault, Ending::kKill}) {
     for (const uint32_t max_attempts : {1, 2, 3}) {
       for (const uint64_t unit_count : {1, 2, 3}) {
@@ -208,8 +257,8 @@ TEST(BlameTest, OutageFailsNoneOfTheLastFewUnits) {
   }
 }
 
-// The second site has run nothing, and no unit of the round is saved, so it can get no control unit.
-TEST(BlameTest, OutageFailsNothingAtASiteWithoutAControlUnit) {
+// The second site has run nothing, and no unit of the round is saved, so it can get no canary.
+TEST(FailureTest, OutageFailsNothingAtASiteWithoutACanary) {
   for (const uint32_t max_attempts : {1, 3}) {
     JobShape shape = MakeShape({{2}, MakeRemoteSite(2)}, 8, {10});
     shape.round_count = 4;
@@ -222,7 +271,7 @@ TEST(BlameTest, OutageFailsNothingAtASiteWithoutAControlUnit) {
   }
 }
 
-TEST(BlameTest, SingleAttemptIsNotLostToABrokenWorker) {
+TEST(FailureTest, SingleAttemptIsNotLostToABrokenWorker) {
   for (const Ending ending : {Ending::kFailure, Ending::kCrash, Ending::kHostFault, Ending::kKill}) {
     // From the start, in the middle, and in the last wave.
     for (const double start : {0.0, 10.5, 23.5}) {
@@ -236,7 +285,7 @@ TEST(BlameTest, SingleAttemptIsNotLostToABrokenWorker) {
   }
 }
 
-TEST(BlameTest, SingleAttemptWaitsForWorkersThatHaveYetToGetAUnit) {
+TEST(FailureTest, SingleAttemptWaitsForWorkersThatHaveYetToGetAUnit) {
   ModelOptions options =
       EndWhen(Ending::kFailure, [](const Execution& execution) { return execution.site == 0; });
   options.job.max_attempts = 1;
@@ -244,7 +293,7 @@ TEST(BlameTest, SingleAttemptWaitsForWorkersThatHaveYetToGetAUnit) {
   EXPECT_TRUE(EndsWithin(model, 12, 35));
 }
 
-TEST(BlameTest, BadUnitRunsOnceWithASingleAttempt) {
+TEST(FailureTest, BadUnitRunsOnceWithASingleAttempt) {
   for (const Ending ending : {Ending::kFailure, Ending::kCrash}) {
     ModelOptions options =
         EndWhen(ending, [](const Execution& execution) { return execution.unit_id % 10 == 9; });
@@ -258,7 +307,7 @@ TEST(BlameTest, BadUnitRunsOnceWithASingleAttempt) {
   }
 }
 
-TEST(BlameTest, UnitThatCorruptsItsProcessFailsAlone) {
+TEST(FailureTest, UnitThatCorruptsItsProcessFailsAlone) {
   for (const uint32_t max_attempts : {1, 3}) {
     std::set<std::pair<uint32_t, uint32_t>> corrupt_processes;
     JobModel model(
@@ -273,7 +322,7 @@ TEST(BlameTest, UnitThatCorruptsItsProcessFailsAlone) {
   }
 }
 
-TEST(BlameTest, SingleAttemptDoesNotWaitForAWorkerThatHasLeft) {
+TEST(FailureTest, SingleAttemptDoesNotWaitForAWorkerThatHasLeft) {
   JobModel model(MakeShape({{2}}, 20, {1}),
                  {.job = {.max_attempts = 1}, .get_behaviour = [](const Execution& execution) {
                     if (execution.unit_id == 4) return Behaviour{Ending::kFailure};
@@ -285,7 +334,7 @@ TEST(BlameTest, SingleAttemptDoesNotWaitForAWorkerThatHasLeft) {
 }
 
 // Any few units, broken workers and outage of fast failures: exactly the bad units fail.
-TEST(BlameTest, OnlyBadUnitsFailUnderRandomFaults) {
+TEST(FailureTest, OnlyBadUnitsFailUnderRandomFaults) {
   for (uint64_t seed = 0; seed < 500; ++seed) {
     EventQueue random(seed);
     std::vector<SiteShape> sites = MakeThreeSites(1 + random.Draw(6));
@@ -322,7 +371,7 @@ TEST(BlameTest, OnlyBadUnitsFailUnderRandomFaults) {
   }
 }
 
-TEST(BlameTest, WorkersRecoverAlthoughTheControlUnitKeepsFailing) {
+TEST(FailureTest, WorkersRecoverAlthoughTheCanaryKeepsFailing) {
   JobModel model(MakeShape({{2}}, 200, {1}), EndWhen(Ending::kFailure, [](const Execution& execution) {
                    return (execution.time > 10 && execution.time < 20) ||
                           (execution.unit_id < 22 && execution.time > 15);
@@ -331,7 +380,7 @@ TEST(BlameTest, WorkersRecoverAlthoughTheControlUnitKeepsFailing) {
   EXPECT_GE(model.log.saved_units.size(), 198);
 }
 
-TEST(BlameTest, WorkerRecoversAlthoughTheControlUnitAndTheLastQueuedUnitFail) {
+TEST(FailureTest, WorkerRecoversAlthoughTheCanaryAndTheLastQueuedUnitFail) {
   uint64_t bad_unit = 0;  // The highest that is probed during the outage.
   JobModel model(MakeShape({{1}}, 40, {1}), EndWhen(Ending::kFailure, [&](const Execution& execution) {
                    if (execution.time < 10) return false;
@@ -342,7 +391,7 @@ TEST(BlameTest, WorkerRecoversAlthoughTheControlUnitAndTheLastQueuedUnitFail) {
   EXPECT_GE(model.log.saved_units.size(), 38);
 }
 
-TEST(BlameTest, RefusedControlUnitIsReplaced) {
+TEST(FailureTest, RefusedCanaryIsReplaced) {
   JobShape shape = MakeShape({{4}, MakeRemoteSite(1)}, 5, {1});
   JobModel model(shape, {.job = {.max_attempts = 1}, .get_behaviour = [](const Execution& execution) {
                            if (execution.unit_id == 4) return Behaviour{Ending::kFailure, 2};
@@ -353,7 +402,7 @@ TEST(BlameTest, RefusedControlUnitIsReplaced) {
   EXPECT_EQ(model.execution_counts[3], 2);
 }
 
-TEST(BlameTest, WithheldUnitsFailWithoutAnExecution) {
+TEST(FailureTest, WithheldUnitsFailWithoutAnExecution) {
   JobModel model(MakeShape({{2}}, 300, {1}), {.is_input_withheld = [](uint64_t unit_id, double time) {
                    return time > 10 && unit_id < 290;
                  }});
@@ -369,7 +418,7 @@ TEST(BlameTest, WithheldUnitsFailWithoutAnExecution) {
   EXPECT_LE(model.executions.size(), 32);
 }
 
-TEST(BlameTest, BadUnitFailsAlthoughEveryControlUnitIsWithheld) {
+TEST(FailureTest, BadUnitFailsAlthoughEveryCanaryIsWithheld) {
   constexpr uint64_t kBadUnit = 10'000;
   ModelOptions options{.job = {.max_attempts = 1}};
   options.get_behaviour = [](const Execution& execution) {
@@ -388,7 +437,7 @@ TEST(BlameTest, BadUnitFailsAlthoughEveryControlUnitIsWithheld) {
   EXPECT_THAT(withheld_count, testing::AllOf(testing::Gt(1), testing::Lt(20)));
 }
 
-TEST(BlameTest, WithheldCopyDoesNotFailAUnitWhoseOriginalRuns) {
+TEST(FailureTest, WithheldCopyDoesNotFailAUnitWhoseOriginalRuns) {
   JobShape shape = MakeShape({{2}, MakeRemoteSite(2)}, 20, {1});
   shape.units[10].seconds = 20;
   size_t withheld_count = 0;
@@ -401,7 +450,7 @@ TEST(BlameTest, WithheldCopyDoesNotFailAUnitWhoseOriginalRuns) {
   EXPECT_EQ(withheld_count, 1);
 }
 
-TEST(BlameTest, RegionOfBadUnitsFailsWithoutDelay) {
+TEST(FailureTest, RegionOfBadUnitsFailsWithoutDelay) {
   for (const uint64_t first_bad_unit : {100, 1000}) {
     JobModel model(MakeShape(MakeThreeSites(2), 2000, {1}),
                    EndWhen(Ending::kFailure, [&](const Execution& execution) {
@@ -411,7 +460,7 @@ TEST(BlameTest, RegionOfBadUnitsFailsWithoutDelay) {
   }
 }
 
-TEST(BlameTest, RunInWhichNothingSucceedsEndsWithTheFailures) {
+TEST(FailureTest, RunInWhichNothingSucceedsEndsWithTheFailures) {
   for (const auto& [ending, seconds] :
        {std::pair(Ending::kFailure, 5), {Ending::kCrash, 60}, {Ending::kHostFault, 20}}) {
     for (const uint64_t unit_count : {1, 300}) {
@@ -422,13 +471,13 @@ TEST(BlameTest, RunInWhichNothingSucceedsEndsWithTheFailures) {
   }
 }
 
-TEST(BlameTest, FullDiskAtTheStartFailsNothing) {
+TEST(FailureTest, FullDiskAtTheStartFailsNothing) {
   JobModel model(MakeShape({{4}}, 100, {1}),
                  EndWhen(Ending::kHostFault, [](const Execution& execution) { return execution.time < 5; }));
   EXPECT_TRUE(EndsWithin(model, 33, 150));
 }
 
-TEST(BlameTest, FullDiskAtTheStartDoesNotFailTheOnlyUnit) {
+TEST(FailureTest, FullDiskAtTheStartDoesNotFailTheOnlyUnit) {
   for (const uint32_t max_attempts : {1, 3}) {
     for (const uint32_t worker_count : {1, 4, 16}) {
       ModelOptions options =
@@ -440,7 +489,7 @@ TEST(BlameTest, FullDiskAtTheStartDoesNotFailTheOnlyUnit) {
   }
 }
 
-TEST(BlameTest, KillsAndHostFaultsCostOnlyTime) {
+TEST(FailureTest, KillsAndHostFaultsCostOnlyTime) {
   for (const Ending ending : {Ending::kKill, Ending::kHostFault}) {
     JobModel model(MakeShape({{4}}, 100, {1}), EndWhen(ending, [](const Execution& execution) {
                      return execution.unit_id == 10 && execution.attempt_index < 11;
@@ -449,16 +498,16 @@ TEST(BlameTest, KillsAndHostFaultsCostOnlyTime) {
   }
 }
 
-TEST(BlameTest, BrokenWorkerWaitsForTheFirstLongUnit) {
+TEST(FailureTest, BrokenWorkerWaitsForTheFirstLongUnit) {
   JobModel model(MakeShape({{2}}, 100, {100}), EndWhen(Ending::kFailure, [](const Execution& execution) {
                    return execution.worker_index == 0;
                  }));
   model.RunUntil(90);
-  EXPECT_LE(model.log.attempts.size(), kSuspectFailureCount);
+  EXPECT_LE(model.log.attempts.size(), kBreakerThreshold);
   EXPECT_TRUE(EndsWithin(model, 10'001, 1120));
 }
 
-TEST(BlameTest, UnitThatIsAlwaysKilledRunsAndFailsLast) {
+TEST(FailureTest, UnitThatIsAlwaysKilledRunsAndFailsLast) {
   JobModel model(MakeShape({{4}}, 400, {1}),
                  EndWhen(Ending::kKill, [](const Execution& execution) { return execution.unit_id == 10; }));
   model.RunUntil(90);
@@ -467,7 +516,7 @@ TEST(BlameTest, UnitThatIsAlwaysKilledRunsAndFailsLast) {
   EXPECT_EQ(model.failures[0].attempt_count, 12);
 }
 
-TEST(BlameTest, FailureWaitsForASilentWorkerThatMayDeliver) {
+TEST(FailureTest, FailureWaitsForASilentWorkerThatMayDeliver) {
   JobModel model(MakeShape({{4}}, 100, {1}), {.get_behaviour = [](const Execution& execution) {
                    if (execution.unit_id != 0) return Behaviour{};
                    return Behaviour{execution.attempt_index == 0 ? Ending::kFreeze : Ending::kKill};
@@ -478,7 +527,7 @@ TEST(BlameTest, FailureWaitsForASilentWorkerThatMayDeliver) {
   EXPECT_TRUE(EndsWithin(model, 170, 115, 1));
 }
 
-TEST(BlameTest, CopiesThatFailDoNotFailTheRunningOriginal) {
+TEST(FailureTest, CopiesThatFailDoNotFailTheRunningOriginal) {
   JobShape shape = MakeShape({{4}}, 8, {1});
   shape.units[7].seconds = 60;
   JobModel model(shape, EndWhen(Ending::kFailure, [](const Execution& execution) {
@@ -487,7 +536,7 @@ TEST(BlameTest, CopiesThatFailDoNotFailTheRunningOriginal) {
   EXPECT_TRUE(EndsWithin(model, 62, 12));
 }
 
-TEST(BlameTest, UnitTimeoutFailsAUnitThatAlwaysHangs) {
+TEST(FailureTest, UnitTimeoutFailsAUnitThatAlwaysHangs) {
   ModelOptions options =
       EndWhen(Ending::kHang, [](const Execution& execution) { return execution.unit_id == 3; });
   options.job.unit_timeout = 5s;
@@ -496,7 +545,7 @@ TEST(BlameTest, UnitTimeoutFailsAUnitThatAlwaysHangs) {
   EXPECT_EQ(model.failures[0].message, "the attempt exceeded unit_timeout (5 s)");
 }
 
-TEST(BlameTest, RefusedUnitsMoveAndFailOnlyIfEverySiteRefuses) {
+TEST(FailureTest, RefusedUnitsMoveAndFailOnlyIfEverySiteRefuses) {
   JobModel model(MakeShape(MakeThreeSites(4), 1200, {0.5}),
                  EndWhen(Ending::kRefusal, [](const Execution& execution) {
                    return execution.unit_id == 7 || (execution.site != 2 && execution.unit_id % 5 == 4);

@@ -1,0 +1,182 @@
+// The master's part in attributing failures: canaries, stalls and failed units
+// (docs/internals/scheduling.md).
+#include <fmt/format.h>
+
+#include <ranges>
+
+#include "ensemble/master/leases/lease_scheduler.h"
+
+namespace metacomm {
+
+using enum LeaseState;
+
+void LeaseScheduler::RecordFailures(SiteIndex index, const SiteReport& report, TimePoint now) {
+  SiteRecord& site = sites_[index];
+  for (const auto& [unit_id, record] : report.attempts) {
+    if (log_.HasOutcome(unit_id) || !site.leases.units().Contains(unit_id)) continue;
+    const std::optional<AttemptCounts> counts = attempts_.MergeRecord(index, unit_id, record, now);
+    if (counts) environment_.AppendAttempts(unit_id, *counts);
+  }
+  tried_units_.Insert(SelectWithoutOutcome(report.failed_units));
+  // A unit that every site has returned avoids only the latest.
+  const RangeSet avoided_units = SelectWithoutOutcome(report.avoided_units);
+  RangeSet common_units = avoided_units;
+  for (const SiteRecord& other : sites_) {
+    if (&other != &site && other.load.usable_count > 0)
+      common_units = common_units.Intersect(other.avoided_units);
+  }
+  for (SiteRecord& other : sites_) other.avoided_units.Erase(common_units);
+  site.avoided_units.Insert(avoided_units);
+  if (site.load.time_limit / 5 * 4 > site.outlasted_limit) site.outlasting_units = {};
+  if (site.outlasting_units.empty()) site.outlasted_limit = site.load.time_limit;
+  site.outlasting_units.Insert(SelectWithoutOutcome(report.outlasting_units));
+  site.refused_units.Insert(SelectWithoutOutcome(report.refused_units));
+  if (!report.refused_units.empty())
+    latest_refusal_ = {.message = report.refusal_message, .site = job_.sites[index].name};
+}
+
+void LeaseScheduler::ResolveDeferredUnits(TimePoint now) {
+  if (attempts_.deferred_units().empty()) return;
+  if (unleased_units_.empty()) RequeueUnits(attempts_.TakeUnitsToRunLast());
+  const bool has_other_work =
+      !SelectWithoutOutcome(round_units_).Subtract(attempts_.deferred_units()).empty();
+  const Duration unit_time = FromSeconds(planner_.EstimateCosts(job_.master_site).seconds);
+  for (const UnitFailure& failure : attempts_.FindFailures(has_other_work, unit_time, now)) FailUnit(failure);
+}
+
+// These units wait for a host with a longer time limit.
+RangeSet LeaseScheduler::SelectUnrunnableUnits() const {
+  RangeSet units;
+  for (const SiteRecord& site : sites_) units.Insert(site.outlasting_units.Intersect(unleased_units_));
+  for (size_t index = 0; index < sites_.size(); ++index) {
+    const SiteRecord& site = sites_[index];
+    if (job_.sites[index].worker_count > 0 || site.load.worker_count > 0)
+      units.Erase(units.Subtract(site.outlasting_units).Subtract(site.refused_units));
+  }
+  return units;
+}
+
+// Returns the saved units which show that the remaining ones can succeed. Those of an earlier revision do
+// not, nor those before a retry of all the units that are left.
+RangeSet LeaseScheduler::SelectReferenceUnits() const {
+  const GenerationHistory& history = log_.generations;
+  RangeSet units = history.SelectUnitsOfRevision(log_.saved_units, history.GetRevision());
+  if (history.generations().empty()) return units;
+  const RangeSet& retried_units = history.generations().back().record.discarded_units;
+  return SelectWithoutOutcome(round_units_).Subtract(retried_units).empty() ? units.Intersect(retried_units)
+                                                                            : units;
+}
+
+// Returns whether the site has a canary, or is about to get one.
+bool LeaseScheduler::ProvideCanary(SiteRecord& site, TimePoint now) {
+  if (has_side_effects_ || !site.IsActive()) return false;
+  if (site.load.has_canary) return now < site.worker_time + timings_.silence_timeout;
+  if (!site.load.needs_health_check) return false;
+  // A program need not be able to make the inputs of an earlier round.
+  const RangeSet saved_units = SelectReferenceUnits().Intersect(round_units_);
+  if (!saved_units.empty() && (!site.transfers.empty() || site.input_request_count > 0)) return true;
+  // A site that asks again could not use the previous one, for example because its ABI refuses it.
+  // That may hold for all saved units, so the distance to the next one doubles.
+  RangeSet units = saved_units.Subtract(site.canaries).TakeLast(std::max<uint64_t>(site.canaries.size(), 1));
+  if (units.empty()) return false;
+  site.canaries.Insert(units);
+  RequestInputs(site, {.units = units.TakeFirst(1), .kind = LeaseKind::kCanary});
+  return true;
+}
+
+// Whether a worker with a closed circuit breaker runs a unit, has one to run, or has yet to start.
+bool LeaseScheduler::IsSuccessExpected(TimePoint now) const {
+  if (!HaveAllWorkersStarted(now, timings_.silence_timeout) && now < start_time_ + job_.site_autonomy)
+    return true;
+  RangeSet unstarted_units = SelectWithoutOutcome(round_units_).Subtract(attempts_.deferred_units());
+  for (const SiteRecord& site : sites_) unstarted_units.Erase(site.leases[kStarted]);
+  return std::ranges::any_of(sites_, [&](const SiteRecord& site) {
+    return site.IsActive() && site.load.usable_count > 0 &&
+           (site.load.idle_count < site.load.usable_count ||
+            !unstarted_units.Subtract(site.refused_units).empty());
+  });
+}
+
+// Without a canary, bad units look like an outage. Failures then count unconfirmed until the next success: at
+// once if no unit has ever succeeded, and otherwise once each remaining unit has failed and a wait has
+// passed.
+void LeaseScheduler::UpdateConfirmation(TimePoint now) {
+  if (std::ranges::none_of(sites_, [](const SiteRecord& site) { return site.load.needs_health_check; }))
+    return;
+  bool has_canary = false;
+  for (SiteRecord& site : sites_) has_canary = ProvideCanary(site, now) || has_canary;
+  if (has_canary || IsSuccessExpected(now)) return;
+  const Duration wait = std::min(timings_.silence_timeout + (outage_.start_time - round_start_time_),
+                                 timings_.max_assumed_unit_time);
+  if (SelectReferenceUnits().empty() ||
+      (now > outage_.start_time + wait && SelectWithoutOutcome(round_units_)
+                                              .Subtract(attempts_.deferred_units())
+                                              .Subtract(tried_units_)
+                                              .empty()))
+    outage_.confirms_failures = false;
+}
+
+// The time does not count while a site that is cut off or waits for an allocation may yet succeed.
+void LeaseScheduler::UpdateStallDuration(Duration interval, TimePoint now) {
+  if (is_paused_ || now - outage_.start_time < stall_duration_) stall_duration_ = {};
+  if (is_paused_ || !GetStallCause()) return;
+  for (size_t index = 0; index < sites_.size(); ++index) {
+    const SiteRecord& site = sites_[index];
+    const bool is_absent =
+        !site.IsActive() || (site.load.worker_count == 0 && site.quarantined_workers.empty() &&
+                             CountStartableUnits(static_cast<SiteIndex>(index)) > 0);
+    if (is_absent && job_.sites[index].worker_count > 0 &&
+        now < std::max(site.worker_time, start_time_) + job_.site_autonomy)
+      return;
+  }
+  stall_duration_ += interval;
+}
+
+// No worker gets a withheld input, so it counts against none.
+void LeaseScheduler::HandleWithheldInputs(SiteRecord& site, const InputRequest& request, TimePoint now) {
+  if (request.kind == LeaseKind::kCanary) return;  // ProvideCanary selects another one.
+  for (const auto& [unit_id, reason] : request.withholding_reasons) {
+    if (log_.HasOutcome(unit_id)) continue;
+    attempts_.RecordWithheldInput(unit_id, reason, now);
+    unleased_units_.Erase(unit_id);
+    // The site that was to get a copy may itself have the original, so it keeps the lease.
+    if (request.kind == LeaseKind::kCopy && site.leases[kInTransit].Contains(unit_id))
+      site.leases.SetState(RangeSet::Of(unit_id), kStarted);
+  }
+}
+
+std::vector<std::string> LeaseScheduler::ListWarnings() const {
+  std::vector<std::string> warnings;
+  if (const RangeSet units = SelectUnrunnableUnits(); !units.empty()) {
+    warnings.push_back(
+        fmt::format("{} units, such as unit {}, take longer than the time limit of every site; "
+                    "raise a limit, or save checkpoints",
+                    units.size(), units.front()));
+  }
+  if (const RangeSet& units = attempts_.preempted_units(); !units.empty()) {
+    warnings.push_back(
+        fmt::format("{} units, such as unit {}, were each interrupted by the end of {} or more "
+                    "allocations; raise the time limit, or save checkpoints",
+                    units.size(), units.front(), kInterruptionsPerMove));
+  }
+  for (size_t index = 0; index < sites_.size(); ++index) {
+    if (!sites_[index].load.warning.empty())
+      warnings.push_back(fmt::format("site {}: {}", job_.sites[index].name, sites_[index].load.warning));
+  }
+  return warnings;
+}
+
+std::optional<std::string> LeaseScheduler::GetStallCause() const {
+  if (const RangeSet units = SelectUnrunnableUnits();
+      !units.empty() && units.size() == SelectWithoutOutcome(round_units_).size())
+    return ListWarnings().front();
+  std::optional<std::string> cause;
+  for (const SiteRecord& site : sites_ | std::views::filter(&SiteRecord::IsActive)) {
+    if (site.load.usable_count > 0) return std::nullopt;
+    if (!site.quarantined_workers.empty())
+      cause = "units fail on every worker: " + site.quarantined_workers.front().reason;
+  }
+  return cause;
+}
+
+}  // namespace metacomm

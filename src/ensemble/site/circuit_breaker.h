@@ -1,0 +1,37 @@
+#pragma once
+
+#include "ensemble/protocol/messages.h"
+
+namespace metacomm {
+
+// This many consecutive failures open a worker's circuit breaker.
+constexpr uint32_t kBreakerThreshold = 4;
+
+// The count of an AttemptRecord to which an execution without a result adds.
+enum class FailureKind : uint8_t { kNone, kLoss, kFailure };
+
+// The health of one rank, across its restarts. While the breaker is open, the worker runs only health checks,
+// whose failures count toward no unit. From the first failed one, it is reported as quarantined.
+struct CircuitBreaker {
+  double failure_score = 0;  // Since the latest success.
+  double threshold = kBreakerThreshold;
+  uint32_t failed_check_count = 0;
+  TimePoint next_check_time;
+  std::string host, reason;
+  std::map<uint64_t, FailureKind> unconfirmed_failures;  // By unit. The worker's next success confirms them.
+  TimePoint confirmation_deadline;                       // Without a success by then, it has left or hangs.
+
+  bool IsOpen() const { return failure_score >= threshold; }
+  void RecordSuccess() {
+    // If the first health check succeeds, the units were at fault, and many more must fail before the next.
+    const bool was_false_alarm = IsOpen() && failed_check_count == 0;
+    if (failure_score > 0) *this = {.threshold = threshold * (was_false_alarm ? 2 * kBreakerThreshold : 1)};
+  }
+  void RecordFailedCheck(const SchedulerTimings& timings, TimePoint now) {
+    failure_score = std::max(failure_score, threshold);
+    next_check_time = now + std::min(timings.report_interval * (1 << std::min(failed_check_count++, 16U)),
+                                     timings.silence_timeout);
+  }
+};
+
+}  // namespace metacomm

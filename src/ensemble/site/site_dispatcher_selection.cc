@@ -1,0 +1,131 @@
+// Which unit a SiteDispatcher gives to a worker: order, admission under a time limit, and checkpoints
+// (docs/internals/scheduling.md).
+#include <cmath>
+
+#include "ensemble/site/site_dispatcher.h"
+
+namespace metacomm {
+namespace {
+
+// A host with this share of its site's time limit left starts any unit, since no other host could do better.
+constexpr double kNewHostShare = 0.9;
+// A unit that such a host preempts after this share of the limit does not fit the site.
+constexpr double kOutlastingShare = 0.8;
+// With checkpoints, an attempt needs only this long.
+constexpr Duration kMinCheckpointedTime = 2s;
+
+RangeSet SelectFirst(const RangeSet& units, uint64_t count) {
+  RangeSet selection;
+  for (auto range = units.ranges().begin(); range != units.ranges().end() && selection.size() < count;
+       ++range)
+    selection.Insert(range->first, std::min(range->second, range->first + count - selection.size()));
+  return selection;
+}
+
+}  // namespace
+
+using enum UnitState;
+
+double SiteDispatcher::PredictSeconds(uint64_t unit_id) const {
+  if (const auto seconds = durations_.FindSeconds(unit_id))
+    return *seconds * directive_.durations.site_factor;
+  return ToSeconds(directive_.durations.is_measured ? directive_.unit_time : latest_unit_time_);
+}
+
+// Returns the longest predicted duration that the worker's host will probably not interrupt.
+double SiteDispatcher::GetAdmittedSeconds(const Worker& worker, TimePoint now) const {
+  if (!worker.deadline) return INFINITY;
+  const Duration remaining_time = *worker.deadline - now;
+  if (remaining_time >= kNewHostShare * load_.time_limit) return INFINITY;
+  if (has_checkpoints_) return remaining_time >= kMinCheckpointedTime ? INFINITY : -1;
+  return ToSeconds(remaining_time) / directive_.durations.likely_ratio;
+}
+
+// Returns at most `count` units of `state`: in id order, unless a long one is due or the first does not fit.
+RangeSet SiteDispatcher::SelectUnits(UnitState state, uint64_t count, double max_seconds) {
+  const RangeSet& queue = state_.leases()[state];
+  const auto select_longest = [&](double min_seconds) {
+    const double factor = directive_.durations.site_factor;
+    return state == kQueued ? durations_.SelectLongest(queue, min_seconds / factor, max_seconds / factor, 1)
+                            : RangeSet();
+  };
+  if (queue.empty() || count == 0) return {};
+  if (RangeSet units = select_longest(directive_.durations.due_seconds); !units.empty()) return units;
+  return PredictSeconds(queue.front()) <= max_seconds ? SelectFirst(queue, count) : select_longest(0);
+}
+
+// Returns whether units remain to be assigned.
+bool SiteDispatcher::AssignNextUnits(Worker& worker, TimePoint now) {
+  const auto& leases = state_.leases();
+  const UnitState state = leases[kQueued].empty() ? kCopy : kQueued;
+  const uint64_t startable_count = leases[state].empty() ? 0 : CountStartableUnits(now);
+  if (startable_count == 0 && leases[kReissued].empty() && leases[kRetry].empty()) return false;
+  if (!pool_.IsAvailable(worker) || pool_.IsOpen(*worker.breaker) || AssignRetry(worker, now)) return true;
+  const double max_seconds = GetAdmittedSeconds(worker, now);
+  for (const UnitState source : {kReissued, state}) {
+    // Near the end of the queue, no worker takes more than its share.
+    const uint64_t count =
+        std::clamp<uint64_t>(leases[source].size() / pool_.workers().size(), 1, worker.requested_count);
+    const RangeSet units =
+        SelectUnits(source, source == kReissued ? count : std::min(count, startable_count), max_seconds);
+    if (units.empty()) continue;
+    AssignUnits(worker, units, source == kReissued, now);
+    is_check_due_ = is_check_due_ || leases[kQueued].empty();
+    return true;
+  }
+  if (startable_count > 0 && worker.units.empty()) StopWorker(worker, {.releases_host = true});
+  return true;
+}
+
+// Another site would end these units in time, and this one would not.
+void SiteDispatcher::ReturnLongUnits() {
+  const DurationDirective& durations = directive_.durations;
+  if (!std::isfinite(durations.max_seconds)) return;
+  const RangeSet units = durations_.SelectLongest(
+      state_.leases()[kQueued], durations.max_seconds / durations.site_factor, INFINITY, UINT64_MAX);
+  session_.pending_report().avoided_units.Insert(units);
+  state_.SetState(units, kReturning);
+}
+
+void SiteDispatcher::HandleCheckpoint(Worker& worker, const CheckpointReport& checkpoint, TimePoint now) {
+  const uint64_t unit_id = checkpoint.unit_id;
+  if (!checkpoint.warning.empty()) {
+    checkpoint_warning_ = checkpoint.warning;
+    checkpoint_warning_time_ = now;
+  }
+  if (checkpoint.kind == CheckpointReport::kLimited || !worker.units.Contains(unit_id) ||
+      !state_.leases().units().Contains(unit_id))
+    return;
+  has_checkpoints_ = true;
+  worker.checkpoint_progress = checkpoint.progress;
+  if (checkpoint.kind == CheckpointReport::kLoaded) worker.resumed_unit = unit_id;
+  // An execution is late only by the time since its latest checkpoint.
+  pool_.SetStartTime(worker, now);
+  AttemptRecord& record = state_.ModifyAttempts(unit_id);
+  const bool had_losses = record.loss_count > 0;
+  record.Merge({.checkpoint_progress = checkpoint.progress});
+  if (had_losses) session_.pending_report().attempts[unit_id] = record;
+}
+
+// The end of an allocation counts toward no limit, but a unit that meets it repeatedly must move.
+void SiteDispatcher::RecordPreemption(const Worker& worker, uint64_t unit_id, TimePoint now) {
+  if (SelectUnfinished(RangeSet::Of(unit_id)).empty()) return;
+  if (worker.deadline && *worker.deadline - worker.start_time >= kNewHostShare * load_.time_limit &&
+      now - worker.start_time >= kOutlastingShare * load_.time_limit) {
+    session_.pending_report().outlasting_units.Insert(unit_id);
+    return state_.SetState(RangeSet::Of(unit_id), kReturning);
+  }
+  ++state_.ModifyAttempts(unit_id).preemption_count;
+  CountFailure(unit_id, FailureKind::kNone);
+  MoveIfInterrupted(unit_id, now);
+}
+
+// A site's hosts may be too small or too short-lived for the unit. Its checkpoints stay at the site.
+void SiteDispatcher::MoveIfInterrupted(uint64_t unit_id, TimePoint now) {
+  const AttemptRecord& record = state_.attempts().at(unit_id);
+  if ((record.loss_count + record.preemption_count) % kInterruptionsPerMove == 0 &&
+      record.checkpoint_progress == 0s && session_.IsMasterResponsive(now))
+    ReturnFailedUnit(unit_id);
+}
+
+}  // namespace metacomm
