@@ -18,7 +18,7 @@ constexpr size_t kMinDataFrameSize = 2000;
 constexpr Duration kDialInterval = 190ms;
 // Three round trips of 1.6 s behind a full queue fit into this.
 constexpr Duration kAttemptTimeout = 8s;
-constexpr Duration kRetirementDelay = 200ms;
+constexpr Duration kRetirementDelay = 1s;
 constexpr Duration kResolveInterval = 5s;
 constexpr size_t kMaxAcceptedAttemptCount = 512;
 // Gateways start in any order, so a shorter outage is not logged unless a peer was refused.
@@ -370,7 +370,12 @@ bool LinkManager::PrepareSession(const Attempt& attempt, const LinkJoin& join) {
   const bool was_open = neighbor.session.IsOpen();
   // Closing at once could reach the peer before the new session does, and make this gateway seem dead.
   neighbor.retired_session = std::exchange(neighbor.session, {});
-  neighbor.retired_session.DetachHandlers();
+  // The packets that are still in transit on it would otherwise cross the link twice.
+  const auto handle_frame = [this, id, &neighbor](LinkFrameType type, const SharedBytes& frame) {
+    if (neighbor.session.IsOpen() && (type == LinkFrameType::kPacket || type == LinkFrameType::kSparePacket))
+      handlers_.on_frame(id, type, frame);
+  };
+  neighbor.retired_session.SetHandlers({.on_frame = handle_frame, .on_closed = [](const Error&) {}});
   neighbor.retired_at = GetMonotonicTime();
   neighbor.incarnation = attempt.hello->incarnation;
   neighbor.session_number = join.session_number;

@@ -16,11 +16,9 @@ void LinkSession::AddStream(size_t index, std::unique_ptr<TlsStream> stream, Tim
   streams_[index] = {std::move(stream), now, now};
 }
 
-void LinkSession::DetachHandlers() {
+void LinkSession::SetHandlers(const TlsStream::Handlers& handlers) {
   for (const Stream& entry : streams_) {
-    if (!entry.stream) continue;
-    entry.stream->SetHandlers(
-        {.on_frame = [](LinkFrameType, const SharedBytes&) {}, .on_closed = [](const Error&) {}});
+    if (entry.stream) entry.stream->SetHandlers(handlers);
   }
 }
 

@@ -22,8 +22,8 @@ class LinkSession {
   bool IsOpen() const { return HasStream(kPriorityStreamIndex); }
   bool IsEmpty() const { return streams_.empty(); }
   void AddStream(size_t index, std::unique_ptr<TlsStream> stream, TimePoint now);
-  // The streams stay connected, but call no handler any more.
-  void DetachHandlers();
+  // Replaces the handlers of every stream.
+  void SetHandlers(const TlsStream::Handlers& handlers);
 
   // Returns null if the session is not open or, with `needs_room`, if no stream of `lane` has room.
   TlsStream* FindStream(Lane lane, bool needs_room) const;

@@ -1,6 +1,7 @@
 #include "gateway/rate/echo_window.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace metacomm {
 namespace {
@@ -8,6 +9,8 @@ namespace {
 constexpr size_t kMaxProbeCount = 4096;
 constexpr Duration kMinComparisonInterval = 200ms;
 constexpr Duration kMinDrainDuration = 500ms;
+// Above the interval between the probes of a session that carries packets.
+constexpr Duration kMinOutageDuration = 400ms;
 // An idle link must not take a queue in the reverse direction for a low capacity.
 constexpr uint64_t kMinDrainSize = 32 << 10;
 
@@ -23,7 +26,9 @@ std::optional<double> EchoWindow::HandleEcho(TimePoint send_time, TimePoint now)
   std::optional<Probe> probe;
   for (; !probes_.empty() && probes_.front().send_time <= send_time; probes_.pop_front())
     probe = Probe{send_time, probes_.front().sent_size, now};
+  const Duration silence = now - std::exchange(echo_time_, now);
   if (!closed_at_) return std::nullopt;
+  has_outage_ = has_outage_ || silence > kMinOutageDuration;
   if (drained_at_) {
     if (send_time >= *drained_at_) UpdateBase({send_time, round_trip_time});
   } else if (send_time >= *closed_at_) {
@@ -64,6 +69,7 @@ void EchoWindow::Update(Duration tolerance, TimePoint now) {
     return;
   }
   closed_at_.reset();
+  has_outage_ = false;
   first_answered_.reset();
   last_answered_.reset();
   drained_at_.reset();

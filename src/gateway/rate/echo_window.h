@@ -22,6 +22,8 @@ class EchoWindow {
   void Update(Duration tolerance, TimePoint now);
   // While it is closed, the caller must send only control traffic.
   bool IsClosed() const { return closed_at_.has_value(); }
+  // Whether the window is closed, and all echoes have stopped for a while since.
+  bool HasOutage() const { return has_outage_; }
 
  private:
   struct Probe {
@@ -39,6 +41,8 @@ class EchoWindow {
 
   std::deque<Probe> probes_;  // Those after the latest one that was answered.
   std::optional<Duration> base_round_trip_time_;
+  TimePoint echo_time_;  // Of the latest echo.
+  bool has_outage_ = false;
   std::optional<TimePoint> closed_at_;
   // Of the probes that were sent before closed_at_ and answered after it.
   std::optional<Probe> first_answered_;

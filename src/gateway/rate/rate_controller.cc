@@ -122,6 +122,14 @@ void RateController::ResetBaseDelay() {
 }
 
 void RateController::HandleEcho(const ProbeEcho& echo, TimePoint now) {
+  // Probes that have waited out a cut say nothing about the capacity or the queue after it. If a deep queue
+  // has caused the silence instead, EchoWindow measures its rate.
+  if (window_.HasOutage()) {
+    pending_probes_.clear();
+    samples_.clear();
+    excess_start_.reset();
+    return;
+  }
   const TimePoint send_time(echo.send_time);
   while (!pending_probes_.empty() && pending_probes_.front().send_time < send_time)
     pending_probes_.pop_front();

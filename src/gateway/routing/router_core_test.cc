@@ -227,6 +227,21 @@ TEST(RouterCoreTest, DeepQueueDrainsAfterTheCapacityFallsToOneTwentieth) {
   }
 }
 
+TEST(RouterCoreTest, LinkThatHoldsItsDataDuringOutagesIsFullBetweenThem) {
+  for (const Duration outage : {600ms, 1000ms, 2000ms}) {
+    Workload workload(2);
+    workload.SaturateLink(1);
+    workload.links.RunFor(3s);
+    double uptime_share = 0;
+    for (int cycle = 0; cycle < 5; ++cycle) {
+      workload.links.GetPath(1, 0).stalled_until = workload.links.GetPath(0, 1).stalled_until =
+          workload.links.now() + outage;
+      uptime_share += workload.Measure(outage + 2s).link_share * ToSeconds(outage + 2s) / 2 / 5;
+    }
+    EXPECT_GT(uptime_share, 0.9) << ToSeconds(outage);
+  }
+}
+
 TEST(RouterCoreTest, RateRecoversWhenTheBaseDelayChanges) {
   Workload workload(2);
   workload.SaturateLink(1);
