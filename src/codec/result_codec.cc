@@ -4,6 +4,7 @@
 #include <array>
 #include <utility>
 
+#include "base/checksum.h"
 #include "codec/stream/delta_codec.h"
 #include "codec/stream/header_codec.h"
 #include "codec/stream/method_backoff.h"
@@ -19,6 +20,9 @@ constexpr size_t kMaxCodedPayloadSize = 2 * kMaxBatchPayloadSize;
 constexpr size_t kChecksumSize = 8;
 
 enum class Method : uint8_t { kVerbatim, kStored, kZstd, kDelta, kPrediction };
+// Added to the method if the payload's size, which then follows the header, differs from the previous
+// batch's.
+constexpr uint8_t kHasPayloadSize = 8;
 
 // Returns nullopt unless the decoder would restore exactly these bytes from the parsed fields.
 std::optional<ResultBatch> ParseRestorableBatch(const SharedBytes& encoded) {
@@ -42,6 +46,18 @@ std::optional<ResultBatch> ParseRestorableBatch(const SharedBytes& encoded) {
   } catch (const Error&) {
     return std::nullopt;
   }
+}
+
+[[noreturn]] void ThrowChecksumMismatch() {
+  throw Error(ErrorCode::kProtocol, "a decoded result batch does not match its checksum");
+}
+
+// Of the batches' own checksums, in their order.
+uint64_t ComputeGroupChecksum(const std::vector<SharedBytes>& batches) {
+  ByteWriter checksums;
+  for (const SharedBytes& batch : batches)
+    checksums.WriteRaw(batch.view().last(std::min(batch.size(), kChecksumSize)));
+  return ComputeChecksum(checksums.bytes());
 }
 
 bool HasValidResults(const Type& type, const ResultBatch& batch) {
@@ -72,7 +88,7 @@ class StreamState {
       types_.emplace(id, TypeState{std::move(type), std::move(layout)});
   }
 
-  Bytes Encode(const SharedBytes& encoded, CompressionLevel level) {
+  Bytes Encode(const SharedBytes& encoded, CompressionLevel level, bool has_checksum) {
     ByteWriter writer;
     if (!std::exchange(has_started_, true)) {
       writer.WriteFixed(kStreamFormatVersion);
@@ -80,15 +96,17 @@ class StreamState {
     }
     const auto batch = level == CompressionLevel::kNone ? std::nullopt : ParseRestorableBatch(encoded);
     const Method method = batch ? SelectMethod(*batch, level) : Method::kVerbatim;
-    writer.WriteFixed(static_cast<uint8_t>(method));
     if (method == Method::kVerbatim) {
+      writer.WriteFixed(static_cast<uint8_t>(method));
       writer.WriteRaw(encoded);
       return writer.TakeBytes();
     }
     const size_t payload_size = batch->payload.size();
+    const bool has_size = std::exchange(payload_size_, payload_size) != payload_size;
+    writer.WriteVarint(static_cast<uint8_t>(method) + (has_size ? kHasPayloadSize : 0));
     headers_.Write(*batch, writer);
-    writer.WriteVarint(payload_size);
-    writer.WriteRaw(encoded.view().last(kChecksumSize));
+    if (has_size) writer.WriteVarint(payload_size);
+    if (has_checksum) writer.WriteRaw(encoded.view().last(kChecksumSize));
     const size_t header_size = writer.bytes().size();
     if (method == Method::kStored) {
       writer.WriteRaw(batch->payload);
@@ -109,7 +127,7 @@ class StreamState {
     return writer.TakeBytes();
   }
 
-  SharedBytes Decode(ByteView frame) {
+  SharedBytes Decode(ByteView frame, bool has_checksum) {
     ByteReader reader(frame);
     if (!std::exchange(has_started_, true)) {
       if (const auto version = reader.ReadFixed<uint8_t>(); version != kStreamFormatVersion) {
@@ -118,15 +136,17 @@ class StreamState {
       }
       predictor_ = PredictionCodec(reader.ReadVarint(kMaxHistorySize));
     }
-    const auto method = static_cast<Method>(reader.ReadVarint(static_cast<uint8_t>(Method::kPrediction)));
+    const uint64_t code = reader.ReadVarint(2 * kHasPayloadSize - 1);
+    const auto method = static_cast<Method>(code % kHasPayloadSize);
+    if (method > Method::kPrediction) throw Error(ErrorCode::kProtocol, "malformed frame: unknown method");
     if (method == Method::kVerbatim) {
       if (!HasValidChecksum(reader.remaining())) ThrowChecksumMismatch();
       return SharedBytes::Copy(reader.remaining());
     }
     ResultBatch batch = headers_.Read(reader);
-    const size_t payload_size = reader.ReadVarint(kMaxCodedPayloadSize);
-    const ByteView checksum = reader.ReadRaw(kChecksumSize);
-    batch.payload = DecodePayload(method, batch, payload_size, reader);
+    if (code >= kHasPayloadSize) payload_size_ = reader.ReadVarint(kMaxCodedPayloadSize);
+    const ByteView checksum = reader.ReadRaw(has_checksum ? kChecksumSize : 0);
+    batch.payload = DecodePayload(method, batch, payload_size_, reader);
     SharedBytes encoded = EncodeResultBatch(batch);
     if (!std::ranges::equal(encoded.view().last(checksum.size()), checksum)) ThrowChecksumMismatch();
     return encoded;
@@ -137,10 +157,6 @@ class StreamState {
     TypePtr type;
     ColumnLayout layout;
   };
-
-  [[noreturn]] static void ThrowChecksumMismatch() {
-    throw Error(ErrorCode::kProtocol, "a decoded result batch does not match its checksum");
-  }
 
   TypeState& GetTypeState(uint64_t type_id) {
     const auto found = types_.find(type_id);
@@ -180,6 +196,7 @@ class StreamState {
   size_t history_size_;
   PredictionCodec predictor_;
   bool has_started_ = false;
+  size_t payload_size_ = 0;  // Of the previous batch.
   std::map<uint64_t, TypeState> types_;
   HeaderCodec headers_;
   ZstdStream zstd_{1, history_size_};
@@ -201,7 +218,14 @@ BatchEncoder::~BatchEncoder() = default;
 void BatchEncoder::AddType(TypePtr type) { state_->AddType(std::move(type)); }
 
 Bytes BatchEncoder::Encode(const SharedBytes& encoded_batch, CompressionLevel level) {
-  return state_->Encode(encoded_batch, level);
+  return state_->Encode(encoded_batch, level, true);
+}
+
+Bytes BatchEncoder::EncodeGroup(const std::vector<SharedBytes>& encoded_batches, CompressionLevel level) {
+  ByteWriter writer;
+  writer.WriteFixed(ComputeGroupChecksum(encoded_batches));
+  for (const SharedBytes& batch : encoded_batches) writer.WriteBlob(state_->Encode(batch, level, false));
+  return writer.TakeBytes();
 }
 
 BatchDecoder::BatchDecoder() : state_(std::make_unique<StreamState>(0)) {}
@@ -211,6 +235,15 @@ BatchDecoder::~BatchDecoder() = default;
 
 void BatchDecoder::AddType(TypePtr type) { state_->AddType(std::move(type)); }
 
-SharedBytes BatchDecoder::Decode(ByteView frame) { return state_->Decode(frame); }
+SharedBytes BatchDecoder::Decode(ByteView frame) { return state_->Decode(frame, true); }
+
+std::vector<SharedBytes> BatchDecoder::DecodeGroup(ByteView group) {
+  ByteReader reader(group);
+  const auto checksum = reader.ReadFixed<uint64_t>();
+  std::vector<SharedBytes> batches;
+  while (!reader.remaining().empty()) batches.push_back(state_->Decode(reader.ReadBlob(), false));
+  if (ComputeGroupChecksum(batches) != checksum) ThrowChecksumMismatch();
+  return batches;
+}
 
 }  // namespace metacomm

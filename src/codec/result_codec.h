@@ -41,6 +41,8 @@ class BatchEncoder {
   void AddType(TypePtr type);
   // Returns the frame for a batch from EncodeResultBatch. Does not verify the batch's checksum.
   Bytes Encode(const SharedBytes& encoded_batch, CompressionLevel level);
+  // As Encode for each, with one checksum for all.
+  Bytes EncodeGroup(const std::vector<SharedBytes>& encoded_batches, CompressionLevel level);
 
  private:
   std::unique_ptr<StreamState> state_;
@@ -57,6 +59,7 @@ class BatchDecoder {
   void AddType(TypePtr type);
   // Returns the exact batch, after verifying its checksum. Throws kProtocol otherwise.
   SharedBytes Decode(ByteView frame);
+  std::vector<SharedBytes> DecodeGroup(ByteView group);
 
  private:
   std::unique_ptr<StreamState> state_;

@@ -230,6 +230,20 @@ TEST(ResultCodecTest, SmallBatchCarriesItsWholeChecksum) {
   EXPECT_FALSE(std::ranges::search(frame, batch.view().last(8)).empty());
 }
 
+TEST(ResultCodecTest, ChecksumOfAGroupCoversEveryBatch) {
+  const TypePtr type = MakeArrayType(CType::kByte, 4);
+  const std::vector batches = {MakeBatch(*type, 0, {Bytes{1, 2, 3, 4}}),
+                               MakeBatch(*type, 1, {Bytes{5, 6, 7, 8}})};
+  const Bytes group = BatchEncoder().EncodeGroup(batches, CompressionLevel::kZstd);
+  EXPECT_TRUE(std::ranges::equal(BatchDecoder().DecodeGroup(group), batches, std::ranges::equal,
+                                 &SharedBytes::view, &SharedBytes::view));
+  for (const Bytes& payload : {Bytes{1, 2, 3, 4}, Bytes{5, 6, 7, 8}}) {
+    Bytes damaged_group = group;
+    ++std::ranges::search(damaged_group, payload).front();
+    EXPECT_THROW(BatchDecoder().DecodeGroup(damaged_group), Error);
+  }
+}
+
 TEST(ResultCodecTest, DamagedFramesAreRefusedOrHarmless) {
   const TypePtr type = MakeMixedType(ParseAbi("ppc32"));
   std::mt19937_64 random(4);

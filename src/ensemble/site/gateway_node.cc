@@ -304,6 +304,10 @@ void GatewayNode::SendMirrorSnapshot(GatewayId sibling) {
 
 void GatewayNode::ApplyBacklogUpdate(uint16_t gateway_index, BacklogUpdate update) {
   if (update.generation != site_state_.ensemble().generation) update.saved_units = {};
+  // A worker that has lost a connection sends its results again, so two gateways, or one twice, may hold
+  // them.
+  if (relay_.HasUnsentBatches() && !update.saved_units.empty())
+    relay_.RecordFinishedUnits(update.saved_units, update.generation);
   site_state_.ApplyBacklogUpdate(gateway_index, update);
   if (dispatcher_) return dispatcher_->HandleBacklogUpdate(update);
   // The mirror lags while the dispatcher is unreachable, and its successor must not re-issue saved units.
@@ -389,7 +393,8 @@ void GatewayNode::SetPortal(std::optional<GatewayId> portal, TimePoint now) {
 
 void GatewayNode::Flush(TimePoint now) {
   PublishState();
-  relay_.Flush();
+  // Only the last results of a round are awaited.
+  relay_.Flush(!site_state_.leases()[UnitState::kQueued].empty(), now);
   std::optional<Peer> upstream = portal_;
   if (portal_ == id_)
     upstream = state_.master_connection != 0 ? std::optional<Peer>(state_.master_connection) : std::nullopt;

@@ -27,6 +27,9 @@ constexpr Duration kStateWriteInterval = 1s;
 // A worker needs acknowledgements only to free its buffer, and each one wakes it, so small ones are combined.
 constexpr uint32_t kPromptAcknowledgementSize = uint32_t{128} << 10;
 constexpr Duration kAcknowledgementInterval = 500ms;
+// A packet and its acknowledgements take about 300 bytes of a link, and a small result takes 25.
+constexpr Duration kMaxResultDelay = 200ms;
+constexpr uint64_t kMaxDelayedSize = 16 << 10;
 
 }  // namespace
 
@@ -58,7 +61,9 @@ bool ResultRelay::HandleSenderMessage(const Peer& peer, const Message& message, 
     const uint64_t used_credit = std::min<uint64_t>(sender.credit, results->tail.size());
     sender.credit -= used_credit;
     worker_credit_ -= used_credit;
-    InsertBatch(results->tail, {peer, sender.id, results->batch_id, now});
+    const bool is_first_delayed = delayed_size_ == 0;
+    const uint64_t batch_id = InsertBatch(results->tail, {peer, sender.id, results->batch_id, now});
+    if (is_first_delayed) first_delayed_batch_id_ = batch_id;
   } else if (const auto* request = std::get_if<CreditRequest>(&message)) {
     // Credit that the worker could not use is replaced by the new grant.
     worker_credit_ -= std::exchange(GetSender(peer).credit, 0);
@@ -94,6 +99,7 @@ uint64_t ResultRelay::InsertBatch(const SharedBytes& encoded, HeldBatch held) {
     backlog_update_.added_units.Insert(entry.units);
     backlog_update_.removed_units.Erase(entry.units);
     backlog_size_ += entry.size;
+    delayed_size_ += entry.size;
     is_backlog_changed_ = true;
   }
   const uint64_t batch_id = outbox_.Insert(std::move(entry));
@@ -299,7 +305,31 @@ void ResultRelay::GrantCredit() {
   }
 }
 
-void ResultRelay::Flush() {
+bool ResultRelay::IsDelaying(TimePoint now) const {
+  const GatewayId* portal = receiver_ ? std::get_if<GatewayId>(&*receiver_) : nullptr;
+  // Batches that had to wait for the path leave as soon as it has room.
+  const auto next = held_batches_.lower_bound(outbox_.next_batch_to_send());
+  return portal != nullptr && portal->site != site_ && delayed_size_ > 0 && delayed_size_ < kMaxDelayedSize &&
+         next != held_batches_.end() && next->first == first_delayed_batch_id_ &&
+         now - next->second.arrival_time < kMaxResultDelay;
+}
+
+void ResultRelay::SendBatches() {
+  if (std::exchange(delayed_size_, 0) > 0) is_backlog_changed_ = true;
+  if (!receiver_ || !environment_.CanSendBulk(*receiver_)) return;
+  outbox_.SendBatches(state_.types, [&](const Message& message, const ResultOutbox::Entry*) {
+    // The spool has it for another receiver, and its acknowledgement may take as long as the master is down.
+    const auto* results = std::get_if<Results>(&message);
+    if (results != nullptr && held_batches_.at(results->batch_id).is_spooled)
+      outbox_.SetEncoded(results->batch_id, {});
+    const bool is_request = std::holds_alternative<CreditRequest>(message);
+    environment_.Send(*receiver_, is_request ? TrafficClass::kControl : TrafficClass::kBulk, message);
+    return environment_.CanSendBulk(*receiver_);
+  });
+  ReadAhead();
+}
+
+void ResultRelay::Flush(bool may_delay, TimePoint now) {
   for (const Peer& peer : std::exchange(senders_to_acknowledge_, {})) {
     Sender& sender = senders_.at(peer);
     sender.acknowledged_size = 0;
@@ -309,19 +339,7 @@ void ResultRelay::Flush() {
     }
     environment_.Send(peer, TrafficClass::kControl, std::exchange(sender.acknowledgement, {}));
   }
-  if (receiver_ && environment_.CanSendBulk(*receiver_)) {
-    outbox_.SendBatches(state_.types, [&](const Message& message, const ResultOutbox::Entry*) {
-      // The spool has it for another receiver, and its acknowledgement may take as long as the master is
-      // down.
-      const auto* results = std::get_if<Results>(&message);
-      if (results != nullptr && held_batches_.at(results->batch_id).is_spooled)
-        outbox_.SetEncoded(results->batch_id, {});
-      const bool is_request = std::holds_alternative<CreditRequest>(message);
-      environment_.Send(*receiver_, is_request ? TrafficClass::kControl : TrafficClass::kBulk, message);
-      return environment_.CanSendBulk(*receiver_);
-    });
-    ReadAhead();
-  }
+  if (!may_delay || !IsDelaying(now)) SendBatches();
   GrantCredit();
 }
 
@@ -344,7 +362,7 @@ void ResultRelay::Tick(TimePoint now) {
 
 std::optional<BacklogUpdate> ResultRelay::TakeBacklogUpdate() {
   if (!std::exchange(is_backlog_changed_, false)) return std::nullopt;
-  backlog_update_.backlog_size = backlog_size_;
+  backlog_update_.backlog_size = backlog_size_ - std::min(backlog_size_, delayed_size_);
   return std::exchange(backlog_update_, {});
 }
 

@@ -30,6 +30,10 @@ class ResultRelay {
   // second.
   void RecordFinishedUnits(const RangeSet& units, uint64_t generation);
 
+  bool HasUnsentBatches() const {
+    return held_batches_.lower_bound(outbox_.next_batch_to_send()) != held_batches_.end();
+  }
+
   void HandleSpoolWritten(const RangeSet& batch_ids);
   // The write failed, for example on a full disk. The batches stay in memory.
   void HandleSpoolWriteFailed(const RangeSet& batch_ids, TimePoint now);
@@ -41,7 +45,8 @@ class ResultRelay {
   // Of the latest acknowledgement.
   const std::optional<CommitPoint>& commit_point() const { return state_.commit_point; }
 
-  void Flush();
+  // With `may_delay`, small results wait briefly for others, with which they share the packets of a link.
+  void Flush(bool may_delay, TimePoint now);
   void Tick(TimePoint now);
 
   // Return the changes in this site's held results since the previous call, or all of them.
@@ -74,6 +79,8 @@ class ResultRelay {
   uint32_t ChooseGatewayCredit() const;
   void SetCommitPoint(const CommitPoint& point);
   void GrantCredit();
+  bool IsDelaying(TimePoint now) const;
+  void SendBatches();
   void ReadAhead();
 
   const SiteIndex site_;
@@ -104,6 +111,10 @@ class ResultRelay {
   BacklogUpdate backlog_update_;
   bool is_backlog_changed_ = false;
   uint64_t backlog_size_ = 0;
+  // Of the local batches that have arrived since the path was last offered any. The dispatcher measures the
+  // path by its backlog, so they do not count there yet.
+  uint64_t delayed_size_ = 0;
+  uint64_t first_delayed_batch_id_ = 0;
 };
 
 }  // namespace metacomm

@@ -20,10 +20,17 @@ class ResultRelayTest : public testing::Test, private GatewayEnvironment {
     relay_.Tick(TimePoint() + 1h);
     relay_.SetReceiver(kPortal);
     relay_.HandleReceiverMessage(kPortal, CreditGrant{1 << 20});
-    for (int count = 0; count < 2; ++count) relay_.Flush();
+    for (int count = 0; count < 2; ++count) relay_.Flush(false, {});
     return sent_units_;
   }
 
+  void ReceiveResult(uint64_t unit_id, size_t size, TimePoint now) {
+    const Results results{unit_id,
+                          EncodeResultBatch({.units = RangeSet::Of(unit_id), .payload = Bytes(size)})};
+    relay_.HandleSenderMessage(uint64_t{1}, results, now);
+  }
+
+  std::vector<uint64_t> sent_units_;
   std::vector<std::weak_ptr<void>> read_batches_;
   ProcessContext context_;
   ResultRelay relay_{context_, *this, {}};
@@ -47,7 +54,6 @@ class ResultRelayTest : public testing::Test, private GatewayEnvironment {
   void ReleaseSpool(const RangeSet& /*batch_ids*/) override {}
 
   std::vector<SharedBytes> batches_;
-  std::vector<uint64_t> sent_units_;
 };
 
 TEST_F(ResultRelayTest, DiscardsOnlyBatchesWhoseUnitsAllHaveOutcomes) {
@@ -77,6 +83,28 @@ TEST_F(ResultRelayTest, KeepsNoSpooledBatchInMemoryAfterSendingIt) {
   EXPECT_EQ(std::ranges::count_if(read_batches_, &std::weak_ptr<void>::expired), 2);
   // A new receiver gets them from the spool again.
   EXPECT_THAT(ForwardResults(), testing::ElementsAre(0, 1, 0, 1));
+}
+
+TEST_F(ResultRelayTest, DelaysSmallResultsOnlyBrieflyAndWhileAllowed) {
+  const TimePoint start_time = TimePoint() + 1h;
+  ForwardResults();
+  ReceiveResult(0, 8, start_time);
+  ReceiveResult(1, 8, start_time + 100ms);
+  relay_.Flush(true, start_time + 100ms);
+  EXPECT_THAT(sent_units_, testing::IsEmpty());
+  const BacklogUpdate update = relay_.TakeBacklogUpdate().value();
+  EXPECT_EQ(update.added_units, RangeSet(0, 2));
+  EXPECT_EQ(update.backlog_size, 0);
+  relay_.Flush(true, start_time + 200ms);
+  EXPECT_THAT(sent_units_, testing::ElementsAre(0, 1));
+  EXPECT_GT(relay_.TakeBacklogUpdate().value().backlog_size, 0);
+
+  ReceiveResult(2, 8, start_time + 1s);
+  relay_.Flush(false, start_time + 1s);
+  EXPECT_EQ(sent_units_.size(), 3);
+  ReceiveResult(3, 20'000, start_time + 1s);
+  relay_.Flush(true, start_time + 1s);
+  EXPECT_EQ(sent_units_.size(), 4);
 }
 
 }  // namespace

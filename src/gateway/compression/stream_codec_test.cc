@@ -155,5 +155,16 @@ TEST(MessagePartsTest, EachFileOfAMemberIsAPartOfItsOwnSeries) {
   }
 }
 
+TEST_F(StreamCodecTest, SmallResultsShareOneRecordUnlessTheirIdsHaveAGap) {
+  for (uint64_t index = 0; index < 100; ++index) {
+    const ResultBatch batch{.units = RangeSet::Of(index), .payload = Bytes(8, index)};
+    Send(Results{index < 50 ? index : index + 1, EncodeResultBatch(batch)});
+  }
+  RunUntilDelivered();
+  EXPECT_EQ(delivered_, sent_);
+  EXPECT_EQ(record_count_, 2);
+  EXPECT_LT(link_size_, 100 * 15);
+}
+
 }  // namespace
 }  // namespace metacomm

@@ -50,9 +50,12 @@ void StreamDecoder::StartRecord(const SharedBytes& record) {
         lane_index,
         [types = types_, body](Lane& lane) {
           types.AddTo(lane.results);
-          return lane.results.Decode(body);
+          return lane.results.DecodeGroup(body);
         },
-        [this, number](const SharedBytes& batch) { DeliverMessage(Results{number, batch}, batch.size()); });
+        [this, number](const std::vector<SharedBytes>& batches) {
+          for (size_t index = 0; index < batches.size(); ++index)
+            DeliverMessage(Results{number + index, batches[index]}, batches[index].size());
+        });
   } else if (kind == RecordKind::kMessageStart) {
     tasks_.Append(0, GuardStep([this, body, number] { StartMessage(body, number); }));
   } else if (kind == RecordKind::kPlainPart) {
@@ -68,14 +71,14 @@ void StreamDecoder::StartRecord(const SharedBytes& record) {
   }
 }
 
-void StreamDecoder::DecodeOnLane(size_t lane_index, std::function<SharedBytes(Lane&)> decode,
-                                 std::function<void(SharedBytes)> consume) {
+template <typename Decode, typename Consume>
+void StreamDecoder::DecodeOnLane(size_t lane_index, Decode decode, Consume consume) {
   while (lanes_.size() <= lane_index) lanes_.push_back(std::make_shared<Lane>());
   tasks_.Submit(lane_index, 0,
                 [this, lane = lanes_[lane_index], decode = std::move(decode), consume = std::move(consume)] {
                   if (lane->has_failed) return GuardStep([] {});
                   try {
-                    return GuardStep([consume, bytes = decode(*lane)] { consume(bytes); });
+                    return GuardStep([consume, decoded = decode(*lane)] { consume(decoded); });
                   } catch (const Error& error) {
                     lane->has_failed = true;
                     return GuardStep([error] { throw Error(error); });

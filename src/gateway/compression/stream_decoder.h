@@ -31,8 +31,8 @@ class StreamDecoder {
 
   void StartRecord(const SharedBytes& record);
   // `decode` runs on the lane's thread, and `consume` in order. Both may throw.
-  void DecodeOnLane(size_t lane_index, std::function<SharedBytes(Lane&)> decode,
-                    std::function<void(SharedBytes)> consume);
+  template <typename Decode, typename Consume>
+  void DecodeOnLane(size_t lane_index, Decode decode, Consume consume);
   // Returns a completion that calls `step` unless the stream has failed, and fails the stream if it throws.
   OrderedTasks::Completion GuardStep(std::function<void()> step);
   void StartMessage(ByteView header, size_t tail_size);

@@ -5,6 +5,8 @@ namespace {
 
 // Three parts of the maximum size, so that a lane does not wait for the scheduler's thread.
 constexpr size_t kLaneQueueSize = size_t{3} << 20;
+// A record of results is closed at this size, so a result of the usual size waits for no other.
+constexpr size_t kMaxGroupSize = size_t{16} << 10;
 
 Bytes EncodeVarint(uint64_t value, ByteView suffix = {}) {
   ByteWriter writer;
@@ -16,13 +18,17 @@ Bytes EncodeVarint(uint64_t value, ByteView suffix = {}) {
 }  // namespace
 
 StreamEncoder::StreamEncoder(EventScheduler& scheduler, size_t history_size, Link link)
-    : history_size_(history_size), link_(std::move(link)), level_(control_.level()), tasks_(scheduler) {}
+    : history_size_(history_size),
+      link_(std::move(link)),
+      group_timer_(scheduler),
+      level_(control_.level()),
+      tasks_(scheduler) {}
 
 void StreamEncoder::Send(const Message& message) {
   const EncodedMessage& encoded = unconfirmed_messages_.emplace_back(EncodeMessage(message));
-  if (const auto* results = std::get_if<Results>(&message)) {
-    waiting_parts_.push_back({RecordKind::kResults, EncodeVarint(results->batch_id), {results->tail}});
-  } else if (encoded.tail.size() < kMinCodedPartSize) {
+  if (const auto* results = std::get_if<Results>(&message)) return AddResults(*results);
+  CloseGroup();
+  if (encoded.tail.size() < kMinCodedPartSize) {
     waiting_parts_.push_back({RecordKind::kPlainMessage, encoded.header, {encoded.tail}});
   } else {
     waiting_parts_.push_back({RecordKind::kMessageStart, EncodeVarint(encoded.tail.size(), encoded.header)});
@@ -33,6 +39,28 @@ void StreamEncoder::Send(const Message& message) {
     }
   }
   EncodeWaitingMessages();
+}
+
+void StreamEncoder::AddResults(const Results& results) {
+  if (std::exchange(next_batch_id_, results.batch_id + 1) != results.batch_id) CloseGroup();
+  if (group_.batches.empty()) group_ = {RecordKind::kResults, EncodeVarint(results.batch_id)};
+  group_.batches.push_back(results.tail);
+  group_size_ += results.tail.size();
+  if (group_size_ >= kMaxGroupSize) return CloseGroup();
+  if (!group_timer_.is_pending()) group_timer_.Start(0s, [this] { CloseGroup(); });
+}
+
+void StreamEncoder::CloseGroup() {
+  if (group_.batches.empty()) return;
+  waiting_parts_.push_back(std::exchange(group_, {}));
+  group_size_ = 0;
+  EncodeWaitingMessages();
+}
+
+size_t StreamEncoder::WaitingPart::GetSize() const {
+  size_t size = part.bytes.size();
+  for (const SharedBytes& batch : batches) size += batch.size();
+  return size;
 }
 
 bool StreamEncoder::HasRoom() const {
@@ -59,10 +87,10 @@ Bytes StreamEncoder::Lane::EncodePart(const WaitingPart& waiting, const StreamTy
     types.AddTo(results);
     if (!has_failed)
       return waiting.kind == RecordKind::kResults
-                 ? results.Encode(part.bytes, level)
+                 ? results.EncodeGroup(waiting.batches, level)
                  : files.Encode(part.bytes, level, part.series_id, part.offset);
   } catch (const std::exception& error) {
-    LogMessage("a part of " + std::to_string(part.bytes.size()) +
+    LogMessage("a part of " + std::to_string(waiting.GetSize()) +
                " bytes cannot be compressed: " + error.what());
     has_failed = true;
   }
@@ -71,7 +99,7 @@ Bytes StreamEncoder::Lane::EncodePart(const WaitingPart& waiting, const StreamTy
 }
 
 void StreamEncoder::Encode(WaitingPart waiting) {
-  const size_t size = waiting.part.bytes.size();
+  const size_t size = waiting.GetSize();
   if (waiting.kind == RecordKind::kCodedPart && level_ == CompressionLevel::kNone)
     waiting.kind = RecordKind::kPlainPart;
   // A type applies from its position in the stream, so the ends agree on the types of every batch.
@@ -88,19 +116,21 @@ void StreamEncoder::Encode(WaitingPart waiting) {
     const size_t history_size = lanes_.empty() ? history_size_ : kExtraLaneHistorySize;
     lanes_.push_back(std::make_shared<Lane>(BatchEncoder(history_size), FileEncoder(history_size)));
   }
-  tasks_.Submit(lane_index, size,
-                [this, lane_index, lane = lanes_[lane_index], types = types_, waiting = std::move(waiting)] {
-                  const bool is_results = waiting.kind == RecordKind::kResults;
-                  SharedBytes frame = lane->EncodePart(waiting, types, level_);
-                  return [this, lane_index, is_results, waiting, frame = std::move(frame)] {
-                    if (is_results) {
-                      result_sizes_.first += waiting.part.bytes.size();
-                      result_sizes_.second += frame.size();
-                    }
-                    input_size_ += waiting.part.bytes.size();
-                    SendRecord(waiting.kind, lane_index, waiting.header, frame);
-                  };
-                });
+  tasks_.Submit(
+      lane_index, size,
+      [this, lane_index, size, lane = lanes_[lane_index], types = types_, waiting = std::move(waiting)] {
+        const bool is_results = waiting.kind == RecordKind::kResults;
+        SharedBytes frame = lane->EncodePart(waiting, types, level_);
+        return [this, lane_index, size, is_results, kind = waiting.kind, header = waiting.header,
+                frame = std::move(frame)] {
+          if (is_results) {
+            result_sizes_.first += size;
+            result_sizes_.second += frame.size();
+          }
+          input_size_ += size;
+          SendRecord(kind, lane_index, header, frame);
+        };
+      });
 }
 
 void StreamEncoder::SendRecord(RecordKind kind, size_t lane_index, Bytes header, SharedBytes body) {
@@ -118,6 +148,8 @@ void StreamEncoder::HandleFeedback(const StreamFeedback& feedback) {
   granted_lane_count_ = feedback.max_lane_count;
   if (!feedback.has_failed) return;
   lanes_.clear();
+  group_ = {};
+  group_size_ = 0;
   waiting_parts_ = {{RecordKind::kRestart}};
   for (const EncodedMessage& message : unconfirmed_messages_)
     waiting_parts_.push_back({RecordKind::kPlainMessage, message.header, {message.tail}});

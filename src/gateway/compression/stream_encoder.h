@@ -4,6 +4,7 @@
 #include "gateway/compression/message_parts.h"
 #include "gateway/compression/ordered_tasks.h"
 #include "gateway/compression/stream_format.h"
+#include "transport/timer.h"
 
 namespace metacomm {
 
@@ -22,11 +23,12 @@ class StreamEncoder {
   // `history_size` is that of the first lane.
   StreamEncoder(EventScheduler& scheduler, size_t history_size, Link link);
 
+  // Small results with consecutive batch ids share one record, which is encoded at the end of the round.
   void Send(const Message& message);
   void EncodeWaitingMessages();
   // Whether another message would be encoded at once.
   bool CanEncode() const { return waiting_parts_.empty() && HasRoom(); }
-  bool IsBusy() const { return !tasks_.empty() || !waiting_parts_.empty(); }
+  bool IsBusy() const { return !tasks_.empty() || !waiting_parts_.empty() || group_size_ > 0; }
 
   // After a failure it restarts the stream, and sends the unconfirmed messages again without the codec.
   // Throws kProtocol.
@@ -42,6 +44,9 @@ class StreamEncoder {
     RecordKind kind = RecordKind::kPlainPart;
     Bytes header;  // It follows the record's first byte.
     MessagePart part;
+    std::vector<SharedBytes> batches;  // Of kResults, instead of `part`.
+
+    size_t GetSize() const;
   };
   struct Lane {
     BatchEncoder results;
@@ -52,6 +57,8 @@ class StreamEncoder {
   };
 
   bool HasRoom() const;
+  void AddResults(const Results& results);
+  void CloseGroup();
   void Encode(WaitingPart waiting);
   size_t SelectLane() const;
   void SendRecord(RecordKind kind, size_t lane_index, Bytes header, SharedBytes body);
@@ -60,6 +67,10 @@ class StreamEncoder {
   const Link link_;
   StreamTypes types_;
   std::deque<WaitingPart> waiting_parts_;
+  WaitingPart group_;  // Results that follow waiting_parts_.
+  size_t group_size_ = 0;
+  uint64_t next_batch_id_ = 0;
+  Timer group_timer_;
   std::deque<EncodedMessage> unconfirmed_messages_;
   uint64_t confirmed_count_ = 0;
   size_t granted_lane_count_ = 1;

@@ -11,7 +11,7 @@ constexpr size_t kMaxLaneCount = 8;
 // A record starts with the byte kind * kMaxLaneCount + lane index.
 enum class RecordKind : uint8_t {
   kPlainMessage,  // A whole message.
-  kResults,       // The batch id, and the frame from the lane's BatchEncoder.
+  kResults,       // The first of consecutive batch ids, and a group from the lane's BatchEncoder.
   kMessageStart,  // The size of a message's tail, and its header. Parts follow until the tail is complete.
   kPlainPart,
   kCodedPart,  // The frame from the lane's FileEncoder.
