@@ -1,5 +1,6 @@
 """The single-role commands and `metacomm node`. Loopback addresses stand in for hosts."""
 
+import os
 import shutil
 
 import pytest
@@ -40,6 +41,27 @@ def test_workers_join_and_leave_a_running_ensemble(workspace, program):
     assert staying.wait(120) == 0
     assert leaving.wait(120) == 3
     assert all(int(line.split()[1]) > 0 for line in (workspace.directory / "starts").read_text().splitlines())
+
+
+def test_automatic_worker_counts_follow_each_hosts_affinity_mask(workspace, program):
+    processors = sorted(os.sched_getaffinity(0))[:2]
+    both, one = ["taskset", "-c", ",".join(map(str, processors))], ["taskset", "-c", str(processors[0])]
+    sites = [
+        {"name": "wide", "workers": "auto", "command_prefix": both},
+        {"name": "narrow", "workers": "auto", "command_prefix": one},
+        {"name": "threaded", "workers": "auto", "command_prefix": both, "cores_per_worker": 2},
+    ]
+    hold_path = hold_unit(workspace)
+    job = workspace.start_job(*program, configuration=workspace.write_configuration(sites))
+    wait_for_workers(job, len(processors) + 2)
+    wait_until(lambda: len(job.find_processes("worker", site="wide")) == len(processors))
+    wait_for_restart(job, job.kill_process("worker", len(processors) - 1, site="wide"))
+    command = ["metacomm", "worker", "--job", "output", "--site", "narrow", "--count", "auto", "--", *program]
+    added_workers = workspace.start_command(*both, *command)
+    expected_counts = [len(processors), 1 + len(processors), 1]
+    job.wait_for_status(lambda status: [site["worker_count"] for site in status["sites"]] == expected_counts)
+    finish_job(job, hold_path)
+    assert added_workers.wait(120) == 0
 
 
 def test_one_node_command_per_host_runs_the_job_and_ends(workspace, program):

@@ -1,6 +1,7 @@
 """The Slurm launcher, against a real Slurm."""
 
 import contextlib
+import os
 import signal
 
 import psutil
@@ -64,6 +65,19 @@ def kill_at_once(processes):
 def fail_submit_host(job):
     launcher = psutil.Process(job.process.pid)
     kill_at_once([launcher, *launcher.children(recursive=True)])
+
+
+def test_automatic_workers_take_whole_nodes(workspace, cluster, program):
+    processors = sorted(os.sched_getaffinity(0))[:2]
+    site = {"name": "batch", "launcher": "slurm", "workers": "auto", "address": "127.0.0.1"}
+    site |= {"slurm": {"nodes": 2}, "command_prefix": ["taskset", "-c", ",".join(map(str, processors))]}
+    configuration = workspace.write_configuration(assign_ports([{"name": "home", "workers": 0}, site]))
+    hold_path = hold_unit(workspace)
+    job = workspace.start_job(*program, configuration=configuration)
+    wait_for_workers(job, 2 * len(processors))
+    wait_until(lambda: len(job.find_processes("worker")) == 2 * len(processors))
+    assert " CPUs=4 " in workspace.run_command("scontrol", "show", "step").stdout
+    finish_job(job, hold_path)
 
 
 def test_allocation_is_renewed_and_outlives_a_failed_node(workspace, cluster, program):

@@ -80,6 +80,7 @@ CommandAction DefineAllocationTask(CLI::App& command) {
   command.add_option("--job-name", share->job_name)->required();
   command.add_option("--first-rank", share->first_rank)->required();
   command.add_option("--count", share->worker_count)->required();
+  command.add_option("--additional-workers", share->has_additional_workers);
   AddProgramOption(command, *program);
   return [share, program] { return RunAllocationTask(*share, *program); };
 }

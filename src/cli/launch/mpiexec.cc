@@ -193,6 +193,8 @@ Config MakeConfig(const MpiexecArguments& arguments) {
   uint32_t world_size = 1;
   for (const SiteConfig& site : config.sites) {
     world_size += site.worker_count;
+    if (site.has_automatic_workers)
+      ThrowUsageError(fmt::format(R"(site {} has workers = "auto", but MPI needs a number)", site.name));
     if (!site.program.empty() && arguments.applications.size() > 1) {
       ThrowUsageError(fmt::format("site {} has one `program`, which cannot replace several", site.name));
     }

@@ -1,9 +1,9 @@
-// RankServer and SiteClient together, on real sockets.
+// RankServer, HostProxy and SiteClient together, on real sockets.
 #include <gmock/gmock.h>
 
 #include "testing/local_job.h"
 #include "testing/run_until.h"
-#include "transport/site_client.h"
+#include "transport/host_proxy.h"
 
 namespace metacomm {
 namespace {
@@ -27,7 +27,8 @@ class RankServerTest : public testing::Test {
       Events& events = events_[index];
       RankServer::Callbacks callbacks;
       callbacks.on_connected = [&](ClientId, const ClientIdentity&) { events.emplace_back("connected"); };
-      callbacks.on_frame = [&](ClientId, const SharedBytes& frame) {
+      callbacks.on_frame = [&](ClientId client, const SharedBytes& frame) {
+        if (AsText(frame).starts_with("echo")) return server.Send(client, FrameType::kEnsemble, frame);
         events.emplace_back(AsText(frame));
         if (events.back() == "malformed") throw Error(ErrorCode::kProtocol, "malformed frame");
       };
@@ -141,6 +142,129 @@ TEST_F(RankServerTest, RefusesAWrongSecretWithAFatalError) {
   EXPECT_TRUE(RunUntil(loop_, [&] { return !message.empty(); }));
   EXPECT_THAT(message, testing::HasSubstr("wrong job secret"));
   EXPECT_THAT(GetEvents(0), ElementsAre());
+}
+
+// The agent runs on a thread of its own, and the worker on loop_.
+class TunnelTest : public RankServerTest {
+ protected:
+  TunnelTest() {
+    EXPECT_TRUE(RunUntil(loop_, [&] {
+      return worker_->IsConnected(0) && worker_->IsConnected(1) && !GetEvents(0).empty() &&
+             !GetEvents(1).empty();
+    }));
+  }
+  ~TunnelTest() override {
+    agent_loop_.Stop();
+    agent_thread_.join();
+  }
+
+  std::unique_ptr<SiteClient> StartWorker() {
+    const auto dial_gateway = [this](size_t index, const Credentials& credentials,
+                                     Connection::Handlers handlers) {
+      ++direct_dial_count_;
+      return SiteClient::MakeSocketDialer(loop_, worker_context_)(index, credentials, std::move(handlers));
+    };
+    const auto record_frame = [this](size_t index, FrameType type, const SharedBytes& frame) {
+      if (type == FrameType::kEnsemble) echoes_[index].emplace_back(AsText(frame));
+    };
+    return std::make_unique<SiteClient>(
+        loop_, dial_gateway, worker_context_, ClientRole::kWorker,
+        SiteClient::Callbacks{.on_disconnected = [this](size_t) { ++disconnection_count_; },
+                              .on_frame = record_frame},
+        [this](const Credentials& credentials, Connection::Handlers handlers) {
+          return Dial(loop_, agent_address_, credentials, std::move(handlers));
+        });
+  }
+
+  void WaitWhileTheWorkerIsPaused(size_t event_count) {
+    EventLoop other_loop;
+    ASSERT_TRUE(RunUntil(other_loop, [&] {
+      return GetEvents(0).size() == event_count && GetEvents(1).size() == event_count;
+    }));
+  }
+
+  const ProcessContext agent_context_ = job_.MakeContext(0, 0);
+  const SocketAddress agent_address_{"@" + agent_context_.job_directory};
+  EventLoop agent_loop_;
+  HostProxy proxy_{
+      agent_loop_, SiteClient::MakeSocketDialer(agent_loop_, agent_context_), agent_context_, {}};
+  const Listener listener_{agent_loop_, agent_address_, MakeCredentials(agent_context_, ClientRole::kAgent),
+                           std::bind_front(&HostProxy::AddWorker, &proxy_)};
+  std::thread agent_thread_{[this] { agent_loop_.Run(); }};
+  int direct_dial_count_ = 0;
+  int disconnection_count_ = 0;
+  std::array<Events, 2> echoes_;
+  std::unique_ptr<SiteClient> worker_ = StartWorker();
+};
+
+TEST_F(TunnelTest, KeepsAWorkerAliveWithoutAConnectionOfItsOwn) {
+  RunFor(kReissueTimeout);
+  worker_->Send(1, FrameType::kEnsemble, AsBytes("echo"));
+  EXPECT_TRUE(RunUntil(loop_, [&] { return !echoes_[1].empty(); }));
+  for (const size_t index : {0, 1}) EXPECT_THAT(GetEvents(index), ElementsAre("connected"));
+  EXPECT_EQ(direct_dial_count_, 0);
+}
+
+TEST_F(TunnelTest, ReportsAnExitAfterTheLastFrames) {
+  {
+    const std::lock_guard lock(agent_loop_.mutex());
+    worker_->Send(0, FrameType::kEnsemble, AsBytes("result"));
+    worker_->Flush();
+    worker_.reset();
+    proxy_.client().ReportExit(exit_notice_);
+  }
+  EXPECT_THAT(WaitForEvents(0, 4), ElementsAre("connected", "result", "disconnected", "exited with 3"));
+}
+
+TEST_F(TunnelTest, AgentDeclaresASilentWorkerDeadAndAcceptsItsReturn) {
+  WaitWhileTheWorkerIsPaused(3);
+  for (const size_t index : {0, 1})
+    EXPECT_THAT(WaitForEvents(index, 4), ElementsAre("connected", "disconnected", "silent", "connected"));
+  EXPECT_EQ(direct_dial_count_, 0);
+}
+
+TEST_F(TunnelTest, WorkerOfASilentHostIsDead) {
+  const std::lock_guard lock(agent_loop_.mutex());
+  WaitWhileTheWorkerIsPaused(3);
+  EXPECT_THAT(GetEvents(0), ElementsAre("connected", "disconnected", "silent"));
+}
+
+TEST_F(TunnelTest, WorkerOfAPausedAgentDialsTheGatewaysAndIsNotDead) {
+  {
+    const std::lock_guard lock(agent_loop_.mutex());
+    RunFor(kReissueTimeout);
+  }
+  RunFor(kReissueTimeout);
+  for (const size_t index : {0, 1}) {
+    EXPECT_TRUE(worker_->IsConnected(index));
+    EXPECT_THAT(GetEvents(index), testing::Not(testing::Contains("silent")));
+  }
+  EXPECT_GE(direct_dial_count_, 2);
+}
+
+TEST_F(TunnelTest, IsOpenedAgainAfterAMalformedFrameAndAfterAGatewayRestart) {
+  worker_->Send(0, FrameType::kEnsemble, AsBytes("malformed"));
+  EXPECT_THAT(WaitForEvents(0, 4), ElementsAre("connected", "malformed", "disconnected", "connected"));
+  StartGateway(1);
+  EXPECT_THAT(WaitForEvents(1, 1), ElementsAre("connected"));
+  EXPECT_EQ(direct_dial_count_, 0);
+}
+
+TEST_F(TunnelTest, HeavyTrafficMovesToDirectConnectionsWithoutAGap) {
+  Events sent_frames;
+  for (int index = 0; index < 2000; ++index) {
+    worker_->Send(0, FrameType::kEnsemble,
+                  AsBytes(sent_frames.emplace_back("echo " + std::to_string(index))));
+    if (index % 10 == 0) RunFor(100us);
+  }
+  EXPECT_TRUE(RunUntil(loop_, [&] { return echoes_[0].size() == sent_frames.size(); }));
+  EXPECT_EQ(echoes_[0], sent_frames);
+  EXPECT_EQ(direct_dial_count_, 2);
+  // The agent is no longer needed.
+  const std::lock_guard lock(agent_loop_.mutex());
+  RunFor(kReissueTimeout);
+  EXPECT_EQ(disconnection_count_, 0);
+  for (const size_t index : {0, 1}) EXPECT_THAT(GetEvents(index), ElementsAre("connected"));
 }
 
 }  // namespace

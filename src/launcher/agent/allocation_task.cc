@@ -24,9 +24,10 @@ NodeAgentOptions PlanTask(const AllocationShare& share, uint32_t task_index,
   const std::string& site_name = context.job.sites[context.site].name;
   const char* node_name = std::getenv("SLURMD_NODENAME");
   const std::string host = node_name == nullptr ? GetHostName() : node_name;
-  const ProcessRange workers =
+  ProcessRange workers =
       DivideWorkers({.first_rank = share.first_rank, .worker_count = share.worker_count},
                     std::stoul(GetSlurmVariable("SLURM_NTASKS")), task_index, rank_command);
+  workers.has_additional_workers = share.has_additional_workers;
   return {.plan = {.name = site_name + "@" + host + "+task",
                    .site = site_name,
                    .host = host,

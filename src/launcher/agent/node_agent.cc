@@ -11,6 +11,7 @@
 #include "launcher/agent/restart_policy.h"
 #include "launcher/agent/spawn_options.h"
 #include "launcher/config/job_files.h"
+#include "launcher/plan/automatic_workers.h"
 #include "launcher/slurm/slurm_commands.h"
 #include "wire/directory_layout.h"
 #include "wire/rank_restart.h"
@@ -70,6 +71,11 @@ NodeAgent::NodeAgent(EventLoop& loop, NodeAgentOptions options, Callbacks callba
     needs_gateways |= IsRank(range.role);
     for (uint32_t offset = 0; offset < range.count; ++offset)
       needs_gateways |= AddProcess(range, range.role, range.first_index + offset).is_idle_spare;
+    if (range.has_additional_workers) {
+      const uint32_t count = CountAutomaticWorkers(job_.sites[job_.GetSiteIndex(plan.site)].cores_per_worker);
+      for (uint32_t index = 1; index < count; ++index)
+        AddProcess(range, range.role, GetAdditionalRank(range.first_index, index));
+    }
   }
   if (needs_gateways) {
     const ProcessContext context{.job = job_,

@@ -179,12 +179,21 @@ SiteConfig ParseSite(const ConfigTable& table, SiteIndex index) {
   site.address = ParseHost(table, "address");
   site.link_listen_address = ParseHost(table, "link_listen_address");
   site.is_dial_only = table.GetBoolean("dial_only", false);
-  site.worker_count = table.GetInteger("workers", 0, 0, kMaximumWorkerCount);
+  site.has_automatic_workers = table.ContainsString("workers");
+  if (site.has_automatic_workers && table.GetString("workers") != "auto")
+    table.RejectKey("workers", R"(expected an integer or "auto")");
+  site.worker_count = site.has_automatic_workers ? kMaximumWorkerCount
+                                                 : table.GetInteger("workers", 0, 0, kMaximumWorkerCount);
   site.cores_per_worker = table.GetInteger("cores_per_worker", 1, 1, 4096);
   ParsePlacement(table, site);
   if (!table.Contains("workers")) {
     if (site.hosts.empty()) table.RejectKey("workers", "each site needs a number of workers, which may be 0");
     site.worker_count = site.hosts.size();
+  }
+  if (site.has_automatic_workers) {
+    if (site.launcher == LauncherKind::kManual && site.hosts.empty())
+      table.RejectKey("workers", R"("auto" needs hosts; without them, use `metacomm worker --count auto`)");
+    site.worker_count = site.hosts.empty() ? site.slurm.node_count : site.hosts.size();
   }
 
   const HostList public_addresses = ParseHosts(table, "public_addresses");

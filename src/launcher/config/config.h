@@ -36,6 +36,7 @@ struct SiteConfig {
   std::string name;
   LauncherKind launcher = LauncherKind::kLocal;
   uint32_t worker_count = 0;
+  bool has_automatic_workers = false;  // worker_count is then the number of hosts.
   uint32_t cores_per_worker = 1;
   uint32_t gateway_count = 2;
   std::string transport = "tcp";

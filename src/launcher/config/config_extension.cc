@@ -33,6 +33,7 @@ std::string FindSiteChange(const SiteConfig& current, const SiteConfig& next,
   if (key.empty())
     key = FindChangedKey(GetSubtable(current_table["slurm"]), GetSubtable(next_table["slurm"]), {"nodes"});
   if (!key.empty()) return "has another " + key;
+  if (next.has_automatic_workers != current.has_automatic_workers) return R"(differs in workers = "auto")";
   if (next.worker_count < current.worker_count) return "has fewer workers";
   if (next.slurm.node_count < current.slurm.node_count) return "has fewer nodes";
   const std::set next_hosts(next.hosts.begin(), next.hosts.end());

@@ -137,6 +137,7 @@ class SitePlanner {
   }
 
   AgentPlan& AddRange(std::string host, ProcessRange range, uint32_t part = 0) {
+    range.has_additional_workers = range.role == ProcessRole::kWorker && site_.has_automatic_workers;
     if (site_.launcher == LauncherKind::kSlurm && host == GetHostName()) host.clear();
     std::string name = host.empty() ? site_.name : fmt::format("{}@{}", site_.name, host);
     if (first_part_ + part > 0) name += fmt::format("+{}", first_part_ + part);

@@ -44,7 +44,8 @@ struct ProcessRange {
   uint32_t count = 1;
   CommandLine command;  // Empty for workers that the allocation of the same agent starts.
   AllocationPlan allocation;
-  METACOMM_FIELDS(role, first_index, count, command, allocation)
+  bool has_additional_workers = false;  // See automatic_workers.h.
+  METACOMM_FIELDS(role, first_index, count, command, allocation, has_additional_workers)
 };
 
 enum class AgentPlacement : uint8_t {

@@ -29,6 +29,7 @@ Config ReduceConfig(Config config, SiteIndex trial_site) {
   for (SiteConfig& site : config.sites) {
     const size_t limit = &site == &config.sites[trial_site] ? std::max<size_t>(site.hosts.size(), 1) : 0;
     site.worker_count = std::min<size_t>(site.worker_count, limit);
+    site.has_automatic_workers = false;
     site.slurm.node_count = 1;
   }
   config.measures_links = true;

@@ -69,7 +69,6 @@ CommandLine MakeAllocationCommand(const SiteConfig& site, const AllocationShare&
                          fmt::format("--nodes={}", share.node_count),
                          fmt::format("--ntasks={}", share.node_count),
                          "--ntasks-per-node=1",
-                         fmt::format("--cpus-per-task={}", workers_per_node * site.cores_per_worker),
                          "--no-kill",
                          "--kill-on-bad-exit=0",
                          "--wait=0",
@@ -78,13 +77,23 @@ CommandLine MakeAllocationCommand(const SiteConfig& site, const AllocationShare&
                          "--output=all",
                          "--export=ALL",
                          "--propagate=NONE"};
+  if (!site.has_automatic_workers)
+    command.push_back(fmt::format("--cpus-per-task={}", workers_per_node * site.cores_per_worker));
   const CommandLine name_option = {"--job-name=" + share.job_name};
   const CommandLine task_command =
       MakeSiteCommand(site, !site.slurm.submit_host.empty(),
                       {"allocation-task", name_option[0], fmt::format("--first-rank={}", share.first_rank),
-                       fmt::format("--count={}", share.worker_count), "--"});
-  for (const CommandLine& words : {site.slurm.options, name_option, task_command})
-    AppendWords(command, words);
+                       fmt::format("--count={}", share.worker_count),
+                       fmt::format("--additional-workers={}", site.has_automatic_workers), "--"});
+  std::vector<CommandLine> parts = {command, site.slurm.options, name_option, task_command};
+  // The --exclusive of srun implies --exact, which gives the task only one of its node's processors.
+  if (site.has_automatic_workers && !FindOption(site.slurm.options, "-c", "--cpus-per-task")) {
+    const CommandLine allocation = {"salloc", "--exclusive", "--no-kill",
+                                    fmt::format("--nodes={}", share.node_count)};
+    parts = {allocation, site.slurm.options, name_option, command, task_command};
+  }
+  command.clear();
+  for (const CommandLine& words : parts) AppendWords(command, words);
   for (const std::string& word : rank_command) command.push_back(HasOnlyColons(word) ? word + ':' : word);
   return command;
 }

@@ -12,6 +12,7 @@ struct AllocationShare {
   uint32_t node_count = 1;
   Rank first_rank = 0;
   uint32_t worker_count = 0;
+  bool has_additional_workers = false;  // Only a task reads it.
 };
 
 std::string MakeJobName(const SiteConfig& site, uint64_t run_id, Rank first_rank);

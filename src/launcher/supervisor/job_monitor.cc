@@ -6,6 +6,7 @@
 
 #include "launcher/agent/restart_policy.h"
 #include "launcher/ownership/output_directory.h"
+#include "launcher/plan/automatic_workers.h"
 #include "status/slurm_reason.h"
 
 namespace metacomm {
@@ -47,6 +48,11 @@ void JobMonitor::ForEachProcessOf(size_t agent_index, Function function) {
     for (uint32_t offset = 0; offset < range.count; ++offset) {
       // Another agent may have taken a rank over.
       if (Entry& entry = group.at(range.first_index + offset); entry.agent == &agent) function(entry);
+      if (!range.has_additional_workers) continue;
+      const Rank rank = range.first_index + offset;
+      const auto end = group.lower_bound(GetAdditionalRank(rank, kMaximumAutomaticWorkerCount));
+      for (auto entry = group.lower_bound(GetAdditionalRank(rank, 0)); entry != end; ++entry)
+        function(entry->second);
     }
   }
   ++revision_;
@@ -74,7 +80,10 @@ void JobMonitor::UpdateProcess(size_t agent_index, const ProcessState& state) {
                          : std::ranges::find_if(groups_, [&](const auto& item) {
                              return item.first.first == state.role && item.second.contains(state.index);
                            });
-  if (group == groups_.end() || !group->second.contains(index)) return;
+  if (group == groups_.end()) return;
+  if (role == ProcessRole::kWorker && index > GetAdditionalRank(0, 0))
+    group->second.try_emplace(index, Entry{&agents_[agent_index]});
+  if (!group->second.contains(index)) return;
   Entry& entry = group->second.at(index);
   if (state.is_reissued) {
     if (state.incarnation < entry.state.incarnation) return;

@@ -10,6 +10,7 @@
 #include "launcher/config/job_files.h"
 #include "launcher/ownership/output_directory.h"
 #include "launcher/ownership/run_selection.h"
+#include "launcher/plan/automatic_workers.h"
 #include "launcher/supervisor/control.h"
 #include "launcher/supervisor/status_reader.h"
 #include "launcher/supervisor/status_writer.h"
@@ -248,9 +249,11 @@ int StartMaster(const ManualStartOptions& options) {
                     {ProcessRole::kMaster, kMasterRank, 1, options.program});
 }
 
-int StartWorkers(const ManualStartOptions& options, std::optional<Rank> first_rank, uint32_t count) {
+int StartWorkers(const ManualStartOptions& options, std::optional<Rank> first_rank,
+                 std::optional<uint32_t> worker_count) {
   const JobDescription job = ReadJobDescription(FindJobDirectory(options.job));
   const SiteDescription& site = SelectSite(job, options.site);
+  const uint32_t count = worker_count.value_or(CountAutomaticWorkers(site.cores_per_worker));
   const Rank rank =
       first_rank.value_or(kFirstLateRank + GenerateRandomNumber() % (INT32_MAX - kFirstLateRank - count));
   const uint64_t end = uint64_t{rank} + count;

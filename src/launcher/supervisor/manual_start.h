@@ -19,8 +19,10 @@ struct ManualStartOptions {
 
 // Each of these returns an exit status of `metacomm run`, when its ranks have ended or on SIGINT or SIGTERM.
 int StartMaster(const ManualStartOptions& options);
-// Without `first_rank`, the workers take random ranks above the world size.
-int StartWorkers(const ManualStartOptions& options, std::optional<Rank> first_rank, uint32_t count);
+// Without `first_rank`, the workers take random ranks above the world size. Without `worker_count`, there are
+// as many as fit this host.
+int StartWorkers(const ManualStartOptions& options, std::optional<Rank> first_rank,
+                 std::optional<uint32_t> worker_count);
 // `role` is kGateway or kReplica.
 int StartService(const ManualStartOptions& options, ProcessRole role, uint32_t index);
 // Runs every process that the configuration assigns to this host at a manual site.

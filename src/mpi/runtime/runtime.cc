@@ -71,7 +71,8 @@ void WarnOfFirstConversionError(const std::string& location) {
   ProcessRecord::Attach().SetMode(ProcessMode::kMpi);
   if (process->rank >= world_size) {
     throw MpiError(MPI_ERR_OTHER, "rank " + std::to_string(process->rank) + " cannot join an MPI job of " +
-                                      std::to_string(world_size) + " ranks");
+                                      std::to_string(world_size) +
+                                      " ranks; workers = \"auto\" and added workers are only for ensembles");
   }
   auto* const new_engine = new Engine(*process, is_tolerant);
   communicators->Get(MPI_COMM_WORLD)->Open(*new_engine, kWorldContextId);
