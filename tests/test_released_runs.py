@@ -1,4 +1,4 @@
-"""Runs that release 0.1.0 stored, with their spools, gateway state, replicas and job directories."""
+"""Runs that earlier releases stored, with their spools, gateway state, replicas and job directories."""
 
 import csv
 import shutil
@@ -9,20 +9,25 @@ from harness import Job
 from released_runs import scenarios
 
 pytestmark = [
+    pytest.mark.parametrize("release", ["0.1.0", "0.2.0"]),
     pytest.mark.parametrize("interface", ["api", "table"]),
     pytest.mark.parametrize("launcher", ["local", "ssh"]),
 ]
 
 
 @pytest.fixture
-def extract_run(workspace, compile_program, interface, launcher):
+def extract_run(workspace, compile_program, release, interface, launcher):
     def extract(state):
         """Returns the stored job and the rows that the release exported from it."""
-        with tarfile.open(scenarios.ARCHIVE_DIRECTORY / f"{interface}_{launcher}_{state}.tar.xz") as archive:
+        shutil.copy(compile_program("programs/scheduling_probe.c"), workspace.directory)
+        # From 0.2.0 on, a run needs its own executable, which the archive has. It loads today's library.
+        workspace.environment["LD_LIBRARY_PATH"] = str(workspace.prefix / "lib")
+        with tarfile.open(scenarios.get_archive_path(release, interface, launcher, state)) as archive:
             archive.extractall(workspace.directory)
         scenarios.write_inputs(workspace)
         scenarios.write_configuration(workspace, launcher)
-        shutil.copy(compile_program("programs/scheduling_probe.c"), workspace.directory)
+        with tarfile.open(scenarios.get_archive_path(release, interface, launcher, "finished")) as archive:
+            archive.extract("exported.csv", workspace.directory / "finished")
         workspace.write_file("starts", "")
         return Job(workspace, workspace.directory / "output", None), read_rows(
             workspace.directory / "exported.csv"
@@ -36,12 +41,10 @@ def read_rows(path):
         return list(csv.DictReader(file))
 
 
-def check_complete_results(job, interface, launcher):
+def check_complete_results(job):
     """The results equal those of the finished run, belong to revision 1, and were not computed again."""
-    with tarfile.open(scenarios.ARCHIVE_DIRECTORY / f"{interface}_{launcher}_finished.tar.xz") as archive:
-        archive.extract("exported.csv", job.workspace.directory)
     job.verify_results()
-    assert job.export_rows() == read_rows(job.workspace.directory / "exported.csv")
+    assert job.export_rows() == read_rows(job.workspace.directory / "finished/exported.csv")
     assert {row.get("revision", "1") for row in job.export_rows("--provenance")} == {"1"}
     assert (job.workspace.directory / "starts").read_text() == ""
 
@@ -50,10 +53,10 @@ def test_finished_run_opens_and_replays(workspace, extract_run, interface, launc
     job, rows = extract_run("finished")
     assert len(rows) == scenarios.UNIT_COUNT
     assert job.get_status()["state"] == "complete"
-    check_complete_results(job, interface, launcher)
+    check_complete_results(job)
     assert len(job.export_dataset()["status"]) == scenarios.UNIT_COUNT
     scenarios.start_run(workspace, interface, launcher).wait_for_exit()
-    check_complete_results(job, interface, launcher)
+    check_complete_results(job)
 
 
 def test_interrupted_run_resumes_with_its_spooled_results(workspace, extract_run, interface, launcher):
@@ -62,14 +65,16 @@ def test_interrupted_run_resumes_with_its_spooled_results(workspace, extract_run
     assert job.export_rows() == rows
     scenarios.write_configuration(workspace, launcher, worker_count=0)
     scenarios.start_run(workspace, interface, launcher).wait_for_exit()
-    check_complete_results(job, interface, launcher)
+    check_complete_results(job)
 
 
-def test_lost_log_is_copied_from_the_stored_replicas(workspace, extract_run, interface, launcher):
+def test_lost_log_is_copied_from_the_stored_replicas(workspace, extract_run, release, interface, launcher):
     job, _ = extract_run("finished")
     shutil.rmtree(job.output_directory / "log")
-    scenarios.start_run(workspace, interface, launcher).wait_for_exit()
-    check_complete_results(job, interface, launcher)
+    # The digest of a table's command depends on the directory in which the archive was made.
+    options = ["--adopt"] if (release, interface) == ("0.2.0", "table") else []
+    scenarios.start_run(workspace, interface, launcher, options).wait_for_exit()
+    check_complete_results(job)
 
 
 def test_interrupted_run_without_spools_computes_the_rest(workspace, extract_run, interface, launcher):
@@ -82,4 +87,4 @@ def test_interrupted_run_without_spools_computes_the_rest(workspace, extract_run
     }
     assert started_units == set(range(scenarios.SAVED_COUNT, scenarios.UNIT_COUNT))
     workspace.write_file("starts", "")
-    check_complete_results(job, interface, launcher)
+    check_complete_results(job)

@@ -1,1 +1,1 @@
-"""Output directories that release 0.1.0 wrote, which every later release must open and resume."""
+"""Output directories that earlier releases wrote, which every later release must open and resume."""

@@ -1,4 +1,4 @@
-"""Writes the archives. In tests/: python3 -m released_runs.generate PREFIX_OF_THE_RELEASE"""
+"""Writes the archives. In tests/: python3 -m released_runs.generate VERSION PREFIX_OF_THE_RELEASE"""
 
 import sys
 import tarfile
@@ -30,8 +30,8 @@ def interrupt_with_spooled_results(workspace, interface, launcher):
     return job
 
 
-def write_archive(workspace, interface, launcher, state):
-    """The archive has the job's directories, and exported.csv, which is the release's own export."""
+def write_archive(workspace, release, interface, launcher, state):
+    """The archive has the job's directories, its program, and the release's export, exported.csv."""
     scenarios.write_inputs(workspace)
     workspace.compile_program("programs/scheduling_probe.c")
     configuration = scenarios.write_configuration(workspace, launcher, scenarios.UNIT_COUNT)
@@ -43,10 +43,14 @@ def write_archive(workspace, interface, launcher, state):
         job = scenarios.start_run(workspace, interface, launcher)
         job.wait_for_exit()
     workspace.run_metacomm("export", job.output_directory, "--output", "exported.csv")
-    with tarfile.open(
-        scenarios.ARCHIVE_DIRECTORY / f"{interface}_{launcher}_{state}.tar.xz", "w:xz"
-    ) as archive:
-        for name in ("output", "job", "remote", "exported.csv"):
+    with tarfile.open(scenarios.get_archive_path(release, interface, launcher, state), "w:xz") as archive:
+        for name in (
+            "output",
+            "job",
+            "remote",
+            "exported.csv",
+            *(["scheduling_probe"] * (interface == "api")),
+        ):
             if (workspace.directory / name).exists():
                 archive.add(workspace.directory / name, name)
 
@@ -55,4 +59,6 @@ if __name__ == "__main__":
     for interface, launcher in [("api", "local"), ("api", "ssh"), ("table", "local"), ("table", "ssh")]:
         for state in ("finished", "interrupted"):
             with tempfile.TemporaryDirectory() as directory:
-                write_archive(Workspace(Path(sys.argv[1]), Path(directory)), interface, launcher, state)
+                write_archive(
+                    Workspace(Path(sys.argv[2]), Path(directory)), sys.argv[1], interface, launcher, state
+                )

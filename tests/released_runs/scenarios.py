@@ -4,7 +4,6 @@ from pathlib import Path
 
 from launcher_support import assign_ports
 
-ARCHIVE_DIRECTORY = Path(__file__).parent
 UNIT_COUNT = 12
 SAVED_COUNT = 6  # Of an interrupted run. Its other results are in the spools of the site "away".
 
@@ -22,6 +21,10 @@ TABLE_OPTIONS = [
     *("--output-file", "report=report.txt", "--output-column", "levels=levels.txt,shape=2"),
     *("--output-array", "words=words.bin,type=int32,shape=2"),
 ]
+
+
+def get_archive_path(release, interface, launcher, state):
+    return Path(__file__).parent / release / f"{interface}_{launcher}_{state}.tar.xz"
 
 
 def write_inputs(workspace):
