@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 FLOW_LENGTH = 300
-UNIT_SECONDS = 0.03
+UNIT_SECONDS = float(os.environ.get("HISTORY_UNIT_SECONDS", 0.03))
 
 
 def compute_flow(scale, rain, terrain):

@@ -148,7 +148,10 @@ void NodeAgent::FollowSite() {
 }
 
 std::optional<std::string> NodeAgent::DescribeLossOfRun() const {
-  return site_monitor_ && holder_slots_.empty() ? site_monitor_->DescribeLossOfRun() : std::nullopt;
+  const bool has_master = std::ranges::any_of(holder_slots_, [](HolderSlot* slot) {
+    return slot->holder() ? slot->holder()->state().has_live_master : slot->GetRole() == ProcessRole::kMaster;
+  });
+  return site_monitor_ && !has_master ? site_monitor_->DescribeLossOfRun() : std::nullopt;
 }
 
 void NodeAgent::ReportRanks() {

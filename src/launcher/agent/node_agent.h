@@ -64,7 +64,7 @@ class NodeAgent {
   bool has_ranks() const {
     return HasRole(options_.plan, ProcessRole::kMaster) || HasRole(options_.plan, ProcessRole::kWorker);
   }
-  // As SiteMonitor::DescribeLossOfRun. A holder of the log learns of the end from the other holders.
+  // As SiteMonitor::DescribeLossOfRun. Empty while this host has the master, or its holder hears one.
   std::optional<std::string> DescribeLossOfRun() const;
   const JobDescription& job() const { return job_; }
   const std::vector<HolderSlot*>& holder_slots() const { return holder_slots_; }

@@ -160,7 +160,9 @@ SignalHandler::SignalHandler(EventLoop& loop, std::function<void()> on_stop_requ
               on_child_exit = std::move(on_child_exit)](uint32_t) {
                signalfd_siginfo information{};
                while (read(descriptor_.get(), &information, sizeof information) > 0) {
-                 if (information.ssi_signo != SIGCHLD) on_stop_request();
+                 if (information.ssi_signo == SIGCHLD) continue;
+                 stop_signal_ = static_cast<int>(information.ssi_signo);
+                 on_stop_request();
                }
                int status = 0;
                for (pid_t pid = 0; (pid = waitpid(-1, &status, WNOHANG)) > 0;) {

@@ -57,8 +57,12 @@ class SignalHandler {
   SignalHandler(EventLoop& loop, std::function<void()> on_stop_request,
                 std::function<void(pid_t, ExitCode)> on_child_exit);
 
+  // The signal of the latest stop request.
+  int stop_signal() const { return stop_signal_; }
+
  private:
   FileDescriptor descriptor_;
+  int stop_signal_ = 0;
 };
 
 // Closes every descriptor above standard error.

@@ -44,6 +44,17 @@ class JobMonitorTest : public testing::Test {
   TimePoint now_;
 };
 
+TEST_F(JobMonitorTest, ReissuedRankThatItsAgentHasStoppedEndsNothing) {
+  StartRanks(kMpi);
+  ProcessState state{
+      .index = 1, .mode = kMpi, .has_ended = true, .is_reissued = true, .exit = {.signal = SIGKILL}};
+  ReportState(state);
+  EXPECT_EQ(UpdateDirective(), StopStage::kRunning);
+  state.failure_count = 5;
+  ReportState(state);
+  EXPECT_NE(UpdateDirective(), StopStage::kRunning);
+}
+
 TEST_F(JobMonitorTest, MapsTheFinalStateOfTheMasterToAnExitStatus) {
   for (const auto& [job_state, exit_status] : std::map<JobState, int>{{JobState::kComplete, 0},
                                                                       {JobState::kFailed, 1},

@@ -75,7 +75,7 @@ class Supervisor {
                                 .is_continuation = is_continuation_}),
         status_writer_(output_directory),
         signals_(
-            loop_, [this] { monitor_.InterruptJob(); },
+            loop_, [this] { HandleStopRequest(); },
             [this](pid_t pid, ExitCode exit) { HandleChildExit(pid, exit); }),
         links_(plan_.agents.size()) {
     for (size_t index = 0; index < links_.size(); ++index) {
@@ -99,6 +99,7 @@ class Supervisor {
     loop_.Run();
     status_writer_.notifier().WaitForCommands();
     if (is_superseded_) return std::nullopt;
+    if (is_host_shutting_down_) return kExitInterrupted;
     KillChildren(IsSupervisorProcess);
     std::error_code ignored;
     std::filesystem::remove_all(output_directory_ / kCodeDirectory / std::to_string(plan_.session), ignored);
@@ -108,6 +109,14 @@ class Supervisor {
   }
 
  private:
+  // The user has not started the supervisor of a replica's host, so SIGTERM there comes from a shutdown.
+  void HandleStopRequest() {
+    if (role_.IsOrigin() || signals_.stop_signal() != SIGTERM || monitor_.outcome())
+      return monitor_.InterruptJob();
+    is_host_shutting_down_ = true;
+    loop_.Stop();
+  }
+
   bool IsAbandoned() const {
     return plan_.is_temporary && !FindLockHolder(output_directory_ / kLauncherLock);
   }
@@ -359,6 +368,7 @@ class Supervisor {
   PortReservation reservation_;
   const bool is_continuation_ = ReadRunStatus(output_directory_).mode == JobMode::kEnsemble;
   bool is_superseded_ = false;
+  bool is_host_shutting_down_ = false;
   JobMonitor monitor_;
   StatusWriter status_writer_;
   Directive directive_;
@@ -400,7 +410,7 @@ bool InterruptSupervisor(const Path& output_directory) {
   return pid &&
          (ReadRunStatus(output_directory).supervisor == SupervisorStatus{GetHostName(), *pid} ||
           IsStandbyDirectory(output_directory)) &&
-         kill(*pid, SIGTERM) == 0;
+         kill(*pid, SIGINT) == 0;
 }
 
 std::optional<LaunchPlan> FindLivePlan(const Path& output_directory) {

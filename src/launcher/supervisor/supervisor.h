@@ -6,10 +6,11 @@
 namespace metacomm {
 
 // Runs the launch plan of `output_directory`, and returns the exit status of the job. The output of the
-// program goes to standard output and standard error. SIGINT and SIGTERM interrupt the job.
+// program goes to standard output and standard error. SIGINT interrupts the job, and so does SIGTERM on the
+// host of the output directory.
 int RunSupervisor(const Path& output_directory);
 
-// Sends it SIGTERM. Returns false if it is not running on this host, or does not handle signals yet.
+// Sends it SIGINT. Returns false if it is not running on this host, or does not handle signals yet.
 bool InterruptSupervisor(const Path& output_directory);
 // Returns the plan of a launch that still has a supervisor, or agents on this host.
 std::optional<LaunchPlan> FindLivePlan(const Path& output_directory);

@@ -1,0 +1,54 @@
+# Replacing gateways and agents, and spreading the end of a run
+
+## Problem
+
+Whole-host faults showed three roles that nobody replaced or informed.
+
+- A site of five hosts lost its two gateway hosts in turn, and saved nothing in the state `running`.
+- After a takeover, two voters rebooted together. Only the master's supervisor restarted agents, and no master could be
+  elected without those agents.
+- After a run with 20,400 workers, 27 of 38 checked hosts kept running. The end reached only workers, and a worker that was
+  restarting found no gateway any more.
+
+## Gateways
+
+The first two were rejected on paper.
+
+| Option | Verdict |
+|---|---|
+| The supervisor moves gateway G to another host | Needs ssh from whichever host leads, so it fails at manual sites and during a cut. A host that was only cut off returns as a second gateway G, with the same identity on every link. |
+| A gateway on every host | Each link has sessions between all pairs of gateways, and each host a connection to each. |
+| Spare gateways with indexes of their own, started by their own agents | Chosen. No identity is shared, and a needless start costs one process. |
+
+Spare k starts when fewer than the regular number of earlier gateways have answered its agent for k times 0.58
+`reissue_timeout`, so one loss starts one spare. It is never stopped, because its spool may hold results. While all regular
+gateways answer, a client dials a spare every 15 to 30 s instead of five times a second. Work is spread by the number of
+regular gateways: by the number of all five, four fifths of the workers would have chosen gateway 0.
+
+## Agents
+
+A standby supervisor that has heard no master for 3 s connects to the other holders' agents, which starts them. Several
+standbys may do so at once, and an agent keeps one connection, so each waits 2 s after it loses one. SIGTERM to the
+supervisor of a replica's host used to stop the job everywhere; the histories found that a shutdown of that host did the
+same. It now stops only that host, and `cancel` sends SIGINT.
+
+## The end
+
+Gateways tell agents, whose connections outlive their workers. A host that was away has nobody left to ask. Two ways to
+keep somebody were rejected: gateways that wait for absent hosts delay every run that has lost a host for good, and a
+process that stays behind holds the ports of the next run. Such a host gives up after 20 times `reissue_timeout` without a
+gateway. Its own spare does not count until that has seen a master. A host with a regular gateway cannot tell the end from
+a cut of its site, and waits for twice `site_autonomy`.
+
+## Rank 0 under `[mpi_reissue]`
+
+A gateway that was cut off for 5 s heard its own worker, so it did not think itself isolated. It declared rank 0 dead,
+and that verdict spread after the cut. Majorities of hosts or of ranks were considered, but a site with one worker host
+defeats both: from there, a cut and the loss of rank 0 look alike. The verdict only ended the job, so it was removed.
+
+## Stalls
+
+One timer for "nothing saved" cannot serve units of half an hour: it either reports a site without workers after five hours,
+or calls a job stalled whose workers have just returned. So time without a running unit and time with one are counted apart.
+Until a unit has ended, the longest attempt so far stands for the duration, so a long first unit is no stall, and one that is lost
+ten times is.

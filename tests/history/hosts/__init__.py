@@ -1,0 +1,1 @@
+"""Histories with faults of whole hosts. Each runs in its own network, mount and process namespaces."""

@@ -1,0 +1,124 @@
+"""Faults of whole hosts, as context managers. None loses more than the documentation allows at one time.
+
+Each takes the scenario and a host. A host that was killed is back, with its command, after the block.
+"""
+
+import contextlib
+import shutil
+import signal
+import subprocess
+import time
+
+from simulated_hosts import send_signals
+
+
+@contextlib.contextmanager
+def freeze(_, host):
+    host.freeze()
+    yield
+    host.thaw()
+
+
+@contextlib.contextmanager
+def reboot(scenario, host):
+    scenario.kill_host(host)
+    yield
+    scenario.boot_host(host)
+
+
+@contextlib.contextmanager
+def shut_down(scenario, host):
+    scenario.commands.pop(host, None)
+    host.set_flag("down", True)
+    send_signals(host.find_processes(), signal.SIGTERM)
+    time.sleep(1)
+    with reboot(scenario, host):
+        yield
+
+
+@contextlib.contextmanager
+def replace_disk(scenario, host):
+    with reboot(scenario, host):
+        host.remove_files()
+        yield
+
+
+@contextlib.contextmanager
+def roll_back_disk(scenario, host):
+    snapshot = host.disk.with_name("snapshot")
+    with freeze(scenario, host):
+        subprocess.run(["cp", "--archive", host.disk, snapshot], check=True)
+    scenario.wait_for_progress()
+    with reboot(scenario, host):
+        host.remove_files()
+        for path in list(snapshot.glob("*/*")):
+            path.rename(host.disk / path.relative_to(snapshot))
+        shutil.rmtree(snapshot)
+        yield
+
+
+@contextlib.contextmanager
+def remove_files(scenario, host):
+    """A scratch cleaner does this while the processes run. They may exit, so the host is then rebooted."""
+    scenario.commands.pop(host, None)
+    with freeze(scenario, host):
+        host.remove_files()
+    yield
+    with reboot(scenario, host):
+        pass
+
+
+@contextlib.contextmanager
+def hang_disk(_, host):
+    host.set_flag("hung", True)
+    yield
+    host.set_flag("hung", False)
+
+
+@contextlib.contextmanager
+def cut_paths(paths):
+    for source, destination in paths:
+        source.set_cut(destination, True)
+    yield
+    for source, destination in paths:
+        source.set_cut(destination, False)
+
+
+def cut_off(scenario, host):
+    others = [other for other in scenario.hosts if other is not host]
+    return cut_paths([(host, other) for other in others] + [(other, host) for other in others])
+
+
+def cut_one_way(scenario, host):
+    step = scenario.generator.choice([1, -1])
+    return cut_paths([(host, other)[::step] for other in scenario.hosts if other is not host])
+
+
+def cut_one_pair(scenario, host):
+    other = scenario.generator.choice([other for other in scenario.hosts[1:] if other is not host])
+    return cut_paths([(host, other), (other, host)])
+
+
+@contextlib.contextmanager
+def reboot_two_hosts(scenario, host):
+    """The job may stall while both are down, so they are back before the block."""
+    other = scenario.generator.choice([other for other in scenario.hosts[1:] if other is not host])
+    other.freeze()
+    with reboot(scenario, host), reboot(scenario, other):
+        time.sleep(scenario.generator.uniform(0, 3))
+    yield
+
+
+@contextlib.contextmanager
+def lose_gateway_hosts(scenario, _):
+    first, second = scenario.generator.sample(scenario.hosts[1:3], 2)
+    with reboot(scenario, first):
+        scenario.wait_for_recovery()
+        with reboot(scenario, second):
+            yield
+
+
+# These also suit the end of a run, and the host of the output directory.
+TRANSIENT_FAULTS = [freeze, reboot, hang_disk, cut_off, cut_one_way, cut_one_pair]
+ORIGIN_FAULTS = [*TRANSIENT_FAULTS, replace_disk, roll_back_disk, reboot_two_hosts]
+ALL_FAULTS = [*ORIGIN_FAULTS, shut_down, remove_files, lose_gateway_hosts]
