@@ -34,6 +34,15 @@ def test_site_without_gateways_is_stalled_and_notifies(workspace, program):
     wait_for_end(hosts, ORIGIN)
 
 
+def test_last_holder_notifies_that_no_master_can_be_elected(workspace, program):
+    options = {"replica_hosts": HOSTS[2:], "site": {"gateways": 4}, "notify": get_notify_command(workspace)}
+    hosts, _ = start_held_job(workspace, "manual", program, **options)
+    for host in (ORIGIN, HOSTS[2]):
+        hosts.freeze_host(host)
+    wait_for_event(workspace, "stalled")
+    assert hosts.get_status(HOSTS[3])["state"] == "stalled"
+
+
 def test_standby_restarts_the_agents_of_rebooted_voters(workspace, program):
     hosts, hold_path = start_held_job(
         workspace, "ssh", program, replica_hosts=HOSTS[2:], site={"gateways": 4}

@@ -5,6 +5,7 @@
 #include "launcher/supervisor/control.h"
 #include "launcher/supervisor/status_reader.h"
 #include "launcher/takeover/holder_directory.h"
+#include "status/stall_detector.h"
 #include "status/status_derivation.h"
 #include "wire/directory_layout.h"
 
@@ -92,7 +93,25 @@ void StatusWriter::NotifyOfEnd(const RunStatus& run) {
   notifier_.WaitForCommands();
 }
 
+// No supervisor is active while no master can be elected, so the first holder that still answers reports it.
+void StatusWriter::NotifyOfMissingMaster() {
+  const TimePoint now = GetMonotonicTime();
+  if (now < next_observation_time_) return;
+  next_observation_time_ = now + 1s;
+  const HolderState holder = ReadHolderState(output_directory_).value_or(HolderState());
+  if (holder.has_live_master || holder.outcome) missing_master_count_ = 0;
+  if (++missing_master_count_ != StallDetector(job_.reissue_timeout).minimum_timeout() / 1s) return;
+  const JobStatus status = ReadJobStatus(output_directory_);
+  const auto first = std::ranges::find_if(status.takeover.holders, [](const HolderStatus& other) {
+    return other.role != HolderRole::kUnreachable && other.role != HolderRole::kSpare;
+  });
+  if (status.state == JobState::kStalled && first != status.takeover.holders.end() &&
+      first->index == holder.index)
+    notifier_.AddEvent({"stalled", status.message});
+}
+
 void StatusWriter::UpdateStatus(const JobMonitor& monitor) {
+  if (is_standby_) NotifyOfMissingMaster();
   notifier_.DeliverEvents();
   CheckArgumentFiles(monitor);
   if (is_standby_) return;

@@ -35,6 +35,7 @@ class StatusWriter {
   RunStatus BuildRunStatus(const JobMonitor& monitor) const;
   JobStatus DeriveStatus(const RunStatus& run) const;
   void ObserveStatus(const JobMonitor& monitor);
+  void NotifyOfMissingMaster();
   void NotifyOfEnd(const RunStatus& run);
   void RecordHistory(const JobStatus& status);
 
@@ -48,6 +49,7 @@ class StatusWriter {
   double started_at_ = 0;
   std::map<std::string, AgentStatus> agents_;
   bool is_standby_ = false;
+  int64_t missing_master_count_ = 0;  // A standby's checks in a row, one a second.
   uint64_t written_revision_ = 0;
   TimePoint next_write_time_;
   TimePoint next_file_check_time_;

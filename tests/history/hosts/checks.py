@@ -11,7 +11,8 @@ def check_progress(history):
     """The job outlives each fault, recovers from it, ends, and leaves no process on any host."""
     for timeout in history.select("timeout"):
         faults = [f"{fault.action} {fault.host}" for fault in history.select("fault")]
-        yield f"timeout while waiting for {timeout.description}, after {faults}; {history.select('status')[-1:]}"
+        statuses = history.select("status")[-1:]
+        yield f"timeout while waiting for {timeout.description}, after {faults}; {statuses}"
 
 
 def check_stall_is_reported(history):
