@@ -1,19 +1,13 @@
 """An attempt that a signal or a full file system has damaged is neither saved nor charged to its member."""
 
 import contextlib
-import shutil
 import signal
 import sys
-from pathlib import Path
 
 import psutil
 import pytest
 from harness import SOURCE_DIRECTORY, wait_until
 from table_support import find_processes, format_numbered_table, list_column, run_table, start_table
-
-
-def is_traced(process):
-    return "TracerPid:\t0\n" not in Path(f"/proc/{process.pid}/status").read_text()
 
 
 def write_strict_configuration(workspace):
@@ -43,8 +37,6 @@ def test_outside_signal(workspace, signal_number, trap, victims):
     sleeper = wait_until(lambda: find_processes(workspace, "sleep"))[0]
     marker.unlink()
     processes = dict(zip(["sleep", "model", "reaper", "worker"], [sleeper, *sleeper.parents()], strict=False))
-    if victims == ["model"] and trap != "-":
-        wait_until(lambda: is_traced(processes["model"]))
     processes[victims[0]].send_signal(signal_number)
     for name in victims[1:]:
         # The first victim may have ended it already.
@@ -61,7 +53,6 @@ def test_signal_to_a_wrapped_model(workspace):
     job = start_table(workspace, "x\n1\n", *command, configuration=write_strict_configuration(workspace))
     process = wait_until(lambda: find_processes(workspace, "sleep"))[0].parent()
     marker.unlink()
-    wait_until(lambda: is_traced(process))
     process.terminate()
     job.wait_for_exit()
     assert list_column(job, "stdout") == ["1\nend\nwrapper\n"]
@@ -82,13 +73,9 @@ def test_wrapper_ignores_a_killed_model(workspace, signal_number, shell, consume
     )
     process = wait_until(lambda: find_processes(workspace, "sleep"))[0]
     duration.write_text("0")
-    wait_until(lambda: is_traced(process))
     process.send_signal(signal_number)
     job.wait_for_exit()
     assert list_column(job, "stdout") == ["00"]
-
-
-WAIT_FOR_TRACER = "while grep -q 'TracerPid:.0' /proc/$pid/status; do sleep 0.02; done"
 
 
 @pytest.mark.parametrize("shell", ["sh", "bash"])
@@ -96,63 +83,28 @@ def test_script_ends_its_own_helpers(workspace, shell):
     script = "trap : EXIT; monitor() { while :; do sleep 0.05; done; }\n"
     for helper in ["sleep 1000", "(monitor)", "monitor", "eval exec sleep 1000", "true | sleep 1000"]:
         for kill in ["kill $pid", "kill -9 $pid", "echo $pid | xargs kill"]:
-            script += f"{helper} & pid=$!; {WAIT_FOR_TRACER}; {kill}; wait\n"
-    script += f"sleep 1000 & pid=$!; {WAIT_FOR_TRACER}; sh -c 'kill $0' $pid; wait\n"
+            script += f"{helper} & pid=$!; sleep 0.05; {kill}; wait\n"
+    script += "sleep 1000 & pid=$!; sh -c 'kill $0' $pid; wait\n"
     script += "timeout -s KILL 0.5 sh -c 'sleep 1000; true'\n"
     script += "echo end"
     assert list_column(run_table(workspace, "x\n1\n", shell, "-c", script), "stdout") == ["end\n"]
 
 
-def test_setuid_program_runs_without_a_tracer(workspace):
-    launcher = workspace.directory / "launcher"
-    shutil.copy(shutil.which("echo"), launcher)
-    launcher.chmod(0o4755)
-    marker = workspace.directory / "was_traced"
-    inner = f"pid=$$; [ -e {marker} ] && exec {launcher} untraced; {WAIT_FOR_TRACER}; "
-    inner += f"touch {marker}; exec {launcher} traced"
-    command = ["sh", "-c", 'sh -c "$1"; true', "sh", inner]
-    job = run_table(workspace, "x\n1\n", *command, configuration=write_strict_configuration(workspace))
-    assert list_column(job, "stdout") == ["untraced\n"]
-
-
-@pytest.mark.parametrize("table", ["x\n1\n", "x\n0\n1\n"], ids=["first_member", "later_member"])
-def test_traced_model_behaves_as_without_a_tracer(workspace, table):
-    """It can be stopped and continued, and may signal itself. A later member has no tracer after exec."""
+def test_traced_model_behaves_as_without_a_tracer(workspace):
+    """It can be stopped and continued, and may signal itself."""
     marker, pid_path = workspace.write_file("hold", ""), workspace.write_file("pid", "")
-    script = f"[ {{x}} = 1 ] || exit 0; trap 'echo handled' TERM; echo $$ > {pid_path}; "
-    script += f"while [ -e {marker} ]; do sleep 0.05; done; kill $$; exec grep TracerPid /proc/self/status"
+    script = f"trap 'echo handled' TERM; echo $$ > {pid_path}; "
+    script += f"while [ -e {marker} ]; do sleep 0.05; done; kill $$"
     job = start_table(
-        workspace, table, "sh", "-c", script, configuration=write_strict_configuration(workspace)
+        workspace, "x\n1\n", "sh", "-c", script, configuration=write_strict_configuration(workspace)
     )
     process = psutil.Process(int(wait_until(pid_path.read_text)))
-    wait_until(lambda: is_traced(process))
     process.suspend()
     wait_until(lambda: process.status() == psutil.STATUS_TRACING_STOP)
     marker.unlink()
     process.resume()
     job.wait_for_exit()
-    outputs = list_column(job, "stdout")
-    assert outputs[-1].startswith("handled\nTracerPid:\t")
-    if len(outputs) > 1:
-        assert outputs[-1] == "handled\nTracerPid:\t0\n"
-
-
-def test_program_that_calls_ptrace_is_not_traced(workspace):
-    """The shell is traced when it executes the program, in the first member and in a later one."""
-    source = """
-    #include <stdio.h>
-    #include <sys/ptrace.h>
-    #include <unistd.h>
-    int main(void) {
-      usleep(300000); /* Longer than the interval between two searches for descendants. */
-      printf("%ld", ptrace(PTRACE_TRACEME, 0, 0, 0));
-    }
-    """
-    workspace.run_command("cc", workspace.write_file("main.c", source), "-o", "model")
-    script = f"trap : TERM; pid=$$; {WAIT_FOR_TRACER}; exec {workspace.directory}/model"
-    configuration = write_strict_configuration(workspace)
-    job = run_table(workspace, format_numbered_table(2), "sh", "-c", script, configuration=configuration)
-    assert list_column(job, "stdout") == ["0", "0"]
+    assert list_column(job, "stdout") == ["handled\n"]
 
 
 def test_python_ignores_a_killed_child(workspace):
@@ -162,18 +114,17 @@ def test_python_ignores_a_killed_child(workspace):
     job = start_table(workspace, "x\n1\n", sys.executable, "-c", script, configuration=configuration)
     process = wait_until(lambda: find_processes(workspace, "sleep"))[0]
     duration.write_text("0")
-    wait_until(lambda: is_traced(process))
     process.kill()
     job.wait_for_exit()
     assert list_column(job, "stdout") == ["0\n"]
 
 
-def test_only_the_first_member_that_kills_its_helper_is_repeated(workspace):
+def test_member_that_kills_its_helper_is_not_repeated(workspace):
     log = workspace.directory / "attempts"
-    script = f"echo {{x}} >> {log}; sleep 1000 & pid=$!; {WAIT_FOR_TRACER}; kill -9 $pid; wait"
+    script = f"echo {{x}} >> {log}; sleep 1000 & kill -9 $!; wait"
     configuration = write_strict_configuration(workspace)
     run_table(workspace, format_numbered_table(3), "sh", "-c", script, configuration=configuration)
-    assert len(log.read_text().split()) == 5
+    assert len(log.read_text().split()) == 3
 
 
 @pytest.mark.parametrize("is_delayed", [False, True], ids=["write", "close"])

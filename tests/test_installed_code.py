@@ -3,6 +3,7 @@
 import sys
 
 import pytest
+from harness import wait_until
 from table_support import format_numbered_table, list_column, run_table, start_table
 
 MAIN_SOURCE = """
@@ -127,11 +128,11 @@ def test_resume_after_a_rebuild_needs_a_revision(workspace, kind):
     job = model.start_job(2, "--append")
     job.wait_for_exit(2)
     name = (
-        "library libversion.so"
+        "library installation/libversion.so"
         if model.is_library()
         else "constants.py"
         if kind in ("module", "sys_path")
-        else "program tool"
+        else "bin/tool"
     )
     assert name in job.read_output()
     job = model.start_job(2, "--accept-changes")
@@ -180,7 +181,7 @@ def test_program_that_no_script_names_is_observed(workspace, row_count):
     run_table(workspace, format_numbered_table(1), *command, options=options)
     build_printer(workspace, "newer", "model")
     job = run_table(workspace, format_numbered_table(row_count), *command, options=options, expected_status=2)
-    assert f"installed {workspace.directory}/model" in job.read_output()
+    assert "program model (" in job.read_output()
     job = run_table(workspace, format_numbered_table(2), *command, options=[*options, "--accept-changes"])
     assert list_column(job, "stdout") == ["old\n", "newer\n"]
 
@@ -206,29 +207,7 @@ def test_script_with_a_relative_path_after_an_option_is_observed(workspace):
         workspace.write_file("installation/model.sh", f"echo {row_count}\n")
         table = format_numbered_table(row_count)
         job = run_table(workspace, table, *command, options=options, expected_status=expected_status)
-    assert f"installed {workspace.directory}/installation/model.sh" in job.read_output()
-
-
-def test_module_query_keeps_the_environment_out_of_its_command_line(workspace):
-    # Other users of a host can read command lines. This library records that of every process.
-    source = """
-    #include <stdio.h>
-    #include <stdlib.h>
-    __attribute__((constructor)) static void record_arguments(int count, char** arguments) {
-      FILE* file = fopen(getenv("ARGUMENT_LOG"), "a");
-      for (int index = 0; index < count; ++index) fprintf(file, "%s\\n", arguments[index]);
-      fclose(file);
-    }
-    """
-    workspace.run_command("cc", "-shared", "-fPIC", workspace.write_file("log.c", source), "-o", "log.so")
-    log = workspace.directory / "arguments"
-    environment = {"LD_PRELOAD": str(workspace.directory / "log.so"), "ARGUMENT_LOG": str(log)}
-    environment["API_KEY"] = "private-value"
-    workspace.write_file("main.py", "import time\n")
-    command = [sys.executable, "main.py"]
-    start_table(workspace, format_numbered_table(1), *command, environment=environment).wait_for_exit()
-    assert b"find_spec" in log.read_bytes()
-    assert b"private-value" not in log.read_bytes()
+    assert "file installation/model.sh (" in job.read_output()
 
 
 def install_printer(workspace, version):
@@ -275,53 +254,41 @@ def test_link_in_the_scratch_directory_is_not_pinned(workspace):
     assert list_column(job, "status") == ["saved", "failed"]
 
 
-@pytest.mark.parametrize("version_file", [".pyenv/version", ".python-version"])
-def test_switch_of_a_version_manager_is_not_used(workspace, version_file):
-    gate = workspace.directory / "gate"
+def test_switch_of_a_version_manager_ends_the_run(workspace):
     for version in ("old", "newer"):
         workspace.write_file(f".pyenv/versions/{version}/tool", f"#!/bin/sh\necho {version}\n", 0o755)
     shim = f"""#!/bin/sh
         cd {workspace.directory}
         while [ $METACOMM_UNIT_ID != 0 -a ! -e gate ]; do sleep 0.02; done
-        exec .pyenv/versions/$(cat .python-version 2> /dev/null || cat .pyenv/version)/tool"""
-    workspace.write_file(".pyenv/shims/tool", shim, 0o755)
+        exec .pyenv/versions/$(cat .pyenv/version)/tool"""
+    command = workspace.write_file(".pyenv/bin/tool", shim, 0o755)
     workspace.write_file(".pyenv/version", "old")
-    settings = {
-        "environment": {"PATH": f"{workspace.directory}/.pyenv/shims:{workspace.environment['PATH']}"}
-    }
-    job = start_table(workspace, format_numbered_table(4), "tool", **settings)
+    job = start_table(workspace, format_numbered_table(4), command)
     job.wait_for_saved_count(1)
-    path = workspace.write_file(version_file, "newer")
-    gate.touch()
-    job.wait_for_status(lambda status: f"{path} has changed since the run started" in str(status))
-    path.unlink()
+    workspace.write_file(".pyenv/version", "newer")
+    workspace.write_file("gate", "")
+    job.wait_for_exit(2)
+    assert "file .pyenv/version (" in job.read_output()
     workspace.write_file(".pyenv/version", "old")
+    assert list_column(run_table(workspace, format_numbered_table(4), command), "stdout") == ["old\n"] * 4
+
+
+def test_rebuild_during_the_first_member_does_not_reach_the_others(workspace):
+    model = Model(workspace, "shell")
+    model.environment["WAIT"] = (
+        f"touch {workspace.directory}/started; until [ -e {model.gate} ]; do sleep 0.02; done"
+    )
+    job = model.start_job(4)
+    wait_until((workspace.directory / "started").exists)
+    model.install_version("newer")
+    model.gate.touch()
     job.wait_for_exit()
     assert list_column(job, "stdout") == ["old\n"] * 4
-    path.write_text("newer")
-    job = run_table(workspace, format_numbered_table(4), "tool", expected_status=2, **settings)
-    assert f"version file {path}" in job.read_output()
 
 
-def test_version_file_that_exists_only_during_an_attempt_is_not_used(workspace):
-    shim = f"""#!/bin/sh
-        cd {workspace.directory}
-        if [ $METACOMM_UNIT_ID = 1 ] && mkdir has_switched; then echo newer > .python-version; fi
-        cat .python-version 2> /dev/null || echo old
-        rm -f .python-version; touch unrelated_$$"""
-    workspace.write_file(".pyenv/shims/tool", shim, 0o755)
-    job = run_table(
-        workspace,
-        format_numbered_table(3),
-        "tool",
-        environment={"PATH": f"{workspace.directory}/.pyenv/shims:{workspace.environment['PATH']}"},
-        configuration=workspace.write_file("sites.toml", ONE_WORKER),
-    )
-    assert list_column(job, "stdout") == ["old\n"] * 3
-
-
-def format_build_script(path):
-    return f"printf '#!/bin/sh\\necho %s' {{x}} > {path}.$$; chmod +x {path}.$$; mv {path}.$$ {path}; {path}"
+def format_build_script(path, pause="true"):
+    script = f"printf '#!/bin/sh\\necho %s' {{x}} > {path}.$$; "
+    return script + f"chmod +x {path}.$$; mv {path}.$$ {path}; {pause}; {path}"
 
 
 @pytest.mark.parametrize("exists", [False, True])
@@ -329,13 +296,11 @@ def test_members_that_build_one_program_are_refused(workspace, exists):
     path = workspace.directory / "model"
     if exists:
         workspace.write_file("model", "#!/bin/sh\n", 0o755)
-    configuration = workspace.write_file("sites.toml", ONE_WORKER)
-    command = ["sh", "-c", format_build_script(path)]
+    pause = f"touch {path}_{{x}}; until [ -e {path}_0 -a -e {path}_1 ]; do sleep 0.02; done"
     job = run_table(
-        workspace, format_numbered_table(3), *command, configuration=configuration, expected_status=1
+        workspace, format_numbered_table(2), "sh", "-c", format_build_script(path, pause), expected_status=2
     )
-    assert f"members write the program {path}" in workspace.run_metacomm("failures", "output").stdout
-    assert list_column(job, "status")[1:] == ["failed"] * 2
+    assert f"write {path} and read it back" in job.read_output()
 
 
 @pytest.mark.parametrize("name", ["model_{unit_id}", "model_$$"])

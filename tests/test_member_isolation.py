@@ -257,20 +257,3 @@ def test_input_file_can_be_updated_in_place(workspace):
     options = ["--input", "state{unit_id}:state", "--output-column", "state,shape=scalar"]
     job = run_table(workspace, "x\n1\n", "sed", "-i", "s/1/2/", "state", options=options)
     assert list_column(job, "state") == ["42"]
-
-
-@pytest.mark.parametrize(
-    ("redirection", "is_refused"),
-    [("> flow", True), (">> flow", False), ("> flow_{x}", False), ("> /dev/null 2> errors", False)],
-)
-def test_members_that_run_in_one_directory(workspace, redirection, is_refused):
-    directory = workspace.write_file("model/input", "").parent
-    # Each member writes, and then waits for the other.
-    model = (
-        "echo $0; echo $0 >&2; touch started_$0; until [ -e started_0 -a -e started_1 ]; do sleep 0.02; done"
-    )
-    script = f'cd {directory}; sh -c "$0" {{x}} {redirection}'
-    command = ["sh", "-c", script, model]
-    job = run_table(workspace, format_numbered_table(2), *command, expected_status=int(is_refused))
-    for error in list_column(job, "error"):
-        assert (f"overwrite each other's {directory}/flow" in error) == is_refused

@@ -46,8 +46,18 @@ def test_retry_of_an_earlier_round_discards_the_later_ones_after_confirmation(wo
     assert "handled sum: 61" in job.read_output()
 
 
-def test_request_is_applied_once(workspace):
+def make_unobserved_probe(workspace):
+    """The value in its file `external` tells which run has computed a unit."""
     probe = Probe(workspace, "external")
+    probe.options = [
+        "--config",
+        workspace.write_configuration([{"name": "local", "workers": 2}], observe=False),
+    ]
+    return probe
+
+
+def test_request_is_applied_once(workspace):
+    probe = make_unobserved_probe(workspace)
     probe.run()
     workspace.run_metacomm("retry", "output", "--units", 0)
     for value in (2, 3):
@@ -60,7 +70,7 @@ def test_request_is_applied_once(workspace):
 
 @pytest.mark.parametrize("has_further_request", [False, True])
 def test_request_that_arrives_after_a_later_one_is_applied_once(workspace, has_further_request):
-    probe = Probe(workspace, "external")
+    probe = make_unobserved_probe(workspace)
     queue_directory = probe.run().output_directory / "log/commands"
     for unit_id in (0, 1):
         workspace.run_metacomm("retry", "output", "--units", unit_id)

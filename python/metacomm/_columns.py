@@ -7,7 +7,7 @@ import functools
 import json
 import os
 import sys
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
@@ -15,13 +15,11 @@ from ._adapters import NUMBER_KINDS, get_type_name
 from ._labels import check_same_labels
 from ._values import (
     BUILTIN_SCHEMAS,
-    TEXT,
     Schema,
     convert_to_array,
     describe_schema,
     get_scalar_schema,
     infer_schema,
-    list_strings,
     make_array_schema,
     make_decoder,
     make_encoder,
@@ -39,7 +37,6 @@ class Column:
     schema: Schema
     row_count: int
     data: bytes
-    strings: Sequence[str] = ()  # Those among its values.
 
 
 def remove_number_wrappers(schema: Schema) -> Schema:
@@ -93,8 +90,7 @@ def pack_column(name: str, values: Any) -> Column:
             return Column(name, schema, len(array), array.astype(array.dtype.name, copy=False).tobytes())
         values = list(values)
         schema = infer_column_schema(values) if values else "double"
-        strings = values if schema == TEXT else () if isinstance(schema, str) else list_strings(values)
-        return Column(name, schema, len(values), b"".join(map(make_encoder(schema), values)), strings)
+        return Column(name, schema, len(values), b"".join(map(make_encoder(schema), values)))
     except (TypeError, OverflowError) as error:
         raise TypeError(f"column {name!r}: {error}") from None
 

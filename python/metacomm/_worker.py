@@ -10,10 +10,8 @@ import traceback
 from typing import Any, NoReturn
 
 from ._fields import choose_stored_schema, prepare_result
-from ._file_locks.guard import FileGuard
 from ._function.unpacking import unpack_function
 from ._library import ComputeFunction, PrepareFunction, check_status, library
-from ._named_files import list_possible_paths
 from ._values import (
     Encoder,
     Schema,
@@ -48,9 +46,7 @@ class Call:
         self.is_table = header["is_table"]
         self.shared = make_decoder(parse_schema(self.options["shared_schema"]), False)(shared_inputs, 0)[0]
         self.result_types: dict[Schema, tuple[int, Encoder]] = {}
-        self.function, package = unpack_function(packed_function)
-        self.starts_programs = package.starts_programs
-        self.strings = package.strings
+        self.function = unpack_function(packed_function)
 
     def run_function(self, packed_row: bytes) -> Any:
         row = self.decode_row(packed_row, 0)[0]
@@ -72,7 +68,6 @@ class Call:
 class Worker:
     def __init__(self) -> None:
         self.call: Call | None = None
-        self.file_guard = FileGuard()
         self.call_arguments: tuple[dict[str, Any], bytes, memoryview]
 
     def prepare_call(self, header: bytes, function: Any, shared_inputs: Any) -> None:
@@ -83,8 +78,7 @@ class Worker:
         try:
             if (call := self.call) is None:
                 call = self.call = Call(*self.call_arguments)
-                self.file_guard.prepare_call(list_possible_paths(call.strings), call.starts_programs)
-            result = self.file_guard.call_function(call.run_function, ctypes.string_at(address, size))
+            result = call.run_function(ctypes.string_at(address, size))
             schema, result = prepare_result(result, call.is_table, call.options["schema"] is not None)
             type_index, encode = call.result_types.get(schema) or call.register_result_type(schema)
             packed = encode(result)

@@ -19,12 +19,10 @@ from typing import Any, TypeVar
 
 from . import _worker
 from ._columns import Column, pack_column, pack_table, store_table_index
-from ._file_locks.lock_file import LockFileMonitor
 from ._function.modules import FileCache
 from ._function.packing import FunctionPacker
 from ._job import EnclosingJob, LaunchedJob
 from ._library import ERROR_CORRUPTION, Buffer, check_status, library, make_buffers
-from ._named_files import NamedFiles
 from ._progress import ProgressBar
 from ._values import infer_schema, list_strings, make_decoder, make_encoder, parse_declaration, parse_schema
 from .errors import Error, RefusedError, UnitsFailedError
@@ -112,7 +110,6 @@ class Pool:
         }
         self._shared = shared
         self._shared_schema, self._shared_inputs = pack_shared_inputs(shared)
-        self._shared_strings = list_strings(dict(shared or {}))
         self._shows_progress = progress
         self._accepts_changes = accept_changes
         self._is_temporary = False
@@ -144,8 +141,6 @@ class Pool:
             check_status(library.mc_python_discard_unstarted_calls(self._client))
         self._unit_count = 0
         self._file_cache: FileCache = {}
-        self._named_files = NamedFiles(self.output_directory)
-        self._lock_file_monitor = LockFileMonitor(self._job.working_directory)
         self._lock = threading.Lock()
         self._is_closed = self._is_interrupted = False
         self._process_id = os.getpid()
@@ -203,8 +198,6 @@ class Pool:
             self._job.stop()
             if self._is_temporary:
                 shutil.rmtree(self.output_directory, ignore_errors=True)
-            self._named_files.exclude_changed_files()
-            self._lock_file_monitor.remove_unused_file()
 
     def __enter__(self) -> Pool:
         return self
@@ -218,15 +211,13 @@ class Pool:
             raise ValueError("the pool is closed")
         packer = FunctionPacker(function, self._file_cache)
         first_unit_id, row_count = self._unit_count, columns[0].row_count
-        strings = packer.collect_strings().union(self._shared_strings)
-        file_digests = self._named_files.digest_files(strings.union(*(column.strings for column in columns)))
-        packed_function = packer.pack(self._job.working_directory, strings, self._named_files.change_count)
+        packed_function = packer.pack(self._job.working_directory, list_strings(dict(self._shared or {})))
         header = {
             "first_unit_id": first_unit_id,
             "row_count": row_count,
             "is_table": table is not None,
             "code_digests": packed_function.digests,
-            "file_digests": file_digests,
+            "file_digests": {},
             "options": {
                 "input_schema": ("record", [(column.name, column.schema) for column in columns]),
                 "shared_schema": self._shared_schema,
@@ -247,8 +238,6 @@ class Pool:
         store_call(self._accepts_changes)
         if table is not None:
             store_table_index(self.output_directory, table)
-        if file_digests or (first_unit_id == 0 and self._named_files.excluded_names):
-            self._named_files.write_record()
         stamp = read_file_stamp(path)
 
         def check_stored_call() -> None:
@@ -271,7 +260,6 @@ class Pool:
             raise
         self._is_interrupted = False
         self._unit_count += row_count
-        self._named_files.exclude_changed_files()
         return first_unit_id
 
     def _start_job(self) -> None:
@@ -289,7 +277,6 @@ class Pool:
                 was_running, poll_time = self._job.is_running(), time.monotonic()
                 status = library.mc_python_get_progress(self._client, *unit_range, ctypes.byref(reply))
                 check_call()
-                self._lock_file_monitor.report_contention()
                 # A master repairs a damaged log from its replicas, or else stops and names the damage.
                 if status != ERROR_CORRUPTION:
                     check_status(status)

@@ -5,14 +5,22 @@
 #include <cstring>
 
 #include "bindings/api_error.h"
+#include "bindings/mpi/ensemble_detection.h"
 #include "bindings/record_api.h"
 #include "datatype/precision.h"
 #include "ensemble/ensemble.h"
+#include "ensemble/observer/observer.h"
 #include "mpi/runtime/runtime.h"
 #include "wire/job_description.h"
 
 namespace metacomm {
 namespace {
+
+// Programs read their settings in main, before they call mc_run_ensemble.
+[[gnu::constructor]] void StartObserverBeforeMain() {
+  if (std::getenv("METACOMM_JOB_DIRECTORY") != nullptr && mpi::RefersToRunEnsemble())
+    Observer::GetInstance().Start(Observer::Scope::kRank);
+}
 
 // What a callback leaves behind through mc_allocate and mc_set_failure_message, from any of its threads.
 class CallbackState {
@@ -247,6 +255,7 @@ int mc_run_ensemble(const mc_ensemble* ensemble) {
   const int status = GuardApiCall([&] {
     CheckNotNull(ensemble, "ensemble");
     mpi::ForbidCommunication();
+    Observer::GetInstance().Start(Observer::Scope::kRank);
     EnsembleAdapter adapter(*ensemble);
     try {
       const uint64_t failed_count = RunEnsemble(adapter.MakeDefinition());

@@ -6,6 +6,7 @@
 
 #include "datatype/type.h"
 #include "ensemble/identity/fingerprint.h"
+#include "ensemble/observer/observed_files.h"
 
 namespace metacomm {
 
@@ -25,7 +26,8 @@ struct ExecutionOutcome {
   Kind kind = Kind::kSuccess;
   std::string message;  // The first line groups failures; later lines may have details, up to 16 KiB in all.
   TypePtr result_type;  // Of a success, if the ensemble declares none.
-  bool has_new_code = false;  // The execution may have added to EnsembleDefinition::describe_code.
+  // Set if compute_result has taken the observer's report itself, and has handled outside signals.
+  std::optional<AttemptReport> observation;
 };
 
 // A file that workers read in chunks, because it is too large to be part of the shared input.
@@ -52,11 +54,14 @@ struct EnsembleDefinition {
   // unless this is set.
   bool has_custom_fingerprint = false;
   std::string shared_input_digest;  // Optional. Stands for a shared input whose bytes vary.
-  // Optional; they add components. A worker calls them after accept_shared_input, and again after a unit that
-  // loads a library or has new code. The files, by component name, are digested and pinned. Names that start
-  // with kModulePrefix must have the same value in every process, and other names in the workers of one site.
+  // Optional; it adds components. A worker calls it after accept_shared_input. Names that start with
+  // kModulePrefix must have the same value in every process, and other names in the workers of one site.
   std::function<Fingerprint()> describe_code;
-  std::function<std::map<std::string, std::string>()> list_code_files;
+  // Optional; for the master. Returns the digest that an ObservedFile of the kind kStaged must have at a
+  // site.
+  std::function<std::optional<uint64_t>(const std::string& name, bool is_master_site)> find_staged_digest;
+  // An unobserved client may rewrite data files before it adds units, and compares them when it is repeated.
+  bool allows_file_changes_between_rounds = false;
 
   // Master.
   // Stored with the job. `compare_attributes` returns the differences that a new revision may have, and

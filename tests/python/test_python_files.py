@@ -5,7 +5,7 @@ from harness import Job
 from python_scripts import RUN
 
 
-def test_edit_of_a_named_file_is_refused(workspace, run_script):
+def test_edit_of_an_input_file_is_refused(workspace, run_script):
     script = """
         from pathlib import Path
 
@@ -28,9 +28,8 @@ def test_edit_of_a_named_file_is_refused(workspace, run_script):
     assert run_script(script).stdout == "4\n"
     for name in names:
         workspace.write_file(name, "2")
-    terrain_path = workspace.directory / "terrain"
     refusal = run_script(script, expected_status=1).stderr
-    assert f"in: file {terrain_path}, file member, file rain, file soil." in refusal
+    assert "in: file member, file rain, file soil, file terrain." in refusal
     workspace.run_metacomm("retry", "output", "--units", 0)
     assert run_script(script, "accept").stdout == "8\n"
     assert [
@@ -45,6 +44,7 @@ def test_edit_of_a_named_file_is_refused(workspace, run_script):
         ("open('forcing/rain').read()", "mv forcing old && mv other forcing"),
         ("open('forcing/rain').read()", "echo 9 > forcing/rain && chmod -R g+w output"),
         ("(DIRECTORY / 'rain').read_text()", "echo 9 > forcing/rain"),
+        ("open('gnicrof'[::-1] + '/rain').read()", "echo 9 > forcing/rain"),
         ("subprocess.check_output(f'./model {x}', shell=True)", "echo 'exit' >> model"),
     ],
 )

@@ -7,7 +7,6 @@ import ctypes
 import io
 import os
 import pickle
-import shutil
 import sys
 from collections.abc import Callable, Iterable
 from pathlib import Path
@@ -15,7 +14,6 @@ from typing import Any, NamedTuple
 
 import cloudpickle
 
-from .._named_files import MANY_NAMES_COUNT, select_file_names
 from .definitions import WorkerObject, check_loaded_code, list_module_variables
 from .digests import (
     CACHED_FUNCTION_TYPE,
@@ -46,7 +44,6 @@ from .unpacking import (
 
 # Code that uses one of these may start a program, which may read any environment variable.
 CHILD_PROCESS_NAMES = {"subprocess", "system", "popen"}
-SYSTEM_PROGRAM_DIRECTORIES = ("/bin/", "/sbin/", "/usr/bin/", "/usr/sbin/")
 LIBRARY_PATH_PARTS = ("-packages/", os.path.join(sys.prefix, "share"), os.path.join(sys.prefix, "lib"))
 
 
@@ -213,18 +210,13 @@ class FunctionPacker:
         return not CHILD_PROCESS_NAMES.isdisjoint(self.references.used_names | self.references.module_names)
 
     def collect_strings(self) -> set[str]:
-        """Those that the function reaches. Commands add their words, and the paths of the user's programs."""
-        strings = self.references.strings | {
+        """Those that the function reaches."""
+        return self.references.strings | {
             text
             for _, source in self.modules.sources.values()
             for name, text in find_strings(source)
             if name in self.references.used_names
         }
-        if self.starts_programs() and len(strings) < MANY_NAMES_COUNT:
-            strings |= {word for text in strings if text.isprintable() for word in text.split()}
-            paths = [shutil.which(text) for text in strings if text.isprintable()]
-            strings |= {path for path in paths if path and not path.startswith(SYSTEM_PROGRAM_DIRECTORIES)}
-        return strings
 
     def capture_process_state(self, job_directory: str, strings: set[str]) -> ProcessState:
         """Libraries set environment variables too, so only those that the code may read are taken."""
@@ -245,9 +237,11 @@ class FunctionPacker:
         ]
         return ProcessState(search_path, sys.argv, environment, directory)
 
-    def pack(self, job_directory: str, strings: set[str], file_change_count: int) -> PackedFunction:
-        """`strings` are those of collect_strings and of the shared inputs."""
-        process_state = self.capture_process_state(job_directory, strings)
+    def pack(self, job_directory: str, shared_strings: Iterable[str]) -> PackedFunction:
+        """`shared_strings`, those of the shared inputs, may name environment variables too."""
+        process_state = self.capture_process_state(
+            job_directory, self.collect_strings().union(shared_strings)
+        )
         file = io.BytesIO()
         script_variables = {id(value): name for name, value in self.unpicklable_globals.items()}
         array_bases = find_array_views(self.references.arrays.values())
@@ -258,9 +252,7 @@ class FunctionPacker:
             python_version=sys.version_info[:2] if self.references.function_names else None,
             modules=self.modules,
             process_state=process_state,
-            state_digest=compute_digest(ascii((variable_digests, process_state, file_change_count)).encode()),
+            state_digest=compute_digest(ascii((variable_digests, process_state)).encode()),
             script=self.script,
-            strings=select_file_names(strings),
-            starts_programs=self.starts_programs(),
         )
         return PackedFunction(pickle.dumps(package, PICKLE_PROTOCOL), self.digests | self.modules.digests)

@@ -38,10 +38,8 @@ class FunctionPackage:
     python_version: tuple[int, ...] | None  # Set if the pickle has bytecode.
     modules: ModuleSet
     process_state: ProcessState
-    state_digest: str  # Of what the modules may have seen: their variables, the process state and files.
+    state_digest: str  # Of what the modules may have seen: their variables and the process state.
     script: tuple[str, bytes] | None  # Its path and source, if workers must import it.
-    strings: list[str]  # Those that may name a file for every unit.
-    starts_programs: bool
 
 
 def get_global_generator(module_name: str) -> Any:
@@ -138,7 +136,7 @@ def reset_modules(state_digest: str) -> None:
     import_script.cache_clear()
 
 
-def unpack_function(data: bytes) -> tuple[Callable[..., Any], FunctionPackage]:
+def unpack_function(data: bytes) -> Any:
     package: FunctionPackage = pickle.loads(data)
     if package.python_version not in (None, sys.version_info[:2]):
         raise ImportError(
@@ -171,4 +169,4 @@ def unpack_function(data: bytes) -> tuple[Callable[..., Any], FunctionPackage]:
     # A module that seeds them at import would give every worker the same numbers.
     for name in set(RANDOM_MODULE_NAMES) & sys.modules.keys():
         sys.modules[name].seed()
-    return function, package
+    return function

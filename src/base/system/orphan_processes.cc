@@ -1,7 +1,6 @@
 #include "base/system/orphan_processes.h"
 
 #include <sys/prctl.h>
-#include <sys/ptrace.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -18,10 +17,7 @@ void AdoptOrphans() { prctl(PR_SET_CHILD_SUBREAPER, 1); }
 void KillChildren(bool (*is_spared)(pid_t)) {
   // A process in uninterruptible sleep must not block the caller for ever.
   const TimePoint deadline = GetMonotonicTime() + 5s;
-  int status = 0;
-  for (pid_t reaped = 0; (reaped = waitpid(-1, &status, WNOHANG)) >= 0 && GetMonotonicTime() < deadline;) {
-    // A tracee may stop at its exit, where it ignores SIGKILL.
-    if (reaped > 0 && WIFSTOPPED(status)) ptrace(PTRACE_DETACH, reaped, nullptr, nullptr);
+  for (pid_t reaped = 0; (reaped = waitpid(-1, nullptr, WNOHANG)) >= 0 && GetMonotonicTime() < deadline;) {
     if (reaped > 0) continue;
     std::ifstream children("/proc/self/task/" + std::to_string(getpid()) + "/children");
     if (!children) return;

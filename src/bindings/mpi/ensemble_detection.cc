@@ -31,24 +31,45 @@ std::string_view GetDynamicStrings(const dl_phdr_info& object) {
   return {reinterpret_cast<const char*>(address), size};
 }
 
+// The names in the executable, then those in each library but metacomm's own.
+struct LoadedObjects {
+  std::vector<std::string_view> tables;
+  bool has_shared_metacomm = false;
+
+  bool NamesRunEnsemble() const {
+    return std::ranges::any_of(tables, [](std::string_view table) {
+      return table.find("mc_run_ensemble") != std::string_view::npos;
+    });
+  }
+};
+
+LoadedObjects ListLoadedObjects() {
+  LoadedObjects objects;
+  dl_iterate_phdr(
+      [](dl_phdr_info* object, size_t, void* output) {
+        auto& result = *static_cast<LoadedObjects*>(output);
+        const bool is_own =
+            std::string_view(object->dlpi_name).find("/libmetacomm") != std::string_view::npos;
+        if (!is_own) result.tables.push_back(GetDynamicStrings(*object));
+        result.has_shared_metacomm = result.has_shared_metacomm || is_own;
+        return 0;
+      },
+      &objects);
+  return objects;
+}
+
 }  // namespace
 
 bool MayRunEnsemble() {
   if (&mc_run_ensemble == nullptr) return false;
-  // Of the executable, then of each library but metacomm's own.
-  std::vector<std::string_view> tables;
-  dl_iterate_phdr(
-      [](dl_phdr_info* object, size_t, void* output) {
-        if (std::string_view(object->dlpi_name).find("/libmetacomm") == std::string_view::npos) {
-          static_cast<std::vector<std::string_view>*>(output)->push_back(GetDynamicStrings(*object));
-        }
-        return 0;
-      },
-      &tables);
+  const LoadedObjects objects = ListLoadedObjects();
   // An interpreter, for example, may load any code later.
-  if (tables.front().find("libmetacomm") == std::string_view::npos) return true;
-  return std::ranges::any_of(
-      tables, [](std::string_view table) { return table.find("mc_run_ensemble") != std::string_view::npos; });
+  return objects.tables.front().find("libmetacomm") == std::string_view::npos || objects.NamesRunEnsemble();
+}
+
+bool RefersToRunEnsemble() {
+  const LoadedObjects objects = ListLoadedObjects();
+  return &mc_run_ensemble != nullptr && (!objects.has_shared_metacomm || objects.NamesRunEnsemble());
 }
 
 }  // namespace metacomm::mpi

@@ -128,7 +128,9 @@ void CallClient::StoreCall(uint64_t first_unit_id, const StoredCall& call, bool 
         ErrorCode::kInvalidArgument,
         fmt::format("{} {}; repeat its inputs, or use another output directory", subject, difference));
   }
-  const std::set<std::string> changes = ListChanges(*stored, call);
+  std::set<std::string> changes = ListChanges(*stored, call);
+  if (!accepts_changes && RefreshLog() > 0)
+    changes.merge(files_.ListChangedFiles(*reader_, {first_unit_id, first_unit_id + call.row_count}));
   if (changes.empty()) return;
   if (accepts_changes) return WriteCall(path, call);
   throw Error(ErrorCode::kInvalidArgument,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "bindings/python/call_files.h"
 #include "bindings/python/stored_call.h"
 #include "ensemble/master/generations/retry_request.h"
 #include "result_log/reader/result_reader.h"
@@ -56,6 +57,7 @@ class CallClient {
   bool HaveOneResultType(const RangeSet& units);
 
   std::string output_directory_;
+  CallFiles files_{output_directory_};
   std::optional<ResultReader> reader_;
   StoredCall first_call_;  // Only its digests and options.
   std::optional<NewCall> new_call_;

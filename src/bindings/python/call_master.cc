@@ -52,6 +52,7 @@ class CallMaster {
     ensemble.make_input = std::bind_front(&CallMaster::MakeInput, this);
     ensemble.selects_result_type = first_call_.is_table;
     if (first_call_.is_table) return ensemble;
+    ensemble.allows_file_changes_between_rounds = true;
     ensemble.plan_next_round = std::bind_front(&CallMaster::WaitForCall, this);
     ensemble.accept_master_poll = [this](std::function<void()> poll) { poll_master_ = std::move(poll); };
     return ensemble;

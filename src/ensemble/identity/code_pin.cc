@@ -1,7 +1,7 @@
 #include "ensemble/identity/code_pin.h"
 
 #include <fcntl.h>
-#include <fnmatch.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -84,11 +84,13 @@ std::optional<ScriptArgument> FindCodeArgument(const std::vector<std::string>& c
   return std::nullopt;
 }
 
-// A copy has the modification time of its original.
+// A copy has the time of its creation, since scratch file systems purge old files. Their clocks may differ.
 bool HasSameContents(const fs::path& original, const fs::path& copy) {
-  std::error_code error;
-  return fs::file_size(original, error) == fs::file_size(copy, error) &&
-         (fs::last_write_time(original, error) == fs::last_write_time(copy, error) ||
+  constexpr time_t kMaxClockSkewSeconds = 2;
+  struct stat original_status{}, copy_status{};
+  return stat(original.c_str(), &original_status) == 0 && stat(copy.c_str(), &copy_status) == 0 &&
+         original_status.st_size == copy_status.st_size &&
+         (original_status.st_ctime + kMaxClockSkewSeconds < copy_status.st_mtime ||
           ComputeFileDigest(original) == ComputeFileDigest(copy));
 }
 
@@ -99,15 +101,27 @@ fs::path GetCodeDirectory() {
   return directory != nullptr ? directory : "";
 }
 
+fs::path GetMemberCodeDirectory() { return GetCodeDirectory().empty() ? "" : GetCodeDirectory() / "members"; }
+
+// Clusters mount their users' software at other paths below /usr, such as /usr/projects and /usr/workspace.
+const std::vector<std::string>& ListSystemDirectories() {
+  static const std::vector<std::string> directories = [] {
+    std::vector<std::string> paths = {"/usr/libexec/", "/usr/share/", "/usr/include/"};
+    for (const std::string name : {"/bin/", "/sbin/", "/lib/", "/lib32/", "/lib64/"})
+      paths.insert(paths.end(), {name, "/usr" + name});
+    // Cross compilers have directories such as /usr/aarch64-linux-gnu.
+    std::error_code error;
+    for (const fs::directory_entry& entry : fs::directory_iterator("/usr", error)) {
+      if (entry.path().native().find("-linux-") != std::string::npos) paths.push_back(entry.path() / "");
+    }
+    return paths;
+  }();
+  return directories;
+}
+
 bool IsSystemPath(const fs::path& path) {
-  // Clusters mount their users' software at other paths below /usr, such as /usr/projects and /usr/workspace.
-  // Cross compilers have directories such as /usr/aarch64-linux-gnu.
-  constexpr std::array kPatterns = {"/bin/*",          "/sbin/*",      "/lib/*",         "/lib32/*",
-                                    "/lib64/*",        "/usr/bin/*",   "/usr/sbin/*",    "/usr/lib/*",
-                                    "/usr/lib32/*",    "/usr/lib64/*", "/usr/libexec/*", "/usr/share/*",
-                                    "/usr/*-linux-*/*"};
-  return std::ranges::any_of(kPatterns, [&](const char* pattern) {
-    return fnmatch(pattern, path.c_str(), FNM_PATHNAME | FNM_LEADING_DIR) == 0;
+  return std::ranges::any_of(ListSystemDirectories(), [&](const std::string& directory) {
+    return path.native().starts_with(directory);
   });
 }
 
@@ -115,6 +129,12 @@ bool IsCompilerCachePath(const fs::path& path) {
   std::error_code error;
   return path.native().starts_with((fs::temp_directory_path(error) / "").native()) ||
          path.native().find("/.cache/") != std::string::npos;
+}
+
+bool HasScriptExtension(const fs::path& path) {
+  constexpr std::array<std::string_view, 13> kExtensions = {
+      ".py", ".sh", ".bash", ".csh", ".r", ".R", ".pl", ".jl", ".m", ".rb", ".js", ".tcl", ".lua"};
+  return std::ranges::count(kExtensions, path.extension().native()) > 0;
 }
 
 std::optional<ScriptArgument> FindScript(const std::vector<std::string>& command,
@@ -128,6 +148,7 @@ std::optional<ScriptArgument> FindCode(const std::vector<std::string>& command,
 }
 
 fs::path CodePin::GetCopyPath(const fs::path& path) const {
+  if (directory_.empty()) return {};
   return directory_ / kCopiesDirectory / path.lexically_normal().relative_path();
 }
 
@@ -144,9 +165,7 @@ void CodePin::PinFile(const fs::path& path) const {
     fs::create_directories(copy.parent_path());
     // Of the processes that share the directory, the one that creates this file makes the copy.
     if (!FileDescriptor(open(partial_copy.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600))) return;
-    const fs::file_time_type modification_time = fs::last_write_time(path);
     fs::copy_file(path, partial_copy, fs::copy_options::overwrite_existing);
-    fs::last_write_time(partial_copy, modification_time);
     fs::rename(partial_copy, copy);
   } catch (const fs::filesystem_error& error) {
     unlink(partial_copy.c_str());
@@ -164,12 +183,9 @@ std::vector<std::string> CodePin::PrepareCommand(std::vector<std::string>& comma
   std::vector<std::string> variables = {std::string(kCodeDirectoryVariable) + "=" + directory_.string()};
   bool has_changed_file = false;
   std::set<std::string> library_directories;
-  const fs::path root = directory_ / kCopiesDirectory;
-  std::error_code error;
-  for (fs::recursive_directory_iterator entry(root, error), end; entry != end; entry.increment(error)) {
-    const fs::path& copy = entry->path();
-    if (!entry->is_regular_file(error) || copy.native().ends_with(kPartialSuffix)) continue;
-    has_changed_file = has_changed_file || !HasSameContents(GetOriginalPath(copy), copy);
+  for (const fs::path& original : ListOriginals()) {
+    const fs::path copy = GetCopyPath(original);
+    has_changed_file = has_changed_file || !HasSameContents(original, copy);
     if (copy.filename().native().find(".so") != std::string::npos)
       library_directories.insert(copy.parent_path());
   }
@@ -191,14 +207,22 @@ std::vector<std::string> CodePin::PrepareCommand(std::vector<std::string>& comma
   return variables;
 }
 
-std::vector<fs::path> CodePin::ListChangedOriginals() const {
+std::vector<fs::path> CodePin::ListOriginals() const {
   std::vector<fs::path> originals;
-  const fs::path root = directory_ / kCopiesDirectory;
   std::error_code error;
-  for (fs::recursive_directory_iterator entry(root, error), end; entry != end; entry.increment(error)) {
-    const fs::path original = GetOriginalPath(entry->path());
-    if (IsRegularFile(original) && !HasSameContents(original, entry->path())) originals.push_back(original);
+  for (fs::recursive_directory_iterator entry(GetCopyPath("/"), error), end; entry != end;
+       entry.increment(error)) {
+    if (entry->is_regular_file(error) && !entry->path().native().ends_with(kPartialSuffix))
+      originals.push_back(GetOriginalPath(entry->path()));
   }
+  return originals;
+}
+
+std::vector<fs::path> CodePin::ListChangedOriginals() const {
+  std::vector<fs::path> originals = ListOriginals();
+  std::erase_if(originals, [&](const fs::path& path) {
+    return !IsRegularFile(path) || HasSameContents(path, GetCopyPath(path));
+  });
   return originals;
 }
 

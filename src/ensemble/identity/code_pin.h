@@ -17,10 +17,16 @@ constexpr const char* kLaunchScriptVariable = "METACOMM_LAUNCH_SCRIPT";
 // belongs to one launch and one site, or to its master, and may not exist yet.
 std::filesystem::path GetCodeDirectory();
 
-// Whether the operating system's packages own `path`.
+// Where the observer pins the installed code of table members; empty like GetCodeDirectory.
+std::filesystem::path GetMemberCodeDirectory();
+
+// The directories that the operating system's packages own. Each ends with a slash.
+const std::vector<std::string>& ListSystemDirectories();
 bool IsSystemPath(const std::filesystem::path& path);
 // Whether `path` is where just-in-time compilers keep their products.
 bool IsCompilerCachePath(const std::filesystem::path& path);
+
+bool HasScriptExtension(const std::filesystem::path& path);
 
 struct ScriptArgument {
   size_t index = 0;
@@ -53,6 +59,8 @@ class CodePin {
 
   // Returns the path of the original if `path` is a copy, and otherwise `path`.
   std::filesystem::path GetOriginalPath(const std::filesystem::path& path) const;
+  std::filesystem::path GetCopyPath(const std::filesystem::path& path) const;
+  std::vector<std::filesystem::path> ListOriginals() const;
   // Returns the originals that exist and differ from their copies.
   std::vector<std::filesystem::path> ListChangedOriginals() const;
 
@@ -63,8 +71,6 @@ class CodePin {
   void RemoveCopies(uint32_t revision) const;
 
  private:
-  std::filesystem::path GetCopyPath(const std::filesystem::path& path) const;
-
   std::filesystem::path directory_;
 };
 

@@ -24,19 +24,24 @@ std::string FormatValue(const std::string& name, std::string value) {
 
 std::string ComputeDigest(ByteView bytes) { return fmt::format("{:016x}", ComputeChecksum(bytes)); }
 
-std::string ComputeFileDigest(const std::string& path) {
+std::optional<uint64_t> ComputeFileChecksum(const std::string& path) {
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   Bytes block(size_t{64} << 10);
   uint64_t checksum = 0;
   for (size_t size = 0;;) {
     const ssize_t count = read(file.get(), &block[size], block.size() - size);
     if (count < 0 && errno == EINTR) continue;
-    if (count < 0) return "unreadable";
+    if (count < 0) return std::nullopt;
     size += count;
     if (count > 0 && size < block.size()) continue;
     checksum = ComputeChecksum({block.data(), std::exchange(size, 0)}, checksum);
-    if (count == 0) return fmt::format("{:016x}", checksum);
+    if (count == 0) return checksum;
   }
+}
+
+std::string ComputeFileDigest(const std::string& path) {
+  const std::optional<uint64_t> checksum = ComputeFileChecksum(path);
+  return checksum ? fmt::format("{:016x}", *checksum) : "unreadable";
 }
 
 std::vector<std::string> ListDifferences(const Fingerprint& expected, const Fingerprint& actual) {

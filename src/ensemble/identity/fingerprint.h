@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,11 +18,12 @@ constexpr const char* kExecutableComponent = "executable";
 constexpr const char* kScriptComponent = "script";
 constexpr const char* kLibraryPrefix = "library ";
 constexpr const char* kModulePrefix = "module ";
-// The component "location NAME\nPATH" says where the file of component NAME was. Its value is empty, so
-// another path is no difference.
-constexpr const char* kLocationPrefix = "location ";
+// A worker presents AttemptReport::conflict as this component, and the master then ends the run.
+constexpr const char* kConflictComponent = "conflict";
 
 std::string ComputeDigest(ByteView bytes);
+// Returns nullopt if the file cannot be read.
+std::optional<uint64_t> ComputeFileChecksum(const std::string& path);
 // Returns the digest of the file's contents, or "unreadable".
 std::string ComputeFileDigest(const std::string& path);
 

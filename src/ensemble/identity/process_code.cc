@@ -98,17 +98,6 @@ std::vector<std::string> ReadCommandLine() {
   return command;
 }
 
-std::vector<std::string> ListChangedFiles(const Fingerprint& recorded, const Fingerprint& loaded) {
-  Fingerprint current;
-  for (const auto& [key, value] : recorded) {
-    if (!key.starts_with(kLocationPrefix)) continue;
-    const size_t name_begin = std::string_view(kLocationPrefix).size(), name_end = key.find('\n');
-    const std::string name = key.substr(name_begin, name_end - name_begin), path = key.substr(name_end + 1);
-    if (!loaded.contains(name) && access(path.c_str(), R_OK) == 0) current[name] = ComputeFileDigest(path);
-  }
-  return ListDifferences(recorded, current);
-}
-
 void RestartProcess(const std::string& reason) {
   LogMessage("restarting, because " + reason);
   std::fflush(nullptr);
@@ -119,14 +108,8 @@ void RestartProcess(const std::string& reason) {
 void ProcessCode::AddFile(const std::string& name, const fs::path& path) {
   if (fingerprint_.contains(name)) return;
   fingerprint_[name] = ComputeFileDigest(path);
-  if (IsUserFile(path) && (interpreter_prefix_.empty() || !path.native().starts_with(interpreter_prefix_))) {
+  if (IsUserFile(path) && (interpreter_prefix_.empty() || !path.native().starts_with(interpreter_prefix_)))
     files_to_pin_.push_back(path);
-    std::error_code error;
-    const fs::path original = pin_.GetOriginalPath(path);
-    const fs::path relative_path = original.lexically_relative(fs::current_path(error));
-    const bool is_below = !relative_path.empty() && *relative_path.begin() != "..";
-    fingerprint_[kLocationPrefix + name + '\n' + (is_below ? relative_path : original).string()] = "";
-  }
 }
 
 void ProcessCode::AddCommand() {
@@ -181,9 +164,6 @@ bool ProcessCode::UpdateFingerprint() {
   if (!ensemble_.has_custom_fingerprint) {
     if (!fingerprint_.contains(kArgumentsComponent)) AddCommand();
     AddLibraries();
-  }
-  if (ensemble_.list_code_files) {
-    for (const auto& [name, path] : ensemble_.list_code_files()) AddFile(name, fs::absolute(path));
   }
   if (ensemble_.describe_code) {
     for (const auto& [name, value] : ensemble_.describe_code()) fingerprint_[name] = value;

@@ -38,10 +38,6 @@ class ProcessCode {
 // Returns the arguments of this process, from argv[0]. Throws kSystem.
 std::vector<std::string> ReadCommandLine();
 
-// Reads the user's own files that another process has `recorded` and `loaded` lacks, and returns a phrase for
-// each that differs. A file that this host does not have is skipped.
-std::vector<std::string> ListChangedFiles(const Fingerprint& recorded, const Fingerprint& loaded);
-
 // Exits, and has the agent start this process again at once.
 [[noreturn]] void RestartProcess(const std::string& reason);
 

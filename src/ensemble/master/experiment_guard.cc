@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
-#include "ensemble/identity/argument_files.h"
 #include "ensemble/identity/process_code.h"
 #include "ensemble/master/job_reconciliation.h"
 #include "ensemble/master/run_stopped.h"
+#include "ensemble/observer/observer.h"
 #include "result_log/reader/verification.h"
 
 namespace metacomm {
@@ -21,7 +21,8 @@ ExperimentGuard::ExperimentGuard(const ProcessContext& context, const EnsembleDe
     : ensemble_(ensemble),
       log_(log),
       description_hash_(description.GetContentHash()),
-      revisions_(context.job, log, acceptance_id, std::bind_front(&ExperimentGuard::BeginGeneration, this)) {
+      revisions_(context.job, log, acceptance_id, std::bind_front(&ExperimentGuard::BeginGeneration, this)),
+      files_(context, ensemble, log, acceptance_id) {
   ProcessCode code(ensemble);
   code.UpdateFingerprint();
   Fingerprint fingerprint = code.fingerprint();
@@ -31,17 +32,11 @@ ExperimentGuard::ExperimentGuard(const ProcessContext& context, const EnsembleDe
     fingerprint["shared input"] =
         description.shared_input_type.empty() ? "none" : ComputeDigest(description.tail);
   }
-  if (!ensemble.has_custom_fingerprint) fingerprint.merge(ReadArgumentFileDigests(context.output_directory));
   const LogState& state = log.state();
   std::vector<std::string> differences = revisions_.ListMasterDifferences(fingerprint);
-  // A finished job admits no worker, so its first master compares the code that only units have loaded.
-  if (const auto site = state.fingerprints.find(context.job.sites[context.job.master_site].name);
-      site != state.fingerprints.end() && site->second.revision == state.generations.GetRevision() &&
-      state.job && state.saved_units.size() + state.failed_units.size() >= state.job->unit_count &&
-      code.pin().ReadRevision() == 0) {
-    for (std::string& difference : ListChangedFiles(site->second.components, fingerprint))
-      differences.push_back(std::move(difference));
-  }
+  // No unit may read these files again. Later masters of this launch leave that to the units.
+  if (code.pin().ReadRevision() == 0)
+    std::ranges::move(files_.ListChangedFiles(), std::back_inserter(differences));
   const JobRecord job = ReconcileJob(state.job, ensemble, differences);
   if (!differences.empty()) {
     if (!revisions_.accepts_master_changes())
@@ -53,6 +48,7 @@ ExperimentGuard::ExperimentGuard(const ProcessContext& context, const EnsembleDe
   }
   log.AppendJob(job);
   revisions_.RecordMaster(fingerprint);
+  CheckMasterFiles(Observer::GetInstance().TakeLoggedFiles());
   code.PinFiles(state.generations.GetRevision());
 }
 
@@ -87,6 +83,7 @@ void ExperimentGuard::Start(MasterNode& node, MasterEnvironment& environment) {
   node_ = &node;
   environment_ = &environment;
   earlier_inputs_ = log_.state().inputs;
+  if (files_.monitor().has_side_effects()) node.scheduler().RecordSideEffects();
   // This master records inputs before its audit has ended.
   if (const uint64_t version = earlier_inputs_.verified_version;
       version != 0 && version != ensemble_.input_version)
@@ -103,11 +100,45 @@ bool ExperimentGuard::HandleMessage(uint16_t gateway_index, const Message& messa
   current.SetGeneration(log_.state().generations.GetGeneration());
   // The worker asks again when it gets the current description.
   if (request->ensemble_hash != current.hash) return true;
+  if (const auto conflict = request->fingerprint.find(kConflictComponent);
+      conflict != request->fingerprint.end())
+    RefuseRunningUnits(conflict->second);
   const AdmissionVerdict verdict = revisions_.CheckWorker(envelope->session.gateway.site, *request);
   RunWhenDurable([this, gateway_index, session = envelope->session, verdict] {
     environment_->Send(gateway_index, SiteEnvelope{session, false, false, EncodeMessage(verdict).Join()});
   });
   return true;
+}
+
+// Results that are on their way may have used the same files.
+void ExperimentGuard::RefuseRunningUnits(const std::string& message) {
+  const LogState& state = log_.state();
+  if (node_ != nullptr) {
+    const RangeSet units(0, state.job.value().unit_count);
+    BeginGeneration({.revision = state.generations.GetRevision(),
+                     .discarded_units = units.Subtract(state.saved_units).Subtract(state.failed_units)});
+  }
+  RefuseRun(message);
+}
+
+void ExperimentGuard::HandleChangedFiles(const InputFileGuard::Comparison& comparison) {
+  const uint32_t revision = log_.state().generations.GetRevision();
+  if (comparison.is_accepted) revisions_.BeginRevision();
+  if (log_.state().generations.GetRevision() == revision)
+    RefuseRunningUnits(FormatRefusal(comparison.differences, revision));
+}
+
+void ExperimentGuard::CheckBatchFiles(const ResultBatch& batch) {
+  if (log_.state().generations.SelectStaleUnits(batch.units, batch.generation) == batch.units) return;
+  // A new revision makes the batch stale.
+  if (const auto comparison = files_.AddBatchFiles(batch); !comparison.differences.empty())
+    HandleChangedFiles(comparison);
+}
+
+void ExperimentGuard::CheckMasterFiles(const std::vector<ObservedFile>& files) {
+  for (auto comparison = files_.AddMasterFiles(files); !comparison.differences.empty();
+       comparison = files_.AddMasterFiles(files))
+    HandleChangedFiles(comparison);
 }
 
 void ExperimentGuard::RunWhenDurable(std::function<void()> action) {

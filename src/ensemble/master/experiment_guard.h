@@ -6,6 +6,7 @@
 #include "ensemble/master/generations/input_audit.h"
 #include "ensemble/master/generations/retry_request.h"
 #include "ensemble/master/generations/revision_keeper.h"
+#include "ensemble/master/input_file_guard.h"
 #include "ensemble/master/master_node.h"
 
 namespace metacomm {
@@ -41,6 +42,10 @@ class ExperimentGuard {
   // Returns false unless `message` is an admission request.
   bool HandleMessage(uint16_t gateway_index, const Message& message);
   void HandleCommit(uint64_t sequence);
+  // These log the files that a batch's units, or the master's callbacks, have used, unless one has changed.
+  void CheckBatchFiles(const ResultBatch& batch);
+  void CheckMasterFiles(const std::vector<ObservedFile>& files);
+  InputFileGuard& files() { return files_; }
   // The inputs may be leased only by RunWhenDurable. Otherwise a crash could lose their hashes, and the next
   // master would accept their results although it makes other inputs.
   void RecordInputs(const std::vector<InputBlock>& inputs);
@@ -68,6 +73,8 @@ class ExperimentGuard {
   };
 
   void BeginGeneration(const GenerationRecord& generation);
+  void HandleChangedFiles(const InputFileGuard::Comparison& comparison);
+  [[noreturn]] void RefuseRunningUnits(const std::string& message);
   bool AddsDependentUnits() const;
   bool MakeAuditedInput(uint64_t unit_id, Bytes& output) const;
 
@@ -75,6 +82,7 @@ class ExperimentGuard {
   ResultLog& log_;
   const uint64_t description_hash_;  // Without the generation.
   RevisionKeeper revisions_;
+  InputFileGuard files_;
   MasterNode* node_ = nullptr;
   MasterEnvironment* environment_ = nullptr;
   std::deque<PendingAction> pending_actions_;

@@ -101,7 +101,13 @@ void MasterNode::HandleResults(uint16_t gateway_index, const Results& results) {
     scheduler_.RecordResults(batch->units.size(),
                              batch->fragment ? batch->fragment->result_size : results.tail.size());
   }
-  ResultLog::AppendOutcome outcome = log_.AppendBatch(results.tail, *batch);
+  SharedBytes encoded = results.tail;
+  if (!batch->observation.empty()) {
+    environment_.CheckObservation(*batch);
+    batch->observation = {};
+    encoded = EncodeResultBatch(*batch);
+  }
+  ResultLog::AppendOutcome outcome = log_.AppendBatch(encoded, *batch);
   duplicate_count_ += outcome.duplicate_count;
   uncommitted_saved_count_ += outcome.new_units.size();
   const bool is_complete =

@@ -19,6 +19,8 @@ class MasterEnvironment {
   // ResultLog::AppendOutcome.
   virtual void HandleSaved(const ResultBatch& batch, const RangeSet& units,
                            const std::vector<uint64_t>& positions) = 0;
+  // Precedes the append of a batch that has an observation. It may begin a generation, or throw.
+  virtual void CheckObservation(const ResultBatch& /*batch*/) {}
   // The failure is now durable.
   virtual void HandleFailed(const UnitFailure& failure) = 0;
 };

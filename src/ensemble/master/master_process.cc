@@ -17,6 +17,7 @@
 #include "ensemble/master/master_status.h"
 #include "ensemble/master/result_type_selector.h"
 #include "ensemble/master/run_stopped.h"
+#include "ensemble/observer/observer.h"
 #include "liveness/running_clock.h"
 #include "wire/directory_layout.h"
 #include "wire/process_record.h"
@@ -161,6 +162,8 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
 
   TimePoint GetCallbackTime() const override { return GetMonotonicTime(); }
   void HandleInputs(InputRequest request, std::vector<InputBlock> inputs, Duration production_time) override {
+    if (auto files = Observer::GetInstance().TakeLoggedFiles(); !files.empty())
+      loop_.Post([this, files = std::move(files)] { guard_->CheckMasterFiles(files); });
     loop_.Post([this, request = std::move(request), inputs = std::move(inputs), production_time]() mutable {
       guard_->RecordInputs(inputs);
       guard_->RunWhenDurable([this, request = std::move(request), inputs = std::move(inputs),
@@ -221,6 +224,7 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
 
   std::string FormatStatus(JobState run_state, const std::string& message) {
     if (guard_) status_.rejected_workers = guard_->ListRejections();
+    if (guard_) status_.observation_warnings = guard_->files().ListWarnings();
     if (ensemble_.get_conversion_refusal_count)
       status_.conversion_refusal_count = ensemble_.get_conversion_refusal_count();
     return status_.Format(run_state, message, node_ ? &*node_ : nullptr, log_ ? &log_->state() : nullptr,
@@ -288,6 +292,7 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
     if (type_selector_) type_selector_->AddResults(batch.type_id, units);
     callbacks_->AddResults(batch, units, positions, log_->state());
   }
+  void CheckObservation(const ResultBatch& batch) override { guard_->CheckBatchFiles(batch); }
   void HandleFailed(const UnitFailure& failure) override { callbacks_->AddFailure(failure, log_->state()); }
 
   const ProcessContext& context_;

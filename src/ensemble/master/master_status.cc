@@ -185,6 +185,7 @@ std::string MasterStatus::Format(JobState job_state, const std::string& message,
     status.reissue_count += counters.second;
   }
   status.rejected_workers = rejected_workers;
+  std::ranges::copy(observation_warnings, std::back_inserter(status.warnings));
   if (is_disk_full)
     status.disk_warning = "the file system of the output directory is full, or its quota is used up";
   Json document = status;

@@ -24,6 +24,7 @@ class MasterStatus {
   void Write(const std::string& contents, bool must_sync);
 
   std::vector<std::string> rejected_workers;
+  std::vector<std::string> observation_warnings;
   uint64_t conversion_refusal_count = 0;
   bool is_disk_full = false;
 

@@ -133,6 +133,8 @@ void WorkerNode::HandleMessage(uint16_t gateway_index, Message message) {
 }
 
 void WorkerNode::HandleAcknowledgement(const BatchAcknowledgement& acknowledgement) {
+  input_reporter_.HandleSavedBatches(
+      acknowledgement.finished_batches.Subtract(acknowledgement.incomplete_batches));
   if (outbox_.entries().empty()) return;
   const RangeSet retained(outbox_.entries().begin()->first, outbox_.entries().rbegin()->first + 1);
   spooled_batches_.Insert(acknowledgement.spooled_batches.Intersect(retained));
@@ -201,6 +203,7 @@ void WorkerNode::FinishUnit(Bytes& result, TimePoint now) {
       (unit_id <= open_units_.back() || open_payload_.size() + result.size() > kMaxBatchPayloadSize)) {
     CloseBatch();
   }
+  input_reporter_.AcceptAttempt();
   if (result.size() > kMaxBatchPayloadSize) {
     large_result_ = LargeResult{unit_id, {++execution_count_, 0, result.size()}, std::move(result)};
     needs_flush_ = true;
@@ -255,8 +258,9 @@ void WorkerNode::CloseBatch() {
   open_payload_.clear();
 }
 
-void WorkerNode::InsertBatch(const ResultBatch& batch) {
-  outbox_.Insert(ResultOutbox::MakeEntry(EncodeResultBatch(batch), batch));
+void WorkerNode::InsertBatch(ResultBatch& batch) {
+  batch.observation = input_reporter_.TakeObservation(batch.generation);
+  input_reporter_.SetBatchId(outbox_.Insert(ResultOutbox::MakeEntry(EncodeResultBatch(batch), batch)));
   ReleaseSpooledBatches();
   needs_flush_ = true;
 }

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "datatype/type.h"
+#include "ensemble/observer/input_reporter.h"
 #include "ensemble/protocol/result_outbox.h"
 #include "ensemble/worker/processor_time.h"
 
@@ -63,6 +64,7 @@ class WorkerNode {
   static constexpr Duration kTickInterval = 250ms;
 
   const EnsembleDescription& ensemble() const { return ensemble_; }
+  InputReporter& input_reporter() { return input_reporter_; }
   bool is_finished() const { return is_finished_; }
   bool is_aborted() const { return is_aborted_; }
   // The worker drains, because no unit fits its host's remaining time.
@@ -90,7 +92,7 @@ class WorkerNode {
   Duration GetRunningTime() const;
   bool IsUnitHung(TimePoint now);
   void CloseBatch();
-  void InsertBatch(const ResultBatch& batch);
+  void InsertBatch(ResultBatch& batch);
   bool HasFilledBuffer(size_t min_size) const;
   bool IsBufferFull() const;
   void ReleaseSpooledBatches();
@@ -157,6 +159,7 @@ class WorkerNode {
   TimePoint open_time_;
   std::optional<LargeResult> large_result_;
   uint64_t execution_count_ = 0;
+  InputReporter input_reporter_;
   ResultOutbox outbox_{0};
   RangeSet spooled_batches_;
 };

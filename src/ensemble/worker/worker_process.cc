@@ -8,6 +8,7 @@
 #include "ensemble/ensemble_roles.h"
 #include "ensemble/identity/process_code.h"
 #include "ensemble/input/shared_file_client.h"
+#include "ensemble/worker/attempt_observation.h"
 #include "ensemble/worker/drain_signal.h"
 #include "ensemble/worker/worker_admission.h"
 #include "wire/process_record.h"
@@ -138,6 +139,7 @@ class WorkerProcess : private WorkerEnvironment {
     tick_interval_ = node_.GetTickInterval();
     tick_timer_ = loop_.StartTimer(tick_interval_, [this] {
       tick_interval_ = Duration::max();
+      if (Observer::GetInstance().HasFixedOutputPath()) node_.RecordSideEffects();
       Update([&] { node_.Tick(GetMonotonicTime()); });
     });
   }
@@ -163,8 +165,10 @@ class WorkerProcess : private WorkerEnvironment {
   ExecutionOutcome Execute(const WorkerNode::Unit& unit, Bytes& result) {
     if (shared_input_refusal_) return {ExecutionOutcome::Kind::kRefusal, *shared_input_refusal_};
     record_.SetRunningUnit(unit.id);
+    observation_.BeginAttempt(unit.id);
     ExecutionOutcome outcome = ensemble_.compute_result(unit.id, input_type_, unit.input, result);
     record_.ClearRunningUnit();
+    observation_.EndAttempt(outcome);
     if (outcome.kind == ExecutionOutcome::Kind::kSuccess && result.size() > kMaxResultSize) {
       return {ExecutionOutcome::Kind::kFailure,
               fmt::format("the result exceeds the limit of 2 GiB\nsize: {} bytes", result.size())};
@@ -174,8 +178,9 @@ class WorkerProcess : private WorkerEnvironment {
 
   // Presents the fingerprint, and returns true once it is admitted, or false if the description has changed
   // or the worker ends first. Does not return if it is turned away.
-  bool RequestAdmission(std::unique_lock<std::mutex>& lock, uint64_t ensemble_hash) {
-    loop_.RunInline([&] { admission_.PresentFingerprint(ensemble_hash, code_.fingerprint()); });
+  bool RequestAdmission(std::unique_lock<std::mutex>& lock, uint64_t ensemble_hash,
+                        const Fingerprint& fingerprint) {
+    loop_.RunInline([&] { admission_.PresentFingerprint(ensemble_hash, fingerprint); });
     is_awaiting_verdict_ = true;
     work_available_.wait(lock, [&] {
       return admission_.verdict() || node_.ensemble().hash != ensemble_hash || node_.is_finished() ||
@@ -198,6 +203,19 @@ class WorkerProcess : private WorkerEnvironment {
     }
     record_.SetExitReason(ExitReason::kRejected);
     ExitWithError(verdict.message);
+  }
+
+  void ApplyObservation(std::unique_lock<std::mutex>& lock) {
+    observation_.ReportToNode(node_);
+    const AttemptReport& report = observation_.report();
+    if (!report.unobservable_reason.empty()) {
+      LogMessage("restarting without the observer, because " + report.unobservable_reason);
+      record_.SetExitReason(ExitReason::kRestart);
+      node_.FailUnit(ReturnReason::kUnstarted, "");
+      node_.BeginDrain();
+    } else if (!report.conflict.empty()) {
+      RequestAdmission(lock, node_.ensemble().hash, {{kConflictComponent, report.conflict}});
+    }
   }
 
   bool HasLoadedLibrary(TimePoint now) {
@@ -225,7 +243,9 @@ class WorkerProcess : private WorkerEnvironment {
         lock.unlock();
         AcceptDescription(description);
         code_.UpdateFingerprint();
+        observation_.EndPreparation();
         lock.lock();
+        observation_.ReportToNode(node_);
         is_computing_ = false;
         description_hash = description.GetContentHash();
         node_.SetPreparedHash(description_hash);
@@ -235,7 +255,7 @@ class WorkerProcess : private WorkerEnvironment {
       }
       const uint64_t ensemble_hash = node_.ensemble().hash;
       if (admission_.IsRequiredFor(ensemble_hash)) {
-        RequestAdmission(lock, ensemble_hash);
+        RequestAdmission(lock, ensemble_hash, code_.fingerprint());
         now = GetMonotonicTime();
         continue;
       }
@@ -246,11 +266,11 @@ class WorkerProcess : private WorkerEnvironment {
       result.clear();
       ExecutionOutcome outcome = Execute(unit, result);
       now = GetMonotonicTime();
-      const bool has_gained_code =
-          (outcome.has_new_code || HasLoadedLibrary(now)) && code_.UpdateFingerprint();
+      const bool has_gained_code = HasLoadedLibrary(now) && code_.UpdateFingerprint();
       lock.lock();
-      if (has_gained_code && !RequestAdmission(lock, node_.ensemble().hash))
+      if (has_gained_code && !RequestAdmission(lock, node_.ensemble().hash, code_.fingerprint()))
         outcome = {ExecutionOutcome::Kind::kInterruption, "the job changed while the unit was running"};
+      ApplyObservation(lock);
       is_computing_ = false;
       if (outcome.kind == ExecutionOutcome::Kind::kSuccess) {
         if (outcome.result_type) node_.SetResultType(*outcome.result_type);
@@ -272,6 +292,7 @@ class WorkerProcess : private WorkerEnvironment {
   const EnsembleDefinition& ensemble_;
   ProcessRecord& record_ = ProcessRecord::Attach();
   ProcessCode code_{ensemble_};
+  AttemptObservation observation_;
   TimePoint next_library_check_time_;
   TypePtr input_type_;
   std::optional<std::string> shared_input_refusal_;
@@ -292,6 +313,7 @@ class WorkerProcess : private WorkerEnvironment {
 }  // namespace
 
 void RunWorker(const ProcessContext& context, const EnsembleDefinition& ensemble) {
+  Observer::GetInstance().Start(Observer::Scope::kRank);
   WorkerProcess(context, ensemble).Run();
 }
 

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <list>
 
-#include "ensemble/identity/argument_files.h"
 #include "launcher/agent/node_agent.h"
 #include "launcher/config/job_files.h"
 #include "launcher/ownership/output_directory.h"
@@ -106,7 +105,6 @@ class ForegroundRun {
     run_ = SelectRun(directory_, {.config = config,
                                   .master_command = plans_.back().ranges.front().command,
                                   .adopts_run = options.adopts_run});
-    RecordArgumentFiles(directory_, plans_.back().ranges.front().command, plans_.back().working_directory);
     std::filesystem::remove(directory_ / kHolderStateFile);
     status_writer_.emplace(status_directory_ = directory_);
   }

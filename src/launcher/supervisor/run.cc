@@ -8,7 +8,6 @@
 
 #include "base/checksum.h"
 #include "base/quantity.h"
-#include "ensemble/identity/argument_files.h"
 #include "ensemble/identity/code_pin.h"
 #include "launcher/agent/agent_daemon.h"
 #include "launcher/config/job_directory.h"
@@ -75,9 +74,6 @@ LaunchPlan PrepareLaunch(RunOptions options, PortReservation& reservation) {
   const SiteConfig& master_site = options.config.sites[options.config.master_site];
   const CommandLine master_command = GetRankCommand(master_site, options.program);
   options.run = SelectRun(directory, {options.config, master_command, may_share_job, options.adopts_run});
-  if (!options.is_temporary) {
-    RecordArgumentFiles(directory, master_command, master_site.working_directory);
-  }
 
   const uint64_t previous_session = ReadLaunchPlan(directory).value_or(LaunchPlan()).session;
   LaunchPlan plan{.session = std::max(previous_session + 1, GetUnixMicroseconds()),

@@ -1,6 +1,5 @@
 #include "launcher/supervisor/status_writer.h"
 
-#include "ensemble/identity/argument_files.h"
 #include "launcher/config/job_files.h"
 #include "launcher/supervisor/control.h"
 #include "launcher/supervisor/status_reader.h"
@@ -113,7 +112,6 @@ void StatusWriter::NotifyOfMissingMaster() {
 void StatusWriter::UpdateStatus(const JobMonitor& monitor) {
   if (is_standby_) NotifyOfMissingMaster();
   notifier_.DeliverEvents();
-  CheckArgumentFiles(monitor);
   if (is_standby_) return;
   if (GetMonotonicTime() >= next_observation_time_ && monitor.mode() == ProcessMode::kEnsemble) {
     next_observation_time_ = GetMonotonicTime() + 1s;
@@ -125,24 +123,7 @@ void StatusWriter::UpdateStatus(const JobMonitor& monitor) {
   next_write_time_ = start_time + 10 * (GetMonotonicTime() - start_time);
 }
 
-void StatusWriter::CheckArgumentFiles(const JobMonitor& monitor) {
-  // The files may be on a file server that hangs.
-  if (monitor.mode() != ProcessMode::kEnsemble || GetMonotonicTime() < next_file_check_time_ ||
-      (file_check_.valid() && file_check_.wait_for(0s) != std::future_status::ready)) {
-    return;
-  }
-  next_file_check_time_ = GetMonotonicTime() + 1s;
-  file_check_ = std::async(std::launch::async, [directory = output_directory_] {
-    std::ranges::for_each(ExcludeChangedArgumentFiles(directory, false), LogMessage);
-  });
-}
-
-void StatusWriter::WriteFinalStatus(const JobMonitor& monitor) {
-  if (file_check_.valid()) file_check_.wait();
-  const std::vector<std::string> warnings = ExcludeChangedArgumentFiles(output_directory_, true);
-  if (monitor.mode() == ProcessMode::kEnsemble) std::ranges::for_each(warnings, LogMessage);
-  WriteStatus(monitor, true);
-}
+void StatusWriter::WriteFinalStatus(const JobMonitor& monitor) { WriteStatus(monitor, true); }
 
 void StatusWriter::SetAgent(const AgentPlan& agent, pid_t pid) {
   agents_[agent.name] = {agent.site, agent.host, pid};

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <future>
-
 #include "launcher/supervisor/job_monitor.h"
 #include "launcher/supervisor/notifier.h"
 #include "status/status_history.h"
@@ -29,7 +27,6 @@ class StatusWriter {
   std::optional<JobStatus> TakeObservedStatus() { return std::exchange(observed_status_, std::nullopt); }
 
  private:
-  void CheckArgumentFiles(const JobMonitor& monitor);
   void LoadPreviousState();
   void WriteStatus(const JobMonitor& monitor, bool has_finished);
   RunStatus BuildRunStatus(const JobMonitor& monitor) const;
@@ -52,8 +49,6 @@ class StatusWriter {
   int64_t missing_master_count_ = 0;  // A standby's checks in a row, one a second.
   uint64_t written_revision_ = 0;
   TimePoint next_write_time_;
-  TimePoint next_file_check_time_;
-  std::future<void> file_check_;
 };
 
 }  // namespace metacomm

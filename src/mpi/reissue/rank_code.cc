@@ -15,8 +15,7 @@ std::optional<RankCode> PinLoadedCode(SiteIndex site) {
   RankCode code{site, std::filesystem::current_path(ignored)};
   for (const std::string& word : ReadCommandLine()) code.command += '\0' + word;
   for (const auto& [name, value] : process.fingerprint()) {
-    if (!previous.contains(name) && !name.starts_with(kLocationPrefix) && name != kArgumentsComponent)
-      code.components[name] = value;
+    if (!previous.contains(name) && name != kArgumentsComponent) code.components[name] = value;
   }
   return code;
 }

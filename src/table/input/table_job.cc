@@ -161,11 +161,11 @@ AttributeComparison CompareJobAttributes(const TableJob& job, const std::string&
         if (stored_value.value(target, "") == value.value(target, "")) continue;
         // The table may lie in a shared directory. Its rows are compared on their own.
         if (stored_value.contains(target) && value.value(target, "none") == job.table_sha256) continue;
-        comparison.differences.push_back(fmt::format("{} {}{}",
-                                                     key == "templates" ? "template" : "shared input", target,
-                                                     !value.contains(target)         ? " (removed)"
-                                                     : stored_value.contains(target) ? ""
-                                                                                     : " (added)"));
+        (key == "templates" ? comparison.differences : comparison.shared_input_differences)
+            .push_back(fmt::format("{} {}{}", key == "templates" ? "template" : "shared input", target,
+                                   !value.contains(target)         ? " (removed)"
+                                   : stored_value.contains(target) ? ""
+                                                                   : " (added)"));
       }
     } else {
       comparison.differences.push_back(

@@ -40,13 +40,13 @@ struct RepeatedInput {
   METACOMM_FIELDS(first_unit_id, file)
 };
 
-// Code that members use where it is installed, which is the source_path of `file`.
+// The executable, if members run it where it is installed, which is the source_path of `file`.
 struct InstalledFile {
   std::string name;  // In a fingerprint.
-  InputFile file;    // Without a digest, the file must not exist.
-  // A variable such as PATH, if one can select the file, and the directory that it must have for that.
+  InputFile file;
+  // Only release 0.2.0 has set these, and stored other code besides the executable.
   std::string search_variable, search_directory;
-  bool selects_version = false;  // It is no code, but tells a tool such as pyenv which program to run.
+  bool selects_version = false;
   METACOMM_FIELDS(name, file, search_variable, search_directory, selects_version)
 };
 
@@ -129,11 +129,13 @@ struct AttributeComparison {
   uint64_t stored_row_count = 0;
   std::string stored_row_checksum;  // Set if those rows differ.
   std::vector<std::string> differences;
+  std::vector<std::string> shared_input_differences;  // They matter only if a member has read the file.
 };
 // Lists what a new revision may change; added rows are no difference. Throws kInvalidArgument for other
 // differences.
 AttributeComparison CompareJobAttributes(const TableJob& job, const std::string& stored_attributes);
-// Throws kInvalidArgument unless `job` is the job of `stored_attributes`, or that job with more rows.
+// Throws kInvalidArgument unless `job` is the job of `stored_attributes`, apart from more rows and shared
+// inputs.
 void CheckJobAttributes(const TableJob& job, const std::string& stored_attributes);
 
 }  // namespace metacomm

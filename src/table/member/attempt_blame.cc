@@ -6,7 +6,8 @@
 #include <cstring>
 #include <fstream>
 
-#include "table/member/process/signal_tracer.h"
+#include "ensemble/observer/observer.h"
+#include "ensemble/observer/tracer.h"
 
 namespace metacomm {
 namespace {
@@ -39,12 +40,11 @@ void MemoryKillCounter::BeginAttempt() {
 bool MemoryKillCounter::HasKilledProcess() const { return ReadMemoryKillCount() > initial_count_; }
 
 bool WasKilled(const CommandOutcome& outcome) {
-  return GetEndingSignal(outcome) == SIGKILL || outcome.trace.has_killed_descendant;
+  return GetEndingSignal(outcome) == SIGKILL || outcome.outside_signal == SIGKILL;
 }
 
 std::optional<std::string> FindInterruption(const CommandOutcome& outcome) {
-  if (const int number = outcome.trace.outside_signal)
-    return fmt::format("interrupted by signal {} ({}) from outside", number, strsignal(number));
+  if (outcome.outside_signal != 0) return DescribeOutsideSignal(outcome.outside_signal);
   if (const int number = GetEndingSignal(outcome); IsTerminationSignal(number)) {
     if (number == outcome.code) return fmt::format("killed by signal {} ({})", number, strsignal(number));
     return fmt::format("exit status {}, as after signal {} ({})", outcome.code, number, strsignal(number));

@@ -18,7 +18,7 @@ class MemoryKillCounter {
   std::optional<TimePoint> read_time_;
 };
 
-// Whether the command or a descendant was ended by SIGKILL.
+// Whether the command was ended by SIGKILL, or a descendant by one that the command has not sent.
 bool WasKilled(const CommandOutcome& outcome);
 
 // Returns the description of a signal from outside that the command got, or of a storage error that it

@@ -4,12 +4,13 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <thread>
 
 #include "base/files/process_lock.h"
+#include "ensemble/observer/observer.h"
 #include "ensemble/worker/drain_signal.h"
 #include "table/member/failure_message.h"
-#include "table/member/input_use_watch.h"
+#include "table/member/input_use.h"
+#include "table/member/table_resume.h"
 #include "wire/result_batch.h"
 
 namespace metacomm {
@@ -19,14 +20,6 @@ namespace fs = std::filesystem;
 using Kind = ExecutionOutcome::Kind;
 
 constexpr Duration kStorageProbeInterval = 1s;
-// A worker's attempts are observed until one succeeds, or this many have failed.
-constexpr int kMaxObservedFailureCount = 4;
-// If pinned files are written during this many attempts in a row, with this pause between them, and no
-// attempt on the host has ever been undisturbed, the command writes them itself.
-constexpr int kMaxDisturbedAttemptCount = 4;
-constexpr Duration kDisturbedAttemptPause = 1s;
-// SIGKILL has no known sender. A program that kills its own processes does so in this many attempts in a row.
-constexpr int kOwnKillStreak = 3;
 // A model that writes to its large input files makes each of them a private copy after one attempt.
 constexpr int kMaxRepetitionCount = 16;
 constexpr std::array<std::string_view, 4> kTemporaryVariables = {"TMPDIR", "TMP", "TEMP", "GFORTRAN_TMPDIR"};
@@ -45,13 +38,6 @@ std::vector<std::string> ListInheritedVariables() {
   return variables;
 }
 
-// The kernel stamps files with this clock.
-Duration GetFileTime() {
-  timespec time{};
-  clock_gettime(CLOCK_REALTIME_COARSE, &time);
-  return time.tv_sec * 1s + time.tv_nsec * 1ns;
-}
-
 }  // namespace
 
 MemberRunner::MemberRunner(MemberDefinition definition, Options options)
@@ -63,7 +49,8 @@ MemberRunner::MemberRunner(MemberDefinition definition, Options options)
       directories_(options_.scratch_root),
       storage_monitor_(directories_,
                        options_.cache ? options_.cache->directory() + "/storage-fault@" + GetHostName() : ""),
-      command_runner_([this] { directories_.RemoveAll(); }) {
+      command_runner_([this] { directories_.RemoveAll(); }),
+      installed_code_(options_.cache ? GetMemberCodeDirectory() : "", options_.table_directory) {
   SpawnRequest& process = command_.process;
   process.working_directory =
       options_.kept_directory.empty() ? directories_.scratch_path() : options_.kept_directory.string();
@@ -76,11 +63,12 @@ MemberRunner::MemberRunner(MemberDefinition definition, Options options)
       process.environment.push_back(fmt::format("{}={}", name, directories_.temporary_path()));
   }
   common_variables_ = process.environment;
-  if (options_.cache) {
-    is_observing_ = true;
-    writers_ = {fmt::format("{}/pinned/{:016x}-writers", options_.cache->directory(), options_.revision_key),
-                options_.rank};
-  }
+  std::vector<std::string> private_directories;
+  for (const fs::path directory : {directories_.private_path(), directories_.temporary_path()})
+    private_directories.insert(private_directories.end(),
+                               {directory / "", fs::weakly_canonical(directory) / ""});
+  Observer::GetInstance().SetPrivateDirectories(private_directories);
+  scratch_prefix_ = fs::weakly_canonical(process.working_directory) / "";
   command_.timeout = definition_.timeout;
   command_.output_size_limit = collector_.NeedsStandardOutput() ? kMaxResultSize : 0;
   command_.overflow_path = directories_.private_path() + "/standard_output";
@@ -94,6 +82,8 @@ MemberRunner::MemberRunner(MemberDefinition definition, Options options)
 void MemberRunner::PrepareHost() {
   try {
     stager_.StoreCommonFiles();
+    for (const InstalledFile& executable : command_files().installed)
+      installed_code_.PinFile(fs::path(executable.file.source_path).lexically_normal());
   } catch (const std::runtime_error& error) {
     LogMessage(error.what());
   }
@@ -103,9 +93,10 @@ ExecutionOutcome MemberRunner::RunMember(uint64_t unit_id, ByteView input, Bytes
   const size_t initial_size = output.size();
   const MemberInput member_input = UnpackMemberInput(definition_, input);
   if (!member_input.withholding_reason.empty()) return {Kind::kFailure, member_input.withholding_reason};
-  const size_t component_count = pinned_files().observed_components().size();
-  std::optional<ExecutionOutcome> result = refusal_;
+  std::optional<ExecutionOutcome> result;
   for (int count = 0; !result && count < kMaxRepetitionCount; ++count) {
+    Observer::GetInstance().BeginAttempt(unit_id);
+    report_ = {};
     try {
       result = RunAttempt(unit_id, member_input, output);
     } catch (const ModifiedFileError& error) {
@@ -124,7 +115,7 @@ ExecutionOutcome MemberRunner::RunMember(uint64_t unit_id, ByteView input, Bytes
     directories_.ClearAttempt();
   }
   if (!result) result = {Kind::kInterruption, "input files were modified during each attempt"};
-  result->has_new_code = pinned_files().observed_components().size() > component_count;
+  result->observation = std::move(report_);
   return *std::move(result);
 }
 
@@ -133,14 +124,6 @@ void MemberRunner::SetAttemptVariables(uint64_t unit_id) {
   environment = common_variables_;
   environment.push_back(fmt::format("METACOMM_UNIT_ID={}", unit_id));
   environment.push_back(fmt::format("METACOMM_SEED={}", DeriveSeed(unit_id)));
-}
-
-Observation MemberRunner::DescribeObservation() const {
-  Observation observation{.writers = writers_};
-  for (const fs::path directory :
-       {directories_.private_path(), directories_.temporary_path(), options_.cache.value().directory()})
-    observation.private_prefixes.insert({directory / "", fs::weakly_canonical(directory) / ""});
-  return observation;
 }
 
 std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const MemberInput& input,
@@ -162,12 +145,7 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
   process.arguments = std::move(line.arguments);
   line.executable_digest.resize(kExecutableDigestSize);
   SetAttemptVariables(unit_id);
-  stager_.pinned_files().installed_code().BeginAttempt(directories_.private_path() + "/pinned", process);
-  writers_.unit_id = unit_id;
-  process.observation = is_observing_ ? std::optional(DescribeObservation()) : std::nullopt;
-  std::optional<InputUseWatch> input_use;
-  if (!is_input_use_shown_) input_use.emplace(scratch, process.arguments);
-  attempt_start_time_ = GetFileTime();
+  installed_code_.BeginAttempt(directories_.private_path() + "/pinned", process);
   if (scratch.HasOnlyExecutable()) directories_.MarkStaged();
 
   ExecutionOutcome result = RunCommands({.unit_id = unit_id,
@@ -177,65 +155,45 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
                                          .arguments = process.arguments,
                                          .executable_digest = line.executable_digest},
                                         scratch, output);
+  report_ = Observer::GetInstance().TakeReport();
   if (WasTerminatedFromOutside()) return ExecutionOutcome{Kind::kInterruption, "the worker got SIGTERM"};
   if (result.kind != Kind::kSuccess) storage_monitor_.ProbeScratchDirectory();
   storage_monitor_.ProbeStorage(0s);
   if (std::optional<ExecutionOutcome> fault = FindStorageFault()) return fault;
-  if (const auto path = FindContendedFile(outcome_.trace.overwritten_paths, writers_, attempt_start_time_)) {
-    return refusal_.emplace(ExecutionOutcome{
-        Kind::kRefusal, fmt::format("members run in one directory and overwrite each other's {}; stay in the "
-                                    "scratch directory, and stage the model with --shared-input",
-                                    *path)});
-  }
-  if (has_lost_privileges_ || scratch.HasModifiedLink()) return std::nullopt;
-  if (result.kind == Kind::kSuccess) {
-    kill_streak_ = has_killed_descendant_ ? std::min(kill_streak_ + 1, kOwnKillStreak) : 0;
-    if (kill_streak_ > 0 && kill_streak_ < kOwnKillStreak) return std::nullopt;
-  }
-  if (input_use && result.kind == Kind::kSuccess) {
-    const std::optional<std::string> problem = input_use->FindProblem(stager_.HasArgumentPlaceholders());
-    if (problem) result = {Kind::kFailure, *problem};
-    is_input_use_shown_ = !problem;
-  }
+  if (!report_.conflict.empty() || !report_.unobservable_reason.empty()) return result;
+  if (scratch.HasModifiedLink()) return std::nullopt;
+  if (result.kind == Kind::kSuccess) CheckInputUse(scratch, result);
   return CheckCode(std::move(result));
 }
 
-ExecutionOutcome MemberRunner::RefuseSharedBuild(const std::string& path) {
-  return refusal_.emplace(ExecutionOutcome{
-      Kind::kRefusal, fmt::format("members write the program {} and would run each other's version; build it "
-                                  "before the run, or in the scratch directory or $TMPDIR",
-                                  path)});
+void MemberRunner::CheckInputUse(const ScratchDirectory& scratch, ExecutionOutcome& result) {
+  const bool is_observed = Observer::GetInstance().is_active();
+  const InputUse use(scratch, scratch_prefix_, report_);
+  if (is_observed && !is_input_use_shown_) {
+    const auto problem = use.FindWrongTarget(command_.process.arguments, stager_.HasArgumentPlaceholders());
+    if (problem) result = {Kind::kFailure, *problem};
+    is_input_use_shown_ = !problem;
+  }
+  for (const auto* files : {&definition_.shared_inputs, &command_files().staged}) {
+    for (const InputFile& file : *files) {
+      if (!scratch.own_files().contains(file.target) && scratch.files().contains(file.target) &&
+          (!is_observed || use.WasRead(file.target)))
+        report_.files.push_back(DescribeStagedFile(file, files == &definition_.shared_inputs));
+    }
+  }
 }
 
 std::optional<ExecutionOutcome> MemberRunner::CheckCode(ExecutionOutcome result) {
-  PinnedFiles& pinned = stager_.pinned_files();
-  const InstalledCode& installed_code = pinned.installed_code();
-  if (const std::string* path = installed_code.FindWrittenPath()) {
-    if (pinned.HasUndisturbedAttempt()) return std::nullopt;
-    if (++disturbed_attempt_count_ == kMaxDisturbedAttemptCount) return RefuseSharedBuild(*path);
-    std::this_thread::sleep_for(kDisturbedAttemptPause);
-    return std::nullopt;
-  }
-  disturbed_attempt_count_ = 0;
-  if (result.kind == Kind::kSuccess && installed_code.FindChangedPath() == nullptr)
-    pinned.RecordUndisturbedAttempt();
-  if (const std::string* path = installed_code.FindChangedPath()) {
-    const std::string change = *path + " has changed since the run started, and ";
-    if (installed_code.WasChangedFileUsed())
-      return ExecutionOutcome{Kind::kHostFault,
-                              change + "the new version is in use; restore it, or restart the run"};
-    if (result.kind == Kind::kFailure)
-      return ExecutionOutcome{Kind::kHostFault, change + "its pinned copy fails: " + result.message};
-  }
-  if (const std::optional<std::string> path = pinned.CheckMemberBuilds(writers_))
-    return RefuseSharedBuild(*path);
-  const std::optional<Observation>& observation = command_.process.observation;
-  if (!observation) return result;
-  const bool is_settled =
-      pinned.PinObservedCode(std::exchange(observed_code_, {}), *observation, attempt_start_time_);
-  if (result.kind == Kind::kSuccess || ++observed_failure_count_ == kMaxObservedFailureCount)
-    is_observing_ = false;
-  return is_settled ? std::optional(std::move(result)) : std::nullopt;
+  const std::optional<InstalledCode::Change> change = installed_code_.EndAttempt(report_.files);
+  if (!change) return result;
+  if (!change->was_mirrored) return std::nullopt;
+  const std::string cause = change->path + " has changed since the run started, and ";
+  if (change->is_used)
+    return ExecutionOutcome{Kind::kHostFault,
+                            cause + "the new version is in use; restore it, or restart the run"};
+  if (result.kind == Kind::kFailure)
+    return ExecutionOutcome{Kind::kHostFault, cause + "its pinned copy fails: " + result.message};
+  return result;
 }
 
 std::optional<ExecutionOutcome> MemberRunner::FindStorageFault() {
@@ -247,8 +205,6 @@ std::optional<ExecutionOutcome> MemberRunner::FindStorageFault() {
 
 ExecutionOutcome MemberRunner::RunCommands(FinishedAttempt attempt, const ScratchDirectory& scratch,
                                            Bytes& output) {
-  has_lost_privileges_ = has_killed_descendant_ = false;
-  observed_code_ = {};
   outcome_ = command_runner_.ExecuteCommand(command_);
   if (outcome_.kind == CommandOutcome::Kind::kNotStarted)
     return DescribeStartFailure(command_.process.executable, outcome_.code);
@@ -259,10 +215,6 @@ ExecutionOutcome MemberRunner::RunCommands(FinishedAttempt attempt, const Scratc
   const auto is_output = std::bind_front(&ScratchDirectory::IsOutput, &scratch);
   // Returns whether the command has succeeded undisturbed, and otherwise describes how it ended.
   const auto check_outcome = [&](std::string_view prefix, const CommandOutcome& outcome) {
-    has_lost_privileges_ = outcome.trace.has_lost_privileges;
-    has_killed_descendant_ = has_killed_descendant_ || outcome.trace.has_killed_descendant;
-    observed_code_.Merge(outcome.trace.code);
-    if (has_lost_privileges_) return false;
     if (WasKilled(outcome) && memory_kills_.HasKilledProcess()) {
       message.SetSummary(fmt::format("{}killed for lack of memory", prefix));
     } else if (const std::optional<std::string> interruption = FindInterruption(outcome)) {

@@ -2,6 +2,7 @@
 
 #include "table/member/attempt_blame.h"
 #include "table/member/member_stager.h"
+#include "table/member/pinning/installed_code.h"
 #include "table/member/staging/storage_monitor.h"
 #include "table/member/staging/worker_directories.h"
 #include "table/output/output_collector.h"
@@ -18,8 +19,8 @@ class MemberRunner {
     std::filesystem::path scratch_root;
     // Shared by the workers of the host. Without one, every file is copied from its source.
     std::optional<FileCache> cache;
-    uint32_t rank = 0;
-    uint64_t revision_key = 0;  // See PinnedFiles.
+    std::string table_directory;  // See HostFiles.
+    uint64_t revision_key = 0;    // See PinnedFiles.
     // If not empty, the only attempt runs in this new directory, which is kept.
     std::filesystem::path kept_directory;
     std::vector<std::string> variables;  // "NAME=VALUE", beside those of this process.
@@ -30,7 +31,7 @@ class MemberRunner {
   // Puts the files that all members get on this host. If that fails, each attempt tries again.
   void PrepareHost();
   // Valid after PrepareHost.
-  const PinnedFiles& pinned_files() { return stager_.pinned_files(); }
+  const CommandFiles& command_files() const { return stager_.command_files(); }
 
   // `input` comes from MemberInputReader::PackInput. On success, appends the packed result to `output`.
   ExecutionOutcome RunMember(uint64_t unit_id, ByteView input, Bytes& output);
@@ -44,8 +45,9 @@ class MemberRunner {
   std::optional<ExecutionOutcome> RunAttempt(uint64_t unit_id, const MemberInput& input, Bytes& output);
   // Returns what becomes of an attempt that has ended with `result`, given the code that it has used.
   std::optional<ExecutionOutcome> CheckCode(ExecutionOutcome result);
-  ExecutionOutcome RefuseSharedBuild(const std::string& path);
-  Observation DescribeObservation() const;
+  // Checks the targets of a successful attempt's own files, and adds the other files that it has read to the
+  // report.
+  void CheckInputUse(const ScratchDirectory& scratch, ExecutionOutcome& result);
   // Runs the command and the check, and collects the outputs.
   ExecutionOutcome RunCommands(FinishedAttempt attempt, const ScratchDirectory& scratch, Bytes& output);
   // Returns the outcome of an attempt that a full file system may have damaged.
@@ -62,18 +64,12 @@ class MemberRunner {
   MemoryKillCounter memory_kills_;
   CommandRunner command_runner_;
   std::vector<std::string> common_variables_;
-  bool is_input_use_shown_ = false;  // By InputUseWatch, in one successful attempt.
-  WriterRegistry writers_;
-  bool is_observing_ = false;
-  int observed_failure_count_ = 0;
-  ObservedCode observed_code_;               // In the latest attempt.
-  Duration attempt_start_time_{};            // On the clock of FileStamp.
-  int disturbed_attempt_count_ = 0;          // Consecutive ones during which a pinned file was written.
-  std::optional<ExecutionOutcome> refusal_;  // Of all further members.
-  int kill_streak_ = 0;                      // Consecutive successful attempts with a killed descendant.
+  InstalledCode installed_code_;
+  std::string scratch_prefix_;       // See InputUse.
+  bool is_input_use_shown_ = false;  // By one successful attempt.
   Command command_;
-  // In the latest attempt; see TraceReport.
-  bool has_lost_privileges_ = false, has_killed_descendant_ = false;
+  // Of the latest attempt.
+  AttemptReport report_;
   CommandOutcome outcome_;
 };
 

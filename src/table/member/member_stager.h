@@ -33,7 +33,6 @@ class MemberStager {
   CommandLine StageMember(uint64_t unit_id, std::span<const std::string_view> cells, const MemberInput& input,
                           ScratchDirectory& scratch);
   bool HasArgumentPlaceholders() const;
-  PinnedFiles& pinned_files() { return pinned_files_; }
 
  private:
   std::string FindExecutableDigest() const;

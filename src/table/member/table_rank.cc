@@ -10,6 +10,7 @@
 #include "base/checksum.h"
 #include "base/files/pinned_directory.h"
 #include "ensemble/identity/code_pin.h"
+#include "ensemble/observer/observer.h"
 #include "table/member/member_runner.h"
 #include "table/member/staging/mirrored_inputs.h"
 #include "table/member/staging/stored_inputs.h"
@@ -69,7 +70,9 @@ int RunTableMaster(const ProcessContext& context) {
   ensemble.unit_count = job->members.row_count();
   ensemble.result_type = MakeResultType(job->definition);
   ensemble.attributes = FormatJobAttributes(*job);
-  ensemble.compare_attributes = std::bind_front(ListTableDifferences, std::cref(*job));
+  ensemble.compare_attributes =
+      std::bind_front(ListTableDifferences, std::cref(*job), context.output_directory);
+  ensemble.find_staged_digest = MakeStagedDigestFinder(*job);
   ensemble.describe_code = [&] { return DescribeTableCode(*job); };
   ensemble.make_shared_input = [&](Bytes& output) {
     // The originals may change, so workers get the shared inputs from the master's copies.
@@ -103,8 +106,10 @@ int RunTableWorker(const ProcessContext& context, const RankArgument& argument) 
   if (const fs::path agent_directory = data_directory.parent_path().parent_path();
       fs::exists(agent_directory))
     PinDirectory(agent_directory);
+  // Staging needs no observation, so only the reaper installs the filter.
+  Observer::GetInstance().Start(Observer::Scope::kMembers);
   std::string reported_problem;
-  std::vector<std::string> site_program;
+  std::vector<std::string> site_program, command;
   // A restarted worker uses the pinned files, and a resumed run the current ones.
   const uint64_t launch_key = ComputeChecksum(AsBytes(GetCodeDirectory().native()));
 
@@ -124,17 +129,17 @@ int RunTableWorker(const ProcessContext& context, const RankArgument& argument) 
         .scratch_root = definition.scratch_directory.empty() ? data_directory
                                                              : fs::absolute(definition.scratch_directory),
         .cache = FileCache(data_directory.parent_path() / "shared-inputs" / site_name, read_from_master),
-        .rank = static_cast<uint32_t>(context.rank),
+        .table_directory = GetFileTableDirectory(data_directory, false),
         .revision_key = ComputeChecksum(packed, launch_key)};
     const auto program = definition.site_programs.find(site_name);
     if (program != definition.site_programs.end()) site_program = program->second;
+    command = definition.command;
     runner.emplace(std::move(definition), std::move(options));
     runner->PrepareHost();
   };
   ensemble.describe_code = [&] {
-    const PinnedFiles& pinned = runner->pinned_files();
-    Fingerprint fingerprint = DescribeCommandCode(ListDigests(pinned.files()), !site_program.empty());
-    fingerprint.insert(pinned.observed_components().begin(), pinned.observed_components().end());
+    Fingerprint fingerprint =
+        DescribeCommandCode(ListCodeDigests(runner->command_files(), command), !site_program.empty());
     // The first word is a path, whose contents count instead.
     fingerprint["arguments of the site's program"] =
         fmt::to_string(std::span(site_program).subspan(site_program.empty() ? 0 : 1));

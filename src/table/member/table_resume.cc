@@ -12,6 +12,8 @@
 namespace metacomm {
 namespace {
 
+constexpr std::string_view kSharedInputPrefix = "shared input ";
+
 // A log that cannot be read is left to the master, which may repair it from a replica and checks the job too.
 std::optional<LogState> ReadLogState(const std::string& output_directory) {
   try {
@@ -20,6 +22,12 @@ std::optional<LogState> ReadLogState(const std::string& output_directory) {
   } catch (const Error&) {
     return std::nullopt;
   }
+}
+
+// Results of release 0.2.0 do not tell which shared inputs their members have read.
+void AddSharedInputDifferences(const LogState& state, AttributeComparison& comparison) {
+  if (state.observation_position == 0 && !state.saved_units.empty())
+    std::ranges::move(comparison.shared_input_differences, std::back_inserter(comparison.differences));
 }
 
 RangeSet FindChangedRows(const TableJob& job, const std::string& output_directory,
@@ -62,13 +70,9 @@ RangeSet FindRowsWithChangedFiles(const TableJob& job, const std::string& output
 }  // namespace
 
 Fingerprint DescribeCommandCode(const std::map<std::string, std::string>& digests, bool is_site_program) {
-  constexpr std::array<std::string_view, 6> kScriptExtensions = {".py", ".sh", ".R", ".jl", ".pl", ".m"};
   Fingerprint fingerprint;
   for (const auto& [name, digest] : digests) {
-    const bool is_script =
-        name.starts_with("file ") &&
-        std::ranges::any_of(kScriptExtensions, [&](auto extension) { return name.ends_with(extension); });
-    const char* prefix = is_site_program ? "site's " : is_script ? kModulePrefix : "";
+    const char* prefix = is_site_program ? "site's " : name != kExecutableComponent ? kModulePrefix : "";
     fingerprint[prefix + name] = digest.substr(0, 16);
   }
   return fingerprint;
@@ -76,16 +80,49 @@ Fingerprint DescribeCommandCode(const std::map<std::string, std::string>& digest
 
 Fingerprint DescribeTableCode(const TableJob& job) {
   const MemberDefinition& definition = job.definition;
-  Fingerprint fingerprint = DescribeCommandCode(ListDigests(definition.command_files), false);
+  Fingerprint fingerprint =
+      DescribeCommandCode(ListCodeDigests(definition.command_files, definition.command), false);
   fingerprint["output ABIs"] = fmt::to_string(definition.output_abis);
   return fingerprint;
 }
 
-std::vector<std::string> ListTableDifferences(const TableJob& job, const std::string& stored_attributes) {
+ObservedFile DescribeStagedFile(const InputFile& file, bool is_shared_input) {
+  constexpr size_t kDigitCount = 16;
+  return {ObservedFile::Kind::kStaged,
+          std::string(is_shared_input ? kSharedInputPrefix : "file ") + file.target,
+          std::stoull(file.sha256.substr(0, kDigitCount), nullptr, 16)};
+}
+
+std::function<std::optional<uint64_t>(const std::string&, bool)> MakeStagedDigestFinder(const TableJob& job) {
+  const MemberDefinition& definition = job.definition;
+  std::map<std::string, uint64_t> digests;
+  for (const auto* files : {&definition.shared_inputs, &definition.command_files.staged}) {
+    for (const InputFile& file : *files) {
+      const ObservedFile staged = DescribeStagedFile(file, files == &definition.shared_inputs);
+      digests[staged.path] = staged.digest;
+    }
+  }
+  return [digests = std::move(digests), has_one_program = definition.site_programs.empty()](
+             const std::string& name, bool is_master_site) -> std::optional<uint64_t> {
+    const auto digest = digests.find(name);
+    if (name.starts_with(kSharedInputPrefix))
+      return digest != digests.end() ? digest->second : kMissingFileDigest;
+    // Another site has its own data, but the same scripts.
+    const bool is_common = is_master_site || (has_one_program && HasScriptExtension(name));
+    return is_common && digest != digests.end() ? std::optional(digest->second) : std::nullopt;
+  };
+}
+
+std::vector<std::string> ListTableDifferences(const TableJob& job, const std::string& output_directory,
+                                              const std::string& stored_attributes) {
   AttributeComparison comparison = CompareJobAttributes(job, stored_attributes);
   // Without a retry, saved results would be exported beside other parameters than their own.
   if (!comparison.stored_row_checksum.empty() && comparison.stored_row_checksum != job.replaced_row_checksum)
     CheckJobAttributes(job, stored_attributes);
+  if (!comparison.shared_input_differences.empty()) {
+    if (const std::optional<LogState> state = ReadLogState(output_directory))
+      AddSharedInputDifferences(*state, comparison);
+  }
   return std::move(comparison.differences);
 }
 
@@ -93,7 +130,9 @@ void InstallTableJob(const TableJob& job, const std::string& output_directory,
                      const TableResumeOptions& options) {
   const std::optional<LogState> state = ReadLogState(output_directory);
   if (!state) return StoreTableJob(job, output_directory);
-  auto [row_count, row_checksum, differences] = CompareJobAttributes(job, state->job->attributes);
+  AttributeComparison comparison = CompareJobAttributes(job, state->job->attributes);
+  AddSharedInputDifferences(*state, comparison);
+  auto& [row_count, row_checksum, differences, shared_input_differences] = comparison;
   if (const auto master = state->fingerprints.find(""); master != state->fingerprints.end())
     std::ranges::move(ListDifferences(master->second.components, DescribeTableCode(job)),
                       std::back_inserter(differences));

@@ -5,6 +5,7 @@
 
 #include "base/range_set.h"
 #include "ensemble/identity/fingerprint.h"
+#include "ensemble/observer/observed_files.h"
 #include "table/input/table_job.h"
 
 namespace metacomm {
@@ -16,8 +17,14 @@ Fingerprint DescribeCommandCode(const std::map<std::string, std::string>& digest
 // The master's fingerprint: what determines the results, apart from the job attributes.
 Fingerprint DescribeTableCode(const TableJob& job);
 
+// Returns what a member that has read a shared input, or a file that the command names, reports for it.
+ObservedFile DescribeStagedFile(const InputFile& file, bool is_shared_input);
+// Returns EnsembleDefinition::find_staged_digest.
+std::function<std::optional<uint64_t>(const std::string&, bool)> MakeStagedDigestFinder(const TableJob& job);
+
 // EnsembleDefinition::compare_attributes of the master.
-std::vector<std::string> ListTableDifferences(const TableJob& job, const std::string& stored_attributes);
+std::vector<std::string> ListTableDifferences(const TableJob& job, const std::string& output_directory,
+                                              const std::string& stored_attributes);
 
 struct TableResumeOptions {
   bool may_append = false;

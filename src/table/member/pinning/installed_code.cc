@@ -2,15 +2,11 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
-#include <sys/inotify.h>
-#include <sys/ioctl.h>
 
 #include <algorithm>
-#include <array>
-#include <cstring>
-#include <utility>
 
 #include "base/system/executable.h"
+#include "ensemble/observer/tracer.h"
 #include "table/input/text.h"
 
 namespace metacomm {
@@ -40,49 +36,67 @@ void SelectMirror(const std::string& variable, const fs::path& directory, const 
   *entry = fmt::format("{}{}", prefix, fmt::join(parts, ":"));
 }
 
+// Returns the directory that has the module's outermost package.
+fs::path FindImportDirectory(const fs::path& path) {
+  fs::path directory = path.parent_path();
+  while (directory.has_relative_path() && fs::exists(directory / "__init__.py"))
+    directory = directory.parent_path();
+  return directory;
+}
+
 }  // namespace
 
-bool HasPinnedContents(const InputFile& file, const std::string& path) {
-  if (file.sha256.empty()) return !ReadFileStamp(path).exists();
-  return access(path.c_str(), file.is_executable ? R_OK | X_OK : R_OK) == 0 &&
-         InputFileDescriber().DescribeFile(path, "").sha256 == file.sha256;
+InstalledCode::InstalledCode(const fs::path& pin_directory, const std::string& table_directory)
+    : pin_(pin_directory), files_(table_directory, 0) {
+  for (const fs::path& path : pin_.ListOriginals()) AddEntry(path);
 }
 
-std::string InstalledCode::Entry::FindCurrentPath() const {
-  const std::string& path = installed.file.source_path;
-  return installed.search_variable == "PATH" ? FindExecutable(fs::path(path).filename(), "/").value_or(path)
-                                             : path;
+void InstalledCode::PinFile(const std::string& path) {
+  pin_.PinFile(path);
+  AddEntry(path);
 }
 
-void InstalledCode::AddFile(const InstalledFile& installed, const FileStamp& stamp) {
-  entries_.push_back({installed, stamp});
+InstalledCode::Entry* InstalledCode::AddEntry(const std::string& path) {
+  if (const auto entry = entries_.find(path); entry != entries_.end()) return &entry->second;
+  const FileState copy = files_.ReadState(pin_.GetCopyPath(path));
+  if (copy.type != FileState::Type::kRegular) return nullptr;
+  // A program may have been installed earlier in PATH since this one was pinned.
+  const std::optional<std::string> selected_path = FindExecutable(fs::path(path).filename(), "/");
+  std::error_code error;
+  const bool is_in_search_path =
+      selected_path && (selected_path == path ||
+                        fs::last_write_time(*selected_path, error) >= fs::last_write_time(copy.path, error));
+  return &(entries_[path] = {files_.ComputeDigest(copy), is_in_search_path, path});
 }
 
 void InstalledCode::BeginAttempt(const fs::path& mirror_directory, SpawnRequest& process) {
-  open_events_ = {};
-  ReadCreatedPath();
-  for (Entry& entry : entries_) {
-    if (entry.installed.file.sha256.empty()) WatchCreation(entry);
-    const std::string path = entry.FindCurrentPath();
-    if (const FileStamp stamp = ReadFileStamp(path); stamp != entry.stamp) {
-      entry.is_changed = !HasPinnedContents(entry.installed.file, path);
-      entry.stamp = stamp;
-    }
+  for (auto& [path, entry] : entries_) {
+    if (entry.is_in_search_path)
+      entry.current_path = FindExecutable(fs::path(path).filename(), "/").value_or(path);
+    const FileState file = files_.ReadState(files_.ResolvePath(entry.current_path, true));
+    if (std::exchange(entry.stamp, file.stamp) != file.stamp || file.stamp == 0)
+      entry.is_changed = file.type != FileState::Type::kRegular || files_.ComputeDigest(file) != entry.digest;
   }
-  if (FindChangedPath() == nullptr) return;
-  BuildMirror(mirror_directory);
-  std::set<std::pair<std::string, std::string>> search_directories;
-  for (const Entry& entry : entries_) {
+  // A purge of the scratch file system may have removed a copy. The master still compares the file.
+  std::erase_if(entries_, [&](const auto& entry) {
+    return entry.second.is_changed && !fs::exists(pin_.GetCopyPath(entry.first));
+  });
+  std::set<std::pair<std::string, fs::path>> search_directories;
+  bool has_changed_file = false;
+  for (const auto& [path, entry] : entries_) {
     if (!entry.is_changed) continue;
-    const InstalledFile& installed = entry.installed;
-    const std::string& path = installed.file.source_path;
-    WatchFile(entry.FindCurrentPath());
+    has_changed_file = true;
     const std::string copy_path = GetMirrorPath(mirror_directory, path);
-    if (process.executable == path) process.executable = copy_path;
+    if (fs::path(process.executable).lexically_normal() == path) process.executable = copy_path;
     std::replace(process.arguments.begin() + 1, process.arguments.end(), path, copy_path);
-    if (!installed.search_variable.empty())
-      search_directories.emplace(installed.search_variable, installed.search_directory);
+    const fs::path directory = fs::path(path).parent_path();
+    if (entry.is_in_search_path) search_directories.emplace("PATH", directory);
+    if (path.find(".so") != std::string::npos) search_directories.emplace("LD_LIBRARY_PATH", directory);
+    if (path.ends_with(".py") ||
+        (path.ends_with(".so") && !fs::path(path).filename().native().starts_with("lib")))
+      search_directories.emplace("PYTHONPATH", FindImportDirectory(path));
   }
+  if (has_changed_file) BuildMirror(mirror_directory);
   for (const auto& [variable, directory] : search_directories)
     SelectMirror(variable, directory, GetMirrorPath(mirror_directory, directory), process);
 }
@@ -91,17 +105,15 @@ void InstalledCode::BeginAttempt(const fs::path& mirror_directory, SpawnRequest&
 // program finds its libraries and data by any relative path.
 void InstalledCode::BuildMirror(const fs::path& mirror_directory) const {
   std::set<fs::path> directories, copied_paths;
-  for (const Entry& entry : entries_) {
-    if (!entry.is_changed || entry.installed.selects_version) continue;
-    const InputFile& file = entry.installed.file;
-    copied_paths.insert(file.source_path);
-    const fs::path copy_path = GetMirrorPath(mirror_directory, file.source_path);
+  for (const auto& [original, entry] : entries_) {
+    if (!entry.is_changed) continue;
+    copied_paths.insert(original);
+    const fs::path copy_path = GetMirrorPath(mirror_directory, original),
+                   stored_path = pin_.GetCopyPath(original);
     fs::create_directories(copy_path.parent_path());
-    const std::string stored_path = cache_->StoreFile(file).path;
     if (link(stored_path.c_str(), copy_path.c_str()) != 0)
       fs::copy_file(stored_path, copy_path, fs::copy_options::skip_existing);
-    for (fs::path path = fs::path(file.source_path).lexically_normal(); path.has_relative_path();)
-      directories.insert(path = path.parent_path());
+    for (fs::path path = original; path.has_relative_path();) directories.insert(path = path.parent_path());
   }
   for (const fs::path& directory : directories) {
     std::error_code error;
@@ -115,61 +127,22 @@ void InstalledCode::BuildMirror(const fs::path& mirror_directory) const {
 }
 
 // A script may set its own search path, and DT_RPATH comes before LD_LIBRARY_PATH.
-void InstalledCode::WatchFile(const fs::path& path) {
-  if (!open_events_) open_events_ = FileDescriptor(inotify_init1(IN_CLOEXEC));
-  if (inotify_add_watch(open_events_.get(), path.c_str(), IN_OPEN) < 0 && errno != ENOENT)
-    ThrowSystemError(fmt::format("watch {}, which has changed since the run started", path.native()));
-  // Python does not open a module whose bytecode is current.
-  if (path.extension() == ".py") WatchFile(path.parent_path() / kBytecodeDirectory);
-}
-
-// A file that is created and removed during an attempt has the same stamp before and after. If the watch
-// fails, as at the user's inotify limit, the stamps are still compared.
-void InstalledCode::WatchCreation(Entry& entry) {
-  if (!creation_events_) creation_events_ = FileDescriptor(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
-  const fs::path directory = fs::path(entry.installed.file.source_path).parent_path();
-  entry.directory_watch =
-      inotify_add_watch(creation_events_.get(), directory.c_str(), IN_CREATE | IN_MOVED_TO);
-}
-
-const std::string* InstalledCode::ReadCreatedPath() const {
-  if (!creation_events_) return nullptr;
-  const std::string* created_path = nullptr;
-  std::array<char, 4096> buffer;
-  for (ssize_t size = 0; (size = read(creation_events_.get(), buffer.data(), buffer.size())) > 0;) {
-    inotify_event event;
-    for (size_t offset = 0; std::cmp_less(offset, size); offset += sizeof event + event.len) {
-      std::memcpy(&event, &buffer[offset], sizeof event);
-      if (event.len == 0) continue;
-      for (const Entry& entry : entries_) {
-        const std::string& path = entry.installed.file.source_path;
-        if (entry.directory_watch == event.wd && fs::path(path).filename() == &buffer[offset + sizeof event])
-          created_path = &path;
-      }
+std::optional<InstalledCode::Change> InstalledCode::EndAttempt(const std::vector<ObservedFile>& files) {
+  std::optional<Change> change;
+  for (const ObservedFile& file : files) {
+    // Members rebuild this program themselves.
+    if (file.kind == ObservedFile::Kind::kOutput) {
+      if (const auto built = entries_.extract(file.path); built && built.mapped().is_changed)
+        change = {file.path};
     }
+    const Entry* entry = IsPinnedCode(file) ? AddEntry(file.path) : nullptr;
+    if (entry != nullptr && entry->digest != file.digest) change = {file.path, true, entry->is_changed};
   }
-  return created_path;
-}
-
-const std::string* InstalledCode::FindWrittenPath() const {
-  for (const Entry& entry : entries_) {
-    if (ReadFileStamp(entry.FindCurrentPath()) != entry.stamp) return &entry.installed.file.source_path;
+  for (const auto& [path, entry] : entries_) {
+    if (entry.is_changed && !change)
+      change = {path, std::ranges::count(files, entry.current_path, &ObservedFile::path) > 0, true};
   }
-  return ReadCreatedPath();
-}
-
-const std::string* InstalledCode::FindChangedPath() const {
-  const auto entry = std::ranges::find(entries_, true, &Entry::is_changed);
-  return entry != entries_.end() ? &entry->installed.file.source_path : nullptr;
-}
-
-bool InstalledCode::WasChangedFileUsed() const {
-  // Without a version file, members get another version, and open nothing that could be watched.
-  if (std::ranges::any_of(
-          entries_, [](const Entry& entry) { return entry.is_changed && entry.installed.selects_version; }))
-    return true;
-  int event_size = 0;
-  return open_events_ && (ioctl(open_events_.get(), FIONREAD, &event_size) != 0 || event_size > 0);
+  return change;
 }
 
 }  // namespace metacomm

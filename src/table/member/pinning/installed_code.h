@@ -1,58 +1,48 @@
 // Keeps a worker's members on the installed code that the run started with (docs/table-members.md).
 #pragma once
 
-#include <filesystem>
-
-#include "ensemble/identity/file_stamp.h"
+#include "ensemble/identity/code_pin.h"
+#include "ensemble/observer/host_files.h"
 #include "table/member/process/reaper_process.h"
-#include "table/member/staging/file_cache.h"
 
 namespace metacomm {
 
-// Whether the file at `path` has the digest of `file`, or is missing if that has none. Throws kSystem.
-bool HasPinnedContents(const InputFile& file, const std::string& path);
-
-// An installed file is used where it is for as long as it is the pinned version. After that, members get its
-// copy through their search path, and the new version is watched.
+// The observer copies installed code when a member first uses it. A file is used where it is for as long as
+// it equals its copy. After that, members get the copy through their command and search paths.
 class InstalledCode {
  public:
-  // `cache` has the copies, and must outlive this object.
-  explicit InstalledCode(const FileCache* cache) : cache_(cache) {}
+  // With an empty `pin_directory`, nothing is pinned. See HostFiles for `table_directory`.
+  InstalledCode(const std::filesystem::path& pin_directory, const std::string& table_directory);
 
-  // The file had its pinned contents at `stamp`.
-  void AddFile(const InstalledFile& installed, const FileStamp& stamp);
-
+  void PinFile(const std::string& path);
   // Puts the copies of changed files below the new `mirror_directory`, and makes `process` select them.
-  // Throws kSystem or filesystem_error.
+  // Throws filesystem_error.
   void BeginAttempt(const std::filesystem::path& mirror_directory, SpawnRequest& process);
-  // Returns the path of a file that was written since BeginAttempt, or null. Call once per attempt.
-  const std::string* FindWrittenPath() const;
-  // Returns the path of a file that was not the pinned version at BeginAttempt, or null.
-  const std::string* FindChangedPath() const;
-  // Whether a process of this host has opened a changed file since BeginAttempt, or one selects a version.
-  bool WasChangedFileUsed() const;
+
+  struct Change {
+    std::string path;
+    bool is_used = false;       // The attempt has run another version than the copy.
+    bool was_mirrored = false;  // BeginAttempt knew of the change.
+  };
+  // Takes the files that the attempt has used. Returns a change that affects it, if there is one.
+  std::optional<Change> EndAttempt(const std::vector<ObservedFile>& files);
 
  private:
   struct Entry {
-    InstalledFile installed;
-    FileStamp stamp;  // When the contents were last compared.
+    uint64_t digest = 0;
+    bool is_in_search_path = false;  // PATH selects it.
+    std::string current_path;        // What a member would find without the copy, as of BeginAttempt.
+    uint64_t stamp = 0;              // Of that file, when it was last compared.
     bool is_changed = false;
-    int directory_watch = -1;  // In `creation_events_`, for a file that is pinned as missing.
-
-    // What a member would find without the copy.
-    std::string FindCurrentPath() const;
   };
 
+  // Returns null if the file has no copy.
+  Entry* AddEntry(const std::string& path);
   void BuildMirror(const std::filesystem::path& mirror_directory) const;
-  void WatchFile(const std::filesystem::path& path);
-  void WatchCreation(Entry& entry);
-  // Empties `creation_events_`. Returns the path of an entry that was created on this host, or null.
-  const std::string* ReadCreatedPath() const;
 
-  const FileCache* cache_;
-  std::vector<Entry> entries_;
-  FileDescriptor open_events_;
-  FileDescriptor creation_events_;
+  const CodePin pin_;
+  HostFiles files_;
+  std::map<std::string, Entry> entries_;  // By the path of the original.
 };
 
 }  // namespace metacomm

@@ -8,8 +8,7 @@
 #include "base/files/file_system.h"
 #include "base/files/process_lock.h"
 #include "base/system/executable.h"
-#include "ensemble/identity/code_pin.h"
-#include "table/member/pinning/code_search.h"
+#include "ensemble/identity/fingerprint.h"
 #include "table/member/staging/worker_directories.h"
 
 namespace metacomm {
@@ -18,13 +17,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr time_t kMaxClockSkewSeconds = 1;  // Between file servers.
-constexpr const char* kUndisturbedSuffix = ".undisturbed";
-
-struct PinRecord {
-  CommandFiles files;
-  std::vector<FileStamp> stamps;  // Of files.installed.
-  METACOMM_FIELDS(files, stamps)
-};
 
 // A network file system shows the same inode number on every host.
 std::string IdentifyDirectory(const fs::path& path) {
@@ -50,25 +42,43 @@ CommandFiles DescribeNamedFiles(const MemberDefinition& definition, const std::s
   return files;
 }
 
+void DescribeInstalledExecutable(CommandFiles& files) {
+  if (fs::path(files.executable).is_relative() || access(files.executable.c_str(), R_OK) != 0) return;
+  InputFile file = InputFileDescriber().DescribeFile(files.executable, fs::path(files.executable).filename());
+  file.contents = {};
+  file.source_path = files.executable;
+  files.installed = {{kExecutableComponent, std::move(file)}};
+}
+
 }  // namespace
 
 CommandFiles DescribeCommandFiles(const MemberDefinition& definition, const std::string& site_name,
                                   const fs::path& working_directory) {
   CommandFiles files = DescribeNamedFiles(definition, site_name, working_directory);
-  files.installed = FindInstalledCode(definition, files, working_directory, &InputFile::source_path);
+  DescribeInstalledExecutable(files);
   return files;
 }
 
-std::map<std::string, std::string> ListDigests(const CommandFiles& files) {
+std::map<std::string, std::string> ListCodeDigests(const CommandFiles& files,
+                                                   const std::vector<std::string>& command) {
+  std::set<fs::path> words;
+  for (const auto* list : {&command, &files.program}) {
+    for (const std::string& word : *list) {
+      const auto replacement = files.replaced_words.find(word);
+      words.insert(fs::path(replacement != files.replaced_words.end() ? replacement->second : word)
+                       .lexically_normal());
+    }
+  }
   std::map<std::string, std::string> digests;
   for (const InputFile& file : files.staged) {
-    const bool is_executable = file.target == fs::path(files.executable).lexically_normal();
-    digests[is_executable ? kExecutableComponent : "file " + file.target] = file.sha256;
+    if (file.target == fs::path(files.executable).lexically_normal()) {
+      digests[kExecutableComponent] = file.sha256;
+    } else if (words.contains(file.target) && HasScriptExtension(file.target)) {
+      digests["file " + file.target] = file.sha256;
+    }
   }
-  for (const InstalledFile& installed : files.installed) {
-    if (!installed.name.empty())
-      digests[installed.name] = installed.file.sha256.empty() ? "none" : installed.file.sha256;
-  }
+  if (!files.installed.empty() && files.installed[0].name == kExecutableComponent)
+    digests[kExecutableComponent] = files.installed[0].file.sha256;
   return digests;
 }
 
@@ -78,8 +88,7 @@ PinnedFiles::PinnedFiles(const MemberDefinition& definition, std::string site_na
       site_name_(std::move(site_name)),
       working_directory_(std::move(working_directory)),
       cache_(cache),
-      key_(key),
-      installed_code_(cache) {}
+      key_(key) {}
 
 // Hosts that share the cache's directory may have different installed executables.
 std::string PinnedFiles::GetRecordPath() const {
@@ -121,99 +130,6 @@ bool PinnedFiles::IsModified(const std::string& path) const {
          std::min(status.st_mtime, status.st_ctime) > pin_time_ + kMaxClockSkewSeconds;
 }
 
-std::vector<InstalledFile> PinnedFiles::FindCode(const ObservedCode* observed) const {
-  const auto locate_file = [&](const InputFile& file) { return cache_->StoreFile(file).path; };
-  return FindInstalledCode(definition_, files_, working_directory_, locate_file, observed);
-}
-
-// With a stamp, the other workers need not read the file. It is valid if the contents still match.
-FileStamp PinnedFiles::StoreInstalledFile(const InputFile& file) const {
-  const FileStamp stamp = ReadFileStamp(file.source_path);
-  if (!file.sha256.empty()) cache_->StoreFile(file);
-  return HasPinnedContents(file, file.source_path) ? stamp : FileStamp{};
-}
-
-void PinnedFiles::PinObservedFile(InstalledFile installed) {
-  const InputFile& file = installed.file;
-  installed_code_.AddFile(installed, StoreInstalledFile(file));
-  // Workers observe different sets of files, so only the whole path is a unique name. The master of a
-  // finished run computes the same digest from the location.
-  const std::string name = "installed " + file.source_path;
-  observed_components_[name] = file.sha256.empty() ? "none" : ComputeFileDigest(cache_->StoreFile(file).path);
-  observed_components_[kLocationPrefix + name + '\n' + file.source_path] = "";
-  installed.name.clear();
-  files_.installed.push_back(std::move(installed));
-}
-
-bool PinnedFiles::IsCopyOfKnownFile(const InputFile& file) const {
-  const auto has_digest = [&](const InputFile& known) { return known.sha256 == file.sha256; };
-  return std::ranges::any_of(files_.staged, has_digest) ||
-         std::ranges::any_of(definition_.shared_inputs, has_digest) ||
-         std::ranges::any_of(files_.installed, has_digest, &InstalledFile::file);
-}
-
-bool PinnedFiles::PinObservedCode(ObservedCode observed, const Observation& observation,
-                                  Duration start_time) {
-  std::set<fs::path> known_paths;
-  std::error_code error;
-  for (const InstalledFile& installed : files_.installed)
-    known_paths.insert(fs::weakly_canonical(installed.file.source_path, error));
-  const auto is_ignored = [&](const std::string& path) {
-    const fs::path real_path = fs::weakly_canonical(path, error);
-    return IsSystemPath(real_path) || known_paths.contains(real_path) || observation.IsPrivate(path) ||
-           observation.IsPrivate(real_path) || build_stamps_.contains(path);
-  };
-  std::erase_if(observed.programs, is_ignored);
-  std::erase_if(observed.libraries, is_ignored);
-  if (observed.programs.empty() && observed.libraries.empty() && observed.python_processes.empty())
-    return true;
-  for (InstalledFile& installed : FindCode(&observed)) {
-    const std::string path = installed.file.source_path;
-    if (is_ignored(path)) continue;
-    const FileStamp stamp = ReadFileStamp(path);
-    // A just-in-time compiler's products are libraries.
-    const bool is_compiler_product = !installed.name.starts_with("program ") && IsCompilerCachePath(path);
-    if (stamp.change_time < start_time && !IsModified(path)) {
-      PinObservedFile(std::move(installed));
-    } else if (!is_compiler_product && !IsCopyOfKnownFile(installed.file)) {
-      observation.writers.RecordWriter(path);
-      written_files_.emplace_back(std::move(installed), stamp);
-    }
-  }
-  return written_files_.empty();
-}
-
-std::optional<std::string> PinnedFiles::CheckMemberBuilds(const WriterRegistry& writers) {
-  for (; !written_files_.empty(); written_files_.pop_back()) {
-    auto& [installed, stamp] = written_files_.back();
-    const std::string path = installed.file.source_path;
-    installed.file = DescribeInstalledFile(path);
-    if (ReadFileStamp(path) == stamp) {
-      PinObservedFile(installed);
-    } else {
-      build_stamps_[path] = stamp;
-    }
-  }
-  for (auto& [path, known_stamp] : build_stamps_) {
-    const FileStamp stamp = ReadFileStamp(path);
-    // A later member may remove the files of an earlier one.
-    if (std::exchange(known_stamp, stamp) == stamp || !stamp.exists()) continue;
-    writers.RecordWriter(path);
-    if (writers.HasOtherWriter(path, false)) return path;
-  }
-  return std::nullopt;
-}
-
-void PinnedFiles::RecordUndisturbedAttempt() {
-  if (cache_ == nullptr || has_undisturbed_attempt_) return;
-  fs::create_directories(GetRecordPath() + kUndisturbedSuffix);
-  has_undisturbed_attempt_ = true;
-}
-
-bool PinnedFiles::HasUndisturbedAttempt() const {
-  return cache_ != nullptr && fs::exists(GetRecordPath() + kUndisturbedSuffix);
-}
-
 void PinnedFiles::PinFiles() {
   if (is_pinned_) return;
   if (cache_ == nullptr) {
@@ -222,24 +138,17 @@ void PinnedFiles::PinFiles() {
   }
   const std::string path = GetRecordPath();
   const FileDescriptor lock = LockDirectory(fs::path(path).parent_path());
-  std::vector<FileStamp> stamps;
   if (const std::optional<std::string> contents = ReadFileIfExists(path)) {
-    auto record = Deserialize<PinRecord>(SharedBytes::Copy(AsBytes(*contents)));
-    files_ = std::move(record.files);
-    stamps = std::move(record.stamps);
+    files_ = Deserialize<CommandFiles>(SharedBytes::Copy(AsBytes(*contents)));
   } else {
     DescribeStagedFiles();
     if (!files_.is_executable_found) return;
-    files_.installed = FindCode(nullptr);
+    DescribeInstalledExecutable(files_);
     for (const InputFile& file : files_.staged) {
       if (!file.is_inline()) cache_->StoreFile(file);
     }
-    for (const InstalledFile& installed : files_.installed)
-      stamps.push_back(StoreInstalledFile(installed.file));
-    ReplaceFile(path, AsText(Serialize(PinRecord{files_, stamps})));
+    ReplaceFile(path, AsText(Serialize(files_)));
   }
-  for (size_t index = 0; index < stamps.size(); ++index)
-    installed_code_.AddFile(files_.installed[index], stamps[index]);
   struct stat status{};
   if (stat(path.c_str(), &status) != 0) ThrowSystemError("read " + path);
   pin_time_ = status.st_mtime;

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "ensemble/observer/observer.h"
 #include "liveness/running_clock.h"
 #include "table/member/process/output_capture.h"
 
@@ -88,7 +89,8 @@ CommandOutcome CommandRunner::ExecuteCommand(const Command& command) {
   const int status = report->wait_status;
   return {.kind = kind == Kind::kExited && !WIFEXITED(status) ? Kind::kSignaled : kind,
           .code = WIFEXITED(status) ? WEXITSTATUS(status) : WTERMSIG(status),
-          .trace = std::move(report->trace),
+          .outside_signal = report->outside_signal != 0 ? report->outside_signal
+                                                        : Observer::GetInstance().GetOutsideSignal(),
           .unfinished_paths = std::move(report->unfinished_paths),
           .standard_output = captures[0].TakeContents(),
           .standard_error = captures[1].TakeContents()};

@@ -19,9 +19,9 @@ struct Command {
 struct CommandOutcome {
   enum class Kind : uint8_t { kExited, kSignaled, kTimedOut, kOutputTooLarge, kNotStarted, kAborted };
   Kind kind = Kind::kExited;
-  int code = 0;                            // The exit status, the signal, or the errno value of kNotStarted.
-  TraceReport trace;                       // See ExitReport.
-  std::set<std::string> unfinished_paths;  // Likewise.
+  int code = 0;            // The exit status, the signal, or the errno value of kNotStarted.
+  int outside_signal = 0;  // A termination signal that its processes or the reaper got from outside.
+  std::set<std::string> unfinished_paths;  // See ExitReport.
   SharedBytes standard_output;
   SharedBytes standard_error;  // Its last 64 KiB at least.
 

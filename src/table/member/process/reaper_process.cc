@@ -2,10 +2,8 @@
 
 #include <fcntl.h>
 #include <poll.h>
-#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
-#include <sys/socket.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -13,60 +11,21 @@
 
 #include "base/system/descriptor_pairs.h"
 #include "base/system/executable.h"
+#include "base/system/message_socket.h"
 #include "base/system/old_kernel.h"
 #include "base/system/orphan_processes.h"
-#include "table/member/process/process_status.h"
+#include "base/system/process_status.h"
+#include "ensemble/observer/observer.h"
 
 namespace metacomm {
 namespace {
 
 // How long descendants may outlive a successful command, as the compressor in `model > >(gzip > out)` does.
 constexpr Duration kDescendantTimeout = 2s;
-// The search for descendants is repeated after an eighth of the command's age, within these bounds.
-constexpr Duration kMinSearchInterval = 10ms, kMaxSearchInterval = 250ms;
-// Tracees that stop all the time must not delay a request to kill them.
-constexpr int kMaxStopBatchSize = 256;
 constexpr std::array kWatchedSignals = {SIGCHLD, SIGTERM, SIGINT, SIGHUP, SIGUSR1, SIGUSR2, SIGXCPU};
 
 // The descriptors of the reaper. 0 to 2 are also those of the command.
 constexpr int kSocketDescriptor = 3;
-
-// Returns false at the end of the stream.
-bool ReceiveExactly(int socket, void* data, size_t size) {
-  for (size_t offset = 0; offset < size;) {
-    const ssize_t count = recv(socket, static_cast<char*>(data) + offset, size - offset, 0);
-    if (count == 0 || (count < 0 && errno != EINTR)) return false;
-    offset += std::max<ssize_t>(count, 0);
-  }
-  return true;
-}
-
-std::optional<Bytes> ReceiveMessage(int socket) {
-  uint32_t size = 0;
-  if (!ReceiveExactly(socket, &size, sizeof size)) return std::nullopt;
-  Bytes body(size);
-  if (!ReceiveExactly(socket, body.data(), size)) return std::nullopt;
-  return body;
-}
-
-// A failure means that the peer has died, which ReceiveMessage tells.
-void SendMessage(int socket, ByteView body) {
-  const auto size = static_cast<uint32_t>(body.size());
-  std::string message(reinterpret_cast<const char*>(&size), sizeof size);
-  message += AsText(body);
-  for (std::string_view rest = message; !rest.empty();) {
-    const ssize_t count = send(socket, rest.data(), rest.size(), MSG_NOSIGNAL);
-    if (count < 0 && errno != EINTR) return;
-    rest.remove_prefix(std::max<ssize_t>(count, 0));
-  }
-}
-
-// Returns an integer that this process shares with the children that it forks. It is never freed.
-int* MapSharedInteger() {
-  void* memory = mmap(nullptr, sizeof(int), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  if (memory == MAP_FAILED) ThrowSystemError("mmap");
-  return static_cast<int*>(memory);
-}
 
 // The loop of the reaper process.
 class Reaper {
@@ -95,13 +54,7 @@ class Reaper {
       if (message->empty()) continue;
       report_ = {};
       const pid_t pid = SpawnCommand(Deserialize<SpawnRequest>(std::move(*message)));
-      if (pid > 0) {
-        WaitForDescendants(pid);
-        const int reaper_signal = report_.trace.outside_signal;
-        report_.trace = tracer_.report();
-        if (reaper_signal != 0) report_.trace.outside_signal = reaper_signal;
-      }
-      report_.error_number = std::exchange(*start_error_number_, 0);
+      if (pid > 0) WaitForDescendants(pid);
       SendMessage(kSocketDescriptor, Serialize(report_));
     }
   }
@@ -117,10 +70,10 @@ class Reaper {
     for (const int end : ListDeathPipeEnds()) fcntl(end, F_SETOWN, -getpid());
     // An earlier command may have made the pipes non-blocking.
     for (const int descriptor : {STDOUT_FILENO, STDERR_FILENO}) fcntl(descriptor, F_SETFL, 0);
-    close(STDIN_FILENO);
-    if (open(request.input_path.c_str(), O_RDONLY | kInheritedInputFlag) < 0 ||
-        chdir(request.working_directory.c_str()) != 0)
+    if (!request.input_path.empty() &&
+        dup2(open(request.input_path.c_str(), O_RDONLY | O_CLOEXEC), STDIN_FILENO) < 0)
       return;
+    if (chdir(request.working_directory.c_str()) != 0) return;
     sigset_t no_signals;
     sigemptyset(&no_signals);
     sigprocmask(SIG_SETMASK, &no_signals, nullptr);
@@ -130,27 +83,10 @@ class Reaper {
   pid_t SpawnCommand(const SpawnRequest& request) {
     std::vector<char*> arguments = ListStringPointers(request.arguments);
     std::vector<char*> environment = ListStringPointers(request.environment);
-    const auto execute = [&] { ExecuteChild(request, arguments.data(), environment.data()); };
-    if (request.observation) return SpawnObservedCommand(execute, *request.observation);
-    const StartedChild child = StartChild(execute);
-    *start_error_number_ = child.error_number;
-    tracer_.BeginCommand(child.pid, std::nullopt);
+    const StartedChild child =
+        StartChild([&] { ExecuteChild(request, arguments.data(), environment.data()); });
+    report_.error_number = child.error_number;
     return child.pid;
-  }
-
-  // The child waits for its tracer, which vfork would suspend.
-  pid_t SpawnObservedCommand(const std::function<void()>& execute, const Observation& observation) {
-    Pipe start_pipe;
-    const pid_t pid = fork();
-    if (pid == 0) {
-      start_pipe.write_end = {};
-      if (char byte = 0; read(start_pipe.read_end.get(), &byte, 1) == 0) execute();
-      *start_error_number_ = errno;
-      _exit(127);
-    }
-    if (pid < 0) *start_error_number_ = errno;
-    if (pid > 0) tracer_.BeginCommand(pid, observation);
-    return pid;
   }
 
   void ReadSignals() {
@@ -158,44 +94,32 @@ class Reaper {
     const ssize_t size = read(signals_.get(), signals.data(), sizeof signals);
     for (size_t index = 0; size > 0 && index < size / sizeof signals[0]; ++index) {
       if (signals[index].ssi_signo != SIGCHLD)
-        report_.trace.outside_signal = static_cast<int>(signals[index].ssi_signo);
+        report_.outside_signal = static_cast<int>(signals[index].ssi_signo);
     }
   }
 
   void RecordUnfinishedPaths() {
     for (const pid_t pid : ListDescendants()) {
-      for (const WritableDescriptor& file : ListFilesOpenForWriting(pid))
-        report_.unfinished_paths.insert(file.path);
+      report_.unfinished_paths.merge(ListFilesOpenForWriting(pid));
     }
   }
 
   void WaitForDescendants(pid_t pid) {
     std::optional<TimePoint> deadline;  // Set when the command itself has ended.
-    const TimePoint start_time = GetMonotonicTime();
-    TimePoint search_time = start_time + kMinSearchInterval;
-    for (TimePoint now = start_time; !deadline || now < *deadline; now = GetMonotonicTime()) {
-      if (now >= search_time) {
-        tracer_.TraceDescendants();
-        search_time = now + std::clamp((now - start_time) / 8, kMinSearchInterval, kMaxSearchInterval);
-      }
+    for (TimePoint now = GetMonotonicTime(); !deadline || now < *deadline; now = GetMonotonicTime()) {
       pollfd events[] = {{signals_.get(), POLLIN}, {kSocketDescriptor, POLLIN}};
       poll(events, std::size(events),
-           std::chrono::ceil<std::chrono::milliseconds>(search_time - now).count());
+           deadline ? std::chrono::ceil<std::chrono::milliseconds>(*deadline - now).count() : -1);
       if (events[1].revents != 0) break;
       ReadSignals();
       int status = 0;
       pid_t child = 0;
-      // A tracee that continues signals its next stop.
-      for (int stop_count = 0;
-           stop_count < kMaxStopBatchSize && (child = waitpid(-1, &status, WNOHANG)) > 0;) {
-        stop_count += WIFSTOPPED(status) ? 1 : 0;
-        tracer_.HandleWaitStatus(child, status);
-        if (child != pid || WIFSTOPPED(status)) continue;
+      while ((child = waitpid(-1, &status, WNOHANG)) > 0) {
+        if (child != pid) continue;
         report_.wait_status = status;
         deadline = GetMonotonicTime() + (status == 0 ? kDescendantTimeout : 0s);
       }
       if (child < 0) return;
-      if (tracer_.report().has_lost_privileges) break;
     }
     report_.was_killed = !deadline;
     if (deadline && report_.wait_status == 0) RecordUnfinishedPaths();
@@ -204,9 +128,7 @@ class Reaper {
   }
 
   const Pipe death_pipe_;
-  int* const start_error_number_ = MapSharedInteger();
   FileDescriptor signals_;
-  SignalTracer tracer_;
   ExitReport report_;
 };
 
@@ -218,8 +140,10 @@ class Reaper {
   for (size_t index = 0; index < descriptors.size(); ++index)
     dup2(descriptors[index], STDOUT_FILENO + static_cast<int>(index));
   fcntl(kSocketDescriptor, F_SETFD, FD_CLOEXEC);
+  dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);
   CloseDescriptorsFrom(kSocketDescriptor + 1);
   try {
+    Observer::GetInstance().InstallFilter();
     Reaper().ServeRequests();
     clean_up();
   } catch (const std::exception& error) {

@@ -4,10 +4,10 @@
 
 #include <array>
 #include <functional>
+#include <set>
 
 #include "base/serialization.h"
 #include "base/system/file_descriptor.h"
-#include "table/member/process/signal_tracer.h"
 
 namespace metacomm {
 
@@ -16,20 +16,18 @@ struct SpawnRequest {
   std::vector<std::string> arguments;  // From argv[0].
   std::vector<std::string> environment;
   std::string working_directory;
-  std::string input_path = "/dev/null";
-  std::optional<Observation> observation;
-  METACOMM_FIELDS(executable, arguments, environment, working_directory, input_path, observation)
+  std::string input_path;  // Empty for /dev/null.
+  METACOMM_FIELDS(executable, arguments, environment, working_directory, input_path)
 };
 
 struct ExitReport {
   int wait_status = 0;
   bool was_killed = false;  // By KillCommand, before the command itself had ended.
   int error_number = 0;     // If not zero, the command did not start.
-  // Its outside_signal may also be one that the reaper got, which a batch system sends to the command too.
-  TraceReport trace;
+  int outside_signal = 0;   // One that the reaper got, which a batch system sends to the command too.
   // What the descendants that outlived a successful command had open for writing when they were killed.
   std::set<std::string> unfinished_paths;
-  METACOMM_FIELDS(wait_status, was_killed, error_number, trace, unfinished_paths)
+  METACOMM_FIELDS(wait_status, was_killed, error_number, outside_signal, unfinished_paths)
 };
 
 // Runs one command at a time. A failure to create the process throws kSystem.

@@ -242,12 +242,6 @@ class NamedFileFinder {
 
 }  // namespace
 
-bool HasScriptExtension(const fs::path& path) {
-  static const std::set<std::string> kExtensions = {".py", ".sh", ".bash", ".csh", ".r",   ".pl",
-                                                    ".jl", ".m",  ".rb",   ".js",  ".tcl", ".lua"};
-  return kExtensions.contains(ToLowerCase(path.extension().string()));
-}
-
 bool IsScript(const fs::path& path) {
   return IsRegularFile(path) && access(path.c_str(), R_OK) == 0 &&
          (HasScriptExtension(path) || AsText(MapFile(path)).starts_with("#!"));

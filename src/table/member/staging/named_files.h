@@ -7,6 +7,7 @@
 #include <set>
 #include <span>
 
+#include "ensemble/identity/code_pin.h"
 #include "table/input/table_job.h"
 
 namespace metacomm {
@@ -34,7 +35,6 @@ std::vector<std::string> GetSiteProgram(const MemberDefinition& definition, cons
 NamedFiles FindNamedFiles(const MemberDefinition& definition, const std::string& site_name,
                           const std::filesystem::path& working_directory);
 
-bool HasScriptExtension(const std::filesystem::path& path);
 // Whether the file is readable, and has a script's extension or first line.
 bool IsScript(const std::filesystem::path& path);
 // Returns the identifiers on the lines of Python `source` that have an import.

@@ -1,0 +1,57 @@
+#include "base/system/process_status.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <fstream>
+
+namespace metacomm {
+namespace {
+
+void AppendChildren(pid_t pid, std::vector<pid_t>& processes) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator task(fmt::format("/proc/{}/task", pid), error), end; task != end;
+       task.increment(error)) {
+    std::ifstream children(task->path() / "children");
+    for (pid_t child = 0; children >> child;) processes.push_back(child);
+  }
+}
+
+}  // namespace
+
+ProcessFile::ProcessFile(pid_t pid, std::string_view name) {
+  std::getline(std::ifstream(fmt::format("/proc/{}/{}", pid, name)), text_, '\0');
+}
+
+uint64_t ProcessFile::GetNumber(std::string_view key, int base) const {
+  const std::string prefix = fmt::format("{}:", key);
+  const size_t offset = text_.starts_with(prefix) ? 0 : text_.find('\n' + prefix);
+  return offset == std::string::npos ? 0 : std::strtoull(&text_[text_.find(':', offset) + 1], nullptr, base);
+}
+
+std::filesystem::path ReadProcessLink(pid_t pid, std::string_view name) {
+  std::error_code error;
+  return std::filesystem::read_symlink(fmt::format("/proc/{}/{}", pid, name), error);
+}
+
+std::set<std::string> ListFilesOpenForWriting(pid_t pid) {
+  namespace fs = std::filesystem;
+  std::set<std::string> paths;
+  std::error_code error;
+  for (fs::directory_iterator link(fmt::format("/proc/{}/fd", pid), error), end; link != end;
+       link.increment(error)) {
+    // The permissions of the link are the descriptor's access mode.
+    if ((link->symlink_status(error).permissions() & fs::perms::owner_write) == fs::perms::none) continue;
+    if (const fs::path path = fs::read_symlink(*link, error); path.is_absolute()) paths.insert(path);
+  }
+  return paths;
+}
+
+std::vector<pid_t> ListDescendants() {
+  std::vector<pid_t> descendants;
+  AppendChildren(getpid(), descendants);
+  for (size_t index = 0; index < descendants.size(); ++index) AppendChildren(descendants[index], descendants);
+  return descendants;
+}
+
+}  // namespace metacomm

@@ -1,0 +1,30 @@
+#include "bindings/python/call_files.h"
+
+#include <filesystem>
+
+#include "base/files/process_lock.h"
+#include "ensemble/observer/observer.h"
+#include "wire/directory_layout.h"
+
+namespace metacomm::python {
+
+CallFiles::CallFiles(const std::string& output_directory)
+    : inputs_(LogDirectory(GetPosixFileSystem(), output_directory + "/" + kResultLogDirectory),
+              {GetHostName(), std::filesystem::current_path(),
+               GetFileTableDirectory(output_directory + "/" + kResultLogDirectory, true)}) {}
+
+std::set<std::string> CallFiles::ListChangedFiles(const ResultReader& reader, const RangeSet& units) {
+  inputs_.Refresh(reader.state());
+  std::set<std::string> changes;
+  inputs_.ForEachRecord(
+      [&](const LoggedObservation& record) {
+        for (const ObservedFile& file : record.files) {
+          if (changes.size() < kMaxListedDifferenceCount && inputs_.FindChangedDigest(record, file))
+            changes.insert("file " + file.path);
+        }
+      },
+      [&](uint64_t first_unit) { return units.Contains(first_unit); });
+  return changes;
+}
+
+}  // namespace metacomm::python

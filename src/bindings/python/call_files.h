@@ -1,0 +1,22 @@
+// A repeated call may be answered from the log without a master, so the client compares its files.
+#pragma once
+
+#include "ensemble/observer/logged_inputs.h"
+#include "result_log/reader/result_reader.h"
+
+namespace metacomm::python {
+
+class CallFiles {
+ public:
+  // Relative paths refer to the current directory as it is now.
+  explicit CallFiles(const std::string& output_directory);
+
+  // Describes the first few files that `units` have read, and that differ now. The script may rewrite a data
+  // file between calls, so call this when it repeats the call of those units.
+  std::set<std::string> ListChangedFiles(const ResultReader& reader, const RangeSet& units);
+
+ private:
+  LoggedInputs inputs_;
+};
+
+}  // namespace metacomm::python

@@ -1,0 +1,46 @@
+// Logs the files that the master and the units use, and finds those that have changed.
+#pragma once
+
+#include "ensemble/ensemble.h"
+#include "ensemble/observer/input_file_monitor.h"
+#include "result_log/replication/result_log.h"
+
+namespace metacomm {
+
+class InputFileGuard {
+ public:
+  using Comparison = InputFileMonitor::Comparison;
+
+  // Reads the files that `log` has.
+  InputFileGuard(const ProcessContext& context, const EnsembleDefinition& ensemble, ResultLog& log,
+                 uint64_t acceptance_id);
+
+  // Reads the logged files as this host has them now, and describes the first few that differ.
+  std::vector<std::string> ListChangedFiles();
+  // Unless they find differences, these append the files that the log lacks.
+  Comparison AddMasterFiles(std::vector<ObservedFile> files);
+  Comparison AddBatchFiles(const ResultBatch& batch);
+  // The site's files may change without a new revision, since none of its results is kept.
+  void ForgetSite(const std::string& site);
+
+  const InputFileMonitor& monitor() const { return monitor_; }
+  // One for each site whose units are not all observed.
+  std::vector<std::string> ListWarnings() const;
+
+ private:
+  std::optional<std::string> CompareStagedFile(const LoggedObservation& record,
+                                               const ObservedFile& file) const;
+  Comparison AddRecord(LoggedObservation record);
+
+  const ProcessContext& context_;
+  const EnsembleDefinition& ensemble_;
+  ResultLog& log_;
+  const uint64_t acceptance_id_;
+  std::optional<LoggedInputs> logged_inputs_;  // Until the first new record.
+  InputFileMonitor monitor_;
+  // What the program read before its ensemble. It belongs to every revision that this master begins.
+  std::optional<std::vector<ObservedFile>> initial_files_;
+  uint32_t initial_files_revision_ = 0;
+};
+
+}  // namespace metacomm

@@ -1,0 +1,335 @@
+#include "ensemble/observer/file_rules.h"
+
+#include <fcntl.h>
+#include <gmock/gmock.h>
+
+#include "base/checksum.h"
+
+namespace metacomm {
+namespace {
+
+using Kind = ObservedFile::Kind;
+using LockType = FileRules::LockType;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Pair;
+
+constexpr int kOverwriteFlags = O_WRONLY | O_CREAT | O_TRUNC, kUpdateFlags = O_RDWR | O_CREAT;
+
+class MemoryFiles : public FileEnvironment {
+ public:
+  struct File {
+    std::string contents;
+    uint64_t inode_number = 0, stamp = 0;
+    FileState::Type type = FileState::Type::kRegular;
+  };
+
+  void WriteFile(const std::string& path, const std::string& contents) {
+    File& file = files.try_emplace(path, File{.inode_number = ++counter_}).first->second;
+    file.contents = contents;
+    file.stamp = ++counter_;
+  }
+
+  std::string ResolvePath(const std::string& path, bool follows_link) override {
+    return follows_link && links.contains(path) ? links[path] : path;
+  }
+  FileState ReadState(const std::string& path) override {
+    const auto file = files.find(path);
+    if (file == files.end()) return {path};
+    return {path, file->second.type, file->second.contents.size(), file->second.inode_number,
+            file->second.stamp};
+  }
+  uint64_t ComputeDigest(const FileState& file) override {
+    ++digest_count;
+    return ComputeChecksum(AsBytes(files.at(file.path).contents));
+  }
+  std::optional<WriterMark> ReadMark(const std::string& path) override {
+    return marks_.contains(path) ? std::optional(marks_[path]) : std::nullopt;
+  }
+  void WriteMark(const std::string& path, const WriterMark& mark) override { marks_[path] = mark; }
+
+  std::map<std::string, File> files;
+  std::map<std::string, std::string> links;
+  int digest_count = 0;
+
+ private:
+  std::map<std::string, WriterMark> marks_;
+  uint64_t counter_ = 0;
+};
+
+// Tells the rules of each operation, and then performs it.
+class Worker : public FileRules {
+ public:
+  Worker(MemoryFiles& files, uint64_t unit_id)
+      : FileRules(files, {{"/usr/lib/"}, {"/home/.cache/"}, {"/scratch/"}, "/tmp/"}, (unit_id + 1) << 32),
+        files_(files) {
+    SetRunningUnit(unit_id);
+  }
+
+  void Read(const std::string& path) { OpenFile(path, O_RDONLY); }
+  void Write(const std::string& path, const std::string& contents, int flags = kOverwriteFlags) {
+    OpenFile(path, flags);
+    files_.WriteFile(path, contents);
+  }
+  void Replace(const std::string& path, const std::string& contents) {
+    const std::string temporary_path = path + ".new";
+    Write(temporary_path, contents, O_WRONLY | O_CREAT | O_EXCL);
+    RenameFile(temporary_path, path);
+    files_.files[path] = files_.files.extract(temporary_path).mapped();
+  }
+  void Remove(const std::string& path) {
+    RemoveFile(path);
+    files_.files.erase(path);
+  }
+  void CreateDirectory(const std::string& path) {
+    CreateEntry(path);
+    files_.WriteFile(path, "");
+    files_.files[path].type = FileState::Type::kDirectory;
+  }
+
+ private:
+  MemoryFiles& files_;
+};
+
+class FileRulesTest : public testing::Test {
+ protected:
+  static std::vector<std::pair<Kind, std::string>> ListFiles(const AttemptReport& report) {
+    std::vector<std::pair<Kind, std::string>> files;
+    for (const ObservedFile& file : report.files) files.emplace_back(file.kind, file.path);
+    return files;
+  }
+  void ExpectNoConflict() {
+    for (Worker* worker : {&first_, &second_}) {
+      const AttemptReport report = worker->TakeReport();
+      EXPECT_EQ(report.conflict + report.interruption, "");
+    }
+  }
+
+  MemoryFiles files_;
+  Worker first_{files_, 0}, second_{files_, 1};
+};
+
+TEST_F(FileRulesTest, InputsAreTheSharedFilesThatExist) {
+  for (const char* path :
+       {"/data/rain", "/usr/lib/libc.so", "/home/.cache/fonts", "/scratch/own", "/env/model"})
+    files_.WriteFile(path, "1");
+  for (const char* path :
+       {"/data/rain", "/data/absent", "/usr/lib/libc.so", "/home/.cache/fonts", "/scratch/own"})
+    first_.Read(path);
+  first_.ExecuteFile("/env/model");
+  const AttemptReport report = first_.TakeReport();
+  EXPECT_THAT(ListFiles(report),
+              ElementsAre(Pair(Kind::kData, "/data/rain"), Pair(Kind::kProgram, "/env/model")));
+  EXPECT_THAT(report.private_reads, ElementsAre("/scratch/own"));
+  EXPECT_FALSE(report.has_side_effects);
+  EXPECT_FALSE(first_.HasReport());
+}
+
+TEST_F(FileRulesTest, BytecodeCountsAsItsSource) {
+  files_.WriteFile("/env/routing.py", "1");
+  first_.Read("/env/__pycache__/routing.cpython-312.pyc");
+  first_.Replace("/env/__pycache__/routing.cpython-312.pyc", "code");
+  const AttemptReport report = first_.TakeReport();
+  EXPECT_THAT(ListFiles(report), ElementsAre(Pair(Kind::kModule, "/env/routing.py")));
+  EXPECT_FALSE(report.has_side_effects);
+}
+
+TEST_F(FileRulesTest, SharedLinkIsNamedAndPrivateLinkIsFollowed) {
+  files_.WriteFile("/data/v1", "1");
+  files_.links = {{"/data/current", "/data/v1"}, {"/scratch/rain", "/data/v1"}};
+  first_.Read("/data/current");
+  first_.Read("/scratch/rain");
+  EXPECT_THAT(ListFiles(first_.TakeReport()),
+              ElementsAre(Pair(Kind::kData, "/data/current"), Pair(Kind::kData, "/data/v1")));
+}
+
+TEST_F(FileRulesTest, FileIsDigestedAgainOnlyAfterAChange) {
+  const auto read_digest = [&] {
+    first_.Read("/data/rain");
+    return first_.TakeReport().files.at(0).digest;
+  };
+  files_.WriteFile("/data/rain", "1");
+  const uint64_t digest = read_digest();
+  EXPECT_EQ(read_digest(), digest);
+  EXPECT_EQ(files_.digest_count, 1);
+  files_.WriteFile("/data/rain", "2");
+  EXPECT_NE(read_digest(), digest);
+}
+
+TEST_F(FileRulesTest, OnlyAnEditInPlaceInterruptsTheReader) {
+  for (const auto& [contents, is_replaced] : {std::pair{"1", false}, {"2", true}, {"2", false}}) {
+    files_.WriteFile("/data/rain", "1");
+    first_.Read("/data/rain");
+    if (is_replaced) files_.files.erase("/data/rain");
+    files_.WriteFile("/data/rain", contents);
+    EXPECT_EQ(first_.TakeReport().interruption.empty(), is_replaced || contents == std::string("1"));
+  }
+}
+
+TEST_F(FileRulesTest, FileThatTheJobWritesIsNoInput) {
+  files_.WriteFile("/data/trace", "earlier");
+  first_.Read("/data/trace");
+  second_.Write("/data/trace", "earlier, later", O_WRONLY | O_APPEND);
+  for (Worker* worker : {&first_, &second_}) {
+    const AttemptReport report = worker->TakeReport();
+    EXPECT_THAT(ListFiles(report), ElementsAre(Pair(Kind::kOutput, "/data/trace")));
+    EXPECT_FALSE(report.has_side_effects);
+    EXPECT_EQ(report.interruption, "");
+  }
+}
+
+TEST_F(FileRulesTest, WhatAnAttemptLeavesOrRemovesIsASideEffect) {
+  first_.Write("/archive/1", "1");
+  EXPECT_TRUE(first_.has_fixed_output_path());
+  EXPECT_TRUE(first_.TakeReport().has_side_effects);
+  first_.CreateDirectory("/archive/2");
+  EXPECT_TRUE(first_.TakeReport().has_side_effects);
+  first_.CreateDirectory("/archive/2");
+  EXPECT_FALSE(first_.TakeReport().has_side_effects);
+  first_.Remove("/archive/1");
+  EXPECT_TRUE(first_.TakeReport().has_side_effects);
+}
+
+TEST_F(FileRulesTest, TemporaryFilesAreNoSideEffect) {
+  first_.CreateDirectory("/tmp/tmp1234");
+  first_.Write("/tmp/tmp1234/in", "1");
+  first_.Read("/tmp/tmp1234/in");
+  first_.Write("/data/tmp5678", "1", O_RDWR | O_CREAT | O_EXCL);
+  EXPECT_FALSE(first_.has_fixed_output_path());
+  for (const char* path : {"/tmp/tmp1234/in", "/tmp/tmp1234", "/data/tmp5678"}) first_.Remove(path);
+  const AttemptReport report = first_.TakeReport();
+  EXPECT_FALSE(report.has_side_effects);
+  EXPECT_THAT(report.files, IsEmpty());
+}
+
+TEST_F(FileRulesTest, WritesOutsideAUnitHaveNoConsequence) {
+  for (Worker* worker : {&first_, &second_}) {
+    worker->SetRunningUnit(std::nullopt);
+    worker->Write("/data/startup.log", "1");
+  }
+  first_.Read("/data/startup.log");
+  EXPECT_FALSE(first_.TakeReport().has_side_effects);
+  ExpectNoConflict();
+}
+
+TEST_F(FileRulesTest, ReadingBackAnotherUnitsFileIsAConflict) {
+  first_.Write("/data/in", "1");
+  second_.Write("/data/in", "2");
+  first_.Read("/data/in");
+  second_.Read("/data/in");
+  EXPECT_THAT(first_.TakeReport().conflict, HasSubstr("/data/in"));
+  // The first one's write may have followed the second one's open.
+  EXPECT_THAT(second_.TakeReport().interruption, HasSubstr("/data/in"));
+}
+
+TEST_F(FileRulesTest, ReadingBackARemovedFileIsAConflict) {
+  first_.Write("/data/out", "1");
+  second_.Remove("/data/out");
+  first_.Read("/data/out");
+  EXPECT_NE(first_.TakeReport().conflict, "");
+}
+
+TEST_F(FileRulesTest, SecondExecutionOfOneUnitIsOnlyRepeated) {
+  second_.SetRunningUnit(0);
+  first_.Write("/data/in_0", "1");
+  second_.Write("/data/in_0", "1");
+  first_.Read("/data/in_0");
+  const AttemptReport report = first_.TakeReport();
+  EXPECT_EQ(report.conflict, "");
+  EXPECT_NE(report.interruption, "");
+}
+
+TEST_F(FileRulesTest, UnitsMayOverwriteAFileThatNoneReadsBackOrThatTheyUseInTurn) {
+  first_.Write("/data/last.png", "1");
+  second_.Write("/data/last.png", "2");
+  ExpectNoConflict();
+  for (Worker* worker : {&first_, &second_, &first_}) {
+    worker->Write("/data/in", "1");
+    worker->Read("/data/in");
+    ExpectNoConflict();
+  }
+}
+
+TEST_F(FileRulesTest, UnitsMayFillOneCacheByRenaming) {
+  first_.Replace("/data/mesh.cache", "mesh");
+  second_.Replace("/data/mesh.cache", "mesh");
+  first_.Read("/data/mesh.cache");
+  second_.Read("/data/mesh.cache");
+  ExpectNoConflict();
+  first_.Replace("/data/mesh.cache", "mesh 1");
+  second_.Replace("/data/mesh.cache", "mesh 2");
+  first_.Read("/data/mesh.cache");
+  EXPECT_NE(first_.TakeReport().conflict, "");
+}
+
+TEST_F(FileRulesTest, LockFileProtectsWhileItIsHeld) {
+  const auto increment = [](Worker& worker) {
+    worker.Write("/data/counter.lock", "", O_WRONLY | O_CREAT | O_EXCL);
+    worker.Read("/data/counter");
+    worker.Write("/data/counter", "next");
+    worker.Remove("/data/counter.lock");
+  };
+  for (Worker* worker : {&first_, &second_, &first_}) increment(*worker);
+  ExpectNoConflict();
+  for (Worker* worker : {&first_, &second_}) increment(*worker);
+  first_.Read("/data/counter");
+  EXPECT_NE(first_.TakeReport().conflict, "");
+}
+
+TEST_F(FileRulesTest, LockOfATruncatedFileDoesNotProtectIt) {
+  for (Worker* worker : {&first_, &second_}) {
+    worker->Write("/data/out.nc", std::string(1000, 'x'), O_RDWR | O_CREAT | O_TRUNC);
+    worker->LockFile("/data/out.nc", LockType::kExclusive);
+  }
+  first_.Read("/data/out.nc");
+  EXPECT_NE(first_.TakeReport().conflict, "");
+}
+
+TEST_F(FileRulesTest, DescriptorThatReadsAndWritesNeedsALock) {
+  for (const bool is_locked : {true, false}) {
+    for (const char* path : {"/data/runs.db", "/data/runs.db-wal"}) {
+      for (Worker* worker : {&first_, &second_}) {
+        if (is_locked) worker->LockFile("/data/runs.db", LockType::kShared);
+        EXPECT_EQ(worker->OpenFile(path, kUpdateFlags), path);
+        worker->WriteDescriptor(path, false);
+        files_.WriteFile(path, "page");
+      }
+      first_.ReadDescriptor(path);
+    }
+    EXPECT_EQ(first_.TakeReport().conflict.empty(), is_locked);
+    second_.TakeReport();
+  }
+}
+
+TEST_F(FileRulesTest, FortranInputStaysAnInputAndFortranLogIsAppendedTo) {
+  files_.WriteFile("/data/mesh", "1");
+  files_.WriteFile("/data/log", "earlier");
+  for (Worker* worker : {&first_, &second_}) {
+    worker->OpenFile("/data/mesh", kUpdateFlags);
+    worker->ReadDescriptor("/data/mesh");
+    worker->OpenFile("/data/log", kUpdateFlags);
+    worker->WriteDescriptor("/data/log", true);
+    files_.WriteFile("/data/log", "earlier, later");
+    worker->LoseDescriptor("/data/log");
+  }
+  const AttemptReport report = first_.TakeReport();
+  EXPECT_THAT(ListFiles(report), testing::Contains(Pair(Kind::kData, "/data/mesh")));
+  EXPECT_FALSE(report.has_side_effects);
+  ExpectNoConflict();
+}
+
+TEST_F(FileRulesTest, ChangeBehindALostDescriptorIsTheUsersOnlyOnce) {
+  files_.WriteFile("/data/state", "0");
+  for (const bool is_first : {true, false}) {
+    first_.OpenFile("/data/state", kUpdateFlags);
+    first_.LoseDescriptor("/data/state");
+    files_.WriteFile("/data/state", is_first ? "1" : "2");
+    const AttemptReport report = first_.TakeReport();
+    EXPECT_EQ(report.interruption.empty(), !is_first);
+    EXPECT_EQ(report.has_side_effects, !is_first);
+  }
+}
+
+}  // namespace
+}  // namespace metacomm

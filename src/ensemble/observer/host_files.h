@@ -1,0 +1,32 @@
+// The files of this host, with the digests and the writers that its workers share.
+#pragma once
+
+#include "base/system/file_descriptor.h"
+#include "ensemble/observer/file_rules.h"
+
+namespace metacomm {
+
+// Whether no other host can see the file or directory.
+bool IsOnLocalFileSystem(const std::string& path);
+
+// No method throws. Without its tables, it computes each digest and finds no mark.
+class HostFiles : public FileEnvironment {
+ public:
+  // The tables are in `directory`, which hosts may share, or nowhere if it is empty.
+  HostFiles(const std::string& directory, uint64_t run_id);
+
+  std::string ResolvePath(const std::string& path, bool follows_link) override;
+  FileState ReadState(const std::string& path) override;
+  uint64_t ComputeDigest(const FileState& file) override;
+  std::optional<WriterMark> ReadMark(const std::string& resolved_path) override;
+  void WriteMark(const std::string& resolved_path, const WriterMark& mark) override;
+
+ private:
+  uint64_t ComputeMarkKey(const std::string& resolved_path) const;
+
+  const std::string digests_path_, marks_path_;
+  const uint64_t run_id_, host_key_;
+  FileDescriptor digests_;
+};
+
+}  // namespace metacomm

@@ -1,0 +1,106 @@
+#include "ensemble/observer/input_file_monitor.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/checksum.h"
+
+namespace metacomm {
+namespace {
+
+using Kind = ObservedFile::Kind;
+
+uint64_t ComputeKey(const ObservedFile& file) { return ComputeChecksum(AsBytes(file.path)); }
+
+}  // namespace
+
+void InputFileMonitor::SetRevision(uint32_t revision) {
+  if (std::exchange(revision_, revision) == revision) return;
+  sites_.clear();
+  entry_count_ = 0;
+  has_side_effects_ = false;
+  unobserved_sites_.clear();
+}
+
+void InputFileMonitor::ApplyRecord(const LoggedObservation& record) {
+  SetRevision(record.revision);
+  Entries& entries = sites_[record.site];
+  if (record.forgets_site) entry_count_ -= std::exchange(entries, {}).size();
+  for (const ObservedFile& file : record.files) {
+    if (file.kind == Kind::kSideEffect) {
+      has_side_effects_ = true;
+    } else if (file.kind == Kind::kUnobserved) {
+      unobserved_sites_[record.site] = file.path;
+    } else if (file.kind == Kind::kOutput) {
+      if (output_keys_.size() < kMaxComparedPathCount) output_keys_.insert(ComputeKey(file));
+    } else if (entry_count_ < kMaxComparedPathCount || entries.contains(ComputeKey(file))) {
+      // Files that many units share come first. Those beyond the limit are compared only by a resume.
+      const Entry entry{file.digest, record.unit_count, file.is_input(),
+                        record.acceptance_id == options_.acceptance_id};
+      entry_count_ += entries.insert_or_assign(ComputeKey(file), entry).second ? 1 : 0;
+    }
+  }
+}
+
+const InputFileMonitor::Entry* InputFileMonitor::FindEntry(const std::string& site,
+                                                           const ObservedFile& file) const {
+  const auto entries = sites_.find(site);
+  if (entries == sites_.end()) return nullptr;
+  const auto entry = entries->second.find(ComputeKey(file));
+  return entry != entries->second.end() ? &entry->second : nullptr;
+}
+
+bool InputFileMonitor::MayChange(const ObservedFile& file) const {
+  return options_.allows_changes_between_rounds && (file.kind == Kind::kData || file.kind == Kind::kProgram);
+}
+
+bool InputFileMonitor::IsLogged(const LoggedObservation& record, const ObservedFile& file) const {
+  if (file.kind == Kind::kSideEffect) return has_side_effects_;
+  if (file.kind == Kind::kUnobserved) return unobserved_sites_.contains(record.site);
+  if (output_keys_.contains(ComputeKey(file))) return true;
+  const Entry* entry = file.kind != Kind::kOutput ? FindEntry(record.site, file) : nullptr;
+  return entry != nullptr && entry->digest == file.digest &&
+         (entry->is_of_this_start || options_.acceptance_id == 0) &&
+         !(MayChange(file) && record.first_unit >= entry->unit_count);
+}
+
+InputFileMonitor::Comparison InputFileMonitor::AddRecord(LoggedObservation& record) {
+  SetRevision(record.revision);
+  std::map<uint64_t, uint64_t> digests;  // One batch may have two versions.
+  std::set<uint64_t> new_output_keys;
+  for (const ObservedFile& file : record.files) {
+    if (file.kind == Kind::kOutput) new_output_keys.insert(ComputeKey(file));
+  }
+  Comparison comparison;
+  for (const ObservedFile& file : record.files) {
+    const uint64_t key = ComputeKey(file);
+    const Entry* entry = FindEntry(record.site, file);
+    if (file.kind == Kind::kListing && entry != nullptr && entry->digest != file.digest)
+      changed_listing_sites_.insert(record.site);
+    if (!file.is_input() || output_keys_.contains(key) || new_output_keys.contains(key)) continue;
+    if (entry != nullptr && (!entry->is_input || (MayChange(file) && record.first_unit >= entry->unit_count)))
+      entry = nullptr;
+    const uint64_t expected_digest =
+        entry != nullptr ? entry->digest : digests.emplace(key, file.digest).first->second;
+    if (file.digest == expected_digest) continue;
+    comparison.differences.push_back(DescribeChangedFile(file, file.digest, expected_digest));
+    if (options_.acceptance_id == 0 || entry == nullptr || entry->is_of_this_start)
+      comparison.is_accepted = false;
+  }
+  if (!comparison.differences.empty()) return comparison;
+  std::erase_if(record.files, [&](const ObservedFile& file) { return IsLogged(record, file); });
+  ApplyRecord(record);
+  return comparison;
+}
+
+bool InputFileMonitor::HaveDifferentFiles(const std::string& left_site, const std::string& right_site) const {
+  const auto left = sites_.find(left_site), right = sites_.find(right_site);
+  return left != sites_.end() && right != sites_.end() &&
+         std::ranges::any_of(left->second, [&](const auto& entry) {
+           const auto other = right->second.find(entry.first);
+           return entry.second.is_input && other != right->second.end() &&
+                  other->second.digest != entry.second.digest;
+         });
+}
+
+}  // namespace metacomm

@@ -1,0 +1,101 @@
+#include "ensemble/observer/input_file_monitor.h"
+
+#include <gmock/gmock.h>
+
+namespace metacomm {
+namespace {
+
+using Kind = ObservedFile::Kind;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::StartsWith;
+
+LoggedObservation MakeRecord(uint64_t digest, std::string site = "x86", Kind kind = Kind::kData) {
+  return {.site = std::move(site), .revision = 1, .unit_count = 10, .files = {{kind, "rain", digest}}};
+}
+
+InputFileMonitor::Comparison AddRecord(InputFileMonitor& monitor, LoggedObservation record) {
+  return monitor.AddRecord(record);
+}
+
+TEST(InputFileMonitorTest, ComparesEachPathWithinOneSiteAndRevision) {
+  InputFileMonitor monitor({});
+  EXPECT_THAT(AddRecord(monitor, MakeRecord(1)).differences, IsEmpty());
+  EXPECT_THAT(AddRecord(monitor, MakeRecord(2, "arm")).differences, IsEmpty());
+  EXPECT_TRUE(monitor.HaveDifferentFiles("x86", "arm"));
+  const InputFileMonitor::Comparison comparison = AddRecord(monitor, MakeRecord(2));
+  EXPECT_THAT(comparison.differences, ElementsAre(StartsWith("file rain (")));
+  EXPECT_FALSE(comparison.is_accepted);
+  LoggedObservation revised = MakeRecord(2);
+  revised.revision = 2;
+  EXPECT_THAT(AddRecord(monitor, revised).differences, IsEmpty());
+}
+
+TEST(InputFileMonitorTest, FindsTwoVersionsInOneBatch) {
+  InputFileMonitor monitor({});
+  LoggedObservation record = MakeRecord(1);
+  record.files.push_back({Kind::kData, "rain", 2});
+  EXPECT_EQ(monitor.AddRecord(record).differences.size(), 1U);
+}
+
+TEST(InputFileMonitorTest, LogsAFileOnce) {
+  InputFileMonitor monitor({});
+  for (const size_t expected_count : {1, 0}) {
+    LoggedObservation record = MakeRecord(1);
+    monitor.AddRecord(record);
+    EXPECT_EQ(record.files.size(), expected_count);
+  }
+}
+
+TEST(InputFileMonitorTest, OutputsListingsAndForgottenSitesMayChange) {
+  InputFileMonitor monitor({});
+  for (const uint64_t digest : {1, 2})
+    EXPECT_THAT(AddRecord(monitor, MakeRecord(digest, "arm", Kind::kListing)).differences, IsEmpty());
+  EXPECT_TRUE(monitor.HasChangedListing("arm"));
+  AddRecord(monitor, MakeRecord(1));
+  AddRecord(monitor, {.site = "x86", .revision = 1, .forgets_site = true});
+  EXPECT_THAT(AddRecord(monitor, MakeRecord(2)).differences, IsEmpty());
+  AddRecord(monitor, MakeRecord(0, "", Kind::kOutput));
+  EXPECT_THAT(AddRecord(monitor, MakeRecord(3)).differences, IsEmpty());
+}
+
+TEST(InputFileMonitorTest, AcceptanceCoversNoEditAfterAFilesFirstUse) {
+  InputFileMonitor monitor({.acceptance_id = 7});
+  monitor.ApplyRecord(MakeRecord(1));
+  EXPECT_TRUE(AddRecord(monitor, MakeRecord(2)).is_accepted);
+  LoggedObservation unchanged = MakeRecord(1);
+  unchanged.acceptance_id = 7;
+  AddRecord(monitor, unchanged);
+  EXPECT_FALSE(AddRecord(monitor, MakeRecord(2)).is_accepted);
+}
+
+TEST(InputFileMonitorTest, PoolMayRewriteDataOnlyBetweenRounds) {
+  InputFileMonitor monitor({.allows_changes_between_rounds = true});
+  const auto count_differences = [&](uint64_t unit_id, uint64_t digest) {
+    LoggedObservation record = MakeRecord(digest);
+    record.first_unit = unit_id;
+    record.unit_count = unit_id / 10 * 10 + 10;
+    return monitor.AddRecord(record).differences.size();
+  };
+  EXPECT_EQ(count_differences(0, 1), 0U);
+  EXPECT_EQ(count_differences(10, 2), 0U);
+  EXPECT_EQ(count_differences(20, 2), 0U);
+  EXPECT_EQ(count_differences(21, 3), 1U);
+}
+
+TEST(InputFileMonitorTest, KeepsComparingEarlyFilesAfterManyOthers) {
+  InputFileMonitor monitor({});
+  AddRecord(monitor, MakeRecord(1));
+  LoggedObservation own_files = MakeRecord(1);
+  for (size_t index = 0; index <= kMaxComparedPathCount; ++index)
+    own_files.files.push_back({Kind::kData, "rain/" + std::to_string(index), 1});
+  monitor.ApplyRecord(own_files);
+  EXPECT_EQ(AddRecord(monitor, MakeRecord(2)).differences.size(), 1U);
+  // It has no entry for the last one, which it would log again.
+  own_files.files = {own_files.files.back()};
+  monitor.AddRecord(own_files);
+  EXPECT_EQ(own_files.files.size(), 1U);
+}
+
+}  // namespace
+}  // namespace metacomm

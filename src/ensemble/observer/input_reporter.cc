@@ -1,0 +1,90 @@
+#include "ensemble/observer/input_reporter.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/checksum.h"
+
+namespace metacomm {
+namespace {
+
+constexpr size_t kMaxLoggedKeyCount = 100'000;
+constexpr size_t kMaxProcessFileCount = 20'000;
+// About 30,000 files. A batch must fit into one grant of credit; later ones have the other shared files.
+constexpr size_t kMaxObservationSize = size_t{3} << 20;
+constexpr size_t kMaxAwaitedBatchCount = 16;
+// This few data files are reported with every result. The master then knows which round of a Pool has used
+// which version, and it need not remember files for long.
+constexpr size_t kMaxRepeatedFileCount = 16;
+
+uint64_t ComputeKey(const ObservedFile& file) {
+  return ComputeChecksum(AsBytes(file.path), file.digest + static_cast<uint64_t>(file.kind));
+}
+
+bool IsData(const ObservedFile& file) {
+  return file.kind == ObservedFile::Kind::kData || file.kind == ObservedFile::Kind::kProgram;
+}
+
+}  // namespace
+
+void InputReporter::AddProcessFiles(const std::vector<ObservedFile>& files) {
+  for (const ObservedFile& file : files) {
+    const uint64_t key = ComputeKey(file);
+    if ((process_files_.size() < kMaxProcessFileCount || !file.is_input()) &&
+        process_files_.emplace(key, file).second)
+      unlogged_keys_.insert(key);
+  }
+}
+
+void InputReporter::AcceptAttempt() {
+  if (attempt_files_.empty()) return;
+  const bool repeats_data =
+      std::cmp_less_equal(std::ranges::count_if(attempt_files_, IsData), kMaxRepeatedFileCount);
+  for (ObservedFile& file : attempt_files_) {
+    const uint64_t key = ComputeKey(file);
+    const bool is_repeated = repeats_data && IsData(file);
+    batch_files_.try_emplace(key, BatchFile{std::move(file), is_repeated});
+  }
+  attempt_files_.clear();
+}
+
+Bytes InputReporter::TakeObservation(uint64_t generation) {
+  if (std::exchange(generation_, generation) != generation) {
+    logged_keys_.clear();
+    sent_keys_.clear();
+    for (const auto& [key, file] : process_files_) unlogged_keys_.insert(key);
+  }
+  for (const uint64_t key : unlogged_keys_) batch_files_[key] = {process_files_.at(key), true};
+  std::vector<ObservedFile> files;
+  size_t size = 0;
+  for (auto& [key, entry] : std::exchange(batch_files_, {})) {
+    if (!entry.is_repeated && logged_keys_.contains(key)) continue;
+    if ((size += entry.file.path.size() + sizeof(uint64_t) * 3) > kMaxObservationSize) break;
+    files.push_back(std::move(entry.file));
+    latest_keys_.push_back(key);
+  }
+  if (files.empty()) return {};
+  // In this order, the lists of different workers compress against each other.
+  std::ranges::sort(files, {}, [](const ObservedFile& file) { return std::tie(file.kind, file.path); });
+  return Serialize(files);
+}
+
+void InputReporter::SetBatchId(uint64_t batch_id) {
+  if (!latest_keys_.empty() && sent_keys_.size() < kMaxAwaitedBatchCount) sent_keys_[batch_id] = latest_keys_;
+  latest_keys_.clear();
+}
+
+void InputReporter::HandleSavedBatches(const RangeSet& batch_ids) {
+  if (batch_ids.empty()) return;
+  if (logged_keys_.size() > kMaxLoggedKeyCount) logged_keys_.clear();
+  for (auto batch = sent_keys_.begin(); batch != sent_keys_.end() && batch->first <= batch_ids.back();
+       batch = sent_keys_.erase(batch)) {
+    if (!batch_ids.Contains(batch->first)) continue;
+    for (const uint64_t key : batch->second) {
+      logged_keys_.insert(key);
+      unlogged_keys_.erase(key);
+    }
+  }
+}
+
+}  // namespace metacomm

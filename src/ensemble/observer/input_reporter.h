@@ -1,0 +1,45 @@
+// Chooses the observed files that a worker's result batches carry (docs/internals/observer.md). No I/O.
+#pragma once
+
+#include <map>
+#include <unordered_set>
+
+#include "base/range_set.h"
+#include "ensemble/observer/observed_files.h"
+
+namespace metacomm {
+
+// Batches may be lost or reordered, so each has the files of its own units and those that the process keeps,
+// until one that has them is saved.
+class InputReporter {
+ public:
+  // Every later result depends on these files.
+  void AddProcessFiles(const std::vector<ObservedFile>& files);
+  // The files of the attempt that is ending. They are dropped unless AcceptAttempt follows.
+  void SetAttemptFiles(std::vector<ObservedFile> files) { attempt_files_ = std::move(files); }
+  // The attempt's result is part of the next batch.
+  void AcceptAttempt();
+
+  // Returns ResultBatch::observation.
+  Bytes TakeObservation(uint64_t generation);
+  // Names the batch that has the latest observation.
+  void SetBatchId(uint64_t batch_id);
+  void HandleSavedBatches(const RangeSet& batch_ids);
+
+ private:
+  struct BatchFile {
+    ObservedFile file;
+    bool is_repeated = false;  // Even if the log has it.
+  };
+
+  std::vector<ObservedFile> attempt_files_;
+  std::map<uint64_t, ObservedFile> process_files_;  // By their key, as are the next three.
+  std::map<uint64_t, BatchFile> batch_files_;
+  std::unordered_set<uint64_t> unlogged_keys_;  // Of process_files_.
+  std::unordered_set<uint64_t> logged_keys_;
+  std::vector<uint64_t> latest_keys_;
+  std::map<uint64_t, std::vector<uint64_t>> sent_keys_;  // By batch id.
+  uint64_t generation_ = 0;
+};
+
+}  // namespace metacomm

@@ -1,0 +1,57 @@
+#include "ensemble/observer/input_reporter.h"
+
+#include <gmock/gmock.h>
+
+namespace metacomm {
+namespace {
+
+using Kind = ObservedFile::Kind;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class InputReporterTest : public testing::Test {
+ protected:
+  // Returns the paths in the batch of one successful attempt.
+  std::vector<std::string> CloseBatch(std::vector<ObservedFile> files, uint64_t generation = 0) {
+    reporter_.SetAttemptFiles(std::move(files));
+    reporter_.AcceptAttempt();
+    Bytes observation = reporter_.TakeObservation(generation);
+    reporter_.SetBatchId(batch_count_++);
+    std::vector<std::string> paths;
+    if (observation.empty()) return paths;
+    for (const ObservedFile& file : Deserialize<std::vector<ObservedFile>>(std::move(observation)))
+      paths.push_back(file.path);
+    return paths;
+  }
+
+  InputReporter reporter_;
+  uint64_t batch_count_ = 0;
+};
+
+TEST_F(InputReporterTest, EveryBatchHasTheProcessFilesUntilOneIsSaved) {
+  reporter_.AddProcessFiles({{Kind::kModule, "routing.py", 1}});
+  EXPECT_THAT(CloseBatch({{Kind::kData, "rain_0", 1}}), ElementsAre("rain_0", "routing.py"));
+  EXPECT_THAT(CloseBatch({{Kind::kData, "rain_1", 1}}), ElementsAre("rain_1", "routing.py"));
+  reporter_.HandleSavedBatches(RangeSet::Of(1));
+  EXPECT_THAT(CloseBatch({}), IsEmpty());
+  EXPECT_THAT(CloseBatch({}, 1), ElementsAre("routing.py"));
+}
+
+TEST_F(InputReporterTest, FilesOfAFailedAttemptAreNotReported) {
+  reporter_.SetAttemptFiles({{Kind::kData, "malformed", 1}});
+  EXPECT_THAT(CloseBatch({}), IsEmpty());
+}
+
+TEST_F(InputReporterTest, OfManyFilesOnlyThoseThatChangeAreReportedAgain) {
+  std::vector<ObservedFile> files;
+  for (int index = 0; index < 100; ++index) files.push_back({Kind::kData, std::to_string(index), 1});
+  EXPECT_EQ(CloseBatch(files).size(), 100U);
+  EXPECT_EQ(CloseBatch(files).size(), 100U);
+  reporter_.HandleSavedBatches(RangeSet::Of(0));
+  files[7].digest = 2;
+  EXPECT_THAT(CloseBatch(files), ElementsAre("7"));
+  EXPECT_THAT(CloseBatch({files[0]}), ElementsAre("0"));
+}
+
+}  // namespace
+}  // namespace metacomm

@@ -1,0 +1,93 @@
+#include "ensemble/observer/logged_inputs.h"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <utility>
+
+#include "base/checksum.h"
+#include "result_log/reader/position_reader.h"
+
+namespace metacomm {
+namespace {
+
+using Kind = ObservedFile::Kind;
+
+ObservationRecord ReadObservation(PositionReader& reader, uint64_t position) {
+  return Deserialize<ObservationRecord>(reader.ReadRecord(position, RecordType::kObservation).body);
+}
+
+}  // namespace
+
+std::string DescribeChangedFile(const ObservedFile& file, uint64_t actual_digest, uint64_t expected_digest) {
+  const char* prefix = file.kind == Kind::kStaged                                  ? ""
+                       : file.kind == Kind::kProgram                               ? "program "
+                       : file.kind == Kind::kModule && !file.path.ends_with(".py") ? "library "
+                                                                                   : "file ";
+  if (actual_digest == kMissingFileDigest) return fmt::format("{}{} (removed)", prefix, file.path);
+  return fmt::format("{}{} ({:016x} instead of {:016x})", prefix, file.path, actual_digest, expected_digest);
+}
+
+void LoggedInputs::Refresh(const LogState& state) {
+  if (!files_) files_.emplace(host_.table_directory, state.run_id);
+  if (std::exchange(revision_, state.generations.GetRevision()) != revision_) entries_.clear();
+  const uint64_t known_position = std::exchange(latest_position_, state.observation_position);
+  if (latest_position_ <= known_position) return;
+  const auto known_count = std::ssize(entries_);
+  PositionReader reader(directory_);
+  std::set<std::string> forgotten_sites;
+  try {
+    for (uint64_t position = latest_position_; position > known_position;) {
+      const ObservationRecord record = ReadObservation(reader, position);
+      const auto observation = Deserialize<LoggedObservation>(record.contents);
+      if (observation.revision != revision_) break;
+      if (!forgotten_sites.contains(observation.site)) entries_.push_back({position, observation.first_unit});
+      if (observation.forgets_site) forgotten_sites.insert(observation.site);
+      for (const ObservedFile& file : observation.files) {
+        if (file.kind == Kind::kOutput && output_keys_.size() < kMaxComparedPathCount)
+          output_keys_.insert(ComputeChecksum(AsBytes(file.path)));
+      }
+      position = record.previous_position;
+    }
+  } catch (const Error& error) {
+    // The log's own check repairs or reports the damage.
+    LogMessage(fmt::format("some observed files are not compared: {}", error.what()));
+  }
+  std::reverse(entries_.begin() + known_count, entries_.end());
+}
+
+void LoggedInputs::ForEachRecord(const std::function<void(const LoggedObservation&)>& visit,
+                                 const std::function<bool(uint64_t)>& select_unit) const {
+  std::optional<PositionReader> reader;
+  for (const Entry& entry : entries_) {
+    if (select_unit && !select_unit(entry.first_unit)) continue;
+    if (!reader) reader.emplace(directory_);
+    visit(Deserialize<LoggedObservation>(ReadObservation(*reader, entry.position).contents));
+  }
+}
+
+bool LoggedInputs::IsOutput(const std::string& path) const {
+  return output_keys_.contains(ComputeChecksum(AsBytes(path)));
+}
+
+std::optional<uint64_t> LoggedInputs::FindChangedDigest(const LoggedObservation& record,
+                                                        const ObservedFile& file) {
+  if (!record.is_master_site || !file.is_input() || file.kind == Kind::kStaged || IsOutput(file.path))
+    return std::nullopt;
+  HostFiles& files = files_.value();
+  const FileState state =
+      files.ReadState(files.ResolvePath(std::filesystem::path(host_.working_directory) / file.path, true));
+  if (state.type != FileState::Type::kRegular || state.stamp == file.stamp || files.ReadMark(state.path))
+    return std::nullopt;
+  // A login node may always have had another version than the compute nodes.
+  if (struct stat status{}; record.host != host_.name && IsOnLocalFileSystem(state.path) &&
+                            stat(state.path.c_str(), &status) == 0 &&
+                            (status.st_ctime + 1) * 1s < record.time)
+    return std::nullopt;
+  const uint64_t digest = files.ComputeDigest(state);
+  return digest != file.digest ? std::optional(digest) : std::nullopt;
+}
+
+}  // namespace metacomm

@@ -1,0 +1,73 @@
+// Reads the observed files from a result log, and compares them with those of this host.
+#pragma once
+
+#include <functional>
+#include <unordered_set>
+
+#include "ensemble/observer/host_files.h"
+#include "result_log/storage/log_directory.h"
+
+namespace metacomm {
+
+// ObservationRecord::contents. It precedes the results that used its files.
+struct LoggedObservation {
+  std::string site;  // The site's name, or empty for the master's own files.
+  std::string host;
+  bool is_master_site = false;
+  uint32_t revision = 0;
+  uint64_t acceptance_id = 0;  // As in FingerprintRecord.
+  uint64_t first_unit = 0;     // Of the batch that had the files.
+  uint64_t unit_count = 0;     // Of the job, at that time.
+  Duration time{};             // Since the Unix epoch.
+  bool forgets_site = false;   // The site's earlier records no longer apply.
+  std::vector<ObservedFile> files;
+  METACOMM_FIELDS(site, host, is_master_site, revision, acceptance_id, first_unit, unit_count, time,
+                  forgets_site, files)
+};
+
+// The number of paths for which a master or a client keeps anything in memory.
+constexpr size_t kMaxComparedPathCount = 500'000;
+// An upgraded environment changes thousands of files.
+constexpr size_t kMaxListedDifferenceCount = 5;
+
+// Such as "file rain.txt (DIGEST instead of DIGEST)".
+std::string DescribeChangedFile(const ObservedFile& file, uint64_t actual_digest, uint64_t expected_digest);
+
+// The records of the log's current revision. It keeps 16 bytes for each.
+class LoggedInputs {
+ public:
+  struct Host {
+    std::string name;
+    std::string working_directory;
+    std::string table_directory;  // See HostFiles.
+  };
+
+  LoggedInputs(LogDirectory directory, Host host)
+      : directory_(std::move(directory)), host_(std::move(host)) {}
+
+  // Finds the records up to `state`, which must be on disk. It stops at a damaged one.
+  void Refresh(const LogState& state);
+  // In the order of the log. `select_unit` gets LoggedObservation::first_unit.
+  void ForEachRecord(const std::function<void(const LoggedObservation&)>& visit,
+                     const std::function<bool(uint64_t)>& select_unit = {}) const;
+  bool IsOutput(const std::string& path) const;
+
+  // Returns the digest that the file has on this host now, if it differs from the logged one. A file that is
+  // missing here, that the job writes, or that may be another host's own, does not differ.
+  std::optional<uint64_t> FindChangedDigest(const LoggedObservation& record, const ObservedFile& file);
+
+ private:
+  struct Entry {
+    uint64_t position = 0, first_unit = 0;
+  };
+
+  const LogDirectory directory_;
+  const Host host_;
+  std::optional<HostFiles> files_;
+  uint32_t revision_ = 0;
+  uint64_t latest_position_ = 0;
+  std::vector<Entry> entries_;
+  std::unordered_set<uint64_t> output_keys_;
+};
+
+}  // namespace metacomm

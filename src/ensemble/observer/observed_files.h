@@ -1,0 +1,50 @@
+// What the observer reports about the files of units (docs/internals/observer.md).
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/serialization.h"
+
+namespace metacomm {
+
+// The digest of an input that no longer exists.
+constexpr uint64_t kMissingFileDigest = 0;
+
+struct ObservedFile {
+  // The values are stored in the log: append only.
+  enum class Kind : uint8_t {
+    kData,
+    kProgram,
+    kModule,   // A shared library or a Python module, which a process keeps after it has read it.
+    kStaged,   // A file that every member gets; `path` is its target.
+    kListing,  // A directory; `digest` is of the names in it.
+    kOutput,   // A file that the job writes, and that may have been taken for an input.
+    // The last two are no files, but reach the log in the same way.
+    kSideEffect,
+    kUnobserved,  // `path` is the reason.
+  };
+  Kind kind = Kind::kData;
+  std::string path;  // Outside a worker, relative to the working directory if it is below that.
+  uint64_t digest = 0;
+  uint64_t stamp = 0;  // FileState::stamp at that digest, or 0.
+  METACOMM_FIELDS(kind, path, digest, stamp)
+
+  bool is_input() const { return kind <= Kind::kStaged; }
+  bool operator==(const ObservedFile&) const = default;
+};
+
+// What a rank and its descendants have done since the previous report.
+struct AttemptReport {
+  std::vector<ObservedFile> files;
+  std::set<std::string> private_reads;  // The absolute paths that were read in the private directories.
+  bool has_side_effects = false;
+  // If any of these is not empty, the attempt is discarded.
+  std::string interruption;         // It is repeated.
+  std::string conflict;             // The run ends with this message.
+  std::string unobservable_reason;  // The worker starts again without the observer.
+  METACOMM_FIELDS(files, private_reads, has_side_effects, interruption, conflict, unobservable_reason)
+};
+
+}  // namespace metacomm

@@ -1,0 +1,241 @@
+#include "ensemble/observer/observer.h"
+
+#include <dlfcn.h>
+#include <fmt/format.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <cstring>
+#include <utility>
+
+#include "base/files/file_system.h"
+#include "base/system/descriptor_pairs.h"
+#include "base/system/message_socket.h"
+#include "base/system/old_kernel.h"
+#include "ensemble/identity/code_pin.h"
+#include "ensemble/observer/system_calls.h"
+#include "ensemble/observer/tracer.h"
+#include "wire/directory_layout.h"
+#include "wire/job_description.h"
+#include "wire/process_record.h"
+
+// Null unless the program has LeakSanitizer, which traces it at its exit.
+extern "C" [[gnu::weak]] void __lsan_do_leak_check();  // NOLINT(bugprone-reserved-identifier)
+
+namespace metacomm {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kSocketDescriptor = 3;
+
+std::string GetVariable(const char* name) {
+  const char* value = std::getenv(name);
+  return value != nullptr ? value : "";
+}
+
+// Adds it as it is named, and without links.
+void AddDirectory(const fs::path& path, std::vector<std::string>& directories) {
+  if (!path.has_relative_path()) return;
+  std::error_code error;
+  for (const fs::path& name :
+       {fs::absolute(path, error).lexically_normal(), fs::weakly_canonical(path, error)}) {
+    if (name.has_relative_path()) directories.push_back(name / "");
+  }
+}
+
+RuleDirectories ListRuleDirectories(const std::string& working_directory,
+                                    const std::string& table_directory) {
+  RuleDirectories directories;
+  for (const char* path : {"/proc/", "/sys/", "/dev/", "/etc/", "/run/", "/var/cache/", "/var/lib/sss/",
+                           "/var/log/", "/var/run/", "/var/spool/"})
+    directories.exempt.emplace_back(path);
+  std::ranges::copy(ListSystemDirectories(), std::back_inserter(directories.exempt));
+  AddDirectory(GetVariable("XDG_CACHE_HOME"), directories.caches);
+  AddDirectory(GetVariable("HOME") + "/.cache", directories.caches);
+  // A job may run in /dev/shm, for example.
+  for (auto* list : {&directories.exempt, &directories.caches})
+    std::erase_if(*list,
+                  [&](const std::string& path) { return (working_directory + '/').starts_with(path); });
+  for (const char* name : {"METACOMM_JOB_DIRECTORY", "METACOMM_DATA_DIRECTORY", "METACOMM_OUTPUT_DIRECTORY"})
+    AddDirectory(GetVariable(name), directories.exempt);
+  AddDirectory(GetCodeDirectory(), directories.exempt);
+  AddDirectory(table_directory, directories.exempt);
+  // An upgrade of metacomm changes no input.
+  if (Dl_info library{}; dladdr(reinterpret_cast<void*>(&GetFileTableDirectory), &library) != 0) {
+    const std::string_view path = library.dli_fname;
+    if (path.find("/libmetacomm") != std::string_view::npos)
+      AddDirectory(path.substr(0, path.find("/_runtime/")), directories.exempt);
+  }
+  std::error_code error;
+  directories.temporary = fs::weakly_canonical(fs::temp_directory_path(error), error) / "";
+  return directories;
+}
+
+// The observer is no child of the rank, whose program may wait for all of its children.
+void ForkTracer(const TracerOptions& options, ObserverPage& page, int socket) {
+  sigset_t all_signals, previous_signals;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+  const pid_t child = fork();
+  if (child == 0) {
+    if (fork() != 0) _exit(0);
+    // The agent kills the process group of a rank that has exited, whose reaper may still be cleaning up.
+    setpgid(0, 0);
+    prctl(PR_SET_NAME, "metacomm-tracer");
+    dup2(socket, kSocketDescriptor);
+    CloseDescriptorsFrom(kSocketDescriptor + 1);
+    try {
+      SendMessage(kSocketDescriptor, Serialize(getpid()));
+      if (ReceiveMessage(kSocketDescriptor)) RunTracer(options, page, kSocketDescriptor);
+    } catch (const std::exception& error) {
+      LogMessage(error.what());
+    }
+    _exit(0);
+  }
+  if (child > 0) waitpid(child, nullptr, 0);
+  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+}
+
+}  // namespace
+
+std::string GetFileTableDirectory(const std::string& data_directory, bool is_master) {
+  const fs::path parent = fs::absolute(data_directory).parent_path();
+  return is_master ? parent / "workers" : parent;
+}
+
+std::string DescribeOutsideSignal(int signal_number) {
+  return fmt::format("interrupted by signal {} ({}) from outside", signal_number, strsignal(signal_number));
+}
+
+Observer::Observer() {
+  std::error_code error;
+  working_directory_ = fs::current_path(error);
+}
+
+Observer& Observer::GetInstance() {
+  // Never destroyed: other threads may use it while the process exits.
+  static auto* const observer = new Observer();
+  return *observer;
+}
+
+void Observer::Start(Scope scope) {
+  if (std::exchange(is_started_, true)) return;
+  try {
+    inactive_reason_ = StartTracer(scope);
+    if (scope == Scope::kRank) InstallFilter();
+  } catch (const std::exception& error) {
+    inactive_reason_ = error.what();
+    page_ = nullptr;
+  }
+}
+
+std::string Observer::StartTracer(Scope scope) {
+  // This may precede main, and so does not use LoadProcessContext.
+  const std::string job_directory = GetVariable("METACOMM_JOB_DIRECTORY");
+  if (job_directory.empty()) return "the process belongs to no job";
+  if (!ParseJobDescription(ReadFile(job_directory + "/" + kJobFile)).observes_units)
+    return "the configuration has observe = false";
+  if (&__lsan_do_leak_check != nullptr &&
+      GetVariable("ASAN_OPTIONS").find("detect_leaks=0") == std::string::npos)
+    return "the program uses a sanitizer";
+  if (!IsFilterSupported()) return "the kernel or the emulator has no seccomp filters";
+  const std::string data_directory = GetVariable("METACOMM_DATA_DIRECTORY"),
+                    run = GetVariable("METACOMM_RUN");
+  const fs::path launch_directory =
+      GetCodeDirectory().empty() ? fs::path(data_directory) : GetCodeDirectory();
+  TracerOptions options{
+      .process_id = getpid(),
+      .thread_id = static_cast<pid_t>(syscall(SYS_gettid)),
+      .table_directory = GetFileTableDirectory(data_directory, GetVariable("METACOMM_RANK") == "0"),
+      .run_id = run.empty() ? 0 : ParseRunIdentity(run).id,
+      .unobservable_path = fs::absolute(launch_directory / "unobservable"),
+      .pin_directory = scope == Scope::kMembers ? GetMemberCodeDirectory() : ""};
+  if (const std::optional<std::string> reason = ReadFileIfExists(options.unobservable_path))
+    return reason->empty() ? "a program cannot be traced" : *reason;
+  std::error_code error;
+  for (const fs::path& directory : {fs::path(options.table_directory), launch_directory})
+    fs::create_directories(directory, error);
+  options.directories = ListRuleDirectories(working_directory_, options.table_directory);
+
+  void* memory =
+      mmap(nullptr, sizeof(ObserverPage), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) ThrowSystemError("mmap");
+  auto* page = new (memory) ObserverPage();
+  ProcessRecord::Attach();
+  SocketPair sockets;
+  ForkTracer(options, *page, sockets.child_end.get());
+  sockets.child_end = {};
+  const int socket = sockets.parent_end.get();
+  std::optional<Bytes> message = ReceiveMessage(socket);
+  if (!message) return "the observer's process could not be created; see `ulimit -u`";
+  // With Yama's ptrace_scope 1, only an ancestor or this process may attach.
+  prctl(PR_SET_PTRACER, Deserialize<pid_t>(std::move(*message)));
+  SendMessage(socket, {});
+  message = ReceiveMessage(socket);
+  if (!message || !message->empty())
+    return message ? std::string(AsText(*message)) : "the observer has exited";
+  socket_ = std::move(sockets.parent_end);
+  page_ = page;
+  return "";
+}
+
+void Observer::InstallFilter() const {
+  if (is_active() && !InstallSystemCallFilter(page_->architecture))
+    ThrowSystemError("install a seccomp filter");
+}
+
+void Observer::SetPrivateDirectories(const std::vector<std::string>& directories) {
+  if (!is_active()) return;
+  SendMessage(socket_.get(), Serialize(directories));
+  ReceiveMessage(socket_.get());
+}
+
+void Observer::BeginAttempt(uint64_t unit_id) {
+  if (!is_active()) return;
+  constexpr auto kOrder = std::memory_order_relaxed;
+  page_->unit_id_low.store(static_cast<uint32_t>(unit_id), kOrder);
+  page_->unit_id_high.store(static_cast<uint32_t>(unit_id >> 32), kOrder);
+  page_->outside_signal.store(0, kOrder);
+  page_->killed_count.store(0, kOrder);
+  page_->is_in_attempt.store(true, kOrder);
+}
+
+AttemptReport Observer::TakeReport() {
+  AttemptReport report;
+  if (!is_active()) return report;
+  if (page_->has_report) {
+    SendMessage(socket_.get(), {});
+    std::optional<Bytes> message = ReceiveMessage(socket_.get());
+    if (!message) throw Error(ErrorCode::kSystem, "the program has closed the socket of the observer");
+    report = Deserialize<AttemptReport>(std::move(*message));
+  }
+  page_->is_in_attempt.store(false, std::memory_order_relaxed);
+  return report;
+}
+
+void Observer::PrepareForLog(std::vector<ObservedFile>& files) const {
+  for (ObservedFile& file : files) {
+    const size_t size = working_directory_.size();
+    if (file.path.starts_with(working_directory_) && file.path[size] == '/') file.path.erase(0, size + 1);
+    // Equal lists of modules cost a link almost nothing.
+    if (file.kind == ObservedFile::Kind::kModule) file.stamp = 0;
+  }
+}
+
+std::vector<ObservedFile> Observer::TakeLoggedFiles() {
+  std::vector<ObservedFile> files = TakeReport().files;
+  PrepareForLog(files);
+  return files;
+}
+
+bool Observer::HasFixedOutputPath() const { return is_active() && page_->has_fixed_output_path; }
+
+int Observer::GetOutsideSignal() const { return is_active() ? page_->outside_signal.load() : 0; }
+
+uint32_t Observer::GetKilledCount() const { return is_active() ? page_->killed_count.load() : 0; }
+
+}  // namespace metacomm

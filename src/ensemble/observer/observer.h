@@ -1,0 +1,65 @@
+// A rank's side of the observer (docs/internals/observer.md).
+#pragma once
+
+#include "base/system/file_descriptor.h"
+#include "ensemble/observer/observed_files.h"
+
+namespace metacomm {
+
+struct ObserverPage;
+
+// The directory of the tables of HostFiles for the rank with `data_directory`.
+std::string GetFileTableDirectory(const std::string& data_directory, bool is_master);
+
+// Used on the thread that runs the ensemble's callbacks, apart from the const methods. While it is not
+// active, it reports nothing.
+class Observer {
+ public:
+  static Observer& GetInstance();
+
+  enum class Scope : uint8_t {
+    kRank,
+    kMembers,  // Only the descendants that call InstallFilter. Their installed code is pinned.
+  };
+  // Starts the process that traces the calling thread and its future descendants. Only the first call has an
+  // effect.
+  void Start(Scope scope);
+  void InstallFilter() const;
+  bool is_active() const { return page_ != nullptr; }
+  // Empty if it is active, or was never started.
+  const std::string& inactive_reason() const { return inactive_reason_; }
+  // As of the first use of this object.
+  const std::string& working_directory() const { return working_directory_; }
+
+  // Each is absolute, and ends with a slash.
+  void SetPrivateDirectories(const std::vector<std::string>& directories);
+  void BeginAttempt(uint64_t unit_id);
+  // Also ends the attempt, if one has begun. Throws kSystem if the observer is gone.
+  AttemptReport TakeReport();
+  // Makes paths below the working directory relative, since a job may move, and drops what varies by host.
+  void PrepareForLog(std::vector<ObservedFile>& files) const;
+  // Returns the files of TakeReport, prepared for the log.
+  std::vector<ObservedFile> TakeLoggedFiles();
+
+  // These are as of now, since BeginAttempt.
+  bool HasFixedOutputPath() const;
+  // A termination signal that a descendant got from outside the job, or 0.
+  int GetOutsideSignal() const;
+  // Of the descendants that any signal has ended.
+  uint32_t GetKilledCount() const;
+
+ private:
+  Observer();
+  // Returns the reason if that fails.
+  std::string StartTracer(Scope scope);
+
+  std::string working_directory_;
+  bool is_started_ = false;
+  std::string inactive_reason_;
+  ObserverPage* page_ = nullptr;
+  FileDescriptor socket_;
+};
+
+std::string DescribeOutsideSignal(int signal_number);
+
+}  // namespace metacomm

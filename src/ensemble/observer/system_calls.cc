@@ -1,0 +1,217 @@
+#include "ensemble/observer/system_calls.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/filter.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <bit>
+#include <climits>
+#include <csignal>
+#include <utility>
+#include <vector>
+
+#include "base/system/process_status.h"
+
+namespace metacomm {
+namespace {
+
+using enum Operation;
+
+// From the kernel's headers, of which a portable build has those of Linux 3.10. Calls from 424 on have the
+// same number on every architecture.
+constexpr long kPidfdSendSignalCall = 424, kClone3Call = 435, kOpenat2Call = 437;
+#if defined(__x86_64__)
+constexpr long kRenameat2Call = 316, kSeccompCall = 317;
+#elif defined(__powerpc__)
+constexpr long kRenameat2Call = 357, kSeccompCall = 358;
+#else
+constexpr long kRenameat2Call = SYS_renameat2, kSeccompCall = SYS_seccomp;
+#endif
+constexpr long kGetSystemCallRequest = 0x420e;
+constexpr long kSetFilterOperation = 1, kQueryActionOperation = 2;
+// Before Linux 5.16, a filter otherwise turns on a mitigation that slows all computation down.
+constexpr long kAllowSpeculationFlag = 4;
+constexpr uint32_t kTraceAction = 0x7ff00000, kAllowAction = 0x7fff0000;
+constexpr uint32_t kSetOpenFileLock = 37, kWaitForOpenFileLock = 38;
+// In struct seccomp_data. The filter compares the low half of an argument.
+constexpr uint32_t kNumberOffset = 0, kArchitectureOffset = 4;
+constexpr uint32_t kArgumentOffset = std::endian::native == std::endian::little ? 16 : 20;
+constexpr uint32_t kForeignCallData = 0xffff;
+
+#ifdef SYS_fcntl64
+constexpr long kFcntlCall = SYS_fcntl64, kMmapCall = SYS_mmap2, kFtruncateCall = SYS_ftruncate64;
+#else
+constexpr long kFcntlCall = SYS_fcntl, kMmapCall = SYS_mmap, kFtruncateCall = SYS_ftruncate;
+#endif
+
+constexpr FilteredCall kFilteredCalls[] = {
+    {SYS_openat, kOpen, 1, true},
+    {kOpenat2Call, kOpenWithStructure, 1, true},
+    {SYS_truncate, kTruncate},
+    {SYS_execve, kExecute},
+    {kRenameat2Call, kRename, 1, true},
+    {SYS_unlinkat, kRemove, 1, true},
+    {SYS_mkdirat, kCreateEntry, 1, true},
+    {SYS_symlinkat, kCreateEntry, 2, true},
+    {SYS_linkat, kLink, 1, true},
+    {SYS_flock, kLockFile},
+    {kFcntlCall, kLockRange, 0, false, {{1, F_SETLK}}},
+    {kFcntlCall, kLockRange, 0, false, {{1, F_SETLKW}}},
+    {kFcntlCall, kLockRange, 0, false, {{1, kSetOpenFileLock}}},
+    {kFcntlCall, kLockRange, 0, false, {{1, kWaitForOpenFileLock}}},
+    {SYS_clone, kClone},
+    {kClone3Call, kFork},
+    {SYS_kill, kKill, 0, false, {{1, SIGKILL}}},
+    {SYS_tgkill, kKill, 0, false, {{2, SIGKILL}}},
+    {kPidfdSendSignalCall, kKill, 3, false, {{1, SIGKILL}}},  // Its argument 3 is 0, as for a process group.
+    {SYS_prctl, kSetParentDeathSignal, 0, false, {{0, PR_SET_PDEATHSIG}}},
+    {SYS_ptrace, kTrace},
+#ifdef SYS_renameat
+    {SYS_renameat, kRename, 1, true},
+#endif
+#ifdef SYS_open
+    {SYS_open, kOpen},
+    {SYS_creat, kTruncate},
+    {SYS_rename, kRename},
+    {SYS_unlink, kRemove},
+    {SYS_rmdir, kRemove},
+    {SYS_mkdir, kCreateEntry},
+    {SYS_symlink, kCreateEntry, 1},
+    {SYS_link, kLink},
+    {SYS_fork, kFork},
+    {SYS_vfork, kFork},
+#endif
+};
+
+std::string ReadTraceeString(pid_t thread_id, uint64_t address) {
+  // A block that is aligned to its size does not cross the end of a mapping.
+  std::array<char, 256> block;
+  std::string text;
+  while (text.size() < PATH_MAX) {
+    const size_t size = block.size() - (address + text.size()) % block.size();
+    if (!ReadTraceeMemory(thread_id, address + text.size(), block.data(), size)) break;
+    const size_t length = std::find(block.begin(), block.begin() + size, '\0') - block.begin();
+    text.append(block.data(), length);
+    if (length < size) return text;
+  }
+  return "";
+}
+
+// ".." leads to the parent of a link's target.
+std::string NormalizePath(std::string path) {
+  namespace fs = std::filesystem;
+  if (path.find("/.") == std::string::npos && path.find("//") == std::string::npos && !path.ends_with('/'))
+    return path;
+  if (const size_t offset = (path + '/').rfind("/../"); offset != std::string::npos) {
+    std::error_code error;
+    const fs::path directory = fs::canonical(path.substr(0, offset + 3), error);
+    if (error) return "";
+    path = directory.native() + '/' + path.substr(offset + 3);
+  }
+  path = fs::path(path).lexically_normal();
+  if (path.size() > 1 && path.ends_with('/')) path.pop_back();
+  return path;
+}
+
+}  // namespace
+
+SystemCallStop ReadSystemCallStop(pid_t thread_id) {
+  SystemCallStop stop;
+  syscall(SYS_ptrace, kGetSystemCallRequest, thread_id, sizeof stop, &stop);
+  return stop;
+}
+
+const FilteredCall* FindFilteredCall(const SystemCallStop& stop) {
+  if (stop.filter_data >= std::size(kFilteredCalls)) return nullptr;
+  const FilteredCall& call = kFilteredCalls[stop.filter_data];
+  return std::cmp_equal(call.number, stop.number_or_result) ? &call : nullptr;
+}
+
+bool IsFilterSupported() { return syscall(kSeccompCall, kQueryActionOperation, 0, &kTraceAction) == 0; }
+
+bool InstallSystemCallFilter(uint32_t architecture) {
+  const auto load = [](uint32_t offset) { return sock_filter{BPF_LD | BPF_W | BPF_ABS, 0, 0, offset}; };
+  const auto skip_unless = [](uint32_t value, uint8_t count) {
+    return sock_filter{BPF_JMP | BPF_JEQ, 0, count, value};
+  };
+  const auto finish = [](uint32_t action) { return sock_filter{BPF_RET, 0, 0, action}; };
+  std::vector<sock_filter> filter = {load(kArchitectureOffset),
+                                     {BPF_JMP | BPF_JEQ, 1, 0, architecture},
+                                     finish(kTraceAction | kForeignCallData),
+                                     load(kNumberOffset)};
+  for (uint32_t index = 0; index < std::size(kFilteredCalls); ++index) {
+    const FilteredCall& call = kFilteredCalls[index];
+    const auto number = static_cast<uint32_t>(call.number);
+    if (const auto& condition = call.condition) {
+      filter.insert(filter.end(),
+                    {skip_unless(number, 4), load(kArgumentOffset + 8 * condition->first),
+                     skip_unless(condition->second, 1), finish(kTraceAction | index), load(kNumberOffset)});
+    } else {
+      filter.insert(filter.end(), {skip_unless(number, 1), finish(kTraceAction | index)});
+    }
+  }
+  filter.push_back(finish(kAllowAction));
+  const sock_fprog program{static_cast<uint16_t>(filter.size()), filter.data()};
+  return prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&
+         syscall(kSeccompCall, kSetFilterOperation, kAllowSpeculationFlag, &program) == 0;
+}
+
+DescriptorUse FindDescriptorUse(const SystemCallStop& stop, int descriptor) {
+  const auto number = static_cast<long>(stop.number_or_result);
+  if (static_cast<int>(stop.arguments[number == kMmapCall ? 4 : 0]) != descriptor)
+    return DescriptorUse::kNone;
+  switch (number) {
+    case SYS_read:
+    case SYS_readv:
+    case SYS_pread64:
+    case SYS_preadv:
+      return DescriptorUse::kRead;
+    case SYS_write:
+    case SYS_writev:
+    case SYS_pwrite64:
+    case SYS_pwritev:
+    case kFtruncateCall:
+      return DescriptorUse::kWrite;
+    case kMmapCall:
+      return DescriptorUse::kMap;
+#ifdef SYS_dup2
+    case SYS_dup2:
+#endif
+    case SYS_dup:
+    case SYS_dup3:
+      return DescriptorUse::kDuplicate;
+    case SYS_close:
+      return DescriptorUse::kClose;
+    default:
+      return DescriptorUse::kNone;
+  }
+}
+
+bool ReadTraceeMemory(pid_t thread_id, uint64_t address, void* data, size_t size) {
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): the address belongs to another process.
+  const iovec local{data, size}, remote{reinterpret_cast<void*>(static_cast<uintptr_t>(address)), size};
+  return std::cmp_equal(process_vm_readv(thread_id, &local, 1, &remote, 1, 0), size);
+}
+
+std::string ReadPathArgument(pid_t thread_id, const SystemCallStop& stop, const FilteredCall& call,
+                             size_t index) {
+  const size_t argument_index = call.argument_index + index * (call.has_directory ? 2 : 1);
+  std::string path = ReadTraceeString(thread_id, stop.arguments.at(argument_index));
+  if (path.empty()) return path;
+  if (!path.starts_with('/')) {
+    const int directory =
+        call.has_directory ? static_cast<int>(stop.arguments[argument_index - 1]) : AT_FDCWD;
+    const std::filesystem::path base =
+        ReadProcessLink(thread_id, directory == AT_FDCWD ? "cwd" : fmt::format("fd/{}", directory));
+    if (!base.is_absolute()) return "";
+    path = base.native() + '/' + path;
+  }
+  return NormalizePath(std::move(path));
+}
+
+}  // namespace metacomm

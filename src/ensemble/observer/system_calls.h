@@ -1,0 +1,72 @@
+// The system calls at which the seccomp filter stops a tracee, and their arguments.
+#pragma once
+
+#include <sys/types.h>
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+
+namespace metacomm {
+
+// struct ptrace_syscall_info of Linux 5.3, which the headers of older C libraries lack.
+struct SystemCallStop {
+  enum class Phase : uint8_t { kNone, kEntry, kExit, kFilter };
+  Phase phase = Phase::kNone;
+  alignas(4) uint32_t architecture = 0;
+  uint64_t instruction_pointer = 0, stack_pointer = 0;
+  uint64_t number_or_result = 0;
+  std::array<uint64_t, 6> arguments{};
+  uint32_t filter_data = 0;
+};
+// The phase is kNone if the kernel is older, or if the tracee is gone.
+SystemCallStop ReadSystemCallStop(pid_t thread_id);
+
+enum class Operation : uint8_t {
+  kOpen,
+  kOpenWithStructure,
+  kTruncate,
+  kExecute,
+  kRename,
+  kRemove,
+  kCreateEntry,
+  kLink,
+  kLockFile,
+  kLockRange,
+  kFork,
+  kClone,
+  kKill,
+  kSetParentDeathSignal,
+  kTrace,
+};
+
+struct FilteredCall {
+  long number = 0;
+  Operation operation = Operation::kOpen;
+  // Of the first path, or of the process id. A second path follows the first one's.
+  uint8_t argument_index = 0;
+  bool has_directory = false;  // Each path follows the descriptor of the directory to which it is relative.
+  // If set, the filter stops only where the argument with this index has this value.
+  std::optional<std::pair<uint8_t, uint32_t>> condition;
+};
+// Returns null for a call of another architecture, or a stop that another filter has caused.
+const FilteredCall* FindFilteredCall(const SystemCallStop& stop);
+
+bool IsFilterSupported();
+// For the calling thread and its future descendants, which must all be traced from now on: without a tracer,
+// each filtered call fails with ENOSYS. `architecture` is that of SystemCallStop. Returns false after an
+// error.
+bool InstallSystemCallFilter(uint32_t architecture);
+
+// How a system call uses a descriptor.
+enum class DescriptorUse : uint8_t { kNone, kRead, kWrite, kMap, kDuplicate, kClose };
+DescriptorUse FindDescriptorUse(const SystemCallStop& stop, int descriptor);
+
+// Returns false if the memory cannot be read.
+bool ReadTraceeMemory(pid_t thread_id, uint64_t address, void* data, size_t size);
+// Returns the path in the argument `index` of `call`, absolute and without "." or "..", or else an empty one.
+std::string ReadPathArgument(pid_t thread_id, const SystemCallStop& stop, const FilteredCall& call,
+                             size_t index);
+
+}  // namespace metacomm

@@ -1,0 +1,412 @@
+#include "ensemble/observer/tracer.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <poll.h>
+#include <sched.h>
+#include <sys/file.h>
+#include <sys/mman.h>
+#include <sys/ptrace.h>
+#include <sys/signalfd.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <sys/xattr.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstring>
+#include <deque>
+#include <fstream>
+#include <random>
+#include <utility>
+
+#include "base/system/message_socket.h"
+#include "base/system/process_status.h"
+#include "ensemble/identity/code_pin.h"
+#include "ensemble/observer/host_files.h"
+#include "ensemble/observer/system_calls.h"
+#include "wire/process_record.h"
+
+namespace metacomm {
+namespace {
+
+using LockType = FileRules::LockType;
+
+constexpr intptr_t kTraceOptions = PTRACE_O_TRACESECCOMP | PTRACE_O_TRACESYSGOOD | PTRACE_O_TRACEFORK |
+                                   PTRACE_O_TRACEVFORK | PTRACE_O_TRACECLONE | PTRACE_O_TRACEEXEC |
+                                   PTRACE_O_EXITKILL;
+constexpr int kSystemCallSignal = SIGTRAP | 0x80;
+// The stops with which one attempt's descriptors are followed: about 20 ms.
+constexpr int kMaxStepCount = 2000;
+constexpr size_t kMaxUnreportedFileCount = 200'000;
+// Each member may have a program of its own.
+constexpr size_t kMaxPinnedFileCount = 1000;
+// A signal may be delivered after its sender has exited.
+constexpr size_t kMaxRememberedExitCount = 256;
+
+// A descriptor that can read and write a shared file. Its thread stops at every system call, until it has
+// done both or has closed it.
+struct FollowedDescriptor {
+  std::string path;
+  bool was_read = false, was_written = false;
+};
+
+struct Tracee {
+  bool is_forking = false;
+  bool is_killed_by_job = false;
+  std::optional<std::string> opening_path;  // Of a descriptor that will be followed.
+  std::map<int, FollowedDescriptor> descriptors;
+};
+
+// Under the filter, exec grants no privileges.
+bool IsPrivilegedProgram(const std::string& path) {
+  struct stat status{};
+  return (stat(path.c_str(), &status) == 0 && (status.st_mode & S_IXGRP) != 0 &&
+          (status.st_mode & S_ISGID) != 0) ||
+         (status.st_mode & S_ISUID) != 0 || getxattr(path.c_str(), "security.capability", nullptr, 0) > 0;
+}
+
+std::string ReadDescriptorPath(pid_t thread_id, uint64_t descriptor) {
+  return ReadProcessLink(thread_id, fmt::format("fd/{}", static_cast<int>(descriptor)));
+}
+
+class Tracer {
+ public:
+  Tracer(TracerOptions options, ObserverPage& page)
+      : options_(std::move(options)),
+        page_(page),
+        files_(options_.table_directory, options_.run_id),
+        rules_(files_, options_.directories, uint64_t{std::random_device()()} << 32) {
+    if (!options_.pin_directory.empty()) rules_.SetInputCallback(std::bind_front(&Tracer::PinCode, this));
+  }
+
+  // Returns the reason if that fails.
+  std::string AttachToRank() {
+    const pid_t thread_id = options_.thread_id;
+    if (ptrace(PTRACE_SEIZE, thread_id, nullptr, kTraceOptions) != 0)
+      return fmt::format("ptrace failed: {}", std::strerror(errno));
+    int status = 0;
+    ptrace(PTRACE_INTERRUPT, thread_id, nullptr, nullptr);
+    waitpid(thread_id, &status, __WALL);
+    page_.architecture = ReadSystemCallStop(thread_id).architecture;
+    if (char byte = 0; page_.architecture == 0 ||
+                       !ReadTraceeMemory(thread_id, reinterpret_cast<uintptr_t>(&page_), &byte, 1)) {
+      ptrace(PTRACE_DETACH, thread_id, nullptr, nullptr);
+      return "the kernel is older than Linux 5.3, or forbids process_vm_readv";
+    }
+    HandleWaitStatus(thread_id, status);
+    return "";
+  }
+
+  void ServeRank(int socket) {
+    sigset_t signals;
+    sigemptyset(&signals);
+    sigaddset(&signals, SIGCHLD);
+    const FileDescriptor child_events(signalfd(-1, &signals, SFD_NONBLOCK));
+    std::array<pollfd, 2> events = {{{child_events.get(), POLLIN}, {socket, POLLIN}}};
+    while (true) {
+      int status = 0;
+      const pid_t thread_id = waitpid(-1, &status, __WALL | WNOHANG);
+      if (thread_id < 0) break;
+      if (thread_id > 0) HandleWaitStatus(thread_id, status);
+      // Tracees that stop all the time must not keep a request waiting.
+      if (thread_id > 0 && ++stop_count_ % 64 != 0) continue;
+      poll(events.data(), events.size(), thread_id > 0 ? 0 : -1);
+      if (signalfd_siginfo signal; events[0].revents != 0)
+        std::ignore = read(events[0].fd, &signal, sizeof signal);
+      if (events[1].revents != 0 && !AnswerRequest(socket)) events[1].fd = -1;
+    }
+    // Other workers must not take this one's attempt for a running one.
+    TakeReport();
+  }
+
+ private:
+  // While the tracee is stopped, since a rebuild may precede the end of the first member.
+  void PinCode(const ObservedFile& file) {
+    if (pinned_paths_.size() < kMaxPinnedFileCount && IsPinnedCode(file) &&
+        pinned_paths_.insert(file.path).second)
+      CodePin(options_.pin_directory).PinFile(file.path);
+  }
+
+  bool AnswerRequest(int socket) {
+    std::optional<Bytes> request = ReceiveMessage(socket);
+    if (!request) return false;
+    if (request->empty()) {
+      SendMessage(socket, Serialize(TakeReport()));
+    } else {
+      rules_.SetPrivateDirectories(Deserialize<std::vector<std::string>>(std::move(*request)));
+      SendMessage(socket, {});
+    }
+    return true;
+  }
+
+  void UpdateRunningUnit() {
+    const uint64_t unit_id = uint64_t{page_.unit_id_high} << 32 | page_.unit_id_low;
+    rules_.SetRunningUnit(page_.is_in_attempt ? std::optional(unit_id) : std::nullopt);
+  }
+
+  AttemptReport TakeReport() {
+    UpdateRunningUnit();
+    for (auto& [thread_id, tracee] : tracees_) LoseDescriptors(tracee);
+    AttemptReport report = rules_.TakeReport();
+    if (!fork_failure_.empty()) report.interruption = std::exchange(fork_failure_, {});
+    report.unobservable_reason = unobservable_reason_;
+    step_count_ = 0;
+    page_.has_report = page_.has_fixed_output_path = false;
+    return report;
+  }
+
+  void HandleWaitStatus(pid_t thread_id, int status) {
+    if (!WIFSTOPPED(status)) return HandleExit(thread_id, status);
+    Tracee& tracee = tracees_[thread_id];
+    const int event = status >> 16;
+    int signal_number = WSTOPSIG(status);
+    // A stop for job control lasts until SIGCONT, which causes another stop with SIGTRAP.
+    if (event == PTRACE_EVENT_STOP && signal_number != SIGTRAP)
+      return static_cast<void>(ptrace(PTRACE_LISTEN, thread_id, nullptr, nullptr));
+    UpdateRunningUnit();
+    if (event == PTRACE_EVENT_SECCOMP) {
+      HandleFilteredCall(thread_id, tracee);
+    } else if (event == PTRACE_EVENT_EXEC) {
+      HandleExec(thread_id, tracee);
+    } else if (event != 0 && event != PTRACE_EVENT_STOP) {
+      tracee.is_forking = false;
+      LoseDescriptors(tracee);
+    } else if (signal_number == kSystemCallSignal) {
+      HandleStep(thread_id, tracee);
+    } else if (event == 0 && IsTerminationSignal(signal_number) && IsFromOutside(thread_id)) {
+      page_.outside_signal = signal_number;
+    }
+    if (event != 0 || signal_number == kSystemCallSignal) signal_number = 0;
+    // A master that has made its last input takes no more reports.
+    if (!page_.is_in_attempt && rules_.CountFiles() > kMaxUnreportedFileCount) rules_.TakeReport();
+    if (rules_.HasReport() || !fork_failure_.empty()) page_.has_report = true;
+    page_.has_fixed_output_path = rules_.has_fixed_output_path();
+    const bool is_stepping = tracee.is_forking || tracee.opening_path || !tracee.descriptors.empty();
+    ptrace(is_stepping ? PTRACE_SYSCALL : PTRACE_CONT, thread_id, nullptr,
+           static_cast<intptr_t>(signal_number));
+  }
+
+  void HandleFilteredCall(pid_t thread_id, Tracee& tracee) {
+    const SystemCallStop stop = ReadSystemCallStop(thread_id);
+    if (stop.phase != SystemCallStop::Phase::kFilter) return;
+    if (stop.architecture != page_.architecture)
+      return StopObserving(thread_id, "is built for another word size");
+    const FilteredCall* call = FindFilteredCall(stop);
+    if (call == nullptr) return;
+    const auto& arguments = stop.arguments;
+    switch (call->operation) {
+      case Operation::kLockFile:
+        return rules_.LockFile(ReadDescriptorPath(thread_id, arguments[0]),
+                               (arguments[1] & LOCK_EX) != 0   ? LockType::kExclusive
+                               : (arguments[1] & LOCK_SH) != 0 ? LockType::kShared
+                                                               : LockType::kUnlocked);
+      case Operation::kLockRange: {
+        int16_t type = F_UNLCK;  // The first member of struct flock.
+        ReadTraceeMemory(thread_id, arguments[2], &type, sizeof type);
+        return rules_.LockFile(ReadDescriptorPath(thread_id, arguments[0]),
+                               type == F_WRLCK   ? LockType::kExclusive
+                               : type == F_RDLCK ? LockType::kShared
+                                                 : LockType::kUnlocked);
+      }
+      case Operation::kClone:
+        // LeakSanitizer creates its tracer like this.
+        if ((arguments[0] & CLONE_UNTRACED) != 0) return StopObserving(thread_id, "uses a sanitizer");
+        [[fallthrough]];
+      case Operation::kFork:
+        // Success causes an event, and failure a stop at the call's exit.
+        tracee.is_forking = true;
+        return;
+      case Operation::kKill:
+        return RecordKill(static_cast<pid_t>(arguments[call->argument_index]));
+      case Operation::kSetParentDeathSignal:
+        return RecordKill(thread_id);
+      case Operation::kTrace:
+        return StopObserving(thread_id, "calls ptrace");
+      default:
+        return HandlePathCall(thread_id, tracee, stop, *call);
+    }
+  }
+
+  void HandlePathCall(pid_t thread_id, Tracee& tracee, const SystemCallStop& stop, const FilteredCall& call) {
+    const std::string path = ReadPathArgument(thread_id, stop, call, 0);
+    if (path.empty()) return;
+    uint64_t flags = stop.arguments[call.argument_index + 1];
+    switch (call.operation) {
+      case Operation::kOpenWithStructure:
+        if (!ReadTraceeMemory(thread_id, flags, &flags, sizeof flags)) return;
+        [[fallthrough]];
+      case Operation::kOpen:
+        tracee.opening_path = rules_.OpenFile(path, static_cast<int>(flags));
+        return;
+      case Operation::kTruncate:
+        return static_cast<void>(rules_.OpenFile(path, O_WRONLY | O_CREAT | O_TRUNC));
+      case Operation::kExecute:
+        return rules_.ExecuteFile(path);
+      case Operation::kRemove:
+        return rules_.RemoveFile(path);
+      case Operation::kCreateEntry:
+        return rules_.CreateEntry(path);
+      default:
+        const std::string new_path = ReadPathArgument(thread_id, stop, call, 1);
+        if (new_path.empty()) return;
+        if (call.operation == Operation::kRename) return rules_.RenameFile(path, new_path);
+        rules_.OpenFile(path, O_RDONLY);
+        return rules_.CreateEntry(new_path);
+    }
+  }
+
+  void HandleStep(pid_t thread_id, Tracee& tracee) {
+    const SystemCallStop stop = ReadSystemCallStop(thread_id);
+    if (stop.phase == SystemCallStop::Phase::kEntry) {
+      for (auto entry = tracee.descriptors.begin(); entry != tracee.descriptors.end();)
+        entry = FollowDescriptor(thread_id, stop, entry->first, entry->second)
+                    ? std::next(entry)
+                    : tracee.descriptors.erase(entry);
+    } else {
+      const auto result = static_cast<int>(stop.number_or_result);
+      if (std::exchange(tracee.is_forking, false) && (result == -EAGAIN || result == -ENOMEM)) {
+        fork_failure_ = fmt::format("{} could not create a process or a thread: {}; see `ulimit -u`",
+                                    ReadProcessLink(thread_id, "exe").native(), std::strerror(-result));
+      }
+      if (std::optional<std::string> path = std::exchange(tracee.opening_path, {}); path && result >= 0)
+        tracee.descriptors[result] = {std::move(*path)};
+    }
+    if (!tracee.descriptors.empty() && ++step_count_ > kMaxStepCount) LoseDescriptors(tracee);
+  }
+
+  // Returns false if the descriptor needs no more steps.
+  bool FollowDescriptor(pid_t thread_id, const SystemCallStop& stop, int descriptor,
+                        FollowedDescriptor& file) {
+    switch (FindDescriptorUse(stop, descriptor)) {
+      case DescriptorUse::kRead:
+        if (!std::exchange(file.was_read, true)) rules_.ReadDescriptor(file.path);
+        break;
+      case DescriptorUse::kWrite:
+        if (!std::exchange(file.was_written, true)) {
+          const uint64_t offset =
+              ProcessFile(thread_id, fmt::format("fdinfo/{}", descriptor)).GetNumber("pos", 10);
+          // Another unit may have appended since this one has sought the end.
+          rules_.WriteDescriptor(file.path, offset > 0 && stop.number_or_result == SYS_write);
+        }
+        break;
+      case DescriptorUse::kMap:
+        // Units that map one array each write their own part of it.
+        if ((stop.arguments[2] & PROT_WRITE) != 0 && (stop.arguments[3] & MAP_SHARED) != 0)
+          rules_.WriteDescriptor(file.path, false);
+        return false;
+      case DescriptorUse::kDuplicate:
+        rules_.LoseDescriptor(file.path);
+        return false;
+      case DescriptorUse::kClose:
+        return false;
+      case DescriptorUse::kNone:
+        break;
+    }
+    return !file.was_read || !file.was_written;
+  }
+
+  void LoseDescriptors(Tracee& tracee) {
+    for (const auto& [descriptor, file] : std::exchange(tracee.descriptors, {}))
+      rules_.LoseDescriptor(file.path);
+  }
+
+  // The kernel opens the interpreter of a script by itself.
+  void HandleExec(pid_t thread_id, Tracee& tracee) {
+    LoseDescriptors(tracee);
+    const std::string path = ReadProcessLink(thread_id, "exe");
+    // The link of a program that the user may only execute, as is usual for setuid, cannot be read.
+    if (path.empty() ? errno == EACCES : IsPrivilegedProgram(path))
+      return StopObserving(thread_id, "is a setuid program");
+    if (!path.empty()) rules_.ExecuteFile(path);
+  }
+
+  void StopObserving(pid_t thread_id, std::string_view cause) {
+    if (unobservable_reason_.empty()) {
+      std::string name;
+      std::getline(std::ifstream(fmt::format("/proc/{}/comm", thread_id)), name);
+      unobservable_reason_ = fmt::format("{} {}", name, cause);
+      std::ofstream(options_.unobservable_path) << unobservable_reason_;
+    }
+    page_.has_report = true;
+    if (page_.is_in_attempt && !IsRankThread(thread_id)) return static_cast<void>(kill(thread_id, SIGKILL));
+    ProcessRecord& record = ProcessRecord::Attach();
+    record.ClearRunningUnit();
+    record.SetExitReason(ExitReason::kRestart);
+    kill(options_.process_id, SIGKILL);
+    kill(thread_id, SIGKILL);
+  }
+
+  bool IsRankThread(pid_t thread_id) const {
+    return syscall(SYS_tgkill, options_.process_id, thread_id, 0) == 0;
+  }
+
+  // The kernel names no sender of SIGKILL. A target that is no tracee is a group, or is in another namespace.
+  void RecordKill(pid_t target_id) {
+    const bool is_known = tracees_.contains(target_id);
+    if (!is_known && std::ranges::count(exited_ids_, target_id) > 0) return;
+    for (auto& [thread_id, tracee] : tracees_) {
+      if (!is_known || syscall(SYS_tgkill, target_id, thread_id, 0) == 0) tracee.is_killed_by_job = true;
+    }
+    if (is_known) tracees_[target_id].is_killed_by_job = true;
+  }
+
+  bool IsFromOutside(pid_t thread_id) const {
+    siginfo_t signal{};
+    if (IsRankThread(thread_id) || ptrace(PTRACE_GETSIGINFO, thread_id, nullptr, &signal) != 0 ||
+        signal.si_code > SI_USER)
+      return false;
+    // In a container's PID namespace, a sender outside it has the id 0.
+    if (ReadProcessLink(thread_id, "ns/pid") != ReadProcessLink(getpid(), "ns/pid"))
+      return signal.si_pid == 0;
+    return signal.si_pid != options_.process_id && !tracees_.contains(signal.si_pid) &&
+           std::ranges::count(exited_ids_, signal.si_pid) == 0;
+  }
+
+  void HandleExit(pid_t thread_id, int status) {
+    const auto tracee = tracees_.extract(thread_id);
+    exited_ids_.push_back(thread_id);
+    if (exited_ids_.size() > kMaxRememberedExitCount) exited_ids_.pop_front();
+    if (!WIFSIGNALED(status)) return;
+    ++page_.killed_count;
+    // A process without an entry was killed before its first instruction.
+    if (WTERMSIG(status) == SIGKILL && tracee && !tracee.mapped().is_killed_by_job)
+      page_.outside_signal = SIGKILL;
+  }
+
+  const TracerOptions options_;
+  ObserverPage& page_;
+  HostFiles files_;
+  FileRules rules_;
+  std::map<pid_t, Tracee> tracees_;  // By thread id.
+  std::deque<pid_t> exited_ids_;
+  std::set<std::string> pinned_paths_;
+  uint64_t stop_count_ = 0;
+  int step_count_ = 0;
+  std::string fork_failure_, unobservable_reason_;
+};
+
+}  // namespace
+
+bool IsTerminationSignal(int signal_number) {
+  return signal_number == SIGKILL || signal_number == SIGTERM || signal_number == SIGINT ||
+         signal_number == SIGHUP;
+}
+
+bool IsPinnedCode(const ObservedFile& file) {
+  using Kind = ObservedFile::Kind;
+  const bool is_code = file.kind == Kind::kProgram || file.kind == Kind::kModule ||
+                       (file.kind == Kind::kData && HasScriptExtension(file.path));
+  return is_code && file.digest != kMissingFileDigest && file.path.find("/lib/python") == std::string::npos;
+}
+
+void RunTracer(TracerOptions options, ObserverPage& page, int socket) {
+  std::signal(SIGCHLD, SIG_DFL);
+  Tracer tracer(std::move(options), page);
+  const std::string failure = tracer.AttachToRank();
+  SendMessage(socket, AsBytes(failure));
+  if (failure.empty()) tracer.ServeRank(socket);
+}
+
+}  // namespace metacomm

@@ -1,0 +1,46 @@
+// The observer process. It traces one rank and its descendants, and applies FileRules to their system calls.
+#pragma once
+
+#include <sys/types.h>
+
+#include <atomic>
+
+#include "ensemble/observer/file_rules.h"
+
+namespace metacomm {
+
+// Memory that a rank shares with its observer, so that an attempt without files costs no system call. The
+// observer writes it while the tracee concerned is stopped.
+struct ObserverPage {
+  // From the rank.
+  std::atomic<bool> is_in_attempt;
+  std::atomic<uint32_t> unit_id_low, unit_id_high;  // A 32-bit host has no lock-free atomic of 64 bits.
+  // From the observer. The rank clears the last two.
+  std::atomic<uint32_t> architecture;  // For InstallSystemCallFilter.
+  std::atomic<bool> has_report;
+  std::atomic<bool> has_fixed_output_path;  // See FileRules.
+  std::atomic<int> outside_signal;     // A termination signal that a descendant got from outside the job.
+  std::atomic<uint32_t> killed_count;  // Of the descendants that any signal has ended.
+};
+
+// The signals with which an operator, a batch system or the kernel ends a process.
+bool IsTerminationSignal(int signal_number);
+
+struct TracerOptions {
+  pid_t process_id = 0, thread_id = 0;
+  RuleDirectories directories;
+  std::string table_directory;  // See HostFiles for this and the next.
+  uint64_t run_id = 0;
+  std::string unobservable_path;  // Gets the reason if the rank must start again without an observer.
+  std::string pin_directory;      // If not empty, the CodePin for the files that IsPinnedCode selects.
+};
+
+// Whether the file is a program, a script, a library or a module, and not part of a Python installation.
+bool IsPinnedCode(const ObservedFile& file);
+
+// On `socket`, sends an empty message once it traces the thread, or else the reason. Then answers an empty
+// message with an AttemptReport, and a list of private directories with an empty one. Returns when the last
+// tracee has ended. All signals must be blocked.
+void RunTracer(TracerOptions options, ObserverPage& page, int socket);
+
+}  // namespace metacomm

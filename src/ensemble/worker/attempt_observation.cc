@@ -1,0 +1,38 @@
+#include "ensemble/worker/attempt_observation.h"
+
+#include <algorithm>
+
+namespace metacomm {
+
+using Kind = ObservedFile::Kind;
+
+void AttemptObservation::EndPreparation() {
+  report_ = {};
+  process_files_ = observer_.TakeLoggedFiles();
+  if (!observer_.inactive_reason().empty())
+    process_files_.push_back({Kind::kUnobserved, observer_.inactive_reason()});
+}
+
+void AttemptObservation::EndAttempt(ExecutionOutcome& outcome) {
+  const bool is_own_process = !outcome.observation;
+  report_ = is_own_process ? observer_.TakeReport() : *std::move(outcome.observation);
+  observer_.PrepareForLog(report_.files);
+  if (is_own_process) {
+    if (const int number = observer_.GetOutsideSignal()) report_.interruption = DescribeOutsideSignal(number);
+    std::ranges::copy_if(report_.files, std::back_inserter(process_files_),
+                         [](const ObservedFile& file) { return file.kind == Kind::kModule; });
+  }
+  if (report_.has_side_effects) process_files_.push_back({Kind::kSideEffect});
+  for (const std::string* reason : {&report_.interruption, &report_.conflict, &report_.unobservable_reason}) {
+    if (!reason->empty()) outcome = {ExecutionOutcome::Kind::kInterruption, *reason};
+  }
+}
+
+void AttemptObservation::ReportToNode(WorkerNode& node) {
+  node.input_reporter().AddProcessFiles(process_files_);
+  process_files_.clear();
+  if (report_.has_side_effects) node.RecordSideEffects();
+  node.input_reporter().SetAttemptFiles(std::move(report_.files));
+}
+
+}  // namespace metacomm

@@ -1,0 +1,30 @@
+// Applies the observer's reports to the attempts of a worker.
+#pragma once
+
+#include "ensemble/ensemble.h"
+#include "ensemble/observer/observer.h"
+#include "ensemble/worker/worker_node.h"
+
+namespace metacomm {
+
+// Used on the thread that computes. Only the methods that take the node need its lock.
+class AttemptObservation {
+ public:
+  // Takes the files that the program has read outside its units. Every later result depends on them.
+  void EndPreparation();
+  void BeginAttempt(uint64_t unit_id) { observer_.BeginAttempt(unit_id); }
+  // Makes `outcome` an interruption if the attempt must be discarded.
+  void EndAttempt(ExecutionOutcome& outcome);
+  // Passes on what the previous call has found. For an attempt, it precedes WorkerNode::FinishUnit.
+  void ReportToNode(WorkerNode& node);
+
+  // Of the latest attempt.
+  const AttemptReport& report() const { return report_; }
+
+ private:
+  Observer& observer_ = Observer::GetInstance();
+  AttemptReport report_;
+  std::vector<ObservedFile> process_files_;
+};
+
+}  // namespace metacomm

@@ -1,0 +1,105 @@
+"""Units that would read each other's files are refused, and other units run in parallel."""
+
+import pytest
+
+SCRIPT = """
+    import fcntl, logging, pathlib, shutil, sqlite3, subprocess, tempfile
+
+    def run_command(command, **options):
+        return subprocess.check_output(command, shell=True, **options)
+
+    def write_file(path, value):
+        pathlib.Path(path).write_text(str(value))
+
+    def wait_for_other(index):
+        open(f"started-{{index}}", "a").close()
+        while not os.path.exists(f"started-{{1 - index}}"):
+            time.sleep(0.01)
+
+    def simulate(index):
+        {body}
+
+    print(metacomm.map(simulate, {{"index": [0, 1]}}, output="output", workers=2)["value"][:].tolist())
+"""
+SHARING_FUNCTIONS = {
+    "input file": ["write_file('in', index)", "wait_for_other(index)", "return int(open('in').read())"],
+    "input of a program": [
+        "write_file('in', index)",
+        "wait_for_other(index)",
+        "return int(run_command('cat in'))",
+    ],
+    "removed output": [
+        "run_command(f'echo {index} > in')",
+        "wait_for_other(index)",
+        "value = int(open('in').read())",
+        "os.remove('in')",
+        "return value",
+    ],
+    "one descriptor": [
+        "os.pwrite(descriptor := os.open('in', os.O_RDWR | os.O_CREAT), b'%d' % index, 0)",
+        "wait_for_other(index)",
+        "return int(os.pread(descriptor, 1, 0))",
+    ],
+}
+
+
+def run_units(run_script, statements, **options):
+    return run_script(SCRIPT.format(body="\n        ".join(statements)), **options)
+
+
+@pytest.mark.parametrize("name", SHARING_FUNCTIONS)
+def test_units_that_read_back_one_file_are_refused(run_script, name):
+    errors = run_units(run_script, SHARING_FUNCTIONS[name], expected_status=1).stderr
+    assert "RefusedError" in errors and "/in and read it back" in errors
+
+
+def test_logs_databases_locks_and_own_files_run_and_resume(workspace, run_script):
+    workspace.write_file("rain.txt", "0")
+    workspace.write_file("array", "..")
+    statements = [
+        "logging.basicConfig(filename='model.log', filemode='w')",
+        "open('trace', 'a').write('line')",
+        "write_file(f'in-{index}', open('rain.txt').read())",
+        "run_command('echo line >> shell.log')",
+        "with open('last.png', 'w+b', buffering=0) as picture:",
+        "    picture.write(b'picture')",
+        "numpy.memmap('array', mode='r+')[index] = 48 + index",
+        "database = sqlite3.connect('runs.db', timeout=60, isolation_level=None)",
+        "database.execute('create table if not exists runs (value)')",
+        "with tempfile.TemporaryDirectory() as directory, tempfile.NamedTemporaryFile('w', dir='.'):",
+        "    write_file(directory + '/in', index)",
+        "    run_command('cat in > out.txt', cwd=directory)",
+        "    for _ in range(2):",
+        "        database.execute('insert into runs values (?)', [index])",
+        "        with open('count.lock', 'w') as lock:",
+        "            fcntl.flock(lock, fcntl.LOCK_EX)",
+        "            write_file('count', os.path.exists('count') and len(open('count').read()))",
+        "        wait_for_other(index)",
+        "    return int(open(directory + '/out.txt').read())",
+    ]
+    assert run_units(run_script, statements).stdout == "[0, 1]\n"
+    assert (workspace.directory / "array").read_text() == "01"
+    for name in ("model.log", "trace", "count", "runs.db"):
+        workspace.write_file(name, "edited")
+    assert run_units(run_script, statements).stdout == "[0, 1]\n"
+
+
+def test_killed_program_is_not_taken_for_a_result(workspace, run_script):
+    """The first execution's program gets SIGTERM from a process outside the job."""
+    script = """
+        import pathlib, signal, subprocess, threading
+
+        def simulate(item):
+            command = "mkdir first || exit 0; echo $$ > new; mv new pid; exec sleep 1000"
+            return subprocess.run(command, shell=True).returncode
+
+        def kill_program():
+            while not os.path.exists("pid"):
+                time.sleep(0.01)
+            os.kill(int(open("pid").read()), signal.SIGTERM)
+
+        threading.Thread(target=kill_program).start()
+        with metacomm.Pool(workers=1) as pool:
+            print(pool.map(simulate, [0]))
+    """
+    assert run_script(script).stdout == "[0]\n"

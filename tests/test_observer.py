@@ -1,0 +1,216 @@
+"""The files that units read and write (docs/files.md)."""
+
+import shutil
+import sys
+
+import pytest
+from revision_support import HELD_UNIT, UNIT_COUNT, Probe, export_column
+from table_support import format_numbered_table, list_column, run_table, start_table
+
+# Multiplies the number in the file that its argument names, which it reads in main, by the unit id.
+SETTINGS_SOURCE = """
+#include <metacomm.h>
+#include <stdio.h>
+static int compute_result(uint64_t unit_id, const void* input, void* result, void* scale) {
+  *(int*)result = *(int*)scale * (int)unit_id;
+  return 0;
+}
+int main(int argument_count, char** arguments) {
+  int scale = 0;
+  if (fscanf(fopen(arguments[1], "r"), "%d", &scale) != 1) return 1;
+  const int status = mc_run_ensemble(
+      &(mc_ensemble){.unit_count = 4, .result_type = MPI_INT, .compute_result = compute_result,
+                     .context = &scale});
+  return fputs("9", fopen(arguments[2], "w")) < 0 || status != MC_SUCCESS;
+}
+"""
+# Fortran opens every file for reading and writing.
+FORTRAN_SOURCE = """
+character(200) :: directory
+integer :: rain
+call get_command_argument(1, directory)
+open(10, file=trim(directory) // '/rain')
+open(11, file=trim(directory) // '/log', position='append')
+read(10, *) rain
+write(11, *) rain
+flush(11)
+call execute_command_line('while [ $METACOMM_UNIT_ID -ge 2 -a ! -e ' // &
+  trim(directory) // '/gate ]; do sleep 0.02; done')
+print '(i0)', rain
+end
+"""
+
+
+def format_barrier(directory):
+    """Members 0 and 1 wait for each other."""
+    return (
+        f"touch {directory}/started_{{x}}; "
+        f"until [ -e {directory}/started_0 -a -e {directory}/started_1 ]; do sleep 0.02; done"
+    )
+
+
+def list_warnings(job):
+    return [warning for warning in job.get_status()["warnings"] if "not observed" in warning]
+
+
+def test_resume_after_an_edit_needs_a_revision(workspace):
+    probe = Probe(workspace, "external")
+    probe.change(1)
+    probe.run_half()
+    probe.change(2)
+    assert "file external (" in probe.run(expected_status=2).read_output()
+    job = probe.run("--accept-changes")
+    expected_values = [1] * HELD_UNIT + [2] * (UNIT_COUNT - HELD_UNIT)
+    assert export_column(job, "external") == export_column(job, "revision") == expected_values
+    probe.run()
+
+
+def test_edit_during_a_run_ends_it_and_no_result_has_the_new_version(workspace):
+    probe = Probe(workspace, "external")
+    probe.change(1)
+    job = probe.start_held()
+    probe.change(2)
+    probe.release()
+    job.wait_for_exit(2)
+    assert "file external (" in job.read_output()
+    probe.change(1)
+    job = probe.run()
+    assert export_column(job, "external") == export_column(job, "revision") == [1] * UNIT_COUNT
+
+
+@pytest.mark.parametrize("output_name", ["summary", "scale"])
+def test_file_that_main_reads_is_compared_unless_the_program_writes_it(workspace, output_name):
+    workspace.run_command("mpicc.metacomm", workspace.write_file("model.c", SETTINGS_SOURCE), "-o", "model")
+    for scale, expected_status in [(1, 0), (2, 2 if output_name == "summary" else 0)]:
+        workspace.write_file("scale", str(scale))
+        job = workspace.run_job(
+            "./model", "scale", output_name, options=["--workers", 1], expected_status=expected_status
+        )
+        assert ("file scale (" in job.read_output()) == (expected_status == 2)
+
+
+def test_failed_member_is_retried_with_its_corrected_file(workspace):
+    workspace.write_file("rain/0", "1")
+    workspace.write_file("rain/1", "malformed")
+    command = ["sh", "-c", f"grep '[0-9]' {workspace.directory}/rain/{{x}}"]
+    run_table(workspace, format_numbered_table(2), *command, expected_status=1)
+    workspace.write_file("rain/1", "2")
+    workspace.run_metacomm("retry", "output")
+    assert list_column(run_table(workspace, format_numbered_table(2), *command), "stdout") == ["1\n", "2\n"]
+
+
+@pytest.mark.parametrize("options", [["--shared-input", "model"], []], ids=["shared", "named"])
+def test_only_staged_files_that_members_read_are_compared(workspace, options):
+    workspace.write_file("model/run.sh", "cat model/rain")
+    for name in ("rain", "notes", "plot.py"):
+        workspace.write_file(f"model/{name}", "1")
+    command, options = ["sh", "model/run.sh"], [*options, "--append"]
+    run_table(workspace, format_numbered_table(1), *command, options=options)
+    for name in ("notes", "plot.py", "results.csv"):
+        workspace.write_file(f"model/{name}", "2")
+    run_table(workspace, format_numbered_table(2), *command, options=options)
+    workspace.write_file("model/rain", "2")
+    job = run_table(workspace, format_numbered_table(3), *command, options=options, expected_status=2)
+    assert "model/rain (" in job.read_output()
+
+
+def test_static_fortran_model_shares_a_log_but_no_edited_input(workspace):
+    source = workspace.write_file("model.f90", FORTRAN_SOURCE)
+    workspace.run_command("gfortran", "-static", source, "-o", "model")
+    workspace.write_file("rain", "1\n")
+    workspace.write_file("log", "start\n")
+    job = start_table(workspace, format_numbered_table(6), "./model", workspace.directory)
+    job.wait_for_saved_count(2)
+    workspace.write_file("rain", "2\n")
+    workspace.write_file("gate", "")
+    job.wait_for_exit(2)
+    assert "file rain (" in job.read_output()
+    assert set(list_column(job, "stdout", "--status", "saved")) == {"1\n"}
+
+
+@pytest.mark.parametrize(
+    ("write", "read", "is_refused"),
+    [
+        ("echo {x} > flow", "cat flow", True),
+        ("echo {x} > flow.$$; mv flow.$$ flow", "cat flow", True),
+        ("echo {x} > flow_{x}", "cat flow_{x}", False),
+        ("echo {x} > flow", "echo {x}", False),
+        ("echo {x} >> flow", "grep {x} flow", False),
+        ("echo mesh > cache.$$; mv cache.$$ cache", "grep -q mesh cache; echo {x}", False),
+        ("flock lock sh -c 'echo 1 > count'", "flock lock grep -q 1 count; echo {x}", False),
+    ],
+)
+def test_members_that_run_in_one_directory(workspace, write, read, is_refused):
+    directory = workspace.write_file("model/input", "").parent
+    script = f"cd {directory}; {write}; {format_barrier(directory)}; {read}"
+    job = run_table(workspace, format_numbered_table(2), "sh", "-c", script, expected_status=2 * is_refused)
+    assert (f"write {directory}/flow and read it back" in job.read_output()) == is_refused
+    assert all(row["stdout"] == row["x"] + "\n" for row in job.export_rows("--status", "saved"))
+
+
+def test_attempt_with_a_failed_fork_is_not_saved(workspace):
+    """The limit does not apply to root."""
+    source = """
+    #include <stdio.h>
+    #include <sys/resource.h>
+    #include <unistd.h>
+    int main(int argument_count, char** arguments) {
+      if (unlink(arguments[1]) == 0) {
+        if (getuid() == 0 && setuid(65534) != 0) return 1;
+        setrlimit(RLIMIT_NPROC, &(struct rlimit){0, 0});
+      }
+      const pid_t child = fork();
+      if (child != 0) puts(child < 0 ? "default value" : "computed value");
+    }
+    """
+    workspace.run_command("cc", workspace.write_file("model.c", source), "-o", "model")
+    job = run_table(workspace, "x\n1\n", "./model", workspace.write_file("limit", ""))
+    assert list_column(job, "stdout") == ["computed value\n"]
+
+
+def write_unobservable_program(workspace, kind):
+    if kind == "setuid":
+        shutil.copy(shutil.which("grep"), workspace.directory / "model")
+        (workspace.directory / "model").chmod(0o4755)
+        return f"{workspace.directory}/model -c 'NoNewPrivs:.1' /proc/self/status; true"
+    source = '#include <stdio.h>\n#include <sys/ptrace.h>\nint main(void) { printf("%ld\\n", RESULT); }'
+    flags = {
+        "ptrace": ["-DRESULT=ptrace(PTRACE_TRACEME,0,0,0)"],
+        "sanitizer": ["-DRESULT=0L", "-fsanitize=address"],
+    }
+    workspace.run_command("cc", *flags[kind], workspace.write_file("model.c", source), "-o", "model")
+    return f"{workspace.directory}/model"
+
+
+@pytest.mark.parametrize("kind", ["setuid", "ptrace", "sanitizer"])
+def test_program_that_cannot_be_observed_runs_without_the_observer(workspace, kind):
+    script = write_unobservable_program(workspace, kind)
+    expected_output = workspace.run_command("sh", "-c", script).stdout
+    configuration = workspace.write_configuration([{"name": "home", "workers": 1}], max_attempts=1)
+    job = run_table(workspace, format_numbered_table(2), "sh", "-c", script, configuration=configuration)
+    assert list_column(job, "stdout") == [expected_output] * 2
+    assert list_warnings(job)[0].startswith("units of site home are not observed, because model ")
+    assert job.get_status()["worker_death_count"] == 0
+
+
+@pytest.mark.parametrize("is_observed", [True, False])
+def test_observe_setting(workspace, is_observed):
+    configuration = workspace.write_configuration([{"name": "home", "workers": 1}], observe=is_observed)
+    command = [sys.executable, "-c", "print('TracerPid:\\t0' not in open('/proc/self/status').read())"]
+    job = run_table(workspace, "x\n1\n", *command, configuration=configuration)
+    assert list_column(job, "stdout") == [f"{is_observed}\n"]
+    assert bool(list_warnings(job)) != is_observed
+
+
+def test_mpi_program_is_not_traced(workspace):
+    source = """
+    #include <mpi.h>
+    #include <stdlib.h>
+    int main(void) {
+      MPI_Init(NULL, NULL);
+      MPI_Finalize();
+      return system("grep -q 'TracerPid:.0$' /proc/self/status") != 0;
+    }
+    """
+    workspace.run_command("mpicc.metacomm", workspace.write_file("model.c", source), "-o", "model")
+    workspace.run_job("./model", options=["--workers", 1])
