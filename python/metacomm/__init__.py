@@ -4,8 +4,9 @@ from __future__ import annotations
 
 import os
 
+from ._table import map
 from .errors import Error, RefusedError, ResultsWarning, StoppedError, UnitsFailedError
-from .pool import Pool, map
+from .pool import Pool
 from .results import Field, Results
 
 __all__ = [

@@ -34,8 +34,12 @@ class Buffer(ctypes.Structure):
 
 
 def make_buffers(parts: list[bytes]) -> ctypes.Array[Buffer]:
-    """`parts` must outlive the result."""
-    return (Buffer * len(parts))(*(Buffer(ctypes.cast(part, ctypes.c_void_p), len(part)) for part in parts))  # type: ignore[arg-type]
+    """The result keeps `parts` alive."""
+    buffers = (Buffer * len(parts))(
+        *(Buffer(ctypes.cast(part, ctypes.c_void_p), len(part)) for part in parts)
+    )  # type: ignore[arg-type]
+    buffers.parts = parts  # type: ignore[attr-defined]
+    return buffers
 
 
 def make_error(status: int, message: bytes) -> Error:

@@ -5,6 +5,7 @@ from __future__ import annotations
 import ctypes
 import errno
 import json
+import pickle
 import sys
 import traceback
 from typing import Any, NoReturn
@@ -12,7 +13,9 @@ from typing import Any, NoReturn
 from ._fields import choose_stored_schema, prepare_result
 from ._function.unpacking import unpack_function
 from ._library import ComputeFunction, PrepareFunction, check_status, library
+from ._pickling import PICKLED_SCHEMA, format_exception_line, pickle_result, share_script_definitions
 from ._values import (
+    BYTES,
     Encoder,
     Schema,
     make_decoder,
@@ -22,18 +25,22 @@ from ._values import (
 
 # The library keeps 16 KiB of a message, and the end of a traceback matters most.
 MAX_TRACEBACK_LENGTH = 12000
+MAX_SUMMARY_LENGTH = 1000
 HOST_ERROR_NUMBERS = (errno.ENOSPC, errno.EDQUOT)
 
 is_worker = False
 
 
-def report_exception(error: BaseException) -> None:
+def report_exception(error: BaseException, is_returned: bool) -> None:
     """The first line, by which failures are grouped, has the type and message of the exception."""
     summary = f"{type(error).__name__}: {error}".partition("\n")[0]
     frames = error.__traceback__ and error.__traceback__.tb_next
     details = "".join(traceback.format_exception(type(error), error, frames))[-MAX_TRACEBACK_LENGTH:]
     is_host_fault = isinstance(error, OSError) and error.errno in HOST_ERROR_NUMBERS
-    message = f"{summary}\n{details}".replace("\0", "\\0").encode(errors="backslashreplace")
+    exception_line = format_exception_line(error) if is_returned else ""
+    message = f"{summary[:MAX_SUMMARY_LENGTH]}\n{details}{exception_line}".replace("\0", "\\0").encode(
+        errors="backslashreplace"
+    )
     library.mc_python_set_failure(message, is_host_fault)
 
 
@@ -50,18 +57,37 @@ class Call:
 
     def run_function(self, packed_row: bytes) -> Any:
         row = self.decode_row(packed_row, 0)[0]
-        return (
-            self.function(**row, **self.shared)
-            if self.is_table
-            else self.function(row["item"], **self.shared)
+        if self.is_table:
+            return self.function(**row, **self.shared)
+        if self.options["input_schema"][1][0][0] == "item":
+            return self.function(row["item"], **self.shared)
+        arguments, keywords = pickle.loads(row["arguments"])
+        return self.function(*arguments, **keywords, **self.shared)
+
+    def pack_result(self, result: Any) -> tuple[int, bytes]:
+        """Returns the index of its type too. A Pool pickles a result that has no typed form."""
+        is_declared = self.options["schema"] is not None
+        try:
+            schema, value = prepare_result(result, self.is_table, is_declared)
+            type_index, encode = self.result_types.get(schema) or self.register_result_type(schema)
+            return type_index, encode(value)
+        except (TypeError, OverflowError, UnicodeError, RecursionError):
+            if self.is_table or is_declared:
+                raise
+        type_index, encode = self.result_types.get(PICKLED_SCHEMA) or self.register_result_type(
+            PICKLED_SCHEMA
         )
+        return type_index, encode(pickle_result(result))
 
     def register_result_type(self, schema: Schema) -> tuple[int, Encoder]:
         declared_schema = choose_stored_schema(parse_schema(self.options["schema"]), schema)
         type_index = ctypes.c_size_t()
         description = json.dumps(self.options | {"schema": declared_schema}).encode()
         check_status(library.mc_python_register_result_type(description, ctypes.byref(type_index)))
-        self.result_types[schema] = result_type = type_index.value, make_encoder(declared_schema)
+        self.result_types[schema] = result_type = (
+            type_index.value,
+            make_encoder(BYTES if schema == PICKLED_SCHEMA else declared_schema),
+        )
         return result_type
 
 
@@ -79,12 +105,10 @@ class Worker:
             if (call := self.call) is None:
                 call = self.call = Call(*self.call_arguments)
             result = call.run_function(ctypes.string_at(address, size))
-            schema, result = prepare_result(result, call.is_table, call.options["schema"] is not None)
-            type_index, encode = call.result_types.get(schema) or call.register_result_type(schema)
-            packed = encode(result)
+            type_index, packed = call.pack_result(result)
             check_status(library.mc_python_set_result(type_index, packed, len(packed)))
         except BaseException as error:
-            report_exception(error)
+            report_exception(error, is_returned=not self.call_arguments[0]["is_table"])
 
 
 def run_worker() -> NoReturn:
@@ -92,6 +116,7 @@ def run_worker() -> NoReturn:
     is_worker = True
     # The library ends the process without finalizing the interpreter.
     sys.stdout.reconfigure(line_buffering=True)  # type: ignore[attr-defined]
+    share_script_definitions()
     worker = Worker()
     check_status(
         library.mc_python_run_worker(

@@ -4,10 +4,7 @@ from __future__ import annotations
 
 import warnings
 from collections.abc import Iterable
-from typing import TYPE_CHECKING
-
-if TYPE_CHECKING:
-    from .results import Results
+from typing import Any
 
 
 class Error(Exception):
@@ -29,10 +26,14 @@ class UnitsFailedError(Error):
     `metacomm.map`, `results` has the outcomes of all units.
     """
 
-    def __init__(self, message: str, failures: dict[int, str], results: Results | None = None) -> None:
+    def __init__(self, message: str, failures: dict[int, str], results: Any = None) -> None:
         super().__init__(message)
         self.failures = failures
         self.results = results
+
+
+class RemoteTraceback(Exception):  # noqa: N818
+    """The cause of an exception that a submitted call has raised. Its text is the traceback on the worker."""
 
 
 class ResultsWarning(UserWarning):

@@ -413,9 +413,7 @@ class Results(Mapping[str, Field]):
         """
         import xarray
 
-        from .xarray_backend import MetacommBackend
-
-        return xarray.open_dataset(self, engine=MetacommBackend, **options)  # type: ignore[arg-type]
+        return xarray.open_dataset(self, engine="metacomm", **options)  # type: ignore[arg-type]
 
     def to_pandas(self, fields: Sequence[str] | None = None) -> pandas.DataFrame:
         """Returns a row for each unit with an outcome: its status, its table row, its fields and its error.

@@ -10,6 +10,9 @@
 
 namespace metacomm {
 
+class UnitSource;
+struct UnitSourceMaster;
+
 constexpr uint64_t kMaxUnitCount = uint64_t{1} << 40;
 
 // How one execution of a unit ended.
@@ -84,9 +87,9 @@ struct EnsembleDefinition {
   std::function<uint64_t(uint64_t unit_id, const std::string& message)> handle_failure;
   // Optional. Called when every unit has been handled; returns the number of units of the next round, or 0.
   std::function<uint64_t(uint64_t unit_count)> plan_next_round;
-  // Optional. Gets a function that a plan_next_round which waits must poll. It throws if the master must stop
-  // or restart, and may call make_input.
-  std::function<void(std::function<void()> poll_master)> accept_master_poll;
+  // Optional. The job begins without units, and this adds them. make_input must give the inputs that it has
+  // stored.
+  std::function<std::unique_ptr<UnitSource>(UnitSourceMaster master)> make_unit_source;
   std::function<uint64_t()> get_conversion_refusal_count;  // Optional; for the summary. Must be thread-safe.
 
   // Worker.

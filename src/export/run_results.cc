@@ -133,7 +133,7 @@ void RunResults::UniteLayouts() {
 const python::CallRows* RunResults::GetCallRows() const {
   std::call_once(call_rows_flag_, [this] {
     const auto call = python::ReadCall(python::GetCallPath(output_directory_, 0));
-    if (call && call->is_table && call->row_count == unit_count()) call_rows_.emplace(*call);
+    if (call && call->is_table && call->row_count >= unit_count()) call_rows_.emplace(*call);
   });
   return call_rows_ ? &*call_rows_ : nullptr;
 }

@@ -16,6 +16,7 @@ constexpr const char* kProcessesFile = "processes.json";
 constexpr const char* kControlFile = "control.json";  // Only releases 0.1.0 and 0.2.0 write it.
 constexpr const char* kTakeoverFile = "takeover.json";
 constexpr const char* kTableFile = "table.bin";
+constexpr const char* kFirstCallFile = "calls/0000000000000000.call";
 
 // Locks, sockets and other files that only a running job needs. Mode 0700.
 constexpr const char* kRunDirectory = "run";

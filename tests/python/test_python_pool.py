@@ -1,6 +1,5 @@
 """metacomm.Pool: repeated calls that are durable across restarts."""
 
-import pytest
 from harness import Job, wait_until
 from python_scripts import write_script
 
@@ -93,39 +92,72 @@ def test_calls_may_differ_in_function_and_types(workspace, run_script):
     """)
 
 
-def test_arguments_that_would_be_ignored_are_refused(run_script):
+def test_changed_shared_input_is_refused(run_script):
     run_script("""
         import pytest
 
         shared = {"rain": numpy.ones(2)}
         with metacomm.Pool(workers=1, shared=shared) as pool:
-            with pytest.raises(TypeError, match="only one iterable"):
-                pool.map(lambda left, right=0, rain=None: left + right, [1], [10])
             shared["rain"] *= 5
             with pytest.raises(ValueError, match="shared has changed"):
                 pool.map(lambda item, rain: rain.sum(), [1])
     """)
 
 
-@pytest.mark.parametrize("accepts_changes", [False, True])
-def test_results_of_a_call_whose_file_is_lost_are_kept_for_its_inputs(workspace, run_script, accepts_changes):
+def test_accepted_change_of_a_later_call_replaces_it_in_the_sequence(run_script):
     script = """
         def simulate(item):
             return item, time.time_ns()
 
-        with metacomm.Pool(output="output", workers=1, accept_changes=len(sys.argv) > 2) as pool:
-            for item in (0, int(sys.argv[1]), 2):
+        with metacomm.Pool(output="output", workers=1, accept_changes=sys.argv[1] == "accept") as pool:
+            for item in sys.argv[2:]:
                 print(pool.map(simulate, [item]))
     """
-    expected_output = run_script(script, 1).stdout
-    path = workspace.directory / f"output/calls/{1:016x}.call"
-    path.unlink()
-    if accepts_changes:
-        assert "[(9, " in run_script(script, 9, "accept").stdout
-        return
-    for _ in range(2):
-        assert "had another input at index 0" in run_script(script, 9, expected_status=1).stderr
-    assert run_script(script, 1).stdout == expected_output
+    first_lines = run_script(script, "", "a", "b", "c").stdout.splitlines()
+    lines = run_script(script, "accept", "a", "x").stdout.splitlines()
+    assert lines[0] == first_lines[0] and "'x'" in lines[1]
+    assert run_script(script, "", "a", "x", "y").stdout.splitlines()[:2] == lines
+
+
+def test_calls_with_large_inputs_and_results_are_repeated_from_the_log(run_script):
+    script = """
+        items = numpy.arange(900_000.0).reshape(30, -1)
+        with metacomm.Pool(output="output", workers=2) as pool:
+            stamps, sums = zip(*pool.map(lambda row: (time.time_ns(), row.sum()), items))
+            assert list(sums) == items.sum(axis=1).tolist()
+            assert (pool.submit(numpy.ravel, items).result() == items.ravel()).all()
+        print(stamps)
+    """
+    assert run_script(script).stdout == run_script(script).stdout
+
+
+def test_map_adds_rows_to_a_finished_and_to_a_running_job(workspace, python, run_script):
+    script = """
+        def simulate(x):
+            with open("executions", "a") as file:
+                print(x, file=file)
+            while x == 2 and os.path.exists("hold"):
+                time.sleep(0.05)
+            return 2 * x
+
+        table = {"x": list(range(int(sys.argv[1])))}
+        print(metacomm.map(simulate, table, output="output", workers=2)["value"][:].tolist())
+    """
+    run_script(script, 2)
+    hold_path = workspace.write_file("hold", "")
+    first_process = workspace.start_command(python, "model.py", 4)
+    job = Job(workspace, workspace.directory / "output", first_process)
+    job.wait_for_status(lambda status: status["unit_count"] == 4 and len(job.find_processes("worker")) == 2)
+    workers = job.find_processes("worker")
+    second_process = workspace.start_command(python, "model.py", 6)
+    job.wait_for_status(lambda status: status["unit_count"] == 6)
+    assert job.find_processes("worker") == workers
+    hold_path.unlink()
+    for process in (first_process, second_process):
+        assert process.wait(60) == 0, process.log_path.read_text()
+    assert "[0, 2, 4, 6, 8, 10]" in second_process.log_path.read_text()
+    assert (workspace.directory / "executions").read_text().split().count("0") == 1
+    assert "had 6 inputs" in run_script(script, 5, expected_status=1).stderr
 
 
 def test_workers_persist_between_calls(run_script):

@@ -227,8 +227,8 @@ def test_containers_keep_their_kind_and_order(run_script):
         items = [{"n": 1, "k": [2.5]}, {"n": 2, "k": [1.0, 3.0]}]
         with metacomm.Pool(workers=1, shared={"weights": [1, 2]}) as pool:
             assert repr(pool.map(describe, items)) == repr([describe(item, [1, 2]) for item in items])
-            with pytest.raises(TypeError, match="Period"):
-                pool.map(describe, [pandas.Period("2020-01")])
+            periods = [pandas.Period("2020-01")]
+            assert pool.map(lambda item, weights: item, periods) == periods
     """)
 
 
@@ -377,8 +377,8 @@ def test_items_of_a_list_keep_their_types(workspace, run_script):
         with metacomm.Pool(config="job.toml", shared=shared) as pool:
             assert pool.map(describe, items) == [describe(item, **shared) for item in items]
             assert pool.map(lambda item, **shared: item, items) == items
-            with pytest.raises(TypeError, match="Soil"):
-                pool.map(describe, list(enum.Enum("Soil", {"CLAY": "clay"}, type=str)))
+            soils = list(enum.Enum("Soil", {"CLAY": "clay"}, type=str))
+            assert pool.map(lambda item, **shared: item.name, soils) == ["CLAY"]
     """)
 
 

@@ -1,6 +1,8 @@
 """A Python run outlives the host of its script."""
 
+import ast
 import signal
+import time
 
 import pytest
 from harness import wait_until
@@ -23,7 +25,11 @@ SCRIPT = """
         else:
             with metacomm.Pool(**options) as pool:
                 assert pool.map(double, range(10)) == list(range(0, 20, 2))
-                values = pool.map(double, items)
+                try:
+                    values = pool.map(double, items)
+                except metacomm.RefusedError:
+                    open(os.path.dirname(sys.argv[1]) + "/refused", "w").close()
+                    raise
                 if sys.argv[2] == "idle_pool":
                     signal.pause()
                 assert pool.map(double, [1, 2]) == [2, 4]
@@ -82,7 +88,7 @@ def test_script_resumes_on_an_empty_disk_only_with_its_original_inputs(workspace
     process = script.start(first_item=1100)
     if interface == "pool":
         # Leaving the pool waits for the master's call.
-        wait_until((script.hosts.get_output_directory(ORIGIN) / "calls/closed").exists)
+        wait_until((script.hosts.get_output_directory(ORIGIN).parent / "refused").exists)
         script.hold_path.unlink()
     assert process.wait(60) == 1
     assert "had another input at index 0" in process.log_path.read_text()
@@ -93,31 +99,39 @@ def test_script_resumes_on_an_empty_disk_only_with_its_original_inputs(workspace
     assert process.log_path.read_text() == "correct values\n"
 
 
-def lose_call_with_origin(workspace, python):
-    """As if the origin had been lost before it had sent the call of the held unit."""
-    script = HeldScript(workspace, python, "pool")
-    script.start()
-    script.wait_for_held_unit()
-    name = f"{10:016x}.call"
-    wait_until(lambda: len(list(workspace.directory.rglob(f"holders/*/calls/{name}"))) == len(HOSTS))
-    script.hosts.freeze_host(ORIGIN)
-    for path in list(workspace.directory.rglob(name)):
-        path.unlink()
-    script.lose_origin()
-    script.hold_path.unlink()
-    return script
+def test_submitted_calls_outlive_the_host_of_the_script(workspace, python):
+    hosts, hold_path = SimulatedHosts(workspace, "ssh", []), workspace.write_file("hold", "")
+    script = f"""
+        def stamp(index):
+            while index >= 5 and os.path.exists("{hold_path}"):
+                time.sleep(0.05)
+            return index, time.time_ns()
 
+        with metacomm.Pool(output=sys.argv[1], config="{hosts.configuration}") as pool:
+            for index in range(60):
+                pool.submit(stamp, index)
+            for future in pool.as_completed():
+                print(future.result(), flush=True)
+    """
+    command = [python, write_script(workspace, script), hosts.get_output_directory(ORIGIN)]
 
-def test_script_repeats_a_call_that_only_the_log_has(workspace, python):
-    process = lose_call_with_origin(workspace, python).start()
+    def start_script():
+        hosts.get_disk(ORIGIN).mkdir(exist_ok=True)
+        hosts.thaw_host(ORIGIN)
+        return workspace.start_command(*command, environment={HOST_VARIABLE: ORIGIN})
+
+    lost_process = start_script()
+    hosts.wait_for_takeover_availability(ORIGIN)
+    hosts.wait_for_status(ORIGIN, lambda status: (status["unit_count"], status["saved_count"]) == (60, 5))
+    hosts.kill_host(ORIGIN, loses_disk=True)
+    hold_path.unlink()
+    hosts.wait_for_status(HOSTS[-1], lambda status: status["saved_count"] == 60)
+    end_time = time.time_ns()
+    process = start_script()
     assert process.wait(60) == 0, process.log_path.read_text()
-    assert process.log_path.read_text() == "correct values\n"
-
-
-def test_other_inputs_for_a_call_that_only_the_log_has_are_refused(workspace, python):
-    process = lose_call_with_origin(workspace, python).start(first_item=2200)
-    assert process.wait(180) == 1
-    assert "had another input at index 0" in process.log_path.read_text()
+    assert process.log_path.read_text().startswith(lost_process.log_path.read_text())
+    indices, stamps = zip(*map(ast.literal_eval, process.log_path.read_text().splitlines()), strict=True)
+    assert sorted(indices) == [*range(60)] and max(stamps) < end_time
 
 
 @pytest.mark.parametrize("frozen_part", ["host", "master"])
@@ -137,25 +151,23 @@ def test_pool_goes_on_after_a_freeze(workspace, python, frozen_part):
     assert process.log_path.read_text() == "correct values\n"
 
 
-def test_status_says_that_the_holders_cannot_store_a_call(workspace, python):
+def test_status_says_that_the_holders_cannot_store_added_rows(workspace, python):
     hosts = SimulatedHosts(workspace, "ssh", [])
     script = f"""
-        with metacomm.Pool(output=sys.argv[1], config="{hosts.configuration}") as pool:
-            pool.map(abs, [1])
-            while not os.path.exists("blocked"):
-                time.sleep(0.05)
-            pool.map(abs, [2])
-            time.sleep(600)
+        table = dict(seconds=[600] * int(sys.argv[2]))
+        options = dict(output=sys.argv[1], config="{hosts.configuration}")
+        metacomm.map(lambda seconds: time.sleep(seconds), table, **options)
     """
     hosts.get_disk(ORIGIN).mkdir()
     command = [python, write_script(workspace, script), hosts.get_output_directory(ORIGIN)]
-    workspace.start_command(*command, environment={HOST_VARIABLE: ORIGIN})
+    workspace.start_command(*command, 1, environment={HOST_VARIABLE: ORIGIN})
     hosts.wait_for_takeover_availability(ORIGIN)
-    wait_until(lambda: len(list(workspace.directory.rglob("holders/*/calls"))) == len(HOSTS))
-    paths = [directory / f"{1:016x}.call" for directory in workspace.directory.rglob("holders/*/calls")]
+    wait_until(lambda: len(list(workspace.directory.rglob("holders/*/calls/*.call"))) == len(HOSTS))
+    paths = list(workspace.directory.rglob("holders/*/calls/*.call"))
     for path in paths:
+        path.unlink()
         path.mkdir()
-    workspace.write_file("blocked", "")
+    workspace.start_command(*command, 2, environment={HOST_VARIABLE: ORIGIN})
     status = hosts.wait_for_status(
         ORIGIN, lambda status: "could not be stored" in status["takeover"]["reason"]
     )

@@ -45,6 +45,13 @@ def is_importable(definition: Any) -> bool:
     return functools.reduce(find_attribute, definition.__qualname__.split("."), module) is definition
 
 
+def is_script_definition(definition: Any) -> bool:
+    return (
+        getattr(sys.modules["__main__"], definition.__qualname__, None) is definition
+        and definition.__module__ == "__main__"
+    )
+
+
 @functools.cache
 def find_names(code: types.CodeType) -> tuple[frozenset[str], frozenset[str]]:
     """Returns the global variables that `code` uses, and the modules that it imports."""
@@ -75,6 +82,8 @@ class References:
     """What a function depends on."""
 
     variables: dict[tuple[int, str], Any] = dataclasses.field(default_factory=dict)  # By namespace and name.
+    namespaces: dict[int, dict[str, Any]] = dataclasses.field(default_factory=dict)  # By their ids.
+    script_definitions: dict[str, Any] = dataclasses.field(default_factory=dict)  # At its top level, by name.
     module_names: set[str] = dataclasses.field(default_factory=set)
     used_names: set[str] = dataclasses.field(default_factory=set)  # Of variables and attributes.
     function_names: set[str] = dataclasses.field(default_factory=set)  # Of those that travel by value.
@@ -164,11 +173,14 @@ class DigestPickler(cloudpickle.CloudPickler):
         if id(value) in self.definition_indices:
             return self.definition_indices[id(value)]
         self.definition_indices[id(value)] = len(self.definition_indices)
+        if is_script_definition(value):
+            self.references.script_definitions[value.__qualname__] = value
         if isinstance(value, type):
             names = sorted(vars(value).keys() - IGNORED_CLASS_ATTRIBUTES)
             return value.__name__, value.__bases__, [(name, vars(value)[name]) for name in names]
         variables, module_names = find_names(value.__code__)
         self.references.module_names |= module_names
+        self.references.namespaces[id(value.__globals__)] = value.__globals__
         if "globals" in variables:
             self.references.reflected_namespaces[id(value.__globals__)] = value
         for name in sorted(variables & value.__globals__.keys()):

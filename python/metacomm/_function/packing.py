@@ -108,13 +108,18 @@ def read_changed_environment() -> dict[str, str | None]:
 class FunctionPacker:
     """Follows a function's references until it has all the variables and modules that they reach."""
 
-    def __init__(self, function: Callable[..., Any], cache: FileCache) -> None:
+    def __init__(
+        self, function: Callable[..., Any], cache: FileCache, definitions: tuple[Any, ...] = ()
+    ) -> None:
+        """`definitions` are further values whose code the calls need."""
         if not callable(function):
             raise TypeError(f"function has the type {type(function).__name__}; expected a callable")
         self.function = function
         self.cache = cache
         self.references = References()
         self.digests = {"function": DigestPickler(self.references).compute_digest(function)}
+        if definitions:
+            self.digests["code of the arguments"] = DigestPickler(self.references).compute_digest(definitions)
         self.visited_keys: set[tuple[int, str]] = set()
         self.unpicklable_globals: dict[str, Any] = {}
         # For assign_variable, after a worker has imported the modules.
@@ -245,7 +250,9 @@ class FunctionPacker:
         file = io.BytesIO()
         script_variables = {id(value): name for name, value in self.unpicklable_globals.items()}
         array_bases = find_array_views(self.references.arrays.values())
-        FunctionPickler(file, script_variables, array_bases).dump((self.function, self.assignments))
+        FunctionPickler(file, script_variables, array_bases).dump(
+            (self.function, self.assignments, self.references.script_definitions)
+        )
         variable_digests = sorted(item for item in self.digests.items() if item[0].startswith("variable "))
         package = FunctionPackage(
             pickled_function=file.getvalue(),

@@ -157,7 +157,11 @@ def unpack_function(data: bytes) -> Any:
             assert package.script is not None
             return getattr(import_script(*package.script), name)
 
-    function, assignments = FunctionUnpickler(io.BytesIO(package.pickled_function)).load()
+    function, assignments, *script_definitions = FunctionUnpickler(
+        io.BytesIO(package.pickled_function)
+    ).load()
+    # Pickles refer to them by name. A call that version 0.2.0 has stored does not list them.
+    vars(sys.modules["__main__"]).update(*script_definitions)
     matches: dict[tuple[str, int], Any] = {}
     replaced_ids = {id(get_variable(owner, name)) for owner, name, _ in assignments}
     for owner, name, value in assignments:

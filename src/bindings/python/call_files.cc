@@ -13,8 +13,8 @@ CallFiles::CallFiles(const std::string& output_directory)
               {GetHostName(), std::filesystem::current_path(),
                GetFileTableDirectory(output_directory + "/" + kResultLogDirectory, true)}) {}
 
-std::set<std::string> CallFiles::ListChangedFiles(const ResultReader& reader, const RangeSet& units) {
-  inputs_.Refresh(reader.state());
+std::set<std::string> CallFiles::ListChangedFiles(const LogState& state, const RangeSet& units) {
+  inputs_.Refresh(state);
   std::set<std::string> changes;
   inputs_.ForEachRecord(
       [&](const LoggedObservation& record) {

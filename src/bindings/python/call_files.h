@@ -2,7 +2,6 @@
 #pragma once
 
 #include "ensemble/observer/logged_inputs.h"
-#include "result_log/reader/result_reader.h"
 
 namespace metacomm::python {
 
@@ -13,7 +12,7 @@ class CallFiles {
 
   // Describes the first few files that `units` have read, and that differ now. The script may rewrite a data
   // file between calls, so call this when it repeats the call of those units.
-  std::set<std::string> ListChangedFiles(const ResultReader& reader, const RangeSet& units);
+  std::set<std::string> ListChangedFiles(const LogState& state, const RangeSet& units);
 
  private:
   LoggedInputs inputs_;

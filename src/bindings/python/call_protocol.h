@@ -26,18 +26,14 @@ inline void AppendBlob(ByteView blob, Bytes& output) {
 // Returns PoolInput::definition for the units of `call`. Of `first_call`, it uses the digests and options.
 inline Bytes SerializeChangedDefinition(const StoredCall& first_call, const StoredCall& call) {
   CallDefinition definition = call.definition;
-  if (call.code_digests == first_call.code_digests && ListChangedFiles(first_call, call).empty())
-    definition.function = {};
+  if (call.code_digests == first_call.code_digests) definition.function = {};
   const bool is_unchanged =
       definition.function.empty() && definition.options == first_call.definition.options;
   return is_unchanged ? Bytes() : Serialize(definition);
 }
 
-inline void AppendPoolInput(const SharedBytes& definition, const CallRows& rows, uint64_t row_index,
-                            Bytes& output) {
-  Bytes row;
-  rows.AppendRow(row_index, row);
-  AppendBlob(Serialize(PoolInput{definition, std::move(row)}), output);
+inline void AppendPoolInput(const SharedBytes& definition, ByteView row, Bytes& output) {
+  AppendBlob(Serialize(PoolInput{definition, {nullptr, row}}), output);
 }
 
 // Returns the blob at the start of `packed`, and moves `packed` past it.

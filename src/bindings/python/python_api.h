@@ -11,6 +11,7 @@
 namespace metacomm::python {
 
 class CallClient;
+class PoolClient;
 
 inline ByteView GetView(const mc_array& array) {
   return {static_cast<const uint8_t*>(array.data), array.length};
@@ -27,25 +28,33 @@ extern "C" {
 
 int mc_python_open_client(const char* output_directory, metacomm::python::CallClient** client);
 void mc_python_close_client(metacomm::python::CallClient* client);
-// CallClient::DiscardUnstartedCalls.
-int mc_python_discard_unstarted_calls(metacomm::python::CallClient* client);
-// CallClient::StoreCall. `parts` has the function, the shared inputs, and then each column.
-int mc_python_store_call(metacomm::python::CallClient* client, const char* header, const mc_array* parts,
-                         size_t part_count, int accepts_changes);
+int mc_python_discard_unstarted_call(metacomm::python::CallClient* client);
+// `header` and `parts` are the arguments of ParseCall.
+int mc_python_store_first_call(metacomm::python::CallClient* client, const char* header,
+                               const mc_array* parts, size_t part_count, int is_sequential,
+                               int accepts_changes, int* is_replaced);
+int mc_python_check_first_call(metacomm::python::CallClient* client, const char* header,
+                               const mc_array* parts, size_t part_count);
 // Whether the running `metacomm run` has --accept-changes.
 int mc_python_run_accepts_changes(const char* output_directory, int* accepts_changes);
-// CallClient::SetClosed.
-int mc_python_set_closed(metacomm::python::CallClient* client, int is_closed);
 // CallClient::GetProgress, as JSON.
-int mc_python_get_progress(metacomm::python::CallClient* client, uint64_t first_unit_id, uint64_t unit_count,
-                           mc_array* reply);
-// CallClient::ReadOutcomes. reply[0] is JSON with `schema` and `failures`, and reply[1] has the values.
-int mc_python_read_outcomes(metacomm::python::CallClient* client, uint64_t first_unit_id, uint64_t unit_count,
-                            int reads_values, mc_array* reply);
+int mc_python_get_progress(metacomm::python::CallClient* client, uint64_t row_count, mc_array* reply);
+
+int mc_python_open_pool(const char* output_directory, int accepts_changes,
+                        metacomm::python::PoolClient** client);
+void mc_python_close_pool(metacomm::python::PoolClient* client);
+void mc_python_wake_pool(metacomm::python::PoolClient* client);
+// CallMatcher::AddCall.
+int mc_python_add_call(metacomm::python::PoolClient* client, uint64_t call_id, int kind, const char* header,
+                       const mc_array* parts, size_t part_count);
+int mc_python_abandon_calls(metacomm::python::PoolClient* client);
+// Cancels and releases calls, and calls PoolClient::Exchange. `request` and reply[0] are JSON, reply[1] has
+// the outcomes, and reply[2] their values.
+int mc_python_exchange(metacomm::python::PoolClient* client, const char* request, mc_array* reply);
 
 // ---- Ranks. ----
 
-// Serves the stored calls until the client is closed, or no call has come for `idle_seconds` if that is not
+// Serves calls until the Pool is closed, or no call has come for `idle_seconds` if that is not
 // 0.
 int mc_python_run_master(double idle_seconds);
 

@@ -7,20 +7,6 @@
 #include "datatype/packed_value.h"
 
 namespace metacomm::python {
-namespace {
-
-constexpr uint32_t kCallFormatVersion = 1;
-
-}  // namespace
-
-std::vector<std::string> ListChangedFiles(const StoredCall& left, const StoredCall& right) {
-  std::vector<std::string> names;
-  for (const auto& [name, digest] : right.file_digests) {
-    const auto file = left.file_digests.find(name);
-    if (file != left.file_digests.end() && file->second != digest) names.push_back(name);
-  }
-  return names;
-}
 
 std::string GetCallDirectory(const std::string& output_directory) { return output_directory + "/calls"; }
 
@@ -28,13 +14,14 @@ std::string GetCallPath(const std::string& output_directory, uint64_t first_unit
   return fmt::format("{}/{:016x}.call", GetCallDirectory(output_directory), first_unit_id);
 }
 
-std::string GetClosedMarkerPath(const std::string& output_directory) {
-  return GetCallDirectory(output_directory) + "/closed";
+uint64_t ComputeCallDigest(const StoredCall& call) {
+  return ComputeChecksum(call.shared_inputs,
+                         ComputeChecksum(Serialize(std::pair(call.code_digests, call.definition.options))));
 }
 
 void WriteCall(const std::string& path, const StoredCall& call) {
   ByteWriter writer;
-  writer.WriteFixed(kCallFormatVersion);
+  writer.WriteFixed(call.format_version);
   WriteValue(writer, call);
   writer.WriteFixed(ComputeChecksum(writer.bytes()));
   GetPosixFileSystem().CreateDirectories(GetParentDirectory(path));
@@ -51,11 +38,14 @@ std::optional<StoredCall> ReadCall(const std::string& path) {
       LoadBigEndian<uint64_t>(file.data() + size) != ComputeChecksum(file.view().first(size))) {
     throw Error(ErrorCode::kCorruption, path + " is damaged");
   }
-  if (const auto version = LoadBigEndian<uint32_t>(file.data()); version != kCallFormatVersion) {
-    throw Error(ErrorCode::kCorruption,
-                fmt::format("{} has format version {}; expected {}", path, version, kCallFormatVersion));
+  const auto version = LoadBigEndian<uint32_t>(file.data());
+  if (version == 0 || version > kCallFormatVersion) {
+    throw Error(ErrorCode::kCorruption, fmt::format("{} has format version {}; expected at most {}", path,
+                                                    version, kCallFormatVersion));
   }
-  return Deserialize<StoredCall>(file.Slice(sizeof(uint32_t), size - sizeof(uint32_t)));
+  auto call = Deserialize<StoredCall>(file.Slice(sizeof(uint32_t), size - sizeof(uint32_t)));
+  call.format_version = version;
+  return call;
 }
 
 CallRows::CallRows(const StoredCall& call)

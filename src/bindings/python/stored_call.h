@@ -1,5 +1,5 @@
-// One call of metacomm.map or Pool.map, as a file in the output directory. Each call is a round of the
-// ensemble (docs/internals/python-client.md).
+// The first call of a script, as a file in the output directory (docs/internals/python-client.md). Version
+// 0.2.0 stored each call of a Pool like this.
 #pragma once
 
 #include "base/serialization.h"
@@ -9,6 +9,8 @@ namespace metacomm::python {
 
 // The attributes in the job record of a Python run.
 constexpr const char* kJobAttributes = "python";
+
+constexpr uint32_t kCallFormatVersion = 2;
 
 // What a worker needs, apart from its input and the shared inputs.
 struct CallDefinition {
@@ -22,22 +24,21 @@ struct StoredCall {
   bool is_table = false;  // The one call of metacomm.map, whose function takes the columns by name.
   uint64_t row_count = 0;
   std::map<std::string, std::string> code_digests;  // By description, such as "module hydrology".
-  std::map<std::string, std::string> file_digests;  // Of the files that the call names, by those names.
+  std::map<std::string, std::string> file_digests;  // Only format version 1 has any.
   CallDefinition definition;
   SharedBytes shared_type, shared_inputs;
   std::vector<SharedBytes> columns;  // The packed values of each field of the input type, in row order.
+  uint32_t format_version = kCallFormatVersion;
   METACOMM_FIELDS(is_table, row_count, code_digests, file_digests, definition, shared_type, shared_inputs,
                   columns)
 };
 
-// Returns the names of the files that both calls have, with different digests.
-std::vector<std::string> ListChangedFiles(const StoredCall& left, const StoredCall& right);
+// Identifies the function, the options and the shared inputs.
+uint64_t ComputeCallDigest(const StoredCall& call);
 
 std::string GetCallDirectory(const std::string& output_directory);
 // Calls are named after their first unit.
 std::string GetCallPath(const std::string& output_directory, uint64_t first_unit_id);
-// While this file exists, no further call will come.
-std::string GetClosedMarkerPath(const std::string& output_directory);
 
 // Replaces the file durably.
 void WriteCall(const std::string& path, const StoredCall& call);

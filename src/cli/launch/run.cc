@@ -9,6 +9,7 @@
 #include "launcher/config/job_outcome.h"
 #include "launcher/preflight/preflight.h"
 #include "launcher/ssh/deployment.h"
+#include "launcher/supervisor/row_append.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {
@@ -71,9 +72,14 @@ CommandAction DefineRun(CLI::App& command) {
   command.get_option("--output")->required();
   const auto adopts_run = std::make_shared<bool>(false);
   AddAdoptOption(command, *adopts_run);
-  return [adopts_run, get_options = std::move(get_options)] {
+  // metacomm.map has stored a table with this many rows.
+  const auto appended_row_count = std::make_shared<uint64_t>();
+  command.add_option("--appended-row-count", *appended_row_count)->group("");
+  return [adopts_run, appended_row_count, get_options = std::move(get_options)] {
     RunOptions options = get_options();
     options.adopts_run = *adopts_run;
+    if (*appended_row_count > 0) AppendRows(options, kFirstCallFile, *appended_row_count, [](const Path&) {});
+    if (options.join_live_run) options.join_live_run(options);
     return RunJob(options);
   };
 }

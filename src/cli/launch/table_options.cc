@@ -6,6 +6,9 @@
 #include "base/system/executable.h"
 #include "ensemble/master/generations/retry_request.h"
 #include "launcher/supervisor/control.h"
+#include "launcher/supervisor/row_append.h"
+#include "launcher/supervisor/supervisor.h"
+#include "launcher/takeover/holder_directory.h"
 #include "launcher/takeover/input_mirror.h"
 #include "table/member/staging/mirrored_inputs.h"
 #include "table/member/staging/named_files.h"
@@ -14,11 +17,13 @@
 #include "table/member/table_resume.h"
 #include "table/member/table_setup.h"
 #include "table/output/output_declaration.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm {
 namespace {
 
 constexpr const char* kRankCommand = "table-rank";
+constexpr const char* kProgramFile = "table_program";
 
 struct TableArguments {
   TableRequest request;
@@ -77,6 +82,25 @@ void CheckLocalExecutables(const TableJob& job, const Config& config) {
   }
 }
 
+// A running job keeps the program with which it was launched, whose argument identifies the rows that it had
+// then.
+void JoinLiveTableRun(const std::shared_ptr<const TableJob>& job, bool may_append, RunOptions& options) {
+  const Path directory = ResolveRunDirectory(options.output_directory);
+  const std::optional<std::string> program = ReadFileIfExists(directory / kProgramFile);
+  const std::optional<TableJob> stored = FindLivePlan(directory) ? LoadTableJob(directory) : std::nullopt;
+  if (!program || !stored || !IsExtendedTableJob(*job, *stored)) return;
+  const size_t argument_begin = program->rfind(' ') + 1;
+  const std::string argument = program->substr(argument_begin, program->size() - argument_begin - 1);
+  if (job->members.row_count() > stored->members.row_count()) {
+    if (!may_append) RefuseAddedRows(*job, directory, stored->members.row_count());
+    AppendRows(options, kTableFile, job->members.row_count(), [&](const Path&) {
+      StoreInputFiles(job->definition, directory);
+      StoreTableJob(*job, directory);
+    });
+  }
+  if (FindLivePlan(directory)) options.program.back() = argument;
+}
+
 void ConfigureTableRun(const TableArguments& arguments, RunOptions& options) {
   TableRequest request = arguments.request;
   MemberDefinition& definition = request.definition;
@@ -109,8 +133,9 @@ void ConfigureTableRun(const TableArguments& arguments, RunOptions& options) {
     InstallTableJob(*job, directory, {may_append, accepts_changes, retry_rows});
     StoreInputFiles(job->definition, directory);
     // For workers that are started by hand.
-    ReplaceFile(directory / "table_program", fmt::format("{}\n", fmt::join(program, " ")));
+    ReplaceFile(directory / kProgramFile, fmt::format("{}\n", fmt::join(program, " ")));
   };
+  options.join_live_run = std::bind_front(JoinLiveTableRun, job, arguments.may_append);
 }
 
 CommandAction DefineTableRank(CLI::App& command) {

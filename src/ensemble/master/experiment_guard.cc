@@ -47,6 +47,9 @@ ExperimentGuard::ExperimentGuard(const ProcessContext& context, const EnsembleDe
       log.AppendInputs({.forgotten_units = {0, job.unit_count}});
   }
   log.AppendJob(job);
+  // It shows `metacomm limit` that units will be added.
+  if (ensemble.plan_next_round && state.addition_position == 0)
+    log.AppendAddition({AdditionKind::kIndependent, job.unit_count, job.unit_count});
   revisions_.RecordMaster(fingerprint);
   CheckMasterFiles(Observer::GetInstance().TakeLoggedFiles());
   code.PinFiles(state.generations.GetRevision());
@@ -82,7 +85,7 @@ void ExperimentGuard::ApplyRetries() {
 void ExperimentGuard::Start(MasterNode& node, MasterEnvironment& environment) {
   node_ = &node;
   environment_ = &environment;
-  earlier_inputs_ = log_.state().inputs;
+  if (!ensemble_.make_unit_source) earlier_inputs_ = log_.state().inputs;
   if (files_.monitor().has_side_effects()) node.scheduler().RecordSideEffects();
   // This master records inputs before its audit has ended.
   if (const uint64_t version = earlier_inputs_.verified_version;
@@ -155,6 +158,7 @@ void ExperimentGuard::HandleCommit(uint64_t sequence) {
 }
 
 void ExperimentGuard::RecordInputs(const std::vector<InputBlock>& inputs) {
+  if (ensemble_.make_unit_source) return;
   if (ensemble_.input_type->has_fixed_size() && ensemble_.input_type->size() == 0) return;
   InputsRecord record;
   for (const InputBlock& block : inputs) {
@@ -208,6 +212,8 @@ bool ExperimentGuard::AddsDependentUnits() const {
 void ExperimentGuard::RecordAddition(const AdditionRecord& addition) {
   const uint64_t stored_count = log_.state().job.value().unit_count;
   if (addition.end_unit <= stored_count) return;
+  if (log_.state().steering.unit_limit != 0)
+    RefuseRun("the program adds units, so the job can have no limit; remove it with `metacomm limit --undo`");
   if (has_discarded_outcomes_) throw RestartRequired(kRetryRestartReason);
   log_.AppendAddition({addition.kind, stored_count, addition.end_unit});
 }

@@ -48,12 +48,12 @@ JobRecord ReconcileJob(const std::optional<JobRecord>& stored, const EnsembleDef
   const uint64_t first_round_count =
       stored->round_ends.empty() ? stored->unit_count : stored->round_ends.front();
   const bool has_added_units = stored->unit_count > first_round_count;
-  if (ensemble.unit_count < first_round_count ||
-      (has_added_units && ensemble.unit_count != first_round_count)) {
+  const uint64_t unit_count = ensemble.make_unit_source ? first_round_count : ensemble.unit_count;
+  if (unit_count < first_round_count || (has_added_units && unit_count != first_round_count)) {
     RefuseRun(fmt::format("the output directory belongs to a job with unit_count {}, and this run has {}",
                           first_round_count, ensemble.unit_count));
   }
-  if (ensemble.unit_count != first_round_count && !ensemble.compare_attributes)
+  if (unit_count != first_round_count && !ensemble.compare_attributes)
     differences.push_back(
         fmt::format("unit_count ({} instead of {})", ensemble.unit_count, first_round_count));
   if (auto difference = CompareSignatures("input", stored->input_type, *ensemble.input_type))
@@ -67,10 +67,12 @@ JobRecord ReconcileJob(const std::optional<JobRecord>& stored, const EnsembleDef
                     "a job have one type, so use another --output",
                     *difference));
   }
-  if (has_added_units) {
+  if (has_added_units || ensemble.make_unit_source) {
     job.unit_count = stored->unit_count;
     job.round_ends = stored->round_ends;
   }
+  // Version 0.2.0 stored the calls of a Pool as rounds.
+  if (ensemble.make_unit_source) job.round_ends = {job.round_ends.back()};
   return job;
 }
 

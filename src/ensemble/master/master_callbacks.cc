@@ -141,6 +141,7 @@ void MasterCallbacks::AddUnits(uint64_t count, AdditionKind kind) {
   } else if (addition.first_unit < stored_job_.unit_count) {
     AuditInputs(kAuditSampleTime);
   }
+  if (addition.first_unit == 0 && !audit_.FindNextUnit()) environment_.HandleAuditEnd();
   environment_.OpenUnits(addition);
 }
 
@@ -211,7 +212,7 @@ bool MasterCallbacks::RunStep() {
   lock.unlock();
   if (outcomes_ && outcomes_->VisitNext(visitor_)) return true;
   if (have_units_ended && !has_planned_end_) {
-    has_planned_end_ = !PlanRound();
+    has_planned_end_ = ensemble_.make_unit_source || !PlanRound();
     return true;
   }
   if (audit_.FindNextUnit()) {

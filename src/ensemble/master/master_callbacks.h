@@ -54,7 +54,6 @@ class MasterCallbacks {
   void Run();
   // Does a part of that without waiting. Returns false if there is nothing to do.
   bool RunStep();
-  void ServeDueInputRequests();
   bool has_ended() const { return has_ended_; }
 
  private:
@@ -67,6 +66,7 @@ class MasterCallbacks {
   void ModifyQueues(Function&& change);
   // Serves one request, unless `must_share_time` and other work is due. Throws after Abort.
   bool ServeInputRequest(bool must_share_time);
+  void ServeDueInputRequests();
   template <typename Function>
   void HandleOutcome(uint64_t unit_id, Function&& call_handler);
   void AddUnits(uint64_t count, AdditionKind kind);

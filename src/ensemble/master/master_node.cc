@@ -148,6 +148,13 @@ void MasterNode::RestoreUnits(const RangeSet& units) {
   scheduler_.HandleGeneration(units);
 }
 
+bool MasterNode::ApplyUnitLimit() {
+  const uint64_t limit = log_.state().steering.GetUnitLimit(), applied_limit = log_.state().GetUnitLimit();
+  if (limit < applied_limit) WithdrawUnits({limit, INT64_MAX});
+  if (limit > applied_limit) RestoreUnits({applied_limit, limit});
+  return limit > applied_limit;
+}
+
 void MasterNode::ReplaceByFailures(const RangeSet& units, const std::string& message) {
   BeginGeneration({.revision = log_.state().generations.GetRevision(), .discarded_units = units});
   units.ForEach([&](uint64_t unit_id) {

@@ -49,6 +49,8 @@ class MasterNode : private LeaseScheduler::Environment {
   // The job no longer needs `units`, or needs them again. They keep their outcomes.
   void WithdrawUnits(const RangeSet& units);
   void RestoreUnits(const RangeSet& units);
+  // Does that for the latest `metacomm limit`. Returns whether it has restored units.
+  bool ApplyUnitLimit();
   // Discards the results of `units`, and records that they have failed.
   void ReplaceByFailures(const RangeSet& units, const std::string& message);
 

@@ -17,6 +17,7 @@
 #include "ensemble/master/master_status.h"
 #include "ensemble/master/result_type_selector.h"
 #include "ensemble/master/run_stopped.h"
+#include "ensemble/master/unit_source.h"
 #include "ensemble/observer/observer.h"
 #include "liveness/running_clock.h"
 #include "wire/directory_layout.h"
@@ -85,6 +86,7 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
       if (node_) record_.CountHeartbeat();
       if (node_) guard_->HandleCommit(sequence);
       if (node_) Update([&](TimePoint) { node_->HandleCommit(sequence, point); });
+      if (source_) source_->HandleCommit();
     };
     log_ = ResultLog::Open(loop_, context_,
                            {on_commit, [](const Error& error) { throw error; },
@@ -106,6 +108,10 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
     if (ensemble_.selects_result_type)
       type_selector_.emplace(RangeSet(0, log_->state().job->unit_count), log_->state(),
                              context_.data_directory);
+    if (ensemble_.make_unit_source) {
+      source_ = ensemble_.make_unit_source(
+          {loop_, context_, *log_, *node_, std::bind_front(&MasterProcess::OpenUnitsBelow, this)});
+    }
     client_.emplace(
         loop_, context_, ClientRole::kMaster,
         SiteClient::Callbacks{
@@ -151,8 +157,6 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
 
   void RunCallbacks() {
     try {
-      if (ensemble_.accept_master_poll)
-        ensemble_.accept_master_poll([this] { callbacks_->ServeDueInputRequests(); });
       callbacks_->Run();
     } catch (const InputsChanged& change) {
       StopProgressThread();
@@ -175,9 +179,13 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
   void OpenUnits(const AdditionRecord& addition) override {
     loop_.Post([this, addition] {
       guard_->RecordAddition(addition);
-      open_unit_count_ = addition.end_unit;
       is_round_open_ = true;
-      Update([&](TimePoint) { node_->scheduler().OpenUnits(open_unit_count_); });
+      OpenUnitsBelow(addition.end_unit);
+    });
+  }
+  void OpenUnitsBelow(uint64_t unit_count) {
+    Update([&](TimePoint) {
+      if (unit_count > open_unit_count_) node_->scheduler().OpenUnits(open_unit_count_ = unit_count);
     });
   }
   void HandleAuditEnd() override {
@@ -208,7 +216,8 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
       callbacks_->AllowReplay();
     }
     if (type_selector_ && is_verified_) type_selector_->CheckResults(*log_, *node_, GetMonotonicTime());
-    if (is_round_open_ && is_verified_ && node_->HasAllOutcomes(open_unit_count_)) {
+    if (is_round_open_ && is_verified_ && (!source_ || source_->IsClosed()) &&
+        node_->HasAllOutcomes(open_unit_count_)) {
       is_round_open_ = false;
       callbacks_->SetUnitsEnded(open_unit_count_);
     }
@@ -219,7 +228,11 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
     const SteeringState& steering = log_->state().steering;
     applied_command_count_ = steering.command_ids.size();
     node_->scheduler().SetControl(steering.is_paused || log_->IsDiskFull(), steering.excluded_hosts);
-    if (is_round_open_ || ensemble_.accept_master_poll) guard_->ApplyRetries();
+    if (is_round_open_) guard_->ApplyRetries();
+    if (node_->ApplyUnitLimit() && callbacks_ && (ensemble_.handle_result || !is_round_open_))
+      throw RestartRequired("`metacomm limit` has restored units");
+    if (steering.appended_row_count > ensemble_.unit_count)
+      throw RestartRequired("rows were added to the table");
   }
 
   std::string FormatStatus(JobState run_state, const std::string& message) {
@@ -308,6 +321,7 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
   std::optional<MasterNode> node_;
   std::optional<MasterCallbacks> callbacks_;
   std::optional<ResultTypeSelector> type_selector_;
+  std::unique_ptr<UnitSource> source_;
   std::optional<SiteClient> client_;
   uint64_t open_unit_count_ = 0;
   TimePoint next_wait_report_time_;

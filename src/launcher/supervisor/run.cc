@@ -258,10 +258,12 @@ int RunJob(RunOptions options) {
   const Path path = ResolveRunDirectory(options.output_directory);
   // The launcher of an extension runs beside any that is attached, and excludes only other extensions.
   const std::optional<LaunchPlan> live_plan = FindLivePlan(path);
-  const bool is_additional = IsExtension(live_plan, options);
+  if (IsExtension(live_plan, options))
+    options.additional_lock_name = fmt::format("extension-{}", live_plan->extension_count);
+  const bool is_additional = live_plan && !options.additional_lock_name.empty();
   const OutputDirectoryLock directory(
       path, is_additional
-                ? fmt::format("{}/extension-{}{}", kRunDirectory, live_plan->extension_count, kLockExtension)
+                ? fmt::format("{}/{}{}", kRunDirectory, options.additional_lock_name, kLockExtension)
                 : kLauncherLock);
   options.output_directory = directory.path();
   return Launcher(options, directory.lock()).Run(is_additional ? live_plan : FindLivePlan(directory.path()));

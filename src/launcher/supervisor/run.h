@@ -12,6 +12,9 @@ struct RunOptions : LaunchRequest {
   Path job_directory;  // Optional: a job directory whose id, secret and credentials the run takes over.
   // Optional. Called with the output directory locked, before a launch but not before a reattachment.
   std::function<void(const Path& output_directory)> prepare;
+  // Optional. Called before a run, so that a table's rows can be added to a job that is running.
+  std::function<void(RunOptions& options)> join_live_run;
+  std::string additional_lock_name;  // If set, it attaches to a running job beside another launcher.
   // Optional. Called with the job's status several times a second, until it returns true and so interrupts
   // the job. Such a run has no standard input, and shows nothing.
   std::function<bool(const JobStatus& status)> should_stop;

@@ -16,6 +16,18 @@ LogBounds ReadLogBounds(const LogDirectory& directory) {
   return bounds;
 }
 
+uint64_t ReadUnitLimit(const LogDirectory& directory, const LogState& state) {
+  SteeringState steering = state.steering;
+  try {
+    for (const SteeringCommand& command : directory.ListCommands()) {
+      if (!steering.Contains(command)) steering.Apply(command);
+    }
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kSystem) throw;  // A reader may lack the permission for the queue.
+  }
+  return steering.GetUnitLimit();
+}
+
 LogSnapshot::LogSnapshot(LogDirectory directory) : directory_(std::move(directory)) {
   LogBounds bounds = ReadLogBounds(directory_);
   state_ = std::move(bounds.checkpoint.state);
@@ -25,6 +37,7 @@ LogSnapshot::LogSnapshot(LogDirectory directory) : directory_(std::move(director
   ReplayRecords(segments, std::min(bounds.commit_position, segments.GetSize()), state_, builder);
   if (state_.end_position < bounds.commit_position) ThrowDamageError(state_.end_position);
   tail_blocks_ = builder.TakeBlocks();
+  state_.HideUnitsFrom(ReadUnitLimit(directory_, state_));
 }
 
 const LogIndex& LogSnapshot::GetIndex() const {

@@ -16,7 +16,10 @@ struct LogBounds {
 // Throws kNotFound if the directory has no log.
 LogBounds ReadLogBounds(const LogDirectory& directory);
 
-// Immutable and thread-safe.
+// Returns the limit of `state`, or one that is queued for the next master.
+uint64_t ReadUnitLimit(const LogDirectory& directory, const LogState& state);
+
+// Immutable and thread-safe. It lacks the units above a limit.
 class LogSnapshot {
  public:
   // Throws kCorruption if saved records after the checkpoint are damaged or missing.

@@ -19,7 +19,12 @@ std::optional<LogEntry> OutcomeScanner::ReadEntry(uint64_t end_position) {
                      state_.chained_hash);
   }
   std::optional<Record> record = scanner_->ReadRecord();
-  if (!record) throw Error(ErrorCode::kCorruption, DescribeDamageAt(directory_, state_.end_position));
+  if (!record) {
+    // A master may repair the damage before the next call.
+    scanner_end_position_ = 0;
+    segments_.reset();
+    throw Error(ErrorCode::kCorruption, DescribeDamageAt(directory_, state_.end_position));
+  }
   LogEntry entry{.record = *record, .positions = {record->position}};
   if (record->header.type == RecordType::kFailure) {
     entry.failure = Deserialize<UnitFailure>(record->body);

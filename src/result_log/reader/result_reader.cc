@@ -159,7 +159,8 @@ class ResultReader::Implementation {
       }
       if (record->header.type != RecordType::kBatch) continue;
       const ResultBatch batch = ParseResultBatch(record->body);
-      const RangeSet discarded_units = state.generations.SelectDiscardedAfter(batch.units, record->position);
+      RangeSet discarded_units = state.generations.SelectDiscardedAfter(batch.units, record->position);
+      discarded_units.Insert(state.GetUnitLimit(), INT64_MAX);
       if (batch.fragment) {
         if (!discarded_units.empty()) continue;
         ApplyRecord(*record, &batch, fragment_state, completed_fragments);

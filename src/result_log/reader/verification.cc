@@ -142,6 +142,7 @@ VerificationReport VerifyLog(const LogDirectory& directory) {
     ranges.back().end = bounds.commit_position;
   }
   report.is_index_intact = FindDamagedUnits(directory, bounds.checkpoint, report.damaged_ranges);
+  report.state.HideUnitsFrom(ReadUnitLimit(directory, report.state));
   checker.CheckUnits();
   return report;
 }

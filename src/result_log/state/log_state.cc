@@ -3,13 +3,6 @@
 #include <algorithm>
 
 namespace metacomm {
-namespace {
-
-uint64_t FindLimit(const RangeSet& withdrawn_units) {
-  return withdrawn_units.Contains(INT64_MAX - 1) ? withdrawn_units.ranges().rbegin()->first : INT64_MAX;
-}
-
-}  // namespace
 
 uint64_t JobRecord::CountRoundsBelow(uint64_t unit_id) const {
   return std::ranges::upper_bound(round_ends, unit_id) - round_ends.begin();
@@ -27,12 +20,21 @@ uint64_t LogState::FindDependentUnit(uint64_t unit_id) const {
   return units.empty() ? job.value().unit_count : units.front();
 }
 
-uint64_t LogState::GetLimitedUnitCount() const {
-  return std::min(job.value().unit_count, FindLimit(withdrawn_units));
+uint64_t LogState::GetUnitLimit() const {
+  return withdrawn_units.Contains(INT64_MAX - 1) ? withdrawn_units.ranges().rbegin()->first : INT64_MAX;
 }
 
 uint64_t LogState::CountNeededUnits() const {
-  return GetLimitedUnitCount() - (withdrawn_units.size() - (INT64_MAX - FindLimit(withdrawn_units)));
+  const uint64_t limit = GetUnitLimit();
+  return std::min(job.value().unit_count, limit) - (withdrawn_units.size() - (INT64_MAX - limit));
+}
+
+void LogState::HideUnitsFrom(uint64_t limit) {
+  withdrawn_units.Erase(GetUnitLimit(), INT64_MAX);
+  withdrawn_units.Insert(limit, INT64_MAX);
+  saved_units.Erase(limit, INT64_MAX);
+  failed_units.Erase(limit, INT64_MAX);
+  if (job) job->unit_count = std::min(job->unit_count, limit);
 }
 
 }  // namespace metacomm

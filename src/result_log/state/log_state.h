@@ -128,10 +128,11 @@ struct LogState {
   RangeSet withdrawn_units;  // Those of a limit end at INT64_MAX.
   ContextHistory contexts;
   SteeringState steering;
+  uint64_t addition_position = 0;  // Of the latest AdditionRecord, or 0.
   METACOMM_FIELDS(run_id, end_position, chained_hash, epochs, job, types, saved_units, failed_units,
                   saved_size, attempts, partial_results, generations, holder_set, gap_count, fingerprints,
                   inputs, site_saved_counts, observation_position, dependent_units, withdrawn_units, contexts,
-                  steering)
+                  steering, addition_position)
 
   bool HasOutcome(uint64_t unit_id) const {
     return saved_units.Contains(unit_id) || failed_units.Contains(unit_id);
@@ -140,10 +141,12 @@ struct LogState {
   RangeSet ListDependentUnits() const;
   // Returns the first unit that may depend on the outcome of `unit_id`, or the unit count.
   uint64_t FindDependentUnit(uint64_t unit_id) const;
-  // Returns the job's unit count, or its limit if that is lower.
-  uint64_t GetLimitedUnitCount() const;
+  // Returns INT64_MAX if the master has applied no limit.
+  uint64_t GetUnitLimit() const;
   // Returns the number of units that are not withdrawn.
   uint64_t CountNeededUnits() const;
+  // Gives the state that readers show under a limit. No record may be applied to it.
+  void HideUnitsFrom(uint64_t limit);
 };
 
 }  // namespace metacomm

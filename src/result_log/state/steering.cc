@@ -30,12 +30,17 @@ void SteeringState::Apply(const SteeringCommand& command) {
       accepts_loss = std::exchange(is_recovery_requested, false);
       is_cancelled = false;
       file_digests.clear();
+      appended_row_count = 0;
       break;
     case kCancel:
       is_cancelled = true;
       break;
     case kSetFiles:
       for (const auto& [name, digest] : command.file_digests) file_digests[name] = digest;
+      appended_row_count = std::max(appended_row_count, command.value);
+      break;
+    case kLimit:
+      unit_limit = command.value;
       break;
     case kEnd:
       end = command.end;

@@ -45,7 +45,9 @@ struct SteeringCommand {
     kLaunch = 7,    // Precedes the origin's first master. `value` is its acceptance id.
     kCancel = 8,    // The master that receives it stops, even if it cannot commit.
     kSetFiles = 9,  // A holder may run the master only with the files of `file_digests`.
+                    // A nonzero `value` is the number of rows that they have now.
     kEnd = 10,      // Sets `end`. It is never queued.
+    kLimit = 11,    // Only the units below `value` are needed, or all if it is 0.
   };
 
   Kind kind = Kind::kPause;
@@ -70,11 +72,14 @@ struct SteeringState {
   bool accepts_loss = false;  // In the latest launch.
   FileDigests file_digests;
   std::optional<RunEnd> end;  // Until the next epoch.
+  uint64_t unit_limit = 0;
+  uint64_t appended_row_count = 0;  // In the latest launch. A master with fewer rows starts again.
   bool operator==(const SteeringState&) const = default;
   METACOMM_FIELDS(command_ids, is_paused, is_cancelled, excluded_hosts, pending_retries, acceptance_id,
-                  is_recovery_requested, accepts_loss, file_digests, end)
+                  is_recovery_requested, accepts_loss, file_digests, end, unit_limit, appended_row_count)
 
   bool Contains(const SteeringCommand& command) const { return command_ids.contains(command.id); }
+  uint64_t GetUnitLimit() const { return unit_limit == 0 ? INT64_MAX : unit_limit; }
   // Throws kProtocol for an unknown kind.
   void Apply(const SteeringCommand& command);
 };

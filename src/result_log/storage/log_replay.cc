@@ -159,13 +159,14 @@ void ApplyRound(const Record& record, LogState& state) {
 
 void ApplyAddition(const Record& record, LogState& state) {
   const auto addition = Deserialize<AdditionRecord>(record.body);
-  if (addition.first_unit >= addition.end_unit || addition.end_unit >= INT64_MAX)
+  if (addition.first_unit > addition.end_unit || addition.end_unit >= INT64_MAX)
     throw Error(ErrorCode::kProtocol, "unit id out of range");
   // After a gap, the job or earlier additions may be missing. A program adds its units again, but stored
   // inputs are lost.
   if (!state.job || (addition.first_unit > state.job->unit_count && addition.inputs.empty())) return;
   state.withdrawn_units.Insert(state.job->unit_count, addition.first_unit);
   state.job->unit_count = addition.end_unit;
+  state.addition_position = record.position;
   if (addition.kind == AdditionKind::kResponse)
     state.dependent_units.Insert(addition.first_unit, addition.end_unit);
   if (addition.kind != AdditionKind::kRound) return;

@@ -126,6 +126,28 @@ std::vector<std::string> ListTableDifferences(const TableJob& job, const std::st
   return std::move(comparison.differences);
 }
 
+void RefuseAddedRows(const TableJob& job, const std::string& output_directory, uint64_t stored_row_count) {
+  throw Error(ErrorCode::kInvalidArgument,
+              fmt::format("{} has {} rows, but the run in {} has {}; add --append to run the new rows too",
+                          job.table_path, job.members.row_count(), output_directory, stored_row_count));
+}
+
+bool IsExtendedTableJob(const TableJob& job, const TableJob& stored) {
+  const auto begins_with = [](const std::vector<uint64_t>& values, const std::vector<uint64_t>& prefix) {
+    return std::ranges::mismatch(prefix, values).in1 == prefix.end();
+  };
+  // A site that is added to a running job may bring its own program.
+  MemberDefinition definition = job.definition;
+  definition.site_programs = stored.definition.site_programs;
+  definition.repeated_inputs = stored.definition.repeated_inputs;
+  const uint64_t row_count = stored.members.row_count();
+  return job.members.row_count() >= row_count &&
+         job.members.ComputeRowChecksum(row_count) == stored.members.ComputeRowChecksum(row_count) &&
+         Serialize(definition) == Serialize(stored.definition) &&
+         begins_with(job.input_stamps, stored.input_stamps) &&
+         begins_with(job.cell_file_checksums, stored.cell_file_checksums);
+}
+
 void InstallTableJob(const TableJob& job, const std::string& output_directory,
                      const TableResumeOptions& options) {
   const std::optional<LogState> state = ReadLogState(output_directory);
@@ -144,11 +166,8 @@ void InstallTableJob(const TableJob& job, const std::string& output_directory,
                 FormatRefusal(differences, state->generations.GetRevision()) +
                     (row_checksum.empty() && rows.empty() ? "" : ", which computes the changed rows again"));
   }
-  if (row_count < job.members.row_count() && !options.may_append && !options.accepts_changes) {
-    throw Error(ErrorCode::kInvalidArgument,
-                fmt::format("{} has {} rows, but the run in {} has {}; add --append to run the new rows too",
-                            job.table_path, job.members.row_count(), output_directory, row_count));
-  }
+  if (row_count < job.members.row_count() && !options.may_append && !options.accepts_changes)
+    RefuseAddedRows(job, output_directory, row_count);
   if (row_checksum.empty() && rows.empty()) return StoreTableJob(job, output_directory);
   if (!row_checksum.empty()) rows.Insert(FindChangedRows(job, output_directory, row_count));
   options.retry_rows(rows);

@@ -26,6 +26,11 @@ std::function<std::optional<uint64_t>(const std::string&, bool)> MakeStagedDiges
 std::vector<std::string> ListTableDifferences(const TableJob& job, const std::string& output_directory,
                                               const std::string& stored_attributes);
 
+// Whether `job` is `stored`, apart from any rows at its end.
+bool IsExtendedTableJob(const TableJob& job, const TableJob& stored);
+[[noreturn]] void RefuseAddedRows(const TableJob& job, const std::string& output_directory,
+                                  uint64_t stored_row_count);
+
 struct TableResumeOptions {
   bool may_append = false;
   bool accepts_changes = false;

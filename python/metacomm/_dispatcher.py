@@ -1,0 +1,314 @@
+"""The thread of a Pool that passes calls to the library, completes their futures, and runs the job."""
+
+from __future__ import annotations
+
+import collections
+import ctypes
+import enum
+import itertools
+import json
+import math
+import pickle
+import struct
+import threading
+import time
+import weakref
+from typing import Any
+
+from ._columns import Column
+from ._function.packing import PackedFunction
+from ._futures import CompletionQueue, SubmittedFuture
+from ._job import EnclosingJob
+from ._library import Buffer, check_status, library
+from ._pickling import PICKLED_SCHEMA, restore_exception
+from ._session import Session, make_failure_error
+from ._values import BYTES, Decoder, make_decoder, make_encoder, parse_schema
+from .errors import RefusedError, StoppedError, warn_of_results
+
+# PoolClient::OutcomeHeader.
+OUTCOME_HEADER = struct.Struct("=QQQQqQ")
+POLL_SECONDS = 0.25
+CLOSING_POLL_SECONDS = 0.005
+# Two calls for each worker may run, and as many more as have ended within this time. The others can be cancelled.
+WINDOW_SECONDS = 0.25
+MAX_BATCH_COUNT = 4096
+
+
+class CallKind(enum.IntEnum):
+    """CallMatcher::CallKind."""
+
+    SUBMITTED = 0
+    MAP = 1
+    SEQUENTIAL_MAP = 2
+
+
+class Closing(enum.IntEnum):
+    """PoolClient::Closing."""
+
+    OPEN = 0
+    FINISH = 1
+    WITHDRAW = 2
+
+
+def make_argument_column(rows: list[bytes]) -> Column:
+    return Column("arguments", BYTES, len(rows), b"".join(map(make_encoder(BYTES), rows)))
+
+
+def make_result_decoder(json_schema: Any) -> Decoder:
+    if (schema := parse_schema(json_schema)) != PICKLED_SCHEMA:
+        return make_decoder(schema)
+    return lambda buffer, offset: (pickle.loads(make_decoder(BYTES)(buffer, offset)[0]), 0)
+
+
+class Dispatcher:
+    """The Pool's lock serializes add_call. Callbacks of futures run on the dispatcher's thread."""
+
+    def __init__(self, session: Session) -> None:
+        self.session = session
+        self.completions = CompletionQueue()
+        self.client = ctypes.c_void_p()
+        # The job's process ends with the thread that has started it.
+        self.thread = threading.Thread(target=self.run_thread, name="metacomm.Pool", daemon=True)
+        # Other threads write these.
+        self.new_calls: collections.deque[tuple[PackedFunction, CallKind, Any, Any]] = collections.deque()
+        self.cancelled_futures: collections.deque[SubmittedFuture] = collections.deque()
+        self.stop_events: collections.deque[threading.Event] = collections.deque()
+        self.closing = Closing.OPEN
+        self.cancels_futures = self.is_woken = False
+        # The rest belongs to the thread. Futures are by call id.
+        self.futures: dict[int, Any] = {}
+        self.held_futures: collections.OrderedDict[int, SubmittedFuture] = collections.OrderedDict()
+        self.ended_futures: list[tuple[int, int, SubmittedFuture]] = []
+        self.cancelled_ids: list[int] = []
+        self.decoders: list[Decoder] = []
+        self.next_call_id = 1
+        self.submitted_count = self.worker_count = self.start_count = 0
+        self.recent_count, self.recent_time = 0.0, 0.0
+        self.must_start = (
+            session.is_detached or session.accepts_changes or isinstance(session.job, EnclosingJob)
+        )
+        self.may_match = True
+        self.has_warned = self.has_failed = self.is_stopped = False
+        self.closing_error: Exception | None = None
+
+    def add_call(self, future: Any, function: PackedFunction, rows: Any, kind: CallKind) -> None:
+        """`rows` is the pickled arguments of a submitted call, and otherwise a Column."""
+        if not self.client:
+            self.start_thread(
+                function, make_argument_column([rows]) if kind == CallKind.SUBMITTED else rows, kind
+            )
+        self.completions.submitted_count += kind == CallKind.SUBMITTED
+        self.new_calls.append((function, kind, future, rows))
+        self.wake_thread()
+
+    def start_thread(self, function: PackedFunction, column: Column, kind: CallKind) -> None:
+        session = self.session
+        call = session.describe_call(function, [column])
+        session.store_first_call(call, kind == CallKind.SEQUENTIAL_MAP)
+        directory = bytes(session.output_directory)
+        check_status(
+            library.mc_python_open_pool(directory, session.accepts_changes, ctypes.byref(self.client))
+        )
+        weakref.finalize(self, library.mc_python_close_pool, self.client).atexit = False
+        self.thread.start()
+
+    def wake_thread(self) -> None:
+        if not self.is_woken and self.client:
+            self.is_woken = True
+            library.mc_python_wake_pool(self.client)
+
+    def handle_cancellation(self, future: SubmittedFuture) -> None:
+        self.cancelled_futures.append(future)
+        self.wake_thread()
+
+    def stop_job(self) -> None:
+        """Unfinished calls raise StoppedError. The next call resumes the job."""
+        self.stop_events.append(event := threading.Event())
+        self.wake_thread()
+        while self.thread.is_alive() and not event.wait(POLL_SECONDS):
+            pass
+
+    def close(self, closing: Closing, cancels_futures: bool) -> None:
+        self.cancels_futures |= cancels_futures
+        self.closing = self.closing or closing
+        self.wake_thread()
+        if not self.client:
+            self.session.close()
+
+    def wait_for_end(self) -> None:
+        try:
+            if self.client and threading.current_thread() is not self.thread:
+                self.thread.join()
+        except KeyboardInterrupt:
+            self.stop_job()
+            raise
+        error, self.closing_error = self.closing_error, None
+        if error:
+            raise error
+
+    def run_thread(self) -> None:
+        job = self.session.job
+        while True:
+            self.is_woken = False
+            is_closing, is_running = bool(self.closing), job.is_running()
+            if is_closing and not (self.futures or self.new_calls or (is_running and not self.is_stopped)):
+                break
+            try:
+                if self.stop_events:
+                    self.is_stopped = True
+                    raise StoppedError("the job was interrupted")
+                self.exchange_calls(is_closing, is_running)
+            except Exception as error:
+                # A job that runs another experiment is not this script's to stop.
+                job.detach() if isinstance(error, RefusedError) else job.stop()
+                self.fail_futures(error)
+                while self.stop_events:
+                    self.stop_events.popleft().set()
+        # A refusal can come after a call has been answered from the log.
+        if not self.is_stopped and isinstance(end_error := job.wait_for_end(), RefusedError):
+            self.closing_error = end_error
+        self.session.close()
+
+    def exchange_calls(self, is_closing: bool, is_running: bool) -> None:
+        if self.must_start:
+            self.must_start, is_running = False, True
+            self.session.start_job(0)
+        has_new_calls = self.pass_new_calls()
+        released_id = self.release_futures()
+        closing = Closing.OPEN
+        if is_closing and not self.futures and not self.new_calls:
+            closing = Closing.FINISH if self.has_failed else self.closing
+        must_return = self.new_calls or self.ended_futures or (has_new_calls and self.may_match)
+        request = {
+            "cancelled_ids": self.cancelled_ids,
+            "released_id": released_id,
+            "is_job_running": is_running,
+            "closing": closing,
+            "timeout": 0 if must_return else CLOSING_POLL_SECONDS if closing else POLL_SECONDS,
+        }
+        reply, self.cancelled_ids = (Buffer * 3)(), []
+        check_status(library.mc_python_exchange(self.client, json.dumps(request).encode(), reply))
+        self.handle_reply(reply[0].parse_json(), reply[1].get_view(), reply[2].get_view())
+        if self.futures and not is_running:
+            self.is_stopped = False
+            self.start_count += 1
+            self.session.start_job(self.start_count - 1)
+
+    def pass_new_calls(self) -> bool:
+        calls = [self.new_calls.popleft() for _ in range(min(len(self.new_calls), MAX_BATCH_COUNT))]
+        # The futures are registered first, so that an error reaches all of them.
+        first_id = call_id = self.next_call_id
+        for _, kind, future, _ in calls:
+            self.futures[self.next_call_id] = future
+            if kind == CallKind.SUBMITTED:
+                self.held_futures[self.next_call_id] = future
+                future._call_id = self.next_call_id
+                self.submitted_count += 1
+                if future.cancelled():
+                    self.cancelled_futures.append(future)
+            self.next_call_id += 1
+        for _, group in itertools.groupby(calls, lambda call: id(call[2] if call[1] else call[0])):
+            functions, kinds, _, rows = zip(*group, strict=True)
+            column = make_argument_column(list(rows)) if kinds[0] == CallKind.SUBMITTED else rows[0]
+            call = self.session.describe_call(functions[0], [column])
+            check_status(library.mc_python_add_call(self.client, ctypes.c_uint64(call_id), kinds[0], *call))
+            # Units run in their order, so a map releases the calls before it.
+            while kinds[0] != CallKind.SUBMITTED and next(iter(self.held_futures), call_id) < call_id:
+                self.release_future(next(iter(self.held_futures)))
+            call_id += len(rows)
+        return call_id > first_id
+
+    def release_future(self, call_id: int) -> bool:
+        """Ends the time in which it can be cancelled. Returns False if it has been."""
+        future = self.held_futures.pop(call_id, None)
+        if future is None or future.set_running_or_notify_cancel():
+            return True
+        self.cancelled_ids.append(call_id)
+        self.ended_futures.append((0, call_id, self.futures.pop(call_id)))
+        return False
+
+    def release_futures(self) -> int:
+        """Returns the id of the first call that may not run yet."""
+        if self.cancels_futures:
+            for future in list(self.held_futures.values()):
+                future.cancel()
+        while self.cancelled_futures:
+            self.release_future(self.cancelled_futures.popleft()._call_id)
+        window_size = max(2 * self.worker_count, 1) + self.recent_count
+        while self.held_futures and len(self.futures) - len(self.held_futures) + 1 <= window_size:
+            self.release_future(next(iter(self.held_futures)))
+        return next(iter(self.held_futures), self.next_call_id)
+
+    def handle_reply(self, reply: dict[str, Any], headers: memoryview, values: memoryview) -> None:
+        self.decoders += map(make_result_decoder, reply["new_schemas"])
+        self.worker_count, self.may_match = reply["worker_count"], reply["may_match"]
+        for call_id, message in reply["refusals"]:
+            self.has_failed = True
+            self.fail_future(call_id, RefusedError(message))
+        if reply["warnings"] and not self.has_warned:
+            self.has_warned = True
+            warn_of_results(reply["warnings"])
+        outcomes, offset = [], 0
+        for call_id, row_index, unit_id, position, type_index, size in OUTCOME_HEADER.iter_unpack(headers):
+            outcomes.append(
+                (position, call_id, row_index, unit_id, type_index, values[offset : offset + size])
+            )
+            offset += size
+        outcomes.sort()
+        for outcome in outcomes:
+            self.handle_outcome(*outcome)
+        now = time.monotonic()
+        self.recent_count = self.recent_count * math.exp((self.recent_time - now) / WINDOW_SECONDS) + len(
+            outcomes
+        )
+        self.recent_time = now
+        if outcomes:
+            self.start_count = 0
+        self.publish_futures()
+
+    def handle_outcome(
+        self, position: int, call_id: int, row_index: int, unit_id: int, type_index: int, data: memoryview
+    ) -> None:
+        if call_id not in self.futures or not self.release_future(call_id):
+            return
+        future, directory = self.futures[call_id], self.session.output_directory
+        value, error = None, None
+        try:
+            value = str(data, "utf-8", "replace") if type_index < 0 else self.decoders[type_index](data, 0)[0]
+        except Exception as decoding_error:
+            error = decoding_error
+        if isinstance(future, SubmittedFuture):
+            self.ended_futures.append((position, call_id, future))
+            if type_index < 0:
+                error = restore_exception(value) or make_failure_error({unit_id: value}, 1, directory)
+        elif error is None:
+            if type_index < 0:
+                future.failures[unit_id] = value
+            else:
+                future.values[row_index] = value
+                future.saved_count += 1
+            if future.saved_count + len(future.failures) < len(future.values):
+                return
+            value = future.values
+            error = make_failure_error(future.failures, len(value), directory) if future.failures else None
+        del self.futures[call_id]
+        future.set_result(value) if error is None else future.set_exception(error)
+
+    def publish_futures(self) -> None:
+        ended_futures, self.ended_futures = self.ended_futures, []
+        self.completions.add_futures(ended_futures, self.submitted_count if self.may_match else math.inf)
+
+    def fail_future(self, call_id: int, error: Exception) -> None:
+        if call_id in self.futures and self.release_future(call_id):
+            future = self.futures.pop(call_id)
+            if isinstance(future, SubmittedFuture):
+                self.ended_futures.append((2**63, call_id, future))
+            future.set_exception(error)
+
+    def fail_futures(self, error: Exception) -> None:
+        self.has_failed = True
+        self.start_count = 0
+        check_status(library.mc_python_abandon_calls(self.client))
+        for call_id in list(self.futures):
+            self.fail_future(call_id, error)
+        self.publish_futures()

@@ -1,0 +1,131 @@
+"""metacomm.map."""
+
+from __future__ import annotations
+
+import ctypes
+import os
+import time
+from collections.abc import Callable, Mapping
+from pathlib import Path
+from typing import Any
+
+from ._columns import pack_table, store_table_index
+from ._job import EnclosingJob, LaunchedJob
+from ._library import ERROR_CORRUPTION, Buffer, check_status, library
+from ._progress import ProgressBar
+from ._session import Session, make_failure_error
+from .errors import Error
+from .results import Results
+
+
+def read_file_stamp(path: Path) -> tuple[int, int] | None:
+    try:
+        status = path.stat()
+    except FileNotFoundError:
+        return None
+    return status.st_ino, status.st_mtime_ns
+
+
+def wait_for_rows(session: Session, call: tuple[Any, ...], row_count: int, must_start: bool) -> None:
+    """Returns once each row has an outcome, and the job has ended."""
+    path = session.output_directory / "calls" / f"{0:016x}.call"
+    progress_bar = ProgressBar(row_count) if session.shows_progress else None
+    start_time, start_count, stamp, reply = time.monotonic(), 0, read_file_stamp(path), Buffer()
+    if must_start:
+        session.start_job(start_count)
+    try:
+        while True:
+            was_running, poll_time = session.job.is_running(), time.monotonic()
+            status = library.mc_python_get_progress(
+                session.client, ctypes.c_uint64(row_count), ctypes.byref(reply)
+            )
+            # A master repairs a damaged log from its replicas, or else stops and names the damage.
+            if status != ERROR_CORRUPTION or start_count > 1:
+                check_status(status)
+            progress = {} if status == ERROR_CORRUPTION else reply.parse_json()
+            # A master that has taken over on another host replaces the file if its call differs.
+            if (current_stamp := read_file_stamp(path)) not in (stamp, None):
+                try:
+                    check_status(library.mc_python_check_first_call(session.client, *call))
+                except Error:
+                    session.job.detach()
+                    raise
+                stamp = current_stamp
+            if progress_bar and progress:
+                progress_bar.update(**progress)
+            if not was_running and progress.get("has_ended"):
+                if error := session.job.wait_for_end():
+                    raise error
+                return
+            if not was_running:
+                session.start_job(start_count)
+                start_count += 1
+            # Polling delays the call by at most 0.5%, and takes at most a fifth of a processor.
+            now = time.monotonic()
+            time.sleep(min(max((now - start_time) / 200, (now - poll_time) * 4, 0.0005), 0.25))
+    finally:
+        if progress_bar:
+            progress_bar.close()
+
+
+def map(
+    function: Callable[..., Any],
+    table: Any,
+    *,
+    output: str | os.PathLike[str] | None = None,
+    config: str | os.PathLike[str] | None = None,
+    workers: int | None = None,
+    shared: Mapping[str, Any] | None = None,
+    result_type: Any = None,
+    units: Mapping[str, str] | None = None,
+    precision: Mapping[str, float] | None = None,
+    unit_timeout: float | str | None = None,
+    accept_changes: bool = False,
+    recompute: bool = False,
+    progress: bool = True,
+) -> Results:
+    """Calls `function(**row)` for each row of `table`, and saves each result durably in `output`.
+
+    `table` is a dict of columns, a DataFrame, a structured array or a list of dicts. The function returns a
+    number, a str, an array, or a dict of them. A repeated call resumes the run, and may add rows. The other arguments are those
+    of Pool.
+
+    Raises:
+        UnitsFailedError: Some units failed in every attempt. Its attribute `results` has the others.
+        RefusedError: `output` belongs to another table or function.
+        StoppedError: The job was cancelled, or an error stopped it.
+    """
+    if output is None and "METACOMM_RANK" not in os.environ:
+        raise TypeError("metacomm.map needs the argument output, the directory for the results")
+    session = Session(
+        output=output,
+        config=config,
+        workers=workers,
+        shared=shared,
+        result_type=result_type,
+        units=units,
+        precision=precision,
+        unit_timeout=unit_timeout,
+        accept_changes=accept_changes,
+        recompute=recompute,
+        progress=progress,
+    )
+    columns = pack_table(table)
+    if repeated_names := {column.name for column in columns} & set(shared or ()):
+        raise ValueError(f"{min(repeated_names)!r} is both a column and a shared input")
+    call = session.describe_call(session.functions.pack_function(function), columns, is_table=True)
+    is_replaced = session.store_first_call(call, is_sequential=True)
+    store_table_index(session.output_directory, table)
+    if is_replaced and session.is_detached and isinstance(session.job, LaunchedJob):
+        session.job.options += ["--appended-row-count", str(columns[0].row_count)]
+    try:
+        must_start = is_replaced or recompute or isinstance(session.job, EnclosingJob)
+        wait_for_rows(session, call, columns[0].row_count, must_start)
+    finally:
+        session.close()
+    results = Results(session.output_directory)
+    if results.failed_count:
+        error = make_failure_error(dict(results.failures), results.unit_count, session.output_directory)
+        error.results = results
+        raise error
+    return results

@@ -1,0 +1,354 @@
+#include "bindings/python/call_matcher.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/checksum.h"
+#include "bindings/python/call_comparison.h"
+#include "bindings/python/call_protocol.h"
+#include "result_log/reader/log_snapshot.h"
+#include "result_log/reader/position_reader.h"
+#include "wire/directory_layout.h"
+
+namespace metacomm::python {
+namespace {
+
+// A record of submitted calls ends at this size.
+constexpr size_t kRecordSize = size_t{1} << 20;
+// A request ends at this size.
+constexpr size_t kRequestSize = size_t{32} << 20;
+
+}  // namespace
+
+CallMatcher::CallMatcher(std::string output_directory, StoredCall first_call, bool accepts_changes,
+                         Visitor visitor)
+    : output_directory_(std::move(output_directory)),
+      directory_(GetPosixFileSystem(), output_directory_ + "/" + kResultLogDirectory),
+      first_call_(std::move(first_call)),
+      accepts_changes_(accepts_changes),
+      visitor_(std::move(visitor)),
+      scanner_(directory_) {}
+
+CallMatcher::CallKey CallMatcher::ComputeKey(uint64_t definition_key, const InputBlock& rows) {
+  const Bytes bytes = Serialize(std::pair(definition_key, rows));
+  return {ComputeChecksum(bytes), ComputeChecksum(bytes, 0x9e3779b97f4a7c15)};
+}
+
+void CallMatcher::ReadLog() {
+  uint64_t end_position = directory_.ReadCommitPoint().position;
+  if (state().end_position == 0)
+    end_position =
+        std::max(end_position, directory_.ReadCheckpoint().value_or(Checkpoint()).state.end_position);
+  while (const std::optional<LogEntry> entry = scanner_.ReadEntry(end_position)) {
+    const RecordType type = entry->record.header.type;
+    if (type == RecordType::kAddition) ReadAddition(entry->record);
+    if (type == RecordType::kGeneration) ReadGeneration();
+    if (type == RecordType::kEpoch && endpoint_) endpoint_->address = {};
+    if (entry->units.empty()) continue;
+    outcome_positions_.resize(std::max<uint64_t>(outcome_positions_.size(), entry->units.back() + 1));
+    entry->units.ForEach([&](uint64_t unit_id) { outcome_positions_[unit_id] = entry->record.position; });
+    if (entry->positions.size() > 1) fragment_positions_[entry->units.front()] = entry->positions;
+    VisitOutcomes(*entry, entry->units.Intersect(awaited_units_));
+  }
+}
+
+void CallMatcher::ReadAddition(const Record& record) {
+  const auto [first_unit, end_unit, calls] = ParseLoggedCalls(record);
+  if (calls.endpoint) endpoint_ = calls.endpoint;
+  if (calls.sequence_number > 0 && calls.sequence_number <= sequential_calls_.size() + 1) {
+    sequential_calls_.resize(calls.sequence_number - 1);
+    sequential_calls_.emplace_back(first_unit, record.position);
+  }
+  uint64_t unit_id = first_unit;
+  for (const InputBlock& rows : calls.calls) {
+    if (const auto sent = assigned_parts_.find(unit_id + rows.unit_count); sent != assigned_parts_.end()) {
+      sent->second->rows.payload = {};
+    } else {
+      unclaimed_calls_.emplace(ComputeKey(calls.definition_key, rows),
+                               UnitRange{unit_id, unit_id + rows.unit_count});
+    }
+    unit_id += rows.unit_count;
+  }
+}
+
+// A script may rightly make other calls from the new outcomes of retried units.
+void CallMatcher::ReadGeneration() {
+  const RangeSet& units = state().generations.generations().back().record.discarded_units;
+  while (!units.empty() && !sequential_calls_.empty() && sequential_calls_.back().first > units.front())
+    sequential_calls_.pop_back();
+}
+
+void CallMatcher::VisitOutcomes(const LogEntry& entry, const RangeSet& units) {
+  if (units.empty()) return;
+  if (entry.failure) return VisitOutcome(units.front(), 0, AsBytes(entry.failure->message));
+  if (entry.batch->fragment) {
+    const StoredResult result =
+        PositionReader(directory_).ReadFragments(units.front(), fragment_positions_.at(units.front()));
+    return VisitOutcome(units.front(), result.type_id, result.bytes);
+  }
+  entry.batch->ForEachResult([&](uint64_t unit_id, ByteView result) {
+    if (units.Contains(unit_id)) VisitOutcome(unit_id, entry.batch->type_id, result);
+  });
+}
+
+void CallMatcher::VisitLoggedOutcomes(const RangeSet& units) {
+  std::map<uint64_t, RangeSet> units_by_position;
+  units.ForEach([&](uint64_t unit_id) {
+    if (state().HasOutcome(unit_id)) units_by_position[outcome_positions_[unit_id]].Insert(unit_id);
+  });
+  if (units_by_position.empty()) return;
+  PositionReader reader(directory_);
+  for (const auto& [position, record_units] : units_by_position) {
+    if (state().failed_units.Contains(record_units.front())) {
+      VisitOutcomes(
+          {.failure = Deserialize<UnitFailure>(reader.ReadRecord(position, RecordType::kFailure).body)},
+          record_units);
+    } else {
+      VisitOutcomes({.batch = ParseResultBatch(reader.ReadRecord(position, RecordType::kBatch).body)},
+                    record_units);
+    }
+  }
+}
+
+void CallMatcher::VisitOutcome(uint64_t unit_id, uint64_t type_id, ByteView value) {
+  const auto assigned = assigned_parts_.upper_bound(unit_id);
+  Part& part = *assigned->second;
+  awaited_units_.Erase(unit_id);
+  visitor_.handle_outcome({part.call_id, part.rows.first_unit + unit_id - *part.first_unit, unit_id,
+                           outcome_positions_[unit_id], type_id, value});
+  if (--part.remaining_count > 0) return;
+  assigned_parts_.erase(assigned);
+  parts_.erase({part.call_id, part.rows.first_unit});
+}
+
+void CallMatcher::AddCall(uint64_t call_id, StoredCall call, CallKind kind) {
+  is_sequential_ = is_sequential_ && kind == CallKind::kSequentialMap;
+  if (kind == CallKind::kSequentialMap && !is_sequential_) kind = CallKind::kMap;
+  AddedCall added{call_id, std::move(call), kind};
+  if (kind == CallKind::kSubmitted) return SplitCall(added);
+  // Only the log shows whether it is in a file.
+  added_calls_.push_back(std::move(added));
+}
+
+void CallMatcher::AddPart(Part part) {
+  part.remaining_count = part.rows.unit_count;
+  const PartId id(part.call_id, part.rows.first_unit);
+  parts_.emplace_hint(parts_.end(), id, std::move(part));
+  unsent_parts_.insert(unsent_parts_.end(), id);
+}
+
+void CallMatcher::SplitCall(const AddedCall& added) {
+  const StoredCall& call = added.call;
+  Definition definition{0, {call.code_digests, SerializeChangedDefinition(first_call_, call)}};
+  if (!definition.contents.changed_definition.empty()) {
+    // A pickled function differs between processes.
+    const bool is_first_function = call.code_digests == first_call_.code_digests;
+    definition.key =
+        1 | ComputeChecksum(AsBytes(call.definition.options),
+                            is_first_function ? 0 : ComputeChecksum(Serialize(call.code_digests)));
+  }
+  const auto shared_definition = std::make_shared<const Definition>(std::move(definition));
+  const auto add_rows = [&](uint64_t call_id, const InputBlock& rows) {
+    AddPart({call_id, added.kind == CallKind::kSequentialMap ? ++sequence_number_ : 0, shared_definition,
+             rows, ComputeKey(shared_definition->key, rows)});
+  };
+  const CallRows rows(call);
+  if (added.kind == CallKind::kSubmitted) {
+    for (uint64_t index = 0; index < call.row_count; ++index)
+      add_rows(added.call_id + index, {0, 1, {}, call.columns.front().Slice(rows.GetCell(index, 0))});
+    return;
+  }
+  const auto append_row = [&](uint64_t index, Bytes& output) { rows.AppendRow(index, output); };
+  for (const InputBlock& block : MakeInputBlocks({0, call.row_count}, append_row))
+    add_rows(added.call_id, block);
+}
+
+bool CallMatcher::MatchCallFile(const AddedCall& added) {
+  if (!state().job || next_file_unit_ >= state().job->round_ends.back()) return false;
+  const std::optional<StoredCall> stored = ReadCall(GetCallPath(output_directory_, next_file_unit_));
+  const std::string refusal =
+      stored ? DescribeRefusal(output_directory_, next_file_unit_, *stored, added.call) : "";
+  if (!stored || (!refusal.empty() && (accepts_changes_ || added.kind != CallKind::kSequentialMap))) {
+    next_file_unit_ = UINT64_MAX;
+    return false;
+  }
+  if (!refusal.empty()) {
+    visitor_.handle_refusal(added.call_id, refusal);
+    return true;
+  }
+  const uint64_t first_unit = std::exchange(next_file_unit_, next_file_unit_ + stored->row_count);
+  const CallKey key(0, first_unit);
+  unclaimed_calls_.emplace(key, UnitRange{first_unit, next_file_unit_});
+  AddPart({.call_id = added.call_id, .rows = {0, static_cast<uint32_t>(stored->row_count)}, .key = key});
+  return true;
+}
+
+void CallMatcher::AssignUnits(Part& part, uint64_t first_unit) {
+  const uint64_t end_unit = first_unit + part.rows.unit_count;
+  part.first_unit = first_unit;
+  assigned_parts_[end_unit] = &part;
+  awaited_units_.Insert(first_unit, end_unit);
+  if (part.call_id < released_call_id_) open_unit_count_ = std::max(open_unit_count_, end_unit);
+}
+
+bool CallMatcher::ClaimUnits(Part& part, RangeSet& claimed_units) {
+  for (auto call = unclaimed_calls_.lower_bound(part.key);
+       call != unclaimed_calls_.end() && call->first == part.key;) {
+    const RangeSet units(call->second.begin, call->second.end);
+    call = unclaimed_calls_.erase(call);
+    const RangeSet withdrawn_units = units.Intersect(state().withdrawn_units);
+    // Restoring a unit begins a generation, which only saved results are worth.
+    const bool is_cancelled = withdrawn_units == units && units.Intersect(state().saved_units).empty();
+    if (is_cancelled || cancelled_units_.Contains(units.front())) continue;
+    restored_units_.Insert(withdrawn_units);
+    claimed_units.Insert(units);
+    part.rows.payload = {};
+    AssignUnits(part, units.front());
+    return true;
+  }
+  return false;
+}
+
+std::string CallMatcher::DescribeDifference(const Part& part) const {
+  const auto [first_unit, position] = sequential_calls_[part.sequence_number - 1];
+  PositionReader reader(directory_);
+  const CallRecord stored = ParseLoggedCalls(reader.ReadRecord(position, RecordType::kAddition)).record;
+  const InputBlock& rows = stored.calls.at(0);
+  const std::string subject = DescribeCall(output_directory_, first_unit - rows.first_unit);
+  if (rows.first_unit != part.rows.first_unit || rows.unit_count != part.rows.unit_count)
+    return FormatInputRefusal(
+        subject, fmt::format("had {} inputs, and now has {}", rows.GetEndUnit(), part.rows.GetEndUnit()));
+  for (uint64_t index = rows.first_unit; index < rows.GetEndUnit(); ++index) {
+    if (!std::ranges::equal(rows.GetInput(index), part.rows.GetInput(index)))
+      return FormatInputRefusal(subject, DescribeOtherInput(index));
+  }
+  const auto stored_digests =
+      stored.definition_key == 0
+          ? first_call_.code_digests
+          : ParseLoggedCalls(reader.ReadRecord(stored.definition_position, RecordType::kAddition))
+                .record.definition.value()
+                .code_digests;
+  std::set<std::string> changes = ListChangedCode(stored_digests, part.definition->contents.code_digests);
+  if (changes.empty()) changes.insert(kOptionsChange);
+  return FormatChangeRefusal(subject, changes);
+}
+
+void CallMatcher::MatchCalls() {
+  for (; !added_calls_.empty(); added_calls_.pop_front()) {
+    if (!MatchCallFile(added_calls_.front())) SplitCall(added_calls_.front());
+  }
+  RangeSet claimed_units;
+  std::map<uint64_t, std::string> refusals;
+  std::erase_if(unsent_parts_, [&](const PartId& id) {
+    Part& part = parts_.at(id);
+    if (ClaimUnits(part, claimed_units)) return true;
+    if (!accepts_changes_ && part.sequence_number > 0 && part.sequence_number <= sequential_calls_.size())
+      refusals.try_emplace(part.call_id, DescribeDifference(part));
+    return false;
+  });
+  if (!accepts_changes_ && !claimed_units.empty())
+    changed_files_.merge(files_.ListChangedFiles(state(), claimed_units));
+  if (!changed_files_.empty()) {
+    claimed_units.ForEach([&](uint64_t unit_id) {
+      const Part& part = *assigned_parts_.upper_bound(unit_id)->second;
+      if (!refusals.contains(part.call_id))
+        refusals[part.call_id] =
+            FormatChangeRefusal(DescribeCall(output_directory_, unit_id), changed_files_);
+    });
+  }
+  for (const auto& [call_id, message] : refusals) {
+    // The script may go on with the right call.
+    if (const uint64_t number = parts_.lower_bound({call_id, 0})->second.sequence_number)
+      sequence_number_ = number - 1;
+    RemoveCall(call_id);
+    visitor_.handle_refusal(call_id, message);
+  }
+  VisitLoggedOutcomes(claimed_units.Intersect(awaited_units_));
+}
+
+void CallMatcher::ReleaseCalls(uint64_t end_call_id) {
+  for (auto part = parts_.lower_bound({released_call_id_, 0});
+       part != parts_.end() && part->first.first < end_call_id; ++part) {
+    if (const std::optional<uint64_t> first_unit = part->second.first_unit)
+      open_unit_count_ = std::max(open_unit_count_, *first_unit + part->second.rows.unit_count);
+  }
+  released_call_id_ = end_call_id;
+}
+
+void CallMatcher::RemoveCall(uint64_t call_id) {
+  for (auto entry = parts_.lower_bound({call_id, 0}); entry != parts_.end() && entry->first.first == call_id;
+       entry = parts_.erase(entry)) {
+    const Part& part = entry->second;
+    unsent_parts_.erase(entry->first);
+    if (!part.first_unit) continue;
+    const UnitRange units{*part.first_unit, *part.first_unit + part.rows.unit_count};
+    assigned_parts_.erase(units.end);
+    awaited_units_.Erase(units.begin, units.end);
+    if (units.end <= state().job.value().unit_count) unclaimed_calls_.emplace(part.key, units);
+  }
+}
+
+void CallMatcher::CancelCall(uint64_t call_id) {
+  const auto part = parts_.find({call_id, 0});
+  if (part != parts_.end() && part->second.first_unit) {
+    for (RangeSet* units : {&cancelled_units_, &unsent_cancelled_units_})
+      units->Insert(*part->second.first_unit);
+  }
+  RemoveCall(call_id);
+}
+
+void CallMatcher::AbandonCalls() {
+  added_calls_.clear();
+  while (!parts_.empty()) RemoveCall(parts_.begin()->first.first);
+  is_sequential_ = false;
+}
+
+PoolRequest CallMatcher::MakeRequest(uint64_t& unit_count) {
+  PoolRequest request;
+  for (size_t request_size = 0, record_size = 0; !unsent_parts_.empty() && request_size < kRequestSize;) {
+    Part& part = parts_.at(unsent_parts_.extract(unsent_parts_.begin()).value());
+    const Definition& definition = *part.definition;
+    if (request.records.empty() || request.records.back().definition_key != definition.key ||
+        request.records.back().sequence_number + part.sequence_number > 0 || record_size >= kRecordSize) {
+      request.records.push_back({.sequence_number = part.sequence_number, .definition_key = definition.key});
+      record_size = 0;
+      if (definition.key != 0 && sent_definitions_.insert(definition.key).second) {
+        request.records.back().definition = definition.contents;
+        request_size += definition.contents.changed_definition.size();
+      }
+    }
+    request.records.back().calls.push_back(part.rows);
+    record_size += part.rows.payload.size();
+    request_size += part.rows.payload.size();
+    AssignUnits(part, std::exchange(unit_count, unit_count + part.rows.unit_count));
+  }
+  request.withdrawn_units = std::exchange(unsent_cancelled_units_, {});
+  request.restored_units = restored_units_ = restored_units_.Intersect(state().withdrawn_units);
+  request.open_unit_count = open_unit_count_;
+  return request;
+}
+
+void CallMatcher::HandleDisconnection() {
+  const uint64_t unit_count = state().job ? state().job->unit_count : 0;
+  for (auto sent = assigned_parts_.upper_bound(unit_count); sent != assigned_parts_.end();
+       sent = assigned_parts_.erase(sent)) {
+    sent->second->first_unit.reset();
+    unsent_parts_.emplace(sent->second->call_id, sent->second->rows.first_unit);
+  }
+  awaited_units_.Erase(unit_count, INT64_MAX);
+  // Other calls may get these unit ids. A cancelled call that the log turns out to have is then computed.
+  cancelled_units_.Erase(unit_count, INT64_MAX);
+  unsent_cancelled_units_ = cancelled_units_.Subtract(state().withdrawn_units);
+  open_unit_count_ = std::min(open_unit_count_, unit_count);
+  sent_definitions_.clear();
+}
+
+RangeSet CallMatcher::ListUnclaimedUnits() const {
+  RangeSet units;
+  for (const auto& [key, range] : unclaimed_calls_) units.Insert(range.begin, range.end);
+  return units.Subtract(state().saved_units).Subtract(state().failed_units);
+}
+
+}  // namespace metacomm::python

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "bindings/python/call_matcher.h"
+#include "bindings/python/schema.h"
+#include "transport/connection.h"
+
+namespace metacomm::python {
+
+// The script's end of a Pool: it follows the log, and keeps a connection to the latest master. One thread
+// uses it, but any may call Wake.
+class PoolClient {
+ public:
+  // The row of Reply::outcomes for one unit. Its value has `size` bytes of Reply::values.
+  struct OutcomeHeader {
+    uint64_t call_id, row_index, unit_id, position;
+    int64_t type_index;  // Among all schemas that have been reported, or -1 for the message of a failure.
+    uint64_t size;
+  };
+  struct Reply {
+    std::vector<OutcomeHeader> outcomes;
+    Bytes values;  // Native.
+    std::vector<nlohmann::json> new_schemas;
+    std::vector<std::pair<uint64_t, std::string>> refusals;  // By call id.
+    std::vector<std::string> warnings;                       // About these outcomes.
+    uint64_t worker_count = 0;
+    bool may_match = true;  // The log may have a call that the script makes later.
+  };
+  enum class Closing : uint8_t {
+    kOpen,
+    kFinish,    // The job ends once every logged call has its outcomes.
+    kWithdraw,  // It drops the calls that only an earlier script has made.
+  };
+
+  // The output directory has the first call. With `needs_master`, no call is matched until a master has
+  // started.
+  PoolClient(const std::string& output_directory, bool accepts_changes, bool needs_master);
+
+  CallMatcher& matcher() { return matcher_; }
+  // Matches and sends calls. Unless that gives outcomes, waits up to `timeout` for an event. The reply is
+  // valid until the next call. Throws kInvalidArgument if the running job has another first call.
+  const Reply& Exchange(bool is_job_running, Closing closing, Duration timeout);
+  void Wake() { loop_.Wake(); }
+
+ private:
+  void AddOutcome(const CallMatcher::Outcome& outcome);
+  void ReadLog();
+  void Connect();
+  void Disconnect();
+  void SendRequest(Closing closing);
+
+  const std::string output_directory_;
+  const uint64_t first_call_digest_;
+  bool needs_master_;
+  CallMatcher matcher_;
+  Reply reply_;
+  std::map<uint64_t, std::pair<int64_t, AbiConverter>> converters_;  // With their indices, by type id.
+
+  EventLoop loop_;
+  std::unique_ptr<Connection> connection_;
+  uint64_t connected_epoch_ = 0;
+  TimePoint next_dial_time_, request_time_;
+  PoolNotice notice_;
+  std::optional<uint64_t> master_unit_count_;  // Set by the first notice. It includes what has been sent.
+  bool has_caught_up_ = false;                 // The log has all that the master had before this connection.
+  Bytes previous_request_;
+};
+
+}  // namespace metacomm::python

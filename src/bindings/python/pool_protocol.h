@@ -1,0 +1,69 @@
+// How the calls of a Pool reach the log (docs/internals/python-client.md). The script sends them to the
+// master, which stores them as the inputs of AdditionRecords. The script reads their outcomes from its copy
+// of the log.
+#pragma once
+
+#include "ensemble/protocol/input_store.h"
+#include "result_log/storage/log_replay.h"
+
+namespace metacomm::python {
+
+// The function and types of calls that differ in them from the first call.
+struct LoggedDefinition {
+  std::map<std::string, std::string> code_digests;
+  SharedBytes changed_definition;  // As in PoolInput.
+  METACOMM_FIELDS(code_digests, changed_definition)
+};
+
+// Where a master accepts the script's connection.
+struct PoolEndpoint {
+  SocketAddress address;
+  uint64_t first_call_digest = 0;
+  METACOMM_FIELDS(address, first_call_digest)
+};
+
+// Calls with one definition. A Pool.map with over 1 MiB of rows is several calls.
+struct CallRecord {
+  std::vector<InputBlock>
+      calls;  // The rows of each. `first_unit` is the index of its first row in a Pool.map.
+  // Counts from 1 in a script that has made nothing but calls of Pool.map on its main thread. Otherwise 0.
+  uint64_t sequence_number = 0;
+  uint64_t definition_key = 0;                 // 0 for the definition of the first call.
+  std::optional<LoggedDefinition> definition;  // Only where a connection first uses it.
+  // The master sets these.
+  uint64_t definition_position = 0;      // Of a record with `definition`.
+  uint64_t previous_position = 0;        // Of the previous AdditionRecord, or 0.
+  std::optional<PoolEndpoint> endpoint;  // In a record without calls.
+  METACOMM_FIELDS(calls, sequence_number, definition_key, definition, definition_position, previous_position,
+                  endpoint)
+};
+
+// A CallRecord in the log.
+struct LoggedCalls {
+  uint64_t first_unit = 0, end_unit = 0;
+  CallRecord record;
+};
+
+inline LoggedCalls ParseLoggedCalls(const Record& record) {
+  const auto addition = Deserialize<AdditionRecord>(record.body);
+  return {addition.first_unit, addition.end_unit, Deserialize<CallRecord>(addition.inputs)};
+}
+
+// From the script. Its calls get the next unit ids. An empty one shows that the script is alive.
+struct PoolRequest {
+  std::vector<CallRecord> records;
+  RangeSet withdrawn_units, restored_units;
+  uint64_t open_unit_count = 0;  // Later units wait, so that the script can cancel them.
+  bool is_closing = false;
+  METACOMM_FIELDS(records, withdrawn_units, restored_units, open_unit_count, is_closing)
+};
+
+// From the master: at once, after each commit, and periodically.
+struct PoolNotice {
+  uint64_t unit_count = 0;
+  uint64_t commit_position = 0;
+  uint64_t worker_count = 0;
+  METACOMM_FIELDS(unit_count, commit_position, worker_count)
+};
+
+}  // namespace metacomm::python

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "base/system/event_loop.h"
+#include "ensemble/master/master_node.h"
+
+namespace metacomm {
+
+struct UnitSourceMaster {
+  EventLoop& loop;
+  const ProcessContext& context;
+  ResultLog& log;
+  MasterNode& node;
+  // Lets the units below a count run. Also call it after a change to `node`, or of IsClosed.
+  std::function<void(uint64_t unit_count)> open_units;
+};
+
+// Adds units to a running job from outside of the master, and stores their inputs in the log. They depend on
+// no outcome. It lives on the progress thread.
+class UnitSource {
+ public:
+  virtual ~UnitSource() = default;
+  virtual void HandleCommit() = 0;
+  // Whether the job ends with the open units. It never becomes false again.
+  virtual bool IsClosed() const = 0;
+};
+
+}  // namespace metacomm

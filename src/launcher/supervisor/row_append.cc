@@ -1,0 +1,63 @@
+#include "launcher/supervisor/row_append.h"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "base/checksum.h"
+#include "base/files/process_lock.h"
+#include "launcher/supervisor/control.h"
+#include "launcher/supervisor/supervisor.h"
+#include "launcher/takeover/holder_directory.h"
+#include "result_log/reader/result_reader.h"
+#include "wire/directory_layout.h"
+
+namespace metacomm {
+namespace {
+
+constexpr Duration kPollInterval = 100ms;
+
+bool HasRows(const Path& directory, uint64_t row_count) {
+  try {
+    const ResultReader reader(directory);
+    const LogState& state = reader.state();
+    // A limit hides the rows above it.
+    return state.job && (state.job->unit_count >= row_count || state.withdrawn_units.Contains(row_count - 1));
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kNotFound) throw;
+    return false;
+  }
+}
+
+}  // namespace
+
+void AppendRows(RunOptions& options, const std::string& file_name, uint64_t row_count,
+                const std::function<void(const Path& directory)>& store_rows) {
+  const Path directory = ResolveRunDirectory(options.output_directory);
+  if (!FindLivePlan(directory)) return;
+  if (IsStandbyDirectory(directory)) {
+    throw Error(ErrorCode::kInvalidArgument, fmt::format("the master of the job in {0} runs on another host, "
+                                                         "which `metacomm status {0}` names; add the rows "
+                                                         "there, or after the job has ended",
+                                                         options.output_directory.string()));
+  }
+  {
+    const auto lock =
+        ProcessLock::TryAcquire(directory / kRunDirectory / (std::string("append") + kLockExtension));
+    if (!lock)
+      throw Error(ErrorCode::kInvalidArgument,
+                  "another command is adding rows to the job in " + directory.string());
+    store_rows(directory);
+    SubmitCommand(directory,
+                  {.kind = SteeringCommand::Kind::kSetFiles,
+                   .value = row_count,
+                   .file_digests = {{file_name, ComputeChecksum(AsBytes(ReadFile(directory / file_name)))}}});
+  }
+  while (FindLivePlan(directory) && !HasRows(directory, row_count))
+    std::this_thread::sleep_for(kPollInterval);
+  options.additional_lock_name = fmt::format("append-{}", row_count);
+  if (!options.is_quiet)
+    fmt::print(stderr, "metacomm: the job in {} has {} rows now\n", directory.string(), row_count);
+}
+
+}  // namespace metacomm

@@ -1,0 +1,93 @@
+"""`metacomm limit`, and rows that are added to a running job."""
+
+import pytest
+from revision_support import UNIT_COUNT, Probe
+from table_support import format_numbered_table, list_column, run_table, start_table
+
+
+def make_command(workspace):
+    """Member 3 fails, and members 5 and 6 wait for the removal of the file `hold`."""
+    directory = workspace.directory
+    return [
+        "sh",
+        "-c",
+        f"echo {{x}} | tee -a {directory}/executions; "
+        f"case {{x}} in 3) [ ! -e {directory}/fail ];; "
+        f"5|6) while [ -e {directory}/hold ]; do sleep 0.05; done;; esac",
+    ]
+
+
+def list_executions(workspace):
+    return sorted(map(int, (workspace.directory / "executions").read_text().split()))
+
+
+def test_limit_ends_the_job_whatever_has_failed_above_and_undo_restores_the_rest(workspace):
+    hold_path, fail_path = workspace.write_file("hold", ""), workspace.write_file("fail", "")
+    table, command = format_numbered_table(20), make_command(workspace)
+    job = start_table(workspace, table, *command)
+    job.wait_for_status(lambda status: status["saved_count"] >= 4)
+    workspace.run_metacomm("limit", "output", 3)
+    job.wait_for_exit()
+    for _ in range(2):
+        assert list_column(job, "stdout") == ["0\n", "1\n", "2\n"]
+        status = job.get_status()
+        assert [status[key] for key in ("state", "unit_count", "saved_count", "failed_count")] == [
+            "complete",
+            3,
+            3,
+            0,
+        ]
+        job.verify_results()
+        job = run_table(workspace, table, *command)
+    hold_path.unlink()
+    fail_path.unlink()
+    workspace.run_metacomm("limit", "output", "--undo")
+    assert "4\n" in list_column(job, "stdout")
+    workspace.run_metacomm("retry", "output")
+    job = run_table(workspace, table, *command)
+    assert list_column(job, "stdout") == [f"{index}\n" for index in range(20)]
+    assert list_executions(workspace).count(4) == 1
+
+
+def test_limit_is_undone_in_a_running_job(workspace):
+    probe = Probe(workspace)
+    job = probe.start_held(2)
+    workspace.run_metacomm("limit", "output", 3)
+    job.wait_for_status(lambda status: status["unit_count"] == 3)
+    workspace.run_metacomm("limit", "output", "--undo")
+    probe.release()
+    job.wait_for_exit()
+    assert f"handled sum: {UNIT_COUNT}" in job.read_output()
+    job.verify_results()
+
+
+def test_limit_is_refused_for_a_program_with_rounds(workspace):
+    probe = Probe(workspace, round_count=3)
+    job = probe.start_held(2)
+    assert "adds units" in workspace.run_metacomm("limit", "output", 1, expected_status=2).stderr
+    probe.release()
+    job.wait_for_exit()
+
+
+@pytest.mark.parametrize("has_replicas", [False, True])
+def test_rows_are_appended_without_a_stop(workspace, has_replicas):
+    hold_path, command = workspace.write_file("hold", ""), make_command(workspace)
+    configuration = workspace.write_configuration(
+        [{"name": "home", "workers": 3}], log_replicas=2 * has_replicas
+    )
+    job = start_table(workspace, format_numbered_table(6), *command, configuration=configuration)
+    job.wait_for_saved_count(5)
+    workers = job.find_processes("worker")
+    longer_table = format_numbered_table(10)
+    refused_job = run_table(workspace, longer_table, *command, configuration=configuration, expected_status=2)
+    assert "add --append" in refused_job.read_output()
+    appending_job = start_table(
+        workspace, longer_table, *command, configuration=configuration, options=["--append"]
+    )
+    job.wait_for_status(lambda status: status["unit_count"] == 10)
+    assert job.find_processes("worker") == workers
+    hold_path.unlink()
+    job.wait_for_exit()
+    appending_job.wait_for_exit()
+    assert list_column(job, "stdout") == [f"{index}\n" for index in range(10)]
+    assert [index for index in list_executions(workspace) if index < 5] == [*range(5)]
