@@ -25,8 +25,11 @@ struct TakeoverStatus {
   bool is_available = false;
   std::string reason;  // Why it is not.
   std::vector<HolderStatus> holders;
+  bool is_copy_current = false;  // The log of this directory has what the master saved some seconds ago.
+  bool has_serving_master = false;
   double updated_at = 0;
-  METACOMM_JSON_FIELDS(TakeoverStatus, is_available, reason, holders, updated_at)
+  METACOMM_JSON_FIELDS(TakeoverStatus, is_available, reason, holders, is_copy_current, has_serving_master,
+                       updated_at)
 };
 
 }  // namespace metacomm

@@ -12,8 +12,8 @@
 namespace metacomm {
 namespace {
 
-LogHolder::MasterExit ClassifyMasterExit(const ProcessState& state, const ProcessRecord* record) {
-  using enum LogHolder::MasterExit;
+MasterExit ClassifyMasterExit(const ProcessState& state, const ProcessRecord* record) {
+  using enum MasterExit;
   if (record == nullptr) return kFailedStart;
   if (WasKilled(state.exit) || state.is_finished || record->GetExitReason() == ExitReason::kRestart ||
       state.final_state == JobState::kCancelled) {
@@ -42,6 +42,15 @@ HolderSlot::HolderSlot(EventLoop& loop, const NodeAgentOptions& options, const J
   if (has_takeover_ && index_ == kOriginHolder) StartHolder();
 }
 
+ProcessContext HolderSlot::MakeContext() const {
+  return {.job = job_,
+          .secret = ReadFile(options_.job_directory / kSecretFile),
+          .site = job_.master_site,
+          .host = options_.plan.host,
+          .data_directory = log_directory_,
+          .run = run_};
+}
+
 void HolderSlot::StartHolder() {
   const RunFile run_file{job_.job_id, run_};
   const bool is_origin = index_ == kOriginHolder;
@@ -53,11 +62,7 @@ void HolderSlot::StartHolder() {
       is_origin ? range_.command : options_.plan.master_command,
       working_directory.empty() ? std::filesystem::current_path().string() : working_directory};
   holder_.emplace(loop_,
-                  LogHolderOptions{.context = {.job = job_,
-                                               .secret = ReadFile(options_.job_directory / kSecretFile),
-                                               .site = job_.master_site,
-                                               .host = options_.plan.host,
-                                               .run = run_},
+                  LogHolderOptions{.context = MakeContext(),
                                    .index = index_,
                                    .directory = directory,
                                    .agent_name = options_.plan.name,
@@ -75,7 +80,7 @@ void HolderSlot::StartHolder() {
 
 std::optional<ProcessRole> HolderSlot::GetRole() const {
   if (!holder_) return range_.role;
-  if (holder_->GetTask() == LogHolder::Task::kNone) return std::nullopt;
+  if (holder_->GetTask() == LogHolder::Task::kNone || end_committer_) return std::nullopt;
   return holder_->GetTask() == LogHolder::Task::kMaster ? ProcessRole::kMaster : ProcessRole::kReplica;
 }
 
@@ -117,6 +122,36 @@ void HolderSlot::DetachRecord() {
   if (record_ != nullptr) memory_ = record_->GetHolderMemory();
   record_ = nullptr;
   if (holder_) holder_->SetRecord(nullptr);
+}
+
+bool HolderSlot::StartCommittingEnd(const ProcessState& state, std::function<void()> on_committed) {
+  if (!holder_ || state.role != ProcessRole::kMaster || !state.final_state || record_ == nullptr ||
+      std::exchange(ended_incarnation_, state.incarnation) == state.incarnation ||
+      ClassifyMasterExit(state, record_) != MasterExit::kOrdinary || record_->GetHeartbeatCount() == 0 ||
+      record_->GetMasterFault() != MasterFault::kNone || DecideRestart(state, {}) != RestartDecision::kEnd ||
+      !holder_->PrepareEnd()) {
+    return false;
+  }
+  const HolderMemory memory = record_->GetHolderMemory();
+  const JobOutcome outcome = GetFinalOutcome(state, options_.plan.site);
+  try {
+    end_committer_.emplace(MakeContext(), index_, memory,
+                           RunEnd{memory.promised_epoch, options_.session, outcome.exit_status,
+                                  outcome.message, GetShellStatus(state.exit)},
+                           holder_->state().is_origin_reachable);
+  } catch (const Error&) {
+    return false;  // The job's directory is lost.
+  }
+  PollEndCommitter(std::move(on_committed));
+  return true;
+}
+
+void HolderSlot::PollEndCommitter(std::function<void()> on_committed) {
+  end_timer_.Start(5ms, [this, on_committed = std::move(on_committed)] {
+    if (!end_committer_.value().Poll(*record_)) return PollEndCommitter(on_committed);
+    end_committer_.reset();
+    on_committed();
+  });
 }
 
 bool HolderSlot::HandleExit(ProcessState& state) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "launcher/agent/process_state.h"
+#include "launcher/takeover/end_committer.h"
 #include "launcher/takeover/log_holder.h"
 
 namespace metacomm {
@@ -31,6 +32,9 @@ class HolderSlot {
   void AttachRecord(ProcessRecord& record);
   // Call before the record is destroyed.
   void DetachRecord();
+  // Call before HandleExit. Returns true if the exit ends the run, which is committed first: the caller then
+  // handles the exit again in `on_committed`.
+  bool StartCommittingEnd(const ProcessState& state, std::function<void()> on_committed);
   // Call after each exit. Returns true if the process has ended for another role, and not by a failure of the
   // job. It is then to be started again at once.
   bool HandleExit(ProcessState& state);
@@ -42,7 +46,9 @@ class HolderSlot {
   LogHolder* holder() { return holder_ ? &*holder_ : nullptr; }  // Null without takeover or a run.
 
  private:
+  ProcessContext MakeContext() const;
   void StartHolder();
+  void PollEndCommitter(std::function<void()> on_committed);
 
   EventLoop& loop_;
   const NodeAgentOptions& options_;
@@ -57,6 +63,9 @@ class HolderSlot {
   ProcessRecord* record_ = nullptr;
   pid_t supervisor_pid_ = 0;
   std::optional<LogHolder> holder_;
+  std::optional<EndCommitter> end_committer_;
+  Incarnation ended_incarnation_ = 0;
+  Timer end_timer_{loop_};
 };
 
 }  // namespace metacomm

@@ -331,6 +331,9 @@ void NodeAgent::FinishIncarnation(Process& process, ExitCode exit) {
   }
   if (state.role == ProcessRole::kMaster)
     summary.has_saved_results = ReadMasterStatus(process.holder_slot->GetOutputDirectory(), state);
+  if (process.holder_slot && process.holder_slot->StartCommittingEnd(
+                                 state, [this, &process, exit] { FinishIncarnation(process, exit); }))
+    return;
   if (process.holder_slot && process.holder_slot->HandleExit(state)) return QueueStart(process);
   CountFailure(state, summary);
   // The gateways have not seen a rank that never called the library, but MPI ranks wait for it.

@@ -1,5 +1,7 @@
 #include "launcher/agent/restart_policy.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <csignal>
 
@@ -66,6 +68,25 @@ RestartDecision DecideRestart(const ProcessState& state, const Directive& direct
 
 Duration GetRestartDelay(uint32_t failure_count) {
   return failure_count == 0 ? 0ms : 100ms * (1 << std::min(failure_count - 1, 7U));
+}
+
+int GetShellStatus(const ExitCode& exit) { return exit.signal != 0 ? 128 + exit.signal : exit.status; }
+
+std::string DescribeProcessFailure(const ProcessState& state, const std::string& site) {
+  if (site.empty()) return fmt::format("the {} {}", GetRoleName(state.role), state.failure);
+  return fmt::format("{} {} (site {}, host {}) {}", IsRank(state.role) ? "rank" : GetRoleName(state.role),
+                     state.index, site, state.host, state.failure);
+}
+
+JobOutcome GetFinalOutcome(const ProcessState& master, const std::string& site) {
+  if (master.final_state == JobState::kComplete) {
+    if (master.exit.IsSuccess()) return {};
+    return {kExitFailure, "every unit is saved, but " + DescribeProcessFailure(master, site)};
+  }
+  return {master.final_state == JobState::kFailed    ? kExitFailure
+          : master.final_state == JobState::kRefused ? kExitInvalidUsage
+                                                     : kExitInterrupted,
+          master.final_message};
 }
 
 }  // namespace metacomm

@@ -33,4 +33,11 @@ RestartDecision DecideRestart(const ProcessState& state, const Directive& direct
 // Zero without failures; otherwise doubles from 100 ms to about 13 s.
 Duration GetRestartDelay(uint32_t failure_count);
 
+// The exit status, or 128 plus the signal.
+int GetShellStatus(const ExitCode& exit);
+// `site` is empty for a process of the testbed.
+std::string DescribeProcessFailure(const ProcessState& state, const std::string& site);
+// Returns the outcome of the run whose master has exited with a final_state.
+JobOutcome GetFinalOutcome(const ProcessState& master, const std::string& site);
+
 }  // namespace metacomm

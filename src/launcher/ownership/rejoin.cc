@@ -50,18 +50,18 @@ ProbeResult ProbeHolders(const ProcessContext& context) {
   };
   HolderNetwork network(loop, context, kOriginHolder,
                         {.on_frame = handle_frame,
-                         .on_sign_of_life = [](const auto&) {},
+                         .on_traffic = [](const auto&) {},
                          .on_closed =
                              [&](const auto& peer, ErrorCode code) {
                                result.reports.erase(peer.index);
                                result.errors[peer.index] = code;
                              }});
-  loop.StartPeriodicTimer(Election::kReportInterval, [&] { network.HandleTimer(); });
+  loop.StartPeriodicTimer(Leadership::kReportInterval, [&] { network.HandleTimer(); });
   network.HandleTimer();
   const TimePoint start_time = GetMonotonicTime();
   const Duration election_timeout =
       LivenessTiming(context.job.reissue_timeout).holder_timeout + kElectionMargin;
-  for (std::unique_lock lock(loop.mutex()); !result.plan; loop.RunOnce(lock, Election::kReportInterval)) {
+  for (std::unique_lock lock(loop.mutex()); !result.plan; loop.RunOnce(lock, Leadership::kReportInterval)) {
     size_t answer_count = result.errors.size();
     for (const auto& [index, report] : result.reports) answer_count += result.errors.contains(index) ? 0 : 1;
     const Duration elapsed = GetMonotonicTime() - start_time;
@@ -85,8 +85,8 @@ std::optional<LaunchPlan> JoinLiveRun(const Path& output_directory) {
                                .run = run_file->run};
   if (!HasTakeoverPorts(context.job)) return std::nullopt;
   const ProbeResult result = ProbeHolders(context);
-  const auto master = std::ranges::find_if(
-      result.reports, [](const auto& entry) { return entry.second.IsResponsiveMaster(); });
+  const auto master =
+      std::ranges::find_if(result.reports, [](const auto& entry) { return entry.second.IsMaster(); });
   if (!result.plan || master == result.reports.end()) return std::nullopt;
   WriteLaunchPlan(output_directory, *result.plan);
   WriteHolderState(output_directory, {.session = result.plan->session, .master_index = master->first});

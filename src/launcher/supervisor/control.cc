@@ -67,12 +67,18 @@ void SubmitCommand(const Path& holder_directory, const SteeringCommand& command)
           " is a replica's copy of a job that is not running; give this command in the output "
           "directory. If that is lost, restore it first with `metacomm run --adopt`");
   if (is_replica && !IsRunning(holder_directory)) throw Error(refusal);
-  const uint64_t id = QueueCommand(holder_directory, command);
+  const bool has_takeover = std::filesystem::exists(holder_directory / kTakeoverFile);
+  // The master's agent queues digests, once a majority has the files.
+  const bool is_copying = command.kind == SteeringCommand::Kind::kSetFiles && has_takeover;
+  const uint64_t id = is_copying ? 0 : QueueCommand(holder_directory, command);
   // It is meant for a log that cannot commit, and for the next launch in this directory.
   if (command.kind == SteeringCommand::Kind::kRecover && !is_replica) return;
   const LogDirectory log = GetLogDirectory(holder_directory);
-  const auto is_committed = [&] { return log.ReadCommittedSteering().command_ids.contains(id); };
-  const bool has_takeover = std::filesystem::exists(holder_directory / kTakeoverFile);
+  const auto is_committed = [&] {
+    const SteeringState steering = log.ReadCommittedSteering();
+    return is_copying ? std::ranges::includes(steering.file_digests, command.file_digests)
+                      : steering.command_ids.contains(id);
+  };
   const JobDescription job = ReadJobDescription(holder_directory / kJobDirectory);
   const Duration timeout = has_takeover
                                ? kCommitTimeout + 2 * LivenessTiming(job.reissue_timeout).holder_timeout
@@ -81,7 +87,7 @@ void SubmitCommand(const Path& holder_directory, const SteeringCommand& command)
       WaitUntil(timeout, [&] { return is_committed() || LacksServingMaster(holder_directory); });
   if (is_committed() || (!has_takeover && !is_replica)) return;
   if (is_in_time && !is_replica) {
-    if (SendCommandsToReplicas(holder_directory)) return;
+    if (is_copying || SendCommandsToReplicas(holder_directory)) return;
     WriteAll(
         STDERR_FILENO,
         "metacomm: warning: the log's other holders have not confirmed this change; it is queued here, and "

@@ -24,8 +24,6 @@ std::pair<ProcessRole, uint32_t> GetPlannedIdentity(const ProcessState& state) {
   return {ProcessRole::kReplica, *state.holder_index - 1};
 }
 
-int GetShellStatus(const ExitCode& exit) { return exit.signal != 0 ? 128 + exit.signal : exit.status; }
-
 }  // namespace
 
 JobMonitor::JobMonitor(const std::vector<AgentPlan>& agents, const JobMonitorOptions& options)
@@ -59,10 +57,7 @@ void JobMonitor::ForEachProcessOf(size_t agent_index, Function function) {
 }
 
 std::string JobMonitor::DescribeFailure(const Entry& entry) {
-  const ProcessState& state = entry.state;
-  if (entry.agent->site.empty()) return fmt::format("the {} {}", GetRoleName(state.role), state.failure);
-  return fmt::format("{} {} (site {}, host {}) {}", IsRank(state.role) ? "rank" : GetRoleName(state.role),
-                     state.index, entry.agent->site, state.host, state.failure);
+  return DescribeProcessFailure(entry.state, entry.agent->site);
 }
 
 void JobMonitor::AddWarning(const Entry& entry) {
@@ -133,15 +128,8 @@ void JobMonitor::CheckMaster(const Entry& master) {
     EndJob({state.mode == ProcessMode::kUnknown ? kExitInvalidUsage : kExitInterrupted,
             fmt::format("{} (failure {} in a row without a new saved result)", DescribeFailure(master),
                         state.failure_count)});
-  } else if (state.final_state == JobState::kComplete) {
-    EndJob(state.exit.IsSuccess()
-               ? JobOutcome{}
-               : JobOutcome{kExitFailure, "every unit is saved, but " + DescribeFailure(master)});
   } else if (state.final_state) {
-    EndJob({state.final_state == JobState::kFailed    ? kExitFailure
-            : state.final_state == JobState::kRefused ? kExitInvalidUsage
-                                                      : kExitInterrupted,
-            state.final_message});
+    EndJob(GetFinalOutcome(state, master.agent->site));
   } else if (state.mode == ProcessMode::kUnknown && state.failure_count > 0) {
     EndJob({kExitInvalidUsage, DescribeFailure(master)});
   }
@@ -205,6 +193,7 @@ void JobMonitor::CheckStartFailures(const Group& group) {
 }
 
 void JobMonitor::CheckRanks() {
+  if (awaits_committed_end_) return;
   const bool is_mpi = directive_.mode == ProcessMode::kMpi;
   bool has_ended_rank = false;
   bool has_finished_service = false;

@@ -35,6 +35,8 @@ class JobMonitor {
   void RecordMasterMove() { has_master_moved_ = true; }
   // A second interruption skips the drain.
   void InterruptJob();
+  // The end of the ranks then ends nothing: this host may yet have to run the master's program.
+  void AwaitCommittedEnd() { awaits_committed_end_ = true; }
 
   // Call often. Returns what every agent should be told.
   Directive UpdateDirective(TimePoint now);
@@ -80,6 +82,7 @@ class JobMonitor {
   std::optional<TimePoint> end_time_;
   bool always_lingers_ = false;
   bool has_master_moved_ = false;
+  bool awaits_committed_end_ = false;
   uint64_t revision_ = 1;
   uint64_t checked_revision_ = 0;
   std::vector<std::string> warnings_;

@@ -158,6 +158,7 @@ class ForegroundRun {
       if (supervisor_lock_) status_writer_.emplace(status_directory_);
     }
     const HolderState& state = holder.state();
+    if (state.has_seen_master) monitor_.AwaitCommittedEnd();
     if (status_writer_) status_writer_->SetStandby(state.IsStandby());
     if (std::exchange(has_seen_outcome_, state.outcome.has_value()) || !state.outcome) return;
     // A replica stays for the resume of a run that was only stopped.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "launcher/config/config_extension.h"
 #include "launcher/config/job_directory.h"
 #include "launcher/config/job_files.h"
@@ -11,6 +12,7 @@
 #include "launcher/process/output_pipe.h"
 #include "launcher/ssh/site_command.h"
 #include "launcher/ssh/ssh_wrapper.h"
+#include "launcher/supervisor/control.h"
 #include "launcher/supervisor/status_reader.h"
 #include "launcher/takeover/holder_directory.h"
 #include "wire/directory_layout.h"
@@ -162,6 +164,9 @@ std::string ExtendRun(LaunchRequest request, LaunchPlan& plan, PortReservation& 
   // If the launcher dies before the last write, the same command completes the extension.
   WriteExtendedJobFiles(directory, plan);
   WriteLaunchPlan(directory, plan);
+  const uint64_t digest = ComputeChecksum(AsBytes(ReadFile(directory / kLaunchPlanFile)));
+  SubmitCommand(directory,
+                {.kind = SteeringCommand::Kind::kSetFiles, .file_digests = {{kLaunchPlanFile, digest}}});
   return additions.empty() ? "nothing" : fmt::to_string(fmt::join(additions, ", "));
 }
 

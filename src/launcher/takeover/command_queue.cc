@@ -53,7 +53,7 @@ bool SendToAgents(const ProcessContext& context, const SharedBytes& commands) {
   HolderNetwork network(
       loop, context, kOriginHolder,
       {.on_frame = handle_frame,
-       .on_sign_of_life = [](const auto&) {},
+       .on_traffic = [](const auto&) {},
        .on_closed = [&](const auto& peer, ErrorCode) { finished_holders.insert(peer.index); }});
   network.HandleTimer();
   const TimePoint deadline = GetMonotonicTime() + kAnswerTimeout;
@@ -85,7 +85,8 @@ bool SendCommandsToReplicas(const Path& output_directory) {
   std::vector<SteeringCommand> queue = GetLogDirectory(output_directory).ListCommands();
   // The others concern only a launch in this directory.
   std::erase_if(queue, [](const SteeringCommand& command) {
-    return command.kind == Kind::kLaunch || command.kind == Kind::kCancel || command.kind == Kind::kRecover;
+    return command.kind == Kind::kLaunch || command.kind == Kind::kCancel || command.kind == Kind::kRecover ||
+           command.kind == Kind::kSetFiles;
   });
   const SharedBytes commands = Serialize(queue);
   const Path job_directory = output_directory / kJobDirectory;

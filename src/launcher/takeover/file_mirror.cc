@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "base/checksum.h"
+#include "ensemble/master/requested_steering.h"
 #include "launcher/config/job_files.h"
 #include "wire/directory_layout.h"
 
@@ -19,6 +20,9 @@ constexpr Duration kRetryInterval = 2s;
 // The master's command is last, and its arrival shows that the others have been sent.
 constexpr std::array kMirroredFiles = {kTableFile,     kLaunchPlanFile,    kMasterStatusFile, kProcessesFile,
                                        kRunStatusFile, kStatusHistoryFile, kMasterCommandFile};
+
+// The log has their digests. The launch plan names the sites that were added.
+constexpr std::array kDefiningFiles = {kTableFile, kLaunchPlanFile, "calls/0000000000000000.call"};
 
 // As a file, it has the names of the calls, each followed by a newline.
 constexpr std::string_view kCallDirectory = "calls";
@@ -57,7 +61,9 @@ void FileMirror::StartScan(bool is_master) {
   thread_.Submit([this, is_master] {
     RetryFailedWrites();
     ReadChangedFiles(is_master);
-    loop_.Post([this, is_master] {
+    UpdateInventory();
+    loop_.Post([this, is_master, inventory = scanned_inventory_] {
+      inventory_ = inventory;
       is_scanning_ = false;
       TakeScannedFiles(is_master);
     });
@@ -77,14 +83,14 @@ void FileMirror::TakeScannedFiles(bool is_master) {
   has_scanned_as_master_ = is_master;
 }
 
-bool FileMirror::UpdateStamp(const std::string& name) {
+bool FileMirror::UpdateStamp(const std::string& name, std::map<std::string, uint64_t>& stamps) const {
   struct stat status{};
   if (stat(ResolvePinnedPath(directory_ / name).c_str(), &status) != 0) return false;
   const uint64_t stamp = ComputeChecksum(Serialize(std::array<int64_t, 4>{
       static_cast<int64_t>(status.st_ino), status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec}));
   // A change within the resolution of the file system's clock keeps a directory's stamp.
   const bool is_recent = S_ISDIR(status.st_mode) && time(nullptr) - status.st_mtim.tv_sec < 3;
-  return std::exchange(stamps_[name], stamp) != stamp || is_recent;
+  return std::exchange(stamps[name], stamp) != stamp || is_recent;
 }
 
 void FileMirror::AddVersion(const std::string& name, std::string_view contents) {
@@ -111,6 +117,19 @@ void FileMirror::ReadChangedFiles(bool is_master) {
     }
   } catch (const Error&) {
     stamps_.clear();
+  }
+}
+
+void FileMirror::UpdateInventory() {
+  try {
+    for (const char* name : kDefiningFiles) {
+      if (UpdateStamp(name, inventory_stamps_))
+        scanned_inventory_.file_digests[name] = ComputeChecksum(AsBytes(ReadFile(directory_ / name)));
+    }
+    if (UpdateStamp(Path(kResultLogDirectory) / "steering", inventory_stamps_))
+      scanned_inventory_.steering = GetLogDirectory(directory_).ReadCommittedSteering();
+  } catch (const Error&) {
+    inventory_stamps_.clear();
   }
 }
 
@@ -145,7 +164,7 @@ void FileMirror::SendCalls(HolderNetwork::Peer& peer, bool is_master) {
 void FileMirror::SendFiles(HolderNetwork::Peer& peer, bool is_master) {
   if (peer.connection->GetQueuedSize() > kPartSize) return;
   is_master = is_master && has_scanned_as_master_;
-  if (is_master || (is_origin_ && peer.report && peer.report->IsResponsiveMaster())) {
+  if (is_master || (is_origin_ && peer.report && peer.report->IsMaster())) {
     SendCalls(peer, is_master);
   } else {
     // A master that lacks a call has the other holders remove it.

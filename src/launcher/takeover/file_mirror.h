@@ -35,6 +35,10 @@ class FileMirror {
   const std::string& received_command() const { return received_command_; }
   // Runs `task` in the background, and then `on_success` on the loop unless it has thrown.
   void RunTask(std::function<void()> task, std::function<void()> on_success);
+  // As of the latest scan: the files that define the job, and what the holder's process knows to be
+  // committed.
+  const FileDigests& file_digests() const { return inventory_.file_digests; }
+  const SteeringState& committed_steering() const { return inventory_.steering; }
   // Whether `metacomm run` had the directory at the latest scan.
   bool has_launcher() const { return has_launcher_; }
   // Why a file that a master needs could not be stored, or an empty string. The write is repeated.
@@ -46,9 +50,16 @@ class FileMirror {
     SharedBytes contents;
   };
 
+  struct Inventory {
+    FileDigests file_digests;
+    SteeringState steering;
+  };
+
   void ReadChangedFiles(bool is_master);
+  void UpdateInventory();
   // Returns false if the file or directory is missing, or has not changed since the last call.
-  bool UpdateStamp(const std::string& name);
+  bool UpdateStamp(const std::string& name) { return UpdateStamp(name, stamps_); }
+  bool UpdateStamp(const std::string& name, std::map<std::string, uint64_t>& stamps) const;
   void AddVersion(const std::string& name, std::string_view contents);
   void RemoveUnlistedCalls(const std::string& names) const;
   void TakeScannedFiles(bool is_master);
@@ -62,12 +73,14 @@ class FileMirror {
   const Path directory_;
   const bool is_origin_;
   std::map<std::string, Version> versions_;
+  Inventory inventory_;
   bool is_scanning_ = false;
   bool has_scanned_as_master_ = false;
   std::string received_command_;
   std::atomic<bool> has_launcher_ = false;
-  // These three belong to thread_.
-  std::map<std::string, uint64_t> stamps_;
+  // These five belong to thread_.
+  Inventory scanned_inventory_;
+  std::map<std::string, uint64_t> stamps_, inventory_stamps_;
   std::map<std::string, std::string> failed_writes_;
   TimePoint next_retry_time_;
   std::mutex mutex_;  // For the next three.

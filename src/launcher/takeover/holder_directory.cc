@@ -4,6 +4,7 @@
 
 #include "launcher/takeover/command_queue.h"
 #include "result_log/storage/log_directory.h"
+#include "status/takeover_status.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {
@@ -83,7 +84,8 @@ Path PrepareHolderDirectory(const Path& agent_directory, HolderIndex index, cons
   CreatePrivateDirectory(directory / kRunDirectory);
   ReplaceSymbolicLink(job_directory, directory / kJobDirectory);
   ReplaceSymbolicLink(log_directory, directory / kResultLogDirectory);
-  for (const char* name : {kMasterCommandFile, kRunStatusFile, kTakeoverFile}) fs::remove(directory / name);
+  for (const char* name : {kMasterCommandFile, kRunStatusFile}) fs::remove(directory / name);
+  ReplaceFile(directory / kTakeoverFile, FormatJson(TakeoverStatus()), {.is_durable = false});
   RemoveCancellations(directory);
   ImportReplicaControlFile(directory);
   return directory;

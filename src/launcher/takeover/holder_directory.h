@@ -4,7 +4,7 @@
 
 #include "launcher/config/config.h"
 #include "launcher/config/host.h"
-#include "launcher/takeover/election.h"
+#include "launcher/takeover/leadership.h"
 #include "result_log/reader/log_location.h"
 #include "wire/run_identity.h"
 

@@ -7,8 +7,8 @@
 namespace metacomm {
 namespace {
 
-constexpr uint32_t kSilenceTimerCount = 5s / Election::kReportInterval;
-constexpr uint32_t kDialTimerCount = 300ms / Election::kReportInterval;
+constexpr uint32_t kSilenceTimerCount = 5s / Leadership::kReportInterval;
+constexpr uint32_t kDialTimerCount = 300ms / Leadership::kReportInterval;
 
 SocketAddress GetAgentAddress(const SocketAddress& replica) {
   return {replica.host, static_cast<uint16_t>(replica.port + kTakeoverPortOffset - kReplicaPortOffset)};
@@ -69,7 +69,7 @@ void HolderNetwork::HandleTimer() {
     const uint64_t received_size = peer->connection->GetReceivedSize();
     if (std::exchange(peer->received_size, received_size) != received_size) {
       peer->silent_count = 0;
-      callbacks_.on_sign_of_life(*peer);
+      callbacks_.on_traffic(*peer);
     } else if (++peer->silent_count >= kSilenceTimerCount) {
       ClosePeer(peer, ErrorCode::kSystem);
     }

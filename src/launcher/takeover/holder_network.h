@@ -3,7 +3,7 @@
 
 #include <list>
 
-#include "launcher/takeover/election.h"
+#include "launcher/takeover/leadership.h"
 #include "transport/listener.h"
 #include "transport/timer.h"
 
@@ -27,14 +27,14 @@ class HolderNetwork {
   };
   struct Callbacks {
     std::function<void(Peer&, FrameType, const SharedBytes&)> on_frame;
-    std::function<void(const Peer&)> on_sign_of_life;
+    std::function<void(const Peer&)> on_traffic;
     std::function<void(const Peer&, ErrorCode)> on_closed;  // Also after a failed dial.
   };
 
   // `context` has the job, the secret and the host.
   HolderNetwork(EventLoop& loop, const ProcessContext& context, HolderIndex index, Callbacks callbacks);
 
-  // Dials, and closes silent connections. Call it every Election::kReportInterval.
+  // Dials, and closes silent connections. Call it every Leadership::kReportInterval.
   void HandleTimer();
   template <typename Function>
   void ForEachPeer(Function&& function) {

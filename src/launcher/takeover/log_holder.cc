@@ -12,9 +12,7 @@
 namespace metacomm {
 namespace {
 
-// How long a holder whose master has failed leaves the election to the others.
-constexpr Duration kFailureDuration = 30s;
-constexpr uint64_t kStatusTimerCount = 500ms / Election::kReportInterval;
+constexpr uint64_t kStatusTimerCount = 500ms / Leadership::kReportInterval;
 
 struct MasterOutput {
   int stream = 0;
@@ -32,17 +30,17 @@ std::string SerializeToText(const T& value) {
 LogHolder::LogHolder(EventLoop& loop, LogHolderOptions options, Callbacks callbacks)
     : options_(std::move(options)),
       callbacks_(std::move(callbacks)),
-      election_({options_.index, GetUnixMicroseconds(), options_.session, options_.context.host},
-                options_.context.job.replicas.size() + 1,
-                LivenessTiming(options_.context.job.reissue_timeout).holder_timeout, GetMonotonicTime()),
+      leadership_({options_.index, GetUnixMicroseconds(), options_.session, options_.context.host},
+                  options_.context.job.replicas.size() + 1,
+                  LivenessTiming(options_.context.job.reissue_timeout).holder_timeout, GetMonotonicTime()),
       network_(loop, options_.context, options_.index,
                {.on_frame = [this](auto& peer, FrameType type,
                                    const auto& frame) { HandleFrame(peer, type, frame); },
-                .on_sign_of_life =
-                    [this](const auto& peer) { election_.HandleSignOfLife(peer.index, peer.GetStartTime()); },
+                .on_traffic =
+                    [this](const auto& peer) { leadership_.HandleTraffic(peer.index, peer.GetStartTime()); },
                 .on_closed =
                     [this](const auto& peer, ErrorCode) {
-                      election_.HandleUnreachable(peer.index, peer.GetStartTime());
+                      leadership_.HandleUnreachable(peer.index, peer.GetStartTime());
                       if (task_ == Task::kNone) UpdateState();
                     }}),
       mirror_(loop, options_.directory, options_.index == kOriginHolder),
@@ -53,8 +51,10 @@ LogHolder::LogHolder(EventLoop& loop, LogHolderOptions options, Callbacks callba
     options_.master_command.origin_host = GetHostName();
     mirror_.WriteFile(kMasterCommandFile, SerializeToText(options_.master_command));
   }
+  if (const std::optional<RunEnd> end = GetLogDirectory(options_.directory).ReadCommittedSteering().end)
+    leadership_.SetCommittedEnd(*end);
   loop.StartTimer(0s, [this] { HandleTimer(); });
-  loop.StartPeriodicTimer(Election::kReportInterval, [this] { HandleTimer(); });
+  loop.StartPeriodicTimer(Leadership::kReportInterval, [this] { HandleTimer(); });
 }
 
 LogHolder::~LogHolder() {
@@ -70,7 +70,7 @@ void LogHolder::SetRecord(ProcessRecord* record) {
 
 void LogHolder::UpdateRecord() {
   if (record_ == nullptr) return;
-  const auto holders = election_.GetHolders();
+  const auto holders = leadership_.GetHolders();
   const auto origin = holders.find(kOriginHolder);
   record_->SetMasterIndex(state_.master_index.value_or(kOriginHolder));
   record_->SetOriginPresent(state_.is_origin_reachable);
@@ -79,24 +79,18 @@ void LogHolder::UpdateRecord() {
 
 bool LogHolder::HandleMasterExit(MasterExit exit, const std::string& failure) {
   const MasterFault fault = record_ != nullptr ? record_->GetMasterFault() : MasterFault::kNone;
-  if (election_.report().phase == HolderPhase::kStopping) return false;
-  // The cause of an error may be an input that only this host lacks, so the others get one chance.
-  // A replica's host may never be able to start a master, but the origin has done so.
-  const bool is_host_suspect =
-      was_elected_ && (exit == MasterExit::kFailedStart || exit == MasterExit::kError) &&
-      (failure_.empty() || (exit == MasterExit::kFailedStart && options_.index != kOriginHolder));
-  if (fault == MasterFault::kDiskError || (is_host_suspect && fault == MasterFault::kNone)) {
-    failure_ = "the master " + failure;
-    failure_expiry_ = GetMonotonicTime() + kFailureDuration;
-    election_.SetObstacle(failure_);
-    LogMessage(fmt::format("on host {}, {}; another host may take over", options_.context.host, failure_));
-  } else if (fault != MasterFault::kFenced && election_.IsMaster()) {
-    // The last status must precede the outcome, after which the other holders stop.
-    if (state_.master_index == options_.index) SendFilesNow();
-    return false;
+  if (leadership_.HandleMasterExit(exit, fault, failure)) {
+    task_ = Task::kReplica;
+    return true;
   }
-  election_.ResignAsMaster();
-  task_ = Task::kReplica;
+  PrepareEnd();
+  return false;
+}
+
+bool LogHolder::PrepareEnd() {
+  if (!leadership_.report().IsMaster()) return false;
+  // The last status must precede the outcome, after which the other holders stop.
+  SendFilesNow();
   return true;
 }
 
@@ -119,7 +113,7 @@ bool LogHolder::SendFrame(HolderIndex index, FrameType type, const SharedBytes& 
 }
 
 bool LogHolder::SendInputRequest(const SharedBytes& message) {
-  const HolderReport* master = election_.FindMaster();
+  const HolderReport* master = leadership_.FindMaster();
   return master != nullptr && SendFrame(master->index, FrameType::kInputRequest, message);
 }
 
@@ -128,10 +122,11 @@ void LogHolder::ForwardMasterOutput(int stream, std::string_view text) {
 }
 
 void LogHolder::AnnounceStop(const std::optional<JobOutcome>& outcome) {
-  if (election_.report().phase == HolderPhase::kStopping) return;
-  election_.AnnounceStop(outcome);
+  if (leadership_.report().phase == HolderPhase::kStopping) return;
+  leadership_.AnnounceStop(outcome);
   state_.has_stopped = true;
-  if (outcome && task_ == Task::kMaster && state_.master_index == options_.index && state_.has_seen_master)
+  if (outcome && task_ == Task::kMaster && state_.master_index == options_.index &&
+      memory_.synced_epoch != 0 && memory_.synced_epoch == memory_.promised_epoch)
     mirror_.RunTask([this] { GetLogDirectory(options_.directory).CreateLatestMarker(); }, [] {});
   UpdateState();
   SendReports();
@@ -142,15 +137,15 @@ void LogHolder::HandleFrame(HolderNetwork::Peer& peer, FrameType type, const Sha
   if (type == FrameType::kHolderReport) {
     peer.report = Deserialize<HolderReport>(frame);
     peer.report->index = peer.index;
-    if (peer.report->outcome) UpdateState();  // It is compared with the current position.
-    election_.HandleReport(*peer.report);
+    if (peer.report->notice) UpdateState();  // It is compared with the current position.
+    leadership_.HandleReport(*peer.report);
     return UpdateState();
   }
   if (type == FrameType::kCommands) {
     return mirror_.RunTask([this, frame] { QueueReceivedCommands(options_.directory, frame); },
                            [this, index = peer.index] { SendFrame(index, FrameType::kCommandsStored, {}); });
   }
-  if (!peer.report || !election_.IsSameSession(*peer.report)) return;
+  if (!peer.report || !leadership_.IsSameSession(*peer.report)) return;
   if (type == FrameType::kMirroredFile) {
     mirror_.HandleFrame(peer, frame, peer.index == state_.master_index && !state_.outcome);
   } else if (type == FrameType::kMasterOutput) {
@@ -166,20 +161,20 @@ void LogHolder::HandleFrame(HolderNetwork::Peer& peer, FrameType type, const Sha
 
 void LogHolder::UpdateState() {
   if (record_ != nullptr) memory_ = record_->GetHolderMemory();
-  uint8_t heartbeat_count = record_ != nullptr && task_ == Task::kMaster ? record_->GetHeartbeatCount() : 0;
-  // After the ensemble, the program does its own work for as long as it likes.
-  if (heartbeat_count != 0 && record_->IsFinished())
-    heartbeat_count = finished_count_ = finished_count_ % 255 + 1;
-  election_.SetProcessState(memory_, heartbeat_count);
-  election_.AdvanceTime(GetMonotonicTime());
-  if (const HolderReport* master = election_.FindMaster()) state_.master_index = master->index;
-  state_.has_live_master = election_.FindMaster() != nullptr;
-  const HolderPhase phase = election_.report().phase;
-  state_.is_origin_reachable = election_.GetHolders().contains(kOriginHolder);
-  state_.has_seen_master = election_.report().has_seen_master;
+  const bool has_master = record_ != nullptr && task_ == Task::kMaster;
+  const uint8_t commit_count = has_master ? record_->GetHeartbeatCount() : 0;
+  leadership_.SetProcessState(memory_, commit_count, commit_count != 0 && record_->IsFinished());
+  if (const std::optional<RunEnd>& end = mirror_.committed_steering().end) leadership_.SetCommittedEnd(*end);
+  leadership_.AdvanceTime(GetMonotonicTime());
+  const HolderReport* master = leadership_.FindMaster();
+  if (master != nullptr) state_.master_index = master->index;
+  state_.has_live_master = master != nullptr && leadership_.IsLiveMaster(*master);
+  const HolderPhase phase = leadership_.report().phase;
+  state_.is_origin_reachable = leadership_.GetHolders().contains(kOriginHolder);
+  state_.has_seen_master = leadership_.report().has_seen_master;
   UpdateRecord();
-  state_.outcome = election_.announced_outcome();
-  if (election_.IsSuperseded() && !election_.IsMaster())
+  state_.outcome = leadership_.outcome();
+  if (leadership_.IsSuperseded() && !leadership_.IsMaster())
     state_.outcome = {kExitInterrupted, kSupersededMessage};
   // An agent that is restarted does not know the master yet, and its supervisor must not change its mode.
   if (written_state_ != state_ && (state_.master_index || state_.outcome)) {
@@ -188,29 +183,29 @@ void LogHolder::UpdateState() {
   }
   const Task task = SelectTask();
   if (task == task_ || phase == HolderPhase::kStopping) return;
-  was_elected_ = task_ == Task::kReplica;
   task_ = task;
-  if (was_elected_) LogMessage(fmt::format("host {} takes over the master", options_.context.host));
+  if (task == Task::kMaster && leadership_.was_elected())
+    LogMessage(fmt::format("host {} takes over the master", options_.context.host));
   SendReports();
   callbacks_.on_task_changed();
 }
 
 LogHolder::Task LogHolder::SelectTask() const {
-  if (election_.IsMaster()) return Task::kMaster;
+  if (leadership_.IsMaster()) return Task::kMaster;
   // A returning origin gets the master's calls before their results, which a script would pair with its own.
   const bool awaits_files = options_.index == kOriginHolder && task_ == Task::kNone &&
-                            election_.FindMaster() != nullptr && mirror_.received_command().empty();
-  return awaits_files || election_.report().phase == HolderPhase::kUndecided ? Task::kNone : Task::kReplica;
+                            leadership_.FindMaster() != nullptr && mirror_.received_command().empty();
+  return awaits_files || leadership_.report().phase == HolderPhase::kUndecided ? Task::kNone : Task::kReplica;
 }
 
 void LogHolder::SendReports() {
-  const Bytes report = Serialize(election_.report());
+  const Bytes report = Serialize(leadership_.report());
   network_.ForEachPeer(
       [&](HolderNetwork::Peer& peer) { peer.connection->Send(FrameType::kHolderReport, report); });
 }
 
 void LogHolder::AdoptOriginCommand() {
-  if (mirror_.received_command().empty() || !election_.report().has_seen_master) return;
+  if (mirror_.received_command().empty() || !leadership_.report().has_seen_master) return;
   if (options_.session != 0 && !state_.has_stopped &&
       (!std::exchange(has_asked_for_supervisor_, true) || !state_.outcome))
     callbacks_.on_supervisor_needed();
@@ -229,8 +224,10 @@ void LogHolder::AdoptOriginCommand() {
 
 std::string LogHolder::FindObstacle() {
   if (!network_.listen_error().empty()) return network_.listen_error();
-  if (GetMonotonicTime() < failure_expiry_) return failure_;
   if (std::string error = mirror_.GetStoreError(); !error.empty()) return error;
+  for (const auto& [name, digest] : mirror_.committed_steering().file_digests) {
+    if (!known_digests_.contains({name, digest})) return "it lacks the current version of " + name;
+  }
   if (options_.index == kOriginHolder) return "";
   if (!origin_command_) return "the master's files have not arrived yet";
   const MasterCommand& master = options_.master_command;
@@ -244,29 +241,48 @@ std::string LogHolder::FindObstacle() {
   return path && access(path->c_str(), X_OK) == 0 ? "" : fmt::format("the program {} is missing", program);
 }
 
+// The log names a version only once a majority has it, so that some holder can always take over.
+void LogHolder::CommitFileDigests() {
+  const FileDigests& digests = mirror_.file_digests();
+  const auto has_copy = [&](const auto& entry) {
+    return entry.second->is_voter && entry.second->file_digests == digests;
+  };
+  if (leadership_.report().phase != HolderPhase::kServingMaster ||
+      std::ranges::includes(mirror_.committed_steering().file_digests, digests)) {
+    proposed_digests_.clear();
+  } else if (std::ranges::count_if(leadership_.GetHolders(), has_copy) > kVoterCount / 2 &&
+             std::exchange(proposed_digests_, digests) != digests) {
+    const SteeringCommand command{.kind = SteeringCommand::Kind::kSetFiles, .file_digests = digests};
+    mirror_.RunTask([this, command] { QueueCommand(options_.directory, command); }, [] {});
+  }
+}
+
 void LogHolder::WriteStatus() {
-  TakeoverStatus status = DescribeTakeover(options_.context.job, election_);
+  TakeoverStatus status = DescribeTakeover(options_.context.job, leadership_);
   status.updated_at = static_cast<double>(GetUnixMicroseconds()) * 1e-6;
   mirror_.WriteFile(kTakeoverFile, FormatJson(status));
 }
 
 void LogHolder::HandleTimer() {
   network_.HandleTimer();
+  known_digests_.insert(mirror_.file_digests().begin(), mirror_.file_digests().end());
+  leadership_.SetFileDigests(mirror_.file_digests());
   const bool is_status_due = timer_count_++ % kStatusTimerCount == 0;
   if (is_status_due || (!origin_command_ && !has_asked_for_supervisor_)) {
     AdoptOriginCommand();
-    election_.SetObstacle(FindObstacle());
-    election_.SetLauncher(mirror_.has_launcher());
+    leadership_.SetObstacle(FindObstacle());
+    leadership_.SetLauncher(mirror_.has_launcher());
   }
   UpdateState();
   SendReports();
-  const bool is_master = election_.IsMaster() && state_.master_index == options_.index;
+  const bool is_master = leadership_.IsMaster() && state_.master_index == options_.index;
   network_.ForEachPeer([&](HolderNetwork::Peer& peer) { mirror_.SendFiles(peer, is_master); });
   mirror_.StartScan(is_master);
-  if (election_.report().phase == HolderPhase::kStopping) return;
-  const auto holders = election_.GetHolders();
+  if (leadership_.report().phase == HolderPhase::kStopping) return;
+  const auto holders = leadership_.GetHolders();
   is_origin_current_ =
       holders.contains(kOriginHolder) && holders.at(kOriginHolder)->synced_epoch >= memory_.synced_epoch;
+  CommitFileDigests();
   if (is_status_due) WriteStatus();
 }
 

@@ -21,11 +21,6 @@ struct LogHolderOptions {
 class LogHolder {
  public:
   enum class Task : uint8_t { kNone, kReplica, kMaster };
-  enum class MasterExit : uint8_t {
-    kOrdinary,  // At the end of the run, on request, or by an outside signal.
-    kFailedStart,
-    kError,  // It has stopped the run.
-  };
   struct Callbacks {
     std::function<void()> on_task_changed;
     // On the origin: output of a master on another host.
@@ -50,6 +45,8 @@ class LogHolder {
   // Reports the exit of the master. Returns true if the holder has given up the master, so that the exit says
   // nothing about the job.
   bool HandleMasterExit(MasterExit exit, const std::string& failure);
+  // The master has exited, and the agent is about to commit the end. Returns whether this holder still leads.
+  bool PrepareEnd();
   void ForwardMasterOutput(int stream, std::string_view text);
   // The agent is stopping its processes. Without `outcome`, the job goes on without this host.
   void AnnounceStop(const std::optional<JobOutcome>& outcome);
@@ -67,11 +64,12 @@ class LogHolder {
   void AdoptOriginCommand();
   std::string FindObstacle();
   Task SelectTask() const;
+  void CommitFileDigests();
   void WriteStatus();
 
   LogHolderOptions options_;
   Callbacks callbacks_;
-  Election election_;
+  Leadership leadership_;
   HolderNetwork network_;
   FileMirror mirror_;
   InputMirror input_mirror_;
@@ -81,12 +79,10 @@ class LogHolder {
   std::optional<HolderState> written_state_;
   Task task_ = Task::kNone;
   std::optional<MasterCommand> origin_command_;
-  bool was_elected_ = false;  // Otherwise it has the master because it is the origin.
   bool has_asked_for_supervisor_ = false;
   bool is_origin_current_ = false;
-  std::string failure_;  // Of its latest master; an obstacle until failure_expiry_.
-  TimePoint failure_expiry_;
-  uint8_t finished_count_ = 0;
+  std::set<std::pair<std::string, uint64_t>> known_digests_;  // Of the versions of files that it has had.
+  FileDigests proposed_digests_;
   uint64_t timer_count_ = 0;
 };
 

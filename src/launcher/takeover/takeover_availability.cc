@@ -10,16 +10,17 @@ namespace {
 HolderRole GetRole(const HolderReport& holder, const HolderReport* master) {
   if (&holder == master) return HolderRole::kMaster;
   if (holder.index >= kVoterCount && holder.synced_position == 0) return HolderRole::kSpare;
-  const bool is_in_epoch = master == nullptr || holder.synced_epoch == master->synced_epoch;
-  if (!is_in_epoch) return HolderRole::kCatchingUp;
+  if (master != nullptr && (holder.synced_epoch != master->synced_epoch || !holder.is_current))
+    return HolderRole::kCatchingUp;
   return holder.is_voter ? HolderRole::kVoter : HolderRole::kFollower;
 }
 
-std::string FindObstacle(const JobDescription& job, const Election& election,
+std::string FindObstacle(const JobDescription& job, const Leadership& leadership,
                          const std::vector<HolderStatus>& holders) {
-  const HolderReport* master = election.FindMaster();
+  const HolderReport* master = leadership.FindMaster();
   if (master == nullptr || master->phase != HolderPhase::kServingMaster)
     return "no master has opened the log";
+  if (!leadership.IsLiveMaster(*master)) return "the master does not commit";
   if (std::ranges::all_of(job.sites[job.master_site].gateways, [&](const GatewayDescription& gateway) {
         return gateway.site_address.host == master->host;
       })) {
@@ -31,7 +32,7 @@ std::string FindObstacle(const JobDescription& job, const Election& election,
   for (const HolderStatus& holder : holders) {
     if (holder.role == HolderRole::kVoter && holder.host != master->host) {
       ++voter_count;
-      const std::string& obstacle = election.GetHolders().at(holder.index)->obstacle;
+      const std::string& obstacle = leadership.GetHolders().at(holder.index)->obstacle;
       if (!obstacle.empty()) obstacles.push_back(fmt::format("on host {}, {}", holder.host, obstacle));
     } else if (holder.role == HolderRole::kVoter) {
       causes.push_back(fmt::format("another is on the master's host {}", holder.host));
@@ -52,19 +53,23 @@ std::string FindObstacle(const JobDescription& job, const Election& election,
 
 }  // namespace
 
-TakeoverStatus DescribeTakeover(const JobDescription& job, const Election& election) {
+TakeoverStatus DescribeTakeover(const JobDescription& job, const Leadership& leadership) {
   TakeoverStatus status;
-  const auto reports = election.GetHolders();
+  const auto reports = leadership.GetHolders();
   for (HolderIndex index = 0; index <= job.replicas.size(); ++index) {
     const auto report = reports.find(index);
     if (report != reports.end()) {
       status.holders.push_back(
-          {index, report->second->host, GetRole(*report->second, election.FindMaster())});
+          {index, report->second->host, GetRole(*report->second, leadership.FindMaster())});
     } else {
       status.holders.push_back({index, index == kOriginHolder ? "" : job.replicas[index - 1].host});
     }
   }
-  status.reason = FindObstacle(job, election, status.holders);
+  status.reason = FindObstacle(job, leadership, status.holders);
+  status.is_copy_current = leadership.report().is_current;
+  const HolderReport* master = leadership.FindMaster();
+  status.has_serving_master =
+      master != nullptr && master->phase == HolderPhase::kServingMaster && leadership.IsLiveMaster(*master);
   status.is_available = status.reason.empty();
   return status;
 }

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "base/checksum.h"
+#include "result_log/reader/copy_staleness.h"
 #include "result_log/storage/log_directory.h"
 #include "wire/directory_layout.h"
 #include "wire/run_identity.h"
@@ -64,8 +65,11 @@ std::string FindResultDirectory(const std::string& path) {
     if (!best || candidate > *best) best = candidate;
   }
   // `path` is read last, so that it wins while its master commits.
-  return best && (!IsOutputDirectory(path) || best->first > ReadCommitPoint(path)) ? best->second.string()
-                                                                                   : path;
+  const std::string directory = best && (!IsOutputDirectory(path) || best->first > ReadCommitPoint(path))
+                                    ? best->second.string()
+                                    : path;
+  CheckCopyIsCurrent(directory);
+  return directory;
 }
 
 void RegisterHolderDirectory(const Path& output_directory, const Path& holder_directory) {

@@ -9,6 +9,11 @@ namespace metacomm {
 // to a process that has no agent, and so starts with a new token.
 LogOptions MakeLogOptions(const ProcessContext& context, HolderIndex default_index);
 
+// Leads the log in options.directory, after its master has exited, until `end` is committed; see
+// LogMaster::CommitEnd. Blocks, and returns early once `is_abandoned` returns true.
+void CommitRunEnd(const ProcessContext& context, LogOptions options, const RunEnd& end, bool awaits_origin,
+                  const std::function<bool()>& is_abandoned);
+
 // Throws kInvalidArgument unless `index` is that of a replica.
 const SocketAddress& GetHolderAddress(const JobDescription& job, HolderIndex index);
 

@@ -92,6 +92,23 @@ void LogMaster::Flush() {
     callbacks_.on_commit(point.position, point);
 }
 
+bool LogMaster::CommitEnd(RunEnd end, bool awaits_origin) {
+  if (!IsReady()) return false;
+  if (!state().steering.end) {
+    const std::vector<EpochStart>& epochs = state().epochs;
+    if (epochs.size() < 2 || epochs[epochs.size() - 2].epoch != std::exchange(end.epoch, epoch()))
+      throw Error(ErrorCode::kFenced, "another master has taken over the result log");
+    if (awaits_origin && !IsWrittenBack()) return false;
+    store_.Append(RecordType::kSteering,
+                  Serialize(SteeringCommand{.kind = SteeringCommand::Kind::kEnd, .id = epoch(), .end = end}));
+    FinishAppend();
+  }
+  replicator_.PublishSteering();
+  if (!replicator_.committed_steering().end) return false;
+  store_.directory().WriteCommittedSteering(replicator_.committed_steering());
+  return true;
+}
+
 void LogMaster::Close() {
   if (!IsReady()) return;
   RunGuarded([&] {

@@ -30,6 +30,10 @@ class LogMaster : public ResultLog {
   void HandleTimer(TimePoint now);
   // Writes and replicates what was appended, and calls the callbacks; no other method calls them.
   void Flush();
+  // For a master that runs no program: takes a step towards committing `end`, which concludes the master of
+  // end.epoch. Returns true once the followers have been told. Throws kFenced if another master has run
+  // since.
+  bool CommitEnd(RunEnd end, bool awaits_origin);
   // Blocks to write a final checkpoint.
   void Close();
 
@@ -38,7 +42,6 @@ class LogMaster : public ResultLog {
   HolderIndex holder_index() const { return store_.options().holder_index; }
   std::set<HolderIndex> GetAwaitedHolders() const { return replicator_.GetAwaitedHolders(); }
   bool NeedsRecovery() const { return replicator_.NeedsRecovery(); }
-  const SteeringState& committed_steering() const { return replicator_.committed_steering(); }
   // Whether this disk is full, or that of an awaited holder.
   bool IsWaitingForSpace() const;
 

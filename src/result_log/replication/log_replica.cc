@@ -44,7 +44,7 @@ void LogReplica::HandleFrame(uint64_t connection_id, const SharedBytes& frame) {
     case Kind::kRecords:
       return HandleRepair(message);
     case Kind::kSteering:
-      return poller_.SetCommitted(Deserialize<SteeringState>(message.records));
+      return HandleSteering(message);
     case Kind::kAppend:
       if (!is_started_ || message.position != store_.state().end_position) break;
       store_.AppendRecords(message.records);
@@ -68,9 +68,10 @@ void LogReplica::HandlePromiseRequest(uint64_t connection_id, const ReplicationM
   is_started_ = false;
   store_.Drain();
   const LogSummary summary = store_.GetSummary();
-  // A launch that finds a master only joins its run.
-  store_.directory().RemoveCommands(
-      [](const SteeringCommand& command) { return command.kind == SteeringCommand::Kind::kLaunch; });
+  // These are for a master of this holder. A launch that finds another one only joins its run.
+  store_.directory().RemoveCommands([](const SteeringCommand& command) {
+    return command.kind == SteeringCommand::Kind::kLaunch || command.kind == SteeringCommand::Kind::kSetFiles;
+  });
   store_.directory().RemoveLatestMarker();
   store_.SetPromise(message.epoch, message.value);
   master_connection_ = connection_id;
@@ -85,6 +86,17 @@ void LogReplica::HandlePromiseRequest(uint64_t connection_id, const ReplicationM
 void LogReplica::SendCommands() {
   if (master_connection_ && !has_failed_)
     SendToMaster({.kind = Kind::kCommands}, Serialize(poller_.commands()));
+}
+
+// A holder stores the end only with every result, and at once, because it is about to be stopped.
+void LogReplica::HandleSteering(const ReplicationMessage& message) {
+  auto steering = Deserialize<SteeringState>(message.records);
+  if (!is_started_ || store_.state().steering.end != steering.end) steering.end.reset();
+  if (steering.end) {
+    store_.Drain();
+    store_.directory().WriteCommittedSteering(steering);
+  }
+  poller_.SetCommitted(std::move(steering));
 }
 
 void LogReplica::HandleStart(uint64_t position) {

@@ -32,6 +32,7 @@ class LogReplica {
   using Kind = ReplicationMessage::Kind;
 
   void HandlePromiseRequest(uint64_t connection_id, const ReplicationMessage& message);
+  void HandleSteering(const ReplicationMessage& message);
   void HandleStart(uint64_t position);
   void HandleRepair(const ReplicationMessage& message);
   void HandleSync();

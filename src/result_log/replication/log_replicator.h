@@ -40,6 +40,9 @@ class LogReplicator {
   // Takes every step that is possible now. Call it after any event, and after LogStore::Flush.
   void Advance();
 
+  // Tells the holders which commands are committed. HandleTimer calls it too.
+  void PublishSteering();
+
   uint64_t epoch() const { return epoch_; }
   bool IsReady() const { return is_ready_; }
   bool IsVerified() const { return is_verified_; }
@@ -117,7 +120,6 @@ class LogReplicator {
 
   // Commands and heartbeats (log_replicator_commands.cc).
   void AppendCommands();
-  void PublishSteering();
   void AppendHeartbeat();
 
   // Streaming.

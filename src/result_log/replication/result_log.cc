@@ -31,8 +31,8 @@ struct LogResources {
 
 class ThreadedLog : private LogResources, public LogMaster {
  public:
-  ThreadedLog(EventLoop& loop, const ProcessContext& context, const ReplicationOptions& options,
-              LogCallbacks callbacks)
+  ThreadedLog(EventLoop& loop, const ProcessContext& context, LogOptions log_options,
+              const ReplicationOptions& options, LogCallbacks callbacks)
       : LogResources(loop),
         LogMaster({GetPosixFileSystem(), executor,
                    [this](uint64_t index, ByteView header, const SharedBytes& payload) {
@@ -43,7 +43,7 @@ class ThreadedLog : private LogResources, public LogMaster {
                        if (*is_alive) Flush();
                      });
                    }},
-                  MakeLogOptions(context, kOriginHolder), options, std::move(callbacks), GetMonotonicTime()),
+                  std::move(log_options), options, std::move(callbacks), GetMonotonicTime()),
         loop_(loop),
         credentials_(MakeCredentials(context, ClientRole::kMaster)) {
     for (HolderIndex index = 0; index <= options.replica_count; ++index) {
@@ -173,7 +173,25 @@ class ThreadedLog : private LogResources, public LogMaster {
   bool is_origin_present_ = false;
 };
 
+ReplicationOptions MakeReplicationOptions(const ProcessContext& context) {
+  const auto unix_time = std::chrono::system_clock::now().time_since_epoch();
+  return {.replica_count = context.job.replicas.size(),
+          .incarnation = context.incarnation,
+          .minimum_epoch = static_cast<uint64_t>(unix_time / 1ms),
+          .holder_timeout = LivenessTiming(context.job.reissue_timeout).holder_timeout,
+          .has_takeover = true};
+}
+
 }  // namespace
+
+void CommitRunEnd(const ProcessContext& context, LogOptions options, const RunEnd& end, bool awaits_origin,
+                  const std::function<bool()>& is_abandoned) {
+  EventLoop loop;
+  std::unique_lock lock(loop.mutex());
+  ThreadedLog log(loop, context, std::move(options), MakeReplicationOptions(context),
+                  {[](uint64_t, CommitPoint) {}, [](const Error& error) { throw error; }});
+  while (!log.CommitEnd(end, awaits_origin) && !is_abandoned()) loop.RunOnce(lock, 5ms);
+}
 
 std::unique_ptr<ResultLog> ResultLog::Open(EventLoop& loop, const ProcessContext& context,
                                            LogCallbacks callbacks, bool accept_loss) {
@@ -187,18 +205,14 @@ std::unique_ptr<ResultLog> ResultLog::Open(EventLoop& loop, const ProcessContext
     if (status->is_open) return on_error(error);
     status->error = error;
   };
-  const auto unix_time = std::chrono::system_clock::now().time_since_epoch();
-  const ReplicationOptions options{
-      .replica_count = context.job.replicas.size(),
-      .incarnation = context.incarnation,
-      .minimum_epoch = static_cast<uint64_t>(unix_time / 1ms),
-      .accept_loss = accept_loss,
-      .holder_timeout = LivenessTiming(context.job.reissue_timeout).holder_timeout,
-      .has_takeover = ProcessRecord::Attach().GetMasterIndex().has_value()};
+  ReplicationOptions options = MakeReplicationOptions(context);
+  options.accept_loss = accept_loss;
+  options.has_takeover = ProcessRecord::Attach().GetMasterIndex().has_value();
   for (std::unique_lock lock(loop.mutex());; std::this_thread::sleep_for(1s)) {
     try {
       status->error.reset();
-      auto log = std::make_unique<ThreadedLog>(loop, context, options, callbacks);
+      auto log = std::make_unique<ThreadedLog>(loop, context, MakeLogOptions(context, kOriginHolder), options,
+                                               callbacks);
       // RunOnce waits after its first deferred callbacks, which may already end the recovery.
       for (loop.RunDeferred(); !status->error && !log->IsReady(); loop.RunOnce(lock, kTimerInterval)) {
         if (callbacks.on_wait) callbacks.on_wait(log->DescribeWait(), log->IsCancelRequested());

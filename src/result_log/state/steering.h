@@ -22,12 +22,13 @@ struct RetryRequest {
 
 // The master's program has exited, and no other master is to be started.
 struct RunEnd {
-  uint64_t epoch = 0;   // Of that master.
-  int exit_status = 0;  // Of `metacomm run`.
+  uint64_t epoch = 0;    // In which it was committed.
+  uint64_t session = 0;  // Of the launch plan; 0 for a manual start.
+  int exit_status = 0;   // Of `metacomm run`.
   std::string message;
   int program_exit_status = 0;  // 128 plus the signal, if one has ended it.
   bool operator==(const RunEnd&) const = default;
-  METACOMM_FIELDS(epoch, exit_status, message, program_exit_status)
+  METACOMM_FIELDS(epoch, session, exit_status, message, program_exit_status)
 };
 
 // Checksums of contents, by path below a holder's directory.

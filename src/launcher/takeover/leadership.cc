@@ -1,0 +1,317 @@
+#include "launcher/takeover/leadership.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace metacomm {
+namespace {
+
+// Reports older than this describe nobody. The timeout includes it.
+constexpr Duration kReportLifetime = 1s;
+// How long an origin waits for the reports of holders that neither answer nor refuse.
+constexpr Duration kDiscoveryTimeout = 1s;
+constexpr Duration kMaxElectionDelay = 200ms;
+// The time of a master for its start, before the timeout begins. It doubles with each start that fails.
+constexpr Duration kMinStartTimeout = 5s;
+constexpr uint32_t kMaxDoublingCount = 16;
+// How long a holder whose master has failed leaves the election to the others.
+constexpr Duration kFailureDuration = 30s;
+// A master that probably waits for a missing voter, as its successor would, is replaced after this many
+// timeouts.
+constexpr int kTimeoutCountWithoutQuorum = 20;
+
+bool HasPreVoted(const HolderReport& holder) {
+  return holder.has_timed_out && !holder.is_disk_full && holder.phase != HolderPhase::kStopping;
+}
+
+}  // namespace
+
+Leadership::Leadership(HolderReport identity, size_t holder_count, Duration timeout, TimePoint now)
+    : own_(std::move(identity)),
+      timeout_(timeout),
+      clock_(3 * kReportInterval, now),
+      random_(own_.start_time + own_.index),
+      start_time_(now),
+      master_time_(now) {
+  own_.phase = own_.index == kOriginHolder ? HolderPhase::kUndecided : HolderPhase::kFollowing;
+  for (HolderIndex index = 0; index < holder_count; ++index) is_discovered_[index] = index == own_.index;
+}
+
+void Leadership::HandleReport(const HolderReport& report) {
+  is_discovered_[report.index] = true;
+  if (!IsSameSession(report) && report.session > own_.session && !outcome_) {
+    AcceptNotice({{kExitInterrupted, "a later `metacomm run` of this job has taken over host " + own_.host},
+                  UINT64_MAX});
+  }
+  if (report.index == own_.index || !IsSameSession(report)) return;
+  const auto known = peers_.find(report.index);
+  if (known != peers_.end() && known->second.report.start_time > report.start_time) return;
+  peers_[report.index] = {report, clock_.GetTime()};
+  own_.start_duration = std::max(own_.start_duration, report.start_duration);
+  // A new origin resumes the run whose end a manually started replica still reports.
+  const bool is_of_earlier_launch = own_.index == kOriginHolder && own_.session == 0 &&
+                                    !own_.has_seen_master && report.phase != HolderPhase::kStopping;
+  if (report.notice && !outcome_ && !is_of_earlier_launch) AcceptNotice(*report.notice);
+}
+
+void Leadership::AcceptNotice(const OutcomeNotice& notice) {
+  own_.notice = notice;
+  outcome_ = notice.outcome;
+  if (own_.index == kOriginHolder && notice.outcome.exit_status <= kExitFailure &&
+      own_.GetLogEnd() < std::pair(notice.synced_epoch, notice.synced_position)) {
+    outcome_ = {kExitInterrupted,
+                "the run has ended on other hosts before this directory had all of its results"};
+  }
+}
+
+void Leadership::HandleTraffic(HolderIndex index, uint64_t start_time) {
+  const auto peer = peers_.find(index);
+  if (peer != peers_.end() && peer->second.report.start_time == start_time)
+    peer->second.heard_time = clock_.GetTime();
+}
+
+void Leadership::HandleUnreachable(HolderIndex index, uint64_t start_time) {
+  is_discovered_[index] = true;
+  const auto peer = peers_.find(index);
+  if (peer != peers_.end() && peer->second.report.start_time == start_time) peers_.erase(peer);
+}
+
+void Leadership::SetProcessState(const HolderMemory& memory, uint8_t commit_count, bool is_finished) {
+  promised_epoch_ = memory.promised_epoch;
+  own_.epoch = std::max(promised_epoch_, elected_epoch_);
+  own_.synced_epoch = memory.synced_epoch;
+  own_.synced_position = memory.synced_position;
+  own_.voter_mask = memory.voter_mask;
+  own_.is_voter = memory.is_voter;
+  own_.is_disk_full = memory.is_disk_full;
+  has_committed_ |= std::exchange(commit_count_, commit_count) != commit_count && commit_count != 0;
+  is_finished_ = is_finished;
+}
+
+void Leadership::SetCommittedEnd(const RunEnd& end) {
+  // Without a session, only a master that this agent has heard can have ended this launch.
+  const bool is_of_this_launch = own_.session != 0 ? end.session == own_.session : served_epoch_ != 0;
+  if (!is_of_this_launch || end.epoch < served_epoch_ || end.epoch <= void_end_epoch_ || outcome_) return;
+  // The end is committed in an epoch of its own, which has no results.
+  own_.notice = {{end.exit_status, end.message}, end.epoch, end.epoch};
+  outcome_ = own_.notice->outcome;
+}
+
+bool Leadership::HandleMasterExit(MasterExit exit, MasterFault fault, const std::string& failure) {
+  if (own_.phase == HolderPhase::kStopping) return false;
+  // The cause of an error may be an input that only this host lacks, so the others get one chance.
+  // A replica's host may never be able to start a master, but the origin has done so.
+  const bool may_be_host_fault =
+      was_elected_ && exit != MasterExit::kOrdinary &&
+      (failure_.empty() || (exit == MasterExit::kFailedStart && own_.index != kOriginHolder));
+  if (fault == MasterFault::kDiskError || (is_master_ && may_be_host_fault && fault == MasterFault::kNone)) {
+    own_.obstacle = failure_ = "the master " + failure;
+    failure_expiry_ = clock_.GetTime() + kFailureDuration;
+    LogMessage("on host " + own_.host + ", " + failure_ + "; another host may take over");
+  } else if (fault != MasterFault::kFenced && is_master_) {
+    return false;
+  }
+  Resign();
+  return true;
+}
+
+void Leadership::AnnounceStop(const std::optional<JobOutcome>& outcome) {
+  own_.phase = HolderPhase::kStopping;
+  if (outcome && !outcome_) AcceptNotice({*outcome, own_.epoch, own_.synced_epoch, own_.synced_position});
+}
+
+std::map<HolderIndex, const HolderReport*> Leadership::GetHolders() const {
+  std::map<HolderIndex, const HolderReport*> holders = {{own_.index, &own_}};
+  for (const auto& [index, peer] : peers_) holders[index] = &peer.report;
+  return holders;
+}
+
+bool Leadership::IsLiveMaster(const HolderReport& holder) const {
+  const auto has_later_promise = [&](const auto& entry) {
+    return entry.second->phase == HolderPhase::kFollowing && entry.second->epoch > holder.epoch;
+  };
+  // A starting master raises its epoch above those of the followers.
+  return holder.IsMaster() && holder.idle_time < timeout_ &&
+         (holder.phase == HolderPhase::kStartingMaster ||
+          std::ranges::none_of(GetHolders(), has_later_promise));
+}
+
+const HolderReport* Leadership::FindMaster() const {
+  const auto get_rank = [this](const HolderReport& holder) {
+    const bool is_live = IsLiveMaster(holder);
+    return std::tuple(is_live, is_live && holder.phase == HolderPhase::kServingMaster, holder.epoch);
+  };
+  const HolderReport* master = nullptr;
+  for (const auto& [index, holder] : GetHolders()) {
+    if (holder->IsMaster() && (master == nullptr || get_rank(*holder) > get_rank(*master))) master = holder;
+  }
+  return master;
+}
+
+bool Leadership::IsSuperseded() const {
+  return own_.index == kOriginHolder && std::ranges::any_of(peers_, [&](const auto& peer) {
+           return peer.second.report.latest_origin_start_time > own_.start_time;
+         });
+}
+
+void Leadership::StartMaster(bool is_elected) {
+  uint32_t failed_start_count = 0;
+  for (const auto& [index, holder] : GetHolders()) {
+    elected_epoch_ =
+        std::max({elected_epoch_, holder->epoch + 1, holder->notice ? holder->notice->epoch + 1 : 0});
+    failed_start_count += holder->failed_start_count;
+  }
+  own_.epoch = elected_epoch_;
+  own_.phase = HolderPhase::kStartingMaster;
+  own_.idle_time = 0s;
+  own_.has_timed_out = false;
+  master_time_ = progress_time_ = clock_.GetTime();
+  start_timeout_ = std::max(kMinStartTimeout, 2 * own_.start_duration) *
+                   (1U << std::min(failed_start_count, kMaxDoublingCount));
+  has_committed_ = false;
+  is_master_ = true;
+  was_elected_ = is_elected;
+}
+
+void Leadership::Resign() {
+  if (!std::exchange(is_master_, false)) return;
+  // It is elected last, because its disk or its program may hang again.
+  if (own_.phase == HolderPhase::kStartingMaster || own_.idle_time >= timeout_) ++own_.failed_start_count;
+  own_.phase = HolderPhase::kFollowing;
+  own_.epoch = promised_epoch_;
+  elected_epoch_ = 0;
+}
+
+// A live master is one that commits. That covers a frozen process, a hung or full disk, and any cut.
+void Leadership::UpdateOwnMaster() {
+  const TimePoint time = clock_.GetTime();
+  if (std::exchange(has_committed_, false) || is_finished_) {
+    if (own_.phase == HolderPhase::kStartingMaster)
+      own_.start_duration = std::max(own_.start_duration, time - progress_time_);
+    own_.phase = HolderPhase::kServingMaster;
+    progress_time_ = time;
+  } else if (commit_count_ == 0 && own_.phase == HolderPhase::kServingMaster) {
+    StartMaster(was_elected_);  // The agent restarts its process.
+  }
+  const bool is_starting = own_.phase == HolderPhase::kStartingMaster;
+  own_.idle_time = std::max<Duration>(time - progress_time_ - (is_starting ? start_timeout_ : 0s), 0s);
+}
+
+void Leadership::FollowMasters() {
+  for (const auto& [index, holder] : GetHolders()) {
+    const TimePoint heard_time = holder == &own_ ? clock_.GetTime() : peers_.at(index).heard_time;
+    if (holder->IsMaster()) master_time_ = std::max(master_time_, heard_time - holder->idle_time);
+  }
+  const HolderReport* master = FindMaster();
+  if (master == nullptr) return;
+  if (own_.phase == HolderPhase::kUndecided) own_.phase = HolderPhase::kFollowing;
+  if (master != &own_) Resign();
+  if (!IsLiveMaster(*master)) return;
+  if (own_.notice && master->epoch > own_.notice->epoch) {
+    void_end_epoch_ = own_.notice->epoch;
+    own_.notice.reset();
+    outcome_.reset();
+    own_.has_seen_master = false;
+  }
+  if (master->phase != HolderPhase::kServingMaster) return;
+  own_.has_seen_master = true;
+  if (master->idle_time < kReportLifetime) own_.failed_start_count = 0;
+  served_epoch_ = std::max(served_epoch_, master->epoch);
+  UpdateCurrency(*master);
+}
+
+void Leadership::UpdateCurrency(const HolderReport& master) {
+  // The reports that have waited during a pause are outdated.
+  if (clock_.GetTime() - resumption_time_ < 3 * kReportInterval) return;
+  if (!target_log_end_) {
+    target_log_end_ = master.GetLogEnd();
+    target_time_ = clock_.GetTime() - master.idle_time;
+  }
+  if (own_.GetLogEnd() < *target_log_end_) return;
+  current_time_ = target_time_;
+  target_log_end_.reset();
+}
+
+// Whether the holders that have timed out are enough for a new master to commit.
+bool Leadership::HasPreVoteQuorum() const {
+  const auto holders = GetHolders();
+  size_t holder_count = 0, voter_count = 0;
+  uint32_t mask = 0;
+  const HolderReport* latest = &own_;
+  for (const auto& [index, holder] : holders) {
+    if (holder->GetLogEnd() > latest->GetLogEnd()) latest = holder;
+    if (!HasPreVoted(*holder)) continue;
+    ++holder_count;
+    voter_count += holder->is_voter ? 1 : 0;
+    mask |= 1U << index;
+  }
+  if (holder_count <= kVoterCount / 2) return false;
+  if (voter_count > kVoterCount / 2 || (latest->voter_mask & ~mask) == 0) return true;
+  // Only a master can tell, because a holder's own log may lack the record that makes it a voter. Spares
+  // alone do not elect one, and no holder that hears another master does.
+  const auto has_copy = [](const auto& entry) {
+    return HasPreVoted(*entry.second) && entry.second->synced_position > 0;
+  };
+  const HolderReport* master = FindMaster();
+  return std::ranges::count_if(holders, has_copy) > kVoterCount / 2 &&
+         (master == nullptr || master->idle_time >= kTimeoutCountWithoutQuorum * timeout_);
+}
+
+// Any holder can become the master, which then fetches what it lacks. The one with the latest log is fastest.
+bool Leadership::IsOutranked() const {
+  const auto get_rank = [](const HolderReport& holder) {
+    return std::tuple(~holder.failed_start_count, holder.GetLogEnd(), ~holder.index);
+  };
+  return std::ranges::any_of(peers_, [&](const auto& peer) {
+    const HolderReport& holder = peer.second.report;
+    return holder.phase == HolderPhase::kFollowing && !holder.is_disk_full && holder.obstacle.empty() &&
+           get_rank(holder) > get_rank(own_);
+  });
+}
+
+bool Leadership::IsElected() const {
+  // The first master of a launch is the origin's, however long it takes.
+  const bool may_lead =
+      own_.index == kOriginHolder ||
+      std::ranges::any_of(GetHolders(), [](const auto& entry) { return entry.second->has_seen_master; });
+  if (!may_lead || !HasPreVoted(own_) || !own_.obstacle.empty()) return false;
+  const Duration delay = election_delay_ + (IsOutranked() ? timeout_ : 0s);
+  return quorum_time_ && clock_.GetTime() - *quorum_time_ >= delay;
+}
+
+void Leadership::AdvanceTime(TimePoint now) {
+  if (clock_.Update(now) > kReportLifetime) {
+    resumption_time_ = clock_.GetTime();
+    current_time_.reset();
+    target_log_end_.reset();
+  }
+  const TimePoint time = clock_.GetTime();
+  std::erase_if(peers_, [&](const auto& peer) { return time - peer.second.heard_time > kReportLifetime; });
+  const auto origin = peers_.find(kOriginHolder);
+  own_.latest_origin_start_time = origin == peers_.end() ? 0 : origin->second.report.start_time;
+  own_.obstacle = time < failure_expiry_ ? failure_ : obstacle_;
+  if (own_.phase == HolderPhase::kStopping) return;
+
+  if (is_master_) UpdateOwnMaster();
+  FollowMasters();
+  own_.is_current = current_time_ && time - *current_time_ < timeout_ && own_.synced_position > 0;
+  own_.has_timed_out = time - master_time_ >= timeout_ && !outcome_;
+  if (!own_.has_timed_out || !HasPreVoteQuorum()) {
+    quorum_time_.reset();
+  } else if (!quorum_time_) {
+    quorum_time_ = time;
+    election_delay_ = Duration(random_() % kMaxElectionDelay.count());
+  }
+
+  if (outcome_) return;
+  if (own_.phase == HolderPhase::kUndecided) {
+    if (time - start_time_ >= kDiscoveryTimeout ||
+        std::ranges::all_of(is_discovered_, [](const auto& entry) { return entry.second; })) {
+      StartMaster(false);
+    }
+  } else if (own_.phase == HolderPhase::kFollowing && IsElected()) {
+    StartMaster(true);
+  }
+}
+
+}  // namespace metacomm
