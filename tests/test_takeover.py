@@ -117,6 +117,34 @@ def test_host_returns_and_catches_up(workspace, program, launcher, disk):
     workspace.run_metacomm("verify", job.output_directory / "log")
 
 
+def test_replica_whose_directory_is_removed_copies_everything_again(workspace, program):
+    hosts, hold_path = start_held_job(workspace, "manual", program)
+    hosts.wait_for_status(ORIGIN, lambda status: status["saved_count"] == UNIT_COUNT - 1)
+    for host in HOSTS[-2:]:
+        hosts.freeze_host(host)
+        shutil.rmtree(hosts.get_output_directory(host))
+        hosts.thaw_host(host)
+        wait_until(lambda host=host: list(hosts.get_disk(host).rglob("holders/*/run/master_command")))
+        hosts.wait_for_takeover_availability(host)
+    start_counts = count_starts(workspace)
+    hosts.kill_host(ORIGIN, loses_disk=True)
+    hold_path.unlink()
+    wait_for_end(hosts, HOSTS[-1])
+    assert count_starts(workspace)[7] == start_counts[7]
+
+
+def test_program_is_finished_elsewhere_if_its_host_is_lost_after_the_ensemble(workspace, program):
+    marker_path = workspace.directory / "first_master_has_returned"
+    script = f'"$@" || exit; test "$METACOMM_RANK" != 0 || {{ mkdir {marker_path} && sleep 600; exit 7; }}'
+    hosts, hold_path = start_held_job(workspace, "manual", ["sh", "-c", script, "sh", *program])
+    hold_path.unlink()
+    wait_until(marker_path.exists)
+    hosts.kill_host(ORIGIN, loses_disk=True)
+    for host in HOSTS[-2:]:
+        status = hosts.wait_for_status(host, lambda status: status["exit_status"] == 1)
+        assert "exited with status 7" in status["message"]
+
+
 def test_stopped_replica_is_read_rather_than_a_running_spare(workspace, program):
     hosts, _ = start_held_job(workspace, "ssh", program)
     hosts.wait_for_status(ORIGIN, lambda status: status["saved_count"] == UNIT_COUNT - 1)

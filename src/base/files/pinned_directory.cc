@@ -36,6 +36,13 @@ void PinDirectory(const std::string& path) {
   descriptors[path] = descriptor;
 }
 
+// The descriptor stays open, because another thread may be using a path through it.
+void UnpinDirectory(const std::string& path) {
+  auto& [mutex, descriptors] = GetPinnedDirectories();
+  const std::scoped_lock lock(mutex);
+  descriptors.erase(path);
+}
+
 std::string ResolvePinnedPath(const std::string& path) {
   auto& [mutex, descriptors] = GetPinnedDirectories();
   const std::scoped_lock lock(mutex);

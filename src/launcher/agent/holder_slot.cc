@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "base/files/pinned_directory.h"
 #include "launcher/agent/agent_daemon.h"
 #include "launcher/agent/node_agent.h"
 #include "launcher/agent/restart_policy.h"
@@ -97,6 +98,12 @@ void HolderSlot::PrepareStart(ProcessState& state) {
     GetPosixFileSystem().CreateDirectories(log_directory_);
     WriteRunFile(log_directory_, {job_.job_id, run_});
     if (has_takeover_ && !holder_) StartHolder();
+    if (holder_ && index_ != kOriginHolder && HasLostOutputDirectory(holder_->directory(), run_.id)) {
+      UnpinDirectory(holder_->directory());
+      PrepareHolderDirectory(options_.directory, index_, options_.job_directory, log_directory_,
+                             {job_.job_id, run_});
+      holder_->RequestFilesAgain();
+    }
   }
   state.data_directory = log_directory_;
 }

@@ -151,7 +151,13 @@ class ForegroundRun {
   }
 
   void FollowHolder(const LogHolder& holder) {
-    if (status_directory_.empty()) {
+    // The agent creates a replica's directory again after its removal.
+    const bool is_recreated = !launcher_lock_ && supervisor_lock_ && !supervisor_lock_->IsHeld() &&
+
+                              std::filesystem::exists(status_directory_ / kTakeoverFile);
+    if (status_directory_.empty() || is_recreated) {
+      supervisor_lock_.reset();
+      status_writer_.reset();
       status_directory_ = holder.directory();
       PinDirectory(status_directory_);
       supervisor_lock_ = ProcessLock::TryAcquire(status_directory_ / kSupervisorLock);

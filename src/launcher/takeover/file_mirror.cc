@@ -123,8 +123,11 @@ void FileMirror::ReadChangedFiles(bool is_master) {
 void FileMirror::UpdateInventory() {
   try {
     for (const char* name : kDefiningFiles) {
-      if (UpdateStamp(name, inventory_stamps_))
+      if (UpdateStamp(name, inventory_stamps_)) {
         scanned_inventory_.file_digests[name] = ComputeChecksum(AsBytes(ReadFile(directory_ / name)));
+      } else if (access(ResolvePinnedPath(directory_ / name).c_str(), F_OK) != 0 && errno == ENOENT) {
+        scanned_inventory_.file_digests.erase(name);
+      }
     }
     if (UpdateStamp(Path(kResultLogDirectory) / "steering", inventory_stamps_))
       scanned_inventory_.steering = GetLogDirectory(directory_).ReadCommittedSteering();

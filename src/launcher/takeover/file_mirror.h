@@ -35,6 +35,7 @@ class FileMirror {
   const std::string& received_command() const { return received_command_; }
   // Runs `task` in the background, and then `on_success` on the loop unless it has thrown.
   void RunTask(std::function<void()> task, std::function<void()> on_success);
+  void ForgetCommand() { received_command_.clear(); }
   // As of the latest scan: the files that define the job, and what the holder's process knows to be
   // committed.
   const FileDigests& file_digests() const { return inventory_.file_digests; }

@@ -36,6 +36,7 @@ class HolderNetwork {
 
   // Dials, and closes silent connections. Call it every Leadership::kReportInterval.
   void HandleTimer();
+  void CloseConnections() { peers_.clear(); }
   template <typename Function>
   void ForEachPeer(Function&& function) {
     for (Peer& peer : peers_) {

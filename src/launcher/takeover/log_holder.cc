@@ -117,6 +117,15 @@ bool LogHolder::SendInputRequest(const SharedBytes& message) {
   return master != nullptr && SendFrame(master->index, FrameType::kInputRequest, message);
 }
 
+// The master's holder sends every file on a new connection.
+void LogHolder::RequestFilesAgain() {
+  known_digests_.clear();
+  origin_command_.reset();
+  written_state_.reset();
+  mirror_.ForgetCommand();
+  network_.CloseConnections();
+}
+
 void LogHolder::ForwardMasterOutput(int stream, std::string_view text) {
   SendFrame(kOriginHolder, FrameType::kMasterOutput, Serialize(MasterOutput{stream, std::string(text)}));
 }
@@ -265,6 +274,7 @@ void LogHolder::WriteStatus() {
 
 void LogHolder::HandleTimer() {
   network_.HandleTimer();
+  if (mirror_.file_digests().size() < leadership_.report().file_digests.size()) RequestFilesAgain();
   known_digests_.insert(mirror_.file_digests().begin(), mirror_.file_digests().end());
   leadership_.SetFileDigests(mirror_.file_digests());
   const bool is_status_due = timer_count_++ % kStatusTimerCount == 0;

@@ -47,6 +47,8 @@ class LogHolder {
   bool HandleMasterExit(MasterExit exit, const std::string& failure);
   // The master has exited, and the agent is about to commit the end. Returns whether this holder still leads.
   bool PrepareEnd();
+  // Files of the directory were removed.
+  void RequestFilesAgain();
   void ForwardMasterOutput(int stream, std::string_view text);
   // The agent is stopping its processes. Without `outcome`, the job goes on without this host.
   void AnnounceStop(const std::optional<JobOutcome>& outcome);
