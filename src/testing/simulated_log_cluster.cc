@@ -128,17 +128,28 @@ void SimulatedLogCluster::RunAction(size_t index, const std::function<void()>& a
   if (nodes_[index].error) StopProcess(index);
 }
 
+bool SimulatedLogCluster::CanReceive(const Link& link, size_t side) const {
+  if (!link.is_open[side] || (link.inputs[side].empty() && link.is_open[1 - side])) return false;
+  if (nodes_[link.nodes[0]].is_isolated || nodes_[link.nodes[1]].is_isolated ||
+      cuts.contains({link.nodes[1 - side], link.nodes[side]})) {
+    return false;
+  }
+  if (side == 0 || link.inputs[side].empty() || !nodes_[link.nodes[side]].is_disk_hung) return true;
+  using enum ReplicationMessage::Kind;
+  const auto kind = ReplicationMessage::Parse(link.inputs[side].front()).kind;
+  return kind == kProbe || kind == kAppend;
+}
+
 bool SimulatedLogCluster::RunStep(size_t index) {
   Node& node = nodes_[index];
-  if (!node.IsRunning() || node.is_paused) return false;
+  if (!node.IsRunning() || node.is_paused || (node.is_disk_hung && node.master && !node.master->IsReady()))
+    return false;
   std::erase_if(links_,
                 [](const auto& entry) { return !entry.second.is_open[0] && !entry.second.is_open[1]; });
   std::vector<std::function<void()>> actions;
   const size_t side = node.master ? 0 : 1;
   for (const auto& [id, link] : links_) {
-    if (nodes_[link.nodes[0]].is_isolated || nodes_[link.nodes[1]].is_isolated) continue;
-    if (link.nodes[side] == index && link.is_open[side] &&
-        (!link.inputs[side].empty() || !link.is_open[1 - side])) {
+    if (link.nodes[side] == index && CanReceive(link, side)) {
       actions.emplace_back([this, id = id, side] { ReceiveFrame(id, side); });
     }
   }
@@ -146,7 +157,7 @@ bool SimulatedLogCluster::RunStep(size_t index) {
     const HolderIndex holder = kHolderIndexes[other];
     if (holder == kHolderIndexes[index] || holder > replication_options.replica_count ||
         FindLink(index, holder) || !nodes_[other].replica || nodes_[other].is_paused ||
-        nodes_[other].is_isolated) {
+        nodes_[other].is_isolated || cuts.contains({index, other}) || cuts.contains({other, index})) {
       continue;
     }
     actions.emplace_back([&, other, holder] {
@@ -155,7 +166,8 @@ bool SimulatedLogCluster::RunStep(size_t index) {
     });
   }
   for (const auto queue : {Executor::Queue::kCommit, Executor::Queue::kCheckpoint, Executor::Queue::kRead}) {
-    if (node.executor->HasStep(queue)) actions.emplace_back([&, queue] { node.executor->RunStep(queue); });
+    if (!node.is_disk_hung && node.executor->HasStep(queue))
+      actions.emplace_back([&, queue] { node.executor->RunStep(queue); });
   }
   if (node.needs_flush) {
     actions.emplace_back([&] {

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "result_log/replication/log_master.h"
 #include "result_log/replication/log_replica.h"
@@ -11,16 +12,16 @@
 namespace metacomm {
 
 // Masters and replicas of one log on simulated disks and connections, in one thread. Each node has a disk and
-// at most one process. Any node can run a master or a replica. Nodes 0, 1 and 4 hold the job's replicas, and
-// the other two are both origins, as after a move of the output directory.
+// at most one process. Any node can run a master or a replica. Nodes 2 and 3 are both origins, as after a
+// move of the output directory, and the others hold the job's replicas.
 class SimulatedLogCluster {
  public:
   static constexpr size_t kMasterNode = 2;
   static constexpr size_t kSpareMasterNode = 3;
   static constexpr size_t kSpareReplicaNode = 4;
-  static constexpr size_t kNodeCount = 5;
-  static constexpr std::array<HolderIndex, kNodeCount> kHolderIndexes = {1, 2, kOriginHolder, kOriginHolder,
-                                                                         3};
+  static constexpr size_t kNodeCount = 7;
+  static constexpr std::array<HolderIndex, kNodeCount> kHolderIndexes = {
+      1, 2, kOriginHolder, kOriginHolder, 3, 4, 5};
 
   struct Node {
     SimulatedFileSystem disk;
@@ -31,6 +32,7 @@ class SimulatedLogCluster {
     std::optional<Error> error;  // Why its latest process failed or could not start.
     bool is_paused = false;      // It takes no steps, and its connections stay open.
     bool is_isolated = false;    // It runs, but no frame reaches or leaves it.
+    bool is_disk_hung = false;   // No disk task completes, and a step that would block on the disk waits.
     bool needs_flush = false;
 
     bool IsRunning() const { return master || replica; }
@@ -42,6 +44,7 @@ class SimulatedLogCluster {
   LogOptions log_options = {"log", 77, 4096, 16384, 1024, 64};
   ReplicationOptions replication_options = {.window_size = 4096};
   TimePoint now;
+  std::multiset<std::pair<size_t, size_t>> cuts;  // No frame passes from the first node to the second.
 
   Node& GetNode(size_t index) { return nodes_[index]; }
   // A process that fails has its `error` set and ends.
@@ -74,6 +77,7 @@ class SimulatedLogCluster {
   void SendFrame(uint64_t link_id, size_t side, ByteView header, ByteView payload);
   void CloseSide(uint64_t link_id, size_t side);
   void ReceiveFrame(uint64_t link_id, size_t side);
+  bool CanReceive(const Link& link, size_t side) const;
   void RunAction(size_t index, const std::function<void()>& action);
 
   std::mt19937_64 random_;

@@ -22,8 +22,10 @@ void FaultInjector::ScheduleRetries(Duration duration) {
       const uint64_t center =
           open_units.empty() || events_.Draw(4) == 0 ? events_.Draw(unit_count) : open_units.front();
       const uint64_t radius = 1 + events_.Draw(1 + unit_count / 8);
-      world_.retry_requests.emplace_back(center - std::min(center, radius),
-                                         std::min(center + radius, unit_count));
+      const RangeSet units(center - std::min(center, radius), std::min(center + radius, unit_count));
+      world_.QueueCommand(
+          SimulatedLogCluster::kMasterNode,
+          {.kind = SteeringCommand::Kind::kRetry, .retry = RetryRequest{.unit_ranges = units.ranges()}});
     });
   }
 }
@@ -48,6 +50,7 @@ void FaultInjector::InjectFault() {
   if (kind < 4) return FailWorker();
   if (kind < 7) return FailLink();
   if (kind < 11) return FailGateway(DrawEntry(world_.gateways).first);
+  if (kind < 15 && world_.has_takeover) return;  // HolderFaults has those.
   if (kind < 14) return FailMaster();
   if (kind < 15) return FailReplica();
   EndAllocation();

@@ -1,3 +1,4 @@
+#include "ensemble/master/generations/retry_request.h"
 #include "world.h"
 
 namespace metacomm::simulation {
@@ -80,24 +81,36 @@ void WorkerProcess::EndUnit(uint64_t unit_id, ByteView input, uint64_t execution
   }
 }
 
-MasterProcess::MasterProcess(World& world, ProcessContext context) : RankProcess(world, std::move(context)) {
+MasterProcess::MasterProcess(World& world, ProcessContext context, size_t log_node)
+    : RankProcess(world, std::move(context)), log_node_(log_node) {
   SimulatedLogCluster& cluster = world.log_cluster;
-  cluster.GetNode(kMasterNode).disk.ClearFailures();
+  cluster.GetNode(log_node).disk.ClearFailures();
   // The master's clock, from which it derives a lower bound of its epoch, may have stepped either way.
   cluster.replication_options.minimum_epoch = 1 + world.events.Draw(50);
-  cluster.StartMaster(kMasterNode, [this](uint64_t sequence, CommitPoint point) {
-    if (node_) node_->HandleCommit(sequence, point);
+  cluster.StartMaster(log_node, [this](uint64_t sequence, CommitPoint point) {
+    if (!node_) return;
+    commit_count = commit_count % 255 + 1;
+    RecordCommittedRetries(*world_.log_cluster.GetNode(log_node_).master, sequence);
+    node_->HandleCommit(sequence, point);
   });
   StartPeriodicTimer(10ms, [this] {
     clock_.Update(now());
-    RunLog();
+    if (!world_.has_takeover) RunLog();
   });
 }
 
 void MasterProcess::Kill(bool closes_connections) {
   RankProcess::Kill(closes_connections);
   node_.reset();
-  world_.log_cluster.StopProcess(kMasterNode);
+  world_.log_cluster.StopProcess(log_node_);
+}
+
+void MasterProcess::ExitWith(Exit reason) {
+  exit = reason;
+  Kill(true);
+  if (world_.has_takeover) return;
+  REQUIRE(reason == Exit::kDiskError, "the only master was fenced");
+  world_.events.Schedule(100ms, [&world = world_] { world.StartMaster(); });
 }
 
 void MasterProcess::RunLog() {
@@ -108,51 +121,81 @@ void MasterProcess::RunLog() {
     for (size_t index = 0; index <= kMasterNode; ++index) has_stepped = cluster.RunStep(index) || has_stepped;
     if (!has_stepped) break;
   }
-  const SimulatedLogCluster::Node& node = cluster.GetNode(kMasterNode);
+  FollowLog();
+}
+
+void MasterProcess::FollowLog() {
+  const SimulatedLogCluster::Node& node = world_.log_cluster.GetNode(log_node_);
   if (!node.master) {
-    REQUIRE(node.error->code() == ErrorCode::kSystem, "the log failed: {}", node.error->what());
-    Kill(true);
-    world_.events.Schedule(100ms, [&world = world_] { world.StartMaster(); });
+    const ErrorCode code = node.error->code();
+    REQUIRE(code == ErrorCode::kSystem || code == ErrorCode::kFenced, "the log failed: {}",
+            node.error->what());
+    ExitWith(code == ErrorCode::kFenced ? Exit::kFenced : Exit::kDiskError);
+  } else if (node.master->IsCancelRequested()) {
+    ExitWith(Exit::kCancelled);
   } else if (!node_ && node.master->IsReady()) {
     StartNode(*node.master);
   } else if (node_) {
-    ApplyRetries(*node.master);
+    ApplySteering(*node.master);
   }
 }
 
-void MasterProcess::ApplyRetries(LogMaster& log) {
-  for (uint64_t id = 1; id <= world_.retry_requests.size(); ++id) {
-    if (log.state().generations.HasAppliedRequest(id)) continue;
-    const GenerationRecord generation{.discarded_units = world_.retry_requests[id - 1], .request_id = id};
-    if (node_) {
-      Flush();  // The acknowledgements that precede the retry.
-      node_->BeginGeneration(generation);
-    } else {
-      log.AppendGeneration(generation);
-    }
+void MasterProcess::ApplySteering(LogMaster& log) {
+  const SteeringState& steering = log.state().steering;
+  node_->scheduler().SetControl(steering.is_paused, steering.excluded_hosts);
+  for (const RetryRequest& request : std::vector(steering.pending_retries)) {
+    const GenerationRecord generation = PlanRetry(log.state(), request).generation;
+    Flush();  // The acknowledgements that precede the retry.
+    node_->BeginGeneration(generation);
     handled_units_.Erase(generation.discarded_units);
-    world_.history.RecordRetry(generation.discarded_units);
+    world_.history.RecordGenerationStart(log.state().generations.GetGeneration());
   }
+}
+
+void MasterProcess::RecordCommittedRetries(const LogMaster& log, uint64_t position) {
+  for (const Generation& generation : log.state().generations.generations()) {
+    if (generation.position < position)
+      world_.history.RecordRetry(generation.record.id, generation.record.discarded_units);
+  }
+}
+
+bool MasterProcess::IsOutdated() const {
+  return world_.history.retry_generation >
+         world_.log_cluster.GetNode(log_node_).master->state().generations.GetGeneration();
 }
 
 void MasterProcess::StartNode(LogMaster& log) {
-  ApplyRetries(log);
+  History& history = world_.history;
+  RecordCommittedRetries(log, log.commit_point().position);
   handled_units_ = log.state().saved_units;
   handled_units_.Insert(log.state().failed_units);
-  const RangeSet lost_units = world_.history.acknowledged_units.Subtract(handled_units_);
-  REQUIRE(lost_units.empty(), "the acknowledged unit {} was lost", lost_units.front());
+  // A master that was paused meanwhile may have a successor already.
+  if (log.epoch() > history.latest_epoch || !world_.has_takeover) {
+    const RangeSet lost_units = history.acknowledged_units.Subtract(handled_units_);
+    REQUIRE(lost_units.empty(), "the acknowledged unit {} was lost", lost_units.front());
+    REQUIRE(std::ranges::includes(log.state().steering.command_ids, history.confirmed_command_ids),
+            "a confirmed command was lost");
+    history.latest_epoch = log.epoch();
+  }
+  commit_count = 1;
   log.AppendJob({.unit_count = world_.workload.unit_count});
   // A master on a host with another ABI describes the ensemble differently.
   const EnsembleDescription ensemble{.hash = world_.checks_disks ? 1 : 1 + world_.events.Draw(2)};
   node_.emplace(context.job, log, ensemble, static_cast<MasterEnvironment&>(*this), false,
                 clock_.GetTime(now()));
   node_->scheduler().OpenUnits(world_.workload.unit_count);
+  ApplySteering(log);
   StartConnections();
 }
 
-bool MasterProcess::HasEnded() const { return node_ && node_->HasAllOutcomes(world_.workload.unit_count); }
+bool MasterProcess::HasEnded() const {
+  if (!node_ || !node_->HasAllOutcomes(world_.workload.unit_count)) return false;
+  const LogMaster& log = *world_.log_cluster.GetNode(log_node_).master;
+  return log.state().steering.pending_retries.empty() && log.IsVerified() && log.IsWrittenBack();
+}
 
 void MasterProcess::HandleMessage(uint16_t gateway_index, Message message) {
+  if (!node_) return;
   if (const auto* results = std::get_if<Results>(&message)) {
     received_units_[{gateway_index, results->batch_id}] = ParseResultBatch(results->tail).units;
   }
@@ -160,7 +203,12 @@ void MasterProcess::HandleMessage(uint16_t gateway_index, Message message) {
       envelope != nullptr && !std::holds_alternative<DirectiveRequest>(DecodeMessage(envelope->tail))) {
     contact_times_[envelope->session.gateway.site] = now();
   }
-  node_->HandleMessage(gateway_index, message, clock_.GetTime(now()));
+  try {
+    node_->HandleMessage(gateway_index, message, clock_.GetTime(now()));
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kFenced) throw;
+    ExitWith(Exit::kFenced);
+  }
 }
 
 void MasterProcess::HandleDisconnected(uint16_t gateway_index) { node_->HandleDisconnected(gateway_index); }
@@ -172,6 +220,7 @@ void MasterProcess::Send(uint16_t gateway_index, const Message& message) {
       const auto batch = received_units_.extract({gateway_index, batch_id});
       if (batch && !acknowledgement->incomplete_batches.Contains(batch_id)) units.Insert(batch.mapped());
     });
+    if (IsOutdated()) units.Erase(world_.history.retried_units);
     world_.history.acknowledged_units.Insert(units);
     if (!units.empty() && world_.checks_disks && world_.events.Draw(64) == 0) world_.CheckDurable(units);
   }
@@ -210,7 +259,7 @@ void MasterProcess::RecordHandled(const RangeSet& units) {
 void MasterProcess::HandleSaved(const ResultBatch& batch, const RangeSet& units,
                                 const std::vector<uint64_t>& /*positions*/) {
   RecordHandled(units);
-  if (batch.fragment) return;
+  if (batch.fragment || IsOutdated()) return;
   batch.ForEachResult([&](uint64_t unit_id, ByteView result) {
     if (units.Contains(unit_id)) world_.history.RecordResult(unit_id, result);
   });

@@ -4,6 +4,7 @@
 #include <CLI/Formatter.hpp>
 
 #include "fault_injector.h"
+#include "holder_faults.h"
 #include "result_log/reader/result_reader.h"
 
 namespace metacomm::simulation {
@@ -30,9 +31,9 @@ void ShapeLinks(World& world, uint64_t loss_period) {
   }
 }
 
-// Reads every outcome back from the master's disk.
-void CheckLog(World& world) {
-  ResultReader reader(world.log_cluster.GetNode(SimulatedLogCluster::kMasterNode).disk, "log");
+// Reads every outcome back from a holder's disk.
+void CheckLog(World& world, size_t log_node) {
+  ResultReader reader(world.log_cluster.GetNode(log_node).disk, "log");
   uint64_t outcome_count = 0;
   reader.ScanLog(
       [&](uint64_t unit_id, const StoredResult& result) {
@@ -56,7 +57,8 @@ void RunSeed(uint64_t seed) {
   JobDescription job = MakeJob(worker_counts, [&] { return random.Draw(4) == 0 ? 1 + random.Draw(3) : 2; });
   job.reissue_timeout = random.Draw(4) == 0 ? 30s : 2s;
   job.site_autonomy = random.Draw(4) == 0 && !is_mild ? Duration(5s) : 1h;
-  job.replicas.resize(2 * random.Draw(2));
+  const bool has_takeover = seed % 4 == 1;
+  job.replicas.resize(has_takeover ? std::min<uint64_t>(2 + random.Draw(5), 5) : 2 * random.Draw(2));
 
   Workload workload{.seed = seed, .unit_time = Duration(2s) / (1 << random.Draw(9))};
   workload.unit_count = std::clamp<uint64_t>((job.GetWorldSize() - 1) * (20s / workload.unit_time), 1,
@@ -77,19 +79,26 @@ void RunSeed(uint64_t seed) {
 
   World world(seed, job, workload);
   ShapeLinks(world, random.Draw(2) == 0 ? 50 : 0);
-  for (size_t index = 0; index < job.replicas.size(); ++index) world.log_cluster.StartReplica(index);
+  world.has_takeover = has_takeover;
+  world.checks_disks = !has_takeover;
+  std::optional<HolderHosts> holder_hosts;
+  if (has_takeover) holder_hosts.emplace(world);
+  for (size_t index = 0; !has_takeover && index < job.replicas.size(); ++index)
+    world.log_cluster.StartReplica(index);
   world.StartAll();
   FaultInjector injector(world, is_mild);
   injector.ScheduleFaults(25s, Duration(2s) / (1 + random.Draw(is_mild ? 1 : 6)));
   if (seed % 4 == 3) injector.ScheduleRetries(25s);
   // After the faults, the slowest worker alone could redo the remaining work in this time.
   const Duration work_time = workload.unit_time * workload.unit_count * 4 + 200 * workload.unit_time;
+  if (has_takeover)
+    return CheckLog(world, HolderFaults(*holder_hosts).RunJob(injector.end_time(), work_time));
   while (!world.master->HasEnded()) {
     world.events.RunNext();
     REQUIRE(world.events.now() < injector.end_time() + work_time + 3 * job.reissue_timeout + 60s,
             "the job did not end");
   }
-  CheckLog(world);
+  CheckLog(world, SimulatedLogCluster::kMasterNode);
   for (uint64_t unit_id = 0; unit_id < workload.unit_count; ++unit_id) {
     const uint64_t count = world.history.GetExecutionCount(unit_id);
     // Under mild faults, a unit has the original, one for each execution that a death wasted, and one copy. A

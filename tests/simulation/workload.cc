@@ -82,12 +82,14 @@ void History::RecordFailure(uint64_t unit_id, const std::string& message) {
   reissue_deadlines_.erase(unit_id);
 }
 
-void History::RecordRetry(const RangeSet& units) {
+void History::RecordRetry(uint64_t generation, const RangeSet& units) {
+  if (generation <= retry_generation || !first_executions_.contains(generation)) return;
+  retry_generation = generation;
   retried_units.Insert(units);
   acknowledged_units.Erase(units);
   units.ForEach([&](uint64_t unit_id) {
     saved_executions_.erase(unit_id);
-    first_valid_executions_[unit_id] = executed_units_.size();
+    first_valid_executions_[unit_id] = first_executions_[generation];
   });
 }
 

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <optional>
+#include <set>
 
 #include "base/range_set.h"
 #include "process.h"
@@ -41,8 +42,10 @@ class History {
   // A master has reported the outcome as durable, or a reader has found it.
   void RecordResult(uint64_t unit_id, ByteView result);
   void RecordFailure(uint64_t unit_id, const std::string& message);
-  // A master has discarded the outcomes of `units`, so only later executions may be saved.
-  void RecordRetry(const RangeSet& units);
+  // A master has appended the generation of a retry.
+  void RecordGenerationStart(uint64_t generation) { first_executions_[generation] = executed_units_.size(); }
+  // That generation is committed, so only later executions of `units` may be saved.
+  void RecordRetry(uint64_t generation, const RangeSet& units);
   // The unit must start again, or have an outcome, by `deadline`.
   void ExpectReissue(uint64_t unit_id, TimePoint deadline) { reissue_deadlines_.emplace(unit_id, deadline); }
   // The bound starts again for those of `units` that are awaited, because their new worker has died too.
@@ -60,6 +63,9 @@ class History {
   std::map<SiteIndex, TimePoint> cut_end_times;  // Of the last cut of any of the site's links.
   RangeSet acknowledged_units;                   // The master has acknowledged their batches.
   RangeSet retried_units;
+  uint64_t retry_generation = 0;  // The latest committed one.
+  uint64_t latest_epoch = 0;      // Of the masters that have opened the log.
+  std::set<uint64_t> confirmed_command_ids;
 
  private:
   const Workload& workload_;
@@ -67,6 +73,7 @@ class History {
   std::vector<uint32_t> execution_counts_;
   std::map<uint64_t, uint64_t> saved_executions_;
   std::map<uint64_t, uint64_t> first_valid_executions_;  // By retried unit.
+  std::map<uint64_t, uint64_t> first_executions_;        // By generation.
   std::map<uint64_t, TimePoint> reissue_deadlines_;
 };
 

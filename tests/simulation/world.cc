@@ -60,7 +60,7 @@ void World::StartAll() {
     agents_.push_back(AddProcess<AgentProcess>(*this, MakeContext(site, 0)));
   }
   for (Rank rank = 1; rank < job.GetWorldSize(); ++rank) StartWorker(rank);
-  StartMaster();
+  if (!has_takeover) StartMaster();
 }
 
 void World::StartWorker(Rank rank) {
@@ -73,8 +73,19 @@ void World::StartGateway(GatewayId id) {
   gateways[id] = AddProcess<GatewayProcess>(*this, MakeContext(id.site, id.index), disk);
 }
 
-void World::StartMaster() {
-  master = AddProcess<MasterProcess>(*this, MakeContext(job.master_site, kMasterRank));
+void World::StartMaster(size_t log_node) {
+  master = AddProcess<MasterProcess>(*this, MakeContext(job.master_site, kMasterRank), log_node);
+}
+
+uint64_t World::QueueCommand(size_t log_node, SteeringCommand command) {
+  command.id = ++command_count_;
+  if (command.retry) command.retry->id = command.id;
+  try {
+    LogDirectory(log_cluster.GetNode(log_node).disk, "log").QueueCommand(command);
+  } catch (const Error&) {
+    return command.id;  // It is never confirmed, and may or may not be queued.
+  }
+  return command.id;
 }
 
 void World::EndWorker(WorkerProcess& worker, std::optional<ExitNotice> notice, Duration restart_delay) {

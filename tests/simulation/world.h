@@ -82,12 +82,18 @@ class WorkerProcess : public RankProcess, private WorkerEnvironment {
 
 class MasterProcess : public RankProcess, private MasterEnvironment {
  public:
-  MasterProcess(World& world, ProcessContext context);
+  enum class Exit : uint8_t { kNone, kFenced, kDiskError, kCancelled };
+
+  // `log_node` is its node of World::log_cluster.
+  MasterProcess(World& world, ProcessContext context, size_t log_node);
   void Kill(bool closes_connections) override;
   void HandleMessage(uint16_t gateway_index, Message message) override;
-  // Takes steps of the log and its replicas.
-  void RunLog();
+  // Call it after steps of the log.
+  void FollowLog();
   bool HasEnded() const;
+
+  Exit exit = Exit::kNone;   // Why it has ended by itself.
+  uint8_t commit_count = 0;  // As in its ProcessRecord.
 
  private:
   void Send(uint16_t gateway_index, const Message& message) override;
@@ -98,10 +104,16 @@ class MasterProcess : public RankProcess, private MasterEnvironment {
   void HandleDisconnected(uint16_t gateway_index) override;
   void Flush() override;
   void StartNode(LogMaster& log);
-  void ApplyRetries(LogMaster& log);
+  void RunLog();
+  void ApplySteering(LogMaster& log);
+  void RecordCommittedRetries(const LogMaster& log, uint64_t position);
+  // Whether a successor has discarded outcomes that this master still has.
+  bool IsOutdated() const;
+  void ExitWith(Exit reason);
   void RecordHandled(const RangeSet& units);
   void RecordCopies(const RangeSet& units, SiteIndex site);
 
+  const size_t log_node_;
   RunningClock clock_{SchedulerTimings().report_interval, now()};
   std::optional<MasterNode> node_;
   std::map<std::pair<uint16_t, uint64_t>, RangeSet> received_units_;  // By gateway and batch id.
@@ -134,7 +146,10 @@ class World {
   void StartAll();
   void StartWorker(Rank rank);
   void StartGateway(GatewayId id);
-  void StartMaster();
+  // With takeover, the holders start masters.
+  void StartMaster(size_t log_node = SimulatedLogCluster::kMasterNode);
+  // Returns the command's id.
+  uint64_t QueueCommand(size_t log_node, SteeringCommand command);
   // Ends a worker, and restarts it after `restart_delay`. Without a `notice` from its agent, it only falls
   // silent.
   void EndWorker(WorkerProcess& worker, std::optional<ExitNotice> notice, Duration restart_delay);
@@ -152,15 +167,16 @@ class World {
   std::map<GatewayId, SimulatedFileSystem> gateway_disks;
   std::map<Rank, WorkerProcess*> workers;
   std::map<GatewayId, GatewayProcess*> gateways;
-  MasterProcess* master = nullptr;
-  std::vector<RangeSet> retry_requests;  // As in control.json. A request's id is its index plus 1.
-  bool checks_disks = true;              // False once a fault may have destroyed synced data.
+  MasterProcess* master = nullptr;  // The latest one.
+  bool has_takeover = false;
+  bool checks_disks = true;  // False once a fault may have destroyed synced data.
   uint32_t workers_per_host = 2;
   std::vector<std::unique_ptr<Process>> processes;
 
  private:
   ProcessContext MakeContext(SiteIndex site, Rank rank);
 
+  uint64_t command_count_ = 0;
   std::vector<AgentProcess*> agents_;  // One per site.
 };
 

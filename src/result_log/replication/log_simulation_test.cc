@@ -95,7 +95,7 @@ class Simulation {
   }
 
   size_t DrawNode() {
-    const size_t index = Draw(Cluster::kNodeCount);
+    const size_t index = Draw(Cluster::kSpareReplicaNode + 1);
     const bool exists =
         index == Cluster::kSpareMasterNode ? replica_count_ > 0 && Draw(8) == 0 : IsInJob(index);
     return exists ? index : Cluster::kMasterNode;

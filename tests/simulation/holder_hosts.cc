@@ -1,0 +1,240 @@
+#include "holder_hosts.h"
+
+#include "liveness/liveness_timing.h"
+
+namespace metacomm::simulation {
+
+HolderAgent::HolderAgent(HolderHosts& hosts, HolderIndex index, uint64_t session)
+    : Process(hosts.world.events, {}),
+      hosts_(hosts),
+      world_(hosts.world),
+      index_(index),
+      log_node_(HolderHosts::GetLogNode(index)),
+      node_(hosts.GetNode(index)),
+      leadership_({index, world_.processes.size(), session, fmt::format("holder{}", index)}, hosts.size(),
+                  hosts.timeout, now()) {
+  node_.memory = {};
+  Post(world_.events.DrawDuration(Leadership::kReportInterval),
+       [this] { StartPeriodicTimer(Leadership::kReportInterval, [this] { HandleTimer(); }); });
+}
+
+void HolderAgent::Kill(bool closes_connections) {
+  Process::Kill(closes_connections);
+  if (master_ != nullptr && master_->is_alive()) master_->Kill(closes_connections);
+  EnterStage(Stage::kIdle);
+}
+
+void HolderAgent::KillProcess() {
+  // The end is committed within the agent.
+  if (stage_ != Stage::kCommittingEnd) EnterStage(Stage::kIdle);
+}
+
+void HolderAgent::ReceiveReport(const HolderReport& report) {
+  Post(100us, [this, report] { leadership_.HandleReport(report); });
+}
+
+// Ends the process of the previous stage.
+void HolderAgent::EnterStage(Stage stage, Duration duration) {
+  if (master_ != nullptr && master_->is_alive()) master_->Kill(true);
+  world_.log_cluster.StopProcess(log_node_);
+  if (stage < Stage::kPostprocessing) commit_count_ = 0;
+  master_ = nullptr;
+  stage_ = stage;
+  stage_end_time_ = now() + duration;
+}
+
+void HolderAgent::HandleTimer() {
+  if (master_ != nullptr) commit_count_ = master_->commit_count;
+  leadership_.SetProcessState(node_.memory, commit_count_, stage_ >= Stage::kPostprocessing);
+  if (const std::optional<RunEnd> end = hosts_.GetDirectory(index_).ReadCommittedSteering().end)
+    leadership_.SetCommittedEnd(*end);
+  leadership_.AdvanceTime(now());
+  if (!HasStopped()) leadership_.outcome() ? EndRun() : RunProcess();
+  hosts_.SendReport(leadership_.report());
+}
+
+void HolderAgent::RunProcess() {
+  const bool is_master_stage = stage_ >= Stage::kLoading;
+  if (stage_ != Stage::kIdle && stage_ != Stage::kCommittingEnd && is_master_stage != leadership_.IsMaster())
+    EnterStage(Stage::kIdle);
+  if (stage_ == Stage::kReplica && !node_.replica) {
+    REQUIRE(node_.error->code() == ErrorCode::kSystem, "a replica failed: {}", node_.error->what());
+    EnterStage(Stage::kIdle);
+  }
+  if (stage_ == Stage::kIdle && leadership_.IsMaster()) {
+    EnterStage(Stage::kLoading, hosts_.load_time);
+  } else if (stage_ == Stage::kIdle && leadership_.report().phase == HolderPhase::kFollowing &&
+             !node_.is_disk_hung) {
+    EnterStage(Stage::kReplica);
+    world_.log_cluster.StartReplica(log_node_);
+  } else if (stage_ == Stage::kLoading && now() >= stage_end_time_ && !hosts_[index_].hangs_at_start &&
+             !node_.is_disk_hung) {
+    EnterStage(Stage::kMaster);
+    world_.StartMaster(log_node_);
+    master_ = world_.master;
+  } else if (stage_ == Stage::kMaster) {
+    RunMaster();
+  } else if (stage_ == Stage::kPostprocessing && now() >= stage_end_time_) {
+    EnterStage(Stage::kCommittingEnd, hosts_.timeout);
+    if (!node_.is_disk_hung) world_.log_cluster.StartMaster(log_node_);
+  } else if (stage_ == Stage::kCommittingEnd) {
+    CommitEnd();
+  }
+}
+
+void HolderAgent::RunMaster() {
+  using enum MasterProcess::Exit;
+  if (master_->exit == kFenced) return HandleMasterExit(MasterFault::kFenced);
+  if (master_->exit == kDiskError) return HandleMasterExit(MasterFault::kDiskError);
+  end_ = {.epoch = node_.memory.promised_epoch, .session = leadership_.report().session};
+  if (master_->exit == kCancelled) {
+    end_.exit_status = kExitInterrupted;
+    commit_count_ == 0 ? EndRun() : EnterStage(Stage::kPostprocessing);
+  } else if (master_->IsRunning() && !hosts_.is_end_held && !node_.is_disk_hung && master_->HasEnded()) {
+    node_.master->Close();
+    EnterStage(Stage::kPostprocessing, world_.events.DrawDuration(2 * hosts_.timeout));
+  }
+}
+
+void HolderAgent::HandleMasterExit(MasterFault fault) {
+  leadership_.HandleMasterExit(MasterExit::kOrdinary, fault, "has failed");
+  EnterStage(Stage::kIdle);
+}
+
+void HolderAgent::CommitEnd() {
+  try {
+    if (node_.error) throw Error(*node_.error);
+    const bool awaits_origin = leadership_.GetHolders().contains(kOriginHolder);
+    const bool is_committed =
+        node_.master && !node_.is_disk_hung && node_.master->CommitEnd(end_, awaits_origin);
+    if (!is_committed && now() < stage_end_time_) return;
+  } catch (const Error& error) {
+    if (error.code() == ErrorCode::kFenced) return HandleMasterExit(MasterFault::kFenced);
+  }
+  leadership_.IsMaster() ? EndRun() : EnterStage(Stage::kIdle);
+}
+
+// The agent passes the outcome on while the job's other processes stop.
+void HolderAgent::EndRun() {
+  leadership_.SetProcessState(node_.memory, commit_count_, false);
+  leadership_.AnnounceStop(JobOutcome{end_.exit_status});
+  Post(350ms, [this] { Kill(true); });
+}
+
+HolderHosts::HolderHosts(World& world)
+    : world(world),
+      timeout(LivenessTiming(world.job.reissue_timeout).holder_timeout),
+      load_time(world.events.Draw(8) == 0 ? 12s : world.events.DrawDuration(500ms)),
+      hosts_(world.job.replicas.size() + 1) {
+  world.log_cluster.replication_options.holder_timeout = timeout;
+  world.log_cluster.replication_options.has_takeover = true;
+  GetDirectory(kOriginHolder).CreateLatestMarker();
+  RunLog();
+}
+
+size_t HolderHosts::GetLogNode(HolderIndex index) {
+  const auto& indexes = SimulatedLogCluster::kHolderIndexes;
+  return std::ranges::find(indexes, index) - indexes.begin();
+}
+
+void HolderHosts::Launch() {
+  ++session_;
+  is_launch_pending_ = true;
+  for (HolderIndex index = 0; index < size(); ++index) {
+    HolderAgent* agent = hosts_[index].agent;
+    if (agent != nullptr && agent->is_alive()) agent->Kill(true);
+    if (hosts_[index].down_count == 0) StartAgent(index);
+  }
+}
+
+void HolderHosts::StartAgent(HolderIndex index) {
+  GetNode(index).disk.ClearFailures();
+  GetDirectory(index).RemoveCommands(
+      [](const SteeringCommand& command) { return command.kind == SteeringCommand::Kind::kCancel; });
+  if (index == kOriginHolder && std::exchange(is_launch_pending_, false))
+    world.QueueCommand(GetLogNode(index), {SteeringCommand::Kind::kLaunch});
+  auto agent = std::make_unique<HolderAgent>(*this, index, session_);
+  hosts_[index].agent = agent.get();
+  hosts_[index].is_frozen = false;
+  world.processes.push_back(std::move(agent));
+}
+
+void HolderHosts::CrashHost(HolderIndex index) {
+  Host& host = hosts_[index];
+  if (host.down_count++ > 0) return;
+  if (host.agent->is_alive()) host.agent->Kill(false);
+  GetNode(index).disk.LosePower();
+}
+
+void HolderHosts::RestoreHost(HolderIndex index) {
+  if (--hosts_[index].down_count == 0) StartAgent(index);
+}
+
+void HolderHosts::SetFrozen(HolderIndex index, bool is_frozen) {
+  Host& host = hosts_[index];
+  host.is_frozen = is_frozen;
+  for (Process* process : std::initializer_list<Process*>{host.agent->master(), host.agent}) {
+    if (process != nullptr && process->is_alive()) is_frozen ? process->Pause() : process->Resume();
+  }
+}
+
+void HolderHosts::SendReport(const HolderReport& report) {
+  for (HolderIndex index = 0; index < size(); ++index) {
+    HolderAgent* agent = hosts_[index].agent;
+    if (index != report.index && agent != nullptr &&
+        !world.log_cluster.cuts.contains({GetLogNode(report.index), GetLogNode(index)})) {
+      agent->ReceiveReport(report);
+    }
+  }
+}
+
+const LogMaster* HolderHosts::FindLog() {
+  for (HolderIndex index = 0; index < size(); ++index) {
+    const LogMaster* log = GetNode(index).master.get();
+    if (log != nullptr && log->epoch() == world.history.latest_epoch && log->IsReady()) return log;
+  }
+  return nullptr;
+}
+
+void HolderHosts::RunLog() {
+  world.events.Schedule(10ms, [this] { RunLog(); });
+  SimulatedLogCluster& cluster = world.log_cluster;
+  const auto get_master = [this](HolderIndex index) {
+    MasterProcess* master = hosts_[index].agent != nullptr ? hosts_[index].agent->master() : nullptr;
+    return master != nullptr && master->is_alive() ? master : nullptr;
+  };
+  for (HolderIndex index = 0; index < size(); ++index) {
+    const MasterProcess* master = get_master(index);
+    GetNode(index).is_paused = hosts_[index].is_frozen || (master != nullptr && !master->IsRunning());
+  }
+  if (world.events.now() - cluster.now >= 100ms) {
+    cluster.AdvanceTime(world.events.now() - cluster.now);
+    CheckCurrentCopies();
+  }
+  for (uint64_t count = world.events.Draw(40); count > 0; --count) {
+    bool has_stepped = false;
+    for (HolderIndex index = 0; index < size(); ++index) has_stepped |= cluster.RunStep(GetLogNode(index));
+    if (!has_stepped) break;
+  }
+  for (HolderIndex index = 0; index < size(); ++index) {
+    if (MasterProcess* master = get_master(index); master != nullptr && master->IsRunning())
+      master->FollowLog();
+  }
+}
+
+// Readers trust a holder that calls itself current.
+void HolderHosts::CheckCurrentCopies() {
+  const TimePoint now = world.events.now();
+  if (const LogMaster* log = FindLog()) commit_history_[now] = log->commit_point();
+  const auto next = commit_history_.upper_bound(now - timeout - 2s);
+  if (next == commit_history_.begin()) return;
+  const CommitPoint& point = std::prev(next)->second;
+  for (const Host& host : hosts_) {
+    if (host.agent == nullptr || !host.agent->IsRunning() || host.agent->HasStopped()) continue;
+    const HolderReport& report = host.agent->leadership().report();
+    REQUIRE(!report.is_current || report.GetLogEnd() >= std::pair(point.epoch, point.position),
+            "holder {} takes its outdated log for current", report.index);
+  }
+}
+
+}  // namespace metacomm::simulation
