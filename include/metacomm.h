@@ -98,6 +98,17 @@ void* mc_allocate(size_t size);
 /* In compute_result: returns the shared input, or NULL if the ensemble has none. */
 const void* mc_get_shared_input(void);
 
+/* Checkpoints, in compute_result, from any of its threads. Elsewhere none is due, and none is found. */
+
+/* Hands over the unit's state, from which a later attempt can continue if this one is lost. It copies `value`
+   only when a checkpoint is due, so call it after every step. */
+int mc_save_checkpoint(const void* value, MPI_Datatype type);
+/* Nonzero if mc_save_checkpoint would copy the value now; for a state that is costly to collect. */
+int mc_is_checkpoint_due(void);
+/* Gives the unit's latest checkpoint, converted exactly, or MC_ERR_NOT_FOUND. After an error, `value` is
+   unchanged. The data of an mc_array is valid until compute_result returns. */
+int mc_load_checkpoint(void* value, MPI_Datatype type);
+
 /* In a callback: sets the message that is reported if the callback returns nonzero, and returns
    MC_ERR_UNIT_FAILED. Failures are grouped by the first line of their message. */
 int mc_set_failure_message(const char* message);

@@ -16,6 +16,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "metacomm/layout.hpp"
 
@@ -49,6 +50,27 @@ const SharedInput& GetSharedInput() {
 
 // In handle_result or handle_error: adds `count` units with the next ids.
 inline void AddUnits(uint64_t count) { detail::Check(mc_add_units(count)); }
+
+// In compute_result: as mc_save_checkpoint. Throws Error.
+template <typename State>
+void SaveCheckpoint(const State& state) {
+  if (mc_is_checkpoint_due() == 0) return;
+  const detail::TemporaryArrays arrays;
+  void* memory = detail::TemporaryArrays::Allocate(detail::Layout<State>::kSize);
+  detail::StoreValue(state, memory);
+  detail::Check(mc_save_checkpoint(memory, detail::GetDatatype<State>()));
+}
+
+// In compute_result: the unit's latest checkpoint, if it has one. Throws Error.
+template <typename State>
+std::optional<State> LoadCheckpoint() {
+  const detail::TemporaryArrays arrays;
+  void* memory = detail::TemporaryArrays::Allocate(detail::Layout<State>::kSize);
+  const int status = mc_load_checkpoint(memory, detail::GetDatatype<State>());
+  if (status == MC_ERR_NOT_FOUND) return std::nullopt;
+  detail::Check(status);
+  return detail::LoadValue<State>(memory);
+}
 
 // The members mean what those of mc_ensemble do. An exception from compute_result is a failed attempt, and
 // one from another callback stops the run; its text is the failure message.

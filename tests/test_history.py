@@ -6,6 +6,7 @@ METACOMM_FIRST_SEED, METACOMM_SEED_COUNT and METACOMM_HISTORY_SECONDS select oth
 import os
 
 import pytest
+from history.checkpoint_scenario import CHECKPOINT_CHECKS, CheckpointScenario
 from history.ensemble_checks import ENSEMBLE_CHECKS
 from history.message_checks import MESSAGE_CHECKS
 from history.record import find_violations
@@ -66,3 +67,11 @@ def test_reissue_history_with_lost_hosts_keeps_every_promise(workspace, compile_
 def test_takeover_history_keeps_every_promise(workspace, compile_program, seed):
     client = compile_program("history/ensemble_client.c")
     assert_no_violations(TakeoverScenario(workspace, client, seed, int(DURATION) // 2).run(), TAKEOVER_CHECKS)
+
+
+@pytest.mark.parametrize("seed", SEEDS[::3])
+def test_no_foreign_checkpoint_reaches_a_result(workspace, compile_program, seed):
+    clients = [compile_program("history/checkpoint_client.c", f"-DVERSION={version}") for version in (1, 2)]
+    history = CheckpointScenario(workspace, clients, seed, DURATION).run()
+    assert_no_violations(history, CHECKPOINT_CHECKS)
+    assert history.select("load")

@@ -129,6 +129,28 @@ struct Layout<Element[kCount]> : FixedArrayLayout<Element, kCount> {};
 template <typename Element, size_t kCount>
 struct Layout<std::array<Element, kCount>> : FixedArrayLayout<Element, kCount> {};
 
+// Owns the arrays that its thread stores while it exists. Those of mc_allocate last until the callback
+// returns.
+class TemporaryArrays {
+ public:
+  TemporaryArrays() { GetCurrent() = this; }
+  TemporaryArrays(const TemporaryArrays&) = delete;
+  ~TemporaryArrays() { GetCurrent() = nullptr; }
+
+  static void* Allocate(size_t size) {
+    if (GetCurrent() == nullptr) return mc_allocate(size);
+    return GetCurrent()->blocks_.emplace_back(size / sizeof(std::max_align_t) + 1).data();
+  }
+
+ private:
+  static TemporaryArrays*& GetCurrent() {
+    thread_local TemporaryArrays* current = nullptr;
+    return current;
+  }
+
+  std::vector<std::vector<std::max_align_t>> blocks_;
+};
+
 template <typename Container>
 struct VariableArrayLayout {
   using Element = typename Container::value_type;
@@ -137,7 +159,8 @@ struct VariableArrayLayout {
 
   static FieldType Describe() { return {GetDatatype<Element>(), MC_VARIABLE_LENGTH}; }
   static void Store(const Container& container, char* memory) {
-    const mc_array array = {mc_allocate(container.size() * Layout<Element>::kSize), container.size()};
+    const mc_array array = {TemporaryArrays::Allocate(container.size() * Layout<Element>::kSize),
+                            container.size()};
     if (array.data == nullptr && array.length > 0) throw std::bad_alloc();
     for (size_t index = 0; index < array.length; ++index) {
       Layout<Element>::Store(container[index],

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import os
 
+from ._checkpoints import load_checkpoint, save_checkpoint
 from ._table import map
 from .errors import Error, RefusedError, ResultsWarning, StoppedError, UnitsFailedError
 from .pool import Pool
@@ -18,8 +19,10 @@ __all__ = [
     "ResultsWarning",
     "StoppedError",
     "UnitsFailedError",
+    "load_checkpoint",
     "map",
     "open",
+    "save_checkpoint",
 ]
 
 

@@ -25,10 +25,10 @@ namespace {
 // What a callback leaves behind through mc_allocate and mc_set_failure_message, from any of its threads.
 class CallbackState {
  public:
-  void* Allocate(size_t size) {
+  void UseArena(const std::function<void(Arena&)>& use) {
     const std::lock_guard lock(mutex_);
     is_used_.store(true, std::memory_order_relaxed);
-    return arena_.Allocate(size);
+    use(arena_);
   }
   void SetMessage(const char* message) {
     const std::lock_guard lock(mutex_);
@@ -247,6 +247,9 @@ class EnsembleAdapter {
 };
 
 }  // namespace
+
+void UseCallbackArena(const std::function<void(Arena&)>& use) { callback_state.UseArena(use); }
+
 }  // namespace metacomm
 
 using namespace metacomm;
@@ -288,7 +291,7 @@ int mc_add_units(uint64_t count) {
 void* mc_allocate(size_t size) {
   void* memory = nullptr;
   GuardApiCall([&] {
-    memory = callback_state.Allocate(size);
+    UseCallbackArena([&](Arena& arena) { memory = arena.Allocate(size); });
     return MC_SUCCESS;
   });
   return memory;

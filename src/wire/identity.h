@@ -1,6 +1,8 @@
 // Who a process is, and how it ended.
 #pragma once
 
+#include <csignal>
+
 #include "wire/job_description.h"
 
 namespace metacomm {
@@ -39,6 +41,11 @@ struct ExitNotice {
   bool is_repeated = false;   // The notice was acknowledged, and the agent has lost a gateway since.
   METACOMM_FIELDS(rank, incarnation, exit_status, signal, running_unit, is_requested, error_output,
                   is_finished, is_repeated)
+
+  // Whether the process ended by its own doing. These signals come from an operator or the system instead.
+  bool IsCrash() const {
+    return !is_requested && signal != SIGKILL && signal != SIGTERM && signal != SIGINT && signal != SIGHUP;
+  }
 };
 
 }  // namespace metacomm

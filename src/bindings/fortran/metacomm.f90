@@ -46,7 +46,8 @@ module metacomm
 
   public :: mc_describe_field, mc_describe_variable_field, mc_create_record_type, mc_run_ensemble, mc_allocate, &
     mc_get_shared_input, mc_set_failure_message, mc_get_last_error, mc_open_results, mc_get_unit_counts, &
-    mc_read_result, mc_read_field, mc_close_results, mc_set_field_precision, mc_add_units
+    mc_read_result, mc_read_field, mc_close_results, mc_set_field_precision
+  public :: mc_save_checkpoint, mc_load_checkpoint, mc_is_checkpoint_due, mc_add_units
 
   interface mc_add_units
     integer(c_int) function add_units(count) bind(C, name="mc_add_units")
@@ -107,6 +108,19 @@ module metacomm
       integer(c_int), value :: record_type
       character(kind=c_char), intent(in) :: name(*)
       real(c_double), value :: step
+    end function
+    integer(c_int) function save_checkpoint(state, datatype) bind(C, name="mc_save_checkpoint")
+      import
+      type(c_ptr), value :: state
+      integer(c_int), value :: datatype
+    end function
+    integer(c_int) function load_checkpoint(state, datatype) bind(C, name="mc_load_checkpoint")
+      import
+      type(c_ptr), value :: state
+      integer(c_int), value :: datatype
+    end function
+    integer(c_int) function is_checkpoint_due() bind(C, name="mc_is_checkpoint_due")
+      import
     end function
     integer(c_int) function set_failure_message(message) bind(C, name="mc_set_failure_message")
       import
@@ -265,6 +279,24 @@ contains
     type(c_ptr), intent(out) :: results
 
     mc_open_results = open_results(trim(output_directory) // c_null_char, results)
+  end function
+
+  integer function mc_save_checkpoint(state, datatype)
+    type(*), dimension(..), contiguous, target, intent(in) :: state
+    integer, intent(in) :: datatype
+
+    mc_save_checkpoint = save_checkpoint(c_loc(state), datatype)
+  end function
+
+  integer function mc_load_checkpoint(state, datatype)
+    type(*), dimension(..), contiguous, target, intent(inout) :: state
+    integer, intent(in) :: datatype
+
+    mc_load_checkpoint = load_checkpoint(c_loc(state), datatype)
+  end function
+
+  logical function mc_is_checkpoint_due()
+    mc_is_checkpoint_due = is_checkpoint_due() /= 0
   end function
 
   integer function mc_read_result(results, unit_id, result_type, destination)

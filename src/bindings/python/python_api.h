@@ -70,4 +70,9 @@ int mc_python_run_worker(mc_python_prepare_function prepare, mc_python_compute_f
 int mc_python_register_result_type(const char* options, size_t* type_index);
 int mc_python_set_result(size_t type_index, const uint8_t* value, size_t size);
 int mc_python_set_failure(const char* message, int is_host_fault);
+// Call it if mc_is_checkpoint_due.
+int mc_python_save_checkpoint(const uint8_t* contents, size_t size);
+// Calls `accept` if the unit has a checkpoint.
+using mc_python_accept_function = void (*)(const void* contents, size_t size);
+int mc_python_load_checkpoint(mc_python_accept_function accept);
 }

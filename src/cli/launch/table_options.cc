@@ -29,7 +29,8 @@ struct TableArguments {
   TableRequest request;
   std::string delimiter, decimal_mark, timeout;
   std::array<std::vector<std::string>, 3> outputs;  // By OutputKind.
-  std::vector<std::string> output_abis;
+  std::vector<std::string> output_abis, checkpoint_patterns;
+  std::string checkpoint_signal;
   bool may_append = false;
 };
 
@@ -112,6 +113,8 @@ void ConfigureTableRun(const TableArguments& arguments, RunOptions& options) {
     for (const std::string& text : arguments.outputs[kind])
       definition.outputs.push_back({static_cast<OutputKind>(kind), text});
   }
+  const CheckpointOptions checkpoint =
+      ParseCheckpointOptions(arguments.checkpoint_patterns, arguments.checkpoint_signal);
   definition.command = options.program;
   for (const SiteConfig& site : options.config.sites) {
     if (!site.program.empty()) definition.site_programs[site.name] = site.program;
@@ -122,7 +125,7 @@ void ConfigureTableRun(const TableArguments& arguments, RunOptions& options) {
   CheckLocalExecutables(*job, options.config);
 
   for (SiteConfig& site : options.config.sites) site.program = site.sent_program = {};
-  options.program = {"metacomm", kRankCommand, FormatTableRankArgument(*job)};
+  options.program = {"metacomm", kRankCommand, FormatTableRankArgument(*job, checkpoint)};
   options.prepare = [job, program = options.program, may_append = arguments.may_append,
                      accepts_changes = options.accepts_changes](const Path& directory) {
     const auto retry_rows = [&](const RangeSet& rows) {
@@ -192,6 +195,12 @@ std::function<void(RunOptions& options)> AddTableOptions(CLI::App& command) {
              "A shell command that must succeed before a member is saved");
   add_option("--timeout", arguments->timeout, "DURATION",
              "Kill an attempt after this time, such as 90s or 2h");
+  CLI::Option* checkpoint =
+      add_option("--checkpoint", arguments->checkpoint_patterns, "PATH",
+                 "The model's restart file, or a glob; the next attempt finds its latest version");
+  add_option("--checkpoint-signal", arguments->checkpoint_signal, "NAME",
+             "Sent to a member before its host ends, such as USR1")
+      ->needs(checkpoint);
   add_option("--failure-file", definition.failure_files, "FILE",
              "Include the end of this file in a failure's message");
   add_option("--scratch-directory", definition.scratch_directory, "DIR",

@@ -328,6 +328,21 @@ bool FileRules::HasReport() const {
          !report_.private_reads.empty() || report_.has_side_effects || has_fixed_output_path_;
 }
 
+AttemptSnapshot FileRules::TakeSnapshot() {
+  AttemptSnapshot snapshot{.is_disturbed = !report_.interruption.empty() || !report_.conflict.empty()};
+  for (const auto& [path, input] : inputs_) {
+    if (input.file.kind != Kind::kData || outputs_.contains(input.resolved_path)) continue;
+    // If the file has changed since it was read, no later attempt finds this digest unless it is restored.
+    const FileState current = environment_.ReadState(input.resolved_path);
+    const std::optional<uint64_t> digest = FindInputDigest(current);
+    const bool is_modified = digest != input.file.digest && current.inode_number == input.inode_number;
+    if (!digest || (is_modified && input.may_be_written)) continue;
+    snapshot.is_disturbed |= is_modified;
+    snapshot.input_digests[path] = input.file.digest;
+  }
+  return snapshot;
+}
+
 AttemptReport FileRules::TakeReport() {
   for (const auto& [path, input] : inputs_) FinishInput(input);
   for (const auto& [path, output] : outputs_) FinishOutput(path, output);

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/files/file_version.h"
 #include "base/serialization.h"
 
 namespace metacomm {
@@ -45,6 +46,15 @@ struct AttemptReport {
   std::string conflict;             // The run ends with this message.
   std::string unobservable_reason;  // The worker starts again without the observer.
   METACOMM_FIELDS(files, private_reads, has_side_effects, interruption, conflict, unobservable_reason)
+};
+
+// What a checkpoint of the running attempt would depend on.
+struct AttemptSnapshot {
+  std::map<std::string, uint64_t> input_digests;  // Of the data files that it has read, by absolute path.
+  bool is_disturbed = false;                      // Its result will be discarded.
+  // The files that a process still had open for writing when it was killed or failed.
+  std::set<FileVersion> abandoned_versions;
+  METACOMM_FIELDS(input_digests, is_disturbed, abandoned_versions)
 };
 
 }  // namespace metacomm

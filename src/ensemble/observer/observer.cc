@@ -190,7 +190,7 @@ void Observer::InstallFilter() const {
 
 void Observer::SetPrivateDirectories(const std::vector<std::string>& directories) {
   if (!is_active()) return;
-  SendMessage(socket_.get(), Serialize(directories));
+  SendMessage(socket_.get(), Serialize(ObserverRequest{.paths = directories}));
   ReceiveMessage(socket_.get());
 }
 
@@ -215,6 +215,17 @@ AttemptReport Observer::TakeReport() {
   }
   page_->is_in_attempt.store(false, std::memory_order_relaxed);
   return report;
+}
+
+AttemptSnapshot Observer::TakeSnapshot(const std::vector<std::string>& read_paths) {
+  if (!is_active() || (!page_->has_report && read_paths.empty())) return {};
+  SendMessage(socket_.get(), Serialize(ObserverRequest{true, read_paths}));
+  std::optional<Bytes> message = ReceiveMessage(socket_.get());
+  return message ? Deserialize<AttemptSnapshot>(std::move(*message)) : AttemptSnapshot{.is_disturbed = true};
+}
+
+void Observer::RecordAbandonedFiles() {
+  if (is_active()) page_->records_abandoned_files = true;
 }
 
 void Observer::PrepareForLog(std::vector<ObservedFile>& files) const {

@@ -41,6 +41,11 @@ class Observer {
   // Returns the files of TakeReport, prepared for the log.
   std::vector<ObservedFile> TakeLoggedFiles();
 
+  // Any one thread at a time may call this during an attempt. The files at `read_paths` then count as read.
+  AttemptSnapshot TakeSnapshot(const std::vector<std::string>& read_paths = {});
+  // For the programs that start from now on; see AttemptSnapshot.
+  void RecordAbandonedFiles();
+
   // These are as of now, since BeginAttempt.
   bool HasFixedOutputPath() const;
   // A termination signal that a descendant got from outside the job, or 0.

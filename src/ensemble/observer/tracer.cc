@@ -134,11 +134,32 @@ class Tracer {
     if (!request) return false;
     if (request->empty()) {
       SendMessage(socket, Serialize(TakeReport()));
+    } else if (auto [is_snapshot, paths] = Deserialize<ObserverRequest>(std::move(*request)); is_snapshot) {
+      SendMessage(socket, Serialize(TakeSnapshot(paths)));
     } else {
-      rules_.SetPrivateDirectories(Deserialize<std::vector<std::string>>(std::move(*request)));
+      rules_.SetPrivateDirectories(std::move(paths));
       SendMessage(socket, {});
     }
     return true;
+  }
+
+  AttemptSnapshot TakeSnapshot(const std::vector<std::string>& read_paths) {
+    for (const std::string& path : read_paths) rules_.OpenFile(path, O_RDONLY);
+    if (rules_.HasReport()) page_.has_report = true;
+    AttemptSnapshot snapshot = rules_.TakeSnapshot();
+    snapshot.is_disturbed |= !fork_failure_.empty() || !unobservable_reason_.empty();
+    snapshot.abandoned_versions = abandoned_versions_;
+    return snapshot;
+  }
+
+  // The process is about to close its descriptors.
+  void RecordAbandonedFiles(pid_t thread_id) {
+    unsigned long status = 0;
+    if (ptrace(PTRACE_GETEVENTMSG, thread_id, nullptr, &status) == 0 && status == 0) return;
+    for (const std::string& path : ListFilesOpenForWriting(thread_id)) {
+      abandoned_versions_.insert(ReadFileVersion(path));
+      page_.has_report = true;
+    }
   }
 
   void UpdateRunningUnit() {
@@ -153,6 +174,7 @@ class Tracer {
     if (!fork_failure_.empty()) report.interruption = std::exchange(fork_failure_, {});
     report.unobservable_reason = unobservable_reason_;
     step_count_ = 0;
+    abandoned_versions_.clear();
     page_.has_report = page_.has_fixed_output_path = false;
     return report;
   }
@@ -169,7 +191,11 @@ class Tracer {
     if (event == PTRACE_EVENT_SECCOMP) {
       HandleFilteredCall(thread_id, tracee);
     } else if (event == PTRACE_EVENT_EXEC) {
+      if (page_.records_abandoned_files)
+        ptrace(PTRACE_SETOPTIONS, thread_id, nullptr, kTraceOptions | PTRACE_O_TRACEEXIT);
       HandleExec(thread_id, tracee);
+    } else if (event == PTRACE_EVENT_EXIT) {
+      RecordAbandonedFiles(thread_id);
     } else if (event != 0 && event != PTRACE_EVENT_STOP) {
       tracee.is_forking = false;
       LoseDescriptors(tracee);
@@ -381,6 +407,7 @@ class Tracer {
   FileRules rules_;
   std::map<pid_t, Tracee> tracees_;  // By thread id.
   std::deque<pid_t> exited_ids_;
+  std::set<FileVersion> abandoned_versions_;
   std::set<std::string> pinned_paths_;
   uint64_t stop_count_ = 0;
   int step_count_ = 0;

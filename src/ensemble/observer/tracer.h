@@ -15,6 +15,7 @@ struct ObserverPage {
   // From the rank.
   std::atomic<bool> is_in_attempt;
   std::atomic<uint32_t> unit_id_low, unit_id_high;  // A 32-bit host has no lock-free atomic of 64 bits.
+  std::atomic<bool> records_abandoned_files;        // See AttemptSnapshot. It costs a stop per process.
   // From the observer. The rank clears the last two.
   std::atomic<uint32_t> architecture;  // For InstallSystemCallFilter.
   std::atomic<bool> has_report;
@@ -38,9 +39,16 @@ struct TracerOptions {
 // Whether the file is a program, a script, a library or a module, and not part of a Python installation.
 bool IsPinnedCode(const ObservedFile& file);
 
+struct ObserverRequest {
+  bool is_snapshot = false;
+  std::vector<std::string>
+      paths;  // For a snapshot, files that count as read; otherwise the private directories.
+  METACOMM_FIELDS(is_snapshot, paths)
+};
+
 // On `socket`, sends an empty message once it traces the thread, or else the reason. Then answers an empty
-// message with an AttemptReport, and a list of private directories with an empty one. Returns when the last
-// tracee has ended. All signals must be blocked.
+// message with an AttemptReport, and an ObserverRequest with an AttemptSnapshot or an empty one. Returns when
+// the last tracee has ended. All signals must be blocked.
 void RunTracer(TracerOptions options, ObserverPage& page, int socket);
 
 }  // namespace metacomm

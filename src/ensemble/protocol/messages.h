@@ -8,6 +8,7 @@
 #include <variant>
 
 #include "ensemble/protocol/admission.h"
+#include "ensemble/protocol/checkpoint_messages.h"
 #include "ensemble/protocol/duration_index.h"
 #include "ensemble/protocol/input_store.h"
 #include "ensemble/protocol/shared_file_messages.h"
@@ -434,13 +435,13 @@ struct EnsembleEnd {
 };
 
 // The index of an alternative is its tag on the wire: append only.
-using Message =
-    std::variant<TypeDefinition, Results, CreditRequest, CreditGrant, BatchAcknowledgement, CommitCheck,
-                 WorkerAttach, WorkerProgress, Assignment, UnitReturn, EnsembleDescription, SiteHello,
-                 SiteReport, WorkerStop, DirectiveRequest, Lease, SiteDirective, SessionRejection,
-                 SiteEnvelope, GatewayState, LeaseMirror, BacklogUpdate, EnsembleEnd, MasterCheck,
-                 MasterEpoch, AdmissionRequest, AdmissionVerdict, InputCopyRequest, InputCopy,
-                 SharedChunkRequest, SharedChunk, CommitNotice>;
+using Message = std::variant<TypeDefinition, Results, CreditRequest, CreditGrant, BatchAcknowledgement,
+                             CommitCheck, WorkerAttach, WorkerProgress, Assignment, UnitReturn,
+                             EnsembleDescription, SiteHello, SiteReport, WorkerStop, DirectiveRequest, Lease,
+                             SiteDirective, SessionRejection, SiteEnvelope, GatewayState, LeaseMirror,
+                             BacklogUpdate, EnsembleEnd, MasterCheck, MasterEpoch, AdmissionRequest,
+                             AdmissionVerdict, InputCopyRequest, InputCopy, SharedChunkRequest, SharedChunk,
+                             CommitNotice, CheckpointQuery, CheckpointOffer, CheckpointDiscard>;
 
 // The encoding is `header` followed by `tail`, which is not copied.
 struct EncodedMessage {

@@ -38,6 +38,8 @@ class GatewayEnvironment : public DispatcherEnvironment, public InputEnvironment
   virtual void ReadSpool(uint64_t batch_id) = 0;
   // Ids that are not in the spool are ignored.
   virtual void ReleaseSpool(const RangeSet& batch_ids) = 0;
+  // These units have a durable outcome.
+  virtual void RemoveCheckpoints(const RangeSet& /*units*/) {}
 };
 
 }  // namespace metacomm

@@ -309,6 +309,7 @@ void GatewayNode::ApplyBacklogUpdate(uint16_t gateway_index, BacklogUpdate updat
   if (relay_.HasUnsentBatches() && !update.saved_units.empty())
     relay_.RecordFinishedUnits(update.saved_units, update.generation);
   site_state_.ApplyBacklogUpdate(gateway_index, update);
+  environment_.RemoveCheckpoints(update.saved_units);
   if (dispatcher_) return dispatcher_->HandleBacklogUpdate(update);
   // The mirror lags while the dispatcher is unreachable, and its successor must not re-issue saved units.
   site_state_.RemoveLease(update.saved_units);

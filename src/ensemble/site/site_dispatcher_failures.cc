@@ -13,12 +13,6 @@ namespace {
 // A unit that fails after each restart from a checkpoint must also end.
 constexpr uint32_t kMaxDiscardedCheckpointCount = 3;
 
-// Whether the process ended by its own doing. These signals come from an operator or the system instead.
-bool IsCrash(const ExitNotice& notice) {
-  return notice.signal != SIGKILL && notice.signal != SIGTERM && notice.signal != SIGINT &&
-         notice.signal != SIGHUP;
-}
-
 std::string DescribeDeath(const std::optional<ExitNotice>& notice, Duration reissue_timeout) {
   if (!notice) {
     return fmt::format("the worker was silent for two thirds of reissue_timeout ({:g} s)",
@@ -96,7 +90,7 @@ void SiteDispatcher::HandleWorkerDeath(const ProcessId& id, const std::optional<
     } else {
       if (!notice) state_.ModifyAttempts(*running_unit).has_silent_copy = true;
       const ReturnReason reason =
-          notice && IsCrash(*notice) ? ReturnReason::kFailure : ReturnReason::kInterruption;
+          notice && notice->IsCrash() ? ReturnReason::kFailure : ReturnReason::kInterruption;
       RecordFailure(*worker, *running_unit, reason, description, now);
     }
   }

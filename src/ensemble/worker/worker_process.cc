@@ -5,6 +5,7 @@
 #include <condition_variable>
 #include <thread>
 
+#include "ensemble/checkpoint/checkpoint_session.h"
 #include "ensemble/ensemble_roles.h"
 #include "ensemble/identity/process_code.h"
 #include "ensemble/input/shared_file_client.h"
@@ -19,6 +20,8 @@ namespace {
 constexpr size_t kMaxFailureMessageSize = size_t{16} << 10;
 // After a unit, at most this often, a worker checks whether the program has loaded a library.
 constexpr Duration kLibraryCheckInterval = 1ms;
+// For a host whose limit has been lifted.
+constexpr Duration kUnlimitedHostTime = 10 * 365 * 24h;
 
 [[noreturn]] void ExitWithError(const std::string& message) {
   LogMessage(message);
@@ -48,17 +51,25 @@ class WorkerProcess : private WorkerEnvironment {
         node_(context, ensemble.result_type ? SerializeType(*ensemble.result_type) : Bytes(), *this),
         admission_(*this, context.host, code_.pin().ReadRevision()),
         shared_files_(loop_, context.rank, std::bind_front(&WorkerProcess::Send, this)),
+        checkpoints_(
+            loop_, context,
+            {.send = std::bind_front(&WorkerProcess::Send, this),
+             .report =
+                 [this](const CheckpointReport& report) { Update([&] { node_.ReportCheckpoint(report); }); },
+             .abandon_attempt = [this] { Update([&] { RetireWorker(); }); }}),
         client_(loop_, context, ClientRole::kWorker,
                 {.on_connected =
                      [this](size_t index) {
                        admission_.HandleConnected(index);
                        shared_files_.HandleConnected(index);
+                       checkpoints_.HandleConnected(index);
                        Update([&] { node_.HandleConnected(index); });
                      },
                  .on_disconnected =
                      [this](size_t index) {
                        admission_.HandleDisconnected(index);
                        shared_files_.HandleDisconnected(index);
+                       checkpoints_.HandleDisconnected(index);
                        Update([&] { node_.HandleDisconnected(index); });
                      },
                  .on_frame =
@@ -66,7 +77,8 @@ class WorkerProcess : private WorkerEnvironment {
                        if (type != FrameType::kEnsemble) return;
                        Message message = DecodeMessage(frame);
                        Update([&] {
-                         if (!admission_.HandleMessage(message) && !shared_files_.HandleMessage(message))
+                         if (!admission_.HandleMessage(message) && !shared_files_.HandleMessage(message) &&
+                             !checkpoints_.HandleMessage(index, message))
                            node_.HandleMessage(index, std::move(message));
                        });
                      },
@@ -94,7 +106,25 @@ class WorkerProcess : private WorkerEnvironment {
 
  private:
   void Send(uint16_t gateway_index, const Message& message) override {
+    // The gateways get the discard first, so that the unit's next attempt starts from the beginning.
+    const auto* unit_return = std::get_if<UnitReturn>(&message);
+    if (unit_return != nullptr && unit_return->reason == ReturnReason::kFailure)
+      checkpoints_.DiscardCheckpoints();
     SendEnsembleMessage(client_, gateway_index, message);
+  }
+
+  // The running unit continues from its checkpoint on another host.
+  void RetireWorker() {
+    node_.FailUnit(ReturnReason::kPreemption, "the host is about to end");
+    node_.BeginDrain();
+    // After a mere SIGTERM, the agent starts this worker again.
+    if (!WasTerminated()) record_.SetExitReason(ExitReason::kTimeLimit);
+  }
+
+  void FollowHostDeadline() {
+    const std::optional<TimePoint> deadline = record_.GetHostDeadline();
+    if (std::exchange(host_deadline_, deadline) != deadline)
+      node_.SetHostDeadline(deadline.value_or(GetMonotonicTime() + kUnlimitedHostTime));
   }
 
   void WatchDrainSignal() {
@@ -110,7 +140,9 @@ class WorkerProcess : private WorkerEnvironment {
   // Applies a change to the node on the progress thread.
   template <typename Function>
   void Update(Function&& change) {
+    FollowHostDeadline();
     change();
+    if (node_.is_released()) record_.SetExitReason(ExitReason::kTimeLimit);
     node_.Flush();
     ScheduleTick();
     if (node_.is_finished()) {
@@ -190,6 +222,7 @@ class WorkerProcess : private WorkerEnvironment {
     if (!admission_.verdict()) return false;
     const AdmissionVerdict verdict = *admission_.verdict();
     if (verdict.kind == AdmissionVerdict::Kind::kAdmitted) {
+      revision_ = verdict.revision;
       lock.unlock();
       code_.PinFiles(verdict.revision);
       lock.lock();
@@ -260,6 +293,7 @@ class WorkerProcess : private WorkerEnvironment {
         continue;
       }
       const WorkerNode::Unit unit = node_.StartUnit(now).value();
+      checkpoints_.BeginAttempt({unit.id, node_.ensemble().generation, revision_, unit.input, now});
       FlushFromComputeThread();
       is_computing_ = true;
       lock.unlock();
@@ -271,12 +305,17 @@ class WorkerProcess : private WorkerEnvironment {
       if (has_gained_code && !RequestAdmission(lock, node_.ensemble().hash, code_.fingerprint()))
         outcome = {ExecutionOutcome::Kind::kInterruption, "the job changed while the unit was running"};
       ApplyObservation(lock);
+      const ReturnReason reason = GetReturnReason(outcome.kind);
+      const bool is_success = outcome.kind == ExecutionOutcome::Kind::kSuccess;
+      checkpoints_.EndAttempt(lock, !is_success && reason != ReturnReason::kFailure);
       is_computing_ = false;
-      if (outcome.kind == ExecutionOutcome::Kind::kSuccess) {
+      if (checkpoints_.is_retired()) {
+        RetireWorker();
+      } else if (is_success) {
         if (outcome.result_type) node_.SetResultType(*outcome.result_type);
         node_.FinishUnit(result, now);
       } else {
-        node_.FailUnit(GetReturnReason(outcome.kind), outcome.message.substr(0, kMaxFailureMessageSize));
+        node_.FailUnit(reason, outcome.message.substr(0, kMaxFailureMessageSize));
       }
     }
     FlushFromComputeThread();
@@ -302,7 +341,10 @@ class WorkerProcess : private WorkerEnvironment {
   WorkerNode node_;
   WorkerAdmission admission_;
   SharedFileClient shared_files_;
+  CheckpointSession checkpoints_;
   SiteClient client_;
+  uint32_t revision_ = 0;  // In which this worker was admitted.
+  std::optional<TimePoint> host_deadline_;
   std::condition_variable work_available_;
   bool is_computing_ = false;
   bool is_awaiting_verdict_ = false;

@@ -4,6 +4,7 @@
 
 #include "ensemble/site/gateway_node.h"
 #include "ensemble/site/gateway_storage.h"
+#include "gateway/checkpoint/checkpoint_server.h"
 #include "gateway/compression/compressed_streams.h"
 #include "gateway/server/link_probe.h"
 #include "gateway/server/link_totals.h"
@@ -31,6 +32,7 @@ class EnsembleService::Implementation : private GatewayEnvironment {
         link_totals_(scheduler, context, router),
         link_probe_(scheduler, context, router),
         file_system_(disk.file_system),
+        checkpoints_(disk.checkpoints),
         storage_(disk.file_system, context.data_directory, context.run.id),
         node_(context, *this, storage_.ReadState(), GetRunningTime()),
         streams_(scheduler, context, router,
@@ -48,13 +50,13 @@ class EnsembleService::Implementation : private GatewayEnvironment {
             [this](ClientId client, const ClientIdentity& identity) {
               node_.HandleClientConnected(client, identity, BeginEvent());
             },
-        .on_frame =
-            [this](ClientId client, const SharedBytes& frame) {
-              node_.HandleClientMessage(client, DecodeMessage(frame), BeginEvent());
-            },
+        .on_frame = [this](ClientId client,
+                           const SharedBytes& frame) { HandleClientMessage(client, DecodeMessage(frame)); },
         .on_disconnected = [this](ClientId client) { node_.HandleClientDisconnected(client, BeginEvent()); },
         .on_rank_died =
             [this](Rank rank, Incarnation incarnation, const std::optional<ExitNotice>& notice) {
+              if (notice && notice->running_unit && notice->IsCrash())
+                RemoveCheckpoints(RangeSet::Of(*notice->running_unit));
               node_.HandleRankDeath({rank, incarnation}, notice, BeginEvent());
             },
     });
@@ -82,6 +84,21 @@ class EnsembleService::Implementation : private GatewayEnvironment {
  private:
   TimePoint GetRunningTime() const { return clock_.GetTime(scheduler_.GetTime()); }
 
+  void HandleClientMessage(ClientId client, Message message) {
+    if (const auto* query = std::get_if<CheckpointQuery>(&message);
+        query != nullptr && checkpoints_ != nullptr) {
+      Send(client, TrafficClass::kControl, checkpoints_->AnswerQuery(*query));
+    } else if (const auto* discard = std::get_if<CheckpointDiscard>(&message)) {
+      RemoveCheckpoints(RangeSet::Of(discard->unit_id));
+    } else {
+      node_.HandleClientMessage(client, std::move(message), BeginEvent());
+    }
+  }
+
+  void RemoveCheckpoints(const RangeSet& units) override {
+    if (checkpoints_ != nullptr && !units.empty()) checkpoints_->RemoveUnits(units);
+  }
+
   void StartTickTimer(Duration interval) {
     tick_interval_ = interval;
     tick_timer_.Start(interval, [this] { Tick(); });
@@ -99,6 +116,7 @@ class EnsembleService::Implementation : private GatewayEnvironment {
     streams_.AdjustEncoders(now);
     rank_server_.SetRunState({node_.has_master(), node_.is_finished(), node_.is_aborted()});
     if (!node_.is_finished()) return;
+    RemoveCheckpoints({0, UINT64_MAX});
     if (node_.is_aborted()) ProcessRecord::Attach().SetAborted();
     ProcessRecord::Attach().SetFinished();
   }
@@ -192,6 +210,7 @@ class EnsembleService::Implementation : private GatewayEnvironment {
   LinkTotals link_totals_;
   LinkProbe link_probe_;
   FileSystem& file_system_;
+  CheckpointServer* const checkpoints_;
   GatewayStorage storage_;  // After construction, used only by storage tasks.
   GatewayNode node_;
   bool is_flush_scheduled_ = false;

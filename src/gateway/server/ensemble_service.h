@@ -6,6 +6,8 @@
 
 namespace metacomm {
 
+class CheckpointServer;
+
 // Connects a GatewayNode to the gateway's ranks, router and disk. It installs the callbacks of `rank_server`
 // and the router's handlers for Service::kEnsemble. The destructor spools every unacknowledged result; the
 // loop must not run after it.
@@ -15,6 +17,7 @@ class EnsembleService {
     FileSystem& file_system;
     // Runs tasks in order, beside the scheduler's thread. Destroying the last copy waits for them.
     std::function<void(std::function<void()>)> submit_task;
+    CheckpointServer* checkpoints = nullptr;  // Null in a simulator, whose units have none.
   };
 
   EnsembleService(EventScheduler& scheduler, const ProcessContext& context, Router& router,

@@ -7,6 +7,7 @@
 #include "base/system/allocator_tuning.h"
 #include "base/system/task_thread.h"
 #include "base/system/termination_signal.h"
+#include "gateway/checkpoint/checkpoint_server.h"
 #include "gateway/routing/router_thread.h"
 #include "gateway/server/ensemble_service.h"
 #include "gateway/server/rank_server.h"
@@ -45,14 +46,19 @@ int RunGateway(const ProcessContext& context) {
   RouterThread router_thread(loop, context);
   Router& router = router_thread.router();
   RankServer rank_server(loop, context, router);
+  CheckpointServer checkpoint_server(context, GetPosixFileSystem());
   const EnsembleService ensemble_service(
       loop, context, router, rank_server,
-      {GetPosixFileSystem(), [thread = std::make_shared<TaskThread>()](std::function<void()> task) {
+      {GetPosixFileSystem(),
+       [thread = std::make_shared<TaskThread>()](std::function<void()> task) {
          thread->Submit(std::move(task));
-       }});
+       },
+       &checkpoint_server});
   const Listener listener(loop, context.job.sites[context.site].gateways[context.rank].site_address,
                           MakeCredentials(context, ClientRole::kGateway),
-                          [&rank_server](std::unique_ptr<Connection> connection) {
+                          [&](std::unique_ptr<Connection> connection) {
+                            if (connection->GetPeer().role == ClientRole::kCheckpointClient)
+                              return checkpoint_server.AddConnection(std::move(connection));
                             rank_server.AddConnection(std::move(connection));
                           });
   loop.Run();

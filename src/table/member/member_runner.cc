@@ -72,11 +72,30 @@ MemberRunner::MemberRunner(MemberDefinition definition, Options options)
   command_.timeout = definition_.timeout;
   command_.output_size_limit = collector_.NeedsStandardOutput() ? kMaxResultSize : 0;
   command_.overflow_path = directories_.private_path() + "/standard_output";
-  command_.should_abort = [this] {
-    storage_monitor_.SampleFreeSpace();
-    return WasTerminatedFromOutside() || storage_monitor_.ProbeStorage(kStorageProbeInterval);
+  command_.should_abort = [this] { return ShouldAbortCommand(); };
+  command_.get_monitor_interval = [this] {
+    return std::min(storage_monitor_.GetSampleInterval(),
+                    checkpoints_ ? checkpoints_->GetPollInterval() : Duration::max());
   };
-  command_.get_monitor_interval = [this] { return storage_monitor_.GetSampleInterval(); };
+}
+
+bool MemberRunner::ShouldAbortCommand() {
+  storage_monitor_.SampleFreeSpace();
+  if (storage_monitor_.ProbeStorage(kStorageProbeInterval)) return true;
+  const bool is_terminated = WasTerminatedFromOutside();
+  if (checkpoints_) checkpoints_->PollMember();
+  // A member that writes its checkpoint has until the batch system kills it.
+  return is_terminated && !(checkpoints_ && checkpoints_->has_signaled());
+}
+
+void MemberRunner::WatchCheckpoints(const ScratchDirectory& scratch, const std::string& executable_identity) {
+  CheckpointSession* session = CheckpointSession::Find();
+  if (session == nullptr || options_.checkpoint.patterns.empty()) return;
+  // Many models ignore a write that fails for lack of space.
+  const auto is_attempt_intact = [this, &scratch] {
+    return !storage_monitor_.ProbeStorage(0s) && !storage_monitor_.FindFault() && !scratch.HasModifiedLink();
+  };
+  checkpoints_.emplace(*session, options_.checkpoint, scratch.path(), executable_identity, is_attempt_intact);
 }
 
 void MemberRunner::PrepareHost() {
@@ -109,6 +128,8 @@ ExecutionOutcome MemberRunner::RunMember(uint64_t unit_id, ByteView input, Bytes
       result = FindStorageFault().value_or(
           ExecutionOutcome{is_invalid ? Kind::kFailure : Kind::kHostFault, exception.what()});
     }
+    if (!result && checkpoints_) CheckpointSession::Find()->RestartAttempt();
+    checkpoints_.reset();
     if (!result || result->kind != Kind::kSuccess) output.resize(initial_size);
     // On a network file system, a file that is mapped cannot be removed.
     if (options_.kept_directory.empty()) outcome_ = {};
@@ -143,10 +164,11 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
   MemberStager::CommandLine line = stager_.StageMember(unit_id, cells, input, scratch);
   process.executable = std::move(line.executable);
   process.arguments = std::move(line.arguments);
+  WatchCheckpoints(scratch, line.executable_digest.empty() ? process.executable : line.executable_digest);
   line.executable_digest.resize(kExecutableDigestSize);
   SetAttemptVariables(unit_id);
   installed_code_.BeginAttempt(directories_.private_path() + "/pinned", process);
-  if (scratch.HasOnlyExecutable()) directories_.MarkStaged();
+  if (scratch.HasOnlyExecutable() && !checkpoints_) directories_.MarkStaged();
 
   ExecutionOutcome result = RunCommands({.unit_id = unit_id,
                                          .cells = cells,
@@ -155,6 +177,8 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
                                          .arguments = process.arguments,
                                          .executable_digest = line.executable_digest},
                                         scratch, output);
+  if (checkpoints_ && (result.kind == Kind::kInterruption || WasTerminatedFromOutside()))
+    checkpoints_->SaveFinalCheckpoint(outcome_.kind == CommandOutcome::Kind::kExited && outcome_.code < 128);
   report_ = Observer::GetInstance().TakeReport();
   if (WasTerminatedFromOutside()) return ExecutionOutcome{Kind::kInterruption, "the worker got SIGTERM"};
   if (result.kind != Kind::kSuccess) storage_monitor_.ProbeScratchDirectory();
@@ -167,7 +191,9 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
 }
 
 void MemberRunner::CheckInputUse(const ScratchDirectory& scratch, ExecutionOutcome& result) {
-  const bool is_observed = Observer::GetInstance().is_active();
+  // Only an earlier attempt may have read a file.
+  const bool is_observed =
+      Observer::GetInstance().is_active() && !(checkpoints_ && checkpoints_->is_restored());
   const InputUse use(scratch, scratch_prefix_, report_);
   if (is_observed && !is_input_use_shown_) {
     const auto problem = use.FindWrongTarget(command_.process.arguments, stager_.HasArgumentPlaceholders());
@@ -208,6 +234,8 @@ ExecutionOutcome MemberRunner::RunCommands(FinishedAttempt attempt, const Scratc
   outcome_ = command_runner_.ExecuteCommand(command_);
   if (outcome_.kind == CommandOutcome::Kind::kNotStarted)
     return DescribeStartFailure(command_.process.executable, outcome_.code);
+  if (checkpoints_ && checkpoints_->has_signaled())
+    return {Kind::kInterruption, "the member got --checkpoint-signal"};
   attempt.standard_output = AsText(outcome_.standard_output);
 
   FailureMessage message;

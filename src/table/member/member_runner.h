@@ -1,6 +1,7 @@
 #pragma once
 
 #include "table/member/attempt_blame.h"
+#include "table/member/checkpoint_watcher.h"
 #include "table/member/member_stager.h"
 #include "table/member/pinning/installed_code.h"
 #include "table/member/staging/storage_monitor.h"
@@ -24,6 +25,7 @@ class MemberRunner {
     // If not empty, the only attempt runs in this new directory, which is kept.
     std::filesystem::path kept_directory;
     std::vector<std::string> variables;  // "NAME=VALUE", beside those of this process.
+    CheckpointOptions checkpoint;
   };
 
   MemberRunner(MemberDefinition definition, Options options);
@@ -53,6 +55,9 @@ class MemberRunner {
   // Returns the outcome of an attempt that a full file system may have damaged.
   std::optional<ExecutionOutcome> FindStorageFault();
   CommandOutcome RunCheckCommand();
+  // Call when the member is staged. `scratch` must outlive the command.
+  void WatchCheckpoints(const ScratchDirectory& scratch, const std::string& executable_identity);
+  bool ShouldAbortCommand();
   void SetAttemptVariables(uint64_t unit_id);
 
   const MemberDefinition definition_;
@@ -69,6 +74,7 @@ class MemberRunner {
   bool is_input_use_shown_ = false;  // By one successful attempt.
   Command command_;
   // Of the latest attempt.
+  std::optional<CheckpointWatcher> checkpoints_;
   AttemptReport report_;
   CommandOutcome outcome_;
 };

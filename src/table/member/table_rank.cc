@@ -27,7 +27,8 @@ constexpr Duration kInputTimeout = 10min;
 struct RankArgument {
   uint64_t job_checksum = 0;
   MemberDefinition output_definition;  // Has only what MakeResultType reads.
-  METACOMM_FIELDS(job_checksum, output_definition)
+  CheckpointOptions checkpoint;
+  METACOMM_FIELDS(job_checksum, output_definition, checkpoint)
 };
 
 RankArgument ParseRankArgument(std::string_view text) {
@@ -130,7 +131,8 @@ int RunTableWorker(const ProcessContext& context, const RankArgument& argument) 
                                                              : fs::absolute(definition.scratch_directory),
         .cache = FileCache(data_directory.parent_path() / "shared-inputs" / site_name, read_from_master),
         .table_directory = GetFileTableDirectory(data_directory, false),
-        .revision_key = ComputeChecksum(packed, launch_key)};
+        .revision_key = ComputeChecksum(packed, launch_key),
+        .checkpoint = argument.checkpoint};
     const auto program = definition.site_programs.find(site_name);
     if (program != definition.site_programs.end()) site_program = program->second;
     command = definition.command;
@@ -159,7 +161,7 @@ int RunTableWorker(const ProcessContext& context, const RankArgument& argument) 
 
 }  // namespace
 
-std::string FormatTableRankArgument(const TableJob& job) {
+std::string FormatTableRankArgument(const TableJob& job, const CheckpointOptions& checkpoint) {
   // A site that is added to a running job may bring its own program.
   MemberDefinition definition = job.definition;
   definition.site_programs.clear();
@@ -167,7 +169,8 @@ std::string FormatTableRankArgument(const TableJob& job) {
                                               ComputeChecksum(AsBytes(FormatJobAttributes(job)))),
                               {.output_abis = definition.output_abis,
                                .outputs = definition.outputs,
-                               .discards_standard_output = definition.discards_standard_output}};
+                               .discards_standard_output = definition.discards_standard_output},
+                              checkpoint};
   return fmt::format("{:02x}", fmt::join(Serialize(argument), ""));
 }
 

@@ -1,0 +1,29 @@
+"""The checkpoints of a unit. Outside a worker they do nothing, so a model can also be called directly."""
+
+from __future__ import annotations
+
+import ctypes
+import pickle
+from typing import Any
+
+from ._function import cloudpickle
+from ._library import check_status, library
+
+AcceptFunction = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_size_t)
+
+
+def save_checkpoint(value: Any) -> None:
+    """Pickles `value` for the unit's next attempt, if a checkpoint is due. Call it after every step."""
+    if library.mc_is_checkpoint_due():
+        contents = cloudpickle.dumps(value)
+        check_status(library.mc_python_save_checkpoint(contents, ctypes.c_size_t(len(contents))))
+
+
+def load_checkpoint() -> Any:
+    """Returns the latest value that an earlier attempt of this unit has saved, or None."""
+    copies: list[bytes] = []
+    accept = AcceptFunction(
+        lambda address, size: copies.append(bytes((ctypes.c_char * size).from_address(address)))
+    )
+    check_status(library.mc_python_load_checkpoint(accept))
+    return pickle.loads(copies[0]) if copies else None

@@ -1,0 +1,324 @@
+#include "ensemble/checkpoint/checkpoint_session.h"
+
+#include <fmt/format.h>
+#include <pthread.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/checksum.h"
+#include "base/quantity.h"
+#include "ensemble/observer/observer.h"
+#include "ensemble/worker/drain_signal.h"
+#include "wire/process_record.h"
+
+namespace metacomm {
+namespace {
+
+// A connected gateway answers from memory, and one that is silent is disconnected long before this.
+constexpr Duration kQueryTimeout = 5s;
+// A worker reaches the gateways that run within this time of each other.
+constexpr Duration kConnectionSpread = 1s;
+// An attempt waits for its checkpoint for as long as computing it again would take, but at least this long.
+constexpr Duration kMinDownloadTimeout = 30s;
+constexpr Duration kUploadTimeout = 1h;
+// An interrupted attempt's unit is returned when its last checkpoint is stored, or after this time.
+constexpr Duration kFinalUploadTimeout = 1min;
+constexpr Duration kMinRetryDelay = 100ms;
+// `status` says that the interval has grown once a checkpoint is late by half of it, and by this much.
+constexpr Duration kMinReportedDelay = 2s;
+
+CheckpointSession* worker_session = nullptr;
+
+// The result will depend on what earlier attempts have read. Returns false if one of those files has changed.
+bool AdoptInputs(const SharedBytes& input_list) {
+  const auto digests = Deserialize<std::map<std::string, uint64_t>>(input_list);
+  const auto paths = std::views::keys(digests);
+  Observer& observer = Observer::GetInstance();
+  return !observer.is_active() ||
+         std::ranges::includes(observer.TakeSnapshot({paths.begin(), paths.end()}).input_digests, digests);
+}
+
+}  // namespace
+
+CheckpointSession* CheckpointSession::Find() { return worker_session; }
+
+CheckpointSession::CheckpointSession(EventLoop& loop, const ProcessContext& context, Callbacks callbacks)
+    : loop_(loop),
+      context_(context),
+      callbacks_(std::move(callbacks)),
+      schedule_(context.job.checkpoint_interval, GetMonotonicTime()) {
+  worker_session = this;
+  pthread_atfork(nullptr, nullptr, [] { worker_session = nullptr; });
+}
+
+CheckpointSchedule::HostState CheckpointSession::GetHostState() {
+  return {ProcessRecord::Attach().GetHostDeadline(), GetWarningCount()};
+}
+
+void CheckpointSession::HandleConnected(uint16_t gateway_index) {
+  HandleDisconnected(gateway_index);
+  if (connected_gateways_.empty()) connection_deadline_ = GetMonotonicTime() + kConnectionSpread;
+  connected_gateways_.insert(gateway_index);
+}
+
+void CheckpointSession::HandleDisconnected(uint16_t gateway_index) {
+  connected_gateways_.erase(gateway_index);
+  awaited_gateways_.erase(gateway_index);
+  state_changed_.notify_all();
+}
+
+bool CheckpointSession::HandleMessage(uint16_t gateway_index, const Message& message) {
+  const auto* offer = std::get_if<CheckpointOffer>(&message);
+  if (offer == nullptr) return false;
+  if (offer->query_id != query_id_ || awaited_gateways_.erase(gateway_index) == 0) return true;
+  if (offer->header && offer->header->key == key_)
+    offers_.emplace(offer->header->progress, std::pair(gateway_index, *offer->header));
+  state_changed_.notify_all();
+  return true;
+}
+
+void CheckpointSession::BeginAttempt(const Attempt& attempt) {
+  attempt_ = attempt;
+  is_running_ = true;
+  key_.reset();
+  origin_ = {};
+  stored_time_ = attempt.start_time;
+  schedule_.BeginAttempt(GetHostState(), attempt.start_time);
+}
+
+void CheckpointSession::EndAttempt(std::unique_lock<std::mutex>& lock, bool is_continued) {
+  is_running_ = false;
+  if (!key_) return;
+  if (is_continued) state_changed_.wait_for(lock, kFinalUploadTimeout, [&] { return !is_uploading_; });
+  ++attempt_serial_;
+  pending_.reset();
+  state_changed_.notify_all();
+}
+
+void CheckpointSession::DiscardCheckpoints() {
+  if (!key_) return;
+  is_running_ = false;
+  ++attempt_serial_;
+  pending_.reset();
+  for (const uint16_t index : connected_gateways_)
+    callbacks_.send(index, CheckpointDiscard{attempt_.unit_id});
+}
+
+void CheckpointSession::RestartAttempt() {
+  const std::lock_guard lock(loop_.mutex());
+  if (!is_running_) return;
+  loop_.RunInline([this] { DiscardCheckpoints(); });
+  attempt_.start_time = GetMonotonicTime();
+  BeginAttempt(attempt_);
+}
+
+void CheckpointSession::SetFormat(std::string_view format) {
+  const std::lock_guard lock(loop_.mutex());
+  format_checksum_ = ComputeChecksum(AsBytes(format));
+}
+
+CheckpointKey CheckpointSession::GetKey() {
+  if (!key_) {
+    key_ = {attempt_.unit_id, attempt_.generation,
+            ComputeChecksum(attempt_.input, format_checksum_ + attempt_.revision)};
+  }
+  return *key_;
+}
+
+bool CheckpointSession::LoadCheckpoint(const std::function<void(const SharedBytes&)>& accept) {
+  const std::lock_guard call_lock(call_mutex_);
+  std::unique_lock lock(loop_.mutex());
+  if (!is_running_) return false;
+  const std::optional<Checkpoint> checkpoint = FetchCheckpoint(lock);
+  if (!checkpoint) return false;
+  lock.unlock();
+  if (!AdoptInputs(checkpoint->parts.inputs)) {
+    RestartAttempt();
+    return false;
+  }
+  accept(checkpoint->parts.contents);
+  lock.lock();
+  origin_ = checkpoint->header;
+  ++origin_.restart_count;
+  attempt_.start_time = GetMonotonicTime();
+  loop_.RunInline(
+      [&] { callbacks_.report({CheckpointReport::kLoaded, origin_.progress, origin_.restart_count}); });
+  return true;
+}
+
+std::optional<CheckpointSession::Checkpoint> CheckpointSession::FetchCheckpoint(
+    std::unique_lock<std::mutex>& lock) {
+  // A worker that has just started may get a unit before it has reached every gateway.
+  const size_t gateway_count = context_.job.sites[context_.site].GetRegularGatewayCount();
+  state_changed_.wait_until(lock, connection_deadline_,
+                            [&] { return connected_gateways_.size() >= gateway_count; });
+  const CheckpointQuery query{++query_id_, GetKey()};
+  offers_.clear();
+  awaited_gateways_ = connected_gateways_;
+  loop_.RunInline([&] {
+    for (const uint16_t index : connected_gateways_) callbacks_.send(index, query);
+  });
+  state_changed_.wait_for(lock, kQueryTimeout, [&] { return awaited_gateways_.empty(); });
+  awaited_gateways_.clear();
+  for (const auto& [progress, offer] : std::exchange(offers_, {})) {
+    const auto& [gateway_index, header] = offer;
+    const CheckpointTransfer transfer =
+        DescribeTransfer(gateway_index, header, GetMonotonicTime() + std::max(progress, kMinDownloadTimeout));
+    CheckpointParts parts;
+    lock.unlock();
+    TransferOutcome outcome = TransferOutcome::kBusy;
+    for (Duration delay = 0s; outcome == TransferOutcome::kBusy;
+         delay = std::clamp<Duration>(2 * delay, kMinRetryDelay, 5s)) {
+      std::this_thread::sleep_for(delay);
+      outcome = DownloadCheckpoint(transfer, parts);
+    }
+    lock.lock();
+    if (outcome == TransferOutcome::kDone) return Checkpoint{header, std::move(parts)};
+    if (outcome != TransferOutcome::kDamaged) continue;
+    LogMessage(
+        fmt::format("the checkpoint of unit {} at gateway {} is damaged", header.key.unit_id, gateway_index));
+    loop_.RunInline(
+        [&, index = gateway_index] { callbacks_.send(index, CheckpointDiscard{query.key.unit_id}); });
+  }
+  return std::nullopt;
+}
+
+CheckpointTransfer CheckpointSession::DescribeTransfer(uint16_t gateway_index, const CheckpointHeader& header,
+                                                       TimePoint deadline) {
+  return {context_, gateway_index, header, [this, gateway_index, deadline, serial = attempt_serial_] {
+            const std::lock_guard lock(loop_.mutex());
+            return serial != attempt_serial_ || !connected_gateways_.contains(gateway_index) ||
+                   GetMonotonicTime() > deadline;
+          }};
+}
+
+bool CheckpointSession::IsCheckpointDue() {
+  const std::lock_guard lock(loop_.mutex());
+  return is_running_ && schedule_.IsDue(GetHostState(), is_transferring_, GetMonotonicTime());
+}
+
+bool CheckpointSession::IsHostEnding(Duration write_time) {
+  const std::lock_guard lock(loop_.mutex());
+  return WasTerminated() || schedule_.IsDeadlineNear(GetHostState(), write_time, GetMonotonicTime());
+}
+
+void CheckpointSession::RetireWorker() {
+  const std::lock_guard lock(loop_.mutex());
+  is_retired_ = true;
+}
+
+bool CheckpointSession::AdmitSize(uint64_t size) {
+  if (size <= context_.job.spool_size_limit / kCheckpointShareDivisor) return true;
+  const std::lock_guard lock(loop_.mutex());
+  schedule_.RecordSave(GetHostState(), GetMonotonicTime());
+  ReportUpload({.header = {.size = size}}, TransferOutcome::kNoSpace);
+  return false;
+}
+
+void CheckpointSession::SaveCheckpoint(SharedBytes contents, bool is_current_state) {
+  const std::lock_guard call_lock(call_mutex_);
+  Observer& observer = Observer::GetInstance();
+  const AttemptSnapshot snapshot = observer.TakeSnapshot();
+  // The end of an allocation signals every process, and is the reason for this checkpoint.
+  const int outside_signal = observer.GetOutsideSignal();
+  const bool is_disturbed =
+      snapshot.is_disturbed || outside_signal == SIGKILL || (outside_signal != 0 && !WasTerminated());
+  CheckpointParts parts{Serialize(snapshot.input_digests), std::move(contents)};
+  const std::lock_guard lock(loop_.mutex());
+  if (!is_running_) return;
+  const TimePoint now = GetMonotonicTime();
+  schedule_.RecordSave(GetHostState(), now);
+  if (is_disturbed) return;
+  const CheckpointHeader header{GetKey(), origin_.progress + (now - attempt_.start_time),
+                                origin_.restart_count, parts.inputs.size() + parts.contents.size(),
+                                parts.inputs.size()};
+  pending_ = {header, std::move(parts), now,
+              is_current_state && (schedule_.has_final_checkpoint() || WasTerminated())};
+  if (std::exchange(is_uploading_, true)) return state_changed_.notify_all();
+  if (!upload_thread_) upload_thread_.emplace();
+  upload_thread_->Submit([this] { UploadCheckpoints(); });
+}
+
+void CheckpointSession::UploadCheckpoints() {
+  std::unique_lock lock(loop_.mutex());
+  for (Duration delay = kMinRetryDelay; pending_;) {
+    Checkpoint checkpoint = *std::exchange(pending_, std::nullopt);
+    const uint64_t serial = attempt_serial_;
+    is_transferring_ = true;
+    const TransferOutcome outcome = UploadToSite(lock, checkpoint);
+    is_transferring_ = false;
+    if (serial != attempt_serial_) continue;
+    ReportUpload(checkpoint, outcome);
+    if (outcome != TransferOutcome::kBusy && outcome != TransferOutcome::kFailed) continue;
+    // The term of the rank keeps the workers of a site from trying again together.
+    const Duration pause = delay + delay * (context_.rank % 16) / 16;
+    delay = std::clamp(2 * delay, kMinRetryDelay, std::max(interval() / 4, kMinRetryDelay));
+    if (!state_changed_.wait_for(lock, pause, [&] { return pending_ || serial != attempt_serial_; }))
+      pending_ = std::move(checkpoint);
+  }
+  is_uploading_ = false;
+  state_changed_.notify_all();
+}
+
+// A unit's checkpoints go to one gateway while that takes them, so that each replaces the one before.
+TransferOutcome CheckpointSession::UploadToSite(std::unique_lock<std::mutex>& lock, Checkpoint& checkpoint) {
+  const size_t gateway_count = context_.job.sites[context_.site].gateways.size();
+  std::deque<CheckpointTransfer> transfers;
+  for (size_t offset = 0; offset < gateway_count; ++offset) {
+    const auto index = static_cast<uint16_t>((checkpoint.header.key.unit_id + offset) % gateway_count);
+    if (!connected_gateways_.contains(index)) continue;
+    transfers.push_back(DescribeTransfer(index, checkpoint.header, GetMonotonicTime() + kUploadTimeout));
+    transfers.back().requires_other_host = true;
+  }
+  lock.unlock();
+  if (checkpoint.header.checksum == 0) checkpoint.header.checksum = checkpoint.parts.ComputeChecksum();
+  TransferOutcome outcome = TransferOutcome::kFailed;
+  for (; !transfers.empty(); transfers.pop_front()) {
+    CheckpointTransfer& transfer = transfers.front();
+    transfer.header = checkpoint.header;
+    try {
+      outcome = UploadCheckpoint(transfer, checkpoint.parts);
+    } catch (const Error& error) {
+      LogMessage(
+          fmt::format("cannot store a checkpoint of unit {}: {}", transfer.header.key.unit_id, error.what()));
+      outcome = TransferOutcome::kFailed;
+    }
+    if (outcome <= TransferOutcome::kBusy) break;
+    // A gateway on the worker's own host comes last.
+    if (outcome == TransferOutcome::kSameHost) transfers.emplace_back(transfer).requires_other_host = false;
+  }
+  lock.lock();
+  return outcome;
+}
+
+void CheckpointSession::ReportUpload(const Checkpoint& checkpoint, TransferOutcome outcome) {
+  const TimePoint now = GetMonotonicTime();
+  const bool is_stored = outcome == TransferOutcome::kDone;
+  CheckpointReport report{is_stored ? CheckpointReport::kStored : CheckpointReport::kLimited,
+                          checkpoint.header.progress, checkpoint.header.restart_count};
+  const std::string size = FormatSize(static_cast<double>(checkpoint.header.size));
+  if (outcome == TransferOutcome::kNoSpace) {
+    report.warning = fmt::format(
+        "some units have no checkpoint, because those of {} exceed a quarter of the gateways' spool_size or "
+        "free "
+        "disk space",
+        size);
+  } else if ((is_stored || outcome == TransferOutcome::kBusy) &&
+             now - checkpoint.save_time > std::max(interval() / 2, kMinReportedDelay)) {
+    report.warning = fmt::format(
+        "the checkpoint interval has grown to {}, because checkpoints of {} may use only a quarter of the "
+        "gateways' network and disk",
+        FormatDuration(now - stored_time_), size);
+  }
+  if (is_stored) {
+    schedule_.RecordTransfer(now - checkpoint.save_time);
+    stored_time_ = now;
+  }
+  if (is_stored || !report.warning.empty()) loop_.RunInline([&] { callbacks_.report(report); });
+  if (!is_stored || !checkpoint.is_final || !is_running_) return;
+  is_retired_ = true;
+  loop_.RunInline(callbacks_.abandon_attempt);
+}
+
+}  // namespace metacomm

@@ -1,0 +1,120 @@
+#pragma once
+
+#include <condition_variable>
+#include <set>
+
+#include "base/system/event_loop.h"
+#include "base/system/task_thread.h"
+#include "ensemble/checkpoint/checkpoint_schedule.h"
+#include "ensemble/checkpoint/checkpoint_transfer.h"
+#include "ensemble/protocol/messages.h"
+
+namespace metacomm {
+
+// The checkpoints of a worker's running attempt (docs/internals/checkpoints.md). A lost checkpoint costs only
+// time, so no method reports a failure of a gateway or of the network.
+class CheckpointSession {
+ public:
+  // These are called with the loop's mutex, and may use its connections.
+  struct Callbacks {
+    std::function<void(uint16_t gateway_index, const Message&)> send;
+    std::function<void(const CheckpointReport&)> report;
+    // The running attempt's state is stored, and its host is about to end: it need not go on.
+    std::function<void()> abandon_attempt;
+  };
+  struct Attempt {
+    uint64_t unit_id = 0, generation = 0;
+    uint32_t revision = 0;
+    ByteView input;  // Must be valid until EndAttempt.
+    TimePoint start_time;
+  };
+
+  // Returns the worker's session, or null in any other process, a forked child included.
+  static CheckpointSession* Find();
+  // It must live until the process ends.
+  CheckpointSession(EventLoop& loop, const ProcessContext& context, Callbacks callbacks);
+
+  // ---- The caller holds the loop's mutex. ----
+
+  void HandleConnected(uint16_t gateway_index);
+  void HandleDisconnected(uint16_t gateway_index);
+  // Returns false for a message that is not about checkpoints.
+  bool HandleMessage(uint16_t gateway_index, const Message& message);
+  void BeginAttempt(const Attempt& attempt);
+  // With `is_continued`, another attempt will need the latest checkpoint, and this waits until it is stored.
+  void EndAttempt(std::unique_lock<std::mutex>& lock, bool is_continued);
+  // Removes the checkpoints of the latest attempt's unit, which has failed by its own error.
+  void DiscardCheckpoints();
+  // Whether the latest attempt has stopped because its host is about to end.
+  bool is_retired() const { return is_retired_; }
+  // The number of checkpoints from which the latest attempt descends.
+  uint32_t restart_count() const { return origin_.restart_count; }
+
+  // ---- For the attempt's code, on any thread. Outside an attempt, nothing is due and nothing is found. ----
+
+  // Checkpoints pass only between attempts with the same `format`. Call it before the other methods.
+  void SetFormat(std::string_view format);
+  // Passes the unit's latest checkpoint to `accept`, and returns false if it has none. Unless `accept`
+  // throws, the attempt counts as continued.
+  bool LoadCheckpoint(const std::function<void(const SharedBytes&)>& accept);
+  bool IsCheckpointDue();
+  // Whether a gateway can store this many bytes at all. If not, `status` says so, and the next one is due
+  // after an interval.
+  bool AdmitSize(uint64_t size);
+  // Returns at once. The checkpoint replaces one that has not left the host yet. If it `is_current_state` and
+  // the host is about to end, the worker retires once it is stored.
+  void SaveCheckpoint(SharedBytes contents, bool is_current_state = true);
+  // Removes the unit's checkpoints, because the attempt may have used wrong data. It starts again.
+  void RestartAttempt();
+  // Whether the host is about to end, so that a checkpoint that takes `write_time` must be begun now.
+  bool IsHostEnding(Duration write_time);
+  // The attempt stops for that reason. It counts toward nothing, and the worker takes no further unit.
+  void RetireWorker();
+  Duration interval() const { return context_.job.checkpoint_interval; }
+
+ private:
+  struct Checkpoint {
+    CheckpointHeader header;
+    CheckpointParts parts;
+    TimePoint save_time;
+    bool is_final = false;
+  };
+
+  static CheckpointSchedule::HostState GetHostState();
+  CheckpointKey GetKey();
+  std::optional<Checkpoint> FetchCheckpoint(std::unique_lock<std::mutex>& lock);
+  // The transfer is cancelled when the attempt ends, the gateway is lost, or `deadline` passes.
+  CheckpointTransfer DescribeTransfer(uint16_t gateway_index, const CheckpointHeader& header,
+                                      TimePoint deadline);
+  void UploadCheckpoints();
+  TransferOutcome UploadToSite(std::unique_lock<std::mutex>& lock, Checkpoint& checkpoint);
+  void ReportUpload(const Checkpoint& checkpoint, TransferOutcome outcome);
+
+  EventLoop& loop_;
+  const ProcessContext& context_;
+  const Callbacks callbacks_;
+  std::mutex call_mutex_;  // Serializes loads and saves. It precedes the loop's mutex, which guards the
+                           // members below.
+  std::condition_variable state_changed_;
+  std::set<uint16_t> connected_gateways_;
+  TimePoint connection_deadline_;  // Until which a gateway that is not connected is about to be.
+  CheckpointSchedule schedule_;
+
+  Attempt attempt_;
+  uint64_t attempt_serial_ = 0;  // Changes when an attempt's transfers must stop.
+  bool is_running_ = false, is_retired_ = false;
+  uint64_t format_checksum_ = 0;
+  std::optional<CheckpointKey> key_;  // Set once the attempt has used checkpoints.
+  CheckpointHeader origin_;           // What the attempt continues, with its own restart_count.
+  TimePoint stored_time_;             // Of its latest stored checkpoint, or its start.
+
+  uint64_t query_id_ = 0;
+  std::set<uint16_t> awaited_gateways_;
+  std::multimap<Duration, std::pair<uint16_t, CheckpointHeader>, std::greater<>> offers_;  // By progress.
+
+  std::optional<Checkpoint> pending_;
+  bool is_uploading_ = false, is_transferring_ = false;  // The former includes the pauses before retries.
+  std::optional<TaskThread> upload_thread_;
+};
+
+}  // namespace metacomm

@@ -1,0 +1,100 @@
+#include "table/member/checkpoint_archive.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "base/serialization.h"
+#include "base/system/large_buffer.h"
+#include "table/member/staging/checked_file.h"
+
+namespace metacomm {
+namespace {
+
+// An archive is a list of these, followed by the contents of each file.
+struct ArchiveEntry {
+  std::string path;
+  uint64_t size = 0;
+  Duration modification_time{};  // A model may restart from the newest of several files.
+  bool is_executable = false;
+  METACOMM_FIELDS(path, size, modification_time, is_executable)
+};
+
+// Returns the number of bytes read, which is below buffer.size() at the end of the file or after an error.
+size_t ReadAt(const FileDescriptor& file, uint64_t offset, std::span<uint8_t> buffer) {
+  size_t size = 0;
+  while (size < buffer.size()) {
+    const ssize_t count =
+        pread(file.get(), &buffer[size], buffer.size() - size, static_cast<off_t>(offset + size));
+    if (count <= 0) break;
+    size += count;
+  }
+  return size;
+}
+
+bool HasContents(const FileDescriptor& file, ByteView contents) {
+  Bytes block(256 << 10);
+  for (uint64_t offset = 0;; offset += block.size()) {
+    const size_t size = ReadAt(file, offset, block);
+    const ByteView expected =
+        contents.subspan(offset, std::min<uint64_t>(block.size(), contents.size() - offset));
+    if (AsText(expected) != AsText(std::span(block).first(size))) return false;
+    if (size < block.size()) return true;
+  }
+}
+
+}  // namespace
+
+// The files are read before and after `is_complete`. Their times cannot show a write in between, because some
+// file systems keep only seconds.
+std::optional<SharedBytes> PackCheckpointFiles(
+    const std::filesystem::path& directory, const std::vector<std::string>& paths,
+    const std::function<bool(const std::vector<FileVersion>&)>& is_complete) {
+  std::vector<FileDescriptor> files;
+  std::vector<ArchiveEntry> entries;
+
+  std::vector<FileVersion> versions;
+  uint64_t content_size = 0;
+  for (const std::string& path : paths) {
+    struct stat status{};
+    if (fstat(files.emplace_back(OpenForReading(directory / path)).get(), &status) != 0) return std::nullopt;
+    const FileVersion& version = versions.emplace_back(GetFileVersion(status));
+    entries.push_back({path, version.size, version.modification_time, (status.st_mode & S_IXUSR) != 0});
+    content_size += status.st_size;
+  }
+  const Bytes header = Serialize(entries);
+  const std::shared_ptr<uint8_t[]> buffer = AllocateBuffer(header.size() + content_size);
+  uint8_t* end = std::ranges::copy(header, buffer.get()).out;
+  std::vector<std::span<uint8_t>> contents;
+  for (size_t index = 0; index < files.size(); ++index) {
+    if (ReadAt(files[index], 0, contents.emplace_back(end, entries[index].size)) != entries[index].size)
+      return std::nullopt;
+    end += entries[index].size;
+  }
+  if (!is_complete(versions)) return std::nullopt;
+  for (size_t index = 0; index < files.size(); ++index) {
+    struct stat status{};
+    if (!HasContents(files[index], contents[index]) || fstat(files[index].get(), &status) != 0 ||
+        GetFileVersion(status) != versions[index])
+      return std::nullopt;
+  }
+  return SharedBytes(buffer, {buffer.get(), end});
+}
+
+void UnpackCheckpointFiles(const SharedBytes& archive, const std::filesystem::path& directory) {
+  ByteReader reader(archive);
+  std::vector<ArchiveEntry> entries;
+  ReadValue(reader, archive, entries);
+  for (const ArchiveEntry& entry : entries) {
+    const std::filesystem::path path = directory / entry.path;
+    std::filesystem::create_directories(path.parent_path());
+    std::filesystem::remove(path);
+    WriteNewFile(path, reader.ReadRaw(entry.size), entry.is_executable);
+    const timespec time{entry.modification_time / 1s, (entry.modification_time % 1s).count()};
+    const timespec times[] = {{0, UTIME_OMIT}, time};
+    utimensat(AT_FDCWD, path.c_str(), times, 0);
+  }
+}
+
+}  // namespace metacomm

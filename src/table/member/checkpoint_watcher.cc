@@ -1,0 +1,157 @@
+#include "table/member/checkpoint_watcher.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <csignal>
+#include <thread>
+
+#include "base/system/process_status.h"
+#include "ensemble/observer/observer.h"
+#include "ensemble/worker/drain_signal.h"
+#include "table/member/checkpoint_archive.h"
+#include "table/output/file_set.h"
+
+namespace metacomm {
+namespace {
+
+// The scratch directory may be on a file server, which thousands of workers share.
+constexpr int kPollsPerInterval = 40;
+constexpr Duration kMinPollInterval = 20ms, kMaxPollInterval = 1s;
+// For a model to answer --checkpoint-signal, beyond the reserve of CheckpointSchedule.
+constexpr Duration kMinWriteTime = 500ms;
+// Several files are one checkpoint only if none has changed for this long.
+constexpr Duration kQuietTime = 20ms;
+
+// Returns a test of whether a file is open for writing now, or was when its writer was killed or failed.
+std::function<bool(const FileVersion&)> FindIncompleteFiles() {
+  std::vector<pid_t> pids = ListDescendants();
+  // The tasks of a job step are no descendants of its srun.
+  if (std::ranges::any_of(pids, [](pid_t pid) { return ReadProcessLink(pid, "exe").filename() == "srun"; })) {
+    for (const auto& entry : std::filesystem::directory_iterator("/proc"))
+      pids.push_back(static_cast<pid_t>(std::strtol(entry.path().filename().c_str(), nullptr, 10)));
+  }
+  std::set<uint64_t> inode_numbers;
+  for (const pid_t pid : pids) {
+    for (const std::string& path : ListFilesOpenForWriting(pid))
+      inode_numbers.insert(ReadFileVersion(path).inode_number);
+  }
+  // A writer that has closed its files by dying is on the observer's list by now.
+  return [inode_numbers,
+          abandoned = Observer::GetInstance().TakeSnapshot().abandoned_versions](const FileVersion& version) {
+    return inode_numbers.contains(version.inode_number) || abandoned.contains(version);
+  };
+}
+
+bool ContainsAll(const std::map<std::string, FileVersion>& files,
+                 const std::map<std::string, FileVersion>& subset) {
+  return std::ranges::all_of(subset, [&](const auto& file) {
+    const auto match = files.find(file.first);
+    return match != files.end() && match->second == file.second;
+  });
+}
+
+}  // namespace
+
+CheckpointWatcher::CheckpointWatcher(CheckpointSession& session, const CheckpointOptions& options,
+                                     std::filesystem::path scratch_path,
+                                     const std::string& executable_identity,
+                                     std::function<bool()> is_attempt_intact)
+    : session_(session),
+      options_(options),
+      scratch_path_(std::move(scratch_path)),
+      is_attempt_intact_(std::move(is_attempt_intact)) {
+  Observer::GetInstance().RecordAbandonedFiles();
+  session_.SetFormat(fmt::format("{} {}", executable_identity, options_.patterns));
+  is_restored_ = !options_.patterns.empty() && session_.LoadCheckpoint([&](const SharedBytes& archive) {
+    UnpackCheckpointFiles(archive, scratch_path_);
+  });
+  saved_files_ = ListFiles();
+}
+
+CheckpointWatcher::FileVersions CheckpointWatcher::ListFiles() const {
+  FileVersions files;
+  for (const std::string& pattern : options_.patterns) {
+    for (const std::string& path : ListMatchingFiles(scratch_path_, pattern))
+      files[path] = ReadFileVersion(scratch_path_ / path);
+  }
+  return files;
+}
+
+Duration CheckpointWatcher::GetPollInterval() const {
+  if (has_signaled_ || session_.IsHostEnding(2 * kMaxPollInterval + kMinWriteTime)) return kMinPollInterval;
+  return std::clamp(session_.interval() / kPollsPerInterval, kMinPollInterval, kMaxPollInterval);
+}
+
+void CheckpointWatcher::PollMember() {
+  if (GetMonotonicTime() - poll_time_ < GetPollInterval()) return;
+  poll_time_ = GetMonotonicTime();
+  if (options_.signal_number != 0 && !has_signaled_ && session_.IsHostEnding(kMinWriteTime)) SendSignal();
+  // Without the observer, a file whose writer the batch system has killed looks complete.
+  if (!Observer::GetInstance().is_active() && WasTerminatedFromOutside()) return;
+  if (session_.IsCheckpointDue() || has_signaled_) SaveChangedFiles(false);
+}
+
+void CheckpointWatcher::SaveFinalCheckpoint(bool has_exited) {
+  if (has_exited || Observer::GetInstance().is_active()) SaveChangedFiles(true);
+}
+
+// The signal would end a process without a handler, such as the shell that waits for the model.
+void CheckpointWatcher::SendSignal() {
+  for (const pid_t pid : ListDescendants()) {
+    const uint64_t handled_signals = ProcessFile(pid, "status").GetNumber("SigCgt", 16);
+    if ((handled_signals >> (options_.signal_number - 1) & 1) != 0 && kill(pid, options_.signal_number) == 0)
+      has_signaled_ = true;
+  }
+  if (has_signaled_) session_.RetireWorker();
+}
+
+// A model may write the files of one checkpoint in turn, or begin each checkpoint in a file of a new name.
+bool CheckpointWatcher::RemoveIncompleteFiles(FileVersions& files, bool is_final) {
+  const auto is_incomplete = FindIncompleteFiles();
+  const bool is_saved_file_incomplete = std::ranges::any_of(files, [&](const auto& file) {
+    return is_incomplete(file.second) && saved_files_.contains(file.first);
+  });
+  const size_t removed_count =
+      std::erase_if(files, [&](const auto& file) { return is_incomplete(file.second); });
+  if (removed_count == 0) {
+    incomplete_since_.reset();
+    return true;
+  }
+  incomplete_since_ = incomplete_since_.value_or(GetMonotonicTime());
+  // At the end, the previous checkpoint is safer than what may be a part of the next.
+  if (is_final) return saved_files_.empty() && !files.empty();
+  return !is_saved_file_incomplete && !files.empty() &&
+         GetMonotonicTime() - *incomplete_since_ >= session_.interval();
+}
+
+void CheckpointWatcher::SaveChangedFiles(bool is_final) {
+  try {
+    const FileVersions all_files = ListFiles();
+    FileVersions files = all_files;
+    const auto is_saved = [&] { return ContainsAll(saved_files_, files); };
+    if (is_saved() || !RemoveIncompleteFiles(files, is_final) || is_saved()) return;
+    std::vector<std::string> paths;
+    uint64_t size = 0;
+    for (const auto& [path, version] : files) {
+      paths.push_back(path);
+      size += version.size;
+    }
+    if (!session_.AdmitSize(size)) return;
+    const auto is_complete = [&](const std::vector<FileVersion>& versions) {
+      if (all_files.size() > 1 || saved_files_.size() > 1) std::this_thread::sleep_for(kQuietTime);
+      return std::ranges::none_of(versions, FindIncompleteFiles()) &&
+             (all_files.size() == 1 || ContainsAll(ListFiles(), files));
+    };
+    std::optional<SharedBytes> archive = PackCheckpointFiles(scratch_path_, paths, is_complete);
+    if (!archive || !is_attempt_intact_()) return;
+    session_.SaveCheckpoint(std::move(*archive), false);
+    saved_files_ = std::move(files);
+    incomplete_since_.reset();
+  } catch (const std::runtime_error&) {
+    return;  // The member has removed a file meanwhile.
+  }
+}
+
+}  // namespace metacomm

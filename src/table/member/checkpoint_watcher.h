@@ -1,0 +1,51 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/files/file_version.h"
+#include "ensemble/checkpoint/checkpoint_session.h"
+#include "table/member/checkpoint_options.h"
+
+namespace metacomm {
+
+// Turns the files that --checkpoint names into the checkpoints of one attempt of a member, and sends
+// --checkpoint-signal. The member's processes are the descendants of this one.
+class CheckpointWatcher {
+ public:
+  // Call when the member's files are staged. Puts the unit's checkpoint in their place, if it has one from
+  // the same `executable_identity`. `is_attempt_intact` tells whether the member's data can still be trusted.
+  CheckpointWatcher(CheckpointSession& session, const CheckpointOptions& options,
+                    std::filesystem::path scratch_path, const std::string& executable_identity,
+                    std::function<bool()> is_attempt_intact);
+
+  // Call after at most GetPollInterval() while the command runs.
+  void PollMember();
+  Duration GetPollInterval() const;
+  // Call when the command has been interrupted. Saves what it has completed since the latest checkpoint.
+  // `has_exited` means that no signal has ended it.
+  void SaveFinalCheckpoint(bool has_exited);
+
+  bool is_restored() const { return is_restored_; }
+  // The member has got --checkpoint-signal, so its outputs may be incomplete whatever its exit status.
+  bool has_signaled() const { return has_signaled_; }
+
+ private:
+  using FileVersions = std::map<std::string, FileVersion>;  // By path, relative to the scratch directory.
+
+  FileVersions ListFiles() const;
+  void SendSignal();
+  void SaveChangedFiles(bool is_final);
+  // Returns false if the files that remain are no checkpoint.
+  bool RemoveIncompleteFiles(FileVersions& files, bool is_final);
+
+  CheckpointSession& session_;
+  const CheckpointOptions& options_;
+  const std::filesystem::path scratch_path_;
+  const std::function<bool()> is_attempt_intact_;
+  FileVersions saved_files_;                   // Of the latest checkpoint, or as the attempt found them.
+  std::optional<TimePoint> incomplete_since_;  // Some file has been open at each poll since then.
+  TimePoint poll_time_;
+  bool is_restored_ = false, has_signaled_ = false;
+};
+
+}  // namespace metacomm

@@ -1,0 +1,131 @@
+"""--checkpoint and --checkpoint-signal. A member continues its unit if it finds the file `state`."""
+
+import contextlib
+import signal
+
+import psutil
+import pytest
+from checkpoint_support import read_checkpoints, wait_for_checkpoint, wait_for_trace, write_configuration
+from launcher_support import wait_for_workers
+from table_support import list_column, run_table, start_table
+
+
+def start_members(workspace, script, *options, pattern="state", **settings):
+    """The first attempt runs `script`, in which `mark` appends to the trace. Later ones print their files."""
+    prologue = f"""mark() {{ echo "$1" >> {workspace.directory}/trace; }}
+    idle() {{ while true; do sleep 0.05; done; }}
+    if test -e {workspace.directory}/trace; then cat state* 2> /dev/null; exit 0; fi
+    """
+    workspace.write_file("model.sh", "#!/bin/bash\n" + prologue + script, 0o755)
+    options = ["--checkpoint", pattern, *options]
+    configuration = write_configuration(workspace, **settings)
+    return start_table(workspace, "x\n1\n", "./model.sh", "{x}", options=options, configuration=configuration)
+
+
+def finish_members(job):
+    job.wait_for_exit()
+    return list_column(job, "stdout")
+
+
+@pytest.mark.parametrize(
+    ("pattern", "second_write", "expected_text"),
+    [
+        ("state", "{ printf half; mark half; idle; } > state", "first"),
+        ("state*", "{ printf half; mark half; idle; } > state.2", "first"),
+        ("state", "printf half > new; mv new state; mark half; idle", "half"),
+    ],
+    ids=["in_place", "new_name", "renamed"],
+)
+def test_next_attempt_finds_the_latest_complete_version(workspace, pattern, second_write, expected_text):
+    proceed_path = workspace.directory / "proceed"
+    script = f"printf first > state; until test -e {proceed_path}; do sleep 0.05; done; {second_write}"
+    job = start_members(workspace, script, pattern=pattern)
+    wait_for_checkpoint(workspace, b"first")
+    proceed_path.touch()
+    wait_for_trace(workspace, 1)
+    wait_for_checkpoint(workspace, expected_text.encode())
+    wait_for_later_polls(job)
+    job.kill_process("worker")
+    assert finish_members(job) == [expected_text]
+
+
+def wait_for_later_polls(job):
+    """Lets a second of the member's time pass, which is 20 checkpoint intervals."""
+    age = job.wait_for_status(lambda status: status["running_units"])["running_units"][0]["age_seconds"]
+    job.wait_for_status(lambda status: status["running_units"][0]["age_seconds"] > age + 1)
+
+
+def test_file_of_a_killed_writer_is_never_used(workspace):
+    script = "bash -c 'exec > state; printf half; kill -KILL $$'; mark half; idle"
+    job = start_members(workspace, script)
+    wait_for_trace(workspace, 1)
+    wait_for_later_polls(job)
+    assert read_checkpoints(workspace) == []
+    job.kill_process("worker")
+    assert finish_members(job) == [""]
+
+
+def test_checkpoint_replaces_a_shared_input_in_one_attempt_only(workspace):
+    workspace.write_file("state", "initial" * 15000)
+    script = "printf later > new; mv new state; mark written; idle"
+    job = start_members(workspace, script, "--shared-input", "state")
+    wait_for_checkpoint(workspace, b"later")
+    job.kill_process("worker")
+    assert finish_members(job) == ["later"]
+    workspace.run_metacomm("retry", "output", "--units", "0")
+    assert finish_members(start_members(workspace, script, "--shared-input", "state")) == ["initial" * 15000]
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_checkpoint_is_used_only_with_the_inputs_that_it_has_read(workspace, is_restored):
+    input_path = workspace.write_file("rain.txt", "changed")
+    script = f"cat {input_path} > state; mark written; idle"
+    start_members(workspace, script)
+    wait_for_checkpoint(workspace, b"changed")
+    workspace.kill_live_processes()
+    if is_restored:
+        input_path.write_text("original")
+    assert finish_members(start_members(workspace, script)) == ["" if is_restored else "changed"]
+
+
+@pytest.mark.parametrize("end", ["time_limit", "worker_sigterm", "job_sigterm"])
+def test_signaled_member_writes_a_checkpoint_and_is_not_saved(workspace, end):
+    script = "trap 'printf final > state; printf partial; exit 0' USR1 TERM; mark started; idle"
+    job = start_members(
+        workspace, script, "--checkpoint-signal", "USR1", worker_count=0, checkpoint_interval="1h"
+    )
+    wait_for_workers(job, 0)
+    command = ["metacomm", "worker", "--job", "output"]
+    program = (job.output_directory / "table_program").read_text().split()
+    host = workspace.start_command(
+        *command, "--time-limit", "8s" if end == "time_limit" else "1h", "--", *program
+    )
+    wait_for_trace(workspace, 1)
+    if end != "time_limit":
+        process = psutil.Process(host.pid)
+        for target in [process, *process.children(recursive=True)] if end == "job_sigterm" else [process]:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                target.send_signal(signal.SIGTERM)
+    assert host.wait(60) == (0 if end == "time_limit" else 3)
+    workspace.start_command(*command, "--", *program)
+    assert finish_members(job) == ["final"]
+
+
+def test_status_says_that_checkpoints_exceed_their_space(workspace):
+    script = "head -c 600000 /dev/zero > state; mark written; idle"
+    job = start_members(workspace, script, spool_size="4MB")
+    job.wait_for_status(lambda status: any("spool_size" in warning for warning in status["warnings"]))
+    assert read_checkpoints(workspace) == []
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        ["--checkpoint", "/tmp/state"],
+        ["--checkpoint", "../state"],
+        ["--checkpoint-signal", "KILL", "--checkpoint", "state"],
+    ],
+)
+def test_invalid_options_are_refused(workspace, options):
+    job = run_table(workspace, "x\n1\n", "true", options=options, expected_status=2)
+    assert " ".join(options[:2]) in job.read_output()
