@@ -13,6 +13,8 @@
 namespace metacomm {
 namespace {
 
+// Of each site's running units. Every reader parses them: 100,000 take 8 MB and a second.
+constexpr size_t kMaxListedUnitCount = 1000;
 constexpr Duration kMinRateWindow = 5s;
 constexpr Duration kSyncInterval = 5s;
 constexpr Duration kMaxFormatInterval = 1500ms;
@@ -129,9 +131,12 @@ void MasterStatus::AddSchedulerStatus(const MasterNode& node, JobStatus& status,
                                           example.rank, example.host, example.reason));
   }
   std::ranges::move(scheduler.ListWarnings(), std::back_inserter(status.warnings));
-  for (const RunningUnit& unit : scheduler.ListRunningUnits(now))
+  std::vector<size_t> listed_counts(status.sites.size());
+  for (const RunningUnit& unit : scheduler.ListRunningUnits(now)) {
+    if (++listed_counts[unit.site] > kMaxListedUnitCount) continue;
     status.running_units.push_back(
         {unit.unit_id, status.sites[unit.site].name, unit.host, ToSeconds(unit.age)});
+  }
   if (std::optional<std::string> cause = scheduler.GetStallCause();
       cause && status.state == JobState::kRunning) {
     status.state = JobState::kStalled;
