@@ -25,6 +25,10 @@ constexpr size_t kMaxLargeResultBufferSize = size_t{32} << 20;
 // A worker remembers this many batches of saved units for a dispatcher whose mirror is old: 12 s or more.
 constexpr size_t kMaxSavedRangeCount = 128;
 
+Duration GetMaxTickInterval(Duration running_time) {
+  return std::clamp<Duration>(running_time / 2, WorkerNode::kTickInterval, 10s);
+}
+
 }  // namespace
 
 WorkerNode::WorkerNode(const ProcessContext& context, SharedBytes result_type, WorkerEnvironment& environment)
@@ -334,17 +338,17 @@ Duration WorkerNode::GetRunningTime() const {
 
 Duration WorkerNode::GetTickInterval() const {
   if (queued_count_ > 0 || stop_tick_count_) return kTickInterval;
-  return std::max(
-      kTickInterval,
-      std::min<Duration>({running_time_ / 2, 10s, unit_timeout_.value_or(Duration::max()) - running_time_}));
+  return std::clamp(unit_timeout_.value_or(Duration::max()) - running_time_, kTickInterval,
+                    GetMaxTickInterval(running_time_));
 }
 
 void WorkerNode::Tick(TimePoint now) {
   if (!running_unit_) return;
-  // A long gap between ticks is a suspension of the process, which does not count toward the attempt.
-  constexpr Duration kMaxTickGap = 1s;
-  const Duration gap = now - std::max(std::exchange(tick_time_, now), start_time_);
-  if (gap > kMaxTickGap) start_time_ += gap - kTickInterval;
+  // A late tick is a suspension of the process, which does not count toward the attempt.
+  constexpr Duration kMaxTickDelay = 750ms;
+  const Duration delay =
+      now - std::max(std::exchange(tick_time_, now), start_time_) - GetMaxTickInterval(running_time_);
+  if (delay > kMaxTickDelay) start_time_ += delay;
   running_time_ = now - start_time_;
   if (now - open_time_ >= 2 * kBatchDuration) CloseBatch();
   // Nothing but the end of the process can interrupt the program's code.

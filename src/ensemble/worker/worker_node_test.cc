@@ -33,6 +33,31 @@ TEST(WorkerNodeTest, ComputesWhileOneLargeResultIsInTransit) {
   EXPECT_EQ(CountStartedUnits(40'000'000), 1);
 }
 
+TEST(WorkerNodeTest, DiscountsASuspensionButNotItsOwnTickIntervals) {
+  struct : WorkerEnvironment {
+    void Send(uint16_t /*gateway_index*/, const Message& message) override {
+      if (const auto* progress = std::get_if<WorkerProgress>(&message))
+        execution_time += progress->execution_time;
+    }
+    Duration execution_time{};
+  } gateway;
+  ProcessContext context;
+  context.job.sites.emplace_back().gateways.resize(1);
+  WorkerNode node(context, SharedBytes::Copy(AsBytes("type")), gateway);
+  node.HandleConnected(0);
+  node.HandleMessage(0, GatewayState{.is_dispatcher = true, .term = 1});
+  node.HandleMessage(0, Assignment{.inputs = {{.unit_count = 1}}});
+  const TimePoint start_time(1h);
+  TimePoint now = start_time;
+  node.StartUnit(now);
+  while (now < start_time + 1min) node.Tick(now += node.GetTickInterval());
+  node.Tick(now += node.GetTickInterval() + 1h);
+  Bytes result(8);
+  node.FinishUnit(result, now);
+  node.Flush();
+  EXPECT_EQ(gateway.execution_time, now - start_time - 1h);
+}
+
 TEST(WorkerNodeTest, KeepsSpooledResultsInHalfOfItsBuffer) {
   struct : WorkerEnvironment {
     void Send(uint16_t /*gateway_index*/, const Message& message) override {
