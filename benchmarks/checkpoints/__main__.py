@@ -62,6 +62,7 @@ def report_allocations(
 
 def report_lisflood(options: argparse.Namespace, directory: Path) -> str:
     """4 members on 4 workers: undisturbed, and with kills without and with their restart file."""
+    csv.field_size_limit(1 << 30)
     lines, digests = [], []
     for name, kill_count, extra_options in [
         ("no kills", 0, []),

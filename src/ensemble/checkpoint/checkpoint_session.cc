@@ -195,7 +195,7 @@ CheckpointTransfer CheckpointSession::DescribeTransfer(uint16_t gateway_index, c
 
 bool CheckpointSession::IsCheckpointDue() {
   const std::lock_guard lock(loop_.mutex());
-  return is_running_ && schedule_.IsDue(GetHostState(), is_transferring_, GetMonotonicTime());
+  return is_running_ && schedule_.IsDue(GetHostState(), is_uploading_, GetMonotonicTime());
 }
 
 bool CheckpointSession::IsHostEnding(Duration write_time) {
@@ -245,12 +245,14 @@ void CheckpointSession::UploadCheckpoints() {
   for (Duration delay = kMinRetryDelay; pending_;) {
     Checkpoint checkpoint = *std::exchange(pending_, std::nullopt);
     const uint64_t serial = attempt_serial_;
-    is_transferring_ = true;
     const TransferOutcome outcome = UploadToSite(lock, checkpoint);
-    is_transferring_ = false;
     if (serial != attempt_serial_) continue;
     ReportUpload(checkpoint, outcome);
     if (outcome != TransferOutcome::kBusy && outcome != TransferOutcome::kFailed) continue;
+    // It gives way to a newer one, of which the worker would otherwise hold a second copy.
+    if (is_running_ && !checkpoint.is_final &&
+        GetMonotonicTime() - checkpoint.save_time > std::max(interval(), kMinReportedDelay))
+      continue;
     // The term of the rank keeps the workers of a site from trying again together.
     const Duration pause = delay + delay * (context_.rank % 16) / 16;
     delay = std::clamp(2 * delay, kMinRetryDelay, std::max(interval() / 4, kMinRetryDelay));

@@ -113,7 +113,7 @@ class CheckpointSession {
   std::multimap<Duration, std::pair<uint16_t, CheckpointHeader>, std::greater<>> offers_;  // By progress.
 
   std::optional<Checkpoint> pending_;
-  bool is_uploading_ = false, is_transferring_ = false;  // The former includes the pauses before retries.
+  bool is_uploading_ = false;
   std::optional<TaskThread> upload_thread_;
 };
 
