@@ -34,6 +34,8 @@ def report_resources(record: RunRecord) -> Iterator[Figure]:
     for role in ("gateway", "master"):
         if role in record.usage:
             yield Figure(f"{role} CPU per unit", 1e6 * record.usage[role].cpu_seconds / unit_count, "us")
+    if record.machine_cpu_seconds is not None:
+        yield Figure("CPU of the whole machine per unit", 1e6 * record.machine_cpu_seconds / unit_count, "us")
 
 
 def report_executions(record: RunRecord, maximum: float | None = None) -> Iterator[Figure]:

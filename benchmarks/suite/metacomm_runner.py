@@ -80,6 +80,13 @@ def read_json(path: Path) -> dict[str, Any]:
         return {}
 
 
+def read_machine_cpu_seconds() -> float:
+    user, nice, system, _, _, interrupts, soft_interrupts = map(
+        int, Path("/proc/stat").read_text().split()[1:8]
+    )
+    return (user + nice + system + interrupts + soft_interrupts) / CLOCK_TICKS_PER_SECOND
+
+
 class RunMonitor:
     """Fills a RunRecord from the files of a running job, and applies the job's cut."""
 
@@ -91,6 +98,7 @@ class RunMonitor:
         self._output = output
         self._network = network
         self._usage: dict[tuple[str, int], ResourceUsage] = {}
+        self._start_cpu_seconds = read_machine_cpu_seconds()
         self._next_usage_time = 0.0
         self._next_report_time = record.launch_time + REPORT_INTERVAL_SECONDS
         cut = record.job.cut
@@ -118,6 +126,7 @@ class RunMonitor:
 
     def finish_record(self) -> None:
         record = self._record
+        record.machine_cpu_seconds = read_machine_cpu_seconds() - self._start_cpu_seconds
         self._sample_progress()
         for (role, _), usage in self._usage.items():
             total = record.usage.setdefault(role, ResourceUsage())

@@ -38,6 +38,7 @@ class RunRecord:
     status: dict[str, Any] = field(default_factory=dict)  # `metacomm status --json` at the end.
     first_saved_times: list[float] = field(default_factory=list)  # One per master process.
     usage: dict[str, ResourceUsage] = field(default_factory=dict)
+    machine_cpu_seconds: float | None = None  # Of every process on the machine, while the job ran.
     events: list[dict[str, Any]] = field(default_factory=list)  # As in testbed/events.jsonl.
     executions: list[Execution] = field(default_factory=list)
 

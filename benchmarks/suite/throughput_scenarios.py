@@ -163,6 +163,32 @@ def run_tiny_units(options: Options) -> Iterator[Figure]:
     return run_against_compute_limit(job, options, 95, candidates)
 
 
+def run_small_results(options: Options) -> Iterator[Figure]:
+    """The link bytes of 8-byte results, each in a batch of its own."""
+    for unit_seconds, goal in ((0.1, 30), (0.3, None), (2, None)):
+        job = Job(Workload("random", round(640 * 30 / unit_seconds), unit_seconds, 0.2), expected_seconds=30)
+        record = run_metacomm(job.scale_length(options.scale), options)
+        size = record.inbound_bytes / record.remote_count
+        yield Figure(f"IP bytes toward the master, units of {unit_seconds} s", size, "B/result", maximum=goal)
+
+
+def run_flapping_link(options: Options) -> Iterator[Figure]:
+    """Incompressible results fill a link that is cut every few seconds, for 40 s."""
+    size = 20_000
+    results_per_second = Links().bytes_per_second * GOODPUT_FRACTION / size
+    for up_seconds, down_seconds in ((1, 0.5), (2, 2), (5, 5)):
+        period = up_seconds + down_seconds
+        count = max(3, round(40 * options.scale / period))
+        cuts: Fault = {"at": "8s", "action": "cut", "site": "legacy", "duration": f"{down_seconds}s"}
+        cuts |= {"repeat": count, "interval": f"{period}s"}
+        workload = Workload("random", round(results_per_second * (12 + count * up_seconds)), 0.1, 0.2, size)
+        record = run_metacomm(Job(workload, (Site("x86", 0), Site("legacy", 32)), faults=(cuts,)), options)
+        first, *_, last = (record.get_progress_at(event["time"]) for event in record.find_events("heal"))
+        share = (last.saved_count - first.saved_count) / ((count - 1) * up_seconds * results_per_second)
+        name = f"share of the uptime, {up_seconds} s up and {down_seconds} s down"
+        yield Figure(name, 100 * share, "%", minimum=90)
+
+
 def run_heavy_tail(options: Options) -> Iterator[Figure]:
     """1% of the units take 30 times the median of 0.2 s; legacy is 2 and arm 1.4 times slower."""
     workload = Workload("random", 200_000, 0.2, 0.2, size=2000, tail_fraction=0.01, tail_factor=30)
@@ -240,6 +266,8 @@ THROUGHPUT_SCENARIOS: dict[str, Scenario] = {
     "link-depth-100": make_fast_link_scenario(100, 85),
     "link-depth-1000": make_fast_link_scenario(1000, None),
     "link-loss": run_packet_loss,
+    "link-flapping": run_flapping_link,
+    "small-results": run_small_results,
     "tiny": run_tiny_units,
     "heavy-tail": run_heavy_tail,
     "dispatch": run_dispatch,
