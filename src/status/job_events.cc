@@ -41,6 +41,10 @@ std::vector<JobEvent> DetectEvents(const JobStatus& status, NotifiedConditions& 
                         .site = site.name});
     }
   }
+  for (const auto& [site, message] : status.failed_sites) {
+    if (notified.failed_sites.insert(site).second)
+      events.push_back({.event = "site_differs", .message = message, .site = site});
+  }
   const auto has_begun = [](bool& was_true, bool is_true) {
     return !std::exchange(was_true, is_true) && is_true;
   };

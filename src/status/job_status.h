@@ -154,7 +154,9 @@ struct JobStatus {
   std::vector<std::string> quarantined_hosts;  // Those of quarantined_workers.
   std::vector<QuarantinedWorkerStatus> quarantined_workers;
   uint32_t revision = 1;
-  std::vector<std::string> rejected_workers;  // Why the latest one of each site was turned away.
+  std::vector<std::string> rejected_workers;        // Why the latest one of each site was turned away.
+  std::vector<std::string> result_warnings;         // Completeness::ListResultWarnings.
+  std::map<std::string, std::string> failed_sites;  // By name: how one of its contexts has failed its check.
   std::vector<SiteStatus> sites;
   std::vector<RunningUnitStatus> running_units;  // Oldest first.
   std::string previous_master_host;              // Of the master before this one.
@@ -181,7 +183,7 @@ struct JobStatus {
                        duplicate_count, reissue_count, worker_death_count, conversion_refusal_count,
                        rate, eta_seconds, first_saved_at, last_saved_at,
                        quarantined_hosts, quarantined_workers,
-                       revision, rejected_workers,
+                       revision, rejected_workers, result_warnings, failed_sites,
                        sites,
                        running_units,
                        previous_master_host, warnings, disk_warning, is_current,
@@ -194,11 +196,11 @@ struct JobStatus {
 // The conditions that `notify` has reported.
 struct NotifiedConditions {
   bool is_stalled = false, is_disk_low = false;
-  std::set<std::string> unreachable_sites, blocked_sites;
+  std::set<std::string> unreachable_sites, blocked_sites, failed_sites;
   std::string master_host;
   bool operator==(const NotifiedConditions&) const = default;
   METACOMM_JSON_FIELDS(NotifiedConditions, is_stalled, is_disk_low, unreachable_sites, blocked_sites,
-                       master_host)
+                       failed_sites, master_host)
 };
 
 // run_status.json, which the supervisor writes.

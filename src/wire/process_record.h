@@ -18,6 +18,7 @@ enum class ExitReason : uint8_t {
   kRestart,    // It must be started again, which is no failure.
   kRejected,   // The master has turned it away, because it runs another program.
   kTimeLimit,  // No remaining unit fits the remaining time of its host. It is not restarted.
+  kExcluded,   // Like kRejected, but its context has failed the check, and the other sites go on.
 };
 
 // Why a master has ended, if another host's master would not have.

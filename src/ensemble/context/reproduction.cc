@@ -4,6 +4,8 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <cmath>
+#include <ranges>
 
 namespace metacomm {
 namespace {
@@ -14,6 +16,23 @@ constexpr double kDifferenceWithoutSensitivity = 0.03;
 // A field repeats up to this difference, which the order of a threaded sum can cause.
 constexpr double kMaxRepetitionDifference = 1e-6;
 
+// A field is rounding noise, as a mass balance error is, if the scaling changes it by more than the first of
+// these. So is one below the second, and below the third times the result's largest number, unless it follows
+// the scaling smoothly.
+constexpr double kMaxScalingEffect = 0.1;
+constexpr double kMaxNoiseMagnitude = 1e-6, kMaxRelativeNoiseMagnitude = 1e-9;
+
+std::map<std::string, double> MeasureMagnitudes(const ValueSample& left, const ValueSample& right) {
+  std::map<std::string, double> magnitudes;
+  for (const ValueSample* sample : {&left, &right}) {
+    for (const auto& [path, field] : *sample) {
+      double& magnitude = magnitudes[path];
+      for (const auto& [index, value] : field.values) magnitude = std::max(magnitude, std::abs(value));
+    }
+  }
+  return magnitudes;
+}
+
 }  // namespace
 
 std::map<std::string, double> Reproduction::SelectAbove(double threshold) const {
@@ -23,35 +42,36 @@ std::map<std::string, double> Reproduction::SelectAbove(double threshold) const 
   return selection;
 }
 
-std::map<std::string, double> Reproduction::SelectSignificant(
-    const std::optional<ValueSample>& scaled_sample) const {
-  auto effects = MeasureDifferences(first_sample_, scaled_sample.value_or(first_sample_));
-  if (std::ranges::all_of(differences_, [&](const auto& entry) { return effects[entry.first] == 0; })) {
-    auto selection = SelectAbove(kDifferenceWithoutSensitivity);
-    if (2 * selection.size() <= differences_.size()) selection.clear();
-    return selection;
-  }
-  auto selection = SelectAbove(0);
-  std::erase_if(selection,
-                [&](const auto& entry) { return entry.second <= kSensitivityFactor * effects[entry.first]; });
-  return selection;
+void Reproduction::CompareWithScaling(const ValueSample& scaled_sample) {
+  auto effects = MeasureDifferences(first_sample_, scaled_sample);
+  const bool has_effect =
+      std::ranges::any_of(differences_, [&](const auto& entry) { return effects[entry.first] > 0; });
+  const auto magnitudes = MeasureMagnitudes(reference_, first_sample_);
+  const double noise_magnitude = std::min(
+      kMaxNoiseMagnitude, kMaxRelativeNoiseMagnitude * std::ranges::max(magnitudes | std::views::values));
+  std::erase_if(differences_, [&](const auto& entry) {
+    const double effect = effects[entry.first];
+    const bool is_smooth = effect > 0 && effect <= tolerance_;
+    return (effect > 0 && entry.second <= kSensitivityFactor * effect) || effect > kMaxScalingEffect ||
+           (magnitudes.at(entry.first) <= noise_magnitude && !is_smooth);
+  });
+  End(has_effect || 2 * SelectAbove(kDifferenceWithoutSensitivity).size() > differences_.size());
 }
 
-void Reproduction::End(const std::map<std::string, double>& significant_differences) {
+void Reproduction::End(bool is_significant) {
   stage_ = ReproductionStage::kEnded;
-  outcome_ = {.is_compared = true};
-  for (const auto& [path, difference] : significant_differences)
-    outcome_.difference = std::max(outcome_.difference, difference);
-  outcome_.description =
-      FormatDifferences(significant_differences.empty() ? SelectAbove(0) : significant_differences);
+  const std::map<std::string, double> differences = SelectAbove(0);
+  outcome_ = {.is_compared = true, .description = FormatDifferences(differences)};
+  if (is_significant && !differences.empty())
+    outcome_.difference = std::ranges::max(differences | std::views::values);
   std::vector<std::string> files = ListDifferentFiles(reference_, first_sample_);
   std::erase(files, kStandardOutputField);
-  if (outcome_.description.empty() && !files.empty())
+  if (differences.empty() && !files.empty())
     outcome_.description = fmt::format("the bytes of {}", fmt::join(files, ", "));
 }
 
 void Reproduction::AddExecution(const std::optional<ValueSample>& sample) {
-  if (stage_ == ReproductionStage::kScaled) return End(SelectSignificant(sample));
+  if (stage_ == ReproductionStage::kScaled) return CompareWithScaling(sample ? *sample : first_sample_);
   if (!sample) {
     stage_ = ReproductionStage::kEnded;
     return;
@@ -66,7 +86,7 @@ void Reproduction::AddExecution(const std::optional<ValueSample>& sample) {
       if (difference > kMaxRepetitionDifference) differences_.erase(path);
     }
   }
-  if (SelectAbove(0).empty()) End({});
+  if (SelectAbove(0).empty()) End(false);
 }
 
 }  // namespace metacomm

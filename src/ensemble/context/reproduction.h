@@ -17,7 +17,7 @@ class Reproduction {
   struct Outcome {
     bool is_compared = false;  // False if the unit has failed.
     double difference = 0;     // If not 0, the context fails with any tolerance below it.
-    std::string description;   // Of the differences beyond the tolerance, whether or not the context fails.
+    std::string description;   // Of the differences that the unit's sensitivity does not explain.
   };
 
   Reproduction(ValueSample reference, double tolerance)
@@ -31,14 +31,14 @@ class Reproduction {
 
  private:
   std::map<std::string, double> SelectAbove(double threshold) const;
-  std::map<std::string, double> SelectSignificant(const std::optional<ValueSample>& scaled_sample) const;
-  void End(const std::map<std::string, double>& significant_differences);
+  void CompareWithScaling(const ValueSample& scaled_sample);
+  void End(bool is_significant);
 
   const ValueSample reference_;
   const double tolerance_;
   ReproductionStage stage_ = ReproductionStage::kFirst;
   ValueSample first_sample_;
-  std::map<std::string, double> differences_;  // Of the first execution, for the fields that repeat.
+  std::map<std::string, double> differences_;  // Of the first execution, for the fields that still count.
   Outcome outcome_;
 };
 

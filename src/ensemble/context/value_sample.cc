@@ -174,7 +174,8 @@ bool HasNonzeroNumber(const ValueSample& sample) {
   });
 }
 
-std::map<std::string, double> MeasureDifferences(const ValueSample& reference, const ValueSample& sample) {
+std::map<std::string, double> MeasureDifferences(const ValueSample& reference, const ValueSample& sample,
+                                                 std::optional<double> tolerance) {
   std::map<std::string, double> differences;
   for (const ValueSample* fields : {&reference, &sample}) {
     for (const auto& [path, field] : *fields) {
@@ -182,6 +183,7 @@ std::map<std::string, double> MeasureDifferences(const ValueSample& reference, c
         differences[path] = MeasureDifference(GetField(reference, path), GetField(sample, path));
     }
   }
+  if (tolerance) std::erase_if(differences, [&](const auto& entry) { return entry.second <= *tolerance; });
   return differences;
 }
 

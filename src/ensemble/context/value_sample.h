@@ -31,7 +31,9 @@ bool HasNonzeroNumber(const ValueSample& sample);
 
 // Returns the relative L2 difference of each field that has a number in either sample, over the elements that
 // both have. If only one has more than a tenth of the elements, the difference is at least that share.
-std::map<std::string, double> MeasureDifferences(const ValueSample& reference, const ValueSample& sample);
+// With a `tolerance`, it omits the fields that are within it.
+std::map<std::string, double> MeasureDifferences(const ValueSample& reference, const ValueSample& sample,
+                                                 std::optional<double> tolerance = std::nullopt);
 // Returns the fields without numbers, such as files, whose contents differ.
 std::vector<std::string> ListDifferentFiles(const ValueSample& reference, const ValueSample& sample);
 // Returns "depth by 9.1%, flow by 0.2%" for the largest of `differences`.

@@ -58,7 +58,8 @@ std::vector<std::string> ListDifferences(const Fingerprint& expected, const Fing
 std::string FormatRefusal(const std::vector<std::string>& differences, uint32_t revision) {
   return fmt::format(
       "this run differs from revision {} of the job in the output directory in: {}. Restore "
-      "that, use another --output, or add --accept-changes to continue as revision {}",
+      "that, or use another --output. Or add --recompute to compute the saved units again, or "
+      "--accept-changes to keep them and continue as revision {}",
       revision, fmt::join(differences, "; "), revision + 1);
 }
 

@@ -20,6 +20,7 @@ constexpr const char* kLibraryPrefix = "library ";
 constexpr const char* kModulePrefix = "module ";
 // A worker presents AttemptReport::conflict as this component, and the master then ends the run.
 constexpr const char* kConflictComponent = "conflict";
+constexpr const char* kSiteProgramPrefix = "site's ";  // Of the files of a table run's site `program`.
 
 std::string ComputeDigest(ByteView bytes);
 // Returns nullopt if the file cannot be read.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "ensemble/identity/process_code.h"
+#include "ensemble/master/contexts/failed_contexts.h"
 #include "ensemble/master/job_reconciliation.h"
 #include "ensemble/master/run_stopped.h"
 #include "ensemble/observer/observer.h"
@@ -18,7 +19,8 @@ constexpr const char* kRetryRestartReason = "`metacomm retry` discards outcomes 
 ExperimentGuard::ExperimentGuard(const ProcessContext& context, const EnsembleDefinition& ensemble,
                                  const EnsembleDescription& description, ResultLog& log,
                                  uint64_t acceptance_id)
-    : ensemble_(ensemble),
+    : context_(context),
+      ensemble_(ensemble),
       log_(log),
       description_hash_(description.GetContentHash()),
       revisions_(context.job, log, acceptance_id, std::bind_front(&ExperimentGuard::BeginGeneration, this)),
@@ -82,7 +84,27 @@ void ExperimentGuard::ApplyRetries() {
   }
 }
 
-void ExperimentGuard::Start(MasterNode& node, MasterEnvironment& environment) {
+void ExperimentGuard::ResolveSavedResults() {
+  const LogState& state = log_.state();
+  ApplyTolerance(log_, context_.job.result_tolerance);
+  if (RangeSet units = SelectRejectedResults(state.contexts); !units.empty())
+    BeginGeneration(PlanDiscard(state, std::move(units)));
+  RefuseDisputedResults(state.contexts);
+  if (revisions_.has_acceptance() && HasFailedResume(state.contexts, ComputeMasterEnvironmentId()))
+    revisions_.BeginRevision();
+  for (const SiteDescription& site : context_.job.sites) {
+    if (IsSiteRetried(state.contexts, site.name)) revisions_.ForgetSite(site.name);
+  }
+}
+
+void ExperimentGuard::Start(MasterNode& node, MasterEnvironment& environment, EventLoop& loop,
+                            TimePoint now) {
+  ContextService::Callbacks callbacks{
+      .run_when_durable = std::bind_front(&ExperimentGuard::RunWhenDurable, this),
+      .have_different_files = [](const std::string&, const std::string&) { return false; },
+      .get_unrepeatable_reason = [](const std::string&) { return std::string(); }};
+  contexts_.emplace(context_, log_, node, environment, loop, std::move(callbacks),
+                    revisions_.has_acceptance(), now);
   node_ = &node;
   environment_ = &environment;
   if (!ensemble_.make_unit_source) earlier_inputs_ = log_.state().inputs;
@@ -97,6 +119,10 @@ bool ExperimentGuard::HandleMessage(uint16_t gateway_index, const Message& messa
   const auto* envelope = std::get_if<SiteEnvelope>(&message);
   if (envelope == nullptr || envelope->session.index != kAdmissionSessionIndex) return false;
   const Message contents = DecodeMessage(envelope->tail);
+  if (const auto* result = std::get_if<ContextResult>(&contents)) {
+    contexts().checker().HandleResult(*result);
+    return true;
+  }
   const auto* request = std::get_if<AdmissionRequest>(&contents);
   if (request == nullptr) ThrowUnexpectedMessage(contents, "a gateway");
   EnsembleDescription current{.hash = description_hash_};
@@ -106,7 +132,14 @@ bool ExperimentGuard::HandleMessage(uint16_t gateway_index, const Message& messa
   if (const auto conflict = request->fingerprint.find(kConflictComponent);
       conflict != request->fingerprint.end())
     RefuseRunningUnits(conflict->second);
-  const AdmissionVerdict verdict = revisions_.CheckWorker(envelope->session.gateway.site, *request);
+  const SiteIndex site = envelope->session.gateway.site;
+  AdmissionVerdict verdict = revisions_.CheckWorker(site, *request);
+  if (verdict.kind == AdmissionVerdict::Kind::kAdmitted) {
+    verdict.message = contexts().checker().AdmitContext(site, *request).value_or("");
+    if (!verdict.message.empty())
+      verdict.kind =
+          request->is_added ? AdmissionVerdict::Kind::kRejected : AdmissionVerdict::Kind::kExcluded;
+  }
   RunWhenDurable([this, gateway_index, session = envelope->session, verdict] {
     environment_->Send(gateway_index, SiteEnvelope{session, false, false, EncodeMessage(verdict).Join()});
   });

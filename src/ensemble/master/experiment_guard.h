@@ -3,11 +3,13 @@
 #include <deque>
 
 #include "ensemble/ensemble.h"
+#include "ensemble/master/contexts/context_service.h"
 #include "ensemble/master/generations/input_audit.h"
 #include "ensemble/master/generations/retry_request.h"
 #include "ensemble/master/generations/revision_keeper.h"
 #include "ensemble/master/input_file_guard.h"
 #include "ensemble/master/master_node.h"
+#include "ensemble/master/run_stopped.h"
 
 namespace metacomm {
 
@@ -17,12 +19,6 @@ class InputsChanged : public Error {
   InputsChanged(RangeSet units, const std::string& difference)
       : Error(ErrorCode::kInvalidArgument, difference), units(std::move(units)) {}
   RangeSet units;
-};
-
-// The master must start again, so that the program forgets the outcomes that it has handled.
-class RestartRequired : public Error {
- public:
-  explicit RestartRequired(const std::string& reason) : Error(ErrorCode::kSystem, reason) {}
 };
 
 // The part of the master that keeps the results of one job to one experiment: it checks the master's program
@@ -35,11 +31,14 @@ class ExperimentGuard {
 
   // Applies the log's pending retries. After Start, it may throw RestartRequired instead.
   void ApplyRetries();
+  // Discards the results that this launch must not keep. Call it after the first ApplyRetries.
+  void ResolveSavedResults();
   // From now on, the program may have handled outcomes.
-  void Start(MasterNode& node, MasterEnvironment& environment);
+  void Start(MasterNode& node, MasterEnvironment& environment, EventLoop& loop, TimePoint now);
+  ContextService& contexts() { return contexts_.value(); }
 
   // ---- On the progress thread. ----
-  // Returns false unless `message` is an admission request.
+  // Returns false unless `message` is an admission request or a ContextResult.
   bool HandleMessage(uint16_t gateway_index, const Message& message);
   void HandleCommit(uint64_t sequence);
   // These log the files that a batch's units, or the master's callbacks, have used, unless one has changed.
@@ -78,6 +77,7 @@ class ExperimentGuard {
   bool AddsDependentUnits() const;
   bool MakeAuditedInput(uint64_t unit_id, Bytes& output) const;
 
+  const ProcessContext& context_;
   const EnsembleDefinition& ensemble_;
   ResultLog& log_;
   const uint64_t description_hash_;  // Without the generation.
@@ -86,6 +86,7 @@ class ExperimentGuard {
   MasterNode* node_ = nullptr;
   MasterEnvironment* environment_ = nullptr;
   std::deque<PendingAction> pending_actions_;
+  std::optional<ContextService> contexts_;
   bool has_discarded_outcomes_ = false;  // That the program may have handled.
   InputLedger earlier_inputs_;           // As of Start; constant afterwards.
   RangeSet recorded_units_;              // This master has made their first inputs.

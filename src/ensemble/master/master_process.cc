@@ -10,6 +10,7 @@
 #include "ensemble/ensemble_roles.h"
 #include "ensemble/identity/process_code.h"
 #include "ensemble/input/shared_file_server.h"
+#include "ensemble/master/contexts/failed_contexts.h"
 #include "ensemble/master/experiment_guard.h"
 #include "ensemble/master/job_reconciliation.h"
 #include "ensemble/master/loss_recovery.h"
@@ -45,6 +46,7 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
       WaitForWriteBack();
       if (!log_->state().steering.pending_retries.empty())
         throw RestartRequired("`metacomm retry` was requested as the last unit ended");
+      RefuseDisputedResults(log_->state().contexts);
     } catch (const RestartRequired& restart) {
       StopProgressThread();
       log_.reset();
@@ -98,9 +100,10 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
     DiscardDependentOutcomes(*log_, directory, steering.accepts_loss,
                              ensemble_.plan_next_round || !log_->state().dependent_units.empty());
     guard_->ApplyRetries();
+    guard_->ResolveSavedResults();
     node_.emplace(context_.job, *log_, std::move(description), static_cast<MasterEnvironment&>(*this),
                   steering.accepts_loss, GetRunningTime());
-    guard_->Start(*node_, *this);
+    guard_->Start(*node_, *this, loop_, GetRunningTime());
     ApplySteering();
     callbacks_.emplace(ensemble_, GetPosixFileSystem(), context_.data_directory, log_->state(),
                        guard_->MakeInputAudit(), guard_->accepts_changes(),
@@ -169,6 +172,7 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
     if (auto files = Observer::GetInstance().TakeLoggedFiles(); !files.empty())
       loop_.Post([this, files = std::move(files)] { guard_->CheckMasterFiles(files); });
     loop_.Post([this, request = std::move(request), inputs = std::move(inputs), production_time]() mutable {
+      if (guard_->contexts().HandleInputs(request, inputs)) return;
       guard_->RecordInputs(inputs);
       guard_->RunWhenDurable([this, request = std::move(request), inputs = std::move(inputs),
                               production_time]() mutable {
@@ -216,8 +220,11 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
       callbacks_->AllowReplay();
     }
     if (type_selector_ && is_verified_) type_selector_->CheckResults(*log_, *node_, GetMonotonicTime());
-    if (is_round_open_ && is_verified_ && (!source_ || source_->IsClosed()) &&
-        node_->HasAllOutcomes(open_unit_count_)) {
+    if (!is_round_open_ || !is_verified_) return;
+    const bool has_all_outcomes = (!source_ || source_->IsClosed()) && node_->HasAllOutcomes(open_unit_count_);
+    const bool awaits_check =
+        guard_->contexts().checker().Update(open_unit_count_, has_all_outcomes, GetRunningTime());
+    if (has_all_outcomes && !awaits_check) {
       is_round_open_ = false;
       callbacks_->SetUnitsEnded(open_unit_count_);
     }
@@ -238,6 +245,7 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
   std::string FormatStatus(JobState run_state, const std::string& message) {
     if (guard_) status_.rejected_workers = guard_->ListRejections();
     if (guard_) status_.observation_warnings = guard_->files().ListWarnings();
+    if (node_) status_.resume_warning = guard_->contexts().checker().GetResumeWarning();
     if (ensemble_.get_conversion_refusal_count)
       status_.conversion_refusal_count = ensemble_.get_conversion_refusal_count();
     return status_.Format(run_state, message, node_ ? &*node_ : nullptr, log_ ? &log_->state() : nullptr,

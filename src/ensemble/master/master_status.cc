@@ -7,6 +7,7 @@
 
 #include "base/files/file_system.h"
 #include "base/files/status_file.h"
+#include "result_log/state/completeness.h"
 #include "status/status_derivation.h"
 #include "wire/directory_layout.h"
 
@@ -181,6 +182,12 @@ std::string MasterStatus::Format(JobState job_state, const std::string& message,
     status.failed_count = state->failed_units.size();
     status.saved_bytes = state->saved_size;
     status.revision = state->generations.GetRevision();
+    status.result_warnings = AssessCompleteness(*state).ListResultWarnings();
+    if (!resume_warning.empty()) status.result_warnings.push_back(resume_warning);
+    for (const auto& [id, context] : state->contexts.contexts()) {
+      if (context.record.verdict == ContextVerdict::kFailed)
+        status.failed_sites[context.record.site] = context.record.message;
+    }
   }
   if (node != nullptr) AddSchedulerStatus(*node, status, now);
   if (node != nullptr) SetSiteSavedCounts(*state, status);

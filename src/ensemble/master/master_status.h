@@ -25,6 +25,7 @@ class MasterStatus {
 
   std::vector<std::string> rejected_workers;
   std::vector<std::string> observation_warnings;
+  std::string resume_warning;
   uint64_t conversion_refusal_count = 0;
   bool is_disk_full = false;
 

@@ -13,6 +13,12 @@ class RunStopped : public Error {
   JobState run_state;
 };
 
+// The master must start again, so that the program forgets the outcomes that it has handled.
+class RestartRequired : public Error {
+ public:
+  explicit RestartRequired(const std::string& reason) : Error(ErrorCode::kSystem, reason) {}
+};
+
 [[noreturn]] inline void RefuseRun(const std::string& message) {
   throw RunStopped(JobState::kRefused, ErrorCode::kInvalidArgument, message);
 }

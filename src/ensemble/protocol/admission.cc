@@ -5,7 +5,7 @@
 namespace metacomm {
 
 uint64_t AdmissionRequest::ComputeId() const {
-  return ComputeChecksum(Serialize(fingerprint), ensemble_hash);
+  return ComputeChecksum(Serialize(std::pair(fingerprint, environment)), ensemble_hash);
 }
 
 }  // namespace metacomm

@@ -16,7 +16,11 @@ struct AdmissionRequest {
   uint32_t pinned_revision = 0;  // In which this code was admitted before, or 0.
   std::string host;
   bool is_admitted = false;  // Tells a gateway the verdict that another one has passed on.
-  METACOMM_FIELDS(ensemble_hash, fingerprint, pinned_revision, host, is_admitted)
+  Fingerprint environment;   // From DescribeEnvironment.
+  std::string working_directory;
+  bool is_added = false;  // The worker is not one of the configured ones.
+  METACOMM_FIELDS(ensemble_hash, fingerprint, pinned_revision, host, is_admitted, environment,
+                  working_directory, is_added)
 
   // Equal for requests that get the same verdict at one site.
   uint64_t ComputeId() const;
@@ -26,6 +30,7 @@ struct AdmissionVerdict {
   enum class Kind : uint8_t {
     kAdmitted,
     kRejected,
+    kExcluded,  // Its context has failed the check.
     kOutdated,  // The worker has the code of an earlier revision, and must start again from the current
                 // files.
   };

@@ -10,6 +10,7 @@
 #include "ensemble/protocol/admission.h"
 #include "ensemble/protocol/checkpoint_messages.h"
 #include "ensemble/protocol/duration_index.h"
+#include "ensemble/protocol/context_messages.h"
 #include "ensemble/protocol/input_store.h"
 #include "ensemble/protocol/shared_file_messages.h"
 #include "ensemble/protocol/transfer_model.h"
@@ -441,7 +442,7 @@ using Message = std::variant<TypeDefinition, Results, CreditRequest, CreditGrant
                              SiteDirective, SessionRejection, SiteEnvelope, GatewayState, LeaseMirror,
                              BacklogUpdate, EnsembleEnd, MasterCheck, MasterEpoch, AdmissionRequest,
                              AdmissionVerdict, InputCopyRequest, InputCopy, SharedChunkRequest, SharedChunk,
-                             CommitNotice, CheckpointQuery, CheckpointOffer, CheckpointDiscard>;
+                             CommitNotice, CheckpointQuery, CheckpointOffer, CheckpointDiscard, ContextAnnouncement, ContextTask, ContextResult>;
 
 // The encoding is `header` followed by `tail`, which is not copied.
 struct EncodedMessage {

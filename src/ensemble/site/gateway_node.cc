@@ -26,11 +26,8 @@ GatewayNode::GatewayNode(const ProcessContext& context, GatewayEnvironment& envi
       environment_(environment),
       has_run_before_(state.has_run_before),
       relay_(context, environment, std::move(state)),
-      admissions_(context, environment,
-                  [this](const AdmissionRequest& request) {
-                    if (portal_master_connection_ != 0)
-                      SendToMaster({id_, context_.incarnation, kAdmissionSessionIndex}, request);
-                  }),
+      admissions_(context, environment, std::bind_front(&GatewayNode::SendOutsideSession, this)),
+      contexts_(environment, std::bind_front(&GatewayNode::SendOutsideSession, this)),
       inputs_(context, site_state_, environment,
               [this](uint64_t connection, const UnitReturn& unit_return, TimePoint time) {
                 if (workers_.contains(connection)) HandleClientMessage(connection, unit_return, time);
@@ -85,6 +82,7 @@ void GatewayNode::HandleClientDisconnected(uint64_t connection, TimePoint now) {
   workers_.erase(connection);
   relay_.RemoveSender(connection);
   admissions_.RemoveWorker(connection);
+  contexts_.RemoveWorker(connection);
   inputs_.HandlePeerReset(connection);
   if (dispatcher_) dispatcher_->HandleWorkerDisconnected(connection, now);
 }
@@ -93,7 +91,8 @@ void GatewayNode::HandleClientMessage(uint64_t connection, Message message, Time
   if (const auto worker = workers_.find(connection); worker != workers_.end()) {
     if (const auto* request = std::get_if<AdmissionRequest>(&message))
       return admissions_.HandleRequest(connection, *request);
-    if (inputs_.HandleMessage(connection, message)) return;
+    if (inputs_.HandleMessage(connection, message) || contexts_.HandleWorkerMessage(connection, message))
+      return;
     if (relay_.HandleSenderMessage(connection, message, now) || !dispatcher_) return;
     dispatcher_->HandleWorkerMessage(connection, worker->second, message, now);
   } else if (const auto* master = std::get_if<MasterEpoch>(&message)) {
@@ -191,8 +190,15 @@ void GatewayNode::HandleGatewayMessage(GatewayId gateway, Message message, TimeP
 
 void GatewayNode::SendToMaster(const SessionId& session, const Message& message) {
   const Peer next_hop = portal_ == id_ ? Peer(state_.master_connection) : Peer(portal_.value());
-  environment_.Send(next_hop, TrafficClass::kControl,
-                    SiteEnvelope{session, true, false, EncodeMessage(message).Join()});
+  const bool is_bulk = std::holds_alternative<ContextResult>(message);
+  environment_.Send(next_hop, is_bulk ? TrafficClass::kBulk : TrafficClass::kControl,
+                    SiteEnvelope{session, true, is_bulk, EncodeMessage(message).Join()});
+}
+
+// Drops the message if there is no path to the master.
+void GatewayNode::SendOutsideSession(const Message& message) {
+  if (portal_master_connection_ == 0) return;
+  SendToMaster({id_, context_.incarnation, kAdmissionSessionIndex}, message);
 }
 
 void GatewayNode::RouteEnvelope(const SiteEnvelope& envelope, TimePoint now) {
@@ -205,6 +211,7 @@ void GatewayNode::RouteEnvelope(const SiteEnvelope& envelope, TimePoint now) {
   } else if (envelope.session.index == kAdmissionSessionIndex) {
     const Message message = DecodeMessage(envelope.tail);
     if (const auto* verdict = std::get_if<AdmissionVerdict>(&message)) admissions_.HandleVerdict(*verdict);
+    if (const auto* task = std::get_if<ContextTask>(&message)) contexts_.HandleTask(*task);
   } else if (dispatcher_) {
     const uint64_t previous_hash = site_state_.ensemble().hash;
     Message message = DecodeMessage(envelope.tail);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ensemble/site/admission_relay.h"
+#include "ensemble/site/context_relay.h"
 #include "ensemble/site/result_relay.h"
 #include "ensemble/site/site_dispatcher.h"
 #include "ensemble/site/site_inputs.h"
@@ -68,6 +69,7 @@ class GatewayNode {
   void SelectPortal(TimePoint now);
   void SetPortal(std::optional<GatewayId> portal, TimePoint now);
   void SendToMaster(const SessionId& session, const Message& message);
+  void SendOutsideSession(const Message& message);
   void RouteEnvelope(const SiteEnvelope& envelope, TimePoint now);
   void HandleGatewayState(GatewayId gateway, const GatewayState& state, TimePoint now);
 
@@ -77,6 +79,7 @@ class GatewayNode {
   const bool has_run_before_;
   ResultRelay relay_;
   AdmissionRelay admissions_;
+  ContextRelay contexts_;
   SiteState site_state_;
   SiteInputs inputs_;
 

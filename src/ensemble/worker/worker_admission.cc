@@ -1,13 +1,35 @@
 #include "ensemble/worker/worker_admission.h"
 
+#include <filesystem>
+
+#include "ensemble/context/environment.h"
+
 namespace metacomm {
+
+WorkerAdmission::WorkerAdmission(WorkerEnvironment& environment, const ProcessContext& context,
+                                 uint32_t pinned_revision)
+    : environment_(environment),
+      request_{.pinned_revision = pinned_revision,
+               .host = context.host,
+               .environment = DescribeEnvironment(),
+               .is_added = context.rank >= context.job.GetWorldSize()},
+      context_id_(ComputeContextId(context.job.sites.at(context.site).name, request_.environment)) {
+  std::error_code is_removed;
+  request_.working_directory = std::filesystem::current_path(is_removed);
+}
 
 void WorkerAdmission::HandleConnected(uint16_t gateway_index) {
   gateways_.insert(gateway_index);
+  environment_.Send(gateway_index, ContextAnnouncement{context_id_});
   if (request_.ensemble_hash != 0) environment_.Send(gateway_index, request_);
 }
 
-bool WorkerAdmission::HandleMessage(const Message& message) {
+bool WorkerAdmission::HandleMessage(uint16_t gateway_index, const Message& message) {
+  if (const auto* task = std::get_if<ContextTask>(&message)) {
+    task_ = *task;
+    task_gateway_index_ = gateway_index;
+    return true;
+  }
   const auto* verdict = std::get_if<AdmissionVerdict>(&message);
   if (verdict == nullptr) return false;
   if (verdict_ || verdict->request_id != request_.ComputeId()) return true;
@@ -15,6 +37,12 @@ bool WorkerAdmission::HandleMessage(const Message& message) {
   request_.is_admitted = verdict->kind == AdmissionVerdict::Kind::kAdmitted;
   if (request_.is_admitted) request_.pinned_revision = verdict->revision;
   return true;
+}
+
+void WorkerAdmission::AnswerTask(uint64_t task_id, std::optional<ValueSample> sample) {
+  if (!task_ || task_->id != task_id) return;
+  task_.reset();
+  environment_.Send(task_gateway_index_, ContextResult{task_id, context_id_, std::move(sample)});
 }
 
 void WorkerAdmission::PresentFingerprint(uint64_t ensemble_hash, Fingerprint fingerprint) {

@@ -6,17 +6,17 @@
 
 namespace metacomm {
 
-// A worker's side of its admission, without I/O. It presents the fingerprint to every gateway of the site, so
-// that each can admit the site's next workers by itself.
+// A worker's side of its admission and of its context's check. It presents the fingerprint to every gateway
+// of the site, so that each can admit the site's next workers by itself.
 class WorkerAdmission {
  public:
-  WorkerAdmission(WorkerEnvironment& environment, std::string host, uint32_t pinned_revision)
-      : environment_(environment), request_{.pinned_revision = pinned_revision, .host = std::move(host)} {}
+  // Reads the process's environment and working directory.
+  WorkerAdmission(WorkerEnvironment& environment, const ProcessContext& context, uint32_t pinned_revision);
 
   void HandleConnected(uint16_t gateway_index);
   void HandleDisconnected(uint16_t gateway_index) { gateways_.erase(gateway_index); }
-  // Returns false unless `message` is a verdict.
-  bool HandleMessage(const Message& message);
+  // Returns false unless `message` is a verdict or a ContextTask.
+  bool HandleMessage(uint16_t gateway_index, const Message& message);
 
   void PresentFingerprint(uint64_t ensemble_hash, Fingerprint fingerprint);
   // For the latest fingerprint.
@@ -27,11 +27,18 @@ class WorkerAdmission {
   }
   uint32_t pinned_revision() const { return request_.pinned_revision; }
 
+  uint32_t context_id() const { return context_id_; }
+  const std::optional<ContextTask>& task() const { return task_; }
+  void AnswerTask(uint64_t task_id, std::optional<ValueSample> sample);
+
  private:
   WorkerEnvironment& environment_;
   std::set<uint16_t> gateways_;
   AdmissionRequest request_;
   std::optional<AdmissionVerdict> verdict_;
+  uint32_t context_id_;
+  std::optional<ContextTask> task_;
+  uint16_t task_gateway_index_ = 0;
 };
 
 }  // namespace metacomm

@@ -41,6 +41,15 @@ class WorkerNode {
   void FailUnit(ReturnReason reason, const std::string& message);
   // For the results of the following calls of FinishUnit.
   void SetResultType(const Type& type);
+  void SetContextId(uint32_t context_id) { batch_prototype_.context_id = context_id; }
+  // While the worker is busy with something other than a unit, it returns its queue and takes no unit.
+  void SetBusy(bool is_busy) {
+    is_stalled_ = is_busy;
+    needs_flush_ = true;
+    ReturnQueuedUnits();
+    CloseBatch();
+  }
+  bool is_draining() const { return is_draining_; }
   // The worker has the shared files of the description with this content hash. Until then it takes no unit.
   void SetPreparedHash(uint64_t content_hash) {
     prepared_hash_ = content_hash;

@@ -10,6 +10,7 @@
 #include "ensemble/identity/process_code.h"
 #include "ensemble/input/shared_file_client.h"
 #include "ensemble/worker/attempt_observation.h"
+#include "ensemble/worker/context_execution.h"
 #include "ensemble/worker/drain_signal.h"
 #include "ensemble/worker/worker_admission.h"
 #include "wire/process_record.h"
@@ -48,8 +49,9 @@ class WorkerProcess : private WorkerEnvironment {
  public:
   WorkerProcess(const ProcessContext& context, const EnsembleDefinition& ensemble)
       : ensemble_(ensemble),
+        unit_timeout_(context.job.unit_timeout),
         node_(context, ensemble.result_type ? SerializeType(*ensemble.result_type) : Bytes(), *this),
-        admission_(*this, context.host, code_.pin().ReadRevision()),
+        admission_(*this, context, code_.pin().ReadRevision()),
         shared_files_(loop_, context.rank, std::bind_front(&WorkerProcess::Send, this)),
         checkpoints_(
             loop_, context,
@@ -77,12 +79,13 @@ class WorkerProcess : private WorkerEnvironment {
                        if (type != FrameType::kEnsemble) return;
                        Message message = DecodeMessage(frame);
                        Update([&] {
-                         if (!admission_.HandleMessage(message) && !shared_files_.HandleMessage(message) &&
+                         if (!admission_.HandleMessage(index, message) && !shared_files_.HandleMessage(message) &&
                              !checkpoints_.HandleMessage(index, message))
                            node_.HandleMessage(index, std::move(message));
                        });
                      },
                  .on_fatal_error = [](const Error& error) { ExitWithError(error.what()); }}) {
+    node_.SetContextId(admission_.context_id());
     WatchDrainSignal();
     if (ensemble.accept_shared_file_reader)
       ensemble.accept_shared_file_reader(std::bind_front(&SharedFileClient::ReadFile, &shared_files_));
@@ -160,9 +163,13 @@ class WorkerProcess : private WorkerEnvironment {
     if (is_awaiting_verdict_ || (!is_computing_ && HasWorkOrEnd())) work_available_.notify_one();
   }
 
+  bool HasContextTask() const {
+    return admission_.task() && node_.ensemble().hash != 0 && !node_.is_draining();
+  }
+
   bool HasWorkOrEnd() const {
-    return node_.CanStartUnit() || admission_.IsRequiredFor(node_.ensemble().hash) || node_.is_finished() ||
-           node_.IsDrained();
+    return node_.CanStartUnit() || HasContextTask() || admission_.IsRequiredFor(node_.ensemble().hash) ||
+           node_.is_finished() || node_.IsDrained();
   }
 
   void ScheduleTick() {
@@ -196,6 +203,7 @@ class WorkerProcess : private WorkerEnvironment {
 
   ExecutionOutcome Execute(const WorkerNode::Unit& unit, Bytes& result) {
     if (shared_input_refusal_) return {ExecutionOutcome::Kind::kRefusal, *shared_input_refusal_};
+    has_executed_ = true;
     record_.SetRunningUnit(unit.id);
     observation_.BeginAttempt(unit.id);
     ExecutionOutcome outcome = ensemble_.compute_result(unit.id, input_type_, unit.input, result);
@@ -234,7 +242,8 @@ class WorkerProcess : private WorkerEnvironment {
       code_.pin().RemoveCopies(admission_.pinned_revision());
       RestartProcess(verdict.message);
     }
-    record_.SetExitReason(ExitReason::kRejected);
+    record_.SetExitReason(verdict.kind == AdmissionVerdict::Kind::kExcluded ? ExitReason::kExcluded
+                                                                            : ExitReason::kRejected);
     ExitWithError(verdict.message);
   }
 
@@ -255,6 +264,36 @@ class WorkerProcess : private WorkerEnvironment {
     if (now < next_library_check_time_) return false;
     next_library_check_time_ = now + kLibraryCheckInterval;
     return code_.HasLoadedLibrary();
+  }
+
+  // A worker that cannot answer exits, and the task passes to the next process.
+  void ExecuteContextTask(std::unique_lock<std::mutex>& lock) {
+    const ContextTask task = admission_.task().value();
+    const std::optional<Bytes> input = MakeTaskInput(ensemble_, *input_type_, task);
+    if (!input || shared_input_refusal_)
+      return loop_.RunInline([&] { admission_.AnswerTask(task.id, std::nullopt); });
+    if (std::exchange(has_executed_, true) && task.stage != ReproductionStage::kFirst &&
+        !ensemble_.isolates_units)
+      return node_.BeginDrain();
+    node_.SetBusy(true);
+    FlushFromComputeThread();
+    const auto timer =
+        loop_.StartTimer(unit_timeout_.value_or(365 * 24h), [this] { Update([&] { node_.BeginDrain(); }); });
+    is_computing_ = true;
+    lock.unlock();
+    Bytes result;
+    const ExecutionOutcome outcome = ensemble_.compute_result(task.unit_id, input_type_, *input, result);
+    std::optional<ValueSample> sample;
+    if (outcome.kind == ExecutionOutcome::Kind::kSuccess)
+      sample = SampleValues(*(outcome.result_type ? outcome.result_type : ensemble_.result_type), result);
+    const bool has_gained_code = code_.UpdateFingerprint();
+    lock.lock();
+    loop_.CancelTimer(timer);
+    is_computing_ = false;
+    node_.SetBusy(false);
+    if (!sample || (has_gained_code && !RequestAdmission(lock, node_.ensemble().hash)))
+      return node_.BeginDrain();
+    loop_.RunInline([&] { admission_.AnswerTask(task.id, std::move(sample)); });
   }
 
   void ComputeUnits() {
@@ -292,6 +331,11 @@ class WorkerProcess : private WorkerEnvironment {
         now = GetMonotonicTime();
         continue;
       }
+      if (HasContextTask()) {
+        ExecuteContextTask(lock);
+        now = GetMonotonicTime();
+        continue;
+      }
       const WorkerNode::Unit unit = node_.StartUnit(now).value();
       checkpoints_.BeginAttempt({unit.id, node_.ensemble().generation, revision_, unit.input, now});
       FlushFromComputeThread();
@@ -316,6 +360,8 @@ class WorkerProcess : private WorkerEnvironment {
         node_.FinishUnit(result, now);
       } else {
         node_.FailUnit(reason, outcome.message.substr(0, kMaxFailureMessageSize));
+        // The attempt may have left the program's state half changed. The agent starts another process.
+        if (outcome.kind != ExecutionOutcome::Kind::kRefusal && !ensemble_.isolates_units) node_.BeginDrain();
       }
     }
     FlushFromComputeThread();
@@ -329,11 +375,13 @@ class WorkerProcess : private WorkerEnvironment {
   }
 
   const EnsembleDefinition& ensemble_;
+  const std::optional<Duration> unit_timeout_;
   ProcessRecord& record_ = ProcessRecord::Attach();
   ProcessCode code_{ensemble_};
   AttemptObservation observation_;
   TimePoint next_library_check_time_;
   TypePtr input_type_;
+  bool has_executed_ = false;
   std::optional<std::string> shared_input_refusal_;
 
   // The loop's mutex guards the members below.

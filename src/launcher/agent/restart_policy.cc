@@ -30,7 +30,8 @@ bool HasFailedToStart(const ProcessState& state, const IncarnationSummary& summa
 bool WasKilled(const ExitCode& exit) { return exit.signal == SIGKILL || exit.signal == SIGTERM; }
 
 void CountFailure(ProcessState& state, const IncarnationSummary& summary) {
-  if (summary.exit_reason == ExitReason::kRejected) {
+  if (summary.exit_reason == ExitReason::kRejected || summary.exit_reason == ExitReason::kExcluded) {
+    state.has_run |= summary.exit_reason == ExitReason::kExcluded;
     state.failure_count = std::max(state.failure_count + 1, kMaximumFailureCount);
   } else if (summary.exit_reason == ExitReason::kRestart) {
     state.failure_count = 0;

@@ -5,9 +5,8 @@
 #include <algorithm>
 #include <set>
 
-#include "base/checksum.h"
 #include "base/quantity.h"
-#include "datatype/scalar.h"
+#include "ensemble/context/value_sample.h"
 #include "launcher/preflight/mpi_preflight.h"
 #include "launcher/supervisor/job_monitor.h"
 #include "launcher/supervisor/status_reader.h"
@@ -36,30 +35,17 @@ Config ReduceConfig(Config config, SiteIndex trial_site) {
   return config;
 }
 
-struct ResultDigest {
-  std::set<std::string> formats;                    // Of the C types that differ between ABIs.
-  std::map<std::string, uint64_t> field_checksums;  // Of the exact values, whatever their format.
-};
-
-ResultDigest DigestResult(const SiteTrial& trial) {
-  ResultDigest digest;
-  std::string text;
-  VisitScalars(
-      *trial.result_type, trial.result, "", [&](const std::string& path, const Type& type, ByteView bytes) {
-        const ScalarFormat format = type.format();
-        if (format.size > 1)
-          digest.formats.insert(format.byte_order == ByteOrder::kBig ? "big-endian" : "little-endian");
-        if (GetScalarFormat(type.c_type(), ParseAbi("ppc32")).size !=
-            GetScalarFormat(type.c_type(), Abi()).size) {
-          digest.formats.insert(fmt::format("{} = {}", GetCTypeName(type.c_type()), GetFormatName(format)));
-        }
-        text.clear();
-        for (size_t offset = 0; offset < bytes.size(); offset += format.size)
-          AppendScalarText(format, &bytes[offset], text);
-        uint64_t& checksum = digest.field_checksums[path.empty() ? "result" : path];
-        checksum = ComputeChecksum(AsBytes(text), checksum);
-      });
-  return digest;
+// Returns the byte order, and the formats of the C types that differ between ABIs.
+std::set<std::string> ListFormats(const SiteTrial& trial) {
+  std::set<std::string> formats;
+  VisitScalars(*trial.result_type, trial.result, "", [&](const std::string&, const Type& type, ByteView) {
+    const ScalarFormat format = type.format();
+    if (format.size > 1)
+      formats.insert(format.byte_order == ByteOrder::kBig ? "big-endian" : "little-endian");
+    if (GetScalarFormat(type.c_type(), ParseAbi("ppc32")).size != GetScalarFormat(type.c_type(), Abi()).size)
+      formats.insert(fmt::format("{} = {}", GetCTypeName(type.c_type()), GetFormatName(format)));
+  });
+  return formats;
 }
 
 // Names each hop that `status` shows to be down.
@@ -109,8 +95,8 @@ void ReadFirstOutcomes(const Path& directory, bool is_remote, SiteTrial& trial) 
 
 // Returns nullopt if the user interrupted it.
 std::optional<SiteTrial> RunTrial(RunOptions options, SiteIndex site, Duration timeout) {
-  const TemporaryDirectory directory;
-  SiteTrial trial{.site = site};
+  SiteTrial trial{.site = site, .directory = std::make_shared<TemporaryDirectory>()};
+  const TemporaryDirectory& directory = *trial.directory;
   const bool is_remote = site != options.config.master_site;
   options.config = ReduceConfig(options.config, site);
   options.output_directory = directory.path();
@@ -147,7 +133,7 @@ std::optional<SiteTrial> RunTrial(RunOptions options, SiteIndex site, Duration t
   return trial;
 }
 
-std::string FormatTrial(const Config& config, const SiteTrial& trial, const SiteTrial* reference) {
+std::string FormatTrial(const Config& config, const SiteTrial& trial) {
   std::string text =
       fmt::format("site {}: {}\n", config.sites[trial.site].name, trial.problems.empty() ? "ok" : "FAILED");
   for (const std::string& problem : trial.problems) text += fmt::format("  problem: {}\n", problem);
@@ -162,26 +148,64 @@ std::string FormatTrial(const Config& config, const SiteTrial& trial, const Site
     }
   }
   if (!trial.result_type) return text;
-  const ResultDigest digest = DigestResult(trial);
+  const std::set<std::string> formats = ListFormats(trial);
   text += fmt::format("  one unit: {}, {}\n", FormatDuration(FromSeconds(trial.unit_seconds)),
                       FormatSize(trial.result_size));
-  if (!digest.formats.empty()) text += fmt::format("  formats: {}\n", fmt::join(digest.formats, ", "));
+  if (!formats.empty()) text += fmt::format("  formats: {}\n", fmt::join(formats, ", "));
   if (const uint64_t count = trial.status.conversion_refusal_count) {
     text += fmt::format(
         "  warning: the master's ABI cannot hold {} results; they are saved exactly, but handle_result gets "
         "MC_ERR_CONVERSION\n",
         count);
   }
-  if (reference == nullptr) return text;
-  std::vector<std::string> fields;
-  auto reference_checksums = DigestResult(*reference).field_checksums;
-  for (const auto& [path, checksum] : digest.field_checksums) {
-    if (reference_checksums[path] != checksum) fields.push_back(path);
+  return text + (trial.comparison.empty() ? "" : fmt::format("  {}\n", trial.comparison));
+}
+
+// Resumes the reference's trial with the workers of `site`, whose context the master then checks.
+std::optional<ContextRecord> RunContextCheck(RunOptions options, const SiteTrial& reference, SiteIndex site,
+                                             Duration timeout) {
+  options.config = ReduceConfig(options.config, site);
+  options.output_directory = reference.directory->path();
+  options.is_temporary = true;
+  const auto find_verdict = [&]() -> std::optional<ContextRecord> {
+    const ResultReader reader(options.output_directory);
+    for (const auto& [id, context] : reader.state().contexts.contexts()) {
+      const ContextRecord& record = context.record;
+      if (record.site == options.config.sites[site].name &&
+          (record.verdict != ContextVerdict::kPending || !record.message.empty()))
+        return record;
+    }
+    return std::nullopt;
+  };
+  // The unit runs three times.
+  const TimePoint deadline = GetMonotonicTime() + 3 * timeout;
+  options.should_stop = [&](const JobStatus&) { return GetMonotonicTime() >= deadline || find_verdict(); };
+  RunJob(options);
+  return find_verdict();
+}
+
+void CompareTrials(const RunOptions& options, const SiteTrial& reference, SiteTrial& trial,
+                   Duration timeout) {
+  const ValueSample expected = SampleValues(*reference.result_type, reference.result);
+  const ValueSample sample = SampleValues(*trial.result_type, trial.result);
+  const std::string& name = options.config.sites[reference.site].name;
+  const auto differences = MeasureDifferences(expected, sample, options.config.result_tolerance);
+  const std::vector<std::string> files = ListDifferentFiles(expected, sample);
+  if (differences.empty()) {
+    const bool is_exact = MeasureDifferences(expected, sample, 0).empty();
+    trial.comparison = files.empty() ? fmt::format("unit 0 has the same values as at site {}{}", name,
+                                                   is_exact ? "" : ", within result_tolerance")
+                                     : fmt::format("warning: unit 0 differs from site {} in {}", name,
+                                                   fmt::join(files, ", "));
+    return;
   }
-  const std::string& name = config.sites[reference->site].name;
-  return text + (fields.empty() ? fmt::format("  unit 0 has the same values as at site {}\n", name)
-                                : fmt::format("  warning: unit 0 differs from site {} in {}\n", name,
-                                              fmt::join(fields, ", ")));
+  const std::optional<ContextRecord> record = RunContextCheck(options, reference, trial.site, timeout);
+  if (record && record->verdict == ContextVerdict::kFailed) return trial.problems.push_back(record->message);
+  trial.comparison =
+      fmt::format("warning: unit 0 differs from site {} in {}; {}", name, FormatDifferences(differences),
+                  !record               ? "the check has not ended, see --wait"
+                  : record->IsTrusted() ? "a run accepts that as rounding or randomness"
+                                        : record->message);
 }
 
 // Returns the measured bytes per second towards the master's site, or 0.
@@ -267,7 +291,9 @@ int RunPreflight(const RunOptions& options, Duration timeout) {
     if (trial->status.mode == JobMode::kMpi) return RunMpiPreflight(options, timeout);
     const auto reference =
         std::ranges::find_if(trials, [](const SiteTrial& other) { return other.result_type != nullptr; });
-    fmt::print("{}", FormatTrial(config, *trial, reference == trials.end() ? nullptr : &*reference));
+    if (reference != trials.end() && trial->result_type) CompareTrials(options, *reference, *trial, timeout);
+    if (reference != trials.end()) trial->directory.reset();
+    fmt::print("{}", FormatTrial(config, *trial));
     std::fflush(stdout);
     trials.push_back(std::move(*trial));
   }

@@ -1,6 +1,7 @@
 // `metacomm preflight`: a short trial of a job at each site, in a temporary directory.
 #pragma once
 
+#include "launcher/config/host.h"
 #include "launcher/preflight/result_sample.h"
 #include "launcher/supervisor/run.h"
 
@@ -17,6 +18,8 @@ struct SiteTrial {
   double unit_seconds = 0;
   double result_size = 0;  // The mean, in bytes.
   CompressionEstimate compression;
+  std::shared_ptr<TemporaryDirectory> directory;  // Its output directory.
+  std::string comparison;                         // Of the first unit with that of the first site.
 };
 
 // Lists the projected run time, disk space and link use of the whole job, from the trials with a result.

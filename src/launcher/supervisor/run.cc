@@ -216,6 +216,9 @@ class Launcher {
                                          FormatDuration(GetMonotonicTime() - start_time_),
                                          FormatSummary(status)));
     }
+    for (const std::string& warning :
+         exit_status == kExitInvalidUsage ? std::vector<std::string>() : status.result_warnings)
+      console_->PrintMessage("warning: " + warning);
     const std::string& message = run_status_.message;
     if (!message.empty() && !(is_ensemble && message == GetStatusName(status.state)))
       console_->PrintMessage(message);

@@ -90,6 +90,7 @@ JobStatus ReadJobStatus(const Path& output_directory, bool includes_processes) {
   }
   AddDiskWarning(output_directory, status);
   status.takeover = ReadTakeoverStatus(output_directory, job, HasEnded(status.state));
+  std::ranges::copy(status.result_warnings, std::back_inserter(status.warnings));
   std::ranges::copy(status.rejected_workers, std::back_inserter(status.warnings));
   if (includes_processes) AddProcesses(output_directory, is_supervised, status);
   return status;

@@ -34,6 +34,7 @@ class MemberRunner {
   void PrepareHost();
   // Valid after PrepareHost.
   const CommandFiles& command_files() const { return stager_.command_files(); }
+  const MemberDefinition& definition() const { return definition_; }
 
   // `input` comes from MemberInputReader::PackInput. On success, appends the packed result to `output`.
   ExecutionOutcome RunMember(uint64_t unit_id, ByteView input, Bytes& output);

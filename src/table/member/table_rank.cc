@@ -147,6 +147,13 @@ int RunTableWorker(const ProcessContext& context, const RankArgument& argument) 
         fmt::to_string(std::span(site_program).subspan(site_program.empty() ? 0 : 1));
     return fingerprint;
   };
+  ensemble.isolates_units = true;
+  ensemble.scale_input = [&](Bytes& input, double factor) {
+    const Bytes scaled =
+        ScaleMemberInput(runner->definition(), std::span(input).subspan(kArrayLengthSize), factor);
+    input.clear();
+    PackVariableArray(scaled.size(), scaled, input);
+  };
   ensemble.compute_result = [&](uint64_t unit_id, const TypePtr&, ByteView input, Bytes& output) {
     ExecutionOutcome outcome = runner->RunMember(unit_id, input.subspan(kArrayLengthSize), output);
     const bool is_site_problem = outcome.kind == ExecutionOutcome::Kind::kRefusal ||

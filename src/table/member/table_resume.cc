@@ -72,7 +72,7 @@ RangeSet FindRowsWithChangedFiles(const TableJob& job, const std::string& output
 Fingerprint DescribeCommandCode(const std::map<std::string, std::string>& digests, bool is_site_program) {
   Fingerprint fingerprint;
   for (const auto& [name, digest] : digests) {
-    const char* prefix = is_site_program ? "site's " : name != kExecutableComponent ? kModulePrefix : "";
+    const char* prefix = is_site_program ? kSiteProgramPrefix : name != kExecutableComponent ? kModulePrefix : "";
     fingerprint[prefix + name] = digest.substr(0, 16);
   }
   return fingerprint;

@@ -44,6 +44,11 @@ void RevisionKeeper::BeginRevision() {
     log_.AppendFingerprint({site, GetRevision(), acceptance_id_, components});
 }
 
+void RevisionKeeper::ForgetSite(const std::string& site) {
+  used_components_.erase(site);
+  log_.AppendFingerprint({.site = site});
+}
+
 // Another site has its own build of the executable, and a login node may have other builds of the libraries
 // than the compute nodes have.
 std::vector<std::string> RevisionKeeper::CompareWithMaster(SiteIndex site,

@@ -20,10 +20,13 @@ class RevisionKeeper {
 
   // Whether this is the first master of a start with --accept-changes.
   bool accepts_master_changes() const { return accepts_master_changes_; }
+  bool has_acceptance() const { return acceptance_id_ != 0; }
   std::vector<std::string> ListMasterDifferences(const Fingerprint& fingerprint) const;
   void RecordMaster(const Fingerprint& fingerprint);
   // Has no effect if this master has already begun one.
   void BeginRevision();
+  // The site has no results, so its next worker may have any code.
+  void ForgetSite(const std::string& site);
 
   // The verdict may be sent once the log has committed what it holds.
   AdmissionVerdict CheckWorker(SiteIndex site, const AdmissionRequest& request);

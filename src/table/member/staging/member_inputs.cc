@@ -5,6 +5,7 @@
 
 #include <array>
 #include <atomic>
+#include <cmath>
 #include <cstring>
 #include <future>
 #include <unordered_map>
@@ -12,6 +13,7 @@
 #include "base/checksum.h"
 #include "base/quantity.h"
 #include "ensemble/protocol/input_store.h"
+#include "table/input/text.h"
 #include "table/member/staging/file_cache.h"
 #include "table/output/output_declaration.h"
 
@@ -75,6 +77,20 @@ fs::path GetDefaultTarget(const fs::path& source) {
 MemberInput UnpackMemberInput(const MemberDefinition& definition, ByteView packed) {
   const SharedBytes bytes(nullptr, packed);
   return definition.member_inputs.empty() ? MemberInput{bytes} : Deserialize<MemberInput>(bytes);
+}
+
+Bytes ScaleMemberInput(const MemberDefinition& definition, ByteView packed, double factor) {
+  MemberInput input = UnpackMemberInput(definition, packed);
+  std::vector<std::string_view> cells;
+  SplitPackedRow(AsText(input.packed_row), cells);
+  std::string row;
+  for (const std::string_view cell : cells) {
+    const double value = ParseNumber<double>(cell).value_or(0);
+    const bool is_float = std::isnormal(value) && cell.find_first_of(".eE") != std::string_view::npos;
+    row.append(is_float ? fmt::format("{:.12g}", value * factor) : cell).push_back('\0');
+  }
+  input.packed_row = SharedBytes::Copy(AsBytes(row));
+  return definition.member_inputs.empty() ? Bytes(row.begin(), row.end()) : Serialize(input);
 }
 
 uint64_t ComputeInputVersion(const TableJob& job) {

@@ -15,6 +15,9 @@ std::filesystem::path GetDefaultTarget(const std::filesystem::path& source);
 // The result refers to `packed`.
 MemberInput UnpackMemberInput(const MemberDefinition& definition, ByteView packed);
 
+// Multiplies the cells that are numbers with a decimal point or an exponent.
+Bytes ScaleMemberInput(const MemberDefinition& definition, ByteView packed, double factor);
+
 // Returns a nonzero number that differs for other rows or other files of --input.
 uint64_t ComputeInputVersion(const TableJob& job);
 

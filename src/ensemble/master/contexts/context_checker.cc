@@ -1,0 +1,377 @@
+#include "ensemble/master/contexts/context_checker.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+
+#include "ensemble/context/environment.h"
+#include "ensemble/master/contexts/failed_contexts.h"
+
+namespace metacomm {
+namespace {
+
+// A check may lengthen the run by the larger of these.
+constexpr Duration kAllowedDelay = 5s;
+constexpr double kAllowedDelayShare = 0.02;
+// For a worker to start, and for the messages.
+constexpr Duration kResponseTimeout = 10s;
+// Bounds the cost of a variable that differs for every worker.
+constexpr ptrdiff_t kMaxNewContextsPerSite = 64;
+constexpr Duration kUpdateInterval = 20ms;
+constexpr size_t kMaxListedDifferenceCount = 12;
+
+using enum ContextVerdict;
+
+std::string DescribeContext(const ContextRecord& record, const std::string& predicate,
+                            std::span<const std::string> differences) {
+  const size_t count = std::min(differences.size(), kMaxListedDifferenceCount);
+  return fmt::format(
+      "{}site {} (host {}) {}. It differs in {}{}", record.is_resume ? "this resume at " : "", record.site,
+      record.host, predicate, fmt::join(differences.first(count), ", "),
+      count < differences.size() ? fmt::format(" and {} more", differences.size() - count) : "");
+}
+
+}  // namespace
+
+bool IsNewEnvironment(const ContextHistory& history, uint32_t master_environment_id) {
+  return !history.contexts().empty() &&
+         std::ranges::none_of(history.contexts() | std::views::values, [&](const auto& context) {
+           return context.record.master_environment_id == master_environment_id &&
+                  context.record.verdict != kFailed;
+         });
+}
+
+ContextChecker::ContextChecker(const JobDescription& job, ResultLog& log, Environment& environment,
+                               uint32_t master_environment_id, bool accepts_changes, TimePoint now)
+    : job_(job),
+      log_(log),
+      environment_(environment),
+      master_environment_id_(master_environment_id),
+      accepts_changes_(accepts_changes),
+      start_time_(now) {}
+
+std::optional<SiteIndex> ContextChecker::FindSite(const ContextRecord& record) const {
+  const auto site = std::ranges::find(job_.sites, record.site, &SiteDescription::name);
+  return site == job_.sites.end() ? std::nullopt : std::optional<SiteIndex>(site - job_.sites.begin());
+}
+
+std::optional<std::string> ContextChecker::AdmitContext(SiteIndex site, const AdmissionRequest& request) {
+  const std::string& site_name = job_.sites.at(site).name;
+  const uint32_t id = ComputeContextId(site_name, request.environment);
+  const auto* known = history().FindContext(id);
+  if (known != nullptr && known->record.verdict != kFailed) {
+    ContextRecord record = known->record;
+    if (std::exchange(record.master_environment_id, master_environment_id_) != master_environment_id_)
+      log_.AppendContext(record);
+    return std::nullopt;
+  }
+  if (known != nullptr && (known->record.epoch == log_.epoch() || !known->units.empty()))
+    return known->record.message;
+  auto site_records = history().contexts() | std::views::values |
+                      std::views::transform(&ContextHistory::Context::record) |
+                      std::views::filter([&](const ContextRecord& other) { return other.site == site_name; });
+  if (std::ranges::count(site_records, log_.epoch(), &ContextRecord::epoch) >= kMaxNewContextsPerSite)
+    return std::nullopt;
+  const bool follows_reference = std::ranges::any_of(site_records, [&](const ContextRecord& other) {
+    return other.epoch < log_.epoch() && (other.verdict == kReference || other.is_resume);
+  });
+  log_.AppendContext({.id = id,
+                      .site = site_name,
+                      .host = request.host,
+                      .working_directory = request.working_directory,
+                      .environment = request.environment,
+                      .master_environment_id = master_environment_id_,
+                      .epoch = log_.epoch(),
+                      .is_resume = follows_reference && !request.is_added,
+                      .min_generation = known != nullptr ? known->record.min_generation : 0});
+  return std::nullopt;
+}
+
+void ContextChecker::HandleChangedListing(SiteIndex site) {
+  for (const auto& [id, context] : history().contexts()) {
+    ContextRecord record = context.record;
+    if (record.site != job_.sites.at(site).name || !record.IsTrusted() || record.epoch == log_.epoch() ||
+        record.master_environment_id != master_environment_id_) {
+      continue;
+    }
+    record.is_resume |= std::exchange(record.verdict, kPending) == kReference;
+    record.epoch = log_.epoch();
+    log_.AppendContext(record);
+  }
+}
+
+std::vector<std::string> ContextChecker::ListCodeDifferences(const ContextRecord& trusted,
+                                                             const ContextRecord& record) const {
+  const auto get_code = [&](const std::string& site) {
+    const auto entry = log_.state().fingerprints.find(site);
+    return entry == log_.state().fingerprints.end() ? Fingerprint() : entry->second.components;
+  };
+  const Fingerprint trusted_code = get_code(trusted.site);
+  const auto digests = trusted_code | std::views::values;
+  const std::set<std::string> trusted_digests(digests.begin(), digests.end());
+  // Units load different code, so a component that only this site has says nothing if both have the same
+  // files.
+  const bool shares_files =
+      trusted.host == record.host && trusted.working_directory == record.working_directory;
+  std::vector<std::string> differences;
+  for (const auto& [name, digest] : get_code(record.site)) {
+    const auto other = trusted_code.find(name);
+    const bool is_new = !digest.empty() && !trusted_digests.contains(digest);
+    if (other != trusted_code.end() ? other->second != digest
+                                    : is_new && (!shares_files || name.starts_with(kSiteProgramPrefix)))
+      differences.push_back(name);
+  }
+  return differences;
+}
+
+std::vector<std::string> ContextChecker::ListDifferences(const ContextRecord& trusted,
+                                                         const ContextRecord& record) const {
+  std::vector<std::string> differences;
+  // A revision fixes the files of one site.
+  if (trusted.site != record.site) {
+    differences = ListCodeDifferences(trusted, record);
+    if (environment_.HaveDifferentFiles(trusted.site, record.site))
+      differences.emplace_back("its data files");
+  }
+  Fingerprint unequal_variables;
+  std::ranges::set_symmetric_difference(trusted.environment, record.environment,
+                                        std::inserter(unequal_variables, unequal_variables.end()));
+  std::ranges::copy(unequal_variables | std::views::keys, std::back_inserter(differences));
+  return differences;
+}
+
+// Returns the differences from the most similar trusted context. They are complete once it has a result.
+std::vector<std::string> ContextChecker::CompareWithTrusted(const ContextHistory::Context& context) const {
+  if (context.record.has_changed_listing) return {"the entries of a directory"};
+  std::optional<std::vector<std::string>> fewest;
+  for (const auto& [id, other] : history().contexts()) {
+    if (!other.record.IsTrusted()) continue;
+    auto differences = ListDifferences(other.record, context.record);
+    if (!fewest || differences.size() < fewest->size()) fewest = std::move(differences);
+  }
+  // A trial of `preflight` is resumed only if the results differ.
+  if (fewest && !(fewest->empty() && IsPreflightResume())) return *fewest;
+  return {"an unknown way"};
+}
+
+void ContextChecker::SelectReferenceContext(bool has_round_ended) {
+  const SiteDescription& master_site = job_.sites[job_.master_site];
+  for (const bool is_any_site : {false, has_round_ended || master_site.worker_count == 0}) {
+    for (const auto& [id, context] : history().contexts()) {
+      if (!history().reference_units().empty()) return;
+      if (context.record.verdict != kPending || context.units.empty() ||
+          (!is_any_site && context.record.site != master_site.name)) {
+        continue;
+      }
+      ContextRecord record = context.record;
+      record.verdict = kReference;
+      record.message.clear();
+      log_.AppendContext(record);
+    }
+  }
+}
+
+// A master that has computed nothing has only the time that an earlier one has recorded.
+Duration ContextChecker::GetUnitTime(SiteIndex site) const {
+  Duration unit_time = environment_.GetSiteView(site).unit_time;
+  for (const auto& [id, context] : history().contexts()) {
+    if (unit_time == 0s) unit_time = context.record.unit_time;
+  }
+  return unit_time;
+}
+
+Duration ContextChecker::GetAllowedDelay(const Progress& progress, Duration remaining_time) const {
+  return std::max(kAllowedDelay,
+                  FromSeconds(kAllowedDelayShare * ToSeconds(progress.now - start_time_ + remaining_time)));
+}
+
+bool ContextChecker::IsAffordable(SiteIndex site, const Progress& progress) const {
+  uint64_t worker_count = 0;
+  for (size_t index = 0; index < job_.sites.size(); ++index)
+    worker_count += environment_.GetSiteView(index).worker_count;
+  worker_count = std::max<uint64_t>(worker_count, 1);
+  const LogState& state = log_.state();
+  const uint64_t remaining_count =
+      state.CountNeededUnits() -
+      std::min(state.CountNeededUnits(), state.saved_units.size() + state.failed_units.size());
+  const double unit_seconds = ToSeconds(GetUnitTime(site));
+  const double seconds_per_unit = unit_seconds / static_cast<double>(worker_count);
+  // One more execution delays the end by a whole unit time if no worker would otherwise be idle before it.
+  const bool adds_wave = remaining_count <= worker_count || progress.open_units.size() % worker_count == 0;
+  const double remaining_seconds = std::min(seconds_per_unit * static_cast<double>(remaining_count), 1e9);
+  return IsPreflightResume() || FromSeconds(adds_wave ? unit_seconds : seconds_per_unit) <=
+                                    GetAllowedDelay(progress, FromSeconds(remaining_seconds));
+}
+
+void ContextChecker::HandleReference(std::optional<Reference> reference) {
+  if (std::exchange(is_loading_reference_, false)) reference_ = std::move(reference);
+}
+
+void ContextChecker::HandleResult(const ContextResult& result) {
+  const auto entry = checks_.find(result.context_id);
+  if (entry == checks_.end() || entry->second.task.id != result.task_id || !entry->second.reproduction)
+    return;
+  entry->second.task.id = 0;
+  entry->second.reproduction->AddExecution(result.sample);
+}
+
+void ContextChecker::RecordUnchecked(ContextRecord record, const Check& check, const std::string& reason) {
+  const std::string message =
+      DescribeContext(record, "was not checked, because " + reason, check.differences);
+  if (std::exchange(record.message, message) != message) log_.AppendContext(record);
+}
+
+void ContextChecker::RecordOutcome(ContextRecord record, const Check& check) {
+  const Reproduction::Outcome& outcome = check.reproduction->outcome();
+  const std::string change = fmt::format("changes {} in unit {}", outcome.description, check.task.unit_id);
+  record.difference = outcome.difference;
+  record.has_changed_listing = false;
+  if (outcome.difference == 0) {
+    record.verdict = kAgreed;
+    record.message = outcome.description.empty()
+                         ? ""
+                         : DescribeContext(record, change + ", which may be rounding", check.differences);
+    log_.AppendContext(record);
+    return;
+  }
+  const SiteIndex site = FindSite(record).value();
+  environment_.RevokeAdmissions();
+  record.verdict = kFailed;
+  record.epoch = log_.epoch();
+  // The user has chosen the reference's results over this context's before, or has only just created it.
+  record.is_disputed = !record.is_resume && record.min_generation == 0 && !IsPreflightResume();
+  record.min_generation = log_.state().generations.GetGeneration();
+  record.message =
+      DescribeContext(record, "does not reproduce a saved result: it " + change, check.differences);
+  log_.AppendContext(record);
+  LogMessage(record.message);
+  const bool has_other_workers =
+      job_.GetWorldSize() - 1 > job_.sites[site].worker_count ||
+      std::ranges::any_of(history().contexts() | std::views::values, [&](const auto& other) {
+        return other.record.IsTrusted() && other.record.site == record.site;
+      });
+  const bool is_refused = record.is_resume ? !accepts_changes_ : !has_other_workers;
+  // The next master discards its results, before the program handles any.
+  const bool must_restart =
+      record.is_resume || (!record.is_disputed && !history().FindContext(record.id)->units.empty());
+  is_ending_ = is_refused || must_restart;
+  if (is_ending_) environment_.EndMaster(!is_refused, DescribeRemedy(record));
+}
+
+bool ContextChecker::ContinueReproduction(SiteIndex site, Check& check, const Progress& progress) {
+  const std::optional<SessionId> session = environment_.GetSiteView(site).session;
+  // The worker finishes its running unit first, and the site may be slower than its mean.
+  const Duration stage_timeout = kResponseTimeout + 4 * GetUnitTime(site);
+  if (check.task.id == 0) {
+    check.task.id = log_.epoch() << 32 | ++task_count_;
+    check.task.stage = check.reproduction->stage();
+    check.session.reset();
+    check.deadline.reset();
+  }
+  if (session && (session != check.session || progress.now >= check.resend_time)) {
+    check.resend_interval = session == check.session ? 2 * check.resend_interval : stage_timeout;
+    check.resend_time = progress.now + check.resend_interval;
+    check.session = session;
+    environment_.SendTask(site, check.task);
+  }
+  // A difference that has been seen is worth the wait for its verdict.
+  if (progress.has_round_ended && !check.deadline) {
+    check.deadline = progress.now + (check.task.stage == ReproductionStage::kFirst && !IsPreflightResume()
+                                         ? kResponseTimeout + GetAllowedDelay(progress, 0s)
+                                         : 2 * stage_timeout);
+  }
+  return !check.deadline || progress.now < *check.deadline;
+}
+
+bool ContextChecker::AdvanceCheck(const ContextHistory::Context& context, const Progress& progress) {
+  ContextRecord record = context.record;
+  const std::optional<SiteIndex> site = FindSite(record);
+  // Otherwise it does not matter yet what the context computes.
+  const bool is_relevant =
+      !context.units.empty() || (record.master_environment_id == master_environment_id_ &&
+                                 (record.is_resume || site == job_.master_site || IsPreflightResume()));
+  if (!site || !is_relevant) return false;
+  Check& check = checks_[record.id];
+  if (check.differences.empty()) check.differences = CompareWithTrusted(context);
+  if (check.differences.empty()) {
+    record.verdict = kAgreed;
+    if (!context.units.empty()) log_.AppendContext(record);
+    return false;
+  }
+  const auto give_up = [&](const std::string& reason) {
+    if (progress.has_round_ended || record.verdict == kUnchecked) RecordUnchecked(record, check, reason);
+    return false;
+  };
+  if (!check.reproduction) {
+    if (const std::string reason = environment_.GetSiteView(*site).unrepeatable_reason; !reason.empty()) {
+      record.verdict = kUnchecked;
+      return give_up(reason);
+    }
+    if (!IsAffordable(*site, progress)) return give_up("that would lengthen the run by more than 2% and 5 s");
+    const RangeSet candidates = history().reference_units().Intersect(progress.open_units);
+    if (!reference_ && !is_loading_reference_ && !candidates.empty() && candidates != requested_units_) {
+      is_loading_reference_ = true;
+      environment_.LoadReference(requested_units_ = candidates);
+    }
+    if (!reference_) return is_loading_reference_ || give_up("no saved unit could be repeated");
+    check.reproduction.emplace(reference_->sample, job_.result_tolerance);
+    check.task = {.context_id = record.id, .unit_id = reference_->unit_id, .tail = reference_->input};
+  }
+  if (check.reproduction->stage() != ReproductionStage::kEnded)
+    return ContinueReproduction(*site, check, progress) || give_up("none of its workers has answered");
+  if (!check.reproduction->outcome().is_compared)
+    return give_up(fmt::format("unit {} fails there", check.task.unit_id));
+  RecordOutcome(record, check);
+  checks_.erase(record.id);
+  return false;
+}
+
+// A resume that has nothing to compute would otherwise end before any worker has shown its context.
+bool ContextChecker::IsAwaitingWorker(const Progress& progress) {
+  if (IsPreflightResume()) {
+    return std::ranges::none_of(history().contexts() | std::views::values,
+                                [&](const auto& context) { return context.record.epoch == log_.epoch(); });
+  }
+  if (!IsNewEnvironment(history(), master_environment_id_)) return false;
+  if (history().reference_units().Intersect(progress.open_units).empty()) return false;
+  if (!worker_deadline_) worker_deadline_ = progress.now + kResponseTimeout;
+  return progress.now < *worker_deadline_ && IsAffordable(job_.master_site, progress) &&
+         environment_.GetSiteView(job_.master_site).unrepeatable_reason.empty();
+}
+
+std::string ContextChecker::GetResumeWarning() const {
+  if (!worker_deadline_ || !IsNewEnvironment(history(), master_environment_id_)) return "";
+  return "the results were saved with other environment variables, and no unit was computed again to compare";
+}
+
+bool ContextChecker::Update(uint64_t open_unit_count, bool has_round_ended, TimePoint now) {
+  if (is_ending_ || std::isinf(job_.result_tolerance)) return is_ending_;
+  if (!has_round_ended && now < next_update_time_) return false;
+  next_update_time_ = now + kUpdateInterval;
+  if (std::exchange(checked_revision_, log_.state().generations.GetRevision()) != checked_revision_) {
+    checks_.clear();
+    reference_.reset();
+    requested_units_ = {};
+    is_loading_reference_ = false;
+  }
+  SelectReferenceContext(has_round_ended);
+  if (history().reference_units().empty()) return false;
+  const std::vector<uint64_t>& round_ends = log_.state().job.value().round_ends;
+  const auto round_end = std::ranges::lower_bound(round_ends, open_unit_count);
+  const Progress progress{
+      {round_end == round_ends.begin() ? 0 : round_end[-1], open_unit_count}, has_round_ended, now};
+  bool must_wait = has_round_ended && IsAwaitingWorker(progress);
+  for (const auto& [id, context] : history().contexts()) {
+    if (context.record.verdict == kPending && !is_ending_) must_wait |= AdvanceCheck(context, progress);
+    if (context.record.verdict != kReference || context.record.unit_time > 0s) continue;
+    ContextRecord record = context.record;
+    record.unit_time = environment_.GetSiteView(FindSite(record).value_or(job_.master_site)).unit_time;
+    if (record.unit_time > 0s) log_.AppendContext(record);
+  }
+  return must_wait || is_ending_;
+}
+
+}  // namespace metacomm

@@ -1,0 +1,109 @@
+#pragma once
+
+#include "ensemble/protocol/messages.h"
+#include "result_log/replication/result_log.h"
+
+namespace metacomm {
+
+// Has each new context reproduce a saved result, and records the verdicts (docs/internals/contexts.md). No
+// I/O. `now` is the process's running time.
+class ContextChecker {
+ public:
+  struct SiteView {
+    std::optional<SessionId> session;  // Of its dispatcher, if it is connected.
+    uint32_t worker_count = 0;
+    Duration unit_time{};
+    std::string unrepeatable_reason;  // Why its units must not run twice, if so.
+  };
+  struct Reference {
+    uint64_t unit_id = 0;
+    SharedBytes input;
+    ValueSample sample;
+  };
+  class Environment {
+   public:
+    virtual ~Environment() = default;
+    virtual SiteView GetSiteView(SiteIndex site) const = 0;
+    // Whether the units of the two sites have read data files that differ.
+    virtual bool HaveDifferentFiles(const std::string& left_site, const std::string& right_site) const = 0;
+    // Selects one of the saved `units`. Ends in HandleReference.
+    virtual void LoadReference(const RangeSet& units) = 0;
+    virtual void SendTask(SiteIndex site, const ContextTask& task) = 0;
+    // Begins a generation, so that workers ask for admission again.
+    virtual void RevokeAdmissions() = 0;
+    // Ends this master, once the log is durable: with status 2 or, if `is_restart`, to start again.
+    virtual void EndMaster(bool is_restart, const std::string& message) = 0;
+  };
+
+  ContextChecker(const JobDescription& job, ResultLog& log, Environment& environment,
+                 uint32_t master_environment_id, bool accepts_changes, TimePoint now);
+
+  // Records the worker's context. Returns why it gets no units, if it has failed.
+  std::optional<std::string> AdmitContext(SiteIndex site, const AdmissionRequest& request);
+  // The units of the site list a directory whose entries have changed since an earlier launch.
+  void HandleChangedListing(SiteIndex site);
+  // `reference` is nullopt if no unit's result and input can be read.
+  void HandleReference(std::optional<Reference> reference);
+  void HandleResult(const ContextResult& result);
+
+  // Advances the checks. If `has_round_ended`, each unit below `open_unit_count` has an outcome, and the
+  // result says whether the master must wait for a check.
+  bool Update(uint64_t open_unit_count, bool has_round_ended, TimePoint now);
+  // Why the saved results may not be those of this launch's environment, or an empty string.
+  std::string GetResumeWarning() const;
+
+ private:
+  struct Check {
+    std::vector<std::string> differences;  // From the trusted contexts.
+    std::optional<Reproduction> reproduction;
+    ContextTask task;
+    std::optional<SessionId> session;  // To which the task was sent.
+    TimePoint resend_time;
+    Duration resend_interval{};
+    std::optional<TimePoint> deadline;  // Until which the end of a round waits for this stage.
+  };
+  struct Progress {
+    RangeSet open_units;  // The current round, whose inputs the program can make.
+    bool has_round_ended;
+    TimePoint now;
+  };
+
+  const ContextHistory& history() const { return log_.state().contexts; }
+  bool IsPreflightResume() const { return job_.measures_links && log_.state().epochs.size() > 1; }
+  std::optional<SiteIndex> FindSite(const ContextRecord& record) const;
+  std::vector<std::string> ListCodeDifferences(const ContextRecord& trusted,
+                                               const ContextRecord& record) const;
+  std::vector<std::string> ListDifferences(const ContextRecord& trusted, const ContextRecord& record) const;
+  std::vector<std::string> CompareWithTrusted(const ContextHistory::Context& context) const;
+  void SelectReferenceContext(bool has_round_ended);
+  Duration GetUnitTime(SiteIndex site) const;
+  Duration GetAllowedDelay(const Progress& progress, Duration remaining_time) const;
+  bool IsAffordable(SiteIndex site, const Progress& progress) const;
+  bool IsAwaitingWorker(const Progress& progress);
+  // These return whether a verdict is still expected.
+  bool AdvanceCheck(const ContextHistory::Context& context, const Progress& progress);
+  bool ContinueReproduction(SiteIndex site, Check& check, const Progress& progress);
+  void RecordOutcome(ContextRecord record, const Check& check);
+  void RecordUnchecked(ContextRecord record, const Check& check, const std::string& reason);
+
+  const JobDescription& job_;
+  ResultLog& log_;
+  Environment& environment_;
+  const uint32_t master_environment_id_;
+  const bool accepts_changes_;
+  const TimePoint start_time_;
+  std::map<uint32_t, Check> checks_;  // By context id, in checked_revision_.
+  uint32_t checked_revision_ = 0;
+  std::optional<Reference> reference_;
+  RangeSet requested_units_;  // Of the latest LoadReference.
+  bool is_loading_reference_ = false;
+  bool is_ending_ = false;
+  uint32_t task_count_ = 0;
+  TimePoint next_update_time_;
+  std::optional<TimePoint> worker_deadline_;
+};
+
+// Whether the job has run, but in no context that a master with this environment has admitted.
+bool IsNewEnvironment(const ContextHistory& history, uint32_t master_environment_id);
+
+}  // namespace metacomm

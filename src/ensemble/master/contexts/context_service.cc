@@ -1,0 +1,82 @@
+#include "ensemble/master/contexts/context_service.h"
+
+#include "ensemble/context/environment.h"
+#include "ensemble/master/run_stopped.h"
+
+namespace metacomm {
+
+uint32_t ComputeMasterEnvironmentId() { return ComputeContextId("", DescribeEnvironment()); }
+
+ContextChecker::Reference ReadReference(ResultReader& reader, const RangeSet& units) {
+  std::optional<ContextChecker::Reference> reference;
+  units.ForEach([&](uint64_t unit_id) {
+    if (reference && HasNonzeroNumber(reference->sample)) return;
+    const StoredResult result = reader.ReadResult(unit_id);
+    ValueSample sample = SampleValues(*ParseType(reader.state().types.at(result.type_id)), result.bytes);
+    if (!reference || HasNonzeroNumber(sample)) reference = {unit_id, {}, std::move(sample)};
+  });
+  return reference.value();
+}
+
+ContextService::ContextService(const ProcessContext& context, ResultLog& log, MasterNode& node,
+                               MasterEnvironment& environment, EventLoop& loop, Callbacks callbacks,
+                               bool accepts_changes, TimePoint now)
+    : context_(context),
+      log_(log),
+      node_(node),
+      environment_(environment),
+      loop_(loop),
+      callbacks_(std::move(callbacks)),
+      checker_(context.job, log, *this, ComputeMasterEnvironmentId(), accepts_changes, now) {}
+
+ContextChecker::SiteView ContextService::GetSiteView(SiteIndex site) const {
+  const SiteRecord& record = node_.scheduler().sites().at(site);
+  return {record.IsActive() ? record.session : std::nullopt, record.load.worker_count,
+          node_.scheduler().GetUnitTime(site),
+          callbacks_.get_unrepeatable_reason(context_.job.sites[site].name)};
+}
+
+void ContextService::LoadReference(const RangeSet& units) {
+  if (!reader_thread_) reader_thread_.emplace();
+  const auto read_reference = [this, units] {
+    try {
+      ResultReader reader(GetPosixFileSystem(), context_.data_directory);
+      loop_.Post([this, reference = ReadReference(reader, units)] {
+        reference_ = reference;
+        environment_.MakeInputs({.units = RangeSet::Of(reference.unit_id), .size_limit = UINT64_MAX});
+      });
+    } catch (const Error& error) {
+      LogMessage(error.what());
+      loop_.Post([this] { checker_.HandleReference(std::nullopt); });
+    }
+  };
+  callbacks_.run_when_durable([this, read_reference] { reader_thread_->Submit(read_reference); });
+}
+
+bool ContextService::HandleInputs(const InputRequest& request, const std::vector<InputBlock>& inputs) {
+  if (request.session != SessionId()) return false;
+  const bool has_input = GetUnits(inputs).Contains(reference_.unit_id);
+  if (has_input) reference_.input = inputs.front().payload;
+  checker_.HandleReference(has_input ? std::optional(std::move(reference_)) : std::nullopt);
+  return true;
+}
+
+void ContextService::SendTask(SiteIndex site, const ContextTask& task) {
+  const SiteRecord& record = node_.scheduler().sites().at(site);
+  SessionId session = record.session.value();
+  session.index = kAdmissionSessionIndex;
+  environment_.Send(record.portal, SiteEnvelope{session, false, true, EncodeMessage(task).Join()});
+}
+
+void ContextService::RevokeAdmissions() {
+  node_.BeginGeneration({.revision = log_.state().generations.GetRevision()});
+}
+
+void ContextService::EndMaster(bool is_restart, const std::string& message) {
+  callbacks_.run_when_durable([is_restart, message] {
+    if (is_restart) throw RestartRequired(message);
+    RefuseRun(message);
+  });
+}
+
+}  // namespace metacomm

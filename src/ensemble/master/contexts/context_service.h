@@ -1,0 +1,57 @@
+#pragma once
+
+#include "base/system/task_thread.h"
+#include "ensemble/master/contexts/context_checker.h"
+#include "ensemble/master/master_node.h"
+#include "result_log/reader/result_reader.h"
+
+namespace metacomm {
+
+// Connects a ContextChecker to the master's node, the stored results and the program's inputs. Used on the
+// progress thread.
+class ContextService : private ContextChecker::Environment {
+ public:
+  struct Callbacks {
+    std::function<void(std::function<void()> action)> run_when_durable;
+    std::function<bool(const std::string& left_site, const std::string& right_site)> have_different_files;
+    std::function<std::string(const std::string& site)> get_unrepeatable_reason;
+  };
+
+  ContextService(const ProcessContext& context, ResultLog& log, MasterNode& node,
+                 MasterEnvironment& environment, EventLoop& loop, Callbacks callbacks, bool accepts_changes,
+                 TimePoint now);
+
+  ContextChecker& checker() { return checker_; }
+  const ContextChecker& checker() const { return checker_; }
+  // Returns false unless the request was this object's.
+  bool HandleInputs(const InputRequest& request, const std::vector<InputBlock>& inputs);
+
+ private:
+  ContextChecker::SiteView GetSiteView(SiteIndex site) const override;
+  bool HaveDifferentFiles(const std::string& left_site, const std::string& right_site) const override {
+    return callbacks_.have_different_files(left_site, right_site);
+  }
+  void LoadReference(const RangeSet& units) override;
+  void SendTask(SiteIndex site, const ContextTask& task) override;
+  void RevokeAdmissions() override;
+  void EndMaster(bool is_restart, const std::string& message) override;
+
+  const ProcessContext& context_;
+  ResultLog& log_;
+  MasterNode& node_;
+  MasterEnvironment& environment_;
+  EventLoop& loop_;
+  const Callbacks callbacks_;
+  ContextChecker checker_;
+  ContextChecker::Reference reference_;  // While its input is being made.
+  std::optional<TaskThread> reader_thread_;
+};
+
+// Identifies the environment of this process.
+uint32_t ComputeMasterEnvironmentId();
+
+// Returns the first of the saved `units` whose result has a nonzero number, or else the first. Its input is
+// not set.
+ContextChecker::Reference ReadReference(ResultReader& reader, const RangeSet& units);
+
+}  // namespace metacomm

@@ -1,0 +1,32 @@
+// The messages by which a context computes a saved unit again (docs/internals/contexts.md). Between a gateway
+// and the master, they travel like those of admission.
+#pragma once
+
+#include "ensemble/context/reproduction.h"
+
+namespace metacomm {
+
+// From a worker to each gateway, when it connects.
+struct ContextAnnouncement {
+  uint32_t context_id = 0;
+  METACOMM_FIELDS(context_id)
+};
+
+// From the master to any worker of the context. It replaces the context's earlier task.
+struct ContextTask {
+  uint64_t id = 0;
+  uint32_t context_id = 0;
+  uint64_t unit_id = 0;
+  ReproductionStage stage = ReproductionStage::kFirst;
+  SharedBytes tail;  // The packed input.
+  METACOMM_FIELDS(id, context_id, unit_id, stage)
+};
+
+struct ContextResult {
+  uint64_t task_id = 0;
+  uint32_t context_id = 0;
+  std::optional<ValueSample> sample;  // As in Reproduction::AddExecution.
+  METACOMM_FIELDS(task_id, context_id, sample)
+};
+
+}  // namespace metacomm

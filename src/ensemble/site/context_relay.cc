@@ -1,0 +1,55 @@
+#include "ensemble/site/context_relay.h"
+
+namespace metacomm {
+namespace {
+
+// One exit for a fresh process, and three failed attempts.
+constexpr int kMaxExitCount = 4;
+
+}  // namespace
+
+void ContextRelay::AssignTask(Context& context, uint64_t connection) {
+  context.assigned_connection = connection;
+  // In the class of the description, so that a fresh worker has the task before its first unit.
+  environment_.Send(connection, TrafficClass::kBulk, context.task.value());
+}
+
+void ContextRelay::HandleTask(const ContextTask& task) {
+  Context& context = contexts_[task.context_id];
+  const bool is_repeated = context.task && context.task->id == task.id;
+  context.task = task;
+  if (!is_repeated) context.exit_count = 0;
+  if (context.connections.empty()) return;
+  // A worker that has not answered may hang.
+  const auto next = context.connections.lower_bound(context.assigned_connection + (is_repeated ? 1 : 0));
+  AssignTask(context, next != context.connections.end() ? *next : *context.connections.begin());
+}
+
+bool ContextRelay::HandleWorkerMessage(uint64_t connection, const Message& message) {
+  if (const auto* announcement = std::get_if<ContextAnnouncement>(&message)) {
+    context_ids_[connection] = announcement->context_id;
+    Context& context = contexts_[announcement->context_id];
+    const bool is_assigned = context.connections.contains(context.assigned_connection);
+    context.connections.insert(connection);
+    if (context.task && !is_assigned) AssignTask(context, connection);
+    return true;
+  }
+  const auto* result = std::get_if<ContextResult>(&message);
+  if (result == nullptr) return false;
+  std::optional<ContextTask>& task = contexts_[result->context_id].task;
+  if (task && task->id == result->task_id) task.reset();
+  send_to_master_(*result);
+  return true;
+}
+
+void ContextRelay::RemoveWorker(uint64_t connection) {
+  const auto id = context_ids_.extract(connection);
+  if (!id) return;
+  Context& context = contexts_[id.mapped()];
+  context.connections.erase(connection);
+  if (context.task && context.assigned_connection == connection && ++context.exit_count == kMaxExitCount)
+    send_to_master_({std::exchange(context.task, std::nullopt)->id, id.mapped()});
+  if (!context.task && context.connections.empty()) contexts_.erase(id.mapped());
+}
+
+}  // namespace metacomm

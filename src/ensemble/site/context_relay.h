@@ -1,0 +1,38 @@
+#pragma once
+
+#include <functional>
+
+#include "ensemble/site/gateway_environment.h"
+
+namespace metacomm {
+
+// Gives each ContextTask to a worker of its context, and returns the result to the master. If that worker
+// exits, as it does to get a fresh process, the next one that connects gets the task. The master repeats a
+// task that is lost.
+class ContextRelay {
+ public:
+  ContextRelay(GatewayEnvironment& environment, std::function<void(const ContextResult&)> send_to_master)
+      : environment_(environment), send_to_master_(std::move(send_to_master)) {}
+
+  void HandleTask(const ContextTask& task);
+  // Returns false unless `message` is a ContextAnnouncement or a ContextResult.
+  bool HandleWorkerMessage(uint64_t connection, const Message& message);
+  void RemoveWorker(uint64_t connection);
+
+ private:
+  struct Context {
+    std::set<uint64_t> connections;
+    std::optional<ContextTask> task;
+    uint64_t assigned_connection = 0;  // The latest that got a task.
+    int exit_count = 0;                // Of the workers that had `task`.
+  };
+
+  void AssignTask(Context& context, uint64_t connection);
+
+  GatewayEnvironment& environment_;
+  std::function<void(const ContextResult&)> send_to_master_;
+  std::map<uint32_t, Context> contexts_;
+  std::map<uint64_t, uint32_t> context_ids_;  // By connection.
+};
+
+}  // namespace metacomm
