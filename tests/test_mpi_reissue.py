@@ -1,5 +1,6 @@
 """Re-issue for MPI programs that know nothing of failures (docs/mpi-reissue.md)."""
 
+import collections
 import os
 import signal
 
@@ -24,6 +25,8 @@ LATE_CRASHES = ["task:60:1", "task:100:2", "after:119:1", "task:143:1", "barrier
 @pytest.fixture
 def start_job(workspace, compile_program):
     def start(*arguments, table=None, **settings):
+        if "stamped" in arguments:
+            settings.setdefault("result_tolerance", 1e9)  # An answer has the process id.
         configuration = workspace.write_three_site_configuration(
             mpi_reissue=TABLE | (table or {}), **settings
         )
@@ -75,12 +78,23 @@ def test_master_sees_each_answer_once(workspace, start_job, form, table, crashes
         assert (workspace.directory / f"{point}-{number}-{int(count) - 1}").exists()
 
 
-def test_only_the_unanswered_task_runs_again_after_a_crash_during_replay(workspace, start_job):
+def test_only_the_last_two_tasks_run_again_after_a_crash_during_replay(workspace, start_job):
     replay_crashes = [f"replay:{rank}:1" for rank in range(1, 7)]
     job = start_job("task:19:1", *replay_crashes, table={"result_messages": 1})
     job.wait_for_exit(0)
-    assert sorted(task for task, _ in read_executions(workspace)) == sorted([*range(24), 19])
+    counts = collections.Counter(task for task, _ in read_executions(workspace))
+    # The worker also reproduces its last answer, if it has given one.
+    assert counts.pop(19) == 2
+    assert sorted(counts) == [task for task in range(24) if task != 19] and sum(counts.values()) <= 24
     assert len(list(workspace.directory.glob("replay-*"))) == 1
+
+
+def test_restarted_worker_must_reproduce_its_last_answer(start_job):
+    job = start_job(
+        "long_answers", "stamped", "ordinal:2:1", table={"result_messages": 3}, result_tolerance=0
+    )
+    job.wait_for_exit(1)
+    assert "does not reproduce its last answer" in job.read_output()
 
 
 @pytest.mark.parametrize("form", ["plain", "probes_first"])

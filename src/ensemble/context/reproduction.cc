@@ -65,7 +65,8 @@ void Reproduction::End(bool is_significant) {
   if (is_significant && !differences.empty())
     outcome_.difference = std::ranges::max(differences | std::views::values);
   std::vector<std::string> files = ListDifferentFiles(reference_, first_sample_);
-  std::erase(files, kStandardOutputField);
+  // A standard output that is not the only result is a log.
+  if (!MeasureDifferences(reference_, first_sample_).empty()) std::erase(files, kStandardOutputField);
   if (differences.empty() && !files.empty())
     outcome_.description = fmt::format("the bytes of {}", fmt::join(files, ", "));
 }

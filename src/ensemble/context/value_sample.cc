@@ -190,7 +190,8 @@ std::map<std::string, double> MeasureDifferences(const ValueSample& reference, c
 std::vector<std::string> ListDifferentFiles(const ValueSample& reference, const ValueSample& sample) {
   std::vector<std::string> paths;
   for (const auto& [path, field] : reference) {
-    if (field.values.empty() && field.checksum != GetField(sample, path).checksum) paths.push_back(path);
+    const FieldSample& other = GetField(sample, path);
+    if (field.checksum != other.checksum && field.values == other.values) paths.push_back(path);
   }
   return paths;
 }

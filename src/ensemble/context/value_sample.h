@@ -34,7 +34,7 @@ bool HasNonzeroNumber(const ValueSample& sample);
 // With a `tolerance`, it omits the fields that are within it.
 std::map<std::string, double> MeasureDifferences(const ValueSample& reference, const ValueSample& sample,
                                                  std::optional<double> tolerance = std::nullopt);
-// Returns the fields without numbers, such as files, whose contents differ.
+// Returns the files that differ, and the texts that differ only outside their numbers.
 std::vector<std::string> ListDifferentFiles(const ValueSample& reference, const ValueSample& sample);
 // Returns "depth by 9.1%, flow by 0.2%" for the largest of `differences`.
 std::string FormatDifferences(const std::map<std::string, double>& differences);

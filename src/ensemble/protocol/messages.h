@@ -9,8 +9,8 @@
 
 #include "ensemble/protocol/admission.h"
 #include "ensemble/protocol/checkpoint_messages.h"
-#include "ensemble/protocol/duration_index.h"
 #include "ensemble/protocol/context_messages.h"
+#include "ensemble/protocol/duration_index.h"
 #include "ensemble/protocol/input_store.h"
 #include "ensemble/protocol/shared_file_messages.h"
 #include "ensemble/protocol/transfer_model.h"

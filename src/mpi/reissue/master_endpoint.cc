@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <cmath>
 #include <cstdio>
 
 #include "datatype/packed_value.h"
@@ -230,9 +231,7 @@ class MasterEndpoint final : public ReissueEndpoint {
 
   void RecordOutput(Worker& worker, const WorkerHeader& header, const Block& block) {
     Envelope envelope = header.envelope;
-    worker.log.RecordOutput(header.role, envelope,
-                            block.type ? GetPortableMessageSize(*block.type, block.bytes.size()) : 0,
-                            header.checksum);
+    worker.log.RecordOutput(header.role, envelope, block, header.checksum);
     if (header.role == MessageRole::kResult) worker.lacked_tasks_at_result = worker.process->lacks_tasks;
     if (header.role != MessageRole::kResult) ++worker.process->received_other_count;
     if (header.role == MessageRole::kFinalize) {
@@ -265,7 +264,7 @@ class MasterEndpoint final : public ReissueEndpoint {
   void HandleHello(Worker& worker, Incarnation incarnation) {
     if (worker.process) HandleDeath(worker);
     worker.process = std::make_unique<Process>(Process{incarnation, worker.log.has_omitted_tasks()});
-    const std::vector<Step> steps = worker.log.MakeReplay();
+    const std::vector<Step> steps = worker.log.MakeReplay(!trial_ && std::isfinite(job_.result_tolerance));
     SendControl(worker, {.kind = MasterHeader::Kind::kWelcome,
                          .position = steps.size(),
                          .history = {{worker.log.has_started_tasks() && !trial_,

@@ -1,5 +1,11 @@
 #include "mpi/reissue/replay.h"
 
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "ensemble/context/value_sample.h"
+
 namespace metacomm::mpi {
 namespace {
 
@@ -167,7 +173,24 @@ MessageRole Replay::ClassifyOutput(const Envelope& envelope) const {
   return envelope.HasDeclaredTag(rules_.result_tags) ? MessageRole::kResult : MessageRole::kOther;
 }
 
-bool Replay::SuppressOutput(MessageRole role, const Envelope& envelope, uint64_t checksum) {
+void Replay::CompareResults(const Block& expected, const Block& block) {
+  if (!expected.type || std::isinf(result_tolerance_)) return;
+  const ValueSample reference = SampleValues(*expected.type, expected.bytes);
+  const ValueSample sample = block.type ? SampleValues(*block.type, block.bytes) : ValueSample();
+  const auto differences = MeasureDifferences(reference, sample, result_tolerance_);
+  if (differences.empty() && ListDifferentFiles(reference, sample).empty()) return;
+  has_failed_repetition_ = true;
+  if (rules_.is_trial) return;
+  ThrowMisuse(
+      fmt::format("does not reproduce its last answer: it changes {}. The answer depends on earlier tasks, "
+                  "such as a set-up "
+                  "message (see prologue_messages) or a random stream. If that does not matter, set "
+                  "result_tolerance = inf",
+                  differences.empty() ? "its bytes" : FormatDifferences(differences)));
+}
+
+bool Replay::SuppressOutput(MessageRole role, const Envelope& envelope, const Block& block,
+                            uint64_t checksum) {
   if (role == MessageRole::kResult && has_open_task_ && is_in_filler_) return true;
   const bool is_request = IsRequest(role, checksum);
   if (is_request && !has_open_task_ && std::exchange(has_surplus_request_, false)) return true;
@@ -187,6 +210,7 @@ bool Replay::SuppressOutput(MessageRole role, const Envelope& envelope, uint64_t
     ThrowDivergence();
   has_diverged_ |= role == MessageRole::kResult && has_open_task_ && expected->checksum != checksum;
   if (has_diverged_ && has_taken_new_task_) ThrowDivergence();
+  if (has_open_task_ && expected->checksum != checksum) CompareResults(expected->block, block);
   const uint64_t key = expected->id;
   expected_outputs_.erase(expected);
   PassObstacle(key);
@@ -206,16 +230,19 @@ void Replay::CheckNewOutput(MessageRole role, const Envelope& envelope, uint64_t
   if (IsRequest(role, checksum) && !is_answer_due) return;
   if (role != MessageRole::kResult || !is_answer_due) {
     ThrowMisuse("sends rank " + std::to_string(envelope.peer) + " a message with tag " +
-                std::to_string(envelope.tag) + " that is not a declared answer to a task" + consequence);
+                std::to_string(envelope.tag) + " that is not a declared answer to a task" + consequence +
+                (role == MessageRole::kResult
+                     ? "; if it is a part of one, set result_messages in [mpi_reissue]"
+                     : ""));
   }
   if (has_diverged_) ThrowDivergence();
 }
 
-bool Replay::CheckOutput(MessageRole role, const Envelope& envelope, uint64_t checksum) {
+bool Replay::CheckOutput(MessageRole role, const Envelope& envelope, const Block& block, uint64_t checksum) {
   const bool is_result = role == MessageRole::kResult;
   if (is_result && !has_taken_task_) opening_checksums_.insert(checksum);
   if (is_result && has_open_task_) ++result_count_;
-  const bool is_new = !SuppressOutput(role, envelope, checksum);
+  const bool is_new = !SuppressOutput(role, envelope, block, checksum);
   if (is_new) CheckNewOutput(role, envelope, checksum);
   if (is_result) {
     owed_result_count_ -= std::min<uint64_t>(owed_result_count_, 1);

@@ -34,8 +34,8 @@ class Replay {
   };
 
   // `deliver` may call HandleMatch.
-  Replay(const MpiReissueRules& rules, const History& history, Deliverer deliver)
-      : rules_(rules), history_(history), deliver_(std::move(deliver)) {}
+  Replay(const MpiReissueRules& rules, double result_tolerance, const History& history, Deliverer deliver)
+      : rules_(rules), result_tolerance_(result_tolerance), history_(history), deliver_(std::move(deliver)) {}
 
   void AddStep(Step step);
   void HandleMatch(Receipt receipt);
@@ -46,7 +46,7 @@ class Replay {
 
   MessageRole ClassifyOutput(const Envelope& envelope) const;
   // Returns false if the output is suppressed. Throws if it may depend on the omitted tasks.
-  bool CheckOutput(MessageRole role, const Envelope& envelope, uint64_t checksum);
+  bool CheckOutput(MessageRole role, const Envelope& envelope, const Block& block, uint64_t checksum);
 
   // Whether an output is one of the results that preceded the first task.
   bool IsRequest(MessageRole role, uint64_t checksum) const {
@@ -60,8 +60,8 @@ class Replay {
   bool has_unanswered_task() const { return has_open_task_ && result_count_ == 0; }
   // The results since the latest task message.
   uint64_t result_count() const { return result_count_; }
-  // Whether one of them differs from what an earlier process sent.
-  bool has_diverged() const { return has_diverged_; }
+  // Whether a repeated result differs beyond the tolerance, which is fatal except in a trial.
+  bool has_failed_repetition() const { return has_failed_repetition_; }
   // Whether it has asked for no message since its latest result, although its loop counts no tasks.
   bool has_stopped_at_result() const { return !has_stalled_since_result_ && !has_taken_filler_; }
 
@@ -76,10 +76,12 @@ class Replay {
   void OpenTask(bool is_filler, bool is_replayed);
   void CheckAnswerLength() const;
   bool DeliverFiller(const Stall& stall);
-  bool SuppressOutput(MessageRole role, const Envelope& envelope, uint64_t checksum);
+  void CompareResults(const Block& expected, const Block& block);
+  bool SuppressOutput(MessageRole role, const Envelope& envelope, const Block& block, uint64_t checksum);
   void CheckNewOutput(MessageRole role, const Envelope& envelope, uint64_t checksum) const;
 
   const MpiReissueRules& rules_;
+  const double result_tolerance_;
   const History history_;
   const Deliverer deliver_;
   std::deque<Step> withheld_steps_;
@@ -108,7 +110,8 @@ class Replay {
   bool has_taken_task_ = false;
   bool has_taken_new_task_ = false;  // One that no earlier process is known to have taken.
   bool has_open_task_ = false;
-  bool has_diverged_ = false;
+  bool has_diverged_ = false;  // A result since the latest task message differs in any bit.
+  bool has_failed_repetition_ = false;
 };
 
 }  // namespace metacomm::mpi

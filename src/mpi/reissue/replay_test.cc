@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
+
 #include "mpi/common/error.h"
 #include "mpi/reissue/worker_log.h"
 
@@ -10,6 +12,12 @@ namespace {
 
 constexpr int kTaskTag = 1, kResultTag = 2, kOtherTag = 3;
 
+// A result has its checksum as its value.
+Block MakeBlock(uint64_t value) {
+  return {Type::MakeScalar(CType::kUint64, GetNativeAbi()),
+          SharedBytes::Copy({reinterpret_cast<const uint8_t*>(&value), sizeof value})};
+}
+
 // The log is written as a first process would cause it; the replay belongs to the second.
 class ReplayTest : public testing::Test {
  protected:
@@ -17,14 +25,14 @@ class ReplayTest : public testing::Test {
   void LogTask(std::initializer_list<uint64_t> result_checksums) {
     log_.RecordConsumption(LogInput(kTaskTag));
     for (const uint64_t checksum : result_checksums)
-      log_.RecordOutput(MessageRole::kResult, {.tag = kResultTag}, 4, checksum);
+      log_.RecordOutput(MessageRole::kResult, {.tag = kResultTag}, MakeBlock(checksum), checksum);
   }
 
-  void Restart() {
+  void Restart(double tolerance = INFINITY) {
     replay_.emplace(
-        rules_, Replay::History{log_.has_started_tasks()},
+        rules_, tolerance, Replay::History{log_.has_started_tasks()},
         [this](const Step& input, Receipt receipt) { receipts_[input.envelope.tag].push_back(receipt); });
-    for (Step& step : log_.MakeReplay()) replay_->AddStep(std::move(step));
+    for (Step& step : log_.MakeReplay(std::isfinite(tolerance))) replay_->AddStep(std::move(step));
   }
   void TakeTask() {
     if (receipts_[kTaskTag].empty())
@@ -39,7 +47,7 @@ class ReplayTest : public testing::Test {
   }
   // Returns whether rank 0 gets it.
   bool SendResult(uint64_t checksum) {
-    return replay_->CheckOutput(MessageRole::kResult, {.tag = kResultTag}, checksum);
+    return replay_->CheckOutput(MessageRole::kResult, {.tag = kResultTag}, MakeBlock(checksum), checksum);
   }
 
   MpiReissueRules rules_{.task_tags = {kTaskTag}, .result_tags = {kResultTag}};
@@ -56,6 +64,20 @@ TEST_F(ReplayTest, PollingDuringATaskDoesNotSuppressItsAnswer) {
   TakeTask();
   PollForTask();
   EXPECT_TRUE(SendResult(20));
+}
+
+TEST_F(ReplayTest, LastAnswerMustBeReproducedWithinTheTolerance) {
+  for (const uint64_t value : {500, 1000}) LogTask({value});
+  LogTask({});
+  Restart(0.01);
+  TakeTask();
+  EXPECT_FALSE(SendResult(1005));
+  TakeTask();
+  EXPECT_TRUE(SendResult(30));
+
+  Restart(0.001);
+  TakeTask();
+  EXPECT_THROW(SendResult(1005), MpiError);
 }
 
 TEST_F(ReplayTest, FillerMayHaveAnyNumberOfResults) {

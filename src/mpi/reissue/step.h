@@ -49,7 +49,7 @@ struct Step {
   Envelope envelope;
   uint64_t count = 0;
   uint64_t checksum = 0;  // Of a result's tag and payload.
-  Block block;            // Of an input; sent separately.
+  Block block;            // Of an input, or of a result that must be reproduced; sent separately.
   METACOMM_FIELDS(kind, role, id, is_replayed, is_ordered, envelope, count, checksum)
 };
 

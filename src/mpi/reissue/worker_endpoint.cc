@@ -94,8 +94,8 @@ class WorkerEndpoint final : public ReissueEndpoint {
     const bool is_result = role == MessageRole::kResult;
     const uint64_t checksum =
         is_result ? ComputePortableChecksum(block.type.get(), block.bytes, envelope.tag) : 0;
-    if (!replay_->CheckOutput(role, envelope, checksum)) {
-      if (rules_.is_trial && replay_->has_diverged()) SendHeader({.kind = WorkerHeader::Kind::kDivergence});
+    if (!replay_->CheckOutput(role, envelope, block, checksum)) {
+      if (replay_->has_failed_repetition()) SendHeader({.kind = WorkerHeader::Kind::kDivergence});
       return false;
     }
     const bool is_partial = is_result && replay_->has_open_task() && rules_.result_message_count > 1 &&
@@ -122,10 +122,11 @@ class WorkerEndpoint final : public ReissueEndpoint {
     switch (header.kind) {
       case MasterHeader::Kind::kWelcome:
         replay_size_ = header.position;
-        replay_.emplace(rules_, header.history.value(), [this](const Step& input, Receipt receipt) {
-          ++delivery_count_;
-          environment_.deliver(input.envelope, input.block, receipt);
-        });
+        replay_.emplace(rules_, environment_.process.job.result_tolerance, header.history.value(),
+                        [this](const Step& input, Receipt receipt) {
+                          ++delivery_count_;
+                          environment_.deliver(input.envelope, input.block, receipt);
+                        });
         if (auto first = early_steps_.extract(0)) AddStep(0, std::move(first.mapped()));
         return;
       case MasterHeader::Kind::kStep:

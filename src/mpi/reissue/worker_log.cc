@@ -53,12 +53,16 @@ void WorkerLog::CutTasksIfAnswered() {
 
 void WorkerLog::CutOpenTasks() {
   const OpenTasks tasks = *std::exchange(open_tasks_, std::nullopt);
-  if (++answer_count_ > max_cut_count_ || tasks.has_other_steps) return;
-  std::vector<Step> fillers;
-  for (size_t index = tasks.first_index; index < trace_.size(); ++index) {
-    Step& step = trace_[index].step;
-    if (step.kind == Step::Kind::kInput) fillers.push_back(std::move(step));
+  if (++answer_count_ > max_cut_count_) return;
+  std::vector<Step> last_task;
+  for (auto& [step, unused] : std::span(trace_).subspan(tasks.first_index)) {
+    if (!tasks.has_other_steps) {
+      last_task.push_back(std::move(step));
+    } else if (step.kind == Step::Kind::kOutput) {
+      step.block = {};
+    }
   }
+  if (tasks.has_other_steps) return;
   trace_.resize(tasks.first_index);
   if (trace_.empty() || trace_.back().step.kind != Step::Kind::kGap) {
     DropSupersededSteps();
@@ -66,7 +70,7 @@ void WorkerLog::CutOpenTasks() {
   }
   Entry& gap = trace_.back();
   gap.step.count += tasks.input_count;
-  gap.fillers = std::move(fillers);
+  gap.last_task = std::move(last_task);
   has_omitted_tasks_ = true;
 }
 
@@ -124,10 +128,11 @@ void WorkerLog::RecordConsumption(uint64_t id) {
   trace_.push_back({std::move(input.mapped())});
 }
 
-void WorkerLog::RecordOutput(MessageRole role, const Envelope& envelope, uint64_t portable_size,
-                             uint64_t checksum) {
+void WorkerLog::RecordOutput(MessageRole role, const Envelope& envelope, Block block, uint64_t checksum) {
   Step step{.kind = Step::Kind::kOutput, .role = role, .envelope = envelope, .checksum = checksum};
   if (role != MessageRole::kResult) return AppendOtherStep(std::move(step));
+  const uint64_t portable_size = block.type ? GetPortableMessageSize(*block.type, block.bytes.size()) : 0;
+  if (open_tasks_) step.block = std::move(block);
   trace_.push_back({std::move(step)});
   if (has_started_tasks_) answers_.RecordResult(envelope.tag, portable_size, checksum);
   if (!open_tasks_) return;
@@ -156,21 +161,35 @@ std::optional<LastAnswer> WorkerLog::FindLastAnswer() const {
   return unconsumed_inputs_.empty() ? answers_.current() : std::nullopt;
 }
 
-std::vector<Step> WorkerLog::MakeReplay() const {
+std::vector<WorkerLog::Entry> WorkerLog::RestoreLastCutTask() const {
+  const auto gap = std::find_if(trace_.rbegin(), trace_.rend(),
+                                [](const Entry& entry) { return entry.step.kind == Step::Kind::kGap; });
+  if (gap == trace_.rend()) return trace_;
+  std::vector<Entry> trace(trace_.begin(), gap.base());
+  trace.back().step.count -= std::ranges::count(gap->last_task, Step::Kind::kInput, &Step::kind);
+  for (const Step& step : gap->last_task) trace.push_back({step});
+  trace.insert(trace.end(), gap.base(), trace_.end());
+  return trace;
+}
+
+std::vector<Step> WorkerLog::MakeReplay(bool repeats_answered_task) const {
+  const std::vector<Entry> trace = repeats_answered_task ? RestoreLastCutTask() : trace_;
   // By id, apart for tasks and other inputs. A program may complete its receives in any order, but they must
   // match as they did, so no input overtakes an earlier one of its kind.
   std::array<std::map<uint64_t, const Step*>, 2> remaining;
   const auto get_remaining = [&](const Step& input) -> auto& {
     return remaining[input.role == MessageRole::kTask];
   };
-  for (const Entry& entry : trace_) {
+  for (const Entry& entry : trace) {
     if (entry.step.kind == Step::Kind::kInput) get_remaining(entry.step)[entry.step.id] = &entry.step;
   }
   for (const auto& [id, input] : unconsumed_inputs_) get_remaining(input)[id] = &input;
 
   std::vector<Step> steps;
-  for (const auto& [step, fillers] : trace_) {
-    for (const Step& filler : fillers) steps.emplace_back(filler).kind = Step::Kind::kFiller;
+  for (const auto& [step, last_task] : trace) {
+    for (const Step& filler : last_task) {
+      if (filler.kind == Step::Kind::kInput) steps.emplace_back(filler).kind = Step::Kind::kFiller;
+    }
     if (step.kind != Step::Kind::kInput) {
       steps.push_back(step);
       continue;

@@ -25,10 +25,12 @@ class WorkerLog {
   const Step* FindUnconsumedInput(uint64_t id) const;
   // Throws kProtocol if no such input is unconsumed.
   void RecordConsumption(uint64_t id);
-  void RecordOutput(MessageRole role, const Envelope& envelope, uint64_t portable_size, uint64_t checksum);
+  // `block` must own its bytes. It is kept while it is a part of the latest answer.
+  void RecordOutput(MessageRole role, const Envelope& envelope, Block block, uint64_t checksum);
 
-  // The steps for a new process, unconsumed inputs included.
-  std::vector<Step> MakeReplay() const;
+  // The steps for a new process, unconsumed inputs included. With `repeats_answered_task`, the latest gap
+  // ends before its last task, so that the process must reproduce that answer.
+  std::vector<Step> MakeReplay(bool repeats_answered_task) const;
   // The first message of the oldest task that lacks results, or null.
   const Step* FindUnansweredTask() const;
   // The same, or else of a task whose answer may be incomplete.
@@ -45,7 +47,7 @@ class WorkerLog {
  private:
   struct Entry {
     Step step;
-    std::vector<Step> fillers;  // Of a gap.
+    std::vector<Step> last_task;  // Of a gap: the inputs, which are its fillers, and the results.
   };
   // The tasks that the worker has taken since it last had none.
   struct OpenTasks {
@@ -61,6 +63,7 @@ class WorkerLog {
   bool AreOpenTasksAnswered() const;
   void CutTasksIfAnswered();
   void CutOpenTasks();
+  std::vector<Entry> RestoreLastCutTask() const;
   void AppendOtherStep(Step step);
   void DropSupersededSteps();
 
