@@ -21,9 +21,12 @@ struct CommandRegistration {
 // Adds the positional words "PROGRAM ARGUMENT...". Those that follow "--" are stored exactly as given.
 CLI::Option* AddProgramOption(CLI::App& command, std::vector<std::string>& program);
 
-inline void AddAcceptChangesOption(CLI::App& command, bool& accepts_changes) {
+inline void AddRevisionOptions(CLI::App& command, bool& accepts_changes, bool& recomputes) {
   command.add_flag("--accept-changes", accepts_changes,
                    "Resume with another program, arguments or inputs, as the next revision");
+  command.add_flag_callback(
+      "--recompute", [&] { accepts_changes = recomputes = true; },
+      "Like --accept-changes, but compute the saved units again too");
 }
 
 }  // namespace metacomm

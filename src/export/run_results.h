@@ -36,6 +36,7 @@ class RunResults {
   // By type id; includes job_layout().
   const std::map<uint64_t, ResultLayout>& layouts() const { return layouts_; }
   const ResultLayout& GetLayout(uint64_t type_id) const;
+  const std::vector<std::string>& site_names() const { return site_names_; }
   // Returns the index as text if the job description is not readable.
   std::string GetSiteName(SiteIndex site) const;
 

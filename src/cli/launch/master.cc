@@ -8,7 +8,7 @@ CommandAction DefineMaster(CLI::App& command) {
   const auto options = std::make_shared<ManualStartOptions>();
   AddManualOptions(command, *options, "--output", "Output directory");
   command.get_option("--output")->required();
-  AddAcceptChangesOption(command, options->accepts_changes);
+  AddRevisionOptions(command, options->accepts_changes, options->recomputes);
   AddAdoptOption(command, options->adopts_run);
   AddProgramOption(command, options->program);
   return [options] {

@@ -9,7 +9,7 @@ CommandAction DefineNode(CLI::App& command) {
   AddManualOptions(command, *options, "--output", "The output directory on master_host; local data elsewhere")
       ->required();
   command.get_option("--output")->required();
-  AddAcceptChangesOption(command, options->accepts_changes);
+  AddRevisionOptions(command, options->accepts_changes, options->recomputes);
   AddAdoptOption(command, options->adopts_run);
   AddTimeLimitOption(command, *options);
   AddProgramOption(command, options->program);

@@ -42,7 +42,7 @@ std::function<RunOptions()> AddJobOptions(CLI::App& command) {
   command
       .add_option("--unit-timeout", arguments->unit_timeout, "End an attempt after this time, as a failure")
       ->type_name("DURATION");
-  AddAcceptChangesOption(command, options.accepts_changes);
+  AddRevisionOptions(command, options.accepts_changes, options.recomputes);
   command.add_flag("--quiet", options.is_quiet, "Show no progress");
   AddProgramOption(command, options.program);
   return [arguments, apply_table_options = AddTableOptions(command)] {

@@ -4,6 +4,7 @@
 
 #include "base/quantity.h"
 #include "base/system/executable.h"
+#include "cli/launch/saved_result_check.h"
 #include "ensemble/master/generations/retry_request.h"
 #include "launcher/supervisor/control.h"
 #include "launcher/supervisor/row_append.h"
@@ -133,7 +134,10 @@ void ConfigureTableRun(const TableArguments& arguments, RunOptions& options) {
                                .site_counts = CountSiteResults(directory, rows)};
       QueueCommand(directory, {.kind = SteeringCommand::Kind::kRetry, .retry = retry});
     };
-    InstallTableJob(*job, directory, {may_append, accepts_changes, retry_rows});
+    const auto find_rejected_results = [&] {
+      return FindRejectedResults(job->definition, directory, !accepts_changes);
+    };
+    InstallTableJob(*job, directory, {may_append, accepts_changes, retry_rows, find_rejected_results});
     StoreInputFiles(job->definition, directory);
     // For workers that are started by hand.
     ReplaceFile(directory / kProgramFile, fmt::format("{}\n", fmt::join(program, " ")));

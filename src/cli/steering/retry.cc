@@ -1,7 +1,9 @@
 // `metacomm retry`: files a request that the master applies (docs/revisions.md).
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <iostream>
 
 #include "cli/command.h"
@@ -14,7 +16,7 @@ namespace {
 
 struct RetryArguments {
   std::string directory;
-  std::optional<std::string> unit_list;
+  std::optional<std::string> unit_list, site_name;
   RetryRequest request;
 };
 
@@ -54,13 +56,36 @@ GenerationRecord ConfirmRetry(const LogState& state, RetryRequest& request) {
   return plan.generation;
 }
 
+RangeSet ListSiteResults(RunResults& results, const std::string& site_name) {
+  RangeSet units;
+  bool is_known = std::ranges::count(results.site_names(), site_name) > 0;
+  // The configuration may no longer have a site that has failed its check.
+  for (const auto& [id, context] : results.state().contexts.contexts()) {
+    is_known |= context.record.site == site_name;
+    if (context.record.site == site_name) units.Insert(context.units);
+  }
+  if (!is_known) {
+    throw Error(ErrorCode::kInvalidArgument, fmt::format("--site: the job has no site {}; it has {}",
+                                                         site_name, fmt::join(results.site_names(), ", ")));
+  }
+  results.reader().ScanResults(results.state().saved_units,
+                               [&](uint64_t unit_id, const StoredResult& result) {
+                                 if (results.GetSiteName(result.site) == site_name) units.Insert(unit_id);
+                               });
+  return units;
+}
+
 int RunRetry(RetryArguments arguments) {
   CheckOutputDirectory(arguments.directory);
-  const RunResults results(arguments.directory);
+  RunResults results(arguments.directory);
   const LogState& state = results.state();
   RetryRequest& request = arguments.request;
-  if (arguments.unit_list)
-    request.unit_ranges = ParseUnitList(*arguments.unit_list, results.unit_count()).ranges();
+  if (arguments.unit_list || arguments.site_name) {
+    RangeSet units =
+        arguments.unit_list ? ParseUnitList(*arguments.unit_list, results.unit_count()) : state.saved_units;
+    if (arguments.site_name) units = units.Intersect(ListSiteResults(results, *arguments.site_name));
+    request.unit_ranges = units.ranges();
+  }
   if (request.revision > state.generations.GetRevision()) {
     throw Error(ErrorCode::kInvalidArgument, fmt::format("--revision {}: the job's latest revision is {}",
                                                          *request.revision, state.generations.GetRevision()));
@@ -84,6 +109,7 @@ CommandAction DefineRetry(CLI::App& command) {
   command.add_option("directory", arguments->directory, "Output directory")->required();
   command.add_option("--units", arguments->unit_list, "These units, saved ones too, such as 0-99,250")
       ->type_name("LIST");
+  command.add_option("--site", arguments->site_name, "The units that this site has saved")->type_name("NAME");
   command.add_option("--revision", arguments->request.revision, "The units of this revision, saved ones too")
       ->type_name("N")
       ->check(CLI::Range(1, INT32_MAX).description(""));

@@ -8,6 +8,7 @@
 #include "ensemble/master/run_stopped.h"
 #include "ensemble/observer/observer.h"
 #include "result_log/reader/verification.h"
+#include "result_log/state/completeness.h"
 
 namespace metacomm {
 namespace {
@@ -59,7 +60,12 @@ ExperimentGuard::ExperimentGuard(const ProcessContext& context, const EnsembleDe
 
 void ExperimentGuard::BeginGeneration(const GenerationRecord& generation) {
   if (node_ != nullptr) {
+    const bool is_new_revision = generation.revision != log_.state().generations.GetRevision();
     node_->BeginGeneration(generation);
+    // The next master discards the outcomes, before the program handles any.
+    if (is_new_revision && log_.state().steering.recomputes)
+      RunWhenDurable(
+          [] { throw RestartRequired("--recompute discards the outcomes of the previous revision"); });
   } else {
     log_.AppendGeneration(generation);
   }
@@ -89,9 +95,16 @@ void ExperimentGuard::ResolveSavedResults() {
   ApplyTolerance(log_, context_.job.result_tolerance);
   if (RangeSet units = SelectRejectedResults(state.contexts); !units.empty())
     BeginGeneration(PlanDiscard(state, std::move(units)));
-  RefuseDisputedResults(state.contexts);
+  if (!state.steering.recomputes || !revisions_.accepts_master_changes())
+    RefuseDisputedResults(state.contexts);
   if (revisions_.has_acceptance() && HasFailedResume(state.contexts, ComputeMasterEnvironmentId()))
     revisions_.BeginRevision();
+  if (state.steering.recomputes) {
+    RangeSet units(0, state.job.value().unit_count);
+    units.Erase(state.generations.SelectUnitsOfRevision(units, state.generations.GetRevision()));
+    units.Insert(AssessCompleteness(state).disputed_units);
+    if (!units.empty()) BeginGeneration(PlanDiscard(state, std::move(units)));
+  }
   for (const SiteDescription& site : context_.job.sites) {
     if (IsSiteRetried(state.contexts, site.name)) revisions_.ForgetSite(site.name);
   }

@@ -90,12 +90,13 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
       if (node_) Update([&](TimePoint) { node_->HandleCommit(sequence, point); });
       if (source_) source_->HandleCommit();
     };
+    // Before the wait for the replicas, during which the files of the shared input may be edited.
+    EnsembleDescription description = DescribeEnsemble(ensemble_);
     log_ = ResultLog::Open(loop_, context_,
                            {on_commit, [](const Error& error) { throw error; },
                             std::bind_front(&MasterProcess::ReportOpeningWait, this)},
                            directory.ReadRequestedSteering().accepts_loss);
     const SteeringState& steering = log_->state().steering;
-    EnsembleDescription description = DescribeEnsemble(ensemble_);
     guard_.emplace(context_, ensemble_, description, *log_, steering.acceptance_id);
     DiscardDependentOutcomes(*log_, directory, steering.accepts_loss,
                              ensemble_.plan_next_round || !log_->state().dependent_units.empty());

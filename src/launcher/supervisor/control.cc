@@ -103,10 +103,11 @@ void SubmitCommand(const Path& holder_directory, const SteeringCommand& command)
                           FormatDuration(timeout)));
 }
 
-void QueueLaunch(const Path& output_directory, bool accepts_changes) {
+void QueueLaunch(const Path& output_directory, bool accepts_changes, bool recomputes) {
   RemoveCancellations(output_directory);
   QueueCommand(output_directory, {.kind = SteeringCommand::Kind::kLaunch,
-                                  .value = accepts_changes ? GetUnixMicroseconds() : 0});
+                                  .value = accepts_changes ? GetUnixMicroseconds() : 0,
+                                  .recomputes = recomputes});
 }
 
 bool CancelJob(const Path& output_directory) {

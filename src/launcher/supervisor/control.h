@@ -14,7 +14,7 @@ void CheckOutputDirectory(const Path& path);
 void SubmitCommand(const Path& holder_directory, const SteeringCommand& command);
 
 // Before a launch: ends a cancellation, and says whether its master may begin a revision.
-void QueueLaunch(const Path& output_directory, bool accepts_changes);
+void QueueLaunch(const Path& output_directory, bool accepts_changes, bool recomputes);
 
 // Stops the job and waits until its processes have exited. Returns false if it was not running.
 bool CancelJob(const Path& output_directory);

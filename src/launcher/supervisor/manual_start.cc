@@ -100,7 +100,7 @@ class ForegroundRun {
     }
     WriteJobFiles(directory_ / kJobDirectory, ReadJobFiles(job_directory_, true));
     std::filesystem::remove(directory_ / kLaunchPlanFile);
-    QueueLaunch(directory_, options.accepts_changes);
+    QueueLaunch(directory_, options.accepts_changes, options.recomputes);
     const Config config = LoadConfig(job_directory_ / kConfigFile);
     run_ = SelectRun(directory_, {.config = config,
                                   .master_command = plans_.back().ranges.front().command,

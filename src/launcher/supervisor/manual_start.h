@@ -14,6 +14,7 @@ struct ManualStartOptions {
   bool adopts_run = false;  // --adopt.
   CommandLine program;
   bool accepts_changes = false;
+  bool recomputes = false;  // With accepts_changes: the outcomes of earlier revisions are discarded.
   std::optional<TimePoint> host_deadline;  // From --time-limit.
 };
 

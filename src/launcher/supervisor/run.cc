@@ -62,7 +62,7 @@ LaunchPlan PrepareLaunch(RunOptions options, PortReservation& reservation) {
   }
   const bool may_share_job = std::filesystem::exists(directory / kJobDirectory / kJobFile);
   if (options.prepare) options.prepare(directory);
-  QueueLaunch(directory, options.accepts_changes);
+  QueueLaunch(directory, options.accepts_changes, options.recomputes);
   for (const char* name : {kRunStatusFile, kProcessesFile, kHolderStateFile, kTakeoverFile})
     std::filesystem::remove(directory / name);
   for (const char* name : {kStandardOutputFile, kStandardErrorFile}) {

@@ -19,6 +19,7 @@ struct RunOptions : LaunchRequest {
   // the job. Such a run has no standard input, and shows nothing.
   std::function<bool(const JobStatus& status)> should_stop;
   bool accepts_changes = false;  // A resume that differs continues as the next revision.
+  bool recomputes = false;       // With accepts_changes: the outcomes of earlier revisions are discarded.
   bool adopts_run = false;       // --adopt.
   bool is_quiet = false;         // No progress and no summary of a successful run.
   bool is_mpiexec = false;       // The ranks need not call the library, and the exit status is a rank's.

@@ -27,6 +27,7 @@ void SteeringState::Apply(const SteeringCommand& command) {
       break;
     case kLaunch:
       acceptance_id = command.value;
+      recomputes = command.recomputes;
       accepts_loss = std::exchange(is_recovery_requested, false);
       is_cancelled = false;
       file_digests.clear();

@@ -7,6 +7,7 @@
 
 #include "result_log/reader/result_reader.h"
 #include "result_log/reader/verification.h"
+#include "result_log/state/completeness.h"
 #include "table/member/pinning/pinned_files.h"
 
 namespace metacomm {
@@ -65,6 +66,36 @@ RangeSet FindRowsWithChangedFiles(const TableJob& job, const std::string& output
     }
   }
   return rows;
+}
+
+bool HasAddedChecks(const MemberDefinition& definition, const std::string& output_directory) {
+  if (definition.check_command.empty() && !definition.requires_finite_values) return false;
+  try {
+    const std::optional<TableJob> previous = LoadTableJob(output_directory);
+    return previous && ((definition.requires_finite_values && !previous->definition.requires_finite_values) ||
+                        (!definition.check_command.empty() &&
+                         definition.check_command != previous->definition.check_command));
+  } catch (const Error&) {
+    return false;  // This start repairs the file.
+  }
+}
+
+// Retries the results that added checks reject, and drops those that are still on their way.
+void ApplyAddedChecks(const LogState& state, const TableResumeOptions& options) {
+  RangeSet units = options.find_rejected_results();
+  if (!units.empty() && !options.accepts_changes) {
+    throw Error(
+        ErrorCode::kInvalidArgument,
+        fmt::format("the saved result of unit {} does not pass the added --check or --require-finite, or "
+                    "lacks a file that the check reads. Remove the option, or add --accept-changes to "
+                    "compute such units again",
+                    units.front()));
+  }
+  if (!units.empty())
+    fmt::print(stderr, "metacomm: units {} do not pass the added check, and are computed again\n",
+               FormatUnitIds(units));
+  units.Insert(AssessCompleteness(state).missing_units);
+  if (!units.empty()) options.retry_rows(units);
 }
 
 }  // namespace
@@ -168,6 +199,7 @@ void InstallTableJob(const TableJob& job, const std::string& output_directory,
   }
   if (row_count < job.members.row_count() && !options.may_append && !options.accepts_changes)
     RefuseAddedRows(job, output_directory, row_count);
+  if (HasAddedChecks(job.definition, output_directory)) ApplyAddedChecks(*state, options);
   if (row_checksum.empty() && rows.empty()) return StoreTableJob(job, output_directory);
   if (!row_checksum.empty()) rows.Insert(FindChangedRows(job, output_directory, row_count));
   options.retry_rows(rows);

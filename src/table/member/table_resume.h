@@ -36,6 +36,8 @@ struct TableResumeOptions {
   bool accepts_changes = false;
   // Durably requests that these rows run again.
   std::function<void(const RangeSet& rows)> retry_rows;
+  // Returns the saved units that do not pass the job's checks: all of them only if changes are accepted.
+  std::function<RangeSet()> find_rejected_results;
 };
 
 // Stores `job` for the master. Throws kInvalidArgument, and changes nothing, if the log in `output_directory`

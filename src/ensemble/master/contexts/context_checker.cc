@@ -9,6 +9,7 @@
 
 #include "ensemble/context/environment.h"
 #include "ensemble/master/contexts/failed_contexts.h"
+#include "result_log/state/completeness.h"
 
 namespace metacomm {
 namespace {
@@ -36,14 +37,6 @@ std::string DescribeContext(const ContextRecord& record, const std::string& pred
 
 }  // namespace
 
-bool IsNewEnvironment(const ContextHistory& history, uint32_t master_environment_id) {
-  return !history.contexts().empty() &&
-         std::ranges::none_of(history.contexts() | std::views::values, [&](const auto& context) {
-           return context.record.master_environment_id == master_environment_id &&
-                  context.record.verdict != kFailed;
-         });
-}
-
 ContextChecker::ContextChecker(const JobDescription& job, ResultLog& log, Environment& environment,
                                uint32_t master_environment_id, bool accepts_changes, TimePoint now)
     : job_(job),
@@ -51,6 +44,7 @@ ContextChecker::ContextChecker(const JobDescription& job, ResultLog& log, Enviro
       environment_(environment),
       master_environment_id_(master_environment_id),
       accepts_changes_(accepts_changes),
+      was_finished_(AssessCompleteness(log.state()).missing_units.empty()),
       start_time_(now) {}
 
 std::optional<SiteIndex> ContextChecker::FindSite(const ContextRecord& record) const {
@@ -329,13 +323,21 @@ bool ContextChecker::AdvanceCheck(const ContextHistory::Context& context, const 
   return false;
 }
 
+// Whether the job has run in no context that a master with this environment has admitted.
+bool ContextChecker::IsNewEnvironment() const {
+  return std::ranges::none_of(history().contexts() | std::views::values, [&](const auto& context) {
+    return context.record.master_environment_id == master_environment_id_ &&
+           context.record.verdict != kFailed;
+  });
+}
+
 // A resume that has nothing to compute would otherwise end before any worker has shown its context.
 bool ContextChecker::IsAwaitingWorker(const Progress& progress) {
   if (IsPreflightResume()) {
     return std::ranges::none_of(history().contexts() | std::views::values,
                                 [&](const auto& context) { return context.record.epoch == log_.epoch(); });
   }
-  if (!IsNewEnvironment(history(), master_environment_id_)) return false;
+  if (!was_finished_ || !IsNewEnvironment()) return false;
   if (history().reference_units().Intersect(progress.open_units).empty()) return false;
   if (!worker_deadline_) worker_deadline_ = progress.now + kResponseTimeout;
   return progress.now < *worker_deadline_ && IsAffordable(job_.master_site, progress) &&
@@ -343,7 +345,7 @@ bool ContextChecker::IsAwaitingWorker(const Progress& progress) {
 }
 
 std::string ContextChecker::GetResumeWarning() const {
-  if (!worker_deadline_ || !IsNewEnvironment(history(), master_environment_id_)) return "";
+  if (!worker_deadline_ || !IsNewEnvironment()) return "";
   return "the results were saved with other environment variables, and no unit was computed again to compare";
 }
 

@@ -79,6 +79,7 @@ class ContextChecker {
   Duration GetUnitTime(SiteIndex site) const;
   Duration GetAllowedDelay(const Progress& progress, Duration remaining_time) const;
   bool IsAffordable(SiteIndex site, const Progress& progress) const;
+  bool IsNewEnvironment() const;
   bool IsAwaitingWorker(const Progress& progress);
   // These return whether a verdict is still expected.
   bool AdvanceCheck(const ContextHistory::Context& context, const Progress& progress);
@@ -91,6 +92,7 @@ class ContextChecker {
   Environment& environment_;
   const uint32_t master_environment_id_;
   const bool accepts_changes_;
+  const bool was_finished_;
   const TimePoint start_time_;
   std::map<uint32_t, Check> checks_;  // By context id, in checked_revision_.
   uint32_t checked_revision_ = 0;
@@ -102,8 +104,5 @@ class ContextChecker {
   TimePoint next_update_time_;
   std::optional<TimePoint> worker_deadline_;
 };
-
-// Whether the job has run, but in no context that a master with this environment has admitted.
-bool IsNewEnvironment(const ContextHistory& history, uint32_t master_environment_id);
 
 }  // namespace metacomm

@@ -1,0 +1,152 @@
+#include "ensemble/context/reproduction.h"
+
+#include <gmock/gmock.h>
+
+#include <cmath>
+#include <numeric>
+
+#include "datatype/scalar.h"
+#include "ensemble/context/environment.h"
+
+namespace metacomm {
+namespace {
+
+using Fields = std::map<std::string, std::vector<double>>;
+constexpr ScalarFormat kNativeDouble{Encoding::kBinary64, 8, kNativeByteOrder};
+
+ValueSample SampleFields(const Fields& values, CType c_type = CType::kDouble, const Abi& abi = {}) {
+  const TypePtr scalar = Type::MakeScalar(c_type, abi);
+  std::vector<Field> fields;
+  Bytes packed;
+  for (const auto& [name, elements] : values) {
+    fields.push_back({name, Type::MakeArray(scalar, {elements.size()})});
+    for (const double& element : elements) {
+      packed.resize(packed.size() + scalar->size());
+      EXPECT_TRUE(ConvertScalar(kNativeDouble, reinterpret_cast<const uint8_t*>(&element), scalar->format(),
+                                &packed[packed.size() - scalar->size()]));
+    }
+  }
+  return SampleValues(*Type::MakeRecord(fields), packed);
+}
+
+double MeasureTextDifference(std::string_view reference, std::string_view text) {
+  const TypePtr type = Type::MakeScalar(CType::kChar, Abi());
+  const auto sample_text = [&](std::string_view value) {
+    return SampleValues(*Type::MakeArray(type, {value.size()}), AsBytes(value));
+  };
+  return MeasureDifferences(sample_text(reference), sample_text(text))["result"];
+}
+
+// Without `scaled`, the input has nothing to scale.
+Reproduction::Outcome Reproduce(const Fields& reference, const Fields& first, const Fields& repeated,
+                                const std::optional<Fields>& scaled) {
+  Reproduction reproduction(SampleFields(reference), 1e-3);
+  for (const std::optional<Fields>& fields : {std::optional(first), std::optional(repeated), scaled}) {
+    if (reproduction.stage() == ReproductionStage::kEnded) break;
+    reproduction.AddExecution(fields ? std::optional(SampleFields(*fields)) : std::nullopt);
+  }
+  EXPECT_EQ(reproduction.stage(), ReproductionStage::kEnded);
+  return reproduction.outcome();
+}
+
+TEST(ValueSampleTest, FormatAndByteOrderAreNoDifference) {
+  const Fields fields = {{"depth", {0.5, 3, NAN}}};
+  EXPECT_EQ(
+      MeasureDifferences(SampleFields(fields), SampleFields(fields, CType::kLongDouble, ParseAbi("ppc32")))
+          .at("depth"),
+      0);
+}
+
+TEST(ValueSampleTest, FewMissingValuesAreLeftOutAndManyAreADifference) {
+  std::vector<double> depths(100, 2);
+  const ValueSample reference = SampleFields({{"depth", depths}});
+  depths[7] = NAN;
+  EXPECT_EQ(MeasureDifferences(reference, SampleFields({{"depth", depths}})).at("depth"), 0);
+  depths.assign(100, NAN);
+  EXPECT_EQ(MeasureDifferences(reference, SampleFields({{"depth", depths}})).at("depth"), 1);
+}
+
+TEST(ValueSampleTest, LargeFieldIsSampledInEveryColumn) {
+  constexpr size_t kWidth = 512;
+  std::vector<double> depths(kWidth * kWidth, 1);
+  const ValueSample reference = SampleFields({{"depth", depths}});
+  EXPECT_LE(reference.at("depth").values.size(), kMaxSampledElementCount);
+  for (size_t row = 0; row < kWidth; ++row) depths[row * kWidth + 5] = 2;
+  EXPECT_NEAR(MeasureDifferences(reference, SampleFields({{"depth", depths}})).at("depth"),
+              std::sqrt(1.0 / kWidth), 0.01);
+}
+
+TEST(ValueSampleTest, TextHasTheNumbersThatAreWholeWords) {
+  EXPECT_EQ(MeasureTextDifference("node017 /tmp/12 2027-01-08 13:41:33 peak=1.50\n",
+                                  "node244 /tmp/98 2027-01-09 09:02:11 peak=+0.15D+01\n"),
+            0);
+  EXPECT_NEAR(MeasureTextDifference("peak:10", "peak:11"), 0.1, 1e-12);
+  EXPECT_EQ(MeasureTextDifference("peak 10", "peak NaN"), 1);
+}
+
+TEST(ValueSampleTest, ScalingChangesOnlyFloats) {
+  struct {
+    double roughness = 2;
+    float gain = 4;
+    int32_t count = 1000;
+  } input;
+  const auto make_field = [](CType c_type) { return Field{"", Type::MakeScalar(c_type, GetNativeAbi())}; };
+  const TypePtr type =
+      Type::MakeRecord({make_field(CType::kDouble), make_field(CType::kFloat), make_field(CType::kInt32)});
+  ScaleFloats(*type, {reinterpret_cast<uint8_t*>(&input), sizeof input}, kInputScaleFactor);
+  EXPECT_EQ(input.roughness, 2 * kInputScaleFactor);
+  EXPECT_EQ(input.gain, static_cast<float>(4 * kInputScaleFactor));
+  EXPECT_EQ(input.count, 1000);
+}
+
+TEST(ReproductionTest, DifferenceWithinTheToleranceTakesOneExecution) {
+  Reproduction reproduction(SampleFields({{"flow", {100}}}), 1e-3);
+  reproduction.AddExecution(SampleFields({{"flow", {100.05}}}));
+  EXPECT_EQ(reproduction.stage(), ReproductionStage::kEnded);
+  EXPECT_EQ(reproduction.outcome().difference, 0);
+}
+
+TEST(ReproductionTest, OneFieldBeyondItsSensitivityFails) {
+  const Fields reference = {{"area", {5}}, {"flow", {100}}}, first = {{"area", {5}}, {"flow", {101}}};
+  const auto outcome = Reproduce(reference, first, first, Fields{{"area", {5}}, {"flow", {101.3}}});
+  EXPECT_NEAR(outcome.difference, 0.01, 1e-9);
+  EXPECT_EQ(outcome.description, "flow by 1%");
+  EXPECT_EQ(Reproduce(reference, first, first, Fields{{"area", {5}}, {"flow", {101.4}}}).difference, 0);
+}
+
+TEST(ReproductionTest, FieldThatDoesNotRepeatIsIgnored) {
+  const Fields first = {{"seconds", {3}}};
+  EXPECT_EQ(Reproduce({{"seconds", {1}}}, first, {{"seconds", {3.01}}}, first).difference, 0);
+}
+
+TEST(ReproductionTest, RoundingNoiseIsIgnored) {
+  const Fields reference = {{"balance", {0}}, {"volume", {1e3}}},
+               first = {{"balance", {5e-15}}, {"volume", {1e3}}};
+  EXPECT_EQ(
+      Reproduce(reference, first, first, Fields{{"balance", {5e-15}}, {"volume", {1000.001}}}).difference, 0);
+  // A small quantity that follows the inputs is no noise.
+  EXPECT_EQ(
+      Reproduce(reference, first, first, Fields{{"balance", {5.000005e-15}}, {"volume", {1e3}}}).difference,
+      1);
+}
+
+TEST(ReproductionTest, WithoutSensitivityMostFieldsMustBeFarOff) {
+  const Fields reference = {{"area", {100}}, {"flow", {100}}, {"stage", {100}}};
+  const Fields one_off = {{"area", {102}}, {"flow", {150}}, {"stage", {100}}};
+  const auto outcome = Reproduce(reference, one_off, one_off, std::nullopt);
+  EXPECT_EQ(outcome.difference, 0);
+  EXPECT_EQ(outcome.description, "flow by 50%, area by 2%");
+  const Fields two_off = {{"area", {104}}, {"flow", {150}}, {"stage", {100}}};
+  EXPECT_EQ(Reproduce(reference, two_off, two_off, two_off).difference, 0.5);
+}
+
+TEST(EnvironmentTest, VariablesOfTheSessionAreOmitted) {
+  using std::string_view_literals::operator""sv;
+  const Fingerprint environment =
+      DescribeVariables("RAIN_SCALE=10\0SLURM_JOB_ID=7\0SSH_TTY=a\0METACOMM_RANK=3\0"sv);
+  EXPECT_EQ(environment, DescribeVariables("TERM=xterm\0RAIN_SCALE=10\0"sv));
+  EXPECT_NE(environment, DescribeVariables("RAIN_SCALE=1\0"sv));
+}
+
+}  // namespace
+}  // namespace metacomm

@@ -1,0 +1,175 @@
+#include "ensemble/master/contexts/context_checker.h"
+
+#include "ensemble/context/environment.h"
+#include "ensemble/master/contexts/failed_contexts.h"
+#include "result_log/state/completeness.h"
+#include "testing/test_cluster.h"
+
+namespace metacomm {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr SiteIndex kHome = 0, kAway = 1;
+constexpr uint64_t kUnitCount = 101;
+
+ValueSample MakeSample(double value) { return {{"flow", {{{0, value}}}}}; }
+
+// A context is a site and its value of one variable. Each saved result is 100.
+class ContextCheckerTest : public LogClusterTest, private ContextChecker::Environment {
+ protected:
+  ContextCheckerTest() {
+    job_.sites = {{.name = "home", .worker_count = 2}, {.name = "away", .worker_count = 2}};
+    StartMaster();
+    AppendTestJob(GetLog(), kUnitCount);
+    StartChecker("1");
+  }
+
+  void StartChecker(const std::string& value) {
+    checker_.emplace(job_, GetLog(), static_cast<ContextChecker::Environment&>(*this),
+                     ComputeContextId("", {{"$SCALE", value}}), false, now_);
+  }
+  void RestartMaster(const std::string& value = "1") {
+    cluster_.RunUntilIdle();
+    cluster_.StopProcess(kMaster);
+    StartMaster();
+    StartChecker(value);
+  }
+  bool Admit(SiteIndex site, const std::string& value) {
+    return !checker_->AdmitContext(site, {.environment = {{"$SCALE", value}}});
+  }
+  RangeSet Save(SiteIndex site, const std::string& value, const RangeSet& units, uint64_t generation = 0) {
+    ResultBatch batch = MakeTestBatch(units, 1, 8);
+    batch.context_id = ComputeContextId(job_.sites[site].name, {{"$SCALE", value}});
+    batch.generation = generation;
+    return GetLog().AppendBatch(EncodeResultBatch(batch), batch).new_units;
+  }
+  // Returns whether the master waits.
+  bool Update(bool has_round_ended = false) {
+    checker_->Update(kUnitCount, has_round_ended, now_ += 100ms);
+    return checker_->Update(kUnitCount, has_round_ended, now_ += 100ms);
+  }
+  // Answers each task with `value`, and returns their number.
+  int AnswerTasks(double value) {
+    int count = 0;
+    for (Update(); task_; Update(), ++count) {
+      const ContextTask task = *std::exchange(task_, std::nullopt);
+      checker_->HandleResult({task.id, task.context_id, MakeSample(value)});
+    }
+    return count;
+  }
+  void StartBothSites(const std::string& away_value) {
+    ASSERT_TRUE(Admit(kAway, away_value) && Admit(kHome, "1"));
+    Save(kAway, away_value, {0, 5});
+    Update();
+    Save(kHome, "1", {5, 10});
+  }
+  Completeness Assess() { return AssessCompleteness(GetLog().state()); }
+
+  JobDescription job_;
+  ContextChecker::SiteView site_view_{SessionId(), 2, 1s};
+  std::optional<ContextChecker> checker_;
+  std::optional<ContextTask> task_;
+  std::optional<bool> is_restart_;  // Set by EndMaster.
+  TimePoint now_;
+
+ private:
+  ContextChecker::SiteView GetSiteView(SiteIndex) const override { return site_view_; }
+  bool HaveDifferentFiles(const std::string&, const std::string&) const override { return false; }
+  void LoadReference(const RangeSet& units) override {
+    checker_->HandleReference({{units.front(), {}, MakeSample(100)}});
+  }
+  void SendTask(SiteIndex, const ContextTask& task) override { task_ = task; }
+  void RevokeAdmissions() override { GetLog().AppendGeneration({}); }
+  void EndMaster(bool is_restart, const std::string&) override { is_restart_ = is_restart; }
+};
+
+TEST_F(ContextCheckerTest, IdenticalSiteExecutesNothing) {
+  StartBothSites("1");
+  EXPECT_EQ(AnswerTasks(200), 0);
+  EXPECT_FALSE(Update(true));
+  EXPECT_THAT(Assess().context_warnings, ElementsAre());
+}
+
+TEST_F(ContextCheckerTest, SiteThatAgreesRepeatsOneUnitOfTheMastersSiteOnce) {
+  StartBothSites("2");
+  Update();
+  EXPECT_EQ(task_.value().unit_id, 5U);
+  EXPECT_EQ(AnswerTasks(100), 1);
+  RestartMaster();
+  EXPECT_TRUE(Admit(kAway, "2"));
+  EXPECT_EQ(AnswerTasks(100), 0);
+}
+
+TEST_F(ContextCheckerTest, FailureOutlivesTheMasterUntilTheToleranceIsRaised) {
+  StartBothSites("2");
+  Update();
+  RestartMaster();
+  EXPECT_EQ(AnswerTasks(109), 4);  // The first answers the previous master's task.
+  EXPECT_FALSE(is_restart_);
+  EXPECT_TRUE(Save(kAway, "2", {10, 12}).empty());
+  RestartMaster();
+  EXPECT_FALSE(Admit(kAway, "2"));
+  EXPECT_EQ(Assess().disputed_units, RangeSet(0, 5));
+  ApplyTolerance(GetLog(), 0.08);
+  EXPECT_THAT([&] { RefuseDisputedResults(GetLog().state().contexts); }, ThrowsWithText("--site away"));
+  ApplyTolerance(GetLog(), 0.1);
+  EXPECT_TRUE(Assess().disputed_units.empty());
+  EXPECT_TRUE(Admit(kAway, "2"));
+}
+
+TEST_F(ContextCheckerTest, RetriedSiteIsCheckedAgainAndLosesItsResultsIfItStillDiffers) {
+  StartBothSites("2");
+  AnswerTasks(109);
+  GetLog().AppendGeneration({.discarded_units = {0, 5}});
+  EXPECT_FALSE(Admit(kAway, "2"));
+  RestartMaster();
+  EXPECT_TRUE(IsSiteRetried(GetLog().state().contexts, "away"));
+  EXPECT_TRUE(Admit(kAway, "2"));
+  EXPECT_TRUE(Save(kAway, "2", {20, 22}).empty());
+  Save(kAway, "2", {0, 2}, GetLog().state().generations.GetGeneration());
+  EXPECT_EQ(AnswerTasks(109), 3);
+  EXPECT_EQ(is_restart_, true);
+  EXPECT_EQ(SelectRejectedResults(GetLog().state().contexts), RangeSet(0, 2));
+}
+
+TEST_F(ContextCheckerTest, ResumeOfAFinishedJobWaitsForAWorkerAndIsRefused) {
+  Admit(kHome, "1");
+  Save(kHome, "1", {0, kUnitCount});
+  EXPECT_FALSE(Update(true));
+  RestartMaster();
+  EXPECT_FALSE(Update(true));
+  RestartMaster("2");
+  EXPECT_TRUE(Update(true));
+  Admit(kHome, "2");
+  EXPECT_TRUE(Update(true));
+  AnswerTasks(200);
+  EXPECT_EQ(is_restart_, false);
+}
+
+TEST_F(ContextCheckerTest, SilentSiteDelaysTheEndOnlyBriefly) {
+  StartBothSites("2");
+  EXPECT_TRUE(Update(true));
+  now_ += 16s;
+  EXPECT_FALSE(Update(true));
+  EXPECT_THAT(Assess().context_warnings, ElementsAre(HasSubstr("none of its workers has answered")));
+}
+
+TEST_F(ContextCheckerTest, CostlyCheckIsSkippedWithAWarning) {
+  site_view_ = {SessionId(), 60, 1h};
+  StartBothSites("2");
+  EXPECT_FALSE(Update(true));
+  EXPECT_FALSE(task_);
+  EXPECT_THAT(Assess().context_warnings, ElementsAre(HasSubstr("would lengthen the run")));
+}
+
+TEST_F(ContextCheckerTest, UnitWithSideEffectsIsNotRepeated) {
+  site_view_.unrepeatable_reason = "units have side effects";
+  StartBothSites("2");
+  EXPECT_EQ(AnswerTasks(200), 0);
+  EXPECT_THAT(Assess().context_warnings, ElementsAre(HasSubstr("side effects")));
+}
+
+}  // namespace
+}  // namespace metacomm
