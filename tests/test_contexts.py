@@ -116,7 +116,7 @@ def test_added_worker_is_checked_in_fresh_processes(workspace, compile_program):
 def test_state_of_a_failed_attempt_reaches_no_unit(workspace, compile_program):
     program = compile_program("programs/context_probe.c")
     job = workspace.run_job(program, "hold", "marker", options=["--workers", 1])
-    assert [float(row["result"]) for row in job.export_rows()] == EXPECTED_FLOWS
+    assert [float(row["value"]) for row in job.export_rows()] == EXPECTED_FLOWS
     assert job.get_status()["worker_death_count"] == 0
 
 
@@ -140,10 +140,12 @@ def test_preflight_fails_a_site_with_other_results(workspace):
 
 @pytest.mark.parametrize("options", [["--require-finite"], ["--check", "! grep -q NaN"]])
 def test_added_check_applies_to_saved_results(workspace, options):
+    command = ["sh", "-c", "[ {x} = 1 ] && echo 1 || echo NaN"]
+
     def run_echo(*more_options, expected_status=0):
         all_options = ["--output-column", "flow=-", *more_options]
         return run_table(
-            workspace, "x\n1\nNaN\n", "echo", "{x}", options=all_options, expected_status=expected_status
+            workspace, "x\n1\n2\n", *command, options=all_options, expected_status=expected_status
         )
 
     run_echo()

@@ -13,7 +13,12 @@ namespace metacomm {
 std::vector<JobEvent> DetectEvents(const JobStatus& status, NotifiedConditions& notified) {
   std::vector<JobEvent> events;
   // Until a master reports, the status is that of its predecessor.
-  if (status.state == JobState::kStarting || HasEnded(status.state)) return events;
+  if (status.state == JobState::kStarting) return events;
+  for (const auto& [site, message] : status.failed_sites) {
+    if (notified.failed_sites.insert(site).second)
+      events.push_back({.event = "site_differs", .message = message, .site = site});
+  }
+  if (HasEnded(status.state)) return events;
   if (!status.master_host.empty() && status.is_current) {
     std::string previous_host = std::exchange(notified.master_host, status.master_host);
     if (previous_host.empty()) previous_host = status.previous_master_host;
@@ -40,10 +45,6 @@ std::vector<JobEvent> DetectEvents(const JobStatus& status, NotifiedConditions& 
                         .message = fmt::format("site {} is connected again", site.name),
                         .site = site.name});
     }
-  }
-  for (const auto& [site, message] : status.failed_sites) {
-    if (notified.failed_sites.insert(site).second)
-      events.push_back({.event = "site_differs", .message = message, .site = site});
   }
   const auto has_begun = [](bool& was_true, bool is_true) {
     return !std::exchange(was_true, is_true) && is_true;

@@ -37,6 +37,8 @@ ExperimentGuard::ExperimentGuard(const ProcessContext& context, const EnsembleDe
   }
   const LogState& state = log.state();
   std::vector<std::string> differences = revisions_.ListMasterDifferences(fingerprint);
+  // The user may have corrected the files of a site whose results are disputed, and retried those.
+  if (!AssessCompleteness(state).disputed_units.empty()) ApplyRetries();
   // No unit may read these files again. Later masters of this launch leave that to the units.
   if (code.pin().ReadRevision() == 0)
     std::ranges::move(files_.ListChangedFiles(), std::back_inserter(differences));
@@ -97,7 +99,7 @@ void ExperimentGuard::ResolveSavedResults() {
     BeginGeneration(PlanDiscard(state, std::move(units)));
   if (!state.steering.recomputes || !revisions_.accepts_master_changes())
     RefuseDisputedResults(state.contexts);
-  if (revisions_.has_acceptance() && HasFailedResume(state.contexts, ComputeMasterEnvironmentId()))
+  if (state.steering.acceptance_id != 0 && HasFailedResume(state.contexts, ComputeMasterEnvironmentId()))
     revisions_.BeginRevision();
   if (state.steering.recomputes) {
     RangeSet units(0, state.job.value().unit_count);
@@ -106,18 +108,16 @@ void ExperimentGuard::ResolveSavedResults() {
     if (!units.empty()) BeginGeneration(PlanDiscard(state, std::move(units)));
   }
   for (const SiteDescription& site : context_.job.sites) {
-    if (IsSiteRetried(state.contexts, site.name)) revisions_.ForgetSite(site.name);
+    if (!IsSiteRetried(state.contexts, site.name)) continue;
+    revisions_.ForgetSite(site.name);
+    files_.ForgetSite(site.name);
   }
 }
 
 void ExperimentGuard::Start(MasterNode& node, MasterEnvironment& environment, EventLoop& loop,
                             TimePoint now) {
-  ContextService::Callbacks callbacks{
-      .run_when_durable = std::bind_front(&ExperimentGuard::RunWhenDurable, this),
-      .have_different_files = [](const std::string&, const std::string&) { return false; },
-      .get_unrepeatable_reason = [](const std::string&) { return std::string(); }};
-  contexts_.emplace(context_, log_, node, environment, loop, std::move(callbacks),
-                    revisions_.has_acceptance(), now);
+  contexts_.emplace(context_, log_, node, environment, loop, files_.monitor(),
+                    std::bind_front(&ExperimentGuard::RunWhenDurable, this), now);
   node_ = &node;
   environment_ = &environment;
   if (!ensemble_.make_unit_source) earlier_inputs_ = log_.state().inputs;
@@ -178,10 +178,14 @@ void ExperimentGuard::HandleChangedFiles(const InputFileGuard::Comparison& compa
 }
 
 void ExperimentGuard::CheckBatchFiles(const ResultBatch& batch) {
-  if (log_.state().generations.SelectStaleUnits(batch.units, batch.generation) == batch.units) return;
+  if (log_.state().generations.SelectStaleUnits(batch.units, batch.generation) == batch.units ||
+      log_.state().contexts.IsStale(batch.context_id, batch.generation))
+    return;
   // A new revision makes the batch stale.
   if (const auto comparison = files_.AddBatchFiles(batch); !comparison.differences.empty())
     HandleChangedFiles(comparison);
+  if (contexts_ && files_.monitor().HasChangedListing(context_.job.sites.at(batch.site).name))
+    contexts_->checker().HandleChangedListing(batch.site);
 }
 
 void ExperimentGuard::CheckMasterFiles(const std::vector<ObservedFile>& files) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "ensemble/master/contexts/failed_contexts.h"
 #include "ensemble/observer/observer.h"
 
 namespace metacomm {
@@ -32,6 +33,7 @@ std::vector<std::string> InputFileGuard::ListChangedFiles() {
   std::set<std::string> differences;
   LoggedInputs& inputs = logged_inputs_.value();
   inputs.ForEachRecord([&](const LoggedObservation& record) {
+    if (IsSiteRetried(log_.state().contexts, record.site)) return;
     for (const ObservedFile& file : record.files) {
       if (differences.size() == kMaxListedDifferenceCount) return;
       if (ensemble_.allows_file_changes_between_rounds && file.kind != ObservedFile::Kind::kModule) continue;

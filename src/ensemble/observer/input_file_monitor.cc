@@ -93,13 +93,14 @@ InputFileMonitor::Comparison InputFileMonitor::AddRecord(LoggedObservation& reco
   return comparison;
 }
 
-bool InputFileMonitor::HaveDifferentFiles(const std::string& left_site, const std::string& right_site) const {
-  const auto left = sites_.find(left_site), right = sites_.find(right_site);
-  return left != sites_.end() && right != sites_.end() &&
-         std::ranges::any_of(left->second, [&](const auto& entry) {
-           const auto other = right->second.find(entry.first);
-           return entry.second.is_input && other != right->second.end() &&
-                  other->second.digest != entry.second.digest;
+bool InputFileMonitor::HaveDifferentFiles(const std::string& trusted_site, const std::string& site,
+                                          bool shares_files) const {
+  const auto trusted = sites_.find(trusted_site), entries = sites_.find(site);
+  return entries != sites_.end() && std::ranges::any_of(entries->second, [&](const auto& entry) {
+           const auto& [key, file] = entry;
+           const bool is_common = trusted != sites_.end() && trusted->second.contains(key);
+           return file.is_input &&
+                  (is_common ? trusted->second.at(key).digest != file.digest : !shares_files);
          });
 }
 

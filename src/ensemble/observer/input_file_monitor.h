@@ -33,8 +33,9 @@ class InputFileMonitor {
   // Whether a directory that the site's units list has had other names than before, since this master
   // started.
   bool HasChangedListing(const std::string& site) const { return changed_listing_sites_.contains(site); }
-  // Whether the units of both sites have read one path with different contents.
-  bool HaveDifferentFiles(const std::string& left_site, const std::string& right_site) const;
+  // Whether the units of both sites have read one path with different contents or, unless the sites
+  // share their files, whether those of `site` have read another path.
+  bool HaveDifferentFiles(const std::string& trusted_site, const std::string& site, bool shares_files) const;
 
  private:
   struct Entry {

@@ -282,17 +282,21 @@ class WorkerProcess : private WorkerEnvironment {
     is_computing_ = true;
     lock.unlock();
     Bytes result;
-    const ExecutionOutcome outcome = ensemble_.compute_result(task.unit_id, input_type_, *input, result);
+    observation_.BeginAttempt(task.unit_id);
+    ExecutionOutcome outcome = ensemble_.compute_result(task.unit_id, input_type_, *input, result);
+    observation_.EndAttempt(outcome);
     std::optional<ValueSample> sample;
     if (outcome.kind == ExecutionOutcome::Kind::kSuccess)
       sample = SampleValues(*(outcome.result_type ? outcome.result_type : ensemble_.result_type), result);
     const bool has_gained_code = code_.UpdateFingerprint();
     lock.lock();
     loop_.CancelTimer(timer);
+    if (has_gained_code && !RequestAdmission(lock, node_.ensemble().hash, code_.fingerprint()))
+      sample.reset();
+    ApplyObservation(lock);
     is_computing_ = false;
     node_.SetBusy(false);
-    if (!sample || (has_gained_code && !RequestAdmission(lock, node_.ensemble().hash)))
-      return node_.BeginDrain();
+    if (!sample) return node_.BeginDrain();
     loop_.RunInline([&] { admission_.AnswerTask(task.id, std::move(sample)); });
   }
 

@@ -88,6 +88,7 @@ void StatusWriter::ObserveStatus(const JobMonitor& monitor) {
 void StatusWriter::NotifyOfEnd(const RunStatus& run) {
   const JobStatus status = DeriveStatus(run);
   if (status.state == JobState::kCancelled || run.message == kInterruptionMessage) return;
+  for (JobEvent& event : DetectEvents(status, notified_)) notifier_.AddEvent(std::move(event));
   notifier_.AddEvent(DescribeEnd(status));
   notifier_.WaitForCommands();
 }

@@ -103,7 +103,9 @@ void ApplyAddedChecks(const LogState& state, const TableResumeOptions& options) 
 Fingerprint DescribeCommandCode(const std::map<std::string, std::string>& digests, bool is_site_program) {
   Fingerprint fingerprint;
   for (const auto& [name, digest] : digests) {
-    const char* prefix = is_site_program ? kSiteProgramPrefix : name != kExecutableComponent ? kModulePrefix : "";
+    const char* prefix = is_site_program                ? kSiteProgramPrefix
+                         : name != kExecutableComponent ? kModulePrefix
+                                                        : "";
     fingerprint[prefix + name] = digest.substr(0, 16);
   }
   return fingerprint;

@@ -38,12 +38,11 @@ std::string DescribeContext(const ContextRecord& record, const std::string& pred
 }  // namespace
 
 ContextChecker::ContextChecker(const JobDescription& job, ResultLog& log, Environment& environment,
-                               uint32_t master_environment_id, bool accepts_changes, TimePoint now)
+                               uint32_t master_environment_id, TimePoint now)
     : job_(job),
       log_(log),
       environment_(environment),
       master_environment_id_(master_environment_id),
-      accepts_changes_(accepts_changes),
       was_finished_(AssessCompleteness(log.state()).missing_units.empty()),
       start_time_(now) {}
 
@@ -85,6 +84,8 @@ std::optional<std::string> ContextChecker::AdmitContext(SiteIndex site, const Ad
 }
 
 void ContextChecker::HandleChangedListing(SiteIndex site) {
+  // Units with side effects may have made the change themselves.
+  if (!environment_.GetSiteView(site).unrepeatable_reason.empty()) return;
   for (const auto& [id, context] : history().contexts()) {
     ContextRecord record = context.record;
     if (record.site != job_.sites.at(site).name || !record.IsTrusted() || record.epoch == log_.epoch() ||
@@ -92,13 +93,15 @@ void ContextChecker::HandleChangedListing(SiteIndex site) {
       continue;
     }
     record.is_resume |= std::exchange(record.verdict, kPending) == kReference;
+    record.has_changed_listing = true;
     record.epoch = log_.epoch();
     log_.AppendContext(record);
   }
 }
 
 std::vector<std::string> ContextChecker::ListCodeDifferences(const ContextRecord& trusted,
-                                                             const ContextRecord& record) const {
+                                                             const ContextRecord& record,
+                                                             bool shares_files) const {
   const auto get_code = [&](const std::string& site) {
     const auto entry = log_.state().fingerprints.find(site);
     return entry == log_.state().fingerprints.end() ? Fingerprint() : entry->second.components;
@@ -106,10 +109,6 @@ std::vector<std::string> ContextChecker::ListCodeDifferences(const ContextRecord
   const Fingerprint trusted_code = get_code(trusted.site);
   const auto digests = trusted_code | std::views::values;
   const std::set<std::string> trusted_digests(digests.begin(), digests.end());
-  // Units load different code, so a component that only this site has says nothing if both have the same
-  // files.
-  const bool shares_files =
-      trusted.host == record.host && trusted.working_directory == record.working_directory;
   std::vector<std::string> differences;
   for (const auto& [name, digest] : get_code(record.site)) {
     const auto other = trusted_code.find(name);
@@ -126,9 +125,12 @@ std::vector<std::string> ContextChecker::ListDifferences(const ContextRecord& tr
   std::vector<std::string> differences;
   // A revision fixes the files of one site.
   if (trusted.site != record.site) {
-    differences = ListCodeDifferences(trusted, record);
-    if (environment_.HaveDifferentFiles(trusted.site, record.site))
-      differences.emplace_back("its data files");
+    // Units use different files, so one that only this site has used says nothing if both have the same ones.
+    const bool shares_files =
+        trusted.host == record.host && trusted.working_directory == record.working_directory;
+    differences = ListCodeDifferences(trusted, record, shares_files);
+    if (environment_.HaveDifferentFiles(trusted.site, record.site, shares_files))
+      differences.emplace_back("the files that units read");
   }
   Fingerprint unequal_variables;
   std::ranges::set_symmetric_difference(trusted.environment, record.environment,
@@ -247,7 +249,7 @@ void ContextChecker::RecordOutcome(ContextRecord record, const Check& check) {
       std::ranges::any_of(history().contexts() | std::views::values, [&](const auto& other) {
         return other.record.IsTrusted() && other.record.site == record.site;
       });
-  const bool is_refused = record.is_resume ? !accepts_changes_ : !has_other_workers;
+  const bool is_refused = record.is_resume ? log_.state().steering.acceptance_id == 0 : !has_other_workers;
   // The next master discards its results, before the program handles any.
   const bool must_restart =
       record.is_resume || (!record.is_disputed && !history().FindContext(record.id)->units.empty());

@@ -24,8 +24,9 @@ class ContextChecker {
    public:
     virtual ~Environment() = default;
     virtual SiteView GetSiteView(SiteIndex site) const = 0;
-    // Whether the units of the two sites have read data files that differ.
-    virtual bool HaveDifferentFiles(const std::string& left_site, const std::string& right_site) const = 0;
+    // As in InputFileMonitor.
+    virtual bool HaveDifferentFiles(const std::string& trusted_site, const std::string& site,
+                                    bool shares_files) const = 0;
     // Selects one of the saved `units`. Ends in HandleReference.
     virtual void LoadReference(const RangeSet& units) = 0;
     virtual void SendTask(SiteIndex site, const ContextTask& task) = 0;
@@ -36,7 +37,7 @@ class ContextChecker {
   };
 
   ContextChecker(const JobDescription& job, ResultLog& log, Environment& environment,
-                 uint32_t master_environment_id, bool accepts_changes, TimePoint now);
+                 uint32_t master_environment_id, TimePoint now);
 
   // Records the worker's context. Returns why it gets no units, if it has failed.
   std::optional<std::string> AdmitContext(SiteIndex site, const AdmissionRequest& request);
@@ -71,8 +72,8 @@ class ContextChecker {
   const ContextHistory& history() const { return log_.state().contexts; }
   bool IsPreflightResume() const { return job_.measures_links && log_.state().epochs.size() > 1; }
   std::optional<SiteIndex> FindSite(const ContextRecord& record) const;
-  std::vector<std::string> ListCodeDifferences(const ContextRecord& trusted,
-                                               const ContextRecord& record) const;
+  std::vector<std::string> ListCodeDifferences(const ContextRecord& trusted, const ContextRecord& record,
+                                               bool shares_files) const;
   std::vector<std::string> ListDifferences(const ContextRecord& trusted, const ContextRecord& record) const;
   std::vector<std::string> CompareWithTrusted(const ContextHistory::Context& context) const;
   void SelectReferenceContext(bool has_round_ended);
@@ -91,7 +92,6 @@ class ContextChecker {
   ResultLog& log_;
   Environment& environment_;
   const uint32_t master_environment_id_;
-  const bool accepts_changes_;
   const bool was_finished_;
   const TimePoint start_time_;
   std::map<uint32_t, Check> checks_;  // By context id, in checked_revision_.

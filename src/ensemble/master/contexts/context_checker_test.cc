@@ -28,7 +28,7 @@ class ContextCheckerTest : public LogClusterTest, private ContextChecker::Enviro
 
   void StartChecker(const std::string& value) {
     checker_.emplace(job_, GetLog(), static_cast<ContextChecker::Environment&>(*this),
-                     ComputeContextId("", {{"$SCALE", value}}), false, now_);
+                     ComputeContextId("", {{"$SCALE", value}}), now_);
   }
   void RestartMaster(const std::string& value = "1") {
     cluster_.RunUntilIdle();
@@ -76,7 +76,7 @@ class ContextCheckerTest : public LogClusterTest, private ContextChecker::Enviro
 
  private:
   ContextChecker::SiteView GetSiteView(SiteIndex) const override { return site_view_; }
-  bool HaveDifferentFiles(const std::string&, const std::string&) const override { return false; }
+  bool HaveDifferentFiles(const std::string&, const std::string&, bool) const override { return false; }
   void LoadReference(const RangeSet& units) override {
     checker_->HandleReference({{units.front(), {}, MakeSample(100)}});
   }
@@ -106,7 +106,9 @@ TEST_F(ContextCheckerTest, FailureOutlivesTheMasterUntilTheToleranceIsRaised) {
   StartBothSites("2");
   Update();
   RestartMaster();
-  EXPECT_EQ(AnswerTasks(109), 4);  // The first answers the previous master's task.
+  checker_->HandleResult(
+      {task_.value().id, task_.value().context_id, MakeSample(100)});  // For the previous master.
+  EXPECT_EQ(AnswerTasks(109), 3);
   EXPECT_FALSE(is_restart_);
   EXPECT_TRUE(Save(kAway, "2", {10, 12}).empty());
   RestartMaster();
@@ -146,6 +148,17 @@ TEST_F(ContextCheckerTest, ResumeOfAFinishedJobWaitsForAWorkerAndIsRefused) {
   EXPECT_TRUE(Update(true));
   AnswerTasks(200);
   EXPECT_EQ(is_restart_, false);
+}
+
+TEST_F(ContextCheckerTest, ChangedListingMakesTheReferenceReproduceItsOwnResult) {
+  StartBothSites("1");
+  Update();
+  RestartMaster();
+  checker_->HandleChangedListing(kHome);
+  Save(kHome, "1", {10, 12});
+  EXPECT_EQ(AnswerTasks(200), 3);
+  EXPECT_EQ(is_restart_, false);
+  EXPECT_EQ(SelectRejectedResults(GetLog().state().contexts), RangeSet(10, 12));
 }
 
 TEST_F(ContextCheckerTest, SilentSiteDelaysTheEndOnlyBriefly) {

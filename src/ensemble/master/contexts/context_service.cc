@@ -19,21 +19,24 @@ ContextChecker::Reference ReadReference(ResultReader& reader, const RangeSet& un
 }
 
 ContextService::ContextService(const ProcessContext& context, ResultLog& log, MasterNode& node,
-                               MasterEnvironment& environment, EventLoop& loop, Callbacks callbacks,
-                               bool accepts_changes, TimePoint now)
+                               MasterEnvironment& environment, EventLoop& loop, const InputFileMonitor& files,
+                               DurableRunner run_when_durable, TimePoint now)
     : context_(context),
       log_(log),
       node_(node),
       environment_(environment),
       loop_(loop),
-      callbacks_(std::move(callbacks)),
-      checker_(context.job, log, *this, ComputeMasterEnvironmentId(), accepts_changes, now) {}
+      files_(files),
+      run_when_durable_(std::move(run_when_durable)),
+      checker_(context.job, log, *this, ComputeMasterEnvironmentId(), now) {}
 
 ContextChecker::SiteView ContextService::GetSiteView(SiteIndex site) const {
   const SiteRecord& record = node_.scheduler().sites().at(site);
   return {record.IsActive() ? record.session : std::nullopt, record.load.worker_count,
           node_.scheduler().GetUnitTime(site),
-          callbacks_.get_unrepeatable_reason(context_.job.sites[site].name)};
+          files_.has_side_effects()           ? "units write files outside their scratch directories"
+          : files_.unobserved_sites().empty() ? ""
+                                              : "units are not observed"};
 }
 
 void ContextService::LoadReference(const RangeSet& units) {
@@ -50,7 +53,7 @@ void ContextService::LoadReference(const RangeSet& units) {
       loop_.Post([this] { checker_.HandleReference(std::nullopt); });
     }
   };
-  callbacks_.run_when_durable([this, read_reference] { reader_thread_->Submit(read_reference); });
+  run_when_durable_([this, read_reference] { reader_thread_->Submit(read_reference); });
 }
 
 bool ContextService::HandleInputs(const InputRequest& request, const std::vector<InputBlock>& inputs) {
@@ -73,7 +76,7 @@ void ContextService::RevokeAdmissions() {
 }
 
 void ContextService::EndMaster(bool is_restart, const std::string& message) {
-  callbacks_.run_when_durable([is_restart, message] {
+  run_when_durable_([is_restart, message] {
     if (is_restart) throw RestartRequired(message);
     RefuseRun(message);
   });

@@ -3,6 +3,7 @@
 #include "base/system/task_thread.h"
 #include "ensemble/master/contexts/context_checker.h"
 #include "ensemble/master/master_node.h"
+#include "ensemble/observer/input_file_monitor.h"
 #include "result_log/reader/result_reader.h"
 
 namespace metacomm {
@@ -11,15 +12,11 @@ namespace metacomm {
 // progress thread.
 class ContextService : private ContextChecker::Environment {
  public:
-  struct Callbacks {
-    std::function<void(std::function<void()> action)> run_when_durable;
-    std::function<bool(const std::string& left_site, const std::string& right_site)> have_different_files;
-    std::function<std::string(const std::string& site)> get_unrepeatable_reason;
-  };
+  using DurableRunner = std::function<void(std::function<void()> action)>;
 
   ContextService(const ProcessContext& context, ResultLog& log, MasterNode& node,
-                 MasterEnvironment& environment, EventLoop& loop, Callbacks callbacks, bool accepts_changes,
-                 TimePoint now);
+                 MasterEnvironment& environment, EventLoop& loop, const InputFileMonitor& files,
+                 DurableRunner run_when_durable, TimePoint now);
 
   ContextChecker& checker() { return checker_; }
   const ContextChecker& checker() const { return checker_; }
@@ -28,8 +25,9 @@ class ContextService : private ContextChecker::Environment {
 
  private:
   ContextChecker::SiteView GetSiteView(SiteIndex site) const override;
-  bool HaveDifferentFiles(const std::string& left_site, const std::string& right_site) const override {
-    return callbacks_.have_different_files(left_site, right_site);
+  bool HaveDifferentFiles(const std::string& trusted_site, const std::string& site,
+                          bool shares_files) const override {
+    return files_.HaveDifferentFiles(trusted_site, site, shares_files);
   }
   void LoadReference(const RangeSet& units) override;
   void SendTask(SiteIndex site, const ContextTask& task) override;
@@ -41,7 +39,8 @@ class ContextService : private ContextChecker::Environment {
   MasterNode& node_;
   MasterEnvironment& environment_;
   EventLoop& loop_;
-  const Callbacks callbacks_;
+  const InputFileMonitor& files_;
+  const DurableRunner run_when_durable_;
   ContextChecker checker_;
   ContextChecker::Reference reference_;  // While its input is being made.
   std::optional<TaskThread> reader_thread_;

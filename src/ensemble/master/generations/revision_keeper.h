@@ -20,7 +20,6 @@ class RevisionKeeper {
 
   // Whether this is the first master of a start with --accept-changes.
   bool accepts_master_changes() const { return accepts_master_changes_; }
-  bool has_acceptance() const { return acceptance_id_ != 0; }
   std::vector<std::string> ListMasterDifferences(const Fingerprint& fingerprint) const;
   void RecordMaster(const Fingerprint& fingerprint);
   // Has no effect if this master has already begun one.
