@@ -22,7 +22,7 @@ TEST(InputFileMonitorTest, ComparesEachPathWithinOneSiteAndRevision) {
   InputFileMonitor monitor({});
   EXPECT_THAT(AddRecord(monitor, MakeRecord(1)).differences, IsEmpty());
   EXPECT_THAT(AddRecord(monitor, MakeRecord(2, "arm")).differences, IsEmpty());
-  EXPECT_TRUE(monitor.HaveDifferentFiles("x86", "arm"));
+  EXPECT_TRUE(monitor.HaveDifferentFiles("x86", "arm", true));
   const InputFileMonitor::Comparison comparison = AddRecord(monitor, MakeRecord(2));
   EXPECT_THAT(comparison.differences, ElementsAre(StartsWith("file rain (")));
   EXPECT_FALSE(comparison.is_accepted);
