@@ -89,7 +89,11 @@ HolderFaults::Undo HolderFaults::FailHost(HolderIndex index) {
       if (process != nullptr) process->Resume();
     };
   };
-  switch (events_.Draw(8)) {
+  constexpr std::array kNames = {"crash",         "crash",     "frozen host", "frozen agent",
+                                 "frozen master", "hung disk", "hung start",  "cut"};
+  const uint64_t kind = events_.Draw(kNames.size());
+  hosts_.Trace(index, fmt::format("fault: {}", kNames.at(kind)));
+  switch (kind) {
     case 0:
     case 1:
       hosts_.CrashHost(index);
@@ -122,6 +126,7 @@ void HolderFaults::LoseDisk(HolderIndex index) {
   }
   if (rolls_back_disk_) index = snapshot_.value().first;
   SimulatedLogCluster::Node& node = hosts_.GetNode(index);
+  hosts_.Trace(index, "fault: lost disk");
   if (node.memory.synced_position > 0) lost_tokens_.insert(node.memory.token);
   if (!rolls_back_disk_ && events_.Draw(2) == 0) {
     for (const std::string& name : node.disk.ListDirectory("log")) node.disk.RemoveFile("log/" + name);
@@ -175,6 +180,7 @@ SteeringCommand HolderFaults::DrawCommand() {
 
 uint64_t HolderFaults::SubmitCommand(HolderIndex index, const SteeringCommand& command) {
   const uint64_t id = world_.QueueCommand(HolderHosts::GetLogNode(index), command);
+  hosts_.Trace(index, fmt::format("command {} of kind {}", id, static_cast<int>(command.kind)));
   ++open_fault_count_;
   PollCommand(index, id, events_.now() + 10s + 2 * hosts_.timeout);
   return id;
@@ -211,8 +217,12 @@ size_t HolderFaults::FinishJob(Duration work_time) {
     hosts_.is_end_held = false;
   } else {
     // The fault strikes around the program's exit.
-    REQUIRE(RunUntil(work_time + kRecoveryTimeout, [this] { return world_.master->HasEnded(); }),
-            "the job did not end");
+    const auto has_ended = [this] {
+      const LogMaster* log = hosts_.FindLog();
+      const MasterProcess* master = log != nullptr ? hosts_[log->holder_index()].agent->master() : nullptr;
+      return master != nullptr && master->HasEnded();
+    };
+    REQUIRE(RunUntil(work_time + kRecoveryTimeout, has_ended), "the job did not end");
     hosts_.is_end_held = false;
     RunFor(events_.DrawDuration(2 * hosts_.timeout));
     FailHost(failed_index);

@@ -37,6 +37,9 @@ void HolderAgent::ReceiveReport(const HolderReport& report) {
 void HolderAgent::EnterStage(Stage stage, Duration duration) {
   if (master_ != nullptr && master_->is_alive()) master_->Kill(true);
   world_.log_cluster.StopProcess(log_node_);
+  constexpr std::array kNames = {"idle",   "replica",        "loading",
+                                 "master", "postprocessing", "committing the end"};
+  hosts_.Trace(index_, kNames.at(static_cast<size_t>(stage)));
   if (stage < Stage::kPostprocessing) commit_count_ = 0;
   master_ = nullptr;
   stage_ = stage;
@@ -118,6 +121,7 @@ void HolderAgent::CommitEnd() {
 void HolderAgent::EndRun() {
   leadership_.SetProcessState(node_.memory, commit_count_, false);
   leadership_.AnnounceStop(JobOutcome{end_.exit_status});
+  hosts_.Trace(index_, fmt::format("stopping with status {}", leadership_.outcome()->exit_status));
   Post(350ms, [this] { Kill(true); });
 }
 
@@ -148,6 +152,7 @@ void HolderHosts::Launch() {
 }
 
 void HolderHosts::StartAgent(HolderIndex index) {
+  Trace(index, fmt::format("agent of session {}", session_));
   GetNode(index).disk.ClearFailures();
   GetDirectory(index).RemoveCommands(
       [](const SteeringCommand& command) { return command.kind == SteeringCommand::Kind::kCancel; });
@@ -186,6 +191,13 @@ void HolderHosts::SendReport(const HolderReport& report) {
       agent->ReceiveReport(report);
     }
   }
+}
+
+void HolderHosts::Trace(HolderIndex index, const std::string& event) {
+  const HolderMemory& memory = GetNode(index).memory;
+  fmt::print(stderr, "{:.2f} s, holder {} (promise {}, log {}/{}{}): {}\n",
+             ToSeconds(world.events.now() - TimePoint(1h)), index, memory.promised_epoch, memory.synced_epoch,
+             memory.synced_position, memory.is_voter ? ", voter" : "", event);
 }
 
 const LogMaster* HolderHosts::FindLog() {
@@ -233,7 +245,8 @@ void HolderHosts::CheckCurrentCopies() {
     if (host.agent == nullptr || !host.agent->IsRunning() || host.agent->HasStopped()) continue;
     const HolderReport& report = host.agent->leadership().report();
     REQUIRE(!report.is_current || report.GetLogEnd() >= std::pair(point.epoch, point.position),
-            "holder {} takes its outdated log for current", report.index);
+            "holder {} takes its log for current, but lacks position {} of epoch {}", report.index,
+            point.position, point.epoch);
   }
 }
 

@@ -70,6 +70,8 @@ class HolderHosts {
   void RestoreHost(HolderIndex index);
   void SetFrozen(HolderIndex index, bool is_frozen);
   void SendReport(const HolderReport& report);
+  // Shown with --verbose.
+  void Trace(HolderIndex index, const std::string& event);
   // Returns the master that serves in the latest epoch, or null.
   const LogMaster* FindLog();
 

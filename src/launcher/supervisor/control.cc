@@ -68,26 +68,32 @@ void SubmitCommand(const Path& holder_directory, const SteeringCommand& command)
           "directory. If that is lost, restore it first with `metacomm run --adopt`");
   if (is_replica && !IsRunning(holder_directory)) throw Error(refusal);
   const bool has_takeover = std::filesystem::exists(holder_directory / kTakeoverFile);
-  // The master's agent queues digests, once a majority has the files.
-  const bool is_copying = command.kind == SteeringCommand::Kind::kSetFiles && has_takeover;
-  const uint64_t id = is_copying ? 0 : QueueCommand(holder_directory, command);
-  // It is meant for a log that cannot commit, and for the next launch in this directory.
-  if (command.kind == SteeringCommand::Kind::kRecover && !is_replica) return;
   const LogDirectory log = GetLogDirectory(holder_directory);
-  const auto is_committed = [&] {
-    const SteeringState steering = log.ReadCommittedSteering();
-    return is_copying ? std::ranges::includes(steering.file_digests, command.file_digests)
-                      : steering.command_ids.contains(id);
-  };
   const JobDescription job = ReadJobDescription(holder_directory / kJobDirectory);
   const Duration timeout = has_takeover
                                ? kCommitTimeout + 2 * LivenessTiming(job.reissue_timeout).holder_timeout
                                : kSoleHolderTimeout;
-  const bool is_in_time =
-      WaitUntil(timeout, [&] { return is_committed() || LacksServingMaster(holder_directory); });
+  const auto wait_for_commit = [&](const std::function<bool()>& is_committed) {
+    return WaitUntil(timeout, [&] { return is_committed() || LacksServingMaster(holder_directory); });
+  };
+  // The master's agent commits a file's digest once a majority of the voters have the file.
+  if (has_takeover && !wait_for_commit([&] {
+        return std::ranges::includes(log.ReadCommittedSteering().file_digests, command.file_digests);
+      })) {
+    throw Error(
+        ErrorCode::kSystem,
+        fmt::format("the log's other holders have not stored {} within {}; repeat this command on the "
+                    "master's host",
+                    command.file_digests.begin()->first, FormatDuration(timeout)));
+  }
+  const uint64_t id = QueueCommand(holder_directory, command);
+  // It is meant for a log that cannot commit, and for the next launch in this directory.
+  if (command.kind == SteeringCommand::Kind::kRecover && !is_replica) return;
+  const auto is_committed = [&] { return log.ReadCommittedSteering().command_ids.contains(id); };
+  const bool is_in_time = wait_for_commit(is_committed);
   if (is_committed() || (!has_takeover && !is_replica)) return;
   if (is_in_time && !is_replica) {
-    if (is_copying || SendCommandsToReplicas(holder_directory)) return;
+    if (SendCommandsToReplicas(holder_directory)) return;
     WriteAll(
         STDERR_FILENO,
         "metacomm: warning: the log's other holders have not confirmed this change; it is queued here, and "

@@ -4,8 +4,6 @@
 
 #include <algorithm>
 #include <future>
-#include <iterator>
-#include <sstream>
 
 #include "base/checksum.h"
 #include "ensemble/master/requested_steering.h"
@@ -22,17 +20,11 @@ constexpr std::array kMirroredFiles = {kTableFile,     kLaunchPlanFile,    kMast
                                        kRunStatusFile, kStatusHistoryFile, kMasterCommandFile};
 
 // The log has their digests. The launch plan names the sites that were added.
-constexpr std::array kDefiningFiles = {kTableFile, kLaunchPlanFile, "calls/0000000000000000.call"};
+constexpr std::array kDefiningFiles = {kTableFile, kLaunchPlanFile, kFirstCallFile};
 
-// As a file, it has the names of the calls, each followed by a newline.
 constexpr std::string_view kCallDirectory = "calls";
 
 bool IsCallFile(const std::string& name) { return Path(name).parent_path() == kCallDirectory; }
-
-std::set<std::string> ParseCallNames(std::string_view text) {
-  std::istringstream lines{std::string(text)};
-  return {std::istream_iterator<std::string>(lines), {}};
-}
 
 // Followed in its frame by the bytes of the part.
 struct FilePart {
@@ -48,8 +40,7 @@ std::optional<std::pair<std::string, std::string>> ReceiveFilePart(HolderNetwork
   ByteReader reader(frame);
   FilePart part;
   ReadValue(reader, frame, part);
-  if (std::ranges::count(kMirroredFiles, part.name) == 0 && part.name != kCallDirectory &&
-      !IsCallFile(part.name))
+  if (std::ranges::count(kMirroredFiles, part.name) == 0 && !IsCallFile(part.name))
     throw Error(ErrorCode::kProtocol, "a holder sent the unknown file " + part.name);
   peer.partial_file += AsText(reader.remaining());
   if (!part.is_last) return std::nullopt;
@@ -88,9 +79,7 @@ bool FileMirror::UpdateStamp(const std::string& name, std::map<std::string, uint
   if (stat(ResolvePinnedPath(directory_ / name).c_str(), &status) != 0) return false;
   const uint64_t stamp = ComputeChecksum(Serialize(std::array<int64_t, 4>{
       static_cast<int64_t>(status.st_ino), status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec}));
-  // A change within the resolution of the file system's clock keeps a directory's stamp.
-  const bool is_recent = S_ISDIR(status.st_mode) && time(nullptr) - status.st_mtim.tv_sec < 3;
-  return std::exchange(stamps[name], stamp) != stamp || is_recent;
+  return std::exchange(stamps[name], stamp) != stamp;
 }
 
 void FileMirror::AddVersion(const std::string& name, std::string_view contents) {
@@ -102,18 +91,14 @@ void FileMirror::AddVersion(const std::string& name, std::string_view contents) 
 void FileMirror::ReadChangedFiles(bool is_master) {
   try {
     has_launcher_ = is_origin_ && FindLockHolder(directory_ / kLauncherLock);
-    if ((is_origin_ || is_master) && UpdateStamp(std::string(kCallDirectory))) {
-      std::string names;
-      for (const std::string& name : GetPosixFileSystem().ListDirectory(directory_ / kCallDirectory)) {
-        if (IsTemporaryPath(name)) continue;
-        const std::string path = Path(kCallDirectory) / name;
-        if (UpdateStamp(path)) AddVersion(path, ReadFile(directory_ / path));
-        names += name + "\n";
-      }
-      AddVersion(std::string(kCallDirectory), names);
+    if (!is_master) return;
+    std::vector<std::string> names;
+    for (const std::string& name : GetPosixFileSystem().ListDirectory(directory_ / kCallDirectory)) {
+      if (!IsTemporaryPath(name)) names.push_back(Path(kCallDirectory) / name);
     }
-    for (const std::string name : kMirroredFiles) {
-      if (is_master && UpdateStamp(name)) AddVersion(name, ReadFile(directory_ / name));
+    names.insert(names.end(), kMirroredFiles.begin(), kMirroredFiles.end());
+    for (const std::string& name : names) {
+      if (UpdateStamp(name)) AddVersion(name, ReadFile(directory_ / name));
     }
   } catch (const Error&) {
     stamps_.clear();
@@ -136,12 +121,11 @@ void FileMirror::UpdateInventory() {
   }
 }
 
-void FileMirror::SendFile(HolderNetwork::Peer& peer, const std::string& name, bool is_master) {
+void FileMirror::SendFile(HolderNetwork::Peer& peer, const std::string& name) {
   const auto entry = versions_.find(name);
   if (entry == versions_.end()) return;
   const SharedBytes& contents = entry->second.contents;
-  // The receiver treats a master's files differently, so a new master sends each again.
-  const uint64_t checksum = entry->second.checksum ^ (is_master ? 2 : 0);
+  const uint64_t checksum = entry->second.checksum;
   if (std::exchange(peer.sent_checksums[name], checksum) == checksum) return;
   for (size_t offset = 0; offset <= contents.size(); offset += kPartSize) {
     const size_t size = std::min(kPartSize, contents.size() - offset);
@@ -150,73 +134,20 @@ void FileMirror::SendFile(HolderNetwork::Peer& peer, const std::string& name, bo
   }
 }
 
-void FileMirror::SendCalls(HolderNetwork::Peer& peer, bool is_master) {
-  const auto listing = versions_.find(std::string(kCallDirectory));
-  if (listing == versions_.end()) return;
-  const std::set<std::string> names = ParseCallNames(AsText(listing->second.contents));
-  for (auto call = std::next(listing); call != versions_.end() && IsCallFile(call->first); ++call) {
-    if (names.contains(Path(call->first).filename())) {
-      SendFile(peer, call->first, is_master);
-    } else {
-      peer.sent_checksums.erase(call->first);
-    }
-  }
-  if (is_master) SendFile(peer, listing->first, is_master);
-}
-
 void FileMirror::SendFiles(HolderNetwork::Peer& peer, bool is_master) {
-  if (peer.connection->GetQueuedSize() > kPartSize) return;
-  is_master = is_master && has_scanned_as_master_;
-  if (is_master || (is_origin_ && peer.report && peer.report->IsMaster())) {
-    SendCalls(peer, is_master);
-  } else {
-    // A master that lacks a call has the other holders remove it.
-    std::erase_if(peer.sent_checksums, [](const auto& entry) { return IsCallFile(entry.first); });
+  // The receiver accepts files only from the holder that it takes for the master's.
+  if (!is_master || (peer.report && peer.report->IsMaster())) return peer.sent_checksums.clear();
+  if (!has_scanned_as_master_ || peer.connection->GetQueuedSize() > kPartSize) return;
+  for (const auto& [name, version] : versions_) {
+    if (IsCallFile(name)) SendFile(peer, name);
   }
-  for (const std::string name : kMirroredFiles) {
-    if (is_master) {
-      SendFile(peer, name, is_master);
-    } else {
-      peer.sent_checksums.erase(name);
-    }
-  }
-}
-
-void FileMirror::RemoveUnlistedCalls(const std::string& names) const {
-  const std::set<std::string> listed_names = ParseCallNames(names);
-  std::error_code ignored;
-  for (const auto& entry : std::filesystem::directory_iterator(directory_ / kCallDirectory, ignored)) {
-    if (!listed_names.contains(entry.path().filename())) std::filesystem::remove(entry, ignored);
-  }
-}
-
-void FileMirror::HandleCallFile(const std::string& name, std::string contents, bool is_from_master) {
-  // Only the script at the origin decides whether its pool is closed.
-  if (is_origin_ && !name.ends_with(".call")) return;
-  thread_.Submit([this, name, contents = std::move(contents), is_from_master] {
-    try {
-      if (is_from_master ? ReadFileIfExists(directory_ / name) == contents
-                         : std::filesystem::exists(directory_ / name)) {
-        return;
-      }
-    } catch (const std::exception& error) {
-      LogMessage(error.what());
-    }
-    StoreFile(name, contents);
-  });
+  for (const std::string name : kMirroredFiles) SendFile(peer, name);
 }
 
 void FileMirror::HandleFrame(HolderNetwork::Peer& peer, const SharedBytes& frame, bool is_from_master) {
   auto file = ReceiveFilePart(peer, frame);
-  if (!file) return;
+  if (!file || !is_from_master) return;
   const auto& [name, contents] = *file;
-  if (IsCallFile(name)) return HandleCallFile(name, std::move(file->second), is_from_master);
-  if (!is_from_master) return;
-  if (name == kCallDirectory) {
-    // The origin's script writes calls that the master lacks.
-    if (!is_origin_) thread_.Submit([this, contents] { RemoveUnlistedCalls(contents); });
-    return;
-  }
   if (name != kMasterCommandFile) return WriteFile(name, std::move(file->second));
   thread_.Submit([this, contents] {
     StoreFile(kMasterCommandFile, contents);
@@ -250,8 +181,10 @@ void FileMirror::StoreFile(const std::string& name, const std::string& contents)
   const bool is_input = name == kTableFile || IsCallFile(name);
   try {
     if (IsCallFile(name)) GetPosixFileSystem().CreateDirectories(directory_ / kCallDirectory);
-    ReplaceFile(directory_ / name, contents,
-                {.is_durable = is_input, .is_private = name.starts_with("run/")});
+    // A script at the origin compares its call again whenever the file is replaced.
+    if (!IsCallFile(name) || ReadFileIfExists(directory_ / name) != contents)
+      ReplaceFile(directory_ / name, contents,
+                  {.is_durable = is_input, .is_private = name.starts_with("run/")});
     failed_writes_.erase(name);
   } catch (const std::exception& error) {
     if (!is_input) return;  // The next version replaces it.

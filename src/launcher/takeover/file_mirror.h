@@ -1,9 +1,7 @@
-// Copies the files that a master, a supervisor and `status` need from the master's holder to all others. A
-// Python script at the origin adds calls to those of the master, and replaces none of them.
+// Copies the files that a master, a supervisor and `status` need from the master's holder to all others.
 #pragma once
 
 #include <atomic>
-#include <set>
 
 #include "base/system/task_thread.h"
 #include "launcher/config/host.h"
@@ -58,15 +56,12 @@ class FileMirror {
 
   void ReadChangedFiles(bool is_master);
   void UpdateInventory();
-  // Returns false if the file or directory is missing, or has not changed since the last call.
+  // Returns false if the file is missing, or has not changed since the last call.
   bool UpdateStamp(const std::string& name) { return UpdateStamp(name, stamps_); }
   bool UpdateStamp(const std::string& name, std::map<std::string, uint64_t>& stamps) const;
   void AddVersion(const std::string& name, std::string_view contents);
-  void RemoveUnlistedCalls(const std::string& names) const;
   void TakeScannedFiles(bool is_master);
-  void SendCalls(HolderNetwork::Peer& peer, bool is_master);
-  void SendFile(HolderNetwork::Peer& peer, const std::string& name, bool is_master);
-  void HandleCallFile(const std::string& name, std::string contents, bool is_from_master);
+  void SendFile(HolderNetwork::Peer& peer, const std::string& name);
   void StoreFile(const std::string& name, const std::string& contents);
   void RetryFailedWrites();
 

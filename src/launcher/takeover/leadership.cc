@@ -79,6 +79,7 @@ void Leadership::HandleUnreachable(HolderIndex index, uint64_t start_time) {
 void Leadership::SetProcessState(const HolderMemory& memory, uint8_t commit_count, bool is_finished) {
   promised_epoch_ = memory.promised_epoch;
   own_.epoch = std::max(promised_epoch_, elected_epoch_);
+  if (std::pair(memory.synced_epoch, memory.synced_position) < own_.GetLogEnd()) current_time_.reset();
   own_.synced_epoch = memory.synced_epoch;
   own_.synced_position = memory.synced_position;
   own_.voter_mask = memory.voter_mask;
@@ -223,6 +224,11 @@ void Leadership::FollowMasters() {
 void Leadership::UpdateCurrency(const HolderReport& master) {
   // The reports that have waited during a pause are outdated.
   if (clock_.GetTime() - resumption_time_ < 3 * kReportInterval) return;
+  // A master that has finished commits nothing, so only a follower can show that it has no successor.
+  const auto is_follower = [](const auto& peer) {
+    return peer.second.report.is_voter && !peer.second.report.has_timed_out && !peer.second.report.IsMaster();
+  };
+  if (&master == &own_ && is_finished_ && std::ranges::none_of(peers_, is_follower)) return;
   if (!target_log_end_) {
     target_log_end_ = master.GetLogEnd();
     target_time_ = clock_.GetTime() - master.idle_time;

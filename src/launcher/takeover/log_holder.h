@@ -2,6 +2,8 @@
 // whether to run the master or a replica, and keeps the holder's directory current.
 #pragma once
 
+#include <set>
+
 #include "launcher/takeover/file_mirror.h"
 #include "launcher/takeover/holder_directory.h"
 #include "launcher/takeover/input_mirror.h"

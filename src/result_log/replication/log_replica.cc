@@ -68,10 +68,9 @@ void LogReplica::HandlePromiseRequest(uint64_t connection_id, const ReplicationM
   is_started_ = false;
   store_.Drain();
   const LogSummary summary = store_.GetSummary();
-  // These are for a master of this holder. A launch that finds another one only joins its run.
-  store_.directory().RemoveCommands([](const SteeringCommand& command) {
-    return command.kind == SteeringCommand::Kind::kLaunch || command.kind == SteeringCommand::Kind::kSetFiles;
-  });
+  // A launch that finds a master only joins its run.
+  store_.directory().RemoveCommands(
+      [](const SteeringCommand& command) { return command.kind == SteeringCommand::Kind::kLaunch; });
   store_.directory().RemoveLatestMarker();
   store_.SetPromise(message.epoch, message.value);
   master_connection_ = connection_id;
