@@ -235,6 +235,7 @@ size_t HolderFaults::FinishJob(Duration work_time) {
   };
   REQUIRE(RunUntil(work_time + kRecoveryTimeout, has_ended),
           "the job did not end on every host after a fault of holder {}", failed_index);
+  REQUIRE(hosts_.has_program_exited, "the run has ended before the master's program");
   HolderIndex latest_index = 0;
   for (HolderIndex index = 0; index < hosts_.size(); ++index) {
     const std::optional<JobOutcome>& outcome = hosts_[index].agent->leadership().outcome();

@@ -78,6 +78,7 @@ void HolderAgent::RunProcess() {
   } else if (stage_ == Stage::kMaster) {
     RunMaster();
   } else if (stage_ == Stage::kPostprocessing && now() >= stage_end_time_) {
+    hosts_.has_program_exited |= end_.exit_status == kExitSuccess;
     EnterStage(Stage::kCommittingEnd, hosts_.timeout);
     if (!node_.is_disk_hung) world_.log_cluster.StartMaster(log_node_);
   } else if (stage_ == Stage::kCommittingEnd) {

@@ -85,8 +85,9 @@ class HolderHosts {
 
   World& world;
   const Duration timeout;
-  const Duration load_time;  // Of the master's program.
-  bool is_end_held = true;   // No master finishes.
+  const Duration load_time;         // Of the master's program.
+  bool is_end_held = true;          // No master finishes.
+  bool has_program_exited = false;  // After a complete ensemble.
 
  private:
   void StartAgent(HolderIndex index);
