@@ -113,7 +113,8 @@ BUGS = [
     (
         "the time for a start does not grow",
         "launcher/takeover/leadership.cc",
-        "std::max(kMinStartTimeout, 2 * own_.start_duration) * (1U << std::min(failed_start_count, kMaxDoublingCount))",
+        "std::max(kMinStartTimeout, 2 * own_.start_duration) "
+        "* (1U << std::min(failed_start_count, kMaxDoublingCount))",
         "kMinStartTimeout",
     ),
     (
