@@ -71,7 +71,9 @@ class SiteClient::Implementation {
     return gateway.is_connected ? gateway.connection.get() : nullptr;
   }
 
-  bool IsRefused() const { return std::ranges::all_of(gateways_ | std::views::take(regular_count_), &Gateway::has_refused); }
+  bool IsRefused() const {
+    return std::ranges::all_of(gateways_ | std::views::take(regular_count_), &Gateway::has_refused);
+  }
 
   void Send(size_t index, FrameType type, ByteView header, SharedBytes payload) {
     Gateway& gateway = gateways_.at(index);
@@ -262,8 +264,8 @@ class SiteClient::Implementation {
     if (is_direct_) {
       // The jitter spreads out the clients of a gateway that restarts.
       const double jitter = std::uniform_real_distribution(0.5, 1.0)(random_);
-    const bool is_unneeded = index >= regular_count_ && !was_connected && AreRegularGatewaysConnected();
-    const Duration delay = is_unneeded ? kSpareRedialDelay : gateway.redial_delay;
+      const bool is_unneeded = index >= regular_count_ && !was_connected && AreRegularGatewaysConnected();
+      const Duration delay = is_unneeded ? kSpareRedialDelay : gateway.redial_delay;
       gateway.redial_timer.Start(FromSeconds(ToSeconds(delay) * jitter),
                                  [this, index] { DialGateway(index); });
       gateway.redial_delay = std::min(2 * gateway.redial_delay, kMaxRedialDelay);

@@ -145,11 +145,15 @@ void StatusWriter::WriteStatus(const JobMonitor& monitor, bool has_finished) {
     status.rank_exit_status = monitor.outcome()->rank_exit_status;
     status.message = monitor.outcome()->message;
   } else {
-    processes.processes = monitor.ListProcesses();
     for (const auto& [name, agent] : agents_) processes.agents.push_back(agent);
   }
   try {
-    WriteStatusFile(output_directory_ / kProcessesFile, processes);
+    // This form omits the empty fields, which would be a third of what every reader parses.
+    Json table = processes;
+    if (!has_finished)
+      table["processes"] =
+          std::move(FormatStatusDocument({.processes = monitor.ListProcesses()})["processes"]);
+    WriteStatusFile(output_directory_ / kProcessesFile, table);
     WriteStatusFile(output_directory_ / kRunStatusFile, status);
     written_revision_ = monitor.revision();
     if (has_finished) RemoveCancellations(output_directory_);
