@@ -159,3 +159,22 @@ gain shows there. The gateways, workers and link emulator nearly fill the 8 core
 Only bulk data followed a relay's offer. When preflight's filler began on a route through the sibling gateway, which is not paced, the channel's window of
 32 MiB piled up there, and the site's results waited for minutes. A backlog of messages now follows the offer too: no hang in 192 runs, but one
 measured 1.2 of 4 Mb/s. The filler now also starts 0.5 s after the first session; the lowest of 240 runs is 2.9 Mb/s.
+
+## A flapping link
+
+A link-bound job on the proxy emulator used 65% to 86% of a flapping link's uptime. A trace of the controller showed two causes.
+Probes that had waited out the cut looked like a queue of seconds, so the capacity fell to a quarter or a tenth and took a second to
+return. And the fresh session that is dialled during a cut replaced the old one half a second after the heal, which dropped
+about 240 KB in transit.
+
+| Seconds up, down | Before | Both remedies |
+|---|---|---|
+| 1, 0.5 | 65% | 92% |
+| 2, 2 | 69% | 94% |
+| 3, 1 | 66% | 97% |
+
+These are means over the cycles of one run each, at a load of 50 to 100. The session is never replaced in the first row, so that gain is the
+controller's alone. The first attempt ignored every echo while `EchoWindow` was closed. A light load in front of a deep FIFO
+then kept 3 s of queue, where the test allows 1 s. Echoes are now ignored only after a silence of 400 ms.
+
+The emulator holds its data through a cut. On a real link, each heal also costs three round trips and a slow start, which was not measured.

@@ -35,4 +35,4 @@ An idle rank takes 1.6 kB in a gateway, plus its socket. Heartbeats were first s
 0.64 cores for 10,000 idle ranks. Sending the ranks' heartbeats only every `reissue_timeout`/10 gave 0.53 cores, much
 less gain than the expected half (single runs, loaded machine). What remains is mostly the gateway's 30,000 sends per
 second, which on loopback include the receiver's side. They are the price of ranks leaving a silent gateway within 1 s.
-Having the other gateways tell the ranks instead would remove them; this has not been tried.
+Ensemble workers no longer pay it ([host-tunnels.md](host-tunnels.md)).

@@ -26,11 +26,16 @@ WORKERS_PER_HOST = 32
 PEAK_RESULT_RATE = 1024
 FAULT_SECONDS = 15
 FAULT_INTERVAL_SECONDS = 35
-LEGACY_GATEWAY: Fault = {"role": "gateway", "site": "legacy"}
 # Gateway 0 is the first dispatcher, and gateway 1 succeeds it.
 PEAK_FAULTS: dict[str, Fault] = {
-    "dispatcher paused": {"action": "pause", "index": 0, "duration": f"{FAULT_SECONDS}s"} | LEGACY_GATEWAY,
-    "dispatcher killed": {"action": "kill", "index": 1} | LEGACY_GATEWAY,
+    "dispatcher paused": {
+        "action": "pause",
+        "index": 0,
+        "duration": f"{FAULT_SECONDS}s",
+        "role": "gateway",
+        "site": "legacy",
+    },
+    "dispatcher killed": {"action": "kill", "index": 1, "role": "gateway", "site": "legacy"},
     "portal killed": {"action": "kill", "role": "gateway", "site": "x86", "index": 0},
     "master killed": {"action": "kill", "role": "master"},
     "site cut": {"action": "cut", "site": "legacy", "duration": f"{FAULT_SECONDS}s"},
