@@ -75,12 +75,14 @@ void FaultInjector::FailWorker() {
     return world_.EndWorker(worker, kind == 0 ? std::optional(ExitNotice{.signal = SIGKILL}) : std::nullopt,
                             is_mild_ ? 50ms : DrawOutage());
   }
-  if (kind == 2) return PauseProcess(worker);
   if (kind == 3) return worker.BeginDrain();
+  ClientProcess& client =
+      events_.Draw(3) == 0 ? static_cast<ClientProcess&>(*world_.agents[worker.context.site]) : worker;
+  if (kind == 2) return PauseProcess(client);
   if (kind == 4)
-    return worker.Post(0s, [&worker, index = events_.Draw(3)] { worker.ResetConnection(index); });
-  worker.BlockGateway(events_.Draw(2));
-  ScheduleUndo(DrawOutage(), [&worker] { worker.BlockGateway(std::nullopt); });
+    return client.Post(0s, [&client, index = events_.Draw(3)] { client.ResetConnection(index); });
+  client.BlockGateway(events_.Draw(2));
+  ScheduleUndo(DrawOutage(), [&client] { client.BlockGateway(std::nullopt); });
 }
 
 void FaultInjector::FailLink() {

@@ -27,11 +27,9 @@ class SiteConnection::Handle final : public Connection {
   size_t GetQueuedSize() const override { return 0; }
   uint64_t GetReceivedSize() const override { return GetEnd().received_size; }
   bool IsOpen() const override { return !GetEnd().is_closed; }
-  // Only the gateway asks.
-  const ClientIdentity& GetPeer() const override { return connection_->client_identity_; }
-  std::string GetLocalHost() const override { return GetEnd().process->context.host; }
-  void DisableReadAhead() override {}
-  FileDescriptor ReleaseSocket() override { throw Violation("a simulated connection has no socket"); }
+  const ClientIdentity& GetPeer() const override {
+    return side_ == kGateway ? connection_->client_identity_ : connection_->gateway_identity_;
+  }
 
  private:
   End& GetEnd() const { return connection_->ends_[side_]; }
@@ -54,7 +52,10 @@ void SiteConnection::Deliver(Side receiver, std::function<void(End&)> action) {
 }
 
 void SiteConnection::ReportConnected() {
-  Deliver(kClient, [](const End& end) { end.handlers.on_connected(); });
+  Deliver(kClient, [this](const End& end) {
+    is_established_ = true;
+    end.handlers.on_connected();
+  });
 }
 
 void SiteConnection::ReportClosure(Side receiver) {

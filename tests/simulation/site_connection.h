@@ -8,15 +8,19 @@ namespace metacomm::simulation {
 
 class SiteConnection : public std::enable_shared_from_this<SiteConnection> {
  public:
-  enum Side : uint8_t { kClient, kGateway };
+  enum Side : uint8_t { kClient, kGateway };  // An agent has the side kGateway toward its workers.
 
   SiteConnection(EventQueue& events, Process& client, ClientIdentity identity, Process& gateway)
-      : events_(events), ends_{{{&client}, {&gateway}}}, client_identity_(std::move(identity)) {}
+      : events_(events),
+        ends_{{{&client}, {&gateway}}},
+        client_identity_(std::move(identity)),
+        gateway_identity_(MakeCredentials(gateway.context, ClientRole::kGateway).identity) {}
 
   // Once per side. Destroying the result closes that side.
   std::unique_ptr<Connection> CreateEnd(Side side, Connection::Handlers handlers);
   // Tells the client, after the gateway has accepted the connection.
   void ReportConnected();
+  bool is_established() const { return is_established_; }
   // The other side reads what was sent, and then the end of the stream.
   void CloseSide(Side side);
   // Nothing more arrives in either direction, and nobody is told.
@@ -40,8 +44,9 @@ class SiteConnection : public std::enable_shared_from_this<SiteConnection> {
 
   EventQueue& events_;
   std::array<End, 2> ends_;
-  const ClientIdentity client_identity_;
+  const ClientIdentity client_identity_, gateway_identity_;
   bool is_broken_ = false;
+  bool is_established_ = false;
 };
 
 }  // namespace metacomm::simulation

@@ -48,8 +48,8 @@ ClientProcess::ClientProcess(World& world, ProcessContext context)
       world_(world),
       connections_(world.job.sites[this->context.site].gateways.size()) {}
 
-void ClientProcess::StartClient(ClientRole role, SiteClient::Callbacks callbacks) {
-  const auto dial = [this](size_t index, const Credentials& credentials, Connection::Handlers handlers) {
+SiteClient::Dialer ClientProcess::MakeDialer() {
+  return [this](size_t index, const Credentials& credentials, Connection::Handlers handlers) {
     GatewayProcess& gateway = *world_.gateways.at({context.site, static_cast<uint16_t>(index)});
     const auto connection =
         std::make_shared<SiteConnection>(world_.events, *this, credentials.identity, gateway);
@@ -59,16 +59,16 @@ void ClientProcess::StartClient(ClientRole role, SiteClient::Callbacks callbacks
     }
     // The handshake's timeout, for a gateway that stops before it answers.
     Post(kRefusalDelay, [this, index, connection] {
-      if (connections_[index].lock() == connection && !client_->IsConnected(index)) connection->Reset(true);
+      if (connections_[index].lock() == connection && !connection->is_established()) connection->Reset(true);
     });
     return connection->CreateEnd(SiteConnection::kClient, std::move(handlers));
   };
-  client_.emplace(*this, dial, context, role, std::move(callbacks));
 }
 
 void ClientProcess::Kill(bool closes_connections) {
   Process::Kill(closes_connections);
   EndConnections(connections_, SiteConnection::kClient, closes_connections);
+  EndConnections({agent_connection_}, SiteConnection::kClient, closes_connections);
 }
 
 void ClientProcess::ResetConnection(size_t gateway_index) {
@@ -84,12 +84,24 @@ void ClientProcess::BlockGateway(std::optional<uint16_t> gateway_index) {
 
 void RankProcess::StartConnections() {
   Post(world_.events.DrawDuration(20ms), [this] {
-    StartClient(
-        context.rank == kMasterRank ? ClientRole::kMaster : ClientRole::kWorker,
-        {.on_connected = [this](size_t index) { HandleConnected(index); },
-         .on_disconnected = [this](size_t index) { HandleDisconnected(index); },
-         .on_frame = [this](size_t index, FrameType,
-                            const SharedBytes& frame) { HandleMessage(index, DecodeMessage(frame)); }});
+    SiteClient::AgentDialer dial_agent = [this](const Credentials& credentials,
+                                                Connection::Handlers handlers) {
+      AgentProcess& agent = *world_.agents[context.site];
+      const auto connection =
+          std::make_shared<SiteConnection>(world_.events, *this, credentials.identity, agent);
+      agent_connection_ = connection;
+      agent.AcceptWorker(connection);
+      return connection->CreateEnd(SiteConnection::kClient, std::move(handlers));
+    };
+    if (context.rank == kMasterRank || context.rank % 2 != 0) dial_agent = {};
+    client_.emplace(
+        *this, MakeDialer(), context, context.rank == kMasterRank ? ClientRole::kMaster : ClientRole::kWorker,
+        SiteClient::Callbacks{
+            .on_connected = [this](size_t index) { HandleConnected(index); },
+            .on_disconnected = [this](size_t index) { HandleDisconnected(index); },
+            .on_frame = [this](size_t index, FrameType,
+                               const SharedBytes& frame) { HandleMessage(index, DecodeMessage(frame)); }},
+        dial_agent);
   });
 }
 
@@ -98,11 +110,15 @@ void RankProcess::SendToGateway(uint16_t gateway_index, const Message& message) 
 }
 
 AgentProcess::AgentProcess(World& world, ProcessContext context) : ClientProcess(world, std::move(context)) {
-  StartClient(ClientRole::kAgent, {});
+  proxy_.emplace(*this, MakeDialer(), this->context, SiteClient::Callbacks());
+}
+
+void AgentProcess::AcceptWorker(const std::shared_ptr<SiteConnection>& connection) {
+  Post(10us, [this, connection] { proxy_->AddWorker(connection->CreateEnd(SiteConnection::kGateway, {})); });
 }
 
 void AgentProcess::ReportExit(const ExitNotice& notice) {
-  Post(1ms, [this, notice] { client_->ReportExit(notice); });
+  Post(1ms, [this, notice] { proxy_->client().ReportExit(notice); });
 }
 
 }  // namespace metacomm::simulation

@@ -57,7 +57,7 @@ void World::StartAll() {
       gateway_disks.emplace(id, events.Draw(UINT64_MAX));
       StartGateway(id);
     }
-    agents_.push_back(AddProcess<AgentProcess>(*this, MakeContext(site, 0)));
+    agents.push_back(AddProcess<AgentProcess>(*this, MakeContext(site, 0)));
   }
   for (Rank rank = 1; rank < job.GetWorldSize(); ++rank) StartWorker(rank);
   if (!has_takeover) StartMaster();
@@ -97,7 +97,7 @@ void World::EndWorker(WorkerProcess& worker, std::optional<ExitNotice> notice, D
     notice->running_unit = worker.running_unit;
     notice->rank = worker.context.rank;
     notice->incarnation = worker.context.incarnation;
-    agents_[worker.context.site]->ReportExit(*notice);
+    agents[worker.context.site]->ReportExit(*notice);
   }
   events.Schedule(restart_delay, [this, rank = worker.context.rank] { StartWorker(rank); });
 }

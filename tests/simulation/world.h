@@ -10,6 +10,7 @@
 #include "site_connection.h"
 #include "testing/simulated_log_cluster.h"
 #include "testing/simulated_network.h"
+#include "transport/host_proxy.h"
 #include "workload.h"
 
 namespace metacomm::simulation {
@@ -27,20 +28,25 @@ class ClientProcess : public Process {
   void BlockGateway(std::optional<uint16_t> gateway_index);
 
  protected:
-  void StartClient(ClientRole role, SiteClient::Callbacks callbacks);
+  SiteClient::Dialer MakeDialer();
 
   World& world_;
-  std::optional<SiteClient> client_;
+  std::weak_ptr<SiteConnection> agent_connection_;
 
  private:
   std::vector<std::weak_ptr<SiteConnection>> connections_;  // By gateway index.
   std::optional<uint16_t> blocked_gateway_;
 };
 
+// One per site. The workers with even ranks begin with its tunnels, and the others with direct connections.
 class AgentProcess : public ClientProcess {
  public:
   AgentProcess(World& world, ProcessContext context);
   void ReportExit(const ExitNotice& notice);
+  void AcceptWorker(const std::shared_ptr<SiteConnection>& connection);
+
+ private:
+  std::optional<HostProxy> proxy_;
 };
 
 class RankProcess : public ClientProcess {
@@ -53,6 +59,8 @@ class RankProcess : public ClientProcess {
   void SendToGateway(uint16_t gateway_index, const Message& message);
   virtual void HandleConnected(uint16_t /*gateway_index*/) {}
   virtual void HandleDisconnected(uint16_t gateway_index) = 0;
+
+  std::optional<SiteClient> client_;
 };
 
 class WorkerProcess : public RankProcess, private WorkerEnvironment {
@@ -167,7 +175,8 @@ class World {
   std::map<GatewayId, SimulatedFileSystem> gateway_disks;
   std::map<Rank, WorkerProcess*> workers;
   std::map<GatewayId, GatewayProcess*> gateways;
-  MasterProcess* master = nullptr;  // The latest one.
+  std::vector<AgentProcess*> agents;  // By site.
+  MasterProcess* master = nullptr;    // The latest one.
   bool has_takeover = false;
   bool checks_disks = true;  // False once a fault may have destroyed synced data.
   uint32_t workers_per_host = 2;
@@ -177,7 +186,6 @@ class World {
   ProcessContext MakeContext(SiteIndex site, Rank rank);
 
   uint64_t command_count_ = 0;
-  std::vector<AgentProcess*> agents_;  // One per site.
 };
 
 }  // namespace metacomm::simulation

@@ -12,7 +12,7 @@ template <typename... Arguments>
 std::function<void(Arguments...)> AgentUplink::BindToOwner(
     const std::function<void(Arguments...)>& callback) {
   if (!callback) return {};
-  return [this, callback](Arguments... arguments) {
+  return [this, callback](const Arguments&... arguments) {
     owner_loop_.Post([is_active = is_active_, callback, arguments...] {
       try {
         if (*is_active) callback(arguments...);
