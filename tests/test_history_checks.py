@@ -75,7 +75,7 @@ def issue_saved_unit_after_restart(history):
     return history.group_by("process", "input")["next"][-1]
 
 
-def issue_control_unit(history):
+def issue_canary(history):
     remove_failed_attempts(history)
     call = issue_saved_unit_after_restart(history)
     add_copy(history, history.events[0], kind="error", unit=10**6)
@@ -83,12 +83,12 @@ def issue_control_unit(history):
     return call
 
 
-def issue_two_control_units_after_one_failure(history):
-    add_copy(history, issue_control_unit(history))
+def issue_two_canaries_after_one_failure(history):
+    add_copy(history, issue_canary(history))
 
 
-def run_control_unit_on_healthy_worker(history):
-    call = issue_control_unit(history)
+def run_canary_on_healthy_worker(history):
+    call = issue_canary(history)
     end = find_event(history, "end", execution=find_saved_read(history).execution)
     add_copy(history, end, process="worker", time=call.time + 1)
     add_copy(history, end, process="worker", kind="start", unit=call.unit, time=call.time + 2)
@@ -204,8 +204,8 @@ ENSEMBLE_CASES = [
     (deliver_wide_input_to_narrow_site, ensemble_checks.check_refusals),
     (fail_valid_unit, ensemble_checks.check_failures),
     (issue_saved_unit_after_restart, ensemble_checks.check_resumption),
-    (issue_two_control_units_after_one_failure, ensemble_checks.check_resumption),
-    (run_control_unit_on_healthy_worker, ensemble_checks.check_resumption),
+    (issue_two_canaries_after_one_failure, ensemble_checks.check_resumption),
+    (run_canary_on_healthy_worker, ensemble_checks.check_resumption),
     (skip_audit, ensemble_checks.check_resumption),
     (issue_saved_unit_once_among_new_ones, ensemble_checks.check_resumption),
     (delay_reissue, ensemble_checks.check_reissue_bound),

@@ -112,7 +112,7 @@ def test_input_that_changes_during_the_run_fails_only_its_member(workspace):
     assert list_column(job, "stdout") == ["old", "old", "newer"]
 
 
-def test_modified_inputs_are_not_blamed_on_workers_without_a_control_unit(workspace):
+def test_modified_inputs_are_not_blamed_on_workers_without_a_canary(workspace):
     """No input is left unmodified, not even that of a saved member with which a worker could be tested."""
     member_count = 300
     paths = [workspace.write_file(f"rain/{index}", f"old {index}") for index in range(member_count)]

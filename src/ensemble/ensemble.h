@@ -74,6 +74,8 @@ struct EnsembleDefinition {
   std::function<void(Bytes& output)> make_shared_input;  // Optional. Appends the packed value.
   std::map<std::string, SharedFile> shared_files;        // By the digest of their contents, in hexadecimal.
   std::function<void(uint64_t unit_id, Bytes& output)> make_input;  // Appends the packed input.
+  // Optional. Appends the numbers from which a unit's duration is predicted, in place of those of its input.
+  std::function<void(uint64_t unit_id, std::vector<float>& features)> list_features;
   // Whether a revision that has other inputs discards their outcomes. With rounds, it always does.
   bool recomputes_changed_inputs = false;
   // Optional, both or neither, and not with rounds. Masters with the same nonzero `input_version` make the

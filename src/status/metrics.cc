@@ -53,7 +53,7 @@ void AddJobMetrics(const JobStatus& status, MetricWriter& writer) {
   writer.AddMetric("running_units", status.running_count, "Units that workers are computing.");
   writer.AddMetric("saved_bytes", status.saved_bytes, "Size of the saved results.");
   writer.AddMetric("units_per_second", status.rate, "Recent rate of saved results.");
-  writer.AddMetric("eta_seconds", status.eta_seconds, "Remaining time at the recent rate.");
+  writer.AddMetric("eta_seconds", status.eta_seconds, "Predicted remaining time.");
   writer.AddMetric("last_saved_timestamp_seconds", status.last_saved_at,
                    "Unix time of the latest saved result.");
   writer.AddMetric("worker_deaths_total", status.worker_death_count, "Workers that have died.");

@@ -141,8 +141,8 @@ def check_failures(history):
             yield f"unit {unit} failed after {len(attempts[unit])} attempts and {fault_count} faults"
 
 
-def is_control_unit(history, call):
-    """Whether `call` can have made a control unit, which tests a worker after a failure.
+def is_canary(history, call):
+    """Whether `call` can have made a canary, which tests a worker after a failure.
 
     A failed unit must still have awaited its outcome, and no worker may run the unit right after a success.
     """
@@ -165,7 +165,7 @@ def check_resumption(history):
 
     In each round it audits the inputs of all those units, with one call of make_input each. That precedes the
     first new unit, unless it has lasted for AUDIT_SECONDS. Any other call is an issue. The exception is a
-    control unit, and each failure allows at most one.
+    canary, and each failure allows at most one.
     """
     outcomes, inputs = history.group_by("unit", "outcome"), history.select("input")
     start_times = {event.process: event.time for event in reversed(history.select("input", "outcome"))}
@@ -195,7 +195,7 @@ def check_resumption(history):
                 unaudited_units.clear()
     failure_times = [event.time for event in history.select("crash", "error")]
     for index, call in enumerate(sorted(issues, key=lambda call: call.time)):
-        if index >= sum(time < call.time for time in failure_times) or not is_control_unit(history, call):
+        if index >= sum(time < call.time for time in failure_times) or not is_canary(history, call):
             yield f"{call} issues an acknowledged unit"
 
 

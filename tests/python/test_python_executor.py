@@ -197,3 +197,29 @@ def test_function_may_use_its_own_process_pool(run_script, start_method):
         """,
         start_method,
     )
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "pool.map(compute, rows)",
+        "pool.map(compute, map(numpy.array, rows), 'a' * len(rows))",
+        "metacomm.map(lambda index, size: compute((index, size)), dict(zip(['index', 'size'], zip(*rows))), "
+        "output='table', workers=6)",
+    ],
+)
+def test_long_call_starts_before_its_turn(workspace, run_script, call):
+    run_script(f"""
+        import numpy
+
+        def compute(row, label=""):
+            with open("starts", "a") as file:
+                print(int(row[0]), file=file)
+            time.sleep(0.04 * row[1])
+            return 0
+
+        rows = [[float(index), 40.0 if index == 110 else 1.0 + index * 7 % 10] for index in range(120)]
+        with metacomm.Pool(output="output", workers=6) as pool:
+            {call}
+    """)
+    assert (workspace.directory / "starts").read_text().split().index("110") < 95

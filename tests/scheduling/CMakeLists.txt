@@ -5,6 +5,9 @@ add_executable(shape_sweep shape_sweep.cc)
 target_link_libraries(shape_sweep PRIVATE scheduling_model)
 add_test(NAME shape_sweep COMMAND shape_sweep --shape-count 100 --min-median 0.97)
 
+add_executable(skew_sweep skew_sweep.cc)
+target_link_libraries(skew_sweep PRIVATE scheduling_model)
+
 file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
 find_package(GTest REQUIRED)
 add_executable(scheduling_test ${test_sources})

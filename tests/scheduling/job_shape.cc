@@ -125,6 +125,34 @@ std::string JobShape::Describe() const {
   return text;
 }
 
+std::vector<Member> DrawMembers(uint64_t seed, size_t count, double sigma, double explained) {
+  Generator random(seed);
+  std::vector<Member> members(count);
+  for (Member& member : members) {
+    const double first = random.DrawNormal(), second = random.DrawNormal();
+    member.features = {static_cast<float>(std::exp(first)), static_cast<float>(second),
+                       static_cast<float>(random.DrawFraction())};
+    member.seconds = std::exp(sigma * (std::sqrt(explained / 2) * (first + second) +
+                                       std::sqrt(1 - explained) * random.DrawNormal()));
+  }
+  return members;
+}
+
+JobShape DrawSkewedShape(uint64_t seed, const std::vector<Member>& members, std::vector<SiteShape> sites,
+                         size_t unit_count, double mean_seconds) {
+  Generator random(~seed);
+  JobShape shape{std::move(sites)};
+  while (shape.units.size() < unit_count) {
+    const Member& member =
+        members[static_cast<size_t>(random.DrawFraction() * static_cast<double>(members.size()))];
+    shape.units.push_back({member.seconds, 8 * member.features.size(), 1000});
+    shape.features.push_back(member.features);
+  }
+  const double scale = mean_seconds / shape.GetMeanUnit().seconds;
+  for (UnitShape& unit : shape.units) unit.seconds *= scale;
+  return shape;
+}
+
 JobShape DrawShape(uint64_t seed) {
   Generator random(seed);
   JobShape shape;

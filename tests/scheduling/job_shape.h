@@ -43,6 +43,7 @@ struct JobShape {
   std::vector<UnitShape> units;
   uint64_t round_count = 1;  // Divides the number of units.
   uint64_t shared_input_size = 0;
+  std::vector<std::vector<float>> features;  // By unit, or empty.
 
   uint64_t GetRoundSize() const { return units.size() / round_count; }
   bool HasEqualUnits() const;
@@ -55,6 +56,19 @@ double GetTransferEnd(const SiteShape& site, double start, double size);
 
 // A site behind the lab's link of 20 Mb/s and 80 ms.
 inline SiteShape MakeRemoteSite(uint32_t worker_count) { return {worker_count, 1, 2.5e6, 0.08}; }
+
+// A real or synthetic member.
+struct Member {
+  std::vector<float> features;
+  double seconds = 0;
+};
+
+// Returns members whose log-normal times have `sigma`, and whose features explain the share `explained` of
+// its square.
+std::vector<Member> DrawMembers(uint64_t seed, size_t count, double sigma, double explained);
+// Returns a shape whose units are drawn from `members`, scaled to `mean_seconds`.
+JobShape DrawSkewedShape(uint64_t seed, const std::vector<Member>& members, std::vector<SiteShape> sites,
+                         size_t unit_count, double mean_seconds);
 
 // Returns the shape that `seed` selects from the ranges in docs/internals/scheduling.md.
 JobShape DrawShape(uint64_t seed);

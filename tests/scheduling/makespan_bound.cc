@@ -122,6 +122,30 @@ double ComputeLowerBound(const JobShape& shape) {
   return start;
 }
 
+double ComputePhysicalLimit(const JobShape& shape) {
+  double limit = 0;
+  for (size_t first = 0; first < shape.units.size(); first += shape.GetRoundSize()) {
+    double work = 0, longest = 0, input_size = 0, result_size = 0;
+    for (size_t unit_id = first; unit_id < first + shape.GetRoundSize(); ++unit_id) {
+      const UnitShape& unit = shape.units[unit_id];
+      work += unit.seconds;
+      longest = std::max(longest, unit.seconds);
+      input_size += static_cast<double>(unit.input_size);
+      result_size += static_cast<double>(unit.result_size);
+    }
+    double capacity = 0, bytes_per_second = 0, slowdown = kNever;
+    for (const SiteShape& site : shape.sites) {
+      if (site.worker_count == 0) continue;
+      capacity += site.worker_count / site.slowdown;
+      bytes_per_second += site.bytes_per_second;
+      slowdown = std::min(slowdown, site.slowdown);
+    }
+    limit +=
+        std::max({work / capacity, longest * slowdown, std::max(input_size, result_size) / bytes_per_second});
+  }
+  return limit;
+}
+
 double ComputeListMakespan(const JobShape& shape) {
   const UnitShape mean = shape.GetMeanUnit();
   std::vector<SiteTimeline> timelines;

@@ -12,6 +12,9 @@ double ComputeLowerBound(const JobShape& shape);
 // sizes, but not those of each unit.
 double ComputeListMakespan(const JobShape& shape);
 
+// The sum over the rounds of max(work / capacity, longest unit at the fastest site, link time).
+double ComputePhysicalLimit(const JobShape& shape);
+
 inline double ComputeReferenceMakespan(const JobShape& shape) {
   return shape.HasEqualUnits() ? ComputeLowerBound(shape) : ComputeListMakespan(shape);
 }

@@ -20,6 +20,7 @@ constexpr double kUnscaledSeconds = 1200;
 struct ShapeOutcome {
   double share = 0;           // Of the bound.
   double unpadded_share = 0;  // Without the launch.
+  double physical_share = 0;  // Of ComputePhysicalLimit, with the launch.
   bool has_lower_bound = false;
   double executions_per_unit = 0;
   bool is_valid = false;
@@ -32,7 +33,10 @@ ShapeOutcome RunShape(uint64_t seed, double report_share, bool prints_executions
   const bool has_ended = model.RunUntil(std::min(100 + 20 * bound, 4e9));
   const double share = (kLaunchSeconds + bound) / (kLaunchSeconds + model.GetTime());
   const ShapeOutcome outcome{
-      std::min(share, 1.0), std::min(bound / model.GetTime(), 1.0), shape.HasEqualUnits(),
+      std::min(share, 1.0),
+      std::min(bound / model.GetTime(), 1.0),
+      (kLaunchSeconds + ComputePhysicalLimit(shape)) / (kLaunchSeconds + model.GetTime()),
+      shape.HasEqualUnits(),
       static_cast<double>(model.executions.size()) / static_cast<double>(shape.units.size()),
       has_ended && model.failures.empty() && (share <= 1 + 1e-6 || !shape.HasEqualUnits())};
   if (share < report_share || !outcome.is_valid) {
@@ -104,19 +108,21 @@ int main(int argument_count, char** arguments) {
   }
   if (std::freopen("/dev/null", "w", stderr) == nullptr) return 2;
 
-  std::vector<double> shares, unpadded_shares, bounded_shares, execution_ratios;
+  std::vector<double> shares, unpadded_shares, bounded_shares, physical_shares, execution_ratios;
   bool is_valid = true;
   for (uint64_t seed = first_seed; seed < first_seed + shape_count; ++seed) {
     const ShapeOutcome outcome = RunShape(seed, std::max(report_share, min_share), prints_executions);
     shares.push_back(outcome.share);
     unpadded_shares.push_back(outcome.unpadded_share);
     if (outcome.has_lower_bound) bounded_shares.push_back(outcome.share);
+    if (!outcome.has_lower_bound) physical_shares.push_back(outcome.physical_share);
     execution_ratios.push_back(outcome.executions_per_unit);
     is_valid = is_valid && outcome.is_valid;
   }
   PrintShares("", shares);
   PrintShares(" without the launch", unpadded_shares);
   PrintShares(" with a lower bound", bounded_shares);
+  PrintShares(" with unequal units, of the physical limit", physical_shares);
   std::ranges::sort(execution_ratios);
   fmt::print("executions per unit: median {:.3f}, 90th percentile {:.2f}, worst {:.2f}\n",
              execution_ratios[shape_count / 2], execution_ratios[shape_count * 9 / 10],

@@ -181,8 +181,8 @@ BUGS = [
     (
         "a kill counts as a crash",
         "ensemble/site/site_dispatcher_failures.cc",
-        "notice && IsCrash(*notice)",
-        "IsCrash(ExitNotice{})",
+        "notice && notice->IsCrash()",
+        "true",
     ),
     (
         "the first assigned unit is blamed",

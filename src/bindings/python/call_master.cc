@@ -1,5 +1,6 @@
 // The master of a Python run.
 #include "bindings/api_error.h"
+#include "bindings/python/call_features.h"
 #include "bindings/python/call_protocol.h"
 #include "bindings/python/call_server.h"
 #include "bindings/python/python_api.h"
@@ -61,6 +62,11 @@ class CallMaster {
     ensemble.input_type = MakeBlobType();
     ensemble.allows_file_changes_between_rounds = true;
     ensemble.make_input = std::bind_front(&CallStore::MakeInput, &store_);
+    ensemble.list_features = [this](uint64_t unit_id, Features& features) {
+      Bytes input;
+      store_.MakeInput(unit_id, input);
+      AppendCallFeatures(first_call_.definition, input, features);
+    };
     ensemble.make_unit_source = [this](UnitSourceMaster master) {
       return std::make_unique<CallServer>(std::move(master), store_, ComputeCallDigest(first_call_),
                                           idle_timeout_);

@@ -14,6 +14,26 @@ namespace {
 constexpr Duration kAuditSampleTime = 1s;
 constexpr Duration kAuditStepTime = 10ms;
 
+// Adds the features to `request` if it needs them.
+std::vector<InputBlock> MakeInputs(const EnsembleDefinition& ensemble, InputRequest& request) {
+  const auto make_input = [&](uint64_t unit_id, Bytes& output) {
+    const size_t offset = output.size();
+    if (!request.is_preview || !ensemble.list_features) ensemble.make_input(unit_id, output);
+    if (!request.needs_features) return;
+    Features& features = request.features.emplace_back(unit_id, Features()).second;
+    if (ensemble.list_features) return ensemble.list_features(unit_id, features);
+    if (output.size() > offset)
+      AppendFeatures(*ensemble.input_type, ByteView(output).subspan(offset), features);
+  };
+  if (!request.is_preview) return MakeInputBlocks(request.units, make_input, request.size_limit);
+  Bytes input;
+  request.units.ForEach([&](uint64_t unit_id) {
+    input.clear();
+    make_input(unit_id, input);
+  });
+  return {};
+}
+
 // Returns the parts of `blocks` that are not withheld, and adds the other units to `request`.
 std::vector<InputBlock> RemoveWithheldInputs(const EnsembleDefinition& ensemble,
                                              const std::vector<InputBlock>& blocks, InputRequest& request) {
@@ -100,7 +120,7 @@ bool MasterCallbacks::ServeInputRequest(bool must_share_time) {
   input_requests_.pop_front();
   is_interrupted_ = !input_requests_.empty();
   lock.unlock();
-  std::vector<InputBlock> inputs = MakeInputBlocks(request.units, ensemble_.make_input, request.size_limit);
+  std::vector<InputBlock> inputs = MakeInputs(ensemble_, request);
   if (ensemble_.get_withholding_reason) inputs = RemoveWithheldInputs(ensemble_, inputs, request);
   const Duration production_time = environment_.GetCallbackTime() - start_time;
   // Inputs catch up on the time for which a slow handle_result has kept them waiting.

@@ -144,9 +144,7 @@ void MasterStatus::AddSchedulerStatus(const MasterNode& node, JobStatus& status,
     status.message = std::move(*cause);
   }
   stall_detector_.UpdateState(status, now);
-  if (status.rate > 0)
-    status.eta_seconds =
-        static_cast<double>(status.unit_count - status.saved_count - status.failed_count) / status.rate;
+  status.eta_seconds = scheduler.EstimateRemainingSeconds();
 }
 
 void MasterStatus::SetSiteSavedCounts(const LogState& state, JobStatus& status) {

@@ -215,13 +215,13 @@ struct SiteLoad {
   bool needs_health_check = false;  // Units or workers wait for any unit to succeed.
   bool has_canary = false;
   bool has_healthy_worker = false;  // One whose latest execution did not fail.
-  bool has_side_effects = false;
-  Duration time_limit = Duration::max();  // The longest among its hosts, or its latest hosts.
+  bool has_side_effects = false, has_checkpoints = false;
+  Duration time_limit{};  // The longest among its hosts, or its latest hosts. Zero before the first.
   std::string warning;
   METACOMM_FIELDS(worker_count, usable_count, idle_count, running_count, leased_count, assigned_count,
                   backlog_count, backlog_size, backlog_delay, result_rate, round_trip_time, received_size,
                   input_capacity, shared_size, missing_shared_size, deaths, reissue_count, needs_health_check,
-                  has_canary, has_healthy_worker, has_side_effects, time_limit, warning)
+                  has_canary, has_healthy_worker, has_side_effects, has_checkpoints, time_limit, warning)
 };
 
 // A worker that has been busy without progress for a report interval. It runs the first of `units`, if any.
@@ -255,7 +255,7 @@ struct SiteReport {
   std::string refusal_message;
   AttemptMap attempts;
   uint64_t executed_count = 0;
-  Duration execution_time{};
+  Duration execution_time{}, failure_time{};
   std::map<uint64_t, ExecutionReport> executions;  // By an id that is unique in the session.
   RangeSet ended_executions;
   std::map<uint64_t, Duration> unit_times;  // A sample of the successes.
@@ -264,8 +264,8 @@ struct SiteReport {
   uint64_t duplicate_count = 0;  // Results that the gateways have discarded.
   METACOMM_FIELDS(load, claimed_units, queued_units, dequeued_units, returned_units, generation, failed_units,
                   avoided_units, outlasting_units, refused_units, refusal_message, attempts, executed_count,
-                  execution_time, executions, ended_executions, unit_times, quarantined_workers, links,
-                  duplicate_count)
+                  execution_time, failure_time, executions, ended_executions, unit_times, quarantined_workers,
+                  links, duplicate_count)
 };
 
 // From a site that has not heard the master lately, and so sends no reports. Asks for a SiteDirective.

@@ -36,8 +36,10 @@ struct SchedulerTimings {
     METACOMM_CHECK(jitter_allowance < restart_time && 2 * restart_time < silence_timeout);
   }
 
-  Duration GetMinInterval(size_t worker_count) const {
-    return min_interval + interval_per_worker * worker_count;
+  // `range_count` is that of the unstarted units, which fall apart when long ones start early.
+  Duration GetMinInterval(size_t worker_count, size_t range_count) const {
+    return min_interval + interval_per_worker * worker_count +
+           std::min<Duration>(interval_per_worker * range_count, heartbeat_interval / 2);
   }
   // The longest time in which a request is answered over a path without a queue.
   Duration GetResponseTime(Duration round_trip_time, double allowance_scale = 1) const {
@@ -45,12 +47,16 @@ struct SchedulerTimings {
   }
 };
 
-// Returns the seconds that an activity still needs, if it was expected to take `expected_seconds`. Once it is
-// overdue by more than `allowance`, the estimate grows with its age.
-inline double EstimateRemainingSeconds(double expected_seconds, Duration age, Duration allowance) {
+// Once an activity exceeds `expected_seconds` by more than `allowance`, what it still needs grows with its
+// age.
+inline double EstimateOverdueSeconds(double expected_seconds, Duration age, Duration allowance) {
   constexpr double kOverdueFactor = 3;
-  return std::max({expected_seconds - ToSeconds(age), 0.0,
-                   kOverdueFactor * (ToSeconds(age - allowance) - expected_seconds)});
+  return std::max(0.0, kOverdueFactor * (ToSeconds(age - allowance) - expected_seconds));
+}
+
+inline double EstimateRemainingSeconds(double expected_seconds, Duration age, Duration allowance) {
+  return std::max(expected_seconds - ToSeconds(age),
+                  EstimateOverdueSeconds(expected_seconds, age, allowance));
 }
 
 }  // namespace metacomm

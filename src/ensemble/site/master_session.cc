@@ -1,5 +1,7 @@
 #include "ensemble/site/master_session.h"
 
+#include <ranges>
+
 namespace metacomm {
 
 MasterSession::MasterSession(const ProcessContext& context, uint64_t term, SiteState& state, WorkerPool& pool,
@@ -31,7 +33,7 @@ bool MasterSession::IsMasterResponsive(TimePoint now) const {
   return is_open_ && now - contact_time_ < 2 * timings_.heartbeat_interval + round_trip_time_;
 }
 
-void MasterSession::DescribeChanges(TimePoint now) {
+void MasterSession::DescribeChanges(Duration min_age, TimePoint now) {
   report_.refused_units = state_.leases()[UnitState::kRefused];
   report_.returned_units = state_.leases()[UnitState::kReturning];
   report_.returned_units.Insert(report_.refused_units);
@@ -47,17 +49,28 @@ void MasterSession::DescribeChanges(TimePoint now) {
   report_.queued_units = report_.queued_units.Intersect(queue);
   reported_queue_ = std::move(queue);
 
-  RangeSet executions;
+  std::vector<bool> is_running(reported_executions_.size());
+  std::vector<uint64_t> executions;
   for (const auto& [id, worker] : pool_.workers()) {
-    if (worker.IsIdle() || (worker.units.empty() && !pool_.IsAvailable(worker)) ||
-        now - worker.start_time < timings_.report_interval)
-      continue;
-    executions.Insert(worker.execution_id);
-    if (!reported_executions_.Contains(worker.execution_id))
+    if (worker.IsIdle() || (worker.units.empty() && !pool_.IsAvailable(worker))) continue;
+    const auto entry = std::ranges::lower_bound(reported_executions_, worker.execution_id);
+    if (entry != reported_executions_.end() && *entry == worker.execution_id) {
+      is_running[entry - reported_executions_.begin()] = true;
+    } else if (now - worker.start_time >= min_age) {
       report_.executions[worker.execution_id] = {worker.units, worker.host, now - worker.start_time,
                                                  worker.checkpoint_progress};
+    }
   }
-  report_.ended_executions = std::exchange(reported_executions_, executions).Subtract(executions);
+  for (size_t index = 0; index < is_running.size(); ++index) {
+    if (is_running[index]) {
+      executions.push_back(reported_executions_[index]);
+    } else {
+      report_.ended_executions.Insert(reported_executions_[index]);
+    }
+  }
+  reported_executions_.clear();
+  std::ranges::merge(executions, report_.executions | std::views::keys,
+                     std::back_inserter(reported_executions_));
 
   if (auto workers = pool_.ListQuarantinedWorkers(); workers != reported_quarantine_)
     report_.quarantined_workers = reported_quarantine_ = std::move(workers);
@@ -71,7 +84,7 @@ void MasterSession::DescribeChanges(TimePoint now) {
   }
 }
 
-void MasterSession::SendReport(SiteLoad load, TimePoint now) {
+void MasterSession::SendReport(SiteLoad load, Duration min_age, TimePoint now) {
   const bool is_first = !is_open_;
   if (is_first) {
     if (!start_time_ || now < *start_time_) return;
@@ -80,7 +93,8 @@ void MasterSession::SendReport(SiteLoad load, TimePoint now) {
     contact_time_ = now;
     link_report_time_ = {};
     received_size_ = 0;
-    reported_queue_ = reported_executions_ = {};
+    reported_queue_ = {};
+    reported_executions_.clear();
     reported_quarantine_.reset();
     state_.Prune();
     report_.claimed_units = state_.leases().units();
@@ -93,7 +107,7 @@ void MasterSession::SendReport(SiteLoad load, TimePoint now) {
     return send_(id_, DirectiveRequest{});
   }
   const bool is_heartbeat_due = now - report_time_ >= timings_.heartbeat_interval;
-  DescribeChanges(now);
+  DescribeChanges(min_age, now);
   load.leased_count = state_.leases().units().size();
   load.received_size = received_size_;
   load.round_trip_time = round_trip_time_;

@@ -23,7 +23,8 @@ class MasterSession {
   bool IsMasterResponsive(TimePoint now) const;
   // Sends pending_report(), completed from the site's state and `load`, unless it says nothing new and no
   // heartbeat is due. Ends the leases on the units that it returns.
-  void SendReport(SiteLoad load, TimePoint now);
+  // Executions below `min_age` are left out.
+  void SendReport(SiteLoad load, Duration min_age, TimePoint now);
 
   // See SiteHello. It applies until the master has answered.
   void SetFirstAfterRestart() { is_first_after_restart_ = true; }
@@ -32,7 +33,7 @@ class MasterSession {
   Duration round_trip_time() const { return round_trip_time_; }
 
  private:
-  void DescribeChanges(TimePoint now);
+  void DescribeChanges(Duration min_age, TimePoint now);
 
   const ProcessContext& context_;
   const uint64_t term_;
@@ -52,7 +53,8 @@ class MasterSession {
   SiteReport report_;
   // What the master has been told.
   SiteLoad reported_load_;
-  RangeSet reported_queue_, reported_executions_;
+  RangeSet reported_queue_;
+  std::vector<uint64_t> reported_executions_;  // Ascending.
   std::optional<std::vector<QuarantinedWorkers>> reported_quarantine_;
 };
 

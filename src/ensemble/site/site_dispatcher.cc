@@ -12,6 +12,9 @@ constexpr double kMinResultWindowSize = 2 << 20;
 
 // A report has at most this many unit_times.
 constexpr size_t kMaxUnitTimeCount = 256;
+// Checks for which no worker waits are this much rarer.
+constexpr int kIdleCheckFactor = 25;
+constexpr uint32_t kMaxDetailedWorkerCount = 64;
 // Three default intervals between checkpoints.
 constexpr Duration kCheckpointWarningTime = 6min;
 
@@ -76,7 +79,7 @@ void SiteDispatcher::HandleProgress(Worker& worker, const WorkerProgress& progre
   if (progress.host_time) {
     worker.deadline = now + progress.host_time->remaining_time;
     worker.time_limit = progress.host_time->time_limit;
-    if (load_.worker_count == 0 || worker.time_limit > load_.time_limit) load_.time_limit = worker.time_limit;
+    load_.time_limit = std::max(load_.time_limit, worker.time_limit);
   }
   if (progress.executed_count > 0) {
     // The master waits for the first duration.
@@ -237,7 +240,8 @@ void SiteDispatcher::HandleDirective(SiteDirective directive, TimePoint now) {
       directive.recalled_units.Erase(unit_id);
   });
   // A site keeps its units while its only workers restart.
-  if (load_.worker_count > 0 || now - worker_presence_time_ >= settling_time_)
+  if (!directive.recalled_units.empty() &&
+      (load_.worker_count > 0 || now - worker_presence_time_ >= settling_time_))
     state_.SetState(directive.recalled_units.Intersect(state_.GetWaitingUnits()), kReturning);
   resume_time_ = directive.is_paused ? TimePoint::max() : now;
   durations_.SetClasses(std::exchange(directive.changed_durations, {}));
@@ -314,7 +318,7 @@ void SiteDispatcher::CheckWorker(Worker& worker, TimePoint now) {
   if (!pool_.IsAvailable(worker)) return;
   if (worker.units.empty()) {
     if (worker.IsIdle() && durations_.empty() && PredictSeconds(0) > GetAdmittedSeconds(worker, now))
-      return StopWorker(worker, {.releases_host = true});
+      return ReleaseWorker(worker);
     return AssignHealthCheck(worker, now);
   }
   if (directive_.has_side_effects) CheckForHang(worker, now);
@@ -340,10 +344,13 @@ TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
   result_path_.RecordProgress(backlog_size, std::exchange(delivered_size_, 0), session_.round_trip_time(),
                               now);
   if (now >= resume_time_) pool_.ServeRequests([&](Worker& worker) { return AssignNextUnits(worker, now); });
-  const TimePoint due_time = check_time_ + (is_check_due_ ? timings_.GetMinInterval(pool_.workers().size())
-                                                          : timings_.report_interval);
+  // A check visits every worker.
+  const Duration min_interval =
+      timings_.GetMinInterval(pool_.workers().size(), state_.leases()[kQueued].ranges().size());
+  const Duration interval =
+      std::clamp(kIdleCheckFactor * min_interval, timings_.report_interval, timings_.heartbeat_interval / 2);
+  const TimePoint due_time = check_time_ + (is_check_due_ ? min_interval : interval);
   if (now < due_time) return due_time;
-  check_time_ = now;
   is_check_due_ = false;
   if (now >= accounting_time_ + settling_time_) ReissueUnaccountedUnits(now);
   durations_.Prune(state_.leases().units());
@@ -354,6 +361,7 @@ TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
   }
   for (auto& [id, worker] : pool_.workers()) CheckWorker(worker, now);
 
+  check_time_ = now;
   const bool is_outage = !session_.IsMasterResponsive(now);
   outage_backlog_size_ = is_outage ? backlog_size : std::min(outage_backlog_size_, backlog_size);
   if (is_outage) result_path_.DiscountOutage(timings_.silence_timeout, now);
@@ -373,15 +381,23 @@ TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
            .needs_health_check = !state_.leases()[kUnconfirmed].empty(),
            .has_canary = state_.canary().has_value(),
            .has_side_effects = directive_.has_side_effects,
+           .has_checkpoints = has_checkpoints_,
            .time_limit = load_.time_limit,
            .warning = now < checkpoint_warning_time_ + kCheckpointWarningTime ? checkpoint_warning_ : ""};
   pool_.CountWorkers(load_);
   if (load_.worker_count > 0) worker_presence_time_ = now;
-  session_.SendReport(load_, now);
+  // Far from the end, the master needs only the overdue executions of a large site.
+  const bool reports_all = load_.worker_count <= kMaxDetailedWorkerCount ||
+                           !directive_.durations.is_measured ||
+                           state_.leases()[kQueued].size() < 4 * uint64_t{load_.worker_count};
+  session_.SendReport(load_,
+                      std::max(timings_.report_interval,
+                               reports_all ? 0s : std::min<Duration>(2 * directive_.unit_time, 1min)),
+                      now);
   const bool has_urgent_units = !state_.leases()[kRetry].empty() || !state_.leases()[kReissued].empty();
   if (has_urgent_units && now >= resume_time_)
     pool_.ServeRequests([&](Worker& worker) { return AssignNextUnits(worker, now); });
-  return now + timings_.report_interval;
+  return now + interval;
 }
 
 }  // namespace metacomm

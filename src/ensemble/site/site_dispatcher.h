@@ -63,6 +63,7 @@ class SiteDispatcher {
   double GetAdmittedSeconds(const Worker& worker, TimePoint now) const;
   RangeSet SelectUnits(UnitState state, uint64_t count, double max_seconds);
   bool AssignNextUnits(Worker& worker, TimePoint now);
+  void ReleaseWorker(Worker& worker);
   void ReturnLongUnits();
   void HandleCheckpoint(Worker& worker, const CheckpointReport& checkpoint, TimePoint now);
   void RecordPreemption(const Worker& worker, uint64_t unit_id, TimePoint now);

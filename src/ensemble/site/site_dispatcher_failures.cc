@@ -113,6 +113,7 @@ void SiteDispatcher::RecordFailure(Worker& worker, uint64_t unit_id, ReturnReaso
     directive_.confirms_failures = true;
   }
   session_.pending_report().failed_units.Insert(units);
+  session_.pending_report().failure_time += now - worker.start_time;
   CircuitBreaker& breaker = *worker.breaker;
   breaker.host = worker.host;
   breaker.reason = message.substr(0, message.find('\n'));

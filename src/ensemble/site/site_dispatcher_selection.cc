@@ -73,8 +73,14 @@ bool SiteDispatcher::AssignNextUnits(Worker& worker, TimePoint now) {
     is_check_due_ = is_check_due_ || leases[kQueued].empty();
     return true;
   }
-  if (startable_count > 0 && worker.units.empty()) StopWorker(worker, {.releases_host = true});
+  if (startable_count > 0 && worker.units.empty()) ReleaseWorker(worker);
   return true;
+}
+
+// The site's time limit may have shrunk, which only a check can show.
+void SiteDispatcher::ReleaseWorker(Worker& worker) {
+  if (worker.start_time < check_time_) StopWorker(worker, {.releases_host = true});
+  is_check_due_ = true;
 }
 
 // Another site would end these units in time, and this one would not.

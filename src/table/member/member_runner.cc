@@ -119,7 +119,7 @@ ExecutionOutcome MemberRunner::RunMember(uint64_t unit_id, ByteView input, Bytes
     try {
       result = RunAttempt(unit_id, member_input, output);
     } catch (const ModifiedFileError& error) {
-      // A failure would count against the worker, and the control unit's file may be modified too.
+      // A failure would count against the worker, and the canary's file may be modified too.
       result = {Kind::kRefusal, error.what()};
     } catch (const std::runtime_error& exception) {
       const auto* error = dynamic_cast<const Error*>(&exception);

@@ -10,6 +10,7 @@
 #include "base/checksum.h"
 #include "base/files/pinned_directory.h"
 #include "ensemble/identity/code_pin.h"
+#include "ensemble/master/prediction/input_features.h"
 #include "ensemble/observer/observer.h"
 #include "table/member/member_runner.h"
 #include "table/member/staging/mirrored_inputs.h"
@@ -95,6 +96,16 @@ int RunTableMaster(const ProcessContext& context) {
   ensemble.make_input = [&](uint64_t unit_id, Bytes& output) {
     const Bytes input = PackInputWithRetries(input_source, unit_id);
     PackVariableArray(input.size(), input, output);
+  };
+  ensemble.list_features = [&](uint64_t unit_id, Features& features) {
+    std::vector<std::string_view> cells;
+    SplitPackedRow(job->members.GetPackedRow(unit_id), cells);
+    for (size_t index = 0; index < cells.size() && features.size() < kMaxFeatureCount; ++index) {
+      char* end = nullptr;
+      const float value = std::strtof(cells[index].data(), &end);
+      if (!job->members.IsTextColumn(index))
+        features.push_back(end != cells[index].data() && *end == 0 ? value : NAN);
+    }
   };
   return RunEnsemble(ensemble) == 0 ? 0 : 1;
 }

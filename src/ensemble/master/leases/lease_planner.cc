@@ -23,13 +23,26 @@ constexpr double kUnitOverheadSize = 16;
 // A request for inputs lasts until their hashes are durable, so several must share a sync.
 constexpr uint32_t kMaxInputRequestCount = 8;
 
+// A unit's duration is seldom more than this many standard errors above its prediction.
+constexpr double kLikelyErrorCount = 1.6;
+// A unit is due when this multiple of its likely duration remains.
+constexpr double kDueFactor = 2.5;
+// A site must be this much slower than another, or its time limit shorter, before long units avoid it.
+constexpr double kSiteRatio = 1.2;
+// A copy that displaces other work must end its unit this many times as soon.
+constexpr double kStragglerRatio = 1.5;
+
+// The resolution of a duration class, and a start.
+constexpr double kDurationTolerance = 1.05;
+constexpr double kMaxFinishSeconds = 1e10;
+
 uint64_t SubtractOrZero(uint64_t left, uint64_t right) { return left - std::min(left, right); }
 
 // Returns the least time for which `count_saved_within` reaches `unit_count`.
 template <typename Function>
 double FindFinishSeconds(uint64_t unit_count, const Function& count_saved_within) {
   if (unit_count == 0) return 0;
-  double lower = 1e-6, upper = 1e10;
+  double lower = 1e-6, upper = kMaxFinishSeconds;
   while (upper > lower * (1 + 1e-6)) {
     const double middle = std::sqrt(lower * upper);
     (count_saved_within(middle) >= unit_count ? upper : lower) = middle;
@@ -49,6 +62,7 @@ struct LeasePlanner::Candidate {
   uint64_t acceptable_count = 0;  // Of the job's unstarted units.
   uint64_t needed_count = 0;  // With fewer unstarted units, it could be idle before the next lease arrives.
   uint64_t lease_limit = 0;
+  uint64_t share = 0;
   SitePlan plan;
 
   uint64_t GetShare(double finish_seconds) const {
@@ -56,17 +70,29 @@ struct LeasePlanner::Candidate {
   }
 
   // Returns how many units to lease now, and whether the lack justifies a recall from other sites.
-  std::pair<uint64_t, bool> CountMissing(uint64_t share, Duration autonomy) const {
+  std::pair<uint64_t, bool> CountMissing(Duration autonomy) const {
     const uint64_t required_count = std::min(share, needed_count);
     // The site holds enough for `autonomy` even just before a step.
     const uint64_t advance_count = std::min(static_cast<uint64_t>(kAdvanceShare * static_cast<double>(share)),
                                             forecast.CountNeededFor(autonomy + autonomy * 2 / kStepCount));
     const uint64_t target_count = std::max(required_count, advance_count);
     const uint64_t deficit = SubtractOrZero(target_count, unstarted_count);
-    const uint64_t step_count = 1 + target_count / kStepCount;
+    const uint64_t step_count = 1 + std::min(target_count, site->saved_count + unstarted_count) / kStepCount;
     if (unstarted_count >= required_count && deficit < step_count) return {0, false};
     return {std::min(deficit, std::max(required_count, step_count)),
             unstarted_count < std::max(required_count, target_count / 2)};
+  }
+
+  // Returns how many units the other sites lack for the time before this one would start its next lease.
+  uint64_t CountEarlierUnits(const std::vector<Candidate>& candidates) const {
+    uint64_t count = 0;
+    for (const Candidate& other : candidates) {
+      if (&other == this || unstarted_count <= needed_count) continue;
+      const double progress = static_cast<double>(unstarted_count) / static_cast<double>(share);
+      count += SubtractOrZero(static_cast<uint64_t>(progress * static_cast<double>(other.share)),
+                              other.unstarted_count + other.plan.leased_units.size());
+    }
+    return count;
   }
 
   // Returns the queued units that another site would save sooner, even after a recall's round trip.
@@ -79,11 +105,15 @@ struct LeasePlanner::Candidate {
   }
 };
 
-LeasePlanner::LeasePlanner(const std::vector<SiteRecord>& sites, const SchedulerTimings& timings)
+LeasePlanner::LeasePlanner(const std::vector<SiteRecord>& sites, DurationPredictor& predictor,
+                           const SchedulerTimings& timings, bool keeps_id_order)
     : sites_(sites),
+      predictor_(predictor),
       timings_(timings),
+      keeps_id_order_(keeps_id_order),
       site_unit_seconds_(sites.size()),
-      assumed_unit_time_(timings.restart_time) {}
+      assumed_unit_time_(timings.restart_time),
+      max_unit_seconds_(sites.size(), INFINITY) {}
 
 // Work anywhere ages every average, so a site that gets no units returns to the job's mean and is tried
 // again.
@@ -123,7 +153,20 @@ UnitCosts LeasePlanner::EstimateCosts(SiteIndex site) const {
       unit_seconds_.count > 0 ? unit_seconds_.GetMean() : ToSeconds(assumed_unit_time_);
   const MovingAverage& own = site_unit_seconds_[site];
   const double seconds = (own.total + kJobMeanWeight * job_seconds) / (own.count + kJobMeanWeight);
-  return {std::max(seconds, 1e-9), input_size_.GetMean(), result_size_.GetMean()};
+  uint64_t worker_count = 0;
+  for (const SiteRecord& record : sites_) worker_count += record.load.worker_count;
+  const DurationRegression& regression = predictor_.site_regression();
+  const double max_seconds = regression.GetMaxResidual() > 0
+                                 ? regression.PredictSeconds({}) * regression.GetSiteFactor(site) *
+                                       std::exp(regression.GetMaxResidual())
+                                 : 0;
+  return {std::max(seconds, 1e-9),
+          input_size_.GetMean(),
+          result_size_.GetMean(),
+          max_seconds,
+          &predictor_.index(),
+          DescribeDurations(site),
+          predictor_.sample_count() < 2 * worker_count};
 }
 
 // Returns the sites in the order in which they would save one more unit.
@@ -200,8 +243,115 @@ void LeasePlanner::ExcludeAvoidedUnits(std::vector<Candidate>& candidates) const
   }
 }
 
-DurationDirective LeasePlanner::DescribeDurations(SiteIndex) const {
-  return {.is_measured = unit_seconds_.count > 0, .finish_seconds = finish_seconds_};
+DurationDirective LeasePlanner::DescribeDurations(SiteIndex site) const {
+  const DurationRegression& regression = predictor_.regression();
+  const double error = regression.standard_error();
+  // Without predictions, the ratios apply to the mean, which exceeds the median.
+  const double offset = predictor_.IsUsable() ? 0 : error * error / 2;
+  const double likely_ratio =
+      std::exp(std::max(kLikelyErrorCount * error - offset, 0.0)) * kDurationTolerance;
+  const bool reorders = predictor_.IsUsable() && !keeps_id_order_;
+  return {.is_measured = unit_seconds_.count > 0,
+          .site_factor = regression.GetSiteFactor(site),
+          .likely_ratio = likely_ratio,
+          .max_ratio = std::exp(std::max(regression.GetMaxResidual() - offset, 0.0)) * kDurationTolerance,
+          .due_seconds = reorders ? work_seconds_ / (kDueFactor * likely_ratio * likely_ratio) : INFINITY,
+          .max_seconds = max_unit_seconds_[site],
+          .finish_seconds = finish_seconds_};
+}
+
+std::optional<double> LeasePlanner::EstimateRemainingSeconds(double work_factor) const {
+  if (work_seconds_ >= kMaxFinishSeconds / 2) return std::nullopt;
+  return std::max(work_factor * work_seconds_, drain_seconds_);
+}
+
+// Estimates the end of the open units, and from that the longest unit that each site should run.
+void LeasePlanner::UpdateOutlook(const std::vector<Candidate>& candidates, const RangeSet& unleased_units,
+                                 const RangeSet& unstarted_units, double finish_seconds) {
+  const std::optional<double> mean_seconds = predictor_.EstimateMeanSeconds(unstarted_units);
+  uint64_t absent_count = 0;
+  double predicted_rate = 0, rate = 0, min_factor = INFINITY, max_limit = 0;
+  drain_seconds_ = 0;
+  for (const Candidate& candidate : candidates) {
+    if (!candidate.forecast.IsResponsive()) absent_count += candidate.site->leases.units().size();
+    drain_seconds_ = std::max(drain_seconds_, candidate.forecast.GetDrainSeconds());
+    if (!std::isfinite(candidate.forecast.GetFirstSaveSeconds())) continue;
+    const UnitCosts& costs = candidate.forecast.costs();
+    rate += candidate.site->load.usable_count / costs.seconds;
+    predicted_rate += candidate.site->load.usable_count /
+                      (mean_seconds ? *mean_seconds * costs.durations.site_factor : costs.seconds);
+    min_factor = std::min(min_factor, costs.durations.site_factor);
+    max_limit = std::max(max_limit, ToSeconds(candidate.site->load.time_limit) / costs.durations.site_factor);
+  }
+  work_seconds_ = absent_count == 0
+                      ? finish_seconds
+                      : FindFinishSeconds(unstarted_units.size() + absent_count, [&](double seconds) {
+                          uint64_t count = 0;
+                          for (const Candidate& candidate : candidates)
+                            count += candidate.forecast.CountSavedWithin(seconds);
+                          return count;
+                        });
+  if (rate > 0 && work_seconds_ < kMaxFinishSeconds / 2) work_seconds_ *= rate / predicted_rate;
+  if (!predictor_.IsUsable()) return;
+  const RangeSet longest_unit = predictor_.index().SelectLongest(unleased_units, 0, INFINITY, 1);
+  const double longest_seconds =
+      longest_unit.empty() || rate == 0
+          ? 0
+          : min_factor * predictor_.index().FindSeconds(longest_unit.front()).value();
+  drain_seconds_ = std::max(drain_seconds_, longest_seconds);
+  for (const Candidate& candidate : candidates) {
+    const double factor = candidate.forecast.costs().durations.site_factor;
+    const double limit = ToSeconds(candidate.site->load.time_limit);
+    double& seconds = max_unit_seconds_[candidate.index];
+    seconds = limit > 0 && kSiteRatio * limit / factor < max_limit && !candidate.site->load.has_checkpoints &&
+                      candidate.site->load.time_limit != Duration::max()
+                  ? limit
+                  : INFINITY;
+    if (factor > kSiteRatio * min_factor && !keeps_id_order_)
+      seconds =
+          std::min(seconds, std::max({candidate.forecast.costs().seconds, work_seconds_, longest_seconds}));
+  }
+}
+
+// Returns the running units of slower sites that would end well after both the other work and a new start
+// here.
+RangeSet LeasePlanner::SelectStragglers(const Candidate& candidate, const std::vector<Candidate>& candidates,
+                                        const RangeSet& noncopyable_units) const {
+  RangeSet units;
+  const UnitCosts& costs = candidate.forecast.costs();
+  if (!std::isfinite(costs.durations.due_seconds) || std::isfinite(costs.durations.max_seconds) ||
+      candidate.share == 0)
+    return units;
+  double end_seconds = work_seconds_;
+  for (const auto& [id, execution] : candidate.site->executions)
+    end_seconds = std::max(end_seconds, candidate.forecast.PredictRemainingSeconds(execution));
+  for (const Candidate& other : candidates) {
+    if (other.forecast.costs().durations.site_factor < kSiteRatio * costs.durations.site_factor) continue;
+    for (const auto& [id, execution] : other.site->executions) {
+      const std::optional<double> seconds = costs.PredictSeconds(execution.units);
+      if (seconds && other.forecast.PredictRemainingSeconds(execution) >
+                         std::max(kSiteRatio * end_seconds, kStragglerRatio * *seconds))
+        units.Insert(execution.units.Intersect(other.site->leases.units()));
+    }
+  }
+  for (const CopyGroup& group : copy_groups_) units.Erase(group.units);
+  return units.Subtract(noncopyable_units)
+      .Subtract(candidate.excluded_units)
+      .Subtract(candidate.site->leases.units())
+      .TakeFirst(candidate.lease_limit);
+}
+
+// Returns the longest units that must start before their turn, at most one for each worker, so that the sites
+// take them in turns.
+RangeSet LeasePlanner::SelectDueUnits(const Candidate& candidate, const RangeSet& unleased_units) {
+  const DurationDirective durations = DescribeDurations(candidate.index);
+  if (!std::isfinite(durations.due_seconds)) return {};
+  const uint64_t count = std::min({SubtractOrZero(candidate.share, candidate.unstarted_count),
+                                   candidate.lease_limit, uint64_t{candidate.site->load.usable_count}});
+  return predictor_.index()
+      .SelectLongest(unleased_units, durations.due_seconds / durations.site_factor,
+                     durations.max_seconds / durations.site_factor, count)
+      .Subtract(candidate.excluded_units);
 }
 
 std::vector<LeasePlanner::SitePlan> LeasePlanner::PlanLeases(RangeSet unleased_units,
@@ -234,17 +384,27 @@ std::vector<LeasePlanner::SitePlan> LeasePlanner::PlanLeases(RangeSet unleased_u
       std::clamp(queue_seconds, ToSeconds(timings_.queue_delay), ToSeconds(timings_.jitter_allowance)) /
       ToSeconds(timings_.jitter_allowance);
 
+  UpdateOutlook(candidates, unleased_units, unstarted_units, finish_seconds);
+  for (Candidate& candidate : candidates) candidate.share = candidate.GetShare(finish_seconds);
   const Candidate* short_candidate = nullptr;
   for (Candidate& candidate : candidates) {
     if (candidate.site->IsActive()) ApplyInputLimits(candidate);
-    const uint64_t share = candidate.GetShare(finish_seconds);
     RangeSet& units = candidate.plan.leased_units;
+    // These copies do not wait for idle capacity, so the site gets them as it does originals.
+    units = SelectStragglers(candidate, candidates, noncopyable_units);
+    RecordCopies(units, candidate.index, now);
+    if (!units.empty()) continue;
     // Units that other sites cannot take come first, even if the site must then give back others.
     RangeSet available_units = restricted_units.Intersect(unleased_units).Subtract(candidate.excluded_units);
+    if (available_units.empty()) available_units = SelectDueUnits(candidate, unleased_units);
     const auto [count, is_short] =
-        available_units.empty() ? candidate.CountMissing(share, autonomy) : std::pair(share, false);
+        available_units.empty() ? candidate.CountMissing(autonomy) : std::pair(candidate.share, false);
     if (count == 0) continue;
-    if (available_units.empty()) available_units = unleased_units.Subtract(candidate.excluded_units);
+    if (available_units.empty()) {
+      available_units = unleased_units.Subtract(candidate.excluded_units);
+      available_units.TakeFirst(
+          std::min(candidate.CountEarlierUnits(candidates), SubtractOrZero(available_units.size(), count)));
+    }
     if (available_units.empty() && is_short && short_candidate == nullptr) short_candidate = &candidate;
     // Its capacity would not otherwise be idle.
     if (!available_units.empty()) candidate.needed_count = 0;
@@ -261,14 +421,15 @@ std::vector<LeasePlanner::SitePlan> LeasePlanner::PlanLeases(RangeSet unleased_u
     candidate.plan.recalled_units = candidate.SelectExcess(finish_seconds, short_candidate->excluded_units);
     is_recalling = is_recalling || !candidate.plan.recalled_units.empty();
   }
-  if (!is_recalling) PlanCopies(candidates, noncopyable_units, now);
+  if (!is_recalling) PlanCopies(candidates, noncopyable_units, std::move(unstarted_units), now);
 
   std::vector<SitePlan> plans(sites_.size());
   for (Candidate& candidate : candidates) plans[candidate.index] = std::move(candidate.plan);
   return plans;
 }
 
-void LeasePlanner::PlanCopies(std::vector<Candidate>& candidates, RangeSet ineligible_units, TimePoint now) {
+void LeasePlanner::PlanCopies(std::vector<Candidate>& candidates, RangeSet ineligible_units,
+                              RangeSet unstarted_units, TimePoint now) {
   const auto count_idle = [](const Candidate& candidate) {
     return std::min(SubtractOrZero(candidate.needed_count, candidate.unstarted_count), candidate.lease_limit);
   };
@@ -281,12 +442,18 @@ void LeasePlanner::PlanCopies(std::vector<Candidate>& candidates, RangeSet ineli
   // unit.
   uint64_t cheap_count = 0;
   for (const SiteRecord& site : sites_) cheap_count += site.load.worker_count + site.saved_count / 200;
+  // No running unit is copied while one that the idle site could run has never started.
+  for (const CopyGroup& group : copy_groups_) unstarted_units.Erase(group.units);
+  unstarted_units.Erase(first_idle->excluded_units);
+  unstarted_units.Erase(first_idle->site->leases.units());
   for (const Candidate& candidate : candidates) {
     leased_units.Insert(candidate.site->leases.units());
     if (candidate.site->IsActive() && !candidate.forecast.IsResponsive())
       delayed_units.Insert(candidate.site->leases.units());
-    for (SiteForecast::CopyEstimate& copy : candidate.forecast.EstimateCopies(cheap_count)) {
-      if (copy.save_seconds > first_idle->forecast.GetFirstSaveSeconds() + allowance) {
+    for (SiteForecast::CopyEstimate& copy :
+         candidate.forecast.EstimateCopies(cheap_count, first_idle->forecast.costs())) {
+      if (copy.save_seconds > first_idle->forecast.GetFirstSaveSeconds() + allowance &&
+          (!copy.is_running || unstarted_units.empty())) {
         late_copies.push_back(std::move(copy));
       } else {
         ineligible_units.Insert(copy.units);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ensemble/master/leases/site_forecast.h"
+#include "ensemble/master/prediction/duration_predictor.h"
 
 namespace metacomm {
 
@@ -16,8 +17,9 @@ class LeasePlanner {
     RangeSet recalled_units;
   };
 
-  // `sites` and `timings` must outlive the planner.
-  LeasePlanner(const std::vector<SiteRecord>& sites, const SchedulerTimings& timings);
+  // The references must outlive the planner.
+  LeasePlanner(const std::vector<SiteRecord>& sites, DurationPredictor& predictor,
+               const SchedulerTimings& timings, bool keeps_id_order);
 
   void RecordExecutions(SiteIndex site, uint64_t count, Duration total_time);
   void RecordInputs(uint64_t count, uint64_t total_size, Duration production_time);
@@ -34,6 +36,9 @@ class LeasePlanner {
   UnitCosts EstimateCosts(SiteIndex site) const;
   // As of the latest plan.
   DurationDirective DescribeDurations(SiteIndex site) const;
+  // Likewise, if the units that have not started take `work_factor` times as long as predicted.
+  std::optional<double> EstimateRemainingSeconds(double work_factor) const;
+  Duration input_production_time() const { return input_production_time_; }
   // As in Lease. At the master's site, the windows cover the log's sync instead of a link.
   double GetWindowScale(const SiteRecord& site) const { return site.is_remote ? window_scale_ : 1; }
   // Zero until a unit has ended at `site`.
@@ -61,18 +66,29 @@ class LeasePlanner {
 
   std::vector<Candidate> ListCandidates(TimePoint now);
   void ExcludeAvoidedUnits(std::vector<Candidate>& candidates) const;
+  void UpdateOutlook(const std::vector<Candidate>& candidates, const RangeSet& unleased_units,
+                     const RangeSet& unstarted_units, double finish_seconds);
+  RangeSet SelectStragglers(const Candidate& candidate, const std::vector<Candidate>& candidates,
+                            const RangeSet& noncopyable_units) const;
+  RangeSet SelectDueUnits(const Candidate& candidate, const RangeSet& unleased_units);
   void ApplyInputLimits(Candidate& candidate) const;
-  void PlanCopies(std::vector<Candidate>& candidates, RangeSet ineligible_units, TimePoint now);
+  void PlanCopies(std::vector<Candidate>& candidates, RangeSet ineligible_units, RangeSet unstarted_units,
+                  TimePoint now);
   void RecordCopies(const RangeSet& units, SiteIndex site, TimePoint now);
 
   const std::vector<SiteRecord>& sites_;
+  DurationPredictor& predictor_;
   const SchedulerTimings& timings_;
+  const bool keeps_id_order_;
   MovingAverage unit_seconds_, input_size_, result_size_;
   std::vector<MovingAverage> site_unit_seconds_;
   Duration assumed_unit_time_;                        // Until a unit has ended.
   Duration input_production_time_ = Duration::max();  // Per unit.
   std::vector<CopyGroup> copy_groups_;
   double window_scale_ = 1, finish_seconds_ = 0;
+  // For the units that have not started, with their predicted durations; and for those that have.
+  double work_seconds_ = INFINITY, drain_seconds_ = 0;
+  std::vector<double> max_unit_seconds_;  // As in DurationDirective, by site.
 };
 
 }  // namespace metacomm

@@ -24,7 +24,8 @@ LeaseScheduler::LeaseScheduler(const JobDescription& job, const LogState& log, E
       start_time_(now),
 
       sites_(job.sites.size(), SiteRecord(timings_)),
-      planner_(sites_, timings_),
+      predictor_(sites_.size()),
+      planner_(sites_, predictor_, timings_, job.keeps_id_order),
       attempts_(job, log, sites_) {
   timings_.Validate();
   ensemble_.SetGeneration(log.generations.GetGeneration());
@@ -37,9 +38,18 @@ RangeSet LeaseScheduler::SelectWithoutOutcome(const RangeSet& units) const {
 }
 
 void LeaseScheduler::OpenUnits(uint64_t unit_count) {
-  round_units_ = {std::exchange(open_unit_count_, unit_count), unit_count};
-  outage_ = {round_start_time_ = plan_time_};
-  RequeueUnits(round_units_);
+  // Units that are added while others lack an outcome join their round.
+  if (unleased_units_.empty() && attempts_.deferred_units().empty() &&
+      std::ranges::all_of(sites_, [&](const SiteRecord& site) {
+        return site.leases.units().empty() || site.leases.units().front() >= open_unit_count_;
+      })) {
+    round_units_ = {};
+    outage_ = {round_start_time_ = plan_time_};
+  }
+  const RangeSet units(std::exchange(open_unit_count_, unit_count), unit_count);
+  round_units_.Insert(units);
+  next_preview_time_ = {};
+  RequeueUnits(units);
 }
 
 void LeaseScheduler::HandleGeneration(const RangeSet& units) {
@@ -103,6 +113,7 @@ void LeaseScheduler::HandleHello(SiteIndex index, uint16_t portal, const Session
   site.executions.clear();
   site.canaries = {};
   site.directive_time = {};
+  site.repredicted_units = hello.report.claimed_units;
   const RangeSet previous_units = site.leases.units();
   site.leases.SetState(previous_units, kStarted);
   site.leases.Erase(previous_units.Subtract(hello.report.claimed_units));
@@ -133,6 +144,10 @@ void LeaseScheduler::HandleReport(SiteIndex index, const SiteReport& report, Tim
   if (report.links) site.links = *report.links;
   if (report.quarantined_workers) site.quarantined_workers = *report.quarantined_workers;
   planner_.RecordExecutions(index, report.executed_count, report.execution_time);
+  success_seconds_ += ToSeconds(report.execution_time);
+  failure_seconds_ += ToSeconds(report.failure_time);
+  success_count_ += static_cast<double>(report.executed_count);
+  for (const auto& [unit_id, time] : report.unit_times) predictor_.AddSample(unit_id, index, ToSeconds(time));
   for (const auto& [begin, end] : report.ended_executions.ranges())
     site.executions.erase(site.executions.lower_bound(begin), site.executions.lower_bound(end));
   for (const auto& [id, execution] : report.executions)
@@ -191,6 +206,7 @@ void LeaseScheduler::RequeueUnits(const RangeSet& candidates) {
     refused_units = sites_[index].refused_units.Intersect(refused_units.value_or(units));
   }
   unleased_units_.Insert(units);
+  predictor_.index().SetClasses(predictor_.ListClasses(units.Intersect(predictor_.known_units())));
   units.Intersect(refused_units.value_or(RangeSet())).ForEach([&](uint64_t unit_id) {
     FailUnit({unit_id, "every site refused the unit: " + latest_refusal_.message, latest_refusal_.site});
   });
@@ -199,6 +215,7 @@ void LeaseScheduler::RequeueUnits(const RangeSet& candidates) {
 void LeaseScheduler::FailUnit(const UnitFailure& failure) {
   unleased_units_.Erase(failure.unit_id);
   attempts_.EraseRecords(RangeSet::Of(failure.unit_id));
+  ++failure_count_;
   if (!log_.HasOutcome(failure.unit_id)) environment_.AppendFailure(failure);
 }
 
@@ -226,12 +243,22 @@ void LeaseScheduler::HandleOutcomes(const RangeSet& units, std::optional<SiteInd
 void LeaseScheduler::RequestInputs(SiteRecord& site, InputRequest request) {
   METACOMM_CHECK(request.units.back() < open_unit_count_);
   request.session = site.session.value();
+  request.needs_features = NeedsFeatures();
   ++site.input_request_count;
   environment_.MakeInputs(std::move(request));
 }
 
 void LeaseScheduler::HandleInputs(const InputRequest& request, std::vector<InputBlock> inputs,
                                   Duration production_time, TimePoint now) {
+  for (const auto& [unit_id, features] : request.features) predictor_.AddFeatures(unit_id, features);
+  if (request.is_preview) {
+    is_previewing_ = false;
+    preview_time_ = std::max<Duration>(production_time / request.units.size(), 1ns);
+    for (SiteRecord& site : sites_)
+      site.repredicted_units.Insert(request.units.Intersect(site.leases.units()));
+    has_changed_ = true;
+    return;
+  }
   SiteRecord& site = sites_[request.session.gateway.site];
   Lease lease{
       .kind = request.kind, .inputs = std::move(inputs), .window_scale = planner_.GetWindowScale(site)};
@@ -247,6 +274,7 @@ void LeaseScheduler::HandleInputs(const InputRequest& request, std::vector<Input
   RequeueUnits(omitted_units);
   if (units.empty()) return;
   lease.attempts = attempts_.SelectRecords(units);
+  lease.durations = predictor_.ListClasses(units);
   SendTransfer(site, std::move(lease), std::move(units), size);
   ConfirmTransfers(site, 0, now);
 }
@@ -300,10 +328,14 @@ void LeaseScheduler::SendDirective(SiteIndex index, TimePoint now) {
   SiteRecord& site = sites_[index];
 
   SiteDirective& directive = site.directive;
-  const bool is_urgent = !directive.recalled_units.empty() || directive.is_paused != is_paused_ ||
-                         directive.confirms_failures != outage_.confirms_failures ||
-                         directive.has_side_effects != has_side_effects_ ||
-                         directive.excluded_hosts != excluded_hosts_;
+  const DurationDirective durations = planner_.DescribeDurations(index);
+  // The order must be right before the next units start.
+  const bool is_urgent =
+      !site.repredicted_units.empty() || durations.due_seconds > 2 * directive.durations.due_seconds ||
+      durations.due_seconds < 0.8 * directive.durations.due_seconds ||
+      durations.max_seconds > 2 * directive.durations.max_seconds || !directive.recalled_units.empty() ||
+      directive.is_paused != is_paused_ || directive.confirms_failures != outage_.confirms_failures ||
+      directive.has_side_effects != has_side_effects_ || directive.excluded_hosts != excluded_hosts_;
   const Duration interval =
       directive.finished_units.empty() ? timings_.heartbeat_interval : timings_.report_interval;
   if (!is_urgent && now < site.directive_time + interval) return;
@@ -320,18 +352,22 @@ void LeaseScheduler::SendDirective(SiteIndex index, TimePoint now) {
                outage_.confirms_failures,
                excluded_hosts_,
                has_side_effects_,
-               planner_.DescribeDurations(index),
-               std::move(directive.changed_durations)};
+               durations,
+               predictor_.ListClasses(std::exchange(site.repredicted_units, {}))};
   environment_.SendToSite(site.portal, *site.session, directive);
   directive.finished_units = directive.recalled_units = {};
   directive.changed_durations = {};
 }
 
 TimePoint LeaseScheduler::ScheduleUnits(TimePoint now) {
-  size_t worker_count = 0;
-  for (const SiteRecord& site : sites_) worker_count += site.load.worker_count;
+  size_t worker_count = 0, range_count = unleased_units_.ranges().size();
+  for (const SiteRecord& site : sites_) {
+    worker_count += site.load.worker_count;
+    range_count += site.leases[kQueued].ranges().size();
+  }
+  const Duration min_interval = timings_.GetMinInterval(worker_count, range_count);
   const TimePoint due_time =
-      plan_time_ + (has_changed_ ? timings_.GetMinInterval(worker_count) : timings_.report_interval);
+      plan_time_ + std::max(min_interval, has_changed_ ? 0s : timings_.report_interval);
   if (now < due_time) return due_time;
   UpdateStallDuration(now - std::exchange(plan_time_, now), now);
   for (SiteRecord& site : sites_) CheckSilence(site, now);
@@ -341,7 +377,8 @@ TimePoint LeaseScheduler::ScheduleUnits(TimePoint now) {
   std::vector<LeasePlanner::SitePlan> plans(sites_.size());
   // A restarted master first learns what the sites have leased from its predecessor.
   const bool awaits_claims = is_starting_ && log_.epochs.size() > 1 && std::ranges::any_of(sites_, IsWaiting);
-  if (!is_paused_ && !awaits_claims) {
+  const bool awaits_preview = UpdatePredictions(now);
+  if (!is_paused_ && !awaits_claims && !awaits_preview) {
     // While it replays earlier rounds, the sites hold units whose inputs the program cannot make yet.
     RangeSet excluded_units(open_unit_count_, UINT64_MAX);
     excluded_units.Insert(attempts_.deferred_units());
@@ -374,8 +411,15 @@ TimePoint LeaseScheduler::ScheduleUnits(TimePoint now) {
     site.leases.SetState(plan.leased_units, kInTransit);
     RequestInputs(site, {{}, std::move(plan.leased_units), plan.size_limit, plan.kind});
   }
-  has_changed_ = false;
-  return now + timings_.report_interval;
+  has_changed_ = predictor_.has_stale_predictions();
+  return now + (has_changed_ ? min_interval : timings_.report_interval);
+}
+
+std::optional<double> LeaseScheduler::EstimateRemainingSeconds() const {
+  if (success_seconds_ == 0) return std::nullopt;
+  // The forecasts take each unit for a success.
+  return planner_.EstimateRemainingSeconds((1 + failure_seconds_ / success_seconds_) /
+                                           (1 + failure_count_ / success_count_));
 }
 
 uint64_t LeaseScheduler::CountStartableUnits(SiteIndex index) const {

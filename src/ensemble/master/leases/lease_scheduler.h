@@ -11,7 +11,11 @@ struct InputRequest {
   RangeSet units;
   uint64_t size_limit = 0;  // Inputs are made in ascending order until they have this many bytes.
   LeaseKind kind = LeaseKind::kOriginal;
-  // Set in the answer, by unit. These units have no input.
+  bool needs_features = false;
+  bool is_preview = false;  // Only the features are needed, and no site gets the inputs.
+  // Set in the answer, by unit.
+  std::vector<std::pair<uint64_t, Features>> features;
+  // Likewise. These units have no input.
   std::map<uint64_t, std::string> withholding_reasons;
 };
 
@@ -71,6 +75,8 @@ class LeaseScheduler {
   std::vector<std::string> ListWarnings() const;
   // The units that `site` could start now if it had more workers.
   uint64_t CountStartableUnits(SiteIndex site) const;
+  // Until each open unit has an outcome, with the workers and links that the sites have now.
+  std::optional<double> EstimateRemainingSeconds() const;
   Duration GetUnitTime(SiteIndex site) const { return planner_.GetMeasuredUnitTime(site); }
   const std::vector<SiteRecord>& sites() const { return sites_; }
   // Copies and expired leases. SiteRecord::counters has the re-issues by the dispatchers.
@@ -95,6 +101,11 @@ class LeaseScheduler {
   void SendTransfer(SiteRecord& site, const Message& message, RangeSet units, uint64_t size);
   void SendDirective(SiteIndex index, TimePoint now);
 
+  // lease_scheduler_prediction.cc
+  bool NeedsFeatures() const;
+  // Returns whether leases should wait for a preview.
+  bool UpdatePredictions(TimePoint now);
+
   // lease_scheduler_failures.cc
   void RecordFailures(SiteIndex index, const SiteReport& report, TimePoint now);
   void ResolveDeferredUnits(TimePoint now);
@@ -113,6 +124,10 @@ class LeaseScheduler {
   const SchedulerTimings timings_;
   const TimePoint start_time_;
   std::vector<SiteRecord> sites_;
+  DurationPredictor predictor_;
+  bool is_previewing_ = false;
+  Duration preview_time_{};  // Per unit. Zero before the first preview.
+  TimePoint prune_time_, next_preview_time_;
   LeasePlanner planner_;
   AttemptTracker attempts_;
 
@@ -128,6 +143,8 @@ class LeaseScheduler {
   } outage_;
   RangeSet tried_units_;  // They have no outcome, and an execution has failed.
   Duration stall_duration_{};
+  // Of all executions, and the units that they have ended.
+  double success_seconds_ = 0, failure_seconds_ = 0, success_count_ = 0, failure_count_ = 0;
   bool has_side_effects_ = false;
   bool is_starting_ = true;
   bool is_paused_ = false;

@@ -16,10 +16,17 @@ double CountPeriods(double seconds, double period) {
 
 }  // namespace
 
+std::optional<double> UnitCosts::PredictSeconds(const RangeSet& units) const {
+  if (predictions == nullptr || units.empty()) return std::nullopt;
+  const std::optional<double> prediction = predictions->FindSeconds(units.front());
+  return prediction ? std::optional(*prediction * durations.site_factor) : std::nullopt;
+}
+
 SiteForecast::SiteForecast(const SiteRecord& site, const UnitCosts& costs, const SchedulerTimings& timings,
                            TimePoint now)
     : site_(&site),
       timings_(&timings),
+      costs_(costs),
       // An execution that the site has not reported as ended ages only until the next report is due.
       now_(std::min(now, site.contact_time + timings.heartbeat_interval)),
       unit_seconds_(costs.seconds),
@@ -38,8 +45,11 @@ SiteForecast::SiteForecast(const SiteRecord& site, const UnitCosts& costs, const
   if (!IsResponsive() || (load.missing_shared_size > 0 && load.running_count == 0)) return;
   std::vector<double> ready_seconds;
   ready_seconds.reserve(load.usable_count);
-  for (const auto& [id, execution] : site.executions)
-    ready_seconds.push_back(EstimateRemainingTime(execution));
+  for (const auto& [id, execution] : site.executions) {
+    ready_seconds.push_back(EstimateRemainingTime(execution, false));
+    drain_seconds_ = std::max(drain_seconds_, EstimateRemainingTime(execution, true));
+  }
+  drain_seconds_ = std::max(drain_seconds_, result_delay_);
   // Any other busy worker has started less than a report interval ago, and may have a batch of short units.
   const size_t busy_count = load.usable_count - std::min(load.idle_count, load.usable_count);
   const double batch_seconds =
@@ -64,8 +74,20 @@ SiteForecast::SiteForecast(const SiteRecord& site, const UnitCosts& costs, const
   }
 }
 
-double SiteForecast::EstimateRemainingTime(const SiteRecord::Execution& execution) const {
-  return EstimateRemainingSeconds(unit_seconds_, now_ - execution.start_time, timings_->jitter_allowance);
+double SiteForecast::PredictRemainingSeconds(const SiteRecord::Execution& execution) const {
+  return costs_.PredictSeconds(execution.units).value_or(unit_seconds_) -
+         ToSeconds(execution.checkpoint_progress + (now_ - execution.start_time));
+}
+
+double SiteForecast::EstimateRemainingTime(const SiteRecord::Execution& execution, bool is_cautious) const {
+  const std::optional<double> prediction = costs_.PredictSeconds(execution.units);
+  const double seconds = prediction.value_or(unit_seconds_);
+  const double max_seconds = std::max(prediction.value_or(0) * costs_.durations.max_ratio,
+                                      prediction && !costs_.is_first_wave ? 0 : costs_.max_seconds);
+  const Duration age = now_ - execution.start_time;
+  return std::max(PredictRemainingSeconds(execution),
+                  EstimateOverdueSeconds(is_cautious ? std::max(seconds, max_seconds) : seconds, age,
+                                         timings_->jitter_allowance));
 }
 
 double SiteForecast::GetFirstSaveSeconds() const {
@@ -94,7 +116,8 @@ uint64_t SiteForecast::CountNeededFor(Duration duration) const {
   return CountSavedWithin(unit_latency + ToSeconds(duration));
 }
 
-std::vector<SiteForecast::CopyEstimate> SiteForecast::EstimateCopies(uint64_t cheap_count) const {
+std::vector<SiteForecast::CopyEstimate> SiteForecast::EstimateCopies(uint64_t cheap_count,
+                                                                     const UnitCosts& target) const {
   const SiteRecord& site = *site_;
   if (site.contact != SiteContact::kConnected) return {{kInfinity, site.leases.units()}};
   if (!site.session) return {{0, site.leases.units()}};
@@ -123,8 +146,11 @@ std::vector<SiteForecast::CopyEstimate> SiteForecast::EstimateCopies(uint64_t ch
   const double backlog_seconds = may_recover ? 0 : ToSeconds(site.load.backlog_delay);
   RangeSet backlog = site.leases[LeaseState::kStarted];
   for (const auto& [id, execution] : site.executions) {
-    copies.push_back({std::max(EstimateRemainingTime(execution), backlog_seconds) + sending_seconds,
-                      execution.units.Intersect(site.leases.units())});
+    const double excess_seconds =
+        target.PredictSeconds(execution.units).value_or(target.seconds) - target.seconds;
+    copies.push_back(
+        {std::max(EstimateRemainingTime(execution, true), backlog_seconds) + sending_seconds - excess_seconds,
+         execution.units.Intersect(site.leases.units()), true});
     backlog.Erase(execution.units);
   }
   // Results are sent in about the order of their ids.

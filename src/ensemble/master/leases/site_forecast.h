@@ -8,6 +8,12 @@ namespace metacomm {
 struct UnitCosts {
   double seconds = 0;
   double input_size = 0, result_size = 0;
+  double max_seconds = 0;  // The longest that a unit without a prediction has taken.
+  const DurationIndex* predictions = nullptr;
+  DurationDirective durations;
+  bool is_first_wave = false;  // Mostly short units have ended, so long ones are predicted too short.
+
+  std::optional<double> PredictSeconds(const RangeSet& units) const;
 };
 
 // Predicts when a site's units would be saved, in seconds from now. A unit passes three queues: the path of
@@ -17,6 +23,7 @@ class SiteForecast {
   struct CopyEstimate {
     double save_seconds;
     RangeSet units;
+    bool is_running = false;
   };
 
   // `site` and `timings` must outlive the forecast.
@@ -31,14 +38,23 @@ class SiteForecast {
   double GetFirstSaveSeconds() const;
   // Covers every unit that the site holds, those with several copies once for each.
   // A site that holds more than `cheap_count` units besides its running ones gets silence_timeout to recover.
-  std::vector<CopyEstimate> EstimateCopies(uint64_t cheap_count) const;
+  // A running unit's estimate is less by what it would take at `target` beyond a mean unit.
+  std::vector<CopyEstimate> EstimateCopies(uint64_t cheap_count, const UnitCosts& target = {}) const;
+  // Until the site has saved the units that it has started.
+  double GetDrainSeconds() const { return drain_seconds_; }
+  // Negative once the execution has outlasted its prediction.
+  double PredictRemainingSeconds(const SiteRecord::Execution& execution) const;
+  const UnitCosts& costs() const { return costs_; }
   bool IsResponsive() const { return site_->IsActive() && silence_seconds_ == 0; }
 
  private:
-  double EstimateRemainingTime(const SiteRecord::Execution& execution) const;
+  // With `is_cautious`, an execution is overdue only once it is longer than any other unit has been.
+  double EstimateRemainingTime(const SiteRecord::Execution& execution, bool is_cautious) const;
 
   const SiteRecord* site_;
   const SchedulerTimings* timings_;
+  UnitCosts costs_;
+  double drain_seconds_ = 0;
   TimePoint now_;
   double unit_seconds_, latency_seconds_;
   double silence_seconds_;  // For which a site that has missed its heartbeat is expected to stay silent.

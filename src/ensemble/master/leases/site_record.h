@@ -71,7 +71,8 @@ struct SiteRecord {
 
   SiteDirective directive;  // The latest one, with the units to announce in the next.
   TimePoint directive_time;
-  RangeSet recalled_units;  // Since the latest heartbeat.
+  RangeSet repredicted_units;  // Since that directive.
+  RangeSet recalled_units;     // Since the latest heartbeat.
 };
 
 }  // namespace metacomm

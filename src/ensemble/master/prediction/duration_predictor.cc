@@ -1,0 +1,131 @@
+#include "ensemble/master/prediction/duration_predictor.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace metacomm {
+namespace {
+
+constexpr size_t kMaxSampleCount = 2048;
+// The regressions are fitted again after a quarter more samples, or after this many.
+constexpr uint64_t kMaxFitInterval = 16384;
+// Below these, the features are not fitted: chance would explain the durations, or they hardly differ.
+constexpr size_t kMinSampleCount = 16;
+constexpr double kMinStandardError = 0.1;
+// The features must reduce the standard error to this share, less a margin for chance.
+constexpr double kUsableErrorRatio = 0.95, kChanceMargin = 1.4;
+constexpr size_t kMaxStoredSize = size_t{96} << 20;
+// One update takes a few milliseconds.
+constexpr uint64_t kMaxUpdateCount = 16384;
+constexpr uint64_t kMeanSampleCount = 512;
+
+}  // namespace
+
+bool DurationPredictor::HasRoom() const {
+  return feature_pages_.size() * kPageSize * feature_count_ * sizeof(float) < kMaxStoredSize;
+}
+
+void DurationPredictor::AddFeatures(uint64_t unit_id, const Features& features) {
+  if (feature_count_ == 0) feature_count_ = features.size();
+  if (feature_count_ == 0) return;
+  Features& page =
+      feature_pages_.try_emplace(unit_id / kPageSize, kPageSize * feature_count_, NAN).first->second;
+  std::copy_n(features.begin(), std::min(features.size(), feature_count_),
+              &page[unit_id % kPageSize * feature_count_]);
+  known_units_.Insert(unit_id);
+  if (is_usable_) PredictUnit(unit_id);
+}
+
+std::span<const float> DurationPredictor::GetFeatures(uint64_t unit_id) const {
+  if (!known_units_.Contains(unit_id)) return {};
+  return std::span(feature_pages_.at(unit_id / kPageSize))
+      .subspan(unit_id % kPageSize * feature_count_, feature_count_);
+}
+
+void DurationPredictor::AddSample(uint64_t unit_id, size_t site, double seconds) {
+  const std::span<const float> features = GetFeatures(unit_id);
+  const auto append_sample = [&](std::deque<DurationSample>& samples, DurationRegression& regression) {
+    samples.push_back({{features.begin(), features.end()}, site, std::log(std::max(seconds, 1e-6))});
+    if (samples.size() > 1) regression.CheckSample(samples.back());
+    if (samples.size() > kMaxSampleCount) samples.pop_front();
+  };
+  ++sample_count_;
+  append_sample(samples_, site_regression_);
+  if (!features.empty()) append_sample(feature_samples_, regression_);
+}
+
+bool DurationPredictor::HaveDurationsVaried() const {
+  return samples_.size() >= kMinSampleCount && site_regression_.standard_error() >= kMinStandardError;
+}
+
+void DurationPredictor::FitRegressions() {
+  using enum DurationRegression::Terms;
+  next_fit_count_ = sample_count_ + std::min(1 + sample_count_ / 4, kMaxFitInterval);
+  site_regression_ = {samples_, site_count_, kSiteOnly};
+  if (feature_samples_.size() < kMinSampleCount || !(is_usable_ || HaveDurationsVaried())) return;
+  regression_ = {feature_samples_, site_count_, kSiteOnly};
+  const double margin = kChanceMargin / std::sqrt(static_cast<double>(feature_samples_.size()));
+  const double usable_error = (kUsableErrorRatio - margin) * regression_.standard_error();
+  for (const auto terms : {kLogarithms, kLinear, kQuadratic}) {
+    DurationRegression regression(feature_samples_, site_count_, terms);
+    if (regression.standard_error() < regression_.standard_error()) regression_ = std::move(regression);
+  }
+  // Sites keep the predictions that they have, so a usable predictor stays in use.
+  is_usable_ = is_usable_ || regression_.standard_error() < usable_error;
+  if (is_usable_) stale_units_ = known_units_;
+}
+
+bool DurationPredictor::PredictUnit(uint64_t unit_id) {
+  const uint8_t duration_class = DurationIndex::Classify(regression_.PredictSeconds(GetFeatures(unit_id)));
+  const uint8_t previous_class = index_.GetClass(unit_id);
+  // A change by one class is not worth a message.
+  if (previous_class != 0 && std::abs(duration_class - previous_class) <= 1) return false;
+  index_.SetClass(unit_id, duration_class);
+  return true;
+}
+
+RangeSet DurationPredictor::UpdatePredictions() {
+  if (sample_count_ >= next_fit_count_ && stale_units_.empty()) FitRegressions();
+  RangeSet changed_units;
+  stale_units_.TakeFirst(kMaxUpdateCount).ForEach([&](uint64_t unit_id) {
+    if (PredictUnit(unit_id)) changed_units.Insert(unit_id);
+  });
+  return changed_units;
+}
+
+void DurationPredictor::Prune(const RangeSet& live_units) {
+  known_units_ = known_units_.Intersect(live_units);
+  stale_units_ = stale_units_.Intersect(live_units);
+  index_.Prune(known_units_);
+  std::erase_if(feature_pages_, [&](const auto& page) {
+    return known_units_.Intersect({page.first * kPageSize, (page.first + 1) * kPageSize}).empty();
+  });
+}
+
+DurationClasses DurationPredictor::ListClasses(const RangeSet& units) const {
+  DurationClasses classes;
+  if (!is_usable_) return classes;
+  units.ForEach([&](uint64_t unit_id) {
+    if (const uint8_t duration_class = index_.GetClass(unit_id)) classes[duration_class].Insert(unit_id);
+  });
+  return classes;
+}
+
+std::optional<double> DurationPredictor::EstimateMeanSeconds(const RangeSet& units) const {
+  if (!is_usable_) return std::nullopt;
+  double sum = 0, count = 0;
+  uint64_t offset = 0;
+  for (const auto& [begin, end] : units.ranges()) {
+    for (; offset < end - begin; offset += 1 + units.size() / kMeanSampleCount) {
+      const std::optional<double> seconds = index_.FindSeconds(begin + offset);
+      sum += seconds.value_or(0);
+      count += seconds.has_value();
+    }
+    offset -= end - begin;
+  }
+  // The regression predicts the median.
+  const double error = regression_.standard_error();
+  return count > 0 ? std::optional(sum / count * std::exp(error * error / 2)) : std::nullopt;
+}
+
+}  // namespace metacomm

@@ -1,0 +1,59 @@
+#pragma once
+
+#include "ensemble/master/prediction/duration_regression.h"
+#include "ensemble/protocol/duration_index.h"
+
+namespace metacomm {
+
+// Learns how long units take from the features of their inputs (docs/internals/scheduling.md). It is not
+// persistent: a restarted master learns again.
+class DurationPredictor {
+ public:
+  explicit DurationPredictor(size_t site_count) : site_count_(site_count) {}
+
+  void AddFeatures(uint64_t unit_id, const Features& features);
+  void AddSample(uint64_t unit_id, size_t site, double seconds);
+  // Fits again if the samples have grown enough, and updates a bounded number of stale predictions. Returns
+  // the units whose class has changed.
+  RangeSet UpdatePredictions();
+  // Frees the features and predictions of other units.
+  void Prune(const RangeSet& live_units);
+  // Returns the classes of those of `units` that have one.
+  DurationClasses ListClasses(const RangeSet& units) const;
+  // Returns the mean prediction for a sample of `units`, if any of them has one.
+  std::optional<double> EstimateMeanSeconds(const RangeSet& units) const;
+
+  // Whether the features explain enough of the durations' variance.
+  bool IsUsable() const { return is_usable_; }
+  bool HaveDurationsVaried() const;
+  bool HasRoom() const;
+  uint64_t sample_count() const { return sample_count_; }
+  const RangeSet& known_units() const { return known_units_; }
+  bool has_stale_predictions() const { return !stale_units_.empty(); }
+  // The two are the same while the predictor is not usable.
+  const DurationRegression& regression() const { return is_usable_ ? regression_ : site_regression_; }
+  const DurationRegression& site_regression() const { return site_regression_; }
+  DurationIndex& index() { return index_; }
+  const DurationIndex& index() const { return index_; }
+
+ private:
+  static constexpr uint64_t kPageSize = 64;
+
+  std::span<const float> GetFeatures(uint64_t unit_id) const;
+  void FitRegressions();
+  // Returns whether the unit's class has changed.
+  bool PredictUnit(uint64_t unit_id);
+
+  size_t site_count_;
+  size_t feature_count_ = 0;  // Of the first unit that had any.
+  std::unordered_map<uint64_t, Features> feature_pages_;
+  RangeSet known_units_, stale_units_;
+  // A restarted master lacks the features of the first units that end.
+  std::deque<DurationSample> samples_, feature_samples_;
+  uint64_t sample_count_ = 0, next_fit_count_ = 1;
+  DurationRegression site_regression_, regression_;
+  bool is_usable_ = false;
+  DurationIndex index_;
+};
+
+}  // namespace metacomm

@@ -1,0 +1,139 @@
+// Order, admission, copies and the ETA with predicted durations.
+#include "scenario_support.h"
+
+namespace metacomm::scheduling {
+namespace {
+
+JobShape MakeSkewedShape(double explained, size_t units_per_worker, uint64_t seed = 1) {
+  return DrawSkewedShape(seed, DrawMembers(seed, 10'000, 0.8, explained), MakeThreeSites(32),
+                         96 * units_per_worker, 5);
+}
+
+double MeasureShare(JobModel& model) {
+  EXPECT_TRUE(model.RunUntil(10'000));
+  return ComputePhysicalLimit(model.shape) / model.GetTime();
+}
+
+TEST(PredictionTest, LongUnitsAreNotTheTail) {
+  for (const double slowdown : {1, 3}) {
+    JobShape shape = MakeSkewedShape(0.95, 15);
+    shape.sites[1].slowdown = slowdown;
+    JobModel model(shape), id_order_model(shape, {.job = {.keeps_id_order = true}});
+    const double share = MeasureShare(model);
+    EXPECT_GT(share, slowdown == 1 ? 0.93 : 0.85);
+    EXPECT_LT(MeasureShare(id_order_model), share - 0.1) << slowdown;
+    EXPECT_LT(model.ComputeWorkRatio(), 1.02);
+  }
+}
+
+TEST(PredictionTest, RestartedMasterLearnsAgain) {
+  JobModel model(MakeSkewedShape(0.95, 20));
+  model.RunUntil(15);
+  model.RestartMaster();
+  EXPECT_GT(MeasureShare(model), 0.93);
+}
+
+TEST(PredictionTest, RoundStartsItsLongestUnitsFirstAtTheFastSites) {
+  JobShape shape = MakeSkewedShape(0.99, 60);
+  shape.round_count = 15;
+  shape.sites[1].slowdown = 2;
+  JobModel model(shape);
+  EXPECT_GT(MeasureShare(model), 0.88);
+}
+
+TEST(PredictionTest, UnitsKeepIdOrderFarFromTheEnd) {
+  JobModel model(MakeSkewedShape(0.95, 400));
+  model.RunUntil(250);
+  EXPECT_LT(model.log.saved_units.back(), 1.25 * model.log.saved_units.size());
+}
+
+TEST(PredictionTest, UnpredictableUnitsKeepIdOrderAndAreSeldomCopied) {
+  for (const size_t units_per_worker : {1, 15}) {
+    const JobShape shape = MakeSkewedShape(0, units_per_worker);
+    JobModel model(shape), id_order_model(shape, {.job = {.keeps_id_order = true}});
+    EXPECT_EQ(MeasureShare(model), MeasureShare(id_order_model));
+    EXPECT_LT(model.ComputeWorkRatio(), 1.02);
+  }
+}
+
+TEST(PredictionTest, ShortUnitThatHangsIsCopiedAgainstItsOwnPrediction) {
+  const JobShape shape = MakeSkewedShape(0.95, 15);
+  JobModel model(shape, EndWhen(Ending::kHang, [&, has_hung = false](const Execution& execution) mutable {
+                   return execution.time > 65 && !std::exchange(has_hung, true);
+                 }));
+  EXPECT_GT(MeasureShare(model), 0.9);
+}
+
+TEST(PredictionTest, ShortUnitsFillAnAllocation) {
+  JobShape shape = DrawSkewedShape(1, DrawMembers(1, 10'000, 0.5, 0.99), MakeThreeSites(8), 2400, 5);
+  for (SiteShape& site : shape.sites) site.allocation_seconds = 40;
+  JobModel model(shape);
+  EXPECT_GT(MeasureShare(model), 0.93);
+  EXPECT_LT(model.ComputeWorkRatio(), 1.02);
+}
+
+TEST(PredictionTest, LongUnitsAvoidASiteWithShortAllocations) {
+  JobShape shape = MakeSkewedShape(0.99, 60);
+  shape.sites[1].allocation_seconds = 12;
+  JobModel model(shape);
+  EXPECT_GT(MeasureShare(model), 0.9);
+  EXPECT_LT(model.ComputeWorkRatio(), 1.02);
+}
+
+TEST(PredictionTest, NoCopyStartsBeforeAnUnstartedUnit) {
+  JobShape shape = MakeShape({{40}, MakeRemoteSite(100), MakeRemoteSite(70)}, 6200, {0.005});
+  for (size_t unit_id = 6000; unit_id < 6200; ++unit_id) shape.units[unit_id].seconds = 25;
+  JobModel model(shape);
+  EXPECT_TRUE(model.RunUntil(30));
+  EXPECT_LT(model.ComputeWorkRatio(), 1.1);
+}
+
+TEST(PredictionTest, SavedResultsOfEqualUnitsFormAPrefix) {
+  for (const uint64_t unit_count : {20'000, 200'000}) {
+    JobModel model(MakeShape({{17}, MakeRemoteSite(30), MakeRemoteSite(17)}, unit_count, {1}));
+    for (const double time : {50, 75, 200}) {
+      model.RunUntil(time);
+      EXPECT_GE(model.log.saved_units.ranges().begin()->second, 0.9 * model.log.saved_units.size()) << time;
+    }
+  }
+}
+
+// Expects the ETA at `time` to be within 15% of the truth.
+void ExpectAccurateEta(JobModel& model, double time) {
+  model.RunUntil(time);
+  const double eta = model.scheduler().EstimateRemainingSeconds().value_or(0);
+  ASSERT_TRUE(model.RunUntil(10'000));
+  EXPECT_NEAR(eta / (model.GetTime() - time), 1, 0.15);
+}
+
+TEST(EtaTest, UsesThePredictionsOfTheRemainingUnits) {
+  JobModel model(MakeSkewedShape(0.95, 30));
+  ExpectAccurateEta(model, 90);
+}
+
+TEST(EtaTest, IgnoresTheBurstAfterAHealOrARestart) {
+  for (const bool is_restart : {false, true}) {
+    JobShape shape = MakeShape({{4}, MakeRemoteSite(16)}, 8000, {1});
+    shape.sites[1].cut_start = 20;
+    shape.sites[1].cut_end = 120;
+    JobModel model(shape);
+    model.RunUntil(119);
+    if (is_restart) model.RestartMaster();
+    ExpectAccurateEta(model, 124);
+  }
+}
+
+TEST(EtaTest, IsBoundedByTheLink) {
+  JobModel model(MakeShape({{0}, MakeRemoteSite(32)}, 4000, {0.1, 8, 200'000}));
+  ExpectAccurateEta(model, 30);
+}
+
+TEST(EtaTest, CountsUnitsThatFail) {
+  JobModel model(MakeShape({{8}}, 2000, {1}), EndWhen(Ending::kFailure, [](const Execution& execution) {
+                   return execution.unit_id % 3 == 0;
+                 }));
+  ExpectAccurateEta(model, 40);
+}
+
+}  // namespace
+}  // namespace metacomm::scheduling
