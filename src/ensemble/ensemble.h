@@ -31,6 +31,7 @@ struct ExecutionOutcome {
   TypePtr result_type;  // Of a success, if the ensemble declares none.
   // Set if compute_result has taken the observer's report itself, and has handled outside signals.
   std::optional<AttemptReport> observation;
+  uint64_t peak_memory_size = 0;  // If not zero, it replaces that of the worker process.
 };
 
 // A file that workers read in chunks, because it is too large to be part of the shared input.

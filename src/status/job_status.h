@@ -72,6 +72,12 @@ struct PeerLinkStatus {
                        inbound_bandwidth)
 };
 
+// Where the workers' time has gone. That of running units is not yet in it.
+struct WorkerSeconds {
+  double saved = 0, discarded = 0, idle = 0;
+  METACOMM_JSON_FIELDS(WorkerSeconds, saved, discarded, idle)
+};
+
 struct SiteStatus {
   std::string name, abi;
   SiteState state = SiteState::kWaiting;
@@ -86,10 +92,11 @@ struct SiteStatus {
   double mean_unit_seconds = 0;
   std::vector<PeerLinkStatus> links;
   std::string slurm_reason;  // Why a requested allocation is pending. ReadJobStatus adds it.
-  METACOMM_JSON_FIELDS(SiteStatus, name, abi, state, saved_count, rate, last_contact_at, last_contact_seconds,
-                       worker_count, running_count, queued_count, backlog_count, backlog_bytes,
-                       shared_input_bytes, received_shared_input_bytes, startable_count, mean_unit_seconds,
-                       links, slurm_reason)
+  WorkerSeconds worker_seconds;
+  METACOMM_JSON_FIELDS(SiteStatus, worker_seconds, name, abi, state, saved_count, rate, last_contact_at,
+                       last_contact_seconds, worker_count, running_count, queued_count, backlog_count,
+                       backlog_bytes, shared_input_bytes, received_shared_input_bytes, startable_count,
+                       mean_unit_seconds, links, slurm_reason)
 };
 
 // A configured link, as the connected sites at its ends report it.
@@ -148,6 +155,7 @@ struct JobStatus {
   std::string message;  // The cause of the state.
   std::string master_host;
   uint64_t unit_count = 0, saved_count = 0, failed_count = 0, running_count = 0, saved_bytes = 0;
+  WorkerSeconds worker_seconds;
   uint64_t duplicate_count = 0, reissue_count = 0, worker_death_count = 0, conversion_refusal_count = 0;
   double rate = 0;  // Saved units per second.
   std::optional<double> eta_seconds, first_saved_at, last_saved_at;
@@ -180,7 +188,7 @@ struct JobStatus {
   // clang-format off
   METACOMM_JSON_FIELDS(JobStatus, version, incarnation, updated_at, state, message, master_host,
                        unit_count, saved_count, failed_count, running_count, saved_bytes,
-                       duplicate_count, reissue_count, worker_death_count, conversion_refusal_count,
+                       worker_seconds, duplicate_count, reissue_count, worker_death_count, conversion_refusal_count,
                        rate, eta_seconds, first_saved_at, last_saved_at,
                        quarantined_hosts, quarantined_workers,
                        revision, rejected_workers, result_warnings, failed_sites,

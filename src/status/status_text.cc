@@ -125,6 +125,10 @@ std::string FormatStatusReport(const JobStatus& status) {
          std::span(status.quarantined_workers).first(std::min<size_t>(status.quarantined_workers.size(), 3)))
       text += fmt::format("  rank {} on {}: {}\n", worker.rank, worker.host,
                           worker.reason.substr(0, worker.reason.find('\n')));
+    if (const auto [saved, discarded, idle] = status.worker_seconds; saved + discarded + idle > 0) {
+      text += fmt::format("worker time: {} saved, {} discarded, {} idle\n", FormatSeconds(saved),
+                          FormatSeconds(discarded), FormatSeconds(idle));
+    }
     if (status.revision > 1) text += fmt::format("revision: {}\n", status.revision);
     text += FormatSiteTable(MarkSitesStoppedIfEnded(status).sites);
   }

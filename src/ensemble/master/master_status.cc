@@ -147,6 +147,27 @@ void MasterStatus::AddSchedulerStatus(const MasterNode& node, JobStatus& status,
   status.eta_seconds = scheduler.EstimateRemainingSeconds();
 }
 
+void MasterStatus::SetWorkerSeconds(const LeaseScheduler& scheduler, const LogState& state,
+                                    JobStatus& status) const {
+  status.worker_seconds = {};
+  for (size_t index = 0; index < status.sites.size(); ++index) {
+    SiteStatus& site = status.sites[index];
+    const SiteRecord& record = scheduler.sites()[index];
+    const auto entry = state.site_saved_microseconds.find(index);
+    const double saved =
+        entry == state.site_saved_microseconds.end() ? 0 : static_cast<double>(entry->second) / 1e6;
+    // BuildSiteStatus has left the previous master's figures.
+    const WorkerSeconds& previous = site.worker_seconds;
+    const double unsaved = static_cast<double>(site.backlog_count) * site.mean_unit_seconds;
+    const double spent = previous.saved + previous.discarded + record.spent_seconds;
+    site.worker_seconds = {saved, std::max(spent - saved - unsaved, 0.0),
+                           previous.idle + record.idle_seconds};
+    status.worker_seconds.saved += site.worker_seconds.saved;
+    status.worker_seconds.discarded += site.worker_seconds.discarded;
+    status.worker_seconds.idle += site.worker_seconds.idle;
+  }
+}
+
 void MasterStatus::SetSiteSavedCounts(const LogState& state, JobStatus& status) {
   std::vector<uint64_t> counts = ListSiteSavedCounts(state.site_saved_counts, status.sites.size());
   if (!uncounted_results_) {
@@ -189,6 +210,7 @@ std::string MasterStatus::Format(JobState job_state, const std::string& message,
   }
   if (node != nullptr) AddSchedulerStatus(*node, status, now);
   if (node != nullptr) SetSiteSavedCounts(*state, status);
+  if (node != nullptr) SetWorkerSeconds(node->scheduler(), *state, status);
   status.reissue_count = counters_.master_reissue_count;
   for (const auto& [key, counters] : counters_.dispatcher_counters) {
     status.worker_death_count += counters.first;

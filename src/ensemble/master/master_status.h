@@ -38,6 +38,7 @@ class MasterStatus {
   };
 
   SiteStatus BuildSiteStatus(size_t index, const LeaseScheduler& scheduler, TimePoint now);
+  void SetWorkerSeconds(const LeaseScheduler& scheduler, const LogState& state, JobStatus& status) const;
   void SetSiteSavedCounts(const LogState& state, JobStatus& status);
   void AddSchedulerStatus(const MasterNode& node, JobStatus& status, TimePoint now);
 

@@ -112,7 +112,8 @@ struct WorkerStop {
 struct Assignment {
   bool is_urgent = false;  // Runs ahead of prefetched units, and is confirmed by a WorkerProgress.
   std::vector<InputBlock> inputs;
-  METACOMM_FIELDS(is_urgent, inputs)
+  uint32_t earlier_attempt_count = 0;  // Of the first unit, which have failed or were killed.
+  METACOMM_FIELDS(is_urgent, inputs, earlier_attempt_count)
 };
 
 enum class ReturnReason : uint8_t { kUnstarted, kFailure, kRefusal, kHostFault, kInterruption, kPreemption };
@@ -262,10 +263,12 @@ struct SiteReport {
   std::optional<std::vector<QuarantinedWorkers>> quarantined_workers;
   std::optional<std::vector<LinkReport>> links;
   uint64_t duplicate_count = 0;  // Results that the gateways have discarded.
+  Duration lost_time{};          // Of executions that ended without a result, since their latest checkpoints.
+  Duration idle_time{};
   METACOMM_FIELDS(load, claimed_units, queued_units, dequeued_units, returned_units, generation, failed_units,
                   avoided_units, outlasting_units, refused_units, refusal_message, attempts, executed_count,
                   execution_time, failure_time, executions, ended_executions, unit_times, quarantined_workers,
-                  links, duplicate_count)
+                  links, duplicate_count, lost_time, idle_time)
 };
 
 // From a site that has not heard the master lately, and so sends no reports. Asks for a SiteDirective.
@@ -436,13 +439,14 @@ struct EnsembleEnd {
 };
 
 // The index of an alternative is its tag on the wire: append only.
-using Message = std::variant<TypeDefinition, Results, CreditRequest, CreditGrant, BatchAcknowledgement,
-                             CommitCheck, WorkerAttach, WorkerProgress, Assignment, UnitReturn,
-                             EnsembleDescription, SiteHello, SiteReport, WorkerStop, DirectiveRequest, Lease,
-                             SiteDirective, SessionRejection, SiteEnvelope, GatewayState, LeaseMirror,
-                             BacklogUpdate, EnsembleEnd, MasterCheck, MasterEpoch, AdmissionRequest,
-                             AdmissionVerdict, InputCopyRequest, InputCopy, SharedChunkRequest, SharedChunk,
-                             CommitNotice, CheckpointQuery, CheckpointOffer, CheckpointDiscard, ContextAnnouncement, ContextTask, ContextResult>;
+using Message =
+    std::variant<TypeDefinition, Results, CreditRequest, CreditGrant, BatchAcknowledgement, CommitCheck,
+                 WorkerAttach, WorkerProgress, Assignment, UnitReturn, EnsembleDescription, SiteHello,
+                 SiteReport, WorkerStop, DirectiveRequest, Lease, SiteDirective, SessionRejection,
+                 SiteEnvelope, GatewayState, LeaseMirror, BacklogUpdate, EnsembleEnd, MasterCheck,
+                 MasterEpoch, AdmissionRequest, AdmissionVerdict, InputCopyRequest, InputCopy,
+                 SharedChunkRequest, SharedChunk, CommitNotice, CheckpointQuery, CheckpointOffer,
+                 CheckpointDiscard, ContextAnnouncement, ContextTask, ContextResult>;
 
 // The encoding is `header` followed by `tail`, which is not copied.
 struct EncodedMessage {

@@ -287,8 +287,10 @@ void SiteDispatcher::AssignUnits(Worker& worker, const RangeSet& units, bool is_
   worker.checkpoint_progress = {};
   load_.assigned_count += units.size();
   state_.SetState(units.Intersect(state_.leases().units()), kStarted);
-  environment_.Send(*worker.connection, TrafficClass::kBulk,
-                    Assignment{is_urgent, state_.inputs().Select(units)});
+  const AttemptRecord& attempts = state_.GetAttempts(units.front());
+  environment_.Send(
+      *worker.connection, TrafficClass::kBulk,
+      Assignment{is_urgent, state_.inputs().Select(units), attempts.failure_count + attempts.loss_count});
 }
 
 // Its agent starts it again.
@@ -351,6 +353,8 @@ TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
       std::clamp(kIdleCheckFactor * min_interval, timings_.report_interval, timings_.heartbeat_interval / 2);
   const TimePoint due_time = check_time_ + (is_check_due_ ? min_interval : interval);
   if (now < due_time) return due_time;
+  session_.AddIdleTime((load_.worker_count - std::min(load_.running_count, load_.worker_count)) *
+                       (now - check_time_));
   is_check_due_ = false;
   if (now >= accounting_time_ + settling_time_) ReissueUnaccountedUnits(now);
   durations_.Prune(state_.leases().units());

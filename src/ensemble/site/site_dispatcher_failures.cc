@@ -34,6 +34,8 @@ void SiteDispatcher::HandleReturn(Worker& worker, const UnitReturn& unit_return,
   if (units.empty()) return;
   worker.units.Erase(units);
   is_check_due_ = true;
+  if (unit_return.reason != ReturnReason::kUnstarted || (worker.is_draining && worker.units.empty()))
+    session_.pending_report().lost_time += now - worker.start_time;
   if (unit_return.generation != state_.ensemble().generation ||
       unit_return.reason == ReturnReason::kUnstarted) {
     state_.SetState(SelectUnfinished(units), kQueued);
@@ -63,6 +65,9 @@ void SiteDispatcher::HandleWorkerDeath(const ProcessId& id, const std::optional<
   }
   RangeSet units = std::exchange(worker->units, {});
   if (!worker->is_running_canary) units = state_.SubtractHeld(std::move(units));
+  if (!units.empty())
+    session_.pending_report().lost_time +=
+        worker->connection ? now - worker->start_time : worker->detached_age;
   RangeSet reassigned_units = worker->reissued_units;
   // A copy that has started during the worker's silence is its unit's re-issue.
   for (const auto& [other_id, other] : pool_.workers()) {

@@ -21,6 +21,7 @@ WorkerPool::Worker& WorkerPool::AttachWorker(uint64_t connection, const ClientId
 void WorkerPool::DetachWorker(uint64_t connection, TimePoint now) {
   if (Worker* worker = FindWorker(connection)) {
     SetConnection(*worker, std::nullopt);
+    worker->detached_age = now - worker->start_time;
     SetStartTime(*worker, now);
   }
 }

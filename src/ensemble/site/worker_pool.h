@@ -19,6 +19,7 @@ class WorkerPool {
     uint32_t requested_count = 0;
     uint64_t execution_id = 0;   // Changes with start_time.
     TimePoint start_time;        // Of its running unit, its idle time, or its disconnection.
+    Duration detached_age{};     // Of its running unit at its disconnection.
     RangeSet unconfirmed_units;  // Re-issued to it at assignment_time.
     RangeSet reissued_units;     // Re-issued again, because it has not confirmed them.
     TimePoint assignment_time;

@@ -106,6 +106,10 @@ void WorkerNode::HandleMessage(uint16_t gateway_index, Message message) {
                    if (dispatcher_ != gateway_index) return;
                    is_request_pending_ = false;
                    must_report_ = must_report_ || assignment.is_urgent;
+                   if (assignment.earlier_attempt_count > 0 && !assignment.inputs.empty()) {
+                     retried_unit_ = assignment.inputs.front().first_unit;
+                     earlier_attempt_count_ = assignment.earlier_attempt_count;
+                   }
                    auto position = assignment.is_urgent ? queue_.begin() : queue_.end();
                    for (InputBlock& block : assignment.inputs) {
                      const uint64_t first_unit = block.first_unit;
@@ -190,26 +194,33 @@ std::optional<WorkerNode::Unit> WorkerNode::StartUnit(TimePoint now) {
 uint64_t WorkerNode::EndExecution() {
   is_stalled_ = false;
   running_time_ = resumed_time_ = {};
+  restart_count_ = 0;
   hang_check_.reset();
   return *std::exchange(running_unit_, std::nullopt);
 }
 
-void WorkerNode::FinishUnit(Bytes& result, TimePoint now) {
+void WorkerNode::FinishUnit(Bytes& result, TimePoint now, uint64_t peak_memory_size) {
   if (!running_unit_) return;
   ++progress_.executed_count;
-  progress_.execution_time += resumed_time_ + (now - start_time_);
+  const uint32_t earlier_count = running_unit_ == retried_unit_ ? earlier_attempt_count_ : 0;
+  const ResultCost cost{resumed_time_ + (now - start_time_), peak_memory_size,
+                        1 + std::max(earlier_count, restart_count_), restart_count_};
+  progress_.execution_time += cost.duration;
   const uint64_t unit_id = progress_.latest_unit = EndExecution();
   const double seconds = std::max(ToSeconds(now - start_time_), 1e-8);
   const double weight = 1.0 / std::max<uint32_t>(batch_unit_count_, 4);
   unit_seconds_ = unit_seconds_ == 0 ? seconds : unit_seconds_ + weight * (seconds - unit_seconds_);
   result_size_ = result.size();
   if (!open_units_.empty() &&
-      (unit_id <= open_units_.back() || open_payload_.size() + result.size() > kMaxBatchPayloadSize)) {
+      (unit_id <= open_units_.back() || open_payload_.size() + result.size() > kMaxBatchPayloadSize ||
+       !open_cost_.CanAdd(cost))) {
     CloseBatch();
   }
+  open_cost_.AddCost(cost);
   input_reporter_.AcceptAttempt();
   if (result.size() > kMaxBatchPayloadSize) {
-    large_result_ = LargeResult{unit_id, {++execution_count_, 0, result.size()}, std::move(result)};
+    large_result_ = LargeResult{
+        unit_id, {++execution_count_, 0, result.size()}, std::move(result), open_cost_.TakeCost()};
     needs_flush_ = true;
     return;
   }
@@ -256,6 +267,7 @@ void WorkerNode::CloseBatch() {
   if (std::ranges::adjacent_find(open_sizes_, std::not_equal_to()) != open_sizes_.end())
     batch.result_sizes = open_sizes_;
   batch.payload = SharedBytes(nullptr, open_payload_);
+  batch.cost = open_cost_.TakeCost();
   InsertBatch(batch);
   open_units_ = {};
   open_sizes_.clear();
@@ -275,6 +287,7 @@ void WorkerNode::CutFragments() {
     ResultBatch batch = batch_prototype_;
     batch.units = RangeSet::Of(large_result_->unit_id);
     batch.fragment = fragment;
+    batch.cost = large_result_->cost;
     batch.payload = large_result_->bytes.Slice(
         fragment.offset, std::min<uint64_t>(kMaxBatchPayloadSize, fragment.result_size - fragment.offset));
     fragment.offset += batch.payload.size();
@@ -309,7 +322,10 @@ void WorkerNode::SetHostDeadline(TimePoint deadline) {
 
 void WorkerNode::ReportCheckpoint(const CheckpointReport& checkpoint) {
   if (!running_unit_) return;
-  if (checkpoint.kind == CheckpointReport::kLoaded) resumed_time_ = checkpoint.progress;
+  if (checkpoint.kind == CheckpointReport::kLoaded) {
+    resumed_time_ = checkpoint.progress;
+    restart_count_ = checkpoint.restart_count;
+  }
   progress_.checkpoints.emplace_back(checkpoint).unit_id = *running_unit_;
   must_report_ = needs_flush_ = true;
 }

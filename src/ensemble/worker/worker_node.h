@@ -37,7 +37,7 @@ class WorkerNode {
   std::optional<Unit> StartUnit(TimePoint now);
   bool CanStartUnit() const;
   // These end the running unit, unless Tick has abandoned it. FinishUnit may move from `result`.
-  void FinishUnit(Bytes& result, TimePoint now);
+  void FinishUnit(Bytes& result, TimePoint now, uint64_t peak_memory_size = 0);
   void FailUnit(ReturnReason reason, const std::string& message);
   // For the results of the following calls of FinishUnit.
   void SetResultType(const Type& type);
@@ -91,6 +91,7 @@ class WorkerNode {
     uint64_t unit_id;
     Fragment next_fragment;
     SharedBytes bytes;
+    BatchCost cost;
   };
 
   void SelectDispatcher();
@@ -148,6 +149,9 @@ class WorkerNode {
   std::optional<int> stop_tick_count_;  // Since a WorkerStop.
   bool is_stalled_ = false;             // The running unit has taken far longer than expected.
   Duration resumed_time_{};             // The progress of the checkpoint from which it started.
+  uint32_t restart_count_ = 0;
+  std::optional<uint64_t> retried_unit_;  // The latest with earlier attempts.
+  uint32_t earlier_attempt_count_ = 0;
   struct HangCheck {
     Duration idle_timeout{}, processor_time{};
     TimePoint time;
@@ -163,6 +167,7 @@ class WorkerNode {
   WorkerProgress progress_;
 
   RangeSet open_units_;
+  BatchCostBuilder open_cost_;
   std::vector<uint32_t> open_sizes_;
   Bytes open_payload_;
   TimePoint open_time_;

@@ -12,6 +12,7 @@
 #include "ensemble/worker/attempt_observation.h"
 #include "ensemble/worker/context_execution.h"
 #include "ensemble/worker/drain_signal.h"
+#include "ensemble/worker/peak_memory.h"
 #include "ensemble/worker/worker_admission.h"
 #include "wire/process_record.h"
 
@@ -79,7 +80,8 @@ class WorkerProcess : private WorkerEnvironment {
                        if (type != FrameType::kEnsemble) return;
                        Message message = DecodeMessage(frame);
                        Update([&] {
-                         if (!admission_.HandleMessage(index, message) && !shared_files_.HandleMessage(message) &&
+                         if (!admission_.HandleMessage(index, message) &&
+                             !shared_files_.HandleMessage(message) &&
                              !checkpoints_.HandleMessage(index, message))
                            node_.HandleMessage(index, std::move(message));
                        });
@@ -348,6 +350,7 @@ class WorkerProcess : private WorkerEnvironment {
       result.clear();
       ExecutionOutcome outcome = Execute(unit, result);
       now = GetMonotonicTime();
+      if (outcome.peak_memory_size == 0) outcome.peak_memory_size = memory_meter_.TakePeakSize(now);
       const bool has_gained_code = HasLoadedLibrary(now) && code_.UpdateFingerprint();
       lock.lock();
       if (has_gained_code && !RequestAdmission(lock, node_.ensemble().hash, code_.fingerprint()))
@@ -361,7 +364,7 @@ class WorkerProcess : private WorkerEnvironment {
         RetireWorker();
       } else if (is_success) {
         if (outcome.result_type) node_.SetResultType(*outcome.result_type);
-        node_.FinishUnit(result, now);
+        node_.FinishUnit(result, now, outcome.peak_memory_size);
       } else {
         node_.FailUnit(reason, outcome.message.substr(0, kMaxFailureMessageSize));
         // The attempt may have left the program's state half changed. The agent starts another process.
@@ -391,6 +394,7 @@ class WorkerProcess : private WorkerEnvironment {
   // The loop's mutex guards the members below.
   EventLoop loop_;
   WorkerNode node_;
+  PeakMemoryMeter memory_meter_;
   WorkerAdmission admission_;
   SharedFileClient shared_files_;
   CheckpointSession checkpoints_;

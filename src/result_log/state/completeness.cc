@@ -49,8 +49,8 @@ std::vector<std::string> Completeness::ListWarnings() const {
         fmt::format("{} failed units are left out, and may be the extreme ones", failed_units.size()));
   if (!missing_units.empty()) {
     warnings.push_back(
-        fmt::format("{} units have no outcome yet. The saved ones are not a random sample: units run roughly "
-                    "in table order, and fast ones are saved first",
+        fmt::format("{} units have no outcome yet. The saved ones are not a random sample: long members may "
+                    "be over-represented or missing",
                     missing_units.size()));
   }
   return warnings;

@@ -129,10 +129,12 @@ struct LogState {
   ContextHistory contexts;
   SteeringState steering;
   uint64_t addition_position = 0;  // Of the latest AdditionRecord, or 0.
+  // The durations of the saved results. Discarded ones are deducted at their site's mean.
+  std::map<SiteIndex, uint64_t> site_saved_microseconds;
   METACOMM_FIELDS(run_id, end_position, chained_hash, epochs, job, types, saved_units, failed_units,
                   saved_size, attempts, partial_results, generations, holder_set, gap_count, fingerprints,
                   inputs, site_saved_counts, observation_position, dependent_units, withdrawn_units, contexts,
-                  steering, addition_position)
+                  steering, addition_position, site_saved_microseconds)
 
   bool HasOutcome(uint64_t unit_id) const {
     return saved_units.Contains(unit_id) || failed_units.Contains(unit_id);

@@ -32,6 +32,12 @@ void AddContextResults(const ResultBatch& batch, LogState& state) {
                             round_count > 1 ? state.job->round_ends[round_count - 2] : 0);
 }
 
+void CountSiteResults(const ResultBatch& batch, LogState& state) {
+  state.site_saved_counts[batch.site] += batch.units.size();
+  if (const Duration duration = batch.cost.GetTotalDuration(batch.units.size()); duration > 0s)
+    state.site_saved_microseconds[batch.site] += duration / 1us;
+}
+
 void ApplyFragment(const ResultBatch& batch, uint64_t position, LogState& state, IndexBuilder& index) {
   const uint64_t unit_id = batch.units.front();
   const Fragment& fragment = *batch.fragment;
@@ -48,7 +54,7 @@ void ApplyFragment(const ResultBatch& batch, uint64_t position, LogState& state,
     index.AddEntry(IndexEntryKind::kResult, unit_id, fragment_position);
   }
   state.saved_size += fragment.result_size;
-  ++state.site_saved_counts[batch.site];
+  CountSiteResults(batch, state);
   AddContextResults(batch, state);
   MarkSaved(unit_id, unit_id + 1, state);
 }
@@ -60,7 +66,7 @@ void ApplyBatch(const ResultBatch& batch, uint64_t position, LogState& state, In
     MarkSaved(begin, end, state);
   }
   state.saved_size += batch.payload.size();
-  state.site_saved_counts[batch.site] += batch.units.size();
+  CountSiteResults(batch, state);
   AddContextResults(batch, state);
 }
 
@@ -91,11 +97,15 @@ void DeductSiteCounts(const GenerationRecord& generation, uint64_t previous_save
   const double kept_share =
       static_cast<double>(state.saved_units.size()) / static_cast<double>(previous_saved_count);
   for (auto& [site, count] : state.site_saved_counts) {
+    const uint64_t previous_count = count;
     if (!is_exact) {
       count = std::llround(static_cast<double>(count) * kept_share);
     } else if (const auto entry = generation.site_counts.find(site); entry != generation.site_counts.end()) {
       count -= std::min(count, entry->second);
     }
+    if (const auto time = state.site_saved_microseconds.find(site);
+        time != state.site_saved_microseconds.end() && count < previous_count)
+      time->second = time->second / previous_count * count;
   }
 }
 

@@ -35,6 +35,10 @@ export function renderSites(status) {
     ...status.sites.filter((site) => site.received_shared_input_bytes < site.shared_input_bytes).map(describeTransfer),
   ];
   getElement("outages").replaceChildren(...notices.map((text) => createHtml("p", { class: "notice" }, text)));
+  const formatWorkerTime = ({ worker_seconds: seconds }) =>
+    ["saved", "discarded", "idle"].map((kind) => `${formatNumber(seconds[kind] / 3600)} ${kind}`).join(", ");
+  const siteTimes = status.sites.length > 1 ? status.sites.map((site) => ` · ${site.name}: ${formatWorkerTime(site)}`) : [];
+  setText("worker-time", `Worker hours: ${formatWorkerTime(status)}${siteTimes.join("")}`);
   const formatHosts = (hosts) => hosts.join(", ") || "none";
   setText(
     "hosts",

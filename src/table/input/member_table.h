@@ -22,6 +22,7 @@ class MemberTable {
   bool IsTextColumn(size_t column_index) const { return text_columns_.contains(column_index); }
 
   const std::vector<std::string>& column_names() const { return column_names_; }
+  const std::set<uint64_t>& text_columns() const { return text_columns_; }
   uint64_t row_count() const { return row_offsets_.size() - 1; }
   // A packed row is its cells, each followed by a NUL byte.
   std::string_view GetPackedRow(uint64_t row_index) const;
@@ -34,7 +35,7 @@ class MemberTable {
 
  private:
   std::vector<std::string> column_names_;
-  std::set<size_t> text_columns_;
+  std::set<uint64_t> text_columns_;
   std::string packed_rows_;
   std::vector<uint64_t> row_offsets_ = {0};
 };

@@ -15,7 +15,8 @@ namespace metacomm {
 namespace {
 
 // The file is this signature, the serialized TableJob, and the checksum of both (8 bytes).
-constexpr std::string_view kSignature = "metacomm table 2\n";
+constexpr std::string_view kSignature = "metacomm table 3\n";
+constexpr std::string_view kVersion2Signature = "metacomm table 2\n";
 constexpr std::string_view kVersion1Signature = "metacomm table 1\n";
 constexpr std::string_view kAttributePrefix = R"({"table_version":1,)";
 
@@ -95,6 +96,7 @@ void StoreTableJob(const TableJob& job, const std::string& output_directory) {
   ByteWriter writer;
   writer.WriteRaw(AsBytes(kSignature));
   WriteValue(writer, job);
+  WriteValue(writer, job.members.text_columns());
   writer.WriteFixed(ComputeChecksum(writer.bytes()));
   ReplaceFile(GetTableJobPath(output_directory), AsText(writer.bytes()));
 }
@@ -118,14 +120,22 @@ std::optional<TableJob> LoadTableJob(const std::string& output_directory) {
   const size_t checksum_offset = bytes.size() - sizeof(uint64_t);
   const bool is_version_1 = owner->starts_with(kVersion1Signature);
   if (bytes.size() < kSignature.size() + sizeof(uint64_t) ||
-      !(is_version_1 || owner->starts_with(kSignature)) ||
+      !(is_version_1 || owner->starts_with(kVersion2Signature) || owner->starts_with(kSignature)) ||
       ComputeChecksum(bytes.first(checksum_offset)) != LoadBigEndian<uint64_t>(&bytes[checksum_offset])) {
     throw Error(
         ErrorCode::kCorruption,
         path + " is damaged or of another format version; repeat the `metacomm run` command to rewrite it");
   }
   const SharedBytes body(owner, bytes.first(checksum_offset).subspan(kSignature.size()));
-  return is_version_1 ? ParseVersion1Job(body) : Deserialize<TableJob>(body);
+  if (is_version_1) return ParseVersion1Job(body);
+  if (owner->starts_with(kVersion2Signature)) return Deserialize<TableJob>(body);
+  ByteReader reader(body);
+  TableJob job;
+  std::set<uint64_t> text_columns;
+  ReadValue(reader, body, job);
+  ReadValue(reader, body, text_columns);
+  for (const uint64_t column : text_columns) job.members.DeclareTextColumn(column);
+  return job;
 }
 
 std::string FormatJobAttributes(const TableJob& job) {

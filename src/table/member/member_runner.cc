@@ -263,6 +263,7 @@ ExecutionOutcome MemberRunner::RunCommands(FinishedAttempt attempt, const Scratc
   if (check_outcome("", outcome_)) {
     scratch.RemoveUnchangedOutputs();
     ExecutionOutcome collected = collector_.CollectOutputs(attempt, output);
+    collected.peak_memory_size = outcome_.peak_memory_size;
     if (collected.kind == Kind::kFailure) {
       message.SetSummary(collected.message);
     } else if (collected.kind != Kind::kSuccess || definition_.check_command.empty()) {

@@ -141,6 +141,8 @@ void LeaseScheduler::HandleReport(SiteIndex index, const SiteReport& report, Tim
       site.load.backlog_delay < timings_.jitter_allowance)
     site.prompt_time = now;
   duplicate_count_ += report.duplicate_count;
+  sites_[index].spent_seconds += ToSeconds(report.execution_time + report.lost_time);
+  sites_[index].idle_seconds += ToSeconds(report.idle_time);
   if (report.links) site.links = *report.links;
   if (report.quarantined_workers) site.quarantined_workers = *report.quarantined_workers;
   planner_.RecordExecutions(index, report.executed_count, report.execution_time);

@@ -54,6 +54,8 @@ struct SiteRecord {
   std::map<std::pair<Incarnation, uint64_t>, DispatcherCounters> counters;
   uint32_t max_worker_count = 0;
   TimePoint worker_time;  // When it last had a worker.
+  double spent_seconds = 0,
+         idle_seconds = 0;  // Of its workers under this master; the former in ended executions.
   uint64_t saved_count = 0;
   std::optional<TimePoint> prompt_time;  // When it last had no queue of results, although it had sent many.
 

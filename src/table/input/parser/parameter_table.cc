@@ -71,6 +71,7 @@ void FitCellsToFields(const std::vector<TextTemplate>& templates, bool rounds, M
     }
   }
   MemberTable fitted(members.column_names());
+  for (const uint64_t column : members.text_columns()) fitted.DeclareTextColumn(column);
   std::vector<std::string> buffers(column_count);
   for (uint64_t row = 0; row < members.row_count(); ++row) {
     SplitPackedRow(members.GetPackedRow(row), cells);

@@ -132,6 +132,9 @@ class TableParser {
       profiles_[*column].is_declared_text = true;
     }
     table_.members = MemberTable(std::move(names));
+    for (size_t column = 0; column < profiles_.size(); ++column) {
+      if (profiles_[column].is_declared_text) table_.members.DeclareTextColumn(column);
+    }
   }
 
   void ReadRows(std::string_view text) {
@@ -359,6 +362,9 @@ class TableParser {
       names.push_back(source.column_names()[column]);
     }
     table_.members = MemberTable(std::move(names));
+    for (size_t index = 0; index < columns.size(); ++index) {
+      if (source.IsTextColumn(columns[index])) table_.members.DeclareTextColumn(index);
+    }
     std::vector<std::string> buffers(columns.size());
     std::vector<std::string_view> source_cells, cells(columns.size());
     for (uint64_t row = 0; row < source.row_count(); ++row) {

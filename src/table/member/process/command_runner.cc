@@ -92,6 +92,7 @@ CommandOutcome CommandRunner::ExecuteCommand(const Command& command) {
           .outside_signal = report->outside_signal != 0 ? report->outside_signal
                                                         : Observer::GetInstance().GetOutsideSignal(),
           .unfinished_paths = std::move(report->unfinished_paths),
+          .peak_memory_size = report->peak_memory_size,
           .standard_output = captures[0].TakeContents(),
           .standard_error = captures[1].TakeContents()};
 }

@@ -22,6 +22,7 @@ struct CommandOutcome {
   int code = 0;            // The exit status, the signal, or the errno value of kNotStarted.
   int outside_signal = 0;  // A termination signal that its processes or the reaper got from outside.
   std::set<std::string> unfinished_paths;  // See ExitReport.
+  uint64_t peak_memory_size = 0;
   SharedBytes standard_output;
   SharedBytes standard_error;  // Its last 64 KiB at least.
 

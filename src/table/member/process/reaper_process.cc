@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/signalfd.h>
 #include <sys/wait.h>
 
@@ -114,7 +115,9 @@ class Reaper {
       ReadSignals();
       int status = 0;
       pid_t child = 0;
-      while ((child = waitpid(-1, &status, WNOHANG)) > 0) {
+      for (rusage usage{}; (child = wait4(-1, &status, WNOHANG, &usage)) > 0;) {
+        report_.peak_memory_size =
+            std::max(report_.peak_memory_size, static_cast<uint64_t>(usage.ru_maxrss) << 10);
         if (child != pid) continue;
         report_.wait_status = status;
         deadline = GetMonotonicTime() + (status == 0 ? kDescendantTimeout : 0s);

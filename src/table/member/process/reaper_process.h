@@ -27,7 +27,8 @@ struct ExitReport {
   int outside_signal = 0;   // One that the reaper got, which a batch system sends to the command too.
   // What the descendants that outlived a successful command had open for writing when they were killed.
   std::set<std::string> unfinished_paths;
-  METACOMM_FIELDS(wait_status, was_killed, error_number, outside_signal, unfinished_paths)
+  uint64_t peak_memory_size = 0;  // Resident, of its largest process.
+  METACOMM_FIELDS(wait_status, was_killed, error_number, outside_signal, unfinished_paths, peak_memory_size)
 };
 
 // Runs one command at a time. A failure to create the process throws kSystem.

@@ -1,0 +1,29 @@
+#include "ensemble/worker/peak_memory.h"
+
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <utility>
+
+#include "base/system/process_status.h"
+
+namespace metacomm {
+
+uint64_t PeakMemoryMeter::TakePeakSize(TimePoint now) {
+  constexpr Duration kMinInterval = 50ms;
+  if (now < measurement_time_ + kMinInterval) return peak_size_;
+  measurement_time_ = now;
+  peak_size_ = ProcessFile(getpid(), "status").GetNumber("VmHWM", 10) << 10;
+  // This resets VmHWM, from Linux 4.0 on.
+  std::ofstream("/proc/self/clear_refs") << 5;
+  // The maximum over all children cannot be reset, so only a new one is known to be this unit's.
+  rusage usage{};
+  getrusage(RUSAGE_CHILDREN, &usage);
+  const uint64_t child_peak_size = static_cast<uint64_t>(usage.ru_maxrss) << 10;
+  if (std::exchange(child_peak_size_, child_peak_size) < child_peak_size)
+    peak_size_ = std::max(peak_size_, child_peak_size);
+  return peak_size_;
+}
+
+}  // namespace metacomm

@@ -1,0 +1,46 @@
+"""Where the workers' time has gone, for each result and for the job."""
+
+import sys
+
+import pytest
+from table_support import format_numbered_table, run_table
+
+# Row 1 is killed once, after a second. Row 2 takes 100 MB.
+MEMBER = """
+import os, sys, time
+row = int(sys.argv[1])
+memory = bytearray(b"x") * (100_000_000 if row == 2 else 1)
+time.sleep(1 if row == 1 else 0.2)
+if row == 1 and not os.path.isdir(sys.argv[2]):
+    os.mkdir(sys.argv[2])
+    os.kill(os.getpid(), 9)
+"""
+
+
+def test_results_and_status_account_for_the_workers_time(workspace):
+    command = [sys.executable, "-S", "-c", MEMBER, "{x}", workspace.directory / "was_killed"]
+    job = run_table(workspace, format_numbered_table(3), *command)
+    rows = job.export_rows("--provenance")
+    assert list(rows[0])[-4:] == ["seconds", "attempt_count", "peak_memory_bytes", "restart_count"]
+    assert [(row["attempt_count"], row["restart_count"]) for row in rows] == [
+        ("1", "0"),
+        ("2", "0"),
+        ("1", "0"),
+    ]
+    assert [int(row["peak_memory_bytes"]) > 100_000_000 for row in rows] == [False, False, True]
+    seconds = [float(row["seconds"]) for row in rows]
+    assert seconds[0] >= 0.2 and seconds[1] >= 1
+    assert job.export_dataset()["seconds"].values.tolist() == seconds
+    status = job.get_status()
+    totals = status["worker_seconds"]
+    assert totals == status["sites"][0]["worker_seconds"]
+    assert totals["saved"] == pytest.approx(sum(seconds), rel=1e-3)
+    assert totals["discarded"] > 0.9 and totals["idle"] > 0
+    assert "worker time: " in workspace.run_metacomm("status", "output").stdout
+
+
+def test_columns_keep_their_names_and_their_text(workspace):
+    job = run_table(workspace, "seconds,reach\n7,3.10\n", "true", options=["--text-column", "reach"])
+    assert {"seconds", "provenance.seconds"} <= job.export_rows("--provenance")[0].keys()
+    dataset = job.export_dataset()
+    assert (dataset["seconds"].item(), dataset["reach"].item()) == (7, "3.10")
