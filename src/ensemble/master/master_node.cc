@@ -194,7 +194,7 @@ void MasterNode::HandleCommit(uint64_t sequence, const CommitPoint& point) {
   }
 }
 
-void MasterNode::Flush(TimePoint now) {
+TimePoint MasterNode::Flush(TimePoint now) {
   for (size_t index = 0; index < gateways_.size(); ++index) {
     Gateway& gateway = gateways_[index];
     if (!gateway.acknowledgement.finished_batches.empty())
@@ -208,7 +208,7 @@ void MasterNode::Flush(TimePoint now) {
                         CreditGrant{std::min(std::exchange(gateway.requested_credit, 0), kMaxCreditGrant)});
     }
   }
-  scheduler_.ScheduleUnits(now);
+  return scheduler_.ScheduleUnits(now);
 }
 
 uint64_t MasterNode::CountNeeded(const RangeSet& units, uint64_t uncommitted_count) const {

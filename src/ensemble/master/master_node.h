@@ -54,7 +54,8 @@ class MasterNode : private LeaseScheduler::Environment {
   // Discards the results of `units`, and records that they have failed.
   void ReplaceByFailures(const RangeSet& units, const std::string& message);
 
-  void Flush(TimePoint now);
+  // Returns when the scheduler needs the next call.
+  TimePoint Flush(TimePoint now);
 
   // Whether each needed unit below `unit_count` has a durable outcome that has been reported to the
   // environment.

@@ -209,7 +209,11 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
   void Flush() {
     is_flush_scheduled_ = false;
     if (log_->state().steering.command_ids.size() != applied_command_count_) ApplySteering();
-    node_->Flush(GetRunningTime());
+    const TimePoint now = GetRunningTime();
+    if (const Duration delay = node_->Flush(now) - now;
+        delay < MasterNode::kTickInterval && !std::exchange(is_plan_timer_running_, true)) {
+      loop_.StartTimer(delay, [this] { Update([&](TimePoint) { is_plan_timer_running_ = false; }); });
+    }
     if (node_->scheduler().HasStallTimedOut()) {
       throw RunStopped(JobState::kError, ErrorCode::kSystem,
                        fmt::format("the job was stalled for stall_timeout ({:g} s): {}",
@@ -339,6 +343,7 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
   bool is_round_open_ = false;
   bool is_verified_ = false;
   bool is_flush_scheduled_ = false;
+  bool is_plan_timer_running_ = false;
   bool is_writing_status_ = false;
   SharedFileServer shared_files_{ensemble_.shared_files};
   TaskThread file_thread_;

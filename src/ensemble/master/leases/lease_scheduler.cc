@@ -222,6 +222,7 @@ void LeaseScheduler::FailUnit(const UnitFailure& failure) {
 }
 
 void LeaseScheduler::HandleOutcomes(const RangeSet& units, std::optional<SiteIndex> site_index) {
+  recent_outcomes_[plan_time_] += units.size();
   if (site_index && *site_index < sites_.size()) {
     sites_[*site_index].saved_count += units.size();
     outage_ = {plan_time_};
@@ -361,6 +362,19 @@ void LeaseScheduler::SendDirective(SiteIndex index, TimePoint now) {
   directive.changed_durations = {};
 }
 
+// A program may respond to each outcome with a new unit, so a worker that has just ended one is not spare.
+bool LeaseScheduler::AreWorkersReserved() const {
+  if (log_.addition_position == 0) return false;
+  uint64_t busy_count = unleased_units_.size(), usable_count = 0;
+  for (const auto& [time, count] : recent_outcomes_) busy_count += count;
+  for (const SiteRecord& site : sites_) {
+    if (site.contact != SiteContact::kConnected) continue;
+    busy_count += std::max<uint64_t>(site.leases.units().size(), site.load.running_count);
+    usable_count += site.load.usable_count;
+  }
+  return busy_count >= usable_count;
+}
+
 TimePoint LeaseScheduler::ScheduleUnits(TimePoint now) {
   size_t worker_count = 0, range_count = unleased_units_.ranges().size();
   for (const SiteRecord& site : sites_) {
@@ -374,6 +388,8 @@ TimePoint LeaseScheduler::ScheduleUnits(TimePoint now) {
   UpdateStallDuration(now - std::exchange(plan_time_, now), now);
   for (SiteRecord& site : sites_) CheckSilence(site, now);
   if (is_starting_) EndStartupIfDue(now);
+  recent_outcomes_.erase(recent_outcomes_.begin(),
+                         recent_outcomes_.lower_bound(now - timings_.jitter_allowance));
   UpdateConfirmation(now);
   ResolveDeferredUnits(now);
   std::vector<LeasePlanner::SitePlan> plans(sites_.size());
@@ -384,8 +400,9 @@ TimePoint LeaseScheduler::ScheduleUnits(TimePoint now) {
     // While it replays earlier rounds, the sites hold units whose inputs the program cannot make yet.
     RangeSet excluded_units(open_unit_count_, UINT64_MAX);
     excluded_units.Insert(attempts_.deferred_units());
+    const bool copies_late_units = !has_side_effects_ && !AreWorkersReserved();
     for (const SiteRecord& site : sites_) {
-      if (has_side_effects_ && site.contact == SiteContact::kConnected)
+      if (!copies_late_units && site.contact == SiteContact::kConnected)
         excluded_units.Insert(site.leases.units());
     }
     plans = planner_.PlanLeases(unleased_units_.Subtract(SelectUnrunnableUnits()), excluded_units,

@@ -96,6 +96,7 @@ class LeaseScheduler {
   void FailUnit(const UnitFailure& failure);
   void CheckSilence(SiteRecord& site, TimePoint now);
   bool HaveAllWorkersStarted(TimePoint now, Duration timeout) const;
+  bool AreWorkersReserved() const;
   void EndStartupIfDue(TimePoint now);
   void RequestInputs(SiteRecord& site, InputRequest request);
   void SendTransfer(SiteRecord& site, const Message& message, RangeSet units, uint64_t size);
@@ -150,7 +151,8 @@ class LeaseScheduler {
   bool is_paused_ = false;
   std::set<std::string> excluded_hosts_;
   TimePoint plan_time_ = start_time_ - timings_.report_interval;
-  bool has_changed_ = true;  // Since plan_time_.
+  std::map<TimePoint, uint64_t> recent_outcomes_;  // Their number after each recent plan.
+  bool has_changed_ = true;                        // Since plan_time_.
   uint64_t reissue_count_ = 0, duplicate_count_ = 0;
 };
 
