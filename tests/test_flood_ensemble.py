@@ -1,6 +1,7 @@
 """The flood ensemble example, and the benchmark suite that runs it."""
 
 import json
+import re
 import sys
 
 import pytest
@@ -55,3 +56,13 @@ def test_benchmark_suite_verifies_and_reports(workspace, build_directory):
     figures = {figure["name"]: figure["value"] for figure in run["figures"]}
     assert figures["rate"] * figures["launch to last saved result"] == pytest.approx(100_000)
     assert (workspace.directory / "report.png").read_bytes().startswith(b"\x89PNG")
+
+
+def test_calibration_finds_the_true_parameters_and_repeats_its_optimum(workspace, build_directory):
+    command = [build_directory / "bin/flood_calibration", 4000]
+    first_line, second_line = (
+        re.search("x1 = .*", workspace.run_job(*command, options=["--workers", 2]).read_output())[0]
+        for _ in range(2)
+    )
+    assert first_line == second_line
+    assert float(first_line.split()[2]) == pytest.approx(350, rel=0.05)

@@ -6,6 +6,7 @@ METACOMM_FIRST_SEED, METACOMM_SEED_COUNT and METACOMM_HISTORY_SECONDS select oth
 import os
 
 import pytest
+from history.addition_scenario import ADDITION_CHECKS, run_addition_scenario
 from history.checkpoint_scenario import CHECKPOINT_CHECKS, CheckpointScenario
 from history.ensemble_checks import ENSEMBLE_CHECKS
 from history.message_checks import MESSAGE_CHECKS
@@ -14,7 +15,7 @@ from history.reissue_checks import REISSUE_CHECKS
 from history.reissue_host_scenario import run_reissue_host_scenario
 from history.scenarios import run_ensemble_scenario, run_message_scenario, run_reissue_scenario
 from history.takeover_scenario import TAKEOVER_CHECKS, TakeoverScenario
-from history.user_checks import USER_CHECKS
+from history.user_checks import USER_CHECKS, check_limits
 from history.user_scenario import VERSION_COUNT, run_user_scenario
 
 FIRST_SEED = int(os.environ.get("METACOMM_FIRST_SEED", 0))
@@ -75,3 +76,18 @@ def test_no_foreign_checkpoint_reaches_a_result(workspace, compile_program, seed
     history = CheckpointScenario(workspace, clients, seed, DURATION).run()
     assert_no_violations(history, CHECKPOINT_CHECKS)
     assert history.select("load")
+
+
+@pytest.mark.parametrize("seed", SEEDS[1::5])
+def test_limits_lose_and_replace_no_result(workspace, compile_program, seed):
+    clients = [
+        compile_program("history/user_client.c", f"-DVERSION={index + 1}") for index in range(VERSION_COUNT)
+    ]
+    history = run_user_scenario(workspace, clients, seed, DURATION, has_limits=True)
+    assert_no_violations(history, [*USER_CHECKS, check_limits])
+
+
+@pytest.mark.parametrize("seed", SEEDS[::5])
+def test_added_units_keep_their_order_and_inputs(workspace, compile_program, seed):
+    client = compile_program("history/addition_client.c")
+    assert_no_violations(run_addition_scenario(workspace, client, seed, DURATION), ADDITION_CHECKS)

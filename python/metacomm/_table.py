@@ -52,7 +52,7 @@ def wait_for_rows(session: Session, call: tuple[Any, ...], row_count: int, must_
                     raise
                 stamp = current_stamp
             if progress_bar and progress:
-                progress_bar.update(**progress)
+                progress_bar.update(**progress | {"has_ended": progress["has_ended"] and not was_running})
             if not was_running and progress.get("has_ended"):
                 if error := session.job.wait_for_end():
                     raise error

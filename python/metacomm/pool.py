@@ -167,6 +167,10 @@ class Pool(concurrent.futures.Executor):
             self._dispatcher.stop_job()
             raise
 
+    def starmap(self, function: Callable[..., Result], iterable: Iterable[Iterable[Any]]) -> list[Result]:
+        """Like `map`, with the arguments of each call in one item, as in multiprocessing.Pool."""
+        return self.map(function, *zip(*iterable, strict=True))
+
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
         """Ends the job once the calls have ended. It is also called at the end of a `with` block, and at exit."""
         self._close(Closing.WITHDRAW, wait, cancel_futures)

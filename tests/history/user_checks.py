@@ -87,6 +87,12 @@ def check_exit_statuses(history):
         yield f"{result_count} results, and exit status {job_exit.exit_status}:\n{job_exit.output}"
 
 
+def check_limits(history):
+    for event in history.select("limit"):
+        if event.results and event.results[-1]["unit_id"] >= event.unit_count:
+            yield f"the export under a limit of {event.unit_count} has {event.results[-1]}"
+
+
 USER_CHECKS = [
     check_one_experiment_per_revision,
     check_no_result_of_an_earlier_run,

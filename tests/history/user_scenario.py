@@ -98,6 +98,14 @@ class User:
         self.record_event("retry", units=list(units), possible_units=list(possible_units))
         self.workspace.run_metacomm("retry", "output", *option)
 
+    def limit(self):
+        """The job may end meanwhile."""
+        if results := self.read_results():
+            unit_count = int(results[-1]["unit_id"]) + self.generator.randint(1, 20)
+            self.workspace.run_metacomm("limit", "output", unit_count)
+            self.record_event("limit", unit_count=unit_count, results=self.read_results())
+            self.workspace.run_metacomm("limit", "output", "--undo")
+
     def run_twice(self):
         second_job = self.start_command()
         wait_until(lambda: second_job.process.poll() is not None or self.job.process.poll() is not None)
@@ -122,7 +130,7 @@ class User:
         self.record_event("creation")
 
 
-def run_user_scenario(workspace, clients, seed, duration):
+def run_user_scenario(workspace, clients, seed, duration, has_limits=False):
     """`clients` are the builds of user_client.c, by version."""
     generator = random.Random(seed)
     configuration, site_names = write_configuration(
@@ -142,7 +150,7 @@ def run_user_scenario(workspace, clients, seed, duration):
         user.run_twice: 2,
         user.cancel: 3,
         user.delete: 1,
-    }
+    } | ({user.limit: 12} if has_limits else {})
     weights = FAULTS | {(action, None): weight for action, weight in actions.items()}
     deadline = time.monotonic() + 3 * duration
     while (remaining_time := deadline - time.monotonic()) > 0:

@@ -76,6 +76,7 @@ def test_futures_follow_the_contract_of_an_executor(run_script):
             assert pool.submit(capture, lambda: 5).result()[0][0]() == 5
             assert pool.submit(pow, 2, 100).result() == 2**100
             assert pool.map(pow, range(4), range(9)) == [1, 1, 4, 27]
+            assert pool.starmap(pow, [(2, 3), (3, 2)]) == [8, 9]
             assert pool.map(route, [Reach(1), Reach(2)]) == [Reach(2), Reach(4)]
             assert asyncio.run(add_on_pool(pool)) == 15
             error = pool.submit(route, Reach(0)).exception()
@@ -84,7 +85,8 @@ def test_futures_follow_the_contract_of_an_executor(run_script):
             futures, called_back = [pool.submit(abs, -n) for n in range(5)], []
             for future in futures:
                 future.add_done_callback(called_back.append)
-            assert sorted(future.result() for future in concurrent.futures.as_completed(futures)) == [*range(5)]
+            results = [future.result() for future in concurrent.futures.as_completed(futures)]
+            assert sorted(results) == [*range(5)]
             last_future = pool.submit(time.sleep, 0.2)
         assert set(called_back) == set(futures) and last_future.result(0) is None
         with pytest.raises(RuntimeError, match="after shutdown"):

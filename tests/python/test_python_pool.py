@@ -1,7 +1,12 @@
 """metacomm.Pool: repeated calls that are durable across restarts."""
 
+import collections
+import tarfile
+
+import pytest
 from harness import Job, wait_until
 from python_scripts import write_script
+from released_runs import python_runs
 
 CALIBRATION = """
     import scipy.optimize
@@ -165,3 +170,23 @@ def test_workers_persist_between_calls(run_script):
         pool = metacomm.Pool(workers=1)
         assert len({pool.map(lambda item: os.getpid(), [index])[0] for index in range(20)}) == 1
     """)
+
+
+@pytest.mark.parametrize("name", python_runs.SAVED_COUNTS)
+def test_run_of_release_0_2_0_resumes(workspace, python, name):
+    with tarfile.open(python_runs.get_archive_path("0.2.0")) as archive:
+        archive.extractall(workspace.directory)
+    python_runs.write_sources(workspace)
+    expected_lines = (
+        ["[20, 22, 24, 26]"]
+        if name == "table"
+        else ["[0, 2, 4, 6]", "[-20, -22, -24, -26]", "[40, 42, 44, 46]"]
+    )
+    # The stored run has the digest of another machine's interpreter.
+    for arguments in (["accept"], []):
+        assert (
+            workspace.run_command(python, "script.py", name, *arguments).stdout.splitlines() == expected_lines
+        )
+    executions = collections.Counter((workspace.directory / "executions").read_text().split())
+    # The check of the new context repeats one saved unit.
+    assert executions["13"] > 0 and len(executions.keys() - {"13", "20", "21", "22", "23"}) <= 1

@@ -30,6 +30,19 @@ void FaultInjector::ScheduleRetries(Duration duration) {
   }
 }
 
+void FaultInjector::ScheduleLimits(Duration duration) {
+  for (int count = 0; count < 6; ++count) {
+    ScheduleUndo(events_.DrawDuration(duration), [this] {
+      const uint64_t unit_count = world_.workload.unit_count;
+      const uint64_t open_count = unit_count - world_.history.acknowledged_units.size();
+      // 0 undoes the limit.
+      const uint64_t limit = events_.Draw(2) == 0 ? 0 : unit_count - events_.Draw(1 + open_count);
+      world_.QueueCommand(SimulatedLogCluster::kMasterNode,
+                          {.kind = SteeringCommand::Kind::kLimit, .value = limit});
+    });
+  }
+}
+
 // From a millisecond to several timeouts, evenly over the orders of magnitude.
 Duration FaultInjector::DrawOutage() {
   return 1ms + events_.DrawDuration(Duration(16s) / (1 << events_.Draw(10)));

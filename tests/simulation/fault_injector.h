@@ -16,6 +16,7 @@ class FaultInjector {
   TimePoint end_time() const { return end_time_; }
   // Requests a few retries within `duration`, mostly of units that are running or in transit.
   void ScheduleRetries(Duration duration);
+  void ScheduleLimits(Duration duration);
 
  private:
   template <typename Map>

@@ -143,6 +143,10 @@ void MasterProcess::FollowLog() {
 void MasterProcess::ApplySteering(LogMaster& log) {
   const SteeringState& steering = log.state().steering;
   node_->scheduler().SetControl(steering.is_paused, steering.excluded_hosts);
+  node_->ApplyUnitLimit();
+  // Gateways drop the results of withdrawn units, like those of retried ones.
+  world_.history.retried_units.Insert(log.state().withdrawn_units);
+  AddUnits();
   for (const RetryRequest& request : std::vector(steering.pending_retries)) {
     const GenerationRecord generation = PlanRetry(log.state(), request).generation;
     Flush();  // The acknowledgements that precede the retry.
@@ -150,6 +154,17 @@ void MasterProcess::ApplySteering(LogMaster& log) {
     handled_units_.Erase(generation.discarded_units);
     world_.history.RecordGenerationStart(log.state().generations.GetGeneration());
   }
+}
+
+void MasterProcess::AddUnits() {
+  LogMaster& log = *world_.log_cluster.GetNode(log_node_).master;
+  const Workload& workload = world_.workload;
+  const uint64_t stored_count = log.state().job->unit_count;
+  const uint64_t unit_count =
+      std::min(workload.concurrent_count + handled_units_.size(), workload.unit_count);
+  if (unit_count > stored_count) log.AppendAddition({AdditionKind::kResponse, stored_count, unit_count});
+  if (open_unit_count_ < log.state().job->unit_count)
+    node_->scheduler().OpenUnits(open_unit_count_ = log.state().job->unit_count);
 }
 
 void MasterProcess::RecordCommittedRetries(const LogMaster& log, uint64_t position) {
@@ -178,12 +193,14 @@ void MasterProcess::StartNode(LogMaster& log) {
     history.latest_epoch = log.epoch();
   }
   commit_count = 1;
-  log.AppendJob({.unit_count = world_.workload.unit_count});
+  const Workload& workload = world_.workload;
+  const uint64_t unit_count = workload.concurrent_count > 0 ? workload.concurrent_count : workload.unit_count;
+  if (!log.state().job) log.AppendJob({.unit_count = unit_count, .round_ends = {unit_count}});
   // A master on a host with another ABI describes the ensemble differently.
   const EnsembleDescription ensemble{.hash = world_.checks_disks ? 1 : 1 + world_.events.Draw(2)};
   node_.emplace(context.job, log, ensemble, static_cast<MasterEnvironment&>(*this), false,
                 clock_.GetTime(now()));
-  node_->scheduler().OpenUnits(world_.workload.unit_count);
+  AddUnits();
   ApplySteering(log);
   StartConnections();
 }
@@ -191,7 +208,9 @@ void MasterProcess::StartNode(LogMaster& log) {
 bool MasterProcess::HasEnded() const {
   if (!node_ || !node_->HasAllOutcomes(world_.workload.unit_count)) return false;
   const LogMaster& log = *world_.log_cluster.GetNode(log_node_).master;
-  return log.state().steering.pending_retries.empty() && log.IsVerified() && log.IsWrittenBack();
+  return log.state().steering.pending_retries.empty() &&
+         log.state().steering.GetUnitLimit() == log.state().GetUnitLimit() && log.IsVerified() &&
+         log.IsWrittenBack();
 }
 
 void MasterProcess::HandleMessage(uint16_t gateway_index, Message message) {

@@ -34,18 +34,20 @@ void ShapeLinks(World& world, uint64_t loss_period) {
 // Reads every outcome back from a holder's disk.
 void CheckLog(World& world, size_t log_node) {
   ResultReader reader(world.log_cluster.GetNode(log_node).disk, "log");
+  // The reader also applies a limit that is queued.
+  const uint64_t unit_count = std::min(
+      {world.workload.unit_count, reader.state().steering.GetUnitLimit(), reader.state().GetUnitLimit()});
   uint64_t outcome_count = 0;
   reader.ScanLog(
       [&](uint64_t unit_id, const StoredResult& result) {
-        ++outcome_count;
+        outcome_count += unit_id < unit_count;
         world.history.RecordResult(unit_id, result.bytes);
       },
       [&](const UnitFailure& failure) {
-        ++outcome_count;
+        outcome_count += failure.unit_id < unit_count;
         world.history.RecordFailure(failure.unit_id, failure.message);
       });
-  REQUIRE(outcome_count == world.workload.unit_count, "the log has {} outcomes for {} units", outcome_count,
-          world.workload.unit_count);
+  REQUIRE(outcome_count == unit_count, "the log has {} outcomes for {} units", outcome_count, unit_count);
 }
 
 void RunSeed(uint64_t seed) {
@@ -77,6 +79,9 @@ void RunSeed(uint64_t seed) {
     }
   }
 
+  if (seed % 16 > 8 && seed % 16 < 12)
+    workload.concurrent_count = std::min<uint64_t>(20 * job.GetWorldSize(), workload.unit_count);
+
   World world(seed, job, workload);
   ShapeLinks(world, random.Draw(2) == 0 ? 50 : 0);
   world.has_takeover = has_takeover;
@@ -89,6 +94,7 @@ void RunSeed(uint64_t seed) {
   FaultInjector injector(world, is_mild);
   injector.ScheduleFaults(25s, Duration(2s) / (1 + random.Draw(is_mild ? 1 : 6)));
   if (seed % 4 == 3) injector.ScheduleRetries(25s);
+  if (seed % 16 > 12) injector.ScheduleLimits(25s);
   // After the faults, the slowest worker alone could redo the remaining work in this time.
   const Duration work_time = workload.unit_time * workload.unit_count * 4 + 200 * workload.unit_time;
   if (has_takeover)

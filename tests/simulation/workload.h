@@ -16,6 +16,8 @@ struct Workload {
 
   uint64_t seed = 0;
   uint64_t unit_count = 0;
+  uint64_t concurrent_count =
+      0;  // If nonzero, the job begins with this many units, and each outcome adds one.
   Duration unit_time{};
   uint64_t slow_unit_period = 0;     // One unit in this many takes 30 times as long; 0 for none.
   uint64_t special_unit_period = 0;  // One unit in this many has another behaviour than kSucceeds.

@@ -114,6 +114,7 @@ class MasterProcess : public RankProcess, private MasterEnvironment {
   void StartNode(LogMaster& log);
   void RunLog();
   void ApplySteering(LogMaster& log);
+  void AddUnits();
   void RecordCommittedRetries(const LogMaster& log, uint64_t position);
   // Whether a successor has discarded outcomes that this master still has.
   bool IsOutdated() const;
@@ -125,6 +126,7 @@ class MasterProcess : public RankProcess, private MasterEnvironment {
   RunningClock clock_{SchedulerTimings().report_interval, now()};
   std::optional<MasterNode> node_;
   std::map<std::pair<uint16_t, uint64_t>, RangeSet> received_units_;  // By gateway and batch id.
+  uint64_t open_unit_count_ = 0;
   RangeSet handled_units_;
   std::map<SiteIndex, TimePoint> contact_times_;  // Of each site's latest report.
   std::map<uint64_t, SiteIndex> copy_sites_;      // By unit: where its latest copy went.

@@ -10,6 +10,8 @@
 namespace metacomm::python {
 namespace {
 
+// From a replica's port, so that a firewall can admit it. If that one is in use, any port will do.
+constexpr uint16_t kPortOffset = 10;
 constexpr Duration kTimerInterval = 100ms;
 // A script that is silent for this long cancels no call, so those that it has held back run.
 constexpr Duration kScriptTimeout = 5s;
@@ -22,11 +24,21 @@ CallServer::CallServer(UnitSourceMaster master, CallStore& store, uint64_t first
   store.Start(master_.log.state());
   // The script runs at the origin, or in this process.
   const HolderIndex holder = ProcessRecord::Attach().GetHolderIndex().value_or(kOriginHolder);
-  SocketAddress address{holder == kOriginHolder || idle_timeout == 0s
-                            ? "127.0.0.1"
-                            : GetHolderAddress(master_.context.job, holder).host};
-  listener_.emplace(master_.loop, address, MakeCredentials(master_.context, ClientRole::kMaster),
-                    std::bind_front(&CallServer::AcceptConnection, this));
+  SocketAddress address{"127.0.0.1"};
+  if (holder != kOriginHolder && idle_timeout > 0s) {
+    address = GetHolderAddress(master_.context.job, holder);
+    address.port += kPortOffset;
+  }
+  const auto start_listener = [&](uint16_t port) {
+    listener_.emplace(master_.loop, SocketAddress{address.host, port},
+                      MakeCredentials(master_.context, ClientRole::kMaster),
+                      std::bind_front(&CallServer::AcceptConnection, this));
+  };
+  try {
+    start_listener(address.port);
+  } catch (const Error&) {
+    start_listener(0);
+  }
   address.port = listener_->GetPort();
   AppendRecord({.endpoint = PoolEndpoint{address, first_call_digest}});
   master_.loop.StartPeriodicTimer(kTimerInterval, [this] { CheckTimeouts(); });
