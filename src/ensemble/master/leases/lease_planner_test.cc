@@ -16,7 +16,8 @@ TEST(LeasePlannerTest, LeaseOnAnUnmeasuredPathGrowsWithTheWorkers) {
   site.contact_time = now;
   site.load.worker_count = site.load.usable_count = site.load.idle_count = 2500;
   site.load.input_capacity = 1 << 30;
-  LeasePlanner planner(sites, timings);
+  DurationPredictor predictor(sites.size());
+  LeasePlanner planner(sites, predictor, timings, false);
   planner.RecordInputs(1000, 8000, 100us);
   EXPECT_GT(planner.PlanLeases({0, 1'000'000}, {}, 1h, now)[0].leased_units.size(), 1000);
 }
