@@ -114,7 +114,7 @@ std::string ParsePendingReason(const std::string& output) {
 
 // The id of an array's last job also selects the array's other jobs, which %A tells apart.
 CommandLine MakeTimeLeftQuery(const std::string& job_id) {
-  return {"squeue", "--noheader", "--states=all", "--format=%A %L", "--jobs=" + job_id};
+  return {"squeue", "--noheader", "--states=RUNNING", "--format=%A %L", "--jobs=" + job_id};
 }
 
 std::optional<Duration> ParseTimeLeft(const std::string& output, const std::string& job_id) {
