@@ -63,23 +63,30 @@ def report_allocations(
 def report_lisflood(options: argparse.Namespace, directory: Path) -> str:
     """4 members on 4 workers: undisturbed, and with kills without and with their restart file."""
     csv.field_size_limit(1 << 30)
-    lines, digests = [], []
-    for name, kill_count, extra_options in [
-        ("no kills", 0, []),
-        ("6 kills", 6, []),
-        ("6 kills, --checkpoint", 6, ["--checkpoint", "flood.chkpnt"]),
+    lines: list[str] = []
+    grids = []
+    for name, kill_count, has_checkpoints in [
+        ("no kills", 0, False),
+        ("6 kills", 6, False),
+        ("6 kills, --checkpoint", 6, True),
     ]:
         run_directory = directory / str(len(lines))
-        run_options = create_case(run_directory, 4) + extra_options
+        run_options = create_case(run_directory, 4) + (
+            ["--checkpoint", "flood.chkpnt"] if has_checkpoints else []
+        )
         program = [str(options.lisflood.resolve()), "flood.par"]
         run = Run(options.prefix / "bin/metacomm", run_directory, run_options, program, options.interval)
         makespan = run.run_with_kills(4, kill_count, 4, options.seed)
         rows = list(csv.DictReader(run.run_metacomm("export", "output", "--provenance").splitlines()))
         run.run_metacomm("extract", "output", "--output", "files")
-        digests.append([path.read_bytes() for path in sorted(run_directory.glob("files/*/*"))])
+        grids.append([path.read_bytes() for path in sorted(run_directory.glob("files/*/*"))])
         restart_count = sum(int(row["restart_count"]) for row in rows)
-        verdict = "identical" if digests[-1] == digests[0] and len(digests[0]) == 4 else "DIFFERENT"
-        lines.append(f"\n  {name}: {makespan:.1f} s, {restart_count} restarts, {verdict} depth grids")
+        verdict = "identical" if grids[-1] == grids[0] and len(grids[0]) == 4 else "DIFFERENT"
+        seconds = run.read_status()["worker_seconds"]
+        lines.append(
+            f"\n  {name}: {makespan:.1f} s; {seconds['discarded']:.1f} s of work discarded; "
+            f"{restart_count} restarts; {verdict} depth grids"
+        )
     return "".join(lines)
 
 
