@@ -37,7 +37,8 @@ same. It now stops only that host, and `cancel` sends SIGINT.
 Gateways tell agents, whose connections outlive their workers. A host that was away has nobody left to ask. Two ways to
 keep somebody were rejected: gateways that wait for absent hosts delay every run that has lost a host for good, and a
 process that stays behind holds the ports of the next run. Such a host gives up after 20 times `reissue_timeout` without a
-gateway. Its own spare does not count until that has seen a master. A host with a regular gateway cannot tell the end from
+gateway. A spare counts only while it reaches the master, because such a host starts its own. (Counting a spare that had ever reached
+one kept a cut-off master's host alive.) A host with a regular gateway cannot tell the end from
 a cut of its site, and waits for twice `site_autonomy`.
 
 ## Rank 0 under `[mpi_reissue]`

@@ -24,9 +24,7 @@ SiteMonitor::SiteMonitor(const JobDescription& job, SiteIndex site, TimePoint no
       master_time_(now) {}
 
 void SiteMonitor::HandleRunState(size_t gateway_index, const RunState& state) {
-  Gateway& gateway = gateways_.at(gateway_index);
-  gateway.state = state;
-  gateway.has_had_master |= state.has_master;
+  gateways_.at(gateway_index).state = state;
   if (!state.has_ended || final_state_) return;
   final_state_ = state;
   end_time_ = clock_.GetTime();
@@ -42,7 +40,7 @@ void SiteMonitor::AdvanceTime(TimePoint now) {
     if (!gateway.state) continue;
     ++connected_count;
     // A spare also starts after the end of the run, if its host has missed that.
-    if (index < regular_count_ || gateway.has_had_master) gateway_time_ = time;
+    if (index < regular_count_ || gateway.state->has_master) gateway_time_ = time;
     if (gateway.state->has_master) master_time_ = time;
   }
 }

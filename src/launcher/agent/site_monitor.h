@@ -31,8 +31,7 @@ class SiteMonitor {
  private:
   struct Gateway {
     std::optional<RunState> state;  // Set while it is connected.
-    bool has_had_master = false;
-    TimePoint unneeded_time;  // When enough of the gateways before it were last connected.
+    TimePoint unneeded_time;        // When enough of the gateways before it were last connected.
   };
 
   const size_t regular_count_;

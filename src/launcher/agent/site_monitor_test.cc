@@ -76,8 +76,7 @@ TEST_F(SiteMonitorTest, SpareWithoutMasterDoesNotHideMissedEnd) {
 }
 
 TEST_F(SiteMonitorTest, CutOffSiteWaitsForTwiceItsAutonomy) {
-  ConnectGateways({2});
-  ConnectGateways({2}, {});
+  ConnectGateways({0}, {});
   AdvanceTime(119min);
   EXPECT_FALSE(monitor_.DescribeLossOfRun());
   AdvanceTime(2min);

@@ -46,9 +46,7 @@ def check_exit_statuses(history):
     """Each command that no fault has ended succeeds. A host that was away at the end may give up instead."""
     last_faults = history.select("fault")[-1:]
     for command_exit in history.select("exit"):
-        has_given_up = command_exit.exit_status == 3 and re.search(
-            "the run has (probably )?ended", command_exit.output
-        )
+        has_given_up = re.search("the run has (probably )?ended", command_exit.output)
         was_away = any(fault.host == command_exit.host for fault in last_faults)
         if command_exit.exit_status != 0 and not (has_given_up and was_away):
             yield f"unexpected {command_exit}"

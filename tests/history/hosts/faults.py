@@ -118,7 +118,39 @@ def lose_gateway_hosts(scenario, _):
             yield
 
 
+@contextlib.contextmanager
+def lose_power(scenario, _):
+    """Of every host."""
+    scenario.restart_all_hosts()
+    yield
+
+
+@contextlib.contextmanager
+def cancel_and_resume(scenario, _):
+    if scenario.send_command("cancel"):
+        scenario.wait_until(lambda: scenario.commands[scenario.origin].poll() is not None, "the cancellation")
+    scenario.restart_all_hosts()
+    yield
+
+
+@contextlib.contextmanager
+def replace_two_voters(scenario, _):
+    """Spares replace them in turn. They return with empty disks after every host has lost power."""
+    for _ in range(2):
+        if status := scenario.wait_for_recovery():
+            holders = status["takeover"]["holders"][1:]
+            addresses = [holder["host"] for holder in holders if holder["role"] in ("master", "voter")]
+            host = scenario.get_host(scenario.generator.choice(addresses))
+            scenario.kill_host(host)
+            host.remove_files()
+    scenario.wait_for_recovery()
+    scenario.restart_all_hosts()
+    yield
+
+
 # These also suit the end of a run, and the host of the output directory.
 TRANSIENT_FAULTS = [freeze, reboot, hang_disk, cut_off, cut_one_way, cut_one_pair]
 ORIGIN_FAULTS = [*TRANSIENT_FAULTS, replace_disk, roll_back_disk, reboot_two_hosts]
 ALL_FAULTS = [*ORIGIN_FAULTS, shut_down, remove_files, lose_gateway_hosts]
+# Only an ensemble can be resumed.
+STOPS = [lose_power, cancel_and_resume, replace_two_voters]

@@ -80,6 +80,20 @@ class HostScenario:
         if self.launcher == "manual" or host is self.origin:
             self.commands[host] = self.workload.start_job(host)
 
+    def restart_all_hosts(self):
+        for host in self.hosts:
+            host.freeze()
+        for host in self.hosts:
+            self.kill_host(host)
+        self.start_job()
+
+    def start_job(self):
+        for host in reversed(self.hosts):
+            self.boot_host(host)
+
+    def get_host(self, address):
+        return next(host for host in self.hosts if host.address == address)
+
     def choose_holder(self):
         """Returns a host of the master's site on which commands should work."""
         hosts = self.hosts[:MASTER_SITE_HOST_COUNT]
@@ -88,6 +102,13 @@ class HostScenario:
     def get_status(self):
         host = self.choose_holder()
         completed = host.run_metacomm("status", self.output_directory, "--json", expected_status=None)
+        # Once the output directory has every result, the other hosts no longer stand for it.
+        if (
+            completed.returncode != 0
+            and self.origin in self.commands
+            and self.commands[self.origin].poll() == 0
+        ):
+            return {"state": "complete"}
         if completed.returncode != 0:
             return None
         status = json.loads(completed.stdout)
@@ -103,26 +124,23 @@ class HostScenario:
             raise WaitTimeoutError from None
 
     def wait_for_status(self, predicate, description):
-        """Returns None if the run has ended instead."""
+        """Returns None if the job is complete instead."""
 
         def get_matching_status():
             status = self.get_status()
-            return status if status and (status["exit_status"] is not None or predicate(status)) else None
+            return status if status and (status["state"] == "complete" or predicate(status)) else None
 
         status = self.wait_until(get_matching_status, description)
-        return status if status["exit_status"] is None else None
+        return None if status["state"] == "complete" else status
 
     def wait_for_progress(self):
         if not self.workload.is_ensemble:
             generation = self.workload.get_generation()
             return self.wait_until(lambda: self.workload.get_generation() > generation + 1, "a generation")
         start_time = time.time()
-
-        def has_progressed(status):
-            is_complete = status["state"] == "complete"
-            return is_complete or (status["last_saved_at"] or 0) > start_time + 0.5
-
-        return self.wait_for_status(has_progressed, "a saved result")
+        return self.wait_for_status(
+            lambda status: (status["last_saved_at"] or 0) > start_time + 0.5, "a saved result"
+        )
 
     def wait_for_recovery(self, needs_all_holders=False):
         """Waits until the job would survive another fault."""
@@ -166,8 +184,9 @@ class HostScenario:
         hosts = self.hosts if is_ensemble else self.hosts[1:]
         host = self.generator.choice(hosts)
         if is_ensemble and self.generator.random() < 0.6:
-            host = next(host for host in hosts if host.address == master_host)
+            host = self.get_host(master_host)
         candidates = faults.ORIGIN_FAULTS if host is self.origin else faults.ALL_FAULTS
+        candidates = candidates + (faults.STOPS if is_ensemble else [])
         return self.generator.choice(faults.TRANSIENT_FAULTS if is_at_end else candidates), host
 
     def inject_fault(self, master_host=None, is_at_end=False):
@@ -238,8 +257,7 @@ class HostScenario:
 
     def repeat_command(self):
         """Completes a retry that came after the end, and brings the results to the output directory."""
-        for host in reversed(self.hosts):
-            self.boot_host(host)
+        self.start_job()
         self.wait_until(lambda: self.commands[self.origin].poll() is not None, "the repeated command")
         verification = self.origin.run_metacomm("verify", self.output_directory, expected_status=None)
         exit_statuses = [self.commands[self.origin].returncode, verification.returncode]
@@ -250,8 +268,7 @@ class HostScenario:
         names = {"workload": type(self.workload).__name__, "launcher": self.launcher}
         self.record_event("scenario", unit_count=self.unit_count, reissue_timeout=REISSUE_TIMEOUT, **names)
         with contextlib.suppress(WaitTimeoutError):
-            for host in reversed(self.hosts):
-                self.boot_host(host)
+            self.start_job()
             self.run_ensemble() if self.workload.is_ensemble else self.run_mpi_job()
             self.wait_for_exits()
             if self.workload.is_ensemble:
