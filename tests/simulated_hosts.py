@@ -36,6 +36,24 @@ def send_signals(processes, signal_number):
             process.send_signal(signal_number)
 
 
+def stop_processes(find_processes):
+    """Stops all that find_processes() returns, also those that they start meanwhile, and returns them."""
+
+    def is_tracer(process):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            return process.name() == "metacomm-tracer"
+
+    processes = []
+    while new_processes := [process for process in find_processes() if process not in processes]:
+        # A traced process stops only with the help of its tracer.
+        group = [process for process in new_processes if not is_tracer(process)] or new_processes
+        send_signals(group, signal.SIGSTOP)
+        for process in group:
+            wait_until_stopped(process.pid)
+        processes += group
+    return processes
+
+
 class SimulatedHosts:
     """One job whose master starts on ORIGIN. `launcher` is ssh, slurm or manual."""
 
@@ -93,13 +111,7 @@ class SimulatedHosts:
 
     def signal_host(self, host, signal_number):
         """Returns whether any process has got the signal. All are stopped first, so that none reacts."""
-        processes = []
-        # A process may start another before it stops.
-        while new_processes := [process for process in self.find_processes(host) if process not in processes]:
-            send_signals(new_processes, signal.SIGSTOP)
-            for process in new_processes:
-                wait_until_stopped(process.pid)
-            processes += new_processes
+        processes = stop_processes(lambda: self.find_processes(host))
         send_signals(processes, signal_number)
         return bool(processes)
 

@@ -6,7 +6,7 @@ import pytest
 from harness import wait_until
 from launcher_support import find_processes_named
 from notify_support import get_notify_command, wait_for_event
-from simulated_hosts import HOSTS, ORIGIN, SimulatedHosts, send_signals
+from simulated_hosts import HOSTS, ORIGIN, SimulatedHosts, send_signals, stop_processes
 from test_takeover import find_survivor, start_held_job, wait_for_end
 
 
@@ -102,8 +102,7 @@ def test_suspension_does_not_count_toward_a_timeout(workspace, is_table_timeout)
     options = ["--table", "members.csv", *(["--timeout", "4s"] if is_table_timeout else [])]
     job = workspace.start_job("sh", "-c", script, configuration=configuration, options=options)
     wait_until((workspace.directory / "started").exists)
-    processes = workspace.find_live_processes()
-    send_signals(processes, signal.SIGSTOP)
+    processes = stop_processes(workspace.find_live_processes)
     workspace.run_command("sleep", 4.5)
     workspace.write_file("resumed", "")
     send_signals(processes, signal.SIGCONT)

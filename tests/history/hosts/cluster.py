@@ -6,8 +6,8 @@ import signal
 import subprocess
 
 import psutil
-from harness import Workspace, wait_until, wait_until_stopped
-from simulated_hosts import send_signals
+from harness import Workspace, wait_until
+from simulated_hosts import send_signals, stop_processes
 
 ENTER_HOST = """#!/bin/sh
 export HISTORY_HOST=$1 HISTORY_HUNG_DISK_FLAG={root}/flags/hung-$1 HOME={root}/home LD_PRELOAD={shim}
@@ -60,14 +60,7 @@ class Host(Workspace):
     def freeze(self):
         """Returns the stopped processes."""
         self.set_flag("down", True)
-        processes = []
-        # A process may start another before it stops.
-        while new_processes := [process for process in self.find_processes() if process not in processes]:
-            send_signals(new_processes, signal.SIGSTOP)
-            for process in new_processes:
-                wait_until_stopped(process.pid)
-            processes += new_processes
-        return processes
+        return stop_processes(self.find_processes)
 
     def thaw(self):
         send_signals(self.find_processes(), signal.SIGCONT)
