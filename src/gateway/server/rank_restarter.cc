@@ -34,7 +34,7 @@ void RankRestarter::HandleMasterContact(TimePoint time) {
 
 void RankRestarter::AddMissingRank(Rank rank, ClientId agent, TimePoint now) {
   // An agent that is being replaced gets a moment to connect.
-  missing_ranks_[rank] = {latest_incarnations_[rank], agent, now + timing_.client_heartbeat_interval};
+  missing_ranks_[rank] = {latest_incarnations_[rank], agent, now + timing_.client_heartbeat_interval, now + timing_.rank_timeout};
 }
 
 void RankRestarter::HandleDeath(ProcessId process, bool is_reported_by_agent, TimePoint now) {
@@ -123,7 +123,9 @@ RankRestarter::Actions RankRestarter::TakeActions(TimePoint now) {
   if (!HasMaster(now) || now < first_action_time_) return actions;
   const bool is_master_site = site_ == job_.master_site;
   for (auto& [rank, missing] : missing_ranks_) {
-    if (agents_.contains(missing.agent)) continue;
+    // Several agents list a rank that has moved, so the one that is awaited may not know of this death.
+    if (agents_.contains(missing.agent) && now < missing.request_time) continue;
+    missing.request_time = now + timing_.rank_timeout;
     const ProcessId process{rank, missing.dead_incarnation};
     missing.agent = missing.site ? 0 : FindOwner(rank);
     if (missing.agent == 0 && !missing.site) missing.agent = ChooseNewOwner(rank);

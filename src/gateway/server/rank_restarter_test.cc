@@ -48,6 +48,13 @@ TEST_F(RankRestarterTest, RankThatStaysSilentAfterTheCutIsMoved) {
   EXPECT_EQ(AdvanceTime(10s, true), Requests({{kAgent, {1, 10}}}));
 }
 
+TEST_F(RankRestarterTest, FormerOwnerIsAskedIfNobodyRestartsTheRank) {
+  restarter_.SetAgent(kAgent, {.ranks = RangeSet::Of(1)});
+  restarter_.HandleDeath({1, 10}, true, now_);
+  EXPECT_EQ(AdvanceTime(5s, true), Requests());
+  EXPECT_EQ(AdvanceTime(5s, true), Requests({{kAgent, {1, 10}}}));
+}
+
 TEST_F(RankRestarterTest, OnlyRestartedProcessesAreAnnounced) {
   restarter_.HandleConnection({1, 10});
   restarter_.HandleConnection({1, 10});
@@ -70,7 +77,7 @@ TEST_F(RankRestarterTest, RankMovesAgainWhenItsNewSiteIsLost) {
   restarter_.HandleLocation(2, {.incarnation = 30, .site = 0});
   restarter_.HandleDeath({1, 0}, false, now_);
   EXPECT_EQ(AdvanceTime(1min, true), Requests());
-  EXPECT_EQ(AdvanceTime(4min, true, false), Requests({{kAgent, {1, 20}}}));
+  EXPECT_EQ(AdvanceTime(203s, true, false), Requests({{kAgent, {1, 20}}}));
 }
 
 }  // namespace
