@@ -69,6 +69,20 @@ def test_shutdown_of_the_second_masters_host_does_not_stop_the_job(workspace, pr
     wait_for_end(hosts, find_survivor(master_host))
 
 
+def test_former_master_that_has_missed_the_end_learns_it_from_the_other_holders(workspace, program):
+    hosts, hold_path = start_held_job(workspace, "ssh", program)
+    hosts.freeze_host(ORIGIN)
+    master_host = hosts.wait_for_takeover_availability(find_survivor(), [ORIGIN])
+    hosts.thaw_host(ORIGIN)
+    hosts.wait_for_following_origin(ORIGIN)
+    hosts.freeze_host(master_host)
+    hold_path.unlink()
+    hosts.get_job(ORIGIN).wait_for_exit()
+    wait_until(lambda: not any(hosts.find_processes(host) for host in set(HOSTS) - {master_host}))
+    hosts.thaw_host(master_host)
+    wait_for_end(hosts, ORIGIN)
+
+
 def test_host_whose_worker_misses_the_end_exits(workspace, program):
     # The worker of the last host never reaches the program.
     script = f'test "$METACOMM_HOST" != {HOSTS[-1]} || exec sleep 1000; exec "$@"'

@@ -34,7 +34,8 @@ void RankRestarter::HandleMasterContact(TimePoint time) {
 
 void RankRestarter::AddMissingRank(Rank rank, ClientId agent, TimePoint now) {
   // An agent that is being replaced gets a moment to connect.
-  missing_ranks_[rank] = {latest_incarnations_[rank], agent, now + timing_.client_heartbeat_interval, now + timing_.rank_timeout};
+  missing_ranks_[rank] = {latest_incarnations_[rank], agent, now + timing_.client_heartbeat_interval,
+                          now + timing_.rank_timeout};
 }
 
 void RankRestarter::HandleDeath(ProcessId process, bool is_reported_by_agent, TimePoint now) {

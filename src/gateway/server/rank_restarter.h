@@ -59,7 +59,7 @@ class RankRestarter {
     Incarnation dead_incarnation = 0;
     ClientId agent = 0;  // The one that is starting it.
     TimePoint orphan_time;
-    TimePoint request_time;  // When `agent` is asked again.
+    TimePoint request_time;         // When `agent` is asked again.
     std::optional<SiteIndex> site;  // The other site to which the master's site has given it.
   };
 

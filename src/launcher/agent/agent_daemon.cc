@@ -81,6 +81,8 @@ Path PrepareCodeDirectory(const Path& directory, uint64_t session) {
   return code_directory;
 }
 
+bool HasOutcome(HolderSlot* slot) { return slot->holder() != nullptr && slot->holder()->state().outcome; }
+
 class AgentDaemon {
  public:
   AgentDaemon(const Path& directory, const std::string& name, const ProcessLock& lock)
@@ -201,7 +203,8 @@ class AgentDaemon {
     if (IsAttached()) last_attached_time_ = now;
     const Duration detached_time = now - last_attached_time_;
     if (detached_time < 5s) return;
-    if (!agent_ || (detached_time > 30s && (HasJobEnded() || agent_->DescribeLossOfRun())) ||
+    if (!agent_ || std::ranges::any_of(agent_->holder_slots(), HasOutcome) ||
+        (detached_time > 30s && (HasJobEnded() || agent_->DescribeLossOfRun())) ||
         detached_time > std::max<Duration>(2 * agent_->job().site_autonomy, 1h)) {
       StopAgent();
     }

@@ -145,7 +145,7 @@ bool HolderSlot::StartCommittingEnd(const ProcessState& state, std::function<voi
     end_committer_.emplace(MakeContext(), index_, memory,
                            RunEnd{memory.promised_epoch, options_.session, outcome.exit_status,
                                   outcome.message, GetShellStatus(state.exit)},
-                           holder_->state().is_origin_reachable);
+                           holder_->state().IsReachable(kOriginHolder));
   } catch (const Error&) {
     return false;  // The job's directory is lost.
   }

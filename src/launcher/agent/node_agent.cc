@@ -123,7 +123,7 @@ SiteClient::Callbacks NodeAgent::MakeGatewayCallbacks() {
 }
 
 void NodeAgent::FollowSite() {
-  site_monitor_->AdvanceTime(GetMonotonicTime());
+  site_monitor_->AdvanceTime(GetMonotonicTime(), !HasStaleMaster());
   const std::optional<RunState> end = site_monitor_->GetFinalState();
   for (const auto& process : processes_) {
     ProcessState& state = process->state;
@@ -147,11 +147,19 @@ void NodeAgent::FollowSite() {
   }
 }
 
-std::optional<std::string> NodeAgent::DescribeLossOfRun() const {
-  const bool has_master = std::ranges::any_of(holder_slots_, [](HolderSlot* slot) {
+bool NodeAgent::HasStaleMaster() const {
+  return std::ranges::count(holder_slots_, ProcessRole::kMaster, &HolderSlot::GetRole) != 0 &&
+         !HasLiveMaster();
+}
+
+bool NodeAgent::HasLiveMaster() const {
+  return std::ranges::any_of(holder_slots_, [](HolderSlot* slot) {
     return slot->holder() ? slot->holder()->state().has_live_master : slot->GetRole() == ProcessRole::kMaster;
   });
-  return site_monitor_ && !has_master ? site_monitor_->DescribeLossOfRun() : std::nullopt;
+}
+
+std::optional<std::string> NodeAgent::DescribeLossOfRun() const {
+  return site_monitor_ && !HasLiveMaster() ? site_monitor_->DescribeLossOfRun() : std::nullopt;
 }
 
 void NodeAgent::ReportRanks() {

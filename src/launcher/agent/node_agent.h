@@ -75,6 +75,9 @@ class NodeAgent {
   Process& AddProcess(const ProcessRange& range, ProcessRole role, uint32_t index);
   SiteClient::Callbacks MakeGatewayCallbacks();
   void FollowSite();
+  bool HasLiveMaster() const;
+  // Whether this host runs a master that cannot commit.
+  bool HasStaleMaster() const;
   // These two serve [mpi_reissue] (wire/rank_restart.h).
   void ReportRanks();
   void RestartRank(ProcessId dead);

@@ -30,7 +30,7 @@ void SiteMonitor::HandleRunState(size_t gateway_index, const RunState& state) {
   end_time_ = clock_.GetTime();
 }
 
-void SiteMonitor::AdvanceTime(TimePoint now) {
+void SiteMonitor::AdvanceTime(TimePoint now, bool counts_masters) {
   clock_.Update(now);
   const TimePoint time = clock_.GetTime();
   size_t connected_count = 0;
@@ -39,9 +39,10 @@ void SiteMonitor::AdvanceTime(TimePoint now) {
     if (connected_count >= regular_count_) gateway.unneeded_time = time;
     if (!gateway.state) continue;
     ++connected_count;
+    const bool has_master = counts_masters && gateway.state->has_master;
     // A spare also starts after the end of the run, if its host has missed that.
-    if (index < regular_count_ || gateway.state->has_master) gateway_time_ = time;
-    if (gateway.state->has_master) master_time_ = time;
+    if (index < regular_count_ || has_master) gateway_time_ = time;
+    if (has_master) master_time_ = time;
   }
 }
 

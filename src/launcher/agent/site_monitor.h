@@ -17,8 +17,8 @@ class SiteMonitor {
   // A gateway sends its state first on each connection.
   void HandleRunState(size_t gateway_index, const RunState& state);
   void HandleDisconnection(size_t gateway_index) { gateways_.at(gateway_index).state.reset(); }
-  // Call every kUpdateInterval.
-  void AdvanceTime(TimePoint now);
+  // Call every kUpdateInterval. Unless `counts_masters`, a gateway's master may be a stale one on this host.
+  void AdvanceTime(TimePoint now, bool counts_masters = true);
 
   // Whether too few of the gateways before this spare have answered for a while. Each spare waits longer than
   // the one before it, so one loss starts one spare.

@@ -75,6 +75,14 @@ TEST_F(SiteMonitorTest, SpareWithoutMasterDoesNotHideMissedEnd) {
   EXPECT_TRUE(monitor_.DescribeLossOfRun());
 }
 
+TEST_F(SiteMonitorTest, StaleMasterOnThisHostDoesNotHideMissedEnd) {
+  ConnectGateways({2});
+  AdvanceTime(1s);
+  for (int index = 0; index < 2100; ++index)
+    monitor_.AdvanceTime(now_ += SiteMonitor::kUpdateInterval, false);
+  EXPECT_TRUE(monitor_.DescribeLossOfRun());
+}
+
 TEST_F(SiteMonitorTest, CutOffSiteWaitsForTwiceItsAutonomy) {
   ConnectGateways({0}, {});
   AdvanceTime(119min);

@@ -221,7 +221,8 @@ class Supervisor {
           (link.failure_count > 0 || (link.access && link.access->rejection_count() > 0));
       if (!link.IsActive()) {
         link.is_stopped |= is_unneeded || (has_lost_directory_ && !plan_.agents[link.index].is_remote);
-        if (!link.IsDone() && now >= link.attempt_time) due_links.push_back(&link);
+        const bool may_start = monitor_.outcome() || role_.MayStartAgent(plan_.agents[link.index]);
+        if (!link.IsDone() && may_start && now >= link.attempt_time) due_links.push_back(&link);
       } else if (link.relay_pid == 0) {
         if (!link.stream->IsOpen()) FinishAttempt(link, now);
       } else if (!link.has_hello) {

@@ -15,6 +15,12 @@ constexpr Duration kMasterTimeout = 3s;
 
 Path GetAgentDirectory(const Path& holder_directory) { return holder_directory.parent_path().parent_path(); }
 
+std::optional<HolderIndex> FindHolderIndex(const AgentPlan& agent) {
+  if (HasRole(agent, ProcessRole::kMaster)) return kOriginHolder;
+  const auto replica = std::ranges::find(agent.ranges, ProcessRole::kReplica, &ProcessRange::role);
+  return replica == agent.ranges.end() ? std::nullopt : std::optional<HolderIndex>(replica->first_index + 1);
+}
+
 CommandLine MakeLocalRelayCommand(const std::string& name, const Path& directory) {
   return {GetExecutablePath(), "agent", "--name", name, "--directory", directory};
 }
@@ -56,12 +62,17 @@ void SupervisorRole::RefreshState(TimePoint now) {
 }
 
 bool SupervisorRole::IsResponsibleFor(const AgentPlan& agent) const {
-  const bool is_holder = HasRole(agent, ProcessRole::kMaster) || HasRole(agent, ProcessRole::kReplica);
-  const bool is_active = !IsStandby() || (is_holder && has_lost_master_ && !GetOutcome());
-  if (agent.placement != AgentPlacement::kOrigin) return is_active;
-  if (IsOrigin()) return true;
+  if (agent.placement == AgentPlacement::kOrigin && IsOrigin()) return true;
+  const std::optional<HolderIndex> holder = FindHolderIndex(agent);
+  const bool is_missing = holder && !state_.IsReachable(*holder);
+  if (IsStandby()) return is_missing && has_lost_master_ && !GetOutcome();
   // The origin's agent starts a supervisor for the rest of that host.
-  return is_active && !state_.is_origin_reachable && HasRole(agent, ProcessRole::kMaster);
+  return agent.placement != AgentPlacement::kOrigin || is_missing;
+}
+
+bool SupervisorRole::MayStartAgent(const AgentPlan& agent) const {
+  return !(has_lost_master_ && state_.has_seen_master) || FindHolderIndex(agent) ||
+         (agent.placement == AgentPlacement::kOrigin && IsOrigin());
 }
 
 std::optional<JobOutcome> SupervisorRole::GetOutcome() const {

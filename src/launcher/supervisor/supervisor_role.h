@@ -1,6 +1,7 @@
 // With takeover, the directory of each holder of the log has a supervisor. That of the master's holder is
 // active. The others stand by: they keep only the agents of the output directory's host, if that is theirs.
-// While there is no master, each of them also restarts the holders' agents, which can then elect one.
+// While there is no master, each of them also restarts the agents of silent holders, which can then elect
+// one.
 #pragma once
 
 #include "launcher/plan/launch_plan.h"
@@ -21,6 +22,8 @@ class SupervisorRole {
   bool HasMasterMoved() const { return has_master_moved_; }
   // Whether this supervisor is to keep a connection to the agent.
   bool IsResponsibleFor(const AgentPlan& agent) const;
+  // Without a master, only holders are started: the run may have ended elsewhere, and they would know.
+  bool MayStartAgent(const AgentPlan& agent) const;
   // Set once the run has ended, or has ended on this host.
   std::optional<JobOutcome> GetOutcome() const;
 

@@ -28,15 +28,16 @@ struct HolderState {
   HolderIndex index = kOriginHolder;
   std::string agent_name;
   std::optional<HolderIndex> master_index;  // The latest holder that was known to have the master.
-  bool has_live_master = false;             // This holder hears one now.
-  bool is_origin_reachable = false;
+  bool has_live_master = false;             // This holder hears one that commits.
+  std::vector<HolderIndex> reachable_holders;
   bool has_stopped = false;
   std::optional<JobOutcome> outcome;  // Of the whole run.
   bool has_seen_master = false;       // In this launch.
   bool operator==(const HolderState&) const = default;
-  METACOMM_FIELDS(session, index, agent_name, master_index, has_live_master, is_origin_reachable, has_stopped,
+  METACOMM_FIELDS(session, index, agent_name, master_index, has_live_master, reachable_holders, has_stopped,
                   outcome, has_seen_master)
 
+  bool IsReachable(HolderIndex holder) const { return std::ranges::count(reachable_holders, holder) != 0; }
   bool IsStandby() const { return master_index.value_or(kOriginHolder) != index; }
 };
 

@@ -53,6 +53,16 @@ LogHolder::LogHolder(EventLoop& loop, LogHolderOptions options, Callbacks callba
   }
   if (const std::optional<RunEnd> end = GetLogDirectory(options_.directory).ReadCommittedSteering().end)
     leadership_.SetCommittedEnd(*end);
+  // The previous agent may have heard the outcome, and stopped before its replica heard of the commit.
+  const HolderState previous = ReadHolderState(options_.directory).value_or(HolderState());
+  if (previous.outcome && previous.outcome->exit_status <= kExitFailure) {
+    RunEnd end;
+    end.session = previous.session;
+    end.epoch = UINT64_MAX - 1;
+    end.exit_status = previous.outcome->exit_status;
+    end.message = previous.outcome->message;
+    leadership_.SetCommittedEnd(end);
+  }
   loop.StartTimer(0s, [this] { HandleTimer(); });
   loop.StartPeriodicTimer(Leadership::kReportInterval, [this] { HandleTimer(); });
 }
@@ -73,7 +83,7 @@ void LogHolder::UpdateRecord() {
   const auto holders = leadership_.GetHolders();
   const auto origin = holders.find(kOriginHolder);
   record_->SetMasterIndex(state_.master_index.value_or(kOriginHolder));
-  record_->SetOriginPresent(state_.is_origin_reachable);
+  record_->SetOriginPresent(state_.IsReachable(kOriginHolder));
   record_->SetOriginLauncher(origin != holders.end() && origin->second->has_launcher);
 }
 
@@ -177,9 +187,11 @@ void LogHolder::UpdateState() {
   leadership_.AdvanceTime(GetMonotonicTime());
   const HolderReport* master = leadership_.FindMaster();
   if (master != nullptr) state_.master_index = master->index;
-  state_.has_live_master = master != nullptr && leadership_.IsLiveMaster(*master);
+  state_.has_live_master =
+      master != nullptr && master->phase == HolderPhase::kServingMaster && leadership_.IsLiveMaster(*master);
   const HolderPhase phase = leadership_.report().phase;
-  state_.is_origin_reachable = leadership_.GetHolders().contains(kOriginHolder);
+  state_.reachable_holders.clear();
+  for (const auto& [index, report] : leadership_.GetHolders()) state_.reachable_holders.push_back(index);
   state_.has_seen_master = leadership_.report().has_seen_master;
   UpdateRecord();
   state_.outcome = leadership_.outcome();
