@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kFinishTimeout = 2s;
 // Times reissue_timeout. By default, the host of a gateway then has ten minutes to reboot.
 constexpr int kGatewayTimeoutFactor = 20;
+// A host that has not met a gateway yet may have been started first, and waits this many timeouts longer.
+constexpr int kStartDelayFactor = 5;
 
 }  // namespace
 
@@ -21,6 +23,7 @@ SiteMonitor::SiteMonitor(const JobDescription& job, SiteIndex site, TimePoint no
                                                    : std::max<Duration>(2 * job.site_autonomy, 1h)),
       clock_(10 * kUpdateInterval, now),
       gateways_(job.sites[site].gateways.size(), {.unneeded_time = now}),
+      gateway_time_(now + kStartDelayFactor * gateway_timeout_),
       master_time_(now) {}
 
 void SiteMonitor::HandleRunState(size_t gateway_index, const RunState& state) {
@@ -59,8 +62,8 @@ std::optional<RunState> SiteMonitor::GetFinalState() const {
 std::optional<std::string> SiteMonitor::DescribeLossOfRun() const {
   const TimePoint time = clock_.GetTime();
   if (final_state_) return std::nullopt;
-  if (gateway_time_ && time - *gateway_time_ > gateway_timeout_) {
-    return "no gateway of this site has answered for " + FormatDuration(gateway_timeout_) +
+  if (time - gateway_time_ > gateway_timeout_) {
+    return "no gateway of this site has answered for at least " + FormatDuration(gateway_timeout_) +
            ", so the run has probably ended";
   }
   if (time - master_time_ <= master_timeout_) return std::nullopt;

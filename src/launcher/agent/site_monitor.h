@@ -38,7 +38,7 @@ class SiteMonitor {
   const Duration spare_timeout_, gateway_timeout_, master_timeout_;
   RunningClock clock_;
   std::vector<Gateway> gateways_;
-  std::optional<TimePoint> gateway_time_;  // Of the latest connection to a gateway that serves the run.
+  TimePoint gateway_time_;  // Of the latest connection to a gateway that serves the run.
   TimePoint master_time_;
   std::optional<RunState> final_state_;
   TimePoint end_time_;

@@ -63,8 +63,10 @@ TEST_F(SiteMonitorTest, EndOutlivesTheGateways) {
 }
 
 TEST_F(SiteMonitorTest, SpareWithoutMasterDoesNotHideMissedEnd) {
-  AdvanceTime(30min);
+  AdvanceTime(19min);
   EXPECT_FALSE(monitor_.DescribeLossOfRun()) << "the gateways may be started later";
+  AdvanceTime(2min);
+  EXPECT_TRUE(monitor_.DescribeLossOfRun());
   ConnectGateways({0});
   AdvanceTime(1s);
   monitor_.HandleDisconnection(0);

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import math
 import random
 import subprocess
 import time
@@ -44,7 +45,9 @@ class HostScenario:
         self.launcher = generator.choice(self.workload.launchers)
         self.configuration = self.write_configuration()
         self.commands = {}  # By host; those that no fault has ended.
-        self.faulty_host = self.last_fault = None
+        self.start_times = {}
+        self.running_time = math.inf  # When a status last showed unsaved units.
+        self.faulty_host = None
         self.absent_host = None  # It may have missed the end of the run.
         self.command_count = 0
 
@@ -79,6 +82,7 @@ class HostScenario:
         host.thaw()
         if self.launcher == "manual" or host is self.origin:
             self.commands[host] = self.workload.start_job(host)
+            self.start_times[host] = time.monotonic()
 
     def restart_all_hosts(self):
         for host in self.hosts:
@@ -112,6 +116,8 @@ class HostScenario:
         if completed.returncode != 0:
             return None
         status = json.loads(completed.stdout)
+        if status["saved_count"] < self.unit_count and status["is_current"]:
+            self.running_time = time.monotonic()
         keys = ["state", "message", "saved_count", "master_host", "excluded_hosts", "takeover", "exit_status"]
         self.record_event("status", host=host.address, **{key: status[key] for key in keys})
         return status
@@ -199,7 +205,7 @@ class HostScenario:
         if is_paused:
             self.send_command("pause")
         self.record_event("fault", action=fault.__name__, host=host.address, master_host=master_host)
-        self.faulty_host, self.last_fault = host, fault
+        self.faulty_host = host
         with fault(self, host):
             time.sleep(generator.uniform(0, 1.5 * REISSUE_TIMEOUT))
             if is_steered:
@@ -241,11 +247,15 @@ class HostScenario:
         self.wait_for_progress()
         self.workspace.write_file("stop", "")
 
+    def can_learn_of_end(self, host):
+        """At a manual site, a late start looks like an early one, and to a gateway the end like a cut."""
+        has_gateway = host in self.hosts[1:3] + self.hosts[MASTER_SITE_HOST_COUNT:]
+        has_started_late = self.start_times.get(host, 0) > self.running_time - REISSUE_TIMEOUT
+        is_unsupervised = self.launcher == "manual" or host is self.origin
+        return not (has_gateway and host is self.absent_host) and not (is_unsupervised and has_started_late)
+
     def wait_for_exits(self):
-        # A host with a gateway cannot tell the end from a cut, nor a new command from an early start.
-        has_gateway = self.absent_host in self.hosts[1:3] + self.hosts[MASTER_SITE_HOST_COUNT:]
-        is_new = self.absent_host in self.commands and self.last_fault is faults.reboot
-        hosts = [host for host in self.hosts if host is not self.absent_host or not (has_gateway or is_new)]
+        hosts = [host for host in self.hosts if self.can_learn_of_end(host)]
         self.wait_until(
             lambda: not any(host.find_processes() for host in hosts), "the exit of every host", EXIT_TIMEOUT
         )
