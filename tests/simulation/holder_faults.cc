@@ -141,7 +141,12 @@ void HolderFaults::LoseDisk(HolderIndex index) {
 void HolderFaults::InjectTransientFault() {
   const HolderIndex index = DrawHolder();
   const uint64_t kind = events_.Draw(20);
-  if (kind < 9) return ScheduleUndo(FailHost(index));
+  if (kind < 9) {
+    ScheduleUndo(FailHost(index));
+    // The user notices nothing yet.
+    if (kind < 4 && hosts_[index].down_count == 0) SubmitCommand(index, DrawCommand());
+    return;
+  }
   if (kind < 12) return LoseDisk(index);
   if (hosts_[index].down_count > 0 || !hosts_[index].agent->is_alive()) return;
   if (kind == 12) return hosts_[index].agent->KillProcess();
@@ -160,7 +165,11 @@ void HolderFaults::ReplaceFirstHolders() {
   RunFor(1s);
   for (HolderIndex index = kVoterCount; index < hosts_.size(); ++index) {
     hosts_.CrashHost(index);
-    ScheduleUndo([this, index] { hosts_.RestoreHost(index); });
+    ++open_fault_count_;
+    events_.Schedule(2 * hosts_.timeout, [this, index] {
+      --open_fault_count_;
+      ScheduleUndo([this, index] { hosts_.RestoreHost(index); });
+    });
   }
   hosts_.Launch();
   for (HolderIndex index = 0; index < kVoterCount; ++index) {
