@@ -2,6 +2,7 @@
 
 import collections
 import os
+import re
 import signal
 
 import psutil
@@ -124,7 +125,7 @@ def test_task_that_crashes_every_attempt_is_named(workspace, start_job, form):
             "MPI_Finalize",
             "with tag 2, which may report",
         ),
-        ("long_answers task:13:1", {"result_messages": 1}, "MPI_Send", "set result_messages"),
+        ("long_answers task:13:1", {"result_messages": 1}, "MPI_(Send|Recv)", "set result_messages"),
         ("reduces task:13:1", {}, "MPI_Allreduce", "contributes to a collective operation"),
         ("long_answers stamped synchronous between:13:1", {}, "MPI_Ssend", "its answer differs"),
     ],
@@ -132,7 +133,7 @@ def test_task_that_crashes_every_attempt_is_named(workspace, start_job, form):
 def test_misuse_ends_the_job_and_names_the_call(start_job, arguments, table, call, reason):
     job = start_job(*arguments.split(), table=table)
     job.wait_for_exit(1)
-    assert f"fatal error in {call} on rank" in job.read_output()
+    assert re.search(f"fatal error in {call} on rank", job.read_output())
     assert reason in job.read_output()
     assert SUCCESS_LINE not in job.read_output()
 

@@ -272,6 +272,9 @@ class Dispatcher:
         if call_id not in self.futures or not self.release_future(call_id):
             return
         future, directory = self.futures[call_id], self.session.output_directory
+        if type_index >= 0 and (check := getattr(future, "_script_check", None)):
+            check.check_unit(unit_id, row_index, may_refuse=not self.session.accepts_changes)
+            check.close()
         value, error = None, None
         try:
             value = str(data, "utf-8", "replace") if type_index < 0 else self.decoders[type_index](data, 0)[0]

@@ -13,6 +13,7 @@ from ._columns import pack_table, store_table_index
 from ._job import EnclosingJob, LaunchedJob
 from ._library import ERROR_CORRUPTION, Buffer, check_status, library
 from ._progress import ProgressBar
+from ._script_check import ScriptCheck
 from ._session import Session, make_failure_error
 from .errors import Error
 from .results import Results
@@ -26,8 +27,9 @@ def read_file_stamp(path: Path) -> tuple[int, int] | None:
     return status.st_ino, status.st_mtime_ns
 
 
-def wait_for_rows(session: Session, call: tuple[Any, ...], row_count: int, must_start: bool) -> None:
+def wait_for_rows(session: Session, check: ScriptCheck, row_count: int, must_start: bool) -> None:
     """Returns once each row has an outcome, and the job has ended."""
+    call, checked_count = check.call, 0
     path = session.output_directory / "calls" / f"{0:016x}.call"
     progress_bar = ProgressBar(row_count) if session.shows_progress else None
     start_time, start_count, stamp, reply = time.monotonic(), 0, read_file_stamp(path), Buffer()
@@ -56,7 +58,11 @@ def wait_for_rows(session: Session, call: tuple[Any, ...], row_count: int, must_
             if not was_running and progress.get("has_ended"):
                 if error := session.job.wait_for_end():
                     raise error
-                return
+                return check.check_unit() if progress["saved_count"] else None
+            # A job that accepts changes may still replace the saved results.
+            if progress.get("saved_count", 0) > 2 * checked_count and not session.accepts_changes:
+                checked_count = progress["saved_count"]
+                check.check_unit()
             if not was_running:
                 session.start_job(start_count)
                 start_count += 1
@@ -118,10 +124,12 @@ def map(
     store_table_index(session.output_directory, table)
     if is_replaced and session.is_detached and isinstance(session.job, LaunchedJob):
         session.job.options += ["--appended-row-count", str(columns[0].row_count)]
+    check = ScriptCheck(session, function, call)
     try:
-        must_start = is_replaced or recompute or isinstance(session.job, EnclosingJob)
-        wait_for_rows(session, call, columns[0].row_count, must_start)
+        must_start = is_replaced or session.accepts_changes or isinstance(session.job, EnclosingJob)
+        wait_for_rows(session, check, columns[0].row_count, must_start)
     finally:
+        check.close()
         session.close()
     results = Results(session.output_directory)
     if results.failed_count:

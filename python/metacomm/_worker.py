@@ -47,13 +47,13 @@ def report_exception(error: BaseException, is_returned: bool) -> None:
 class Call:
     """The function of one call, with the types of its inputs and results."""
 
-    def __init__(self, header: dict[str, Any], packed_function: bytes, shared_inputs: memoryview) -> None:
+    def __init__(self, header: dict[str, Any], function: Any, shared_inputs: memoryview) -> None:
         self.options = header["options"]
         self.decode_row = make_decoder(parse_schema(self.options["input_schema"]))
         self.is_table = header["is_table"]
         self.shared = make_decoder(parse_schema(self.options["shared_schema"]), False)(shared_inputs, 0)[0]
         self.result_types: dict[Schema, tuple[int, Encoder]] = {}
-        self.function = unpack_function(packed_function)
+        self.function = function
 
     def run_function(self, packed_row: bytes) -> Any:
         row = self.decode_row(packed_row, 0)[0]
@@ -81,14 +81,16 @@ class Call:
 
     def register_result_type(self, schema: Schema) -> tuple[int, Encoder]:
         declared_schema = choose_stored_schema(parse_schema(self.options["schema"]), schema)
-        type_index = ctypes.c_size_t()
-        description = json.dumps(self.options | {"schema": declared_schema}).encode()
-        check_status(library.mc_python_register_result_type(description, ctypes.byref(type_index)))
         self.result_types[schema] = result_type = (
-            type_index.value,
+            self.add_result_type(json.dumps(self.options | {"schema": declared_schema}).encode()),
             make_encoder(BYTES if schema == PICKLED_SCHEMA else declared_schema),
         )
         return result_type
+
+    def add_result_type(self, description: bytes) -> int:
+        type_index = ctypes.c_size_t()
+        check_status(library.mc_python_register_result_type(description, ctypes.byref(type_index)))
+        return type_index.value
 
 
 class Worker:
@@ -103,7 +105,8 @@ class Worker:
     def compute_result(self, address: int, size: int) -> None:
         try:
             if (call := self.call) is None:
-                call = self.call = Call(*self.call_arguments)
+                header, packed_function, shared_inputs = self.call_arguments
+                call = self.call = Call(header, unpack_function(packed_function), shared_inputs)
             result = call.run_function(ctypes.string_at(address, size))
             type_index, packed = call.pack_result(result)
             check_status(library.mc_python_set_result(type_index, packed, len(packed)))

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import atexit
 import concurrent.futures
+import functools
 import numbers
 import os
 import sys
@@ -15,11 +16,12 @@ from typing import Any, TypeVar
 
 from ._columns import Column, pack_column
 from ._dispatcher import CallKind, Closing, Dispatcher, make_argument_column
-from ._function.packing import PackedFunction
 from ._futures import MapFuture, SubmittedFuture
 from ._pickling import pickle_arguments
 from ._progress import ProgressBar
+from ._script_check import ScriptCheck
 from ._session import Session
+from .errors import RefusedError
 
 Result = TypeVar("Result")
 PROGRESS_SECONDS = 0.25
@@ -45,6 +47,13 @@ def pack_items(iterables: tuple[Any, ...]) -> tuple[Column, tuple[Any, ...]]:
         id(definition): definition for _, row_definitions in rows for definition in row_definitions
     }
     return make_argument_column([row for row, _ in rows]), tuple(definitions.values())
+
+
+def get_function_key(function: Any) -> Any:
+    """Is equal for the closures, partial applications and bound methods of one function."""
+    while isinstance(function, functools.partial):
+        function = function.func
+    return getattr(function, "__code__", None) or (type(function), getattr(function, "__name__", None))
 
 
 class Pool(concurrent.futures.Executor):
@@ -100,6 +109,7 @@ class Pool(concurrent.futures.Executor):
         )
         self._dispatcher = Dispatcher(self._session)
         self._lock = threading.RLock()
+        self._checked_functions: set[Any] = set()
         self._is_closed = False
         self._shared_check_time = 0.0
         self._process_id = os.getpid()
@@ -123,9 +133,7 @@ class Pool(concurrent.futures.Executor):
             if self._session.shared and (start_time := time.monotonic()) >= self._shared_check_time:
                 self._session.check_shared_inputs()
                 self._shared_check_time = start_time + SHARED_CHECK_DIVISOR * (time.monotonic() - start_time)
-            self._dispatcher.add_call(
-                future, self._pack_function(function, definitions), row, CallKind.SUBMITTED
-            )
+            self._add_call(future, function, definitions, row, CallKind.SUBMITTED)
         return future
 
     def as_completed(self) -> Iterator[concurrent.futures.Future[Any]]:
@@ -158,7 +166,7 @@ class Pool(concurrent.futures.Executor):
         with self._lock:
             self._session.check_shared_inputs()
             kind = CallKind.SEQUENTIAL_MAP if is_main_thread else CallKind.MAP
-            self._dispatcher.add_call(future, self._pack_function(function, definitions), column, kind)
+            self._add_call(future, function, definitions, column, kind)
         try:
             if is_main_thread and self._session.shows_progress and timeout is None:
                 self._show_progress(future)
@@ -200,10 +208,27 @@ class Pool(concurrent.futures.Executor):
             atexit.unregister(self._close_at_exit)
             self._dispatcher.wait_for_end()
 
-    def _pack_function(self, function: Callable[..., Any], definitions: tuple[Any, ...]) -> PackedFunction:
+    def _add_call(
+        self, future: Any, function: Any, definitions: tuple[Any, ...], rows: Any, kind: CallKind
+    ) -> None:
         if self._is_closed:
             raise ClosedPoolError("cannot schedule new futures after shutdown: the pool is closed")
-        return self._session.functions.pack_function(function, definitions)
+        packed_function = self._session.functions.pack_function(function, definitions)
+        key = get_function_key(function)
+        if key not in self._checked_functions:
+            self._checked_functions.add(key)
+            column = make_argument_column([rows]) if kind == CallKind.SUBMITTED else rows
+            call = self._session.describe_call(packed_function, [column])
+            check = future._script_check = ScriptCheck(self._session, function, call)
+
+            def end_check(future: Any) -> None:
+                check.close()
+                del future._script_check
+                if future.cancelled() or isinstance(future.exception(), RefusedError):
+                    self._checked_functions.discard(key)
+
+            future.add_done_callback(end_check)
+        self._dispatcher.add_call(future, packed_function, rows, kind)
 
     def _show_progress(self, future: MapFuture) -> None:
         progress_bar = ProgressBar(len(future.values))

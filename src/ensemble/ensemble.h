@@ -100,7 +100,7 @@ struct EnsembleDefinition {
   // Optional. Called before the first unit. If it throws kConversion, this site refuses every unit.
   std::function<void(const TypePtr& type, ByteView shared_input)> accept_shared_input;
   // Optional. Multiplies the floating-point numbers of a packed input whose type does not show them.
-  std::function<void(Bytes& input, double factor)> scale_input;
+  std::function<void(const Type& type, Bytes& input, double factor)> scale_input;
   bool isolates_units = false;  // Each execution is a process of its own, so a worker has no state.
   // Appends the packed result to `output`. `type` is the master's input type.
   std::function<ExecutionOutcome(uint64_t unit_id, const TypePtr& type, ByteView input, Bytes& output)>

@@ -8,6 +8,7 @@
 #include "bindings/python/python_api.h"
 #include "bindings/python/schema.h"
 #include "datatype/precision.h"
+#include "ensemble/context/value_sample.h"
 #include "ensemble/ensemble.h"
 #include "mpi/datatype/datatype.h"
 
@@ -25,6 +26,7 @@ class CallWorker {
     EnsembleDefinition ensemble;
     ensemble.accept_shared_input = std::bind_front(&CallWorker::AcceptSharedInput, this);
     ensemble.compute_result = std::bind_front(&CallWorker::ComputeResult, this);
+    ensemble.scale_input = std::bind_front(&CallWorker::ScaleInput, this);
     return ensemble;
   }
 
@@ -60,6 +62,16 @@ class CallWorker {
     const Json header = {{"options", Json::parse(definition.options)}, {"is_table", is_table}};
     const mc_array function = MakeArray(definition.function), shared_inputs = MakeArray(shared_inputs_);
     prepare_(header.dump().c_str(), &function, &shared_inputs);
+  }
+
+  void ScaleInput(const Type& type, Bytes& packed, double factor) const {
+    if (type.kind() == Type::Kind::kRecord) return ScaleFloats(type, packed, factor);
+    ByteView remaining = packed;
+    const auto input = Deserialize<PoolInput>({nullptr, TakeBlob(remaining)});
+    const CallDefinition definition =
+        input.definition.empty() ? first_definition_ : Deserialize<CallDefinition>(input.definition);
+    // The row ends the input.
+    ScaleFloats(*ParseType(definition.input_type), std::span(packed).last(input.row.size()), factor);
   }
 
   ExecutionOutcome ComputeResult(uint64_t /*unit_id*/, const TypePtr& type, ByteView packed, Bytes& output) {

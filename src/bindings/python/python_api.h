@@ -52,6 +52,14 @@ int mc_python_abandon_calls(metacomm::python::PoolClient* client);
 // the outcomes, and reply[2] their values.
 int mc_python_exchange(metacomm::python::PoolClient* client, const char* request, mc_array* reply);
 
+// Sets output[0] to the argument of ParseResultType and output[1] to the result, unless the function fails.
+using mc_python_execute_function = void (*)(const mc_array* row, int is_repetition, double unit_seconds,
+                                            mc_array* output);
+// Has `execute` reproduce the saved unit of the call's row or, for a table, any saved unit. `reply` is JSON.
+int mc_python_check_script(const char* output_directory, const char* header, const mc_array* parts,
+                           size_t part_count, uint64_t unit_id, uint64_t row_index,
+                           mc_python_execute_function execute, mc_array* reply);
+
 // ---- Ranks. ----
 
 // Serves calls until the Pool is closed, or no call has come for `idle_seconds` if that is not

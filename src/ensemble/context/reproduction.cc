@@ -11,7 +11,9 @@ namespace metacomm {
 namespace {
 
 // journal/context-check.md has the measurements behind these constants.
-constexpr double kSensitivityFactor = 3;
+// In multiples of the scaling's effect. That is one sample of the noise, so less than the second is only
+// reported.
+constexpr double kReportedEffectRatio = 3, kFailingEffectRatio = 30;
 constexpr double kDifferenceWithoutSensitivity = 0.03;
 // A field repeats up to this difference, which the order of a threaded sum can cause.
 constexpr double kMaxRepetitionDifference = 1e-6;
@@ -52,18 +54,20 @@ void Reproduction::CompareWithScaling(const ValueSample& scaled_sample) {
   std::erase_if(differences_, [&](const auto& entry) {
     const double effect = effects[entry.first];
     const bool is_smooth = effect > 0 && effect <= tolerance_;
-    return (effect > 0 && entry.second <= kSensitivityFactor * effect) || effect > kMaxScalingEffect ||
+    return (effect > 0 && entry.second <= kReportedEffectRatio * effect) || effect > kMaxScalingEffect ||
            (magnitudes.at(entry.first) <= noise_magnitude && !is_smooth);
   });
-  End(has_effect || 2 * SelectAbove(kDifferenceWithoutSensitivity).size() > differences_.size());
+  std::map<std::string, double> failing = SelectAbove(has_effect ? 0 : kDifferenceWithoutSensitivity);
+  std::erase_if(
+      failing, [&](const auto& entry) { return entry.second <= kFailingEffectRatio * effects[entry.first]; });
+  const bool has_failed = has_effect ? !failing.empty() : 2 * failing.size() > differences_.size();
+  End(has_failed ? std::ranges::max(failing | std::views::values) : 0);
 }
 
-void Reproduction::End(bool is_significant) {
+void Reproduction::End(double failing_difference) {
   stage_ = ReproductionStage::kEnded;
   const std::map<std::string, double> differences = SelectAbove(0);
-  outcome_ = {.is_compared = true, .description = FormatDifferences(differences)};
-  if (is_significant && !differences.empty())
-    outcome_.difference = std::ranges::max(differences | std::views::values);
+  outcome_ = {true, failing_difference, FormatDifferences(differences)};
   std::vector<std::string> files = ListDifferentFiles(reference_, first_sample_);
   // A standard output that is not the only result is a log.
   if (!MeasureDifferences(reference_, first_sample_).empty()) std::erase(files, kStandardOutputField);
@@ -87,7 +91,7 @@ void Reproduction::AddExecution(const std::optional<ValueSample>& sample) {
       if (difference > kMaxRepetitionDifference) differences_.erase(path);
     }
   }
-  if (SelectAbove(0).empty()) End(false);
+  if (SelectAbove(0).empty()) End(0);
 }
 
 }  // namespace metacomm

@@ -32,7 +32,7 @@ class Reproduction {
  private:
   std::map<std::string, double> SelectAbove(double threshold) const;
   void CompareWithScaling(const ValueSample& scaled_sample);
-  void End(bool is_significant);
+  void End(double failing_difference);
 
   const ValueSample reference_;
   const double tolerance_;

@@ -108,10 +108,13 @@ TEST(ReproductionTest, DifferenceWithinTheToleranceTakesOneExecution) {
 
 TEST(ReproductionTest, OneFieldBeyondItsSensitivityFails) {
   const Fields reference = {{"area", {5}}, {"flow", {100}}}, first = {{"area", {5}}, {"flow", {101}}};
-  const auto outcome = Reproduce(reference, first, first, Fields{{"area", {5}}, {"flow", {101.3}}});
+  const auto outcome = Reproduce(reference, first, first, Fields{{"area", {5}}, {"flow", {101.03}}});
   EXPECT_NEAR(outcome.difference, 0.01, 1e-9);
   EXPECT_EQ(outcome.description, "flow by 1%");
-  EXPECT_EQ(Reproduce(reference, first, first, Fields{{"area", {5}}, {"flow", {101.4}}}).difference, 0);
+  const auto doubtful = Reproduce(reference, first, first, Fields{{"area", {5}}, {"flow", {101.3}}});
+  EXPECT_EQ(doubtful.difference, 0);
+  EXPECT_EQ(doubtful.description, "flow by 1%");
+  EXPECT_EQ(Reproduce(reference, first, first, Fields{{"area", {5}}, {"flow", {101.4}}}).description, "");
 }
 
 TEST(ReproductionTest, FieldThatDoesNotRepeatIsIgnored) {

@@ -19,7 +19,7 @@ constexpr const char* kRetryRestartReason = "`metacomm retry` discards outcomes 
 
 ExperimentGuard::ExperimentGuard(const ProcessContext& context, const EnsembleDefinition& ensemble,
                                  const EnsembleDescription& description, ResultLog& log,
-                                 uint64_t acceptance_id)
+                                 uint64_t acceptance_id, std::filesystem::file_time_type start_time)
     : context_(context),
       ensemble_(ensemble),
       log_(log),
@@ -41,7 +41,7 @@ ExperimentGuard::ExperimentGuard(const ProcessContext& context, const EnsembleDe
   if (!AssessCompleteness(state).disputed_units.empty()) ApplyRetries();
   // No unit may read these files again. Later masters of this launch leave that to the units.
   if (code.pin().ReadRevision() == 0)
-    std::ranges::move(files_.ListChangedFiles(), std::back_inserter(differences));
+    std::ranges::move(files_.ListChangedFiles(start_time), std::back_inserter(differences));
   const JobRecord job = ReconcileJob(state.job, ensemble, differences);
   if (!differences.empty()) {
     if (!revisions_.accepts_master_changes())

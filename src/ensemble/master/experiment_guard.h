@@ -25,9 +25,10 @@ class InputsChanged : public Error {
 // and inputs, admits workers, and applies retries (docs/revisions.md). Refusals throw RunStopped.
 class ExperimentGuard {
  public:
-  // Checks this program against the log, and stores the job.
+  // Checks this program against the log, and stores the job. `start_time` precedes the wait for the log.
   ExperimentGuard(const ProcessContext& context, const EnsembleDefinition& ensemble,
-                  const EnsembleDescription& description, ResultLog& log, uint64_t acceptance_id);
+                  const EnsembleDescription& description, ResultLog& log, uint64_t acceptance_id,
+                  std::filesystem::file_time_type start_time);
 
   // Applies the log's pending retries. After Start, it may throw RestartRequired instead.
   void ApplyRetries();

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "ensemble/master/contexts/failed_contexts.h"
+#include "ensemble/master/run_stopped.h"
 #include "ensemble/observer/observer.h"
 
 namespace metacomm {
@@ -29,7 +30,7 @@ std::optional<std::string> InputFileGuard::CompareStagedFile(const LoggedObserva
                                          : std::nullopt;
 }
 
-std::vector<std::string> InputFileGuard::ListChangedFiles() {
+std::vector<std::string> InputFileGuard::ListChangedFiles(std::filesystem::file_time_type start_time) {
   std::set<std::string> differences;
   LoggedInputs& inputs = logged_inputs_.value();
   inputs.ForEachRecord([&](const LoggedObservation& record) {
@@ -39,8 +40,14 @@ std::vector<std::string> InputFileGuard::ListChangedFiles() {
       if (ensemble_.allows_file_changes_between_rounds && file.kind != ObservedFile::Kind::kModule) continue;
       if (const std::optional<std::string> difference = CompareStagedFile(record, file))
         differences.insert(*difference);
-      if (const std::optional<uint64_t> digest = inputs.FindChangedDigest(record, file))
-        differences.insert(DescribeChangedFile(file, *digest, file.digest));
+      const std::optional<uint64_t> digest = inputs.FindChangedDigest(record, file);
+      if (!digest) continue;
+      differences.insert(DescribeChangedFile(file, *digest, file.digest));
+      std::error_code is_missing;
+      const auto time = std::filesystem::last_write_time(file.path, is_missing);
+      if (time > start_time && time <= std::filesystem::file_time_type::clock::now())
+        RefuseRun(file.path +
+                  " was modified after the command had started; repeat the command to accept that");
     }
   });
   return {differences.begin(), differences.end()};

@@ -1,6 +1,8 @@
 // Logs the files that the master and the units use, and finds those that have changed.
 #pragma once
 
+#include <filesystem>
+
 #include "ensemble/ensemble.h"
 #include "ensemble/observer/input_file_monitor.h"
 #include "result_log/replication/result_log.h"
@@ -16,7 +18,8 @@ class InputFileGuard {
                  uint64_t acceptance_id);
 
   // Reads the logged files as this host has them now, and describes the first few that differ.
-  std::vector<std::string> ListChangedFiles();
+  // Throws RunStopped if one was modified after `start_time`, since no option accepts that.
+  std::vector<std::string> ListChangedFiles(std::filesystem::file_time_type start_time);
   // Unless they find differences, these append the files that the log lacks.
   Comparison AddMasterFiles(std::vector<ObservedFile> files);
   Comparison AddBatchFiles(const ResultBatch& batch);

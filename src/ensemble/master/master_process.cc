@@ -92,12 +92,13 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
     };
     // Before the wait for the replicas, during which the files of the shared input may be edited.
     EnsembleDescription description = DescribeEnsemble(ensemble_);
+    const auto start_time = std::filesystem::file_time_type::clock::now();
     log_ = ResultLog::Open(loop_, context_,
                            {on_commit, [](const Error& error) { throw error; },
                             std::bind_front(&MasterProcess::ReportOpeningWait, this)},
                            directory.ReadRequestedSteering().accepts_loss);
     const SteeringState& steering = log_->state().steering;
-    guard_.emplace(context_, ensemble_, description, *log_, steering.acceptance_id);
+    guard_.emplace(context_, ensemble_, description, *log_, steering.acceptance_id, start_time);
     DiscardDependentOutcomes(*log_, directory, steering.accepts_loss,
                              ensemble_.plan_next_round || !log_->state().dependent_units.empty());
     guard_->ApplyRetries();
@@ -226,7 +227,8 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
     }
     if (type_selector_ && is_verified_) type_selector_->CheckResults(*log_, *node_, GetMonotonicTime());
     if (!is_round_open_ || !is_verified_) return;
-    const bool has_all_outcomes = (!source_ || source_->IsClosed()) && node_->HasAllOutcomes(open_unit_count_);
+    const bool has_all_outcomes =
+        (!source_ || source_->IsClosed()) && node_->HasAllOutcomes(open_unit_count_);
     const bool awaits_check =
         guard_->contexts().checker().Update(open_unit_count_, has_all_outcomes, GetRunningTime());
     if (has_all_outcomes && !awaits_check) {

@@ -12,7 +12,7 @@ inline std::optional<Bytes> MakeTaskInput(const EnsembleDefinition& ensemble, co
   Bytes input(task.tail.view().begin(), task.tail.view().end());
   if (task.stage != ReproductionStage::kScaled) return input;
   if (ensemble.scale_input) {
-    ensemble.scale_input(input, kInputScaleFactor);
+    ensemble.scale_input(input_type, input, kInputScaleFactor);
   } else {
     ScaleFloats(input_type, input, kInputScaleFactor);
   }

@@ -182,10 +182,9 @@ void Replay::CompareResults(const Block& expected, const Block& block) {
   has_failed_repetition_ = true;
   if (rules_.is_trial) return;
   ThrowMisuse(
-      fmt::format("does not reproduce its last answer: it changes {}. The answer depends on earlier tasks, "
-                  "such as a set-up "
-                  "message (see prologue_messages) or a random stream. If that does not matter, set "
-                  "result_tolerance = inf",
+      fmt::format("does not reproduce its last answer: it changes {}. It depends on earlier tasks, as a "
+                  "random stream does; or set result_messages or prologue_messages in [mpi_reissue]. If that "
+                  "does not matter, set result_tolerance = inf",
                   differences.empty() ? "its bytes" : FormatDifferences(differences)));
 }
 

@@ -159,7 +159,7 @@ int RunTableWorker(const ProcessContext& context, const RankArgument& argument) 
     return fingerprint;
   };
   ensemble.isolates_units = true;
-  ensemble.scale_input = [&](Bytes& input, double factor) {
+  ensemble.scale_input = [&](const Type&, Bytes& input, double factor) {
     const Bytes scaled =
         ScaleMemberInput(runner->definition(), std::span(input).subspan(kArrayLengthSize), factor);
     input.clear();

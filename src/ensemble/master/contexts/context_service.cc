@@ -7,6 +7,11 @@ namespace metacomm {
 
 uint32_t ComputeMasterEnvironmentId() { return ComputeContextId("", DescribeEnvironment()); }
 
+std::string GetUnrepeatableReason(const InputFileMonitor& files) {
+  if (files.has_side_effects()) return "units write files outside their private directories";
+  return files.unobserved_sites().empty() ? "" : "units are not observed";
+}
+
 ContextChecker::Reference ReadReference(ResultReader& reader, const RangeSet& units) {
   std::optional<ContextChecker::Reference> reference;
   units.ForEach([&](uint64_t unit_id) {
@@ -33,10 +38,7 @@ ContextService::ContextService(const ProcessContext& context, ResultLog& log, Ma
 ContextChecker::SiteView ContextService::GetSiteView(SiteIndex site) const {
   const SiteRecord& record = node_.scheduler().sites().at(site);
   return {record.IsActive() ? record.session : std::nullopt, record.load.worker_count,
-          node_.scheduler().GetUnitTime(site),
-          files_.has_side_effects()           ? "units write files outside their scratch directories"
-          : files_.unobserved_sites().empty() ? ""
-                                              : "units are not observed"};
+          node_.scheduler().GetUnitTime(site), GetUnrepeatableReason(files_)};
 }
 
 void ContextService::LoadReference(const RangeSet& units) {

@@ -49,6 +49,9 @@ class ContextService : private ContextChecker::Environment {
 // Identifies the environment of this process.
 uint32_t ComputeMasterEnvironmentId();
 
+// Why a saved unit must not run again, or an empty string.
+std::string GetUnrepeatableReason(const InputFileMonitor& files);
+
 // Returns the first of the saved `units` whose result has a nonzero number, or else the first. Its input is
 // not set.
 ContextChecker::Reference ReadReference(ResultReader& reader, const RangeSet& units);

@@ -1,0 +1,65 @@
+"""A script gets the results that its own process would compute, or a refusal."""
+
+import pytest
+
+MODEL = """
+    import ctypes
+
+    def simulate(flow):
+        return ctypes.CDLL("./routing.so").get_roughness() * float(os.environ["SCALE"]) * flow
+
+    ctypes.CDLL("./routing.so").set_roughness(int(sys.argv[1]))
+    options = dict.fromkeys(sys.argv[2:], True) | {"output": "output", "workers": 1, "progress": False}
+"""
+CALLS = {
+    "map": 'print(metacomm.map(simulate, {"flow": [1.0, 2.0]}, **options)["value"][:].tolist())',
+    "pool": "print(metacomm.Pool(**options).map(simulate, [1.0, 2.0]))",
+    "submit": "print([metacomm.Pool(**options).submit(simulate, 1.0).result()])",
+}
+
+
+@pytest.fixture
+def run_model(workspace, run_script):
+    source = (
+        "static int n = 1; void set_roughness(int value) { n = value; } int get_roughness(void) { return n; }"
+    )
+    workspace.run_command(
+        "cc", "-shared", "-fPIC", workspace.write_file("routing.c", source), "-o", "routing.so"
+    )
+
+    def run(call, roughness, scale, *keywords, expected_status=0):
+        script, environment = f"{MODEL}    {CALLS[call]}\n", {"SCALE": str(scale)}
+        return run_script(
+            script, roughness, *keywords, environment=environment, expected_status=expected_status
+        )
+
+    return run
+
+
+@pytest.mark.parametrize("call", CALLS)
+def test_setting_that_does_not_reach_the_workers_is_refused(run_model, call):
+    errors = run_model(call, 7, 1, expected_status=1).stderr
+    assert "RefusedError: the script's own process does not reproduce" in errors and "by 600%" in errors
+
+
+def test_changed_variable_is_refused_until_the_results_are_computed_again(run_model):
+    assert run_model("map", 1, 1).stdout == "[1.0, 2.0]\n"
+    assert "RefusedError" in run_model("map", 1, 5, expected_status=1).stderr
+    assert "2 of 2 results come from an earlier revision" in run_model("map", 1, 5, "accept_changes").stderr
+    completed = run_model("map", 1, 5, "recompute")
+    assert (completed.stdout, completed.stderr) == ("[5.0, 10.0]\n", "")
+
+
+def test_random_results_and_later_changes_of_the_script_are_no_difference(run_script):
+    completed = run_script("""
+        scale = 1.0
+
+        def simulate(flow):
+            return {"flow": scale * flow, "noise": numpy.random.normal(), "process": os.getpid()}
+
+        with metacomm.Pool(workers=1) as pool:
+            future = pool.submit(simulate, 3.0)
+            scale = 2.0
+            print(future.result()["flow"])
+    """)
+    assert (completed.stdout, completed.stderr) == ("3.0\n", "")
