@@ -1,6 +1,7 @@
 """When allocations are requested and released, and what members get inside them, against a real Slurm."""
 
 import pytest
+from checkpoint_support import wait_for_checkpoint
 from cluster_services import SlurmCluster
 from harness import wait_until
 from launcher_support import assign_ports, finish_job, wait_for_workers
@@ -17,7 +18,9 @@ def write_configuration(workspace, *options, **slurm_settings):
     slurm = {"nodes": 2, "options": ["--time=10", *options]} | slurm_settings
     site = {"name": "batch", "launcher": "slurm", "workers": 2, "address": "127.0.0.1", "slurm": slurm}
     sites = assign_ports([{"name": "home", "workers": 0}, site])
-    return workspace.write_configuration(sites, max_attempts=1, notify=get_notify_command(workspace))
+    return workspace.write_configuration(
+        sites, max_attempts=1, checkpoint_interval="100ms", notify=get_notify_command(workspace)
+    )
 
 
 def test_paused_job_releases_its_allocation_until_it_is_resumed(workspace, cluster):
@@ -33,6 +36,19 @@ def test_paused_job_releases_its_allocation_until_it_is_resumed(workspace, clust
     workspace.run_metacomm("resume", "output")
     finish_job(job, hold_path)
     assert job.get_status()["worker_death_count"] == 0
+
+
+@pytest.mark.parametrize("signal_options", [[], ["--signal=KILL"]], ids=["cancelled", "killed"])
+def test_last_unit_gets_another_allocation_and_its_checkpoint(workspace, cluster, signal_options):
+    script = "test -e state || { printf first > state; sleep 1000; }; cat state"
+    configuration = write_configuration(workspace, nodes=1)
+    options = ["--checkpoint", "state"]
+    job = start_table(workspace, "x\n1\n", "sh", "-c", script, configuration=configuration, options=options)
+    wait_for_checkpoint(workspace)
+    job.wait_for_status(lambda status: status["running_count"] and not status["sites"][1]["startable_count"])
+    workspace.run_command("scancel", *signal_options, *cluster.list_jobs())
+    job.wait_for_exit()
+    assert list_column(job, "stdout") == ["first"]
 
 
 def test_request_that_can_never_start_is_reported(workspace, cluster):
