@@ -55,6 +55,16 @@ def wait_for_later_polls(job):
     job.wait_for_status(lambda status: status["running_units"][0]["age_seconds"] > age + 1)
 
 
+def test_files_of_two_checkpoints_are_not_mixed(workspace):
+    proceed_path = workspace.directory / "proceed"
+    script = f"printf old | tee state.1 > state.2; until test -e {proceed_path}; do sleep 0.05; done; "
+    script += "touch -d -1hour state.2; printf new > state.1; mark half; sleep 1; kill -KILL $$"
+    job = start_members(workspace, script, pattern="state.*")
+    wait_for_checkpoint(workspace, b"oldold")
+    proceed_path.touch()
+    assert finish_members(job) == ["oldold"]
+
+
 def test_file_of_a_killed_writer_is_never_used(workspace):
     script = "bash -c 'exec > state; printf half; kill -KILL $$'; mark half; idle"
     job = start_members(workspace, script)

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <ranges>
 #include <thread>
 
 #include "base/system/process_status.h"
@@ -21,8 +22,8 @@ constexpr int kPollsPerInterval = 40;
 constexpr Duration kMinPollInterval = 20ms, kMaxPollInterval = 1s;
 // For a model to answer --checkpoint-signal, beyond the reserve of CheckpointSchedule.
 constexpr Duration kMinWriteTime = 500ms;
-// Several files are one checkpoint only if none has changed for this long.
-constexpr Duration kQuietTime = 20ms;
+// Several files are one checkpoint only if none has changed for a time within these bounds.
+constexpr Duration kMinQuietTime = 20ms, kMaxQuietTime = 5s;
 
 // Returns a test of whether a file is open for writing now, or was when its writer was killed or failed.
 std::function<bool(const FileVersion&)> FindIncompleteFiles() {
@@ -90,11 +91,12 @@ void CheckpointWatcher::PollMember() {
   if (options_.signal_number != 0 && !has_signaled_ && session_.IsHostEnding(kMinWriteTime)) SendSignal();
   // Without the observer, a file whose writer the batch system has killed looks complete.
   if (!Observer::GetInstance().is_active() && WasTerminatedFromOutside()) return;
-  if (session_.IsCheckpointDue() || has_signaled_) SaveChangedFiles(false);
+  if (session_.IsCheckpointDue() || has_signaled_) SaveChangedFiles(MemberState::kRunning);
 }
 
 void CheckpointWatcher::SaveFinalCheckpoint(bool has_exited) {
-  if (has_exited || Observer::GetInstance().is_active()) SaveChangedFiles(true);
+  if (has_exited || Observer::GetInstance().is_active())
+    SaveChangedFiles(has_exited ? MemberState::kExited : MemberState::kKilled);
 }
 
 // The signal would end a process without a handler, such as the shell that waits for the model.
@@ -126,12 +128,35 @@ bool CheckpointWatcher::RemoveIncompleteFiles(FileVersions& files, bool is_final
          GetMonotonicTime() - *incomplete_since_ >= session_.interval();
 }
 
-void CheckpointWatcher::SaveChangedFiles(bool is_final) {
+// The times of a mixed set differ by the model's period, for which the files never stay unchanged. Those of a
+// complete set differ by the time of writing it.
+bool CheckpointWatcher::MayBeMixed(const FileVersions& files, MemberState state) {
+  const bool has_lost_files = files.size() < saved_files_.size();
+  const bool has_replaced_files = std::ranges::any_of(files, [&](const auto& file) {
+    return saved_files_.contains(file.first) && saved_files_.at(file.first) != file.second;
+  });
+  if (!has_lost_files && (!has_replaced_files || files.size() == 1)) return false;
+  if (state != MemberState::kRunning) return state == MemberState::kKilled;
+  const TimePoint now = GetMonotonicTime();
+  if (std::exchange(polled_files_, files) != files) change_time_ = now;
+  mixed_since_ = mixed_since_.value_or(now);
+  const auto [oldest, newest] =
+      std::ranges::minmax(std::views::values(files), {}, &FileVersion::modification_time);
+  const Duration spread =
+      has_lost_files ? kMaxQuietTime : newest.modification_time - oldest.modification_time;
+  // A model may also write its files in rotation, or append to one all the time.
+  return now - change_time_ < std::min(spread, kMaxQuietTime) &&
+         now - *mixed_since_ < std::max(session_.interval(), 2 * kMaxQuietTime);
+}
+
+void CheckpointWatcher::SaveChangedFiles(MemberState state) {
   try {
     const FileVersions all_files = ListFiles();
     FileVersions files = all_files;
     const auto is_saved = [&] { return ContainsAll(saved_files_, files); };
-    if (is_saved() || !RemoveIncompleteFiles(files, is_final) || is_saved()) return;
+    if (is_saved() || !RemoveIncompleteFiles(files, state != MemberState::kRunning) || is_saved() ||
+        MayBeMixed(files, state))
+      return;
     std::vector<std::string> paths;
     uint64_t size = 0;
     for (const auto& [path, version] : files) {
@@ -140,7 +165,7 @@ void CheckpointWatcher::SaveChangedFiles(bool is_final) {
     }
     if (!session_.AdmitSize(size)) return;
     const auto is_complete = [&](const std::vector<FileVersion>& versions) {
-      if (all_files.size() > 1 || saved_files_.size() > 1) std::this_thread::sleep_for(kQuietTime);
+      if (all_files.size() > 1 || saved_files_.size() > 1) std::this_thread::sleep_for(kMinQuietTime);
       return std::ranges::none_of(versions, FindIncompleteFiles()) &&
              (all_files.size() == 1 || ContainsAll(ListFiles(), files));
     };
@@ -148,6 +173,7 @@ void CheckpointWatcher::SaveChangedFiles(bool is_final) {
     if (!archive || !is_attempt_intact_()) return;
     session_.SaveCheckpoint(std::move(*archive), false);
     saved_files_ = std::move(files);
+    mixed_since_.reset();
     incomplete_since_.reset();
   } catch (const std::runtime_error&) {
     return;  // The member has removed a file meanwhile.

@@ -34,7 +34,10 @@ class CheckpointWatcher {
 
   FileVersions ListFiles() const;
   void SendSignal();
-  void SaveChangedFiles(bool is_final);
+  enum class MemberState : uint8_t { kRunning, kExited, kKilled };
+  void SaveChangedFiles(MemberState state);
+  // Whether the model may have replaced only some of the files of one checkpoint so far.
+  bool MayBeMixed(const FileVersions& files, MemberState state);
   // Returns false if the files that remain are no checkpoint.
   bool RemoveIncompleteFiles(FileVersions& files, bool is_final);
 
@@ -44,7 +47,9 @@ class CheckpointWatcher {
   const std::function<bool()> is_attempt_intact_;
   FileVersions saved_files_;                   // Of the latest checkpoint, or as the attempt found them.
   std::optional<TimePoint> incomplete_since_;  // Some file has been open at each poll since then.
-  TimePoint poll_time_;
+  std::optional<TimePoint> mixed_since_;       // MayBeMixed has been true since then.
+  FileVersions polled_files_;                  // Unchanged since change_time_.
+  TimePoint poll_time_, change_time_;
   bool is_restored_ = false, has_signaled_ = false;
 };
 
