@@ -18,8 +18,14 @@ HolderRole GetRole(const HolderReport& holder, const HolderReport* master) {
 std::string FindObstacle(const JobDescription& job, const Leadership& leadership,
                          const std::vector<HolderStatus>& holders) {
   const HolderReport* master = leadership.FindMaster();
-  if (master == nullptr || master->phase != HolderPhase::kServingMaster)
-    return "no master has opened the log";
+  if (master == nullptr || master->phase != HolderPhase::kServingMaster) {
+    std::string reason = "no master has opened the log";
+    for (const auto& [index, holder] : leadership.GetHolders()) {
+      if (master == nullptr && holder->has_seen_master && holder->is_voter && !holder->obstacle.empty())
+        reason += fmt::format("; on host {}, {}", holder->host, holder->obstacle);
+    }
+    return reason;
+  }
   if (!leadership.IsLiveMaster(*master)) return "the master does not commit";
   if (std::ranges::all_of(job.sites[job.master_site].gateways, [&](const GatewayDescription& gateway) {
         return gateway.site_address.host == master->host;

@@ -38,9 +38,12 @@ void LogReplica::HandleFrame(uint64_t connection_id, const SharedBytes& frame) {
       return SendToMaster({.kind = Kind::kProbeReply, .value = message.value});
     case Kind::kStart:
       return HandleStart(message.position);
-    case Kind::kFetch:
-      return SendToMaster({.kind = Kind::kRecords, .position = message.position},
-                          store_.ReadRecords(message.position));
+    case Kind::kFetch: {
+      const SharedBytes records = store_.ReadRecords(message.position);
+      const uint64_t damage_end = records.empty() ? store_.FindDamageEnd(message.position) : 0;
+      return SendToMaster({.kind = Kind::kRecords, .position = message.position, .value = damage_end},
+                          records);
+    }
     case Kind::kRecords:
       return HandleRepair(message);
     case Kind::kSteering:

@@ -81,6 +81,7 @@ class LogReplicator {
     uint64_t read_number = 0;                 // Nonzero while its next records are read from the disk.
     std::optional<uint64_t> fetch_position;   // Of the unanswered kFetch.
     std::optional<uint64_t> denied_position;  // Of the latest kFetch that it had no records for.
+    uint64_t denied_end_position = 0;         // Of its next intact record, or 0.
     std::optional<uint64_t> damage_position;  // Where the local disk could not supply its next record.
   };
 

@@ -84,7 +84,19 @@ bool LogReplicator::AdoptLatestLog() {
   if (FetchRecords(position, sources) || !HasHeardAllVoters(SelectLatestLog(summaries).holder_set))
     return false;
   if (!options_.accept_loss) ThrowDamageError(position);
-  for (const HolderIndex index : sources) followers_.at(index).summary->history.Truncate(position);
+  // The records after the damage are kept, unless it hides the beginning of their epoch.
+  uint64_t gap_end = UINT64_MAX;
+  for (const HolderIndex index : sources) {
+    const uint64_t end = followers_.at(index).denied_end_position;
+    if (end >= position + kRecordHeaderSize && end < latest.end_position) gap_end = std::min(gap_end, end);
+  }
+  if (gap_end != UINT64_MAX && latest.GetEpochAt(gap_end) == latest.GetEpochAt(position)) {
+    LogMessage(fmt::format("dropping records at position {}, which are damaged on every holder", position));
+    store_.Truncate(position);
+    store_.WriteGap(position, gap_end);
+  } else {
+    for (const HolderIndex index : sources) followers_.at(index).summary->history.Truncate(position);
+  }
   on_progress_();
   return false;
 }

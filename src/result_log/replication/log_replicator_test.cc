@@ -355,6 +355,20 @@ TEST_F(LogReplicatorTest, ReportsDamageThatEveryDiskHas) {
   ExpectUnits({0, 100});
 }
 
+TEST_F(LogReplicatorTest, EmptyMasterThatAcceptsLossKeepsTheRecordsAfterTheDamage) {
+  for (const size_t node : {0, 1}) DamageUnit(30, node);
+  EraseDisk(kMaster);
+  RebootHost(kMaster);
+  cluster_.replication_options.accept_loss = true;
+  StartMaster();
+  ASSERT_TRUE(GetLog().IsReady());
+  EXPECT_EQ(FormatUnitIds(RangeSet(0, 100).Subtract(GetLog().state().saved_units)), "30");
+  ASSERT_TRUE(SaveUnits(30, 31));
+  for (const size_t node : {0, 1}) RestartReplica(node);
+  for (int second = 0; second < 3; ++second) RunFor(1s);
+  for (const size_t node : {size_t{0}, size_t{1}, kMaster}) ExpectUnits({0, 100}, node);
+}
+
 TEST_F(LogReplicatorTest, ReplicaWithFailedSyncDoesNotVote) {
   cluster_.StopProcess(1);
   GetDisk(0).ScheduleFailures(1, 1);

@@ -19,7 +19,7 @@ struct ReplicationMessage {
     kAppend = 7,           // Master. Records for `position`, or none; `value` is the commit position.
     kAcknowledgement = 8,  // Replica. It has synced everything before `position`.
     kFetch = 9,            // Either side. Requests the records at `position`.
-    kRecords = 10,         // The reply; it has no records if they are missing or damaged.
+    kRecords = 10,         // The reply. If they are damaged it has none, and `value` is the next intact one.
     kDiskState = 11,       // Replica, also without a promise. `value` is 1 while it waits for space, else 0.
     kCommands = 12,        // Replica. In place of records, the list of its queued SteeringCommands.
     kSteering = 13,        // Master. In place of records, the committed SteeringState.

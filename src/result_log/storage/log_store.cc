@@ -203,19 +203,30 @@ void LogStore::Repair(uint64_t position, const SharedBytes& records) {
   if (state_.end_position > position + records.size()) RewriteTail();
 }
 
+uint64_t LogStore::FindDamageEnd(uint64_t position) const {
+  SegmentedStorage segments = directory_.OpenSegments();
+  RecordScanner scanner(segments, position, segments.GetSize());
+  return scanner.SkipDamage() ? scanner.position() : 0;
+}
+
 bool LogStore::DropDamage(uint64_t position) {
   Drain();
-  RecordScanner scanner(*segments_, position, segments_->GetSize());
-  if (!scanner.SkipDamage()) return false;
+  const uint64_t end_position = FindDamageEnd(position);
+  if (end_position != 0) WriteGap(position, end_position);
+  return end_position != 0;
+}
+
+void LogStore::WriteGap(uint64_t position, uint64_t end_position) {
+  Drain();
   const bool is_at_end = position == state_.end_position;
   if (!is_at_end) {
     is_state_stale_ = true;
     RemoveCheckpoint();
   }
   constexpr uint64_t kGapSize = uint64_t{1} << 20;
-  OverwriteRange(position, scanner.position(), [&] {
-    for (uint64_t chained_hash = kAnyHash; position < scanner.position();) {
-      const uint64_t remaining_size = scanner.position() - position;
+  OverwriteRange(position, end_position, [&] {
+    for (uint64_t chained_hash = kAnyHash; position < end_position;) {
+      const uint64_t remaining_size = end_position - position;
       const Bytes zeros((remaining_size >= 2 * kGapSize ? kGapSize : remaining_size) - kRecordHeaderSize);
       WriteRecord(*segments_, RecordType::kGap, zeros, position, chained_hash);
     }
@@ -224,7 +235,6 @@ bool LogStore::DropDamage(uint64_t position) {
     ReplayTail();
     RewriteTail();
   }
-  return true;
 }
 
 void LogStore::RebuildState() {

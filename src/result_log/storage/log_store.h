@@ -83,6 +83,10 @@ class LogStore {
   // Replaces the damage at `position` by gap records, or returns false if no intact record follows it.
   // Unless `position` is the end, call RebuildState once no damage is left.
   bool DropDamage(uint64_t position);
+  // Returns the position of the first intact record after the damage at `position`, or 0.
+  uint64_t FindDamageEnd(uint64_t position) const;
+  // As DropDamage, for a range that another disk has shown to be damaged.
+  void WriteGap(uint64_t position, uint64_t end_position);
   void RebuildState();
   // Writes a final checkpoint if everything is committed.
   void Close();

@@ -1,0 +1,57 @@
+# Should steering, liveness and the end of a run be in the log?
+
+## Problem
+
+A check with whole-host faults found 14 violations in 33 of 171 ensemble histories. The log's consensus held, and it was
+simulated. Nearly every fault lay in what stood around it and ran only in real processes: an election by process
+heartbeats, a `control.json` merged by wall-clock time, and an end that was announced before the program had exited.
+
+## Options
+
+These were compared by reasoning, and only the chosen ones were built.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| How does a command reach the master? | The command dials the master. A login node may share the file system and not reach the ports, and a stopped job needs a queue anyway. Agents forward it: that is a second protocol outside the log's simulator. | A queue beside each log, which the replica sends on the replication connection. Running and stopped jobs share the path. |
+| What if it is not committed in time? | It stays queued, with a warning. It could then undo a command that another holder confirms later. | It is withdrawn, and the command fails. |
+| Who decides on the master? | The replica processes, as in Raft. A holder has no replica while its program loads data, so a slow start would look like a death. | The agents, with pre-votes and the log's epochs. So the holders' own connection remains; it also carries files. |
+| What shows that a master lives? | Rules for a hung disk, a full disk and a one-way cut. | A commit. An idle master adds 32 bytes every 2.2 s by default, which is 1.3 MB a day. |
+| A slow start | Several masters start side by side, and the first to commit wins. Each takes a replica away, so two of them can lack a quorum for ever. | The earlier one is killed, and the time doubles. |
+| Who commits the exit status? | `on_exit` in the master. It misses wrapper scripts, `_exit` and signals. | The agent, in an epoch of its own. |
+| Two empty voters | Always `recover`. A purge of scratch space between two runs is ordinary. | A marker says that the job was stopped at this holder. It counts only if every spare answers too, because a rollback can bring an old marker back. |
+| Digests of files | Commit the digest, and then copy the file. After the loss of the master's host, no holder might be eligible. | The master's agent commits it once a majority has the file. |
+
+## The simulator
+
+A fourth of the job simulator's seeds now have takeover. Each old fault was put back as a seeded bug:
+
+| Seeded bug | First seed | Violation |
+|---|---|---|
+| Empty disks outvote the spares | @A@ |
+| A holder whose files were removed keeps its vote | 45 | Three intact voters never return |
+| A command is confirmed before its commit | @B@ |
+| A command on a follower stays there | 1 | No commit |
+| A master is live while its process exists | 65 | No commit after the last fault |
+| A starting master never times out | 37 | The job does not end |
+| The time for a start does not grow | 25 | No master |
+| Two masters both keep starting | 29 | No master |
+| The run ends when `mc_run_ensemble` returns | 1 | The program never exits |
+| A holder that is behind answers as current | 5 | It lacks a commit |
+
+Two of these were found late or not at all by independent faults. The first needs spares that stay silent beyond the
+timeout, and the third needs a command on a host that has just failed, so both are compound faults now.
+
+The simulator also found these faults of the new design:
+
+| Finding | Fix |
+|---|---|
+| A holder whose files were removed called itself current for one more timeout. | A log that shrinks is not current. |
+| A master that was cut off after `mc_run_ensemble` called itself current while its successor served. | It commits nothing then, so it needs a voter that still follows it. |
+| In the log's simulator, one emptied disk blocked a restart of the voting, because it was the only previous voter. | Previous voters that must all agree are no quorum by themselves. |
+
+## A unit that ran three times
+
+Seeds 5910328 and 6010044 of release 0.2.0 failed with no known cause. In both, the site of the original is cut, and then
+the site of the copy, for 4 to 9 s. When its link heals, the channel first delivers a report from the beginning of the cut.
+The master takes the site for responsive, and ages that report's executions up to the present. The copy then looks hung,
+and a third execution is leased in the same instant, just before the next reports show that the copy has long ended.
