@@ -15,7 +15,7 @@ from collections.abc import Callable
 from typing import Any, NoReturn
 
 from . import _worker
-from ._library import Buffer, check_status, library, make_buffers
+from ._library import SUCCESS, Buffer, library, make_buffers
 from ._session import Session
 from .errors import RefusedError, warn_of_results
 
@@ -108,9 +108,12 @@ class ScriptCheck:
         reply = Buffer()
         unit = ctypes.c_uint64(unit_id), ctypes.c_uint64(row_index)
         directory, execute = bytes(self.session.output_directory), ExecuteFunction(self.execute_row)
-        check_status(
+        # The call itself reports a log that cannot be read, or has it repaired.
+        if (
             library.mc_python_check_script(directory, *self.call, *unit, execute, ctypes.byref(reply))
-        )
+            != SUCCESS
+        ):
+            return
         verdict = reply.parse_json()
         if verdict["has_unit"]:
             self.close()

@@ -28,23 +28,23 @@ constexpr const char* kIgnoredVariablePatterns[] = {
 
 }  // namespace
 
-Fingerprint DescribeVariables(std::string_view entries) {
+Fingerprint DescribeVariables(std::string_view entries, const std::string& host) {
   Fingerprint environment;
   std::istringstream stream{std::string(entries)};
   for (std::string entry; std::getline(stream, entry, '\0');) {
     const std::string name = entry.substr(0, entry.find('='));
     const auto matches_name = [&](const char* pattern) { return fnmatch(pattern, name.c_str(), 0) == 0; };
     // The log must not reveal a value, which may be a credential. With 32 bits, it confirms no long one.
-    if (std::ranges::none_of(kIgnoredVariablePatterns, matches_name))
+    if (std::ranges::none_of(kIgnoredVariablePatterns, matches_name) && entry != name + '=' + host)
       environment['$' + name] = ComputeDigest(AsBytes(entry)).substr(0, 8);
   }
   return environment;
 }
 
-Fingerprint DescribeEnvironment() {
+Fingerprint DescribeEnvironment(const std::string& host) {
   std::ostringstream entries;
   entries << std::ifstream("/proc/self/environ").rdbuf();
-  Fingerprint environment = DescribeVariables(entries.str());
+  Fingerprint environment = DescribeVariables(entries.str(), host);
   environment["the operating system"] = ComputeFileDigest("/etc/os-release");
   return environment;
 }

@@ -5,10 +5,11 @@
 namespace metacomm {
 
 // Maps the names of the variables with which this process was started, and "the operating system", to
-// digests. It omits the variables that metacomm, Slurm, ssh or a login session set.
-Fingerprint DescribeEnvironment();
+// digests. It omits the variables that metacomm, Slurm, ssh or a login session set, and those whose value is
+// `host`.
+Fingerprint DescribeEnvironment(const std::string& host);
 // `entries` has "NAME=VALUE" entries, each followed by a zero byte.
-Fingerprint DescribeVariables(std::string_view entries);
+Fingerprint DescribeVariables(std::string_view entries, const std::string& host);
 
 // Identifies the context of a site's workers that have `environment`. Not zero.
 uint32_t ComputeContextId(const std::string& site_name, const Fingerprint& environment);

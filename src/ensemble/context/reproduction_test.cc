@@ -146,9 +146,9 @@ TEST(ReproductionTest, WithoutSensitivityMostFieldsMustBeFarOff) {
 TEST(EnvironmentTest, VariablesOfTheSessionAreOmitted) {
   using std::string_view_literals::operator""sv;
   const Fingerprint environment =
-      DescribeVariables("RAIN_SCALE=10\0SLURM_JOB_ID=7\0SSH_TTY=a\0METACOMM_RANK=3\0"sv);
-  EXPECT_EQ(environment, DescribeVariables("TERM=xterm\0RAIN_SCALE=10\0"sv));
-  EXPECT_NE(environment, DescribeVariables("RAIN_SCALE=1\0"sv));
+      DescribeVariables("RAIN_SCALE=10\0SLURM_JOB_ID=7\0SSH_TTY=a\0METACOMM_RANK=3\0"sv, "n001");
+  EXPECT_EQ(environment, DescribeVariables("TERM=xterm\0NODE=n001\0RAIN_SCALE=10\0"sv, "n001"));
+  EXPECT_NE(environment, DescribeVariables("RAIN_SCALE=1\0"sv, "n001"));
 }
 
 }  // namespace

@@ -99,7 +99,8 @@ void ExperimentGuard::ResolveSavedResults() {
     BeginGeneration(PlanDiscard(state, std::move(units)));
   if (!state.steering.recomputes || !revisions_.accepts_master_changes())
     RefuseDisputedResults(state.contexts);
-  if (state.steering.acceptance_id != 0 && HasFailedResume(state.contexts, ComputeMasterEnvironmentId()))
+  if (state.steering.acceptance_id != 0 &&
+      HasFailedResume(state.contexts, ComputeMasterEnvironmentId(context_)))
     revisions_.BeginRevision();
   if (state.steering.recomputes) {
     RangeSet units(0, state.job.value().unit_count);

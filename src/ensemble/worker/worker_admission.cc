@@ -11,7 +11,7 @@ WorkerAdmission::WorkerAdmission(WorkerEnvironment& environment, const ProcessCo
     : environment_(environment),
       request_{.pinned_revision = pinned_revision,
                .host = context.host,
-               .environment = DescribeEnvironment(),
+               .environment = DescribeEnvironment(context.host),
                .is_added = context.rank >= context.job.GetWorldSize()},
       context_id_(ComputeContextId(context.job.sites.at(context.site).name, request_.environment)) {
   std::error_code is_removed;

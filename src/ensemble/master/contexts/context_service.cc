@@ -5,7 +5,9 @@
 
 namespace metacomm {
 
-uint32_t ComputeMasterEnvironmentId() { return ComputeContextId("", DescribeEnvironment()); }
+uint32_t ComputeMasterEnvironmentId(const ProcessContext& context) {
+  return ComputeContextId("", DescribeEnvironment(context.host));
+}
 
 std::string GetUnrepeatableReason(const InputFileMonitor& files) {
   if (files.has_side_effects()) return "units write files outside their private directories";
@@ -33,7 +35,7 @@ ContextService::ContextService(const ProcessContext& context, ResultLog& log, Ma
       loop_(loop),
       files_(files),
       run_when_durable_(std::move(run_when_durable)),
-      checker_(context.job, log, *this, ComputeMasterEnvironmentId(), now) {}
+      checker_(context.job, log, *this, ComputeMasterEnvironmentId(context), now) {}
 
 ContextChecker::SiteView ContextService::GetSiteView(SiteIndex site) const {
   const SiteRecord& record = node_.scheduler().sites().at(site);

@@ -47,7 +47,7 @@ class ContextService : private ContextChecker::Environment {
 };
 
 // Identifies the environment of this process.
-uint32_t ComputeMasterEnvironmentId();
+uint32_t ComputeMasterEnvironmentId(const ProcessContext& context);
 
 // Why a saved unit must not run again, or an empty string.
 std::string GetUnrepeatableReason(const InputFileMonitor& files);
