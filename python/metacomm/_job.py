@@ -24,6 +24,12 @@ MPI_LAUNCHER_PREFIXES = ("PMI_", "PMIX_", "OMPI_")
 HASH_SEED_VARIABLE = {"PYTHONHASHSEED": "0"}
 
 
+def find_unbound_processors() -> set[int] | None:
+    """Returns None unless a library's OpenMP runtime may have bound this thread to one processor."""
+    is_bound = any(name in os.environ for name in THREAD_BINDING_VARIABLES)
+    return os.sched_getaffinity(os.getppid()) if is_bound else None
+
+
 def make_job_environment() -> dict[str, str]:
     """If mpiexec started this script, a worker that imports mpi4py must not join that MPI job."""
     prefixes = MPI_LAUNCHER_PREFIXES if os.environ.keys() & {"PMI_RANK", "PMIX_RANK"} else ()
@@ -58,9 +64,7 @@ class LaunchedJob:
             if processors:
                 os.sched_setaffinity(0, processors)
 
-        # With these variables, a library's OpenMP runtime has bound this thread to one processor.
-        is_bound = any(name in os.environ for name in THREAD_BINDING_VARIABLES)
-        processors = os.sched_getaffinity(os.getppid()) if is_bound else None
+        processors = find_unbound_processors()
         self.messages = tempfile.TemporaryFile()
         self.process = subprocess.Popen(
             [*command, "--", sys.executable, "-m", "metacomm._rank"],

@@ -15,6 +15,7 @@ from collections.abc import Callable
 from typing import Any, NoReturn
 
 from . import _worker
+from ._job import find_unbound_processors
 from ._library import SUCCESS, Buffer, library, make_buffers
 from ._session import Session
 from .errors import RefusedError, warn_of_results
@@ -92,6 +93,8 @@ class ScriptCheck:
             if (child_id := fork_process()) == 0:
                 serve_executions(child_connection, call[0], function, session.shared_inputs)
             self.child_id = child_id
+            if processors := find_unbound_processors():
+                os.sched_setaffinity(child_id, processors)
 
     def execute_row(self, row: Any, is_repetition: int, unit_seconds: float, output: Any) -> None:
         with contextlib.suppress(OSError, EOFError):

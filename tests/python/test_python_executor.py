@@ -9,7 +9,7 @@ OPTIMIZER = """
     import random
 
     def compute_error(parameter):
-        with open("executions", "a") as file:
+        with open("executions" if "METACOMM_RANK" in os.environ else os.devnull, "a") as file:
             print(parameter, file=file)
         time.sleep(hash(parameter) % 20 / 1000)
         return parameter, (parameter - 3) ** 2

@@ -13,7 +13,7 @@ BLOCKING_MODEL = """
     SCALE = 1
 
     def simulate(index):
-        with open("executions", "a") as file:
+        with open("executions" if "METACOMM_RANK" in os.environ else os.devnull, "a") as file:
             print(index, file=file)
         while index >= 10 and not os.path.exists("release"):
             time.sleep(0.01)
