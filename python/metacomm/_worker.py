@@ -106,7 +106,8 @@ class Worker:
         try:
             if (call := self.call) is None:
                 header, packed_function, shared_inputs = self.call_arguments
-                call = self.call = Call(header, unpack_function(packed_function), shared_inputs)
+                function = unpack_function(packed_function, header["file_change_count"])
+                call = self.call = Call(header, function, shared_inputs)
             result = call.run_function(ctypes.string_at(address, size))
             type_index, packed = call.pack_result(result)
             check_status(library.mc_python_set_result(type_index, packed, len(packed)))

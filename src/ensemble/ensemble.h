@@ -102,6 +102,8 @@ struct EnsembleDefinition {
   // Optional. Multiplies the floating-point numbers of a packed input whose type does not show them.
   std::function<void(const Type& type, Bytes& input, double factor)> scale_input;
   bool isolates_units = false;  // Each execution is a process of its own, so a worker has no state.
+  // Optional. Called before a unit if a data file that an earlier one has read has changed since.
+  std::function<void()> forget_files;
   // Appends the packed result to `output`. `type` is the master's input type.
   std::function<ExecutionOutcome(uint64_t unit_id, const TypePtr& type, ByteView input, Bytes& output)>
       compute_result;

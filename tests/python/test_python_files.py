@@ -58,6 +58,40 @@ def test_other_ways_to_change_a_file_are_refused(workspace, run_script, expressi
     assert "differs in: file " in run_script(script, expected_status=1).stderr
 
 
+@pytest.mark.parametrize(
+    "expression",
+    ["open('rain', 'rb', buffering=0)", "mmap.mmap(os.open('rain', os.O_RDONLY), 0, prot=mmap.PROT_READ)"],
+)
+def test_edit_of_a_file_that_a_worker_keeps_open_is_refused(workspace, run_script, expression):
+    workspace.write_file("rain", "1")
+    script = f"""
+        import functools, mmap, threading
+
+        @functools.cache
+        def open_rain():
+            return {expression}
+
+        def simulate(x):
+            rain = open_rain()
+            if x == 2:
+                os.mkdir("started")
+                while not os.path.exists("edited"):
+                    time.sleep(0.01)
+            rain.seek(0)
+            return int(rain.read())
+
+        def edit_rain():
+            while not os.path.exists("started"):
+                time.sleep(0.01)
+            open("rain", "r+b", buffering=0).write(b"2")
+            os.mkdir("edited")
+
+        threading.Thread(target=edit_rain).start()
+        metacomm.map(simulate, {{"x": [1, 2]}}, output="output", workers=1)
+    """
+    assert "file rain (" in run_script(script, expected_status=1).stderr
+
+
 def test_trace_of_a_killed_script_is_not_compared(workspace, run_script):
     script = """
         def simulate(item):

@@ -130,13 +130,13 @@ def restore_process_state(state: ProcessState) -> None:
 
 
 @functools.lru_cache(maxsize=1)
-def reset_modules(state_digest: str) -> None:
-    """Acts if `state_digest` has changed, since modules keep an earlier call's variables and caches."""
+def reset_modules(state_digest: str, file_change_count: int) -> None:
+    """Acts if an argument has changed, since modules keep an earlier call's variables and caches."""
     source_finder.unload_modules()
     import_script.cache_clear()
 
 
-def unpack_function(data: bytes) -> Any:
+def unpack_function(data: bytes, file_change_count: int) -> Any:
     package: FunctionPackage = pickle.loads(data)
     if package.python_version not in (None, sys.version_info[:2]):
         raise ImportError(
@@ -146,7 +146,7 @@ def unpack_function(data: bytes) -> Any:
             + "use one version at every site, or define the function in a module"
         )
     restore_process_state(package.process_state)
-    reset_modules(package.state_digest)
+    reset_modules(package.state_digest, file_change_count)
     install_modules(package.modules)
 
     class FunctionUnpickler(pickle.Unpickler):

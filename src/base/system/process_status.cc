@@ -47,6 +47,18 @@ std::set<std::string> ListFilesOpenForWriting(pid_t pid) {
   return paths;
 }
 
+std::set<std::string> ListOpenOrMappedFiles(pid_t pid) {
+  std::set<std::string> paths;
+  std::error_code error;
+  for (const auto& link : std::filesystem::directory_iterator(fmt::format("/proc/{}/fd", pid), error))
+    paths.insert(std::filesystem::read_symlink(link, error));
+  std::ifstream mappings(fmt::format("/proc/{}/maps", pid));
+  for (std::string line; std::getline(mappings, line);) {
+    if (const size_t offset = line.find('/'); offset != std::string::npos) paths.insert(line.substr(offset));
+  }
+  return paths;
+}
+
 std::vector<pid_t> ListDescendants() {
   std::vector<pid_t> descendants;
   AppendChildren(getpid(), descendants);

@@ -25,6 +25,7 @@ class ProcessFile {
 std::filesystem::path ReadProcessLink(pid_t pid, std::string_view name);
 
 std::set<std::string> ListFilesOpenForWriting(pid_t pid);
+std::set<std::string> ListOpenOrMappedFiles(pid_t pid);
 
 // Of this process. A parent precedes its children.
 std::vector<pid_t> ListDescendants();

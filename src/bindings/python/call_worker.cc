@@ -27,6 +27,10 @@ class CallWorker {
     ensemble.accept_shared_input = std::bind_front(&CallWorker::AcceptSharedInput, this);
     ensemble.compute_result = std::bind_front(&CallWorker::ComputeResult, this);
     ensemble.scale_input = std::bind_front(&CallWorker::ScaleInput, this);
+    ensemble.forget_files = [this] {
+      ++file_change_count_;
+      input_converter_.reset();
+    };
     return ensemble;
   }
 
@@ -59,7 +63,9 @@ class CallWorker {
         changed_definition.empty() ? first_definition_ : Deserialize<CallDefinition>(changed_definition_);
     if (definition.function.empty()) definition.function = first_definition_.function;
     input_converter_.emplace(ParseType(definition.input_type), GetNativeAbi());
-    const Json header = {{"options", Json::parse(definition.options)}, {"is_table", is_table}};
+    const Json header = {{"options", Json::parse(definition.options)},
+                         {"is_table", is_table},
+                         {"file_change_count", file_change_count_}};
     const mc_array function = MakeArray(definition.function), shared_inputs = MakeArray(shared_inputs_);
     prepare_(header.dump().c_str(), &function, &shared_inputs);
   }
@@ -95,6 +101,7 @@ class CallWorker {
   SharedBytes changed_definition_;
   std::optional<AbiConverter> input_converter_;  // Unset until a call is prepared.
   std::deque<AbiConverter> result_converters_;
+  uint64_t file_change_count_ = 0;
   Bytes* output_ = nullptr;
   std::optional<ExecutionOutcome> outcome_;
 };

@@ -24,11 +24,12 @@ std::string FormatValue(const std::string& name, std::string value) {
 
 std::string ComputeDigest(ByteView bytes) { return fmt::format("{:016x}", ComputeChecksum(bytes)); }
 
-std::optional<uint64_t> ComputeFileChecksum(const std::string& path) {
+std::optional<uint64_t> ComputeFileChecksum(const std::string& path,
+                                            const std::function<void()>& on_progress) {
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   Bytes block(size_t{64} << 10);
   uint64_t checksum = 0;
-  for (size_t size = 0;;) {
+  for (size_t size = 0, block_count = 0;;) {
     const ssize_t count = read(file.get(), &block[size], block.size() - size);
     if (count < 0 && errno == EINTR) continue;
     if (count < 0) return std::nullopt;
@@ -36,6 +37,7 @@ std::optional<uint64_t> ComputeFileChecksum(const std::string& path) {
     if (count > 0 && size < block.size()) continue;
     checksum = ComputeChecksum({block.data(), std::exchange(size, 0)}, checksum);
     if (count == 0) return checksum;
+    if (++block_count % 16 == 0 && on_progress) on_progress();
   }
 }
 

@@ -1,6 +1,7 @@
 // What a process computes with, as named components (docs/revisions.md).
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -23,8 +24,9 @@ constexpr const char* kConflictComponent = "conflict";
 constexpr const char* kSiteProgramPrefix = "site's ";  // Of the files of a table run's site `program`.
 
 std::string ComputeDigest(ByteView bytes);
-// Returns nullopt if the file cannot be read.
-std::optional<uint64_t> ComputeFileChecksum(const std::string& path);
+// Returns nullopt if the file cannot be read. Calls `on_progress` after each MiB.
+std::optional<uint64_t> ComputeFileChecksum(const std::string& path,
+                                            const std::function<void()>& on_progress = {});
 // Returns the digest of the file's contents, or "unreadable".
 std::string ComputeFileDigest(const std::string& path);
 

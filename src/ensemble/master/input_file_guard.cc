@@ -40,9 +40,9 @@ std::vector<std::string> InputFileGuard::ListChangedFiles(std::filesystem::file_
       if (ensemble_.allows_file_changes_between_rounds && file.kind != ObservedFile::Kind::kModule) continue;
       if (const std::optional<std::string> difference = CompareStagedFile(record, file))
         differences.insert(*difference);
-      const std::optional<uint64_t> digest = inputs.FindChangedDigest(record, file);
-      if (!digest) continue;
-      differences.insert(DescribeChangedFile(file, *digest, file.digest));
+      const std::optional<ObservedFile> current = inputs.FindChangedFile(record, file);
+      if (!current) continue;
+      differences.insert(DescribeChangedFile(file, current->digest, file.digest));
       std::error_code is_missing;
       const auto time = std::filesystem::last_write_time(file.path, is_missing);
       if (time > start_time && time <= std::filesystem::file_time_type::clock::now())

@@ -73,7 +73,9 @@ std::optional<std::string> FileRules::ResolveSharedPath(const std::string& path,
 }
 
 std::optional<std::string> FileRules::OpenFile(const std::string& path, int flags) {
-  if ((flags & O_PATH) != 0 || (flags & O_TMPFILE) == O_TMPFILE) return std::nullopt;
+  // O_TMPFILE includes O_DIRECTORY.
+  if ((flags & O_PATH) != 0 || ((flags & O_DIRECTORY) != 0 && (flags & O_ACCMODE) != O_RDONLY))
+    return std::nullopt;
   const Kind kind = (flags & O_DIRECTORY) != 0 ? Kind::kListing
                     : IsModule(path)           ? Kind::kModule
                                                : Kind::kData;
@@ -135,9 +137,9 @@ void FileRules::RecordInput(const std::string& path, const FileState& file, Kind
   const std::optional<uint64_t> digest = FindInputDigest(file);
   // The path keeps its links, since one such as "current" may later select another version.
   const std::string& name = IsBelowAny(path, directories_.privates) ? file.path : path;
-  const Input input{
-      digest ? ObservedFile{kind, name, *digest, file.stamp} : ObservedFile{Kind::kOutput, name}, file.path,
-      file.inode_number};
+  const Input input{digest ? ObservedFile{kind, name, *digest, file.stamp, file.change_time}
+                           : ObservedFile{Kind::kOutput, name},
+                    file.path, file.inode_number};
   const auto [entry, is_new] = inputs_.try_emplace(name, input);
   const ObservedFile& earlier = entry->second.file;
   if (is_new && digest && on_input_) on_input_(input.file);

@@ -16,7 +16,8 @@ struct FileState {
   Type type = Type::kMissing;
   uint64_t size = 0;
   uint64_t inode_number = 0;
-  uint64_t stamp = 0;  // Differs after any change. 0 for a missing file.
+  uint64_t stamp = 0;      // Differs after any change. 0 for a missing file.
+  Duration change_time{};  // Since the Unix epoch.
 };
 
 // The attempt that has last written a file.
@@ -81,6 +82,7 @@ class FileRules {
   enum class LockType : uint8_t { kUnlocked, kShared, kExclusive };
   void LockFile(const std::string& resolved_path, LockType type);
 
+  bool IsExempt(const std::string& path) const;
   size_t CountFiles() const;
   // Whether TakeReport has anything to report or to forget.
   bool HasReport() const;
@@ -111,7 +113,6 @@ class FileRules {
   };
   enum class WriteMode : uint8_t { kAppend, kUpdate, kReplace };
 
-  bool IsExempt(const std::string& path) const;
   // Returns nullopt if the path is exempt or private.
   std::optional<std::string> ResolveSharedPath(const std::string& path, bool follows_link, bool is_read);
   void ReadFile(const std::string& path, ObservedFile::Kind kind);

@@ -79,11 +79,12 @@ bool IsOnLocalFileSystem(const std::string& path) {
          std::ranges::count(kLocalTypes, static_cast<uint32_t>(status.f_type)) > 0;
 }
 
-HostFiles::HostFiles(const std::string& directory, uint64_t run_id)
+HostFiles::HostFiles(const std::string& directory, uint64_t run_id, std::function<void()> on_progress)
     : digests_path_(directory.empty() ? "" : directory + "/file-digests"),
       marks_path_(directory.empty() ? "" : directory + "/file-writers"),
       run_id_(run_id),
-      host_key_(ComputeChecksum(AsBytes(GetHostName()), run_id)) {}
+      host_key_(ComputeChecksum(AsBytes(GetHostName()), run_id)),
+      on_progress_(std::move(on_progress)) {}
 
 std::string HostFiles::ResolvePath(const std::string& path, bool follows_link) {
   // Unlike realpath(3), this takes no system call per component.
@@ -95,18 +96,20 @@ std::string HostFiles::ResolvePath(const std::string& path, bool follows_link) {
   return ResolvePath(path.substr(0, name_offset), true) + path.substr(name_offset);
 }
 
-FileState HostFiles::ReadState(const std::string& path) {
+FileState ReadFileState(const std::string& path, bool follows_link) {
   using Type = FileState::Type;
   struct stat status{};
-  if (lstat(path.c_str(), &status) != 0) return {path};
+  if (fstatat(AT_FDCWD, path.c_str(), &status, follows_link ? 0 : AT_SYMLINK_NOFOLLOW) != 0) return {path};
   const auto size = static_cast<uint64_t>(status.st_size);
   return {
       path,
       S_ISREG(status.st_mode)   ? Type::kRegular
       : S_ISDIR(status.st_mode) ? Type::kDirectory
                                 : Type::kOther,
-      size, status.st_ino,
-      HashValues({size, CountNanoseconds(status.st_mtim), CountNanoseconds(status.st_ctim)}, status.st_ino)};
+      size,
+      status.st_ino,
+      HashValues({size, CountNanoseconds(status.st_mtim), CountNanoseconds(status.st_ctim)}, status.st_ino),
+      Duration(CountNanoseconds(status.st_ctim))};
 }
 
 uint64_t HostFiles::ComputeDigest(const FileState& file) {
@@ -116,7 +119,7 @@ uint64_t HostFiles::ComputeDigest(const FileState& file) {
   const bool is_shared = file.size >= kMinSharedDigestSize;
   if (is_shared && !digests_) digests_ = OpenTable(digests_path_);
   if (const auto values = is_shared ? ReadSlot(digests_, file.stamp) : std::nullopt) return values->front();
-  const std::optional<uint64_t> digest = ComputeFileChecksum(file.path);
+  const std::optional<uint64_t> digest = ComputeFileChecksum(file.path, on_progress_);
   if (digest && is_shared && ReadState(file.path).stamp == file.stamp)
     WriteSlot(digests_, file.stamp, {*digest});
   return digest.value_or(kMissingFileDigest);

@@ -6,17 +6,20 @@
 
 namespace metacomm {
 
+FileState ReadFileState(const std::string& path, bool follows_link);
+
 // Whether no other host can see the file or directory.
 bool IsOnLocalFileSystem(const std::string& path);
 
 // No method throws. Without its tables, it computes each digest and finds no mark.
 class HostFiles : public FileEnvironment {
  public:
-  // The tables are in `directory`, which hosts may share, or nowhere if it is empty.
-  HostFiles(const std::string& directory, uint64_t run_id);
+  // The tables are in `directory`, which hosts may share, or nowhere if it is empty. See ComputeFileChecksum
+  // for `on_progress`.
+  HostFiles(const std::string& directory, uint64_t run_id, std::function<void()> on_progress = {});
 
   std::string ResolvePath(const std::string& path, bool follows_link) override;
-  FileState ReadState(const std::string& path) override;
+  FileState ReadState(const std::string& path) override { return ReadFileState(path, false); }
   uint64_t ComputeDigest(const FileState& file) override;
   std::optional<WriterMark> ReadMark(const std::string& resolved_path) override;
   void WriteMark(const std::string& resolved_path, const WriterMark& mark) override;
@@ -26,6 +29,7 @@ class HostFiles : public FileEnvironment {
 
   const std::string digests_path_, marks_path_;
   const uint64_t run_id_, host_key_;
+  const std::function<void()> on_progress_;
   FileDescriptor digests_;
 };
 

@@ -84,7 +84,7 @@ InputFileMonitor::Comparison InputFileMonitor::AddRecord(LoggedObservation& reco
         entry != nullptr ? entry->digest : digests.emplace(key, file.digest).first->second;
     if (file.digest == expected_digest) continue;
     comparison.differences.push_back(DescribeChangedFile(file, file.digest, expected_digest));
-    if (options_.acceptance_id == 0 || entry == nullptr || entry->is_of_this_start)
+    if (!IsBeforeAcceptance(file) || entry == nullptr || entry->is_of_this_start)
       comparison.is_accepted = false;
   }
   if (!comparison.differences.empty()) return comparison;

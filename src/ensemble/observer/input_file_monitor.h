@@ -27,6 +27,12 @@ class InputFileMonitor {
   // be logged, and applies the record.
   Comparison AddRecord(LoggedObservation& record);
 
+  // Whether `--accept-changes` was given after the file's last change.
+  bool IsBeforeAcceptance(const ObservedFile& file) const {
+    return options_.acceptance_id != 0 &&
+           file.change_time <= std::chrono::microseconds(options_.acceptance_id);
+  }
+
   bool has_side_effects() const { return has_side_effects_; }
   // Why some units of a site were not observed, by its name.
   const std::map<std::string, std::string>& unobserved_sites() const { return unobserved_sites_; }

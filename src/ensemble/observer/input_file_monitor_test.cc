@@ -59,10 +59,13 @@ TEST(InputFileMonitorTest, OutputsListingsAndForgottenSitesMayChange) {
   EXPECT_THAT(AddRecord(monitor, MakeRecord(3)).differences, IsEmpty());
 }
 
-TEST(InputFileMonitorTest, AcceptanceCoversNoEditAfterAFilesFirstUse) {
+TEST(InputFileMonitorTest, AcceptanceCoversNoEditAfterTheCommandOrAFilesFirstUse) {
   InputFileMonitor monitor({.acceptance_id = 7});
   monitor.ApplyRecord(MakeRecord(1));
   EXPECT_TRUE(AddRecord(monitor, MakeRecord(2)).is_accepted);
+  LoggedObservation late_edit = MakeRecord(2);
+  late_edit.files[0].change_time = 8us;
+  EXPECT_FALSE(AddRecord(monitor, late_edit).is_accepted);
   LoggedObservation unchanged = MakeRecord(1);
   unchanged.acceptance_id = 7;
   AddRecord(monitor, unchanged);

@@ -1,7 +1,6 @@
 #include "ensemble/observer/logged_inputs.h"
 
 #include <fmt/format.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -72,8 +71,8 @@ bool LoggedInputs::IsOutput(const std::string& path) const {
   return output_keys_.contains(ComputeChecksum(AsBytes(path)));
 }
 
-std::optional<uint64_t> LoggedInputs::FindChangedDigest(const LoggedObservation& record,
-                                                        const ObservedFile& file) {
+std::optional<ObservedFile> LoggedInputs::FindChangedFile(const LoggedObservation& record,
+                                                          const ObservedFile& file) {
   if (!record.is_master_site || !file.is_input() || file.kind == Kind::kStaged || IsOutput(file.path))
     return std::nullopt;
   HostFiles& files = files_.value();
@@ -82,12 +81,11 @@ std::optional<uint64_t> LoggedInputs::FindChangedDigest(const LoggedObservation&
   if (state.type != FileState::Type::kRegular || state.stamp == file.stamp || files.ReadMark(state.path))
     return std::nullopt;
   // A login node may always have had another version than the compute nodes.
-  if (struct stat status{}; record.host != host_.name && IsOnLocalFileSystem(state.path) &&
-                            stat(state.path.c_str(), &status) == 0 &&
-                            (status.st_ctime + 1) * 1s < record.time)
+  if (record.host != host_.name && IsOnLocalFileSystem(state.path) && state.change_time + 1s < record.time)
     return std::nullopt;
-  const uint64_t digest = files.ComputeDigest(state);
-  return digest != file.digest ? std::optional(digest) : std::nullopt;
+  const ObservedFile current{file.kind, file.path, files.ComputeDigest(state), state.stamp,
+                             state.change_time};
+  return current.digest != file.digest ? std::optional(current) : std::nullopt;
 }
 
 }  // namespace metacomm

@@ -52,9 +52,9 @@ class LoggedInputs {
                      const std::function<bool(uint64_t)>& select_unit = {}) const;
   bool IsOutput(const std::string& path) const;
 
-  // Returns the digest that the file has on this host now, if it differs from the logged one. A file that is
+  // Returns the file as this host has it now, if it differs from the logged one. A file that is
   // missing here, that the job writes, or that may be another host's own, does not differ.
-  std::optional<uint64_t> FindChangedDigest(const LoggedObservation& record, const ObservedFile& file);
+  std::optional<ObservedFile> FindChangedFile(const LoggedObservation& record, const ObservedFile& file);
 
  private:
   struct Entry {

@@ -29,8 +29,9 @@ struct ObservedFile {
   Kind kind = Kind::kData;
   std::string path;  // Outside a worker, relative to the working directory if it is below that.
   uint64_t digest = 0;
-  uint64_t stamp = 0;  // FileState::stamp at that digest, or 0.
-  METACOMM_FIELDS(kind, path, digest, stamp)
+  uint64_t stamp = 0;      // FileState::stamp at that digest, or 0.
+  Duration change_time{};  // Likewise.
+  METACOMM_FIELDS(kind, path, digest, stamp, change_time)
 
   bool is_input() const { return kind <= Kind::kStaged; }
   bool operator==(const ObservedFile&) const = default;

@@ -50,9 +50,14 @@ void AddDirectory(const fs::path& path, std::vector<std::string>& directories) {
 RuleDirectories ListRuleDirectories(const std::string& working_directory,
                                     const std::string& table_directory) {
   RuleDirectories directories;
-  for (const char* path : {"/proc/", "/sys/", "/dev/", "/etc/", "/run/", "/var/cache/", "/var/lib/sss/",
-                           "/var/log/", "/var/run/", "/var/spool/"})
+  for (const char* path : {"/proc/", "/sys/", "/dev/", "/etc/", "/var/cache/", "/var/lib/sss/", "/var/log/",
+                           "/var/run/", "/var/spool/"})
     directories.exempt.emplace_back(path);
+  // Desktops mount removable disks below /run/media.
+  std::error_code error;
+  for (const fs::directory_entry& entry : fs::directory_iterator("/run", error)) {
+    if (entry.path() != "/run/media") directories.exempt.push_back(entry.path() / "");
+  }
   std::ranges::copy(ListSystemDirectories(), std::back_inserter(directories.exempt));
   AddDirectory(GetVariable("XDG_CACHE_HOME"), directories.caches);
   AddDirectory(GetVariable("HOME") + "/.cache", directories.caches);
@@ -70,7 +75,6 @@ RuleDirectories ListRuleDirectories(const std::string& working_directory,
     if (path.find("/libmetacomm") != std::string_view::npos)
       AddDirectory(path.substr(0, path.find("/_runtime/")), directories.exempt);
   }
-  std::error_code error;
   directories.temporary = fs::weakly_canonical(fs::temp_directory_path(error), error) / "";
   return directories;
 }
@@ -188,10 +192,25 @@ void Observer::InstallFilter() const {
     ThrowSystemError("install a seccomp filter");
 }
 
+Bytes Observer::SendRequest(ByteView request) {
+  sigset_t signals, previous_signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, kRequestSignal);
+  page_->has_request = true;
+  pthread_sigmask(SIG_UNBLOCK, &signals, &previous_signals);
+  std::raise(kRequestSignal);
+  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  // A thread that is older than the observer is not traced.
+  if (page_->has_request.exchange(false))
+    throw Error(ErrorCode::kSystem, "the ensemble's thread is not observed");
+  SendMessage(socket_.get(), request);
+  std::optional<Bytes> reply = ReceiveMessage(socket_.get());
+  if (!reply) throw Error(ErrorCode::kSystem, "the program has closed the socket of the observer");
+  return *std::move(reply);
+}
+
 void Observer::SetPrivateDirectories(const std::vector<std::string>& directories) {
-  if (!is_active()) return;
-  SendMessage(socket_.get(), Serialize(ObserverRequest{.paths = directories}));
-  ReceiveMessage(socket_.get());
+  if (is_active()) SendRequest(Serialize(ObserverRequest{.paths = directories}));
 }
 
 void Observer::BeginAttempt(uint64_t unit_id) {
@@ -207,21 +226,14 @@ void Observer::BeginAttempt(uint64_t unit_id) {
 AttemptReport Observer::TakeReport() {
   AttemptReport report;
   if (!is_active()) return report;
-  if (page_->has_report) {
-    SendMessage(socket_.get(), {});
-    std::optional<Bytes> message = ReceiveMessage(socket_.get());
-    if (!message) throw Error(ErrorCode::kSystem, "the program has closed the socket of the observer");
-    report = Deserialize<AttemptReport>(std::move(*message));
-  }
+  if (page_->has_report) report = Deserialize<AttemptReport>(SendRequest({}));
   page_->is_in_attempt.store(false, std::memory_order_relaxed);
   return report;
 }
 
 AttemptSnapshot Observer::TakeSnapshot(const std::vector<std::string>& read_paths) {
   if (!is_active() || (!page_->has_report && read_paths.empty())) return {};
-  SendMessage(socket_.get(), Serialize(ObserverRequest{true, read_paths}));
-  std::optional<Bytes> message = ReceiveMessage(socket_.get());
-  return message ? Deserialize<AttemptSnapshot>(std::move(*message)) : AttemptSnapshot{.is_disturbed = true};
+  return Deserialize<AttemptSnapshot>(SendRequest(Serialize(ObserverRequest{true, read_paths})));
 }
 
 void Observer::RecordAbandonedFiles() {
@@ -233,7 +245,7 @@ void Observer::PrepareForLog(std::vector<ObservedFile>& files) const {
     const size_t size = working_directory_.size();
     if (file.path.starts_with(working_directory_) && file.path[size] == '/') file.path.erase(0, size + 1);
     // Equal lists of modules cost a link almost nothing.
-    if (file.kind == ObservedFile::Kind::kModule) file.stamp = 0;
+    if (file.kind == ObservedFile::Kind::kModule) file = {file.kind, std::move(file.path), file.digest};
   }
 }
 

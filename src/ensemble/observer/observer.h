@@ -57,6 +57,7 @@ class Observer {
   Observer();
   // Returns the reason if that fails.
   std::string StartTracer(Scope scope);
+  Bytes SendRequest(ByteView request);
 
   std::string working_directory_;
   bool is_started_ = false;

@@ -29,6 +29,8 @@ constexpr long kPidfdSendSignalCall = 424, kClone3Call = 435, kOpenat2Call = 437
 constexpr long kRenameat2Call = 316, kSeccompCall = 317;
 #elif defined(__powerpc__)
 constexpr long kRenameat2Call = 357, kSeccompCall = 358;
+#elif defined(__aarch64__)
+constexpr long kRenameat2Call = 276, kSeccompCall = 277;
 #else
 constexpr long kRenameat2Call = SYS_renameat2, kSeccompCall = SYS_seccomp;
 #endif

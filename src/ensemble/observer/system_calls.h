@@ -23,6 +23,7 @@ struct SystemCallStop {
 // The phase is kNone if the kernel is older, or if the tracee is gone.
 SystemCallStop ReadSystemCallStop(pid_t thread_id);
 
+// Those up to kLink have paths.
 enum class Operation : uint8_t {
   kOpen,
   kOpenWithStructure,

@@ -2,12 +2,10 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <poll.h>
 #include <sched.h>
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/ptrace.h>
-#include <sys/signalfd.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -33,9 +31,11 @@ namespace {
 
 using LockType = FileRules::LockType;
 
+// PTRACE_O_EXITKILL and PTRACE_EVENT_STOP, which glibc 2.17 lacks.
+constexpr int kExitKillOption = 1 << 20, kGroupStopEvent = 128;
 constexpr intptr_t kTraceOptions = PTRACE_O_TRACESECCOMP | PTRACE_O_TRACESYSGOOD | PTRACE_O_TRACEFORK |
                                    PTRACE_O_TRACEVFORK | PTRACE_O_TRACECLONE | PTRACE_O_TRACEEXEC |
-                                   PTRACE_O_EXITKILL;
+                                   kExitKillOption;
 constexpr int kSystemCallSignal = SIGTRAP | 0x80;
 // The stops with which one attempt's descriptors are followed: about 20 ms.
 constexpr int kMaxStepCount = 2000;
@@ -73,10 +73,11 @@ std::string ReadDescriptorPath(pid_t thread_id, uint64_t descriptor) {
 
 class Tracer {
  public:
-  Tracer(TracerOptions options, ObserverPage& page)
+  Tracer(TracerOptions options, ObserverPage& page, int socket)
       : options_(std::move(options)),
         page_(page),
-        files_(options_.table_directory, options_.run_id),
+        socket_(socket),
+        files_(options_.table_directory, options_.run_id, [this] { ContinueExemptCalls(); }),
         rules_(files_, options_.directories, uint64_t{std::random_device()()} << 32) {
     if (!options_.pin_directory.empty()) rules_.SetInputCallback(std::bind_front(&Tracer::PinCode, this));
   }
@@ -99,23 +100,12 @@ class Tracer {
     return "";
   }
 
-  void ServeRank(int socket) {
-    sigset_t signals;
-    sigemptyset(&signals);
-    sigaddset(&signals, SIGCHLD);
-    const FileDescriptor child_events(signalfd(-1, &signals, SFD_NONBLOCK));
-    std::array<pollfd, 2> events = {{{child_events.get(), POLLIN}, {socket, POLLIN}}};
-    while (true) {
-      int status = 0;
-      const pid_t thread_id = waitpid(-1, &status, __WALL | WNOHANG);
-      if (thread_id < 0) break;
-      if (thread_id > 0) HandleWaitStatus(thread_id, status);
-      // Tracees that stop all the time must not keep a request waiting.
-      if (thread_id > 0 && ++stop_count_ % 64 != 0) continue;
-      poll(events.data(), events.size(), thread_id > 0 ? 0 : -1);
-      if (signalfd_siginfo signal; events[0].revents != 0)
-        std::ignore = read(events[0].fd, &signal, sizeof signal);
-      if (events[1].revents != 0 && !AnswerRequest(socket)) events[1].fd = -1;
+  void ServeRank() {
+    int status = 0;
+    for (pid_t thread_id = 0; (thread_id = waitpid(-1, &status, __WALL)) > 0;) {
+      HandleWaitStatus(thread_id, status);
+      for (; !deferred_statuses_.empty(); deferred_statuses_.pop_front())
+        HandleWaitStatus(deferred_statuses_.front().first, deferred_statuses_.front().second);
     }
     // Other workers must not take this one's attempt for a running one.
     TakeReport();
@@ -129,18 +119,37 @@ class Tracer {
       CodePin(options_.pin_directory).PinFile(file.path);
   }
 
-  bool AnswerRequest(int socket) {
-    std::optional<Bytes> request = ReceiveMessage(socket);
-    if (!request) return false;
-    if (request->empty()) {
-      SendMessage(socket, Serialize(TakeReport()));
-    } else if (auto [is_snapshot, paths] = Deserialize<ObserverRequest>(std::move(*request)); is_snapshot) {
-      SendMessage(socket, Serialize(TakeSnapshot(paths)));
-    } else {
-      rules_.SetPrivateDirectories(std::move(paths));
-      SendMessage(socket, {});
+  // Runs while a large file is read. The threads that send heartbeats and write the log must not wait for
+  // that.
+  void ContinueExemptCalls() {
+    int status = 0;
+    for (pid_t thread_id = 0; (thread_id = waitpid(-1, &status, __WALL | WNOHANG)) > 0;) {
+      const SystemCallStop stop = ReadSystemCallStop(thread_id);
+      const FilteredCall* call =
+          stop.phase == SystemCallStop::Phase::kFilter ? FindFilteredCall(stop) : nullptr;
+      if (call != nullptr && call->operation <= Operation::kLink && IsRankThread(thread_id) &&
+          rules_.IsExempt(
+              ReadPathArgument(thread_id, stop, *call, call->operation == Operation::kRename ? 1 : 0))) {
+        ContinueTracee(thread_id, tracees_[thread_id], 0);
+      } else {
+        deferred_statuses_.emplace_back(thread_id, status);
+      }
     }
-    return true;
+  }
+
+  static void ContinueTracee(pid_t thread_id, const Tracee& tracee, intptr_t signal_number) {
+    const bool is_stepping = tracee.is_forking || tracee.opening_path || !tracee.descriptors.empty();
+    ptrace(is_stepping ? PTRACE_SYSCALL : PTRACE_CONT, thread_id, nullptr, signal_number);
+  }
+
+  void AnswerRequest() {
+    std::optional<Bytes> request = ReceiveMessage(socket_);
+    if (!request) return;
+    if (request->empty()) return SendMessage(socket_, Serialize(TakeReport()));
+    auto [is_snapshot, paths] = Deserialize<ObserverRequest>(std::move(*request));
+    if (is_snapshot) return SendMessage(socket_, Serialize(TakeSnapshot(paths)));
+    rules_.SetPrivateDirectories(std::move(paths));
+    SendMessage(socket_, {});
   }
 
   AttemptSnapshot TakeSnapshot(const std::vector<std::string>& read_paths) {
@@ -185,8 +194,12 @@ class Tracer {
     const int event = status >> 16;
     int signal_number = WSTOPSIG(status);
     // A stop for job control lasts until SIGCONT, which causes another stop with SIGTRAP.
-    if (event == PTRACE_EVENT_STOP && signal_number != SIGTRAP)
+    if (event == kGroupStopEvent && signal_number != SIGTRAP)
       return static_cast<void>(ptrace(PTRACE_LISTEN, thread_id, nullptr, nullptr));
+    if (signal_number == kRequestSignal && IsRankThread(thread_id) && page_.has_request.exchange(false)) {
+      ContinueTracee(thread_id, tracee, 0);
+      return AnswerRequest();
+    }
     UpdateRunningUnit();
     if (event == PTRACE_EVENT_SECCOMP) {
       HandleFilteredCall(thread_id, tracee);
@@ -196,7 +209,7 @@ class Tracer {
       HandleExec(thread_id, tracee);
     } else if (event == PTRACE_EVENT_EXIT) {
       RecordAbandonedFiles(thread_id);
-    } else if (event != 0 && event != PTRACE_EVENT_STOP) {
+    } else if (event != 0 && event != kGroupStopEvent) {
       tracee.is_forking = false;
       LoseDescriptors(tracee);
     } else if (signal_number == kSystemCallSignal) {
@@ -209,9 +222,7 @@ class Tracer {
     if (!page_.is_in_attempt && rules_.CountFiles() > kMaxUnreportedFileCount) rules_.TakeReport();
     if (rules_.HasReport() || !fork_failure_.empty()) page_.has_report = true;
     page_.has_fixed_output_path = rules_.has_fixed_output_path();
-    const bool is_stepping = tracee.is_forking || tracee.opening_path || !tracee.descriptors.empty();
-    ptrace(is_stepping ? PTRACE_SYSCALL : PTRACE_CONT, thread_id, nullptr,
-           static_cast<intptr_t>(signal_number));
+    ContinueTracee(thread_id, tracee, signal_number);
   }
 
   void HandleFilteredCall(pid_t thread_id, Tracee& tracee) {
@@ -403,13 +414,14 @@ class Tracer {
 
   const TracerOptions options_;
   ObserverPage& page_;
+  const int socket_;
   HostFiles files_;
   FileRules rules_;
   std::map<pid_t, Tracee> tracees_;  // By thread id.
   std::deque<pid_t> exited_ids_;
   std::set<FileVersion> abandoned_versions_;
   std::set<std::string> pinned_paths_;
-  uint64_t stop_count_ = 0;
+  std::deque<std::pair<pid_t, int>> deferred_statuses_;  // From waitpid.
   int step_count_ = 0;
   std::string fork_failure_, unobservable_reason_;
 };
@@ -429,11 +441,14 @@ bool IsPinnedCode(const ObservedFile& file) {
 }
 
 void RunTracer(TracerOptions options, ObserverPage& page, int socket) {
-  std::signal(SIGCHLD, SIG_DFL);
-  Tracer tracer(std::move(options), page);
+  // A signal for each stop would only cost time.
+  struct sigaction action{};
+  action.sa_flags = SA_NOCLDSTOP;
+  sigaction(SIGCHLD, &action, nullptr);
+  Tracer tracer(std::move(options), page, socket);
   const std::string failure = tracer.AttachToRank();
   SendMessage(socket, AsBytes(failure));
-  if (failure.empty()) tracer.ServeRank(socket);
+  if (failure.empty()) tracer.ServeRank();
 }
 
 }  // namespace metacomm

@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <atomic>
+#include <csignal>
 
 #include "ensemble/observer/file_rules.h"
 
@@ -13,6 +14,7 @@ namespace metacomm {
 // observer writes it while the tracee concerned is stopped.
 struct ObserverPage {
   // From the rank.
+  std::atomic<bool> has_request;  // The observer clears it.
   std::atomic<bool> is_in_attempt;
   std::atomic<uint32_t> unit_id_low, unit_id_high;  // A 32-bit host has no lock-free atomic of 64 bits.
   std::atomic<bool> records_abandoned_files;        // See AttemptSnapshot. It costs a stop per process.
@@ -23,6 +25,10 @@ struct ObserverPage {
   std::atomic<int> outside_signal;     // A termination signal that a descendant got from outside the job.
   std::atomic<uint32_t> killed_count;  // Of the descendants that any signal has ended.
 };
+
+// The observer waits only for its tracees. So a rank sets has_request and raises this before it sends a
+// request.
+constexpr int kRequestSignal = SIGURG;
 
 // The signals with which an operator, a batch system or the kernel ends a process.
 bool IsTerminationSignal(int signal_number);

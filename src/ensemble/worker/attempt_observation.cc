@@ -8,14 +8,23 @@ using Kind = ObservedFile::Kind;
 
 void AttemptObservation::EndPreparation() {
   report_ = {};
-  process_files_ = observer_.TakeLoggedFiles();
+  process_files_ = observer_.TakeReport().files;
+  retained_inputs_.AddFiles(process_files_);
+  observer_.PrepareForLog(process_files_);
   if (!observer_.inactive_reason().empty())
     process_files_.push_back({Kind::kUnobserved, observer_.inactive_reason()});
 }
 
+void AttemptObservation::BeginAttempt(uint64_t unit_id) {
+  if (ensemble_.forget_files && retained_inputs_.ForgetChangedFiles()) ensemble_.forget_files();
+  observer_.BeginAttempt(unit_id);
+}
+
 void AttemptObservation::EndAttempt(ExecutionOutcome& outcome) {
   const bool is_own_process = !outcome.observation;
+  retained_inputs_.ReopenEditedFiles();
   report_ = is_own_process ? observer_.TakeReport() : *std::move(outcome.observation);
+  if (is_own_process) retained_inputs_.AddFiles(report_.files);
   observer_.PrepareForLog(report_.files);
   if (is_own_process) {
     if (const int number = observer_.GetOutsideSignal()) report_.interruption = DescribeOutsideSignal(number);

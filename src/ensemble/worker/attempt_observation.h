@@ -3,6 +3,7 @@
 
 #include "ensemble/ensemble.h"
 #include "ensemble/observer/observer.h"
+#include "ensemble/worker/retained_inputs.h"
 #include "ensemble/worker/worker_node.h"
 
 namespace metacomm {
@@ -10,9 +11,11 @@ namespace metacomm {
 // Used on the thread that computes. Only the methods that take the node need its lock.
 class AttemptObservation {
  public:
+  explicit AttemptObservation(const EnsembleDefinition& ensemble) : ensemble_(ensemble) {}
+
   // Takes the files that the program has read outside its units. Every later result depends on them.
   void EndPreparation();
-  void BeginAttempt(uint64_t unit_id) { observer_.BeginAttempt(unit_id); }
+  void BeginAttempt(uint64_t unit_id);
   // Makes `outcome` an interruption if the attempt must be discarded.
   void EndAttempt(ExecutionOutcome& outcome);
   // Passes on what the previous call has found. For an attempt, it precedes WorkerNode::FinishUnit.
@@ -22,9 +25,11 @@ class AttemptObservation {
   const AttemptReport& report() const { return report_; }
 
  private:
+  const EnsembleDefinition& ensemble_;
   Observer& observer_ = Observer::GetInstance();
   AttemptReport report_;
   std::vector<ObservedFile> process_files_;
+  RetainedInputs retained_inputs_;
 };
 
 }  // namespace metacomm

@@ -385,7 +385,7 @@ class WorkerProcess : private WorkerEnvironment {
   const std::optional<Duration> unit_timeout_;
   ProcessRecord& record_ = ProcessRecord::Attach();
   ProcessCode code_{ensemble_};
-  AttemptObservation observation_;
+  AttemptObservation observation_{ensemble_};
   TimePoint next_library_check_time_;
   TypePtr input_type_;
   bool has_executed_ = false;

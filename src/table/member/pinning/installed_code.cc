@@ -73,7 +73,7 @@ void InstalledCode::BeginAttempt(const fs::path& mirror_directory, SpawnRequest&
   for (auto& [path, entry] : entries_) {
     if (entry.is_in_search_path)
       entry.current_path = FindExecutable(fs::path(path).filename(), "/").value_or(path);
-    const FileState file = files_.ReadState(files_.ResolvePath(entry.current_path, true));
+    const FileState file = ReadFileState(entry.current_path, true);
     if (std::exchange(entry.stamp, file.stamp) != file.stamp || file.stamp == 0)
       entry.is_changed = file.type != FileState::Type::kRegular || files_.ComputeDigest(file) != entry.digest;
   }
@@ -129,6 +129,7 @@ void InstalledCode::BuildMirror(const fs::path& mirror_directory) const {
 // A script may set its own search path, and DT_RPATH comes before LD_LIBRARY_PATH.
 std::optional<InstalledCode::Change> InstalledCode::EndAttempt(const std::vector<ObservedFile>& files) {
   std::optional<Change> change;
+  const size_t entry_count = entries_.size();
   for (const ObservedFile& file : files) {
     // Members rebuild this program themselves.
     if (file.kind == ObservedFile::Kind::kOutput) {
@@ -137,6 +138,14 @@ std::optional<InstalledCode::Change> InstalledCode::EndAttempt(const std::vector
     }
     const Entry* entry = IsPinnedCode(file) ? AddEntry(file.path) : nullptr;
     if (entry != nullptr && entry->digest != file.digest) change = {file.path, true, entry->is_changed};
+  }
+  // Another worker may have pinned the program that one of these has displaced in PATH.
+  if (entries_.size() > entry_count) {
+    for (const fs::path& path : pin_.ListOriginals()) {
+      const Entry* entry = entries_.contains(path) ? nullptr : AddEntry(path);
+      if (entry != nullptr && entry->is_in_search_path && FindExecutable(path.filename(), "/") != path)
+        change = {path};
+    }
   }
   for (const auto& [path, entry] : entries_) {
     if (entry.is_changed && !change)

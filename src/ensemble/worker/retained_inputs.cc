@@ -1,0 +1,60 @@
+#include "ensemble/worker/retained_inputs.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+
+#include "base/system/process_status.h"
+#include "ensemble/observer/host_files.h"
+
+namespace metacomm {
+namespace {
+
+using Kind = ObservedFile::Kind;
+
+constexpr size_t kMaxInputCount = 256;
+// A client that has waited for this worker's results finds it idle. Busy workers check less often.
+constexpr Duration kMinIdleTime = 100us, kBusyCheckInterval = 10ms;
+
+}  // namespace
+
+void RetainedInputs::AddFiles(const std::vector<ObservedFile>& files) {
+  std::optional<std::set<std::string>> open_files;
+  for (const ObservedFile& file : files) {
+    if (file.kind == Kind::kOutput && inputs_.erase(file.path) > 0) open_paths_.erase(file.path);
+    if (file.kind != Kind::kData || file.path.find("/lib/python") != std::string::npos) continue;
+    if (const auto input = inputs_.find(file.path); input != inputs_.end()) {
+      if (input->second.digest == file.digest) input->second.stamp = file.stamp;
+    } else if (inputs_.size() < kMaxInputCount) {
+      inputs_[file.path] = {file.digest, file.stamp, ReadFileState(file.path, true).inode_number};
+      if (!open_files) open_files = ListOpenOrMappedFiles(getpid());
+      std::error_code error;
+      if (open_files->contains(std::filesystem::canonical(file.path, error))) open_paths_.insert(file.path);
+    }
+  }
+  if (!inputs_.empty()) report_time_ = GetMonotonicTime();
+}
+
+void RetainedInputs::ReopenEditedFiles() const {
+  for (const std::string& path : open_paths_) {
+    const Input& input = inputs_.at(path);
+    const FileState file = ReadFileState(path, true);
+    if (file.stamp != input.stamp && file.inode_number == input.inode_number)
+      close(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  }
+}
+
+bool RetainedInputs::ForgetChangedFiles() {
+  if (inputs_.empty()) return false;
+  const TimePoint now = GetMonotonicTime();
+  if (now - report_time_ < kMinIdleTime && now - check_time_ < kBusyCheckInterval) return false;
+  check_time_ = now;
+  const bool has_changed = std::ranges::any_of(inputs_, [](const auto& input) {
+    const uint64_t stamp = ReadFileState(input.first, true).stamp;
+    return stamp != 0 && stamp != input.second.stamp;
+  });
+  if (has_changed) *this = {};
+  return has_changed;
+}
+
+}  // namespace metacomm
