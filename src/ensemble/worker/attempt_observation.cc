@@ -37,6 +37,10 @@ void AttemptObservation::EndAttempt(ExecutionOutcome& outcome) {
   }
 }
 
+void AttemptObservation::KeepAttemptFiles() {
+  if (!ensemble_.isolates_units) std::ranges::copy(report_.files, std::back_inserter(process_files_));
+}
+
 void AttemptObservation::ReportToNode(WorkerNode& node) {
   node.input_reporter().AddProcessFiles(process_files_);
   process_files_.clear();

@@ -18,6 +18,8 @@ class AttemptObservation {
   void BeginAttempt(uint64_t unit_id);
   // Makes `outcome` an interruption if the attempt must be discarded.
   void EndAttempt(ExecutionOutcome& outcome);
+  // The process may keep what the attempt has read, although its result is not saved.
+  void KeepAttemptFiles();
   // Passes on what the previous call has found. For an attempt, it precedes WorkerNode::FinishUnit.
   void ReportToNode(WorkerNode& node);
 

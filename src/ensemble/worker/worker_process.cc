@@ -287,6 +287,7 @@ class WorkerProcess : private WorkerEnvironment {
     observation_.BeginAttempt(task.unit_id);
     ExecutionOutcome outcome = ensemble_.compute_result(task.unit_id, input_type_, *input, result);
     observation_.EndAttempt(outcome);
+    observation_.KeepAttemptFiles();
     std::optional<ValueSample> sample;
     if (outcome.kind == ExecutionOutcome::Kind::kSuccess)
       sample = SampleValues(*(outcome.result_type ? outcome.result_type : ensemble_.result_type), result);

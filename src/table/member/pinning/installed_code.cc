@@ -60,26 +60,36 @@ InstalledCode::Entry* InstalledCode::AddEntry(const std::string& path) {
   if (const auto entry = entries_.find(path); entry != entries_.end()) return &entry->second;
   const FileState copy = files_.ReadState(pin_.GetCopyPath(path));
   if (copy.type != FileState::Type::kRegular) return nullptr;
+  // A link to the copy changes its change time.
+  std::error_code error;
+  const Duration pin_time =
+      fs::file_time_type::clock::to_sys(fs::last_write_time(copy.path, error)).time_since_epoch();
   // A program may have been installed earlier in PATH since this one was pinned.
   const std::optional<std::string> selected_path = FindExecutable(fs::path(path).filename(), "/");
-  std::error_code error;
   const bool is_in_search_path =
-      selected_path && (selected_path == path ||
-                        fs::last_write_time(*selected_path, error) >= fs::last_write_time(copy.path, error));
-  return &(entries_[path] = {files_.ComputeDigest(copy), is_in_search_path, path});
+      selected_path && (selected_path == path || ReadFileState(*selected_path, true).change_time >= pin_time);
+  return &(entries_[path] = {files_.ComputeDigest(copy), pin_time, is_in_search_path});
+}
+
+// Of the programs that PATH has selected for one name, the run keeps the first.
+bool InstalledCode::IsDisplacing(const std::string& path, const Entry& entry) const {
+  return entry.is_in_search_path && std::ranges::any_of(entries_, [&](const auto& other) {
+           return other.second.is_in_search_path && other.second.pin_time < entry.pin_time &&
+                  fs::path(other.first).filename() == fs::path(path).filename();
+         });
 }
 
 void InstalledCode::BeginAttempt(const fs::path& mirror_directory, SpawnRequest& process) {
   for (auto& [path, entry] : entries_) {
-    if (entry.is_in_search_path)
-      entry.current_path = FindExecutable(fs::path(path).filename(), "/").value_or(path);
-    const FileState file = ReadFileState(entry.current_path, true);
+    const FileState file = ReadFileState(
+        entry.is_in_search_path ? FindExecutable(fs::path(path).filename(), "/").value_or(path) : path, true);
     if (std::exchange(entry.stamp, file.stamp) != file.stamp || file.stamp == 0)
       entry.is_changed = file.type != FileState::Type::kRegular || files_.ComputeDigest(file) != entry.digest;
   }
   // A purge of the scratch file system may have removed a copy. The master still compares the file.
   std::erase_if(entries_, [&](const auto& entry) {
-    return entry.second.is_changed && !fs::exists(pin_.GetCopyPath(entry.first));
+    return entry.second.is_changed &&
+           (!fs::exists(pin_.GetCopyPath(entry.first)) || IsDisplacing(entry.first, entry.second));
   });
   std::set<std::pair<std::string, fs::path>> search_directories;
   bool has_changed_file = false;
@@ -141,15 +151,17 @@ std::optional<InstalledCode::Change> InstalledCode::EndAttempt(const std::vector
   }
   // Another worker may have pinned the program that one of these has displaced in PATH.
   if (entries_.size() > entry_count) {
-    for (const fs::path& path : pin_.ListOriginals()) {
-      const Entry* entry = entries_.contains(path) ? nullptr : AddEntry(path);
-      if (entry != nullptr && entry->is_in_search_path && FindExecutable(path.filename(), "/") != path)
-        change = {path};
-    }
+    for (const fs::path& path : pin_.ListOriginals()) AddEntry(path);
   }
   for (const auto& [path, entry] : entries_) {
-    if (entry.is_changed && !change)
-      change = {path, std::ranges::count(files, entry.current_path, &ObservedFile::path) > 0, true};
+    const std::string suffix = path.substr(path.rfind('/'));
+    const auto displaces_entry = [&](const ObservedFile& file) {
+      return IsPinnedCode(file) && file.path != path && file.path.ends_with(suffix) &&
+             file.change_time >= entry.pin_time;
+    };
+    if (entry.is_in_search_path && std::ranges::any_of(files, displaces_entry))
+      return Change{path, true, entry.is_changed};
+    if (entry.is_changed && !change) change = {path, false, true};
   }
   return change;
 }

@@ -30,14 +30,15 @@ class InstalledCode {
  private:
   struct Entry {
     uint64_t digest = 0;
+    Duration pin_time{};
     bool is_in_search_path = false;  // PATH selects it.
-    std::string current_path;        // What a member would find without the copy, as of BeginAttempt.
-    uint64_t stamp = 0;              // Of that file, when it was last compared.
+    uint64_t stamp = 0;  // Of what a member would find without the copy, when that was last compared.
     bool is_changed = false;
   };
 
   // Returns null if the file has no copy.
   Entry* AddEntry(const std::string& path);
+  bool IsDisplacing(const std::string& path, const Entry& entry) const;
   void BuildMirror(const std::filesystem::path& mirror_directory) const;
 
   const CodePin pin_;
