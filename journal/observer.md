@@ -1,1 +1,58 @@
-# The observer
+# Observing the files of units
+
+## Problem
+
+Release 0.2.0 guessed a unit's files from text: the words of commands and scripts, `ldd`, the strings of a Python function. A
+computed path gave stale results with status 0, and units that wrote one file through a program gave up to 59 of 60 rows another
+row's value. An edit of a file that nobody read was refused, and the path locks deadlocked a function with its own lock file
+([experiment-identity.md](experiment-identity.md), [python-shared-files.md](python-shared-files.md)).
+
+## How to see the files
+
+| Option | Outcome |
+|---|---|
+| `LD_PRELOAD` | Prototype: 1.6 µs per open. It misses static and Go programs, qemu-user, `env -i` and glibc's own opens. |
+| seccomp with ptrace | Prototype: 12 µs per open on one core, 100 µs across idle cores. Chosen. It cannot run setuid programs or other tracers. |
+| The agent starts every rank under the tracer | Not built. It would see wrapper scripts, but the agent does not know whether a program is an MPI program, and a filter cannot be removed. |
+| The library starts it in a constructor | Chosen: the symbol tables show whether the program calls `mc_run_ensemble`. |
+| The reaper is the tracer | Not built. It saves a process, but every member would install the filter, and C and Python would need a second arrangement. |
+
+The tracer first waited in `poll` for a `signalfd` and the rank's socket, which took seven system calls per stop. It now blocks
+in `waitpid`, which takes four, and the rank announces a request with a signal. The gain of that alone was lost in the noise of a loaded host.
+
+## How digests reach the log
+
+| Option | Outcome |
+|---|---|
+| In the worker's fingerprint, as libraries are | Each new file is a round trip to the master, so a cut stops a site whose members read their own files. The record is also rewritten whole. |
+| In the first batch that uses them | A later batch can overtake it through the other gateway, or outlive it. |
+| In every batch until one is saved | Chosen. A list of 200 kB costs a link under 2 kB from the second time on, through one zstd stream. |
+
+One flag bit for that in the link's batch header made the header of a small batch a byte longer above 2,048 workers, so it is among the rare details.
+
+## Wrong guesses
+
+- **A file that two units have open to read and write is a conflict.** Fortran opens every input and log like that, Pillow
+  its pictures, and SQLite its database. An edit of a Fortran model's input would also look like the model's own write.
+  So the thread is stepped until its first read and write.
+- **A lock on the file protects it.** HDF5 locks what `to_netcdf` writes, and releases that before the file is read back. And
+  SQLite reads its header before it locks, which was refused until the check moved to the end of the attempt.
+- **A removed input is a change.** Programs wait for marker files to come and go. An absent file is now no input.
+- **Opens show every read.** A worker that keeps a file open reads an edit without one, and a cache in a `Pool` worker
+  outlives the script's rewrite. `RetainedInputs` covers both.
+- **A copy's change time is when it was pinned.** Linking it into a member's directory changes that. One worker in eight runs
+  then took a program that was installed earlier in `PATH` for the original.
+
+Tracing from the start also made the signal rules exact. The foreground heuristics, and the three repetitions of a member that kills its own helper, are gone.
+
+## Real programs
+
+Raven, MODFLOW 6 through FloPy and ANUGA from conda-forge, landlab under `micromamba run`, SWMM, numba with its cache, xarray and Matplotlib,
+MPICH's `mpiexec`, qemu-user, a compiler and 10,000 inputs each ran two members. After new files in the working directory and an
+emptied `~/.cache`, each appended a third, with no refusal and no repeated attempt. Their logs had 36 to 524 kB.
+
+## What it did not save
+
+The source is not shorter: about 2,800 lines went, and 3,500 came. The old code compared little and kept no history, whereas the
+ledger, the conflict rules and the transport are new. The scan of a script's imports remains, because it decides what is
+staged before anything runs, and a miss is an `ImportError`.

@@ -74,11 +74,11 @@ def test_edit_of_a_file_that_a_worker_keeps_open_is_refused(workspace, run_scrip
         def simulate(x):
             rain = open_rain()
             if x == 2:
-                os.mkdir("started")
+                os.makedirs("started", exist_ok=True)
                 while not os.path.exists("edited"):
                     time.sleep(0.01)
             rain.seek(0)
-            return int(rain.read())
+            return len(rain.read())
 
         def edit_rain():
             while not os.path.exists("started"):
