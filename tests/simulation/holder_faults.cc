@@ -231,7 +231,8 @@ size_t HolderFaults::FinishJob(Duration work_time) {
       const MasterProcess* master = log != nullptr ? hosts_[log->holder_index()].agent->master() : nullptr;
       return master != nullptr && master->HasEnded();
     };
-    REQUIRE(RunUntil(work_time + kRecoveryTimeout, has_ended), "the job did not end");
+    REQUIRE(RunUntil(work_time + kRecoveryTimeout, has_ended), "the job did not end: {}",
+            world_.master->DescribeProgress());
     hosts_.is_end_held = false;
     RunFor(events_.DrawDuration(2 * hosts_.timeout));
     FailHost(failed_index);

@@ -1,4 +1,5 @@
 #include "ensemble/master/generations/retry_request.h"
+#include "result_log/reader/verification.h"
 #include "world.h"
 
 namespace metacomm::simulation {
@@ -203,6 +204,21 @@ void MasterProcess::StartNode(LogMaster& log) {
   AddUnits();
   ApplySteering(log);
   StartConnections();
+}
+
+std::string MasterProcess::DescribeProgress() const {
+  if (!node_) return "the latest master does not serve";
+  const LogMaster& log = *world_.log_cluster.GetNode(log_node_).master;
+  const RangeSet open_units = RangeSet(0, world_.workload.unit_count).Subtract(handled_units_);
+  std::string text =
+      fmt::format("open units {}, paused {}, verified {}, written back {}", FormatUnitIds(open_units),
+                  log.state().steering.is_paused, log.IsVerified(), log.IsWrittenBack());
+  for (const SiteRecord& site : node_->scheduler().sites()) {
+    text += fmt::format("; leases {}, session {}, workers {}, running {}, backlog {}",
+                        FormatUnitIds(site.leases.units()), site.session.has_value(), site.load.usable_count,
+                        site.load.running_count, site.load.backlog_count);
+  }
+  return text;
 }
 
 bool MasterProcess::HasEnded() const {

@@ -102,7 +102,7 @@ void RunSeed(uint64_t seed) {
   while (!world.master->HasEnded()) {
     world.events.RunNext();
     REQUIRE(world.events.now() < injector.end_time() + work_time + 3 * job.reissue_timeout + 60s,
-            "the job did not end");
+            "the job did not end: {}", world.master->DescribeProgress());
   }
   CheckLog(world, SimulatedLogCluster::kMasterNode);
   for (uint64_t unit_id = 0; unit_id < workload.unit_count; ++unit_id) {

@@ -18,7 +18,11 @@ bool HasOutcomesAfterPowerLoss(const SimulatedFileSystem& disk, const RangeSet& 
   SimulatedFileSystem copy = CopyDurableRecords(disk);
   try {
     const ResultReader reader(copy, "log");
-    return units.Subtract(reader.state().saved_units).Subtract(reader.state().failed_units).empty();
+    // A reader hides the units beyond a limit, even a queued one.
+    return units.Intersect({0, reader.state().GetUnitLimit()})
+        .Subtract(reader.state().saved_units)
+        .Subtract(reader.state().failed_units)
+        .empty();
   } catch (const Error&) {
     return false;
   }

@@ -99,6 +99,7 @@ class MasterProcess : public RankProcess, private MasterEnvironment {
   // Call it after steps of the log.
   void FollowLog();
   bool HasEnded() const;
+  std::string DescribeProgress() const;
 
   Exit exit = Exit::kNone;   // Why it has ended by itself.
   uint8_t commit_count = 0;  // As in its ProcessRecord.

@@ -162,7 +162,7 @@ class ResultReader::Implementation {
       RangeSet discarded_units = state.generations.SelectDiscardedAfter(batch.units, record->position);
       discarded_units.Insert(state.GetUnitLimit(), INT64_MAX);
       if (batch.fragment) {
-        if (!discarded_units.empty()) continue;
+        if (discarded_units.Contains(batch.units.front())) continue;
         ApplyRecord(*record, &batch, fragment_state, completed_fragments);
         VisitCompletedResult(completed_fragments, visit_result);
         continue;
