@@ -448,7 +448,8 @@ void LeasePlanner::PlanCopies(std::vector<Candidate>& candidates, RangeSet ineli
   unstarted_units.Erase(first_idle->site->leases.units());
   for (const Candidate& candidate : candidates) {
     leased_units.Insert(candidate.site->leases.units());
-    if (candidate.site->IsActive() && !candidate.forecast.IsResponsive())
+    if (candidate.site->IsActive() &&
+        (!candidate.forecast.IsResponsive() || now < candidate.site->catch_up_time))
       delayed_units.Insert(candidate.site->leases.units());
     for (SiteForecast::CopyEstimate& copy :
          candidate.forecast.EstimateCopies(cheap_count, first_idle->forecast.costs())) {

@@ -129,6 +129,8 @@ void LeaseScheduler::HandleReport(SiteIndex index, const SiteReport& report, Tim
     throw Error(ErrorCode::kProtocol, "a site's received_size does not match the leases that it was sent");
   const Duration outage = now - std::exchange(site.contact_time, now) - 2 * timings_.heartbeat_interval;
   if (outage > 0s) site.input_path.DiscountOutage(outage, now);
+  if (outage > 0s && site.contact != SiteContact::kWaiting)
+    site.catch_up_time = now + timings_.heartbeat_interval + site.load.round_trip_time;
   site.contact = SiteContact::kConnected;
   const uint64_t previous_size = std::exchange(site.load, report.load).received_size;
   ConfirmTransfers(site, site.load.received_size - previous_size, now);

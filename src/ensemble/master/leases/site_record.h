@@ -40,6 +40,7 @@ struct SiteRecord {
   bool is_remote = true;  // False for the master's site.
   SiteContact contact = SiteContact::kWaiting;
   TimePoint contact_time;
+  TimePoint catch_up_time;  // After a silence, reports until then may have been sent before it.
   std::optional<SessionId> session;
   uint16_t portal = 0;
   uint64_t term = 0;
