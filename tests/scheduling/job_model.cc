@@ -94,8 +94,9 @@ void JobModel::MakeInputs(InputRequest request) {
   uint64_t total_size = 0, block_size = 0, unit_count = 0;
   request.units.ForEach([&](uint64_t unit_id) {
     if (total_size > request.size_limit) return;
-    if (request.needs_features && !shape.features.empty())
-      request.features.emplace_back(unit_id, shape.features[unit_id]);
+    if (request.needs_features)
+      request.features.emplace_back(unit_id, shape.features.empty() ? Features() : shape.features[unit_id]);
+    ++input_count;
     if (request.is_preview) return;
     if (options.is_input_withheld && options.is_input_withheld(unit_id, GetTime())) {
       request.withholding_reasons[unit_id] = "withheld";

@@ -85,6 +85,7 @@ class JobModel : private LeaseScheduler::Environment {
   std::vector<UnitFailure> failures;
   double saved_seconds = 0;  // Of the first complete execution of each unit.
   RangeSet computed_units;
+  uint64_t input_count = 0;  // Made for leases and previews.
 
  private:
   void SendToSite(uint16_t portal, const SessionId& session, const Message& message) override;

@@ -26,6 +26,32 @@ TEST(PredictionTest, LongUnitsAreNotTheTail) {
   }
 }
 
+TEST(PredictionTest, NoInputIsPreviewedTwice) {
+  for (const bool has_features : {true, false}) {
+    JobShape shape = MakeSkewedShape(0.95, 15);
+    if (!has_features) shape.features.clear();
+    JobModel model(shape);
+    ASSERT_TRUE(model.RunUntil(1000));
+    EXPECT_LT(model.input_count, (has_features ? 2.2 : 1.2) * shape.units.size());
+  }
+}
+
+TEST(PredictionTest, RoundWaitsForItsPreview) {
+  JobShape shape = MakeSkewedShape(0.99, 20);
+  shape.round_count = 4;
+  JobModel model(shape);
+  ASSERT_TRUE(model.RunUntil(1000));
+  const uint64_t first_unit = 3 * shape.GetRoundSize();
+  const double start_time = std::ranges::find_if(model.executions, [&](const Execution& execution) {
+                              return execution.unit_id >= first_unit;
+                            })->time;
+  for (const Execution& execution : model.executions) {
+    if (execution.unit_id >= first_unit && shape.units[execution.unit_id].seconds > 15) {
+      EXPECT_LT(execution.time, start_time + 0.5) << execution.unit_id;
+    }
+  }
+}
+
 TEST(PredictionTest, RestartedMasterLearnsAgain) {
   JobModel model(MakeSkewedShape(0.95, 20));
   model.RunUntil(15);

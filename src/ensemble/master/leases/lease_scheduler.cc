@@ -345,7 +345,8 @@ void LeaseScheduler::SendDirective(SiteIndex index, TimePoint now) {
       directive.finished_units.empty() ? timings_.heartbeat_interval : timings_.report_interval;
   if (!is_urgent && now < site.directive_time + interval) return;
   // A recall that the site has declined is repeated.
-  if (!is_urgent) site.recalled_units = {};
+  if (!is_urgent || now > site.recall_time + 2 * timings_.heartbeat_interval) site.recalled_units = {};
+  if (!directive.recalled_units.empty()) site.recall_time = now;
   site.directive_time = now;
   const UnitCosts costs = planner_.EstimateCosts(index);
   directive = {std::move(directive.finished_units),

@@ -76,6 +76,7 @@ struct SiteRecord {
   TimePoint directive_time;
   RangeSet repredicted_units;  // Since that directive.
   RangeSet recalled_units;     // Since the latest heartbeat.
+  TimePoint recall_time;
 };
 
 }  // namespace metacomm

@@ -27,19 +27,19 @@ bool DurationPredictor::HasRoom() const {
 
 void DurationPredictor::AddFeatures(uint64_t unit_id, const Features& features) {
   if (feature_count_ == 0) feature_count_ = features.size();
+  known_units_.Insert(unit_id);
   if (feature_count_ == 0) return;
   Features& page =
       feature_pages_.try_emplace(unit_id / kPageSize, kPageSize * feature_count_, NAN).first->second;
   std::copy_n(features.begin(), std::min(features.size(), feature_count_),
               &page[unit_id % kPageSize * feature_count_]);
-  known_units_.Insert(unit_id);
   if (is_usable_) PredictUnit(unit_id);
 }
 
 std::span<const float> DurationPredictor::GetFeatures(uint64_t unit_id) const {
-  if (!known_units_.Contains(unit_id)) return {};
-  return std::span(feature_pages_.at(unit_id / kPageSize))
-      .subspan(unit_id % kPageSize * feature_count_, feature_count_);
+  const auto page = feature_pages_.find(unit_id / kPageSize);
+  if (page == feature_pages_.end() || !known_units_.Contains(unit_id)) return {};
+  return std::span(page->second).subspan(unit_id % kPageSize * feature_count_, feature_count_);
 }
 
 void DurationPredictor::AddSample(uint64_t unit_id, size_t site, double seconds) {
