@@ -62,7 +62,7 @@ class Workload:
     size: int = 8
     tail_fraction: float = 0
     tail_factor: float = 1
-    traces_saves: int = 0
+    traces_saves: int | None = None  # None omits the key, which the workloads of earlier releases reject.
 
     def format_specification(self, options: Options, trace_path: Path | None = None) -> str:
         values = vars(self) | {"seed": options.seed, "rainfall_sigma": options.rainfall_sigma}
