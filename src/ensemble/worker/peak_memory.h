@@ -14,7 +14,8 @@ class PeakMemoryMeter {
 
  private:
   TimePoint measurement_time_;
-  uint64_t peak_size_ = 0, child_peak_size_ = 0;
+  uint64_t peak_size_ = 0, resident_size_ = 0, child_peak_size_ = 0;
+  int64_t fault_count_ = -1;
 };
 
 }  // namespace metacomm
