@@ -27,9 +27,9 @@ A fourth of the job simulator's seeds now have takeover. Each old fault was put 
 
 | Seeded bug | First seed | Violation |
 |---|---|---|
-| Empty disks outvote the spares | @A@ |
+| Empty disks outvote the spares | 21 | A holder lacks a commit |
 | A holder whose files were removed keeps its vote | 45 | Three intact voters never return |
-| A command is confirmed before its commit | @B@ |
+| A command is confirmed before its commit | 369 | A confirmed command is lost |
 | A command on a follower stays there | 1 | No commit |
 | A master is live while its process exists | 65 | No commit after the last fault |
 | A starting master never times out | 37 | The job does not end |

@@ -189,7 +189,7 @@ SteeringCommand HolderFaults::DrawCommand() {
 
 uint64_t HolderFaults::SubmitCommand(HolderIndex index, const SteeringCommand& command) {
   const uint64_t id = world_.QueueCommand(HolderHosts::GetLogNode(index), command);
-  hosts_.Trace(index, fmt::format("command {} of kind {}", id, static_cast<int>(command.kind)));
+  hosts_.Trace(index, fmt::format("command {:x} of kind {}", id, static_cast<int>(command.kind)));
   ++open_fault_count_;
   PollCommand(index, id, events_.now() + 10s + 2 * hosts_.timeout);
   return id;

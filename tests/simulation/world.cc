@@ -82,7 +82,8 @@ void World::StartMaster(size_t log_node) {
 }
 
 uint64_t World::QueueCommand(size_t log_node, SteeringCommand command) {
-  command.id = ++command_count_;
+  // Above every epoch, which is the id of a committed end.
+  command.id = (uint64_t{1} << 32) + ++command_count_;
   if (command.retry) command.retry->id = command.id;
   try {
     LogDirectory(log_cluster.GetNode(log_node).disk, "log").QueueCommand(command);

@@ -53,6 +53,18 @@ TEST_F(LogGenerationTest, LateCopyDoesNotRestoreDiscardedResult) {
   ExpectExecutions({{0, 1}, {1, 2}, {2, 1}, {3, 1}});
 }
 
+TEST_F(LogGenerationTest, ScanVisitsALargeResultBelowALimit) {
+  for (const ResultBatch& fragment : MakeTestFragments(0, 1, kMaxBatchPayloadSize + 1))
+    AppendTestBatch(GetLog(), fragment);
+  cluster_.RunUntilIdle();
+  LogDirectory(GetDisk(), "log").QueueCommand({.kind = SteeringCommand::Kind::kLimit, .id = 1, .value = 1});
+  RangeSet units;
+  ResultReader(GetDisk(), "log")
+      .ScanLog([&](uint64_t unit_id, const StoredResult&) { units.Insert(unit_id); },
+               [](const UnitFailure&) {});
+  EXPECT_EQ(units, RangeSet::Of(0));
+}
+
 TEST_F(LogGenerationTest, DiscardsFragmentsOfEarlierGeneration) {
   const std::vector<ResultBatch> fragments = MakeTestFragments(0, 1, kMaxBatchPayloadSize + 1);
   for (const ResultBatch& fragment : fragments) AppendInGeneration(fragment, 0);
