@@ -112,7 +112,7 @@ def kill_workers(pool: metacomm.Pool, interval: float, has_ended: threading.Even
 
 
 def measure_optimizer(executor: Any, options: argparse.Namespace) -> dict[str, float]:
-    """Each result starts one call. Reports the workers' time in saved calls, until the last call has started."""
+    """Each result starts one call. Reports the workers' time in saved calls, until the last one starts."""
     generator, count = random.Random(options.seed), options.count or 20 * options.workers
     durations = [generator.lognormvariate(math.log(options.seconds), 1) for _ in range(count)]
     has_ended, intervals = threading.Event(), []

@@ -1,6 +1,6 @@
 """Finds the rain and roughness behind an observed outflow, with an optimizer that waits for no slow trial.
 
-Usage: python flood_calibration.py [--config sites.toml] [--trials 300] [--concurrent 16] [--output calibration]
+Usage: python flood_calibration.py [--config sites.toml] [--trials 300] [--concurrent 16] [--output DIR]
 
 Kill it at any time: the same command goes on, computes no saved trial again, and finds the same optimum.
 """

@@ -29,7 +29,7 @@ from .errors import RefusedError, StoppedError, warn_of_results
 OUTCOME_HEADER = struct.Struct("=QQQQqQ")
 POLL_SECONDS = 0.25
 CLOSING_POLL_SECONDS = 0.005
-# Two calls for each worker may run, and as many more as have ended within this time. The others can be cancelled.
+# Two calls for each worker may run, and as many as have ended within this time. Others can be cancelled.
 WINDOW_SECONDS = 0.25
 MAX_BATCH_COUNT = 4096
 
@@ -275,7 +275,8 @@ class Dispatcher:
         if type_index >= 0 and (check := getattr(future, "_script_check", None)):
             check.check_unit(unit_id, row_index, may_refuse=not self.session.accepts_changes)
             check.close()
-        value, error = None, None
+        value: Any = None
+        error: BaseException | None = None
         try:
             value = str(data, "utf-8", "replace") if type_index < 0 else self.decoders[type_index](data, 0)[0]
         except Exception as decoding_error:

@@ -12,8 +12,9 @@ from collections.abc import Callable
 from importlib.machinery import ModuleSpec
 from typing import Any
 
+from ._function.definitions import list_used_attributes
 from ._function.digests import IGNORED_CLASS_ATTRIBUTES, PICKLE_PROTOCOL, is_importable
-from ._function.modules import FileCache
+from ._function.modules import FileCache, ModuleSet
 from ._function.packing import FunctionPacker, PackedFunction
 
 MAX_ENTRY_COUNT = 16
@@ -64,13 +65,23 @@ def list_parts(reduction: tuple[Any, ...]) -> list[Any]:
 @dataclasses.dataclass
 class CacheEntry:
     packed_function: PackedFunction
-    variables: list[tuple[Any, str]]  # Namespaces and names.
-    values: list[Any]  # Those that belong to no namespace.
+    namespaces: list[dict[str, Any]]  # Of global variables, each with the names below.
+    variable_names: list[str]
+    modules: ModuleSet
+    used_names: set[str]
     identified_values: list[Any] = dataclasses.field(default_factory=list)
     state_digest: bytes = b""
 
     def list_state(self) -> list[Any]:
-        return [[namespace.get(name) for namespace, name in self.variables], self.values]
+        """A reload replaces a module's __spec__."""
+        state = [namespace.get(name) for namespace in self.namespaces for name in self.variable_names]
+        # A variable may be defined later.
+        state += [len(namespace.keys() & self.used_names) for namespace in self.namespaces]
+        if self.modules.sources:
+            state += [getattr(sys.modules.get(name), "__spec__", None) for name in self.modules.sources]
+            attributes = list_used_attributes(self.modules, self.used_names)
+            state += [(name, value) for _, name, value, _ in attributes if name != "__builtins__"]
+        return state
 
 
 class FunctionCache:
@@ -104,24 +115,16 @@ class FunctionCache:
 
     def make_entry(self, function: Callable[..., Any], definitions: tuple[Any, ...]) -> CacheEntry:
         packer = FunctionPacker(function, self.file_cache, definitions)
-        entry = CacheEntry(packer.pack(self.job_directory, self.shared_strings), [], [])
-        for namespace_id, name in packer.references.variables:
-            entry.variables.append((packer.references.namespaces[namespace_id], name))
-        for owner, name, value in packer.assignments:
-            if isinstance(owner, (type, types.ModuleType)):
-                entry.variables.append((vars(owner), name))
-            else:
-                entry.values.append(value)
-        # A reload replaces a module's __spec__.
-        modules = [sys.modules[name] for name in packer.modules.sources if name in sys.modules]
-        entry.variables += [(vars(module), "__spec__") for module in modules]
-        return entry
+        references = packer.references
+        namespaces, names = list(references.namespaces.values()), [name for _, name in references.variables]
+        packed_function = packer.pack(self.job_directory, self.shared_strings)
+        return CacheEntry(packed_function, namespaces, names, packer.modules, references.used_names)
 
     def add_entry(self, key: bytes, function: Callable[..., Any], definitions: tuple[Any, ...]) -> CacheEntry:
         entry, pickler = self.make_entry(function, definitions), StatePickler()
         try:
             pickler.compute_digest((function, definitions))
-            if entry.variables or entry.values:
+            if entry.namespaces or entry.modules.sources:
                 entry.state_digest = pickler.compute_digest(entry.list_state())
         except (pickle.PicklingError, RecursionError, ValueError):
             return entry

@@ -35,9 +35,8 @@ class Buffer(ctypes.Structure):
 
 def make_buffers(parts: list[bytes]) -> ctypes.Array[Buffer]:
     """The result keeps `parts` alive."""
-    buffers = (Buffer * len(parts))(
-        *(Buffer(ctypes.cast(part, ctypes.c_void_p), len(part)) for part in parts)
-    )  # type: ignore[arg-type]
+    pointers = [ctypes.cast(part, ctypes.c_void_p) for part in parts]  # type: ignore[arg-type]
+    buffers = (Buffer * len(parts))(*map(Buffer, pointers, map(len, parts)))
     buffers.parts = parts  # type: ignore[attr-defined]
     return buffers
 

@@ -89,7 +89,7 @@ def reduce_script_definition(pickler: pickle.Pickler, value: Any) -> Any:
 
 
 def share_script_definitions() -> None:
-    """A process that a unit spawns does not run the script, so multiprocessing must send its code by value."""
+    """A process that a unit spawns does not run the script, so multiprocessing sends its code by value."""
     from multiprocessing.reduction import ForkingPickler
 
     ForkingPickler.reducer_override = reduce_script_definition  # type: ignore[method-assign,assignment]

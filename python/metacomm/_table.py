@@ -93,8 +93,8 @@ def map(
     """Calls `function(**row)` for each row of `table`, and saves each result durably in `output`.
 
     `table` is a dict of columns, a DataFrame, a structured array or a list of dicts. The function returns a
-    number, a str, an array, or a dict of them. A repeated call resumes the run, and may add rows. The other arguments are those
-    of Pool.
+    number, a str, an array, or a dict of them. A repeated call resumes the run, and may add rows. The
+    other arguments are those of Pool.
 
     Raises:
         UnitsFailedError: Some units failed in every attempt. Its attribute `results` has the others.

@@ -124,8 +124,8 @@ class Pool(concurrent.futures.Executor):
     ) -> concurrent.futures.Future[Result]:
         """Returns the future of `function(*arguments, **keywords)`.
 
-        A repeated script gets the outcome of the earliest call with this function and these arguments that it has
-        not repeated yet.
+        A repeated script gets the outcome of the earliest call with this function and these arguments that
+        it has not repeated yet.
         """
         row, definitions = pickle_arguments((arguments, keywords))
         future = SubmittedFuture(self._dispatcher.handle_cancellation)
@@ -180,7 +180,7 @@ class Pool(concurrent.futures.Executor):
         return self.map(function, *zip(*iterable, strict=True))
 
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
-        """Ends the job once the calls have ended. It is also called at the end of a `with` block, and at exit."""
+        """Ends the job after the calls. It is also called at the end of a `with` block, and at exit."""
         self._close(Closing.WITHDRAW, wait, cancel_futures)
 
     def close(self) -> None:

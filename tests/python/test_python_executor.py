@@ -71,7 +71,8 @@ def test_futures_follow_the_contract_of_an_executor(run_script):
 
         with metacomm.Pool(workers=2) as pool:
             assert isinstance(pool, concurrent.futures.Executor)
-            assert pool.submit(capture, 1, self=2, function=None).result() == ((1,), {"self": 2, "function": None})
+            future = pool.submit(capture, 1, self=2, function=None)
+            assert future.result() == ((1,), {"self": 2, "function": None})
             assert pool.submit(route, Reach(1.5)).result() == Reach(3.0)
             assert pool.submit(capture, lambda: 5).result()[0][0]() == 5
             assert pool.submit(pow, 2, 100).result() == 2**100
