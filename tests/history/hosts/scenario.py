@@ -148,6 +148,13 @@ class HostScenario:
             lambda status: (status["last_saved_at"] or 0) > start_time + 0.5, "a saved result"
         )
 
+    def wait_for_pause(self):
+        start_time = time.time()
+        self.wait_for_status(
+            lambda status: status["state"] == "paused" and status["updated_at"] > start_time,
+            "a paused master",
+        )
+
     def wait_for_recovery(self, needs_all_holders=False):
         """Waits until the job would survive another fault."""
         if not self.workload.is_ensemble:
@@ -158,7 +165,12 @@ class HostScenario:
         def has_recovered(status):
             roles = {holder["role"] for holder in status["takeover"]["holders"]}
             is_current = status["updated_at"] > start_time and status["takeover"]["is_available"]
-            return is_current and not (needs_all_holders and roles & {"unreachable", "catching_up"})
+            is_serving = status["state"] in ("running", "paused")
+            return (
+                is_current
+                and is_serving
+                and not (needs_all_holders and roles & {"unreachable", "catching_up"})
+            )
 
         return self.wait_for_status(has_recovered, "the availability of takeover")
 
@@ -203,7 +215,7 @@ class HostScenario:
         if is_steered:
             self.use_job(self.choose_holder())
         if is_paused:
-            self.send_command("pause")
+            self.wait_until(lambda: self.send_command("pause"), "a confirmed pause")
         self.record_event("fault", action=fault.__name__, host=host.address, master_host=master_host)
         self.faulty_host = host
         with fault(self, host):
@@ -213,8 +225,8 @@ class HostScenario:
                 self.use_job(host if is_reachable else self.choose_holder())
             if is_at_end:
                 time.sleep(generator.choice([0, 2 * REISSUE_TIMEOUT]))
-            elif not is_paused and generator.random() < 0.7:
-                self.wait_for_progress()
+            elif generator.random() < 0.7:
+                self.wait_for_pause() if is_paused else self.wait_for_progress()
         self.faulty_host = None
         self.absent_host = host if is_at_end else None
         self.record_event("repair", host=host.address)

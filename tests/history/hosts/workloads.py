@@ -82,6 +82,7 @@ class ReissueWorkload(Workload):
     def __init__(self, scenario):
         super().__init__(scenario)
         self.settings = {"max_attempts": 100, "mpi_reissue": REISSUE_TABLE}
+        self.settings["result_tolerance"] = 1e300  # An answer has the id of its process.
 
     def start_job(self, host):
         return self.start_program(
