@@ -53,6 +53,8 @@ def format_toml_value(value):
         return "{ " + ", ".join(f"{key} = {format_toml_value(item)}" for key, item in value.items()) + " }"
     if isinstance(value, list | tuple):
         return "[" + ", ".join(map(format_toml_value, value)) + "]"
+    if value == float("inf"):
+        return "inf"
     return json.dumps(str(value) if isinstance(value, Path) else value)
 
 

@@ -79,6 +79,7 @@ void StallDetector::UpdateState(JobStatus& status, TimePoint now) {
       (idle_time_ < minimum_timeout_ && computing_time_ < computing_timeout))
     return;
   std::vector<std::string> causes;
+  causes.reserve(status.sites.size());
   for (const SiteStatus& site : status.sites) causes.push_back(DescribeSite(site, status));
   status.state = JobState::kStalled;
   status.message = fmt::format("nothing has been saved for {}: {}", FormatDuration(now - progress_time_),

@@ -14,6 +14,8 @@ WORKERS_PER_SITE = 3
 REISSUE_TIMEOUT = 3
 MAX_ATTEMPTS = 3
 REISSUE_TABLE = {"task_tags": [1], "result_tags": [2], "task_messages": 2, "result_messages": 2}
+# An answer has the id of its process, so a restarted worker cannot reproduce it.
+REISSUE_SETTINGS = {"result_tolerance": float("inf")}
 
 # The weights of each fault. `delays` lose no state, so they must cost no death and almost no execution.
 DELAYS = {
@@ -162,7 +164,12 @@ def run_reissue_scenario(workspace, client, seed, duration):
     if generator.random() < 0.5:
         table |= {"persistent_tags": [3], "persistent_broadcasts": True}
     configuration, site_names = write_configuration(
-        workspace, generator, reissue_timeout=f"{REISSUE_TIMEOUT}s", max_attempts=100, mpi_reissue=table
+        workspace,
+        generator,
+        reissue_timeout=f"{REISSUE_TIMEOUT}s",
+        max_attempts=100,
+        mpi_reissue=table,
+        **REISSUE_SETTINGS,
     )
     injector = FaultInjector(
         workspace,

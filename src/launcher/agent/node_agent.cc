@@ -159,7 +159,10 @@ bool NodeAgent::HasLiveMaster() const {
 }
 
 std::optional<std::string> NodeAgent::DescribeLossOfRun() const {
-  return site_monitor_ && !HasLiveMaster() ? site_monitor_->DescribeLossOfRun() : std::nullopt;
+  if (!site_monitor_ || HasLiveMaster()) return std::nullopt;
+  // After the ensemble, workers take as long as they like, but a holder still waits for the outcome.
+  if (site_monitor_->GetFinalState() && holder_slots_.empty()) return std::nullopt;
+  return site_monitor_->DescribeLossOfRun();
 }
 
 void NodeAgent::ReportRanks() {

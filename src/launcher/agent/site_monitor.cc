@@ -61,7 +61,6 @@ std::optional<RunState> SiteMonitor::GetFinalState() const {
 
 std::optional<std::string> SiteMonitor::DescribeLossOfRun() const {
   const TimePoint time = clock_.GetTime();
-  if (final_state_) return std::nullopt;
   if (time - gateway_time_ > gateway_timeout_) {
     return "no gateway of this site has answered for at least " + FormatDuration(gateway_timeout_) +
            ", so the run has probably ended";

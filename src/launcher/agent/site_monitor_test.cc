@@ -59,7 +59,7 @@ TEST_F(SiteMonitorTest, EndOutlivesTheGateways) {
   AdvanceTime(3h);
   EXPECT_TRUE(monitor_.GetFinalState());
   EXPECT_FALSE(monitor_.IsSpareNeeded(2));
-  EXPECT_FALSE(monitor_.DescribeLossOfRun());
+  EXPECT_TRUE(monitor_.DescribeLossOfRun()) << "a holder may still have missed the outcome";
 }
 
 TEST_F(SiteMonitorTest, SpareWithoutMasterDoesNotHideMissedEnd) {

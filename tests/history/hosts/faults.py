@@ -41,6 +41,8 @@ def replace_disk(scenario, host):
     with reboot(scenario, host):
         host.remove_files()
         yield
+        if host is scenario.origin:
+            scenario.keep_run_live()
 
 
 @contextlib.contextmanager

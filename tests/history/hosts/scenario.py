@@ -27,6 +27,10 @@ class WaitTimeoutError(Exception):
     pass
 
 
+class EndWithoutOriginError(Exception):
+    pass
+
+
 class HostScenario:
     def __init__(self, workspace, program_directory, seed, fault_count):
         self.workspace = workspace
@@ -46,9 +50,12 @@ class HostScenario:
         self.configuration = self.write_configuration()
         self.commands = {}  # By host; those that no fault has ended.
         self.start_times = {}
-        self.running_time = math.inf  # When a status last showed unsaved units.
+        self.last_master_host = None
+        # When a master last reported unsaved units.
+        self.running_time = 0 if self.workload.is_ensemble else math.inf
         self.faulty_host = None
-        self.absent_host = None  # It may have missed the end of the run.
+        self.repair_times = {}
+        self.is_paused = False
         self.command_count = 0
 
     def write_configuration(self):
@@ -82,7 +89,7 @@ class HostScenario:
         host.thaw()
         if self.launcher == "manual" or host is self.origin:
             self.commands[host] = self.workload.start_job(host)
-            self.start_times[host] = time.monotonic()
+            self.start_times[host] = time.time()
 
     def restart_all_hosts(self):
         for host in self.hosts:
@@ -116,8 +123,9 @@ class HostScenario:
         if completed.returncode != 0:
             return None
         status = json.loads(completed.stdout)
-        if status["saved_count"] < self.unit_count and status["is_current"]:
-            self.running_time = time.monotonic()
+        if status["saved_count"] < self.unit_count and status["state"] in ("running", "paused"):
+            self.running_time = max(self.running_time, status["updated_at"])
+        self.last_master_host = status["master_host"]
         keys = ["state", "message", "saved_count", "master_host", "excluded_hosts", "takeover", "exit_status"]
         self.record_event("status", host=host.address, **{key: status[key] for key in keys})
         return status
@@ -211,7 +219,9 @@ class HostScenario:
         generator = self.generator
         fault, host = self.choose_fault(master_host, is_at_end)
         is_steered = self.workload.is_ensemble and not is_at_end
-        is_paused = is_steered and generator.random() < 0.2 and fault is not faults.roll_back_disk
+        is_paused = self.is_paused = (
+            is_steered and generator.random() < 0.2 and fault is not faults.roll_back_disk
+        )
         if is_steered:
             self.use_job(self.choose_holder())
         if is_paused:
@@ -228,10 +238,20 @@ class HostScenario:
             elif generator.random() < 0.7:
                 self.wait_for_pause() if is_paused else self.wait_for_progress()
         self.faulty_host = None
-        self.absent_host = host if is_at_end else None
+        self.repair_times[host] = time.time()
         self.record_event("repair", host=host.address)
-        if is_paused and self.wait_for_settled_status():
+        if self.is_paused and self.wait_for_settled_status():
             self.wait_until(lambda: self.send_command("resume"), "a confirmed resume")
+
+    def keep_run_live(self):
+        """An empty output directory joins only a live run; after the end, its command begins a new one."""
+        status = self.wait_for_status(bool, "a status")
+        if status and (self.is_paused or status["saved_count"] < self.unit_count / 2):
+            return
+        self.is_paused = bool(status) and self.send_command("pause")
+        status = self.wait_for_status(lambda status: status["state"] == "paused", "a paused master")
+        if not status:
+            raise EndWithoutOriginError
 
     def wait_for_settled_status(self):
         status = self.wait_for_recovery(needs_all_holders=True)
@@ -264,7 +284,8 @@ class HostScenario:
         has_gateway = host in self.hosts[1:3] + self.hosts[MASTER_SITE_HOST_COUNT:]
         has_started_late = self.start_times.get(host, 0) > self.running_time - REISSUE_TIMEOUT
         is_unsupervised = self.launcher == "manual" or host is self.origin
-        return not (has_gateway and host is self.absent_host) and not (is_unsupervised and has_started_late)
+        was_away = self.repair_times.get(host, 0) > self.running_time - REISSUE_TIMEOUT
+        return not (has_gateway and was_away) and not (is_unsupervised and has_started_late)
 
     def wait_for_exits(self):
         hosts = [host for host in self.hosts if self.can_learn_of_end(host)]
@@ -291,8 +312,12 @@ class HostScenario:
         self.record_event("scenario", unit_count=self.unit_count, reissue_timeout=REISSUE_TIMEOUT, **names)
         with contextlib.suppress(WaitTimeoutError):
             self.start_job()
-            self.run_ensemble() if self.workload.is_ensemble else self.run_mpi_job()
-            self.wait_for_exits()
-            if self.workload.is_ensemble:
-                self.repeat_command()
+            try:
+                self.run_ensemble() if self.workload.is_ensemble else self.run_mpi_job()
+            except EndWithoutOriginError:
+                self.workload.read_results(self.get_host(self.last_master_host))
+            else:
+                self.wait_for_exits()
+                if self.workload.is_ensemble:
+                    self.repeat_command()
         return History(self.history_directory)
