@@ -32,6 +32,10 @@ standbys may do so at once, and an agent keeps one connection, so each waits 2 s
 supervisor of a replica's host used to stop the job everywhere; the histories found that a shutdown of that host did the
 same. It now stops only that host, and `cancel` sends SIGINT.
 
+A former master's host that returned after the end restarted every agent, and the restarted origin began a master that
+waited for ever: 6 of 10 trials with a cut over the end, and 0 of 12 after three changes. Without a committing master, a
+supervisor starts only silent holders. A restarted holder remembers the outcome. An agent that knows it stops by itself.
+
 ## The end
 
 Gateways tell agents, whose connections outlive their workers. A host that was away has nobody left to ask. Two ways to
@@ -40,6 +44,9 @@ process that stays behind holds the ports of the next run. Such a host gives up 
 gateway. A spare counts only while it reaches the master, because such a host starts its own. (Counting a spare that had ever reached
 one kept a cut-off master's host alive.) A host with a regular gateway cannot tell the end from
 a cut of its site, and waits for twice `site_autonomy`.
+
+With 19,800 workers on 23 machines of 8 cores, started manually, every `metacomm node` exited within 2 s of the master's
+(one run, without worker deaths).
 
 ## Rank 0 under `[mpi_reissue]`
 
