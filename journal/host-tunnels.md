@@ -17,7 +17,8 @@ load of 30 to 110.
 | A heartbeat every `reissue_timeout` / 10 (`experiments/rare_gateway_heartbeats.patch`) | 14.8% | 11.1% | Workers leave a silent gateway after 10 s instead of 1 s. The cost still grows with the workers |
 | Tunnels through the agent | 6.5% | 2.4% | One more hop |
 
-What remained at the dispatcher was its own visit to every worker five times a second, which is a separate change.
+On eight idle cores, with the later dispatcher, the gateways take 5.5% and 3.8%. Each still exchanges three heartbeats a second with
+each agent, so that a host leaves a silent gateway within 1 s.
 
 Two more options were rejected on paper:
 
@@ -72,3 +73,22 @@ scheduling model with such delays lost only 2%. A log line in the dispatcher the
 simulator saw it, because both tick at the shortest interval.
 
 `status` took 0.6 to 1.1 s, nearly all of it to parse the list of running units, which now has the oldest 1,000 of each site.
+
+With both fixes the run was 99.9% busy, and `status` took at most 0.18 s. Each one-core machine starts 640 workers. In the
+first run all computed after 20 s. In the second, which had the observer, half computed after 14 s, 99% after 24 s and the last after 32 s.
+Results took a median of 7 s to become durable even without a fault, since members that start together end in waves that exceed the link.
+
+## Processor time against earlier releases
+
+Seconds of the whole process tree, verification included, in alternating runs on 32 cores at a load of 80 to 300.
+
+| Scenario | 0.1.0 | 0.2.0 | Now |
+|---|---|---|---|
+| `main --scale 0.5`, before the change below | 99-103 | | 111-112 |
+| `tiny --scale 0.05`, before the change below | 42-44 | 51-60 | 82-95 |
+| The same after it, at a load of 100 | | 46-47 | 53-58 |
+| `dispatch --scale 0.15` | | 19-22 | 26-27 |
+
+The goal, less than 0.1.0, is missed. The measurement of each unit's peak memory opened two files 20 times a second, each through
+the observer; it now does so only after a page fault. In `dispatch`, the profile shows the rest in the worker's work for each
+attempt: observation, checkpoints and accounting.
