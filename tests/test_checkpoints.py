@@ -41,6 +41,17 @@ def test_attempt_continues_from_the_checkpoint_of_a_killed_one(
     assert list_checkpoint_files(workspace) == []
 
 
+def test_continued_result_is_no_reference_for_another_context(workspace, probe, hold_path):
+    configuration = write_configuration(workspace)
+    job = workspace.start_job(probe, configuration=configuration)
+    wait_for_checkpoint(workspace)
+    job.kill_process("worker")
+    wait_for_trace(workspace, 2)
+    finish_job(job, hold_path)
+    # An attempt from the start has another result, as with a model whose restart file is not exact.
+    workspace.run_job(probe, configuration=configuration, environment={"MODEL_SETTING": "1"})
+
+
 def test_newer_checkpoints_reset_the_count_of_kills(workspace, probe, hold_path):
     job = workspace.start_job(probe, configuration=write_configuration(workspace))
     # Without checkpoints, the 12th kill fails the unit.

@@ -49,7 +49,9 @@ Json CheckScript(const std::string& output_directory, const StoredCall& call, ui
   units = units.Intersect(state.saved_units).Subtract(AssessCompleteness(state, units).outdated_units);
   Json reply = {{"has_unit", !units.empty()}, {"is_refused", false}, {"description", ""}};
   if (units.empty() || std::isinf(tolerance) || !AreUnitsRepeatable(output_directory, state)) return reply;
-  ContextChecker::Reference reference = ReadReference(reader, units);
+  std::optional<ContextChecker::Reference> found_reference = ReadReference(reader, units);
+  if (!found_reference) return reply;
+  ContextChecker::Reference& reference = *found_reference;
   const ResultCost cost = reader.ReadResult(reference.unit_id).cost;
   if (cost.attempt_count == 0 || cost.duration >= kMaxUnitTime) return reply;
 

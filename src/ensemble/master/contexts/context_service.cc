@@ -14,15 +14,17 @@ std::string GetUnrepeatableReason(const InputFileMonitor& files) {
   return files.unobserved_sites().empty() ? "" : "units are not observed";
 }
 
-ContextChecker::Reference ReadReference(ResultReader& reader, const RangeSet& units) {
+std::optional<ContextChecker::Reference> ReadReference(ResultReader& reader, const RangeSet& units) {
   std::optional<ContextChecker::Reference> reference;
   units.ForEach([&](uint64_t unit_id) {
     if (reference && HasNonzeroNumber(reference->sample)) return;
     const StoredResult result = reader.ReadResult(unit_id);
+    // A model's restart file may not have its whole state.
+    if (result.cost.restart_count > 0) return;
     ValueSample sample = SampleValues(*ParseType(reader.state().types.at(result.type_id)), result.bytes);
     if (!reference || HasNonzeroNumber(sample)) reference = {unit_id, {}, std::move(sample)};
   });
-  return reference.value();
+  return reference;
 }
 
 ContextService::ContextService(const ProcessContext& context, ResultLog& log, MasterNode& node,
@@ -49,8 +51,9 @@ void ContextService::LoadReference(const RangeSet& units) {
     try {
       ResultReader reader(GetPosixFileSystem(), context_.data_directory);
       loop_.Post([this, reference = ReadReference(reader, units)] {
-        reference_ = reference;
-        environment_.MakeInputs({.units = RangeSet::Of(reference.unit_id), .size_limit = UINT64_MAX});
+        if (!reference) return checker_.HandleReference(std::nullopt);
+        reference_ = *reference;
+        environment_.MakeInputs({.units = RangeSet::Of(reference->unit_id), .size_limit = UINT64_MAX});
       });
     } catch (const Error& error) {
       LogMessage(error.what());

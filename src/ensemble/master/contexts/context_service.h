@@ -53,7 +53,7 @@ uint32_t ComputeMasterEnvironmentId(const ProcessContext& context);
 std::string GetUnrepeatableReason(const InputFileMonitor& files);
 
 // Returns the first of the saved `units` whose result has a nonzero number, or else the first. Its input is
-// not set.
-ContextChecker::Reference ReadReference(ResultReader& reader, const RangeSet& units);
+// not set. Units that were continued from a checkpoint are left out.
+std::optional<ContextChecker::Reference> ReadReference(ResultReader& reader, const RangeSet& units);
 
 }  // namespace metacomm
