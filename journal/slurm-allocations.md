@@ -72,3 +72,50 @@ anywhere then, so only Slurm can act:
 | `sbatch` holds the allocation, and `srun --jobid` starts the tasks | Has no such instant. Tried with `--no-kill`: setting the first node down ended the whole job, which then waits in the queue again. Node failures are far likelier than a failure of one host within 0.1 s. Users' `srun` options would also have to suit `sbatch`. |
 | A small batch job that starts later, unless it is cancelled, and runs `scancel` | Not built. It needs a free processor, and counts against the user's job limits. |
 | `InactiveLimit` | Does exactly this, but only an administrator can set it, and it is off by default. |
+
+## When to request and release an allocation
+
+An allocation was renewed whenever it ended, also for a paused job, and only then. So idle nodes were billed, and each
+renewal waited in the queue with no worker running.
+
+The master counts the units that a site could start, and the supervisor passes that to the agent with the allocations.
+The gateways could have told it, but then an outage would need a rule of its own. Now silence simply releases nothing.
+
+| Option for the successor | Outcome |
+|---|---|
+| `--dependency=singleton` or `--begin` | Not built. By default a job gains no priority with age until it is eligible. |
+| Request it at once, and let it wait | It may start hours early, and double the nodes in use. |
+| Request it one queue wait before the limit, or when the first worker has no unit that fits | Chosen. If it starts early, the predecessor drains. Both use the same ranks, as two incarnations. |
+
+Slurm 22.05.8 on one loaded machine, release 0.2.0 against this design, three runs each unless noted:
+
+| Change | Scenario | Before | After |
+|---|---|---|---|
+| Release | Five members of 60 s in two allocations of two workers, `idle_timeout = "10s"` | 241 to 242 node-seconds | 192 in two runs; a third was refused at its start, probably for a port in use |
+| Early successor | 110 members of 4 s on two workers, `--time=1`, and a queue wait of 20 s by `--begin` | 310 to 311 s | 248 to 250 s, for the same 224 node-seconds |
+
+The release gains nothing when the last member is late against its prediction: its copies keep the other allocation busy.
+
+With allocations of 20 s that are renewed as soon as their command exits, 256 members of 12 s on four hosts of 8 workers
+take these times. The hosts start 5 s apart, and the work alone takes 96 s.
+
+| System | Seconds | Repeated work |
+|---|---|---|
+| metacomm with `--time-limit` | 113.1 to 113.5 | 0 |
+| metacomm 0.2.0 | 172.1 | 58% |
+| Work Queue 7.16 with `--wall-time` and each task's minimum time | 199 to 224 | 0 |
+| The same with `--idle-timeout 1 --single-shot` | 199 to 204 | 0 |
+| TaskVine | 222 to 236 | 65% to 71% |
+
+Work Queue starts no task that does not fit, but its worker stays until the limit. Its idle timeout was meant to end it
+earlier, and did not; the cause was not found.
+
+## Members that call srun
+
+Since Slurm 20.11 a step waits for processors that another step holds, so a member's `srun` waited for ever. With
+`SLURM_OVERLAP=1` alone nothing would keep the step on the member's node. No variable stands for `--nodelist`, but
+`SLURM_HOSTFILE` has the same effect.
+
+`OOMKillStep` would end all workers for one member. `srun` takes `--oom-kill-step=0` only in recent versions, so the
+agent sets `SLURM_OOM_KILL_STEP=0`, which older ones ignore. The manual page calls it `SLURM_OOMKILLSTEP`, but
+`src/srun/opt.c` reads the former. This was read in the source and not run: the tests' Slurm is 22.05.

@@ -4,16 +4,17 @@ import math
 from pathlib import Path
 
 ROW_COUNT, COLUMN_COUNT, CELL_SIZE = 200, 400, 10
-# The model's `checkpoint` is in hours of computing time; this is each second.
+# The model's `checkpoint` is in hours of computing time, and is tested after each `massint`.
+# Its restart file lacks the flows of the `acceleration` solver; `adaptoff` restarts exactly.
 PARAMETERS = """DEMfile valley.asc
 bcifile inflow.bci
 resroot flood
-sim_time 9000
-initial_tstep 5
-massint 9000
+sim_time 15000
+initial_tstep 1
+massint 50
 saveint 100000
 fpfric {roughness}
-acceleration
+adaptoff
 checkpoint 0.00027
 """
 
