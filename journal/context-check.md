@@ -64,5 +64,11 @@ that coefficient.
 | Is `--recompute` unconditional? | Only outcomes of earlier revisions | Everything: a script with `recompute=True` would lose its work at each resume. |
 | When does a Python script fork? | At the call | At the first result: the script may have changed its globals since. |
 
+A worker restarts after a failed attempt. At first it drained, as on SIGTERM, and so waited for the log to acknowledge its
+last results: 415 ms for each failure on a loaded machine, of which the new process took 27 ms. It now exits once small
+results are sent.
+
+In a table run of 250 LISFLOOD-FP members on all three architectures, the other two sites each computed one unit three
+times, because of its mass error, and agreed. With a 10% error at one of them, the run ended with status 2.
 A context that agrees costs one execution, and one with noisy fields three: at most 6 of the lab's 2 million for its two other
 sites, or 0.0003%.

@@ -35,7 +35,8 @@ Fingerprint DescribeVariables(std::string_view entries, const std::string& host)
     const std::string name = entry.substr(0, entry.find('='));
     const auto matches_name = [&](const char* pattern) { return fnmatch(pattern, name.c_str(), 0) == 0; };
     // The log must not reveal a value, which may be a credential. With 32 bits, it confirms no long one.
-    if (std::ranges::none_of(kIgnoredVariablePatterns, matches_name) && entry != name + '=' + host)
+    if (std::ranges::none_of(kIgnoredVariablePatterns, matches_name) &&
+        entry.substr(std::min(name.size() + 1, entry.size())) != host)
       environment['$' + name] = ComputeDigest(AsBytes(entry)).substr(0, 8);
   }
   return environment;

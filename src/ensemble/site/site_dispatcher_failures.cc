@@ -79,7 +79,8 @@ void SiteDispatcher::HandleWorkerDeath(const ProcessId& id, const std::optional<
   const bool is_orderly =
       worker->is_draining || is_announced || (worker->deadline && now >= *worker->deadline);
   state_.RecordWorkerEnd(id, !is_orderly);
-  worker->is_draining = true;
+  // Its last assignment has crossed its report that it drains, so it has started none of `units`.
+  const bool has_drained = std::exchange(worker->is_draining, true) && notice && !notice->running_unit;
   const std::string description = DescribeDeath(notice, context_.job.reissue_timeout);
   if (!is_orderly) {
     LogMessage(fmt::format("rank {} on host {} died with {} units: {}", id.rank, worker->host, units.size(),
@@ -100,7 +101,9 @@ void SiteDispatcher::HandleWorkerDeath(const ProcessId& id, const std::optional<
     }
   }
   pool_.RemoveWorker(id);
+  const uint64_t reissue_count = load_.reissue_count;
   ReissueUnits(units.Subtract(reassigned_units), now);
+  if (has_drained) load_.reissue_count = reissue_count;
   // Another worker already has these units.
   state_.SetState(reassigned_units.Intersect(state_.leases()[kRetry]), kStarted);
   is_check_due_ = true;

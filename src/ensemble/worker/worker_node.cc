@@ -28,6 +28,8 @@ constexpr size_t kMaxSavedRangeCount = 128;
 Duration GetMaxTickInterval(Duration running_time) {
   return std::clamp<Duration>(running_time / 2, WorkerNode::kTickInterval, 10s);
 }
+// A socket takes this much at once, so it reaches the gateway even if the process exits.
+constexpr size_t kSocketBufferSize = size_t{16} << 10;
 
 }  // namespace
 
@@ -345,7 +347,10 @@ bool WorkerNode::IsUnitHung(TimePoint now) {
 }
 
 bool WorkerNode::IsDrained() const {
-  return is_draining_ && !running_unit_ && !large_result_ && outbox_.entries().empty();
+  if (!is_draining_ || running_unit_ || large_result_) return false;
+  return outbox_.entries().empty() ||
+         (is_restarting_ && relay_ && outbox_.total_size() <= kSocketBufferSize &&
+          outbox_.entries().rbegin()->first < outbox_.next_batch_to_send());
 }
 
 Duration WorkerNode::GetRunningTime() const {

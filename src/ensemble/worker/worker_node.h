@@ -57,6 +57,11 @@ class WorkerNode {
   }
   // Returns the unstarted units and takes no more.
   void BeginDrain();
+  // The same, for a process that is replaced at once. Small results need only have been sent.
+  void BeginRestart() {
+    is_restarting_ = true;
+    BeginDrain();
+  }
   // The host is lost at `deadline`, on the environment's clock.
   void SetHostDeadline(TimePoint deadline);
   // These are about the running unit.
@@ -129,6 +134,7 @@ class WorkerNode {
   bool is_finished_ = false;
   bool is_aborted_ = false;
   bool is_draining_ = false;
+  bool is_restarting_ = false;
   bool is_released_ = false;
   bool has_side_effects_ = false;
   bool needs_flush_ = false;

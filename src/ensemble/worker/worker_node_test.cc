@@ -33,6 +33,27 @@ TEST(WorkerNodeTest, ComputesWhileOneLargeResultIsInTransit) {
   EXPECT_EQ(CountStartedUnits(40'000'000), 1);
 }
 
+TEST(WorkerNodeTest, RestartWaitsUntilSmallResultsAreSentAndLargeOnesAreSaved) {
+  for (const size_t result_size : {8, 100'000}) {
+    ProcessContext context;
+    context.job.sites.emplace_back().gateways.resize(1);
+    SilentGateway gateway;
+    WorkerNode node(context, SharedBytes::Copy(AsBytes("type")), gateway);
+    node.HandleConnected(0);
+    node.HandleMessage(0, GatewayState{.is_dispatcher = true, .term = 1});
+    node.HandleMessage(0, Assignment{.inputs = {{.unit_count = 1}}});
+    node.StartUnit({});
+    Bytes result(result_size);
+    node.FinishUnit(result, {});
+    node.BeginRestart();
+    node.Flush();
+    EXPECT_FALSE(node.IsDrained());
+    node.HandleMessage(0, CreditGrant{1 << 20});
+    node.Flush();
+    EXPECT_EQ(node.IsDrained(), result_size == 8);
+  }
+}
+
 TEST(WorkerNodeTest, DiscountsASuspensionButNotItsOwnTickIntervals) {
   struct : WorkerEnvironment {
     void Send(uint16_t /*gateway_index*/, const Message& message) override {

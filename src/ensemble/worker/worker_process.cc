@@ -369,7 +369,8 @@ class WorkerProcess : private WorkerEnvironment {
       } else {
         node_.FailUnit(reason, outcome.message.substr(0, kMaxFailureMessageSize));
         // The attempt may have left the program's state half changed. The agent starts another process.
-        if (outcome.kind != ExecutionOutcome::Kind::kRefusal && !ensemble_.isolates_units) node_.BeginDrain();
+        if (outcome.kind != ExecutionOutcome::Kind::kRefusal && !ensemble_.isolates_units)
+          node_.BeginRestart();
       }
     }
     FlushFromComputeThread();
