@@ -202,9 +202,9 @@ TEST(ResultCodecTest, SourceTableIsBounded) {
                                                       .payload = Bytes(16)}));
     }
   }
-  // The payload, the checksum, an empty cost and a header, whose source index would take a third byte in a
+  // The payload, the checksum and a header, whose source index would take a third byte in a
   // table of all ranks.
-  EXPECT_LE(frame_size, 16U + 8 + 2 + 5);
+  EXPECT_LE(frame_size, 16U + 8 + 5);
 }
 
 TEST(ResultCodecTest, CostsArriveUnchanged) {

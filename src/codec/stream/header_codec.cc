@@ -20,10 +20,29 @@ struct Details {
   std::vector<uint32_t> result_sizes;
   std::optional<Fragment> fragment;
   uint32_t observation_size = 0;
-  uint32_t repeated_attempt_count = 0, restart_count = 0;
-  METACOMM_FIELDS(later_units, result_sizes, fragment, observation_size, repeated_attempt_count,
-                  restart_count)
+  METACOMM_FIELDS(later_units, result_sizes, fragment, observation_size)
 };
+
+// The low bit of the memory says that the counts follow, which are rarely above 0.
+void WriteCost(const BatchCost& cost, ByteWriter& writer) {
+  const bool has_counts = cost.repeated_attempt_count > 0 || cost.restart_count > 0;
+  WriteValue(writer, cost.duration_codes);
+  writer.WriteVarint(uint64_t{cost.peak_memory_mebibytes} << 1 | (has_counts ? 1 : 0));
+  if (!has_counts) return;
+  writer.WriteVarint(cost.repeated_attempt_count);
+  writer.WriteVarint(cost.restart_count);
+}
+
+BatchCost ReadCost(ByteReader& reader) {
+  BatchCost cost;
+  ReadValue(reader, {}, cost.duration_codes);
+  const uint64_t memory = reader.ReadVarint();
+  cost.peak_memory_mebibytes = memory >> 1;
+  if ((memory & 1) == 0) return cost;
+  ReadValue(reader, {}, cost.repeated_attempt_count);
+  ReadValue(reader, {}, cost.restart_count);
+  return cost;
+}
 
 }  // namespace
 
@@ -33,16 +52,15 @@ void HeaderCodec::ClearIfFull() {
 
 void HeaderCodec::Write(const ResultBatch& batch, ByteWriter& writer) {
   ClearIfFull();
-  const auto [entry, is_new] =
-      source_indices_.try_emplace(Source{batch.type_id, batch.site, batch.rank, batch.incarnation, batch.host,
-                                         batch.generation, batch.context_id},
-                                  next_units_.size());
+  const auto [entry, is_new] = source_indices_.try_emplace(
+      Source{batch.type_id, batch.site, batch.rank, batch.incarnation, batch.host, batch.generation,
+             batch.context_id, !batch.cost.duration_codes.empty()},
+      next_units_.size());
   if (is_new) next_units_.push_back(0);
   const auto [begin, end] = *batch.units.ranges().begin();
   const uint64_t gap = begin - std::exchange(next_units_[entry->second], batch.units.back() + 1);
   const bool has_details = batch.units.ranges().size() > 1 || !batch.result_sizes.empty() || batch.fragment ||
-                           !batch.observation.empty() || batch.cost.repeated_attempt_count > 0 ||
-                           batch.cost.restart_count > 0;
+                           !batch.observation.empty();
   writer.WriteVarint(entry->second << kFlagBitCount | (gap != 0 ? kHasUnitGap : 0) |
                      (has_details ? kHasDetails : 0));
   if (is_new) WriteValue(writer, entry->first);
@@ -50,10 +68,8 @@ void HeaderCodec::Write(const ResultBatch& batch, ByteWriter& writer) {
   writer.WriteVarint(end - begin);
   if (has_details)
     WriteValue(writer, Details{batch.units.Subtract({begin, end}), batch.result_sizes, batch.fragment,
-                               static_cast<uint32_t>(batch.observation.size()),
-                               batch.cost.repeated_attempt_count, batch.cost.restart_count});
-  WriteValue(writer, batch.cost.duration_codes);
-  writer.WriteVarint(batch.cost.peak_memory_mebibytes);
+                               static_cast<uint32_t>(batch.observation.size())});
+  if (entry->first.has_cost) WriteCost(batch.cost, writer);
   if (batch.observation.empty()) return;
   Bytes compressed;
   observations_.Compress(batch.observation, compressed);
@@ -74,10 +90,7 @@ ResultBatch HeaderCodec::Read(ByteReader& reader) {
   const uint64_t length = reader.ReadVarint(kMaxBatchPayloadSize);
   Details details;
   if ((flags & kHasDetails) != 0) ReadValue(reader, {}, details);
-  BatchCost cost{.repeated_attempt_count = details.repeated_attempt_count,
-                 .restart_count = details.restart_count};
-  ReadValue(reader, {}, cost.duration_codes);
-  ReadValue(reader, {}, cost.peak_memory_mebibytes);
+  BatchCost cost = source.has_cost ? ReadCost(reader) : BatchCost();
   if (length == 0 || begin > (uint64_t{1} << 63) - length ||
       details.later_units.size() > kMaxBatchPayloadSize || source.host.size() > kMaxHostSize) {
     throw Error(ErrorCode::kProtocol, "malformed frame: invalid unit range or host");

@@ -26,8 +26,9 @@ class HeaderCodec {
     std::string host;
     uint64_t generation = 0;
     uint32_t context_id = 0;
+    bool has_cost = false;
     auto operator<=>(const Source&) const = default;
-    METACOMM_FIELDS(type_id, site, rank, incarnation, host, generation, context_id)
+    METACOMM_FIELDS(type_id, site, rank, incarnation, host, generation, context_id, has_cost)
   };
 
   void ClearIfFull();
