@@ -268,3 +268,28 @@ results behind it were computed again (1,263 executions, limit 1,239). A path ge
 prompt. Granting that from the first contact fails `CopyTest.TricklingLinkIsBypassed`, since a link that is slow from the
 start looks the same. Granting it after the first saved result changed nothing in 18 modelled variants of the case, and put
 4 more of the sweep's 2,000 shapes below 80%. Neither was adopted.
+
+## A bounded stall
+
+The wait that doubled with each remaining unit was 60 days for 20 bad rows. Now that side effects are observed, the two
+cases separate: a canary that fails shows an outage, which waits for `stall_timeout` and fails nothing, and a job without
+a canary waits 10 s plus its round's age. The run's age would make each bad last unit of a calibration cost 10 minutes.
+
+The names changed too: a control unit is a canary, a probe a health check, a suspect worker one with an open circuit
+breaker, and evidence is confirmation. The goal of 200 fewer lines was missed; the code is about as long as before.
+
+| Simplification | Result |
+|---|---|
+| One switch for the job, which stays off until the next success, in place of counts of trusted workers for each site | Kept |
+| No ranking of sites for a last attempt | 2 of 3 good units failed with two broken sites. Two ranks are enough, in place of three |
+| Only canaries that a site has run itself | Not built: a resume during an outage would fail its last units |
+| Only canaries from the master | Not built: it cannot make an earlier round's inputs, so an outage at a round's start would fail the round |
+| Count every failure, and refund after a failed canary | Not built: `max_attempts = 1` still needs the same worker's success |
+
+## Computing ahead
+
+The window of results was two response times, so a link at 5% of its rate, or a log that stalled, idled a site that a cut
+would not have. It is now also what the link carries in half the time to the round's end. On real processes, 100 workers
+started 998 and 994 of 1,000 possible units in 20 s of those faults. The price is a backlog in the spools of a site whose
+link is always its limit. On 600 shapes, this and the predictor together left the median at 99.9%, and the 10th
+percentile went from 86.6% to 86.4%.

@@ -79,6 +79,7 @@ int main(int argument_count, char** arguments) {
   std::string member_path, regime_name;
   double sigma = 1, explained_share = 0.9;
   uint64_t seed_count = 5;
+  uint32_t worker_count = 0;
   bool keeps_id_order = false;
   application.add_option("--members", member_path, "CSV file of parameters and, last, seconds")
       ->check(CLI::ExistingFile);
@@ -87,11 +88,14 @@ int main(int argument_count, char** arguments) {
                          "Without --members: the share of its square that the inputs explain");
   application.add_option("--regime", regime_name, "By default, all but `lab`");
   application.add_option("--seed-count", seed_count)->check(CLI::PositiveNumber);
+  application.add_option("--worker-count", worker_count, "In place of each regime's own")
+      ->check(CLI::Range(4, 1'000'000));
   application.add_flag("--id-order", keeps_id_order);
   CLI11_PARSE(application, argument_count, arguments);
   const std::vector<Member> members =
       member_path.empty() ? DrawMembers(0, 2'000'000, sigma, explained_share) : ReadMembers(member_path);
-  for (const Regime& regime : kRegimes) {
+  for (Regime regime : kRegimes) {
+    if (worker_count > 0) regime.worker_count = worker_count;
     if (regime_name.empty() ? regime.name != "lab" : regime.name == regime_name)
       RunRegime(regime, members, seed_count, keeps_id_order);
   }

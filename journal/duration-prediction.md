@@ -1,0 +1,65 @@
+# Predicting durations
+
+docs/internals/scheduling.md has the rules, and docs/performance.md the current figures.
+
+## Problem
+
+Real members differ tenfold, and the scheduler knew only a mean. With 15 members per worker, id order reached 75% to 84% of
+max(work / capacity, longest unit), and in rounds 65% to 76%. The sweep had hidden that, because it compared unequal units
+with a schedule in id order. Any member beyond 1.33 means looked hung and was copied.
+
+## Method
+
+`skew_sweep` runs 192 or 200 workers at three sites in the scheduling model; the figures are medians of five seeds. ANUGA
+and MODFLOW 6 are 2,000 measured members each, and the constants were chosen with them and with log-normal times. The third
+set was measured afterwards and changed nothing: 600 solutions of Richards' equation with SciPy's BDF, with sigma 1.3 and a
+longest member of 36 means.
+
+## Each decision by itself
+
+| Order: share of the limit in id order, and with predictions | ANUGA | MODFLOW 6 | Richards | Sigma 1, 90% explained | Nothing explained |
+|---|---|---|---|---|---|
+| 15 per worker | 83.8%, 98.5% | 75.5%, 96.0% | 76.7%, 95.9% | 67.5%, 97.9% | 70.8%, 70.8% |
+| The same, half of the workers half as fast | 83.8%, 98.3% | 74.6%, 89.6% | 45.3%, 49.0% | 62.0%, 92.9% | 55.6%, 55.6% |
+| 8 rounds of 5 per worker | 65.4%, 96.4% | 75.9%, 98.2% | 96.0%, 99.9% | 90.3%, 99.8% | 90.7%, 90.7% |
+| The same, half as fast | 60.8%, 89.4% | 53.0%, 75.7% | 84.9%, 91.2% | 82.8%, 99.8% | 60.1%, 60.1% |
+
+| Rule, disabled alone | Regime | Without | With |
+|---|---|---|---|
+| Admission | ANUGA in allocations of 12 means | 93.7%, and 5.5% of the work repeated | 98.4%, and 0.1% |
+| Copies: late only beyond the longest unit so far | ANUGA, one per worker | 21.7% repeated | 0.1% |
+| | Nothing explained, 15 per worker | 10.6% repeated | 0.0% |
+| Copies: a long unit at a slow site, at once | Sigma 1, a slow site | 67.2% | 92.9% |
+| | ANUGA in rounds, a slow site | 85.6%, and 0.6% repeated | 89.4%, and 3.5% |
+| A round waits for its preview | ANUGA in rounds | 93.8% | 96.4% |
+| Long units avoid a slow site | ANUGA in rounds, a slow site | 89.0%, and 3.7% repeated | 89.4%, and 3.5% |
+
+The last rule gains almost nothing beside the copies. It stays because units with side effects get no copies.
+
+## What did not work
+
+- **A fixed threshold for using the predictor.** With 16 samples and three regressions, chance passed a 10% reduction of
+  the error, and unpredictable units were reordered. The margin now shrinks with the square root of the samples.
+- **Late means longer than any unit so far.** In a first wave the longest units end last, and the gaps between them are
+  wide: one unit per worker still repeated 5% to 29% of the work. One more standard error, and no trust in predictions before two
+  waves have ended, gave 0% to 2%. The worst seed still has 28%, for copies of the one longest unit.
+- **A wider margin for the slow site,** which we took for the cause of the 67%. It changed nothing there, and cost rounds 5
+  points. Only a copy helped, so the longest unit probably starts there before the predictions are good.
+- **Copying that unit only for a gain of 1.5 against the other work** missed it again at a site three times as slow (66%
+  against 87%). The factor is 1.2 against the other work, and 1.5 against its own copy.
+- **Previews of inputs without numbers** were repeated at every plan. The directives that followed kept a declined recall from
+  being sent again, and 1 of 600 random fault seeds never ended.
+
+Sending the regression to the sites was not tried: a dispatcher would have to parse inputs that may be on its disk.
+
+## What is left
+
+A slow site still costs much when one unit is as long as the job, or the error is large. Starting long units early splits
+the sets of unit ids into many ranges, so plans and reports become rarer with their number. `preflight` runs one unit per
+site, which is too few to learn from.
+
+## A prefix
+
+Sites took their advance in sixteenths of the whole, so with equal units each worked on a distant block. Making the sites
+advance in step would let one that is limited by its storage hold back the others' autonomy. Instead a lease skips as many
+ids as the other sites will run before it starts. Leases are made before speeds are known, so unequal sites still drift apart.
