@@ -84,7 +84,7 @@ TEST(FailureTest, StallTimesOutAndFailsNothing) {
     JobModel model(shape, options);
     model.RunUntil(105);
     EXPECT_FALSE(model.scheduler().HasStallTimedOut());
-    model.RunUntil(115);
+    model.RunUntil(is_cut ? 1000 : 115);
     EXPECT_NE(model.scheduler().HasStallTimedOut(), is_cut);
     EXPECT_THAT(model.failures, testing::IsEmpty());
   }
@@ -335,7 +335,10 @@ TEST(FailureTest, SingleAttemptDoesNotWaitForAWorkerThatHasLeft) {
 
 // Any few units, broken workers and outage of fast failures: exactly the bad units fail.
 TEST(FailureTest, OnlyBadUnitsFailUnderRandomFaults) {
-  for (uint64_t seed = 0; seed < 500; ++seed) {
+  RangeSet seeds(0, 500);
+  // These have found bugs.
+  for (const uint64_t seed : {602, 1708}) seeds.Insert(seed);
+  seeds.ForEach([](uint64_t seed) {
     EventQueue random(seed);
     std::vector<SiteShape> sites = MakeThreeSites(1 + random.Draw(6));
     sites.resize(1 + random.Draw(3));
@@ -368,7 +371,7 @@ TEST(FailureTest, OnlyBadUnitsFailUnderRandomFaults) {
          }});
     EXPECT_TRUE(model.RunUntil(1000)) << "seed " << seed;
     EXPECT_TRUE(model.log.failed_units == bad_units) << "seed " << seed << ", max_attempts " << max_attempts;
-  }
+  });
 }
 
 TEST(FailureTest, WorkersRecoverAlthoughTheCanaryKeepsFailing) {
