@@ -286,6 +286,10 @@ breaker, and evidence is confirmation. The goal of 200 fewer lines was missed; t
 | Only canaries from the master | Not built: it cannot make an earlier round's inputs, so an outage at a round's start would fail the round |
 | Count every failure, and refund after a failed canary | Not built: `max_attempts = 1` still needs the same worker's success |
 
+Of 10,000 seeds of the test with random faults, two failed a good unit. In one, an outage took a unit's last but one loss,
+so a failed health check now withdraws a loss. The other is the flaw noted above, a worker that idles until the outage is
+over; its success now confirms less too. None of 20,000 seeds fails.
+
 ## Computing ahead
 
 The window of results was two response times, so a link at 5% of its rate, or a log that stalled, idled a site that a cut

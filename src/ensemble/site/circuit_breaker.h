@@ -27,6 +27,11 @@ struct CircuitBreaker {
     const bool was_false_alarm = IsOpen() && failed_check_count == 0;
     if (failure_score > 0) *this = {.threshold = threshold * (was_false_alarm ? 2 * kBreakerThreshold : 1)};
   }
+  // A success may no longer show that the worker was healthy at those failures.
+  void DowngradeFailures() {
+    for (auto& [unit_id, kind] : unconfirmed_failures)
+      kind = kind == FailureKind::kFailure ? FailureKind::kLoss : FailureKind::kNone;
+  }
   void RecordFailedCheck(const SchedulerTimings& timings, TimePoint now) {
     failure_score = std::max(failure_score, threshold);
     next_check_time = now + std::min(timings.report_interval * (1 << std::min(failed_check_count++, 16U)),

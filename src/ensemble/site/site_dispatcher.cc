@@ -278,6 +278,9 @@ void SiteDispatcher::AssignUnits(Worker& worker, const RangeSet& units, bool is_
     if (std::exchange(worker.is_running_canary, false)) state_.SetCanary(std::nullopt);
     return state_.SetState(state_.GetWaitingUnits().Subtract(state_.inputs().units()), kReturning);
   }
+  // An outage may have ended while the worker was idle.
+  if (worker.units.empty() && now - worker.start_time > timings_.restart_time)
+    worker.breaker->DowngradeFailures();
   if (worker.units.empty()) pool_.SetStartTime(worker, now);
   worker.requested_count = 0;
   worker.units.Insert(units);

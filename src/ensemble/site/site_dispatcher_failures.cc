@@ -167,10 +167,7 @@ void SiteDispatcher::RecordFailedCheck(Worker& worker, ReturnReason reason, Time
   LogMessage(
       fmt::format("rank {} on host {} is quarantined: {}", worker.id.rank, worker.host, breaker.reason));
   // The fault may have hit other workers too, and be over by their next execution.
-  for (auto& [rank, other] : pool_.breakers()) {
-    for (auto& [unit_id, kind] : other.unconfirmed_failures)
-      kind = kind == FailureKind::kFailure ? FailureKind::kLoss : FailureKind::kNone;
-  }
+  for (auto& [rank, other] : pool_.breakers()) other.DowngradeFailures();
 }
 
 void SiteDispatcher::CountFailure(uint64_t unit_id, FailureKind kind) {
