@@ -53,6 +53,7 @@ void HolderAgent::HandleTimer() {
     leadership_.SetCommittedEnd(*end);
   leadership_.AdvanceTime(now());
   if (!HasStopped()) leadership_.outcome() ? EndRun() : RunProcess();
+  report_time_ = now();
   hosts_.SendReport(leadership_.report());
 }
 
@@ -135,6 +136,12 @@ HolderHosts::HolderHosts(World& world)
   world.log_cluster.replication_options.has_takeover = true;
   GetDirectory(kOriginHolder).CreateLatestMarker();
   RunLog();
+}
+
+HolderHosts::~HolderHosts() {
+  for (const Host& host : hosts_) {
+    if (host.agent != nullptr && host.agent->is_alive()) host.agent->Kill(false);
+  }
 }
 
 size_t HolderHosts::GetLogNode(HolderIndex index) {
@@ -244,6 +251,7 @@ void HolderHosts::CheckCurrentCopies() {
   const CommitPoint& point = std::prev(next)->second;
   for (const Host& host : hosts_) {
     if (host.agent == nullptr || !host.agent->IsRunning() || host.agent->HasStopped()) continue;
+    if (now - host.agent->report_time() > 1s) continue;  // Readers check the age of its status.
     const HolderReport& report = host.agent->leadership().report();
     REQUIRE(!report.is_current || report.GetLogEnd() >= std::pair(point.epoch, point.position),
             "holder {} takes its log for current, but lacks position {} of epoch {}", report.index,

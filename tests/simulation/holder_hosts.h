@@ -19,6 +19,7 @@ class HolderAgent : public Process {
 
   const Leadership& leadership() const { return leadership_; }
   MasterProcess* master() const { return stage_ == Stage::kMaster ? master_ : nullptr; }
+  TimePoint report_time() const { return report_time_; }
   bool HasStopped() const { return leadership_.report().phase == HolderPhase::kStopping; }
 
  private:
@@ -47,6 +48,7 @@ class HolderAgent : public Process {
   Leadership leadership_;
   Stage stage_ = Stage::kIdle;
   TimePoint stage_end_time_;
+  TimePoint report_time_;
   MasterProcess* master_ = nullptr;
   uint8_t commit_count_ = 0;
   RunEnd end_;
@@ -62,6 +64,8 @@ class HolderHosts {
   };
 
   explicit HolderHosts(World& world);
+  // Ends the agents, which refer to this object.
+  ~HolderHosts();
 
   // Replaces the agents of all hosts that are up, as `metacomm run` does.
   void Launch();

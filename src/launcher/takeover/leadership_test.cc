@@ -42,11 +42,11 @@ class LeadershipTest : public testing::Test {
 
   void RunHolder(HolderIndex index) {
     Holder& holder = holders_[index];
+    holder.master_age += Leadership::kReportInterval;
     if (!holder.leadership->IsMaster()) {
       holder.commit_count = 0;
       holder.master_age = 0s;
-    } else if ((holder.master_age += Leadership::kReportInterval) > holder.start_duration &&
-               holder.can_commit) {
+    } else if (holder.master_age > holder.start_duration && holder.can_commit) {
       holder.commit_count = holder.commit_count % 255 + 1;
     }
     holder.leadership->SetProcessState(holder.memory, holder.commit_count, false);

@@ -252,10 +252,10 @@ std::string LogMaster::DescribeWait() const {
                                            : fmt::format("replica {}", index - 1));
     if (replicator_.IsFollowerDiskFull(index)) return DescribeFullDisk(names.back());
   }
-  const std::string advice =
-      NeedsRecovery() ? "most copies of the result log are empty, so saved results may be lost; restore "
-                        "them, or run `metacomm recover` and start the job again to go on without them"
-                      : "";
+  std::string advice = NeedsRecovery()
+                           ? "most copies of the result log are empty, so saved results may be lost; restore "
+                             "them, or run `metacomm recover` and start the job again to go on without them"
+                           : "";
   if (names.empty()) return advice;
   return fmt::format("the result log is waiting for {}{}{}{}", fmt::join(names, " and "),
                      IsReady() ? "" : ", which may have the only copy of saved results",

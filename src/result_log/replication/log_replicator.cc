@@ -181,6 +181,7 @@ void LogReplicator::Advance() {
   if (!is_ready_ && store_.commit_point().epoch == epoch_ && (is_verified_ || !options_.accept_loss)) {
     store_.directory().RemoveLatestMarker();
     is_ready_ = has_new_commands_ = true;
+    is_unproven_ = false;
   }
   AppendCommands();
 }

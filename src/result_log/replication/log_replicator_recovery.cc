@@ -14,17 +14,20 @@ bool ContainsAllCommits(const LogHistory& history, const std::vector<LogSummary>
 }
 
 // The highest (epoch, position) has every saved record, unless it ends at damage. So logs with every known
-// commit point come first. If none has them all, saved records will be lost, and the longest log loses least.
+// commit point come first. If intact logs have different ones, saved records will be lost, and the longest
+// log loses least.
 const LogSummary& SelectLatestLog(const std::vector<LogSummary>& summaries) {
-  return *std::max_element(summaries.begin(), summaries.end(),
-                           [&](const LogSummary& left, const LogSummary& right) {
-                             const bool is_left_complete = ContainsAllCommits(left.history, summaries);
-                             const bool is_right_complete = ContainsAllCommits(right.history, summaries);
-                             if (is_left_complete != is_right_complete) return is_right_complete;
-                             if (!is_left_complete && left.GetSavedSize() != right.GetSavedSize())
-                               return left.GetSavedSize() < right.GetSavedSize();
-                             return left.history.IsBehind(right.history);
-                           });
+  const bool has_damage = std::ranges::any_of(
+      summaries, [](const LogSummary& summary) { return !summary.history.Contains(summary.commit); });
+  return *std::max_element(
+      summaries.begin(), summaries.end(), [&](const LogSummary& left, const LogSummary& right) {
+        const bool is_left_complete = ContainsAllCommits(left.history, summaries);
+        const bool is_right_complete = ContainsAllCommits(right.history, summaries);
+        if (is_left_complete != is_right_complete) return is_right_complete;
+        if (!is_left_complete && !has_damage && left.GetSavedSize() != right.GetSavedSize())
+          return left.GetSavedSize() < right.GetSavedSize();
+        return left.history.IsBehind(right.history);
+      });
 }
 
 }  // namespace

@@ -105,6 +105,12 @@ TEST_F(LogReplicatorTest, MasterOutlivesTheRebootOfBothReplicas) {
   for (const size_t node : {size_t{0}, size_t{1}, kMaster}) ExpectUnits({0, 110}, node);
 }
 
+TEST_F(LogReplicatorTest, FirstMasterOutlivesTheLossOfBothReplicasDisks) {
+  for (const size_t node : {0, 1}) EraseDisk(node);
+  for (const size_t node : {0, 1}) RestartReplica(node);
+  EXPECT_TRUE(SaveUnits(100, 110));
+}
+
 TEST_F(LogReplicatorTest, ReadersSeeNoUncommittedRecordWhileNoMasterRuns) {
   cluster_.GetNode(0).is_paused = cluster_.GetNode(1).is_paused = true;
   ASSERT_FALSE(SaveUnits(100, 110));

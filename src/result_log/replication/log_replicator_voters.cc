@@ -72,7 +72,7 @@ bool LogReplicator::MayBeOutvotedByEmptyDisks(const HolderSet& holder_set) const
   if (is_never_committed) return !has_latest_marker_ && !HaveAllAnswered(false);
   const auto has_empty_majority = [&](const HolderTokens& voters) {
     const size_t empty_count = std::ranges::count_if(voters, [&](const auto& voter) {
-      if (voter.first == own_index_) return has_started_empty_;
+      if (voter.first == own_index_) return is_unproven_;
       const auto follower = followers_.find(voter.first);
       return follower != followers_.end() && follower->second.summary && follower->second.summary->IsEmpty();
     });
@@ -83,8 +83,8 @@ bool LogReplicator::MayBeOutvotedByEmptyDisks(const HolderSet& holder_set) const
     return false;
   }
   // Only then can no other master have run since this disk's.
-  const bool is_latest = !has_started_empty_ && (is_ready_ || has_latest_marker_ || !options_.has_takeover ||
-                                                 store_.state().steering.end);
+  const bool is_latest = !is_unproven_ && (is_ready_ || has_latest_marker_ || !options_.has_takeover ||
+                                           store_.state().steering.end);
   return !is_latest || !HaveAllAnswered(false);
 }
 
