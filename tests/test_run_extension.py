@@ -157,7 +157,7 @@ def test_slurm_site_gets_another_allocation(workspace, program):
 
 
 def test_table_run_gets_a_site_with_its_own_program(workspace):
-    script = '#!/bin/sh\ncd "{0}"\necho $1 >> started\n'
+    script = '#!/bin/sh\ncd "{0}"\necho $1 >> started\necho $1 >> started-{1}\n'
     script += "while [ -e hold-0 -a ! -e release-$1 ]; do sleep 0.05; done\nprintf {1}$1\n"
     for name in ("first", "second"):
         workspace.write_file(name, script.format(workspace.directory, name), 0o755)
@@ -185,4 +185,6 @@ def test_table_run_gets_a_site_with_its_own_program(workspace):
         job.wait_for_exit()
     outputs = {row["stdout"] for row in jobs[0].export_rows()}
     assert {f"first{first_id}", f"second{second_id}"} <= outputs
-    assert started_path.read_text().split().count(first_id) == 1
+    # The added site repeats the first member once, for the comparison of its program's results.
+    for name in ("first", "second"):
+        assert (workspace.directory / f"started-{name}").read_text().split().count(first_id) == 1
