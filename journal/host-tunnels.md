@@ -88,6 +88,7 @@ Seconds of the whole process tree, verification included, in alternating runs on
 | `tiny --scale 0.05`, before the change below | 42-44 | 51-60 | 82-95 |
 | The same after it, at a load of 100 | | 46-47 | 53-58 |
 | `dispatch --scale 0.15` | | 19-22 | 26-27 |
+| `ingest-20kb --scale 0.1` on tmpfs | | 16-17 | 14-16 |
 
 The goal, less than 0.1.0, is missed. The measurement of each unit's peak memory opened two files 20 times a second, each through
 the observer; it now does so only after a page fault. In `dispatch`, the profile shows the rest in the worker's work for each
