@@ -1,5 +1,6 @@
 """Checks the source layout against docs/architecture.md."""
 
+import ast
 import graphlib
 import re
 
@@ -56,3 +57,14 @@ def test_subdirectories_of_the_launcher_have_no_cycle():
         included = set(re.findall(r'^#include "launcher/(\w+)/', path.read_text(), re.MULTILINE))
         sorter.add(path.parent.name, *(included - {path.parent.name}))
     assert set(sorter.static_order()) == {path.name for path in SOURCE_DIRECTORY.glob("src/launcher/*/")}
+
+
+def test_python_package_has_no_import_cycle():
+    root, imports = SOURCE_DIRECTORY / "python/metacomm", {}
+    for path in root.rglob("*.py"):
+        imports[path] = set()
+        for node in ast.walk(ast.parse(path.read_text())):
+            if isinstance(node, ast.ImportFrom) and node.level > 0:
+                for name in [node.module] if node.module else [alias.name for alias in node.names]:
+                    imports[path].add(path.parents[node.level - 1] / (name.replace(".", "/") + ".py"))
+    graphlib.TopologicalSorter(imports).prepare()

@@ -32,6 +32,8 @@ CLOSING_POLL_SECONDS = 0.005
 # Two calls for each worker may run, and as many as have ended within this time. Others can be cancelled.
 WINDOW_SECONDS = 0.25
 MAX_BATCH_COUNT = 4096
+# A record of the log has up to 256 MiB, with other calls.
+MAX_CALL_SIZE = 250 << 20
 
 
 class CallKind(enum.IntEnum):
@@ -93,6 +95,12 @@ class Dispatcher:
 
     def add_call(self, future: Any, function: PackedFunction, rows: Any, kind: CallKind) -> None:
         """`rows` is the pickled arguments of a submitted call, and otherwise a Column."""
+        row_size = len(rows) if kind == CallKind.SUBMITTED else len(rows.data) // rows.row_count
+        if row_size + len(function.data) > MAX_CALL_SIZE:
+            raise ValueError(
+                f"the function has {len(function.data)} bytes and its arguments {row_size}; the limit is "
+                f"{MAX_CALL_SIZE} in all, so let the function read its data from a file"
+            )
         if not self.client:
             self.start_thread(
                 function, make_argument_column([rows]) if kind == CallKind.SUBMITTED else rows, kind
@@ -156,6 +164,8 @@ class Dispatcher:
             try:
                 if self.stop_events:
                     self.is_stopped = True
+                    while self.pass_new_calls():
+                        pass
                     raise StoppedError("the job was interrupted")
                 self.exchange_calls(is_closing, is_running)
             except Exception as error:

@@ -1,6 +1,7 @@
 """metacomm.Pool as a concurrent.futures.Executor."""
 
 import json
+import signal
 
 import pytest
 from harness import Job
@@ -88,6 +89,8 @@ def test_futures_follow_the_contract_of_an_executor(run_script):
                 future.add_done_callback(called_back.append)
             results = [future.result() for future in concurrent.futures.as_completed(futures)]
             assert sorted(results) == [*range(5)]
+            with pytest.raises(ValueError, match="the limit is"):
+                pool.submit(len, bytes(251 << 20))
             last_future = pool.submit(time.sleep, 0.2)
         assert set(called_back) == set(futures) and last_future.result(0) is None
         with pytest.raises(RuntimeError, match="after shutdown"):
@@ -226,3 +229,14 @@ def test_long_call_starts_before_its_turn(workspace, run_script, call):
             {call}
     """)
     assert (workspace.directory / "starts").read_text().split().index("110") < 95
+
+
+def test_interrupt_stops_the_job_with_many_submitted_calls(workspace, run_script):
+    script = """
+        with metacomm.Pool(output="output", workers=1) as pool:
+            pool.submit(abs, 1).result()
+            futures = [pool.submit(time.sleep, 600) for _ in range(10000)]
+            raise KeyboardInterrupt
+    """
+    run_script(script, expected_status=-signal.SIGINT)
+    assert read_status(workspace)[0] == "interrupted"
