@@ -112,10 +112,10 @@ def kill_workers(pool: metacomm.Pool, interval: float, has_ended: threading.Even
 
 
 def measure_optimizer(executor: Any, options: argparse.Namespace) -> dict[str, float]:
-    """Each result starts one call. Reports the workers' time in saved calls, until the last one starts."""
+    """Each result starts one call. Reports the workers' time in saved calls, until the last submission."""
     generator, count = random.Random(options.seed), options.count or 20 * options.workers
     durations = [generator.lognormvariate(math.log(options.seconds), 1) for _ in range(count)]
-    has_ended, intervals = threading.Event(), []
+    has_ended, intervals, submission_times = threading.Event(), [], []
     if options.kill_interval:
         threading.Thread(target=kill_workers, args=(executor, options.kill_interval, has_ended)).start()
     all_ended = threading.Semaphore(0)
@@ -124,17 +124,20 @@ def measure_optimizer(executor: Any, options: argparse.Namespace) -> dict[str, f
         if future:
             intervals.append(future.result())
             all_ended.release()
-        with contextlib.suppress(IndexError):
-            executor.submit(sleep_for, durations.pop()).add_done_callback(submit_next)
+        try:
+            seconds = durations.pop()
+        except IndexError:
+            return has_ended.set()
+        submission_times.append(time.time())
+        executor.submit(sleep_for, seconds).add_done_callback(submit_next)
 
     for _ in range(options.concurrent or options.workers):
         submit_next()
     for _ in range(count):
         all_ended.acquire()
-    has_ended.set()
-    first_start, last_start = min(intervals)[0], max(intervals)[0]
-    busy_seconds = sum(min(end, last_start) - start for start, end in intervals)
-    return {"busy_share": busy_seconds / options.workers / (last_start - first_start)}
+    begin_time, end_time = submission_times[0], submission_times[-1]
+    busy_seconds = sum(min(end, end_time) - start for start, end in intervals if start < end_time)
+    return {"busy_share": busy_seconds / options.workers / (end_time - begin_time)}
 
 
 def measure_optuna(executor: Any, options: argparse.Namespace) -> dict[str, float]:

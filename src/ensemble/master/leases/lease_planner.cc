@@ -166,8 +166,7 @@ UnitCosts LeasePlanner::EstimateCosts(SiteIndex site) const {
           max_seconds,
           &predictor_.index(),
           DescribeDurations(site),
-          predictor_.sample_count() < 2 * worker_count,
-          adds_units_};
+          predictor_.sample_count() < 2 * worker_count};
 }
 
 // Returns the sites in the order in which they would save one more unit.

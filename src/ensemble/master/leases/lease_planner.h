@@ -34,7 +34,6 @@ class LeasePlanner {
   std::vector<SitePlan> PlanLeases(RangeSet unleased_units, const RangeSet& noncopyable_units,
                                    Duration autonomy, TimePoint now);
   UnitCosts EstimateCosts(SiteIndex site) const;
-  void RecordAddition() { adds_units_ = true; }
   // As of the latest plan.
   DurationDirective DescribeDurations(SiteIndex site) const;
   // Likewise, if the units that have not started take `work_factor` times as long as predicted.
@@ -87,7 +86,6 @@ class LeasePlanner {
   Duration input_production_time_ = Duration::max();  // Per unit.
   std::vector<CopyGroup> copy_groups_;
   double window_scale_ = 1, finish_seconds_ = 0;
-  bool adds_units_ = false;
   // For the units that have not started, with their predicted durations; and for those that have.
   double work_seconds_ = INFINITY, drain_seconds_ = 0;
   std::vector<double> max_unit_seconds_;  // As in DurationDirective, by site.

@@ -403,7 +403,6 @@ TimePoint LeaseScheduler::ScheduleUnits(TimePoint now) {
     // While it replays earlier rounds, the sites hold units whose inputs the program cannot make yet.
     RangeSet excluded_units(open_unit_count_, UINT64_MAX);
     excluded_units.Insert(attempts_.deferred_units());
-    if (log_.addition_position != 0) planner_.RecordAddition();
     const bool copies_late_units = !has_side_effects_ && !AreWorkersReserved();
     for (const SiteRecord& site : sites_) {
       if (!copies_late_units && site.contact == SiteContact::kConnected)

@@ -46,10 +46,7 @@ SiteForecast::SiteForecast(const SiteRecord& site, const UnitCosts& costs, const
   std::vector<double> ready_seconds;
   ready_seconds.reserve(load.usable_count);
   for (const auto& [id, execution] : site.executions) {
-    // An added unit that waited for an overdue one would leave a worker at another site idle meanwhile.
-    const double overdue_seconds = costs.adds_units ? -PredictRemainingSeconds(execution) : 0;
-    ready_seconds.push_back(
-        std::max(EstimateRemainingTime(execution, false), overdue_seconds > 0 ? unit_seconds_ : 0));
+    ready_seconds.push_back(EstimateRemainingTime(execution, false));
     drain_seconds_ = std::max(drain_seconds_, EstimateRemainingTime(execution, true));
   }
   drain_seconds_ = std::max(drain_seconds_, result_delay_);

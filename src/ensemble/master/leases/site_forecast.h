@@ -12,7 +12,6 @@ struct UnitCosts {
   const DurationIndex* predictions = nullptr;
   DurationDirective durations;
   bool is_first_wave = false;  // Mostly short units have ended, so long ones are predicted too short.
-  bool adds_units = false;     // The job has a few unstarted units at a time, and workers wait for them.
 
   std::optional<double> PredictSeconds(const RangeSet& units) const;
 };
