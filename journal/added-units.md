@@ -1,0 +1,60 @@
+# Units are added in the order of the log, and a Pool's calls are log records
+
+## Problem
+
+A round waits for its slowest unit. With lognormal durations (sigma 1) on 64 workers, an optimizer that called `Pool.map`
+with 64 or 256 items kept 13% or 36% of the workers busy. `Pool.map` also held a lock, so Optuna's 16 threads ran one at a
+time: 59 s for 96 trials.
+
+## What depends on what
+
+A retry must discard the units that were planned from the retried outcome. Three ways to know them, compared on paper:
+
+1. **A round for each addition.** It needs no new concept, but a million additions make a million round ends in the job
+   record and in every checkpoint, and input hashes do not merge across rounds.
+2. **The unit count at the position of the outcome.** It is nearly exact, but needs the index or a scan of the log.
+3. **Every unit after the retried one,** or after its round. Unit *u* was added before any later unit, so what remains is
+   closed under dependency. The state is one range. It discards about one unit per worker more than option 2. Chosen.
+
+A seeded simulation of masters that move, retries and revisions checks that every master adds the same units (`master_callbacks_test.cc`).
+
+## How calls reach the master
+
+Files that agents mirror, as in 0.2.0, need a scan and a sync for each call, and could be lost while their round was in the log;
+the client had to verify input hashes for that case. Now the script dials the master, and the calls are the inputs of addition
+records. The script still reads outcomes from its own copy of the log, so a repeated script needs no job, and there is one path
+for first runs and replays. Matching by content makes a resend after a takeover idempotent without any exchange of ids.
+
+`cancel()` must mean that the call never runs, but sites lease far ahead. Holding calls back in the script would lose them with
+its host. So all calls are logged at once, and the script releases two per worker, plus those that have ended in the last 0.25 s.
+The price is that a cut site has few submitted calls in advance.
+
+Leasing a call before its record is committed would save one sync. A lost record could then give its id to another call, so every
+master would have to begin a generation, which sends the shared input to each site again. Not done: the round trip is 2.3 ms without it.
+
+## What each change gained
+
+`benchmarks.executor`, with as many calls submitted as there are workers. The machine was loaded unless it says idle.
+
+| Change | Figure | Before | After |
+|---|---|---|---|
+| `submit` instead of rounds of 64 | Busy share, 64 workers | 13% | 92.2% |
+| No copy on a worker that has just ended a unit, and a plan when it is due instead of at the next tick (measured together) | The same | 92.2% | 99.1%; idle 99.4% |
+
+The second was a surprise: for 2 ms after each result its worker looked spare, and got a copy of whichever unit was late.
+
+A wrong guess: 640 workers at three sites first measured 64%, and overdue units, which the forecast takes to end now, seemed to
+make the nearest site queue new units. Counting them as busy changed 90.9% to 91.1%, and was removed. The benchmark was at fault:
+its window ended at the last start, which a kill in the tail delayed. What remains is mostly the round trip, for which a remote worker
+waits after each call unless more calls than workers are submitted.
+
+## The input audit
+
+A restarted master checked all inputs of each round before it planned the next: 30 s for 1,500 inputs of 20 ms. It now samples for
+2 s and checks the rest meanwhile, and the next round starts after 6 s. Sampling alone would miss changes. But a program may keep
+only its latest round's state, so a difference in an earlier round restarts the master with the old, ordered check.
+
+## Appending
+
+`--append` replaces the table and restarts only the master, which is the path of a resume. Reloading the table in place would have
+needed a second way to change the job's attributes, shared files and input version.
