@@ -10,6 +10,7 @@ import psutil
 import pytest
 from harness import Job, wait_until
 from launcher_support import assign_ports, finish_job, hold_unit, wait_for_workers
+from simulated_hosts import stop_processes
 
 UNIT_COUNT = 40
 
@@ -273,9 +274,7 @@ def test_second_host_takes_over_from_a_frozen_one_which_then_writes_nothing(
     hold_path = hold_unit(workspace)
     first_job = start_on_host(1)
     first_job.wait_for_saved_count(UNIT_COUNT // 2)
-    frozen_processes = workspace.find_live_processes()
-    for process in frozen_processes:
-        process.suspend()
+    frozen_processes = stop_processes(workspace.find_live_processes)
     start_time = time.monotonic()
     second_job = start_on_host(2)
     finish_job(second_job, hold_path)

@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 import psutil
-from harness import TEST_ID_VARIABLE, wait_until
+from harness import TEST_ID_VARIABLE, wait_until, wait_until_stopped
 
 from history.record import record_event
 
@@ -172,7 +172,7 @@ class FaultInjector:
         if process.pid in self._paused_pids or (is_log and not self._has_log_recovered()):
             return
         process.suspend()
-        wait_until(lambda: process.status() in (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE))
+        wait_until_stopped(process.pid)
         if fault["action"] == "damaged_disk":
             self._damage_log(directory)
             self._record_fault(fault)

@@ -5,7 +5,6 @@ processes of the holders are killed while the replicas are frozen, so the master
 were never acknowledged.
 """
 
-import contextlib
 import random
 import shutil
 import time
@@ -51,20 +50,18 @@ class TakeoverScenario:
     def take_snapshot(self, host):
         """Returns the contents of the host's log, as at one instant."""
         self.hosts.freeze_host(host)
-        paths = self.hosts.get_output_directory(host).glob("log/*" if host == ORIGIN else "replicas/*/*")
-        snapshot = {}
-        for path in paths:
-            with contextlib.suppress(FileNotFoundError):
-                snapshot[path] = path.read_bytes()
+        directory = self.hosts.get_output_directory(host) / ("log" if host == ORIGIN else "replicas")
+        snapshot = {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
         self.hosts.thaw_host(host)
-        return snapshot
+        return directory, snapshot
 
-    def restore_snapshot(self, snapshot):
+    def restore_snapshot(self, directory, snapshot):
         """Keeps each file's inode, as a block-level rollback does."""
-        for path in next(iter(snapshot)).parent.iterdir():
-            if path not in snapshot:
+        for path in list(directory.rglob("*")):
+            if path.is_file() and path not in snapshot:
                 path.unlink()
         for path, contents in snapshot.items():
+            path.parent.mkdir(parents=True, exist_ok=True)
             path.write_bytes(contents)
 
     def wait_for_progress(self, host):
@@ -83,7 +80,7 @@ class TakeoverScenario:
             self.hosts.kill_host(host, loses_disk=fault == "empty_disk")
         self.read_logs()
         if fault == "rollback":
-            self.restore_snapshot(snapshot)
+            self.restore_snapshot(*snapshot)
         if self.generator.random() < 0.7:
             self.hosts.wait_for_status(witness, lambda status: status["master_host"] != host)
         if fault == "freeze":
