@@ -30,6 +30,25 @@ TEST(TimeLimitTest, UnitsLeaveASiteThatKillsThem) {
   EXPECT_TRUE(EndsWithin(model, 32, 120));
 }
 
+TEST(TimeLimitTest, UnitsWithSideEffectsLeaveASiteThatKillsThem) {
+  JobModel model(MakeShape({{20}, MakeRemoteSite(10)}, 60, {6}),
+                 {.get_behaviour =
+                      [](const Execution& execution) {
+                        return execution.site == 1 ? Behaviour{Ending::kKill, 5} : Behaviour{};
+                      },
+                  .has_side_effects = true});
+  EXPECT_TRUE(EndsWithin(model, 45, 150));
+}
+
+TEST(TimeLimitTest, ThirdKillIsReissuedWithoutTheMaster) {
+  JobShape shape = MakeShape({{0}, MakeRemoteSite(1)}, 1, {10});
+  shape.sites[1].kills = {{0, 1}, {0, 2}, {0, 3}};
+  shape.sites[1].cut_start = 3.05;
+  JobModel model(shape);
+  model.RunUntil(4);
+  EXPECT_EQ(model.executions.size(), 4);
+}
+
 TEST(TimeLimitTest, OtherUnitsFinishIfOneOutlastsEverySite) {
   for (const bool is_known : {true, false}) {
     JobShape shape =

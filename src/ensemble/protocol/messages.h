@@ -250,7 +250,7 @@ struct SiteReport {
   RangeSet returned_units;
   uint64_t generation = 0;    // Of the next six fields.
   RangeSet failed_units;      // An execution has failed, whether or not that counts.
-  RangeSet avoided_units;     // Returned, because another site is more likely to save them.
+  RangeSet avoided_units;     // Another site is more likely to save them. Most are returned.
   RangeSet outlasting_units;  // Returned, because they take longer than load.time_limit.
   RangeSet refused_units;
   std::string refusal_message;

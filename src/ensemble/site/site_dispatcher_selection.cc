@@ -129,9 +129,11 @@ void SiteDispatcher::RecordPreemption(const Worker& worker, uint64_t unit_id, Ti
 // A site's hosts may be too small or too short-lived for the unit. Its checkpoints stay at the site.
 void SiteDispatcher::MoveIfInterrupted(uint64_t unit_id, TimePoint now) {
   const AttemptRecord& record = state_.attempts().at(unit_id);
-  if ((record.loss_count + record.preemption_count) % kInterruptionsPerMove == 0 &&
-      record.checkpoint_progress == 0s && session_.IsMasterResponsive(now))
-    ReturnFailedUnit(unit_id);
+  const uint32_t count = record.loss_count + record.preemption_count;
+  if (count % kInterruptionsPerMove != 0 || record.checkpoint_progress > 0s) return;
+  // The first time may be chance, so the site also re-issues it: the master or the link may be about to fail.
+  session_.pending_report().avoided_units.Insert(unit_id);
+  if (count > kInterruptionsPerMove && session_.IsMasterResponsive(now)) ReturnFailedUnit(unit_id);
 }
 
 }  // namespace metacomm

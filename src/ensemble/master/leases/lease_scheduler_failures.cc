@@ -25,6 +25,16 @@ void LeaseScheduler::RecordFailures(SiteIndex index, const SiteReport& report, T
     if (&other != &site && other.load.usable_count > 0)
       common_units = common_units.Intersect(other.avoided_units);
   }
+  // Another site gets a copy of those that this one keeps, if there is one.
+  if (!has_side_effects_) {
+    RangeSet kept_units =
+        avoided_units.Subtract(common_units).Subtract(report.returned_units).Intersect({0, open_unit_count_});
+    kept_units.Erase(attempts_.deferred_units());
+    for (const SiteRecord& other : sites_) {
+      if (&other != &site) kept_units.Erase(other.leases.units());
+    }
+    unleased_units_.Insert(kept_units);
+  }
   for (SiteRecord& other : sites_) other.avoided_units.Erase(common_units);
   site.avoided_units.Insert(avoided_units);
   if (site.load.time_limit / 5 * 4 > site.outlasted_limit) site.outlasting_units = {};
