@@ -47,6 +47,9 @@ The simulator also found these faults of the new design:
 |---|---|
 | A holder whose files were removed called itself current for one more timeout. | A log that shrinks is not current. |
 | A master that was cut off after `mc_run_ensemble` called itself current while its successor served. | It commits nothing then, so it needs a voter that still follows it. |
+| After a pause, a holder took the master's last queued report for a new one. | It ignores reports for their lifetime after a pause. |
+| The first master of a run had started with an empty disk, and went on counting as empty. 59 of at most 20,000 seeds of the log's simulator stalled. | Its first commit ends that. |
+| In one more seed, a master with a damaged log fetched a replica's uncommitted tail over its own saved records. Release 0.2.0 has that code too. | It takes records only as far as the source agrees with the latest log. |
 | In the log's simulator, one emptied disk blocked a restart of the voting, because it was the only previous voter. | Previous voters that must all agree are no quorum by themselves. |
 
 ## A unit that ran three times

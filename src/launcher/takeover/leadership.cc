@@ -223,7 +223,7 @@ void Leadership::FollowMasters() {
 
 void Leadership::UpdateCurrency(const HolderReport& master) {
   // The reports that have waited during a pause are outdated.
-  if (clock_.GetTime() - resumption_time_ < 3 * kReportInterval) return;
+  if (clock_.GetTime() - resumption_time_ < kReportLifetime + 3 * kReportInterval) return;
   // A master that has finished commits nothing, so only a follower can show that it has no successor.
   const auto is_follower = [](const auto& peer) {
     return peer.second.report.is_voter && !peer.second.report.has_timed_out && !peer.second.report.IsMaster();

@@ -146,7 +146,7 @@ void LogReplicator::HandleRecords(HolderIndex index, const ReplicationMessage& m
     followers_.at(index).denied_position = message.position;
     followers_.at(index).denied_end_position = message.value;
   } else if (!is_recovered_) {
-    if (message.position == store_.state().end_position) store_.Repair(message.position, message.records);
+    if (message.position == store_.state().end_position) AdoptRecords(index, message.records);
   } else if (followers_.at(index).is_started && message.position == scrubber_.GetDamagePosition()) {
     store_.Repair(message.position, message.records);
     LogMessage(fmt::format("repaired damage in {} from holder {}",

@@ -101,6 +101,7 @@ class LogReplicator {
   HolderSet GetLatestHolderSet() const;
   void Recover();
   bool AdoptLatestLog();
+  void AdoptRecords(HolderIndex source, const SharedBytes& records);
   void BeginEpoch();
 
   // Voters (log_replicator_voters.cc).

@@ -46,6 +46,10 @@ HolderSet LogReplicator::GetLatestHolderSet() const { return SelectLatestLog(Get
 void LogReplicator::Recover() {
   const HolderSet holder_set = GetLatestHolderSet();
   if (!holder_set.IsQuorum(GetPresentHolders()) && !MayRestartVoting(holder_set)) return;
+  // The tail of a log that lacks saved records could overwrite those that follow damage on this disk.
+  if (const std::vector<LogSummary> summaries = GetSummaries();
+      !ContainsAllCommits(SelectLatestLog(summaries).history, summaries) && !HasHeardAllVoters(holder_set))
+    return;
   if (!AdoptLatestLog()) return;
   if (!ContainsAllCommits(store_.GetHistory(), GetSummaries())) {
     if (!HasHeardAllVoters(holder_set)) return;
@@ -102,6 +106,16 @@ bool LogReplicator::AdoptLatestLog() {
   }
   on_progress_();
   return false;
+}
+
+// The source may continue with a tail that the latest log lacks, which must not overwrite saved records.
+void LogReplicator::AdoptRecords(HolderIndex source, const SharedBytes& records) {
+  const std::vector<LogSummary> summaries = GetSummaries();
+  const uint64_t position = store_.state().end_position;
+  const uint64_t end_position =
+      followers_.at(source).summary.value().history.FindDivergence(SelectLatestLog(summaries).history);
+  if (end_position > position)
+    store_.Repair(position, records.Slice(0, std::min<uint64_t>(records.size(), end_position - position)));
 }
 
 void LogReplicator::BeginEpoch() {
