@@ -24,7 +24,8 @@ longest member of 36 means.
 | 8 rounds of 5 per worker | 65.4%, 96.4% | 75.9%, 98.2% | 96.0%, 99.9% | 90.3%, 99.8% | 90.7%, 90.7% |
 | The same, half as fast | 60.8%, 89.4% | 53.0%, 75.7% | 84.9%, 91.2% | 82.8%, 99.8% | 60.1%, 60.1% |
 
-With 100 members on each of 4,000 workers and sigma 1, id order reached 74.5% and predictions 99.6%, in one seed.
+With 100 members on each of 4,000 workers and sigma 1, id order reached 74.5% and predictions 99.6%, in one seed;
+96.9% if the inputs explain half of the variance.
 
 | Rule, disabled alone | Regime | Without | With |
 |---|---|---|---|

@@ -175,8 +175,8 @@ BUGS = [
     (
         "no re-issue after a death",
         "ensemble/site/site_dispatcher_failures.cc",
-        "pool_.RemoveWorker(id); ReissueUnits(units.Subtract(reassigned_units), now);",
-        "pool_.RemoveWorker(id);",
+        "ReissueUnits(units.Subtract(reassigned_units), now);",
+        "",
     ),
     (
         "a kill counts as a crash",
