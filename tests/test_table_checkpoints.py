@@ -52,7 +52,7 @@ def test_next_attempt_finds_the_latest_complete_version(workspace, pattern, seco
 def wait_for_later_polls(job):
     """Lets a second of the member's time pass, which is 20 checkpoint intervals."""
     age = job.wait_for_status(lambda status: status["running_units"])["running_units"][0]["age_seconds"]
-    job.wait_for_status(lambda status: status["running_units"][0]["age_seconds"] > age + 1)
+    job.wait_for_status(lambda status: any(unit["age_seconds"] > age + 1 for unit in status["running_units"]))
 
 
 def test_files_of_two_checkpoints_are_not_mixed(workspace):

@@ -1,5 +1,6 @@
 /* Usage: checkpoint_client UNIT_COUNT. Its units take many steps, and save a checkpoint after each. The state
-   and the result tell which unit, program version and first attempt they descend from. */
+   and the result tell which unit, program version and first attempt they descend from.
+   Units 0 and 1 do not end while the file `hold` exists. */
 #include "client_support.h"
 
 enum { kStepCount = 40, kStepMicroseconds = 15000, kCellCount = 20000 };
@@ -47,6 +48,10 @@ static int ComputeResult(uint64_t unit_id, const void* input, void* result, void
     usleep(kStepMicroseconds);
     ++summary->step;
     for (size_t index = 0; index < kCellCount; ++index) state.cells[index] += (unit_id + 1) * VERSION * index;
+    if (mc_save_checkpoint(&state, state_type) != MC_SUCCESS) abort();
+  }
+  while (unit_id < 2 && access("hold", F_OK) == 0) {
+    usleep(kStepMicroseconds);
     if (mc_save_checkpoint(&state, state_type) != MC_SUCCESS) abort();
   }
   for (size_t index = 0; index < kCellCount; ++index) summary->digest += state.cells[index];

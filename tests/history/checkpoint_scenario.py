@@ -5,7 +5,7 @@ import csv
 import random
 import shutil
 
-from checkpoint_support import list_checkpoint_files
+from checkpoint_support import list_checkpoint_files, wait_for_checkpoint
 from harness import wait_until
 
 from history.fault_injector import FaultInjector
@@ -21,6 +21,7 @@ from history.scenarios import (
 
 # As in checkpoint_client.c.
 STEP_COUNT, CELL_COUNT, UNITS_PER_SECOND = 40, 20000, 12
+HELD_UNITS = [0, 1]
 # An old disk brings back the checkpoints of units that have been saved since.
 FAULTS = WORKER_FAULTS | CUTS | GATEWAY_FAULTS | OUTAGES
 FAULTS |= {("kill", "workers"): 6, ("old_disk", "gateway"): 6, ("empty_disk", "gateway"): 1}
@@ -40,6 +41,7 @@ class CheckpointScenario:
             checkpoint_interval="40ms",
             result_tolerance=1e300,  # Results have the time of their first attempt.
         )
+        self.hold_path = workspace.write_file("hold", "")
         self.install_client(0)
         self.injector = FaultInjector(workspace, self.start_job, site_names, self.generator, REISSUE_TIMEOUT)
 
@@ -80,18 +82,19 @@ class CheckpointScenario:
         injector.job.wait_for_saved_count(1)
         injector.inject_faults(FAULTS | {(self.retry_saved_units, None): 4}, self.duration / 2)
         # Every running unit leaves a checkpoint of the first revision behind.
-        injector.job.wait_for_status(lambda status: status["running_count"] > 0)
+        wait_for_checkpoint(self.workspace)
         self.workspace.kill_live_processes()
         self.install_client(1)
         injector.job = self.start_job()
-        status = injector.job.wait_for_status(lambda status: status["revision"] == 2)
-        injector.job.wait_for_saved_count(status["saved_count"] + 1)
-        old_files = wait_until(self.read_checkpoint_files)
-        old_units = [unit["unit_id"] for unit in injector.job.get_status()["running_units"]]
+        stale_files = self.read_checkpoint_files()
+        wait_until(lambda: set(self.read_checkpoint_files().values()) - set(stale_files.values()))
+        injector.job.wait_for_status(lambda status: status["revision"] == 2)
+        old_files = self.read_checkpoint_files()
+        self.hold_path.unlink()
         injector.inject_faults(FAULTS | {(self.retry_saved_units, None): 2}, self.duration / 2)
         injector.job.wait_for_exit(timeout=300)
         # The gateways' disks return to a state with checkpoints of the units that are retried.
-        self.retry_units(old_units)
+        self.retry_units(HELD_UNITS)
         for path, content in old_files.items():
             path.parent.mkdir(exist_ok=True)
             path.write_bytes(content)
