@@ -52,6 +52,12 @@ def test_continued_result_is_no_reference_for_another_context(workspace, probe, 
     workspace.run_job(probe, configuration=configuration, environment={"MODEL_SETTING": "1"})
 
 
+def test_status_lists_a_unit_with_frequent_checkpoints(workspace, probe, hold_path):
+    job = workspace.start_job(probe, configuration=write_configuration(workspace, checkpoint_interval="10ms"))
+    job.wait_for_status(lambda status: any(unit["age_seconds"] > 1 for unit in status["running_units"]))
+    finish_job(job, hold_path)
+
+
 def test_newer_checkpoints_reset_the_count_of_kills(workspace, probe, hold_path):
     job = workspace.start_job(probe, configuration=write_configuration(workspace))
     # Without checkpoints, the 12th kill fails the unit.

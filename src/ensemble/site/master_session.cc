@@ -56,7 +56,7 @@ void MasterSession::DescribeChanges(Duration min_age, TimePoint now) {
     const auto entry = std::ranges::lower_bound(reported_executions_, worker.execution_id);
     if (entry != reported_executions_.end() && *entry == worker.execution_id) {
       is_running[entry - reported_executions_.begin()] = true;
-    } else if (now - worker.start_time >= min_age) {
+    } else if (worker.checkpoint_progress + (now - worker.start_time) >= min_age) {
       report_.executions[worker.execution_id] = {worker.units, worker.host, now - worker.start_time,
                                                  worker.checkpoint_progress};
     }
