@@ -51,6 +51,17 @@ Raven, MODFLOW 6 through FloPy and ANUGA from conda-forge, landlab under `microm
 MPICH's `mpiexec`, qemu-user, a compiler and 10,000 inputs each ran two members. After new files in the working directory and an
 emptied `~/.cache`, each appended a third, with no refusal and no repeated attempt. Their logs had 36 to 524 kB.
 
+## Cost
+
+On a loaded host, `echo` took 1.44 times the processor time of `xargs`, and 1.58 times in a UTF-8 locale, whose files add 28 stops
+to 8. On an idle virtual machine it took 1.9 and 2.6 times ([performance.md](../docs/performance.md#the-observer)), which misses the goal of 1.4.
+The tracer's own work is under half of the difference on the loaded host. The prototype's figures suggest that the rest is waking
+another core twice per stop; the further rise at 32 workers was not analysed. Not tried: `SECCOMP_RET_USER_NOTIF` with
+synchronous wake-ups (Linux 6.6), which keeps both on one core, but sees no signals or exits and would be a second method.
+
+Ten million trivial units of a C program ran at 83,000 to 87,000 per second with the observer, at 85,000 to 101,000 without it, and at
+70,000 in release 0.2.0: four workers, 8 to 15 s each, at a load of 55 to 85.
+
 ## What it did not save
 
 The source is not shorter: about 2,800 lines went, and 3,500 came. The old code compared little and kept no history, whereas the

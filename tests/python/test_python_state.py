@@ -256,10 +256,12 @@ def test_retry_of_a_finished_call_takes_effect(workspace, run_script):
 
         name = "offset"
 
-        with metacomm.Pool(output="output", workers=1) as pool:
+        with metacomm.Pool(output="output", config="job.toml") as pool:
             first = pool.map(simulate, [1, 2])
             print(first, pool.map(simulate, first))
     """
+    # The edit only marks the units that are computed again, and would otherwise need a revision.
+    workspace.write_configuration([{"name": "local", "workers": 1}], observe=False)
     workspace.write_file("offset.txt", "10")
     assert run_script(script).stdout == "[11, 12] [21, 22]\n"
     workspace.write_file("offset.txt", "100")

@@ -96,6 +96,7 @@ class FileRulesTest : public testing::Test {
  protected:
   static std::vector<std::pair<Kind, std::string>> ListFiles(const AttemptReport& report) {
     std::vector<std::pair<Kind, std::string>> files;
+    files.reserve(report.files.size());
     for (const ObservedFile& file : report.files) files.emplace_back(file.kind, file.path);
     return files;
   }

@@ -16,7 +16,7 @@ uint64_t ComputeKey(const ObservedFile& file) { return ComputeChecksum(AsBytes(f
 
 void InputFileMonitor::SetRevision(uint32_t revision) {
   if (std::exchange(revision_, revision) == revision) return;
-  sites_.clear();
+  previous_sites_ = std::exchange(sites_, {});
   entry_count_ = 0;
   has_side_effects_ = false;
   unobserved_sites_.clear();
@@ -42,10 +42,10 @@ void InputFileMonitor::ApplyRecord(const LoggedObservation& record) {
   }
 }
 
-const InputFileMonitor::Entry* InputFileMonitor::FindEntry(const std::string& site,
-                                                           const ObservedFile& file) const {
-  const auto entries = sites_.find(site);
-  if (entries == sites_.end()) return nullptr;
+const InputFileMonitor::Entry* InputFileMonitor::FindEntry(const Sites& sites, const std::string& site,
+                                                           const ObservedFile& file) {
+  const auto entries = sites.find(site);
+  if (entries == sites.end()) return nullptr;
   const auto entry = entries->second.find(ComputeKey(file));
   return entry != entries->second.end() ? &entry->second : nullptr;
 }
@@ -58,7 +58,7 @@ bool InputFileMonitor::IsLogged(const LoggedObservation& record, const ObservedF
   if (file.kind == Kind::kSideEffect) return has_side_effects_;
   if (file.kind == Kind::kUnobserved) return unobserved_sites_.contains(record.site);
   if (output_keys_.contains(ComputeKey(file))) return true;
-  const Entry* entry = file.kind != Kind::kOutput ? FindEntry(record.site, file) : nullptr;
+  const Entry* entry = file.kind != Kind::kOutput ? FindEntry(sites_, record.site, file) : nullptr;
   return entry != nullptr && entry->digest == file.digest &&
          (entry->is_of_this_start || options_.acceptance_id == 0) &&
          !(MayChange(file) && record.first_unit >= entry->unit_count);
@@ -74,10 +74,13 @@ InputFileMonitor::Comparison InputFileMonitor::AddRecord(LoggedObservation& reco
   Comparison comparison;
   for (const ObservedFile& file : record.files) {
     const uint64_t key = ComputeKey(file);
-    const Entry* entry = FindEntry(record.site, file);
+    const Entry* entry = FindEntry(sites_, record.site, file);
     if (file.kind == Kind::kListing && entry != nullptr && entry->digest != file.digest)
       changed_listing_sites_.insert(record.site);
     if (!file.is_input() || output_keys_.contains(key) || new_output_keys.contains(key)) continue;
+    // A revision that another change has begun accepts no edit after the command either.
+    if (entry == nullptr && options_.acceptance_id != 0 && !IsBeforeAcceptance(file))
+      entry = FindEntry(previous_sites_, record.site, file);
     if (entry != nullptr && (!entry->is_input || (MayChange(file) && record.first_unit >= entry->unit_count)))
       entry = nullptr;
     const uint64_t expected_digest =

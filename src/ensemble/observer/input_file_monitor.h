@@ -51,15 +51,17 @@ class InputFileMonitor {
     bool is_of_this_start = false;  // The acceptance no longer covers it.
   };
   using Entries = std::unordered_map<uint64_t, Entry>;  // By the checksum of the path.
+  using Sites = std::map<std::string, Entries>;
 
   void SetRevision(uint32_t revision);
-  const Entry* FindEntry(const std::string& site, const ObservedFile& file) const;
+  static const Entry* FindEntry(const Sites& sites, const std::string& site, const ObservedFile& file);
   bool MayChange(const ObservedFile& file) const;
   bool IsLogged(const LoggedObservation& record, const ObservedFile& file) const;
 
   const Options options_;
   uint32_t revision_ = 0;
-  std::map<std::string, Entries> sites_;
+  Sites sites_;
+  Sites previous_sites_;  // Of the revision that this master has ended.
   size_t entry_count_ = 0;
   std::unordered_set<uint64_t> output_keys_;
   bool has_side_effects_ = false;

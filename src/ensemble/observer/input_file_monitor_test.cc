@@ -72,6 +72,17 @@ TEST(InputFileMonitorTest, AcceptanceCoversNoEditAfterTheCommandOrAFilesFirstUse
   EXPECT_FALSE(AddRecord(monitor, MakeRecord(2)).is_accepted);
 }
 
+TEST(InputFileMonitorTest, RevisionForAnotherChangeCoversNoEditAfterTheCommand) {
+  for (const Duration change_time : {6us, 8us}) {
+    InputFileMonitor monitor({.acceptance_id = 7});
+    monitor.ApplyRecord(MakeRecord(1));
+    LoggedObservation edited = MakeRecord(2);
+    edited.revision = 2;
+    edited.files[0].change_time = change_time;
+    EXPECT_EQ(monitor.AddRecord(edited).is_accepted, change_time == 6us);
+  }
+}
+
 TEST(InputFileMonitorTest, PoolMayRewriteDataOnlyBetweenRounds) {
   InputFileMonitor monitor({.allows_changes_between_rounds = true});
   const auto count_differences = [&](uint64_t unit_id, uint64_t digest) {

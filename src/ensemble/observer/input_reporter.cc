@@ -59,7 +59,8 @@ Bytes InputReporter::TakeObservation(uint64_t generation) {
   size_t size = 0;
   for (auto& [key, entry] : std::exchange(batch_files_, {})) {
     if (!entry.is_repeated && logged_keys_.contains(key)) continue;
-    if ((size += entry.file.path.size() + sizeof(uint64_t) * 3) > kMaxObservationSize) break;
+    size += entry.file.path.size() + sizeof(uint64_t) * 4;
+    if (size > kMaxObservationSize) break;
     files.push_back(std::move(entry.file));
     latest_keys_.push_back(key);
   }

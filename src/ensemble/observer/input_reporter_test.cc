@@ -43,8 +43,9 @@ TEST_F(InputReporterTest, FilesOfAFailedAttemptAreNotReported) {
 }
 
 TEST_F(InputReporterTest, OfManyFilesOnlyThoseThatChangeAreReportedAgain) {
-  std::vector<ObservedFile> files;
-  for (int index = 0; index < 100; ++index) files.push_back({Kind::kData, std::to_string(index), 1});
+  std::vector<ObservedFile> files(100);
+  for (size_t index = 0; index < files.size(); ++index)
+    files[index] = {Kind::kData, std::to_string(index), 1};
   EXPECT_EQ(CloseBatch(files).size(), 100U);
   EXPECT_EQ(CloseBatch(files).size(), 100U);
   reporter_.HandleSavedBatches(RangeSet::Of(0));
