@@ -4,10 +4,13 @@ import contextlib
 import shutil
 import signal
 import subprocess
+import sys
 
 import psutil
 from harness import Workspace, wait_until
 from simulated_hosts import send_signals, stop_processes
+
+from history.hosts import mock_ssh
 
 ENTER_HOST = """#!/bin/sh
 export HISTORY_HOST=$1 HISTORY_HUNG_DISK_FLAG={root}/flags/hung-$1 HOME={root}/home LD_PRELOAD={shim}
@@ -15,13 +18,6 @@ shift
 exec unshare --mount --uts sh -c '
   hostname "$HISTORY_HOST" && mount --bind "{root}/disks/$HISTORY_HOST/home" "$HOME" &&
     mount --bind "{root}/disks/$HISTORY_HOST/registry" {registry} && exec "$@"' sh "$@"
-"""
-MOCK_SSH = """#!/bin/sh
-for word; do host=$command; command=$word; done
-for flag in "down-$host" "cut-$HISTORY_HOST-$host" "cut-$host-$HISTORY_HOST"; do
-  test -e "{root}/flags/$flag" && {{ echo "ssh: $host: No route to host" >&2; exit 255; }}
-done
-HISTORY_SSH_CLIENT=$HISTORY_HOST exec {root}/enter_host "$host" sh -c "cd && $command"
 """
 REGISTRY_DIRECTORY = "/tmp/metacomm-holders-0"
 
@@ -96,5 +92,7 @@ def create_hosts(workspace, shim_path, host_count):
         subprocess.run(["mkdir", "-p", "-m", "700", path], check=True)
     names = {"root": workspace.directory, "shim": shim_path, "registry": REGISTRY_DIRECTORY}
     workspace.write_file("enter_host", ENTER_HOST.format(**names), 0o755)
-    workspace.write_file("mock_ssh", MOCK_SSH.format(**names), 0o755)
+    client = f"{sys.executable} -I -S {mock_ssh.__file__} {workspace.directory / 'flags'}"
+    workspace.write_file("mock_ssh", f'#!/bin/sh\nexec {client} "$@"\n', 0o755)
+    mock_ssh.start_server(workspace)
     return [Host(workspace, f"127.0.0.{index + 1}") for index in range(host_count)]
