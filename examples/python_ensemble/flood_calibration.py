@@ -37,7 +37,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--config")
     parser.add_argument("--trials", type=int, default=300)
-    parser.add_argument("--concurrent", type=int, default=16, help="at least the number of workers")
+    parser.add_argument("--concurrent", type=int, default=16, help="more than the number of workers")
     parser.add_argument("--output", default="calibration")
     arguments = parser.parse_args()
     terrain = make_terrain()
