@@ -76,7 +76,11 @@ class ValueBuffer {
 
   const TypePtr& packed_type() const { return packer_.type(); }
   void* Clear() { return std::memset(data_, 0, size_); }
-  void Pack(Bytes& output) const { packer_.Pack(data_, 1, output); }
+  void Pack(Bytes& output) const {
+    if (!is_identity_) return packer_.Pack(data_, 1, output);
+    const auto* const bytes = static_cast<const uint8_t*>(data_);
+    output.insert(output.end(), bytes, bytes + packed_type()->size());
+  }
   // The value is valid until the next call.
   const void* Unpack(const TypePtr& source_type, ByteView packed) {
     if (is_identity_ && source_type->id() == packed_type()->id() && packed.size() == source_type->size()) {
@@ -213,16 +217,18 @@ class EnsembleAdapter {
     return round_size;
   }
 
-  ExecutionOutcome ComputeResult(uint64_t unit_id, const TypePtr& type, ByteView packed, Bytes& output) {
+  [[gnu::hot]] ExecutionOutcome ComputeResult(uint64_t unit_id, const TypePtr& type, ByteView packed,
+                                              Bytes& output) {
     using Kind = ExecutionOutcome::Kind;
+    ExecutionOutcome outcome;
     const void* input = nullptr;
     try {
       input = input_.Unpack(type, packed);
     } catch (const Error& error) {
       if (!IsRefusal(error)) throw;
-      return {Kind::kRefusal, std::string("input refused: ") + error.what()};
+      outcome = {Kind::kRefusal, std::string("input refused: ") + error.what()};
+      return outcome;
     }
-    ExecutionOutcome outcome;
     if (const int status = ensemble_.compute_result(unit_id, input, result_.Clear(), ensemble_.context)) {
       outcome = {Kind::kFailure,
                  callback_state.GetMessage("compute_result returned " + std::to_string(status))};

@@ -43,15 +43,15 @@ Duration BatchCost::GetTotalDuration(uint64_t unit_count) const {
   return duration_codes.size() == 1 ? total * static_cast<int64_t>(unit_count) : total;
 }
 
-bool BatchCostBuilder::CanAdd(const ResultCost& cost) const {
+[[gnu::hot]] bool BatchCostBuilder::CanAdd(const ResultCost& cost) const {
   return durations_.empty() ||
          (cost.attempt_count == common_.attempt_count && cost.restart_count == common_.restart_count);
 }
 
-void BatchCostBuilder::AddCost(const ResultCost& cost) {
-  const uint64_t peak_memory_size = std::max(common_.peak_memory_size, cost.peak_memory_size);
-  common_ = cost;
-  common_.peak_memory_size = peak_memory_size;
+[[gnu::hot]] void BatchCostBuilder::AddCost(const ResultCost& cost) {
+  common_.peak_memory_size = std::max(common_.peak_memory_size, cost.peak_memory_size);
+  common_.attempt_count = cost.attempt_count;
+  common_.restart_count = cost.restart_count;
   durations_.push_back(cost.duration);
 }
 

@@ -12,11 +12,11 @@ constexpr Duration kMinReserve = 200ms, kMaxReserve = 90s;
 
 }  // namespace
 
-void CheckpointSchedule::BeginAttempt(const HostState& host, TimePoint now) {
+[[gnu::hot]] void CheckpointSchedule::BeginAttempt(uint32_t warning_count, TimePoint now) {
   save_time_ = now;
   opportunity_time_.reset();
   step_time_ = {};
-  warning_count_ = host.warning_count;
+  warning_count_ = warning_count;
   has_final_checkpoint_ = false;
 }
 

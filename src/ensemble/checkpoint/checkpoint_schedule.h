@@ -17,7 +17,7 @@ class CheckpointSchedule {
 
   CheckpointSchedule(Duration interval, TimePoint now) : interval_(interval), start_time_(now) {}
 
-  void BeginAttempt(const HostState& host, TimePoint now);
+  void BeginAttempt(uint32_t warning_count, TimePoint now);
   // Call at each opportunity to save. While the previous checkpoint is in transit, only a final one is due.
   bool IsDue(const HostState& host, bool is_transferring, TimePoint now);
   void RecordSave(const HostState& host, TimePoint now);

@@ -11,7 +11,7 @@ constexpr TimePoint kStart(1h);
 std::vector<int64_t> ListSaveTimes(const CheckpointSchedule::HostState& host, Duration step_time,
                                    Duration length) {
   CheckpointSchedule schedule(2min, kStart);
-  schedule.BeginAttempt(host, kStart);
+  schedule.BeginAttempt(host.warning_count, kStart);
   std::vector<int64_t> times;
   for (Duration time = step_time; time < length; time += step_time) {
     if (!schedule.IsDue(host, false, kStart + time)) continue;
@@ -33,7 +33,7 @@ TEST(CheckpointScheduleTest, SavesOnceMoreAtTheLastOpportunityBeforeTheReserve) 
 
 TEST(CheckpointScheduleTest, OnlyAWarningIsDueDuringATransfer) {
   CheckpointSchedule schedule(2min, kStart);
-  schedule.BeginAttempt({.warning_count = 1}, kStart);
+  schedule.BeginAttempt(/*warning_count=*/1, kStart);
   EXPECT_FALSE(schedule.IsDue({.warning_count = 1}, true, kStart + 5min));
   EXPECT_TRUE(schedule.IsDue({.warning_count = 2}, true, kStart + 5min));
   schedule.RecordSave({.warning_count = 2}, kStart + 5min);

@@ -78,16 +78,15 @@ bool CheckpointSession::HandleMessage(uint16_t gateway_index, const Message& mes
   return true;
 }
 
-void CheckpointSession::BeginAttempt(const Attempt& attempt) {
-  attempt_ = attempt;
+[[gnu::hot]] void CheckpointSession::ResetAttemptState() {
   is_running_ = true;
   key_.reset();
   origin_ = {};
-  stored_time_ = attempt.start_time;
-  schedule_.BeginAttempt(GetHostState(), attempt.start_time);
+  stored_time_ = attempt_.start_time;
+  schedule_.BeginAttempt(GetWarningCount(), attempt_.start_time);
 }
 
-void CheckpointSession::EndAttempt(std::unique_lock<std::mutex>& lock, bool is_continued) {
+[[gnu::hot]] void CheckpointSession::EndAttempt(std::unique_lock<std::mutex>& lock, bool is_continued) {
   is_running_ = false;
   if (!key_) return;
   if (is_continued) state_changed_.wait_for(lock, kFinalUploadTimeout, [&] { return !is_uploading_; });
@@ -110,7 +109,7 @@ void CheckpointSession::RestartAttempt() {
   if (!is_running_) return;
   loop_.RunInline([this] { DiscardCheckpoints(); });
   attempt_.start_time = GetMonotonicTime();
-  BeginAttempt(attempt_);
+  ResetAttemptState();
 }
 
 void CheckpointSession::SetFormat(std::string_view format) {

@@ -40,7 +40,10 @@ class CheckpointSession {
   void HandleDisconnected(uint16_t gateway_index);
   // Returns false for a message that is not about checkpoints.
   bool HandleMessage(uint16_t gateway_index, const Message& message);
-  void BeginAttempt(const Attempt& attempt);
+  void BeginAttempt(const Attempt& attempt) {
+    attempt_ = attempt;
+    ResetAttemptState();
+  }
   // With `is_continued`, another attempt will need the latest checkpoint, and this waits until it is stored.
   void EndAttempt(std::unique_lock<std::mutex>& lock, bool is_continued);
   // Removes the checkpoints of the latest attempt's unit, which has failed by its own error.
@@ -81,6 +84,7 @@ class CheckpointSession {
   };
 
   static CheckpointSchedule::HostState GetHostState();
+  void ResetAttemptState();
   CheckpointKey GetKey();
   std::optional<Checkpoint> FetchCheckpoint(std::unique_lock<std::mutex>& lock);
   // The transfer is cancelled when the attempt ends, the gateway is lost, or `deadline` passes.

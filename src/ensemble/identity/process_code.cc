@@ -171,7 +171,9 @@ bool ProcessCode::UpdateFingerprint() {
   return fingerprint_.size() > previous_size;
 }
 
-bool ProcessCode::HasLoadedLibrary() const { return GetLibraryLoadCount() != library_load_count_; }
+[[gnu::hot]] bool ProcessCode::HasLoadedLibrary() const {
+  return GetLibraryLoadCount() != library_load_count_;
+}
 
 void ProcessCode::PinFiles(uint32_t revision) {
   for (const fs::path& path : std::exchange(files_to_pin_, {})) pin_.PinFile(path);

@@ -36,7 +36,7 @@ void InputReporter::AddProcessFiles(const std::vector<ObservedFile>& files) {
   }
 }
 
-void InputReporter::AcceptAttempt() {
+[[gnu::hot]] void InputReporter::AcceptAttempt() {
   if (attempt_files_.empty()) return;
   const bool repeats_data =
       std::cmp_less_equal(std::ranges::count_if(attempt_files_, IsData), kMaxRepeatedFileCount);

@@ -17,6 +17,7 @@ class InputReporter {
   void AddProcessFiles(const std::vector<ObservedFile>& files);
   // The files of the attempt that is ending. They are dropped unless AcceptAttempt follows.
   void SetAttemptFiles(std::vector<ObservedFile> files) { attempt_files_ = std::move(files); }
+  void DropAttemptFiles() { attempt_files_.clear(); }
   // The attempt's result is part of the next batch.
   void AcceptAttempt();
 

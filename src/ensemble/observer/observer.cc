@@ -213,7 +213,7 @@ void Observer::SetPrivateDirectories(const std::vector<std::string>& directories
   if (is_active()) SendRequest(Serialize(ObserverRequest{.paths = directories}));
 }
 
-void Observer::BeginAttempt(uint64_t unit_id) {
+[[gnu::hot]] void Observer::BeginAttempt(uint64_t unit_id) {
   if (!is_active()) return;
   constexpr auto kOrder = std::memory_order_relaxed;
   page_->unit_id_low.store(static_cast<uint32_t>(unit_id), kOrder);
@@ -221,6 +221,13 @@ void Observer::BeginAttempt(uint64_t unit_id) {
   page_->outside_signal.store(0, kOrder);
   page_->killed_count.store(0, kOrder);
   page_->is_in_attempt.store(true, kOrder);
+}
+
+[[gnu::hot]] bool Observer::EndEmptyAttempt() {
+  if (!is_active()) return true;
+  if (page_->has_report) return false;
+  page_->is_in_attempt.store(false, std::memory_order_relaxed);
+  return page_->outside_signal == 0;
 }
 
 AttemptReport Observer::TakeReport() {

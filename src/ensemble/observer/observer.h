@@ -36,6 +36,9 @@ class Observer {
   void BeginAttempt(uint64_t unit_id);
   // Also ends the attempt, if one has begun. Throws kSystem if the observer is gone.
   AttemptReport TakeReport();
+  // Ends the attempt if it has neither a report nor an outside signal. If this returns false, call
+  // TakeReport.
+  bool EndEmptyAttempt();
   // Makes paths below the working directory relative, since a job may move, and drops what varies by host.
   void PrepareForLog(std::vector<ObservedFile>& files) const;
   // Returns the files of TakeReport, prepared for the log.

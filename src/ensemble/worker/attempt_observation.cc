@@ -15,12 +15,7 @@ void AttemptObservation::EndPreparation() {
     process_files_.push_back({Kind::kUnobserved, observer_.inactive_reason()});
 }
 
-void AttemptObservation::BeginAttempt(uint64_t unit_id) {
-  if (ensemble_.forget_files && retained_inputs_.ForgetChangedFiles()) ensemble_.forget_files();
-  observer_.BeginAttempt(unit_id);
-}
-
-void AttemptObservation::EndAttempt(ExecutionOutcome& outcome) {
+void AttemptObservation::TakeReport(ExecutionOutcome& outcome) {
   const bool is_own_process = !outcome.observation;
   retained_inputs_.ReopenEditedFiles();
   report_ = is_own_process ? observer_.TakeReport() : *std::move(outcome.observation);
@@ -38,7 +33,8 @@ void AttemptObservation::EndAttempt(ExecutionOutcome& outcome) {
 }
 
 void AttemptObservation::KeepAttemptFiles() {
-  if (!ensemble_.isolates_units) std::ranges::copy(report_.files, std::back_inserter(process_files_));
+  if (has_report_ && !ensemble_.isolates_units)
+    std::ranges::copy(report_.files, std::back_inserter(process_files_));
 }
 
 void AttemptObservation::ReportToNode(WorkerNode& node) {

@@ -15,20 +15,29 @@ class AttemptObservation {
 
   // Takes the files that the program has read outside its units. Every later result depends on them.
   void EndPreparation();
-  void BeginAttempt(uint64_t unit_id);
+  void BeginAttempt(uint64_t unit_id) {
+    if (ensemble_.forget_files && retained_inputs_.ForgetChangedFiles()) ensemble_.forget_files();
+    observer_.BeginAttempt(unit_id);
+  }
   // Makes `outcome` an interruption if the attempt must be discarded.
-  void EndAttempt(ExecutionOutcome& outcome);
+  void EndAttempt(ExecutionOutcome& outcome) {
+    has_report_ = outcome.observation || !retained_inputs_.empty() || !observer_.EndEmptyAttempt();
+    if (has_report_) TakeReport(outcome);
+  }
   // The process may keep what the attempt has read, although its result is not saved.
   void KeepAttemptFiles();
   // Passes on what the previous call has found. For an attempt, it precedes WorkerNode::FinishUnit.
   void ReportToNode(WorkerNode& node);
 
-  // Of the latest attempt.
-  const AttemptReport& report() const { return report_; }
+  // Of the latest attempt. Null if it was not observed to do anything; ReportToNode must then not be called.
+  const AttemptReport* report() const { return has_report_ ? &report_ : nullptr; }
 
  private:
+  void TakeReport(ExecutionOutcome& outcome);
+
   const EnsembleDefinition& ensemble_;
   Observer& observer_ = Observer::GetInstance();
+  bool has_report_ = false;
   AttemptReport report_;
   std::vector<ObservedFile> process_files_;
   RetainedInputs retained_inputs_;

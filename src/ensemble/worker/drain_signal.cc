@@ -45,7 +45,7 @@ void InstallWarningHandlers() {
   }
 }
 
-uint32_t GetWarningCount() { return warning_count; }
+[[gnu::hot]] uint32_t GetWarningCount() { return warning_count; }
 
 int InstallDrainHandler() {
   struct sigaction action{};
@@ -62,6 +62,6 @@ int InstallDrainHandler() {
 
 bool WasTerminated() { return was_terminated; }
 
-bool WasTerminatedFromOutside() { return was_terminated_from_outside; }
+[[gnu::hot]] bool WasTerminatedFromOutside() { return was_terminated_from_outside; }
 
 }  // namespace metacomm

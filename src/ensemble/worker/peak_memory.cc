@@ -10,7 +10,7 @@
 
 namespace metacomm {
 
-uint64_t PeakMemoryMeter::TakePeakSize(TimePoint now) {
+[[gnu::hot]] uint64_t PeakMemoryMeter::TakePeakSize(TimePoint now) {
   constexpr Duration kMinInterval = 50ms;
   if (now < measurement_time_ + kMinInterval) return peak_size_;
   measurement_time_ = now;

@@ -16,6 +16,7 @@ class RetainedInputs {
   void ReopenEditedFiles() const;
   // Returns whether any file has changed, and then forgets them all. Call it before a unit.
   bool ForgetChangedFiles();
+  bool empty() const { return inputs_.empty(); }
 
  private:
   struct Input {

@@ -171,26 +171,27 @@ void WorkerNode::ReleaseSpooledBatches() {
   }
 }
 
-bool WorkerNode::CanStartUnit() const {
+[[gnu::hot]] bool WorkerNode::CanStartUnit() const {
   return queued_count_ > 0 && !running_unit_ && !large_result_ && !IsBufferFull();
 }
 
-std::optional<WorkerNode::Unit> WorkerNode::StartUnit(TimePoint now) {
+[[gnu::hot]] std::optional<WorkerNode::Unit> WorkerNode::StartUnit(TimePoint now) {
   if (!CanStartUnit()) return std::nullopt;
   if (batch_prototype_.generation != ensemble_.generation) {
     CloseBatch();
     batch_prototype_.generation = ensemble_.generation;
   }
   QueuedBlock& front = queue_.front();
-  const Unit unit{front.next_unit, front.block.GetInput(front.next_unit)};
+  const uint64_t unit_id = front.next_unit;
+  const ByteView input = front.block.GetInput(unit_id);
   if (running_payload_.data() != front.block.payload.data()) running_payload_ = front.block.payload;
   if (++front.next_unit == front.block.GetEndUnit()) queue_.pop_front();
   --queued_count_;
-  running_unit_ = unit.id;
+  running_unit_ = unit_id;
   start_time_ = now;
-  input_size_ = unit.input.size();
+  input_size_ = input.size();
   if (GetRequestCount() > 0) needs_flush_ = true;
-  return unit;
+  return Unit{unit_id, {input.data(), input.size()}};
 }
 
 uint64_t WorkerNode::EndExecution() {
@@ -201,7 +202,7 @@ uint64_t WorkerNode::EndExecution() {
   return *std::exchange(running_unit_, std::nullopt);
 }
 
-void WorkerNode::FinishUnit(Bytes& result, TimePoint now, uint64_t peak_memory_size) {
+[[gnu::hot]] void WorkerNode::FinishUnit(Bytes& result, TimePoint now, uint64_t peak_memory_size) {
   if (!running_unit_) return;
   ++progress_.executed_count;
   const uint32_t earlier_count = running_unit_ == retried_unit_ ? earlier_attempt_count_ : 0;
@@ -213,8 +214,8 @@ void WorkerNode::FinishUnit(Bytes& result, TimePoint now, uint64_t peak_memory_s
   const double weight = 1.0 / std::max<uint32_t>(batch_unit_count_, 4);
   unit_seconds_ = unit_seconds_ == 0 ? seconds : unit_seconds_ + weight * (seconds - unit_seconds_);
   result_size_ = result.size();
-  if (!open_units_.empty() &&
-      (unit_id <= open_units_.back() || open_payload_.size() + result.size() > kMaxBatchPayloadSize ||
+  if (!open_sizes_.empty() &&
+      (unit_id < open_range_end_ || open_payload_.size() + result.size() > kMaxBatchPayloadSize ||
        !open_cost_.CanAdd(cost))) {
     CloseBatch();
   }
@@ -226,12 +227,14 @@ void WorkerNode::FinishUnit(Bytes& result, TimePoint now, uint64_t peak_memory_s
     needs_flush_ = true;
     return;
   }
-  if (open_units_.empty()) open_time_ = start_time_;
-  open_units_.Insert(unit_id);
+  if (open_sizes_.empty()) open_time_ = start_time_;
+  if (unit_id != open_range_end_)
+    open_units_.Insert(std::exchange(open_range_begin_, unit_id), open_range_end_);
+  open_range_end_ = unit_id + 1;
   open_sizes_.push_back(result.size());
   open_payload_.insert(open_payload_.end(), result.begin(), result.end());
   if (queued_count_ == 0 || open_payload_.size() >= kTargetBatchSize ||
-      open_units_.size() >= batch_unit_count_ || now - open_time_ >= 2 * kBatchDuration) {
+      open_sizes_.size() >= batch_unit_count_ || now - open_time_ >= 2 * kBatchDuration) {
     CloseBatch();
   }
 }
@@ -263,7 +266,8 @@ void WorkerNode::SetResultType(const Type& type) {
 }
 
 void WorkerNode::CloseBatch() {
-  if (open_units_.empty()) return;
+  if (open_sizes_.empty()) return;
+  open_units_.Insert(std::exchange(open_range_begin_, open_range_end_), open_range_end_);
   ResultBatch batch = batch_prototype_;
   batch.units = std::move(open_units_);
   if (std::ranges::adjacent_find(open_sizes_, std::not_equal_to()) != open_sizes_.end())
@@ -346,7 +350,7 @@ bool WorkerNode::IsUnitHung(TimePoint now) {
          previous.idle_timeout / kIdleDivisor;
 }
 
-bool WorkerNode::IsDrained() const {
+[[gnu::hot]] bool WorkerNode::IsDrained() const {
   if (!is_draining_ || running_unit_ || large_result_) return false;
   return outbox_.entries().empty() ||
          (is_restarting_ && relay_ && outbox_.total_size() <= kSocketBufferSize &&
@@ -357,7 +361,7 @@ Duration WorkerNode::GetRunningTime() const {
   return running_time_ > 0s ? environment_.GetTime() - start_time_ : 0s;
 }
 
-Duration WorkerNode::GetTickInterval() const {
+[[gnu::hot]] Duration WorkerNode::GetTickInterval() const {
   if (queued_count_ > 0 || stop_tick_count_) return kTickInterval;
   return std::clamp(unit_timeout_.value_or(Duration::max()) - running_time_, kTickInterval,
                     GetMaxTickInterval(running_time_));
@@ -391,7 +395,7 @@ void WorkerNode::Tick(TimePoint now) {
 }
 
 // Returns how many units to request now.
-uint32_t WorkerNode::GetRequestCount() const {
+[[gnu::hot]] uint32_t WorkerNode::GetRequestCount() const {
   if (is_request_pending_ || !CanTakeUnits() || queued_count_ > batch_unit_count_ / 2) return 0;
   if (large_result_ || IsBufferFull()) return 0;
   if (unit_seconds_ == 0 || unit_seconds_ > ToSeconds(kMaxPrefetchedUnitTime)) {

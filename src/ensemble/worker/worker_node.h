@@ -172,7 +172,9 @@ class WorkerNode {
   bool must_report_ = false;  // For example, an urgent assignment has arrived.
   WorkerProgress progress_;
 
+  // The open batch has open_units_, and then the consecutive units [open_range_begin_, open_range_end_).
   RangeSet open_units_;
+  uint64_t open_range_begin_ = 0, open_range_end_ = 0;
   BatchCostBuilder open_cost_;
   std::vector<uint32_t> open_sizes_;
   Bytes open_payload_;

@@ -33,6 +33,36 @@ TEST(WorkerNodeTest, ComputesWhileOneLargeResultIsInTransit) {
   EXPECT_EQ(CountStartedUnits(40'000'000), 1);
 }
 
+TEST(WorkerNodeTest, BatchesAscendingUnitsAcrossGaps) {
+  struct : WorkerEnvironment {
+    void Send(uint16_t /*gateway_index*/, const Message& message) override {
+      if (const auto* results = std::get_if<Results>(&message))
+        batch_ranges.push_back(ParseResultBatch(results->tail).units.ranges());
+    }
+    std::vector<std::map<uint64_t, uint64_t>> batch_ranges;
+  } gateway;
+  ProcessContext context;
+  context.job.sites.emplace_back().gateways.resize(1);
+  WorkerNode node(context, SharedBytes::Copy(AsBytes("type")), gateway);
+  node.HandleConnected(0);
+  node.HandleMessage(0, GatewayState{.is_dispatcher = true, .term = 1});
+  node.Flush();
+  node.HandleMessage(0, CreditGrant{1 << 20});
+  const auto run_units = [&](std::vector<InputBlock> inputs) {
+    node.HandleMessage(0, Assignment{.inputs = std::move(inputs)});
+    for (Bytes result(8); node.StartUnit({});) node.FinishUnit(result, {});
+    node.Flush();
+  };
+  // Each request raises the limit of a batch fourfold.
+  run_units({{.first_unit = 0, .unit_count = 1}});
+  run_units({{.first_unit = 1, .unit_count = 2}});
+  run_units({{.first_unit = 10, .unit_count = 2},
+             {.first_unit = 20, .unit_count = 3},
+             {.first_unit = 5, .unit_count = 2}});
+  const decltype(gateway.batch_ranges) expected{{{0, 1}}, {{1, 3}}, {{10, 12}, {20, 23}}, {{5, 7}}};
+  EXPECT_EQ(gateway.batch_ranges, expected);
+}
+
 TEST(WorkerNodeTest, RestartWaitsUntilSmallResultsAreSentAndLargeOnesAreSaved) {
   for (const size_t result_size : {8, 100'000}) {
     ProcessContext context;

@@ -174,7 +174,7 @@ class WorkerProcess : private WorkerEnvironment {
            node_.is_finished() || node_.IsDrained();
   }
 
-  void ScheduleTick() {
+  [[gnu::hot]] void ScheduleTick() {
     if (!node_.NeedsTick() || tick_interval_ <= node_.GetTickInterval()) return;
     if (tick_interval_ != Duration::max()) loop_.CancelTimer(tick_timer_);
     tick_interval_ = node_.GetTickInterval();
@@ -204,7 +204,6 @@ class WorkerProcess : private WorkerEnvironment {
   }
 
   ExecutionOutcome Execute(const WorkerNode::Unit& unit, Bytes& result) {
-    if (shared_input_refusal_) return {ExecutionOutcome::Kind::kRefusal, *shared_input_refusal_};
     has_executed_ = true;
     record_.SetRunningUnit(unit.id);
     observation_.BeginAttempt(unit.id);
@@ -212,8 +211,8 @@ class WorkerProcess : private WorkerEnvironment {
     record_.ClearRunningUnit();
     observation_.EndAttempt(outcome);
     if (outcome.kind == ExecutionOutcome::Kind::kSuccess && result.size() > kMaxResultSize) {
-      return {ExecutionOutcome::Kind::kFailure,
-              fmt::format("the result exceeds the limit of 2 GiB\nsize: {} bytes", result.size())};
+      outcome = {ExecutionOutcome::Kind::kFailure,
+                 fmt::format("the result exceeds the limit of 2 GiB\nsize: {} bytes", result.size())};
     }
     return outcome;
   }
@@ -250,8 +249,9 @@ class WorkerProcess : private WorkerEnvironment {
   }
 
   void ApplyObservation(std::unique_lock<std::mutex>& lock) {
+    if (observation_.report() == nullptr) return node_.input_reporter().DropAttemptFiles();
     observation_.ReportToNode(node_);
-    const AttemptReport& report = observation_.report();
+    const AttemptReport& report = *observation_.report();
     if (!report.unobservable_reason.empty()) {
       LogMessage("restarting without the observer, because " + report.unobservable_reason);
       record_.SetExitReason(ExitReason::kRestart);
@@ -303,7 +303,9 @@ class WorkerProcess : private WorkerEnvironment {
     loop_.RunInline([&] { admission_.AnswerTask(task.id, std::move(sample)); });
   }
 
-  void ComputeUnits() {
+  // After a unit that sleeps or computes, each page of code on this path misses the TLB and the caches. The
+  // linker puts the functions with gnu::hot next to each other.
+  [[gnu::hot, gnu::noinline]] void ComputeUnits() {
     uint64_t description_hash = 0;
     Bytes result;
     std::unique_lock lock(loop_.mutex());
@@ -349,7 +351,9 @@ class WorkerProcess : private WorkerEnvironment {
       is_computing_ = true;
       lock.unlock();
       result.clear();
-      ExecutionOutcome outcome = Execute(unit, result);
+      ExecutionOutcome outcome =
+          shared_input_refusal_ ? ExecutionOutcome{ExecutionOutcome::Kind::kRefusal, *shared_input_refusal_}
+                                : Execute(unit, result);
       now = GetMonotonicTime();
       if (outcome.peak_memory_size == 0) outcome.peak_memory_size = memory_meter_.TakePeakSize(now);
       const bool has_gained_code = HasLoadedLibrary(now) && code_.UpdateFingerprint();
