@@ -52,6 +52,11 @@ The simulator also found these faults of the new design:
 | In one more seed, a master with a damaged log fetched a replica's uncommitted tail over its own saved records. Release 0.2.0 has that code too. | It takes records only as far as the source agrees with the latest log. |
 | In the log's simulator, one emptied disk blocked a restart of the voting, because it was the only previous voter. | Previous voters that must all agree are no quorum by themselves. |
 
+Of the job simulator's seeds 1,000,000 to 1,100,199, all 25,050 with takeover pass, and so do 20,000 seeds of the log's
+simulator. Three others fail, because a unit runs more than 25 times: 1048710, 1069907 and 1097447. Their cause is not
+known. An earlier run of these seeds had one segmentation fault, which no single seed repeated. The simulator's agents then
+outlived an object that they refer to; that is fixed, but was not shown to be the cause.
+
 ## A unit that ran three times
 
 Seeds 5910328 and 6010044 of release 0.2.0 failed with no known cause. In both, the site of the original is cut, and then
