@@ -41,7 +41,7 @@ class Column:
 
 def remove_number_wrappers(schema: Schema) -> Schema:
     """Returns `schema` with built-in floats where it has NumPy's, or ints in a list of floats."""
-    if schema[0] == "integers" or (schema[0] == "numpy" and schema[1] != "_Bool"):
+    if schema[0] == "mixed" or (schema[0] == "numpy" and schema[1] != "_Bool"):
         return schema[1]
     if schema[0] == "record":
         return "record", tuple((name, remove_number_wrappers(field)) for name, field in schema[1])

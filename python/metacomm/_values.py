@@ -12,7 +12,7 @@ A wrapper has the packed form of its second element, and tells the decoder what 
 
     ("list", ("vector", "double"))      a list, from an array or a tuple
     ("numpy", "double")                 a NumPy scalar, or a list of them, where built-in numbers would do
-    ("integers", ("list", ...), (0,))   a list of floats, which has ints at these indices
+    ("mixed", LIST, ((0, "int"),))      a list of floats or of ints, which has other types at these indices
     ("fortran", ("array", ...))         an array in Fortran order
     ("adapted", TEXT, ("date",))        the value that _adapters.py makes of these parts and this tag
     ("annotated", "float", "{...}")     a field with the annotations of an AnnotatedArray, in JSON
@@ -61,7 +61,7 @@ BUILTIN_SCHEMAS = {
 # The scalars that are decoded as built-in numbers. The others keep their NumPy type.
 SCALAR_FORMATS = {"double": struct.Struct("=d"), "int64_t": struct.Struct("=q"), "_Bool": struct.Struct("=?")}
 VECTOR_LENGTH = struct.Struct(">I")
-WRAPPERS = ("list", "numpy", "integers", "fortran", "adapted", "annotated")
+WRAPPERS = ("list", "numpy", "mixed", "fortran", "adapted", "annotated")
 
 
 @dataclasses.dataclass
@@ -128,21 +128,28 @@ def list_number_types(items: list[Any]) -> set[type] | None:
 def infer_number_list_schema(items: list[Any]) -> Schema | None:
     """Returns None unless one array holds `items`, and each can be given its type again."""
     number_types = list_number_types(items)
-    if number_types is None or (len(number_types) > 1 and number_types != {int, float}):
+    if number_types is None:
         return None
     array = convert_to_array(items)
-    is_builtin = number_types <= BUILTIN_SCHEMAS.keys()
-    if array.dtype.kind not in NUMBER_KINDS or (is_builtin and array.dtype.kind == "u"):
-        return None
-    if number_types == {int} and array.dtype.kind != "i":
+    if array.dtype.kind not in NUMBER_KINDS:
         return None
     schema = "list", make_array_schema(get_scalar_schema(array.dtype), array.shape)
-    if len(number_types) == 2:
-        indices = tuple(index for index, item in enumerate(flatten_list(items)) if type(item) is int)
-        return "integers", schema, indices
-    if is_builtin:
+    if number_types == {array.dtype.type}:
+        return "numpy", schema
+    builtin_type = type(array.dtype.type(0).item())
+    if array.dtype != builtin_type:
+        return None
+    other_types = number_types - {builtin_type}
+    if not other_types:
         return schema
-    return ("numpy", schema) if array.dtype.type in number_types else None
+    if builtin_type is complex or not all(map(is_restorable_type, other_types)):
+        return None
+    types = enumerate(map(type, flatten_list(items)))
+    return "mixed", schema, tuple((index, other.__name__) for index, other in types if other in other_types)
+
+
+def is_restorable_type(number_type: type) -> bool:
+    return number_type is int or (number_type.__module__ == "numpy" and number_type.__name__ in C_NAMES)
 
 
 def flatten_list(items: list[Any]) -> list[Any]:
@@ -372,9 +379,13 @@ def convert_to_list(value: Any, keeps_dtype: bool = False) -> list[Any]:
     return [convert_to_list(row, True) for row in value] if keeps_dtype else value.tolist()
 
 
-def restore_integers(floats: Any, indices: tuple[int, ...]) -> list[Any]:
-    items = floats.astype(object)
-    items.put(indices, [int(value) for value in floats.take(indices)])
+def restore_number_types(array: Any, type_names: tuple[tuple[int, str], ...]) -> list[Any]:
+    import numpy
+
+    items = array.astype(object)
+    for index, type_name in type_names:
+        number_type: Any = int if type_name == "int" else numpy.dtype(type_name).type
+        items.flat[index] = number_type(array.flat[index])
     return items.tolist()
 
 
@@ -385,11 +396,11 @@ def make_wrapper_decoder(schema: Schema, copies_arrays: bool) -> Decoder:
     converters: dict[str, Callable[[Any], Any]] = {
         "list": convert_to_list,
         "numpy": lambda array: convert_to_list(array, keeps_dtype=True),
-        "integers": lambda array: restore_integers(array, schema[2]),
+        "mixed": lambda array: restore_number_types(array, schema[2]),
         "adapted": lambda parts: join_value(schema[2], parts),
     }
     convert = converters[kind]
-    decode = make_decoder(inner[1] if kind in ("numpy", "integers") else inner, copies_arrays)
+    decode = make_decoder(inner[1] if kind in ("numpy", "mixed") else inner, copies_arrays)
     return lambda buffer, offset: (convert((result := decode(buffer, offset))[0]), result[1])
 
 
@@ -457,7 +468,7 @@ def decode_column(schema: Schema, buffer: Any, row_count: int) -> Any:
     """Returns the consecutive values in `buffer` as one NumPy array."""
     import numpy
 
-    if schema[0] in ("numpy", "integers", "list", "fortran"):
+    if schema[0] in ("numpy", "mixed", "list", "fortran"):
         return decode_column(schema[1], buffer, row_count)
     if isinstance(schema, str) or schema[0] == "array":
         element, shape = (schema, ()) if isinstance(schema, str) else schema[1:]

@@ -31,6 +31,15 @@ def test_random_values_keep_their_type_labels_and_mask(workspace, run_script):
     """)
 
 
+def test_list_of_several_number_types_is_packed_as_the_array_that_stored_calls_have(run_script):
+    run_script("""
+        from metacomm import _values
+
+        for value in [1.0, 2.0, numpy.float64(3)], [1, numpy.float32(2), 3.5]:
+            assert _values.infer_schema(value)[1] == ("list", ("array", "double", (3,)))
+    """)
+
+
 def test_random_values_cross_unlike_sites_as_inputs_and_results(workspace, run_script):
     workspace.write_file("random_values.py", RANDOM_VALUES)
     configuration = workspace.write_three_site_configuration(1)
