@@ -56,10 +56,11 @@ void ExportSummaries(RunResults& results, const RangeSet& units, const std::vect
       if (axis) {
         dimension_ids.insert(dimension_ids.begin(), axis->dimension_id);
         shape.insert(shape.begin(), axis->length);
-        coordinate_names = TrimWhitespace(coordinate_names + ' ' + axis->auxiliary_name);
+        coordinate_names = TrimWhitespace(fmt::format("{} {}", coordinate_names, axis->auxiliary_name));
       }
       constexpr bool kIsCount = std::is_integral_v<Number>;
-      const int id = file.DefineVariable(names.AllocateName(MakeCfName(field_name) + '_' + name, "summary_"),
+      const std::string variable_name = fmt::format("{}_{}", MakeCfName(field_name), name);
+      const int id = file.DefineVariable(names.AllocateName(variable_name, "summary_"),
                                          kIsCount ? NC_INT64 : NC_DOUBLE, dimension_ids, {});
       file.SetText(id, "long_name", fmt::format("{} of {} over the members", name, field_name));
       if (!units_text.empty()) file.SetText(id, "units", units_text);

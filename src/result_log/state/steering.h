@@ -76,10 +76,11 @@ struct SteeringState {
   std::optional<RunEnd> end;  // Until the next epoch.
   uint64_t unit_limit = 0;
   uint64_t appended_row_count = 0;  // In the latest launch. A master with fewer rows starts again.
-  bool recomputes = false;    // The latest launch keeps no outcome of an earlier revision.
+  bool recomputes = false;          // The latest launch keeps no outcome of an earlier revision.
   bool operator==(const SteeringState&) const = default;
   METACOMM_FIELDS(command_ids, is_paused, is_cancelled, excluded_hosts, pending_retries, acceptance_id,
-                  is_recovery_requested, accepts_loss, file_digests, end, unit_limit, appended_row_count, recomputes)
+                  is_recovery_requested, accepts_loss, file_digests, end, unit_limit, appended_row_count,
+                  recomputes)
 
   bool Contains(const SteeringCommand& command) const { return command_ids.contains(command.id); }
   uint64_t GetUnitLimit() const { return unit_limit == 0 ? INT64_MAX : unit_limit; }
