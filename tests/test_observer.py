@@ -133,6 +133,9 @@ def test_static_fortran_model_shares_a_log_but_no_edited_input(workspace):
     [
         ("echo {x} > flow", "cat flow", True),
         ("echo {x} > flow.$$; mv flow.$$ flow", "cat flow", True),
+        ("echo {x} > flow_{x}; ln -sf flow_{x} flow", "cat flow", True),
+        ("mkdir -p {x}; echo {x} > {x}/rain; ln -sfn {x} flow", "cd flow; cat rain", True),
+        ("ln -sf input flow", "cat flow; echo {x}", False),
         ("echo {x} > flow_{x}", "cat flow_{x}", False),
         ("echo {x} > flow", "echo {x}", False),
         ("echo {x} >> flow", "grep {x} flow", False),

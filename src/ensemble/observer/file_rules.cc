@@ -5,7 +5,10 @@
 
 #include <algorithm>
 #include <cctype>
+#include <filesystem>
 #include <utility>
+
+#include "base/checksum.h"
 
 namespace metacomm {
 namespace {
@@ -17,6 +20,7 @@ using Type = FileState::Type;
 constexpr size_t kMaxRememberedPathCount = 50'000;
 // A lock file holds at most a process id and a host name. HDF5 locks the data files that it writes.
 constexpr uint64_t kMaxLockFileSize = 256;
+constexpr int kMaxFollowedLinkCount = 40;  // As in path_resolution(7).
 constexpr std::string_view kBytecodeDirectory = "/__pycache__";
 
 bool IsBelowAny(const std::string& path, const std::vector<std::string>& directories) {
@@ -64,12 +68,36 @@ std::optional<std::string> FileRules::ResolveSharedPath(const std::string& path,
   const bool is_private = IsBelowAny(path, directories_.privates);
   if (!is_private && IsExempt(path)) return std::nullopt;
   std::string resolved_path = environment_.ResolvePath(path, follows_link);
+  if (resolved_path != path) {
+    for (const std::string& link : ListOwnLinks(follows_link ? path : path.substr(0, path.rfind('/'))))
+      RecordReadBack(link, outputs_.at(link));
+  }
   const bool records_read = is_read && report_.private_reads.size() < 4 * kMaxRememberedPathCount;
   if (is_private && records_read) report_.private_reads.insert(path);
   if (!IsBelowAny(resolved_path, directories_.privates))
     return IsExempt(resolved_path) ? std::nullopt : std::optional(std::move(resolved_path));
   if (records_read) report_.private_reads.insert(std::move(resolved_path));
   return std::nullopt;
+}
+
+std::vector<std::string> FileRules::ListOwnLinks(const std::string& path) {
+  std::vector<std::string> links;
+  if (outputs_.empty()) return links;
+  int link_count = 0;
+  const std::function<std::filesystem::path(const std::filesystem::path&)> resolve_path =
+      [&](const std::filesystem::path& unresolved_path) {
+        std::filesystem::path prefix;
+        for (const std::filesystem::path& name : unresolved_path) {
+          prefix = (prefix / name).lexically_normal();
+          const std::string target = environment_.ReadLink(prefix);
+          if (target.empty() || ++link_count > kMaxFollowedLinkCount) continue;
+          if (outputs_.contains(prefix)) links.push_back(prefix);
+          prefix = resolve_path(prefix.parent_path() / target);
+        }
+        return prefix;
+      };
+  resolve_path(path);
+  return links;
 }
 
 std::optional<std::string> FileRules::OpenFile(const std::string& path, int flags) {
@@ -135,8 +163,11 @@ std::optional<uint64_t> FileRules::FindInputDigest(const FileState& file) {
 void FileRules::RecordInput(const std::string& path, const FileState& file, Kind kind) {
   if (file.type != Type::kRegular) return;
   const std::optional<uint64_t> digest = FindInputDigest(file);
-  // The path keeps its links, since one such as "current" may later select another version.
-  const std::string& name = IsBelowAny(path, directories_.privates) ? file.path : path;
+  // The path keeps its links, since one such as "current" may later select another version. The attempt's
+  // own links select a file for this attempt only.
+  const bool has_own_link =
+      IsBelowAny(path, directories_.privates) || (path != file.path && !ListOwnLinks(path).empty());
+  const std::string& name = has_own_link ? file.path : path;
   const Input input{digest ? ObservedFile{kind, name, *digest, file.stamp, file.change_time}
                            : ObservedFile{Kind::kOutput, name},
                     file.path, file.inode_number};
@@ -183,11 +214,15 @@ bool FileRules::IsProtectedByLock(const std::string& path) {
   });
 }
 
-// Units that fill one cache each rename the same contents to it.
+std::optional<uint64_t> FileRules::ComputeContentDigest(const FileState& file) {
+  if (file.type == Type::kRegular) return environment_.ComputeDigest(file);
+  const std::string target = environment_.ReadLink(file.path);
+  return target.empty() ? std::nullopt : std::optional(ComputeChecksum(AsBytes(target)));
+}
+
+// Units that fill one cache each rename the same contents to it, and units may each link the same file.
 bool FileRules::HasOwnContents(const std::string& path, const Output& output) {
-  if (!output.digest) return false;
-  const FileState file = environment_.ReadState(path);
-  return file.type == Type::kRegular && environment_.ComputeDigest(file) == *output.digest;
+  return output.digest && ComputeContentDigest(environment_.ReadState(path)) == output.digest;
 }
 
 void FileRules::RecordReadBack(const std::string& path, Output& output) {
@@ -246,10 +281,9 @@ void FileRules::RenameFile(const std::string& old_path, const std::string& new_p
   if (!source_path && !target_path) return;
   const FileState source = environment_.ReadState(source_path.value_or(old_path));
   if (source.type == Type::kMissing) return;
-  if (target_path) {
-    Output& output = RecordWrite(environment_.ReadState(*target_path), WriteMode::kReplace);
-    if (source.type == Type::kRegular) output.digest = environment_.ComputeDigest(source);
-  }
+  if (target_path)
+    RecordWrite(environment_.ReadState(*target_path), WriteMode::kReplace).digest =
+        ComputeContentDigest(source);
   if (!source_path) return;
   const std::string prefix = *source_path + '/';
   for (auto entry = outputs_.lower_bound(prefix); entry != outputs_.end() && entry->first.starts_with(prefix);
@@ -277,11 +311,24 @@ void FileRules::RemoveFile(const std::string& path) {
   if (file.type != Type::kDirectory) environment_.WriteMark(file.path, {attempt_id_, unit_id_.value_or(0)});
 }
 
-void FileRules::CreateEntry(const std::string& path) {
-  const std::optional<std::string> resolved_path = ResolveSharedPath(path, false, false);
-  if (!resolved_path || environment_.ReadState(*resolved_path).type != Type::kMissing) return;
+std::optional<std::string> FileRules::CreateEntry(const std::string& path) {
+  std::optional<std::string> resolved_path = ResolveSharedPath(path, false, false);
+  if (!resolved_path || environment_.ReadState(*resolved_path).type != Type::kMissing) return std::nullopt;
   outputs_.try_emplace(*resolved_path, Output{.is_replaced = unit_id_.has_value()});
   if (HasLockName(path)) held_locks_.insert(*resolved_path);
+  return resolved_path;
+}
+
+void FileRules::CreateSymbolicLink(const std::string& target, const std::string& path) {
+  if (const std::optional<std::string> resolved_path = CreateEntry(path))
+    RecordWrite({*resolved_path}, WriteMode::kUpdate).digest = ComputeChecksum(AsBytes(target));
+}
+
+void FileRules::CreateHardLink(const std::string& old_path, const std::string& new_path) {
+  OpenFile(old_path, O_RDONLY);
+  if (const std::optional<std::string> resolved_path = CreateEntry(new_path))
+    RecordWrite({*resolved_path}, WriteMode::kUpdate).digest =
+        ComputeContentDigest(environment_.ReadState(old_path));
 }
 
 void FileRules::LockFile(const std::string& resolved_path, LockType type) {

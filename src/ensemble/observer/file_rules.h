@@ -35,6 +35,8 @@ class FileEnvironment {
   // Returns `path` without symbolic links. Without `follows_link`, the last component may be one.
   virtual std::string ResolvePath(const std::string& path, bool follows_link) = 0;
   virtual FileState ReadState(const std::string& path) = 0;
+  // Returns the target of a symbolic link, and an empty string for any other path.
+  virtual std::string ReadLink(const std::string& path) = 0;
   // Of a regular file's contents, or of the names in a directory.
   virtual uint64_t ComputeDigest(const FileState& file) = 0;
   // The workers of a site share the marks. One may be lost.
@@ -77,8 +79,10 @@ class FileRules {
   void ExecuteFile(const std::string& path) { ReadFile(path, ObservedFile::Kind::kProgram); }
   void RenameFile(const std::string& old_path, const std::string& new_path);
   void RemoveFile(const std::string& path);
-  // A directory or a link.
-  void CreateEntry(const std::string& path);
+  void CreateDirectory(const std::string& path) { CreateEntry(path); }
+  void CreateSymbolicLink(const std::string& target, const std::string& path);
+  void CreateHardLink(const std::string& old_path, const std::string& new_path);
+  void ChangeDirectory(const std::string& path) { ResolveSharedPath(path, true, false); }
   enum class LockType : uint8_t { kUnlocked, kShared, kExclusive };
   void LockFile(const std::string& resolved_path, LockType type);
 
@@ -106,15 +110,21 @@ class FileRules {
     bool is_read_back = false;              // Without a lock.
     bool has_other_writer = false;          // Its attempt was running when this one wrote.
     std::optional<WriterMark> read_writer;  // Another attempt, whose contents were read back.
-    std::optional<uint64_t> digest;         // Of the contents that a rename has put there.
+    std::optional<uint64_t> digest;         // Of the contents that a rename or a link has put there.
   };
   struct KnownDigest {
     uint64_t stamp = 0, digest = 0;
   };
   enum class WriteMode : uint8_t { kAppend, kUpdate, kReplace };
 
-  // Returns nullopt if the path is exempt or private.
+  // Returns nullopt if the path is exempt or private. The attempt's own links in `path` are read back.
   std::optional<std::string> ResolveSharedPath(const std::string& path, bool follows_link, bool is_read);
+  // Returns the symbolic links that this attempt has written, and that the kernel follows to resolve `path`.
+  std::vector<std::string> ListOwnLinks(const std::string& path);
+  // Returns the resolved path if it is shared and does not exist yet.
+  std::optional<std::string> CreateEntry(const std::string& path);
+  // Of a regular file's contents, or of a symbolic link's target.
+  std::optional<uint64_t> ComputeContentDigest(const FileState& file);
   void ReadFile(const std::string& path, ObservedFile::Kind kind);
   void RecordInput(const std::string& path, const FileState& file, ObservedFile::Kind kind);
   // Returns nullopt if the job has written the file.

@@ -32,8 +32,13 @@ class MemoryFiles : public FileEnvironment {
   }
 
   std::string ResolvePath(const std::string& path, bool follows_link) override {
-    return follows_link && links.contains(path) ? links[path] : path;
+    for (const auto& [link, target] : links) {
+      if (path.starts_with(link + '/') || (follows_link && path == link))
+        return ResolvePath(target + path.substr(link.size()), follows_link);
+    }
+    return path;
   }
+  std::string ReadLink(const std::string& path) override { return links.contains(path) ? links[path] : ""; }
   FileState ReadState(const std::string& path) override {
     const auto file = files.find(path);
     if (file == files.end()) return {path};
@@ -82,8 +87,20 @@ class Worker : public FileRules {
     RemoveFile(path);
     files_.files.erase(path);
   }
+  // As `ln -sfn` does, it replaces an existing link by a rename.
+  void Link(const std::string& target, const std::string& path) {
+    const std::string new_path = files_.links.contains(path) ? path + ".new" : path;
+    CreateSymbolicLink(target, new_path);
+    files_.WriteFile(new_path, "");
+    files_.files[new_path].type = FileState::Type::kOther;
+    files_.links[new_path] = target;
+    if (new_path == path) return;
+    RenameFile(new_path, path);
+    files_.files[path] = files_.files.extract(new_path).mapped();
+    files_.links[path] = files_.links.extract(new_path).mapped();
+  }
   void CreateDirectory(const std::string& path) {
-    CreateEntry(path);
+    FileRules::CreateDirectory(path);
     files_.WriteFile(path, "");
     files_.files[path].type = FileState::Type::kDirectory;
   }
@@ -262,6 +279,43 @@ TEST_F(FileRulesTest, UnitsMayFillOneCacheByRenaming) {
   second_.Replace("/data/mesh.cache", "mesh 2");
   first_.Read("/data/mesh.cache");
   EXPECT_NE(first_.TakeReport().conflict, "");
+}
+
+TEST_F(FileRulesTest, FollowingALinkThatAnotherUnitHasReplacedIsAConflict) {
+  files_.links["/data/alias"] = "/data/current";
+  for (const char* path : {"/data/current", "/data/current/rain", "/data/alias/rain"}) {
+    first_.Link("/data/0", "/data/current");
+    second_.Link("/data/1", "/data/current");
+    first_.Read(path);
+    EXPECT_THAT(first_.TakeReport().conflict, HasSubstr("/data/current and")) << path;
+    second_.TakeReport();
+  }
+}
+
+TEST_F(FileRulesTest, ReadingAHardLinkThatAnotherUnitHasReplacedIsAConflict) {
+  files_.WriteFile("/data/0", "0");
+  first_.CreateHardLink("/data/0", "/data/rain");
+  files_.files["/data/rain"] = files_.files["/data/0"];
+  second_.Replace("/data/rain", "1");
+  first_.Read("/data/rain");
+  EXPECT_THAT(first_.TakeReport().conflict, HasSubstr("/data/rain"));
+}
+
+TEST_F(FileRulesTest, UnitsMayWriteALinkThatHasOneTargetOrThatNoneFollows) {
+  for (Worker* worker : {&first_, &second_}) worker->Link("/data/mesh_v1", "/data/mesh");
+  first_.Link("/data/0", "/data/latest");
+  second_.Link("/data/1", "/data/latest");
+  for (Worker* worker : {&first_, &second_}) {
+    for (const char* path : {"/data/mesh", "/data/0/flow", "/data/1/flow"}) worker->Read(path);
+  }
+  ExpectNoConflict();
+}
+
+TEST_F(FileRulesTest, InputBehindTheAttemptsOwnLinkHasItsResolvedPath) {
+  files_.WriteFile("/data/0/rain", "0");
+  first_.Link("/data/0", "/data/current");
+  first_.Read("/data/current/rain");
+  EXPECT_THAT(ListFiles(first_.TakeReport()), ElementsAre(Pair(Kind::kData, "/data/0/rain")));
 }
 
 TEST_F(FileRulesTest, LockFileProtectsWhileItIsHeld) {

@@ -96,6 +96,11 @@ std::string HostFiles::ResolvePath(const std::string& path, bool follows_link) {
   return ResolvePath(path.substr(0, name_offset), true) + path.substr(name_offset);
 }
 
+std::string HostFiles::ReadLink(const std::string& path) {
+  std::error_code error;
+  return fs::read_symlink(path, error);
+}
+
 FileState ReadFileState(const std::string& path, bool follows_link) {
   using Type = FileState::Type;
   struct stat status{};

@@ -58,8 +58,9 @@ constexpr FilteredCall kFilteredCalls[] = {
     {SYS_execve, kExecute},
     {kRenameat2Call, kRename, 1, true},
     {SYS_unlinkat, kRemove, 1, true},
-    {SYS_mkdirat, kCreateEntry, 1, true},
-    {SYS_symlinkat, kCreateEntry, 2, true},
+    {SYS_mkdirat, kCreateDirectory, 1, true},
+    {SYS_chdir, kChangeDirectory},
+    {SYS_symlinkat, kSymbolicLink, 2, true},
     {SYS_linkat, kLink, 1, true},
     {SYS_flock, kLockFile},
     {kFcntlCall, kLockRange, 0, false, {{1, F_SETLK}}},
@@ -82,27 +83,13 @@ constexpr FilteredCall kFilteredCalls[] = {
     {SYS_rename, kRename},
     {SYS_unlink, kRemove},
     {SYS_rmdir, kRemove},
-    {SYS_mkdir, kCreateEntry},
-    {SYS_symlink, kCreateEntry, 1},
+    {SYS_mkdir, kCreateDirectory},
+    {SYS_symlink, kSymbolicLink, 1},
     {SYS_link, kLink},
     {SYS_fork, kFork},
     {SYS_vfork, kFork},
 #endif
 };
-
-std::string ReadTraceeString(pid_t thread_id, uint64_t address) {
-  // A block that is aligned to its size does not cross the end of a mapping.
-  std::array<char, 256> block;
-  std::string text;
-  while (text.size() < PATH_MAX) {
-    const size_t size = block.size() - (address + text.size()) % block.size();
-    if (!ReadTraceeMemory(thread_id, address + text.size(), block.data(), size)) break;
-    const size_t length = std::find(block.begin(), block.begin() + size, '\0') - block.begin();
-    text.append(block.data(), length);
-    if (length < size) return text;
-  }
-  return "";
-}
 
 // ".." leads to the parent of a link's target.
 std::string NormalizePath(std::string path) {
@@ -198,6 +185,20 @@ bool ReadTraceeMemory(pid_t thread_id, uint64_t address, void* data, size_t size
   // NOLINTNEXTLINE(performance-no-int-to-ptr): the address belongs to another process.
   const iovec local{data, size}, remote{reinterpret_cast<void*>(static_cast<uintptr_t>(address)), size};
   return std::cmp_equal(process_vm_readv(thread_id, &local, 1, &remote, 1, 0), size);
+}
+
+std::string ReadTraceeString(pid_t thread_id, uint64_t address) {
+  // A block that is aligned to its size does not cross the end of a mapping.
+  std::array<char, 256> block;
+  std::string text;
+  while (text.size() < PATH_MAX) {
+    const size_t size = block.size() - (address + text.size()) % block.size();
+    if (!ReadTraceeMemory(thread_id, address + text.size(), block.data(), size)) break;
+    const size_t length = std::find(block.begin(), block.begin() + size, '\0') - block.begin();
+    text.append(block.data(), length);
+    if (length < size) return text;
+  }
+  return "";
 }
 
 std::string ReadPathArgument(pid_t thread_id, const SystemCallStop& stop, const FilteredCall& call,

@@ -31,7 +31,9 @@ enum class Operation : uint8_t {
   kExecute,
   kRename,
   kRemove,
-  kCreateEntry,
+  kCreateDirectory,
+  kChangeDirectory,
+  kSymbolicLink,  // The target is argument 0.
   kLink,
   kLockFile,
   kLockRange,
@@ -66,6 +68,8 @@ DescriptorUse FindDescriptorUse(const SystemCallStop& stop, int descriptor);
 
 // Returns false if the memory cannot be read.
 bool ReadTraceeMemory(pid_t thread_id, uint64_t address, void* data, size_t size);
+// Returns an empty string if the memory cannot be read, or has no terminator within PATH_MAX bytes.
+std::string ReadTraceeString(pid_t thread_id, uint64_t address);
 // Returns the path in the argument `index` of `call`, absolute and without "." or "..", or else an empty one.
 std::string ReadPathArgument(pid_t thread_id, const SystemCallStop& stop, const FilteredCall& call,
                              size_t index);

@@ -283,14 +283,17 @@ class Tracer {
         return rules_.ExecuteFile(path);
       case Operation::kRemove:
         return rules_.RemoveFile(path);
-      case Operation::kCreateEntry:
-        return rules_.CreateEntry(path);
+      case Operation::kCreateDirectory:
+        return rules_.CreateDirectory(path);
+      case Operation::kChangeDirectory:
+        return rules_.ChangeDirectory(path);
+      case Operation::kSymbolicLink:
+        return rules_.CreateSymbolicLink(ReadTraceeString(thread_id, stop.arguments[0]), path);
       default:
         const std::string new_path = ReadPathArgument(thread_id, stop, call, 1);
         if (new_path.empty()) return;
         if (call.operation == Operation::kRename) return rules_.RenameFile(path, new_path);
-        rules_.OpenFile(path, O_RDONLY);
-        return rules_.CreateEntry(new_path);
+        return rules_.CreateHardLink(path, new_path);
     }
   }
 
