@@ -123,9 +123,28 @@ class FieldSampler {
   uint64_t element_count_ = 0;
 };
 
+class RelativeDifference {
+ public:
+  void AddPair(double reference, double value) {
+    reference_norm_ = std::hypot(reference_norm_, reference);
+    difference_norm_ = std::hypot(difference_norm_, value - reference);
+  }
+  double Compute() const {
+    if (reference_norm_ > 0) return difference_norm_ / reference_norm_;
+    return difference_norm_ > 0 ? 1 : 0;
+  }
+
+ private:
+  double reference_norm_ = 0, difference_norm_ = 0;
+};
+
+bool IsInteger(double value) { return value == std::trunc(value); }
+
 double MeasureDifference(const FieldSample& reference, const FieldSample& sample) {
   const uint32_t halving_count = std::max(reference.halving_count, sample.halving_count);
-  double reference_norm = 0, difference_norm = 0, element_count = 0, pair_count = 0;
+  double element_count = 0, pair_count = 0;
+  // A date or a counter in a text would dominate the norm of its results.
+  RelativeDifference all_numbers, text_fractions;
   for (const auto& [index, value] : sample.values) element_count += IsSampled(index, halving_count) ? 1 : 0;
   for (const auto& [index, value] : reference.values) {
     const auto other = sample.values.find(index);
@@ -134,14 +153,13 @@ double MeasureDifference(const FieldSample& reference, const FieldSample& sample
       continue;
     }
     ++pair_count;
-    reference_norm = std::hypot(reference_norm, value);
-    difference_norm = std::hypot(difference_norm, other->second - value);
+    all_numbers.AddPair(value, other->second);
+    if (reference.is_text && !(IsInteger(value) && IsInteger(other->second)))
+      text_fractions.AddPair(value, other->second);
   }
   const double unpaired_share = 1 - pair_count / std::max(element_count, 1.0);
-  const double difference = reference_norm > 0    ? difference_norm / reference_norm
-                            : difference_norm > 0 ? 1
-                                                  : 0;
-  return std::max(difference, unpaired_share > kIgnoredUnpairedShare ? unpaired_share : 0);
+  return std::max({all_numbers.Compute(), text_fractions.Compute(),
+                   unpaired_share > kIgnoredUnpairedShare ? unpaired_share : 0});
 }
 
 const FieldSample& GetField(const ValueSample& sample, const std::string& path) {
