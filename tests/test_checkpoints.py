@@ -52,6 +52,17 @@ def test_continued_result_is_no_reference_for_another_context(workspace, probe, 
     workspace.run_job(probe, configuration=configuration, environment={"MODEL_SETTING": "1"})
 
 
+def test_checkpoint_is_not_continued_with_other_variables(workspace, probe, hold_path):
+    configuration = write_configuration(workspace)
+    workspace.start_job(probe, configuration=configuration)
+    wait_for_checkpoint(workspace)
+    workspace.kill_live_processes()
+    hold_path.unlink()
+    job = workspace.run_job(probe, configuration=configuration, environment={"MODEL_SETTING": "1"})
+    [row] = job.export_rows("--provenance")
+    assert (row["value"], row["restart_count"]) == ("-1", "0")
+
+
 def test_status_lists_a_unit_with_frequent_checkpoints(workspace, probe, hold_path):
     job = workspace.start_job(probe, configuration=write_configuration(workspace, checkpoint_interval="10ms"))
     job.wait_for_status(lambda status: any(unit["age_seconds"] > 1 for unit in status["running_units"]))

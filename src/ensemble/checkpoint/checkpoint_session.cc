@@ -8,6 +8,7 @@
 
 #include "base/checksum.h"
 #include "base/quantity.h"
+#include "ensemble/context/environment.h"
 #include "ensemble/observer/observer.h"
 #include "ensemble/worker/drain_signal.h"
 #include "wire/process_record.h"
@@ -47,6 +48,7 @@ CheckpointSession::CheckpointSession(EventLoop& loop, const ProcessContext& cont
     : loop_(loop),
       context_(context),
       callbacks_(std::move(callbacks)),
+      context_id_(ComputeContextId(context.job.sites[context.site].name, DescribeEnvironment(context.host))),
       schedule_(context.job.checkpoint_interval, GetMonotonicTime()) {
   worker_session = this;
   pthread_atfork(nullptr, nullptr, [] { worker_session = nullptr; });
@@ -131,8 +133,18 @@ bool CheckpointSession::LoadCheckpoint(const std::function<void(const SharedByte
   if (!is_running_) return false;
   const std::optional<Checkpoint> checkpoint = FetchCheckpoint(lock);
   if (!checkpoint) return false;
+  // A continued result cannot be reproduced, so no check would find that it mixes two contexts.
+  const bool has_same_context = checkpoint->header.context_id == context_id_;
+  if (!has_same_context) {
+    loop_.RunInline([&] {
+      callbacks_.report({.kind = CheckpointReport::kLimited,
+                         .warning =
+                             "some units have started again, because their checkpoints were saved with "
+                             "other environment variables"});
+    });
+  }
   lock.unlock();
-  if (!AdoptInputs(checkpoint->parts.inputs)) {
+  if (!has_same_context || !AdoptInputs(checkpoint->parts.inputs)) {
     RestartAttempt();
     return false;
   }
@@ -229,9 +241,12 @@ void CheckpointSession::SaveCheckpoint(SharedBytes contents, bool is_current_sta
   const TimePoint now = GetMonotonicTime();
   schedule_.RecordSave(GetHostState(), now);
   if (is_disturbed) return;
-  const CheckpointHeader header{GetKey(), origin_.progress + (now - attempt_.start_time),
-                                origin_.restart_count, parts.inputs.size() + parts.contents.size(),
-                                parts.inputs.size()};
+  const CheckpointHeader header{.key = GetKey(),
+                                .progress = origin_.progress + (now - attempt_.start_time),
+                                .restart_count = origin_.restart_count,
+                                .size = parts.inputs.size() + parts.contents.size(),
+                                .input_list_size = parts.inputs.size(),
+                                .context_id = context_id_};
   pending_ = {header, std::move(parts), now,
               is_current_state && (schedule_.has_final_checkpoint() || WasTerminated())};
   if (std::exchange(is_uploading_, true)) return state_changed_.notify_all();

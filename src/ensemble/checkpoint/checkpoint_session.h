@@ -97,6 +97,7 @@ class CheckpointSession {
   EventLoop& loop_;
   const ProcessContext& context_;
   const Callbacks callbacks_;
+  const uint32_t context_id_;
   std::mutex call_mutex_;  // Serializes loads and saves. It precedes the loop's mutex, which guards the
                            // members below.
   std::condition_variable state_changed_;

@@ -1,9 +1,11 @@
 #include "ensemble/context/environment.h"
 
+#include <fmt/format.h>
 #include <fnmatch.h>
 
 #include <algorithm>
 #include <fstream>
+#include <map>
 #include <sstream>
 
 #include "base/checksum.h"
@@ -16,9 +18,9 @@ namespace {
 constexpr const char* kIgnoredVariablePatterns[] = {
     // metacomm. A fingerprint has the libraries that LD_LIBRARY_PATH selects.
     "METACOMM_*", "*_NUM_THREADS", "LD_LIBRARY_PATH",
-    // Slurm.
+    // Slurm, and the batch systems under which `metacomm node` may run.
     "SLURM*", "SBATCH_*", "SRUN_*", "SALLOC_*", "PMI_*", "PMIX_*", "ENVIRONMENT", "*_VISIBLE_DEVICES",
-    "GPU_DEVICE_ORDINAL", "ZE_AFFINITY_MASK",
+    "GPU_DEVICE_ORDINAL", "ZE_AFFINITY_MASK", "PBS_*", "LSB_*",
     // ssh, a login session, its terminal and its shell.
     "SSH_*", "XDG_*", "DBUS_*", "KRB5CCNAME", "HOME", "USER", "LOGNAME", "MAIL", "MOTD_SHOWN", "HOST",
     "HOSTNAME", "TMPDIR", "TMP", "TEMP", "DISPLAY", "XAUTHORITY", "TERM", "TERM_*", "TERMCAP", "COLORTERM",
@@ -26,18 +28,34 @@ constexpr const char* kIgnoredVariablePatterns[] = {
     "PS1", "_"};
 // clang-format on
 
+// A shorter job id is also part of many ordinary values.
+constexpr size_t kMinJobIdLength = 4;
+
+// Clusters give each allocation a directory of its own, such as LOCAL_SCRATCH=/scratch/JOB_ID.
+bool IsPathOfAllocation(const std::string& value, const std::string& job_id) {
+  return job_id.size() >= kMinJobIdLength && value.starts_with('/') &&
+         value.find(job_id) != std::string::npos;
+}
+
 }  // namespace
 
 Fingerprint DescribeVariables(std::string_view entries, const std::string& host) {
-  Fingerprint environment;
+  std::map<std::string, std::string> variables;
   std::istringstream stream{std::string(entries)};
   for (std::string entry; std::getline(stream, entry, '\0');) {
     const std::string name = entry.substr(0, entry.find('='));
-    const auto matches_name = [&](const char* pattern) { return fnmatch(pattern, name.c_str(), 0) == 0; };
+    variables[name] = entry.substr(std::min(name.size() + 1, entry.size()));
+  }
+  const std::string job_id = variables["SLURM_JOB_ID"];
+  Fingerprint environment;
+  for (const auto& [name, value] : variables) {
+    const auto matches_name = [&name = name](const char* pattern) {
+      return fnmatch(pattern, name.c_str(), 0) == 0;
+    };
     // The log must not reveal a value, which may be a credential. With 32 bits, it confirms no long one.
-    if (std::ranges::none_of(kIgnoredVariablePatterns, matches_name) &&
-        entry.substr(std::min(name.size() + 1, entry.size())) != host)
-      environment['$' + name] = ComputeDigest(AsBytes(entry)).substr(0, 8);
+    if (std::ranges::none_of(kIgnoredVariablePatterns, matches_name) && value != host &&
+        !IsPathOfAllocation(value, job_id))
+      environment['$' + name] = ComputeDigest(AsBytes(fmt::format("{}={}", name, value))).substr(0, 8);
   }
   return environment;
 }

@@ -84,6 +84,11 @@ TEST(ValueSampleTest, TextHasTheNumbersThatAreWholeWords) {
   EXPECT_EQ(MeasureTextDifference("peak 10", "peak NaN"), 1);
 }
 
+TEST(ValueSampleTest, IntegersOfATextDoNotHideItsOtherNumbers) {
+  EXPECT_NEAR(MeasureTextDifference("date 20240601 peak 1.5", "date 20240601 peak 1.8"), 0.2, 1e-12);
+  EXPECT_LT(MeasureTextDifference("date 20240601 seconds 3", "date 20240601 seconds 4"), 1e-6);
+}
+
 TEST(ValueSampleTest, ScalingChangesOnlyFloats) {
   struct {
     double roughness = 2;
@@ -148,6 +153,8 @@ TEST(EnvironmentTest, VariablesOfTheSessionAreOmitted) {
   const Fingerprint environment =
       DescribeVariables("RAIN_SCALE=10\0SLURM_JOB_ID=7\0SSH_TTY=a\0METACOMM_RANK=3\0"sv, "n001");
   EXPECT_EQ(environment, DescribeVariables("TERM=xterm\0NODE=n001\0RAIN_SCALE=10\0"sv, "n001"));
+  EXPECT_EQ(environment,
+            DescribeVariables("LOCAL=/scratch/8123\0SLURM_JOB_ID=8123\0RAIN_SCALE=10\0"sv, "n001"));
   EXPECT_NE(environment, DescribeVariables("RAIN_SCALE=1\0"sv, "n001"));
 }
 

@@ -20,7 +20,8 @@ struct CheckpointHeader {
   uint32_t restart_count = 0;              // Of the attempt that saved it.
   uint64_t size = 0, input_list_size = 0;  // The former includes the latter.
   uint64_t checksum = 0;
-  METACOMM_FIELDS(key, progress, restart_count, size, input_list_size, checksum)
+  uint32_t context_id = 0;  // Of the worker that saved it.
+  METACOMM_FIELDS(key, progress, restart_count, size, input_list_size, checksum, context_id)
 };
 
 // ---- Between a worker and each gateway of its site, on their ordinary connection. ----
