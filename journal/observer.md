@@ -37,6 +37,9 @@ One flag bit for that in the link's batch header made the header of a small batc
   So the thread is stepped until its first read and write.
 - **A lock on the file protects it.** HDF5 locks what `to_netcdf` writes, and releases that before the file is read back. And
   SQLite reads its header before it locks, which was refused until the check moved to the end of the attempt.
+- **Links, appends and `/dev/shm` need no conflict rule.** Units that pointed one link at their own forcing file, read the last
+  line of a shared file, or used a fixed name in `/dev/shm` got each other's values with status 0. Only the paths that lead
+  through a link read it, so a `latest` link that no unit follows stays accepted.
 - **A removed input is a change.** Programs wait for marker files to come and go. An absent file is now no input.
 - **Opens show every read.** A worker that keeps a file open reads an edit without one, and a cache in a `Pool` worker
   outlives the script's rewrite. `RetainedInputs` covers both.

@@ -59,8 +59,13 @@ bool HasLockName(std::string_view path) {
 bool FileRules::IsExempt(const std::string& path) const {
   // With PYTHONPYCACHEPREFIX, bytecode is in other directories too.
   return IsBelowAny(path, directories_.exempt) || IsBelowAny(path, directories_.caches) ||
+         (path.starts_with("/dev/") && !path.starts_with("/dev/shm/")) ||
          path.find(kBytecodeDirectory) != std::string::npos ||
          (path.find(".cpython-") != std::string::npos && path.find(".pyc") != std::string::npos);
+}
+
+bool FileRules::IsInSharedMemory(const std::string& path) const {
+  return IsBelowAny(path, directories_.shared_memory);
 }
 
 std::optional<std::string> FileRules::ResolveSharedPath(const std::string& path, bool follows_link,
@@ -121,7 +126,7 @@ std::optional<std::string> FileRules::OpenFile(const std::string& path, int flag
     return std::nullopt;
   if ((flags & O_APPEND) != 0) {
     RecordWrite(file, WriteMode::kAppend);
-    return std::nullopt;
+    return can_read ? resolved_path : std::nullopt;
   }
   if (is_exclusive && HasLockName(path)) held_locks_.insert(file.path);
   if (can_read && !is_truncated && file.type == Type::kRegular) {
@@ -143,8 +148,8 @@ void FileRules::ReadFile(const std::string& path, Kind kind) {
     return RecordReadBack(output->first, output->second);
   const FileState file = environment_.ReadState(*resolved_path);
   if (kind != Kind::kListing) return RecordInput(path, file, kind);
-  if (file.type == Type::kDirectory && listed_directories_.size() < kMaxRememberedPathCount &&
-      listed_directories_.insert(path).second) {
+  if (file.type == Type::kDirectory && !IsInSharedMemory(file.path) &&
+      listed_directories_.size() < kMaxRememberedPathCount && listed_directories_.insert(path).second) {
     report_.files.push_back({kind, path, environment_.ComputeDigest(file)});
   }
 }
@@ -161,12 +166,12 @@ std::optional<uint64_t> FileRules::FindInputDigest(const FileState& file) {
 }
 
 void FileRules::RecordInput(const std::string& path, const FileState& file, Kind kind) {
-  if (file.type != Type::kRegular) return;
+  if (file.type != Type::kRegular || IsInSharedMemory(file.path)) return;
   const std::optional<uint64_t> digest = FindInputDigest(file);
   // The path keeps its links, since one such as "current" may later select another version. The attempt's
   // own links select a file for this attempt only.
-  const bool has_own_link =
-      IsBelowAny(path, directories_.privates) || (path != file.path && !ListOwnLinks(path).empty());
+  const bool has_own_link = IsBelowAny(path, directories_.privates) || IsInSharedMemory(path) ||
+                            (path != file.path && !ListOwnLinks(path).empty());
   const std::string& name = has_own_link ? file.path : path;
   const Input input{digest ? ObservedFile{kind, name, *digest, file.stamp, file.change_time}
                            : ObservedFile{Kind::kOutput, name},
@@ -185,15 +190,17 @@ void FileRules::RecordInput(const std::string& path, const FileState& file, Kind
 FileRules::Output& FileRules::RecordWrite(const FileState& file, WriteMode mode) {
   Output& output = outputs_.try_emplace(file.path, Output{.initial_stamp = file.stamp}).first->second;
   const std::optional<WriterMark> mark = environment_.ReadMark(file.path);
-  if (mode == WriteMode::kAppend || !unit_id_) {
+  if (!unit_id_) {
     if (!mark) environment_.WriteMark(file.path, {attempt_id_});
     return output;
   }
-  output.is_marked = true;
+  (mode == WriteMode::kAppend ? output.is_appended : output.is_overwritten) = true;
   output.is_replaced = output.is_replaced || mode == WriteMode::kReplace;
   output.digest.reset();
   if (mark && mark->attempt_id != attempt_id_ && mark->is_running) output.has_other_writer = true;
   environment_.WriteMark(file.path, {attempt_id_, *unit_id_, true});
+  if (mode == WriteMode::kAppend || (mode == WriteMode::kUpdate && IsInSharedMemory(file.path)))
+    return output;
   // The directory that mkdtemp has created is an output of this attempt.
   const size_t name_end = file.path.find('/', directories_.temporary.size());
   const bool is_temporary = file.path.starts_with(directories_.temporary) && name_end != std::string::npos &&
@@ -226,8 +233,9 @@ bool FileRules::HasOwnContents(const std::string& path, const Output& output) {
 }
 
 void FileRules::RecordReadBack(const std::string& path, Output& output) {
-  if (!output.is_marked || IsProtectedByLock(path)) return;
+  if ((!output.is_overwritten && !output.is_appended) || IsProtectedByLock(path)) return;
   output.is_read_back = true;
+  if (output.is_appended) has_fixed_output_path_ = true;
   const std::optional<WriterMark> mark = environment_.ReadMark(path);
   if (mark && mark->attempt_id != attempt_id_ && !HasOwnContents(path, output)) output.read_writer = mark;
 }
@@ -267,10 +275,13 @@ void FileRules::WriteDescriptor(const std::string& resolved_path, bool is_at_end
 }
 
 void FileRules::LoseDescriptor(const std::string& resolved_path) {
+  // A log that stays open is not read.
+  const auto output = outputs_.find(resolved_path);
+  if (output != outputs_.end() && output->second.is_appended && !output->second.is_overwritten) return;
   ReadDescriptor(resolved_path);
   if (const auto input = inputs_.find(resolved_path); input != inputs_.end()) {
     input->second.may_be_written = true;
-  } else if (!outputs_.contains(resolved_path)) {
+  } else if (output == outputs_.end()) {
     for (auto& [path, other] : inputs_) other.may_be_written |= other.resolved_path == resolved_path;
   }
 }
@@ -305,7 +316,7 @@ void FileRules::RemoveFile(const std::string& path) {
     CheckConflict(file.path, output.mapped());
   } else if (file.type == Type::kMissing) {
     return;
-  } else if (unit_id_) {
+  } else if (unit_id_ && !IsInSharedMemory(file.path)) {
     report_.has_side_effects = true;
   }
   if (file.type != Type::kDirectory) environment_.WriteMark(file.path, {attempt_id_, unit_id_.value_or(0)});
@@ -360,13 +371,16 @@ void FileRules::FinishInput(const Input& input) {
 }
 
 void FileRules::FinishOutput(const std::string& path, const Output& output) {
-  if (output.initial_stamp != 0) report_.files.push_back({Kind::kOutput, path});
-  if (!output.is_marked && !output.is_replaced) return;
-  const FileState file = environment_.ReadState(path);
-  const bool is_lock_file = locked_files_.contains(path) && file.size <= kMaxLockFileSize;
-  if (file.stamp != output.initial_stamp && !is_lock_file) report_.has_side_effects = true;
+  const bool is_on_disk = !IsInSharedMemory(path);
+  if (is_on_disk && output.initial_stamp != 0) report_.files.push_back({Kind::kOutput, path});
+  if (is_on_disk && (output.is_overwritten || output.is_replaced)) {
+    const FileState file = environment_.ReadState(path);
+    const bool is_lock_file = locked_files_.contains(path) && file.size <= kMaxLockFileSize;
+    if (file.stamp != output.initial_stamp && !is_lock_file) report_.has_side_effects = true;
+  }
   CheckConflict(path, output);
-  const std::optional<WriterMark> mark = output.is_marked ? environment_.ReadMark(path) : std::nullopt;
+  const std::optional<WriterMark> mark =
+      output.is_overwritten || output.is_appended ? environment_.ReadMark(path) : std::nullopt;
   if (mark && mark->attempt_id == attempt_id_) environment_.WriteMark(path, {attempt_id_, mark->unit_id});
 }
 

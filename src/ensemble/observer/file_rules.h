@@ -50,6 +50,8 @@ struct RuleDirectories {
   std::vector<std::string> caches;    // Likewise, and their locks protect no other file.
   std::vector<std::string> privates;  // Of this worker's attempts.
   std::string temporary;              // The parent of the directories that mkdtemp creates.
+  // Their files can conflict, but are no inputs or side effects: most are semaphores and memory segments.
+  std::vector<std::string> shared_memory;
 };
 
 // Takes the file operations of one rank and its descendants, each before the kernel performs it. Paths are
@@ -105,7 +107,8 @@ class FileRules {
   };
   struct Output {
     uint64_t initial_stamp = 0;
-    bool is_marked = false;                 // It was overwritten, and not only appended to.
+    bool is_overwritten = false;
+    bool is_appended = false;
     bool is_replaced = false;               // It is a new entry, was truncated, or is the target of a rename.
     bool is_read_back = false;              // Without a lock.
     bool has_other_writer = false;          // Its attempt was running when this one wrote.
@@ -131,6 +134,7 @@ class FileRules {
   std::optional<uint64_t> FindInputDigest(const FileState& file);
   Output& RecordWrite(const FileState& file, WriteMode mode);
   void RecordReadBack(const std::string& path, Output& output);
+  bool IsInSharedMemory(const std::string& path) const;
   bool IsProtectedByLock(const std::string& path);
   bool HasOwnContents(const std::string& path, const Output& output);
   void CheckConflict(const std::string& path, const Output& output);

@@ -67,7 +67,8 @@ class MemoryFiles : public FileEnvironment {
 class Worker : public FileRules {
  public:
   Worker(MemoryFiles& files, uint64_t unit_id)
-      : FileRules(files, {{"/usr/lib/"}, {"/home/.cache/"}, {"/scratch/"}, "/tmp/"}, (unit_id + 1) << 32),
+      : FileRules(files, {{"/usr/lib/"}, {"/home/.cache/"}, {"/scratch/"}, "/tmp/", {"/dev/shm/"}},
+                  (unit_id + 1) << 32),
         files_(files) {
     SetRunningUnit(unit_id);
   }
@@ -316,6 +317,59 @@ TEST_F(FileRulesTest, InputBehindTheAttemptsOwnLinkHasItsResolvedPath) {
   first_.Link("/data/0", "/data/current");
   first_.Read("/data/current/rain");
   EXPECT_THAT(ListFiles(first_.TakeReport()), ElementsAre(Pair(Kind::kData, "/data/0/rain")));
+}
+
+TEST_F(FileRulesTest, ReadingBackAFileThatAnotherUnitAppendsToNeedsALock) {
+  for (const bool is_locked : {true, false}) {
+    for (Worker* worker : {&first_, &second_})
+      worker->Write("/data/flows", "1", O_WRONLY | O_CREAT | O_APPEND);
+    if (is_locked) first_.LockFile("/data/flows", LockType::kShared);
+    first_.Read("/data/flows");
+    const AttemptReport report = first_.TakeReport();
+    EXPECT_EQ(report.conflict.empty(), is_locked);
+    EXPECT_FALSE(report.has_side_effects);
+    ExpectNoConflict();
+  }
+}
+
+TEST_F(FileRulesTest, AppendingDescriptorConflictsOnlyIfItIsRead) {
+  for (Worker* worker : {&first_, &second_, &first_, &second_}) {
+    EXPECT_EQ(worker->OpenFile("/data/log", kUpdateFlags | O_APPEND), "/data/log");
+    worker->WriteDescriptor("/data/log", true);
+    files_.WriteFile("/data/log", "line");
+    worker->LoseDescriptor("/data/log");
+  }
+  EXPECT_FALSE(second_.has_fixed_output_path());
+  first_.ReadDescriptor("/data/log");
+  EXPECT_NE(first_.TakeReport().conflict, "");
+  ExpectNoConflict();
+}
+
+TEST_F(FileRulesTest, FileInSharedMemoryConflictsAndDeviceDoesNot) {
+  for (const std::string path : {"/dev/shm/in", "/dev/null"}) {
+    for (Worker* worker : {&first_, &second_}) worker->Write(path, "1");
+    first_.Read(path);
+    EXPECT_EQ(first_.TakeReport().conflict.empty(), path == "/dev/null");
+    second_.TakeReport();
+  }
+}
+
+TEST_F(FileRulesTest, SemaphoresAndSegmentsAreNeitherInputsNorSideEffects) {
+  files_.WriteFile("/dev/shm/array", "0");
+  files_.WriteFile("/dev/shm/sem.old", "0");
+  for (Worker* worker : {&first_, &second_}) {
+    worker->OpenFile("/dev/shm/array", O_RDWR);
+    worker->WriteDescriptor("/dev/shm/array", false);
+    files_.WriteFile("/dev/shm/array", "1");
+  }
+  first_.Write("/dev/shm/sem.new", "1", O_RDWR | O_CREAT | O_EXCL);
+  first_.Read("/dev/shm/sem.old");
+  first_.Remove("/dev/shm/sem.old");
+  EXPECT_FALSE(first_.has_fixed_output_path());
+  const AttemptReport report = first_.TakeReport();
+  EXPECT_EQ(report.conflict + report.interruption, "");
+  EXPECT_FALSE(report.has_side_effects);
+  EXPECT_THAT(report.files, IsEmpty());
 }
 
 TEST_F(FileRulesTest, LockFileProtectsWhileItIsHeld) {

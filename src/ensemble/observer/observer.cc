@@ -50,8 +50,8 @@ void AddDirectory(const fs::path& path, std::vector<std::string>& directories) {
 RuleDirectories ListRuleDirectories(const std::string& working_directory,
                                     const std::string& table_directory) {
   RuleDirectories directories;
-  for (const char* path : {"/proc/", "/sys/", "/dev/", "/etc/", "/var/cache/", "/var/lib/sss/", "/var/log/",
-                           "/var/run/", "/var/spool/"})
+  for (const char* path :
+       {"/proc/", "/sys/", "/etc/", "/var/cache/", "/var/lib/sss/", "/var/log/", "/var/run/", "/var/spool/"})
     directories.exempt.emplace_back(path);
   // Desktops mount removable disks below /run/media.
   std::error_code error;
@@ -61,8 +61,9 @@ RuleDirectories ListRuleDirectories(const std::string& working_directory,
   std::ranges::copy(ListSystemDirectories(), std::back_inserter(directories.exempt));
   AddDirectory(GetVariable("XDG_CACHE_HOME"), directories.caches);
   AddDirectory(GetVariable("HOME") + "/.cache", directories.caches);
+  directories.shared_memory = {"/dev/shm/"};
   // A job may run in /dev/shm, for example.
-  for (auto* list : {&directories.exempt, &directories.caches})
+  for (auto* list : {&directories.exempt, &directories.caches, &directories.shared_memory})
     std::erase_if(*list,
                   [&](const std::string& path) { return (working_directory + '/').starts_with(path); });
   for (const char* name : {"METACOMM_JOB_DIRECTORY", "METACOMM_DATA_DIRECTORY", "METACOMM_OUTPUT_DIRECTORY"})

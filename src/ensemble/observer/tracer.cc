@@ -325,10 +325,11 @@ class Tracer {
         break;
       case DescriptorUse::kWrite:
         if (!std::exchange(file.was_written, true)) {
-          const uint64_t offset =
-              ProcessFile(thread_id, fmt::format("fdinfo/{}", descriptor)).GetNumber("pos", 10);
+          const ProcessFile status(thread_id, fmt::format("fdinfo/{}", descriptor));
           // Another unit may have appended since this one has sought the end.
-          rules_.WriteDescriptor(file.path, offset > 0 && stop.number_or_result == SYS_write);
+          rules_.WriteDescriptor(file.path,
+                                 (status.GetNumber("flags", 8) & O_APPEND) != 0 ||
+                                     (status.GetNumber("pos", 10) > 0 && stop.number_or_result == SYS_write));
         }
         break;
       case DescriptorUse::kMap:
