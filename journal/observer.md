@@ -43,6 +43,10 @@ One flag bit for that in the link's batch header made the header of a small batc
 - **A removed input is a change.** Programs wait for marker files to come and go. An absent file is now no input.
 - **Opens show every read.** A worker that keeps a file open reads an edit without one, and a cache in a `Pool` worker
   outlives the script's rewrite. `RetainedInputs` covers both.
+- **A rank that has announced a request will send it.** Any signal in between stopped the rank, while the tracer waited on
+  their socket for ever; a report larger than the socket's buffer did the same. It showed as workers that stayed stopped after
+  SIGSTOP and SIGCONT, and a program with a timer saved no unit. Blocking signals would not cover SIGSTOP. Messages now pass through
+  shared memory in chunks of 64 KiB, one for each stop.
 - **A copy's change time is when it was pinned.** Linking it into a member's directory changes that. One worker in eight runs
   then took a program that was installed earlier in `PATH` for the original.
 

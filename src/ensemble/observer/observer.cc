@@ -105,6 +105,20 @@ void ForkTracer(const TracerOptions& options, ObserverPage& page, int socket) {
   pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
 }
 
+// Returns once the observer has read or written page.chunk.
+void RaiseRequestSignal(ObserverPage& page) {
+  sigset_t signals, previous_signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, kRequestSignal);
+  page.has_request = true;
+  pthread_sigmask(SIG_UNBLOCK, &signals, &previous_signals);
+  std::raise(kRequestSignal);
+  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  // A thread that is older than the observer is not traced.
+  if (page.has_request.exchange(false))
+    throw Error(ErrorCode::kSystem, "the ensemble's thread is not observed");
+}
+
 }  // namespace
 
 std::string GetFileTableDirectory(const std::string& data_directory, bool is_master) {
@@ -169,7 +183,8 @@ std::string Observer::StartTracer(Scope scope) {
   void* memory =
       mmap(nullptr, sizeof(ObserverPage), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) ThrowSystemError("mmap");
-  auto* page = new (memory) ObserverPage();
+  // Without parentheses, so that the unused part of the chunk takes no memory.
+  auto* page = new (memory) ObserverPage;
   ProcessRecord::Attach();
   SocketPair sockets;
   ForkTracer(options, *page, sockets.child_end.get());
@@ -183,7 +198,6 @@ std::string Observer::StartTracer(Scope scope) {
   message = ReceiveMessage(socket);
   if (!message || !message->empty())
     return message ? std::string(AsText(*message)) : "the observer has exited";
-  socket_ = std::move(sockets.parent_end);
   page_ = page;
   return "";
 }
@@ -194,20 +208,13 @@ void Observer::InstallFilter() const {
 }
 
 Bytes Observer::SendRequest(ByteView request) {
-  sigset_t signals, previous_signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, kRequestSignal);
-  page_->has_request = true;
-  pthread_sigmask(SIG_UNBLOCK, &signals, &previous_signals);
-  std::raise(kRequestSignal);
-  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
-  // A thread that is older than the observer is not traced.
-  if (page_->has_request.exchange(false))
-    throw Error(ErrorCode::kSystem, "the ensemble's thread is not observed");
-  SendMessage(socket_.get(), request);
-  std::optional<Bytes> reply = ReceiveMessage(socket_.get());
-  if (!reply) throw Error(ErrorCode::kSystem, "the program has closed the socket of the observer");
-  return *std::move(reply);
+  do {
+    page_->chunk.WriteFrom(request);
+    RaiseRequestSignal(*page_);
+  } while (!request.empty());
+  Bytes reply;
+  while (!page_->chunk.AppendTo(reply)) RaiseRequestSignal(*page_);
+  return reply;
 }
 
 void Observer::SetPrivateDirectories(const std::vector<std::string>& directories) {

@@ -1,7 +1,7 @@
 // A rank's side of the observer (docs/internals/observer.md).
 #pragma once
 
-#include "base/system/file_descriptor.h"
+#include "base/bytes.h"
 #include "ensemble/observer/observed_files.h"
 
 namespace metacomm {
@@ -34,7 +34,7 @@ class Observer {
   // Each is absolute, and ends with a slash.
   void SetPrivateDirectories(const std::vector<std::string>& directories);
   void BeginAttempt(uint64_t unit_id);
-  // Also ends the attempt, if one has begun. Throws kSystem if the observer is gone.
+  // Also ends the attempt, if one has begun. Throws kSystem if the calling thread is not traced.
   AttemptReport TakeReport();
   // Ends the attempt if it has neither a report nor an outside signal. If this returns false, call
   // TakeReport.
@@ -66,7 +66,6 @@ class Observer {
   bool is_started_ = false;
   std::string inactive_reason_;
   ObserverPage* page_ = nullptr;
-  FileDescriptor socket_;
 };
 
 std::string DescribeOutsideSignal(int signal_number);

@@ -73,10 +73,9 @@ std::string ReadDescriptorPath(pid_t thread_id, uint64_t descriptor) {
 
 class Tracer {
  public:
-  Tracer(TracerOptions options, ObserverPage& page, int socket)
+  Tracer(TracerOptions options, ObserverPage& page)
       : options_(std::move(options)),
         page_(page),
-        socket_(socket),
         files_(options_.table_directory, options_.run_id, [this] { ContinueExemptCalls(); }),
         rules_(files_, options_.directories, uint64_t{std::random_device()()} << 32) {
     if (!options_.pin_directory.empty()) rules_.SetInputCallback(std::bind_front(&Tracer::PinCode, this));
@@ -142,14 +141,20 @@ class Tracer {
     ptrace(is_stepping ? PTRACE_SYSCALL : PTRACE_CONT, thread_id, nullptr, signal_number);
   }
 
-  void AnswerRequest() {
-    std::optional<Bytes> request = ReceiveMessage(socket_);
-    if (!request) return;
-    if (request->empty()) return SendMessage(socket_, Serialize(TakeReport()));
-    auto [is_snapshot, paths] = Deserialize<ObserverRequest>(std::move(*request));
-    if (is_snapshot) return SendMessage(socket_, Serialize(TakeSnapshot(paths)));
+  void ExchangeChunk() {
+    if (unsent_reply_.empty()) {
+      if (!page_.chunk.AppendTo(request_)) return;
+      unsent_reply_ = reply_ = AnswerRequest(std::exchange(request_, {}));
+    }
+    page_.chunk.WriteFrom(unsent_reply_);
+  }
+
+  Bytes AnswerRequest(Bytes request) {
+    if (request.empty()) return Serialize(TakeReport());
+    auto [is_snapshot, paths] = Deserialize<ObserverRequest>(std::move(request));
+    if (is_snapshot) return Serialize(TakeSnapshot(paths));
     rules_.SetPrivateDirectories(std::move(paths));
-    SendMessage(socket_, {});
+    return {};
   }
 
   AttemptSnapshot TakeSnapshot(const std::vector<std::string>& read_paths) {
@@ -197,8 +202,8 @@ class Tracer {
     if (event == kGroupStopEvent && signal_number != SIGTRAP)
       return static_cast<void>(ptrace(PTRACE_LISTEN, thread_id, nullptr, nullptr));
     if (signal_number == kRequestSignal && IsRankThread(thread_id) && page_.has_request.exchange(false)) {
-      ContinueTracee(thread_id, tracee, 0);
-      return AnswerRequest();
+      ExchangeChunk();
+      return ContinueTracee(thread_id, tracee, 0);
     }
     UpdateRunningUnit();
     if (event == PTRACE_EVENT_SECCOMP) {
@@ -418,7 +423,6 @@ class Tracer {
 
   const TracerOptions options_;
   ObserverPage& page_;
-  const int socket_;
   HostFiles files_;
   FileRules rules_;
   std::map<pid_t, Tracee> tracees_;  // By thread id.
@@ -426,11 +430,25 @@ class Tracer {
   std::set<FileVersion> abandoned_versions_;
   std::set<std::string> pinned_paths_;
   std::deque<std::pair<pid_t, int>> deferred_statuses_;  // From waitpid.
+  Bytes request_, reply_;
+  ByteView unsent_reply_;  // The end of reply_.
   int step_count_ = 0;
   std::string fork_failure_, unobservable_reason_;
 };
 
 }  // namespace
+
+void MessageChunk::WriteFrom(ByteView& message) {
+  size_ = std::min(message.size(), bytes_.size());
+  std::ranges::copy(message.first(size_), bytes_.begin());
+  message = message.subspan(size_);
+  is_last_ = message.empty();
+}
+
+bool MessageChunk::AppendTo(Bytes& message) const {
+  message.insert(message.end(), bytes_.begin(), bytes_.begin() + size_);
+  return is_last_;
+}
 
 bool IsTerminationSignal(int signal_number) {
   return signal_number == SIGKILL || signal_number == SIGTERM || signal_number == SIGINT ||
@@ -449,7 +467,7 @@ void RunTracer(TracerOptions options, ObserverPage& page, int socket) {
   struct sigaction action{};
   action.sa_flags = SA_NOCLDSTOP;
   sigaction(SIGCHLD, &action, nullptr);
-  Tracer tracer(std::move(options), page, socket);
+  Tracer tracer(std::move(options), page);
   const std::string failure = tracer.AttachToRank();
   SendMessage(socket, AsBytes(failure));
   if (failure.empty()) tracer.ServeRank();

@@ -3,12 +3,28 @@
 
 #include <sys/types.h>
 
+#include <array>
 #include <atomic>
 #include <csignal>
 
 #include "ensemble/observer/file_rules.h"
 
 namespace metacomm {
+
+// A part of a request or a reply. Any signal stops the rank until the observer continues it, so the observer
+// must never wait for the rank, as it would on a socket.
+class MessageChunk {
+ public:
+  // Stores as much of `message` as fits, and removes that from it.
+  void WriteFrom(ByteView& message);
+  // Returns whether `message` is now complete.
+  bool AppendTo(Bytes& message) const;
+
+ private:
+  size_t size_ = 0;
+  bool is_last_ = false;
+  std::array<uint8_t, 64 << 10> bytes_;
+};
 
 // Memory that a rank shares with its observer, so that an attempt without files costs no system call. The
 // observer writes it while the tracee concerned is stopped.
@@ -24,10 +40,12 @@ struct ObserverPage {
   std::atomic<bool> has_fixed_output_path;  // See FileRules.
   std::atomic<int> outside_signal;     // A termination signal that a descendant got from outside the job.
   std::atomic<uint32_t> killed_count;  // Of the descendants that any signal has ended.
+  // In both directions.
+  MessageChunk chunk;
 };
 
-// The observer waits only for its tracees. So a rank sets has_request and raises this before it sends a
-// request.
+// The observer waits only for its tracees. So a rank sets has_request and raises this after it has written
+// each chunk of a request, and for each chunk of the reply but the first.
 constexpr int kRequestSignal = SIGURG;
 
 // The signals with which an operator, a batch system or the kernel ends a process.
@@ -52,9 +70,9 @@ struct ObserverRequest {
   METACOMM_FIELDS(is_snapshot, paths)
 };
 
-// On `socket`, sends an empty message once it traces the thread, or else the reason. Then answers an empty
-// message with an AttemptReport, and an ObserverRequest with an AttemptSnapshot or an empty one. Returns when
-// the last tracee has ended. All signals must be blocked.
+// On `socket`, sends an empty message once it traces the thread, or else the reason. Then, through
+// page.chunk, answers an empty request with an AttemptReport, and an ObserverRequest with an AttemptSnapshot
+// or an empty reply. Returns when the last tracee has ended. All signals must be blocked.
 void RunTracer(TracerOptions options, ObserverPage& page, int socket);
 
 }  // namespace metacomm
