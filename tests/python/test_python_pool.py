@@ -6,7 +6,7 @@ import tarfile
 import pytest
 from harness import Job, wait_until
 from python_scripts import write_script
-from released_runs import python_runs
+from released_runs import data_runs, python_runs
 
 CALIBRATION = """
     import scipy.optimize
@@ -170,6 +170,21 @@ def test_workers_persist_between_calls(run_script):
         pool = metacomm.Pool(workers=1)
         assert len({pool.map(lambda item: os.getpid(), [index])[0] for index in range(20)}) == 1
     """)
+
+
+def test_run_of_release_0_2_0_compares_its_named_files(workspace, python):
+    data_runs.extract_archive(workspace, "0.2.0")
+    workspace.write_file("model/data.txt", "4\n")
+    refusal = workspace.run_command(python, "script.py", expected_status=1).stderr
+    assert "file model/data.txt" in refusal and "file starts" not in refusal
+    workspace.write_file("model/data.txt", "3\n")
+    # The stored run may have the digest of another interpreter.
+    assert (
+        "file model/data.txt" not in workspace.run_command(python, "script.py", expected_status=None).stderr
+    )
+    workspace.write_file("model/data.txt", "4\n")
+    for arguments in (["accept"], []):
+        workspace.run_command(python, "script.py", *arguments)
 
 
 @pytest.mark.parametrize("name", python_runs.SAVED_COUNTS)

@@ -49,12 +49,17 @@ def write_sources(workspace):
     workspace.write_file("script.py", SCRIPT)
 
 
-def write_archive(workspace, release):
-    write_sources(workspace)
+def extract_wheel(workspace):
+    """Returns the environment variables that select it."""
     with zipfile.ZipFile(next(workspace.prefix.glob("share/metacomm/python/*.whl"))) as wheel:
         wheel.extractall(workspace.directory / "site-packages")
     next(workspace.directory.glob("site-packages/**/bin/metacomm")).chmod(0o755)
-    environment = {"HOLD": "", "PYTHONPATH": str(workspace.directory / "site-packages")}
+    return {"PYTHONPATH": str(workspace.directory / "site-packages")}
+
+
+def write_archive(workspace, release):
+    write_sources(workspace)
+    environment = {"HOLD": ""} | extract_wheel(workspace)
     with tarfile.open(get_archive_path(release), "w:xz") as archive:
         for name, saved_count in SAVED_COUNTS.items():
             process = workspace.start_command(sys.executable, "script.py", name, environment=environment)

@@ -8,6 +8,7 @@
 
 #include "bindings/api_error.h"
 #include "bindings/python/call_comparison.h"
+#include "bindings/python/legacy_call_files.h"
 #include "bindings/python/python_api.h"
 #include "bindings/python/schema.h"
 #include "ensemble/master/requested_steering.h"
@@ -80,6 +81,9 @@ bool CallClient::StoreFirstCall(StoredCall call, bool is_sequential, bool accept
   }
   std::set<std::string> changes = is_sequential ? ListChanges(*stored, call) : std::set<std::string>();
   if (!HaveSameSharedInputs(*stored, call)) changes.insert("shared");
+  ExcludeLegacyOutputs(output_directory_);
+  if (is_sequential && !stored->file_digests.empty() && RefreshLog())
+    changes.merge(files_.ListChangedNamedFiles(reader_->state(), *stored));
   if (call.is_table && !accepts_changes && RefreshLog())
     changes.merge(files_.ListChangedFiles(reader_->state(), {0, stored->row_count}));
   if (!changes.empty() && !accepts_changes)

@@ -3,13 +3,15 @@
 #include <filesystem>
 
 #include "base/files/process_lock.h"
+#include "bindings/python/legacy_call_files.h"
 #include "ensemble/observer/observer.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm::python {
 
 CallFiles::CallFiles(const std::string& output_directory)
-    : inputs_(LogDirectory(GetPosixFileSystem(), output_directory + "/" + kResultLogDirectory),
+    : output_directory_(output_directory),
+      inputs_(LogDirectory(GetPosixFileSystem(), output_directory + "/" + kResultLogDirectory),
               {GetHostName(), std::filesystem::current_path(),
                GetFileTableDirectory(output_directory + "/" + kResultLogDirectory, true)}) {}
 
@@ -25,6 +27,12 @@ std::set<std::string> CallFiles::ListChangedFiles(const LogState& state, const R
       },
       [&](uint64_t first_unit) { return units.Contains(first_unit); });
   return changes;
+}
+
+std::set<std::string> CallFiles::ListChangedNamedFiles(const LogState& state, const StoredCall& call) {
+  inputs_.Refresh(state);
+  if (inputs_.has_observed_result()) return {};
+  return ListChangedLegacyFiles(output_directory_, call);
 }
 
 }  // namespace metacomm::python

@@ -178,6 +178,7 @@ bool CallMatcher::MatchCallFile(const AddedCall& added) {
     visitor_.handle_refusal(added.call_id, refusal);
     return true;
   }
+  if (!accepts_changes_) changed_files_.merge(files_.ListChangedNamedFiles(state(), *stored));
   const uint64_t first_unit = std::exchange(next_file_unit_, next_file_unit_ + stored->row_count);
   const CallKey key(0, first_unit);
   unclaimed_calls_.emplace(key, UnitRange{first_unit, next_file_unit_});

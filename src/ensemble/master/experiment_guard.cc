@@ -40,8 +40,11 @@ ExperimentGuard::ExperimentGuard(const ProcessContext& context, const EnsembleDe
   // The user may have corrected the files of a site whose results are disputed, and retried those.
   if (!AssessCompleteness(state).disputed_units.empty()) ApplyRetries();
   // No unit may read these files again. Later masters of this launch leave that to the units.
-  if (code.pin().ReadRevision() == 0)
-    std::ranges::move(files_.ListChangedFiles(start_time), std::back_inserter(differences));
+  if (code.pin().ReadRevision() == 0) {
+    for (std::string& difference : files_.ListChangedFiles(start_time)) {
+      if (std::ranges::count(differences, difference) == 0) differences.push_back(std::move(difference));
+    }
+  }
   const JobRecord job = ReconcileJob(state.job, ensemble, differences);
   if (!differences.empty()) {
     if (!revisions_.accepts_master_changes())

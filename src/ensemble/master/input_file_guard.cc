@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <cstring>
+
+#include "ensemble/identity/legacy_files.h"
 #include "ensemble/master/contexts/failed_contexts.h"
 #include "ensemble/master/run_stopped.h"
 #include "ensemble/observer/observer.h"
@@ -30,9 +33,31 @@ std::optional<std::string> InputFileGuard::CompareStagedFile(const LoggedObserva
                                          : std::nullopt;
 }
 
+std::vector<std::string> InputFileGuard::ListChangedLegacyFiles() const {
+  const LogState& state = log_.state();
+  const auto master = state.fingerprints.find("");
+  if (master == state.fingerprints.end() || master->second.revision != state.generations.GetRevision())
+    return {};
+  const Fingerprint& stored = master->second.components;
+  if (!ensemble_.find_staged_digest) {
+    return ListDifferences(stored, DigestLegacyArgumentFiles(context_.output_directory,
+                                                             Observer::GetInstance().working_directory()));
+  }
+  Fingerprint current;
+  for (const auto& [component, value] : stored) {
+    const std::string name =
+        component.substr(component.starts_with(kModulePrefix) ? strlen(kModulePrefix) : 0);
+    if (const std::optional<uint64_t> digest = ensemble_.find_staged_digest(name, true))
+      current[component] = fmt::format("{:016x}", *digest);
+  }
+  return ListDifferences(stored, current);
+}
+
 std::vector<std::string> InputFileGuard::ListChangedFiles(std::filesystem::file_time_type start_time) {
   std::set<std::string> differences;
   LoggedInputs& inputs = logged_inputs_.value();
+  if (!inputs.has_observed_result())
+    std::ranges::move(ListChangedLegacyFiles(), std::inserter(differences, differences.end()));
   inputs.ForEachRecord([&](const LoggedObservation& record) {
     if (IsSiteRetried(log_.state().contexts, record.site)) return;
     for (const ObservedFile& file : record.files) {

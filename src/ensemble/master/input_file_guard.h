@@ -31,6 +31,8 @@ class InputFileGuard {
   std::vector<std::string> ListWarnings() const;
 
  private:
+  // Compares the files whose digests release 0.2.0 has stored in the master's fingerprint.
+  std::vector<std::string> ListChangedLegacyFiles() const;
   std::optional<std::string> CompareStagedFile(const LoggedObservation& record,
                                                const ObservedFile& file) const;
   Comparison AddRecord(LoggedObservation record);

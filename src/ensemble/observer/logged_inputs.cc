@@ -41,6 +41,7 @@ void LoggedInputs::Refresh(const LogState& state) {
     for (uint64_t position = latest_position_; position > known_position;) {
       const ObservationRecord record = ReadObservation(reader, position);
       const auto observation = Deserialize<LoggedObservation>(record.contents);
+      has_observed_result_ |= !observation.site.empty() && !observation.forgets_site;
       if (observation.revision != revision_) break;
       if (!forgotten_sites.contains(observation.site)) entries_.push_back({position, observation.first_unit});
       if (observation.forgets_site) forgotten_sites.insert(observation.site);

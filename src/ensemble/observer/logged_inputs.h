@@ -51,6 +51,8 @@ class LoggedInputs {
   void ForEachRecord(const std::function<void(const LoggedObservation&)>& visit,
                      const std::function<bool(uint64_t)>& select_unit = {}) const;
   bool IsOutput(const std::string& path) const;
+  // Whether a result has come with observed files. Until then, the digests of release 0.2.0 are compared.
+  bool has_observed_result() const { return has_observed_result_; }
 
   // Returns the file as this host has it now, if it differs from the logged one. A file that is
   // missing here, that the job writes, or that may be another host's own, does not differ.
@@ -66,6 +68,7 @@ class LoggedInputs {
   std::optional<HostFiles> files_;
   uint32_t revision_ = 0;
   uint64_t latest_position_ = 0;
+  bool has_observed_result_ = false;
   std::vector<Entry> entries_;
   std::unordered_set<uint64_t> output_keys_;
 };
