@@ -84,7 +84,9 @@ TEST(ValueSampleTest, TextHasTheNumbersThatAreWholeWords) {
   EXPECT_EQ(MeasureTextDifference("peak 10", "peak NaN"), 1);
 }
 
-TEST(ValueSampleTest, IntegersOfATextDoNotHideItsOtherNumbers) {
+TEST(ValueSampleTest, IntegersDoNotHideTheOtherNumbers) {
+  const ValueSample grid = SampleFields({{"depth", {-9999, 1.5}}});
+  EXPECT_NEAR(MeasureDifferences(grid, SampleFields({{"depth", {-9999, 1.8}}}))["depth"], 0.2, 1e-12);
   EXPECT_NEAR(MeasureTextDifference("date 20240601 peak 1.5", "date 20240601 peak 1.8"), 0.2, 1e-12);
   EXPECT_LT(MeasureTextDifference("date 20240601 seconds 3", "date 20240601 seconds 4"), 1e-6);
 }

@@ -143,8 +143,8 @@ bool IsInteger(double value) { return value == std::trunc(value); }
 double MeasureDifference(const FieldSample& reference, const FieldSample& sample) {
   const uint32_t halving_count = std::max(reference.halving_count, sample.halving_count);
   double element_count = 0, pair_count = 0;
-  // A date or a counter in a text would dominate the norm of its results.
-  RelativeDifference all_numbers, text_fractions;
+  // Dates, counters or a fill value such as -9999 would dominate the norm of the results beside them.
+  RelativeDifference all_numbers, fractions;
   for (const auto& [index, value] : sample.values) element_count += IsSampled(index, halving_count) ? 1 : 0;
   for (const auto& [index, value] : reference.values) {
     const auto other = sample.values.find(index);
@@ -154,11 +154,10 @@ double MeasureDifference(const FieldSample& reference, const FieldSample& sample
     }
     ++pair_count;
     all_numbers.AddPair(value, other->second);
-    if (reference.is_text && !(IsInteger(value) && IsInteger(other->second)))
-      text_fractions.AddPair(value, other->second);
+    if (!IsInteger(value) || !IsInteger(other->second)) fractions.AddPair(value, other->second);
   }
   const double unpaired_share = 1 - pair_count / std::max(element_count, 1.0);
-  return std::max({all_numbers.Compute(), text_fractions.Compute(),
+  return std::max({all_numbers.Compute(), fractions.Compute(),
                    unpaired_share > kIgnoredUnpairedShare ? unpaired_share : 0});
 }
 

@@ -31,7 +31,7 @@ bool HasNonzeroNumber(const ValueSample& sample);
 
 // Returns the relative L2 difference of each field that has a number in either sample, over the elements that
 // both have. If only one has more than a tenth of the elements, the difference is at least that share.
-// That of a text is at least the difference of its numbers other than integers.
+// It is also at least the difference of the elements other than integers.
 // With a `tolerance`, it omits the fields that are within it.
 std::map<std::string, double> MeasureDifferences(const ValueSample& reference, const ValueSample& sample,
                                                  std::optional<double> tolerance = std::nullopt);
