@@ -12,9 +12,11 @@ from harness import Job, Workspace
 
 from released_runs import python_runs
 
+# The path of installed.sh is absolute, and valid in any working directory of `metacomm run`.
 MEMBER_SCRIPT = """#!/bin/sh
 while [ -e "$STORED_RUN_DIRECTORY/hold-$1" ]; do sleep 0.05; done
 cat model/data.txt
+[ "$1" != never ] || /proc/self/cwd/installed.sh
 """
 MODULE = """
 import os, time
@@ -48,6 +50,7 @@ def write_inputs(workspace):
     (workspace.directory / "model").mkdir()
     workspace.write_file("model/data.txt", "3\n")
     workspace.write_file("model/member.sh", MEMBER_SCRIPT, 0o755)
+    workspace.write_file("installed.sh", "#!/bin/sh\n", 0o755)
     workspace.write_file("members.csv", "number\n0\n1\n2\n")
     workspace.write_file("reader.py", MODULE)
     workspace.write_file("script.py", SCRIPT)

@@ -5,13 +5,13 @@
 #include <set>
 
 #include "base/files/file_system.h"
-#include "base/serialization.h"
 
 namespace metacomm {
 namespace {
 
 namespace fs = std::filesystem;
 
+constexpr const char* kLegacyCodeFile = "legacy_code";
 constexpr uint64_t kMaxDigestedSize = uint64_t{64} << 20;
 
 struct ArgumentFile {
@@ -27,12 +27,16 @@ struct LaunchRecord {
   METACOMM_FIELDS(files, excluded_names, has_ended)
 };
 
+template <typename Record>
+Record ReadRecordIfExists(const fs::path& path) {
+  const std::string contents = ReadFileIfExists(path).value_or("");
+  return contents.empty() ? Record() : Deserialize<Record>(SharedBytes::Copy(AsBytes(contents)));
+}
+
 }  // namespace
 
 Fingerprint DigestLegacyArgumentFiles(const fs::path& output_directory, const fs::path& working_directory) {
-  const std::string contents = ReadFileIfExists(output_directory / "argument_files").value_or("");
-  if (contents.empty()) return {};
-  const auto record = Deserialize<LaunchRecord>(SharedBytes::Copy(AsBytes(contents)));
+  const auto record = ReadRecordIfExists<LaunchRecord>(output_directory / "argument_files");
   Fingerprint digests;
   for (const auto& [name, file] : record.files) {
     // A killed launch may have created the file.
@@ -49,6 +53,14 @@ Fingerprint DigestLegacyArgumentFiles(const fs::path& output_directory, const fs
                           std::chrono::duration<double>(time.time_since_epoch()).count());
   }
   return digests;
+}
+
+LegacyCode ReadLegacyCode(const fs::path& output_directory) {
+  return ReadRecordIfExists<LegacyCode>(output_directory / kLegacyCodeFile);
+}
+
+void WriteLegacyCode(const fs::path& output_directory, const LegacyCode& code) {
+  ReplaceFile(output_directory / kLegacyCodeFile, AsText(Serialize(code)));
 }
 
 }  // namespace metacomm

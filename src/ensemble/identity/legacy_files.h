@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "base/serialization.h"
 #include "ensemble/identity/fingerprint.h"
 
 namespace metacomm {
@@ -11,5 +12,17 @@ namespace metacomm {
 // `output_directory`, except for the files that its job has written. Is empty if there is no such record.
 Fingerprint DigestLegacyArgumentFiles(const std::filesystem::path& output_directory,
                                       const std::filesystem::path& working_directory);
+
+// The installed programs, libraries and modules that 0.2.0 has listed in a table run's table.bin. Each
+// `metacomm run` digests them for the master. Both maps are by component name.
+struct LegacyCode {
+  std::map<std::string, std::string> paths;
+  Fingerprint digests;
+  METACOMM_FIELDS(paths, digests)
+};
+
+// Is empty if `output_directory` has none.
+LegacyCode ReadLegacyCode(const std::filesystem::path& output_directory);
+void WriteLegacyCode(const std::filesystem::path& output_directory, const LegacyCode& code);
 
 }  // namespace metacomm

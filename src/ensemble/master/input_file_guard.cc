@@ -43,7 +43,7 @@ std::vector<std::string> InputFileGuard::ListChangedLegacyFiles() const {
     return ListDifferences(stored, DigestLegacyArgumentFiles(context_.output_directory,
                                                              Observer::GetInstance().working_directory()));
   }
-  Fingerprint current;
+  Fingerprint current = ReadLegacyCode(context_.output_directory).digests;
   for (const auto& [component, value] : stored) {
     const std::string name =
         component.substr(component.starts_with(kModulePrefix) ? strlen(kModulePrefix) : 0);

@@ -2,13 +2,16 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <unistd.h>
 
 #include <algorithm>
 
+#include "ensemble/identity/legacy_files.h"
 #include "result_log/reader/result_reader.h"
 #include "result_log/reader/verification.h"
 #include "result_log/state/completeness.h"
 #include "table/member/pinning/pinned_files.h"
+#include "table/member/staging/file_cache.h"
 
 namespace metacomm {
 namespace {
@@ -29,6 +32,26 @@ std::optional<LogState> ReadLogState(const std::string& output_directory) {
 void AddSharedInputDifferences(const LogState& state, AttributeComparison& comparison) {
   if (state.observation_position == 0 && !state.saved_units.empty())
     std::ranges::move(comparison.shared_input_differences, std::back_inserter(comparison.differences));
+}
+
+// Call this before table.bin is replaced.
+void UpdateLegacyCode(const LogState& state, const std::string& output_directory) {
+  LegacyCode code{.paths = ReadLegacyCode(output_directory).paths};
+  try {
+    if (const auto previous =
+            state.observation_position == 0 ? LoadTableJob(output_directory) : std::nullopt) {
+      for (const InstalledFile& installed : previous->definition.command_files.installed) {
+        if (installed.name != kExecutableComponent) code.paths[installed.name] = installed.file.source_path;
+      }
+    }
+  } catch (const Error& error) {
+    LogMessage(error.what());  // This start repairs the file.
+  }
+  for (const auto& [name, path] : code.paths) {
+    if (access(path.c_str(), R_OK) == 0)
+      code.digests[name] = InputFileDescriber().DescribeFile(path, name).sha256.substr(0, 16);
+  }
+  if (!code.paths.empty()) WriteLegacyCode(output_directory, code);
 }
 
 RangeSet FindChangedRows(const TableJob& job, const std::string& output_directory,
@@ -185,6 +208,7 @@ void InstallTableJob(const TableJob& job, const std::string& output_directory,
                      const TableResumeOptions& options) {
   const std::optional<LogState> state = ReadLogState(output_directory);
   if (!state) return StoreTableJob(job, output_directory);
+  UpdateLegacyCode(*state, output_directory);
   AttributeComparison comparison = CompareJobAttributes(job, state->job->attributes);
   AddSharedInputDifferences(*state, comparison);
   auto& [row_count, row_checksum, differences, shared_input_differences] = comparison;
