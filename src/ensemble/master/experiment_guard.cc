@@ -124,6 +124,9 @@ void ExperimentGuard::Start(MasterNode& node, MasterEnvironment& environment, Ev
                     std::bind_front(&ExperimentGuard::RunWhenDurable, this), now);
   node_ = &node;
   environment_ = &environment;
+  if (!files_.removed_path().empty() && !AssessCompleteness(log_.state()).missing_units.empty())
+    contexts_->checker().HandleChangedPath(context_.job.master_site,
+                                           "the removed file " + files_.removed_path());
   if (!ensemble_.make_unit_source) earlier_inputs_ = log_.state().inputs;
   if (files_.monitor().has_side_effects()) node.scheduler().RecordSideEffects();
   // This master records inputs before its audit has ended.
@@ -186,8 +189,10 @@ void ExperimentGuard::CheckBatchFiles(const ResultBatch& batch) {
       log_.state().contexts.IsStale(batch.context_id, batch.generation))
     return;
   // A new revision makes the batch stale.
-  if (const auto comparison = files_.AddBatchFiles(batch); !comparison.differences.empty())
-    HandleChangedFiles(comparison);
+  const InputFileGuard::Comparison comparison = files_.AddBatchFiles(batch);
+  if (!comparison.differences.empty()) HandleChangedFiles(comparison);
+  if (contexts_ && !comparison.new_path.empty())
+    contexts_->checker().HandleChangedPath(batch.site, "the new file " + comparison.new_path);
   if (contexts_ && files_.monitor().HasChangedListing(context_.job.sites.at(batch.site).name))
     contexts_->checker().HandleChangedListing(batch.site);
 }

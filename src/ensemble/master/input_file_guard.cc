@@ -20,7 +20,8 @@ InputFileGuard::InputFileGuard(const ProcessContext& context, const EnsembleDefi
       logged_inputs_(std::in_place, LogDirectory(GetPosixFileSystem(), context.data_directory),
                      LoggedInputs::Host{context.host, Observer::GetInstance().working_directory(),
                                         GetFileTableDirectory(context.data_directory, true)}),
-      monitor_({acceptance_id, ensemble.allows_file_changes_between_rounds}) {
+      monitor_({acceptance_id, ensemble.allows_file_changes_between_rounds,
+                std::chrono::system_clock::now().time_since_epoch()}) {
   logged_inputs_->Refresh(log.state());
   logged_inputs_->ForEachRecord(std::bind_front(&InputFileMonitor::ApplyRecord, &monitor_));
 }
@@ -65,6 +66,8 @@ std::vector<std::string> InputFileGuard::ListChangedFiles(std::filesystem::file_
       if (ensemble_.allows_file_changes_between_rounds && file.kind != ObservedFile::Kind::kModule) continue;
       if (const std::optional<std::string> difference = CompareStagedFile(record, file))
         differences.insert(*difference);
+      if (removed_path_.empty() && !record.site.empty() && inputs.IsRemoved(record, file))
+        removed_path_ = file.path;
       const std::optional<ObservedFile> current = inputs.FindChangedFile(record, file);
       if (!current) continue;
       differences.insert(DescribeChangedFile(file, current->digest, file.digest));

@@ -20,6 +20,8 @@ class InputFileGuard {
   // Reads the logged files as this host has them now, and describes the first few that differ.
   // Throws RunStopped if one was modified after `start_time`, since no option accepts that.
   std::vector<std::string> ListChangedFiles(std::filesystem::file_time_type start_time);
+  // The first input of the units that ListChangedFiles has not found, or an empty string.
+  const std::string& removed_path() const { return removed_path_; }
   // Unless they find differences, these append the files that the log lacks.
   Comparison AddMasterFiles(std::vector<ObservedFile> files);
   Comparison AddBatchFiles(const ResultBatch& batch);
@@ -43,6 +45,7 @@ class InputFileGuard {
   const uint64_t acceptance_id_;
   std::optional<LoggedInputs> logged_inputs_;  // Until the first new record.
   InputFileMonitor monitor_;
+  std::string removed_path_;
   // What the program read before its ensemble. It belongs to every revision that this master begins.
   std::optional<std::vector<ObservedFile>> initial_files_;
   uint32_t initial_files_revision_ = 0;

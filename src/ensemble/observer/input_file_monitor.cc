@@ -10,6 +10,9 @@ namespace {
 
 using Kind = ObservedFile::Kind;
 
+// Each costs an execution, and another program may create the units' own files while the job runs.
+constexpr uint32_t kMaxNewPathCount = 3;
+
 uint64_t ComputeKey(const ObservedFile& file) { return ComputeChecksum(AsBytes(file.path)); }
 
 }  // namespace
@@ -17,6 +20,7 @@ uint64_t ComputeKey(const ObservedFile& file) { return ComputeChecksum(AsBytes(f
 void InputFileMonitor::SetRevision(uint32_t revision) {
   if (std::exchange(revision_, revision) == revision) return;
   previous_sites_ = std::exchange(sites_, {});
+  baselines_.clear();
   entry_count_ = 0;
   has_side_effects_ = false;
   unobserved_sites_.clear();
@@ -24,6 +28,7 @@ void InputFileMonitor::SetRevision(uint32_t revision) {
 
 void InputFileMonitor::ApplyRecord(const LoggedObservation& record) {
   SetRevision(record.revision);
+  UpdateBaseline(record);
   Entries& entries = sites_[record.site];
   if (record.forgets_site) entry_count_ -= std::exchange(entries, {}).size();
   for (const ObservedFile& file : record.files) {
@@ -64,6 +69,33 @@ bool InputFileMonitor::IsLogged(const LoggedObservation& record, const ObservedF
          !(MayChange(file) && record.first_unit >= entry->unit_count);
 }
 
+void InputFileMonitor::UpdateBaseline(const LoggedObservation& record) {
+  Baseline& baseline =
+      baselines_.try_emplace(record.site, Baseline{std::min(record.time, options_.start_time)}).first->second;
+  if (options_.allows_changes_between_rounds && record.first_unit >= baseline.unit_count)
+    baseline = {record.time, record.unit_count, baseline.new_path_count};
+}
+
+// A search with stat(2) is not observed, so the file's age tells whether it may have replaced another one.
+std::string InputFileMonitor::FindNewPath(const LoggedObservation& record) {
+  if (!baselines_.contains(record.site)) return "";
+  UpdateBaseline(record);
+  Baseline& baseline = baselines_.at(record.site);
+  if (baseline.new_path_count == kMaxNewPathCount) return "";
+  for (const ObservedFile& file : record.files) {
+    // Modules are reported without a time. Python lists the directories of its own.
+    const bool is_library = file.kind == Kind::kModule && !file.path.ends_with(".py");
+    if (!file.is_input() || (is_library ? options_.start_time : file.change_time) <= baseline.time ||
+        FindEntry(sites_, record.site, file) != nullptr) {
+      continue;
+    }
+    baseline.time = record.time;
+    ++baseline.new_path_count;
+    return file.path;
+  }
+  return "";
+}
+
 InputFileMonitor::Comparison InputFileMonitor::AddRecord(LoggedObservation& record) {
   SetRevision(record.revision);
   std::map<uint64_t, uint64_t> digests;  // One batch may have two versions.
@@ -92,6 +124,7 @@ InputFileMonitor::Comparison InputFileMonitor::AddRecord(LoggedObservation& reco
   }
   if (!comparison.differences.empty()) return comparison;
   std::erase_if(record.files, [&](const ObservedFile& file) { return IsLogged(record, file); });
+  comparison.new_path = FindNewPath(record);
   ApplyRecord(record);
   return comparison;
 }

@@ -13,10 +13,13 @@ class InputFileMonitor {
     uint64_t acceptance_id = 0;  // As in RevisionKeeper.
     // Units that are added after a data file was last used may read another version.
     bool allows_changes_between_rounds = false;
+    Duration start_time{};  // Of this master, since the Unix epoch.
   };
   struct Comparison {
     std::vector<std::string> differences;
     bool is_accepted = true;  // The acceptance covers all of them.
+    // The path of an input that the site's earlier units could not have found, if any.
+    std::string new_path;
   };
 
   explicit InputFileMonitor(Options options) : options_(options) {}
@@ -52,16 +55,25 @@ class InputFileMonitor {
   };
   using Entries = std::unordered_map<uint64_t, Entry>;  // By the checksum of the path.
   using Sites = std::map<std::string, Entries>;
+  // A file that is older than `time` was there for all of the site's units below `unit_count`.
+  struct Baseline {
+    Duration time{};
+    uint64_t unit_count = 0;
+    uint32_t new_path_count = 0;  // That AddRecord has returned.
+  };
 
   void SetRevision(uint32_t revision);
   static const Entry* FindEntry(const Sites& sites, const std::string& site, const ObservedFile& file);
   bool MayChange(const ObservedFile& file) const;
   bool IsLogged(const LoggedObservation& record, const ObservedFile& file) const;
+  void UpdateBaseline(const LoggedObservation& record);
+  std::string FindNewPath(const LoggedObservation& record);
 
   const Options options_;
   uint32_t revision_ = 0;
   Sites sites_;
-  Sites previous_sites_;  // Of the revision that this master has ended.
+  Sites previous_sites_;                       // Of the revision that this master has ended.
+  std::map<std::string, Baseline> baselines_;  // By site.
   size_t entry_count_ = 0;
   std::unordered_set<uint64_t> output_keys_;
   bool has_side_effects_ = false;

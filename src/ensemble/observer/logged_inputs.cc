@@ -72,13 +72,24 @@ bool LoggedInputs::IsOutput(const std::string& path) const {
   return output_keys_.contains(ComputeChecksum(AsBytes(path)));
 }
 
-std::optional<ObservedFile> LoggedInputs::FindChangedFile(const LoggedObservation& record,
-                                                          const ObservedFile& file) {
+std::optional<FileState> LoggedInputs::ReadInputState(const LoggedObservation& record,
+                                                      const ObservedFile& file) {
   if (!record.is_master_site || !file.is_input() || file.kind == Kind::kStaged || IsOutput(file.path))
     return std::nullopt;
   HostFiles& files = files_.value();
-  const FileState state =
-      files.ReadState(files.ResolvePath(std::filesystem::path(host_.working_directory) / file.path, true));
+  return files.ReadState(files.ResolvePath(std::filesystem::path(host_.working_directory) / file.path, true));
+}
+
+bool LoggedInputs::IsRemoved(const LoggedObservation& record, const ObservedFile& file) {
+  const std::optional<FileState> state = ReadInputState(record, file);
+  return state && state->type == FileState::Type::kMissing && !files_.value().ReadMark(state->path) &&
+         (record.host == host_.name || !IsOnLocalFileSystem(GetParentDirectory(state->path)));
+}
+
+std::optional<ObservedFile> LoggedInputs::FindChangedFile(const LoggedObservation& record,
+                                                          const ObservedFile& file) {
+  HostFiles& files = files_.value();
+  const FileState state = ReadInputState(record, file).value_or(FileState());
   if (state.type != FileState::Type::kRegular || state.stamp == file.stamp || files.ReadMark(state.path))
     return std::nullopt;
   // A login node may always have had another version than the compute nodes.

@@ -57,8 +57,13 @@ class LoggedInputs {
   // Returns the file as this host has it now, if it differs from the logged one. A file that is
   // missing here, that the job writes, or that may be another host's own, does not differ.
   std::optional<ObservedFile> FindChangedFile(const LoggedObservation& record, const ObservedFile& file);
+  // Whether this host lacks the logged file, apart from the same exceptions.
+  bool IsRemoved(const LoggedObservation& record, const ObservedFile& file);
 
  private:
+  // Returns nullopt unless it is an input of the master's site.
+  std::optional<FileState> ReadInputState(const LoggedObservation& record, const ObservedFile& file);
+
   struct Entry {
     uint64_t position = 0, first_unit = 0;
   };

@@ -30,8 +30,9 @@ std::string DescribeContext(const ContextRecord& record, const std::string& pred
                             std::span<const std::string> differences) {
   const size_t count = std::min(differences.size(), kMaxListedDifferenceCount);
   return fmt::format(
-      "{}site {} (host {}) {}. It differs in {}{}", record.is_resume ? "this resume at " : "", record.site,
-      record.host, predicate, fmt::join(differences.first(count), ", "),
+      "{}site {} (host {}) {}. It differs in {}{}",
+      record.is_resume && !record.has_changed_listing ? "this resume at " : "", record.site, record.host,
+      predicate, fmt::join(differences.first(count), ", "),
       count < differences.size() ? fmt::format(" and {} more", differences.size() - count) : "");
 }
 
@@ -79,21 +80,32 @@ std::optional<std::string> ContextChecker::AdmitContext(SiteIndex site, const Ad
                       .master_environment_id = master_environment_id_,
                       .epoch = log_.epoch(),
                       .is_resume = follows_reference && !request.is_added,
+                      .has_changed_listing = known != nullptr && known->record.has_changed_listing,
                       .min_generation = known != nullptr ? known->record.min_generation : 0});
   return std::nullopt;
 }
 
 void ContextChecker::HandleChangedListing(SiteIndex site) {
   // Units with side effects may have made the change themselves.
-  if (!environment_.GetSiteView(site).unrepeatable_reason.empty()) return;
+  if (environment_.GetSiteView(site).unrepeatable_reason.empty())
+    RevokeTrust(site, log_.epoch(), "the entries of a directory");
+}
+
+void ContextChecker::HandleChangedPath(SiteIndex site, const std::string& description) {
+  RevokeTrust(site, UINT64_MAX, description);
+}
+
+void ContextChecker::RevokeTrust(SiteIndex site, uint64_t end_epoch, const std::string& difference) {
   for (const auto& [id, context] : history().contexts()) {
     ContextRecord record = context.record;
-    if (record.site != job_.sites.at(site).name || !record.IsTrusted() || record.epoch == log_.epoch() ||
+    if (record.site != job_.sites.at(site).name || !record.IsTrusted() || record.epoch >= end_epoch ||
         record.master_environment_id != master_environment_id_) {
       continue;
     }
     record.is_resume |= std::exchange(record.verdict, kPending) == kReference;
     record.has_changed_listing = true;
+    file_differences_[id] = difference;
+    checks_.erase(id);
     record.epoch = log_.epoch();
     log_.AppendContext(record);
   }
@@ -141,7 +153,10 @@ std::vector<std::string> ContextChecker::ListDifferences(const ContextRecord& tr
 
 // Returns the differences from the most similar trusted context. They are complete once it has a result.
 std::vector<std::string> ContextChecker::CompareWithTrusted(const ContextHistory::Context& context) const {
-  if (context.record.has_changed_listing) return {"the entries of a directory"};
+  if (context.record.has_changed_listing) {
+    const auto entry = file_differences_.find(context.record.id);
+    return {entry != file_differences_.end() ? entry->second : "the files that units find"};
+  }
   std::optional<std::vector<std::string>> fewest;
   for (const auto& [id, other] : history().contexts()) {
     if (!other.record.IsTrusted()) continue;
@@ -224,8 +239,8 @@ void ContextChecker::RecordOutcome(ContextRecord record, const Check& check) {
   const Reproduction::Outcome& outcome = check.reproduction->outcome();
   const std::string change = fmt::format("changes {} in unit {}", outcome.description, check.task.unit_id);
   record.difference = outcome.difference;
-  record.has_changed_listing = false;
   if (outcome.difference == 0) {
+    record.has_changed_listing = false;
     record.verdict = kAgreed;
     record.message = outcome.description.empty()
                          ? ""

@@ -1,0 +1,104 @@
+"""Later units find another file than the saved units did (docs/agreement.md)."""
+
+import pytest
+from table_support import format_numbered_table, list_column, run_table, start_table
+
+SHIM = """#!/bin/sh
+cd {directory}
+while [ $METACOMM_UNIT_ID -ge 2 -a -e hold ]; do sleep 0.02; done
+if [ -e .python-version ]; then cat .python-version; elif [ -e default ]; then cat default; else echo 4; fi
+"""
+# The path that is created, and its contents; or the path that is removed.
+CHANGES = {
+    "version_file": (".python-version", "4\n"),
+    "earlier_in_path": ("first/tool", "#!/bin/sh\necho 4\n"),
+    "removed": ("default", None),
+}
+
+
+class Model:
+    """Prints 3, or 4 after one of CHANGES."""
+
+    def __init__(self, workspace):
+        self.workspace = workspace
+        directory = workspace.directory
+        workspace.write_file("shims/tool", SHIM.format(directory=directory), 0o755)
+        self.restore_files()
+        self.settings = {
+            "environment": {"PATH": f"{directory}/first:{directory}/shims:{workspace.environment['PATH']}"},
+            "configuration": workspace.write_file("sites.toml", '[[site]]\nname = "local"\nworkers = 1\n'),
+        }
+        self.command = ["sh", "-c", "tool"]
+
+    def restore_files(self):
+        self.workspace.write_file("default", "3\n")
+        for name in (".python-version", "first/tool"):
+            (self.workspace.directory / name).unlink(missing_ok=True)
+
+    def apply_change(self, change):
+        """Returns the difference that a refusal names."""
+        name, contents = CHANGES[change]
+        if contents is None:
+            (self.workspace.directory / name).unlink()
+            return f"the removed file {name}"
+        self.workspace.write_file(name, contents, 0o755)
+        return f"the new file {name}"
+
+    def run_rows(self, row_count, *options, expected_status=0):
+        return run_table(
+            self.workspace,
+            format_numbered_table(row_count),
+            *self.command,
+            options=["--append", *options],
+            expected_status=expected_status,
+            **self.settings,
+        )
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_resume_that_finds_another_file_is_refused_until_it_is_restored(workspace, change):
+    model = Model(workspace)
+    model.run_rows(2)
+    difference = model.apply_change(change)
+    assert difference in model.run_rows(4, expected_status=2).read_output()
+    model.run_rows(4, expected_status=2)
+    model.restore_files()
+    assert list_column(model.run_rows(4), "stdout") == ["3\n"] * 4
+
+
+@pytest.mark.parametrize("change", ["version_file"])
+def test_run_that_finds_another_file_ends(workspace, change):
+    model = Model(workspace)
+    hold = workspace.write_file("hold", "")
+    job = start_table(workspace, format_numbered_table(4), *model.command, **model.settings)
+    job.wait_for_saved_count(2)
+    difference = model.apply_change(change)
+    hold.unlink()
+    job.wait_for_exit(2)
+    assert difference in job.read_output()
+    model.restore_files()
+    assert list_column(model.run_rows(4), "stdout") == ["3\n"] * 4
+
+
+def test_accepted_new_file_begins_a_revision(workspace):
+    model = Model(workspace)
+    model.run_rows(2)
+    model.apply_change("version_file")
+    job = model.run_rows(4, "--accept-changes")
+    assert list_column(job, "stdout") == ["3\n", "3\n", "4\n", "4\n"]
+    assert "2 of 4 results come from an earlier revision than 2" in job.read_output()
+
+
+def test_own_files_of_units_cost_one_execution_only_if_they_are_new(workspace):
+    model = Model(workspace)
+    directory = workspace.directory
+    model.command = ["sh", "-c", f"echo {{x}} >> {directory}/executions; cat {directory}/rain/{{x}}"]
+    for index in range(4):
+        workspace.write_file(f"rain/{index}", str(index + 1))
+    for row_count in (2, 4):
+        model.run_rows(row_count)
+    assert len((directory / "executions").read_text().split()) == 4
+    for index in range(4, 8):
+        workspace.write_file(f"rain/{index}", str(index + 1))
+    assert list_column(model.run_rows(8), "stdout") == [str(index + 1) for index in range(8)]
+    assert len((directory / "executions").read_text().split()) == 8 + 1
