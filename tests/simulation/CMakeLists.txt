@@ -2,3 +2,5 @@ file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(ensemble_simulator ${sources})
 target_link_libraries(ensemble_simulator PRIVATE metacomm_testing)
 add_test(NAME ensemble_simulator COMMAND ensemble_simulator)
+# Commits are delayed while another site refuses the copy of a unit that already has an outcome.
+add_test(NAME ensemble_simulator_delayed_commit COMMAND ensemble_simulator --first-seed 1048710 --seed-count 1)

@@ -407,6 +407,8 @@ TimePoint LeaseScheduler::ScheduleUnits(TimePoint now) {
     for (const SiteRecord& site : sites_) {
       if (!copies_late_units && site.contact == SiteContact::kConnected)
         excluded_units.Insert(site.leases.units());
+      // A unit stays leased until its outcome is durable, which an unreachable replica can delay.
+      excluded_units.Insert(site.leases.units().Subtract(SelectWithoutOutcome(site.leases.units())));
     }
     plans = planner_.PlanLeases(unleased_units_.Subtract(SelectUnrunnableUnits()), excluded_units,
                                 is_starting_ ? Duration::zero() : job_.site_autonomy, now);
