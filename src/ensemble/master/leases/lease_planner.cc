@@ -444,8 +444,10 @@ void LeasePlanner::PlanCopies(std::vector<Candidate>& candidates, RangeSet ineli
   for (const SiteRecord& site : sites_) cheap_count += site.load.worker_count + site.saved_count / 200;
   // No running unit is copied while one that the idle site could run has never started.
   for (const CopyGroup& group : copy_groups_) unstarted_units.Erase(group.units);
-  unstarted_units.Erase(first_idle->excluded_units);
-  unstarted_units.Erase(first_idle->site->leases.units());
+  const auto may_copy_running = [&](const Candidate& idle) {
+    return unstarted_units.Subtract(idle.excluded_units).Subtract(idle.site->leases.units()).empty();
+  };
+  const bool copies_running_units = may_copy_running(*first_idle);
   for (const Candidate& candidate : candidates) {
     leased_units.Insert(candidate.site->leases.units());
     if (candidate.site->IsActive() &&
@@ -454,7 +456,7 @@ void LeasePlanner::PlanCopies(std::vector<Candidate>& candidates, RangeSet ineli
     for (SiteForecast::CopyEstimate& copy :
          candidate.forecast.EstimateCopies(cheap_count, first_idle->forecast.costs())) {
       if (copy.save_seconds > first_idle->forecast.GetFirstSaveSeconds() + allowance &&
-          (!copy.is_running || unstarted_units.empty())) {
+          (!copy.is_running || copies_running_units)) {
         late_copies.push_back(std::move(copy));
       } else {
         ineligible_units.Insert(copy.units);
@@ -474,10 +476,11 @@ void LeasePlanner::PlanCopies(std::vector<Candidate>& candidates, RangeSet ineli
   }
 
   for (Candidate& candidate : candidates) {
+    const bool skips_running_units = count_idle(candidate) > 0 && !may_copy_running(candidate);
     RangeSet units;
     for (auto copy = late_copies.rbegin(); copy != late_copies.rend() && units.size() < count_idle(candidate);
          ++copy) {
-      if (copy->units.empty()) continue;
+      if (copy->units.empty() || (copy->is_running && skips_running_units)) continue;
       const uint64_t sooner_count = SubtractOrZero(
           candidate.forecast.CountSavedWithin(copy->save_seconds - allowance), candidate.unstarted_count);
       const uint64_t count = SubtractOrZero(std::min(sooner_count, count_idle(candidate)), units.size());

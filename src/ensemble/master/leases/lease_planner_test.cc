@@ -22,5 +22,32 @@ TEST(LeasePlannerTest, LeaseOnAnUnmeasuredPathGrowsWithTheWorkers) {
   EXPECT_GT(planner.PlanLeases({0, 1'000'000}, {}, 1h, now)[0].leased_units.size(), 1000);
 }
 
+// Site 1 may get more units than it can start, if they turn out as long as those of site 0.
+TEST(LeasePlannerTest, SecondIdleSiteGetsNoCopyWhileTheFirstHasUnstartedUnits) {
+  for (const LeaseState state : {LeaseState::kInTransit, LeaseState::kStarted}) {
+    const SchedulerTimings timings;
+    const TimePoint now = TimePoint() + 1h;
+    std::vector<SiteRecord> sites(3, SiteRecord(timings));
+    for (SiteRecord& site : sites) {
+      site.session = SessionId{};
+      site.contact = SiteContact::kConnected;
+      site.contact_time = now;
+      site.load.worker_count = site.load.usable_count = site.load.idle_count = 10;
+      site.load.input_capacity = 1 << 30;
+    }
+    sites[0].load = {.worker_count = 1000, .usable_count = 1000, .running_count = 1000};
+    for (uint64_t unit_id = 0; unit_id < 1000; ++unit_id)
+      sites[0].executions[unit_id] = {RangeSet::Of(unit_id), "host", now - 1min};
+    sites[0].leases.SetState({0, 1000}, LeaseState::kStarted);
+    sites[1].leases.SetState({1000, 1005}, state);
+    sites[2].load.round_trip_time = 80ms;
+    DurationPredictor predictor(sites.size());
+    LeasePlanner planner(sites, predictor, timings, false);
+    planner.RecordInputs(1000, 8000, 100us);
+    for (SiteIndex site = 0; site < 3; ++site) planner.RecordExecutions(site, 10, 10s);
+    EXPECT_EQ(planner.PlanLeases({}, {}, 1h, now)[2].leased_units.empty(), state == LeaseState::kInTransit);
+  }
+}
+
 }  // namespace
 }  // namespace metacomm
