@@ -52,6 +52,17 @@ One flag bit for that in the link's batch header made the header of a small batc
 
 Tracing from the start also made the signal rules exact. The foreground heuristics, and the three repetitions of a member that kills its own helper, are gone.
 
+## A file that replaces another
+
+Comparing path by path missed a program earlier in `PATH`, a new `.python-version` and a removed input with a default: 6 old and 34
+new values, with status 0. Each now makes the context pending, so a harmless change costs one execution and no refusal.
+
+| Sign of the change | Outcome |
+|---|---|
+| A failed lookup that later succeeds | Not built. Shells and `os.path.exists` search with `stat`, at which the filter does not stop. |
+| Any new path, or every resume | Not built. Units with their own files, and identical resumes, would pay an execution. |
+| A new path whose change time follows the start of the site's units; a missing input | Chosen. It misses an old file that a renamed directory brings into a search path, and a new file that is only tested for. |
+
 ## Real programs
 
 Raven, MODFLOW 6 through FloPy and ANUGA from conda-forge, landlab under `micromamba run`, SWMM, numba with its cache, xarray and Matplotlib,

@@ -66,11 +66,12 @@ def test_resume_that_finds_another_file_is_refused_until_it_is_restored(workspac
     assert list_column(model.run_rows(4), "stdout") == ["3\n"] * 4
 
 
-@pytest.mark.parametrize("change", ["version_file"])
-def test_run_that_finds_another_file_ends(workspace, change):
+@pytest.mark.parametrize("options", [[], ["--accept-changes"]], ids=["plain", "earlier_acceptance"])
+@pytest.mark.parametrize("change", ["version_file", "removed"])
+def test_run_that_finds_another_file_ends(workspace, change, options):
     model = Model(workspace)
     hold = workspace.write_file("hold", "")
-    job = start_table(workspace, format_numbered_table(4), *model.command, **model.settings)
+    job = start_table(workspace, format_numbered_table(4), *model.command, options=options, **model.settings)
     job.wait_for_saved_count(2)
     difference = model.apply_change(change)
     hold.unlink()

@@ -126,7 +126,7 @@ void ExperimentGuard::Start(MasterNode& node, MasterEnvironment& environment, Ev
   environment_ = &environment;
   if (!files_.removed_path().empty() && !AssessCompleteness(log_.state()).missing_units.empty())
     contexts_->checker().HandleChangedPath(context_.job.master_site,
-                                           "the removed file " + files_.removed_path());
+                                           {"the removed file " + files_.removed_path()});
   if (!ensemble_.make_unit_source) earlier_inputs_ = log_.state().inputs;
   if (files_.monitor().has_side_effects()) node.scheduler().RecordSideEffects();
   // This master records inputs before its audit has ended.
@@ -191,8 +191,11 @@ void ExperimentGuard::CheckBatchFiles(const ResultBatch& batch) {
   // A new revision makes the batch stale.
   const InputFileGuard::Comparison comparison = files_.AddBatchFiles(batch);
   if (!comparison.differences.empty()) HandleChangedFiles(comparison);
-  if (contexts_ && !comparison.new_path.empty())
-    contexts_->checker().HandleChangedPath(batch.site, "the new file " + comparison.new_path);
+  if (const std::optional<ObservedFile>& file = comparison.changed_path; file && contexts_) {
+    contexts_->checker().HandleChangedPath(
+        batch.site, {(file->is_input() ? "the new file " : "the removed file ") + file->path,
+                     file->is_input() && files_.monitor().IsBeforeAcceptance(*file)});
+  }
   if (contexts_ && files_.monitor().HasChangedListing(context_.job.sites.at(batch.site).name))
     contexts_->checker().HandleChangedListing(batch.site);
 }

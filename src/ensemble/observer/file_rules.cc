@@ -18,6 +18,8 @@ using Type = FileState::Type;
 
 // Bounds the memory of a worker whose units each read their own files.
 constexpr size_t kMaxRememberedPathCount = 50'000;
+// Each may cost a lookup at the end of an attempt.
+constexpr size_t kMaxPreviousInputCount = 1000;
 // A lock file holds at most a process id and a host name. HDF5 locks the data files that it writes.
 constexpr uint64_t kMaxLockFileSize = 256;
 constexpr int kMaxFollowedLinkCount = 40;  // As in path_resolution(7).
@@ -388,7 +390,8 @@ size_t FileRules::CountFiles() const { return inputs_.size() + outputs_.size(); 
 
 bool FileRules::HasReport() const {
   return CountFiles() > 0 || !locked_files_.empty() || !report_.files.empty() ||
-         !report_.private_reads.empty() || report_.has_side_effects || has_fixed_output_path_;
+         !report_.private_reads.empty() || report_.has_side_effects || has_fixed_output_path_ ||
+         !previous_inputs_.empty();
 }
 
 AttemptSnapshot FileRules::TakeSnapshot() {
@@ -406,7 +409,24 @@ AttemptSnapshot FileRules::TakeSnapshot() {
   return snapshot;
 }
 
+// A model may fall back on a default. The report of a failed attempt is dropped, so each one repeats the
+// file.
+void FileRules::ReportRemovedInputs() {
+  for (const std::string& path : std::exchange(previous_inputs_, {})) {
+    if (inputs_.contains(path) || !previous_inputs_.empty()) continue;
+    const FileState file = environment_.ReadState(environment_.ResolvePath(path, true));
+    if (file.type != Type::kMissing || environment_.ReadMark(file.path)) continue;
+    report_.files.push_back({Kind::kRemoved, path});
+    previous_inputs_.insert(path);
+  }
+  for (const auto& [path, input] : inputs_) {
+    if (input.file.is_input() && previous_inputs_.size() < kMaxPreviousInputCount)
+      previous_inputs_.insert(path);
+  }
+}
+
 AttemptReport FileRules::TakeReport() {
+  if (unit_id_) ReportRemovedInputs();
   for (const auto& [path, input] : inputs_) FinishInput(input);
   for (const auto& [path, output] : outputs_) FinishOutput(path, output);
   inputs_.clear();

@@ -138,6 +138,7 @@ class FileRules {
   bool IsProtectedByLock(const std::string& path);
   bool HasOwnContents(const std::string& path, const Output& output);
   void CheckConflict(const std::string& path, const Output& output);
+  void ReportRemovedInputs();
   void FinishInput(const Input& input);
   void FinishOutput(const std::string& path, const Output& output);
 
@@ -156,7 +157,8 @@ class FileRules {
 
   std::unordered_map<std::string, KnownDigest> known_digests_;  // By resolved path.
   std::set<std::string> listed_directories_;
-  std::string contended_path_;  // An attempt was repeated because of it.
+  std::set<std::string> previous_inputs_;  // Of the previous attempt, and one that is gone.
+  std::string contended_path_;             // An attempt was repeated because of it.
   bool has_unseen_writes_ = false;
 };
 

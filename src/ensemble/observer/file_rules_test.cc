@@ -142,7 +142,21 @@ TEST_F(FileRulesTest, InputsAreTheSharedFilesThatExist) {
               ElementsAre(Pair(Kind::kData, "/data/rain"), Pair(Kind::kProgram, "/env/model")));
   EXPECT_THAT(report.private_reads, ElementsAre("/scratch/own"));
   EXPECT_FALSE(report.has_side_effects);
+  // The next report finds that the inputs still exist, and forgets them.
+  EXPECT_THAT(first_.TakeReport().files, IsEmpty());
   EXPECT_FALSE(first_.HasReport());
+}
+
+TEST_F(FileRulesTest, RemovedInputIsReportedUnlessTheJobHasRemovedIt) {
+  for (const char* path : {"/data/consumed", "/data/default"}) {
+    files_.WriteFile(path, "1");
+    first_.Read(path);
+  }
+  first_.TakeReport();
+  second_.Remove("/data/consumed");
+  files_.files.erase("/data/default");
+  for (int index = 0; index < 2; ++index)
+    EXPECT_THAT(ListFiles(first_.TakeReport()), ElementsAre(Pair(Kind::kRemoved, "/data/default")));
 }
 
 TEST_F(FileRulesTest, BytecodeCountsAsItsSource) {

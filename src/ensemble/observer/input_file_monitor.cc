@@ -11,7 +11,7 @@ namespace {
 using Kind = ObservedFile::Kind;
 
 // Each costs an execution, and another program may create the units' own files while the job runs.
-constexpr uint32_t kMaxNewPathCount = 3;
+constexpr uint32_t kMaxPathChangeCount = 3;
 
 uint64_t ComputeKey(const ObservedFile& file) { return ComputeChecksum(AsBytes(file.path)); }
 
@@ -73,27 +73,31 @@ void InputFileMonitor::UpdateBaseline(const LoggedObservation& record) {
   Baseline& baseline =
       baselines_.try_emplace(record.site, Baseline{std::min(record.time, options_.start_time)}).first->second;
   if (options_.allows_changes_between_rounds && record.first_unit >= baseline.unit_count)
-    baseline = {record.time, record.unit_count, baseline.new_path_count};
+    baseline = {record.time, record.unit_count, baseline.change_count};
 }
 
 // A search with stat(2) is not observed, so the file's age tells whether it may have replaced another one.
-std::string InputFileMonitor::FindNewPath(const LoggedObservation& record) {
-  if (!baselines_.contains(record.site)) return "";
+std::optional<ObservedFile> InputFileMonitor::FindChangedPath(const LoggedObservation& record) {
+  if (!baselines_.contains(record.site)) return std::nullopt;
   UpdateBaseline(record);
   Baseline& baseline = baselines_.at(record.site);
-  if (baseline.new_path_count == kMaxNewPathCount) return "";
+  if (baseline.change_count == kMaxPathChangeCount) return std::nullopt;
+  Entries& entries = sites_.at(record.site);
   for (const ObservedFile& file : record.files) {
+    const auto entry = entries.find(ComputeKey(file));
     // Modules are reported without a time. Python lists the directories of its own.
     const bool is_library = file.kind == Kind::kModule && !file.path.ends_with(".py");
-    if (!file.is_input() || (is_library ? options_.start_time : file.change_time) <= baseline.time ||
-        FindEntry(sites_, record.site, file) != nullptr) {
-      continue;
-    }
+    const bool is_changed =
+        entry == entries.end()
+            ? file.is_input() && (is_library ? options_.start_time : file.change_time) > baseline.time
+            : file.kind == Kind::kRemoved && !options_.allows_changes_between_rounds &&
+                  !std::exchange(entry->second.is_removed, true);
+    if (!is_changed) continue;
     baseline.time = record.time;
-    ++baseline.new_path_count;
-    return file.path;
+    ++baseline.change_count;
+    return file;
   }
-  return "";
+  return std::nullopt;
 }
 
 InputFileMonitor::Comparison InputFileMonitor::AddRecord(LoggedObservation& record) {
@@ -124,7 +128,8 @@ InputFileMonitor::Comparison InputFileMonitor::AddRecord(LoggedObservation& reco
   }
   if (!comparison.differences.empty()) return comparison;
   std::erase_if(record.files, [&](const ObservedFile& file) { return IsLogged(record, file); });
-  comparison.new_path = FindNewPath(record);
+  comparison.changed_path = FindChangedPath(record);
+  std::erase_if(record.files, [](const ObservedFile& file) { return file.kind == Kind::kRemoved; });
   ApplyRecord(record);
   return comparison;
 }

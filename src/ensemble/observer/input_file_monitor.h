@@ -18,8 +18,8 @@ class InputFileMonitor {
   struct Comparison {
     std::vector<std::string> differences;
     bool is_accepted = true;  // The acceptance covers all of them.
-    // The path of an input that the site's earlier units could not have found, if any.
-    std::string new_path;
+    // An input that has appeared or disappeared since the site's earlier units, if any.
+    std::optional<ObservedFile> changed_path;
   };
 
   explicit InputFileMonitor(Options options) : options_(options) {}
@@ -52,6 +52,7 @@ class InputFileMonitor {
     uint64_t unit_count = 0;  // Of the job, when it was last logged.
     bool is_input = false;
     bool is_of_this_start = false;  // The acceptance no longer covers it.
+    bool is_removed = false;
   };
   using Entries = std::unordered_map<uint64_t, Entry>;  // By the checksum of the path.
   using Sites = std::map<std::string, Entries>;
@@ -59,7 +60,7 @@ class InputFileMonitor {
   struct Baseline {
     Duration time{};
     uint64_t unit_count = 0;
-    uint32_t new_path_count = 0;  // That AddRecord has returned.
+    uint32_t change_count = 0;  // That AddRecord has returned.
   };
 
   void SetRevision(uint32_t revision);
@@ -67,7 +68,7 @@ class InputFileMonitor {
   bool MayChange(const ObservedFile& file) const;
   bool IsLogged(const LoggedObservation& record, const ObservedFile& file) const;
   void UpdateBaseline(const LoggedObservation& record);
-  std::string FindNewPath(const LoggedObservation& record);
+  std::optional<ObservedFile> FindChangedPath(const LoggedObservation& record);
 
   const Options options_;
   uint32_t revision_ = 0;

@@ -97,43 +97,53 @@ TEST(InputFileMonitorTest, PoolMayRewriteDataOnlyBetweenRounds) {
   EXPECT_EQ(count_differences(21, 3), 1U);
 }
 
-std::string FindNewPath(InputFileMonitor& monitor, const ObservedFile& file, Duration time,
-                        uint64_t unit_id = 0) {
+std::string FindChangedPath(InputFileMonitor& monitor, const ObservedFile& file, Duration time,
+                            uint64_t unit_id = 0) {
   return AddRecord(monitor, {.site = "x86",
                              .revision = 1,
                              .first_unit = unit_id,
                              .unit_count = unit_id + 10,
                              .time = time,
                              .files = {file}})
-      .new_path;
+      .changed_path.value_or(ObservedFile())
+      .path;
 }
 
 TEST(InputFileMonitorTest, NamesAFewInputsThatAreNewerThanEarlierUnits) {
   InputFileMonitor monitor({.start_time = 10s});
-  EXPECT_EQ(FindNewPath(monitor, {Kind::kData, "first", 1, 1, 15s}, 20s), "");
-  EXPECT_EQ(FindNewPath(monitor, {Kind::kData, "first", 1, 2, 19s}, 20s), "");
-  EXPECT_EQ(FindNewPath(monitor, {Kind::kData, "rain/1", 1, 1, 9s}, 21s), "");
-  EXPECT_EQ(FindNewPath(monitor, {Kind::kModule, "libz.so", 1}, 21s), "");
-  EXPECT_EQ(FindNewPath(monitor, {Kind::kProgram, "tool", 1, 1, 11s}, 22s), "tool");
-  EXPECT_EQ(FindNewPath(monitor, {Kind::kData, "rain/2", 1, 1, 21s}, 23s), "");
-  EXPECT_EQ(FindNewPath(monitor, {Kind::kData, "rain/3", 1, 1, 23s}, 24s), "rain/3");
-  EXPECT_EQ(FindNewPath(monitor, {Kind::kData, "rain/4", 1, 1, 25s}, 26s), "rain/4");
-  EXPECT_EQ(FindNewPath(monitor, {Kind::kData, "rain/5", 1, 1, 27s}, 28s), "");
+  EXPECT_EQ(FindChangedPath(monitor, {Kind::kData, "first", 1, 1, 15s}, 20s), "");
+  EXPECT_EQ(FindChangedPath(monitor, {Kind::kData, "first", 1, 2, 19s}, 20s), "");
+  EXPECT_EQ(FindChangedPath(monitor, {Kind::kData, "rain/1", 1, 1, 9s}, 21s), "");
+  EXPECT_EQ(FindChangedPath(monitor, {Kind::kModule, "libz.so", 1}, 21s), "");
+  EXPECT_EQ(FindChangedPath(monitor, {Kind::kProgram, "tool", 1, 1, 11s}, 22s), "tool");
+  EXPECT_EQ(FindChangedPath(monitor, {Kind::kData, "rain/2", 1, 1, 21s}, 23s), "");
+  EXPECT_EQ(FindChangedPath(monitor, {Kind::kData, "rain/3", 1, 1, 23s}, 24s), "rain/3");
+  EXPECT_EQ(FindChangedPath(monitor, {Kind::kData, "rain/4", 1, 1, 25s}, 26s), "rain/4");
+  EXPECT_EQ(FindChangedPath(monitor, {Kind::kData, "rain/5", 1, 1, 27s}, 28s), "");
+}
+
+TEST(InputFileMonitorTest, NamesARemovedInputOnceAndKeepsItsDigest) {
+  InputFileMonitor monitor({});
+  monitor.ApplyRecord(MakeRecord(1));
+  EXPECT_EQ(FindChangedPath(monitor, {Kind::kRemoved, "input of a failed unit"}, 1s), "");
+  for (const char* expected_path : {"rain", ""})
+    EXPECT_EQ(FindChangedPath(monitor, {Kind::kRemoved, "rain"}, 1s), expected_path);
+  EXPECT_EQ(AddRecord(monitor, MakeRecord(2)).differences.size(), 1U);
 }
 
 TEST(InputFileMonitorTest, NamesALibraryThatOnlyAResumeLoads) {
   InputFileMonitor monitor({.start_time = 10s});
   monitor.ApplyRecord(MakeRecord(1));
-  EXPECT_EQ(FindNewPath(monitor, {Kind::kModule, "lazy.py", 1}, 11s), "");
-  EXPECT_EQ(FindNewPath(monitor, {Kind::kModule, "libz.so", 1}, 11s), "libz.so");
+  EXPECT_EQ(FindChangedPath(monitor, {Kind::kModule, "lazy.py", 1}, 11s), "");
+  EXPECT_EQ(FindChangedPath(monitor, {Kind::kModule, "libz.so", 1}, 11s), "libz.so");
 }
 
 TEST(InputFileMonitorTest, PoolMayCreateInputsBeforeEachRound) {
   InputFileMonitor monitor({.allows_changes_between_rounds = true, .start_time = 10s});
-  EXPECT_EQ(FindNewPath(monitor, {Kind::kData, "a", 1, 1, 11s}, 12s), "");
-  EXPECT_EQ(FindNewPath(monitor, {Kind::kData, "b", 1, 1, 13s}, 14s, 10), "");
-  EXPECT_EQ(FindNewPath(monitor, {Kind::kData, "c", 1, 1, 13s}, 15s, 11), "");
-  EXPECT_EQ(FindNewPath(monitor, {Kind::kData, "d", 1, 1, 15s}, 16s, 12), "d");
+  EXPECT_EQ(FindChangedPath(monitor, {Kind::kData, "a", 1, 1, 11s}, 12s), "");
+  EXPECT_EQ(FindChangedPath(monitor, {Kind::kData, "b", 1, 1, 13s}, 14s, 10), "");
+  EXPECT_EQ(FindChangedPath(monitor, {Kind::kData, "c", 1, 1, 13s}, 15s, 11), "");
+  EXPECT_EQ(FindChangedPath(monitor, {Kind::kData, "d", 1, 1, 15s}, 16s, 12), "d");
 }
 
 TEST(InputFileMonitorTest, KeepsComparingEarlyFilesAfterManyOthers) {

@@ -22,9 +22,10 @@ struct ObservedFile {
     kStaged,   // A file that every member gets; `path` is its target.
     kListing,  // A directory; `digest` is of the names in it.
     kOutput,   // A file that the job writes, and that may have been taken for an input.
-    // The last two are no files, but reach the log in the same way.
+    // The next two are no files, but reach the log in the same way.
     kSideEffect,
     kUnobserved,  // `path` is the reason.
+    kRemoved,     // An input of the worker's previous attempt that is gone. It is not logged.
   };
   Kind kind = Kind::kData;
   std::string path;  // Outside a worker, relative to the working directory if it is below that.

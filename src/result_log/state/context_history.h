@@ -24,7 +24,7 @@ struct ContextRecord {
   uint64_t epoch = 0;                  // In which it became pending, or has failed.
   ContextVerdict verdict = ContextVerdict::kPending;
   bool is_resume = false;            // It follows the reference, as the configured workers of the same site.
-  bool has_changed_listing = false;  // A directory that its units list has changed since its verdict.
+  bool has_changed_listing = false;  // Its units may find other files than before its verdict.
   uint64_t min_generation = 0;       // If not 0, it has failed before, and results of earlier ones are stale.
   bool is_disputed = false;          // It has failed, and the user must decide on its results.
   double difference = 0;             // As in Reproduction::Outcome.

@@ -88,14 +88,14 @@ std::optional<std::string> ContextChecker::AdmitContext(SiteIndex site, const Ad
 void ContextChecker::HandleChangedListing(SiteIndex site) {
   // Units with side effects may have made the change themselves.
   if (environment_.GetSiteView(site).unrepeatable_reason.empty())
-    RevokeTrust(site, log_.epoch(), "the entries of a directory");
+    RevokeTrust(site, log_.epoch(), {"the entries of a directory"});
 }
 
-void ContextChecker::HandleChangedPath(SiteIndex site, const std::string& description) {
-  RevokeTrust(site, UINT64_MAX, description);
+void ContextChecker::HandleChangedPath(SiteIndex site, const FileDifference& difference) {
+  RevokeTrust(site, UINT64_MAX, difference);
 }
 
-void ContextChecker::RevokeTrust(SiteIndex site, uint64_t end_epoch, const std::string& difference) {
+void ContextChecker::RevokeTrust(SiteIndex site, uint64_t end_epoch, const FileDifference& difference) {
   for (const auto& [id, context] : history().contexts()) {
     ContextRecord record = context.record;
     if (record.site != job_.sites.at(site).name || !record.IsTrusted() || record.epoch >= end_epoch ||
@@ -155,7 +155,7 @@ std::vector<std::string> ContextChecker::ListDifferences(const ContextRecord& tr
 std::vector<std::string> ContextChecker::CompareWithTrusted(const ContextHistory::Context& context) const {
   if (context.record.has_changed_listing) {
     const auto entry = file_differences_.find(context.record.id);
-    return {entry != file_differences_.end() ? entry->second : "the files that units find"};
+    return {entry != file_differences_.end() ? entry->second.description : "the files that units find"};
   }
   std::optional<std::vector<std::string>> fewest;
   for (const auto& [id, other] : history().contexts()) {
@@ -264,7 +264,10 @@ void ContextChecker::RecordOutcome(ContextRecord record, const Check& check) {
       std::ranges::any_of(history().contexts() | std::views::values, [&](const auto& other) {
         return other.record.IsTrusted() && other.record.site == record.site;
       });
-  const bool is_refused = record.is_resume ? log_.state().steering.acceptance_id == 0 : !has_other_workers;
+  const auto file_difference = file_differences_.extract(record.id);
+  const bool is_accepted = log_.state().steering.acceptance_id != 0 &&
+                           (!file_difference || file_difference.mapped().is_acceptable);
+  const bool is_refused = record.is_resume ? !is_accepted : !has_other_workers;
   // The next master discards its results, before the program handles any.
   const bool must_restart =
       record.is_resume || (!record.is_disputed && !history().FindContext(record.id)->units.empty());

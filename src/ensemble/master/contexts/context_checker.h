@@ -20,6 +20,10 @@ class ContextChecker {
     SharedBytes input;
     ValueSample sample;
   };
+  struct FileDifference {
+    std::string description;
+    bool is_acceptable = true;  // It may precede the command that had `--accept-changes`.
+  };
   class Environment {
    public:
     virtual ~Environment() = default;
@@ -44,7 +48,7 @@ class ContextChecker {
   // The units of the site list a directory whose entries have changed since an earlier launch.
   void HandleChangedListing(SiteIndex site);
   // An input of the site's units has appeared or disappeared since its saved results.
-  void HandleChangedPath(SiteIndex site, const std::string& description);
+  void HandleChangedPath(SiteIndex site, const FileDifference& difference);
   // `reference` is nullopt if no unit's result and input can be read.
   void HandleReference(std::optional<Reference> reference);
   void HandleResult(const ContextResult& result);
@@ -75,7 +79,7 @@ class ContextChecker {
   bool IsPreflightResume() const { return job_.measures_links && log_.state().epochs.size() > 1; }
   std::optional<SiteIndex> FindSite(const ContextRecord& record) const;
   // Makes the site's trusted contexts pending, if their verdict is of an epoch below `end_epoch`.
-  void RevokeTrust(SiteIndex site, uint64_t end_epoch, const std::string& difference);
+  void RevokeTrust(SiteIndex site, uint64_t end_epoch, const FileDifference& difference);
   std::vector<std::string> ListCodeDifferences(const ContextRecord& trusted, const ContextRecord& record,
                                                bool shares_files) const;
   std::vector<std::string> ListDifferences(const ContextRecord& trusted, const ContextRecord& record) const;
@@ -98,8 +102,8 @@ class ContextChecker {
   const uint32_t master_environment_id_;
   const bool was_finished_;
   const TimePoint start_time_;
-  std::map<uint32_t, Check> checks_;                  // By context id, in checked_revision_.
-  std::map<uint32_t, std::string> file_differences_;  // From RevokeTrust, by context id.
+  std::map<uint32_t, Check> checks_;                     // By context id, in checked_revision_.
+  std::map<uint32_t, FileDifference> file_differences_;  // From RevokeTrust, by context id.
   uint32_t checked_revision_ = 0;
   std::optional<Reference> reference_;
   RangeSet requested_units_;  // Of the latest LoadReference.
