@@ -66,3 +66,16 @@ site, which is too few to learn from.
 Sites took their advance in sixteenths of the whole, so with equal units each worked on a distant block. Making the sites
 advance in step would let one that is limited by its storage hold back the others' autonomy. Instead a lease skips as many
 ids as the other sites will run before it starts. Leases are made before speeds are known, so unequal sites still drift apart.
+
+## Copies before prefetched units
+
+With 200 units of 25 s after thousands of short ones, on 210 workers, copies sometimes took the workers that unstarted units
+needed. A site reports a prefetched unit as started, and its worker returns it only after the copies have been planned. In 180
+simulated variants (5,000 to 7,000 short units of 5 to 20 ms), these took two long unit times instead of one:
+
+| Rule | Variants |
+|---|---|
+| No running unit is copied while the first idle site could take a queued one | 12 |
+| The same for each idle site | 12 |
+| Also while a reported execution has several units. That misses what a worker prefetches after the report. | 10 |
+| Instead, no execution younger than 1.5 s is copied while a site has more assigned units than running ones (chosen) | 0 |

@@ -114,6 +114,15 @@ TEST(PredictionTest, NoCopyStartsBeforeAnUnstartedUnit) {
   EXPECT_LT(model.ComputeWorkRatio(), 1.1);
 }
 
+// With these counts, workers have prefetched long units at the time when the first ones become late.
+TEST(PredictionTest, NoCopyStartsBeforeAPrefetchedUnit) {
+  for (const size_t short_count : {5134, 5201, 6206}) {
+    JobShape shape = MakeShape({{40}, MakeRemoteSite(100), MakeRemoteSite(70)}, short_count + 200, {0.005});
+    for (size_t index = 0; index < 200; ++index) shape.units[short_count + index].seconds = 25;
+    EXPECT_TRUE(JobModel(shape).RunUntil(40)) << short_count;
+  }
+}
+
 TEST(PredictionTest, SavedResultsOfEqualUnitsFormAPrefix) {
   for (const uint64_t unit_count : {20'000, 200'000}) {
     JobModel model(MakeShape({{17}, MakeRemoteSite(30), MakeRemoteSite(17)}, unit_count, {1}));

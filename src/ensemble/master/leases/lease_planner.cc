@@ -31,6 +31,9 @@ constexpr double kDueFactor = 2.5;
 constexpr double kSiteRatio = 1.2;
 // A copy that displaces other work must end its unit this many times as soon.
 constexpr double kStragglerRatio = 1.5;
+// Within this time, a worker returns the units that it has prefetched behind a long one, and its site reports
+// that.
+constexpr Duration kPrefetchReturnTime = 1500ms;
 
 // The resolution of a duration class, and a start.
 constexpr double kDurationTolerance = 1.05;
@@ -444,6 +447,16 @@ void LeasePlanner::PlanCopies(std::vector<Candidate>& candidates, RangeSet ineli
   for (const SiteRecord& site : sites_) cheap_count += site.load.worker_count + site.saved_count / 200;
   // No running unit is copied while one that the idle site could run has never started.
   for (const CopyGroup& group : copy_groups_) unstarted_units.Erase(group.units);
+  // Prefetched units have not started either, but a site reports only their number.
+  if (std::ranges::any_of(sites_, [](const SiteRecord& site) {
+        return site.IsActive() && site.load.assigned_count > site.load.running_count;
+      })) {
+    for (const SiteRecord& site : sites_) {
+      for (const auto& [id, execution] : site.executions) {
+        if (now - execution.start_time < kPrefetchReturnTime) ineligible_units.Insert(execution.units);
+      }
+    }
+  }
   const auto may_copy_running = [&](const Candidate& idle) {
     return unstarted_units.Subtract(idle.excluded_units).Subtract(idle.site->leases.units()).empty();
   };
