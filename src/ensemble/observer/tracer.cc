@@ -31,8 +31,8 @@ namespace {
 
 using LockType = FileRules::LockType;
 
-// PTRACE_O_EXITKILL and PTRACE_EVENT_STOP, which glibc 2.17 lacks.
-constexpr int kExitKillOption = 1 << 20, kGroupStopEvent = 128;
+// PTRACE_O_EXITKILL, PTRACE_EVENT_STOP and PTRACE_EVENT_SECCOMP, which glibc 2.17 lacks.
+constexpr int kExitKillOption = 1 << 20, kGroupStopEvent = 128, kSeccompEvent = 7;
 constexpr intptr_t kTraceOptions = PTRACE_O_TRACESECCOMP | PTRACE_O_TRACESYSGOOD | PTRACE_O_TRACEFORK |
                                    PTRACE_O_TRACEVFORK | PTRACE_O_TRACECLONE | PTRACE_O_TRACEEXEC |
                                    kExitKillOption;
@@ -206,7 +206,7 @@ class Tracer {
       return ContinueTracee(thread_id, tracee, 0);
     }
     UpdateRunningUnit();
-    if (event == PTRACE_EVENT_SECCOMP) {
+    if (event == kSeccompEvent) {
       HandleFilteredCall(thread_id, tracee);
     } else if (event == PTRACE_EVENT_EXEC) {
       if (page_.records_abandoned_files)
