@@ -92,4 +92,4 @@ Seconds of the whole process tree, verification included, in alternating runs on
 
 The goal, less than 0.1.0, is missed. The measurement of each unit's peak memory opened two files 20 times a second, each through
 the observer; it now does so only after a page fault. In `dispatch`, the profile shows the rest in the worker's work for each
-attempt: observation, checkpoints and accounting.
+attempt: observation, checkpoints and accounting. [per-unit-cost.md](per-unit-cost.md) continues from here.
