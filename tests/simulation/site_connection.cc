@@ -46,6 +46,8 @@ std::unique_ptr<Connection> SiteConnection::CreateEnd(Side side, Connection::Han
 void SiteConnection::Deliver(Side receiver, std::function<void(End&)> action) {
   End& end = ends_[receiver];
   end.arrival_time = std::max(end.arrival_time, events_.now() + 30us + events_.DrawDuration(100us));
+  // While the World is destroyed, the process of a closed end may be gone.
+  if (end.is_closed) return;
   end.process->PostAt(end.arrival_time, [self = shared_from_this(), &end, action = std::move(action)] {
     if (!end.is_closed) action(end);
   });
