@@ -99,3 +99,7 @@ With the generation and the revision removed from the key, the history checker f
   is no longer used as its reference.
 - Admission seemed not to work for members of 12 s, although it did for 3 s. The worker took its own growing tick
   intervals for a suspension, and reported half of each duration.
+- An audit stopped a run before any member was saved, and resumed it with another `SCALE`. The members continued, and saved
+  1,411 where the two settings give 25 and 2,500. A continued result cannot be reproduced, so no context check finds that. A
+  checkpoint now has the context of its worker. Paths that contain the Slurm job id are no part of a context, since each
+  allocation would otherwise start its members again.

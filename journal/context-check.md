@@ -72,3 +72,11 @@ In a table run of 250 LISFLOOD-FP members on all three architectures, the other 
 times, because of its mass error, and agreed. With a 10% error at one of them, the run ended with status 2.
 A context that agrees costs one execution, and one with noisy fields three: at most 6 of the lab's 2 million for its two other
 sites, or 0.0003%.
+
+## Constants that hid a difference
+
+An audit passed a site with a 10% error, because its grid had cells of -9999, and a resume with a 20% error, because its
+output began with a date. Both dominate the L2 norm. Two rules were rejected without a trial. Comparing each number of a text
+by itself refuses a slower site for its `elapsed 4 s`. Leaving out all equal elements makes one cell of rounding noise a
+difference of 100%. Instead, a field is compared a second time without its integers. The real models above were measured
+before this rule.

@@ -53,9 +53,17 @@ The simulator also found these faults of the new design:
 | In the log's simulator, one emptied disk blocked a restart of the voting, because it was the only previous voter. | Previous voters that must all agree are no quorum by themselves. |
 
 Of the job simulator's seeds 1,000,000 to 1,100,199, all 25,050 with takeover pass, and so do 20,000 seeds of the log's
-simulator. Three others fail, because a unit runs more than 25 times: 1048710, 1069907 and 1097447. Their cause is not
-known. An earlier run of these seeds had one segmentation fault, which no single seed repeated. The simulator's agents then
-outlived an object that they refer to; that is fixed, but was not shown to be the cause.
+simulator. Three others failed, because a unit ran more than 25 times:
+
+- In 1048710, the master's commits were delayed. A unit stays leased until its outcome is durable, so the planner copied it
+  to another site, whose refusal was ignored because the unit had an outcome, and copied it again: 152 executions. Such units
+  are no longer copied, and 1069907 then passed too.
+- In 1097447 a crashing unit ran 26 times. It passes since a change of the planner, and then shows that `retry` gives the unit new
+  attempts four times, which the limit of 25 does not allow for.
+
+About one seed in 100,000 ended in a segmentation fault that it did not repeat. With glibc's `perturb` tunable, most seeds did:
+while the simulated world was destroyed, a gateway's tunnel sent its last frame to a process that was gone. The simulator's
+test now sets that tunable.
 
 ## A unit that ran three times
 

@@ -16,7 +16,8 @@ transposed grids were averaged by position, the text `3.10` became 3.1, and date
 
 The tag has to come back with a `Pool`'s result, which the script reads from the log. It is an attribute of the type's
 field, so no stored format changed. Wrappers leave the packed bytes as they were, which lets the calls of earlier runs
-match: `[0, 0.5]` is still two doubles, and the schema says that the first was an int.
+match: `[0, 0.5]` is still two doubles, and the schema says that the first was an int. A list of floats and NumPy floats at first
+became a record, which refused stored calls of release 0.2.0, so the schema now lists any other number type by its index.
 
 `metacomm.map` stores fields for other programs to read, so there labels become coordinates, as those of a member's NetCDF
 file do, and the existing check of `summarize` refuses members that disagree. For `max(0, x)` the first idea was to store
