@@ -71,6 +71,12 @@ def split_standard_value(value: Any) -> tuple[Tag, Any] | None:
     return None
 
 
+def split_masked_array(value: Any) -> tuple[Any, Any, Any]:
+    import numpy
+
+    return numpy.asarray(value), numpy.ma.getmaskarray(value), value.fill_value
+
+
 def split_numpy_value(value: Any) -> tuple[Tag, Any] | None:
     import numpy
 
@@ -78,7 +84,11 @@ def split_numpy_value(value: Any) -> tuple[Tag, Any] | None:
     if type_name == "numpy.MaskedConstant":
         return ("masked",), ""
     if type_name == "numpy.MaskedArray":
-        return ("masked array",), (numpy.asarray(value), numpy.ma.getmaskarray(value), value.fill_value)
+        data, mask, fill_value = parts = split_masked_array(value)
+        if mask.any() or not data.ndim or data.dtype.kind not in NUMBER_KINDS:
+            return ("masked array",), parts
+        # netCDF4 returns these. They are packed as plain arrays, as in the stored calls of release 0.2.0.
+        return ("unmasked array", fill_value.dtype.name, repr(fill_value.item())), data
     if isinstance(value, numpy.generic) and value.dtype.kind in "MmU":
         dtype_name = "U" if value.dtype.kind == "U" else value.dtype.name
         return ("scalar", dtype_name), int(value.view("int64")) if value.dtype.kind == "m" else str(value)
@@ -144,7 +154,7 @@ def split_value(value: Any) -> tuple[Tag, Any] | None:
     return splitters.get(type(value).__module__.partition(".")[0], split_standard_value)(value)
 
 
-def join_numpy_value(name: str, parts: Any, dtype_name: str = "") -> Any:
+def join_numpy_value(name: str, parts: Any, dtype_name: str = "", fill_text: str = "") -> Any:
     import numpy
 
     match name:
@@ -152,6 +162,11 @@ def join_numpy_value(name: str, parts: Any, dtype_name: str = "") -> Any:
             return numpy.ma.masked
         case "masked array":
             return numpy.ma.array(parts[0], mask=parts[1], fill_value=parts[2])
+        case "unmasked array":
+            fill_value = (
+                fill_text == "True" if dtype_name == "bool" else numpy.dtype(dtype_name).type(fill_text)
+            )
+            return numpy.ma.array(parts, mask=False, fill_value=fill_value)
         case "scalar":
             return numpy.str_(parts) if dtype_name == "U" else numpy.array(parts, dtype_name)[()]
         case "time array":

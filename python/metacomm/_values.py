@@ -32,7 +32,14 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
-from ._adapters import NUMBER_KINDS, get_type_name, is_plain_array, join_value, split_value
+from ._adapters import (
+    NUMBER_KINDS,
+    get_type_name,
+    is_plain_array,
+    join_value,
+    split_masked_array,
+    split_value,
+)
 from ._labels import check_same_labels
 
 Schema = Any
@@ -274,6 +281,15 @@ def is_item_list(schema: Schema) -> bool:
     return schema[0] == "vector" and not isinstance(schema[1], str)
 
 
+def add_mask(schema: Schema) -> Schema:
+    """Returns the schema of a masked array for that of one without masked elements."""
+    if schema[0] != "adapted" or schema[2][0] != "unmasked array":
+        return schema
+    data = schema[1][1] if schema[1][0] == "fortran" else schema[1]
+    parts = data, (data[0], "_Bool", *data[2:]), mark_numpy_scalar(C_NAMES[schema[2][1]])
+    return "adapted", ("record", tuple(("", part) for part in parts)), ("masked array",)
+
+
 def merge_schemas(left: Schema, right: Schema) -> Schema | None:
     """Returns the schema that gives both kinds of value back, if there is one."""
     if left == right:
@@ -283,6 +299,8 @@ def merge_schemas(left: Schema, right: Schema) -> Schema | None:
     if "fortran" in (left[0], right[0]):
         return merge_schemas(*(side[1] if side[0] == "fortran" else side for side in (left, right)))
     if left[0] in WRAPPERS or right[0] in WRAPPERS:
+        if left[2:] != right[2:]:
+            left, right = add_mask(left), add_mask(right)
         merged = merge_schemas(left[1], right[1]) if (left[0], left[2:]) == (right[0], right[2:]) else None
         return merged and (left[0], merged, *left[2:])
     if is_item_list(left) and is_item_list(right):
@@ -319,6 +337,8 @@ def make_wrapper_encoder(schema: Schema) -> Encoder:
     if schema[0] == "annotated" and schema[1][:2] == ("array", "char"):
         return lambda value: value.values.tobytes()
     encode = make_encoder(schema[1])
+    if schema[0] == "adapted" and schema[2] == ("masked array",):
+        return lambda value: encode(split_masked_array(value))
     if schema[0] == "adapted":
         return lambda value: encode(split_value(value)[1])  # type: ignore[index]
     return (lambda value: encode(value.values)) if schema[0] == "annotated" else encode

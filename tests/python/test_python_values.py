@@ -40,6 +40,19 @@ def test_list_of_several_number_types_is_packed_as_the_array_that_stored_calls_h
     """)
 
 
+def test_array_without_masked_elements_is_packed_as_the_array_that_stored_calls_have(run_script):
+    run_script("""
+        from metacomm import _values
+
+        rows = [numpy.ma.array([1.0, 2.0], mask=[0, index == 2], fill_value=index) for index in range(3)]
+        assert _values.infer_schema(rows[0])[1] == ("array", "double", (2,))
+        describe = lambda row: f"{type(row).__name__} {row.tolist()} {row.fill_value}"
+        with metacomm.Pool(workers=1) as pool:
+            for items in rows[:1], rows[:2], rows:
+                assert pool.map(describe, items) == list(map(describe, items))
+    """)
+
+
 def test_random_values_cross_unlike_sites_as_inputs_and_results(workspace, run_script):
     workspace.write_file("random_values.py", RANDOM_VALUES)
     configuration = workspace.write_three_site_configuration(1)
