@@ -1,2 +1,3 @@
 add_subdirectory(flood_ensemble)
+add_subdirectory(flood_calibration)
 add_subdirectory(reservoir)

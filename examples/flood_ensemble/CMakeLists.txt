@@ -10,6 +10,3 @@ target_link_libraries(flood_support PUBLIC flood_model metacomm)
 
 add_executable(flood_ensemble flood_ensemble.c)
 target_link_libraries(flood_ensemble PRIVATE flood_support)
-
-add_executable(flood_calibration flood_calibration.c)
-target_link_libraries(flood_calibration PRIVATE flood_model metacomm)

@@ -1,0 +1,2 @@
+add_executable(flood_calibration flood_calibration.c)
+target_link_libraries(flood_calibration PRIVATE flood_model metacomm)
