@@ -128,10 +128,21 @@ def test_lowest_successful_unit_fixes_the_result_type(workspace, run_script):
     run_script("""
         def simulate(index):
             # Units of the other types are saved before unit 1 ends.
-            while index == 1 and metacomm.open("output").saved_count < 5:
+            while index == 1 and not os.path.exists("release"):
                 time.sleep(0.02)
             return [1 / index, 2.5, True, "4", 5.0][index % 5]
 
+        def release_unit():
+            # A unit that read the log would depend on a file that changes.
+            while True:
+                with contextlib.suppress(metacomm.Error, OSError):
+                    if metacomm.open("output").saved_count >= 5:
+                        return open("release", "w").close()
+                time.sleep(0.02)
+
+        import contextlib, threading
+
+        threading.Thread(target=release_unit, daemon=True).start()
         try:
             metacomm.map(simulate, {"index": range(20)}, output="output", workers=4)
         except metacomm.UnitsFailedError as error:
