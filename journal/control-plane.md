@@ -63,7 +63,7 @@ simulator. Three others failed, because a unit ran more than 25 times:
 
 About one seed in 100,000 ended in a segmentation fault that it did not repeat. With glibc's `perturb` tunable, most seeds did:
 while the simulated world was destroyed, a gateway's tunnel sent its last frame to a process that was gone. The simulator's
-test now sets that tunable.
+test now sets that tunable. At 74665af, all 100,224 seeds from 1,000,000 pass.
 
 ## A unit that ran three times
 

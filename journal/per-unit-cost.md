@@ -34,7 +34,8 @@ In this order on 32 virtual cores. The wait is the time for which the host withh
 | 0.2.0 | 137 | 23.2 | 24.8 | 165 | 1,607 | 2,419 |
 | Now | 24 | 39.8 | 21.1 | 188 | 1,127 | 1,951 |
 
-The rate of `dispatch` follows the wait, so its 1.56x overstates the gain. These runs can neither show nor exclude a loss in ingest.
+The rate of `dispatch` follows the wait, so its 1.56x overstates the gain. Ingest had 0.70x in these runs, and
+1.01x in three later pairs with a wait under 0.4 s.
 
 ## What remains
 

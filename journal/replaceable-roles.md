@@ -60,3 +60,5 @@ One timer for "nothing saved" cannot serve units of half an hour: it either repo
 or calls a job stalled whose workers have just returned. So time without a running unit and time with one are counted apart.
 Until a unit has ended, the longest attempt so far stands for the duration, so a long first unit is no stall, and one that is lost
 ten times is.
+
+At 16a09e9, all 504 host-fault histories of the seeds 10,000 to 10,503 pass.
