@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import concurrent.futures
 import contextlib
 import ctypes
 import fcntl
@@ -10,6 +11,7 @@ import multiprocessing.connection
 import os
 import signal
 import stat
+import threading
 import warnings
 from collections.abc import Callable
 from typing import Any, NoReturn
@@ -77,6 +79,14 @@ def serve_executions(connection: Any, call_header: bytes, function: Any, shared_
         os._exit(1)
 
 
+def call_outside_main_thread(function: Callable[..., Any], *arguments: Any) -> Any:
+    """The main thread raises KeyboardInterrupt, which ctypes would discard in a callback of `function`."""
+    if threading.current_thread() is not threading.main_thread():
+        return function(*arguments)
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        return executor.submit(function, *arguments).result()
+
+
 class ScriptCheck:
     """Keeps the script's state as of a call, in a forked child, until `close`.
 
@@ -104,20 +114,21 @@ class ScriptCheck:
                 for index, buffer in enumerate(self.output):
                     output[index] = buffer
 
+    def compare_unit(self, unit_id: int, row_index: int) -> Any:
+        """Returns the verdict, or None for an unreadable log, which the call itself reports or repairs."""
+        reply = Buffer()
+        unit = ctypes.c_uint64(unit_id), ctypes.c_uint64(row_index)
+        directory, execute = bytes(self.session.output_directory), ExecuteFunction(self.execute_row)
+        status = library.mc_python_check_script(directory, *self.call, *unit, execute, ctypes.byref(reply))
+        return reply.parse_json() if status == SUCCESS else None
+
     def check_unit(self, unit_id: int = 0, row_index: int = 0, may_refuse: bool = True) -> None:
         """Raises RefusedError if the results differ. For a table it selects the unit, if one is saved."""
         if self.child_id is None:
             return
-        reply = Buffer()
-        unit = ctypes.c_uint64(unit_id), ctypes.c_uint64(row_index)
-        directory, execute = bytes(self.session.output_directory), ExecuteFunction(self.execute_row)
-        # The call itself reports a log that cannot be read, or has it repaired.
-        if (
-            library.mc_python_check_script(directory, *self.call, *unit, execute, ctypes.byref(reply))
-            != SUCCESS
-        ):
+        verdict = call_outside_main_thread(self.compare_unit, unit_id, row_index)
+        if verdict is None:
             return
-        verdict = reply.parse_json()
         if verdict["has_unit"]:
             self.close()
         if not verdict["description"] or verdict["description"].startswith("the bytes"):

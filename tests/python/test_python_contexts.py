@@ -63,3 +63,18 @@ def test_random_results_and_later_changes_of_the_script_are_no_difference(run_sc
             print(future.result()["flow"])
     """)
     assert (completed.stdout, completed.stderr) == ("3.0\n", "")
+
+
+def test_interrupt_during_the_check_of_the_script_is_raised(run_script):
+    run_script("""
+        def simulate(index, script_id):
+            if "METACOMM_RANK" not in os.environ:
+                os.system(f"kill -INT {script_id}")
+            return index + 0.5
+
+        try:
+            metacomm.map(simulate, {"index": range(4)}, shared={"script_id": os.getpid()}, output="output")
+        except KeyboardInterrupt:
+            sys.exit(0)
+        sys.exit("the interrupt was lost")
+    """)
