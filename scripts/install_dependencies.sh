@@ -77,6 +77,7 @@ lint_packages=(
   clang-format-19
   clang-tidy-19
   git
+  libclang-rt-19-dev # The fuzzers include its FuzzedDataProvider.h.
   mypy
   shellcheck
 )
