@@ -191,16 +191,15 @@ void FileRules::RecordInput(const std::string& path, const FileState& file, Kind
 
 FileRules::Output& FileRules::RecordWrite(const FileState& file, WriteMode mode) {
   Output& output = outputs_.try_emplace(file.path, Output{.initial_stamp = file.stamp}).first->second;
-  const std::optional<WriterMark> mark = environment_.ReadMark(file.path);
   if (!unit_id_) {
-    if (!mark) environment_.WriteMark(file.path, {attempt_id_});
+    if (!environment_.ReadMark(file.path)) environment_.WriteMark(file.path, {attempt_id_});
     return output;
   }
   (mode == WriteMode::kAppend ? output.is_appended : output.is_overwritten) = true;
   output.is_replaced = output.is_replaced || mode == WriteMode::kReplace;
   output.digest.reset();
+  const std::optional<WriterMark> mark = environment_.ExchangeMark(file.path, {attempt_id_, *unit_id_, true});
   if (mark && mark->attempt_id != attempt_id_ && mark->is_running) output.has_other_writer = true;
-  environment_.WriteMark(file.path, {attempt_id_, *unit_id_, true});
   if (mode == WriteMode::kAppend || (mode == WriteMode::kUpdate && IsInSharedMemory(file.path)))
     return output;
   // The directory that mkdtemp has created is an output of this attempt.

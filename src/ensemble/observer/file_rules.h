@@ -42,6 +42,9 @@ class FileEnvironment {
   // The workers of a site share the marks. One may be lost.
   virtual std::optional<WriterMark> ReadMark(const std::string& resolved_path) = 0;
   virtual void WriteMark(const std::string& resolved_path, const WriterMark& mark) = 0;
+  // Returns the previous mark. Of two concurrent callers, one gets the other's.
+  virtual std::optional<WriterMark> ExchangeMark(const std::string& resolved_path,
+                                                 const WriterMark& mark) = 0;
 };
 
 // Each directory ends with a slash.

@@ -53,6 +53,11 @@ class MemoryFiles : public FileEnvironment {
     return marks_.contains(path) ? std::optional(marks_[path]) : std::nullopt;
   }
   void WriteMark(const std::string& path, const WriterMark& mark) override { marks_[path] = mark; }
+  std::optional<WriterMark> ExchangeMark(const std::string& path, const WriterMark& mark) override {
+    const std::optional<WriterMark> previous = ReadMark(path);
+    WriteMark(path, mark);
+    return previous;
+  }
 
   std::map<std::string, File> files;
   std::map<std::string, std::string> links;

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <thread>
 
 #include "base/checksum.h"
 #include "base/files/file_system.h"
@@ -147,6 +148,24 @@ std::optional<WriterMark> HostFiles::ReadMark(const std::string& resolved_path) 
 void HostFiles::WriteMark(const std::string& resolved_path, const WriterMark& mark) {
   WriteSlot(OpenTable(marks_path_), ComputeMarkKey(resolved_path),
             {mark.attempt_id, mark.unit_id, mark.is_running ? 1U : 0U});
+}
+
+std::optional<WriterMark> HostFiles::ExchangeMark(const std::string& resolved_path, const WriterMark& mark) {
+  const FileDescriptor table = OpenTable(marks_path_);
+  const uint64_t key = ComputeMarkKey(resolved_path);
+  struct flock range{};
+  range.l_type = F_WRLCK;
+  range.l_start = GetSlotOffset(key);
+  range.l_len = sizeof(Slot);
+  // The wait is bounded, since the lock's holder may be frozen. Closing any descriptor releases the lock.
+  const auto deadline = std::chrono::steady_clock::now() + 1s;
+  while (fcntl(table.get(), F_SETLK, &range) != 0 && (errno == EAGAIN || errno == EACCES) &&
+         std::chrono::steady_clock::now() < deadline)
+    std::this_thread::sleep_for(100us);
+  const std::optional<Values> values = ReadSlot(table, key);
+  WriteSlot(table, key, {mark.attempt_id, mark.unit_id, mark.is_running ? 1U : 0U});
+  if (!values) return std::nullopt;
+  return WriterMark{(*values)[0], (*values)[1], (*values)[2] != 0};
 }
 
 }  // namespace metacomm

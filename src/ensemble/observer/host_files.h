@@ -24,6 +24,7 @@ class HostFiles : public FileEnvironment {
   uint64_t ComputeDigest(const FileState& file) override;
   std::optional<WriterMark> ReadMark(const std::string& resolved_path) override;
   void WriteMark(const std::string& resolved_path, const WriterMark& mark) override;
+  std::optional<WriterMark> ExchangeMark(const std::string& resolved_path, const WriterMark& mark) override;
 
  private:
   uint64_t ComputeMarkKey(const std::string& resolved_path) const;
