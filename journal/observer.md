@@ -85,3 +85,10 @@ Ten million trivial units of a C program ran at 83,000 to 87,000 per second with
 The source is not shorter: about 2,800 lines went, and 3,500 came. The old code compared little and kept no history, whereas the
 ledger, the conflict rules and the transport are new. The scan of a script's imports remains, because it decides what is
 staged before anything runs, and a miss is an `ImportError`.
+
+## Two writers at one instant
+
+Once, under heavy load, a member saved another's value before its run was refused. Reading a file's writer mark and writing
+the new one were two steps, so two tracers could both find no mark. That is the likely cause; it was not reproduced. The two
+steps now hold a lock on the mark's slot. A blocking lock was rejected, since a frozen tracer would stop the others, so the wait
+ends after 1 s. Its cost has not been measured.
