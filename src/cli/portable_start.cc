@@ -5,6 +5,7 @@
 
 #include <sstream>
 
+#include "base/text.h"
 #include "launcher/config/host.h"
 #include "launcher/process/child_process.h"
 
@@ -26,8 +27,7 @@ void CheckKernelVersion() {
 // A program that was copied here names the directory that libmetacomm.so had where it was linked.
 [[maybe_unused]] void ExtendLibraryPath() {
   const std::string directory = GetInstallationPrefix() / "lib";
-  const char* inherited_path = std::getenv("LD_LIBRARY_PATH");
-  const std::string search_path = inherited_path == nullptr ? "" : inherited_path;
+  const std::string search_path = GetEnvironmentVariable("LD_LIBRARY_PATH");
   if (search_path.find(directory) != std::string::npos) return;
   setenv("LD_LIBRARY_PATH", (search_path.empty() ? directory : search_path + ":" + directory).c_str(), 1);
 }

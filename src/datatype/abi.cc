@@ -6,6 +6,8 @@
 #include <set>
 #include <type_traits>
 
+#include "base/text.h"
+
 namespace metacomm {
 namespace {
 
@@ -70,12 +72,6 @@ constexpr std::array<std::pair<std::string_view, Abi>, 5> kProfiles{{
     {"i686", {ByteOrder::kLittle, 4, 4, 4, Encoding::kX87, true}},
 }};
 
-std::string_view TrimSpaces(std::string_view text) {
-  const size_t begin = text.find_first_not_of(' ');
-  if (begin == std::string_view::npos) return {};
-  return text.substr(begin, text.find_last_not_of(' ') + 1 - begin);
-}
-
 template <typename Value>
 Value ParseChoice(std::string_view key, std::string_view text,
                   std::initializer_list<std::pair<std::string_view, Value>> choices) {
@@ -137,17 +133,15 @@ Abi ParseAbi(std::string_view text) {
   }
   Abi abi;
   std::set<std::string_view> keys;
-  for (size_t begin = 0; begin <= text.size();) {
-    const std::string_view item = text.substr(begin, text.find(',', begin) - begin);
-    begin += item.size() + 1;
+  for (const std::string_view item : SplitText(text, ',')) {
     const size_t separator = item.find('=');
     if (separator == std::string_view::npos) {
       throw Error(ErrorCode::kInvalidArgument,
                   "invalid ABI '" + std::string(text) +
                       "': expected ppc32, x86_64, aarch64, s390x, i686 or a list of key=value");
     }
-    const std::string_view key = TrimSpaces(item.substr(0, separator));
-    SetProperty(abi, key, TrimSpaces(item.substr(separator + 1)));
+    const std::string_view key = TrimWhitespace(item.substr(0, separator));
+    SetProperty(abi, key, TrimWhitespace(item.substr(separator + 1)));
     if (!keys.insert(key).second) {
       throw Error(ErrorCode::kInvalidArgument, "invalid ABI: duplicate key '" + std::string(key) + "'");
     }

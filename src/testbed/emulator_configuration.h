@@ -14,6 +14,7 @@ struct LinkShape {
   double bits_per_second = 0;  // Counted on IP packets; 0 is unlimited.
   Duration delay = 0s;         // One way.
   Duration queue = 500ms;      // The longest wait in the FIFO before the bottleneck.
+  bool operator==(const LinkShape&) const = default;
 };
 
 // The emulator forwards each connection that it accepts on `listen_address` to `target_address`.

@@ -1,10 +1,9 @@
 #include "wire/job_description.h"
 
-#include <charconv>
-#include <cstdlib>
 #include <nlohmann/json.hpp>
 
 #include "base/files/file_system.h"
+#include "base/text.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {
@@ -41,13 +40,8 @@ void CheckSiteIndexes(const JobDescription& job) {
   }
 }
 
-std::string GetVariable(const char* name) {
-  const char* value = std::getenv(name);
-  return value == nullptr ? "" : value;
-}
-
 std::string GetRequiredVariable(const char* name) {
-  std::string value = GetVariable(name);
+  std::string value = GetEnvironmentVariable(name);
   if (value.empty()) {
     throw Error(
         ErrorCode::kInvalidArgument,
@@ -59,12 +53,8 @@ std::string GetRequiredVariable(const char* name) {
 template <typename Unsigned>
 Unsigned GetIntegerVariable(const char* name) {
   const std::string text = GetRequiredVariable(name);
-  Unsigned value = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
-  if (error != std::errc() || end != text.data() + text.size()) {
-    throw Error(ErrorCode::kInvalidArgument, std::string(name) + " is not a valid integer: " + text);
-  }
-  return value;
+  if (const std::optional<Unsigned> value = ParseNumber<Unsigned>(text)) return *value;
+  throw Error(ErrorCode::kInvalidArgument, std::string(name) + " is not a valid integer: " + text);
 }
 
 }  // namespace
@@ -159,7 +149,8 @@ SiteIndex JobDescription::GetSiteIndex(std::string_view name) const {
 ProcessContext LoadProcessContext() {
   ProcessContext context;
   context.job_directory = GetRequiredVariable("METACOMM_JOB_DIRECTORY");
-  if (const std::string run = GetVariable("METACOMM_RUN"); !run.empty()) context.run = ParseRunIdentity(run);
+  if (const std::string run = GetEnvironmentVariable("METACOMM_RUN"); !run.empty())
+    context.run = ParseRunIdentity(run);
   context.job = ParseJobDescription(ReadFile(context.job_directory + "/" + kJobFile));
   context.secret = ReadFile(context.job_directory + "/" + kSecretFile);
   if (context.secret.empty()) {
@@ -167,12 +158,12 @@ ProcessContext LoadProcessContext() {
                 context.job_directory + "/secret is empty; copy the job directory again");
   }
   context.site = context.job.GetSiteIndex(GetRequiredVariable("METACOMM_SITE"));
-  context.rank =
-      GetIntegerVariable<Rank>(GetVariable("METACOMM_INDEX").empty() ? "METACOMM_RANK" : "METACOMM_INDEX");
+  context.rank = GetIntegerVariable<Rank>(
+      GetEnvironmentVariable("METACOMM_INDEX").empty() ? "METACOMM_RANK" : "METACOMM_INDEX");
   context.incarnation = GetIntegerVariable<Incarnation>("METACOMM_INCARNATION");
-  context.host = GetVariable("METACOMM_HOST");
-  context.data_directory = GetVariable("METACOMM_DATA_DIRECTORY");
-  context.output_directory = GetVariable("METACOMM_OUTPUT_DIRECTORY");
+  context.host = GetEnvironmentVariable("METACOMM_HOST");
+  context.data_directory = GetEnvironmentVariable("METACOMM_DATA_DIRECTORY");
+  context.output_directory = GetEnvironmentVariable("METACOMM_OUTPUT_DIRECTORY");
   if (!context.output_directory.empty()) PinOutputDirectory(context.output_directory, context.run.id);
   return context;
 }

@@ -2,16 +2,16 @@
 
 #include <unistd.h>
 
-#include <sstream>
+#include "base/text.h"
 
 namespace metacomm {
 
 std::optional<std::string> FindExecutable(const std::string& name,
                                           const std::filesystem::path& working_directory) {
-  const char* search_path = name.find('/') != std::string::npos ? "" : std::getenv("PATH");
+  const std::string search_path =
+      name.find('/') != std::string::npos ? "" : GetEnvironmentVariable("PATH", "/usr/bin:/bin");
   // An empty entry is the working directory.
-  std::istringstream directories(std::string(search_path != nullptr ? search_path : "/usr/bin:/bin") + ":");
-  for (std::string directory; std::getline(directories, directory, ':');) {
+  for (const std::string_view directory : SplitText(search_path, ':')) {
     const std::filesystem::path path = working_directory / directory / name;
     if (access(path.c_str(), X_OK) == 0 && std::filesystem::is_regular_file(path)) return path.string();
   }

@@ -21,16 +21,20 @@ bool ReceiveExactly(int socket, void* data, size_t size) {
 }  // namespace
 
 void SendMessage(int socket, ByteView body) {
-  const auto size = static_cast<uint32_t>(body.size());
-  std::string message(reinterpret_cast<const char*>(&size), sizeof size);
-  message += AsText(body);
-  WriteBlocking(socket, AsBytes(message), [](int descriptor, const void* data, size_t data_size) {
+  const uint64_t size = body.size();
+  const auto send_some = [](int descriptor, const void* data, size_t data_size) {
     return send(descriptor, data, data_size, MSG_NOSIGNAL);
-  });
+  };
+  // A small message wakes its receiver once, and a large one is not copied.
+  const ByteView first_part = body.first(std::min<size_t>(body.size(), 64 << 10));
+  std::string message(reinterpret_cast<const char*>(&size), sizeof size);
+  message += AsText(first_part);
+  if (WriteBlocking(socket, AsBytes(message), send_some))
+    WriteBlocking(socket, body.subspan(first_part.size()), send_some);
 }
 
 std::optional<Bytes> ReceiveMessage(int socket) {
-  uint32_t size = 0;
+  uint64_t size = 0;
   if (!ReceiveExactly(socket, &size, sizeof size)) return std::nullopt;
   Bytes body(size);
   if (!ReceiveExactly(socket, body.data(), size)) return std::nullopt;

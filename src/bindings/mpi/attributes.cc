@@ -1,5 +1,6 @@
 #include <climits>
 
+#include "base/text.h"
 #include "mpi/runtime/runtime.h"
 
 using namespace metacomm::mpi;
@@ -25,8 +26,7 @@ AttributeKeyPtr GetUserKey(int key) {
 
 // The index of this rank's program among those of mpiexec.
 int GetApplicationNumber() {
-  const char* const text = std::getenv("METACOMM_APPNUM");
-  return text == nullptr ? 0 : static_cast<int>(std::strtol(text, nullptr, 10));
+  return metacomm::ParseNumber<int>(metacomm::GetEnvironmentVariable("METACOMM_APPNUM")).value_or(0);
 }
 
 int* GetPredefinedAttribute(int key) {

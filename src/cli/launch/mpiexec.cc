@@ -1,11 +1,11 @@
 // `mpiexec.metacomm`. Its options have one dash and several letters, so CLI11 does not parse them.
 #include <fmt/format.h>
 
-#include <charconv>
 #include <deque>
 #include <map>
 #include <regex>
 
+#include "base/text.h"
 #include "cli/command.h"
 #include "launcher/ssh/deployment.h"
 #include "launcher/ssh/ssh_wrapper.h"
@@ -74,11 +74,8 @@ struct MpiexecArguments {
 }
 
 uint32_t ParseRankCount(const std::string& text) {
-  uint32_t count = 0;
-  const char* end = text.data() + text.size();
-  if (std::from_chars(text.data(), end, count).ptr != end || count == 0) {
-    ThrowUsageError(fmt::format("-n needs a positive integer, found \"{}\"", text));
-  }
+  const uint32_t count = ParseNumber<uint32_t>(text).value_or(0);
+  if (count == 0) ThrowUsageError(fmt::format("-n needs a positive integer, found \"{}\"", text));
   return count;
 }
 

@@ -56,8 +56,8 @@ std::function<RunOptions()> AddJobOptions(CLI::App& command) {
                          ? ParseConfig(FormatLocalConfig(arguments->worker_count), "--workers")
                          : LoadConfig(config_path);
     if (!arguments->unit_timeout.empty()) {
-      options.config.unit_timeout = ParseDuration(arguments->unit_timeout);
-      if (*options.config.unit_timeout < kMinUnitTimeout)
+      options.config.settings.unit_timeout = ParseDuration(arguments->unit_timeout);
+      if (*options.config.settings.unit_timeout < kMinUnitTimeout)
         throw Error(ErrorCode::kInvalidArgument,
                     "--unit-timeout must be at least " + FormatDuration(kMinUnitTimeout));
     }

@@ -3,8 +3,8 @@
 
 #include "base/quantity.h"
 #include "cli/command.h"
+#include "launcher/faults/fault_injector.h"
 #include "testbed/emulator.h"
-#include "testbed/fault_injector.h"
 
 namespace metacomm {
 namespace {

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <fstream>
 #include <regex>
 #include <set>
 
@@ -225,7 +224,7 @@ bool CanDial(const SiteConfig& dialing, const SiteConfig& listening, bool is_emu
 
 // Chooses which site dials. Where both can, the master's site listens.
 std::optional<LinkConfig> OrientLink(const Config& config, SiteIndex first, SiteIndex second,
-                                     const std::optional<EmulationConfig>& emulation) {
+                                     const std::optional<LinkShape>& emulation) {
   if (second == config.master_site) std::swap(first, second);
   for (const LinkConfig link : {LinkConfig{second, first, emulation}, LinkConfig{first, second, emulation}}) {
     if (CanDial(config.sites[link.dialing_site], config.sites[link.listening_site], emulation.has_value())) {
@@ -248,11 +247,11 @@ LinkConfig ParseLink(const Config& config, const ConfigTable& table) {
   const SiteIndex second = FindSite(config, table, "sites", names[1]);
   if (AreLinked(config, first, second)) table.RejectKey("sites", "an earlier link joins the same sites");
 
-  std::optional<EmulationConfig> emulation;
+  std::optional<LinkShape> emulation;
   if (const auto shape = table.GetTable("emulate", {"bandwidth", "delay", "queue"})) {
     emulation = {.bits_per_second = shape->GetParsed("bandwidth", 0.0, ParseBitRate),
                  .delay = shape->GetParsed("delay", Duration(), ParseDuration),
-                 .queue = ParseBoundedDuration(*shape, "queue", EmulationConfig().queue, 1ms)};
+                 .queue = ParseBoundedDuration(*shape, "queue", LinkShape().queue, 1ms)};
     if (shape->Contains("bandwidth") && emulation->bits_per_second < 1000) {
       shape->RejectKey("bandwidth", "must be at least 1kbit/s");
     }
@@ -322,6 +321,26 @@ void ParseReplicas(const ConfigTable& root, const ConfigTable& site_table, Confi
   }
 }
 
+JobDescription ParseSettings(const ConfigTable& root) {
+  JobDescription job;
+  job.reissue_timeout = ParseBoundedDuration(root, "reissue_timeout", job.reissue_timeout, 100ms);
+  job.site_autonomy = ParseBoundedDuration(root, "site_autonomy", job.site_autonomy, 100ms);
+  job.stall_timeout = ParseBoundedDuration(root, "stall_timeout", job.stall_timeout, 1s);
+  job.keeps_id_order = root.GetChoice("order", {"predicted", "id"}) == "id";
+  if (root.Contains("unit_timeout"))
+    job.unit_timeout = ParseBoundedDuration(root, "unit_timeout", {}, kMinUnitTimeout);
+  job.checkpoint_interval = ParseBoundedDuration(root, "checkpoint_interval", job.checkpoint_interval, 10ms);
+  job.max_attempts = root.GetInteger("max_attempts", job.max_attempts, 1, 1'000'000);
+  job.spool_size_limit = root.GetParsed("spool_size", job.spool_size_limit, ParseSize);
+  if (job.spool_size_limit < 1'000'000) root.RejectKey("spool_size", "must be at least 1MB");
+  job.compression = root.GetBoolean("compression", job.compression);
+  job.mpi_reissue = ParseMpiReissueTable(root);
+  job.observes_units = root.GetBoolean("observe", true);
+  job.result_tolerance = root.GetNonNegativeNumber("result_tolerance", job.result_tolerance);
+  job.has_portable_bytes = root.GetBoolean("portable_bytes", false);
+  return job;
+}
+
 }  // namespace
 
 Config ParseConfig(std::string_view text, const std::string& file_name) {
@@ -349,24 +368,7 @@ Config ParseConfig(std::string_view text, const std::string& file_name) {
                           "mpi_reissue"});
   Config config;
   config.text = text;
-  config.reissue_timeout = ParseBoundedDuration(root, "reissue_timeout", config.reissue_timeout, 100ms);
-  config.site_autonomy = ParseBoundedDuration(root, "site_autonomy", config.site_autonomy, 100ms);
-  config.stall_timeout = ParseBoundedDuration(root, "stall_timeout", config.stall_timeout, 1s);
-  const std::string order = root.GetString("order", "predicted");
-  if (order != "predicted" && order != "id") root.RejectKey("order", R"(expected "predicted" or "id")");
-  config.keeps_id_order = order == "id";
-  if (root.Contains("unit_timeout"))
-    config.unit_timeout = ParseBoundedDuration(root, "unit_timeout", {}, kMinUnitTimeout);
-  config.checkpoint_interval =
-      ParseBoundedDuration(root, "checkpoint_interval", config.checkpoint_interval, 10ms);
-  config.max_attempts = root.GetInteger("max_attempts", config.max_attempts, 1, 1'000'000);
-  config.spool_size_limit = root.GetParsed("spool_size", config.spool_size_limit, ParseSize);
-  if (config.spool_size_limit < 1'000'000) root.RejectKey("spool_size", "must be at least 1MB");
-  config.compression = root.GetBoolean("compression", config.compression);
-  config.mpi_reissue = ParseMpiReissueTable(root);
-  config.observes_units = root.GetBoolean("observe", true);
-  config.result_tolerance = root.GetNonNegativeNumber("result_tolerance", config.result_tolerance);
-  config.has_portable_bytes = root.GetBoolean("portable_bytes", false);
+  config.settings = ParseSettings(root);
   config.notify_command = root.GetStrings("notify");
   config.master_host = ParseHost(root, "master_host");
 
@@ -409,17 +411,7 @@ Config ParseConfig(std::string_view text, const std::string& file_name) {
   return config;
 }
 
-Config LoadConfig(const std::string& path) {
-  std::string text;
-  try {
-    std::ifstream file(path);  // May be a pipe.
-    if (!file) ThrowSystemError("cannot read " + path);
-    text.assign(std::istreambuf_iterator<char>(file), {});
-  } catch (const std::exception& error) {
-    throw Error(ErrorCode::kInvalidArgument, std::string("invalid --config: ") + error.what());
-  }
-  return ParseConfig(text, path);
-}
+Config LoadConfig(const std::string& path) { return ParseConfig(ReadTomlText(path, "--config"), path); }
 
 std::string FormatLocalConfig(uint32_t worker_count) {
   return fmt::format("[[site]]\nname = \"local\"\nworkers = {}\n", worker_count);

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "testbed/emulator_configuration.h"
 #include "wire/job_description.h"
 
 namespace metacomm {
@@ -61,17 +62,11 @@ struct SiteConfig {
   SlurmConfig slurm;
 };
 
-// One direction of an emulated link.
-struct EmulationConfig {
-  double bits_per_second = 0;  // 0 is unlimited.
-  Duration delay{};
-  Duration queue = 500ms;
-};
-
 struct LinkConfig {
   SiteIndex dialing_site = 0;
   SiteIndex listening_site = 0;
-  std::optional<EmulationConfig> emulation;
+  std::optional<LinkShape> emulation;
+  bool operator==(const LinkConfig&) const = default;
 };
 
 constexpr Duration kMinUnitTimeout = 100ms;
@@ -79,21 +74,8 @@ constexpr Duration kMinUnitTimeout = 100ms;
 struct Config {
   std::string text;  // The file's content.
   SiteIndex master_site = 0;
-  Duration reissue_timeout = 30s;
-  Duration site_autonomy = 12h;
-  Duration stall_timeout = 1h;
-  bool keeps_id_order = false;
-  std::optional<Duration> unit_timeout;
-  Duration checkpoint_interval = 2min;
-  uint32_t max_attempts = 3;
-  double result_tolerance = kDefaultResultTolerance;
-  uint64_t spool_size_limit = uint64_t{16} << 30;
-  bool compression = true;
-  bool measures_links = false;  // Set by `preflight`, not by the file.
+  JobDescription settings;  // DescribeJob adds the id, the master's site, and all addresses.
   CommandLine notify_command;
-  bool has_portable_bytes = false;
-  bool observes_units = true;
-  MpiReissueRules mpi_reissue;
   uint32_t replica_count = 0;              // Spares included.
   std::string master_host;                 // The name of the output directory's host, if configured.
   std::vector<std::string> replica_hosts;  // One per replica; empty for a local site.

@@ -43,15 +43,6 @@ std::string FindSiteChange(const SiteConfig& current, const SiteConfig& next,
   return "";
 }
 
-bool IsSameLink(const LinkConfig& left, const LinkConfig& right) {
-  const auto get_values = [](const LinkConfig& link) {
-    const EmulationConfig shape = link.emulation.value_or(EmulationConfig{.queue = 0s});
-    return std::tuple(link.dialing_site, link.listening_site, shape.bits_per_second, shape.delay,
-                      shape.queue);
-  };
-  return get_values(left) == get_values(right);
-}
-
 }  // namespace
 
 std::string FindNonAdditiveChange(const Config& current, const Config& next) {
@@ -76,9 +67,7 @@ std::string FindNonAdditiveChange(const Config& current, const Config& next) {
   std::erase_if(kept_links, [&](const LinkConfig& link) {
     return std::max(link.dialing_site, link.listening_site) >= current.sites.size();
   });
-  return std::ranges::is_permutation(current.links, kept_links, IsSameLink)
-             ? ""
-             : "a link between its sites differs";
+  return std::ranges::is_permutation(current.links, kept_links) ? "" : "a link between its sites differs";
 }
 
 }  // namespace metacomm

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <fstream>
 #include <sstream>
 
 namespace metacomm {
@@ -10,7 +11,11 @@ namespace metacomm {
 ConfigTable::ConfigTable(const toml::table& table, std::string prefix,
                          const std::vector<std::string_view>& known_keys)
     : table_(table), prefix_(std::move(prefix)) {
-  for (const auto& [key, value] : table) {
+  CheckKeys(known_keys);
+}
+
+void ConfigTable::CheckKeys(const std::vector<std::string_view>& known_keys) const {
+  for (const auto& [key, value] : table_) {
     if (std::ranges::count(known_keys, key.str()) == 0) {
       RejectKey(key.str(), fmt::format("unknown key; the keys here are {}", fmt::join(known_keys, ", ")));
     }
@@ -110,6 +115,16 @@ std::vector<ConfigTable> ConfigTable::GetTables(std::string_view key,
     tables.emplace_back(*element.as_table(), fmt::format("{}{}.", prefix_, key), keys);
   }
   return tables;
+}
+
+std::string ReadTomlText(const std::string& path, const std::string& option) {
+  try {
+    std::ifstream file(path);
+    if (!file) ThrowSystemError("cannot read " + path);
+    return {std::istreambuf_iterator<char>(file), {}};
+  } catch (const std::exception& error) {
+    throw Error(ErrorCode::kInvalidArgument, fmt::format("invalid {}: {}", option, error.what()));
+  }
 }
 
 toml::table ParseToml(std::string_view text, const std::string& file_name) {

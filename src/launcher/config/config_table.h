@@ -15,6 +15,8 @@ class ConfigTable {
   // Throws if `table` has a key that is not in `known_keys`. `prefix` precedes keys in messages.
   ConfigTable(const toml::table& table, std::string prefix, const std::vector<std::string_view>& known_keys);
 
+  // For a table whose valid keys depend on one of its values.
+  void CheckKeys(const std::vector<std::string_view>& known_keys) const;
   // Throws kInvalidArgument with the line of `key`, or of the table if it lacks the key.
   [[noreturn]] void RejectKey(std::string_view key, const std::string& reason) const;
 
@@ -59,6 +61,8 @@ class ConfigTable {
   std::string prefix_;
 };
 
+// `path` may be a pipe. Throws kInvalidArgument, which names `option`.
+std::string ReadTomlText(const std::string& path, const std::string& option);
 // Throws kInvalidArgument with the file and line of a syntax error.
 toml::table ParseToml(std::string_view text, const std::string& file_name);
 

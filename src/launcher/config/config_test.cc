@@ -44,7 +44,7 @@ TEST(ConfigTest, ParsesSitesLinksAndQuantities) {
     emulate = { bandwidth = "20Mbit/s", delay = "80ms" })",
                                     "job.toml");
   EXPECT_EQ(config.master_site, 1);
-  EXPECT_EQ(config.reissue_timeout, 2s);
+  EXPECT_EQ(config.settings.reissue_timeout, 2s);
   EXPECT_EQ(config.replica_count, 2);
   EXPECT_EQ(ParseAbi(config.sites[0].abi), ParseAbi("ppc32"));
   EXPECT_EQ(config.sites[0].gateway_count, 2);

@@ -53,9 +53,7 @@ void DescribeLink(const Config& config, const LinkConfig& link, PortReservation&
          gateway.link_address.port});
   }
   if (link.emulation) {
-    EmulatedLink emulated{config.sites[link.dialing_site].name,
-                          site.name,
-                          {link.emulation->bits_per_second, link.emulation->delay, link.emulation->queue}};
+    EmulatedLink emulated{config.sites[link.dialing_site].name, site.name, *link.emulation};
     for (SocketAddress& address : description.dial_addresses) {
       emulated.routes.push_back({{kLoopbackAddress, reservation.ReserveFreePort()}, address});
       address = emulated.routes.back().listen_address;
@@ -80,23 +78,10 @@ void DescribeNewSites(const Config& config, PortReservation& reservation, Prepar
 }
 
 PreparedJob DescribeJob(const Config& config, uint64_t job_id, PortReservation& reservation) {
-  PreparedJob prepared{.job = {.job_id = job_id,
-                               .master_site = config.master_site,
-                               .reissue_timeout = config.reissue_timeout,
-                               .site_autonomy = config.site_autonomy,
-                               .stall_timeout = config.stall_timeout,
-                               .keeps_id_order = config.keeps_id_order,
-                               .unit_timeout = config.unit_timeout,
-                               .checkpoint_interval = config.checkpoint_interval,
-                               .max_attempts = config.max_attempts,
-                               .spool_size_limit = config.spool_size_limit,
-                               .compression = config.compression,
-                               .measures_links = config.measures_links}};
+  PreparedJob prepared{.job = config.settings};
   JobDescription& job = prepared.job;
-  job.observes_units = config.observes_units;
-  job.result_tolerance = config.result_tolerance;
-  job.has_portable_bytes = config.has_portable_bytes;
-  job.mpi_reissue = config.mpi_reissue;
+  job.job_id = job_id;
+  job.master_site = config.master_site;
   DescribeNewSites(config, reservation, prepared);
   for (uint32_t index = 0; index < config.replica_count; ++index) {
     job.replicas.push_back(AssignAddress(config.sites[config.master_site], config.replica_hosts, index,

@@ -28,7 +28,7 @@ MpiTrial RunMpiTrial(RunOptions options, MpiReissueRules rules, Duration timeout
   const TemporaryDirectory directory;
   options.output_directory = directory.path();
   options.is_temporary = rules.is_trial = true;
-  options.config.mpi_reissue = std::move(rules);
+  options.config.settings.mpi_reissue = std::move(rules);
   const Path trace_path = directory.path() / mpi::kTrialTraceFile;
   const auto read_trace = [&] { return std::filesystem::exists(trace_path) ? ReadFile(trace_path) : ""; };
   TimePoint deadline = GetMonotonicTime() + timeout;
@@ -81,7 +81,7 @@ int RunMpiPreflight(RunOptions options, Duration timeout) {
     return kExitFailure;
   }
   fmt::print("MPI program: {}\n", trial.has_ended ? "ran to its end" : "ran, and was stopped before its end");
-  const MpiReissueRules& declared_rules = options.config.mpi_reissue;
+  const MpiReissueRules& declared_rules = options.config.settings.mpi_reissue;
   const MpiTraceAnalysis analysis = AnalyzeMpiTrace(trial.trace);
   const std::string problem =
       !analysis.problem.empty()

@@ -31,7 +31,7 @@ Config ReduceConfig(Config config, SiteIndex trial_site) {
     site.has_automatic_workers = false;
     site.slurm.node_count = 1;
   }
-  config.measures_links = true;
+  config.settings.measures_links = true;
   return config;
 }
 
@@ -189,7 +189,7 @@ void CompareTrials(const RunOptions& options, const SiteTrial& reference, SiteTr
   const ValueSample expected = SampleValues(*reference.result_type, reference.result);
   const ValueSample sample = SampleValues(*trial.result_type, trial.result);
   const std::string& name = options.config.sites[reference.site].name;
-  const auto differences = MeasureDifferences(expected, sample, options.config.result_tolerance);
+  const auto differences = MeasureDifferences(expected, sample, options.config.settings.result_tolerance);
   const std::vector<std::string> files = ListDifferentFiles(expected, sample);
   if (differences.empty()) {
     const bool is_exact = MeasureDifferences(expected, sample, 0).empty();
@@ -246,7 +246,8 @@ std::string FormatProjection(const Config& config, const std::vector<SiteTrial>&
     double rate = computation_rate;
     double rate_with_precisions = computation_rate;
     if (trial.site != config.master_site) {
-      const CompressionEstimate estimate = config.compression ? trial.compression : CompressionEstimate();
+      const CompressionEstimate estimate =
+          config.settings.compression ? trial.compression : CompressionEstimate();
       const double byte_rate = computation_rate * trial.result_size;
       links += fmt::format("  link from {}: {:.2f} Mbit/s before compression, {:.2f} after", site.name,
                            byte_rate * 8e-6, byte_rate / estimate.ratio * 8e-6);

@@ -11,6 +11,7 @@
 #include "ensemble/identity/code_pin.h"
 #include "launcher/agent/agent_daemon.h"
 #include "launcher/config/job_directory.h"
+#include "launcher/faults/fault_schedule.h"
 #include "launcher/ownership/output_directory.h"
 #include "launcher/ownership/rejoin.h"
 #include "launcher/ownership/run_selection.h"
@@ -22,7 +23,6 @@
 #include "launcher/supervisor/supervisor.h"
 #include "launcher/takeover/holder_directory.h"
 #include "status/status_text.h"
-#include "testbed/fault_schedule.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {

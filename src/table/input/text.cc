@@ -31,15 +31,7 @@ bool IsControlCharacter(char byte) {
   return (static_cast<uint8_t>(byte) < 0x20 && byte != '\t' && byte != '\n' && byte != '\r') || byte == 0x7f;
 }
 
-bool IsWhitespace(char byte) { return byte == ' ' || (byte >= '\t' && byte <= '\r'); }
-
 }  // namespace
-
-std::string_view TrimWhitespace(std::string_view text) {
-  while (!text.empty() && IsWhitespace(text.front())) text.remove_prefix(1);
-  while (!text.empty() && IsWhitespace(text.back())) text.remove_suffix(1);
-  return text;
-}
 
 std::string ToLowerCase(std::string_view text) {
   std::string result(text);
@@ -47,15 +39,6 @@ std::string ToLowerCase(std::string_view text) {
     if (byte >= 'A' && byte <= 'Z') byte += 'a' - 'A';
   }
   return result;
-}
-
-std::vector<std::string_view> SplitText(std::string_view text, char separator) {
-  std::vector<std::string_view> parts;
-  for (size_t end = 0; (end = text.find(separator)) != std::string_view::npos; text.remove_prefix(end + 1)) {
-    parts.push_back(text.substr(0, end));
-  }
-  parts.push_back(text);
-  return parts;
 }
 
 size_t MeasureValidUtf8(std::string_view text) {

@@ -2,19 +2,17 @@
 #pragma once
 
 #include <bitset>
-#include <charconv>
 #include <cstdint>
 #include <optional>
 #include <string>
 #include <unordered_map>
 #include <vector>
 
+#include "base/text.h"
+
 namespace metacomm {
 
-std::string_view TrimWhitespace(std::string_view text);
 std::string ToLowerCase(std::string_view text);
-// Keeps empty parts.
-std::vector<std::string_view> SplitText(std::string_view text, char separator);
 // The size of the longest prefix that is valid UTF-8.
 size_t MeasureValidUtf8(std::string_view text);
 // True for valid UTF-8 without control characters other than tab, line feed and carriage return.
@@ -53,20 +51,5 @@ class NameIndex {
   std::unordered_map<std::string, std::vector<size_t>> indices_by_lower_case_name_;
   std::bitset<256> bytes_, first_bytes_;
 };
-
-// Parses all of `text` as a decimal number, with an optional sign; a float may also be "inf" or "nan".
-// Returns nullopt for other text, and for a value outside the range of Number.
-template <typename Number>
-std::optional<Number> ParseNumber(std::string_view text) {
-  if (text.starts_with('+') && !text.starts_with("+-")) text.remove_prefix(1);
-  // For long double, libstdc++ 12 reads text such as "n" up to a NUL, beyond the end of the view.
-  const std::conditional_t<std::is_same_v<Number, long double>, std::string, std::string_view> terminated(
-      text);
-  text = terminated;
-  Number value{};
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
-  if (error != std::errc() || end != text.data() + text.size()) return std::nullopt;
-  return value;
-}
 
 }  // namespace metacomm

@@ -1,17 +1,16 @@
 #include "table/output/formats/reader_process.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <csignal>
-#include <cstdio>
 #include <cstring>
-#include <memory>
 
 #include "base/serialization.h"
+#include "base/system/descriptor_pairs.h"
+#include "base/system/message_socket.h"
 #include "base/system/old_kernel.h"
 
 namespace metacomm {
@@ -20,11 +19,9 @@ namespace {
 // Inflating the largest result takes about 20 s.
 constexpr rlim_t kBaseCpuSeconds = 120;
 constexpr uint64_t kFileBytesPerCpuSecond = 1 << 20;
-constexpr int kPipeDescriptor = 3;
+constexpr int kSocketDescriptor = 3;
 
-using Stream = std::unique_ptr<FILE, int (*)(FILE*)>;
-
-// The first block of the pipe. Without a problem, an array follows it.
+// The first message. Without a problem, an array follows it.
 struct ReaderStatus {
   std::string problem;
   std::optional<ErrorCode> error_code;  // Absent if the problem is that of an InvalidOutput.
@@ -38,55 +35,37 @@ auto TieDescription(auto& array) {
                   array.dimension_names, array.name);
 }
 
-void WriteBlock(FILE* stream, ByteView block) {
-  const size_t size = block.size();
-  std::fwrite(&size, sizeof size, 1, stream);
-  if (size > 0) std::fwrite(block.data(), 1, size, stream);
+Bytes ReceiveBlock(int socket) {
+  std::optional<Bytes> block = ReceiveMessage(socket);
+  if (!block) throw Error(ErrorCode::kProtocol, "the reader process has ended");
+  return std::move(*block);
 }
 
-// Throws kProtocol at the end of the stream.
-void ReadExactly(FILE* stream, void* data, size_t size) {
-  for (size_t offset = 0; offset < size;) {
-    std::clearerr(stream);
-    offset += std::fread(static_cast<char*>(data) + offset, 1, size - offset, stream);
-    if (offset < size && (std::feof(stream) != 0 || errno != EINTR))
-      throw Error(ErrorCode::kProtocol, "the reader process has ended");
-  }
-}
-
-Bytes ReadBlock(FILE* stream) {
-  size_t size = 0;
-  ReadExactly(stream, &size, sizeof size);
-  Bytes block(size);
-  ReadExactly(stream, block.data(), size);
-  return block;
-}
-
-void WriteArray(FILE* stream, const TypedArray& array) {
+void WriteArray(int socket, const TypedArray& array) {
   ByteWriter writer;
   std::apply([&](const auto&... member) { (WriteValue(writer, member), ...); }, TieDescription(array));
   writer.WriteVarint(array.coordinates.size());
-  WriteBlock(stream, writer.bytes());
-  WriteBlock(stream, array.elements);
-  for (const TypedArray& coordinate : array.coordinates) WriteArray(stream, coordinate);
+  SendMessage(socket, writer.bytes());
+  SendMessage(socket, array.elements);
+  for (const TypedArray& coordinate : array.coordinates) WriteArray(socket, coordinate);
 }
 
-TypedArray ReadArray(FILE* stream) {
+TypedArray ReadArray(int socket) {
   TypedArray array;
-  const SharedBytes description = ReadBlock(stream);
+  const SharedBytes description = ReceiveBlock(socket);
   ByteReader reader(description);
   std::apply([&](auto&... member) { (ReadValue(reader, description, member), ...); }, TieDescription(array));
-  array.elements = ReadBlock(stream);
+  array.elements = ReceiveBlock(socket);
   for (uint64_t count = reader.ReadVarint(); count > 0; --count)
-    array.coordinates.push_back(ReadArray(stream));
+    array.coordinates.push_back(ReadArray(socket));
   return array;
 }
 
 [[noreturn]] void RunReader(int descriptor, rlim_t cpu_seconds,
                             const std::function<TypedArray()>& read_array) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
-  dup2(descriptor, kPipeDescriptor);
-  CloseDescriptorsFrom(kPipeDescriptor + 1);
+  dup2(descriptor, kSocketDescriptor);
+  CloseDescriptorsFrom(kSocketDescriptor + 1);
   for (const int number : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT, SIGXCPU}) signal(number, SIG_DFL);
   const rlimit core_limit{0, 0}, cpu_limit{cpu_seconds, cpu_seconds + 1};
   setrlimit(RLIMIT_CORE, &core_limit);
@@ -102,11 +81,8 @@ TypedArray ReadArray(FILE* stream) {
   } catch (const std::exception& exception) {
     status = {fmt::format("cannot be read: {}", exception.what())};
   }
-  if (FILE* stream = fdopen(kPipeDescriptor, "w")) {
-    WriteBlock(stream, Serialize(status));
-    if (status.problem.empty()) WriteArray(stream, array);
-    std::fclose(stream);
-  }
+  SendMessage(kSocketDescriptor, Serialize(status));
+  if (status.problem.empty()) WriteArray(kSocketDescriptor, array);
   _exit(0);
 }
 
@@ -120,23 +96,21 @@ int WaitForExit(pid_t pid) {
 
 TypedArray ReadInChildProcess(std::string_view format_name, uint64_t file_size,
                               const std::function<TypedArray()>& read_array) {
-  int descriptors[2];
-  if (pipe2(descriptors, O_CLOEXEC) != 0) ThrowSystemError("create a pipe");
-  FileDescriptor write_end(descriptors[1]);
-  Stream stream(fdopen(descriptors[0], "r"), std::fclose);
-  const pid_t pid = stream ? fork() : -1;
+  SocketPair sockets;
+  const pid_t pid = fork();
   if (pid < 0) ThrowSystemError("create the reader process");
-  if (pid == 0) RunReader(write_end.get(), kBaseCpuSeconds + file_size / kFileBytesPerCpuSecond, read_array);
-  write_end = {};
+  if (pid == 0)
+    RunReader(sockets.child_end.get(), kBaseCpuSeconds + file_size / kFileBytesPerCpuSecond, read_array);
+  sockets.child_end = {};
   ReaderStatus status;
   std::optional<TypedArray> array;
   try {
-    status = Deserialize<ReaderStatus>(ReadBlock(stream.get()));
-    if (status.problem.empty()) array = ReadArray(stream.get());
+    status = Deserialize<ReaderStatus>(ReceiveBlock(sockets.parent_end.get()));
+    if (status.problem.empty()) array = ReadArray(sockets.parent_end.get());
   } catch (const std::exception& exception) {
     status = {fmt::format("cannot be read: {}", exception.what())};
   }
-  stream.reset();
+  sockets.parent_end = {};
   const int wait_status = WaitForExit(pid);
   if (array) return std::move(*array);
   if (WIFSIGNALED(wait_status)) {

@@ -1,7 +1,7 @@
 // Applies a fault schedule to a running job.
 #pragma once
 
-#include "testbed/fault_schedule.h"
+#include "launcher/faults/fault_schedule.h"
 
 namespace metacomm {
 

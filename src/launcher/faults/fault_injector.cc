@@ -1,4 +1,4 @@
-#include "testbed/fault_injector.h"
+#include "launcher/faults/fault_injector.h"
 
 #include <fmt/format.h>
 #include <poll.h>
@@ -7,25 +7,18 @@
 #include <filesystem>
 #include <fstream>
 #include <list>
-#include <nlohmann/json.hpp>
 #include <random>
 #include <set>
 
 #include "base/system/termination_signal.h"
+#include "launcher/config/host.h"
+#include "status/job_status.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {
 namespace {
 
-using Json = nlohmann::json;
-
 constexpr int kPollIntervalMilliseconds = 10;
-
-// Returns an empty object if the file is missing or incomplete.
-Json ReadJsonObject(const std::string& path) {
-  const Json document = Json::parse(std::ifstream(path), nullptr, /*allow_exceptions=*/false);
-  return document.is_object() ? document : Json::object();
-}
 
 struct Process {
   std::string role;
@@ -84,7 +77,7 @@ class FaultInjector {
 
  private:
   double ReadSavedFraction() const {
-    const Json status = ReadJsonObject(output_directory_ + "/" + kMasterStatusFile);
+    const Json status = ReadJsonFile(output_directory_ + "/" + kMasterStatusFile);
     return status.value("saved_count", 0.0) / std::max(status.value("unit_count", 0.0), 1.0);
   }
 
@@ -97,15 +90,10 @@ class FaultInjector {
   std::vector<Process> SelectProcesses(const Fault& fault) {
     const ProcessSelector& selector = fault.processes;
     std::vector<Process> candidates;
-    for (const Json& entry :
-         ReadJsonObject(output_directory_ + "/processes.json").value("processes", Json())) {
-      // A process has either a rank or an index, and the other is null.
-      const Json rank = entry.value("rank", Json()), index = entry.value("index", Json());
-      const Process process{entry.value("role", ""), entry.value("site", ""),
-                            rank.is_number()    ? rank.get<uint32_t>()
-                            : index.is_number() ? index.get<uint32_t>()
-                                                : 0,
-                            entry.value("pid", 0), entry.value("incarnation", uint64_t{0})};
+    const auto table = ConvertOrDefault<ProcessTable>(ReadJsonFile(output_directory_ + "/" + kProcessesFile));
+    for (const ProcessStatus& entry : table.processes) {
+      const Process process{entry.role, entry.site, entry.rank.value_or(entry.index.value_or(0)), entry.pid,
+                            entry.incarnation};
       if (process.role == selector.role && (selector.site.empty() || process.site == selector.site) &&
           process.index == selector.index.value_or(process.index)) {
         candidates.push_back(process);
@@ -174,8 +162,6 @@ class FaultInjector {
         {{"action", action}, {"time", GetUnixTime()}, {"site", command.site}, {"peer", command.peer}},
         command.peer.empty() ? "site " + command.site : "link " + command.site + " - " + command.peer);
   }
-
-  static double GetUnixTime() { return ToSeconds(std::chrono::system_clock::now().time_since_epoch()); }
 
   void RecordError(const std::string& action, const std::string& message) {
     RecordEvent({{"action", action}, {"time", GetUnixTime()}, {"error", message}}, "skipped: " + message);

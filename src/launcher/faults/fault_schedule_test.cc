@@ -1,4 +1,4 @@
-#include "testbed/fault_schedule.h"
+#include "launcher/faults/fault_schedule.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -41,19 +41,19 @@ TEST(FaultScheduleTest, ExpandsRepetitions) {
 TEST(FaultScheduleTest, ErrorsNameFileLineAndKey) {
   const std::string kill = "[[fault]]\naction = 'kill'\nrole = 'worker'\n";
   const std::pair<std::string, std::string> cases[] = {
-      {"sed = 1", "faults.toml:1: key \"sed\""},
-      {"fault = 1", "faults.toml:1: key \"fault\""},
+      {"sed = 1", "faults.toml:1: sed:"},
+      {"fault = 1", "faults.toml:1: fault:"},
       {"\n[[fault", "faults.toml:2:"},
-      {"[[fault]]\naction = 'explode'", "faults.toml:2: key \"action\""},
-      {"[[fault]]\naction = 'cut'\nat = '1s'", "faults.toml:1: key \"site\""},
-      {kill, "faults.toml:1: key \"at\""},
-      {kill + "at = 5", "faults.toml:4: key \"at\""},
-      {kill + "at = '101%'", "faults.toml:4: key \"at\""},
-      {kill + "at = '%'", "faults.toml:4: key \"at\""},
-      {kill + "at = '1s'\ncount = 0", "faults.toml:5: key \"count\""},
-      {kill + "at = '1s'\nduration = '1s'", "faults.toml:5: key \"duration\""},
-      {kill + "at = '1s'\nrepeat = 2", "faults.toml:1: key \"interval\""},
-      {kill + "at = '1s'\nrepeat = 100001", "faults.toml:5: key \"repeat\""},
+      {"[[fault]]\naction = 'explode'", "faults.toml:2: fault.action:"},
+      {"[[fault]]\naction = 'cut'\nat = '1s'", "faults.toml:1: fault.site:"},
+      {kill, "faults.toml:1: fault.at:"},
+      {kill + "at = 5", "faults.toml:4: fault.at:"},
+      {kill + "at = '101%'", "faults.toml:4: fault.at:"},
+      {kill + "at = '%'", "faults.toml:4: fault.at:"},
+      {kill + "at = '1s'\ncount = 0", "faults.toml:5: fault.count:"},
+      {kill + "at = '1s'\nduration = '1s'", "faults.toml:5: fault.duration:"},
+      {kill + "at = '1s'\nrepeat = 2", "faults.toml:1: fault.interval:"},
+      {kill + "at = '1s'\nrepeat = 100001", "faults.toml:5: fault.repeat:"},
   };
   for (const auto& test_case : cases) {
     EXPECT_THAT([&] { ParseFaultSchedule(test_case.first, "faults.toml"); },
