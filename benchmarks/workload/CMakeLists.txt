@@ -1,4 +1,4 @@
-add_library(workload STATIC workload.c)
+add_library(workload STATIC member_times.c workload.c)
 target_include_directories(workload PUBLIC .)
 target_link_libraries(workload PUBLIC flood_model)
 

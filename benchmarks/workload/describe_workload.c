@@ -24,7 +24,7 @@ int main(int argument_count, char** arguments) {
   void *result = calloc(1, work->result_size), *compressed = malloc(capacity);
   double compressed_size = 0;
   for (uint64_t unit_id = 0; unit_id < sample_count; ++unit_id) {
-    member_input input;
+    timed_input input;
     make_unit_input(work, unit_id, &input);
     compute_unit_result(work, &input, result);
     compressed_size += ZSTD_compress(compressed, capacity, result, work->result_size, ZSTD_LEVEL);

@@ -30,6 +30,12 @@ static const char* check_result(uint64_t unit_id, const void* result, void* work
 static int create_types(const workload* work, mc_ensemble* ensemble) {
   ensemble->input_type = MPI_UINT64_T;
   int status = work->kind <= KIND_NOISY ? MC_SUCCESS : create_input_type(&ensemble->input_type);
+  if (status == MC_SUCCESS && work->times.row_count > 0) {
+    const mc_field fields[] = {
+        {"member", offsetof(timed_input, member), ensemble->input_type, 1},
+        {"parameters", offsetof(timed_input, parameters), MPI_DOUBLE, work->times.parameter_count}};
+    status = mc_create_record_type(work->input_size, fields, 2, &ensemble->input_type);
+  }
   if (status != MC_SUCCESS) return status;
   if (work->kind == KIND_MIXED) return create_result_type(&ensemble->result_type);
   mc_field field = {"values", 0, MPI_FLOAT, work->result_size / sizeof(float)};

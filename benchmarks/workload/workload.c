@@ -52,6 +52,8 @@ workload* create_workload(const char* specification) {
       work->mean_seconds = parse_number(key, value);
     } else if (strcmp(key, "sigma") == 0) {
       work->sigma = parse_number(key, value);
+    } else if (strcmp(key, "times") == 0) {
+      if (read_member_times(value, &work->times) != 0) exit_with_invalid_value(key, value);
     } else if (strcmp(key, "tail_fraction") == 0) {
       work->tail_fraction = parse_number(key, value);
     } else if (strcmp(key, "tail_factor") == 0) {
@@ -73,6 +75,8 @@ workload* create_workload(const char* specification) {
   prctl(PR_SET_TIMERSLACK, 1); /* The default would add 50 us to each unit. */
 
   work->input_size = work->kind <= KIND_NOISY ? sizeof(uint64_t) : sizeof(member_input);
+  if (work->kind <= KIND_NOISY && work->times.row_count > 0) exit_with_invalid_value("kind", "random|noisy");
+  work->input_size += work->times.parameter_count * sizeof(double);
   work->basin.seed = seed << 40;
   if (work->kind != KIND_RANDOM) {
     work->result_size = work->kind == KIND_MIXED ? sizeof(member_result) : MAXIMUM_DAY_COUNT * sizeof(float);
@@ -89,7 +93,15 @@ workload* create_workload(const char* specification) {
   return work;
 }
 
+static const measured_member* draw_measured_member(const workload* work, uint64_t unit_id) {
+  uint64_t state = ~(work->basin.seed + unit_id);
+  return &work->times.rows[draw_bits(&state) % work->times.row_count];
+}
+
 double get_unit_seconds(const workload* work, uint64_t unit_id) {
+  if (work->times.row_count > 0) {
+    return work->mean_seconds * draw_measured_member(work, unit_id)->seconds / work->times.mean_seconds;
+  }
   uint64_t state = ~unit_id;
   const double factor = draw_uniform(&state, 0, 1) < work->tail_fraction ? work->tail_factor : 1;
   return factor * draw_unit_seconds(unit_id, work->mean_seconds, work->sigma);
@@ -101,6 +113,10 @@ void make_unit_input(const workload* work, uint64_t unit_id, void* input) {
     memcpy(input, &seed, sizeof seed);
   } else {
     sample_member(&work->basin, unit_id, input);
+  }
+  if (work->times.row_count > 0) {
+    memcpy((char*)input + offsetof(timed_input, parameters), draw_measured_member(work, unit_id)->parameters,
+           work->times.parameter_count * sizeof(double));
   }
 }
 
@@ -142,7 +158,7 @@ void execute_unit(const workload* work, uint64_t unit_id, const void* input, voi
 }
 
 const char* check_unit_result(const workload* work, uint64_t unit_id, const void* result) {
-  member_input input;
+  timed_input input;
   void* expected = malloc(work->result_size);
   make_unit_input(work, unit_id, &input);
   compute_unit_result(work, &input, expected);

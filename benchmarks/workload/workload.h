@@ -4,6 +4,9 @@
      units           number of units
      size            bytes per result of kind random; a multiple of 8
      seconds, sigma  mean and lognormal sigma of the duration to which a unit is padded
+     times           a CSV file of measured members: a header, and rows of parameters with the seconds last.
+                     Each unit draws a row. Its input has the parameters, and its duration is the row's,
+                     scaled so that the mean is `seconds`. Not for the kinds random and noisy.
      tail_fraction, tail_factor   that share of the units takes that many times longer
      seed, forcing, rainfall_sigma, trace   as the options of flood_ensemble
      traces_saves    1 makes metacomm's master add a line "saved" to the trace for each durable result
@@ -15,6 +18,7 @@
 #include <stddef.h>
 
 #include "member.h"
+#include "member_times.h"
 
 typedef enum {
   KIND_RANDOM,       /* Incompressible. */
@@ -25,13 +29,20 @@ typedef enum {
   KIND_MIXED,        /* member_result. */
 } result_kind;
 
+/* The input with `times`. It ends after the parameters that the file has. */
+typedef struct {
+  member_input member;
+  double parameters[MAXIMUM_PARAMETER_COUNT];
+} timed_input;
+
 typedef struct {
   result_kind kind;
   uint64_t unit_count;
-  size_t input_size; /* A uint64_t for KIND_RANDOM and KIND_NOISY; otherwise a member_input. */
+  size_t input_size; /* A uint64_t for KIND_RANDOM and KIND_NOISY; otherwise a member_input or timed_input. */
   size_t result_size;
   double mean_seconds, sigma, tail_fraction, tail_factor, slowdown;
   int traces_saves;
+  member_times times; /* Has no rows without `times`. */
   basin_model basin;
   double base_hydrograph[MAXIMUM_DAY_COUNT];
 } workload;
