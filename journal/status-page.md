@@ -50,3 +50,11 @@ is therefore an executable of its own, which `metacomm status --serve` executes.
 
 Two defaults of the library are overridden: `SO_REUSEPORT`, with which a second server would silently share the port,
 and response compression, which gains nothing on loopback.
+
+## Plots of more elements than pixels
+
+The plots took a subset of a long series, so a flood peak between two chosen elements was not drawn, and a line was
+drawn through missing values. Each pixel now gets the extremes of its elements: the minimum of the lower quantiles,
+and the maximum of the upper ones. A pixel without a value stays a gap. A map gets the highest exceedance in each group
+of cells. Zooming asks the server for the selected range again, so the size of a reply depends on the pixels alone.
+No other reduction was tried, since a mean lowers every peak.

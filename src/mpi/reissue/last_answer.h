@@ -48,15 +48,15 @@ class AnswerTracker {
 // `answers` are those at which workers have left their loops. Returns one that may depend on omitted tasks,
 // or null. That is any from a process that lacks tasks, unless it is a constant acknowledgement: all workers
 // have sent the same, one of them with all its tasks, and in the shape of an ordinary answer.
-inline const LastAnswer* FindSuspectAnswer(const std::vector<LastAnswer>& answers) {
+inline const LastAnswer* FindUnverifiedAnswer(const std::vector<LastAnswer>& answers) {
   const bool is_constant = !std::ranges::all_of(answers, &LastAnswer::lacks_tasks) &&
                            std::ranges::all_of(answers, [&](const LastAnswer& answer) {
                              return answer.checksum == answers[0].checksum;
                            });
-  const auto suspect = std::ranges::find_if(answers, [&](const LastAnswer& answer) {
+  const auto unverified = std::ranges::find_if(answers, [&](const LastAnswer& answer) {
     return answer.lacks_tasks && answer.has_values && (!is_constant || answer.previous_shape != answer.shape);
   });
-  return suspect == answers.end() ? nullptr : &*suspect;
+  return unverified == answers.end() ? nullptr : &*unverified;
 }
 
 }  // namespace metacomm::mpi

@@ -250,7 +250,7 @@ class MasterEndpoint final : public ReissueEndpoint {
   }
 
   void CheckLastAnswers() const {
-    const LastAnswer* const answer = FindSuspectAnswer(last_answers_);
+    const LastAnswer* const answer = FindUnverifiedAnswer(last_answers_);
     // With stop_tags, the table states that every message with a task's tag is a task.
     if (answer == nullptr || !job_.mpi_reissue.stop_tags.empty()) return;
     AbortJob(fmt::format(

@@ -39,7 +39,7 @@ void Replay::AddStep(Step step) {
     expected_outputs_.push_back(step);
   }
   // Rank 0 is no longer waiting.
-  if (wait_) obstacles_.erase(kWaitKey);
+  if (wait_) prerequisites_.erase(kWaitKey);
   wait_.reset();
   if (!withheld_steps_.empty() && withheld_steps_.back().kind == Step::Kind::kWait)
     withheld_steps_.pop_back();
@@ -50,7 +50,7 @@ void Replay::AddStep(Step step) {
 void Replay::ReleaseSteps() {
   while (!withheld_steps_.empty()) {
     const Step& step = withheld_steps_.front();
-    if (!obstacles_.empty() && (step.role == MessageRole::kTask || step.kind == Step::Kind::kGap)) return;
+    if (!prerequisites_.empty() && (step.role == MessageRole::kTask || step.kind == Step::Kind::kGap)) return;
     Step released = std::move(withheld_steps_.front());
     withheld_steps_.pop_front();
     ReleaseStep(std::move(released));
@@ -62,12 +62,12 @@ void Replay::ReleaseStep(Step step) {
   switch (step.kind) {
     case Step::Kind::kInput:
       if (step.is_ordered || (!is_task && !step.is_replayed && omitted_input_count_ > 0))
-        obstacles_[step.id] = false;
+        prerequisites_[step.id] = false;
       return deliver_(step, MakeReceipt(step.id, is_task, step.is_replayed));
     case Step::Kind::kOutput:
       if (step.role != MessageRole::kResult &&
           std::ranges::count(expected_outputs_, step.id, &Step::id) != 0) {
-        obstacles_[step.id] = false;
+        prerequisites_[step.id] = false;
       }
       return;
     case Step::Kind::kFiller:
@@ -79,19 +79,20 @@ void Replay::ReleaseStep(Step step) {
     case Step::Kind::kWait:
       if (step.count != sent_other_count_) return;
       wait_ = std::move(step);
-      obstacles_[kWaitKey] = false;
+      prerequisites_[kWaitKey] = false;
   }
 }
 
-void Replay::PassObstacle(uint64_t key) {
-  if (obstacles_.erase(key) == 0) return;
+void Replay::CompletePrerequisite(uint64_t key) {
+  if (prerequisites_.erase(key) == 0) return;
   earlier_omitted_input_count_ += std::exchange(omitted_input_count_, 0);
   ReleaseSteps();
 }
 
 void Replay::HandleMatch(Receipt receipt) {
-  if (const auto obstacle = obstacles_.find(receipt >> kFlagCount); obstacle != obstacles_.end()) {
-    obstacle->second = true;
+  if (const auto prerequisite = prerequisites_.find(receipt >> kFlagCount);
+      prerequisite != prerequisites_.end()) {
+    prerequisite->second = true;
   }
 }
 
@@ -128,13 +129,13 @@ Replay::Consumption Replay::HandleConsumption(Receipt receipt) {
   } else if (result_count_ > 0) {
     has_open_task_ = false;
   }
-  PassObstacle(id);
+  CompletePrerequisite(id);
   return {(receipt & kIsReplayed) != 0 ? std::nullopt : std::optional(id), is_task};
 }
 
 bool Replay::DeliverFiller(const Stall& stall) {
   if (fillers_.empty() || has_unanswered_task() || !stall.Matches(fillers_.front().envelope)) return false;
-  // A loop may also count its tasks across obstacles, but a needless filler costs time.
+  // A loop may also count its tasks across prerequisites, but a needless filler costs time.
   uint64_t& count = omitted_input_count_ == 0 && wait_ ? earlier_omitted_input_count_ : omitted_input_count_;
   if (count == 0) return false;
   // The loop then ends with a filler, and its last real task should have had no request for another.
@@ -147,15 +148,18 @@ bool Replay::DeliverFiller(const Stall& stall) {
 void Replay::HandleStall(const Stall& stall) {
   if (GetLane(stall.address) == Lane::kPointToPoint) has_stalled_since_result_ = true;
   if (stall.kind == Stall::Kind::kExclusive && withheld_steps_.empty()) CheckAnswerLength();
-  if (obstacles_.empty() || (stall.kind == Stall::Kind::kPoll && ++poll_count_ < kBlockingPollCount)) return;
+  if (prerequisites_.empty() || (stall.kind == Stall::Kind::kPoll && ++poll_count_ < kBlockingPollCount))
+    return;
   poll_count_ = 0;
   const bool awaits_withheld_task =
       !withheld_steps_.empty() && stall.Matches(withheld_steps_.front().envelope);
-  // One call may complete an obstacle together with the task.
-  const bool are_matched = std::ranges::all_of(obstacles_, [](const auto& entry) { return entry.second; });
+  // One call may complete a prerequisite together with the task.
+  const bool are_matched =
+      std::ranges::all_of(prerequisites_, [](const auto& entry) { return entry.second; });
   if (!are_matched && DeliverFiller(stall)) return;
   if (awaits_withheld_task && (are_matched || expected_outputs_.empty())) {
-    while (!withheld_steps_.empty() && !obstacles_.empty()) PassObstacle(obstacles_.rbegin()->first);
+    while (!withheld_steps_.empty() && !prerequisites_.empty())
+      CompletePrerequisite(prerequisites_.rbegin()->first);
     return;
   }
   if (stall.kind != Stall::Kind::kExclusive) return;
@@ -212,7 +216,7 @@ bool Replay::SuppressOutput(MessageRole role, const Envelope& envelope, const Bl
   if (has_open_task_ && expected->checksum != checksum) CompareResults(expected->block, block);
   const uint64_t key = expected->id;
   expected_outputs_.erase(expected);
-  PassObstacle(key);
+  CompletePrerequisite(key);
   return true;
 }
 
@@ -251,7 +255,7 @@ bool Replay::CheckOutput(MessageRole role, const Envelope& envelope, const Block
   if (is_result || !is_new) return is_new;
   ++sent_other_count_;
   wait_.reset();
-  PassObstacle(kWaitKey);
+  CompletePrerequisite(kWaitKey);
   return true;
 }
 

@@ -66,13 +66,13 @@ class Replay {
   bool has_stopped_at_result() const { return !has_stalled_since_result_ && !has_taken_filler_; }
 
  private:
-  // The keys of obstacles_ other than input ids.
+  // The keys of prerequisites_ other than input ids.
   static constexpr uint64_t kFirstOutputKey = uint64_t{1} << 63;
   static constexpr uint64_t kWaitKey = UINT64_MAX;
 
   void ReleaseSteps();
   void ReleaseStep(Step step);
-  void PassObstacle(uint64_t key);
+  void CompletePrerequisite(uint64_t key);
   void OpenTask(bool is_filler, bool is_replayed);
   void CheckAnswerLength() const;
   bool DeliverFiller(const Stall& stall);
@@ -86,14 +86,14 @@ class Replay {
   const Deliverer deliver_;
   std::deque<Step> withheld_steps_;
   // What the program must consume or send before it gets another task; true for an input that has matched.
-  std::map<uint64_t, bool> obstacles_;
-  std::list<Step> expected_outputs_;  // The id is the key of the obstacle.
+  std::map<uint64_t, bool> prerequisites_;
+  std::list<Step> expected_outputs_;  // The id is the key of the prerequisite.
   uint64_t next_output_key_ = kFirstOutputKey;
   std::optional<Step> wait_;  // The kWait that still holds.
 
   std::vector<Step> fillers_;
   std::vector<Step> next_fillers_;
-  uint64_t omitted_input_count_ = 0;          // Since the program last passed an obstacle.
+  uint64_t omitted_input_count_ = 0;          // Since the program last completed a prerequisite.
   uint64_t earlier_omitted_input_count_ = 0;  // Before that.
   bool has_taken_filler_ = false;
   bool is_in_filler_ = false;  // The latest task is one, so its results are suppressed.

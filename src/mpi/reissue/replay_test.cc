@@ -135,16 +135,16 @@ TEST_F(ReplayTest, LastAnswerIsTrustedOnlyIfItIsAConstantAcknowledgement) {
   const LastAnswer intact = log_.FindLastAnswer().value();
   LastAnswer restarted = intact;
   restarted.lacks_tasks = true;
-  const auto is_suspect = [](const std::vector<LastAnswer>& answers) {
-    return FindSuspectAnswer(answers) != nullptr;
+  const auto is_unverified = [](const std::vector<LastAnswer>& answers) {
+    return FindUnverifiedAnswer(answers) != nullptr;
   };
-  EXPECT_FALSE(is_suspect({intact, restarted}));
-  EXPECT_TRUE(is_suspect({restarted, restarted}));
+  EXPECT_FALSE(is_unverified({intact, restarted}));
+  EXPECT_TRUE(is_unverified({restarted, restarted}));
   LastAnswer other_shape = restarted;
   other_shape.previous_shape = intact.shape + 1;
-  EXPECT_TRUE(is_suspect({intact, other_shape}));
+  EXPECT_TRUE(is_unverified({intact, other_shape}));
   ++restarted.checksum;
-  EXPECT_TRUE(is_suspect({intact, restarted}));
+  EXPECT_TRUE(is_unverified({intact, restarted}));
 
   LogInput(kOtherTag);
   EXPECT_FALSE(log_.FindLastAnswer());
