@@ -135,7 +135,7 @@ Delaying every file system call with `strace -e inject` reproduced one race in s
 | A master with an old log fenced the current one | A gateway that had relayed no result knew no commit point. All gateways of the site now get it. |
 | `status` failed during a takeover | It followed a replica's link twice, and the replica removed it in between. |
 | A Python unit returned another's value | It stopped watching a file once it had the file's lock, but programs take no lock. |
-| A rank crashed in libfabric's shm provider, which stands in for cxi and efa in one test | 14 of 362 runs on two cores, in `fi_cq_read` while the ranks were exiting. An exchange between all pairs first left 2 of 730. The test now lets no rank exit. |
+| A rank crashed in libfabric's shm provider, which stands in for cxi and efa in one test | 14 of 362 runs on two cores, in `fi_cq_read` while the ranks were exiting. An exchange between all pairs first left 2 of 730. Without the mock, 60 of 60 runs of four ranks failed: the provider names its segment after the source address, which all ranks of a host share. Ranks now use TCP in its place, and the test uses the provider sockets. |
 
 A `Pool` could not resume if its host was lost after a round had reached the replicas and before the call had. Waiting
 for the copies would add the mirror's interval to every call. The repeated script now writes the call again and retries

@@ -135,6 +135,15 @@ def test_ranks_on_other_hosts_do_not_bind_the_address_of_the_head_node(workspace
     assert "rank 2 of 3" in completed.stdout
 
 
+def run_over_ofi(workspace, compile_program, variables):
+    program = compile_program("programs/launcher_mpi.c")
+    completed = workspace.run_command(
+        "mpiexec.metacomm", "-n", 4, "--transport", "ofi", program, environment=variables
+    )
+    assert "rank 3 of 4 at local has 6" in completed.stdout
+    return completed
+
+
 def test_provider_without_ip_addresses_is_chosen_and_reported(workspace, compile_program):
     library = compile_program("programs/mock_fabric.c", "-shared", "-fPIC", "-ldl", compiler="cc")
     (workspace.directory / "libfabric.so.1").symlink_to(library)
@@ -142,16 +151,11 @@ def test_provider_without_ip_addresses_is_chosen_and_reported(workspace, compile
     variables = {
         "LD_LIBRARY_PATH": str(workspace.directory),
         "REAL_LIBFABRIC": real_library,
-        "FI_PROVIDER": "shm",
+        "FI_PROVIDER": "sockets",
     }
-    program = compile_program("programs/launcher_mpi.c")
-    # No rank exits, because the real shm provider can crash in fi_cq_read after a peer's exit.
-    process = workspace.start_command(
-        "mpiexec.metacomm", "-n", 3, "--transport", "ofi", program, "wait", environment=variables
-    )
-    expected_texts = ["rank 2 of 3 at local has 3", "uses the libfabric provider shm"]
-    wait_until(lambda: all(text in process.log_path.read_text() for text in expected_texts))
-    assert process.poll() is None
-    process.terminate()
-    process.wait(120)
-    assert process.log_path.read_text().count(expected_texts[1]) == 1
+    completed = run_over_ofi(workspace, compile_program, variables)
+    assert completed.stderr.count("uses the libfabric provider sockets") == 1
+
+
+def test_shm_provider_that_crashes_is_not_used(workspace, compile_program):
+    assert "uses TCP, because" in run_over_ofi(workspace, compile_program, {"FI_PROVIDER": "shm"}).stderr

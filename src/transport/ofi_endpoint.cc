@@ -119,8 +119,8 @@ Handle<fi_info> FindProvider(const std::string& host) {
 
 class FabricEndpoint final : public OfiEndpoint {
  public:
-  FabricEndpoint(const std::string& host, Handlers handlers)
-      : handlers_(std::move(handlers)), info_(FindProvider(host)) {
+  FabricEndpoint(Handle<fi_info> info, Handlers handlers)
+      : handlers_(std::move(handlers)), info_(std::move(info)) {
     fabric_ = OpenObject<fid_fabric>("fi_fabric", [&](auto result) {
       return GetLibrary().open_fabric(info_->fabric_attr, result, nullptr);
     });
@@ -277,7 +277,9 @@ class FabricEndpoint final : public OfiEndpoint {
 }  // namespace
 
 std::unique_ptr<OfiEndpoint> OpenOfiEndpoint(const std::string& host, OfiEndpoint::Handlers handlers) {
-  return std::make_unique<FabricEndpoint>(host, std::move(handlers));
+  Handle<fi_info> info = FindProvider(host);
+  if (std::string_view(info->fabric_attr->prov_name) == "shm") return nullptr;
+  return std::make_unique<FabricEndpoint>(std::move(info), std::move(handlers));
 }
 
 }  // namespace metacomm

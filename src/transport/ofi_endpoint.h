@@ -42,6 +42,8 @@ class OfiEndpoint {
 
 // Uses libfabric's first choice, on the interface of `host` if that provider has IP addresses. FI_PROVIDER
 // restricts the choice. Throws kSystem if there is none, or no libfabric.
+// Returns null for the provider shm. In libfabric 1.17 it gets SIGSEGV when two processes open endpoints with
+// the same `host`, and in fi_cq_read after a peer's exit.
 std::unique_ptr<OfiEndpoint> OpenOfiEndpoint(const std::string& host, OfiEndpoint::Handlers handlers);
 
 }  // namespace metacomm

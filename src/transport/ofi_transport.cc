@@ -164,10 +164,15 @@ class OfiTransport final : public Transport {
         stream->second->HandleSent(has_succeeded);
     };
     endpoint_ = OpenOfiEndpoint(host, std::move(handlers));
-    if (endpoint_->GetWaitDescriptor() >= 0) loop_.Watch(endpoint_->GetWaitDescriptor(), 0, [](uint32_t) {});
+    if (endpoint_ && endpoint_->GetWaitDescriptor() >= 0)
+      loop_.Watch(endpoint_->GetWaitDescriptor(), 0, [](uint32_t) {});
   }
 
-  ~OfiTransport() override { loop_.Unwatch(endpoint_->GetWaitDescriptor()); }
+  ~OfiTransport() override {
+    if (endpoint_) loop_.Unwatch(endpoint_->GetWaitDescriptor());
+  }
+
+  bool has_endpoint() const { return endpoint_ != nullptr; }
 
   std::string DescribeChoice() const override {
     return "the libfabric provider " + endpoint_->GetProviderName() + " on " + endpoint_->GetDomainName();
@@ -213,10 +218,18 @@ class OfiTransport final : public Transport {
   StreamTable streams_;
 };
 
+struct TcpFallback final : Transport {
+  std::string DescribeChoice() const override {
+    return "TCP, because the libfabric provider shm can crash; transport shm shares memory";
+  }
+};
+
 }  // namespace
 
 std::unique_ptr<Transport> CreateOfiTransport(EventLoop& loop, const std::string& host) {
-  return std::make_unique<OfiTransport>(loop, host);
+  auto transport = std::make_unique<OfiTransport>(loop, host);
+  if (!transport->has_endpoint()) return std::make_unique<TcpFallback>();
+  return transport;
 }
 
 }  // namespace metacomm

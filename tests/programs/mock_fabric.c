@@ -1,5 +1,6 @@
 /* Stands in for libfabric.so.1 on a host whose only provider has addresses of its own, as cxi and efa have:
- * it accepts no IP address as the source. The real library, at REAL_LIBFABRIC, supplies its shm provider. */
+ * it accepts no IP address as the source. The real library, at REAL_LIBFABRIC, supplies an IP provider whose
+ * address format is hidden until the caller has chosen it. */
 #include <dlfcn.h>
 #include <rdma/fabric.h>
 #include <rdma/fi_errno.h>
@@ -11,14 +12,17 @@
 int fi_getinfo(uint32_t version, const char* node, const char* service, uint64_t flags,
                const struct fi_info* hints, struct fi_info** info) {
   if (node != NULL) return -FI_ENODATA;
-  const int status = GET_REAL(fi_getinfo)(version, node, service, flags, hints, info);
-  if (status == 0) (*info)->caps |= FI_REMOTE_COMM;
+  const int status = GET_REAL(fi_getinfo)(version, "127.0.0.1", service, flags | FI_SOURCE, hints, info);
+  if (status == 0) {
+    (*info)->caps |= FI_REMOTE_COMM;
+    (*info)->addr_format = FI_ADDR_EFA;
+  }
   return status;
 }
 
 struct fi_info* fi_dupinfo(const struct fi_info* info) {
   struct fi_info* copy = GET_REAL(fi_dupinfo)(info);
-  copy->caps &= ~FI_REMOTE_COMM;
+  if (copy->addr_format == FI_ADDR_EFA) copy->addr_format = FI_SOCKADDR_IN;
   return copy;
 }
 
