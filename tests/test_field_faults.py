@@ -1,4 +1,4 @@
-"""Faults that users of other systems have reported, and no other file tests (docs/fault-tolerance.md)."""
+"""Faults that users of other systems have reported, and no other file tests (docs/internals/testing.md)."""
 
 import collections
 import contextlib

@@ -87,7 +87,7 @@ def test_table_run_on_a_whole_ppc32_site(workspace, installations):
 
 
 def test_flood_ensemble_on_two_ssh_sites_that_have_nothing(workspace, installations):
-    """The steps of docs/clusters.md, "Deployment"."""
+    """The steps of docs/clusters.md, "Copy metacomm and the program to a site"."""
     for architecture, directory in installations.items():
         sources = (directory / "share/doc/metacomm/examples/flood_ensemble").glob("*.c")
         compiler = directory / "bin/mpicc.metacomm"

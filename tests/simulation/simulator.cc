@@ -1,4 +1,4 @@
-// Runs seeded simulations of a whole job (docs/fault-tolerance.md).
+// Runs seeded simulations of a whole job (docs/internals/testing.md).
 #include <CLI/App.hpp>
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
