@@ -55,3 +55,12 @@ def test_revision_may_add_more_or_fewer_units(run_optimizer):
         job = run_optimizer(unit_count, ["--accept-changes"])
         wait_for_digest(job)
         assert len(job.export_rows()) == unit_count
+
+
+@pytest.mark.parametrize(("suffix", "compiler"), [("cc", "mpicxx"), ("f90", "mpifort")])
+def test_units_are_added_in_each_language(workspace, compile_program, suffix, compiler):
+    program = compile_program(f"programs/added_units.{suffix}", compiler=f"{compiler}.metacomm")
+    job = workspace.start_job(program, options=["--workers", 2])
+    job.wait_for_exit(1)
+    values = [row["value"] for row in job.export_rows()]
+    assert values == [*map(str, range(1, 6)), "", *map(str, range(101, 115))]

@@ -45,13 +45,21 @@ struct SharedFile {
 using SharedFileReader = std::function<void(const std::string& digest, uint64_t size, uint64_t offset,
                                             const std::function<void(ByteView)>& consume)>;
 
+// The members of an EnsembleDefinition that change when rows are appended to its table.
+struct ExtendedTable {
+  uint64_t unit_count = 0;
+  std::string attributes;
+  uint64_t input_version = 0;
+  std::map<std::string, SharedFile> shared_files;  // Sites fetch the new ones on demand.
+};
+
 // A callback that throws stops the master resumably, or ends the worker.
 struct EnsembleDefinition {
   uint64_t unit_count = 0;
   // The types in which this process packs inputs, shared input and results. The shared type may be null.
   // Without a result type, each result has its own.
   TypePtr input_type, shared_input_type, result_type;
-  // The lowest successful unit decides the result type, and others fail if they differ. No unit is added.
+  // The lowest successful unit decides the result type, and others fail if they differ.
   bool selects_result_type = false;
 
   // The fingerprint has the process's arguments, executable, script and libraries and the shared input,
@@ -90,6 +98,9 @@ struct EnsembleDefinition {
   std::function<uint64_t(uint64_t unit_id, const std::string& message)> handle_failure;
   // Optional. Called when every unit has been handled; returns the number of units of the next round, or 0.
   std::function<uint64_t(uint64_t unit_count)> plan_next_round;
+  // Optional. Called when rows have been appended to the stored table. Afterwards make_input serves them too.
+  // Throws if anything else has changed.
+  std::function<ExtendedTable()> load_extended_table;
   // Optional. The job begins without units, and this adds them. make_input must give the inputs that it has
   // stored.
   std::function<std::unique_ptr<UnitSource>(UnitSourceMaster master)> make_unit_source;

@@ -1,5 +1,6 @@
 // The master of a Python run.
 #include "bindings/api_error.h"
+#include "bindings/python/call_comparison.h"
 #include "bindings/python/call_features.h"
 #include "bindings/python/call_protocol.h"
 #include "bindings/python/call_server.h"
@@ -11,12 +12,7 @@ namespace {
 
 class CallMaster {
  public:
-  explicit CallMaster(Duration idle_timeout) : idle_timeout_(idle_timeout) {
-    const std::string path = GetCallPath(context_.output_directory, 0);
-    std::optional<StoredCall> call = ReadCall(path);
-    if (!call) throw Error(ErrorCode::kInvalidArgument, "the master's host cannot find " + path);
-    first_call_ = std::move(*call);
-  }
+  explicit CallMaster(Duration idle_timeout) : idle_timeout_(idle_timeout) {}
 
   EnsembleDefinition MakeDefinition() {
     EnsembleDefinition ensemble;
@@ -51,6 +47,16 @@ class CallMaster {
     ensemble.input_type = rows_.emplace(first_call_).type();
     ensemble.make_input = std::bind_front(&CallRows::AppendRow, &*rows_);
     ensemble.selects_result_type = true;
+    ensemble.load_extended_table = [this] {
+      StoredCall call = ReadFirstCall(context_.output_directory);
+      if (ComputeCallDigest(call) != ComputeCallDigest(first_call_) ||
+          !CompareInputs(first_call_, call).empty())
+        throw Error(ErrorCode::kSystem,
+                    "the stored call was replaced by another one while rows were appended");
+      first_call_ = std::move(call);
+      *rows_ = CallRows(first_call_);
+      return ExtendedTable{first_call_.row_count, kJobAttributes};
+    };
     // More rows need no revision.
     ensemble.compare_attributes = [](const std::string& stored_attributes) {
       if (stored_attributes == kJobAttributes) return std::vector<std::string>();
@@ -75,7 +81,7 @@ class CallMaster {
 
   const ProcessContext context_ = LoadProcessContext();
   const Duration idle_timeout_;
-  StoredCall first_call_;
+  StoredCall first_call_ = ReadFirstCall(context_.output_directory);
   std::optional<CallRows> rows_;
   CallStore store_{context_, first_call_};
 };

@@ -19,10 +19,6 @@ constexpr Duration kUnconnectedPollInterval = 10ms;
 constexpr Duration kLaggingPollInterval = 1ms;
 constexpr size_t kMaxQueuedSize = size_t{32} << 20;
 
-StoredCall ReadFirstCall(const std::string& output_directory) {
-  return ReadCall(GetCallPath(output_directory, 0)).value();
-}
-
 }  // namespace
 
 PoolClient::PoolClient(const std::string& output_directory, bool accepts_changes, bool needs_master)

@@ -48,6 +48,13 @@ std::optional<StoredCall> ReadCall(const std::string& path) {
   return call;
 }
 
+StoredCall ReadFirstCall(const std::string& output_directory) {
+  const std::string path = GetCallPath(output_directory, 0);
+  std::optional<StoredCall> call = ReadCall(path);
+  if (!call) throw Error(ErrorCode::kInvalidArgument, "this host cannot find " + path);
+  return std::move(*call);
+}
+
 CallRows::CallRows(const StoredCall& call)
     : type_(ParseType(call.definition.input_type)), columns_(call.columns), offsets_(columns_.size()) {
   for (size_t index = 0; index < columns_.size(); ++index) {

@@ -44,6 +44,8 @@ std::string GetCallPath(const std::string& output_directory, uint64_t first_unit
 void WriteCall(const std::string& path, const StoredCall& call);
 // Returns nullopt if the file does not exist. Throws kCorruption if it is damaged or of another version.
 std::optional<StoredCall> ReadCall(const std::string& path);
+// Throws kInvalidArgument if the file does not exist.
+StoredCall ReadFirstCall(const std::string& output_directory);
 
 // Random access to the rows of a call. Immutable.
 class CallRows {

@@ -78,7 +78,8 @@ CommandAction DefineRun(CLI::App& command) {
   return [adopts_run, appended_row_count, get_options = std::move(get_options)] {
     RunOptions options = get_options();
     options.adopts_run = *adopts_run;
-    if (*appended_row_count > 0) AppendRows(options, kFirstCallFile, *appended_row_count, [](const Path&) {});
+    if (*appended_row_count > 0)
+      AppendRows(options, kFirstCallFile, *appended_row_count, [](const LaunchPlan&) {});
     if (options.join_live_run) options.join_live_run(options);
     return RunJob(options);
   };

@@ -84,23 +84,54 @@ void CheckLocalExecutables(const TableJob& job, const Config& config) {
   }
 }
 
-// A running job keeps the program with which it was launched, whose argument identifies the rows that it had
-// then.
-void JoinLiveTableRun(const std::shared_ptr<const TableJob>& job, bool may_append, RunOptions& options) {
-  const Path directory = ResolveRunDirectory(options.output_directory);
-  const std::optional<std::string> program = ReadFileIfExists(directory / kProgramFile);
-  const std::optional<TableJob> stored = FindLivePlan(directory) ? LoadTableJob(directory) : std::nullopt;
-  if (!program || !stored || !IsExtendedTableJob(*job, *stored)) return;
-  const size_t argument_begin = program->rfind(' ') + 1;
-  const std::string argument = program->substr(argument_begin, program->size() - argument_begin - 1);
-  if (job->members.row_count() > stored->members.row_count()) {
-    if (!may_append) RefuseAddedRows(*job, directory, stored->members.row_count());
-    AppendRows(options, kTableFile, job->members.row_count(), [&](const Path&) {
-      StoreInputFiles(job->definition, directory);
-      StoreTableJob(*job, directory);
-    });
+CommandLine MakeRankProgram(const TableJob& job, const CheckpointOptions& checkpoint) {
+  return {"metacomm", kRankCommand, FormatTableRankArgument(job, checkpoint)};
+}
+
+// A running job cannot become a new revision.
+void RefuseChangedRows(const TableJob& job, const TableJob& stored, const Path& directory) {
+  const auto differs = [](const auto& left, const auto& right, uint64_t row) {
+    return row < std::min(left.size(), right.size()) && left[row] != right[row];
+  };
+  for (uint64_t row = 0; row < stored.members.row_count(); ++row) {
+    const char* change = row >= job.members.row_count() ? "is missing"
+                         : job.members.GetPackedRow(row) != stored.members.GetPackedRow(row)
+                             ? "has other values"
+                         : differs(job.input_stamps, stored.input_stamps, row) ||
+                                 differs(job.cell_file_checksums, stored.cell_file_checksums, row)
+                             ? "names a file that has changed"
+                             : nullptr;
+    if (change == nullptr) continue;
+    RefuseUsage(
+        fmt::format("{0} differs from the table of the job that is running in {1}: the row of unit {2} "
+                    "{3}. Restore it, or end the job with `metacomm cancel {1}` and add --accept-changes",
+                    job.table_path, directory.string(), row, change));
   }
-  if (FindLivePlan(directory)) options.program.back() = argument;
+}
+
+// Leaves any difference other than in the rows to RunJob.
+void JoinLiveTableRun(const std::shared_ptr<const TableJob>& job, const CheckpointOptions& checkpoint,
+                      bool may_append, RunOptions& options) {
+  const Path directory = ResolveRunDirectory(options.output_directory);
+  const std::optional<LaunchPlan> live_plan = FindLivePlan(directory);
+  const std::optional<TableJob> stored = live_plan ? LoadTableJob(directory) : std::nullopt;
+  if (!stored) return;
+  if (job->definition.command == stored->definition.command) RefuseChangedRows(*job, *stored, directory);
+  const uint64_t checksum = ComputeProgramChecksum(options.program), row_count = job->members.row_count();
+  if (!IsExtendedTableJob(*job, *stored) ||
+      (live_plan->program_checksum != checksum &&
+       live_plan->program_checksum != ComputeProgramChecksum(MakeRankProgram(*stored, checkpoint))))
+    return;
+  // An earlier command may have been killed after it had stored the rows.
+  if (row_count == stored->members.row_count() && (!may_append || HasRows(directory, row_count))) return;
+  if (!may_append) RefuseAddedRows(*job, directory, stored->members.row_count());
+  AppendRows(options, kTableFile, row_count, [&](LaunchPlan plan) {
+    // From now on, the command with these rows reattaches or rejoins.
+    plan.program_checksum = checksum;
+    WriteLaunchPlan(directory, plan);
+    StoreInputFiles(job->definition, directory);
+    StoreTableJob(*job, directory);
+  });
 }
 
 void ConfigureTableRun(const TableArguments& arguments, RunOptions& options) {
@@ -126,7 +157,7 @@ void ConfigureTableRun(const TableArguments& arguments, RunOptions& options) {
   CheckLocalExecutables(*job, options.config);
 
   for (SiteConfig& site : options.config.sites) site.program = site.sent_program = {};
-  options.program = {"metacomm", kRankCommand, FormatTableRankArgument(*job, checkpoint)};
+  options.program = MakeRankProgram(*job, checkpoint);
   options.prepare = [job, program = options.program, may_append = arguments.may_append,
                      accepts_changes = options.accepts_changes](const Path& directory) {
     const auto retry_rows = [&](const RangeSet& rows) {
@@ -142,7 +173,7 @@ void ConfigureTableRun(const TableArguments& arguments, RunOptions& options) {
     // For workers that are started by hand.
     ReplaceFile(directory / kProgramFile, fmt::format("{}\n", fmt::join(program, " ")));
   };
-  options.join_live_run = std::bind_front(JoinLiveTableRun, job, arguments.may_append);
+  options.join_live_run = std::bind_front(JoinLiveTableRun, job, checkpoint, arguments.may_append);
 }
 
 CommandAction DefineTableRank(CLI::App& command) {

@@ -13,14 +13,14 @@ class SharedFileServer {
  public:
   using ChunkHandler = std::function<void(SharedChunk chunk)>;
 
-  // `files` must outlive this object.
-  explicit SharedFileServer(const std::map<std::string, SharedFile>& files) : files_(files) {}
+  explicit SharedFileServer(std::map<std::string, SharedFile> files) : files_(std::move(files)) {}
 
+  void AddFiles(std::map<std::string, SharedFile> files) { files_.merge(files); }
   // Calls `handle_chunk` on that thread.
   void ReadChunk(const SharedChunkId& id, ChunkHandler handle_chunk);
 
  private:
-  const std::map<std::string, SharedFile>& files_;
+  std::map<std::string, SharedFile> files_;
   std::optional<TaskThread> thread_;
 };
 

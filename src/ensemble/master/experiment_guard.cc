@@ -240,8 +240,8 @@ void ExperimentGuard::RecordInputs(const std::vector<InputBlock>& inputs) {
 }
 
 void ExperimentGuard::RecordAuditEnd() {
-  if (log_.state().inputs.verified_version != ensemble_.input_version)
-    log_.AppendInputs({.verified_version = ensemble_.input_version});
+  if (log_.state().inputs.verified_version != input_version_)
+    log_.AppendInputs({.verified_version = input_version_});
 }
 
 std::vector<std::string> ExperimentGuard::ListRejections() const {
@@ -278,6 +278,18 @@ void ExperimentGuard::RecordAddition(const AdditionRecord& addition) {
     RefuseRun("the program adds units, so the job can have no limit; remove it with `metacomm limit --undo`");
   if (has_discarded_outcomes_) throw RestartRequired(kRetryRestartReason);
   log_.AppendAddition({addition.kind, stored_count, addition.end_unit});
+}
+
+void ExperimentGuard::RecordExtendedTable(const ExtendedTable& table) {
+  CheckUnitCount(table.unit_count);
+  JobRecord job = log_.state().job.value();
+  job.unit_count = table.unit_count;
+  job.round_ends = {table.unit_count};
+  job.attributes = table.attributes;
+  log_.AppendJob(job);
+  // The earlier rows have the same inputs in both versions.
+  if (std::exchange(input_version_, table.input_version) == log_.state().inputs.verified_version)
+    RecordAuditEnd();
 }
 
 void ExperimentGuard::HandleChangedInputs(const InputsChanged& change) {

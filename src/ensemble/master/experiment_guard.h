@@ -56,6 +56,7 @@ class ExperimentGuard {
   std::vector<std::string> ListRejections() const;
   // Stores the units that the log lacks. May throw RestartRequired.
   void RecordAddition(const AdditionRecord& addition);
+  void RecordExtendedTable(const ExtendedTable& table);
 
   // ---- For the callback thread. ----
   // The audit of the inputs that earlier masters made.
@@ -82,6 +83,7 @@ class ExperimentGuard {
   const EnsembleDefinition& ensemble_;
   ResultLog& log_;
   const uint64_t description_hash_;  // Without the generation.
+  uint64_t input_version_ = ensemble_.input_version;
   RevisionKeeper revisions_;
   InputFileGuard files_;
   MasterNode* node_ = nullptr;

@@ -106,6 +106,10 @@ void MasterCallbacks::SetUnitsEnded(uint64_t unit_count) {
   ModifyQueues([&] { ended_unit_count_ = unit_count; });
 }
 
+void MasterCallbacks::SetRowCount(uint64_t row_count) {
+  ModifyQueues([&] { row_count_ = row_count; });
+}
+
 void MasterCallbacks::Abort(std::exception_ptr error) {
   ModifyQueues([&] { error_ = std::move(error); });
 }
@@ -163,6 +167,15 @@ void MasterCallbacks::AddUnits(uint64_t count, AdditionKind kind) {
   }
   if (addition.first_unit == 0 && !audit_.FindNextUnit()) environment_.HandleAuditEnd();
   environment_.OpenUnits(addition);
+}
+
+void MasterCallbacks::AddAppendedRows() {
+  ExtendedTable table = ensemble_.load_extended_table();
+  if (table.unit_count <= unit_count_) return;
+  const uint64_t added_count = table.unit_count - unit_count_;
+  environment_.RecordExtendedTable(std::move(table));
+  has_planned_end_ = false;
+  AddUnits(added_count, AdditionKind::kIndependent);
 }
 
 bool MasterCallbacks::PlanRound() {
@@ -229,7 +242,12 @@ bool MasterCallbacks::RunStep() {
   ServeDueInputRequests();
   std::unique_lock lock(mutex_);
   const bool have_units_ended = ended_unit_count_ >= unit_count_;
+  const bool has_appended_rows = std::exchange(row_count_, 0) > unit_count_;
   lock.unlock();
+  if (has_appended_rows) {
+    AddAppendedRows();
+    return true;
+  }
   if (outcomes_ && outcomes_->VisitNext(visitor_)) return true;
   if (have_units_ended && !has_planned_end_) {
     has_planned_end_ = ensemble_.make_unit_source || !PlanRound();

@@ -27,6 +27,8 @@ class MasterCallbacks {
                               Duration production_time) = 0;
     // The program can make the inputs of these units. The log may lack them. Ends in SetUnitsEnded.
     virtual void OpenUnits(const AdditionRecord& addition) = 0;
+    // Precedes OpenUnits for appended rows.
+    virtual void RecordExtendedTable(ExtendedTable table) = 0;
     // All stored inputs of the open units match.
     virtual void HandleAuditEnd() = 0;
   };
@@ -46,6 +48,8 @@ class MasterCallbacks {
   void AllowReplay();
   // Each needed unit below `unit_count` has a durable outcome, and it has been added.
   void SetUnitsEnded(uint64_t unit_count);
+  // The stored table has this many rows. Those that the job lacks become units.
+  void SetRowCount(uint64_t row_count);
   // Makes Run and RunStep throw.
   void Abort(std::exception_ptr error);
 
@@ -70,6 +74,7 @@ class MasterCallbacks {
   template <typename Function>
   void HandleOutcome(uint64_t unit_id, Function&& call_handler);
   void AddUnits(uint64_t count, AdditionKind kind);
+  void AddAppendedRows();
   // Returns whether the program adds a round.
   bool PlanRound();
   // Checks stored inputs until `duration` has passed, or none is left.
@@ -102,6 +107,7 @@ class MasterCallbacks {
   std::atomic<bool> is_interrupted_ = false;  // An input request or an error is waiting.
   std::deque<QueuedRequest> input_requests_;
   std::optional<uint64_t> ended_unit_count_;
+  uint64_t row_count_ = 0;
   std::exception_ptr error_;
 };
 

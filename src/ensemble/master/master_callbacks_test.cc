@@ -143,6 +143,7 @@ class AdditionTest : public LogClusterTest,
   TimePoint GetCallbackTime() const override { return time_ += 10ms; }
   void HandleInputs(InputRequest, std::vector<InputBlock>, Duration) override {}
   void HandleAuditEnd() override {}
+  void RecordExtendedTable(ExtendedTable) override {}
   void OpenUnits(const AdditionRecord& addition) override {
     open_count_ = addition.end_unit;
     if (const uint64_t stored_count = GetState().job->unit_count; open_count_ > stored_count)

@@ -110,9 +110,7 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
     callbacks_.emplace(ensemble_, GetPosixFileSystem(), context_.data_directory, log_->state(),
                        guard_->MakeInputAudit(), guard_->accepts_changes(),
                        static_cast<MasterCallbacks::Environment&>(*this));
-    if (ensemble_.selects_result_type)
-      type_selector_.emplace(RangeSet(0, log_->state().job->unit_count), log_->state(),
-                             context_.data_directory);
+    if (ensemble_.selects_result_type) type_selector_.emplace(log_->state(), context_.data_directory);
     if (ensemble_.make_unit_source) {
       source_ = ensemble_.make_unit_source(
           {loop_, context_, *log_, *node_, std::bind_front(&MasterProcess::OpenUnitsBelow, this)});
@@ -189,6 +187,12 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
       OpenUnitsBelow(addition.end_unit);
     });
   }
+  void RecordExtendedTable(ExtendedTable table) override {
+    loop_.Post([this, table = std::move(table)] {
+      guard_->RecordExtendedTable(table);
+      shared_files_.AddFiles(table.shared_files);
+    });
+  }
   void OpenUnitsBelow(uint64_t unit_count) {
     Update([&](TimePoint) {
       if (unit_count > open_unit_count_) node_->scheduler().OpenUnits(open_unit_count_ = unit_count);
@@ -245,8 +249,9 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
     if (is_round_open_) guard_->ApplyRetries();
     if (node_->ApplyUnitLimit() && callbacks_ && (ensemble_.handle_result || !is_round_open_))
       throw RestartRequired("`metacomm limit` has restored units");
-    if (steering.appended_row_count > ensemble_.unit_count)
-      throw RestartRequired("rows were added to the table");
+    if (callbacks_ && ensemble_.load_extended_table &&
+        steering.appended_row_count > log_->state().job->unit_count)
+      callbacks_->SetRowCount(steering.appended_row_count);
   }
 
   std::string FormatStatus(JobState run_state, const std::string& message) {

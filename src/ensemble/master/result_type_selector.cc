@@ -74,19 +74,17 @@ bool HaveOneSignature(const std::map<uint64_t, SharedBytes>& types) {
          });
 }
 
-ResultTypeSelector::ResultTypeSelector(RangeSet units, const LogState& state, std::string log_directory)
-    : units_(std::move(units)),
-      log_directory_(std::move(log_directory)),
-      earlier_units_(units_.Intersect(state.saved_units)) {
+ResultTypeSelector::ResultTypeSelector(const LogState& state, std::string log_directory)
+    : log_directory_(std::move(log_directory)), earlier_units_(state.saved_units) {
   const TypePtr job_type = ParseType(state.job->result_type);
-  if (units_.Contains(0) && job_type->id() != MakeUndeterminedType()->id()) type_ = job_type;
+  if (job_type->id() != MakeUndeterminedType()->id()) type_ = job_type;
 }
 
 void ResultTypeSelector::AddResults(uint64_t type_id, const RangeSet& units) {
   // A unit that was retried may have had another type before.
   earlier_units_.Erase(units);
   for (auto& [other_id, other_units] : unchecked_units_) other_units.Erase(units);
-  unchecked_units_[type_id].Insert(units.Intersect(units_));
+  unchecked_units_[type_id].Insert(units);
 }
 
 void ResultTypeSelector::AddEarlierResults(const LogState& state) {
@@ -105,11 +103,11 @@ const TypePtr& ResultTypeSelector::GetType(const LogState& state, uint64_t type_
 }
 
 void ResultTypeSelector::DecideType(ResultLog& log) {
-  const RangeSet candidates = units_.Subtract(log.state().failed_units);
+  const RangeSet candidates = RangeSet(0, log.state().job->unit_count).Subtract(log.state().failed_units);
   for (const auto& [type_id, units] : unchecked_units_) {
     if (!candidates.empty() && units.Contains(candidates.front())) type_ = GetType(log.state(), type_id);
   }
-  if (!type_ || !units_.Contains(0)) return;
+  if (!type_) return;
   JobRecord job = *log.state().job;
   job.result_type = SerializeType(*type_);
   log.AppendJob(job);
@@ -119,7 +117,7 @@ void ResultTypeSelector::CheckResults(ResultLog& log, MasterNode& node, TimePoin
   if (!earlier_units_.empty()) AddEarlierResults(log.state());
   if (unchecked_units_.empty()) return;
   if (!type_) DecideType(log);
-  if (!type_ || (now < next_check_time_ && !node.HasAllOutcomes(units_.back() + 1))) return;
+  if (!type_ || (now < next_check_time_ && !node.HasAllOutcomes(log.state().job->unit_count))) return;
   for (const auto& [type_id, units] : std::exchange(unchecked_units_, {})) {
     const TypePtr& type = GetType(log.state(), type_id);
     if (units.empty() || HaveSameStructure(type, type_)) continue;

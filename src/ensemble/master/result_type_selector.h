@@ -15,16 +15,16 @@ bool HaveSameStructure(const TypePtr& left, const TypePtr& right);
 // Whether all of the serialized `types` have the same structure.
 bool HaveOneSignature(const std::map<uint64_t, SharedBytes>& types);
 
-// Decides the result type of one round of an ensemble that declares none: it is that of the lowest unit that
+// Decides the result type of an ensemble that declares none: it is that of the lowest unit that
 // succeeds. Waiting for that unit would idle every other worker, so results are saved as they come, and those
-// that turn out to have another type are replaced by failures. The first round's type becomes the job's.
+// that turn out to have another type are replaced by failures.
 class ResultTypeSelector {
  public:
-  ResultTypeSelector(RangeSet units, const LogState& state, std::string log_directory);
+  ResultTypeSelector(const LogState& state, std::string log_directory);
 
   // Call it when results have become durable.
   void AddResults(uint64_t type_id, const RangeSet& units);
-  // Call it after outcomes have changed, and before the round is taken to have ended. The log is verified.
+  // Call it after outcomes have changed, and before the job is taken to have ended. The log is verified.
   void CheckResults(ResultLog& log, MasterNode& node, TimePoint now);
 
  private:
@@ -32,7 +32,6 @@ class ResultTypeSelector {
   const TypePtr& GetType(const LogState& state, uint64_t type_id);
   void DecideType(ResultLog& log);
 
-  const RangeSet units_;
   const std::string log_directory_;
   RangeSet earlier_units_;                        // Saved before this object existed, and not yet added.
   TypePtr type_;                                  // Null until it is decided.

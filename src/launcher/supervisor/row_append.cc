@@ -17,6 +17,8 @@ namespace {
 
 constexpr Duration kPollInterval = 100ms;
 
+}  // namespace
+
 bool HasRows(const Path& directory, uint64_t row_count) {
   try {
     const ResultReader reader(directory);
@@ -29,12 +31,11 @@ bool HasRows(const Path& directory, uint64_t row_count) {
   }
 }
 
-}  // namespace
-
 void AppendRows(RunOptions& options, const std::string& file_name, uint64_t row_count,
-                const std::function<void(const Path& directory)>& store_rows) {
+                const std::function<void(LaunchPlan plan)>& store_rows) {
   const Path directory = ResolveRunDirectory(options.output_directory);
-  if (!FindLivePlan(directory)) return;
+  const std::optional<LaunchPlan> plan = FindLivePlan(directory);
+  if (!plan) return;
   if (IsStandbyDirectory(directory)) {
     throw Error(ErrorCode::kInvalidArgument, fmt::format("the master of the job in {0} runs on another host, "
                                                          "which `metacomm status {0}` names; add the rows "
@@ -42,12 +43,14 @@ void AppendRows(RunOptions& options, const std::string& file_name, uint64_t row_
                                                          options.output_directory.string()));
   }
   {
-    const auto lock =
-        ProcessLock::TryAcquire(directory / kRunDirectory / (std::string("append") + kLockExtension));
-    if (!lock)
+    // An extension writes the plan too.
+    const auto lock = ProcessLock::TryAcquire(
+        directory / kRunDirectory / fmt::format("extension-{}{}", plan->extension_count, kLockExtension));
+    if (!lock || ReadLaunchPlan(directory).value_or(*plan).extension_count != plan->extension_count) {
       throw Error(ErrorCode::kInvalidArgument,
-                  "another command is adding rows to the job in " + directory.string());
-    store_rows(directory);
+                  "another command is adding rows or workers to the job in " + directory.string());
+    }
+    store_rows(*plan);
     SubmitCommand(directory,
                   {.kind = SteeringCommand::Kind::kSetFiles,
                    .value = row_count,

@@ -1,14 +1,17 @@
-// Adds rows to the table of a running job. Only its master restarts; workers and allocations go on.
+// Adds rows to the table of a running job, whose master makes units of them.
 #pragma once
 
 #include "launcher/supervisor/run.h"
 
 namespace metacomm {
 
+// Whether the job in the log of `directory` has at least `row_count` rows, or needs no more than it has.
+bool HasRows(const Path& directory, uint64_t row_count);
+
 // Has no effect unless the job of `options` is running. `store_rows` replaces the file `file_name` of the
-// output directory by one with `row_count` rows. Returns once the log has them, or the job has ended. RunJob
-// then attaches beside any other launcher, or resumes the job.
+// output directory by one with `row_count` rows, and may write the job's `plan` again. Returns once the log
+// has the rows, or the job has ended. RunJob then attaches beside any other launcher, or resumes the job.
 void AppendRows(RunOptions& options, const std::string& file_name, uint64_t row_count,
-                const std::function<void(const Path& directory)>& store_rows);
+                const std::function<void(LaunchPlan plan)>& store_rows);
 
 }  // namespace metacomm

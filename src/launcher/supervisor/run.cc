@@ -31,12 +31,8 @@ namespace {
 // Ends a run whose supervisor keeps dying.
 constexpr int kMaximumSupervisorRestarts = 10;
 
-uint64_t ComputeProgramChecksum(const RunOptions& options) {
-  return ComputeChecksum(Serialize(options.program));
-}
-
 bool IsExtension(const std::optional<LaunchPlan>& live_plan, const RunOptions& options) {
-  return live_plan && live_plan->program_checksum == ComputeProgramChecksum(options) &&
+  return live_plan && live_plan->program_checksum == ComputeProgramChecksum(options.program) &&
          live_plan->config_text != options.config.text && !options.accepts_changes;
 }
 
@@ -78,7 +74,7 @@ LaunchPlan PrepareLaunch(RunOptions options, PortReservation& reservation) {
   const uint64_t previous_session = ReadLaunchPlan(directory).value_or(LaunchPlan()).session;
   LaunchPlan plan{.session = std::max(previous_session + 1, GetUnixMicroseconds()),
                   .run = options.run,
-                  .program_checksum = ComputeProgramChecksum(options),
+                  .program_checksum = ComputeProgramChecksum(options.program),
                   .config_text = options.config.text,
                   .is_mpiexec = options.is_mpiexec,
                   .is_temporary = options.is_temporary,
@@ -114,7 +110,7 @@ class Launcher {
       RestoreJobDirectory(directory_, options_.config, options_.adopts_run && options_.job_directory.empty());
       live_plan = JoinLiveRun(directory_);
       // The run may end before it has sent the table.
-      if (live_plan && live_plan->program_checksum == ComputeProgramChecksum(options_) &&
+      if (live_plan && live_plan->program_checksum == ComputeProgramChecksum(options_.program) &&
           live_plan->config_text == options_.config.text && options_.prepare)
         options_.prepare(directory_);
     }
@@ -131,7 +127,7 @@ class Launcher {
                                          ExtendRun(options_, *live_plan, reservation_, options_.prepare),
                                          directory_.string()));
     } else if (live_plan) {
-      if (live_plan->program_checksum != ComputeProgramChecksum(options_) ||
+      if (live_plan->program_checksum != ComputeProgramChecksum(options_.program) ||
           live_plan->config_text != options_.config.text) {
         throw Error(ErrorCode::kInvalidArgument,
                     fmt::format("a job with another program or configuration is running in {0}; repeat its "
@@ -253,12 +249,21 @@ class Launcher {
 
 }  // namespace
 
+uint64_t ComputeProgramChecksum(const CommandLine& program) { return ComputeChecksum(Serialize(program)); }
+
 int RunJob(RunOptions options) {
   if (!options.fault_schedule.empty()) {
     LoadFaultSchedule(options.fault_schedule);
     options.fault_schedule = std::filesystem::absolute(options.fault_schedule);
   }
   const Path path = ResolveRunDirectory(options.output_directory);
+  if (!ReadLaunchPlan(path) && std::filesystem::exists(path / kLaunchPlanFile) &&
+      FindLockHolder(path / kSupervisorLock)) {
+    throw Error(ErrorCode::kInvalidArgument,
+                fmt::format("another release of metacomm runs the job in {0}; wait for its end, or end it with "
+                            "`metacomm cancel {0}`, and repeat this command",
+                            path.string()));
+  }
   // The launcher of an extension runs beside any that is attached, and excludes only other extensions.
   const std::optional<LaunchPlan> live_plan = FindLivePlan(path);
   if (IsExtension(live_plan, options))

@@ -25,6 +25,9 @@ struct RunOptions : LaunchRequest {
   bool is_mpiexec = false;       // The ranks need not call the library, and the exit status is a rank's.
 };
 
+// Returns LaunchPlan::program_checksum.
+uint64_t ComputeProgramChecksum(const CommandLine& program);
+
 // Returns the exit status. Throws kInvalidArgument for invalid usage, before anything is started.
 int RunJob(RunOptions options);
 

@@ -36,6 +36,21 @@ void ReadCountsFromLog(const Path& output_directory, JobStatus& status) {
   }
 }
 
+// Readers of the log apply a `metacomm limit` that no master has seen.
+void ApplyQueuedLimit(const Path& output_directory, JobStatus& status) {
+  if (status.state == JobState::kRefused || status.state == JobState::kError ||
+      std::ranges::count(GetLogDirectory(output_directory).ListCommands(), SteeringCommand::Kind::kLimit,
+                         &SteeringCommand::kind) == 0)
+    return;
+  ReadCountsFromLog(output_directory, status);
+  if (status.unit_count > 0 && status.saved_count + status.failed_count == status.unit_count) {
+    status.state = status.failed_count == 0 ? JobState::kComplete : JobState::kFailed;
+    status.message.clear();
+  } else if (status.state != JobState::kCancelled) {
+    status.state = JobState::kInterrupted;
+  }
+}
+
 TakeoverStatus ReadTakeoverStatus(const Path& output_directory, const JobDescription& job, bool has_ended) {
   if (job.replicas.empty()) return {.reason = "the log has no replicas; see log_replicas"};
   if (has_ended) return {.reason = "the job is not running"};
@@ -88,6 +103,7 @@ JobStatus ReadJobStatus(const Path& output_directory, bool includes_processes) {
       status.state == JobState::kError) {
     ReadCountsFromLog(output_directory, status);
   }
+  if (HasEnded(status.state)) ApplyQueuedLimit(output_directory, status);
   AddDiskWarning(output_directory, status);
   status.takeover = ReadTakeoverStatus(output_directory, job, HasEnded(status.state));
   std::ranges::copy(status.result_warnings, std::back_inserter(status.warnings));

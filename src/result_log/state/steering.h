@@ -75,7 +75,7 @@ struct SteeringState {
   FileDigests file_digests;
   std::optional<RunEnd> end;  // Until the next epoch.
   uint64_t unit_limit = 0;
-  uint64_t appended_row_count = 0;  // In the latest launch. A master with fewer rows starts again.
+  uint64_t appended_row_count = 0;  // In the latest launch.
   bool recomputes = false;          // The latest launch keeps no outcome of an earlier revision.
   bool operator==(const SteeringState&) const = default;
   METACOMM_FIELDS(command_ids, is_paused, is_cancelled, excluded_hosts, pending_retries, acceptance_id,

@@ -63,7 +63,7 @@ Bytes PackInputWithRetries(MemberInputSource& source, uint64_t unit_id) {
 }
 
 int RunTableMaster(const ProcessContext& context) {
-  const std::optional<TableJob> job = LoadTableJob(context.output_directory);
+  std::optional<TableJob> job = LoadTableJob(context.output_directory);
   if (!job) {
     throw Error(ErrorCode::kInvalidArgument,
                 context.output_directory + " has no table; start the master with `metacomm run --table`");
@@ -92,9 +92,20 @@ int RunTableMaster(const ProcessContext& context) {
       return UnpackMemberInput(job->definition, input.subspan(kArrayLengthSize)).withholding_reason;
     };
   }
-  MemberInputSource input_source(*job, context.output_directory);
+  std::optional<MemberInputSource> input_source(std::in_place, *job, context.output_directory);
+  ensemble.load_extended_table = [&] {
+    std::optional<TableJob> extended_job = LoadTableJob(context.output_directory);
+    if (!extended_job || !IsExtendedTableJob(*extended_job, *job))
+      throw Error(ErrorCode::kSystem,
+                  "table.bin was replaced by that of another run while rows were appended");
+    *job = std::move(*extended_job);
+    input_source.emplace(*job, context.output_directory);
+    return ExtendedTable{job->members.row_count(), FormatJobAttributes(*job),
+                         job->definition.member_inputs.empty() ? 0 : ComputeInputVersion(*job),
+                         ListSharedFiles(job->definition, context.output_directory)};
+  };
   ensemble.make_input = [&](uint64_t unit_id, Bytes& output) {
-    const Bytes input = PackInputWithRetries(input_source, unit_id);
+    const Bytes input = PackInputWithRetries(*input_source, unit_id);
     PackVariableArray(input.size(), input, output);
   };
   ensemble.list_features = [&](uint64_t unit_id, Features& features) {

@@ -122,6 +122,9 @@ class InputServer {
 
  private:
   Bytes PackBatch(uint64_t unit_id) {
+    // The caller then makes a new server, which has the appended rows.
+    if (unit_id >= job_.members.row_count())
+      throw Error(ErrorCode::kNotFound, "the input files of the appended rows are not served yet");
     InputBatch batch;
     for (uint64_t size = 0; size < kReplySize && unit_id < job_.members.row_count(); ++unit_id)
       size += batch.inputs.emplace_back(member_inputs_.PackInput(unit_id)).size();
