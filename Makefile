@@ -6,13 +6,17 @@ ARCH ?= $(shell uname -m)
 # Debian's interpreter, because it sees the python3-* packages.
 PYTHON ?= /usr/bin/python3
 JOB_COUNT ?= $(shell nproc)
-# An end-to-end test runs many processes, so each pytest worker gets four cores.
-PYTEST_WORKER_COUNT ?= $(shell echo $$(($(JOB_COUNT) < 8 ? 2 : $(JOB_COUNT) / 4)))
+# An end-to-end test runs many processes, so each pytest worker gets two cores.
+PYTEST_WORKER_COUNT ?= $(shell echo $$(($(JOB_COUNT) < 4 ? 2 : $(JOB_COUNT) / 2)))
 
 STAGE_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/stage
+S390X_GATEWAY := $(abspath $(BUILD_DIRECTORY))/s390x/bin/metacomm
+OLD_COMPILERS := $(abspath $(BUILD_DIRECTORY))/portable/old-compilers
+PYTEST := METACOMM_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) METACOMM_PREFIX=$(STAGE_DIRECTORY) \
+  $(PYTHON) -m pytest --numprocesses $(PYTEST_WORKER_COUNT)
 CMAKE_OPTIONS += $(if $(wildcard $(BUILD_DIRECTORY)/CMakeCache.txt),,-G Ninja)
 
-.PHONY: build build-cross build-portable build-s390x build-tests clean demo dependencies end-to-end-tests install lint packages portable sanitize test unit-tests test-portable test-s390x
+.PHONY: all-end-to-end-tests build build-cross build-portable build-s390x build-tests clean demo dependencies end-to-end-tests install lint packages portable sanitize test unit-tests test-portable test-s390x
 .NOTPARALLEL:
 
 build:
@@ -55,19 +59,19 @@ unit-tests: build-tests
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --output-on-failure --timeout 900
 
 end-to-end-tests: build-tests build-cross
-	METACOMM_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) METACOMM_PREFIX=$(STAGE_DIRECTORY) \
-	  $(PYTHON) -m pytest --numprocesses $(PYTEST_WORKER_COUNT)
+	$(PYTEST)
+
+# Includes the tests of test-s390x and test-portable.
+all-end-to-end-tests: build-tests build-cross build-s390x build-portable
+	METACOMM_S390X_GATEWAY=$(S390X_GATEWAY) METACOMM_OLD_COMPILERS=$(OLD_COMPILERS) $(PYTEST)
 
 build-s390x: dependencies
 	JOB_COUNT=$(JOB_COUNT) scripts/build_s390x_gateway.sh $(BUILD_DIRECTORY)/s390x
 
 test-s390x: build-tests build-s390x
-	METACOMM_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) METACOMM_PREFIX=$(STAGE_DIRECTORY) \
-	  METACOMM_S390X_GATEWAY=$(abspath $(BUILD_DIRECTORY))/s390x/bin/metacomm \
-	  $(PYTHON) -m pytest tests/test_big_endian_gateway.py
+	METACOMM_S390X_GATEWAY=$(S390X_GATEWAY) $(PYTEST) tests/test_big_endian_gateway.py
 
 # The three tarballs, and GCC 7 with glibc 2.17 from conda-forge, with which the tests link.
-OLD_COMPILERS := $(abspath $(BUILD_DIRECTORY))/portable/old-compilers
 build-portable:
 	scripts/install_dependencies.sh build portable
 	printf '%s\n' x86_64 aarch64 ppc32 | JOB_COUNT=$(JOB_COUNT) \
@@ -76,8 +80,7 @@ build-portable:
 	  gcc_impl_linux-64=7 gfortran_impl_linux-64=7 sysroot_linux-64=2.17
 
 test-portable: build-tests build-portable
-	METACOMM_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) METACOMM_PREFIX=$(STAGE_DIRECTORY) \
-	  METACOMM_OLD_COMPILERS=$(OLD_COMPILERS) $(PYTHON) -m pytest --numprocesses $(PYTEST_WORKER_COUNT) tests/test_portable.py
+	METACOMM_OLD_COMPILERS=$(OLD_COMPILERS) $(PYTEST) tests/test_portable.py
 
 lint: build-tests
 	scripts/install_dependencies.sh lint

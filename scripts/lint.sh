@@ -38,12 +38,14 @@ analyze_shell_scripts() {
   list_files '*.sh' '*.bash' .ci/run | xargs -0 shellcheck
 }
 
+analyze_cpp &
+analysis_job=$!
 run_check clang-format check_cpp_format
 run_check ruff ruff check .
 run_check "ruff format" ruff format --check --quiet .
 run_check mypy check_python_types
 run_check shellcheck analyze_shell_scripts
-run_check clang-tidy analyze_cpp
+run_check clang-tidy wait "$analysis_job"
 
 if ((${#failed_checks[@]} > 0)); then
   echo "Failed checks: ${failed_checks[*]}" >&2
