@@ -59,6 +59,7 @@ void AllocationManager::CheckShares() {
         expected_worker_count += share.range.allocation.worker_count;
     }
   }
+  if (!demand_.TakeRequestOpportunity(now)) return;
   for (Share& share : shares_) {
     if (!IsRequestDue(share, now) || !demand_.NeedsWorkers(expected_worker_count)) continue;
     expected_worker_count += share.range.allocation.worker_count;

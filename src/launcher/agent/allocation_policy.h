@@ -23,12 +23,16 @@ class DemandTracker {
   // Whether work is left for another allocation, beside `expected_worker_count` workers that are on their
   // way. Without news, the latest answer holds.
   bool NeedsWorkers(uint64_t expected_worker_count) const { return startable_count_ > expected_worker_count; }
+  // Whether allocations may be requested now: once after each demand, which may show a pause, or at any time
+  // while the demand is unknown.
+  bool TakeRequestOpportunity(TimePoint now);
   // Whether the site is known to have nothing to start. An outage or a stall never shows that.
   bool IsSiteIdle(TimePoint now) const { return now < idle_expiry_time_; }
 
  private:
   uint64_t startable_count_ = UINT64_MAX;
-  TimePoint idle_expiry_time_;
+  TimePoint idle_expiry_time_, expiry_time_;
+  bool has_new_demand_ = false;
 };
 
 }  // namespace metacomm

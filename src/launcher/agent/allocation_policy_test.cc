@@ -38,6 +38,14 @@ TEST_F(AllocationPolicyTest, PausedJobNeedsNoAllocationThroughAnOutage) {
   EXPECT_FALSE(tracker_.NeedsWorkers(0));
 }
 
+TEST_F(AllocationPolicyTest, RequestWaitsForTheNextDemand) {
+  EXPECT_TRUE(tracker_.TakeRequestOpportunity(now_));
+  SendDemand();
+  EXPECT_TRUE(tracker_.TakeRequestOpportunity(now_));
+  EXPECT_FALSE(tracker_.TakeRequestOpportunity(now_ + 900ms));
+  EXPECT_TRUE(tracker_.TakeRequestOpportunity(now_ + 1min));
+}
+
 TEST_F(AllocationPolicyTest, OutageOrStallReleasesNothing) {
   SendDemand();
   EXPECT_TRUE(tracker_.IsSiteIdle(now_));
