@@ -115,9 +115,10 @@ void SiteInputs::Send(const Peer& peer, TrafficClass traffic_class, const Messag
   const auto* assignment = std::get_if<Assignment>(&message);
   if (assignment == nullptr || !HasPlaceholder(assignment->inputs))
     return environment_.Send(peer, traffic_class, message);
-  spool_.LoadInputs(assignment->inputs, [this, peer, traffic_class, is_urgent = assignment->is_urgent](
+  spool_.LoadInputs(assignment->inputs, [this, peer, traffic_class, is_urgent = assignment->is_urgent,
+                                         attempt_count = assignment->earlier_attempt_count](
                                             std::vector<InputBlock> inputs, const RangeSet& lost_units) {
-    environment_.Send(peer, traffic_class, Assignment{is_urgent, std::move(inputs)});
+    environment_.Send(peer, traffic_class, Assignment{is_urgent, std::move(inputs), attempt_count});
     if (!lost_units.empty()) lost_assignments_.emplace_back(std::get<uint64_t>(peer), lost_units);
   });
 }

@@ -20,7 +20,8 @@ class SiteInputs : public DispatcherEnvironment {
 
   // Blocks. Restores the description, and the units that the site still had to compute.
   void RecoverInputs(FileSystem& file_system);
-  // `dispatcher` is the site's, if it is another gateway. `upstream` is the portal or the master.
+  // `dispatcher` is the site's, if it is another gateway. `upstream` is the gateway that reaches the master,
+  // or the master.
   void SetRoute(bool is_dispatcher, const std::optional<GatewayId>& dispatcher,
                 const std::optional<Peer>& upstream);
   // `peer` has disconnected or restarted.
