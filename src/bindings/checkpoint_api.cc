@@ -9,7 +9,7 @@ using namespace metacomm;
 
 int mc_is_checkpoint_due() {
   CheckpointSession* session = CheckpointSession::Find();
-  return session != nullptr && session->IsCheckpointDue() ? 1 : 0;
+  return session != nullptr && session->IsCheckpointDue() && session->RequestUploadSlot() ? 1 : 0;
 }
 
 int mc_save_checkpoint(const void* value, MPI_Datatype type) {

@@ -30,9 +30,13 @@ bool CheckpointSchedule::IsDeadlineNear(const HostState& host, Duration write_ti
 bool CheckpointSchedule::IsDue(const HostState& host, bool is_transferring, TimePoint now) {
   step_time_ = std::max(step_time_, now - opportunity_time_.value_or(now));
   opportunity_time_ = now;
+  return IsUrgent(host, now) || (!is_transferring && now - save_time_ >= interval_);
+}
+
+bool CheckpointSchedule::IsUrgent(const HostState& host, TimePoint now) const {
   // The next opportunity would be too late.
-  if (!has_final_checkpoint_ && IsDeadlineNear(host, step_time_, now)) return true;
-  return host.warning_count != warning_count_ || (!is_transferring && now - save_time_ >= interval_);
+  return (!has_final_checkpoint_ && IsDeadlineNear(host, step_time_, now)) ||
+         host.warning_count != warning_count_;
 }
 
 void CheckpointSchedule::RecordSave(const HostState& host, TimePoint now) {

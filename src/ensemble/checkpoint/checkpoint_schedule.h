@@ -21,6 +21,8 @@ class CheckpointSchedule {
   // Call at each opportunity to save. While the previous checkpoint is in transit, only a final one is due.
   bool IsDue(const HostState& host, bool is_transferring, TimePoint now);
   void RecordSave(const HostState& host, TimePoint now);
+  // Whether a checkpoint that is due now may be the attempt's last.
+  bool IsUrgent(const HostState& host, TimePoint now) const;
   bool has_final_checkpoint() const { return has_final_checkpoint_; }
   // `duration` lasts from a save until a gateway has the checkpoint.
   void RecordTransfer(Duration duration) { transfer_time_ = duration; }

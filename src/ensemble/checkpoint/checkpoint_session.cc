@@ -8,7 +8,6 @@
 
 #include "base/checksum.h"
 #include "base/quantity.h"
-#include "ensemble/context/environment.h"
 #include "ensemble/observer/observer.h"
 #include "ensemble/worker/drain_signal.h"
 #include "wire/process_record.h"
@@ -18,6 +17,8 @@ namespace {
 
 // A connected gateway answers from memory, and one that is silent is disconnected long before this.
 constexpr Duration kQueryTimeout = 5s;
+// The unit waits for this answer, and can do without it.
+constexpr Duration kSlotQueryTimeout = 500ms;
 // A worker reaches the gateways that run within this time of each other.
 constexpr Duration kConnectionSpread = 1s;
 // An attempt waits for its checkpoint for as long as computing it again would take, but at least this long.
@@ -44,11 +45,12 @@ bool AdoptInputs(const SharedBytes& input_list) {
 
 CheckpointSession* CheckpointSession::Find() { return worker_session; }
 
-CheckpointSession::CheckpointSession(EventLoop& loop, const ProcessContext& context, Callbacks callbacks)
+CheckpointSession::CheckpointSession(EventLoop& loop, const ProcessContext& context, uint32_t context_id,
+                                     Callbacks callbacks)
     : loop_(loop),
       context_(context),
       callbacks_(std::move(callbacks)),
-      context_id_(ComputeContextId(context.job.sites[context.site].name, DescribeEnvironment(context.host))),
+      context_id_(context_id),
       schedule_(context.job.checkpoint_interval, GetMonotonicTime()) {
   worker_session = this;
   pthread_atfork(nullptr, nullptr, [] { worker_session = nullptr; });
@@ -74,8 +76,7 @@ bool CheckpointSession::HandleMessage(uint16_t gateway_index, const Message& mes
   const auto* offer = std::get_if<CheckpointOffer>(&message);
   if (offer == nullptr) return false;
   if (offer->query_id != query_id_ || awaited_gateways_.erase(gateway_index) == 0) return true;
-  if (offer->header && offer->header->key == key_)
-    offers_.emplace(offer->header->progress, std::pair(gateway_index, *offer->header));
+  offers_.emplace_back(gateway_index, *offer);
   state_changed_.notify_all();
   return true;
 }
@@ -85,6 +86,8 @@ bool CheckpointSession::HandleMessage(uint16_t gateway_index, const Message& mes
   key_.reset();
   origin_ = {};
   stored_time_ = attempt_.start_time;
+  has_upload_slot_ = false;
+  slot_request_time_.reset();
   schedule_.BeginAttempt(GetWarningCount(), attempt_.start_time);
 }
 
@@ -158,21 +161,32 @@ bool CheckpointSession::LoadCheckpoint(const std::function<void(const SharedByte
   return true;
 }
 
+void CheckpointSession::QueryGateways(std::unique_lock<std::mutex>& lock, const std::set<uint16_t>& gateways,
+                                      bool is_upload) {
+  const CheckpointQuery query{++query_id_, GetKey(), is_upload};
+  offers_.clear();
+  awaited_gateways_ = gateways;
+  loop_.RunInline([&] {
+    for (const uint16_t index : gateways) callbacks_.send(index, query);
+  });
+  state_changed_.wait_for(lock, is_upload ? kSlotQueryTimeout : kQueryTimeout,
+                          [&] { return awaited_gateways_.empty(); });
+  awaited_gateways_.clear();
+}
+
 std::optional<CheckpointSession::Checkpoint> CheckpointSession::FetchCheckpoint(
     std::unique_lock<std::mutex>& lock) {
   // A worker that has just started may get a unit before it has reached every gateway.
   const size_t gateway_count = context_.job.sites[context_.site].GetRegularGatewayCount();
   state_changed_.wait_until(lock, connection_deadline_,
                             [&] { return connected_gateways_.size() >= gateway_count; });
-  const CheckpointQuery query{++query_id_, GetKey()};
-  offers_.clear();
-  awaited_gateways_ = connected_gateways_;
-  loop_.RunInline([&] {
-    for (const uint16_t index : connected_gateways_) callbacks_.send(index, query);
-  });
-  state_changed_.wait_for(lock, kQueryTimeout, [&] { return awaited_gateways_.empty(); });
-  awaited_gateways_.clear();
-  for (const auto& [progress, offer] : std::exchange(offers_, {})) {
+  QueryGateways(lock, connected_gateways_, false);
+  std::multimap<Duration, std::pair<uint16_t, CheckpointHeader>, std::greater<>> headers;  // By progress.
+  for (const auto& [gateway_index, offer] : offers_) {
+    if (offer.header && offer.header->key == key_)
+      headers.emplace(offer.header->progress, std::pair(gateway_index, *offer.header));
+  }
+  for (const auto& [progress, offer] : headers) {
     const auto& [gateway_index, header] = offer;
     const CheckpointTransfer transfer =
         DescribeTransfer(gateway_index, header, GetMonotonicTime() + std::max(progress, kMinDownloadTimeout));
@@ -190,7 +204,7 @@ std::optional<CheckpointSession::Checkpoint> CheckpointSession::FetchCheckpoint(
     LogMessage(
         fmt::format("the checkpoint of unit {} at gateway {} is damaged", header.key.unit_id, gateway_index));
     loop_.RunInline(
-        [&, index = gateway_index] { callbacks_.send(index, CheckpointDiscard{query.key.unit_id}); });
+        [&, index = gateway_index] { callbacks_.send(index, CheckpointDiscard{attempt_.unit_id}); });
   }
   return std::nullopt;
 }
@@ -207,6 +221,39 @@ CheckpointTransfer CheckpointSession::DescribeTransfer(uint16_t gateway_index, c
 bool CheckpointSession::IsCheckpointDue() {
   const std::lock_guard lock(loop_.mutex());
   return is_running_ && schedule_.IsDue(GetHostState(), is_uploading_, GetMonotonicTime());
+}
+
+// A unit's checkpoints go to one gateway while that takes them, so that each replaces the one before.
+std::vector<uint16_t> CheckpointSession::ListUploadGateways() const {
+  std::vector<uint16_t> indices(connected_gateways_.begin(), connected_gateways_.end());
+  const size_t first_index = attempt_.unit_id % context_.job.sites[context_.site].gateways.size();
+  std::ranges::rotate(indices, std::ranges::lower_bound(indices, first_index));
+  return indices;
+}
+
+Duration CheckpointSession::TakeRetryDelay() {
+  retry_delay_ = std::clamp(2 * retry_delay_, kMinRetryDelay, std::max(interval() / 4, kMinRetryDelay));
+  // The term of the rank keeps the workers of a site from trying again together.
+  return retry_delay_ + retry_delay_ * (context_.rank % 16) / 16;
+}
+
+bool CheckpointSession::RequestUploadSlot() {
+  const std::lock_guard call_lock(call_mutex_);
+  std::unique_lock lock(loop_.mutex());
+  const TimePoint now = GetMonotonicTime();
+  if (has_upload_slot_ || is_retired_ || WasTerminated() || schedule_.IsUrgent(GetHostState(), now))
+    return true;
+  if (now < next_request_time_) return false;
+  slot_request_time_ = slot_request_time_.value_or(now);
+  for (const uint16_t index : ListUploadGateways()) {
+    if (!connected_gateways_.contains(index)) continue;
+    QueryGateways(lock, {index}, true);
+    if (offers_.empty() || offers_.front().second.upload_reply == CheckpointReply::kNoSpace) continue;
+    has_upload_slot_ = offers_.front().second.upload_reply == CheckpointReply::kAccepted;
+    break;
+  }
+  if (!has_upload_slot_) next_request_time_ = GetMonotonicTime() + TakeRetryDelay();
+  return has_upload_slot_;
 }
 
 bool CheckpointSession::IsHostEnding(Duration write_time) {
@@ -240,6 +287,8 @@ void CheckpointSession::SaveCheckpoint(SharedBytes contents, bool is_current_sta
   if (!is_running_) return;
   const TimePoint now = GetMonotonicTime();
   schedule_.RecordSave(GetHostState(), now);
+  has_upload_slot_ = false;
+  const TimePoint due_time = std::exchange(slot_request_time_, std::nullopt).value_or(now);
   if (is_disturbed) return;
   const CheckpointHeader header{.key = GetKey(),
                                 .progress = origin_.progress + (now - attempt_.start_time),
@@ -247,7 +296,7 @@ void CheckpointSession::SaveCheckpoint(SharedBytes contents, bool is_current_sta
                                 .size = parts.inputs.size() + parts.contents.size(),
                                 .input_list_size = parts.inputs.size(),
                                 .context_id = context_id_};
-  pending_ = {header, std::move(parts), now,
+  pending_ = {header, std::move(parts), due_time, now,
               is_current_state && (schedule_.has_final_checkpoint() || WasTerminated())};
   if (std::exchange(is_uploading_, true)) return state_changed_.notify_all();
   if (!upload_thread_) upload_thread_.emplace();
@@ -256,34 +305,33 @@ void CheckpointSession::SaveCheckpoint(SharedBytes contents, bool is_current_sta
 
 void CheckpointSession::UploadCheckpoints() {
   std::unique_lock lock(loop_.mutex());
-  for (Duration delay = kMinRetryDelay; pending_;) {
+  while (pending_) {
     Checkpoint checkpoint = *std::exchange(pending_, std::nullopt);
     const uint64_t serial = attempt_serial_;
     const TransferOutcome outcome = UploadToSite(lock, checkpoint);
-    if (serial != attempt_serial_) continue;
-    ReportUpload(checkpoint, outcome);
-    if (outcome != TransferOutcome::kBusy && outcome != TransferOutcome::kFailed) continue;
+    if (serial == attempt_serial_) ReportUpload(checkpoint, outcome);
     // It gives way to a newer one, of which the worker would otherwise hold a second copy.
-    if (is_running_ && !checkpoint.is_final &&
-        GetMonotonicTime() - checkpoint.save_time > std::max(interval(), kMinReportedDelay))
-      continue;
-    // The term of the rank keeps the workers of a site from trying again together.
-    const Duration pause = delay + delay * (context_.rank % 16) / 16;
-    delay = std::clamp(2 * delay, kMinRetryDelay, std::max(interval() / 4, kMinRetryDelay));
-    if (!state_changed_.wait_for(lock, pause, [&] { return pending_ || serial != attempt_serial_; }))
+    const bool is_outdated =
+        is_running_ && !checkpoint.is_final &&
+        GetMonotonicTime() - checkpoint.save_time > std::max(interval(), kMinReportedDelay);
+    if ((outcome == TransferOutcome::kBusy || outcome == TransferOutcome::kFailed) && !is_outdated &&
+        !state_changed_.wait_for(lock, TakeRetryDelay(),
+                                 [&] { return pending_ || serial != attempt_serial_; })) {
       pending_ = std::move(checkpoint);
+      continue;
+    }
+    // Unmapping 100 MB takes tens of milliseconds, for which the attempt's result must not wait.
+    lock.unlock();
+    checkpoint = {};
+    lock.lock();
   }
   is_uploading_ = false;
   state_changed_.notify_all();
 }
 
-// A unit's checkpoints go to one gateway while that takes them, so that each replaces the one before.
 TransferOutcome CheckpointSession::UploadToSite(std::unique_lock<std::mutex>& lock, Checkpoint& checkpoint) {
-  const size_t gateway_count = context_.job.sites[context_.site].gateways.size();
   std::deque<CheckpointTransfer> transfers;
-  for (size_t offset = 0; offset < gateway_count; ++offset) {
-    const auto index = static_cast<uint16_t>((checkpoint.header.key.unit_id + offset) % gateway_count);
-    if (!connected_gateways_.contains(index)) continue;
+  for (const uint16_t index : ListUploadGateways()) {
     transfers.push_back(DescribeTransfer(index, checkpoint.header, GetMonotonicTime() + kUploadTimeout));
     transfers.back().requires_other_host = true;
   }
@@ -317,11 +365,10 @@ void CheckpointSession::ReportUpload(const Checkpoint& checkpoint, TransferOutco
   if (outcome == TransferOutcome::kNoSpace) {
     report.warning = fmt::format(
         "some units have no checkpoint, because those of {} exceed a quarter of the gateways' spool_size or "
-        "free "
-        "disk space",
+        "free disk space",
         size);
   } else if ((is_stored || outcome == TransferOutcome::kBusy) &&
-             now - checkpoint.save_time > std::max(interval() / 2, kMinReportedDelay)) {
+             now - checkpoint.due_time > std::max(interval() / 2, kMinReportedDelay)) {
     report.warning = fmt::format(
         "the checkpoint interval has grown to {}, because checkpoints of {} may use only a quarter of the "
         "gateways' network and disk",
@@ -330,6 +377,7 @@ void CheckpointSession::ReportUpload(const Checkpoint& checkpoint, TransferOutco
   if (is_stored) {
     schedule_.RecordTransfer(now - checkpoint.save_time);
     stored_time_ = now;
+    retry_delay_ = {};
   }
   if (is_stored || !report.warning.empty()) loop_.RunInline([&] { callbacks_.report(report); });
   if (!is_stored || !checkpoint.is_final || !is_running_) return;

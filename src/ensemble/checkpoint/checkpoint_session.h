@@ -32,7 +32,7 @@ class CheckpointSession {
   // Returns the worker's session, or null in any other process, a forked child included.
   static CheckpointSession* Find();
   // It must live until the process ends.
-  CheckpointSession(EventLoop& loop, const ProcessContext& context, Callbacks callbacks);
+  CheckpointSession(EventLoop& loop, const ProcessContext& context, uint32_t context_id, Callbacks callbacks);
 
   // ---- The caller holds the loop's mutex. ----
 
@@ -61,6 +61,9 @@ class CheckpointSession {
   // throws, the attempt counts as continued.
   bool LoadCheckpoint(const std::function<void(const SharedBytes&)>& accept);
   bool IsCheckpointDue();
+  // Asks the gateways whether they would take a checkpoint now, so that no state is copied in vain. Before
+  // the end of the host, the answer is always true.
+  bool RequestUploadSlot();
   // Whether a gateway can store this many bytes at all. If not, `status` says so, and the next one is due
   // after an interval.
   bool AdmitSize(uint64_t size);
@@ -79,13 +82,18 @@ class CheckpointSession {
   struct Checkpoint {
     CheckpointHeader header;
     CheckpointParts parts;
-    TimePoint save_time;
+    TimePoint due_time, save_time;
     bool is_final = false;
   };
 
   static CheckpointSchedule::HostState GetHostState();
   void ResetAttemptState();
   CheckpointKey GetKey();
+  // Collects the answers in offers_.
+  void QueryGateways(std::unique_lock<std::mutex>& lock, const std::set<uint16_t>& gateways, bool is_upload);
+  // The connected ones, in the order in which they get the unit's uploads.
+  std::vector<uint16_t> ListUploadGateways() const;
+  Duration TakeRetryDelay();
   std::optional<Checkpoint> FetchCheckpoint(std::unique_lock<std::mutex>& lock);
   // The transfer is cancelled when the attempt ends, the gateway is lost, or `deadline` passes.
   CheckpointTransfer DescribeTransfer(uint16_t gateway_index, const CheckpointHeader& header,
@@ -115,7 +123,11 @@ class CheckpointSession {
 
   uint64_t query_id_ = 0;
   std::set<uint16_t> awaited_gateways_;
-  std::multimap<Duration, std::pair<uint16_t, CheckpointHeader>, std::greater<>> offers_;  // By progress.
+  std::vector<std::pair<uint16_t, CheckpointOffer>> offers_;  // With the gateway's index.
+  bool has_upload_slot_ = false;
+  std::optional<TimePoint> slot_request_time_;  // Of the first request since the latest save.
+  TimePoint next_request_time_;
+  Duration retry_delay_{};
 
   std::optional<Checkpoint> pending_;
   bool is_uploading_ = false;

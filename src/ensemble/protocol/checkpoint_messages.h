@@ -24,18 +24,27 @@ struct CheckpointHeader {
   METACOMM_FIELDS(key, progress, restart_count, size, input_list_size, checksum, context_id)
 };
 
+enum class CheckpointReply : uint8_t {
+  kAccepted,
+  kObsolete,  // The gateway has a later checkpoint than the upload, or no longer has the one to download.
+  kBusy,
+  kNoSpace,
+};
+
 // ---- Between a worker and each gateway of its site, on their ordinary connection. ----
 
 struct CheckpointQuery {
   uint64_t query_id = 0;
   CheckpointKey key;
-  METACOMM_FIELDS(query_id, key)
+  bool is_upload = false;  // Asks for a slot for an upload, before the worker copies the unit's state.
+  METACOMM_FIELDS(query_id, key, is_upload)
 };
 
 struct CheckpointOffer {
   uint64_t query_id = 0;
   std::optional<CheckpointHeader> header;
-  METACOMM_FIELDS(query_id, header)
+  CheckpointReply upload_reply = CheckpointReply::kBusy;
+  METACOMM_FIELDS(query_id, header, upload_reply)
 };
 
 struct CheckpointDiscard {
@@ -51,13 +60,6 @@ struct CheckpointRequest {
   bool is_upload = false;
   CheckpointHeader header;
   METACOMM_FIELDS(is_upload, header)
-};
-
-enum class CheckpointReply : uint8_t {
-  kAccepted,
-  kObsolete,  // The gateway has a later checkpoint than the upload, or no longer has the one to download.
-  kBusy,
-  kNoSpace,
 };
 
 // Checkpoints get this fraction of a gateway's spool, and of its time, and so of its network and its disk

@@ -55,7 +55,7 @@ class WorkerProcess : private WorkerEnvironment {
         admission_(*this, context, code_.pin().ReadRevision()),
         shared_files_(loop_, context.rank, std::bind_front(&WorkerProcess::Send, this)),
         checkpoints_(
-            loop_, context,
+            loop_, context, admission_.context_id(),
             {.send = std::bind_front(&WorkerProcess::Send, this),
              .report =
                  [this](const CheckpointReport& report) { Update([&] { node_.ReportCheckpoint(report); }); },

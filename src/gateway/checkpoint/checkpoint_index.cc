@@ -31,8 +31,10 @@ CheckpointReply CheckpointIndex::ReserveSpace(const CheckpointHeader& header, ui
   if (IsSuperseded(header)) return CheckpointReply::kObsolete;
   if (header.size > size_limit) return CheckpointReply::kNoSpace;
   // A unit's first checkpoint leaves space for a replacement, which is written before the old one is removed.
-  const uint64_t needed_size = GetFileSize(header) * (entries_.contains(header.key.unit_id) ? 1 : 2);
+  const bool is_first = !entries_.contains(header.key.unit_id);
+  const uint64_t needed_size = GetFileSize(header) * (is_first ? 2 : 1);
   if (stored_size_ + needed_size > size_limit) RemoveAbandonedEntries(header.key.generation, now);
+  if (is_first) is_full_ = stored_size_ + needed_size > size_limit;
   if (stored_size_ + needed_size > size_limit) return CheckpointReply::kNoSpace;
   if (stored_size_ + reserved_size_ + needed_size > size_limit) return CheckpointReply::kBusy;
   reserved_size_ += GetFileSize(header);

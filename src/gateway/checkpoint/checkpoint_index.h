@@ -19,6 +19,8 @@ class CheckpointIndex {
 
   // Returns null unless a stored checkpoint has this key.
   const Entry* FindEntry(const CheckpointKey& key, TimePoint now);
+  // Whether the unit would need space of its own, which the latest such upload has not found.
+  bool IsFullFor(uint64_t unit_id) const { return is_full_ && !entries_.contains(unit_id); }
   // Reserves space unless the reply is a refusal. kBusy means that the space is free once the other uploads
   // have ended. `size_limit` covers the stored and the reserved bytes.
   CheckpointReply ReserveSpace(const CheckpointHeader& header, uint64_t size_limit, TimePoint now);
@@ -44,6 +46,7 @@ class CheckpointIndex {
   std::vector<uint64_t> obsolete_files_;
   uint64_t stored_size_ = 0, reserved_size_ = 0;
   TimePoint next_search_time_;
+  bool is_full_ = false;
 };
 
 }  // namespace metacomm

@@ -49,11 +49,14 @@ TEST_F(CheckpointIndexTest, FullStoreRefusesNewUnitsButReplacesOneCheckpointAtAT
   EXPECT_EQ(Store(MakeHeader(0)), kAccepted);
   EXPECT_EQ(Store(MakeHeader(1)), kAccepted);
   EXPECT_EQ(Store(MakeHeader(2)), kNoSpace);
+  EXPECT_TRUE(index_.IsFullFor(3));
+  EXPECT_FALSE(index_.IsFullFor(1));
   EXPECT_EQ(index_.ReserveSpace(MakeHeader(0, 2min), kLimit, now_), kAccepted);
   EXPECT_EQ(Store(MakeHeader(1, 2min)), kBusy);
   index_.ReleaseSpace(MakeHeader(0));
   index_.RemoveUnits({0, 1});
   EXPECT_EQ(Store(MakeHeader(2)), kAccepted);
+  EXPECT_FALSE(index_.IsFullFor(3));
 }
 
 TEST_F(CheckpointIndexTest, AbandonedCheckpointsMakeSpace) {

@@ -21,6 +21,10 @@ constexpr size_t kCopySize = 256 << 10;
 // A sync of the spool may have to wait for all unwritten data of its file system.
 constexpr uint64_t kMaxUnsyncedSize = 8 << 20;
 
+// A slot is kept for this long while its worker copies the state.
+constexpr Duration kGrantLifetime = 2s;
+constexpr size_t kMaxUploadCount = CheckpointServer::kMaxTransferCount / 2;
+
 // A new socket's buffer has space for these few bytes.
 void SendReply(const FileDescriptor& socket, CheckpointReply reply) {
   const Bytes body = Serialize(reply);
@@ -70,7 +74,8 @@ void CheckpointServer::AddConnection(std::unique_ptr<Connection> connection) {
 void CheckpointServer::QueueTransfer(FileDescriptor socket, const CheckpointRequest& request) {
   const std::lock_guard lock(mutex_);
   // A worker is idle until its download ends, so downloads precede uploads and have slots of their own.
-  const size_t limit = request.is_upload ? kMaxTransferCount / 2 : kMaxTransferCount;
+  const size_t limit = request.is_upload ? kMaxUploadCount : kMaxTransferCount;
+  grant_times_.erase(request.header.key.unit_id);
   if (waiting_.size() + running_.size() >= limit) return SendReply(socket, CheckpointReply::kBusy);
   const auto is_upload = [](const Transfer& transfer) { return transfer.request.is_upload; };
   waiting_.insert(request.is_upload ? waiting_.end() : std::ranges::find_if(waiting_, is_upload),
@@ -78,8 +83,19 @@ void CheckpointServer::QueueTransfer(FileDescriptor socket, const CheckpointRequ
   work_available_.notify_one();
 }
 
+// While the store is full, one upload at a time finds out whether it still is.
+CheckpointReply CheckpointServer::GrantUpload(uint64_t unit_id, TimePoint now) {
+  std::erase_if(grant_times_, [&](const auto& grant) { return now - grant.second > kGrantLifetime; });
+  const size_t count = waiting_.size() + running_.size() + grant_times_.size();
+  if (count > 0 && index_.IsFullFor(unit_id)) return CheckpointReply::kNoSpace;
+  if (count >= kMaxUploadCount) return CheckpointReply::kBusy;
+  grant_times_[unit_id] = now;
+  return CheckpointReply::kAccepted;
+}
+
 CheckpointOffer CheckpointServer::AnswerQuery(const CheckpointQuery& query) {
   const std::lock_guard lock(mutex_);
+  if (query.is_upload) return {query.query_id, {}, GrantUpload(query.key.unit_id, GetMonotonicTime())};
   const CheckpointIndex::Entry* entry = index_.FindEntry(query.key, GetMonotonicTime());
   return {query.query_id, entry == nullptr ? std::nullopt : std::optional(entry->header)};
 }

@@ -38,6 +38,7 @@ class CheckpointServer {
     bool is_cancelled = false;  // Guarded by mutex_.
   };
 
+  CheckpointReply GrantUpload(uint64_t unit_id, TimePoint now);
   void QueueTransfer(FileDescriptor socket, const CheckpointRequest& request);
   // The methods below run on thread_.
   void ServeTransfers();
@@ -51,6 +52,7 @@ class CheckpointServer {
   const uint64_t spool_size_limit_;
   const SiteIndex site_;
   std::list<std::unique_ptr<Connection>> connections_;  // Until their request arrives.
+  std::map<uint64_t, TimePoint> grant_times_;           // By unit, until its upload arrives.
   CheckpointFiles files_;
   Bytes buffer_;
 

@@ -163,7 +163,8 @@ void CheckpointWatcher::SaveChangedFiles(MemberState state) {
       paths.push_back(path);
       size += version.size;
     }
-    if (!session_.AdmitSize(size)) return;
+    if (!session_.AdmitSize(size) || (state == MemberState::kRunning && !session_.RequestUploadSlot()))
+      return;
     const auto is_complete = [&](const std::vector<FileVersion>& versions) {
       if (all_files.size() > 1 || saved_files_.size() > 1) std::this_thread::sleep_for(kMinQuietTime);
       return std::ranges::none_of(versions, FindIncompleteFiles()) &&
