@@ -90,13 +90,15 @@ struct SiteStatus {
   uint64_t shared_input_bytes = 0, received_shared_input_bytes = 0;  // Of the large files of a table run.
   uint64_t startable_count = 0;  // The units that more workers of the site could start now.
   double mean_unit_seconds = 0;
+  std::optional<double>
+      predicted_unit_seconds;  // The mean of the unstarted units, if their inputs predict it.
   std::vector<PeerLinkStatus> links;
   std::string slurm_reason;  // Why a requested allocation is pending. ReadJobStatus adds it.
   WorkerSeconds worker_seconds;
   METACOMM_JSON_FIELDS(SiteStatus, worker_seconds, name, abi, state, saved_count, rate, last_contact_at,
                        last_contact_seconds, worker_count, running_count, queued_count, backlog_count,
                        backlog_bytes, shared_input_bytes, received_shared_input_bytes, startable_count,
-                       mean_unit_seconds, links, slurm_reason)
+                       mean_unit_seconds, predicted_unit_seconds, links, slurm_reason)
 };
 
 // A configured link, as the connected sites at its ends report it.

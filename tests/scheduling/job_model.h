@@ -88,7 +88,7 @@ class JobModel : private LeaseScheduler::Environment {
   uint64_t input_count = 0;  // Made for leases and previews.
 
  private:
-  void SendToSite(uint16_t portal, const SessionId& session, const Message& message) override;
+  void SendToSite(uint16_t gateway_index, const SessionId& session, const Message& message) override;
   void MakeInputs(InputRequest request) override;
   void AppendAttempts(uint64_t unit_id, AttemptCounts counts) override { log.attempts[unit_id] = counts; }
   void AppendFailure(const UnitFailure& failure) override;

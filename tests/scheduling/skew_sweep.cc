@@ -42,15 +42,15 @@ std::vector<Member> ReadMembers(const std::string& path) {
   return members;
 }
 
-void RunRegime(const Regime& regime, const std::vector<Member>& members, uint64_t seed_count,
-               bool keeps_id_order) {
+void RunRegime(const Regime& regime, const std::vector<Member>& members, uint64_t first_seed,
+               uint64_t seed_count, bool keeps_id_order) {
   std::vector<SiteShape> sites = {{regime.worker_count / 4},
                                   MakeRemoteSite(regime.worker_count / 2),
                                   MakeRemoteSite(regime.worker_count / 4)};
   sites[1].slowdown = regime.slowdown;
 
   std::vector<double> shares, work_ratios;
-  for (uint64_t seed = 0; seed < seed_count; ++seed) {
+  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     JobShape shape = DrawSkewedShape(
         seed, members, sites, size_t{regime.worker_count} * regime.units_per_worker * regime.round_count,
         regime.mean_seconds);
@@ -78,7 +78,7 @@ int main(int argument_count, char** arguments) {
   CLI::App application("Compares the makespans of modelled jobs with unequal units with the physical limit.");
   std::string member_path, regime_name;
   double sigma = 1, explained_share = 0.9;
-  uint64_t seed_count = 5;
+  uint64_t first_seed = 0, seed_count = 5;
   uint32_t worker_count = 0;
   bool keeps_id_order = false;
   application.add_option("--members", member_path, "CSV file of parameters and, last, seconds")
@@ -87,6 +87,7 @@ int main(int argument_count, char** arguments) {
   application.add_option("--explained", explained_share,
                          "Without --members: the share of its square that the inputs explain");
   application.add_option("--regime", regime_name, "By default, all but `lab`");
+  application.add_option("--first-seed", first_seed);
   application.add_option("--seed-count", seed_count)->check(CLI::PositiveNumber);
   application.add_option("--worker-count", worker_count, "In place of each regime's own")
       ->check(CLI::Range(4, 1'000'000));
@@ -97,6 +98,6 @@ int main(int argument_count, char** arguments) {
   for (Regime regime : kRegimes) {
     if (worker_count > 0) regime.worker_count = worker_count;
     if (regime_name.empty() ? regime.name != "lab" : regime.name == regime_name)
-      RunRegime(regime, members, seed_count, keeps_id_order);
+      RunRegime(regime, members, first_seed, seed_count, keeps_id_order);
   }
 }

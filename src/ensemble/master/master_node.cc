@@ -25,15 +25,15 @@ MasterNode::MasterNode(const JobDescription& job, ResultLog& log, EnsembleDescri
 void MasterNode::HandleDisconnected(uint16_t gateway_index) {
   Gateway& gateway = gateways_.at(gateway_index);
   gateway = {.connection_count = gateway.connection_count + 1};
-  scheduler_.HandlePortalLost(gateway_index);
+  scheduler_.HandleGatewayLost(gateway_index);
 }
 
-void MasterNode::SendToSite(uint16_t portal, const SessionId& session, const Message& message) {
+void MasterNode::SendToSite(uint16_t gateway_index, const SessionId& session, const Message& message) {
   const bool is_bulk =
       std::holds_alternative<Lease>(message) || std::holds_alternative<EnsembleDescription>(message);
   EncodedMessage encoded = EncodeMessage(message);
-  environment_.Send(
-      portal, SiteEnvelope{session, false, is_bulk, std::move(encoded.tail), std::move(encoded.header)});
+  environment_.Send(gateway_index, SiteEnvelope{session, false, is_bulk, std::move(encoded.tail),
+                                                std::move(encoded.header)});
 }
 
 void MasterNode::HandleMessage(uint16_t gateway_index, const Message& message, TimePoint now) {

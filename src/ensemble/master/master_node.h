@@ -89,7 +89,7 @@ class MasterNode : private LeaseScheduler::Environment {
     std::unique_ptr<UnitFailure> failure;  // If set, the record is this failure and not a batch.
   };
 
-  void SendToSite(uint16_t portal, const SessionId& session, const Message& message) override;
+  void SendToSite(uint16_t gateway_index, const SessionId& session, const Message& message) override;
   void MakeInputs(InputRequest request) override { environment_.MakeInputs(std::move(request)); }
   void AppendAttempts(uint64_t unit_id, AttemptCounts counts) override {
     log_.AppendAttempts(unit_id, counts);

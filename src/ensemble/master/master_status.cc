@@ -87,6 +87,7 @@ SiteStatus MasterStatus::BuildSiteStatus(size_t index, const LeaseScheduler& sch
   status.received_shared_input_bytes =
       load.shared_size - std::min(load.missing_shared_size, load.shared_size);
   status.mean_unit_seconds = ToSeconds(unit_time);
+  status.predicted_unit_seconds = scheduler.PredictUnitSeconds(index);
   status.links.clear();
   for (const LinkReport& link : site.links) {
     if (link.peer >= job.sites.size()) continue;
@@ -159,8 +160,9 @@ void MasterStatus::SetWorkerSeconds(const LeaseScheduler& scheduler, const LogSt
     // BuildSiteStatus has left the previous master's figures.
     const WorkerSeconds& previous = site.worker_seconds;
     const double unsaved = static_cast<double>(site.backlog_count) * site.mean_unit_seconds;
-    const double spent = previous.saved + previous.discarded + record.spent_seconds;
-    site.worker_seconds = {saved, std::max(spent - saved - unsaved, 0.0),
+    // A result may be saved before its execution is reported, which must not reduce the other losses.
+    const double duplicated = std::max(previous.saved + record.success_seconds - saved - unsaved, 0.0);
+    site.worker_seconds = {saved, previous.discarded + record.lost_seconds + duplicated,
                            previous.idle + record.idle_seconds};
     status.worker_seconds.saved += site.worker_seconds.saved;
     status.worker_seconds.discarded += site.worker_seconds.discarded;

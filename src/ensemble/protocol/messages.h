@@ -265,10 +265,11 @@ struct SiteReport {
   uint64_t duplicate_count = 0;  // Results that the gateways have discarded.
   Duration lost_time{};          // Of executions that ended without a result, since their latest checkpoints.
   Duration idle_time{};
+  Duration overdue_time{};  // What the overdue copies among executed_count would have taken.
   METACOMM_FIELDS(load, claimed_units, queued_units, dequeued_units, returned_units, generation, failed_units,
                   avoided_units, outlasting_units, refused_units, refusal_message, attempts, executed_count,
                   execution_time, failure_time, executions, ended_executions, unit_times, quarantined_workers,
-                  links, duplicate_count, lost_time, idle_time)
+                  links, duplicate_count, lost_time, idle_time, overdue_time)
 };
 
 // From a site that has not heard the master lately, and so sends no reports. Asks for a SiteDirective.

@@ -341,7 +341,7 @@ void SiteDispatcher::CheckWorker(Worker& worker, TimePoint now) {
   if (age <= directive_.unit_time) return;
   // Otherwise a site that is slow or hangs would never have a duration.
   ++session_.pending_report().executed_count;
-  session_.pending_report().execution_time += age + remaining_time;
+  session_.pending_report().overdue_time += age + remaining_time;
 }
 
 TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {

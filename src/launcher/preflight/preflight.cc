@@ -20,6 +20,10 @@ namespace {
 constexpr Duration kConnectionTimeout = 5s;
 // A remote site retains its results this long (LinkProbe), which does not count toward --wait.
 constexpr Duration kLinkMeasurementTime = 5s;
+// The durations of this many units let the master predict the others. A trial awaits them if they take at
+// most its timeout over kPredictionTimeDivisor.
+constexpr uint64_t kPredictionSampleCount = 48;
+constexpr int kPredictionTimeDivisor = 10;
 // Limit the results from which the compression is estimated.
 constexpr size_t kMaxSampleCount = 200, kMaxSampleSize = size_t{16} << 20;
 
@@ -93,6 +97,12 @@ void ReadFirstOutcomes(const Path& directory, bool is_remote, SiteTrial& trial) 
   trial.compression = EstimateCompression(trial.result_type, sample);
 }
 
+bool AwaitsPrediction(const SiteStatus& site, Duration timeout) {
+  return site.saved_count > 0 && site.saved_count < kPredictionSampleCount &&
+         kPredictionSampleCount * site.mean_unit_seconds <
+             static_cast<double>(site.worker_count) * ToSeconds(timeout / kPredictionTimeDivisor);
+}
+
 // Returns nullopt if the user interrupted it.
 std::optional<SiteTrial> RunTrial(RunOptions options, SiteIndex site, Duration timeout) {
   SiteTrial trial{.site = site, .directory = std::make_shared<TemporaryDirectory>()};
@@ -107,11 +117,10 @@ std::optional<SiteTrial> RunTrial(RunOptions options, SiteIndex site, Duration t
     const TimePoint now = GetMonotonicTime();
     trial.status = status;
     trial.problems = FindConnectionProblems(options.config, site, status);
-    if (status.saved_count > 0 || status.failed_count > 0) {
-      if (ResultReader(directory.path()).state().HasOutcome(0)) {
-        const bool is_measured = status.saved_count == 0 || status.sites[site].mean_unit_seconds > 0;
-        deadline = std::min(deadline, trial.problems.empty() && is_measured ? now : now + kConnectionTimeout);
-      }
+    if (status.saved_count + status.failed_count > 0 && !AwaitsPrediction(status.sites[site], timeout) &&
+        ResultReader(directory.path()).state().HasOutcome(0)) {
+      const bool is_measured = status.saved_count == 0 || status.sites[site].mean_unit_seconds > 0;
+      deadline = std::min(deadline, trial.problems.empty() && is_measured ? now : now + kConnectionTimeout);
     }
     return has_stopped = now >= deadline || status.mode == JobMode::kMpi;
   };
@@ -133,6 +142,10 @@ std::optional<SiteTrial> RunTrial(RunOptions options, SiteIndex site, Duration t
   return trial;
 }
 
+std::string FormatSeconds(double seconds) {
+  return seconds < 1e9 ? FormatDuration(FromSeconds(seconds)) : "decades";
+}
+
 std::string FormatTrial(const Config& config, const SiteTrial& trial) {
   std::string text =
       fmt::format("site {}: {}\n", config.sites[trial.site].name, trial.problems.empty() ? "ok" : "FAILED");
@@ -151,6 +164,8 @@ std::string FormatTrial(const Config& config, const SiteTrial& trial) {
   const std::set<std::string> formats = ListFormats(trial);
   text += fmt::format("  one unit: {}, {}\n", FormatDuration(FromSeconds(trial.unit_seconds)),
                       FormatSize(trial.result_size));
+  if (const std::optional<double> seconds = trial.status.sites[trial.site].predicted_unit_seconds)
+    text += fmt::format("  the other units, predicted from their inputs: {}\n", FormatSeconds(*seconds));
   if (!formats.empty()) text += fmt::format("  formats: {}\n", fmt::join(formats, ", "));
   if (const uint64_t count = trial.status.conversion_refusal_count) {
     text += fmt::format(
@@ -216,10 +231,6 @@ double GetLinkBandwidth(const SiteTrial& trial) {
   return 0;
 }
 
-std::string FormatSeconds(double seconds) {
-  return seconds < 1e9 ? FormatDuration(FromSeconds(seconds)) : "decades";
-}
-
 std::string FormatPrecisionAdvice(const CompressionEstimate& estimate, double seconds) {
   std::vector<std::string> steps;
   steps.reserve(estimate.precisions.size());
@@ -242,7 +253,8 @@ std::string FormatProjection(const Config& config, const std::vector<SiteTrial>&
   for (const SiteTrial& trial : trials) {
     if (trial.unit_seconds == 0 || trial.result_size == 0) continue;
     const SiteConfig& site = config.sites[trial.site];
-    const double computation_rate = site.worker_count / trial.unit_seconds;
+    const std::optional<double> predicted_seconds = trial.status.sites[trial.site].predicted_unit_seconds;
+    const double computation_rate = site.worker_count / predicted_seconds.value_or(trial.unit_seconds);
     double rate = computation_rate;
     double rate_with_precisions = computation_rate;
     if (trial.site != config.master_site) {

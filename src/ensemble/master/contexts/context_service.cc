@@ -75,7 +75,7 @@ void ContextService::SendTask(SiteIndex site, const ContextTask& task) {
   const SiteRecord& record = node_.scheduler().sites().at(site);
   SessionId session = record.session.value();
   session.index = kAdmissionSessionIndex;
-  environment_.Send(record.portal, SiteEnvelope{session, false, true, EncodeMessage(task).Join()});
+  environment_.Send(record.gateway_index, SiteEnvelope{session, false, true, EncodeMessage(task).Join()});
 }
 
 void ContextService::RevokeAdmissions() {

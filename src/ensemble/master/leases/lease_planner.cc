@@ -268,10 +268,15 @@ std::optional<double> LeasePlanner::EstimateRemainingSeconds(double work_factor)
   return std::max(work_factor * work_seconds_, drain_seconds_);
 }
 
+std::optional<double> LeasePlanner::PredictUnitSeconds(SiteIndex site) const {
+  if (!predicted_seconds_) return std::nullopt;
+  return *predicted_seconds_ * predictor_.regression().GetSiteFactor(site);
+}
+
 // Estimates the end of the open units, and from that the longest unit that each site should run.
 void LeasePlanner::UpdateOutlook(const std::vector<Candidate>& candidates, const RangeSet& unleased_units,
                                  const RangeSet& unstarted_units, double finish_seconds) {
-  const std::optional<double> mean_seconds = predictor_.EstimateMeanSeconds(unstarted_units);
+  predicted_seconds_ = predictor_.EstimateMeanSeconds(unstarted_units);
   uint64_t absent_count = 0;
   double predicted_rate = 0, rate = 0, min_factor = INFINITY, max_limit = 0;
   drain_seconds_ = 0;
@@ -281,8 +286,8 @@ void LeasePlanner::UpdateOutlook(const std::vector<Candidate>& candidates, const
     if (!std::isfinite(candidate.forecast.GetFirstSaveSeconds())) continue;
     const UnitCosts& costs = candidate.forecast.costs();
     rate += candidate.site->load.usable_count / costs.seconds;
-    predicted_rate += candidate.site->load.usable_count /
-                      (mean_seconds ? *mean_seconds * costs.durations.site_factor : costs.seconds);
+    predicted_rate +=
+        candidate.site->load.usable_count / PredictUnitSeconds(candidate.index).value_or(costs.seconds);
     min_factor = std::min(min_factor, costs.durations.site_factor);
     max_limit = std::max(max_limit, ToSeconds(candidate.site->load.time_limit) / costs.durations.site_factor);
   }
@@ -443,8 +448,8 @@ void LeasePlanner::PlanCopies(std::vector<Candidate>& candidates, RangeSet ineli
   RangeSet leased_units, delayed_units;
   // A short delay may cost one copy for each worker and 0.5% of the work so far, but no further copy of a
   // unit.
-  uint64_t cheap_count = 0;
-  for (const SiteRecord& site : sites_) cheap_count += site.load.worker_count + site.saved_count / 200;
+  uint64_t tolerated_count = 0;
+  for (const SiteRecord& site : sites_) tolerated_count += site.load.worker_count + site.saved_count / 200;
   // No running unit is copied while one that the idle site could run has never started.
   for (const CopyGroup& group : copy_groups_) unstarted_units.Erase(group.units);
   // Prefetched units have not started either, but a site reports only their number.
@@ -467,7 +472,7 @@ void LeasePlanner::PlanCopies(std::vector<Candidate>& candidates, RangeSet ineli
         (!candidate.forecast.IsResponsive() || now < candidate.site->catch_up_time))
       delayed_units.Insert(candidate.site->leases.units());
     for (SiteForecast::CopyEstimate& copy :
-         candidate.forecast.EstimateCopies(cheap_count, first_idle->forecast.costs())) {
+         candidate.forecast.EstimateCopies(tolerated_count, first_idle->forecast.costs())) {
       if (copy.save_seconds > first_idle->forecast.GetFirstSaveSeconds() + allowance &&
           (!copy.is_running || copies_running_units)) {
         late_copies.push_back(std::move(copy));

@@ -41,6 +41,8 @@ class LeasePlanner {
   Duration input_production_time() const { return input_production_time_; }
   // As in Lease. At the master's site, the windows cover the log's sync instead of a link.
   double GetWindowScale(const SiteRecord& site) const { return site.is_remote ? window_scale_ : 1; }
+  // The mean of the units that had not started at the latest plan, if the predictor is usable.
+  std::optional<double> PredictUnitSeconds(SiteIndex site) const;
   // Zero until a unit has ended at `site`.
   Duration GetMeasuredUnitTime(SiteIndex site) const {
     return FromSeconds(site_unit_seconds_[site].GetMean());
@@ -88,7 +90,8 @@ class LeasePlanner {
   double window_scale_ = 1, finish_seconds_ = 0;
   // For the units that have not started, with their predicted durations; and for those that have.
   double work_seconds_ = INFINITY, drain_seconds_ = 0;
-  std::vector<double> max_unit_seconds_;  // As in DurationDirective, by site.
+  std::optional<double> predicted_seconds_;  // The mean of the former, at a site with the factor 1.
+  std::vector<double> max_unit_seconds_;     // As in DurationDirective, by site.
 };
 
 }  // namespace metacomm

@@ -22,7 +22,6 @@ LeaseScheduler::LeaseScheduler(const JobDescription& job, const LogState& log, E
       environment_(environment),
       timings_(timings),
       start_time_(now),
-
       sites_(job.sites.size(), SiteRecord(timings_)),
       predictor_(sites_.size()),
       planner_(sites_, predictor_, timings_, job.keeps_id_order),
@@ -70,27 +69,27 @@ void LeaseScheduler::SetControl(bool is_paused, std::set<std::string> excluded_h
   excluded_hosts_ = std::move(excluded_hosts);
 }
 
-void LeaseScheduler::HandlePortalLost(uint16_t portal) {
+void LeaseScheduler::HandleGatewayLost(uint16_t gateway_index) {
   for (SiteRecord& site : sites_) {
-    if (site.portal == portal) site.session.reset();
+    if (site.gateway_index == gateway_index) site.session.reset();
   }
 }
 
-void LeaseScheduler::HandleSiteMessage(uint16_t portal, const SessionId& session, const Message& message,
-                                       TimePoint now) {
+void LeaseScheduler::HandleSiteMessage(uint16_t gateway_index, const SessionId& session,
+                                       const Message& message, TimePoint now) {
   const SiteIndex index = session.gateway.site;
   if (index >= sites_.size())
     throw Error(ErrorCode::kProtocol, fmt::format("a message names the unknown site {}", index));
   if (const auto* hello = std::get_if<SiteHello>(&message))
-    return HandleHello(index, portal, session, *hello, now);
-  if (session != sites_[index].session || portal != sites_[index].portal)
-    return environment_.SendToSite(portal, session, SessionRejection{});
+    return HandleHello(index, gateway_index, session, *hello, now);
+  if (session != sites_[index].session || gateway_index != sites_[index].gateway_index)
+    return environment_.SendToSite(gateway_index, session, SessionRejection{});
   if (const auto* report = std::get_if<SiteReport>(&message)) return HandleReport(index, *report, now);
   if (!std::holds_alternative<DirectiveRequest>(message)) ThrowUnexpectedMessage(message, "a dispatcher");
   SendDirective(index, now);
 }
 
-void LeaseScheduler::HandleHello(SiteIndex index, uint16_t portal, const SessionId& session,
+void LeaseScheduler::HandleHello(SiteIndex index, uint16_t gateway_index, const SessionId& session,
                                  const SiteHello& hello, TimePoint now) {
   SiteRecord& site = sites_[index];
   const bool is_same_process = site.session && site.session->gateway == session.gateway &&
@@ -102,10 +101,10 @@ void LeaseScheduler::HandleHello(SiteIndex index, uint16_t portal, const Session
   const bool is_superseded =
       is_same_process ? session.index < site.session->index
                       : !wins_election && now - site.contact_time < 2 * timings_.heartbeat_interval;
-  if (is_superseded) return environment_.SendToSite(portal, session, SessionRejection{});
+  if (is_superseded) return environment_.SendToSite(gateway_index, session, SessionRejection{});
 
   site.session = session;
-  site.portal = portal;
+  site.gateway_index = gateway_index;
   site.term = hello.term;
   site.sent_size = site.load.received_size = site.input_request_count = 0;
   site.transfers.clear();
@@ -141,13 +140,14 @@ void LeaseScheduler::HandleReport(SiteIndex index, const SiteReport& report, Tim
   if (site.load.worker_count > 0) site.worker_time = now;
   if (site.saved_count > 2 * uint64_t{site.load.worker_count} &&
       site.load.backlog_delay < timings_.jitter_allowance)
-    site.prompt_time = now;
+    site.empty_backlog_time = now;
   duplicate_count_ += report.duplicate_count;
-  sites_[index].spent_seconds += ToSeconds(report.execution_time + report.lost_time);
-  sites_[index].idle_seconds += ToSeconds(report.idle_time);
+  site.success_seconds += ToSeconds(report.execution_time);
+  site.lost_seconds += ToSeconds(report.lost_time);
+  site.idle_seconds += ToSeconds(report.idle_time);
   if (report.links) site.links = *report.links;
   if (report.quarantined_workers) site.quarantined_workers = *report.quarantined_workers;
-  planner_.RecordExecutions(index, report.executed_count, report.execution_time);
+  planner_.RecordExecutions(index, report.executed_count, report.execution_time + report.overdue_time);
   success_seconds_ += ToSeconds(report.execution_time);
   failure_seconds_ += ToSeconds(report.failure_time);
   success_count_ += static_cast<double>(report.executed_count);
@@ -286,7 +286,7 @@ void LeaseScheduler::HandleInputs(const InputRequest& request, std::vector<Input
 
 void LeaseScheduler::SendTransfer(SiteRecord& site, const Message& message, RangeSet units, uint64_t size) {
   site.transfers.push_back({std::move(units), site.sent_size += size});
-  environment_.SendToSite(site.portal, site.session.value(), message);
+  environment_.SendToSite(site.gateway_index, site.session.value(), message);
 }
 
 void LeaseScheduler::CheckSilence(SiteRecord& site, TimePoint now) {
@@ -360,7 +360,7 @@ void LeaseScheduler::SendDirective(SiteIndex index, TimePoint now) {
                has_side_effects_,
                durations,
                predictor_.ListClasses(std::exchange(site.repredicted_units, {}))};
-  environment_.SendToSite(site.portal, *site.session, directive);
+  environment_.SendToSite(site.gateway_index, *site.session, directive);
   directive.finished_units = directive.recalled_units = {};
   directive.changed_durations = {};
 }

@@ -33,8 +33,8 @@ class LeaseScheduler {
   class Environment {
    public:
     virtual ~Environment() = default;
-    // `portal` is the index of the gateway through which the site's messages arrive.
-    virtual void SendToSite(uint16_t portal, const SessionId& session, const Message& message) = 0;
+    // `gateway_index` is that of the gateway through which the site's messages arrive.
+    virtual void SendToSite(uint16_t gateway_index, const SessionId& session, const Message& message) = 0;
     // Ends in HandleInputs. Requests are answered in order.
     virtual void MakeInputs(InputRequest request) = 0;
     // These append to the log, which changes its state at once. A failure ends in HandleOutcomes.
@@ -53,8 +53,9 @@ class LeaseScheduler {
   void RecordSideEffects() { has_side_effects_ = true; }
   void SetControl(bool is_paused, std::set<std::string> excluded_hosts);
 
-  void HandleSiteMessage(uint16_t portal, const SessionId& session, const Message& message, TimePoint now);
-  void HandlePortalLost(uint16_t portal);
+  void HandleSiteMessage(uint16_t gateway_index, const SessionId& session, const Message& message,
+                         TimePoint now);
+  void HandleGatewayLost(uint16_t gateway_index);
   // `production_time` is how long the inputs took to make.
   void HandleInputs(const InputRequest& request, std::vector<InputBlock> inputs, Duration production_time,
                     TimePoint now);
@@ -78,6 +79,7 @@ class LeaseScheduler {
   // Until each open unit has an outcome, with the workers and links that the sites have now.
   std::optional<double> EstimateRemainingSeconds() const;
   Duration GetUnitTime(SiteIndex site) const { return planner_.GetMeasuredUnitTime(site); }
+  std::optional<double> PredictUnitSeconds(SiteIndex site) const { return planner_.PredictUnitSeconds(site); }
   const std::vector<SiteRecord>& sites() const { return sites_; }
   // Copies and expired leases. SiteRecord::counters has the re-issues by the dispatchers.
   uint64_t reissue_count() const { return reissue_count_; }
@@ -85,7 +87,7 @@ class LeaseScheduler {
   uint64_t duplicate_count() const { return duplicate_count_; }
 
  private:
-  void HandleHello(SiteIndex index, uint16_t portal, const SessionId& session, const SiteHello& hello,
+  void HandleHello(SiteIndex index, uint16_t gateway_index, const SessionId& session, const SiteHello& hello,
                    TimePoint now);
   void HandleReport(SiteIndex index, const SiteReport& report, TimePoint now);
   void ConfirmTransfers(SiteRecord& site, uint64_t delivered_size, TimePoint now);

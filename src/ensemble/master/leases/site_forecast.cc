@@ -116,20 +116,20 @@ uint64_t SiteForecast::CountNeededFor(Duration duration) const {
   return CountSavedWithin(unit_latency + ToSeconds(duration));
 }
 
-std::vector<SiteForecast::CopyEstimate> SiteForecast::EstimateCopies(uint64_t cheap_count,
+std::vector<SiteForecast::CopyEstimate> SiteForecast::EstimateCopies(uint64_t tolerated_count,
                                                                      const UnitCosts& target) const {
   const SiteRecord& site = *site_;
   if (site.contact != SiteContact::kConnected) return {{kInfinity, site.leases.units()}};
   if (!site.session) return {{0, site.leases.units()}};
-  cheap_count += site.load.worker_count;
-  if (silence_seconds_ > 0 && site.leases.units().size() <= cheap_count)
+  tolerated_count += site.load.worker_count;
+  if (silence_seconds_ > 0 && site.leases.units().size() <= tolerated_count)
     return {{silence_seconds_, site.leases.units()}};
   // A queued unit that would be saved sooner elsewhere is recalled instead.
   std::vector<CopyEstimate> copies = {{0, site.leases[LeaseState::kQueued]}};
   const double sending_seconds = result_seconds_ + latency_seconds_;
   RangeSet requested_units = site.leases[LeaseState::kInTransit];
   // A path that has stalled gets as long as a silent site, before many units are computed twice.
-  const bool may_resume = requested_units.size() > cheap_count &&
+  const bool may_resume = requested_units.size() > tolerated_count &&
                           now_ - site.input_path.progress_time() < timings_->silence_timeout;
   for (const SiteRecord::Transfer& transfer : site.transfers) {
     if (may_resume) break;
@@ -141,8 +141,9 @@ std::vector<SiteForecast::CopyEstimate> SiteForecast::EstimateCopies(uint64_t ch
   copies.push_back({0, std::move(requested_units)});
 
   // A path that has become slow gets as long as a silent one, before many results are computed again.
-  const bool may_recover = site.prompt_time && now_ - *site.prompt_time < timings_->silence_timeout &&
-                           site.load.backlog_count > cheap_count;
+  const bool may_recover = site.empty_backlog_time &&
+                           now_ - *site.empty_backlog_time < timings_->silence_timeout &&
+                           site.load.backlog_count > tolerated_count;
   const double backlog_seconds = may_recover ? 0 : ToSeconds(site.load.backlog_delay);
   RangeSet backlog = site.leases[LeaseState::kStarted];
   for (const auto& [id, execution] : site.executions) {

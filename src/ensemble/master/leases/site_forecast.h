@@ -37,9 +37,9 @@ class SiteForecast {
   // Infinite without workers.
   double GetFirstSaveSeconds() const;
   // Covers every unit that the site holds, those with several copies once for each.
-  // A site that holds more than `cheap_count` units besides its running ones gets silence_timeout to recover.
-  // A running unit's estimate is less by what it would take at `target` beyond a mean unit.
-  std::vector<CopyEstimate> EstimateCopies(uint64_t cheap_count, const UnitCosts& target = {}) const;
+  // A site that holds more than `tolerated_count` units besides its running ones gets silence_timeout to
+  // recover. A running unit's estimate is less by what it would take at `target` beyond a mean unit.
+  std::vector<CopyEstimate> EstimateCopies(uint64_t tolerated_count, const UnitCosts& target = {}) const;
   // Until the site has saved the units that it has started.
   double GetDrainSeconds() const { return drain_seconds_; }
   // Negative once the execution has outlasted its prediction.

@@ -42,7 +42,7 @@ struct SiteRecord {
   TimePoint contact_time;
   TimePoint catch_up_time;  // After a silence, reports until then may have been sent before it.
   std::optional<SessionId> session;
-  uint16_t portal = 0;
+  uint16_t gateway_index = 0;
   uint64_t term = 0;
 
   // As reported.
@@ -55,10 +55,11 @@ struct SiteRecord {
   std::map<std::pair<Incarnation, uint64_t>, DispatcherCounters> counters;
   uint32_t max_worker_count = 0;
   TimePoint worker_time;  // When it last had a worker.
-  double spent_seconds = 0,
-         idle_seconds = 0;  // Of its workers under this master; the former in ended executions.
+  // Of its workers under this master: in executions with a result, in those without, and in none.
+  double success_seconds = 0, lost_seconds = 0, idle_seconds = 0;
   uint64_t saved_count = 0;
-  std::optional<TimePoint> prompt_time;  // When it last had no queue of results, although it had sent many.
+  std::optional<TimePoint>
+      empty_backlog_time;  // When it last had no queue of results, although it had sent many.
 
   UnitTable<LeaseState> leases;
   RangeSet refused_units;     // Their inputs or results do not fit this site's ABI.
