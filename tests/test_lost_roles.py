@@ -3,6 +3,7 @@
 import signal
 
 import pytest
+from cluster_services import SlurmCluster
 from harness import wait_until
 from launcher_support import find_processes_named
 from notify_support import get_notify_command, wait_for_event
@@ -24,8 +25,24 @@ def test_spares_replace_both_gateway_hosts(workspace, program, launcher):
     wait_for_end(hosts, ORIGIN)
 
 
+@pytest.mark.parametrize("launcher", ["ssh", "slurm"])
+def test_spares_replace_the_configured_gateway_hosts(workspace, program, launcher):
+    site = {"gateway_hosts": HOSTS[:2]}
+    if launcher == "slurm":
+        SlurmCluster(workspace)
+        site |= {"slurm": {"nodes": 2, "options": ["--time=10"]}}
+    hosts, hold_path = start_held_job(workspace, launcher, program, site=site, replica_hosts=HOSTS[2:])
+    for host in HOSTS[:2]:
+        hosts.kill_host(host)
+    hold_path.unlink()
+    hosts.get_job(ORIGIN).wait_for_exit()
+    hosts.get_job(ORIGIN).verify_results()
+
+
 def test_site_without_gateways_is_stalled_and_notifies(workspace, program):
-    options = {"site": {"gateway_hosts": HOSTS[:1]}, "notify": get_notify_command(workspace)}
+    # A site with public_addresses has no spares.
+    site = {"gateway_hosts": HOSTS[:1], "public_addresses": HOSTS[:1]}
+    options = {"site": site, "notify": get_notify_command(workspace)}
     hosts, hold_path = start_held_job(workspace, "ssh", program, **options)
     hosts.kill_host(HOSTS[0])
     assert "no gateway of site x86 answers" in wait_for_event(workspace, "stalled")["message"]

@@ -2,6 +2,7 @@
 
 import hashlib
 import random
+import re
 import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor
@@ -34,6 +35,15 @@ def run_steering_command(hosts, command, *arguments):
 
 def list_queued_commands(hosts):
     return [path for host in HOSTS[-2:] for path in hosts.get_disk(host).rglob("*.command")]
+
+
+def read_acceptance_id(steering_path):
+    """Decodes log/steering of a job without exclusions or retries (docs/internals/log-format.md)."""
+    # It is a sequence of varints between a header of 12 bytes and a checksum.
+    varints = re.findall(rb"[\x80-\xff]*[\x00-\x7f]", steering_path.read_bytes()[12:-8])
+    numbers = [sum((byte & 0x7F) << 7 * index for index, byte in enumerate(varint)) for varint in varints]
+    command_count = numbers[0]
+    return numbers[command_count + 5]
 
 
 def expect_uncommitted_pause(hosts):
@@ -115,11 +125,22 @@ def test_accepted_changes_outlive_the_master(workspace, program):
     hosts.wait_for_status(
         ORIGIN, lambda status: status["revision"] == 2 and status["takeover"]["is_available"]
     )
+    # A site that is still in a batch queue needs the acceptance from whichever master admits it.
+    paths = [next(hosts.get_disk(host).rglob("replicas/*/steering")) for host in HOSTS[-2:]]
+    wait_until(lambda: all(read_acceptance_id(path) != 0 for path in paths))
     hosts.kill_host(ORIGIN, loses_disk=True)
     hosts.wait_for_takeover_availability(HOSTS[-1], [ORIGIN])
     hold_path.unlink()
     assert hosts.wait_for_status(HOSTS[-1], lambda status: status["exit_status"] == 0)["revision"] == 2
     assert len(hosts.get_job(HOSTS[-1]).export_rows()) == UNIT_COUNT
+
+
+def test_run_is_refused_if_no_holder_has_the_same_program(workspace, program):
+    hold_unit(workspace)
+    script = 'case "$METACOMM_RANK@$METACOMM_HOST" in 0@127.0.0.[2-5]) exec "$@"0;; esac; exec "$@"'
+    hosts = start_job(workspace, ["sh", "-c", script, "sh", *program], replica_hosts=HOSTS[2:])
+    hosts.kill_host(ORIGIN)
+    assert "differs from the job" in hosts.wait_for_exit(HOSTS[-1], expected_statuses=(2,))["message"]
 
 
 def test_status_says_that_the_holders_cannot_read_an_input_file(workspace):

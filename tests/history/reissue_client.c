@@ -15,6 +15,10 @@ static uint64_t DigestValues(const Values* values) {
   return ExtendDigest(1, text.text, strlen(text.text));
 }
 
+/* Each part of an answer names its process, in bits that are far below result_tolerance. */
+static double EncodePid(void) { return 1 + getpid() * DBL_EPSILON; }
+static int DecodePid(double value) { return (int)((value - 1) / DBL_EPSILON); }
+
 static void SendTask(int task, int worker) {
   Values values;
   MakeValues(seed + task, 0, &values);
@@ -31,15 +35,14 @@ static void DistributeTasks(void) {
     SendTask(first_task + sent_count, 1 + sent_count % (rank_count - 1));
   }
   for (int index = 0; index < task_count; ++index) {
-    int64_t head[3];
-    uint64_t tail[2];
+    double head[3], tail[3];
     MPI_Status status;
-    MPI_Recv(head, 3, MPI_INT64_T, MPI_ANY_SOURCE, kResultTag, MPI_COMM_WORLD, &status);
-    MPI_Recv(tail, 2, MPI_UINT64_T, status.MPI_SOURCE, kResultTag, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    MPI_Recv(head, 3, MPI_DOUBLE, MPI_ANY_SOURCE, kResultTag, MPI_COMM_WORLD, &status);
+    MPI_Recv(tail, 3, MPI_DOUBLE, status.MPI_SOURCE, kResultTag, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
     RecordEvent("answer",
-                "\"task\":%" PRId64 ",\"rank\":%d,\"generation\":%" PRId64 ",\"digest\":%" PRIu64
-                ",\"part_pids\":[%" PRId64 ",%" PRIu64 "]",
-                head[0], status.MPI_SOURCE, head[1], tail[0], head[2], tail[1]);
+                "\"task\":%.0f,\"rank\":%d,\"generation\":%.0f,\"digest\":%" PRIu64 ",\"part_pids\":[%d,%d]",
+                head[0], status.MPI_SOURCE, head[1], (uint64_t)tail[0] << 32 | (uint64_t)tail[1],
+                DecodePid(head[2]), DecodePid(tail[2]));
     if (sent_count < task_count) SendTask(first_task + sent_count++, status.MPI_SOURCE);
   }
   for (int worker = 1; worker < rank_count; ++worker)
@@ -55,12 +58,13 @@ static void AnswerTasks(void) {
     if (status.MPI_TAG == kEndTag) return;
     MPI_Recv(&values, 1, values_type, 0, kTaskTag, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
     RecordEvent("execution", "\"task\":%d,\"rank\":%d", task, rank);
-    const int64_t head[] = {task, parameters[kParameterCount - 1], getpid()};
-    const uint64_t tail[] = {DigestValues(&values), getpid()};
+    const uint64_t digest = DigestValues(&values);
+    const double head[] = {task, (double)parameters[kParameterCount - 1], EncodePid()};
+    const double tail[] = {(uint32_t)(digest >> 32), (uint32_t)digest, EncodePid()};
     usleep(MixBits(seed + task) % 40000);
-    MPI_Send(head, 3, MPI_INT64_T, 0, kResultTag, MPI_COMM_WORLD);
+    MPI_Send(head, 3, MPI_DOUBLE, 0, kResultTag, MPI_COMM_WORLD);
     usleep(20000);
-    MPI_Send(tail, 2, MPI_UINT64_T, 0, kResultTag, MPI_COMM_WORLD);
+    MPI_Send(tail, 3, MPI_DOUBLE, 0, kResultTag, MPI_COMM_WORLD);
   }
 }
 

@@ -6,7 +6,7 @@ from harness import wait_until
 from simulated_hosts import HOSTS, SimulatedHosts
 
 from history.record import History, record_event
-from history.scenarios import REISSUE_SETTINGS, REISSUE_TABLE, REISSUE_TIMEOUT
+from history.scenarios import REISSUE_TABLE, REISSUE_TIMEOUT
 
 FAULTS = ["freeze", "reboot", "empty_disk"]
 
@@ -24,7 +24,6 @@ def run_reissue_host_scenario(workspace, client, seed):
         reissue_timeout=f"{REISSUE_TIMEOUT}s",
         max_attempts=100,
         mpi_reissue=REISSUE_TABLE,
-        **REISSUE_SETTINGS,
     )
 
     def get_generation():

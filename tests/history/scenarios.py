@@ -14,8 +14,6 @@ WORKERS_PER_SITE = 3
 REISSUE_TIMEOUT = 3
 MAX_ATTEMPTS = 3
 REISSUE_TABLE = {"task_tags": [1], "result_tags": [2], "task_messages": 2, "result_messages": 2}
-# An answer has the id of its process, so a restarted worker cannot reproduce it.
-REISSUE_SETTINGS = {"result_tolerance": float("inf")}
 
 # The weights of each fault. `delays` lose no state, so they must cost no death and almost no execution.
 DELAYS = {
@@ -169,7 +167,6 @@ def run_reissue_scenario(workspace, client, seed, duration):
         reissue_timeout=f"{REISSUE_TIMEOUT}s",
         max_attempts=100,
         mpi_reissue=table,
-        **REISSUE_SETTINGS,
     )
     injector = FaultInjector(
         workspace,

@@ -21,8 +21,8 @@ MasterExit ClassifyMasterExit(const ProcessState& state, const ProcessRecord* re
     return kOrdinary;
   }
   if (state.final_state == JobState::kError) return kError;
-  return state.final_state == JobState::kRefused || record->GetHeartbeatCount() == 0 ? kFailedStart
-                                                                                     : kOrdinary;
+  if (state.final_state == JobState::kRefused) return kRefusal;
+  return record->GetHeartbeatCount() == 0 ? kFailedStart : kOrdinary;
 }
 
 }  // namespace

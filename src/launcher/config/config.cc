@@ -150,12 +150,6 @@ void ParsePlacement(const ConfigTable& table, SiteConfig& site) {
     table.RejectKey("gateway_hosts", R"(launcher = "manual" needs gateway_hosts, hosts or address)");
   }
   site.gateway_hosts = SelectHosts(candidates, site.gateway_count);
-  // Each of these keys ties the gateways to particular hosts.
-  if (table.Contains("gateway_hosts") || table.Contains("public_addresses") || !site.address.empty()) return;
-  for (size_t index = site.gateway_count;
-       index < site.hosts.size() && site.spare_gateway_hosts.size() < kMaximumSpareGatewayCount; ++index) {
-    site.spare_gateway_hosts.push_back(site.hosts[index]);
-  }
 }
 
 SiteConfig ParseSite(const ConfigTable& table, SiteIndex index) {
@@ -341,6 +335,22 @@ JobDescription ParseSettings(const ConfigTable& root) {
   return job;
 }
 
+// Spares take the other hosts of the site that have fixed addresses, which those of an allocation have not.
+void SelectSpareGatewayHosts(SiteConfig& site, const HostList& replica_hosts) {
+  // Other sites could not dial them.
+  if (!site.public_addresses.empty()) return;
+  HostList candidates = site.hosts;
+  if (site.launcher == LauncherKind::kSlurm)
+    candidates = {site.slurm.submit_host.empty() ? GetHostName() : site.slurm.submit_host};
+  candidates.insert(candidates.end(), replica_hosts.begin(), replica_hosts.end());
+  for (const std::string& host : candidates) {
+    if (site.spare_gateway_hosts.size() == kMaximumSpareGatewayCount) return;
+    if (std::ranges::count(site.gateway_hosts, host) + std::ranges::count(site.spare_gateway_hosts, host) ==
+        0)
+      site.spare_gateway_hosts.push_back(host);
+  }
+}
+
 }  // namespace
 
 Config ParseConfig(std::string_view text, const std::string& file_name) {
@@ -408,6 +418,9 @@ Config ParseConfig(std::string_view text, const std::string& file_name) {
       FindSite(config, root, "master_site", root.GetString("master_site", config.sites.front().name));
   ParseLinks(root, site_tables, config);
   ParseReplicas(root, site_tables[config.master_site], config);
+  for (SiteConfig& site : config.sites)
+    SelectSpareGatewayHosts(site,
+                            &site == &config.sites[config.master_site] ? config.replica_hosts : HostList());
   return config;
 }
 

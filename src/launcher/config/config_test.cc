@@ -129,6 +129,19 @@ TEST(ConfigTest, SlurmSiteUsesOnlyReplicaHostsForReplicasAndMovesAGatewayThere) 
   EXPECT_NE(ParseConfig(text + "address = 'head'", "f").sites[0].gateway_hosts.back(), "r1");
 }
 
+TEST(ConfigTest, SpareGatewaysTakeTheOtherFixedHostsOfTheSite) {
+  const auto list_spares = [](const std::string& top_level, const std::string& site) {
+    return ParseConfig(top_level + FormatSite("a") + site, "f").sites[0].spare_gateway_hosts;
+  };
+  const std::string ssh = "launcher = 'ssh'\nhosts = ['n[1-9]']\n";
+  EXPECT_THAT(list_spares("", ssh), ElementsAre("n3", "n4", "n5"));
+  EXPECT_THAT(list_spares("", ssh + "gateway_hosts = ['head', 'n2']"), ElementsAre("n1", "n3", "n4"));
+  EXPECT_THAT(list_spares("", ssh + "public_addresses = ['nat']"), ElementsAre());
+  const std::string slurm = "launcher = 'slurm'\nslurm.submit_host = 'login'\n";
+  EXPECT_THAT(list_spares("", slurm + "gateway_hosts = ['g1', 'g2']"), ElementsAre("login"));
+  EXPECT_THAT(list_spares("replica_hosts = ['r[1-3]']\n", slurm), ElementsAre("r2", "r3"));
+}
+
 TEST(ConfigTest, TemplateIsValidWithAndWithoutItsCommentedSettings) {
   std::string text = FormatConfigTemplate(4);
   EXPECT_EQ(ParseConfig(text, "f").sites.size(), 1);

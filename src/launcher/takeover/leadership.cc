@@ -24,6 +24,10 @@ bool HasPreVoted(const HolderReport& holder) {
   return holder.has_timed_out && !holder.is_disk_full && holder.phase != HolderPhase::kStopping;
 }
 
+bool MayRunMaster(const HolderReport& holder) {
+  return holder.phase == HolderPhase::kFollowing && !holder.is_disk_full && holder.obstacle.empty();
+}
+
 }  // namespace
 
 Leadership::Leadership(HolderReport identity, size_t holder_count, Duration timeout, TimePoint now)
@@ -98,13 +102,23 @@ void Leadership::SetCommittedEnd(const RunEnd& end) {
   outcome_ = own_.notice->outcome;
 }
 
+bool Leadership::MayBeHostFault(MasterExit exit) const {
+  // Each holder has its own files, so the run is refused once no other holder is left to try.
+  if (exit == MasterExit::kRefusal) {
+    return !own_.was_refused && std::ranges::any_of(peers_, [](const auto& peer) {
+      return MayRunMaster(peer.second.report) && !peer.second.report.was_refused;
+    });
+  }
+  // A replica's host may never be able to start a master, but the origin has done so.
+  if (exit == MasterExit::kFailedStart && own_.index != kOriginHolder) return true;
+  // The cause of an error may be an input that only this host lacks, so the others get one attempt.
+  return exit != MasterExit::kOrdinary && failure_.empty();
+}
+
 bool Leadership::HandleMasterExit(MasterExit exit, MasterFault fault, const std::string& failure) {
   if (own_.phase == HolderPhase::kStopping) return false;
-  // The cause of an error may be an input that only this host lacks, so the others get one chance.
-  // A replica's host may never be able to start a master, but the origin has done so.
-  const bool may_be_host_fault =
-      was_elected_ && exit != MasterExit::kOrdinary &&
-      (failure_.empty() || (exit == MasterExit::kFailedStart && own_.index != kOriginHolder));
+  const bool may_be_host_fault = was_elected_ && MayBeHostFault(exit);
+  own_.was_refused |= exit == MasterExit::kRefusal;
   if (fault == MasterFault::kDiskError || (is_master_ && may_be_host_fault && fault == MasterFault::kNone)) {
     own_.obstacle = failure_ = "the master " + failure;
     failure_expiry_ = clock_.GetTime() + kFailureDuration;
@@ -269,9 +283,7 @@ bool Leadership::IsOutranked() const {
     return std::tuple(~holder.failed_start_count, holder.GetLogEnd(), ~holder.index);
   };
   return std::ranges::any_of(peers_, [&](const auto& peer) {
-    const HolderReport& holder = peer.second.report;
-    return holder.phase == HolderPhase::kFollowing && !holder.is_disk_full && holder.obstacle.empty() &&
-           get_rank(holder) > get_rank(own_);
+    return MayRunMaster(peer.second.report) && get_rank(peer.second.report) > get_rank(own_);
   });
 }
 

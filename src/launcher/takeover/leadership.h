@@ -48,6 +48,7 @@ struct HolderReport {
   Duration idle_time{};
   Duration start_duration{};        // The longest that it knows a master to have taken.
   uint32_t failed_start_count = 0;  // Of its own masters, since it last heard of a commit.
+  bool was_refused = false;         // One of its masters has exited with kRefusal.
   bool has_seen_master = false;     // A master has served in this launch.
   bool has_timed_out = false;       // Its pre-vote: it has heard of no live master for the timeout.
   uint64_t latest_origin_start_time = 0;
@@ -55,8 +56,8 @@ struct HolderReport {
   std::optional<OutcomeNotice> notice;
   METACOMM_FIELDS(index, start_time, session, host, phase, epoch, synced_epoch, synced_position, voter_mask,
                   is_voter, is_disk_full, is_current, file_digests, obstacle, idle_time, start_duration,
-                  failed_start_count, has_seen_master, has_timed_out, latest_origin_start_time, has_launcher,
-                  notice)
+                  failed_start_count, was_refused, has_seen_master, has_timed_out, latest_origin_start_time,
+                  has_launcher, notice)
 
   bool IsMaster() const {
     return phase == HolderPhase::kStartingMaster || phase == HolderPhase::kServingMaster;
@@ -67,7 +68,8 @@ struct HolderReport {
 enum class MasterExit : uint8_t {
   kOrdinary,  // At the end of the run, on request, or by an outside signal.
   kFailedStart,
-  kError,  // It has stopped the run.
+  kError,    // It has stopped the run.
+  kRefusal,  // The program or an input file differs from the job's.
 };
 
 class Leadership {
@@ -124,6 +126,8 @@ class Leadership {
   };
 
   void AcceptNotice(const OutcomeNotice& notice);
+  // Whether the master of another holder might succeed where this holder's has exited.
+  bool MayBeHostFault(MasterExit exit) const;
   void UpdateOwnMaster();
   void FollowMasters();
   void UpdateCurrency(const HolderReport& master);

@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "launcher/takeover/takeover_availability.h"
+
 namespace metacomm {
 namespace {
 
@@ -93,6 +95,28 @@ TEST_F(LeadershipTest, LatestLogWinsAfterTheTimeoutAndTheOriginThenFollows) {
   StartHolder(0);
   RunFor(10 * kTimeout);
   EXPECT_EQ(GetMasters(), Masters{2});
+}
+
+TEST_F(LeadershipTest, RunIsRefusedOnceEveryHolderHasRefusedIt) {
+  RunFor(kTimeout);
+  holders_[0].leadership.reset();
+  for (const HolderIndex index : {1, 2}) {
+    RunFor(3 * kTimeout);
+    ASSERT_EQ(GetMasters(), Masters{index});
+    EXPECT_EQ(
+        holders_[index].leadership->HandleMasterExit(MasterExit::kRefusal, MasterFault::kNone, "differs"),
+        index == 1);
+  }
+}
+
+TEST_F(LeadershipTest, StatusSaysThatTheMasterIsLost) {
+  const JobDescription job{.replicas = std::vector<SocketAddress>(2)};
+  const auto get_reason = [&] { return DescribeTakeover(job, *holders_[1].leadership).reason; };
+  EXPECT_EQ(get_reason(), "no master has opened the log");
+  RunFor(kTimeout);
+  holders_[0].leadership.reset();
+  RunFor(kTimeout / 2);
+  EXPECT_EQ(get_reason(), "the master is lost, and no other host has taken over yet");
 }
 
 TEST_F(LeadershipTest, HolderThatCannotRunTheMasterOnlyVotes) {

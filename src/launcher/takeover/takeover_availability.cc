@@ -18,14 +18,17 @@ HolderRole GetRole(const HolderReport& holder, const HolderReport* master) {
 std::string FindObstacle(const JobDescription& job, const Leadership& leadership,
                          const std::vector<HolderStatus>& holders) {
   const HolderReport* master = leadership.FindMaster();
-  if (master == nullptr || master->phase != HolderPhase::kServingMaster) {
-    std::string reason = "no master has opened the log";
+  if (master == nullptr) {
+    if (!leadership.report().has_seen_master) return "no master has opened the log";
+    std::string reason = "the master is lost, and no other host has taken over yet";
     for (const auto& [index, holder] : leadership.GetHolders()) {
-      if (master == nullptr && holder->has_seen_master && holder->is_voter && !holder->obstacle.empty())
+      if (holder->is_voter && !holder->obstacle.empty())
         reason += fmt::format("; on host {}, {}", holder->host, holder->obstacle);
     }
     return reason;
   }
+  if (master->phase != HolderPhase::kServingMaster)
+    return fmt::format("the master on host {} is starting", master->host);
   if (!leadership.IsLiveMaster(*master)) return "the master does not commit";
   if (std::ranges::all_of(job.sites[job.master_site].gateways, [&](const GatewayDescription& gateway) {
         return gateway.site_address.host == master->host;

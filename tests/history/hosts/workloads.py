@@ -6,7 +6,7 @@ from history.ensemble_checks import check_exact_values, check_single_outcome
 from history.member_scenario import MEMBER_CHECKS, MemberScenario
 from history.record import History
 from history.reissue_checks import check_answers, check_success, check_whole_answers
-from history.scenarios import REISSUE_SETTINGS, REISSUE_TABLE
+from history.scenarios import REISSUE_TABLE
 from history.takeover_scenario import check_no_replacement
 
 UNIT_SECONDS = 0.2
@@ -81,8 +81,7 @@ class ReissueWorkload(Workload):
 
     def __init__(self, scenario):
         super().__init__(scenario)
-        self.settings = {"max_attempts": 100, "mpi_reissue": REISSUE_TABLE} | REISSUE_SETTINGS
-        self.settings["result_tolerance"] = 1e300  # An answer has the id of its process.
+        self.settings = {"max_attempts": 100, "mpi_reissue": REISSUE_TABLE}
 
     def start_job(self, host):
         return self.start_program(
