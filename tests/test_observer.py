@@ -78,9 +78,12 @@ def test_edit_during_a_run_ends_it_and_no_result_has_the_new_version(workspace):
     assert export_column(job, "external") == export_column(job, "revision") == [1] * UNIT_COUNT
 
 
+@pytest.mark.parametrize("flags", [[], ["-fsanitize=address"]], ids=["observed", "unobserved"])
 @pytest.mark.parametrize("output_name", ["summary", "scale"])
-def test_file_that_main_reads_is_compared_unless_the_program_writes_it(workspace, output_name):
-    workspace.run_command("mpicc.metacomm", workspace.write_file("model.c", SETTINGS_SOURCE), "-o", "model")
+def test_file_that_main_reads_is_compared_unless_the_program_writes_it(workspace, output_name, flags):
+    source = workspace.write_file("model.c", SETTINGS_SOURCE)
+    workspace.run_command("mpicc.metacomm", *flags, source, "-o", "model")
+    workspace.write_file("summary", "of an earlier job")
     for scale, expected_status in [(1, 0), (2, 2 if output_name == "summary" else 0)]:
         workspace.write_file("scale", str(scale))
         job = workspace.run_job(
@@ -135,6 +138,7 @@ def test_static_fortran_model_shares_a_log_but_no_edited_input(workspace):
         ("echo {x} > flow.$$; mv flow.$$ flow", "cat flow", True),
         ("echo {x} > flow_{x}; ln -sf flow_{x} flow", "cat flow", True),
         ("mkdir -p {x}; echo {x} > {x}/rain; ln -sfn {x} flow", "cd flow; cat rain", True),
+        ("echo {x} > link_{x}", "cat link_{x}", True),
         ("ln -sf input flow", "cat flow; echo {x}", False),
         ("echo {x} > flow_{x}", "cat flow_{x}", False),
         ("echo {x} > flow", "echo {x}", False),
@@ -147,6 +151,8 @@ def test_static_fortran_model_shares_a_log_but_no_edited_input(workspace):
 )
 def test_members_that_run_in_one_directory(workspace, write, read, is_refused):
     directory = workspace.write_file("model/input", "").parent
+    for index in range(2):
+        (directory / f"link_{index}").symlink_to("flow")
     script = f"cd {directory}; {write}; {format_barrier(directory)}; {read}"
     job = run_table(workspace, format_numbered_table(2), "sh", "-c", script, expected_status=2 * is_refused)
     assert (f"write {directory}/flow and read it back" in job.read_output()) == is_refused
@@ -205,6 +211,22 @@ def test_observe_setting(workspace, is_observed):
     job = run_table(workspace, "x\n1\n", *command, configuration=configuration)
     assert list_column(job, "stdout") == [f"{is_observed}\n"]
     assert bool(list_warnings(job)) != is_observed
+
+
+@pytest.mark.parametrize("is_observed", [True, False])
+def test_named_file_is_an_input_only_of_unobserved_units(workspace, is_observed):
+    configuration = workspace.write_configuration([{"name": "home", "workers": 1}], observe=is_observed)
+    rain, log = workspace.write_file("rain", "1"), workspace.write_file("log", "start")
+    command = ["sh", "-c", f"echo {{x}} >> {log}", f"--rain={rain}"]
+    settings = {"configuration": configuration, "options": ["--append"]}
+    for row_count in (1, 2):
+        run_table(workspace, format_numbered_table(row_count), *command, **settings)
+    rain.write_text("2")
+    for _ in range(2):
+        job = run_table(
+            workspace, format_numbered_table(3), *command, expected_status=0 if is_observed else 2, **settings
+        )
+        assert (f"in: file {rain} (" in job.read_output()) != is_observed
 
 
 def test_mpi_program_is_not_traced(workspace):

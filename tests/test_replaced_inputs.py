@@ -13,13 +13,14 @@ CHANGES = {
     "version_file": (".python-version", "4\n"),
     "earlier_in_path": ("first/tool", "#!/bin/sh\necho 4\n"),
     "removed": ("default", None),
+    "renamed_directory": ("first/tool", None),
 }
 
 
 class Model:
     """Prints 3, or 4 after one of CHANGES."""
 
-    def __init__(self, workspace):
+    def __init__(self, workspace, has_side_effects=False):
         self.workspace = workspace
         directory = workspace.directory
         workspace.write_file("shims/tool", SHIM.format(directory=directory), 0o755)
@@ -28,7 +29,8 @@ class Model:
             "environment": {"PATH": f"{directory}/first:{directory}/shims:{workspace.environment['PATH']}"},
             "configuration": workspace.write_file("sites.toml", '[[site]]\nname = "local"\nworkers = 1\n'),
         }
-        self.command = ["sh", "-c", "tool"]
+        self.command = ["sh", "-c", "tool" + f"; echo > {directory}/output_{{x}}" * has_side_effects]
+        workspace.write_file("unused/tool", CHANGES["earlier_in_path"][1], 0o755)
 
     def restore_files(self):
         self.workspace.write_file("default", "3\n")
@@ -38,6 +40,9 @@ class Model:
     def apply_change(self, change):
         """Returns the difference that a refusal names."""
         name, contents = CHANGES[change]
+        if change == "renamed_directory":
+            (self.workspace.directory / "unused").rename(self.workspace.directory / "first")
+            return f"the new file {name}"
         if contents is None:
             (self.workspace.directory / name).unlink()
             return f"the removed file {name}"
@@ -55,9 +60,10 @@ class Model:
         )
 
 
+@pytest.mark.parametrize("has_side_effects", [False, True])
 @pytest.mark.parametrize("change", CHANGES)
-def test_resume_that_finds_another_file_is_refused_until_it_is_restored(workspace, change):
-    model = Model(workspace)
+def test_resume_that_finds_another_file_is_refused_until_it_is_restored(workspace, change, has_side_effects):
+    model = Model(workspace, has_side_effects)
     model.run_rows(2)
     difference = model.apply_change(change)
     assert difference in model.run_rows(4, expected_status=2).read_output()
@@ -66,10 +72,11 @@ def test_resume_that_finds_another_file_is_refused_until_it_is_restored(workspac
     assert list_column(model.run_rows(4), "stdout") == ["3\n"] * 4
 
 
+@pytest.mark.parametrize("has_side_effects", [False, True])
 @pytest.mark.parametrize("options", [[], ["--accept-changes"]], ids=["plain", "earlier_acceptance"])
 @pytest.mark.parametrize("change", ["version_file", "removed"])
-def test_run_that_finds_another_file_ends(workspace, change, options):
-    model = Model(workspace)
+def test_run_that_finds_another_file_ends(workspace, change, options, has_side_effects):
+    model = Model(workspace, has_side_effects)
     hold = workspace.write_file("hold", "")
     job = start_table(workspace, format_numbered_table(4), *model.command, options=options, **model.settings)
     job.wait_for_saved_count(2)
@@ -81,8 +88,9 @@ def test_run_that_finds_another_file_ends(workspace, change, options):
     assert list_column(model.run_rows(4), "stdout") == ["3\n"] * 4
 
 
-def test_accepted_new_file_begins_a_revision(workspace):
-    model = Model(workspace)
+@pytest.mark.parametrize("has_side_effects", [False, True])
+def test_accepted_new_file_begins_a_revision(workspace, has_side_effects):
+    model = Model(workspace, has_side_effects)
     model.run_rows(2)
     model.apply_change("version_file")
     job = model.run_rows(4, "--accept-changes")
@@ -103,3 +111,27 @@ def test_own_files_of_units_cost_one_execution_only_if_they_are_new(workspace):
         workspace.write_file(f"rain/{index}", str(index + 1))
     assert list_column(model.run_rows(8), "stdout") == [str(index + 1) for index in range(8)]
     assert len((directory / "executions").read_text().split()) == 8 + 1
+
+
+def test_units_with_side_effects_may_read_new_files_of_their_own(workspace):
+    model = Model(workspace)
+    model.command = ["sh", "-c", f"cd {workspace.directory}; cat default rain/{{x}} | tee output_{{x}}"]
+    for row_count in (1, 2, 4):
+        for index in range(row_count // 2, row_count):
+            workspace.write_file(f"rain/{index}", str(index))
+        job = model.run_rows(row_count)
+        (workspace.directory / f"rain/{row_count - 1}").unlink()
+    assert list_column(job, "stdout") == [f"3\n{index}" for index in range(4)]
+
+
+def test_directory_that_a_link_selects_is_compared(workspace):
+    model = Model(workspace, has_side_effects=True)
+    model.command[2] = model.command[2].replace("tool", f"cd -P {workspace.directory}/current; cat rain")
+    for version in "34":
+        workspace.write_file(f"{version}/rain", version)
+    link = workspace.directory / "current"
+    link.symlink_to("3")
+    model.run_rows(2)
+    link.unlink()
+    link.symlink_to("4")
+    assert "the new file 4/rain" in model.run_rows(4, expected_status=2).read_output()

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -17,6 +16,7 @@
 #include "base/error.h"
 #include "base/files/pinned_directory.h"
 #include "base/files/process_lock.h"
+#include "base/files/range_lock.h"
 #include "base/system/file_descriptor.h"
 #include "base/system/large_buffer.h"
 
@@ -97,13 +97,9 @@ class PosixFile : public File {
   }
 
   bool TryLock() override {
-    constexpr int kSetDescriptionLock = 37;  // F_OFD_SETLK, from Linux 3.15.
-    struct flock lock = {.l_type = F_WRLCK, .l_whence = SEEK_SET};
-    if (fcntl(descriptor_.get(), kSetDescriptionLock, &lock) == 0) return true;
-    if (errno == EINVAL && flock(descriptor_.get(), LOCK_EX | LOCK_NB) == 0) return true;
-    if (errno == ENOSYS || errno == ENOLCK || errno == EOPNOTSUPP) return true;
-    if (errno != EAGAIN && errno != EACCES) ThrowSystemError("lock " + path_);
-    return false;
+    const int error_number = TryLockRange(descriptor_.get(), 0, 0);
+    if (error_number != 0 && error_number != EAGAIN) ThrowSystemError("lock " + path_);
+    return error_number == 0;
   }
 
  private:

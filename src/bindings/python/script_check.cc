@@ -23,7 +23,7 @@ bool AreUnitsRepeatable(const std::string& output_directory, const LogState& sta
   InputFileMonitor files({});
   inputs.Refresh(state);
   inputs.ForEachRecord(std::bind_front(&InputFileMonitor::ApplyRecord, &files));
-  return GetUnrepeatableReason(files).empty();
+  return files.GetUnrepeatableReason().empty();
 }
 
 std::optional<ValueSample> ExecuteRow(mc_python_execute_function execute, ByteView row,

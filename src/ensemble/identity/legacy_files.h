@@ -1,4 +1,4 @@
-// Release 0.2.0 observed no reads. Its master's fingerprint has digests of the files that the command names.
+// Release 0.2.0 observed no reads. Its master's fingerprint has digests of a table's installed code.
 #pragma once
 
 #include <filesystem>
@@ -7,11 +7,6 @@
 #include "ensemble/identity/fingerprint.h"
 
 namespace metacomm {
-
-// Returns the components that 0.2.0 would compute now for the argument files in its record in
-// `output_directory`, except for the files that its job has written. Is empty if there is no such record.
-Fingerprint DigestLegacyArgumentFiles(const std::filesystem::path& output_directory,
-                                      const std::filesystem::path& working_directory);
 
 // The installed programs, libraries and modules that 0.2.0 has listed in a table run's table.bin. Each
 // `metacomm run` digests them for the master. Both maps are by component name.

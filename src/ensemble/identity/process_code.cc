@@ -26,22 +26,6 @@ Duration ReadClock(clockid_t clock) {
   return ConvertTime(time);
 }
 
-// Whether the file was written while this process was running. A time in the future is a file server's clock.
-bool WasWrittenSinceStart(const fs::path& path) {
-  constexpr int kFieldsBeforeStartTime = 19;  // After the command name (proc_pid_stat(5)).
-  std::string line;
-  std::getline(std::ifstream("/proc/self/stat"), line);
-  std::istringstream fields(line.substr(line.rfind(')') + 1));
-  for (int index = 0; index < kFieldsBeforeStartTime; ++index) fields >> line;
-  int64_t start_ticks = 0;
-  struct stat status{};
-  if (!(fields >> start_ticks) || start_ticks == 0 || stat(path.c_str(), &status) != 0) return false;
-  const Duration process_age =
-      ReadClock(CLOCK_BOOTTIME) - Duration(1s) / sysconf(_SC_CLK_TCK) * (start_ticks + 1);
-  const Duration file_age = ReadClock(CLOCK_REALTIME) - ConvertTime(status.st_mtim);
-  return file_age >= 0s && file_age < process_age;
-}
-
 uint64_t GetLibraryLoadCount() {
   uint64_t count = 0;
   dl_iterate_phdr(
@@ -89,6 +73,21 @@ bool IsMappedFileDeleted(const fs::path& path) {
 }
 
 }  // namespace
+
+bool WasWrittenSinceStart(const fs::path& path) {
+  constexpr int kFieldsBeforeStartTime = 19;  // After the command name (proc_pid_stat(5)).
+  std::string line;
+  std::getline(std::ifstream("/proc/self/stat"), line);
+  std::istringstream fields(line.substr(line.rfind(')') + 1));
+  for (int index = 0; index < kFieldsBeforeStartTime; ++index) fields >> line;
+  int64_t start_ticks = 0;
+  struct stat status{};
+  if (!(fields >> start_ticks) || start_ticks == 0 || stat(path.c_str(), &status) != 0) return false;
+  const Duration process_age =
+      ReadClock(CLOCK_BOOTTIME) - Duration(1s) / sysconf(_SC_CLK_TCK) * (start_ticks + 1);
+  const Duration file_age = ReadClock(CLOCK_REALTIME) - ConvertTime(status.st_mtim);
+  return file_age >= 0s && file_age < process_age;
+}
 
 std::vector<std::string> ReadCommandLine() {
   std::ifstream file("/proc/self/cmdline");

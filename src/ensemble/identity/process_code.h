@@ -35,6 +35,9 @@ class ProcessCode {
   uint64_t library_load_count_ = 0;
 };
 
+// Whether the file was written while this process was running. A time in the future is a file server's clock.
+bool WasWrittenSinceStart(const std::filesystem::path& path);
+
 // Returns the arguments of this process, from argv[0]. Throws kSystem.
 std::vector<std::string> ReadCommandLine();
 

@@ -37,6 +37,8 @@ ExperimentGuard::ExperimentGuard(const ProcessContext& context, const EnsembleDe
   }
   const LogState& state = log.state();
   std::vector<std::string> differences = revisions_.ListMasterDifferences(fingerprint);
+  std::ranges::move(files_.CompareArgumentFiles(fingerprint, differences.empty()),
+                    std::back_inserter(differences));
   // The user may have corrected the files of a site whose results are disputed, and retried those.
   if (!AssessCompleteness(state).disputed_units.empty()) ApplyRetries();
   // No unit may read these files again. Later masters of this launch leave that to the units.
@@ -59,7 +61,9 @@ ExperimentGuard::ExperimentGuard(const ProcessContext& context, const EnsembleDe
   if (ensemble.plan_next_round && state.addition_position == 0)
     log.AppendAddition({AdditionKind::kIndependent, job.unit_count, job.unit_count});
   revisions_.RecordMaster(fingerprint);
-  CheckMasterFiles(Observer::GetInstance().TakeLoggedFiles());
+  // The files that these checks have read are no inputs.
+  Observer::GetInstance().TakeReport();
+  CheckMasterFiles({});
   code.PinFiles(state.generations.GetRevision());
 }
 
@@ -118,7 +122,7 @@ void ExperimentGuard::ResolveSavedResults() {
   }
 }
 
-void ExperimentGuard::Start(MasterNode& node, MasterEnvironment& environment, EventLoop& loop,
+void ExperimentGuard::Start(MasterNode& node, MasterEnvironment& environment, EventScheduler& loop,
                             TimePoint now) {
   contexts_.emplace(context_, log_, node, environment, loop, files_.monitor(),
                     std::bind_front(&ExperimentGuard::RunWhenDurable, this), now);
@@ -126,7 +130,8 @@ void ExperimentGuard::Start(MasterNode& node, MasterEnvironment& environment, Ev
   environment_ = &environment;
   if (!files_.removed_path().empty() && !AssessCompleteness(log_.state()).missing_units.empty())
     contexts_->checker().HandleChangedPath(context_.job.master_site,
-                                           {"the removed file " + files_.removed_path()});
+                                           {"the removed file " + files_.removed_path(), true});
+  files_.WatchArgumentFiles(loop);
   if (!ensemble_.make_unit_source) earlier_inputs_ = log_.state().inputs;
   if (files_.monitor().has_side_effects()) node.scheduler().RecordSideEffects();
   // This master records inputs before its audit has ended.
@@ -189,15 +194,14 @@ void ExperimentGuard::CheckBatchFiles(const ResultBatch& batch) {
       log_.state().contexts.IsStale(batch.context_id, batch.generation))
     return;
   // A new revision makes the batch stale.
-  const InputFileGuard::Comparison comparison = files_.AddBatchFiles(batch);
-  if (!comparison.differences.empty()) HandleChangedFiles(comparison);
-  if (const std::optional<ObservedFile>& file = comparison.changed_path; file && contexts_) {
-    contexts_->checker().HandleChangedPath(
-        batch.site, {(file->is_input() ? "the new file " : "the removed file ") + file->path,
-                     file->is_input() && files_.monitor().IsBeforeAcceptance(*file)});
-  }
-  if (contexts_ && files_.monitor().HasChangedListing(context_.job.sites.at(batch.site).name))
-    contexts_->checker().HandleChangedListing(batch.site);
+  ContextChecker& checker = contexts().checker();
+  const auto* context = log_.state().contexts.FindContext(batch.context_id);
+  const InputFileGuard::Comparison comparison = files_.AddBatchFiles(
+      batch, {.can_repeat_unit = checker.CanRepeatUnit(batch.site),
+              .is_new = context != nullptr && context->record.is_resume && !context->record.IsTrusted()});
+  if (!comparison.differences.empty()) return HandleChangedFiles(comparison);
+  if (comparison.path_change) checker.HandleChangedPath(batch.site, *comparison.path_change);
+  if (comparison.has_changed_listing) checker.HandleChangedListing(batch.site);
 }
 
 void ExperimentGuard::CheckMasterFiles(const std::vector<ObservedFile>& files) {

@@ -35,7 +35,7 @@ class ExperimentGuard {
   // Discards the results that this launch must not keep. Call it after the first ApplyRetries.
   void ResolveSavedResults();
   // From now on, the program may have handled outcomes.
-  void Start(MasterNode& node, MasterEnvironment& environment, EventLoop& loop, TimePoint now);
+  void Start(MasterNode& node, MasterEnvironment& environment, EventScheduler& loop, TimePoint now);
   ContextService& contexts() { return contexts_.value(); }
 
   // ---- On the progress thread. ----

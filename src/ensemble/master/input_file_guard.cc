@@ -4,12 +4,18 @@
 
 #include <cstring>
 
+#include "base/text.h"
 #include "ensemble/identity/legacy_files.h"
 #include "ensemble/master/contexts/failed_contexts.h"
 #include "ensemble/master/run_stopped.h"
 #include "ensemble/observer/observer.h"
 
 namespace metacomm {
+namespace {
+
+constexpr Duration kPollInterval = 200ms;
+
+}  // namespace
 
 InputFileGuard::InputFileGuard(const ProcessContext& context, const EnsembleDefinition& ensemble,
                                ResultLog& log, uint64_t acceptance_id)
@@ -21,29 +27,86 @@ InputFileGuard::InputFileGuard(const ProcessContext& context, const EnsembleDefi
                      LoggedInputs::Host{context.host, Observer::GetInstance().working_directory(),
                                         GetFileTableDirectory(context.data_directory, true)}),
       monitor_({acceptance_id, ensemble.allows_file_changes_between_rounds,
-                std::chrono::system_clock::now().time_since_epoch()}) {
-  logged_inputs_->Refresh(log.state());
+                std::chrono::system_clock::now().time_since_epoch()}),
+      initial_files_(Observer::GetInstance().TakeLoggedFiles()) {
+  const LogState& state = log.state();
+  logged_inputs_->Refresh(state, acceptance_id != 0 ? 1 : 0);
   logged_inputs_->ForEachRecord(std::bind_front(&InputFileMonitor::ApplyRecord, &monitor_));
+  monitor_.SetRevision(state.generations.GetRevision());
+  if (const std::string& reason = Observer::GetInstance().inactive_reason(); !reason.empty())
+    initial_files_.push_back({ObservedFile::Kind::kUnobserved, reason});
+}
+
+const Fingerprint& InputFileGuard::GetStoredFingerprint(const std::string& site) const {
+  static const Fingerprint kNone;
+  const LogState& state = log_.state();
+  const auto record = state.fingerprints.find(site);
+  const bool is_current =
+      record != state.fingerprints.end() && record->second.revision == state.generations.GetRevision();
+  return is_current ? record->second.components : kNone;
+}
+
+std::vector<std::string> InputFileGuard::CompareArgumentFiles(Fingerprint& fingerprint,
+                                                              bool is_same_program) {
+  CommandArguments command{ensemble_.member_arguments, Observer::GetInstance().working_directory(), true};
+  if (const auto arguments = fingerprint.find(kArgumentsComponent); arguments != fingerprint.end()) {
+    for (const std::string_view word : SplitText(arguments->second, '\0'))
+      command.arguments.emplace_back(word);
+    command.are_staged = false;
+  }
+  const Fingerprint stored = is_same_program ? GetStoredFingerprint("") : Fingerprint();
+  argument_files_ = RecordArgumentFiles(context_.output_directory, command, stored);
+  Fingerprint digests;
+  for (const auto& [argument, file] : argument_files_) {
+    fingerprint[GetComponentName(argument)] = file.digest;
+    if (file.digest != kModifiedFileValue) digests[GetComponentName(argument)] = file.digest;
+  }
+  return monitor_.unobserved_sites().empty() && !IsLegacyLog() ? std::vector<std::string>()
+                                                               : ListDifferences(stored, digests);
+}
+
+bool InputFileGuard::IsLegacyLog() const {
+  return log_.state().observation_position == 0 && !log_.state().saved_units.empty();
+}
+
+void InputFileGuard::WatchArgumentFiles(EventScheduler& loop) {
+  if (argument_files_.empty()) return;
+  polling_thread_.emplace();
+  loop.StartPeriodicTimer(kPollInterval, [this, &loop] {
+    if (is_polling_.exchange(true)) return;
+    polling_thread_->Submit([this, &loop] {
+      for (const auto& [argument, file] : argument_files_) {
+        if (file.digest != kModifiedFileValue && file.IsModified())
+          loop.Post([this, &argument = argument] { RecordModifiedFile(argument); });
+      }
+      is_polling_ = false;
+    });
+  });
+}
+
+void InputFileGuard::RecordModifiedFile(const std::string& argument) {
+  modified_arguments_.insert(argument);
+  FingerprintRecord record = log_.state().fingerprints.at("");
+  if (std::exchange(record.components[GetComponentName(argument)], kModifiedFileValue) != kModifiedFileValue)
+    log_.AppendFingerprint(record);
 }
 
 std::optional<std::string> InputFileGuard::CompareStagedFile(const LoggedObservation& record,
                                                              const ObservedFile& file) const {
   if (file.kind != ObservedFile::Kind::kStaged || !ensemble_.find_staged_digest) return std::nullopt;
-  const std::optional<uint64_t> digest = ensemble_.find_staged_digest(file.path, record.is_master_site);
-  return digest && digest != file.digest ? std::optional(DescribeChangedFile(file, *digest, file.digest))
-                                         : std::nullopt;
+  if (const std::optional<uint64_t> digest = ensemble_.find_staged_digest(file.path, record.is_master_site)) {
+    if (digest == file.digest) return std::nullopt;
+    return DescribeChangedFile(file, *digest, file.digest);
+  }
+  // Release 0.2.0 has stored the digests of another site's files in the fingerprint of its workers.
+  const std::string digest = fmt::format("{:016x}", file.digest);
+  const std::vector<std::string> differences = ListDifferences(
+      GetStoredFingerprint(record.site), {{file.path, digest}, {kSiteProgramPrefix + file.path, digest}});
+  return differences.empty() ? std::nullopt : std::optional(differences.front());
 }
 
 std::vector<std::string> InputFileGuard::ListChangedLegacyFiles() const {
-  const LogState& state = log_.state();
-  const auto master = state.fingerprints.find("");
-  if (master == state.fingerprints.end() || master->second.revision != state.generations.GetRevision())
-    return {};
-  const Fingerprint& stored = master->second.components;
-  if (!ensemble_.find_staged_digest) {
-    return ListDifferences(stored, DigestLegacyArgumentFiles(context_.output_directory,
-                                                             Observer::GetInstance().working_directory()));
-  }
+  const Fingerprint& stored = GetStoredFingerprint("");
   Fingerprint current = ReadLegacyCode(context_.output_directory).digests;
   for (const auto& [component, value] : stored) {
     const std::string name =
@@ -57,17 +120,21 @@ std::vector<std::string> InputFileGuard::ListChangedLegacyFiles() const {
 std::vector<std::string> InputFileGuard::ListChangedFiles(std::filesystem::file_time_type start_time) {
   std::set<std::string> differences;
   LoggedInputs& inputs = logged_inputs_.value();
-  if (!inputs.has_observed_result())
+  if (!inputs.has_observed_result() && ensemble_.find_staged_digest)
     std::ranges::move(ListChangedLegacyFiles(), std::inserter(differences, differences.end()));
   inputs.ForEachRecord([&](const LoggedObservation& record) {
-    if (IsSiteRetried(log_.state().contexts, record.site)) return;
+    if (record.revision != log_.state().generations.GetRevision() ||
+        IsSiteRetried(log_.state().contexts, record.site))
+      return;
     for (const ObservedFile& file : record.files) {
       if (differences.size() == kMaxListedDifferenceCount) return;
       if (ensemble_.allows_file_changes_between_rounds && file.kind != ObservedFile::Kind::kModule) continue;
       if (const std::optional<std::string> difference = CompareStagedFile(record, file))
         differences.insert(*difference);
-      if (removed_path_.empty() && !record.site.empty() && inputs.IsRemoved(record, file))
-        removed_path_ = file.path;
+      if (!record.site.empty() && inputs.IsRemoved(record, file)) {
+        if (removed_path_.empty()) removed_path_ = file.path;
+        monitor_.RecordRemoval(record.site, file.path);
+      }
       const std::optional<ObservedFile> current = inputs.FindChangedFile(record, file);
       if (!current) continue;
       differences.insert(DescribeChangedFile(file, current->digest, file.digest));
@@ -81,13 +148,16 @@ std::vector<std::string> InputFileGuard::ListChangedFiles(std::filesystem::file_
   return {differences.begin(), differences.end()};
 }
 
-InputFileGuard::Comparison InputFileGuard::AddRecord(LoggedObservation record) {
+InputFileGuard::Comparison InputFileGuard::AddRecord(LoggedObservation record,
+                                                     InputFileMonitor::BatchContext context) {
   logged_inputs_.reset();
   const LogState& state = log_.state();
   record.revision = state.generations.GetRevision();
-  if (initial_files_ && std::exchange(initial_files_revision_, record.revision) != record.revision) {
-    Comparison comparison =
-        AddRecord({.host = context_.host, .is_master_site = true, .files = *initial_files_});
+  if (std::exchange(initial_files_revision_, record.revision) != record.revision) {
+    std::vector<ObservedFile> files = initial_files_;
+    if (IsLegacyLog() && !state.generations.SelectUnitsOfRevision(state.saved_units, record.revision).empty())
+      files.push_back({ObservedFile::Kind::kUnobserved, "an earlier release has computed them"});
+    Comparison comparison = AddMasterFiles(std::move(files));
     if (!comparison.differences.empty()) return comparison;
   }
   record.acceptance_id = acceptance_id_;
@@ -98,25 +168,28 @@ InputFileGuard::Comparison InputFileGuard::AddRecord(LoggedObservation record) {
     if (const std::optional<std::string> difference = CompareStagedFile(record, file))
       return {{*difference}, acceptance_id_ != 0};
   }
-  Comparison comparison = monitor_.AddRecord(record);
+  Comparison comparison = monitor_.AddRecord(record, context);
   if (comparison.differences.size() > kMaxListedDifferenceCount)
     comparison.differences.resize(kMaxListedDifferenceCount);
-  if (comparison.differences.empty() && (!record.files.empty() || record.forgets_site))
+  // The first record tells this log from one of release 0.2.0.
+  if (comparison.differences.empty() &&
+      (!record.files.empty() || record.forgets_site || state.observation_position == 0))
     log_.AppendObservation(Serialize(record));
   return comparison;
 }
 
 InputFileGuard::Comparison InputFileGuard::AddMasterFiles(std::vector<ObservedFile> files) {
-  if (!initial_files_) initial_files_ = std::exchange(files, {});
   return AddRecord({.host = context_.host, .is_master_site = true, .files = std::move(files)});
 }
 
-InputFileGuard::Comparison InputFileGuard::AddBatchFiles(const ResultBatch& batch) {
+InputFileGuard::Comparison InputFileGuard::AddBatchFiles(const ResultBatch& batch,
+                                                         InputFileMonitor::BatchContext context) {
   return AddRecord({.site = context_.job.sites.at(batch.site).name,
                     .host = batch.host,
                     .is_master_site = batch.site == context_.job.master_site,
                     .first_unit = batch.units.front(),
-                    .files = Deserialize<std::vector<ObservedFile>>(batch.observation)});
+                    .files = Deserialize<std::vector<ObservedFile>>(batch.observation)},
+                   context);
 }
 
 void InputFileGuard::ForgetSite(const std::string& site) { AddRecord({.site = site, .forgets_site = true}); }
@@ -124,10 +197,17 @@ void InputFileGuard::ForgetSite(const std::string& site) { AddRecord({.site = si
 std::vector<std::string> InputFileGuard::ListWarnings() const {
   std::vector<std::string> warnings;
   for (const auto& [site, reason] : monitor_.unobserved_sites()) {
-    warnings.push_back(
-        fmt::format("units of site {} are not observed, because {}; a changed input or a file that units "
-                    "share is not noticed",
-                    site, reason));
+    if (site.empty()) continue;
+    warnings.push_back(fmt::format(
+        "units of site {} are not observed, because {}; only the files that the command names are compared",
+        site, reason));
+  }
+  if (warnings.empty()) return warnings;
+  for (const std::string& argument : modified_arguments_) {
+    warnings.push_back(fmt::format(
+        "{} has changed while the job was running, and is no longer compared. If you edited it, the "
+        "results may mix both versions: use another --output, or `metacomm retry --units`",
+        argument));
   }
   return warnings;
 }

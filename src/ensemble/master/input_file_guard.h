@@ -3,7 +3,10 @@
 
 #include <filesystem>
 
+#include "base/event_scheduler.h"
+#include "base/system/task_thread.h"
 #include "ensemble/ensemble.h"
+#include "ensemble/identity/argument_files.h"
 #include "ensemble/observer/input_file_monitor.h"
 #include "result_log/replication/result_log.h"
 
@@ -13,9 +16,15 @@ class InputFileGuard {
  public:
   using Comparison = InputFileMonitor::Comparison;
 
-  // Reads the files that `log` has.
+  // Reads the files that `log` has, and takes those that the program has read so far.
   InputFileGuard(const ProcessContext& context, const EnsembleDefinition& ensemble, ResultLog& log,
                  uint64_t acceptance_id);
+
+  // Adds the files that the command names to the master's `fingerprint`. If they stand for the inputs of
+  // unobserved units, it describes those that differ from the log.
+  std::vector<std::string> CompareArgumentFiles(Fingerprint& fingerprint, bool is_same_program);
+  // From now on, logs those that are modified. `loop` must outlive this object.
+  void WatchArgumentFiles(EventScheduler& loop);
 
   // Reads the logged files as this host has them now, and describes the first few that differ.
   // Throws RunStopped if one was modified after `start_time`, since no option accepts that.
@@ -24,12 +33,12 @@ class InputFileGuard {
   const std::string& removed_path() const { return removed_path_; }
   // Unless they find differences, these append the files that the log lacks.
   Comparison AddMasterFiles(std::vector<ObservedFile> files);
-  Comparison AddBatchFiles(const ResultBatch& batch);
+  Comparison AddBatchFiles(const ResultBatch& batch, InputFileMonitor::BatchContext context);
   // The site's files may change without a new revision, since none of its results is kept.
   void ForgetSite(const std::string& site);
 
   const InputFileMonitor& monitor() const { return monitor_; }
-  // One for each site whose units are not all observed.
+  // Of the sites whose units are not all observed, and of the files that those may have read.
   std::vector<std::string> ListWarnings() const;
 
  private:
@@ -37,7 +46,12 @@ class InputFileGuard {
   std::vector<std::string> ListChangedLegacyFiles() const;
   std::optional<std::string> CompareStagedFile(const LoggedObservation& record,
                                                const ObservedFile& file) const;
-  Comparison AddRecord(LoggedObservation record);
+  Comparison AddRecord(LoggedObservation record, InputFileMonitor::BatchContext context = {});
+  // Returns an empty fingerprint if the current revision has none. The master's has the empty name.
+  const Fingerprint& GetStoredFingerprint(const std::string& site) const;
+  // Whether an earlier release has computed all saved results.
+  bool IsLegacyLog() const;
+  void RecordModifiedFile(const std::string& argument);
 
   const ProcessContext& context_;
   const EnsembleDefinition& ensemble_;
@@ -47,8 +61,12 @@ class InputFileGuard {
   InputFileMonitor monitor_;
   std::string removed_path_;
   // What the program read before its ensemble. It belongs to every revision that this master begins.
-  std::optional<std::vector<ObservedFile>> initial_files_;
+  std::vector<ObservedFile> initial_files_;
   uint32_t initial_files_revision_ = 0;
+  ArgumentFiles argument_files_;
+  std::set<std::string> modified_arguments_;  // While this master ran.
+  std::atomic<bool> is_polling_ = false;
+  std::optional<TaskThread> polling_thread_;  // A file server may hang.
 };
 
 }  // namespace metacomm

@@ -20,6 +20,7 @@ using Type = FileState::Type;
 constexpr size_t kMaxRememberedPathCount = 50'000;
 // Each may cost a lookup at the end of an attempt.
 constexpr size_t kMaxPreviousInputCount = 1000;
+constexpr size_t kMaxEnteredLinkCount = 100;  // Each costs a comparison for each input.
 // A lock file holds at most a process id and a host name. HDF5 locks the data files that it writes.
 constexpr uint64_t kMaxLockFileSize = 256;
 constexpr int kMaxFollowedLinkCount = 40;  // As in path_resolution(7).
@@ -108,6 +109,7 @@ std::vector<std::string> FileRules::ListOwnLinks(const std::string& path) {
 }
 
 std::optional<std::string> FileRules::OpenFile(const std::string& path, int flags) {
+  if ((flags & (O_PATH | O_DIRECTORY)) != 0 && (flags & O_NOFOLLOW) == 0) EnterDirectory(path);
   // O_TMPFILE includes O_DIRECTORY.
   if ((flags & O_PATH) != 0 || ((flags & O_DIRECTORY) != 0 && (flags & O_ACCMODE) != O_RDONLY))
     return std::nullopt;
@@ -143,6 +145,17 @@ std::optional<std::string> FileRules::OpenFile(const std::string& path, int flag
   return can_read && !is_exclusive ? resolved_path : std::nullopt;
 }
 
+void FileRules::EnterDirectory(const std::string& path) {
+  const std::optional<std::string> resolved_path = ResolveSharedPath(path, true, false);
+  if (resolved_path && resolved_path != path && !HasOwnLink(path) &&
+      link_times_.size() < kMaxEnteredLinkCount)
+    link_times_[*resolved_path + '/'] = environment_.ReadPathTime(path);
+}
+
+bool FileRules::HasOwnLink(const std::string& path) {
+  return IsBelowAny(path, directories_.privates) || IsInSharedMemory(path) || !ListOwnLinks(path).empty();
+}
+
 void FileRules::ReadFile(const std::string& path, Kind kind) {
   const std::optional<std::string> resolved_path = ResolveSharedPath(path, true, kind != Kind::kListing);
   if (!resolved_path) return;
@@ -172,12 +185,19 @@ void FileRules::RecordInput(const std::string& path, const FileState& file, Kind
   const std::optional<uint64_t> digest = FindInputDigest(file);
   // The path keeps its links, since one such as "current" may later select another version. The attempt's
   // own links select a file for this attempt only.
-  const bool has_own_link = IsBelowAny(path, directories_.privates) || IsInSharedMemory(path) ||
-                            (path != file.path && !ListOwnLinks(path).empty());
-  const std::string& name = has_own_link ? file.path : path;
-  const Input input{digest ? ObservedFile{kind, name, *digest, file.stamp, file.change_time}
-                           : ObservedFile{Kind::kOutput, name},
-                    file.path, file.inode_number};
+  const std::string& name = path != file.path && HasOwnLink(path) ? file.path : path;
+  Duration change_time = file.change_time;
+  if (digest) {
+    Duration& path_time = known_digests_.at(file.path).path_time;
+    if (path_time == 0s) path_time = environment_.ReadPathTime(name);
+    change_time = std::max(change_time, path_time);
+  }
+  for (const auto& [directory, time] : link_times_) {
+    if (name.starts_with(directory)) change_time = std::max(change_time, time);
+  }
+  const Input input{
+      digest ? ObservedFile{kind, name, *digest, file.stamp, change_time} : ObservedFile{Kind::kOutput, name},
+      file.path, file.inode_number};
   const auto [entry, is_new] = inputs_.try_emplace(name, input);
   const ObservedFile& earlier = entry->second.file;
   if (is_new && digest && on_input_) on_input_(input.file);
@@ -198,7 +218,7 @@ FileRules::Output& FileRules::RecordWrite(const FileState& file, WriteMode mode)
   (mode == WriteMode::kAppend ? output.is_appended : output.is_overwritten) = true;
   output.is_replaced = output.is_replaced || mode == WriteMode::kReplace;
   output.digest.reset();
-  const std::optional<WriterMark> mark = environment_.ExchangeMark(file.path, {attempt_id_, *unit_id_, true});
+  const std::optional<WriterMark> mark = environment_.WriteMark(file.path, {attempt_id_, *unit_id_, true});
   if (mark && mark->attempt_id != attempt_id_ && mark->is_running) output.has_other_writer = true;
   if (mode == WriteMode::kAppend || (mode == WriteMode::kUpdate && IsInSharedMemory(file.path)))
     return output;
@@ -430,6 +450,7 @@ AttemptReport FileRules::TakeReport() {
   for (const auto& [path, output] : outputs_) FinishOutput(path, output);
   inputs_.clear();
   outputs_.clear();
+  link_times_.clear();
   for (auto* paths : {&descriptor_reads_, &locked_files_, &held_locks_}) paths->clear();
   has_fixed_output_path_ = false;
   ++attempt_id_;

@@ -37,14 +37,14 @@ class FileEnvironment {
   virtual FileState ReadState(const std::string& path) = 0;
   // Returns the target of a symbolic link, and an empty string for any other path.
   virtual std::string ReadLink(const std::string& path) = 0;
+  // Returns when the file, or a link or renamed directory in `path`, has last changed, since the Unix epoch.
+  virtual Duration ReadPathTime(const std::string& path) = 0;
   // Of a regular file's contents, or of the names in a directory.
   virtual uint64_t ComputeDigest(const FileState& file) = 0;
   // The workers of a site share the marks. One may be lost.
   virtual std::optional<WriterMark> ReadMark(const std::string& resolved_path) = 0;
-  virtual void WriteMark(const std::string& resolved_path, const WriterMark& mark) = 0;
   // Returns the previous mark. Of two concurrent callers, one gets the other's.
-  virtual std::optional<WriterMark> ExchangeMark(const std::string& resolved_path,
-                                                 const WriterMark& mark) = 0;
+  virtual std::optional<WriterMark> WriteMark(const std::string& resolved_path, const WriterMark& mark) = 0;
 };
 
 // Each directory ends with a slash.
@@ -87,7 +87,8 @@ class FileRules {
   void CreateDirectory(const std::string& path) { CreateEntry(path); }
   void CreateSymbolicLink(const std::string& target, const std::string& path);
   void CreateHardLink(const std::string& old_path, const std::string& new_path);
-  void ChangeDirectory(const std::string& path) { ResolveSharedPath(path, true, false); }
+  // Later paths may be relative to this one, and then lack its links.
+  void EnterDirectory(const std::string& path);
   enum class LockType : uint8_t { kUnlocked, kShared, kExclusive };
   void LockFile(const std::string& resolved_path, LockType type);
 
@@ -120,6 +121,7 @@ class FileRules {
   };
   struct KnownDigest {
     uint64_t stamp = 0, digest = 0;
+    Duration path_time{};  // Zero until it is read.
   };
   enum class WriteMode : uint8_t { kAppend, kUpdate, kReplace };
 
@@ -127,6 +129,7 @@ class FileRules {
   std::optional<std::string> ResolveSharedPath(const std::string& path, bool follows_link, bool is_read);
   // Returns the symbolic links that this attempt has written, and that the kernel follows to resolve `path`.
   std::vector<std::string> ListOwnLinks(const std::string& path);
+  bool HasOwnLink(const std::string& path);
   // Returns the resolved path if it is shared and does not exist yet.
   std::optional<std::string> CreateEntry(const std::string& path);
   // Of a regular file's contents, or of a symbolic link's target.
@@ -156,6 +159,7 @@ class FileRules {
   std::map<std::string, Input> inputs_;    // By the path that was opened.
   std::map<std::string, Output> outputs_;  // By resolved path, as are the next three.
   std::set<std::string> descriptor_reads_, locked_files_, held_locks_;
+  std::map<std::string, Duration> link_times_;  // Of EnterDirectory, by the resolved path and a slash.
   bool has_fixed_output_path_ = false;
 
   std::unordered_map<std::string, KnownDigest> known_digests_;  // By resolved path.

@@ -52,10 +52,10 @@ class MemoryFiles : public FileEnvironment {
   std::optional<WriterMark> ReadMark(const std::string& path) override {
     return marks_.contains(path) ? std::optional(marks_[path]) : std::nullopt;
   }
-  void WriteMark(const std::string& path, const WriterMark& mark) override { marks_[path] = mark; }
-  std::optional<WriterMark> ExchangeMark(const std::string& path, const WriterMark& mark) override {
+  Duration ReadPathTime(const std::string& path) override { return links.contains(path) ? 1s : 0s; }
+  std::optional<WriterMark> WriteMark(const std::string& path, const WriterMark& mark) override {
     const std::optional<WriterMark> previous = ReadMark(path);
-    WriteMark(path, mark);
+    marks_[path] = mark;
     return previous;
   }
 

@@ -12,6 +12,7 @@
 #include "base/checksum.h"
 #include "base/files/file_system.h"
 #include "base/files/process_lock.h"
+#include "base/files/range_lock.h"
 #include "ensemble/identity/fingerprint.h"
 
 namespace metacomm {
@@ -24,6 +25,7 @@ constexpr uint64_t kMaxDigestedSize = uint64_t{1} << 30;
 // Reading a smaller file costs no more than looking up its digest.
 constexpr uint64_t kMinSharedDigestSize = 32 << 10;
 constexpr size_t kMaxListedNameCount = 10'000;
+constexpr Duration kMarkLockTimeout = 1s;
 
 // A table is a sparse file of slots. A key has one slot, and evicts what is there. A slot is the values and
 // their checksum, seeded with the key, so that a concurrent write or another key reads as empty.
@@ -49,6 +51,12 @@ std::optional<Values> ReadSlot(const FileDescriptor& table, uint64_t key) {
 void WriteSlot(const FileDescriptor& table, uint64_t key, const Values& values) {
   const Slot slot{values, HashValues(values, key)};
   std::ignore = pwrite(table.get(), &slot, sizeof slot, GetSlotOffset(key));
+}
+
+std::optional<WriterMark> ReadMarkSlot(const FileDescriptor& table, uint64_t key) {
+  const std::optional<Values> values = ReadSlot(table, key);
+  if (!values) return std::nullopt;
+  return WriterMark{(*values)[0], (*values)[1], (*values)[2] != 0};
 }
 
 FileDescriptor OpenTable(const std::string& path) {
@@ -92,9 +100,27 @@ std::string HostFiles::ResolvePath(const std::string& path, bool follows_link) {
   const FileDescriptor file(follows_link ? open(path.c_str(), O_PATH | O_CLOEXEC) : -1);
   std::error_code error;
   if (file) return fs::read_symlink(fmt::format("/proc/self/fd/{}", file.get()), error);
+  const bool is_missing = follows_link && errno == ENOENT;
   const size_t name_offset = path.rfind('/');
   if (name_offset == 0 || name_offset == std::string::npos) return path;
-  return ResolvePath(path.substr(0, name_offset), true) + path.substr(name_offset);
+  const std::string directory = ResolvePath(path.substr(0, name_offset), true);
+  // A write through a dangling link creates its target.
+  const std::string target = is_missing ? ReadLink(path) : "";
+  return target.empty() ? directory + path.substr(name_offset)
+                        : ResolvePath(fs::path(directory) / target, true);
+}
+
+// A change of a directory's entries sets both of its times, and a rename only the change time.
+Duration HostFiles::ReadPathTime(const std::string& path) {
+  Duration time{};
+  for (std::string prefix = path; !prefix.empty(); prefix.resize(prefix.rfind('/'))) {
+    struct stat status{};
+    if (lstat(prefix.c_str(), &status) != 0) continue;
+    const uint64_t change_time = CountNanoseconds(status.st_ctim);
+    if (!S_ISDIR(status.st_mode) || change_time != CountNanoseconds(status.st_mtim))
+      time = std::max(time, Duration(change_time));
+  }
+  return time;
 }
 
 std::string HostFiles::ReadLink(const std::string& path) {
@@ -140,32 +166,22 @@ uint64_t HostFiles::ComputeMarkKey(const std::string& resolved_path) const {
 // NFS shows a write to those hosts that open the file after the writer has closed it.
 std::optional<WriterMark> HostFiles::ReadMark(const std::string& resolved_path) {
   const FileDescriptor table(open(marks_path_.c_str(), O_RDONLY | O_CLOEXEC));
-  const std::optional<Values> values = table ? ReadSlot(table, ComputeMarkKey(resolved_path)) : std::nullopt;
-  if (!values) return std::nullopt;
-  return WriterMark{(*values)[0], (*values)[1], (*values)[2] != 0};
+  return table ? ReadMarkSlot(table, ComputeMarkKey(resolved_path)) : std::nullopt;
 }
 
-void HostFiles::WriteMark(const std::string& resolved_path, const WriterMark& mark) {
-  WriteSlot(OpenTable(marks_path_), ComputeMarkKey(resolved_path),
-            {mark.attempt_id, mark.unit_id, mark.is_running ? 1U : 0U});
-}
-
-std::optional<WriterMark> HostFiles::ExchangeMark(const std::string& resolved_path, const WriterMark& mark) {
+std::optional<WriterMark> HostFiles::WriteMark(const std::string& resolved_path, const WriterMark& mark) {
   const FileDescriptor table = OpenTable(marks_path_);
   const uint64_t key = ComputeMarkKey(resolved_path);
-  struct flock range{};
-  range.l_type = F_WRLCK;
-  range.l_start = GetSlotOffset(key);
-  range.l_len = sizeof(Slot);
-  // The wait is bounded, since the lock's holder may be frozen. Closing any descriptor releases the lock.
-  const auto deadline = std::chrono::steady_clock::now() + 1s;
-  while (fcntl(table.get(), F_SETLK, &range) != 0 && (errno == EAGAIN || errno == EACCES) &&
-         std::chrono::steady_clock::now() < deadline)
+  const TimePoint deadline = GetMonotonicTime() + kMarkLockTimeout;
+  bool is_locked = false;
+  while (!(is_locked = TryLockRange(table.get(), GetSlotOffset(key), sizeof(Slot)) != EAGAIN) &&
+         GetMonotonicTime() < deadline)
     std::this_thread::sleep_for(100us);
-  const std::optional<Values> values = ReadSlot(table, key);
+  // The lock's holder is a frozen writer, which has not left its mark yet.
+  const std::optional<WriterMark> previous =
+      is_locked ? ReadMarkSlot(table, key) : WriterMark{.is_running = true};
   WriteSlot(table, key, {mark.attempt_id, mark.unit_id, mark.is_running ? 1U : 0U});
-  if (!values) return std::nullopt;
-  return WriterMark{(*values)[0], (*values)[1], (*values)[2] != 0};
+  return previous;
 }
 
 }  // namespace metacomm

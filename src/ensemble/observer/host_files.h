@@ -21,10 +21,10 @@ class HostFiles : public FileEnvironment {
   std::string ResolvePath(const std::string& path, bool follows_link) override;
   FileState ReadState(const std::string& path) override { return ReadFileState(path, false); }
   std::string ReadLink(const std::string& path) override;
+  Duration ReadPathTime(const std::string& path) override;
   uint64_t ComputeDigest(const FileState& file) override;
   std::optional<WriterMark> ReadMark(const std::string& resolved_path) override;
-  void WriteMark(const std::string& resolved_path, const WriterMark& mark) override;
-  std::optional<WriterMark> ExchangeMark(const std::string& resolved_path, const WriterMark& mark) override;
+  std::optional<WriterMark> WriteMark(const std::string& resolved_path, const WriterMark& mark) override;
 
  private:
   uint64_t ComputeMarkKey(const std::string& resolved_path) const;

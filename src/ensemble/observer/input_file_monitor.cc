@@ -3,122 +3,181 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/checksum.h"
-
 namespace metacomm {
 namespace {
 
 using Kind = ObservedFile::Kind;
+using PathChange = InputFileMonitor::PathChange;
 
 // Each costs an execution, and another program may create the units' own files while the job runs.
 constexpr uint32_t kMaxPathChangeCount = 3;
 
-uint64_t ComputeKey(const ObservedFile& file) { return ComputeChecksum(AsBytes(file.path)); }
+// Returns those of `keys` that the kCommonInputs `list` lacks.
+std::vector<uint64_t> ListMissingKeys(const std::set<uint64_t>& keys, const ObservedFile& list) {
+  std::vector<uint64_t> missing_keys;
+  std::ranges::set_difference(keys, Deserialize<std::set<uint64_t>>(SharedBytes(nullptr, AsBytes(list.path))),
+                              std::back_inserter(missing_keys));
+  return missing_keys;
+}
 
 }  // namespace
 
 void InputFileMonitor::SetRevision(uint32_t revision) {
   if (std::exchange(revision_, revision) == revision) return;
   previous_sites_ = std::exchange(sites_, {});
-  baselines_.clear();
   entry_count_ = 0;
   has_side_effects_ = false;
   unobserved_sites_.clear();
 }
 
+InputFileMonitor::Site& InputFileMonitor::UpdateSite(const LoggedObservation& record) {
+  Site& site = sites_.try_emplace(record.site, Site{.start_time = std::min(record.time, options_.start_time)})
+                   .first->second;
+  if (options_.allows_changes_between_rounds && record.first_unit >= site.unit_count) {
+    site.start_time = record.time;
+    site.unit_count = record.unit_count;
+  }
+  return site;
+}
+
 void InputFileMonitor::ApplyRecord(const LoggedObservation& record) {
   SetRevision(record.revision);
-  UpdateBaseline(record);
-  Entries& entries = sites_[record.site];
-  if (record.forgets_site) entry_count_ -= std::exchange(entries, {}).size();
+  if (record.forgets_site) {
+    if (const auto site = sites_.extract(record.site)) entry_count_ -= site.mapped().entries.size();
+    return;
+  }
+  Site& site = UpdateSite(record);
   for (const ObservedFile& file : record.files) {
+    const uint64_t key = ComputePathKey(file.path);
     if (file.kind == Kind::kSideEffect) {
       has_side_effects_ = true;
     } else if (file.kind == Kind::kUnobserved) {
       unobserved_sites_[record.site] = file.path;
     } else if (file.kind == Kind::kOutput) {
-      if (output_keys_.size() < kMaxComparedPathCount) output_keys_.insert(ComputeKey(file));
-    } else if (entry_count_ < kMaxComparedPathCount || entries.contains(ComputeKey(file))) {
+      if (output_keys_.size() < kMaxComparedPathCount) output_keys_.insert(key);
+    } else if (file.kind == Kind::kCommonInputs) {
+      if (!site.common_inputs) {
+        site.common_inputs = Deserialize<std::set<uint64_t>>(SharedBytes(nullptr, AsBytes(file.path)));
+        site.first_unit = record.first_unit;
+      }
+      for (const uint64_t missing_key : ListMissingKeys(*site.common_inputs, file))
+        site.common_inputs->erase(missing_key);
+      site.has_several_units |= file.digest != 0 || record.first_unit != site.first_unit;
+    } else if (entry_count_ < kMaxComparedPathCount || site.entries.contains(key)) {
       // Files that many units share come first. Those beyond the limit are compared only by a resume.
       const Entry entry{file.digest, record.unit_count, file.is_input(),
                         record.acceptance_id == options_.acceptance_id};
-      entry_count_ += entries.insert_or_assign(ComputeKey(file), entry).second ? 1 : 0;
+      entry_count_ += site.entries.insert_or_assign(key, entry).second ? 1 : 0;
     }
   }
 }
 
-const InputFileMonitor::Entry* InputFileMonitor::FindEntry(const Sites& sites, const std::string& site,
-                                                           const ObservedFile& file) {
-  const auto entries = sites.find(site);
-  if (entries == sites.end()) return nullptr;
-  const auto entry = entries->second.find(ComputeKey(file));
-  return entry != entries->second.end() ? &entry->second : nullptr;
+void InputFileMonitor::RecordRemoval(const std::string& site_name, const std::string& path) {
+  Site& site = sites_[site_name];
+  if (site.common_inputs && site.common_inputs->contains(ComputePathKey(path)))
+    site.removed_common_paths[ComputePathKey(path)] = path;
 }
 
-bool InputFileMonitor::MayChange(const ObservedFile& file) const {
-  return options_.allows_changes_between_rounds && (file.kind == Kind::kData || file.kind == Kind::kProgram);
+const InputFileMonitor::Entry* InputFileMonitor::FindEntry(const Sites& sites, const std::string& site_name,
+                                                           const ObservedFile& file) {
+  const auto site = sites.find(site_name);
+  if (site == sites.end()) return nullptr;
+  const auto entry = site->second.entries.find(ComputePathKey(file.path));
+  return entry != site->second.entries.end() ? &entry->second : nullptr;
+}
+
+bool InputFileMonitor::IsBeforeAcceptance(const ObservedFile& file) const {
+  return options_.acceptance_id != 0 && file.change_time <= std::chrono::microseconds(options_.acceptance_id);
+}
+
+bool InputFileMonitor::MayChange(const LoggedObservation& record, const ObservedFile& file,
+                                 const Entry& entry) const {
+  return options_.allows_changes_between_rounds &&
+         (file.kind == Kind::kData || file.kind == Kind::kProgram) && record.first_unit >= entry.unit_count;
 }
 
 bool InputFileMonitor::IsLogged(const LoggedObservation& record, const ObservedFile& file) const {
   if (file.kind == Kind::kSideEffect) return has_side_effects_;
   if (file.kind == Kind::kUnobserved) return unobserved_sites_.contains(record.site);
-  if (output_keys_.contains(ComputeKey(file))) return true;
+  if (file.kind == Kind::kCommonInputs) {
+    const Site& site = sites_.at(record.site);
+    return site.common_inputs && site.has_several_units && ListMissingKeys(*site.common_inputs, file).empty();
+  }
+  if (file.kind == Kind::kRemoved || output_keys_.contains(ComputePathKey(file.path))) return true;
   const Entry* entry = file.kind != Kind::kOutput ? FindEntry(sites_, record.site, file) : nullptr;
   return entry != nullptr && entry->digest == file.digest &&
-         (entry->is_of_this_start || options_.acceptance_id == 0) &&
-         !(MayChange(file) && record.first_unit >= entry->unit_count);
+         (entry->is_of_this_start || options_.acceptance_id == 0) && !MayChange(record, file, *entry);
 }
 
-void InputFileMonitor::UpdateBaseline(const LoggedObservation& record) {
-  Baseline& baseline =
-      baselines_.try_emplace(record.site, Baseline{std::min(record.time, options_.start_time)}).first->second;
-  if (options_.allows_changes_between_rounds && record.first_unit >= baseline.unit_count)
-    baseline = {record.time, record.unit_count, baseline.change_count};
+PathChange InputFileMonitor::DescribeNewFile(const ObservedFile& file, bool is_replacement) const {
+  return {"the new file " + file.path, IsBeforeAcceptance(file), is_replacement};
+}
+
+std::optional<PathChange> InputFileMonitor::FindReplacement(Site& site, const LoggedObservation& record,
+                                                            bool is_new_context) {
+  const auto list = std::ranges::find(record.files, Kind::kCommonInputs, &ObservedFile::kind);
+  if (list == record.files.end()) return std::nullopt;
+  const bool is_first_report = !std::exchange(site.has_new_report, true);
+  if (!site.common_inputs || !site.has_several_units) return std::nullopt;
+  std::vector<uint64_t> unused_keys = ListMissingKeys(*site.common_inputs, *list);
+  std::erase_if(unused_keys, [&](uint64_t key) { return output_keys_.contains(key); });
+  if (unused_keys.empty()) return std::nullopt;
+  for (const ObservedFile& file : record.files) {
+    const uint64_t key = ComputePathKey(file.path);
+    const auto entry = site.entries.find(key);
+    if (entry == site.entries.end()) {
+      // Another PATH also selects a program that was always there.
+      const bool is_selected_code = is_first_report && is_new_context && file.kind != Kind::kData;
+      if (file.is_input() && (file.change_time > site.start_time || is_selected_code))
+        return DescribeNewFile(file, true);
+    } else if (file.kind == Kind::kRemoved && std::ranges::binary_search(unused_keys, key) &&
+               !MayChange(record, {Kind::kData}, entry->second)) {
+      return PathChange{"the removed file " + file.path, false, true};
+    }
+  }
+  if (!is_first_report || options_.allows_changes_between_rounds) return std::nullopt;
+  for (const uint64_t key : unused_keys) {
+    if (const auto path = site.removed_common_paths.find(key); path != site.removed_common_paths.end())
+      return PathChange{"the removed file " + path->second, options_.acceptance_id != 0, true};
+  }
+  // The master does not see the files of another site, nor those for which a unit only tests.
+  return PathChange{"the files that units find", options_.acceptance_id != 0};
 }
 
 // A search with stat(2) is not observed, so the file's age tells whether it may have replaced another one.
-std::optional<ObservedFile> InputFileMonitor::FindChangedPath(const LoggedObservation& record) {
-  if (!baselines_.contains(record.site)) return std::nullopt;
-  UpdateBaseline(record);
-  Baseline& baseline = baselines_.at(record.site);
-  if (baseline.change_count == kMaxPathChangeCount) return std::nullopt;
-  Entries& entries = sites_.at(record.site);
+std::optional<PathChange> InputFileMonitor::FindChangedPath(Site& site,
+                                                            const LoggedObservation& record) const {
   for (const ObservedFile& file : record.files) {
-    const auto entry = entries.find(ComputeKey(file));
-    // Modules are reported without a time. Python lists the directories of its own.
-    const bool is_library = file.kind == Kind::kModule && !file.path.ends_with(".py");
-    const bool is_changed =
-        entry == entries.end()
-            ? file.is_input() && (is_library ? options_.start_time : file.change_time) > baseline.time
-            : file.kind == Kind::kRemoved && !options_.allows_changes_between_rounds &&
-                  !std::exchange(entry->second.is_removed, true);
-    if (!is_changed) continue;
-    baseline.time = record.time;
-    ++baseline.change_count;
-    return file;
+    const auto entry = site.entries.find(ComputePathKey(file.path));
+    if (entry == site.entries.end()) {
+      if (file.is_input() && file.change_time > std::max(site.start_time, site.change_time))
+        return DescribeNewFile(file, false);
+    } else if (file.kind == Kind::kRemoved && !options_.allows_changes_between_rounds &&
+               !std::exchange(entry->second.is_removed, true)) {
+      return PathChange{"the removed file " + file.path};
+    }
   }
   return std::nullopt;
 }
 
-InputFileMonitor::Comparison InputFileMonitor::AddRecord(LoggedObservation& record) {
+InputFileMonitor::Comparison InputFileMonitor::AddRecord(LoggedObservation& record, BatchContext context) {
   SetRevision(record.revision);
   std::map<uint64_t, uint64_t> digests;  // One batch may have two versions.
   std::set<uint64_t> new_output_keys;
   for (const ObservedFile& file : record.files) {
-    if (file.kind == Kind::kOutput) new_output_keys.insert(ComputeKey(file));
+    if (file.kind == Kind::kOutput) new_output_keys.insert(ComputePathKey(file.path));
   }
   Comparison comparison;
   for (const ObservedFile& file : record.files) {
-    const uint64_t key = ComputeKey(file);
+    const uint64_t key = ComputePathKey(file.path);
     const Entry* entry = FindEntry(sites_, record.site, file);
-    if (file.kind == Kind::kListing && entry != nullptr && entry->digest != file.digest)
-      changed_listing_sites_.insert(record.site);
+    comparison.has_changed_listing |=
+        file.kind == Kind::kListing && entry != nullptr && entry->digest != file.digest;
     if (!file.is_input() || output_keys_.contains(key) || new_output_keys.contains(key)) continue;
     // A revision that another change has begun accepts no edit after the command either.
     if (entry == nullptr && options_.acceptance_id != 0 && !IsBeforeAcceptance(file))
       entry = FindEntry(previous_sites_, record.site, file);
-    if (entry != nullptr && (!entry->is_input || (MayChange(file) && record.first_unit >= entry->unit_count)))
-      entry = nullptr;
+    if (entry != nullptr && (!entry->is_input || MayChange(record, file, *entry))) entry = nullptr;
     const uint64_t expected_digest =
         entry != nullptr ? entry->digest : digests.emplace(key, file.digest).first->second;
     if (file.digest == expected_digest) continue;
@@ -127,21 +186,35 @@ InputFileMonitor::Comparison InputFileMonitor::AddRecord(LoggedObservation& reco
       comparison.is_accepted = false;
   }
   if (!comparison.differences.empty()) return comparison;
+  const bool has_earlier_units = sites_.contains(record.site);
+  Site& site = UpdateSite(record);
+  std::optional<PathChange>& change = comparison.path_change = FindReplacement(site, record, context.is_new);
+  if (change && change->is_replacement && !context.can_repeat_unit)
+    return {{change->description}, change->is_acceptable};
+  if (!change && has_earlier_units && site.change_count < kMaxPathChangeCount)
+    change = FindChangedPath(site, record);
+  if (change) {
+    site.change_time = record.time;
+    ++site.change_count;
+  }
   std::erase_if(record.files, [&](const ObservedFile& file) { return IsLogged(record, file); });
-  comparison.changed_path = FindChangedPath(record);
-  std::erase_if(record.files, [](const ObservedFile& file) { return file.kind == Kind::kRemoved; });
   ApplyRecord(record);
   return comparison;
 }
 
-bool InputFileMonitor::HaveDifferentFiles(const std::string& trusted_site, const std::string& site,
+std::string InputFileMonitor::GetUnrepeatableReason() const {
+  if (has_side_effects_) return "units write files outside their private directories";
+  return unobserved_sites_.size() > unobserved_sites_.count("") ? "units are not observed" : "";
+}
+
+bool InputFileMonitor::HaveDifferentFiles(const std::string& trusted_site, const std::string& site_name,
                                           bool shares_files) const {
-  const auto trusted = sites_.find(trusted_site), entries = sites_.find(site);
-  return entries != sites_.end() && std::ranges::any_of(entries->second, [&](const auto& entry) {
+  const auto trusted = sites_.find(trusted_site), site = sites_.find(site_name);
+  return site != sites_.end() && std::ranges::any_of(site->second.entries, [&](const auto& entry) {
            const auto& [key, file] = entry;
-           const bool is_common = trusted != sites_.end() && trusted->second.contains(key);
+           const bool is_common = trusted != sites_.end() && trusted->second.entries.contains(key);
            return file.is_input &&
-                  (is_common ? trusted->second.at(key).digest != file.digest : !shares_files);
+                  (is_common ? trusted->second.entries.at(key).digest != file.digest : !shares_files);
          });
 }
 

@@ -15,33 +15,42 @@ class InputFileMonitor {
     bool allows_changes_between_rounds = false;
     Duration start_time{};  // Of this master, since the Unix epoch.
   };
+  // What the master knows of the context that has computed a batch.
+  struct BatchContext {
+    bool can_repeat_unit = true;  // A saved unit would show whether other files matter.
+    bool is_new = false;          // It has not been shown to agree with the site's earlier context.
+  };
+  // The site's units find other files than its earlier units did.
+  struct PathChange {
+    std::string description;
+    bool is_acceptable = false;  // It precedes the command that had `--accept-changes`.
+    // They no longer read a file that all earlier ones did, and that one is gone or a new one has appeared.
+    bool is_replacement = false;
+  };
   struct Comparison {
     std::vector<std::string> differences;
     bool is_accepted = true;  // The acceptance covers all of them.
-    // An input that has appeared or disappeared since the site's earlier units, if any.
-    std::optional<ObservedFile> changed_path;
+    std::optional<PathChange> path_change;
+    bool has_changed_listing = false;  // A directory that the units list has other names than before.
   };
 
   explicit InputFileMonitor(Options options) : options_(options) {}
 
+  void SetRevision(uint32_t revision);
   // Takes each record that the log has, in its order.
   void ApplyRecord(const LoggedObservation& record);
   // Compares the files of a new record with the logged ones. If none differs, it removes those that need not
-  // be logged, and applies the record.
-  Comparison AddRecord(LoggedObservation& record);
-
-  // Whether `--accept-changes` was given after the file's last change.
-  bool IsBeforeAcceptance(const ObservedFile& file) const {
-    return options_.acceptance_id != 0 &&
-           file.change_time <= std::chrono::microseconds(options_.acceptance_id);
-  }
+  // be logged, and applies the record. A replacement that no unit can check is a difference.
+  Comparison AddRecord(LoggedObservation& record, BatchContext context);
+  // The logged input at `path` was gone when this master started.
+  void RecordRemoval(const std::string& site, const std::string& path);
 
   bool has_side_effects() const { return has_side_effects_; }
-  // Why some units of a site were not observed, by its name.
+  // Why some units of a site were not observed, by its name. The empty name stands for a master, or for the
+  // units of release 0.2.0.
   const std::map<std::string, std::string>& unobserved_sites() const { return unobserved_sites_; }
-  // Whether a directory that the site's units list has had other names than before, since this master
-  // started.
-  bool HasChangedListing(const std::string& site) const { return changed_listing_sites_.contains(site); }
+  // Why a saved unit must not run again, or an empty string.
+  std::string GetUnrepeatableReason() const;
   // Whether the units of both sites have read one path with different contents or, unless the sites
   // share their files, whether those of `site` have read another path.
   bool HaveDifferentFiles(const std::string& trusted_site, const std::string& site, bool shares_files) const;
@@ -54,32 +63,40 @@ class InputFileMonitor {
     bool is_of_this_start = false;  // The acceptance no longer covers it.
     bool is_removed = false;
   };
-  using Entries = std::unordered_map<uint64_t, Entry>;  // By the checksum of the path.
-  using Sites = std::map<std::string, Entries>;
-  // A file that is older than `time` was there for all of the site's units below `unit_count`.
-  struct Baseline {
-    Duration time{};
+  struct Site {
+    std::unordered_map<uint64_t, Entry> entries;  // By ComputePathKey, as are the next two.
+    // The inputs that all of its units have read, once one has reported them.
+    std::optional<std::set<uint64_t>> common_inputs;
+    std::map<uint64_t, std::string> removed_common_paths;
+    uint64_t first_unit = 0;         // Of the first such report.
+    bool has_several_units = false;  // So that common_inputs has no unit's own file.
+    bool has_new_report = false;     // Since this master started.
+    // A file that is older than `start_time` was there for all of its units below `unit_count`.
+    Duration start_time{};
     uint64_t unit_count = 0;
-    uint32_t change_count = 0;  // That AddRecord has returned.
+    // Of the path changes that AddRecord has returned.
+    Duration change_time{};
+    uint32_t change_count = 0;
   };
+  using Sites = std::map<std::string, Site>;
 
-  void SetRevision(uint32_t revision);
+  Site& UpdateSite(const LoggedObservation& record);
   static const Entry* FindEntry(const Sites& sites, const std::string& site, const ObservedFile& file);
-  bool MayChange(const ObservedFile& file) const;
+  bool IsBeforeAcceptance(const ObservedFile& file) const;
+  // Whether the units of `record` were added after `entry` was logged, and may read another version.
+  bool MayChange(const LoggedObservation& record, const ObservedFile& file, const Entry& entry) const;
   bool IsLogged(const LoggedObservation& record, const ObservedFile& file) const;
-  void UpdateBaseline(const LoggedObservation& record);
-  std::optional<ObservedFile> FindChangedPath(const LoggedObservation& record);
+  PathChange DescribeNewFile(const ObservedFile& file, bool is_replacement) const;
+  std::optional<PathChange> FindReplacement(Site& site, const LoggedObservation& record, bool is_new_context);
+  std::optional<PathChange> FindChangedPath(Site& site, const LoggedObservation& record) const;
 
   const Options options_;
   uint32_t revision_ = 0;
-  Sites sites_;
-  Sites previous_sites_;                       // Of the revision that this master has ended.
-  std::map<std::string, Baseline> baselines_;  // By site.
+  Sites sites_, previous_sites_;  // The latter are those of the previous revision.
   size_t entry_count_ = 0;
   std::unordered_set<uint64_t> output_keys_;
   bool has_side_effects_ = false;
   std::map<std::string, std::string> unobserved_sites_;
-  std::set<std::string> changed_listing_sites_;
 };
 
 }  // namespace metacomm

@@ -15,7 +15,7 @@ LoggedObservation MakeRecord(uint64_t digest, std::string site = "x86", Kind kin
 }
 
 InputFileMonitor::Comparison AddRecord(InputFileMonitor& monitor, LoggedObservation record) {
-  return monitor.AddRecord(record);
+  return monitor.AddRecord(record, {});
 }
 
 TEST(InputFileMonitorTest, ComparesEachPathWithinOneSiteAndRevision) {
@@ -35,23 +35,25 @@ TEST(InputFileMonitorTest, FindsTwoVersionsInOneBatch) {
   InputFileMonitor monitor({});
   LoggedObservation record = MakeRecord(1);
   record.files.push_back({Kind::kData, "rain", 2});
-  EXPECT_EQ(monitor.AddRecord(record).differences.size(), 1U);
+  EXPECT_EQ(monitor.AddRecord(record, {}).differences.size(), 1U);
 }
 
 TEST(InputFileMonitorTest, LogsAFileOnce) {
   InputFileMonitor monitor({});
   for (const size_t expected_count : {1, 0}) {
     LoggedObservation record = MakeRecord(1);
-    monitor.AddRecord(record);
+    monitor.AddRecord(record, {});
     EXPECT_EQ(record.files.size(), expected_count);
   }
 }
 
 TEST(InputFileMonitorTest, OutputsListingsAndForgottenSitesMayChange) {
   InputFileMonitor monitor({});
-  for (const uint64_t digest : {1, 2})
-    EXPECT_THAT(AddRecord(monitor, MakeRecord(digest, "arm", Kind::kListing)).differences, IsEmpty());
-  EXPECT_TRUE(monitor.HasChangedListing("arm"));
+  for (const uint64_t digest : {1, 2}) {
+    const auto comparison = AddRecord(monitor, MakeRecord(digest, "arm", Kind::kListing));
+    EXPECT_THAT(comparison.differences, IsEmpty());
+    EXPECT_EQ(comparison.has_changed_listing, digest == 2);
+  }
   AddRecord(monitor, MakeRecord(1));
   AddRecord(monitor, {.site = "x86", .revision = 1, .forgets_site = true});
   EXPECT_THAT(AddRecord(monitor, MakeRecord(2)).differences, IsEmpty());
@@ -79,7 +81,7 @@ TEST(InputFileMonitorTest, RevisionForAnotherChangeCoversNoEditAfterTheCommand) 
     LoggedObservation edited = MakeRecord(2);
     edited.revision = 2;
     edited.files[0].change_time = change_time;
-    EXPECT_EQ(monitor.AddRecord(edited).is_accepted, change_time == 6us);
+    EXPECT_EQ(monitor.AddRecord(edited, {}).is_accepted, change_time == 6us);
   }
 }
 
@@ -89,7 +91,7 @@ TEST(InputFileMonitorTest, PoolMayRewriteDataOnlyBetweenRounds) {
     LoggedObservation record = MakeRecord(digest);
     record.first_unit = unit_id;
     record.unit_count = unit_id / 10 * 10 + 10;
-    return monitor.AddRecord(record).differences.size();
+    return monitor.AddRecord(record, {}).differences.size();
   };
   EXPECT_EQ(count_differences(0, 1), 0U);
   EXPECT_EQ(count_differences(10, 2), 0U);
@@ -99,14 +101,14 @@ TEST(InputFileMonitorTest, PoolMayRewriteDataOnlyBetweenRounds) {
 
 std::string FindChangedPath(InputFileMonitor& monitor, const ObservedFile& file, Duration time,
                             uint64_t unit_id = 0) {
-  return AddRecord(monitor, {.site = "x86",
-                             .revision = 1,
-                             .first_unit = unit_id,
-                             .unit_count = unit_id + 10,
-                             .time = time,
-                             .files = {file}})
-      .changed_path.value_or(ObservedFile())
-      .path;
+  const auto change = AddRecord(monitor, {.site = "x86",
+                                          .revision = 1,
+                                          .first_unit = unit_id,
+                                          .unit_count = unit_id + 10,
+                                          .time = time,
+                                          .files = {file}})
+                          .path_change;
+  return change ? change->description.substr(change->description.rfind(' ') + 1) : "";
 }
 
 TEST(InputFileMonitorTest, NamesAFewInputsThatAreNewerThanEarlierUnits) {
@@ -131,11 +133,62 @@ TEST(InputFileMonitorTest, NamesARemovedInputOnceAndKeepsItsDigest) {
   EXPECT_EQ(AddRecord(monitor, MakeRecord(2)).differences.size(), 1U);
 }
 
-TEST(InputFileMonitorTest, NamesALibraryThatOnlyAResumeLoads) {
-  InputFileMonitor monitor({.start_time = 10s});
-  monitor.ApplyRecord(MakeRecord(1));
-  EXPECT_EQ(FindChangedPath(monitor, {Kind::kModule, "lazy.py", 1}, 11s), "");
-  EXPECT_EQ(FindChangedPath(monitor, {Kind::kModule, "libz.so", 1}, 11s), "libz.so");
+// The record of a worker whose attempts, from `unit_id` on, have each read `files`.
+LoggedObservation MakeCommonRecord(uint64_t unit_id, std::vector<ObservedFile> files,
+                                   bool has_several_units = true) {
+  std::set<uint64_t> keys;
+  for (const ObservedFile& file : files) {
+    if (file.is_input()) keys.insert(ComputePathKey(file.path));
+  }
+  files.push_back({Kind::kCommonInputs, std::string(AsText(Serialize(keys))), has_several_units ? 1U : 0U});
+  return {.site = "x86", .revision = 1, .first_unit = unit_id, .unit_count = 10, .time = 10s, .files = files};
+}
+
+// The site's saved units have read "model", and no unit can be repeated.
+class ReplacementTest : public testing::Test {
+ protected:
+  ReplacementTest() { monitor_.ApplyRecord(MakeCommonRecord(0, {kModel})); }
+
+  std::vector<std::string> ListDifferences(std::vector<ObservedFile> files, bool is_new_context = false) {
+    LoggedObservation record = MakeCommonRecord(5, std::move(files));
+    return monitor_.AddRecord(record, {.can_repeat_unit = false, .is_new = is_new_context}).differences;
+  }
+
+  static inline const ObservedFile kModel{Kind::kProgram, "model", 1, 1, 5s};
+  InputFileMonitor monitor_{{.start_time = 20s}};
+};
+
+TEST_F(ReplacementTest, NewFileInPlaceOfACommonOneDiffersEachTime) {
+  for (const Kind kind : {Kind::kProgram, Kind::kModule, Kind::kData})
+    EXPECT_THAT(ListDifferences({{kind, "other", 2, 2, 15s}}), ElementsAre("the new file other"));
+}
+
+TEST_F(ReplacementTest, AdditionalOrOldFilesDoNotDiffer) {
+  EXPECT_THAT(ListDifferences({kModel, {Kind::kData, "rain/5", 2, 2, 15s}}), IsEmpty());
+  EXPECT_THAT(ListDifferences({{Kind::kProgram, "second model", 2, 2, 5s}}, true), IsEmpty());
+}
+
+TEST_F(ReplacementTest, OldProgramThatAnotherEnvironmentSelectsDiffers) {
+  EXPECT_THAT(ListDifferences({{Kind::kProgram, "other", 2, 2, 5s}}, true),
+              ElementsAre("the new file other"));
+}
+
+TEST_F(ReplacementTest, RemovedCommonFileDiffers) {
+  monitor_.RecordRemoval("x86", "model");
+  EXPECT_THAT(ListDifferences({}), ElementsAre("the removed file model"));
+  EXPECT_THAT(ListDifferences({{Kind::kRemoved, "model"}}), ElementsAre("the removed file model"));
+}
+
+TEST_F(ReplacementTest, ResumeThatSkipsACommonFileIsChecked) {
+  const auto comparison = AddRecord(monitor_, MakeCommonRecord(5, {}));
+  EXPECT_FALSE(comparison.path_change.value().is_replacement);
+}
+
+TEST(InputFileMonitorTest, FileOfOneUnitIsNotCommon) {
+  InputFileMonitor monitor({.start_time = 20s});
+  monitor.ApplyRecord(MakeCommonRecord(0, {{Kind::kData, "rain/0", 1, 1, 5s}}, false));
+  LoggedObservation record = MakeCommonRecord(1, {{Kind::kData, "rain/1", 1, 1, 15s}}, false);
+  EXPECT_THAT(monitor.AddRecord(record, {.can_repeat_unit = false}).differences, IsEmpty());
 }
 
 TEST(InputFileMonitorTest, PoolMayCreateInputsBeforeEachRound) {
@@ -156,7 +209,7 @@ TEST(InputFileMonitorTest, KeepsComparingEarlyFilesAfterManyOthers) {
   EXPECT_EQ(AddRecord(monitor, MakeRecord(2)).differences.size(), 1U);
   // It has no entry for the last one, which it would log again.
   own_files.files = {own_files.files.back()};
-  monitor.AddRecord(own_files);
+  monitor.AddRecord(own_files, {});
   EXPECT_EQ(own_files.files.size(), 1U);
 }
 

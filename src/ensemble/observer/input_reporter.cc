@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/checksum.h"
-
 namespace metacomm {
 namespace {
 
@@ -36,7 +34,31 @@ void InputReporter::AddProcessFiles(const std::vector<ObservedFile>& files) {
   }
 }
 
+void InputReporter::UpdateCommonInputs() {
+  std::set<uint64_t> paths;
+  for (const ObservedFile& file : attempt_files_) {
+    if (const uint64_t key = ComputePathKey(file.path);
+        file.is_input() && (attempt_count_ == 0 || repeated_paths_.contains(key)))
+      paths.insert(key);
+  }
+  if (attempt_count_ == 0) {
+    for (const auto& [key, file] : process_files_) {
+      if (file.is_input()) process_paths_.insert(ComputePathKey(file.path));
+    }
+  }
+  if (++attempt_count_ > 2 && paths.size() == repeated_paths_.size()) return;
+  repeated_paths_ = paths;
+  paths.insert(process_paths_.begin(), process_paths_.end());
+  if (paths.size() > kMaxLoggedKeyCount) return;
+  const ObservedFile list{ObservedFile::Kind::kCommonInputs, std::string(AsText(Serialize(paths))),
+                          attempt_count_ > 1 ? 1U : 0U};
+  process_files_.erase(common_inputs_key_);
+  unlogged_keys_.erase(std::exchange(common_inputs_key_, ComputeKey(list)));
+  AddProcessFiles({list});
+}
+
 [[gnu::hot]] void InputReporter::AcceptAttempt() {
+  if (tracks_common_inputs_ && (attempt_count_ < 2 || !repeated_paths_.empty())) UpdateCommonInputs();
   if (attempt_files_.empty()) return;
   const bool repeats_data =
       std::cmp_less_equal(std::ranges::count_if(attempt_files_, IsData), kMaxRepeatedFileCount);

@@ -15,6 +15,8 @@ class InputReporter {
  public:
   // Every later result depends on these files.
   void AddProcessFiles(const std::vector<ObservedFile>& files);
+  // From now on, batches tell which inputs all attempts have read.
+  void TrackCommonInputs() { tracks_common_inputs_ = true; }
   // The files of the attempt that is ending. They are dropped unless AcceptAttempt follows.
   void SetAttemptFiles(std::vector<ObservedFile> files) { attempt_files_ = std::move(files); }
   void DropAttemptFiles() { attempt_files_.clear(); }
@@ -33,6 +35,8 @@ class InputReporter {
     bool is_repeated = false;  // Even if the log has it.
   };
 
+  void UpdateCommonInputs();
+
   std::vector<ObservedFile> attempt_files_;
   std::map<uint64_t, ObservedFile> process_files_;  // By their key, as are the next three.
   std::map<uint64_t, BatchFile> batch_files_;
@@ -41,6 +45,12 @@ class InputReporter {
   std::vector<uint64_t> latest_keys_;
   std::map<uint64_t, std::vector<uint64_t>> sent_keys_;  // By batch id.
   uint64_t generation_ = 0;
+
+  bool tracks_common_inputs_ = false;
+  uint64_t attempt_count_ = 0;
+  // By ComputePathKey. The common inputs are these and those of the process, as of its first attempt.
+  std::set<uint64_t> repeated_paths_, process_paths_;
+  uint64_t common_inputs_key_ = 0;  // In process_files_.
 };
 
 }  // namespace metacomm

@@ -37,6 +37,18 @@ TEST_F(InputReporterTest, EveryBatchHasTheProcessFilesUntilOneIsSaved) {
   EXPECT_THAT(CloseBatch({}, 1), ElementsAre("routing.py"));
 }
 
+TEST_F(InputReporterTest, CommonInputsAreReportedForTheFirstTwoAttemptsAndWhenOneIsSkipped) {
+  const auto format_list = [](std::set<uint64_t> keys) { return std::string(AsText(Serialize(keys))); };
+  const ObservedFile terrain{Kind::kData, "terrain", 1};
+  reporter_.TrackCommonInputs();
+  EXPECT_THAT(CloseBatch({terrain, {Kind::kData, "rain_0", 1}}),
+              testing::Contains(format_list({ComputePathKey("terrain"), ComputePathKey("rain_0")})));
+  EXPECT_THAT(CloseBatch({terrain}), ElementsAre("terrain", format_list({ComputePathKey("terrain")})));
+  reporter_.HandleSavedBatches({0, 2});
+  EXPECT_THAT(CloseBatch({terrain}), ElementsAre("terrain"));
+  EXPECT_THAT(CloseBatch({}), ElementsAre(format_list({})));
+}
+
 TEST_F(InputReporterTest, FilesOfAFailedAttemptAreNotReported) {
   reporter_.SetAttemptFiles({{Kind::kData, "malformed", 1}});
   EXPECT_THAT(CloseBatch({}), IsEmpty());

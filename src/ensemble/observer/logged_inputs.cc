@@ -6,7 +6,6 @@
 #include <filesystem>
 #include <utility>
 
-#include "base/checksum.h"
 #include "result_log/reader/position_reader.h"
 
 namespace metacomm {
@@ -29,7 +28,7 @@ std::string DescribeChangedFile(const ObservedFile& file, uint64_t actual_digest
   return fmt::format("{}{} ({:016x} instead of {:016x})", prefix, file.path, actual_digest, expected_digest);
 }
 
-void LoggedInputs::Refresh(const LogState& state) {
+void LoggedInputs::Refresh(const LogState& state, uint32_t earlier_revision_count) {
   if (!files_) files_.emplace(host_.table_directory, state.run_id);
   if (std::exchange(revision_, state.generations.GetRevision()) != revision_) entries_.clear();
   const uint64_t known_position = std::exchange(latest_position_, state.observation_position);
@@ -42,12 +41,13 @@ void LoggedInputs::Refresh(const LogState& state) {
       const ObservationRecord record = ReadObservation(reader, position);
       const auto observation = Deserialize<LoggedObservation>(record.contents);
       has_observed_result_ |= !observation.site.empty() && !observation.forgets_site;
-      if (observation.revision != revision_) break;
+      if (observation.revision + earlier_revision_count < revision_) break;
       if (!forgotten_sites.contains(observation.site)) entries_.push_back({position, observation.first_unit});
       if (observation.forgets_site) forgotten_sites.insert(observation.site);
       for (const ObservedFile& file : observation.files) {
-        if (file.kind == Kind::kOutput && output_keys_.size() < kMaxComparedPathCount)
-          output_keys_.insert(ComputeChecksum(AsBytes(file.path)));
+        if (file.kind == Kind::kOutput && observation.revision == revision_ &&
+            output_keys_.size() < kMaxComparedPathCount)
+          output_keys_.insert(ComputePathKey(file.path));
       }
       position = record.previous_position;
     }
@@ -68,13 +68,10 @@ void LoggedInputs::ForEachRecord(const std::function<void(const LoggedObservatio
   }
 }
 
-bool LoggedInputs::IsOutput(const std::string& path) const {
-  return output_keys_.contains(ComputeChecksum(AsBytes(path)));
-}
-
 std::optional<FileState> LoggedInputs::ReadInputState(const LoggedObservation& record,
                                                       const ObservedFile& file) {
-  if (!record.is_master_site || !file.is_input() || file.kind == Kind::kStaged || IsOutput(file.path))
+  if (!record.is_master_site || !file.is_input() || file.kind == Kind::kStaged ||
+      output_keys_.contains(ComputePathKey(file.path)))
     return std::nullopt;
   HostFiles& files = files_.value();
   return files.ReadState(files.ResolvePath(std::filesystem::path(host_.working_directory) / file.path, true));

@@ -46,11 +46,10 @@ class LoggedInputs {
       : directory_(std::move(directory)), host_(std::move(host)) {}
 
   // Finds the records up to `state`, which must be on disk. It stops at a damaged one.
-  void Refresh(const LogState& state);
+  void Refresh(const LogState& state, uint32_t earlier_revision_count = 0);
   // In the order of the log. `select_unit` gets LoggedObservation::first_unit.
   void ForEachRecord(const std::function<void(const LoggedObservation&)>& visit,
                      const std::function<bool(uint64_t)>& select_unit = {}) const;
-  bool IsOutput(const std::string& path) const;
   // Whether a result has come with observed files. Until then, the digests of release 0.2.0 are compared.
   bool has_observed_result() const { return has_observed_result_; }
 

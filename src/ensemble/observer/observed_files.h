@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/checksum.h"
 #include "base/files/file_version.h"
 #include "base/serialization.h"
 
@@ -26,17 +27,23 @@ struct ObservedFile {
     kSideEffect,
     kUnobserved,  // `path` is the reason.
     kRemoved,     // An input of the worker's previous attempt that is gone. It is not logged.
+    // `path` is the serialized set of the ComputePathKey of the inputs that all of a worker's attempts have
+    // read. `digest` is 1 if those are several attempts, and otherwise 0.
+    kCommonInputs,
   };
   Kind kind = Kind::kData;
   std::string path;  // Outside a worker, relative to the working directory if it is below that.
   uint64_t digest = 0;
-  uint64_t stamp = 0;      // FileState::stamp at that digest, or 0.
-  Duration change_time{};  // Likewise.
+  uint64_t stamp = 0;  // FileState::stamp at that digest, or 0.
+  // When `path` last came to lead to these contents, or 0. A renamed directory or a new link counts too.
+  Duration change_time{};
   METACOMM_FIELDS(kind, path, digest, stamp, change_time)
 
   bool is_input() const { return kind <= Kind::kStaged; }
   bool operator==(const ObservedFile&) const = default;
 };
+
+inline uint64_t ComputePathKey(const std::string& path) { return ComputeChecksum(AsBytes(path)); }
 
 // What a rank and its descendants have done since the previous report.
 struct AttemptReport {

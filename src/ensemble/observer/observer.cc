@@ -259,8 +259,6 @@ void Observer::PrepareForLog(std::vector<ObservedFile>& files) const {
   for (ObservedFile& file : files) {
     const size_t size = working_directory_.size();
     if (file.path.starts_with(working_directory_) && file.path[size] == '/') file.path.erase(0, size + 1);
-    // Equal lists of modules cost a link almost nothing.
-    if (file.kind == ObservedFile::Kind::kModule) file = {file.kind, std::move(file.path), file.digest};
   }
 }
 

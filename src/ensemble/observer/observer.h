@@ -39,7 +39,7 @@ class Observer {
   // Ends the attempt if it has neither a report nor an outside signal. If this returns false, call
   // TakeReport.
   bool EndEmptyAttempt();
-  // Makes paths below the working directory relative, since a job may move, and drops what varies by host.
+  // Makes paths below the working directory relative, since a job may move.
   void PrepareForLog(std::vector<ObservedFile>& files) const;
   // Returns the files of TakeReport, prepared for the log.
   std::vector<ObservedFile> TakeLoggedFiles();

@@ -291,7 +291,7 @@ class Tracer {
       case Operation::kCreateDirectory:
         return rules_.CreateDirectory(path);
       case Operation::kChangeDirectory:
-        return rules_.ChangeDirectory(path);
+        return rules_.EnterDirectory(path);
       case Operation::kSymbolicLink:
         return rules_.CreateSymbolicLink(ReadTraceeString(thread_id, stop.arguments[0]), path);
       default:

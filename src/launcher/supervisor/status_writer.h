@@ -49,6 +49,7 @@ class StatusWriter {
   int64_t missing_master_count_ = 0;  // A standby's checks in a row, one a second.
   uint64_t written_revision_ = 0;
   TimePoint next_write_time_;
+  std::filesystem::file_time_type start_time_ = std::filesystem::file_time_type::clock::now();
 };
 
 }  // namespace metacomm

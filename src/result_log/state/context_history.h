@@ -23,15 +23,17 @@ struct ContextRecord {
   uint32_t master_environment_id = 0;  // Of the latest master that has admitted it.
   uint64_t epoch = 0;                  // In which it became pending, or has failed.
   ContextVerdict verdict = ContextVerdict::kPending;
-  bool is_resume = false;            // It follows the reference, as the configured workers of the same site.
-  bool has_changed_listing = false;  // Its units may find other files than before its verdict.
-  uint64_t min_generation = 0;       // If not 0, it has failed before, and results of earlier ones are stale.
-  bool is_disputed = false;          // It has failed, and the user must decide on its results.
-  double difference = 0;             // As in Reproduction::Outcome.
-  Duration unit_time{};              // Of the reference.
-  std::string message;               // Why it has failed, or what the user should know about its results.
+  bool is_resume = false;          // It follows the reference, as the configured workers of the same site.
+  bool has_changed_files = false;  // Its units may find other files than before its verdict.
+  bool has_replaced_file = false;  // They do, so it fails unless it reproduces a result.
+  uint64_t min_generation = 0;     // If not 0, it has failed before, and results of earlier ones are stale.
+  bool is_disputed = false;        // It has failed, and the user must decide on its results.
+  double difference = 0;           // As in Reproduction::Outcome.
+  Duration unit_time{};            // Of the reference.
+  std::string message;             // Why it has failed, or what the user should know about its results.
   METACOMM_FIELDS(id, site, host, working_directory, environment, master_environment_id, epoch, verdict,
-                  is_resume, has_changed_listing, min_generation, is_disputed, difference, unit_time, message)
+                  is_resume, has_changed_files, has_replaced_file, min_generation, is_disputed, difference,
+                  unit_time, message)
 
   bool IsTrusted() const {
     return verdict == ContextVerdict::kReference || verdict == ContextVerdict::kAgreed;

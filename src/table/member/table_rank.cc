@@ -75,6 +75,7 @@ int RunTableMaster(const ProcessContext& context) {
   ensemble.compare_attributes =
       std::bind_front(ListTableDifferences, std::cref(*job), context.output_directory);
   ensemble.find_staged_digest = MakeStagedDigestFinder(*job);
+  ensemble.member_arguments = {job->definition.command.begin() + 1, job->definition.command.end()};
   ensemble.describe_code = [&] { return DescribeTableCode(*job); };
   ensemble.make_shared_input = [&](Bytes& output) {
     // The originals may change, so workers get the shared inputs from the master's copies.

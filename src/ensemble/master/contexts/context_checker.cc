@@ -31,7 +31,7 @@ std::string DescribeContext(const ContextRecord& record, const std::string& pred
   const size_t count = std::min(differences.size(), kMaxListedDifferenceCount);
   return fmt::format(
       "{}site {} (host {}) {}. It differs in {}{}",
-      record.is_resume && !record.has_changed_listing ? "this resume at " : "", record.site, record.host,
+      record.is_resume && !record.has_changed_files ? "this resume at " : "", record.site, record.host,
       predicate, fmt::join(differences.first(count), ", "),
       count < differences.size() ? fmt::format(" and {} more", differences.size() - count) : "");
 }
@@ -80,7 +80,8 @@ std::optional<std::string> ContextChecker::AdmitContext(SiteIndex site, const Ad
                       .master_environment_id = master_environment_id_,
                       .epoch = log_.epoch(),
                       .is_resume = follows_reference && !request.is_added,
-                      .has_changed_listing = known != nullptr && known->record.has_changed_listing,
+                      .has_changed_files = known != nullptr && known->record.has_changed_files,
+                      .has_replaced_file = known != nullptr && known->record.has_replaced_file,
                       .min_generation = known != nullptr ? known->record.min_generation : 0});
   return std::nullopt;
 }
@@ -88,23 +89,25 @@ std::optional<std::string> ContextChecker::AdmitContext(SiteIndex site, const Ad
 void ContextChecker::HandleChangedListing(SiteIndex site) {
   // Units with side effects may have made the change themselves.
   if (environment_.GetSiteView(site).unrepeatable_reason.empty())
-    RevokeTrust(site, log_.epoch(), {"the entries of a directory"});
+    RevokeTrust(site, log_.epoch(), {"the entries of a directory", true});
 }
 
-void ContextChecker::HandleChangedPath(SiteIndex site, const FileDifference& difference) {
-  RevokeTrust(site, UINT64_MAX, difference);
+void ContextChecker::HandleChangedPath(SiteIndex site, const PathChange& change) {
+  RevokeTrust(site, UINT64_MAX, change);
 }
 
-void ContextChecker::RevokeTrust(SiteIndex site, uint64_t end_epoch, const FileDifference& difference) {
+void ContextChecker::RevokeTrust(SiteIndex site, uint64_t end_epoch, const PathChange& change) {
   for (const auto& [id, context] : history().contexts()) {
     ContextRecord record = context.record;
-    if (record.site != job_.sites.at(site).name || !record.IsTrusted() || record.epoch >= end_epoch ||
+    const bool is_revocable = record.IsTrusted() || (change.is_replacement && record.verdict == kPending);
+    if (record.site != job_.sites.at(site).name || !is_revocable || record.epoch >= end_epoch ||
         record.master_environment_id != master_environment_id_) {
       continue;
     }
     record.is_resume |= std::exchange(record.verdict, kPending) == kReference;
-    record.has_changed_listing = true;
-    file_differences_[id] = difference;
+    record.has_changed_files = true;
+    record.has_replaced_file |= change.is_replacement;
+    path_changes_[id] = change;
     checks_.erase(id);
     record.epoch = log_.epoch();
     log_.AppendContext(record);
@@ -153,9 +156,9 @@ std::vector<std::string> ContextChecker::ListDifferences(const ContextRecord& tr
 
 // Returns the differences from the most similar trusted context. They are complete once it has a result.
 std::vector<std::string> ContextChecker::CompareWithTrusted(const ContextHistory::Context& context) const {
-  if (context.record.has_changed_listing) {
-    const auto entry = file_differences_.find(context.record.id);
-    return {entry != file_differences_.end() ? entry->second.description : "the files that units find"};
+  if (context.record.has_changed_files) {
+    const auto entry = path_changes_.find(context.record.id);
+    return {entry != path_changes_.end() ? entry->second.description : "the files that units find"};
   }
   std::optional<std::vector<std::string>> fewest;
   for (const auto& [id, other] : history().contexts()) {
@@ -194,12 +197,12 @@ Duration ContextChecker::GetUnitTime(SiteIndex site) const {
   return unit_time;
 }
 
-Duration ContextChecker::GetAllowedDelay(const Progress& progress, Duration remaining_time) const {
+Duration ContextChecker::GetAllowedDelay(Duration remaining_time) const {
   return std::max(kAllowedDelay,
-                  FromSeconds(kAllowedDelayShare * ToSeconds(progress.now - start_time_ + remaining_time)));
+                  FromSeconds(kAllowedDelayShare * ToSeconds(progress_.now - start_time_ + remaining_time)));
 }
 
-bool ContextChecker::IsAffordable(SiteIndex site, const Progress& progress) const {
+bool ContextChecker::IsAffordable(SiteIndex site) const {
   uint64_t worker_count = 0;
   for (size_t index = 0; index < job_.sites.size(); ++index)
     worker_count += environment_.GetSiteView(index).worker_count;
@@ -211,10 +214,15 @@ bool ContextChecker::IsAffordable(SiteIndex site, const Progress& progress) cons
   const double unit_seconds = ToSeconds(GetUnitTime(site));
   const double seconds_per_unit = unit_seconds / static_cast<double>(worker_count);
   // One more execution delays the end by a whole unit time if no worker would otherwise be idle before it.
-  const bool adds_wave = remaining_count <= worker_count || progress.open_units.size() % worker_count == 0;
+  const bool adds_wave = remaining_count <= worker_count || progress_.open_units.size() % worker_count == 0;
   const double remaining_seconds = std::min(seconds_per_unit * static_cast<double>(remaining_count), 1e9);
   return IsPreflightResume() || FromSeconds(adds_wave ? unit_seconds : seconds_per_unit) <=
-                                    GetAllowedDelay(progress, FromSeconds(remaining_seconds));
+                                    GetAllowedDelay(FromSeconds(remaining_seconds));
+}
+
+bool ContextChecker::CanRepeatUnit(SiteIndex site) const {
+  return environment_.GetSiteView(site).unrepeatable_reason.empty() && IsAffordable(site) &&
+         !history().reference_units().Intersect(progress_.open_units).empty();
 }
 
 void ContextChecker::HandleReference(std::optional<Reference> reference) {
@@ -232,7 +240,13 @@ void ContextChecker::HandleResult(const ContextResult& result) {
 void ContextChecker::RecordUnchecked(ContextRecord record, const Check& check, const std::string& reason) {
   const std::string message =
       DescribeContext(record, "was not checked, because " + reason, check.differences);
-  if (std::exchange(record.message, message) != message) log_.AppendContext(record);
+  const bool is_new = std::exchange(record.message, message) != message;
+  if (!record.has_replaced_file) {
+    if (is_new) log_.AppendContext(record);
+    return;
+  }
+  record.difference = INFINITY;
+  RecordFailure(std::move(record));
 }
 
 void ContextChecker::RecordOutcome(ContextRecord record, const Check& check) {
@@ -240,7 +254,7 @@ void ContextChecker::RecordOutcome(ContextRecord record, const Check& check) {
   const std::string change = fmt::format("changes {} in unit {}", outcome.description, check.task.unit_id);
   record.difference = outcome.difference;
   if (outcome.difference == 0) {
-    record.has_changed_listing = false;
+    record.has_changed_files = record.has_replaced_file = false;
     record.verdict = kAgreed;
     record.message = outcome.description.empty()
                          ? ""
@@ -248,6 +262,12 @@ void ContextChecker::RecordOutcome(ContextRecord record, const Check& check) {
     log_.AppendContext(record);
     return;
   }
+  record.message =
+      DescribeContext(record, "does not reproduce a saved result: it " + change, check.differences);
+  RecordFailure(std::move(record));
+}
+
+void ContextChecker::RecordFailure(ContextRecord record) {
   const SiteIndex site = FindSite(record).value();
   environment_.RevokeAdmissions();
   record.verdict = kFailed;
@@ -255,8 +275,6 @@ void ContextChecker::RecordOutcome(ContextRecord record, const Check& check) {
   // The user has chosen the reference's results over this context's before, or has only just created it.
   record.is_disputed = !record.is_resume && record.min_generation == 0 && !IsPreflightResume();
   record.min_generation = log_.state().generations.GetGeneration();
-  record.message =
-      DescribeContext(record, "does not reproduce a saved result: it " + change, check.differences);
   log_.AppendContext(record);
   LogMessage(record.message);
   const bool has_other_workers =
@@ -264,9 +282,9 @@ void ContextChecker::RecordOutcome(ContextRecord record, const Check& check) {
       std::ranges::any_of(history().contexts() | std::views::values, [&](const auto& other) {
         return other.record.IsTrusted() && other.record.site == record.site;
       });
-  const auto file_difference = file_differences_.extract(record.id);
-  const bool is_accepted = log_.state().steering.acceptance_id != 0 &&
-                           (!file_difference || file_difference.mapped().is_acceptable);
+  const auto path_change = path_changes_.extract(record.id);
+  const bool is_accepted =
+      log_.state().steering.acceptance_id != 0 && (!path_change || path_change.mapped().is_acceptable);
   const bool is_refused = record.is_resume ? !is_accepted : !has_other_workers;
   // The next master discards its results, before the program handles any.
   const bool must_restart =
@@ -275,7 +293,7 @@ void ContextChecker::RecordOutcome(ContextRecord record, const Check& check) {
   if (is_ending_) environment_.EndMaster(!is_refused, DescribeRemedy(record));
 }
 
-bool ContextChecker::ContinueReproduction(SiteIndex site, Check& check, const Progress& progress) {
+bool ContextChecker::ContinueReproduction(SiteIndex site, Check& check, bool is_required) {
   const std::optional<SessionId> session = environment_.GetSiteView(site).session;
   // The worker finishes its running unit first, and the site may be slower than its mean.
   const Duration stage_timeout = kResponseTimeout + 4 * GetUnitTime(site);
@@ -285,22 +303,22 @@ bool ContextChecker::ContinueReproduction(SiteIndex site, Check& check, const Pr
     check.session.reset();
     check.deadline.reset();
   }
-  if (session && (session != check.session || progress.now >= check.resend_time)) {
+  if (session && (session != check.session || progress_.now >= check.resend_time)) {
     check.resend_interval = session == check.session ? 2 * check.resend_interval : stage_timeout;
-    check.resend_time = progress.now + check.resend_interval;
+    check.resend_time = progress_.now + check.resend_interval;
     check.session = session;
     environment_.SendTask(site, check.task);
   }
   // A difference that has been seen is worth the wait for its verdict.
-  if (progress.has_round_ended && !check.deadline) {
-    check.deadline = progress.now + (check.task.stage == ReproductionStage::kFirst && !IsPreflightResume()
-                                         ? kResponseTimeout + GetAllowedDelay(progress, 0s)
-                                         : 2 * stage_timeout);
+  if (progress_.has_round_ended && !check.deadline) {
+    check.deadline = progress_.now + (check.task.stage == ReproductionStage::kFirst && !is_required
+                                          ? kResponseTimeout + GetAllowedDelay(0s)
+                                          : 2 * stage_timeout);
   }
-  return !check.deadline || progress.now < *check.deadline;
+  return !check.deadline || progress_.now < *check.deadline;
 }
 
-bool ContextChecker::AdvanceCheck(const ContextHistory::Context& context, const Progress& progress) {
+bool ContextChecker::AdvanceCheck(const ContextHistory::Context& context) {
   ContextRecord record = context.record;
   const std::optional<SiteIndex> site = FindSite(record);
   // Otherwise it does not matter yet what the context computes.
@@ -316,7 +334,7 @@ bool ContextChecker::AdvanceCheck(const ContextHistory::Context& context, const 
     return false;
   }
   const auto give_up = [&](const std::string& reason) {
-    if (progress.has_round_ended || record.verdict == kUnchecked) RecordUnchecked(record, check, reason);
+    if (progress_.has_round_ended || record.verdict == kUnchecked) RecordUnchecked(record, check, reason);
     return false;
   };
   if (!check.reproduction) {
@@ -324,8 +342,9 @@ bool ContextChecker::AdvanceCheck(const ContextHistory::Context& context, const 
       record.verdict = kUnchecked;
       return give_up(reason);
     }
-    if (!IsAffordable(*site, progress)) return give_up("that would lengthen the run by more than 2% and 5 s");
-    const RangeSet candidates = history().reference_units().Intersect(progress.open_units);
+    if (!record.has_replaced_file && !IsAffordable(*site))
+      return give_up("that would lengthen the run by more than 2% and 5 s");
+    const RangeSet candidates = history().reference_units().Intersect(progress_.open_units);
     if (!reference_ && !is_loading_reference_ && !candidates.empty() && candidates != requested_units_) {
       is_loading_reference_ = true;
       environment_.LoadReference(requested_units_ = candidates);
@@ -335,7 +354,8 @@ bool ContextChecker::AdvanceCheck(const ContextHistory::Context& context, const 
     check.task = {.context_id = record.id, .unit_id = reference_->unit_id, .tail = reference_->input};
   }
   if (check.reproduction->stage() != ReproductionStage::kEnded)
-    return ContinueReproduction(*site, check, progress) || give_up("none of its workers has answered");
+    return ContinueReproduction(*site, check, record.has_replaced_file || IsPreflightResume()) ||
+           give_up("none of its workers has answered");
   if (!check.reproduction->outcome().is_compared)
     return give_up(fmt::format("unit {} fails there", check.task.unit_id));
   RecordOutcome(record, check);
@@ -352,16 +372,15 @@ bool ContextChecker::IsNewEnvironment() const {
 }
 
 // A resume that has nothing to compute would otherwise end before any worker has shown its context.
-bool ContextChecker::IsAwaitingWorker(const Progress& progress) {
+bool ContextChecker::IsAwaitingWorker() {
   if (IsPreflightResume()) {
     return std::ranges::none_of(history().contexts() | std::views::values,
                                 [&](const auto& context) { return context.record.epoch == log_.epoch(); });
   }
   if (!was_finished_ || !IsNewEnvironment()) return false;
-  if (history().reference_units().Intersect(progress.open_units).empty()) return false;
-  if (!worker_deadline_) worker_deadline_ = progress.now + kResponseTimeout;
-  return progress.now < *worker_deadline_ && IsAffordable(job_.master_site, progress) &&
-         environment_.GetSiteView(job_.master_site).unrepeatable_reason.empty();
+  if (history().reference_units().Intersect(progress_.open_units).empty()) return false;
+  if (!worker_deadline_) worker_deadline_ = progress_.now + kResponseTimeout;
+  return progress_.now < *worker_deadline_ && CanRepeatUnit(job_.master_site);
 }
 
 std::string ContextChecker::GetResumeWarning() const {
@@ -373,6 +392,9 @@ bool ContextChecker::Update(uint64_t open_unit_count, bool has_round_ended, Time
   if (is_ending_ || std::isinf(job_.result_tolerance)) return is_ending_;
   if (!has_round_ended && now < next_update_time_) return false;
   next_update_time_ = now + kUpdateInterval;
+  const std::vector<uint64_t>& round_ends = log_.state().job.value().round_ends;
+  const auto round_end = std::ranges::lower_bound(round_ends, open_unit_count);
+  progress_ = {{round_end == round_ends.begin() ? 0 : round_end[-1], open_unit_count}, has_round_ended, now};
   if (std::exchange(checked_revision_, log_.state().generations.GetRevision()) != checked_revision_) {
     checks_.clear();
     reference_.reset();
@@ -381,13 +403,9 @@ bool ContextChecker::Update(uint64_t open_unit_count, bool has_round_ended, Time
   }
   SelectReferenceContext(has_round_ended);
   if (history().reference_units().empty()) return false;
-  const std::vector<uint64_t>& round_ends = log_.state().job.value().round_ends;
-  const auto round_end = std::ranges::lower_bound(round_ends, open_unit_count);
-  const Progress progress{
-      {round_end == round_ends.begin() ? 0 : round_end[-1], open_unit_count}, has_round_ended, now};
-  bool must_wait = has_round_ended && IsAwaitingWorker(progress);
+  bool must_wait = has_round_ended && IsAwaitingWorker();
   for (const auto& [id, context] : history().contexts()) {
-    if (context.record.verdict == kPending && !is_ending_) must_wait |= AdvanceCheck(context, progress);
+    if (context.record.verdict == kPending && !is_ending_) must_wait |= AdvanceCheck(context);
     if (context.record.verdict != kReference || context.record.unit_time > 0s) continue;
     ContextRecord record = context.record;
     record.unit_time = environment_.GetSiteView(FindSite(record).value_or(job_.master_site)).unit_time;

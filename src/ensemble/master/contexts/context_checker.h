@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ensemble/observer/input_file_monitor.h"
 #include "ensemble/protocol/messages.h"
 #include "result_log/replication/result_log.h"
 
@@ -20,10 +21,7 @@ class ContextChecker {
     SharedBytes input;
     ValueSample sample;
   };
-  struct FileDifference {
-    std::string description;
-    bool is_acceptable = true;  // It may precede the command that had `--accept-changes`.
-  };
+  using PathChange = InputFileMonitor::PathChange;
   class Environment {
    public:
     virtual ~Environment() = default;
@@ -45,10 +43,12 @@ class ContextChecker {
 
   // Records the worker's context. Returns why it gets no units, if it has failed.
   std::optional<std::string> AdmitContext(SiteIndex site, const AdmissionRequest& request);
+  // Whether a check of the site could run now.
+  bool CanRepeatUnit(SiteIndex site) const;
   // The units of the site list a directory whose entries have changed since an earlier launch.
   void HandleChangedListing(SiteIndex site);
   // An input of the site's units has appeared or disappeared since its saved results.
-  void HandleChangedPath(SiteIndex site, const FileDifference& difference);
+  void HandleChangedPath(SiteIndex site, const PathChange& change);
   // `reference` is nullopt if no unit's result and input can be read.
   void HandleReference(std::optional<Reference> reference);
   void HandleResult(const ContextResult& result);
@@ -71,7 +71,7 @@ class ContextChecker {
   };
   struct Progress {
     RangeSet open_units;  // The current round, whose inputs the program can make.
-    bool has_round_ended;
+    bool has_round_ended = false;
     TimePoint now;
   };
 
@@ -79,21 +79,22 @@ class ContextChecker {
   bool IsPreflightResume() const { return job_.measures_links && log_.state().epochs.size() > 1; }
   std::optional<SiteIndex> FindSite(const ContextRecord& record) const;
   // Makes the site's trusted contexts pending, if their verdict is of an epoch below `end_epoch`.
-  void RevokeTrust(SiteIndex site, uint64_t end_epoch, const FileDifference& difference);
+  void RevokeTrust(SiteIndex site, uint64_t end_epoch, const PathChange& change);
   std::vector<std::string> ListCodeDifferences(const ContextRecord& trusted, const ContextRecord& record,
                                                bool shares_files) const;
   std::vector<std::string> ListDifferences(const ContextRecord& trusted, const ContextRecord& record) const;
   std::vector<std::string> CompareWithTrusted(const ContextHistory::Context& context) const;
   void SelectReferenceContext(bool has_round_ended);
   Duration GetUnitTime(SiteIndex site) const;
-  Duration GetAllowedDelay(const Progress& progress, Duration remaining_time) const;
-  bool IsAffordable(SiteIndex site, const Progress& progress) const;
+  Duration GetAllowedDelay(Duration remaining_time) const;
+  bool IsAffordable(SiteIndex site) const;
   bool IsNewEnvironment() const;
-  bool IsAwaitingWorker(const Progress& progress);
+  bool IsAwaitingWorker();
   // These return whether a verdict is still expected.
-  bool AdvanceCheck(const ContextHistory::Context& context, const Progress& progress);
-  bool ContinueReproduction(SiteIndex site, Check& check, const Progress& progress);
+  bool AdvanceCheck(const ContextHistory::Context& context);
+  bool ContinueReproduction(SiteIndex site, Check& check, bool is_required);
   void RecordOutcome(ContextRecord record, const Check& check);
+  void RecordFailure(ContextRecord record);
   void RecordUnchecked(ContextRecord record, const Check& check, const std::string& reason);
 
   const JobDescription& job_;
@@ -102,8 +103,9 @@ class ContextChecker {
   const uint32_t master_environment_id_;
   const bool was_finished_;
   const TimePoint start_time_;
-  std::map<uint32_t, Check> checks_;                     // By context id, in checked_revision_.
-  std::map<uint32_t, FileDifference> file_differences_;  // From RevokeTrust, by context id.
+  Progress progress_;                            // Of the latest Update.
+  std::map<uint32_t, Check> checks_;             // By context id, in checked_revision_.
+  std::map<uint32_t, PathChange> path_changes_;  // From RevokeTrust, by context id.
   uint32_t checked_revision_ = 0;
   std::optional<Reference> reference_;
   RangeSet requested_units_;  // Of the latest LoadReference.

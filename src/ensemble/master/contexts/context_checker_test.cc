@@ -161,6 +161,19 @@ TEST_F(ContextCheckerTest, ChangedListingMakesTheReferenceReproduceItsOwnResult)
   EXPECT_EQ(SelectRejectedResults(GetLog().state().contexts), RangeSet(10, 12));
 }
 
+TEST_F(ContextCheckerTest, ReplacedFileIsRefusedIfTheSavedUnitFails) {
+  StartBothSites("1");
+  Update();
+  EXPECT_TRUE(checker_->CanRepeatUnit(kHome));
+  checker_->HandleChangedPath(kHome, {.description = "the new file model", .is_replacement = true});
+  Save(kHome, "1", {10, 12});
+  Update();
+  checker_->HandleResult({task_.value().id, task_.value().context_id, std::nullopt});
+  Update(true);
+  EXPECT_EQ(is_restart_, false);
+  EXPECT_EQ(SelectRejectedResults(GetLog().state().contexts), RangeSet(10, 12));
+}
+
 TEST_F(ContextCheckerTest, SilentSiteDelaysTheEndOnlyBriefly) {
   StartBothSites("2");
   EXPECT_TRUE(Update(true));
@@ -174,6 +187,7 @@ TEST_F(ContextCheckerTest, CostlyCheckIsSkippedWithAWarning) {
   StartBothSites("2");
   EXPECT_FALSE(Update(true));
   EXPECT_FALSE(task_);
+  EXPECT_FALSE(checker_->CanRepeatUnit(kHome));
   EXPECT_THAT(Assess().context_warnings, ElementsAre(HasSubstr("would lengthen the run")));
 }
 

@@ -9,11 +9,6 @@ uint32_t ComputeMasterEnvironmentId(const ProcessContext& context) {
   return ComputeContextId("", DescribeEnvironment(context.host));
 }
 
-std::string GetUnrepeatableReason(const InputFileMonitor& files) {
-  if (files.has_side_effects()) return "units write files outside their private directories";
-  return files.unobserved_sites().empty() ? "" : "units are not observed";
-}
-
 std::optional<ContextChecker::Reference> ReadReference(ResultReader& reader, const RangeSet& units) {
   std::optional<ContextChecker::Reference> reference;
   units.ForEach([&](uint64_t unit_id) {
@@ -28,7 +23,7 @@ std::optional<ContextChecker::Reference> ReadReference(ResultReader& reader, con
 }
 
 ContextService::ContextService(const ProcessContext& context, ResultLog& log, MasterNode& node,
-                               MasterEnvironment& environment, EventLoop& loop, const InputFileMonitor& files,
+                               MasterEnvironment& environment, EventScheduler& loop, const InputFileMonitor& files,
                                DurableRunner run_when_durable, TimePoint now)
     : context_(context),
       log_(log),
@@ -42,7 +37,7 @@ ContextService::ContextService(const ProcessContext& context, ResultLog& log, Ma
 ContextChecker::SiteView ContextService::GetSiteView(SiteIndex site) const {
   const SiteRecord& record = node_.scheduler().sites().at(site);
   return {record.IsActive() ? record.session : std::nullopt, record.load.worker_count,
-          node_.scheduler().GetUnitTime(site), GetUnrepeatableReason(files_)};
+          node_.scheduler().GetUnitTime(site), files_.GetUnrepeatableReason()};
 }
 
 void ContextService::LoadReference(const RangeSet& units) {

@@ -15,7 +15,7 @@ class ContextService : private ContextChecker::Environment {
   using DurableRunner = std::function<void(std::function<void()> action)>;
 
   ContextService(const ProcessContext& context, ResultLog& log, MasterNode& node,
-                 MasterEnvironment& environment, EventLoop& loop, const InputFileMonitor& files,
+                 MasterEnvironment& environment, EventScheduler& loop, const InputFileMonitor& files,
                  DurableRunner run_when_durable, TimePoint now);
 
   ContextChecker& checker() { return checker_; }
@@ -38,7 +38,7 @@ class ContextService : private ContextChecker::Environment {
   ResultLog& log_;
   MasterNode& node_;
   MasterEnvironment& environment_;
-  EventLoop& loop_;
+  EventScheduler& loop_;
   const InputFileMonitor& files_;
   const DurableRunner run_when_durable_;
   ContextChecker checker_;
@@ -48,9 +48,6 @@ class ContextService : private ContextChecker::Environment {
 
 // Identifies the environment of this process.
 uint32_t ComputeMasterEnvironmentId(const ProcessContext& context);
-
-// Why a saved unit must not run again, or an empty string.
-std::string GetUnrepeatableReason(const InputFileMonitor& files);
 
 // Returns the first of the saved `units` whose result has a nonzero number, or else the first. Its input is
 // not set. Units that were continued from a checkpoint are left out.
