@@ -35,7 +35,7 @@ if(CMAKE_SIZEOF_VOID_P EQUAL 4)
 endif()
 add_subdirectory(bindings)
 if(METACOMM_RANK_LIBRARY_ONLY)
-  # A `metacomm` command without gateways, which starts ranks on compute nodes (docs/clusters.md).
+  # A `metacomm` command without gateways, which starts ranks on compute nodes (docs/installation.md).
   find_sources(launcher_sources launcher)
   add_library(metacomm_launcher STATIC EXCLUDE_FROM_ALL ${launcher_sources})
   target_link_libraries(metacomm_launcher PUBLIC metacomm)

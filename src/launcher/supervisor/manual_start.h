@@ -1,4 +1,4 @@
-// Runs some of a job's processes in the foreground, for batch scripts and manual starts (docs/clusters.md).
+// Runs some of a job's processes in the foreground, as batch scripts do (docs/manual-starts.md).
 // They are restarted and reported like those of `metacomm run`.
 #pragma once
 
