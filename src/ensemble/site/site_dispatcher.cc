@@ -103,7 +103,9 @@ void SiteDispatcher::HandleProgress(Worker& worker, const WorkerProgress& progre
   worker.units.Erase(progress.delivered_units);
   worker.unconfirmed_units = worker.reissued_units = {};
   worker.is_draining = worker.is_draining || progress.is_draining;
-  pool_.SetStartTime(worker, now - progress.running_time);
+  // After a checkpoint, start_time is that of the latest one.
+  if (worker.checkpoint_progress == 0s || progress.executed_count > 0)
+    pool_.SetStartTime(worker, now - progress.running_time);
   for (const CheckpointReport& checkpoint : progress.checkpoints) HandleCheckpoint(worker, checkpoint, now);
   pool_.AddRequest(worker, progress.requested_count);
   is_check_due_ = is_check_due_ || (worker.units.empty() && state_.leases()[kQueued].empty());
@@ -130,7 +132,11 @@ void SiteDispatcher::ReissueUnits(const RangeSet& candidates, TimePoint now) {
   const RangeSet units = SelectUnfinished(candidates);
   if (!units.empty()) reissue_time_ = now;
   load_.reissue_count += units.size();
-  state_.SetState(units, kReissued);
+  RequeueUnits(units, kReissued);
+}
+
+void SiteDispatcher::RequeueUnits(const RangeSet& units, UnitState state) {
+  state_.SetState(units, state);
   for (const auto& [begin, end] : units.ranges()) {
     for (auto entry = state_.attempts().lower_bound(begin);
          entry != state_.attempts().end() && entry->first < end; ++entry) {
@@ -284,7 +290,7 @@ void SiteDispatcher::AssignUnits(Worker& worker, const RangeSet& units, bool is_
   if (worker.units.empty()) pool_.SetStartTime(worker, now);
   worker.requested_count = 0;
   worker.units.Insert(units);
-  worker.unconfirmed_units = is_urgent ? units : RangeSet();
+  worker.unconfirmed_units = worker.urgent_units = is_urgent ? units : RangeSet();
   worker.assignment_time = now;
   worker.resumed_unit.reset();
   worker.checkpoint_progress = {};
@@ -366,6 +372,8 @@ TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
     if (now > breaker.confirmation_deadline)
       ResolveFailures(breaker, state_.canary() ? FailureKind::kLoss : FailureKind::kNone);
   }
+  // A host that is killed at its time limit sends no notice.
+  for (const ProcessId& id : pool_.ListExpiredWorkers(now)) HandleWorkerDeath(id, std::nullopt, now);
   for (auto& [id, worker] : pool_.workers()) CheckWorker(worker, now);
 
   check_time_ = now;

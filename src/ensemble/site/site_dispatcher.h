@@ -51,6 +51,8 @@ class SiteDispatcher {
   // Returns those of `units` that are leased and whose results no gateway holds.
   RangeSet SelectUnfinished(const RangeSet& units) const;
   void ReissueUnits(const RangeSet& candidates, TimePoint now);
+  // Those with an attempt record become retries instead of `state`.
+  void RequeueUnits(const RangeSet& units, UnitState state);
   void ReissueUnaccountedUnits(TimePoint now);
   uint64_t CountStartableUnits(TimePoint now) const;
   void AssignUnits(Worker& worker, const RangeSet& units, bool is_urgent, TimePoint now);

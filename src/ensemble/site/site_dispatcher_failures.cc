@@ -38,7 +38,7 @@ void SiteDispatcher::HandleReturn(Worker& worker, const UnitReturn& unit_return,
     session_.pending_report().lost_time += now - worker.start_time;
   if (unit_return.generation != state_.ensemble().generation ||
       unit_return.reason == ReturnReason::kUnstarted) {
-    state_.SetState(SelectUnfinished(units), kQueued);
+    RequeueUnits(SelectUnfinished(units), units == worker.urgent_units ? kReissued : kQueued);
   } else if (unit_return.reason == ReturnReason::kPreemption) {
     RecordPreemption(worker, units.front(), now);
   } else if (unit_return.reason == ReturnReason::kRefusal) {
@@ -65,9 +65,7 @@ void SiteDispatcher::HandleWorkerDeath(const ProcessId& id, const std::optional<
   }
   RangeSet units = std::exchange(worker->units, {});
   if (!worker->is_running_canary) units = state_.SubtractHeld(std::move(units));
-  if (!units.empty())
-    session_.pending_report().lost_time +=
-        worker->connection ? now - worker->start_time : worker->detached_age;
+  if (!units.empty()) session_.pending_report().lost_time += worker->GetRunningTime(now);
   RangeSet reassigned_units = worker->reissued_units;
   // A copy that has started during the worker's silence is its unit's re-issue.
   for (const auto& [other_id, other] : pool_.workers()) {

@@ -117,7 +117,7 @@ void SiteDispatcher::HandleCheckpoint(Worker& worker, const CheckpointReport& ch
 void SiteDispatcher::RecordPreemption(const Worker& worker, uint64_t unit_id, TimePoint now) {
   if (SelectUnfinished(RangeSet::Of(unit_id)).empty()) return;
   if (worker.deadline && *worker.deadline - worker.start_time >= kNewHostShare * load_.time_limit &&
-      now - worker.start_time >= kOutlastingShare * load_.time_limit) {
+      worker.GetRunningTime(now) >= kOutlastingShare * load_.time_limit) {
     session_.pending_report().outlasting_units.Insert(unit_id);
     return state_.SetState(RangeSet::Of(unit_id), kReturning);
   }

@@ -111,6 +111,42 @@ TEST_F(ReissueTest, CopyThatStartedDuringAWorkersSilenceIsItsReissue) {
   EXPECT_TRUE(HasState(UnitState::kStarted));
 }
 
+TEST_F(ReissueTest, ReissuedUnitThatADrainingWorkerReturnsStillPrecedesTheQueue) {
+  RequestUnit(2);
+  dispatcher_.HandleWorkerMessage(2, {.rank = 2}, WorkerProgress{.is_draining = true}, now_);
+  dispatcher_.HandleWorkerMessage(2, {.rank = 2}, UnitReturn{RangeSet::Of(kUnitId)}, now_);
+  EXPECT_TRUE(HasState(UnitState::kReissued));
+}
+
+TEST_F(ReissueTest, LostConnectionAtTheTimeLimitIsAPreemption) {
+  RequestUnit(2);
+  dispatcher_.HandleWorkerMessage(2, {.rank = 2}, WorkerProgress{.host_time = {{2s, 1h}}}, now_);
+  dispatcher_.HandleWorkerDisconnected(2, now_);
+  dispatcher_.DispatchUnits(now_ += 1s);
+  EXPECT_TRUE(HasState(UnitState::kStarted));
+  dispatcher_.DispatchUnits(now_ += 1s);
+  EXPECT_TRUE(HasState(UnitState::kRetry));
+  EXPECT_EQ(state_.deaths().count, 1);
+}
+
+TEST_F(ReissueTest, UnitThatIsPreemptedAfterItsCheckpointDoesNotOutlastTheSite) {
+  RequestUnit(2);
+  const auto send = [&](const Message& message) {
+    dispatcher_.HandleWorkerMessage(2, {.rank = 2}, message, now_);
+  };
+  send(WorkerProgress{.host_time = {{60s, 60s}}});
+  WorkerProgress progress{.running_time = 59s};
+  progress.checkpoints.push_back({.kind = CheckpointReport::kStored, .progress = 59s, .unit_id = kUnitId});
+  now_ += 59s;
+  send(progress);
+  progress = {.running_time = 60s};
+  progress.is_draining = true;
+  now_ += 1s;
+  send(progress);
+  send(UnitReturn{RangeSet::Of(kUnitId), ReturnReason::kPreemption});
+  EXPECT_TRUE(HasState(UnitState::kRetry));
+}
+
 TEST_F(ReissueTest, RevalidatedLeasesWaitWhileTheMasterRejectsTheSession) {
   dispatcher_.RevalidateLeases(true, now_);
   for (int count = 0; count < 5; ++count) {

@@ -21,8 +21,7 @@ WorkerPool::Worker& WorkerPool::AttachWorker(uint64_t connection, const ClientId
 void WorkerPool::DetachWorker(uint64_t connection, TimePoint now) {
   if (Worker* worker = FindWorker(connection)) {
     SetConnection(*worker, std::nullopt);
-    worker->detached_age = now - worker->start_time;
-    SetStartTime(*worker, now);
+    worker->detach_time = now;
   }
 }
 
@@ -43,8 +42,16 @@ void WorkerPool::RemoveWorker(const ProcessId& id) {
 
 void WorkerPool::RemoveDetachedBefore(TimePoint time) {
   std::erase_if(workers_, [&](const auto& entry) {
-    return !entry.second.connection && entry.second.start_time < time;
+    return !entry.second.connection && entry.second.detach_time < time;
   });
+}
+
+std::vector<ProcessId> WorkerPool::ListExpiredWorkers(TimePoint now) const {
+  std::vector<ProcessId> ids;
+  for (const auto& [id, worker] : workers_) {
+    if (!worker.connection && worker.deadline && now >= *worker.deadline) ids.push_back(id);
+  }
+  return ids;
 }
 
 void WorkerPool::SetStartTime(Worker& worker, TimePoint time) {

@@ -17,10 +17,11 @@ class WorkerPool {
     std::optional<uint64_t> connection;
     RangeSet units;  // Assigned and not yet delivered or returned.
     uint32_t requested_count = 0;
-    uint64_t execution_id = 0;   // Changes with start_time.
-    TimePoint start_time;        // Of its running unit, its idle time, or its disconnection.
-    Duration detached_age{};     // Of its running unit at its disconnection.
-    RangeSet unconfirmed_units;  // Re-issued to it at assignment_time.
+    uint64_t execution_id = 0;  // Changes with start_time.
+    TimePoint start_time;       // Of its running unit, that unit's latest checkpoint, or its idle time.
+    TimePoint detach_time;
+    RangeSet urgent_units;       // Re-issued to it at assignment_time.
+    RangeSet unconfirmed_units;  // Those, until its next message.
     RangeSet reissued_units;     // Re-issued again, because it has not confirmed them.
     TimePoint assignment_time;
     bool is_draining = false;
@@ -32,6 +33,7 @@ class WorkerPool {
     std::optional<uint64_t> resumed_unit;  // Started from a checkpoint.
     Duration checkpoint_progress{};        // Of its running unit, at start_time.
 
+    Duration GetRunningTime(TimePoint now) const { return (connection ? now : detach_time) - start_time; }
     // A worker with no units and no request is held up, for example by its results or by shared files.
     bool IsIdle() const { return units.empty() && requested_count > 0; }
   };
@@ -48,6 +50,8 @@ class WorkerPool {
   void RemoveWorker(const ProcessId& id);
   // Removes the workers that have had no connection since before `time`.
   void RemoveDetachedBefore(TimePoint time);
+  // Returns the workers that have no connection, and whose hosts have reached their time limits.
+  std::vector<ProcessId> ListExpiredWorkers(TimePoint now) const;
   void SetStartTime(Worker& worker, TimePoint time);
 
   void AddRequest(Worker& worker, uint32_t count);
