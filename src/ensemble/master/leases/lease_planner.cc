@@ -1,6 +1,7 @@
 #include "ensemble/master/leases/lease_planner.h"
 
 #include <cmath>
+#include <numeric>
 
 namespace metacomm {
 namespace {
@@ -29,8 +30,8 @@ constexpr double kLikelyErrorCount = 1.6;
 constexpr double kDueFactor = 2.5;
 // A site must be this much slower than another, or its time limit shorter, before long units avoid it.
 constexpr double kSiteRatio = 1.2;
-// A copy that displaces other work must end its unit this many times as soon.
-constexpr double kStragglerRatio = 1.5;
+// A slower site gets only the shortest units, up to this multiple of its share of their work.
+constexpr double kSlowSiteWorkRatio = 1.7;
 // Within this time, a worker returns the units that it has prefetched behind a long one, and its site reports
 // that.
 constexpr Duration kPrefetchReturnTime = 1500ms;
@@ -40,6 +41,13 @@ constexpr double kDurationTolerance = 1.05;
 constexpr double kMaxFinishSeconds = 1e10;
 
 uint64_t SubtractOrZero(uint64_t left, uint64_t right) { return left - std::min(left, right); }
+
+// Returns the least of the ascending `seconds` up to which they add up to `share` of their sum, or the last.
+double FindWorkQuantile(const std::vector<double>& seconds, double share) {
+  std::vector<double> sums(seconds.size());
+  std::partial_sum(seconds.begin(), seconds.end(), sums.begin());
+  return seconds[std::lower_bound(sums.begin(), sums.end() - 1, share * sums.back()) - sums.begin()];
+}
 
 // Returns the least time for which `count_saved_within` reaches `unit_count`.
 template <typename Function>
@@ -276,7 +284,13 @@ std::optional<double> LeasePlanner::PredictUnitSeconds(SiteIndex site) const {
 // Estimates the end of the open units, and from that the longest unit that each site should run.
 void LeasePlanner::UpdateOutlook(const std::vector<Candidate>& candidates, const RangeSet& unleased_units,
                                  const RangeSet& unstarted_units, double finish_seconds) {
-  predicted_seconds_ = predictor_.EstimateMeanSeconds(unstarted_units);
+  const std::vector<double> sample = predictor_.SamplePredictions(unstarted_units);
+  const double error = predictor_.regression().standard_error();
+  predicted_seconds_.reset();
+  // The regression predicts the median.
+  if (!sample.empty())
+    predicted_seconds_ = std::reduce(sample.begin(), sample.end()) / static_cast<double>(sample.size()) *
+                         std::exp(error * error / 2);
   uint64_t absent_count = 0;
   double predicted_rate = 0, rate = 0, min_factor = INFINITY, max_limit = 0;
   drain_seconds_ = 0;
@@ -315,38 +329,19 @@ void LeasePlanner::UpdateOutlook(const std::vector<Candidate>& candidates, const
                       candidate.site->load.time_limit != Duration::max()
                   ? limit
                   : INFINITY;
-    if (factor > kSiteRatio * min_factor && !keeps_id_order_)
-      seconds =
-          std::min(seconds, std::max({candidate.forecast.costs().seconds, work_seconds_, longest_seconds}));
-  }
-}
-
-// Returns the running units of slower sites that would end well after both the other work and a new start
-// here.
-RangeSet LeasePlanner::SelectStragglers(const Candidate& candidate, const std::vector<Candidate>& candidates,
-                                        const RangeSet& noncopyable_units) const {
-  RangeSet units;
-  const UnitCosts& costs = candidate.forecast.costs();
-  if (!std::isfinite(costs.durations.due_seconds) || std::isfinite(costs.durations.max_seconds) ||
-      candidate.share == 0)
-    return units;
-  double end_seconds = work_seconds_;
-  for (const auto& [id, execution] : candidate.site->executions)
-    end_seconds = std::max(end_seconds, candidate.forecast.PredictRemainingSeconds(execution));
-  for (const Candidate& other : candidates) {
-    if (other.forecast.costs().durations.site_factor < kSiteRatio * costs.durations.site_factor) continue;
-    for (const auto& [id, execution] : other.site->executions) {
-      const std::optional<double> seconds = costs.PredictSeconds(execution.units);
-      if (seconds && other.forecast.PredictRemainingSeconds(execution) >
-                         std::max(kSiteRatio * end_seconds, kStragglerRatio * *seconds))
-        units.Insert(execution.units.Intersect(other.site->leases.units()));
+    if (factor <= kSiteRatio * min_factor || keeps_id_order_ || sample.empty()) continue;
+    // The error of a prediction grows with the unit and with the site's factor.
+    double capacity = 0, slow_capacity = 0;
+    for (const Candidate& other : candidates) {
+      if (!std::isfinite(other.forecast.GetFirstSaveSeconds())) continue;
+      const double other_factor = other.forecast.costs().durations.site_factor;
+      capacity += other.site->load.usable_count / other_factor;
+      if (kSiteRatio * other_factor > factor) slow_capacity += other.site->load.usable_count / other_factor;
     }
+    const double short_seconds = FindWorkQuantile(sample, kSlowSiteWorkRatio * slow_capacity / capacity);
+    seconds = std::min(seconds, std::max(short_seconds * factor * kDurationTolerance,
+                                         DescribeDurations(candidate.index).due_seconds));
   }
-  for (const CopyGroup& group : copy_groups_) units.Erase(group.units);
-  return units.Subtract(noncopyable_units)
-      .Subtract(candidate.excluded_units)
-      .Subtract(candidate.site->leases.units())
-      .TakeFirst(candidate.lease_limit);
 }
 
 // Returns the longest units that must start before their turn, at most one for each worker, so that the sites
@@ -397,11 +392,7 @@ std::vector<LeasePlanner::SitePlan> LeasePlanner::PlanLeases(RangeSet unleased_u
   const Candidate* short_candidate = nullptr;
   for (Candidate& candidate : candidates) {
     if (candidate.site->IsActive()) ApplyInputLimits(candidate);
-    RangeSet& units = candidate.plan.leased_units;
-    // These copies do not wait for idle capacity, so the site gets them as it does originals.
-    units = SelectStragglers(candidate, candidates, noncopyable_units);
-    RecordCopies(units, candidate.index, now);
-    if (!units.empty()) continue;
+
     // Units that other sites cannot take come first, even if the site must then give back others.
     RangeSet available_units = restricted_units.Intersect(unleased_units).Subtract(candidate.excluded_units);
     if (available_units.empty()) available_units = SelectDueUnits(candidate, unleased_units);
@@ -416,7 +407,8 @@ std::vector<LeasePlanner::SitePlan> LeasePlanner::PlanLeases(RangeSet unleased_u
     if (available_units.empty() && is_short && short_candidate == nullptr) short_candidate = &candidate;
     // Its capacity would not otherwise be idle.
     if (!available_units.empty()) candidate.needed_count = 0;
-    units = available_units.TakeFirst(std::min(count, candidate.lease_limit));
+    const RangeSet& units = candidate.plan.leased_units =
+        available_units.TakeFirst(std::min(count, candidate.lease_limit));
     unleased_units.Erase(units);
     // A copy of a last attempt may exceed max_attempts, so it waits like a further copy.
     for (const SiteRecord& site : sites_)

@@ -70,8 +70,7 @@ class LeasePlanner {
   void ExcludeAvoidedUnits(std::vector<Candidate>& candidates) const;
   void UpdateOutlook(const std::vector<Candidate>& candidates, const RangeSet& unleased_units,
                      const RangeSet& unstarted_units, double finish_seconds);
-  RangeSet SelectStragglers(const Candidate& candidate, const std::vector<Candidate>& candidates,
-                            const RangeSet& noncopyable_units) const;
+
   RangeSet SelectDueUnits(const Candidate& candidate, const RangeSet& unleased_units);
   void ApplyInputLimits(Candidate& candidate) const;
   void PlanCopies(std::vector<Candidate>& candidates, RangeSet ineligible_units, RangeSet unstarted_units,

@@ -49,5 +49,29 @@ TEST(LeasePlannerTest, SecondIdleSiteGetsNoCopyWhileTheFirstHasUnstartedUnits) {
   }
 }
 
+TEST(LeasePlannerTest, UnitIsAsLateAsItsEarliestCopy) {
+  for (const Duration copy_age : {1s, 60s}) {
+    const SchedulerTimings timings;
+    const TimePoint now = TimePoint() + 1h;
+    std::vector<SiteRecord> sites(3, SiteRecord(timings));
+    DurationPredictor predictor(sites.size());
+    LeasePlanner planner(sites, predictor, timings, false);
+    planner.RecordInputs(1000, 8000, 100us);
+    for (SiteIndex index = 0; index < 3; ++index) {
+      SiteRecord& site = sites[index];
+      site.session = SessionId{};
+      site.contact = SiteContact::kConnected;
+      site.contact_time = now;
+      site.load = {.worker_count = 1, .usable_count = 1};
+      site.load.idle_count = index == 2;
+      planner.RecordExecutions(index, 10, 100s);
+      if (index == 2) break;
+      site.executions[1] = {RangeSet::Of(0), "host", now - (index == 0 ? 100s : copy_age)};
+      site.leases.SetState(RangeSet::Of(0), LeaseState::kStarted);
+    }
+    EXPECT_EQ(planner.PlanLeases({}, {}, 1h, now)[2].leased_units.empty(), copy_age == 1s);
+  }
+}
+
 }  // namespace
 }  // namespace metacomm

@@ -37,9 +37,9 @@ bool LeaseScheduler::UpdatePredictions(TimePoint now) {
   RangeSet units;
   if (predictor_.IsUsable()) units = unleased_units_;
   units.Erase(0, open_unit_count_ - std::min(open_unit_count_, kPreviewUnitsPerWorker * worker_count));
-  // An earlier master has made the inputs of these.
-  for (const SiteRecord& site : sites_)
-    units.Insert(site.leases[LeaseState::kQueued].Subtract(predictor_.known_units()));
+  // An earlier master has made the inputs of these. Without the running ones, the first samples would be
+  // short.
+  for (const SiteRecord& site : sites_) units.Insert(site.leases.units().Subtract(predictor_.known_units()));
   units = units.Subtract(predictor_.known_units()).Intersect({0, open_unit_count_});
   if (units.empty() && predictor_.IsUsable()) next_preview_time_ = now + timings_.restart_time;
   if (units.empty()) return false;

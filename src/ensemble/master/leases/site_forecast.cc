@@ -74,18 +74,13 @@ SiteForecast::SiteForecast(const SiteRecord& site, const UnitCosts& costs, const
   }
 }
 
-double SiteForecast::PredictRemainingSeconds(const SiteRecord::Execution& execution) const {
-  return costs_.PredictSeconds(execution.units).value_or(unit_seconds_) -
-         ToSeconds(execution.checkpoint_progress + (now_ - execution.start_time));
-}
-
 double SiteForecast::EstimateRemainingTime(const SiteRecord::Execution& execution, bool is_cautious) const {
   const std::optional<double> prediction = costs_.PredictSeconds(execution.units);
   const double seconds = prediction.value_or(unit_seconds_);
   const double max_seconds = std::max(prediction.value_or(0) * costs_.durations.max_ratio,
                                       prediction && !costs_.is_first_wave ? 0 : costs_.max_seconds);
   const Duration age = now_ - execution.start_time;
-  return std::max(PredictRemainingSeconds(execution),
+  return std::max(seconds - ToSeconds(execution.checkpoint_progress + age),
                   EstimateOverdueSeconds(is_cautious ? std::max(seconds, max_seconds) : seconds, age,
                                          timings_->jitter_allowance));
 }

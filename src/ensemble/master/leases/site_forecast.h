@@ -42,8 +42,6 @@ class SiteForecast {
   std::vector<CopyEstimate> EstimateCopies(uint64_t tolerated_count, const UnitCosts& target = {}) const;
   // Until the site has saved the units that it has started.
   double GetDrainSeconds() const { return drain_seconds_; }
-  // Negative once the execution has outlasted its prediction.
-  double PredictRemainingSeconds(const SiteRecord::Execution& execution) const;
   const UnitCosts& costs() const { return costs_; }
   bool IsResponsive() const { return site_->IsActive() && silence_seconds_ == 0; }
 

@@ -17,7 +17,7 @@ constexpr double kUsableErrorRatio = 0.95, kChanceMargin = 1.4;
 constexpr size_t kMaxStoredSize = size_t{96} << 20;
 // One update takes a few milliseconds.
 constexpr uint64_t kMaxUpdateCount = 16384;
-constexpr uint64_t kMeanSampleCount = 512;
+constexpr uint64_t kPredictionSampleCount = 512;
 
 }  // namespace
 
@@ -111,21 +111,19 @@ DurationClasses DurationPredictor::ListClasses(const RangeSet& units) const {
   return classes;
 }
 
-std::optional<double> DurationPredictor::EstimateMeanSeconds(const RangeSet& units) const {
-  if (!is_usable_) return std::nullopt;
-  double sum = 0, count = 0;
+std::vector<double> DurationPredictor::SamplePredictions(const RangeSet& units) const {
+  std::vector<double> sample;
+  if (!is_usable_) return sample;
   uint64_t offset = 0;
   for (const auto& [begin, end] : units.ranges()) {
-    for (; offset < end - begin; offset += 1 + units.size() / kMeanSampleCount) {
-      const std::optional<double> seconds = index_.FindSeconds(begin + offset);
-      sum += seconds.value_or(0);
-      count += seconds.has_value();
+    for (; offset < end - begin; offset += 1 + units.size() / kPredictionSampleCount) {
+      if (const std::optional<double> seconds = index_.FindSeconds(begin + offset))
+        sample.push_back(*seconds);
     }
     offset -= end - begin;
   }
-  // The regression predicts the median.
-  const double error = regression_.standard_error();
-  return count > 0 ? std::optional(sum / count * std::exp(error * error / 2)) : std::nullopt;
+  std::ranges::sort(sample);
+  return sample;
 }
 
 }  // namespace metacomm

@@ -20,8 +20,8 @@ class DurationPredictor {
   void Prune(const RangeSet& live_units);
   // Returns the classes of those of `units` that have one.
   DurationClasses ListClasses(const RangeSet& units) const;
-  // Returns the mean prediction for a sample of `units`, if any of them has one.
-  std::optional<double> EstimateMeanSeconds(const RangeSet& units) const;
+  // Returns the predictions of an even sample of `units`, ascending. Units without one are left out.
+  std::vector<double> SamplePredictions(const RangeSet& units) const;
 
   // Whether the features explain enough of the durations' variance.
   bool IsUsable() const { return is_usable_; }
