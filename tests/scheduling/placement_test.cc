@@ -12,6 +12,18 @@ double MeasureHomeMakespan(const JobShape& shape) {
   return model.GetTime();
 }
 
+// Returns by how much the backlog of site 1, from `start_time` on, has exceeded what the lab's link carries
+// in half of the time that was left. Runs the job until `end_time`.
+double MeasureExcessBacklogSize(JobModel& model, double start_time, double end_time) {
+  std::map<double, double> sizes;
+  for (int step = 0; start_time + step / 10.0 < end_time && !model.RunUntil(start_time + step / 10.0); ++step)
+    sizes[model.GetTime()] = static_cast<double>(model.GetSite(1).backlog_size());
+  double excess_size = 0;
+  for (const auto& [time, size] : sizes)
+    excess_size = std::max(excess_size, size - 2.5e6 * (model.GetTime() - time) / 2);
+  return excess_size;
+}
+
 TEST(BoundTest, EqualsTheOptimumOfSmallCases) {
   // Three waves at one site.
   EXPECT_NEAR(ComputeLowerBound(MakeShape({{4}}, 9, {10})), 30, 0.01);
@@ -78,14 +90,17 @@ TEST(PlacementTest, SlowLinksNeverSlowTheJobDown) {
   }
 }
 
-TEST(PlacementTest, FillsALinkInEitherDirection) {
+// A site computes ahead for at most half of site_autonomy, and of the time that is left.
+TEST(PlacementTest, FillsALinkInEitherDirectionWithABoundedBacklog) {
   for (const UnitShape& unit :
        {UnitShape{0.1, 8, 200'000}, UnitShape{0.1, 200'000, 8}, UnitShape{1, 8'000'000, 8}}) {
     const JobShape shape = MakeShape({{2}, MakeRemoteSite(32)}, unit.seconds < 1 ? 4000 : 400, unit);
-    JobModel model(shape);
-    EXPECT_TRUE(EndsWithin(model, ComputeLowerBound(shape) / 0.97, shape.units.size() + 10))
-        << shape.Describe();
-    EXPECT_LT(model.GetSite(1).max_backlog_size(), 0.55 * 2.5e6 * model.GetTime());
+    const double seconds = ComputeLowerBound(shape) / 0.97;
+    JobModel model(shape), short_model(shape, {.job = {.site_autonomy = 8s}});
+    EXPECT_LT(MeasureExcessBacklogSize(model, 0, seconds), 20'000'000);
+    for (JobModel* job : {&model, &short_model})
+      EXPECT_TRUE(EndsWithin(*job, seconds, shape.units.size() + 10)) << shape.Describe();
+    EXPECT_LT(short_model.GetSite(1).max_backlog_size(), 20'000'000);
   }
 }
 
@@ -98,6 +113,16 @@ TEST(PlacementTest, LeasesLittleToAnUntestedPathWhenInputsGrow) {
     ASSERT_LT(model.scheduler().sites()[1].GetUnconfirmedSize(), 8'000'000) << time;
   }
   EXPECT_TRUE(EndsWithin(model, ComputeListMakespan(shape) / 0.95, 2010));
+}
+
+TEST(PlacementTest, LeaseEndsAtItsSizeLimitWhenInputsGrow) {
+  JobShape shape = MakeShape({{0}, MakeRemoteSite(40)}, 2000, {0.1});
+  for (size_t unit_id = 1000; unit_id < 2000; ++unit_id) shape.units[unit_id].input_size = 1'000'000;
+  JobModel model(shape);
+  for (int step = 0; step < 50; ++step) {
+    model.RunUntil(step / 10.0);
+    ASSERT_LT(model.scheduler().sites()[1].GetUnconfirmedSize(), 12'000'000) << step;
+  }
 }
 
 TEST(PlacementTest, SiteHoldsNoMoreInputsThanItCanStore) {
@@ -337,11 +362,14 @@ TEST(AutonomyTest, SiteComputesThroughTwelveHoursOfATwoDayRun) {
 }
 
 TEST(AutonomyTest, SiteKeepsComputingWhileItsBacklogDrains) {
-  JobShape shape = MakeShape({{0}, MakeRemoteSite(10)}, 4000, {1, 8, 150'000});
-  shape.sites[1].cut_start = 10;
-  shape.sites[1].cut_end = 110;
-  JobModel model(shape);
-  EXPECT_TRUE(EndsWithin(model, ComputeLowerBound(shape) / 0.99, 4000));
+  for (const double cut_end : {110, 210}) {
+    JobShape shape = MakeShape({{0}, MakeRemoteSite(10)}, 4000, {1, 8, 150'000});
+    shape.sites[1].cut_start = 10;
+    shape.sites[1].cut_end = cut_end;
+    JobModel model(shape);
+    EXPECT_TRUE(EndsWithin(model, ComputeLowerBound(shape) / (cut_end == 110 ? 0.99 : 0.98), 4000))
+        << cut_end;
+  }
 }
 
 TEST(AutonomyTest, SlowLinkOrHugeResultIdlesNoWorker) {
@@ -375,18 +403,31 @@ TEST(AutonomyTest, LinkBoundSiteDrainsItsBacklogBeforeItComputesMore) {
   JobShape shape = MakeShape({{10}, MakeRemoteSite(40)}, 6000, {1, 8, 150'000});
   shape.sites[1].cut_start = 10;
   shape.sites[1].cut_end = 30;
+  const double seconds = ComputeLowerBound(shape) / 0.97;
   JobModel model(shape);
-  model.RunUntil(0.99 * ComputeLowerBound(shape));
-  EXPECT_LT(model.scheduler().sites()[1].load.backlog_count, 100);
-  EXPECT_TRUE(EndsWithin(model, ComputeLowerBound(shape) / 0.97, 6010));
+  EXPECT_LT(MeasureExcessBacklogSize(model, 30, seconds), 100 * 150'000);
+  EXPECT_TRUE(EndsWithin(model, seconds, 6010));
 }
 
 TEST(AutonomyTest, AllWorkersOfALinkBoundSiteComputeDuringACut) {
   JobShape shape = MakeShape({{0}, MakeRemoteSite(32)}, 4000, {1, 8, 1'000'000});
   shape.sites[1].cut_start = 20;
   JobModel model(shape);
-  model.RunUntil(50);
-  EXPECT_GT(CountExecutions(model, [](const Execution& execution) { return execution.time > 30; }), 19 * 32);
+  for (const double time : {30, 70}) {
+    model.RunUntil(time + 20);
+    EXPECT_GT(CountExecutions(model, [&](const Execution& execution) { return execution.time > time; }),
+              19 * 32);
+  }
+}
+
+TEST(AutonomyTest, UnitsOfASiteThatARestartedMasterHasNotHeardRunOnce) {
+  JobShape shape = MakeShape({{4}, MakeRemoteSite(40)}, 8000, {1});
+  shape.sites[1].cut_start = 4;
+  shape.sites[1].cut_end = 12;
+  JobModel model(shape);
+  model.RunUntil(5);
+  model.RestartMaster();
+  EXPECT_TRUE(EndsWithin(model, ComputeLowerBound(shape) / 0.98, 8010));
 }
 
 TEST(AutonomyTest, LeasesExpireAfterSiteAutonomy) {

@@ -39,6 +39,7 @@ class SiteModel : private DispatcherEnvironment {
 
   const LinkModel& uplink() const { return uplink_; }
 
+  uint64_t backlog_size() const { return backlog_size_; }
   uint64_t max_backlog_size() const { return max_backlog_size_; }
 
  private:

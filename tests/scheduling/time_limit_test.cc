@@ -80,5 +80,12 @@ TEST(TimeLimitTest, UnitsWithCheckpointsRunThroughAllocationsAndKills) {
   }
 }
 
+TEST(TimeLimitTest, UnitWithCheckpointsUsesTheRestOfAnAllocation) {
+  JobModel model(MakeShape({{.worker_count = 1, .allocation_seconds = 60}}, 2, {40}),
+                 {.checkpoint_seconds = 3.9});
+  ASSERT_TRUE(EndsWithin(model, 85, 3));
+  EXPECT_EQ(model.executions[1].restart_count, 0);
+}
+
 }  // namespace
 }  // namespace metacomm::scheduling
