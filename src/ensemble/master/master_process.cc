@@ -79,7 +79,6 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
   void AnnounceEnd(const EnsembleEnd& end) {
     for (size_t index = 0; index < client_->GetGatewayCount(); ++index) Send(index, end);
     client_->Flush();
-    log_->AnnounceEnd(end.is_aborted);
   }
 
   void Start() {

@@ -9,6 +9,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <future>
 #include <thread>
 
 #include "base/checksum.h"
@@ -85,14 +86,17 @@ bool HasOutcome(HolderSlot* slot) { return slot->holder() != nullptr && slot->ho
 
 class AgentDaemon {
  public:
-  AgentDaemon(const Path& directory, const std::string& name, const ProcessLock& lock)
+  AgentDaemon(const Path& directory, const std::string& name, const ProcessLock& lock,
+              SupervisorFunction run_supervisor)
       : directory_(directory),
+        run_supervisor_(std::move(run_supervisor)),
         lock_(lock),
         socket_path_(directory, name),
         listener_(socket_path_.Listen()),
         signals_(
-            loop_, [this] { StopAgent(); },
+            loop_, [this] { HandleStopRequest(); },
             [this](pid_t pid, ExitCode exit) {
+              if (pid == supervisor_pid_) supervisor_pid_ = 0;
               if (agent_) agent_->HandleChildExit(pid, exit);
               CheckProgress();
             }) {
@@ -103,14 +107,55 @@ class AgentDaemon {
 
   void Run() {
     AdoptOrphans();
-    loop_.Run();
+    try {
+      loop_.Run();
+    } catch (const std::exception& error) {
+      LogMessage(error.what());
+      _exit(kExitFailure);  // Unwinding would wait for the supervisors.
+    }
     socket_path_.RemoveFile();
-    KillChildren(IsSupervisorProcess);
+    agent_.reset();
+    for (auto& [directory, thread] : supervisor_threads_) thread.signals.has_stopped = true;
+    supervisor_threads_.clear();
+    KillChildren(IsDaemonProcess);
     std::error_code ignored;  // Agents on a shared file system remove the same directory.
     if (removes_directory_) std::filesystem::remove_all(directory_, ignored);
   }
 
  private:
+  struct SupervisorThread {
+    AgentSignals signals;
+    std::future<void> completion;  // Its destructor waits.
+
+    bool IsRunning() const {
+      return completion.valid() && completion.wait_for(0s) != std::future_status::ready;
+    }
+  };
+
+  void KeepSupervisor(const Path& directory) {
+    if (supervisor_pid_ != 0 || FindLockHolder(directory / kSupervisorLock)) return;
+    // That of the output directory is a process, so that it can restart this agent.
+    if (directory == directory_) {
+      supervisor_pid_ = StartSupervisor(directory);
+    } else if (SupervisorThread& thread = supervisor_threads_[directory]; !thread.IsRunning()) {
+      thread.completion = std::async(std::launch::async, [this, directory, &thread] {
+        try {
+          run_supervisor_(directory, &thread.signals);
+        } catch (const std::exception& error) {
+          LogMessage(error.what());
+        }
+      });
+    }
+  }
+
+  // SIGINT comes from `metacomm cancel` or `metacomm run`, and concerns the job. SIGTERM stops only this
+  // host.
+  void HandleStopRequest() {
+    if (signals_.stop_signal() == SIGTERM || supervisor_threads_.empty()) return StopAgent();
+    for (auto& [directory, thread] : supervisor_threads_)
+      thread.signals.interruption_count += thread.IsRunning();
+  }
+
   bool IsAttached() const { return supervisor_ && supervisor_->IsOpen(); }
 
   void AcceptSupervisor() {
@@ -159,7 +204,8 @@ class AgentDaemon {
             [this](const ProcessState& state) {
               if (is_reporting_) supervisor_->Send(AgentMessageType::kState, state);
             },
-        .on_output = [this](int stream, std::string_view text) { SendOutput({stream, std::string(text)}); }};
+        .on_output = [this](int stream, std::string_view text) { SendOutput({stream, std::string(text)}); },
+        .on_supervisor_needed = std::bind_front(&AgentDaemon::KeepSupervisor, this)};
     agent_.emplace(
         loop_,
         NodeAgentOptions{request.plan, request.run, directory_ / kJobDirectory, directory_,
@@ -219,6 +265,7 @@ class AgentDaemon {
   }
 
   Path directory_;
+  const SupervisorFunction run_supervisor_;
   const ProcessLock& lock_;
   SocketPath socket_path_;
   FileDescriptor listener_;
@@ -233,6 +280,8 @@ class AgentDaemon {
   std::vector<ProcessOutput> held_output_;  // For the next supervisor; the excess goes to the agent's log.
   size_t held_size_ = 0;
   std::optional<NodeAgent> agent_;
+  pid_t supervisor_pid_ = 0;
+  std::map<Path, SupervisorThread> supervisor_threads_;
 };
 
 // Returns the canonical path.
@@ -293,7 +342,7 @@ int RunAgentRelay(const AgentOptions& options) {
   _exit(0);  // The other thread may be blocked in read.
 }
 
-int RunAgentDaemon(const AgentOptions& options) {
+int RunAgentDaemon(const AgentOptions& options, SupervisorFunction run_supervisor) {
   const Path directory = PinAgentDirectory(options);
   const Path lock_path = GetLockPath(directory, options.name);
   const auto lock = ProcessLock::TryAcquire(lock_path);
@@ -301,7 +350,7 @@ int RunAgentDaemon(const AgentOptions& options) {
     throw Error(ErrorCode::kSystem, fmt::format("another agent is named {}: {}", options.name,
                                                 FindLockHolder(lock_path).value_or(LockHolder()).Describe()));
   }
-  AgentDaemon(directory, options.name, *lock).Run();
+  AgentDaemon(directory, options.name, *lock, std::move(run_supervisor)).Run();
   return 0;
 }
 
@@ -315,11 +364,11 @@ pid_t StartSupervisor(const Path& output_directory) {
                        .is_daemon = true});
 }
 
-bool IsSupervisorProcess(pid_t pid) {
+bool IsDaemonProcess(pid_t pid) {
   std::ifstream words(fmt::format("/proc/{}/cmdline", pid));
   std::string executable, command;
   return std::getline(words, executable, '\0') && std::getline(words, command, '\0') &&
-         command == "supervisor" && executable == GetExecutablePath();
+         (command == "supervisor" || command == "agent") && executable == GetExecutablePath();
 }
 
 bool IsAgentRunning(const Path& directory, const std::string& name) {

@@ -2,6 +2,9 @@
 // Unix socket for its name in <directory>/run, which only its owner can reach.
 #pragma once
 
+#include <atomic>
+#include <functional>
+
 #include "launcher/config/host.h"
 
 namespace metacomm {
@@ -17,13 +20,21 @@ struct AgentOptions {
 // side closes.
 int RunAgentRelay(const AgentOptions& options);
 
-// Returns when the daemon's processes have been stopped.
-int RunAgentDaemon(const AgentOptions& options);
+// What an agent tells a supervisor that runs on one of its threads.
+struct AgentSignals {
+  std::atomic<int> interruption_count = 0;  // Of SIGINT. The supervisor resets it.
+  std::atomic<bool> has_stopped = false;    // Its processes have exited, and its HolderState is final.
+};
+using SupervisorFunction = std::function<void(const Path& holder_directory, AgentSignals* signals)>;
+
+// Returns when the daemon's processes have been stopped. Calls `run_supervisor` on a thread, for the
+// directory of each replica that may take over the master.
+int RunAgentDaemon(const AgentOptions& options, SupervisorFunction run_supervisor);
 
 // Starts a supervisor as a daemon that is a child of this process. Its output goes to the job's log files.
 pid_t StartSupervisor(const Path& output_directory);
-// Such a child outlives its parent, to record the outcome.
-bool IsSupervisorProcess(pid_t pid);
+// Whether the process is a supervisor or an agent. Such a child outlives its parent, to record the outcome.
+bool IsDaemonProcess(pid_t pid);
 
 bool IsAgentRunning(const Path& directory, const std::string& name);
 

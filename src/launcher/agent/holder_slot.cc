@@ -2,10 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <csignal>
-
 #include "base/files/pinned_directory.h"
-#include "launcher/agent/agent_daemon.h"
 #include "launcher/agent/node_agent.h"
 #include "launcher/agent/restart_policy.h"
 #include "wire/directory_layout.h"
@@ -28,7 +25,7 @@ MasterExit ClassifyMasterExit(const ProcessState& state, const ProcessRecord* re
 }  // namespace
 
 HolderSlot::HolderSlot(EventLoop& loop, const NodeAgentOptions& options, const JobDescription& job,
-                       const ProcessRange& range, Path log_directory, Callbacks callbacks)
+                       const ProcessRange& range, Path log_directory, LogHolder::Callbacks callbacks)
     : loop_(loop),
       options_(options),
       job_(job),
@@ -69,13 +66,7 @@ void HolderSlot::StartHolder() {
                                    .agent_name = options_.plan.name,
                                    .session = options_.session,
                                    .master_command = std::move(command)},
-                  LogHolder::Callbacks{callbacks_.on_role_changed, callbacks_.on_master_output,
-                                       callbacks_.on_master_command, [this, directory] {
-                                         const bool is_starting =
-                                             supervisor_pid_ != 0 && kill(supervisor_pid_, 0) == 0;
-                                         if (!is_starting && !FindLockHolder(directory / kSupervisorLock))
-                                           supervisor_pid_ = StartSupervisor(directory);
-                                       }});
+                  callbacks_);
   holder_->SetRecord(record_);
 }
 

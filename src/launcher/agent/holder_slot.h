@@ -12,16 +12,9 @@ struct NodeAgentOptions;
 
 class HolderSlot {
  public:
-  struct Callbacks {
-    std::function<void()> on_role_changed;
-    std::function<void(int stream, std::string_view text)> on_master_output;
-    // This host may later run that master, so its code must be pinned now.
-    std::function<void(const MasterCommand&)> on_master_command;
-  };
-
   // `range` is that of the master or of one replica. `log_directory` is where it prefers to keep the log.
   HolderSlot(EventLoop& loop, const NodeAgentOptions& options, const JobDescription& job,
-             const ProcessRange& range, Path log_directory, Callbacks callbacks);
+             const ProcessRange& range, Path log_directory, LogHolder::Callbacks callbacks);
 
   // The role of the next process; nullopt while it is undecided.
   std::optional<ProcessRole> GetRole() const;
@@ -57,11 +50,10 @@ class HolderSlot {
   const HolderIndex index_;
   const bool has_takeover_;
   Path log_directory_;
-  Callbacks callbacks_;
+  LogHolder::Callbacks callbacks_;
   RunIdentity run_;
   HolderMemory memory_;
   ProcessRecord* record_ = nullptr;
-  pid_t supervisor_pid_ = 0;
   std::optional<LogHolder> holder_;
   std::optional<EndCommitter> end_committer_;
   Incarnation ended_incarnation_ = 0;

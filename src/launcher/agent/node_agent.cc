@@ -68,7 +68,7 @@ NodeAgent::NodeAgent(EventLoop& loop, NodeAgentOptions options, Callbacks callba
         }
       });
     }
-    needs_gateways |= IsRank(range.role);
+    needs_gateways |= IsRank(range.role) || range.role == ProcessRole::kReplica;
     for (uint32_t offset = 0; offset < range.count; ++offset)
       needs_gateways |= AddProcess(range, range.role, range.first_index + offset).is_idle_spare;
     if (range.has_additional_workers) {
@@ -133,6 +133,11 @@ void NodeAgent::FollowSite() {
       process->is_idle_spare = false;
       QueueStart(*process);
     }
+    // That ends a manual start, unless the replica's holder awaits the committed end.
+    if (end && state.role == ProcessRole::kReplica && !std::exchange(state.is_finished, true)) {
+      state.is_aborted = end->is_aborted;
+      callbacks_.on_state(state);
+    }
     if (!end || !(state.role == ProcessRole::kWorker || process->is_idle_spare)) continue;
     if (state.pid == 0) {
       state.has_ended = state.is_finished = true;
@@ -159,7 +164,9 @@ bool NodeAgent::HasLiveMaster() const {
 }
 
 std::optional<std::string> NodeAgent::DescribeLossOfRun() const {
-  if (!site_monitor_ || HasLiveMaster()) return std::nullopt;
+  // A host with only replicas stays for the resume of a run that was stopped.
+  const bool has_only_replicas = !has_ranks() && !HasRole(options_.plan, ProcessRole::kGateway);
+  if (!site_monitor_ || HasLiveMaster() || has_only_replicas) return std::nullopt;
   // After the ensemble, workers take as long as they like, but a holder still waits for the outcome.
   if (site_monitor_->GetFinalState() && holder_slots_.empty()) return std::nullopt;
   return site_monitor_->DescribeLossOfRun();
@@ -206,20 +213,17 @@ void NodeAgent::RestartRank(ProcessId dead) {
 }
 
 void NodeAgent::CreateHolderSlot(Process& process) {
-  HolderSlot::Callbacks callbacks{.on_role_changed =
-                                      [this, &process] {
-                                        if (process.state.pid == 0) return QueueStart(process);
-                                        if (process.holder_slot->GetRole() != process.state.role)
-                                          kill(process.state.pid, SIGKILL);
-                                      },
-                                  .on_master_output = callbacks_.on_output,
-                                  .on_master_command =
-                                      [this](const MasterCommand& master) {
-                                        SpawnOptions options{.command = master.command,
-                                                             .working_directory = master.working_directory};
-                                        if (options.command.front() != kMetacommCommand)
-                                          UsePinnedCode(options_, ProcessRole::kMaster, options);
-                                      }};
+  const auto follow_task = [this, &process] {
+    if (process.state.pid == 0) return QueueStart(process);
+    if (process.holder_slot->GetRole() != process.state.role) kill(process.state.pid, SIGKILL);
+  };
+  // This host may later run that master, so its code is pinned now.
+  const auto pin_code = [this](const MasterCommand& master) {
+    SpawnOptions options{.command = master.command, .working_directory = master.working_directory};
+    if (options.command.front() != kMetacommCommand) UsePinnedCode(options_, ProcessRole::kMaster, options);
+  };
+  LogHolder::Callbacks callbacks{follow_task, callbacks_.on_output, pin_code,
+                                 callbacks_.on_supervisor_needed};
   holder_slots_.push_back(&process.holder_slot.emplace(loop_, options_, job_, *process.range,
                                                        process.state.data_directory, std::move(callbacks)));
 }

@@ -47,6 +47,8 @@ struct AgentCallbacks {
   std::function<void(const ProcessState&)> on_state;
   // `stream` is STDOUT_FILENO or STDERR_FILENO.
   std::function<void(int stream, std::string_view text)> on_output;
+  // Under `metacomm run`, twice a second: the directory of a holder needs a supervisor, unless it has one.
+  std::function<void(const Path& holder_directory)> on_supervisor_needed;
 };
 
 // A job stops in this order, so that workers can still deliver their results.

@@ -1,11 +1,9 @@
 #include "launcher/ownership/rejoin.h"
 
 #include "launcher/config/job_directory.h"
-#include "launcher/process/child_process.h"
-#include "launcher/ssh/site_command.h"
-#include "launcher/ssh/ssh_wrapper.h"
 #include "launcher/takeover/file_mirror.h"
 #include "launcher/takeover/holder_directory.h"
+#include "launcher/takeover/holder_query.h"
 #include "liveness/liveness_timing.h"
 #include "wire/directory_layout.h"
 
@@ -15,14 +13,6 @@ namespace {
 constexpr Duration kAnswerTimeout = 2s;
 // For the start of a master that has just been elected.
 constexpr Duration kElectionMargin = 5s;
-constexpr Duration kCommandTimeout = 60s;
-constexpr std::string_view kAnswerMarker = "metacomm-job-files ";
-
-struct LiveJobFiles {
-  JobFiles files;
-  RunIdentity run;
-  METACOMM_FIELDS(files, run)
-};
 
 struct ProbeResult {
   std::map<HolderIndex, HolderReport> reports;
@@ -105,28 +95,13 @@ void RestoreJobDirectory(const Path& output_directory, const Config& config, boo
   for (const auto& [index, code] : ProbeHolders(context).errors) {
     // kProtocol means that the agent of some job has refused the handshake.
     if (code != ErrorCode::kProtocol && !adopts_run) continue;
-    CommandLine arguments = {"live-job-files", output_directory};
-    if (adopts_run) arguments.push_back(GetSiteDirectory(site));
-    const CommandLine command = MakeHostCommand(site, config.replica_hosts.at(index - 1), arguments);
-    const std::string output = RunCommand(SshWrapper().WrapCommand(command), "", kCommandTimeout).output;
-    const size_t marker = output.find(kAnswerMarker);
-    if (marker == std::string::npos) continue;
-    const auto answer =
-        Deserialize<LiveJobFiles>(SharedBytes::Copy(AsBytes(output).subspan(marker + kAnswerMarker.size())));
-    WriteJobFiles(output_directory / kJobDirectory, answer.files);
+    const HolderAnswer answer =
+        QueryHolderHost(site, config.replica_hosts.at(index - 1), {output_directory, adopts_run});
+    if (answer.job_files.empty()) continue;
+    WriteJobFiles(output_directory / kJobDirectory, answer.job_files);
     WriteRunFile(output_directory, {ReadJobDescription(output_directory / kJobDirectory).job_id, answer.run});
     return;
   }
-}
-
-std::string FormatLiveJobFiles(const Path& output_directory, const Path& site_directory) {
-  std::optional<Path> directory = FindLiveHolderDirectory(output_directory);
-  if (!directory && !site_directory.empty())
-    directory = FindStoredHolderDirectory(output_directory, site_directory);
-  const std::optional<RunFile> run_file = directory ? ReadRunFile(*directory) : std::nullopt;
-  if (!run_file) return "";
-  const LiveJobFiles answer{ReadJobFiles(*directory / kJobDirectory, true), run_file->run};
-  return std::string(kAnswerMarker).append(AsText(Serialize(answer)));
 }
 
 }  // namespace metacomm

@@ -14,8 +14,4 @@ std::optional<LaunchPlan> JoinLiveRun(const Path& output_directory);
 // unless `adopts_run`: then the latest run with this path counts too, even if it has ended.
 void RestoreJobDirectory(const Path& output_directory, const Config& config, bool adopts_run);
 
-// The answer to RestoreJobDirectory on a replica's host, or an empty string. Ended runs are searched in
-// `site_directory`, unless that is empty.
-std::string FormatLiveJobFiles(const Path& output_directory, const Path& site_directory);
-
 }  // namespace metacomm

@@ -10,9 +10,7 @@
 #include "launcher/config/job_files.h"
 #include "launcher/ownership/service_probe.h"
 #include "launcher/plan/launch_plan.h"
-#include "launcher/process/child_process.h"
-#include "launcher/ssh/site_command.h"
-#include "launcher/ssh/ssh_wrapper.h"
+#include "launcher/takeover/holder_query.h"
 #include "result_log/reader/result_reader.h"
 #include "result_log/storage/log_directory.h"
 #include "wire/directory_layout.h"
@@ -111,15 +109,12 @@ class RunSelector {
     std::vector<StoredRun> runs;
     size_t failure_count = 0;
     for (const std::string& host : config.replica_hosts) {
-      const CommandLine arguments = {"stored-runs", GetSiteDirectory(site),
-                                     std::to_string(context_.job.job_id)};
-      const CommandResult result =
-          RunCommand(SshWrapper().WrapCommand(MakeHostCommand(site, host, arguments)), "", kReplicaTimeout);
-      if (!result.exit.IsSuccess() && ++failure_count + 2 > config.replica_hosts.size()) {
+      const HolderAnswer answer = QueryHolderHost(site, host, {.job_id = context_.job.job_id});
+      if (!answer.error.empty() && ++failure_count + 2 > config.replica_hosts.size()) {
         throw Error(ErrorCode::kInvalidArgument,
-                    fmt::format("--adopt cannot list the runs on replica host {}: {}", host, result.output));
+                    fmt::format("--adopt cannot list the runs on replica host {}: {}", host, answer.error));
       }
-      std::ranges::copy(ParseStoredRuns(result.output), std::back_inserter(runs));
+      std::ranges::copy(answer.stored_runs, std::back_inserter(runs));
     }
     return runs;
   }

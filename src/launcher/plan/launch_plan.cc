@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "launcher/slurm/slurm_commands.h"
-#include "launcher/ssh/site_command.h"
+#include "launcher/ssh/ssh_wrapper.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {

@@ -164,11 +164,14 @@ SignalHandler::SignalHandler(EventLoop& loop, std::function<void()> on_stop_requ
                  stop_signal_ = static_cast<int>(information.ssi_signo);
                  on_stop_request();
                }
-               int status = 0;
-               for (pid_t pid = 0; (pid = waitpid(-1, &status, WNOHANG)) > 0;) {
-                 on_child_exit(pid, DecodeWaitStatus(status));
-               }
+               ReapChildren(on_child_exit);
              });
+}
+
+void ReapChildren(const std::function<void(pid_t, ExitCode)>& on_child_exit) {
+  int status = 0;
+  for (pid_t pid = 0; (pid = waitpid(-1, &status, WNOHANG | __WNOTHREAD)) > 0;)
+    on_child_exit(pid, DecodeWaitStatus(status));
 }
 
 void CloseInheritedDescriptors() { CloseDescriptorsFrom(STDERR_FILENO + 1); }

@@ -50,8 +50,11 @@ struct CommandResult {
 // Runs a command to its end, and kills it after `timeout`.
 CommandResult RunCommand(const CommandLine& command, std::string_view input, Duration timeout);
 
-// Delivers SIGINT and SIGTERM, and the exits of children, to callbacks; ignores SIGPIPE, SIGUSR1 and SIGUSR2.
-// A process has at most one, created before it starts a thread.
+// Reports the children of the calling thread that have exited. Orphans belong to the main thread.
+void ReapChildren(const std::function<void(pid_t, ExitCode)>& on_child_exit);
+
+// Delivers SIGINT and SIGTERM, and the results of ReapChildren, to callbacks; ignores SIGPIPE, SIGUSR1 and
+// SIGUSR2. A process has at most one, created before it starts a thread.
 class SignalHandler {
  public:
   SignalHandler(EventLoop& loop, std::function<void()> on_stop_request,

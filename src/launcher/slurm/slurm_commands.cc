@@ -8,7 +8,7 @@
 #include <regex>
 #include <sstream>
 
-#include "launcher/ssh/site_command.h"
+#include "launcher/ssh/ssh_wrapper.h"
 
 namespace metacomm {
 namespace {

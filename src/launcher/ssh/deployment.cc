@@ -11,7 +11,6 @@
 #include "launcher/process/child_process.h"
 #include "launcher/process/output_pipe.h"
 #include "launcher/ssh/shell_session.h"
-#include "launcher/ssh/site_command.h"
 #include "launcher/ssh/ssh_wrapper.h"
 
 namespace metacomm {

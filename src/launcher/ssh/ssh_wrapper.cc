@@ -38,6 +38,18 @@ CommandLine MakeSshCommand(const SiteConfig& site, const std::string& host,
   return command;
 }
 
+CommandLine MakeSiteCommand(const SiteConfig& site, bool is_remote, const CommandLine& arguments) {
+  CommandLine command = site.command_prefix;
+  command.push_back(is_remote && !site.metacomm_path.empty() ? site.metacomm_path : GetExecutablePath());
+  AppendWords(command, arguments);
+  return command;
+}
+
+CommandLine MakeHostCommand(const SiteConfig& site, const std::string& host, const CommandLine& arguments) {
+  const CommandLine command = MakeSiteCommand(site, !host.empty(), arguments);
+  return host.empty() ? command : MakeSshCommand(site, host, command);
+}
+
 bool IsSshCommand(const CommandLine& command) { return std::ranges::count(command, kBatchOption) != 0; }
 
 std::string FormatShellCommand(const CommandLine& command) {

@@ -12,6 +12,10 @@ namespace metacomm {
 // Returns the command that runs `remote_command` on `host`. Start it through SshWrapper::WrapCommand.
 CommandLine MakeSshCommand(const SiteConfig& site, const std::string& host,
                            const CommandLine& remote_command);
+// Returns `<command_prefix> metacomm <arguments>`, for another host of the site if `is_remote`.
+CommandLine MakeSiteCommand(const SiteConfig& site, bool is_remote, const CommandLine& arguments);
+// Returns the command that runs `metacomm <arguments>` on `host`, which is empty for this host.
+CommandLine MakeHostCommand(const SiteConfig& site, const std::string& host, const CommandLine& arguments);
 bool IsSshCommand(const CommandLine& command);
 // Quotes each word, so that sh, csh and fish read it alike.
 std::string FormatShellCommand(const CommandLine& command);

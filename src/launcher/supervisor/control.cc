@@ -59,7 +59,7 @@ void CheckOutputDirectory(const Path& path) {
 
 void SubmitCommand(const Path& holder_directory, const SteeringCommand& command) {
   CheckOutputDirectory(holder_directory);
-  const bool is_replica = ReadHolderState(holder_directory).value_or(HolderState()).index != kOriginHolder;
+  const bool is_replica = IsReplicaDirectory(holder_directory);
   // The next run begins in an output directory, and need not hear this holder.
   const Error refusal(
       ErrorCode::kInvalidArgument,

@@ -30,6 +30,8 @@ namespace {
 
 // Ends a run whose supervisor keeps dying.
 constexpr int kMaximumSupervisorRestarts = 10;
+// An active supervisor restarts the dead agent of a replica within this time, if the host is well.
+constexpr Duration kAgentRestartTimeout = 10s;
 
 bool IsExtension(const std::optional<LaunchPlan>& live_plan, const RunOptions& options) {
   return live_plan && live_plan->program_checksum == ComputeProgramChecksum(options.program) &&
@@ -139,7 +141,9 @@ class Launcher {
       }
       console_->PrintMessage("reattached to the job that is running in " + directory_.string());
     }
-    if (!FindLockHolder(directory_ / kSupervisorLock)) supervisor_child_ = StartSupervisor(directory_);
+    is_replica_ = IsReplicaDirectory(directory_);
+    if (!is_replica_ && !FindLockHolder(directory_ / kSupervisorLock))
+      supervisor_child_ = StartSupervisor(directory_);
     loop_.StartPeriodicTimer(20ms, [this] { PollJob(); });
     if (options_.should_stop) {
       loop_.StartPeriodicTimer(100ms, [this] {
@@ -178,11 +182,16 @@ class Launcher {
       }
       if (forwarded_count_++ == 0) console_->PrintMessage("stopping");
     }
+    if (supervisor) supervisor_time_ = GetMonotonicTime();
     if (supervisor || supervisor_child_ != 0) return;
 
     run_status_ = ReadRunStatus(directory_);
+    if (is_replica_ && !run_status_.exit_status &&
+        GetMonotonicTime() < supervisor_time_ + kAgentRestartTimeout)
+      return;
     const bool has_exited = supervisor_exit_ && supervisor_exit_->signal == 0;
-    if (run_status_.exit_status || has_exited || ++restart_count_ > kMaximumSupervisorRestarts ||
+    if (run_status_.exit_status || has_exited || is_replica_ ||
+        ++restart_count_ > kMaximumSupervisorRestarts ||
         !std::filesystem::exists(directory_ / kLaunchPlanFile)) {
       has_ended_ = true;
       return loop_.Stop();
@@ -240,6 +249,8 @@ class Launcher {
   std::optional<Console> console_;
   pid_t supervisor_child_ = 0;  // 0 if the supervisor is not a running child of this process.
   std::optional<ExitCode> supervisor_exit_;
+  bool is_replica_ = false;                  // The supervisor is then a thread of the agent.
+  TimePoint supervisor_time_ = start_time_;  // When it was last seen running.
   int interruption_count_ = 0;
   int forwarded_count_ = 0;
   int restart_count_ = 0;
@@ -259,10 +270,11 @@ int RunJob(RunOptions options) {
   const Path path = ResolveRunDirectory(options.output_directory);
   if (!ReadLaunchPlan(path) && std::filesystem::exists(path / kLaunchPlanFile) &&
       FindLockHolder(path / kSupervisorLock)) {
-    throw Error(ErrorCode::kInvalidArgument,
-                fmt::format("another release of metacomm runs the job in {0}; wait for its end, or end it with "
-                            "`metacomm cancel {0}`, and repeat this command",
-                            path.string()));
+    throw Error(
+        ErrorCode::kInvalidArgument,
+        fmt::format("another release of metacomm runs the job in {0}; wait for its end, or end it with "
+                    "`metacomm cancel {0}`, and repeat this command",
+                    path.string()));
   }
   // The launcher of an extension runs beside any that is attached, and excludes only other extensions.
   const std::optional<LaunchPlan> live_plan = FindLivePlan(path);

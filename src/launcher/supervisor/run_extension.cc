@@ -10,7 +10,6 @@
 #include "launcher/config/job_files.h"
 #include "launcher/process/child_process.h"
 #include "launcher/process/output_pipe.h"
-#include "launcher/ssh/site_command.h"
 #include "launcher/ssh/ssh_wrapper.h"
 #include "launcher/supervisor/control.h"
 #include "launcher/supervisor/status_reader.h"

@@ -7,6 +7,7 @@
 #include "ensemble/master/requested_steering.h"
 #include "launcher/config/job_files.h"
 #include "launcher/supervisor/supervisor.h"
+#include "launcher/takeover/holder_directory.h"
 #include "result_log/reader/result_reader.h"
 #include "status/status_derivation.h"
 #include "wire/directory_layout.h"
@@ -106,6 +107,13 @@ JobStatus ReadJobStatus(const Path& output_directory, bool includes_processes) {
   if (HasEnded(status.state)) ApplyQueuedLimit(output_directory, status);
   AddDiskWarning(output_directory, status);
   status.takeover = ReadTakeoverStatus(output_directory, job, HasEnded(status.state));
+  // The master may have been lost before its first status was mirrored.
+  if (status.state == JobState::kStarting &&
+      ReadHolderState(output_directory).value_or(HolderState()).has_seen_master &&
+      std::ranges::count(status.takeover.holders, HolderRole::kMaster, &HolderStatus::role) == 0) {
+    status.state = JobState::kStalled;
+    status.message = status.takeover.reason;
+  }
   std::ranges::copy(status.result_warnings, std::back_inserter(status.warnings));
   std::ranges::copy(status.rejected_workers, std::back_inserter(status.warnings));
   if (includes_processes) AddProcesses(output_directory, is_supervised, status);

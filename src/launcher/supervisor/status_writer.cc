@@ -77,7 +77,7 @@ void StatusWriter::ObserveStatus(const JobMonitor& monitor) {
   if (status.updated_at >= started_at_) RecordHistory(status);
   // The origin may have been lost before its master's first status was mirrored.
   if (notified_.master_host.empty() && status.previous_master_host.empty() &&
-      ReadHolderState(output_directory_).value_or(HolderState()).index != kOriginHolder) {
+      IsReplicaDirectory(output_directory_)) {
     status.previous_master_host = ReadMasterCommand(output_directory_).value_or(MasterCommand()).origin_host;
   }
   const NotifiedConditions previous = notified_;
@@ -101,14 +101,18 @@ void StatusWriter::NotifyOfMissingMaster() {
   next_observation_time_ = now + 1s;
   const HolderState holder = ReadHolderState(output_directory_).value_or(HolderState());
   if (holder.has_live_master || holder.outcome) missing_master_count_ = 0;
-  if (++missing_master_count_ != StallDetector(job_.reissue_timeout).minimum_timeout() / 1s) return;
+  if (!missing_master_count_ ||
+      ++*missing_master_count_ < StallDetector(job_.reissue_timeout).minimum_timeout() / 1s)
+    return;
   const JobStatus status = ReadJobStatus(output_directory_);
   const auto first = std::ranges::find_if(status.takeover.holders, [](const HolderStatus& other) {
     return other.role != HolderRole::kUnreachable && other.role != HolderRole::kSpare;
   });
   if (status.state == JobState::kStalled && first != status.takeover.holders.end() &&
-      first->index == holder.index)
+      first->index == holder.index) {
     notifier_.AddEvent({"stalled", status.message});
+    missing_master_count_.reset();
+  }
 }
 
 void StatusWriter::UpdateStatus(const JobMonitor& monitor) {

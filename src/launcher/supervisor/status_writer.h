@@ -46,7 +46,8 @@ class StatusWriter {
   double started_at_ = 0;
   std::map<std::string, AgentStatus> agents_;
   bool is_standby_ = false;
-  int64_t missing_master_count_ = 0;  // A standby's checks in a row, one a second.
+  // A standby's checks in a row, one a second. Empty once it has notified.
+  std::optional<int64_t> missing_master_count_ = 0;
   uint64_t written_revision_ = 0;
   TimePoint next_write_time_;
   std::filesystem::file_time_type start_time_ = std::filesystem::file_time_type::clock::now();

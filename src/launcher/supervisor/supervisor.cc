@@ -8,7 +8,6 @@
 #include <deque>
 
 #include "base/quantity.h"
-#include "launcher/agent/agent_daemon.h"
 #include "launcher/agent/agent_protocol.h"
 #include "launcher/agent/allocation_policy.h"
 #include "launcher/agent/restart_policy.h"
@@ -63,9 +62,11 @@ struct AgentLink {
 
 class Supervisor {
  public:
-  Supervisor(const Path& output_directory, const ProcessLock& lock, LaunchPlan plan)
+  Supervisor(const Path& output_directory, const ProcessLock& lock, LaunchPlan plan,
+             AgentSignals* agent_signals)
       : output_directory_(output_directory),
         lock_(lock),
+        agent_signals_(agent_signals),
         rank_files_(ReadJobFiles(output_directory / kJobDirectory, false)),
         gateway_files_(ReadJobFiles(output_directory / kJobDirectory, true)),
         plan_(std::move(plan)),
@@ -74,10 +75,11 @@ class Supervisor {
                                 .linger = plan_.has_manual_sites ? 1s : 0s,
                                 .is_continuation = is_continuation_}),
         status_writer_(output_directory),
-        signals_(
-            loop_, [this] { HandleStopRequest(); },
-            [this](pid_t pid, ExitCode exit) { HandleChildExit(pid, exit); }),
         links_(plan_.agents.size()) {
+    if (agent_signals == nullptr) {
+      signals_.emplace(
+          loop_, [this] { monitor_.InterruptJob(); }, std::bind_front(&Supervisor::HandleChildExit, this));
+    }
     for (size_t index = 0; index < links_.size(); ++index) {
       const AgentPlan& agent = plan_.agents[index];
       links_[index].index = index;
@@ -99,8 +101,8 @@ class Supervisor {
     loop_.Run();
     status_writer_.notifier().WaitForCommands();
     if (is_superseded_) return std::nullopt;
-    if (is_host_shutting_down_) return kExitInterrupted;
-    KillChildren(IsSupervisorProcess);
+    if (!monitor_.outcome()) return kExitInterrupted;
+    if (signals_) KillChildren(role_.IsStandby() ? IsDaemonProcess : nullptr);
     std::error_code ignored;
     std::filesystem::remove_all(output_directory_ / kCodeDirectory / std::to_string(plan_.session), ignored);
     if (lock_.IsHeld()) status_writer_.WriteFinalStatus(monitor_);
@@ -109,12 +111,13 @@ class Supervisor {
   }
 
  private:
-  // The user has not started the supervisor of a replica's host, so SIGTERM there comes from a shutdown.
-  void HandleStopRequest() {
-    if (role_.IsOrigin() || signals_.stop_signal() != SIGTERM || monitor_.outcome())
-      return monitor_.InterruptJob();
-    is_host_shutting_down_ = true;
-    loop_.Stop();
+  // Returns whether the agent of this thread has stopped.
+  bool PollAgent() {
+    if (agent_signals_ == nullptr) return false;
+    ReapChildren(std::bind_front(&Supervisor::HandleChildExit, this));
+    for (int count = agent_signals_->interruption_count.exchange(0); count > 0; --count)
+      monitor_.InterruptJob();
+    return agent_signals_->has_stopped;
   }
 
   bool IsAbandoned() const {
@@ -142,13 +145,14 @@ class Supervisor {
     has_lost_directory_ = loss.has_value();
   }
 
-  void FollowRole(TimePoint now) {
-    role_.RefreshState(now);
+  void FollowRole(TimePoint now, bool has_agent_stopped) {
+    role_.RefreshState(now, has_agent_stopped);
     if (role_.HasMasterMoved() || role_.IsStandby()) monitor_.RecordMasterMove();
     if (const std::optional<JobOutcome> outcome = role_.GetOutcome()) monitor_.EndJob(*outcome);
     status_writer_.SetStandby(role_.IsStandby());
     for (AgentLink& link : links_) {
       const AgentPlan& agent = plan_.agents[link.index];
+      link.is_stopped |= has_agent_stopped && role_.IsOwnAgent(agent);
       // A standby that stops must not stop the other hosts.
       link.is_assigned = role_.IsResponsibleFor(agent) && !(IsHelping(agent) && monitor_.outcome());
       if (link.is_assigned || link.relay_pid == 0 || std::exchange(link.is_released, true)) continue;
@@ -176,7 +180,10 @@ class Supervisor {
     CheckDirectory(now);
     // The loss of a replica's directory is that of a disk, and the job goes on without it.
     if (has_lost_directory_ && !role_.IsOrigin()) return loop_.Stop();
-    FollowRole(now);
+    const bool has_agent_stopped = PollAgent();
+    FollowRole(now, has_agent_stopped);
+    // Only this host stops, as in a shutdown, and another one takes over.
+    if (has_agent_stopped && !monitor_.outcome()) return loop_.Stop();
     const Directive directive = GetDirective(now);
     if (std::exchange(directive_, directive) != directive) {
       for (AgentLink& link : links_) {
@@ -207,8 +214,8 @@ class Supervisor {
     }
   }
 
-  static void PrintMessage(const std::string& message) {
-    WriteAll(STDERR_FILENO, "metacomm: " + message + "\n");
+  void PrintMessage(const std::string& message) const {
+    WriteAll(errors_.get(), "metacomm: " + message + "\n");
   }
 
   void ManageLinks(TimePoint now) {
@@ -327,7 +334,7 @@ class Supervisor {
       monitor_.UpdateProcess(link.index, Deserialize<ProcessState>(body));
     } else if (type == AgentMessageType::kOutput) {
       const auto output = Deserialize<ProcessOutput>(body);
-      WriteAll(output.stream == STDOUT_FILENO ? STDOUT_FILENO : STDERR_FILENO, output.text);
+      WriteAll((output.stream == STDOUT_FILENO ? output_ : errors_).get(), output.text);
     }
   }
 
@@ -360,6 +367,11 @@ class Supervisor {
 
   Path output_directory_;
   const ProcessLock& lock_;
+  AgentSignals* const agent_signals_;
+  const FileDescriptor output_ =
+      OpenFile(output_directory_ / kStandardOutputFile, O_WRONLY | O_CREAT | O_APPEND);
+  const FileDescriptor errors_ =
+      OpenFile(output_directory_ / kStandardErrorFile, O_WRONLY | O_CREAT | O_APPEND);
   bool has_lost_directory_ = false;
   TimePoint next_directory_check_time_;
   const JobFiles rank_files_;
@@ -369,13 +381,12 @@ class Supervisor {
   PortReservation reservation_;
   const bool is_continuation_ = ReadRunStatus(output_directory_).mode == JobMode::kEnsemble;
   bool is_superseded_ = false;
-  bool is_host_shutting_down_ = false;
   JobMonitor monitor_;
   StatusWriter status_writer_;
   Directive directive_;
   std::optional<TimePoint> stop_deadline_;
   EventLoop loop_;
-  SignalHandler signals_;
+  std::optional<SignalHandler> signals_;  // Unless this is a thread of an agent.
   SshWrapper ssh_wrapper_;
   std::map<std::string, SiteAccess> site_accesses_;
   std::deque<AgentLink> links_;
@@ -383,24 +394,27 @@ class Supervisor {
 
 }  // namespace
 
-int RunSupervisor(const Path& output_directory) {
-  CloseInheritedDescriptors();
-  RaiseDescriptorLimit();
-  PinDirectory(output_directory);
+int RunSupervisor(const Path& output_directory, AgentSignals* agent_signals) {
+  const bool is_origin = agent_signals == nullptr;
+  if (is_origin) {
+    CloseInheritedDescriptors();
+    RaiseDescriptorLimit();
+    PinDirectory(output_directory);
+  }
   std::optional<LaunchPlan> plan = ReadLaunchPlan(output_directory);
-  if (plan) PinOutputDirectory(output_directory, plan->run.id);
+  if (plan && is_origin) PinOutputDirectory(output_directory, plan->run.id);
   const auto lock = plan ? ProcessLock::TryAcquire(output_directory / kSupervisorLock) : nullptr;
   if (!lock) {
     throw Error(ErrorCode::kInvalidArgument,
                 output_directory.string() + (plan ? " has another supervisor" : " has no launch plan"));
   }
-  lock->KeepUntilExit();
   while (true) {
     // The run may have been extended on another master's host. The other holders get these from a supervisor.
-    if (ReadHolderState(output_directory).value_or(HolderState()).index == kOriginHolder)
-      WriteExtendedJobFiles(output_directory, *plan);
-    if (const std::optional<int> exit_status = Supervisor(output_directory, *lock, *plan).Run())
+    if (is_origin) WriteExtendedJobFiles(output_directory, *plan);
+    if (const auto exit_status = Supervisor(output_directory, *lock, *plan, agent_signals).Run()) {
+      if (is_origin || agent_signals->has_stopped) lock->KeepUntilExit();
       return *exit_status;
+    }
     plan = ReadLaunchPlan(output_directory).value_or(*plan);
   }
 }

@@ -1,14 +1,15 @@
-// The daemon behind `metacomm run`: it keeps an agent running on each host, and stops them when the job ends.
+// The role behind `metacomm run`: it keeps an agent running on each host, and stops them when the job ends.
 #pragma once
 
+#include "launcher/agent/agent_daemon.h"
 #include "launcher/plan/launch_plan.h"
 
 namespace metacomm {
 
 // Runs the launch plan of `output_directory`, and returns the exit status of the job. The output of the
-// program goes to standard output and standard error. SIGINT interrupts the job, and so does SIGTERM on the
-// host of the output directory.
-int RunSupervisor(const Path& output_directory);
+// program goes to the directory's log files. In the directory of a replica it runs on a thread of the agent,
+// which passes `agent_signals`. Otherwise that is null, and SIGINT and SIGTERM interrupt the job.
+int RunSupervisor(const Path& output_directory, AgentSignals* agent_signals);
 
 // Sends it SIGINT. Returns false if it is not running on this host, or does not handle signals yet.
 bool InterruptSupervisor(const Path& output_directory);

@@ -2,14 +2,10 @@
 
 #include <fmt/format.h>
 
-#include "launcher/agent/agent_daemon.h"
-
 namespace metacomm {
 namespace {
 
 constexpr Duration kReadInterval = 50ms;
-// An active supervisor restarts a dead agent within this time, if the host is well.
-constexpr Duration kAgentTimeout = 5s;
 // Longer than an election.
 constexpr Duration kMasterTimeout = 3s;
 
@@ -31,12 +27,11 @@ SupervisorRole::SupervisorRole(Path directory, LaunchPlan& plan)
     : directory_(std::move(directory)),
       session_(plan.session),
       state_(ReadHolderState(directory_).value_or(HolderState{.session = session_})),
-      agent_time_(GetMonotonicTime()),
-      master_time_(agent_time_),
+      master_time_(GetMonotonicTime()),
       has_master_moved_(state_.master_index.value_or(kOriginHolder) != kOriginHolder) {
   if (IsOrigin()) return;
   for (AgentPlan& agent : plan.agents) {
-    if (agent.name == state_.agent_name) {
+    if (IsOwnAgent(agent)) {
       agent.relay_command = MakeLocalRelayCommand(agent.name, GetAgentDirectory(directory_));
     } else if (agent.placement == AgentPlacement::kSupervisorHost) {
       agent.name += fmt::format("+holder{}", state_.index);
@@ -49,14 +44,11 @@ SupervisorRole::SupervisorRole(Path directory, LaunchPlan& plan)
   }
 }
 
-void SupervisorRole::RefreshState(TimePoint now) {
-  if (now < next_read_time_) return;
+void SupervisorRole::RefreshState(TimePoint now, bool is_forced) {
+  if (now < next_read_time_ && !is_forced) return;
   next_read_time_ = now + kReadInterval;
   state_ = ReadHolderState(directory_).value_or(state_);
   has_master_moved_ |= state_.master_index.value_or(kOriginHolder) != kOriginHolder;
-  if (IsOrigin() || !IsStandby() || IsAgentRunning(GetAgentDirectory(directory_), state_.agent_name))
-    agent_time_ = now;
-  has_lost_agent_ = now - agent_time_ > kAgentTimeout;
   if (state_.has_live_master) master_time_ = now;
   has_lost_master_ = now - master_time_ > kMasterTimeout;
 }
@@ -73,16 +65,6 @@ bool SupervisorRole::IsResponsibleFor(const AgentPlan& agent) const {
 bool SupervisorRole::MayStartAgent(const AgentPlan& agent) const {
   return !(has_lost_master_ && state_.has_seen_master) || FindHolderIndex(agent) ||
          (agent.placement == AgentPlacement::kOrigin && IsOrigin());
-}
-
-std::optional<JobOutcome> SupervisorRole::GetOutcome() const {
-  if (state_.session != session_ && !IsOrigin())
-    return JobOutcome{kExitInterrupted, "a later run has this host"};
-  if (has_lost_agent_) return JobOutcome{kExitInterrupted, "the agent of this host has ended"};
-  // An agent that stops by itself is restarted by the supervisor that is responsible for it.
-  if (state_.has_stopped && !state_.outcome && IsStandby() && !IsOrigin())
-    return JobOutcome{kExitInterrupted, "the agent of this host has ended"};
-  return state_.session == session_ ? state_.outcome : std::nullopt;
 }
 
 }  // namespace metacomm

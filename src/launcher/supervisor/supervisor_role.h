@@ -1,7 +1,7 @@
-// With takeover, the directory of each holder of the log has a supervisor. That of the master's holder is
-// active. The others stand by: they keep only the agents of the output directory's host, if that is theirs.
-// While there is no master, each of them also restarts the agents of silent holders, which can then elect
-// one.
+// With takeover, the directory of each holder of the log has a supervisor: a process for the output
+// directory, and a thread of the agent for a replica. That of the master's holder is active. The others stand
+// by: they keep only the agents of the output directory's host, if that is theirs. While there is no master,
+// each of them also restarts the agents of silent holders, which can then elect one.
 #pragma once
 
 #include "launcher/plan/launch_plan.h"
@@ -14,27 +14,28 @@ class SupervisorRole {
   // Rewrites `plan`, which is the origin's, for a supervisor in `directory`.
   SupervisorRole(Path directory, LaunchPlan& plan);
 
-  // Reads the state of the holder, at most a few times a second.
-  void RefreshState(TimePoint now);
+  // Reads the state of the holder, at most a few times a second unless `is_forced`.
+  void RefreshState(TimePoint now, bool is_forced);
 
   bool IsOrigin() const { return state_.index == kOriginHolder; }
   bool IsStandby() const { return state_.IsStandby(); }
+  bool IsOwnAgent(const AgentPlan& agent) const { return agent.name == state_.agent_name; }
   bool HasMasterMoved() const { return has_master_moved_; }
   // Whether this supervisor is to keep a connection to the agent.
   bool IsResponsibleFor(const AgentPlan& agent) const;
   // Without a master, only holders are started: the run may have ended elsewhere, and they would know.
   bool MayStartAgent(const AgentPlan& agent) const;
-  // Set once the run has ended, or has ended on this host.
-  std::optional<JobOutcome> GetOutcome() const;
+  // Set once the run has ended.
+  std::optional<JobOutcome> GetOutcome() const {
+    return state_.session == session_ ? state_.outcome : std::nullopt;
+  }
 
  private:
   const Path directory_;
   const uint64_t session_;
   HolderState state_;
   TimePoint next_read_time_;
-  TimePoint agent_time_;   // When the holder's agent was last seen running.
   TimePoint master_time_;  // When the holder last heard a master.
-  bool has_lost_agent_ = false;
   bool has_lost_master_ = false;
   bool has_master_moved_ = false;
 };

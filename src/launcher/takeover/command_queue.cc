@@ -2,12 +2,9 @@
 
 #include "ensemble/master/requested_steering.h"
 #include "launcher/config/job_files.h"
-#include "launcher/plan/launch_plan.h"
-#include "launcher/process/child_process.h"
-#include "launcher/ssh/site_command.h"
-#include "launcher/ssh/ssh_wrapper.h"
 #include "launcher/takeover/holder_directory.h"
 #include "launcher/takeover/holder_network.h"
+#include "launcher/takeover/holder_query.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {
@@ -15,7 +12,6 @@ namespace {
 
 using Kind = SteeringCommand::Kind;
 
-constexpr Duration kSshTimeout = 15s;
 constexpr Duration kAnswerTimeout = 2s;
 // They follow the time in microseconds, so that two hosts do not choose one id.
 constexpr int kRandomIdBitCount = 10;
@@ -88,41 +84,22 @@ bool SendCommandsToReplicas(const Path& output_directory) {
     return command.kind == Kind::kLaunch || command.kind == Kind::kCancel || command.kind == Kind::kRecover ||
            command.kind == Kind::kSetFiles;
   });
-  const SharedBytes commands = Serialize(queue);
   const Path job_directory = output_directory / kJobDirectory;
   if (SendToAgents({.job = ReadJobDescription(job_directory),
                     .secret = ReadFile(job_directory / kSecretFile),
                     .host = GetHostName(),
                     .run = run_file->run},
-                   commands)) {
+                   Serialize(queue))) {
     return true;
   }
   const Config config = LoadConfig(job_directory / kConfigFile);
   const SiteConfig& site = config.sites[config.master_site];
   if (site.launcher == LauncherKind::kManual) return false;
-  const CommandLine arguments = {"queue-commands", GetSiteDirectory(site), std::to_string(run_file->run.id)};
-  SshWrapper wrapper;
   bool is_stored = false;
-  for (const std::string& host : config.replica_hosts) {
-    const CommandLine command = wrapper.WrapCommand(MakeHostCommand(site, host, arguments));
-    is_stored |= RunCommand(command, std::string(AsText(commands)), kSshTimeout).exit.IsSuccess();
-  }
+  for (const std::string& host : config.replica_hosts)
+    is_stored |=
+        QueryHolderHost(site, host, {.run_id = run_file->run.id, .commands = queue}).has_queued_commands;
   return is_stored;
-}
-
-bool QueueCommandsOnHolders(const Path& site_directory, uint64_t run_id, const SharedBytes& commands) {
-  bool is_stored = false;
-  for (const Path& directory : ListHolderDirectories(site_directory)) {
-    if (ReadRunFile(directory).value_or(RunFile()).run.id != run_id) continue;
-    QueueReceivedCommands(directory, commands);
-    is_stored = true;
-  }
-  return is_stored;
-}
-
-void QueueReceivedCommands(const Path& holder_directory, const SharedBytes& commands) {
-  for (const SteeringCommand& command : Deserialize<std::vector<SteeringCommand>>(commands))
-    GetLogDirectory(holder_directory).QueueCommand(command);
 }
 
 }  // namespace metacomm

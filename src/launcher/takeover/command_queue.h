@@ -21,9 +21,4 @@ void RemoveCancellations(const Path& holder_directory);
 // run, over their ports, and otherwise over ssh. Returns whether any has stored it.
 bool SendCommandsToReplicas(const Path& output_directory);
 
-// The receiving side, on a replica's host.
-void QueueReceivedCommands(const Path& holder_directory, const SharedBytes& commands);
-// Returns whether the run has a holder below `site_directory`.
-bool QueueCommandsOnHolders(const Path& site_directory, uint64_t run_id, const SharedBytes& commands);
-
 }  // namespace metacomm

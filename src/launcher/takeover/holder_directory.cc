@@ -110,27 +110,6 @@ std::optional<Path> FindLiveHolderDirectory(const Path& path) {
   return holder && holder->is_local ? std::optional(holder->directory) : std::nullopt;
 }
 
-std::vector<Path> ListHolderDirectories(const Path& site_directory) {
-  std::vector<Path> directories;
-  std::error_code ignored;  // Some may be another user's.
-  for (const fs::directory_entry& run : fs::directory_iterator(site_directory, ignored)) {
-    for (const fs::directory_entry& holder : fs::directory_iterator(run.path() / kHoldersDirectory, ignored))
-      directories.push_back(holder);
-  }
-  return directories;
-}
-
-std::optional<Path> FindStoredHolderDirectory(const Path& output_directory, const Path& site_directory) {
-  std::map<fs::file_time_type, Path> directories;
-  for (const Path& holder : ListHolderDirectories(site_directory)) {
-    const std::optional<MasterCommand> origin = ReadMasterCommand(holder);
-    std::error_code ignored;
-    if (origin && Path(origin->output_directory) / "" == output_directory / "")
-      directories[fs::last_write_time(holder / kMasterCommandFile, ignored)] = holder;
-  }
-  return directories.empty() ? std::nullopt : std::optional(directories.rbegin()->second);
-}
-
 Path ResolveRunDirectory(const Path& path) {
   const std::optional<Path> directory = FindLiveHolderDirectory(path);
   const std::optional<MasterCommand> origin = directory ? ReadMasterCommand(*directory) : std::nullopt;

@@ -30,12 +30,11 @@ struct HolderState {
   std::optional<HolderIndex> master_index;  // The latest holder that was known to have the master.
   bool has_live_master = false;             // This holder hears one that commits.
   std::vector<HolderIndex> reachable_holders;
-  bool has_stopped = false;
   std::optional<JobOutcome> outcome;  // Of the whole run.
   bool has_seen_master = false;       // In this launch.
   bool operator==(const HolderState&) const = default;
-  METACOMM_FIELDS(session, index, agent_name, master_index, has_live_master, reachable_holders, has_stopped,
-                  outcome, has_seen_master)
+  METACOMM_FIELDS(session, index, agent_name, master_index, has_live_master, reachable_holders, outcome,
+                  has_seen_master)
 
   bool IsReachable(HolderIndex holder) const { return std::ranges::count(reachable_holders, holder) != 0; }
   bool IsStandby() const { return master_index.value_or(kOriginHolder) != index; }
@@ -47,6 +46,9 @@ std::optional<HolderState> ReadHolderState(const Path& holder_directory);
 // Whether the master was last known to be another holder's.
 inline bool IsStandbyDirectory(const Path& holder_directory) {
   return ReadHolderState(holder_directory).value_or(HolderState()).IsStandby();
+}
+inline bool IsReplicaDirectory(const Path& holder_directory) {
+  return ReadHolderState(holder_directory).value_or(HolderState()).index != kOriginHolder;
 }
 void WriteHolderState(const Path& holder_directory, const HolderState& state);
 
@@ -62,13 +64,6 @@ Path ResolveOutputDirectory(const Path& path, bool prefers_latest_log);
 // Returns the directory of a replica whose agent runs on this host, for a path that ResolveOutputDirectory
 // takes.
 std::optional<Path> FindLiveHolderDirectory(const Path& path);
-
-// Returns the replicas' directories of all runs below `site_directory`.
-std::vector<Path> ListHolderDirectories(const Path& site_directory);
-
-// Returns the replica's directory below `site_directory` of the latest run whose origin was
-// `output_directory`.
-std::optional<Path> FindStoredHolderDirectory(const Path& output_directory, const Path& site_directory);
 
 // Returns the directory in which `metacomm run --output path` runs. On the origin's host that is `path`.
 Path ResolveRunDirectory(const Path& path);

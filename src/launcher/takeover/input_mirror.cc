@@ -47,13 +47,13 @@ class InputMirror::State : public std::enable_shared_from_this<State> {
     loop_ = nullptr;
   }
 
-  std::string PollObstacle() {
+  std::string PollPreparation() {
     const std::lock_guard lock(mutex_);
     if (GetMonotonicTime() >= next_check_time_) {
       next_check_time_ = TimePoint::max();
       StartBackgroundThread([self = shared_from_this()] { self->PrepareInputs(); }).detach();
     }
-    return obstacle_;
+    return failure_;
   }
 
   void ServeRequest(const InputMessage& request, const std::function<void(const SharedBytes&)>& send_reply) {
@@ -104,17 +104,17 @@ class InputMirror::State : public std::enable_shared_from_this<State> {
 
   void PrepareInputs() {
     const TimePoint start_time = GetMonotonicTime();
-    std::string obstacle;
+    std::string failure;
     try {
       GetRegisteredFunctions().prepare_inputs(directory_, std::bind_front(&State::FetchReply, this));
     } catch (const std::exception& error) {
-      obstacle = error.what();
+      failure = error.what();
     }
     const TimePoint now = GetMonotonicTime();
     const std::lock_guard lock(mutex_);
     next_check_time_ = now + std::clamp(kIntervalFactor * (now - start_time), kMinCheckInterval,
-                                        obstacle.empty() ? Duration::max() : kMaxIntervalAfterFailure);
-    obstacle_ = std::move(obstacle);
+                                        failure.empty() ? Duration::max() : kMaxIntervalAfterFailure);
+    failure_ = std::move(failure);
   }
 
   const Path directory_;
@@ -123,7 +123,7 @@ class InputMirror::State : public std::enable_shared_from_this<State> {
   RequestHandler server_;
   std::mutex mutex_;  // For the rest.
   EventLoop* loop_;   // Null after Close.
-  std::string obstacle_ = "the input files are still being checked or copied";
+  std::string failure_ = "the input files are still being checked or copied";
   TimePoint next_check_time_;
   uint64_t serial_number_ = 0;
   std::optional<InputMessage> reply_;
@@ -142,8 +142,8 @@ InputMirror::InputMirror(EventLoop& loop, Path directory,
 
 InputMirror::~InputMirror() { state_->Close(); }
 
-std::string InputMirror::PollObstacle() {
-  return GetRegisteredFunctions().prepare_inputs ? state_->PollObstacle()
+std::string InputMirror::PollPreparation() {
+  return GetRegisteredFunctions().prepare_inputs ? state_->PollPreparation()
                                                  : "this build of metacomm has no table runs";
 }
 

@@ -30,7 +30,7 @@ class InputMirror {
 
   // Returns the error of the latest preparation, or an empty string after a success. Starts another if it is
   // due.
-  std::string PollObstacle();
+  std::string PollPreparation();
   // Calls `send_reply` later, on the loop.
   void HandleRequest(const SharedBytes& message, std::function<void(const SharedBytes&)> send_reply);
   void HandleReply(const SharedBytes& message);

@@ -25,7 +25,7 @@ bool HasPreVoted(const HolderReport& holder) {
 }
 
 bool MayRunMaster(const HolderReport& holder) {
-  return holder.phase == HolderPhase::kFollowing && !holder.is_disk_full && holder.obstacle.empty();
+  return holder.phase == HolderPhase::kFollowing && !holder.is_disk_full && holder.ineligibility.empty();
 }
 
 }  // namespace
@@ -120,7 +120,7 @@ bool Leadership::HandleMasterExit(MasterExit exit, MasterFault fault, const std:
   const bool may_be_host_fault = was_elected_ && MayBeHostFault(exit);
   own_.was_refused |= exit == MasterExit::kRefusal;
   if (fault == MasterFault::kDiskError || (is_master_ && may_be_host_fault && fault == MasterFault::kNone)) {
-    own_.obstacle = failure_ = "the master " + failure;
+    own_.ineligibility = failure_ = "the master " + failure;
     failure_expiry_ = clock_.GetTime() + kFailureDuration;
     LogMessage("on host " + own_.host + ", " + failure_ + "; another host may take over");
   } else if (fault != MasterFault::kFenced && is_master_) {
@@ -292,7 +292,7 @@ bool Leadership::IsElected() const {
   const bool may_lead =
       own_.index == kOriginHolder ||
       std::ranges::any_of(GetHolders(), [](const auto& entry) { return entry.second->has_seen_master; });
-  if (!may_lead || !HasPreVoted(own_) || !own_.obstacle.empty()) return false;
+  if (!may_lead || !HasPreVoted(own_) || !own_.ineligibility.empty()) return false;
   const Duration delay = election_delay_ + (IsOutranked() ? timeout_ : 0s);
   return quorum_time_ && clock_.GetTime() - *quorum_time_ >= delay;
 }
@@ -307,7 +307,7 @@ void Leadership::AdvanceTime(TimePoint now) {
   std::erase_if(peers_, [&](const auto& peer) { return time - peer.second.heard_time > kReportLifetime; });
   const auto origin = peers_.find(kOriginHolder);
   own_.latest_origin_start_time = origin == peers_.end() ? 0 : origin->second.report.start_time;
-  own_.obstacle = time < failure_expiry_ ? failure_ : obstacle_;
+  own_.ineligibility = time < failure_expiry_ ? failure_ : ineligibility_;
   if (own_.phase == HolderPhase::kStopping) return;
 
   if (is_master_) UpdateOwnMaster();

@@ -43,7 +43,7 @@ struct HolderReport {
   bool is_disk_full = false;
   bool is_current = false;  // It has what a serving master had less than a timeout ago.
   FileDigests file_digests;
-  std::string obstacle;  // Why it cannot run the master; empty if it can.
+  std::string ineligibility;  // Why it cannot run the master; empty if it can.
   // Of a master: since its latest commit or, while it starts, since the end of the time that it has for that.
   Duration idle_time{};
   Duration start_duration{};        // The longest that it knows a master to have taken.
@@ -55,7 +55,7 @@ struct HolderReport {
   bool has_launcher = false;  // `metacomm run` is attached to its directory.
   std::optional<OutcomeNotice> notice;
   METACOMM_FIELDS(index, start_time, session, host, phase, epoch, synced_epoch, synced_position, voter_mask,
-                  is_voter, is_disk_full, is_current, file_digests, obstacle, idle_time, start_duration,
+                  is_voter, is_disk_full, is_current, file_digests, ineligibility, idle_time, start_duration,
                   failed_start_count, was_refused, has_seen_master, has_timed_out, latest_origin_start_time,
                   has_launcher, notice)
 
@@ -94,7 +94,7 @@ class Leadership {
   // The committed end that this holder's log has, perhaps from an earlier launch.
   void SetCommittedEnd(const RunEnd& end);
   void SetFileDigests(FileDigests digests) { own_.file_digests = std::move(digests); }
-  void SetObstacle(std::string obstacle) { obstacle_ = std::move(obstacle); }
+  void SetIneligibility(std::string ineligibility) { ineligibility_ = std::move(ineligibility); }
   void SetLauncher(bool has_launcher) { own_.has_launcher = has_launcher; }
   // Returns true if this holder has given up the master, so that the exit says nothing about the job.
   bool HandleMasterExit(MasterExit exit, MasterFault fault, const std::string& failure);
@@ -157,8 +157,8 @@ class Leadership {
   std::optional<TimePoint> current_time_;
   TimePoint resumption_time_;  // After the latest pause of this process.
 
-  std::string obstacle_;
-  std::string failure_;  // Of its latest master; an obstacle until failure_expiry_.
+  std::string ineligibility_;
+  std::string failure_;  // Of its latest master; it makes this holder ineligible until failure_expiry_.
   TimePoint failure_expiry_;
 
   // Of this holder's master.

@@ -122,7 +122,7 @@ TEST_F(LeadershipTest, StatusSaysThatTheMasterIsLost) {
 TEST_F(LeadershipTest, HolderThatCannotRunTheMasterOnlyVotes) {
   RunFor(kTimeout);
   holders_[0].leadership.reset();
-  holders_[1].leadership->SetObstacle("the program is missing");
+  holders_[1].leadership->SetIneligibility("the program is missing");
   RunFor(2 * kTimeout);
   EXPECT_EQ(GetMasters(), Masters{2});
 }

@@ -143,7 +143,6 @@ void LogHolder::ForwardMasterOutput(int stream, std::string_view text) {
 void LogHolder::AnnounceStop(const std::optional<JobOutcome>& outcome) {
   if (leadership_.report().phase == HolderPhase::kStopping) return;
   leadership_.AnnounceStop(outcome);
-  state_.has_stopped = true;
   if (outcome && task_ == Task::kMaster && state_.master_index == options_.index &&
       memory_.synced_epoch != 0 && memory_.synced_epoch == memory_.promised_epoch)
     mirror_.RunTask([this] { GetLogDirectory(options_.directory).CreateLatestMarker(); }, [] {});
@@ -161,7 +160,11 @@ void LogHolder::HandleFrame(HolderNetwork::Peer& peer, FrameType type, const Sha
     return UpdateState();
   }
   if (type == FrameType::kCommands) {
-    return mirror_.RunTask([this, frame] { QueueReceivedCommands(options_.directory, frame); },
+    const auto queue_commands = [this, commands = Deserialize<std::vector<SteeringCommand>>(frame)] {
+      for (const SteeringCommand& command : commands)
+        GetLogDirectory(options_.directory).QueueCommand(command);
+    };
+    return mirror_.RunTask(queue_commands,
                            [this, index = peer.index] { SendFrame(index, FrameType::kCommandsStored, {}); });
   }
   if (!peer.report || !leadership_.IsSameSession(*peer.report)) return;
@@ -227,9 +230,10 @@ void LogHolder::SendReports() {
 
 void LogHolder::AdoptOriginCommand() {
   if (mirror_.received_command().empty() || !leadership_.report().has_seen_master) return;
-  if (options_.session != 0 && !state_.has_stopped &&
+  // The supervisor of a replica needs its HolderState, which is written before any received file.
+  if (options_.session != 0 && leadership_.report().phase != HolderPhase::kStopping &&
       (!std::exchange(has_asked_for_supervisor_, true) || !state_.outcome))
-    callbacks_.on_supervisor_needed();
+    callbacks_.on_supervisor_needed(options_.directory);
   if (options_.index == kOriginHolder) return;
   const auto command = Deserialize<MasterCommand>(SharedBytes::Copy(AsBytes(mirror_.received_command())));
   // Repeated, because /tmp is cleaned of old files.
@@ -243,7 +247,7 @@ void LogHolder::AdoptOriginCommand() {
   callbacks_.on_master_command(options_.master_command);
 }
 
-std::string LogHolder::FindObstacle() {
+std::string LogHolder::DescribeIneligibility() {
   if (!network_.listen_error().empty()) return network_.listen_error();
   if (std::string error = mirror_.GetStoreError(); !error.empty()) return error;
   for (const auto& [name, digest] : mirror_.committed_steering().file_digests) {
@@ -254,7 +258,7 @@ std::string LogHolder::FindObstacle() {
   const MasterCommand& master = options_.master_command;
   std::string program = master.command.at(0);
   if (program == "metacomm")
-    return memory_.synced_position == 0 ? "it has no copy of the log yet" : input_mirror_.PollObstacle();
+    return memory_.synced_position == 0 ? "it has no copy of the log yet" : input_mirror_.PollPreparation();
   std::error_code ignored;
   if (program.find('/') != std::string::npos && std::filesystem::exists(master.working_directory, ignored))
     program = Path(master.working_directory) / program;
@@ -292,7 +296,7 @@ void LogHolder::HandleTimer() {
   const bool is_status_due = timer_count_++ % kStatusTimerCount == 0;
   if (is_status_due || (!origin_command_ && !has_asked_for_supervisor_)) {
     AdoptOriginCommand();
-    leadership_.SetObstacle(FindObstacle());
+    leadership_.SetIneligibility(DescribeIneligibility());
     leadership_.SetLauncher(mirror_.has_launcher());
   }
   UpdateState();

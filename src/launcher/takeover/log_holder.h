@@ -29,8 +29,8 @@ class LogHolder {
     std::function<void(int stream, std::string_view text)> on_master_output;
     // A replica has learnt what it would run as the master.
     std::function<void(const MasterCommand&)> on_master_command;
-    // The directory needs a standby supervisor, unless it has one. Called twice a second.
-    std::function<void()> on_supervisor_needed;
+    // The directory needs a supervisor, unless it has one. Called twice a second.
+    std::function<void(const Path& directory)> on_supervisor_needed;
   };
 
   // It must outlive the running of `loop`.
@@ -66,7 +66,7 @@ class LogHolder {
   void SendReports();
   void SendFilesNow();
   void AdoptOriginCommand();
-  std::string FindObstacle();
+  std::string DescribeIneligibility();
   Task SelectTask() const;
   void CommitFileDigests();
   void WriteStatus();

@@ -15,15 +15,15 @@ HolderRole GetRole(const HolderReport& holder, const HolderReport* master) {
   return holder.is_voter ? HolderRole::kVoter : HolderRole::kFollower;
 }
 
-std::string FindObstacle(const JobDescription& job, const Leadership& leadership,
-                         const std::vector<HolderStatus>& holders) {
+std::string DescribeUnavailability(const JobDescription& job, const Leadership& leadership,
+                                   const std::vector<HolderStatus>& holders) {
   const HolderReport* master = leadership.FindMaster();
   if (master == nullptr) {
     if (!leadership.report().has_seen_master) return "no master has opened the log";
     std::string reason = "the master is lost, and no other host has taken over yet";
     for (const auto& [index, holder] : leadership.GetHolders()) {
-      if (holder->is_voter && !holder->obstacle.empty())
-        reason += fmt::format("; on host {}, {}", holder->host, holder->obstacle);
+      if (holder->is_voter && !holder->ineligibility.empty())
+        reason += fmt::format("; on host {}, {}", holder->host, holder->ineligibility);
     }
     return reason;
   }
@@ -37,12 +37,13 @@ std::string FindObstacle(const JobDescription& job, const Leadership& leadership
                        master->host);
   }
   size_t voter_count = 0;
-  std::vector<std::string> causes, obstacles;
+  std::vector<std::string> causes, ineligibilities;
   for (const HolderStatus& holder : holders) {
     if (holder.role == HolderRole::kVoter && holder.host != master->host) {
       ++voter_count;
-      const std::string& obstacle = leadership.GetHolders().at(holder.index)->obstacle;
-      if (!obstacle.empty()) obstacles.push_back(fmt::format("on host {}, {}", holder.host, obstacle));
+      const std::string& ineligibility = leadership.GetHolders().at(holder.index)->ineligibility;
+      if (!ineligibility.empty())
+        ineligibilities.push_back(fmt::format("on host {}, {}", holder.host, ineligibility));
     } else if (holder.role == HolderRole::kVoter) {
       causes.push_back(fmt::format("another is on the master's host {}", holder.host));
     } else if (holder.role == HolderRole::kCatchingUp || holder.role == HolderRole::kFollower) {
@@ -56,8 +57,8 @@ std::string FindObstacle(const JobDescription& job, const Leadership& leadership
     return fmt::format("it needs {} current copies of the log on other hosts, and has {}: {}",
                        kVoterCount - 1, voter_count, fmt::join(causes, "; "));
   }
-  if (obstacles.size() < voter_count) return "";
-  return fmt::format("no other holder can run the master: {}", fmt::join(obstacles, "; "));
+  if (ineligibilities.size() < voter_count) return "";
+  return fmt::format("no other holder can run the master: {}", fmt::join(ineligibilities, "; "));
 }
 
 }  // namespace
@@ -74,7 +75,7 @@ TakeoverStatus DescribeTakeover(const JobDescription& job, const Leadership& lea
       status.holders.push_back({index, index == kOriginHolder ? "" : job.replicas[index - 1].host});
     }
   }
-  status.reason = FindObstacle(job, leadership, status.holders);
+  status.reason = DescribeUnavailability(job, leadership, status.holders);
   status.is_copy_current = leadership.report().is_current;
   const HolderReport* master = leadership.FindMaster();
   status.has_serving_master =

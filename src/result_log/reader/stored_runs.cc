@@ -2,16 +2,9 @@
 
 #include <fmt/format.h>
 
-#include <sstream>
-
 #include "result_log/storage/log_directory.h"
 
 namespace metacomm {
-namespace {
-
-constexpr std::string_view kLineMarker = "metacomm-stored-run";
-
-}  // namespace
 
 std::vector<StoredRun> ListStoredRuns(const std::string& replicas_directory, uint64_t job_id) {
   std::vector<StoredRun> runs;
@@ -22,25 +15,6 @@ std::vector<StoredRun> ListStoredRuns(const std::string& replicas_directory, uin
     // Release 0.1.0 wrote no run files, and its run id is the job id.
     const RunFile file = ReadRunFile(directory).value_or(RunFile{promise->run_id, {promise->run_id}});
     if (file.job_id == job_id) runs.push_back({file.run, promise->epoch});
-  }
-  return runs;
-}
-
-std::string FormatStoredRuns(const std::vector<StoredRun>& runs) {
-  std::string text;
-  for (const auto& [run, epoch] : runs)
-    text += fmt::format("\n{} {} {}\n", kLineMarker, FormatRunIdentity(run), epoch);
-  return text;
-}
-
-std::vector<StoredRun> ParseStoredRuns(const std::string& text) {
-  std::vector<StoredRun> runs;
-  std::istringstream words(text);
-  std::string identity;
-  uint64_t epoch = 0;
-  for (std::string word; words >> word;) {
-    if (word == kLineMarker && words >> identity >> epoch)
-      runs.push_back({ParseRunIdentity(identity), epoch});
   }
   return runs;
 }

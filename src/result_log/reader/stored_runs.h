@@ -16,8 +16,4 @@ struct StoredRun {
 // Lists the runs of the job `job_id` in the subdirectories of `replicas_directory`.
 std::vector<StoredRun> ListStoredRuns(const std::string& replicas_directory, uint64_t job_id);
 
-// One line per run. The parser skips other lines, such as those of a login script.
-std::string FormatStoredRuns(const std::vector<StoredRun>& runs);
-std::vector<StoredRun> ParseStoredRuns(const std::string& text);
-
 }  // namespace metacomm

@@ -102,9 +102,6 @@ void ReplicaServer::AddConnection(std::unique_ptr<Connection> connection) {
   connection->SetHandlers({.on_frame =
                                [this, id](FrameType type, const SharedBytes& frame) {
                                  if (type == FrameType::kReplication) HandleFrame(id, frame);
-                                 if (type != FrameType::kEnsembleEnd) return;
-                                 if (Deserialize<bool>(frame)) ProcessRecord::Attach().SetAborted();
-                                 ProcessRecord::Attach().SetFinished();
                                },
                            .on_closed = [this, id](const Error&) { connections_.erase(id); }});
   connections_[id] = std::move(connection);

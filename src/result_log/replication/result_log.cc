@@ -68,14 +68,6 @@ class ThreadedLog : private LogResources, public LogMaster {
     executor.Stop();
   }
 
-  void AnnounceEnd(bool is_aborted) override {
-    for (const auto& [index, link] : links_) {
-      if (!link.connection || !link.connection->IsOpen()) continue;
-      link.connection->Send(FrameType::kEnsembleEnd, Serialize(is_aborted));
-      link.connection->Flush();
-    }
-  }
-
   // Omits a wait that has just begun, and adds the state of each connection.
   std::string DescribeWait() const override {
     if (IsWaitingForSpace()) return LogMaster::DescribeWait();

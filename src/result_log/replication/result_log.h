@@ -88,8 +88,6 @@ class ResultLog {
   virtual bool IsDiskFull() const = 0;
   // Whether the output directory that the user named has every committed record, or its host is away.
   virtual bool IsWrittenBack() const = 0;
-  // Tells the connected replicas that the ensemble has ended, so that manually started ones exit.
-  virtual void AnnounceEnd(bool /*is_aborted*/) {}
 };
 
 }  // namespace metacomm
