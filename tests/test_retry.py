@@ -20,7 +20,8 @@ def test_saved_units_are_replaced_and_handled_once(workspace, is_running):
         probe.release()
         job.wait_for_exit()
     else:
-        assert "`metacomm retry` discards" in workspace.run_metacomm("export", "output").stderr
+        for command in ("export", "verify"):
+            assert "`metacomm retry` discards" in workspace.run_metacomm(command, "output").stderr
         job = probe.run()
     assert export_column(job, "external") == [1, 100, 100, 100, *[1] * 7, 100]
     assert "handled sum: 408" in job.read_output()

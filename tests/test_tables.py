@@ -232,3 +232,15 @@ def test_scratch_directory_is_left_empty(workspace):
     job.wait_for_exit()
     assert list_column(job, "stdout") == ["100000\n"]
     assert not list((workspace.directory / "scratch").iterdir())
+
+
+def test_run_leaves_the_standard_input_to_its_script(workspace):
+    workspace.write_file("members.csv", format_numbered_table(2))
+    loop = """printf 'a\\nb\\n' | while read name; do
+        metacomm run --workers 1 --output "$name" --table members.csv -- echo {x}
+    done"""
+    workspace.run_command("sh", "-c", loop)
+    for name in ("a", "b"):
+        workspace.run_metacomm("verify", name)
+    refusal = workspace.run_metacomm("export", "a", "--units", "0-9", expected_status=2)
+    assert "unit 9 does not exist; the run has 2 units" in refusal.stderr

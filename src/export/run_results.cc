@@ -17,15 +17,6 @@
 namespace metacomm {
 namespace {
 
-void WarnOfPendingRetry(const std::string& output_directory, const LogState& state) {
-  if (!ListPendingRetries(output_directory, state).empty()) {
-    fmt::print(
-        stderr,
-        "metacomm: warning: {} still has the outcomes that `metacomm retry` discards when the job runs\n",
-        output_directory);
-  }
-}
-
 std::unique_ptr<ResultReader> OpenReader(const std::string& output_directory) {
   try {
     auto reader = std::make_unique<ResultReader>(output_directory);
@@ -73,6 +64,15 @@ MemberTable TabulateRows(const python::CallRows& rows, uint64_t row_count) {
 }
 
 }  // namespace
+
+void WarnOfPendingRetry(const std::string& output_directory, const LogState& state) {
+  if (!ListPendingRetries(output_directory, state).empty()) {
+    fmt::print(
+        stderr,
+        "metacomm: warning: {} still has the outcomes that `metacomm retry` discards when the job runs\n",
+        output_directory);
+  }
+}
 
 RunResults::RunResults(const std::string& output_directory)
     : output_directory_(output_directory), reader_(OpenReader(output_directory)) {

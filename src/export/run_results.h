@@ -10,6 +10,9 @@
 
 namespace metacomm {
 
+// Prints a warning if `state` has outcomes that a queued `metacomm retry` will discard.
+void WarnOfPendingRetry(const std::string& output_directory, const LogState& state);
+
 // A snapshot of an output directory: the log, the table of a table run, and the names of the sites.
 // The const methods are thread-safe.
 class RunResults {

@@ -249,10 +249,11 @@ RangeSet ParseUnitList(std::string_view text, uint64_t unit_count) {
     const std::vector<std::string_view> bounds = SplitText(range, '-');
     const auto first = ParseNumber<uint64_t>(TrimWhitespace(bounds.front()));
     const auto last = ParseNumber<uint64_t>(TrimWhitespace(bounds.back()));
-    if (bounds.size() > 2 || !first || !last || *first > *last || *last >= unit_count) {
+    if (bounds.size() > 2 || !first || !last || *first > *last)
+      RefuseOption(fmt::format("--units: '{}' is not a unit id or a range such as 0-99", range));
+    if (*last >= unit_count)
       RefuseOption(
-          fmt::format("--units: '{}' is not a unit id below {} or a range such as 0-99", range, unit_count));
-    }
+          fmt::format("--units: unit {} does not exist; the run has {} units, from id 0", *last, unit_count));
     units.Insert(*first, *last + 1);
   }
   return units;

@@ -1,5 +1,6 @@
 #include "cli/launch/table_options.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include "base/quantity.h"
@@ -155,6 +156,8 @@ void ConfigureTableRun(const TableArguments& arguments, RunOptions& options) {
   AssignOutputAbis(arguments.output_abis, options.config, definition);
   auto job = std::make_shared<const TableJob>(BuildTableJob(request));
   CheckLocalExecutables(*job, options.config);
+  // No member gets the standard input, and a calling script may need the rest of it.
+  dup2(OpenFile("/dev/null", O_RDONLY).get(), STDIN_FILENO);
 
   for (SiteConfig& site : options.config.sites) site.program = site.sent_program = {};
   options.program = MakeRankProgram(*job, checkpoint);

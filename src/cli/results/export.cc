@@ -79,7 +79,7 @@ CommandAction DefineExport(CLI::App& command) {
       ->check(CLI::IsMember({"saved", "failed"}));
   AddUnitFilterOptions(command, options->filter);
   command.add_flag("--provenance", options->csv.includes_provenance,
-                   "CSV: add the site, host, rank and revision of each unit");
+                   "CSV: add each unit's site, host, rank, revision, seconds, attempts, memory and restarts");
   command.add_flag("--raw-text", options->csv.keeps_raw_text,
                    "CSV: put no apostrophe before text that a spreadsheet would evaluate");
   const std::map<std::string, RaggedStorage> storages = {{"padded", RaggedStorage::kPadded},

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "cli/command.h"
+#include "export/run_results.h"
 #include "result_log/reader/verification.h"
 #include "result_log/state/completeness.h"
 #include "wire/directory_layout.h"
@@ -53,6 +54,7 @@ int VerifyOutputDirectory(const std::string& output_directory) {
                                                          : output_directory + "/" + kResultLogDirectory);
   try {
     const VerificationReport report = VerifyLog(directory);
+    WarnOfPendingRetry(output_directory, report.state);
     PrintReport(report, directory.path());
     return report.IsSuccess() ? 0 : 1;
   } catch (const Error& error) {
