@@ -6,7 +6,7 @@
 #include "ensemble/site/gateway_storage.h"
 #include "gateway/checkpoint/checkpoint_server.h"
 #include "gateway/compression/compressed_streams.h"
-#include "gateway/server/link_probe.h"
+#include "gateway/server/bandwidth_probe.h"
 #include "gateway/server/link_totals.h"
 #include "liveness/running_clock.h"
 #include "transport/timer.h"
@@ -30,7 +30,7 @@ class EnsembleService::Implementation : private GatewayEnvironment {
         rank_server_(rank_server),
         clock_(kMaxClockStep, scheduler.GetTime()),
         link_totals_(scheduler, context, router),
-        link_probe_(scheduler, context, router),
+        bandwidth_probe_(scheduler, context, router),
         file_system_(disk.file_system),
         checkpoints_(disk.checkpoints),
         storage_(disk.file_system, context.data_directory, context.run.id),
@@ -148,14 +148,14 @@ class EnsembleService::Implementation : private GatewayEnvironment {
   // The master's credit alone bounds the queue of its connection.
   bool CanSendBulk(const Peer& peer) override {
     const auto* gateway = std::get_if<GatewayId>(&peer);
-    return gateway == nullptr || (streams_.CanSendBulk(*gateway) && !link_probe_.IsMeasuring());
+    return gateway == nullptr || (streams_.CanSendBulk(*gateway) && !bandwidth_probe_.IsMeasuring());
   }
 
   bool IsReachable(GatewayId gateway) override { return router_.IsReachable(gateway); }
 
   std::vector<LinkReport> GetLinkReports() override {
     std::vector<LinkReport> reports = link_totals_.GetReports();
-    link_probe_.AddBandwidth(reports);
+    bandwidth_probe_.AddBandwidth(reports);
     return reports;
   }
 
@@ -208,7 +208,7 @@ class EnsembleService::Implementation : private GatewayEnvironment {
   RankServer& rank_server_;
   RunningClock clock_;
   LinkTotals link_totals_;
-  LinkProbe link_probe_;
+  BandwidthProbe bandwidth_probe_;
   FileSystem& file_system_;
   CheckpointServer* const checkpoints_;
   GatewayStorage storage_;  // After construction, used only by storage tasks.

@@ -18,7 +18,7 @@ namespace {
 
 // Once the first unit has an outcome, the remaining hosts and links get this long to connect.
 constexpr Duration kConnectionTimeout = 5s;
-// A remote site retains its results this long (LinkProbe), which does not count toward --wait.
+// A remote site retains its results this long (BandwidthProbe), which does not count toward --wait.
 constexpr Duration kLinkMeasurementTime = 5s;
 // The durations of this many units let the master predict the others. A trial awaits them if they take at
 // most its timeout over kPredictionTimeDivisor.

@@ -1,4 +1,4 @@
-#include "gateway/server/link_probe.h"
+#include "gateway/server/bandwidth_probe.h"
 
 namespace metacomm {
 namespace {
@@ -18,7 +18,7 @@ constexpr uint64_t kQueuedFillerCount = 16;
 
 }  // namespace
 
-LinkProbe::LinkProbe(EventScheduler& scheduler, const ProcessContext& context, Router& router)
+BandwidthProbe::BandwidthProbe(EventScheduler& scheduler, const ProcessContext& context, Router& router)
     : scheduler_(scheduler), context_(context), router_(router) {
   if (!context.job.measures_links) return;
   filler_ = Bytes(kMaxFillerSize);
@@ -41,7 +41,7 @@ LinkProbe::LinkProbe(EventScheduler& scheduler, const ProcessContext& context, R
 }
 
 // Unlike bulk data, messages take no detour while the direct link works. TLS does not compress them.
-void LinkProbe::SendFiller(GatewayId peer) {
+void BandwidthProbe::SendFiller(GatewayId peer) {
   Transfer& transfer = transfers_[peer];
   const size_t size = std::clamp(transfer.sent_size / kSentSizePerFillerByte, kMinFillerSize, kMaxFillerSize);
   while (transfer.bandwidth.outbound == 0 &&
@@ -51,7 +51,7 @@ void LinkProbe::SendFiller(GatewayId peer) {
   }
 }
 
-void LinkProbe::HandleFiller(GatewayId peer, size_t size) {
+void BandwidthProbe::HandleFiller(GatewayId peer, size_t size) {
   SendFiller(peer);
   Transfer& transfer = transfers_[peer];
   const TimePoint now = scheduler_.GetTime();
@@ -70,13 +70,13 @@ void LinkProbe::HandleFiller(GatewayId peer, size_t size) {
   ShareIfComplete(transfer.bandwidth);
 }
 
-void LinkProbe::HandleBandwidth(GatewayId peer, const Bandwidth& bandwidth) {
+void BandwidthProbe::HandleBandwidth(GatewayId peer, const Bandwidth& bandwidth) {
   if (peer.site == context_.site) return SetResult(bandwidth);
   transfers_[peer].bandwidth.outbound = bandwidth.inbound;
   ShareIfComplete(transfers_[peer].bandwidth);
 }
 
-void LinkProbe::ShareIfComplete(const Bandwidth& bandwidth) {
+void BandwidthProbe::ShareIfComplete(const Bandwidth& bandwidth) {
   if (context_.site == context_.job.master_site || bandwidth.outbound == 0 || bandwidth.inbound == 0) return;
   SetResult(bandwidth);
   for (size_t index = 1; index < context_.job.sites[context_.site].gateways.size(); ++index) {
@@ -85,12 +85,12 @@ void LinkProbe::ShareIfComplete(const Bandwidth& bandwidth) {
   }
 }
 
-void LinkProbe::SetResult(const Bandwidth& bandwidth) {
+void BandwidthProbe::SetResult(const Bandwidth& bandwidth) {
   result_ = bandwidth;
   end_time_ = scheduler_.GetTime() + kReportTime;
 }
 
-void LinkProbe::AddBandwidth(std::vector<LinkReport>& reports) const {
+void BandwidthProbe::AddBandwidth(std::vector<LinkReport>& reports) const {
   for (LinkReport& report : reports) {
     if (report.peer != context_.job.master_site) continue;
     report.outbound_bandwidth = result_.outbound;

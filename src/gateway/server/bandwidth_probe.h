@@ -8,10 +8,10 @@ namespace metacomm {
 
 // In a job with `measures_links`, gateway 0 of each remote site that has workers fills the link with the
 // master's site in both directions for a few seconds. Otherwise it does nothing.
-class LinkProbe {
+class BandwidthProbe {
  public:
   // Installs the router's handlers for Service::kLinkProbe.
-  LinkProbe(EventScheduler& scheduler, const ProcessContext& context, Router& router);
+  BandwidthProbe(EventScheduler& scheduler, const ProcessContext& context, Router& router);
 
   // While true, the gateway retains its results, so that a short job does not end before the report.
   bool IsMeasuring() const { return scheduler_.GetTime() < end_time_; }
