@@ -4,6 +4,8 @@ METACOMM_BUILD_DIRECTORY selects the build (default: build/). It is installed in
 METACOMM_PREFIX names an installation.
 """
 
+import fcntl
+import hashlib
 import os
 import shutil
 import signal
@@ -35,16 +37,33 @@ def prefix(build_directory, tmp_path_factory):
 
 
 @pytest.fixture(scope="session")
-def compile_program(prefix, tmp_path_factory):
+def build_once(prefix, tmp_path_factory):
+    """Calls build(workspace) once for each key among all pytest workers, and returns its directory."""
+    session_directory = tmp_path_factory.getbasetemp()
+    if "PYTEST_XDIST_WORKER" in os.environ:
+        session_directory = session_directory.parent
+
+    def build_in_shared_directory(key, build):
+        directory = session_directory / f"build-{hashlib.sha256(repr(key).encode()).hexdigest()[:16]}"
+        with directory.with_suffix(".lock").open("w") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            if not directory.with_suffix(".done").exists():
+                directory.mkdir(exist_ok=True)
+                build(Workspace(prefix, directory))
+                directory.with_suffix(".done").touch()
+        return directory
+
+    return build_in_shared_directory
+
+
+@pytest.fixture(scope="session")
+def compile_program(build_once):
     """Workspace.compile_program, with each executable built once per session."""
-    executables = {}
 
     def compile_once(source, *flags, **options):
-        key = (source, flags, tuple(options.items()))
-        if key not in executables:
-            workspace = Workspace(prefix, tmp_path_factory.mktemp("program"))
-            executables[key] = workspace.compile_program(source, *flags, **options)
-        return executables[key]
+        key = (source, flags, options)
+        directory = build_once(key, lambda workspace: workspace.compile_program(source, *flags, **options))
+        return directory / Path(source).stem
 
     return compile_once
 

@@ -23,8 +23,8 @@ SPECIAL_VALUES = [math.nan, math.inf, -math.inf, -0.0, 1e-42, 1e-310, 3e38]
 
 
 def build_program(directory, architecture):
-    """Returns the command. One translation unit compiles several times faster than twenty."""
-    compiler, emulator = TOOLCHAINS[architecture]
+    """One translation unit compiles several times faster than twenty."""
+    compiler, _ = TOOLCHAINS[architecture]
     paths = [path for module in MODULES for path in SOURCE_DIRECTORY.glob(f"src/codec/{module}.cc")]
     sources = [path for path in paths if not path.stem.endswith(("_test", "_fuzz"))]
     sources.append("tests/programs/transcode_arrays.cc")
@@ -37,7 +37,6 @@ def build_program(directory, architecture):
         cwd=SOURCE_DIRECTORY,
         check=True,
     )
-    return [*emulator, program]
 
 
 def make_ensemble(value_format, transform):
@@ -61,12 +60,13 @@ def make_grid_value(cell, flow):
 
 
 @pytest.fixture(scope="module")
-def commands(build_directory, tmp_path_factory):
-    directory = tmp_path_factory.mktemp("programs")
-    with ThreadPoolExecutor() as pool:
-        cross_commands = list(
-            pool.map(lambda architecture: build_program(directory, architecture), TOOLCHAINS)
-        )
+def commands(build_directory, build_once):
+    def build_programs(workspace):
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(lambda architecture: build_program(workspace.directory, architecture), TOOLCHAINS))
+
+    directory = build_once("transcode_arrays", build_programs)
+    cross_commands = [[*emulator, directory / name] for name, (_, emulator) in TOOLCHAINS.items()]
     return [*cross_commands, [build_directory / "bin" / "transcode_arrays"]]
 
 

@@ -1,23 +1,25 @@
 """The tarball, the Debian package, the manual page and shell completion, outside the checkout."""
 
 import pytest
-from harness import SOURCE_DIRECTORY, Workspace
+from harness import SOURCE_DIRECTORY
 
 
 @pytest.fixture(scope="module")
-def package_directory(prefix, build_directory, tmp_path_factory):
-    directory = tmp_path_factory.mktemp("packages")
-    Workspace(prefix, directory).run_command(
-        SOURCE_DIRECTORY / "packaging/build_packages.sh", build_directory, "."
-    )
-    return directory
+def package_directory(build_directory, build_once):
+    script = SOURCE_DIRECTORY / "packaging/build_packages.sh"
+    return build_once("packages", lambda workspace: workspace.run_command(script, build_directory, "."))
 
 
-def test_tarball_runs_the_main_job_from_any_directory(workspace, package_directory):
+@pytest.mark.parametrize("suffix", ["tar.gz", "deb"])
+def test_package_runs_the_main_job_from_any_directory(workspace, package_directory, suffix):
     installation = workspace.directory / "moved here"
     installation.mkdir()
-    tarball = next(package_directory.glob("*.tar.gz"))
-    workspace.run_command("tar", "xf", tarball, "--strip-components=1", "--directory", installation)
+    package = next(package_directory.glob(f"*.{suffix}"))
+    if suffix == "deb":
+        workspace.run_command("dpkg-deb", "--extract", package, installation)
+        installation /= "opt/metacomm"
+    else:
+        workspace.run_command("tar", "xf", package, "--strip-components=1", "--directory", installation)
     workspace.environment["PATH"] = f"{installation / 'bin'}:/usr/bin:/bin"
 
     sources = (installation / "share/doc/metacomm/examples/flood_ensemble").glob("*.c")
