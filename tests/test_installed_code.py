@@ -296,10 +296,10 @@ def test_members_that_build_one_program_are_refused(workspace, exists):
     path = workspace.directory / "model"
     if exists:
         workspace.write_file("model", "#!/bin/sh\n", 0o755)
-    pause = f"touch {path}_{{x}}; until [ -e {path}_0 -a -e {path}_1 ]; do sleep 0.02; done"
-    job = run_table(
-        workspace, format_numbered_table(2), "sh", "-c", format_build_script(path, pause), expected_status=2
-    )
+    # Member 0 certainly executes the program of member 1. Simultaneous renames may only cause a repetition.
+    script = f"until [ {{x}} = 0 -o -e {path}_0 ]; do sleep 0.02; done; "
+    script += format_build_script(path, f"touch {path}_{{x}}; until [ -e {path}_1 ]; do sleep 0.02; done")
+    job = run_table(workspace, format_numbered_table(2), "sh", "-c", script, expected_status=2)
     assert f"write {path} and read it back" in job.read_output()
 
 

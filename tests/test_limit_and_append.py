@@ -1,6 +1,7 @@
 """`metacomm limit`, and rows that are added to a running job."""
 
 import pytest
+from harness import wait_until
 from revision_support import UNIT_COUNT, Probe
 from simulated_hosts import HOSTS, ORIGIN, SimulatedHosts
 from table_support import format_numbered_table, list_column, run_table, start_table
@@ -27,6 +28,7 @@ def test_limit_ends_the_job_whatever_has_failed_above_and_undo_restores_the_rest
     table, command = format_numbered_table(20), make_command(workspace)
     job = start_table(workspace, table, *command)
     job.wait_for_status(lambda status: status["saved_count"] >= 4)
+    wait_until(lambda: "4\n" in list_column(job, "stdout"), description="the result of member 4")
     workspace.run_metacomm("limit", "output", 3)
     job.wait_for_exit()
     for _ in range(2):

@@ -50,7 +50,8 @@ def test_short_job_reports_the_bandwidth_and_what_a_precision_would_save(workspa
     arguments += ["--", "awk", "-v", "gain={gain}", "-f", model]
     report = run_preflight(workspace, workspace.write_configuration(sites, links), *arguments)
     rates = re.search(r"bandwidth: (\S+) Mbit/s to home, (\S+) Mbit/s from it", report).groups()
-    assert all(1 < float(rate) < 6 for rate in rates)
+    # BandwidthProbeTest checks the accuracy, which here depends on the machine's load.
+    assert all(0 < float(rate) < 20 for rate in rates)
     assert float(re.search(r"precision of 0.001 for flow would send (\S+) times fewer", report)[1]) > 2
 
 

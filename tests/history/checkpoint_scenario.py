@@ -4,9 +4,12 @@ import contextlib
 import csv
 import random
 import shutil
+import signal
 
 from checkpoint_support import list_checkpoint_files, wait_for_checkpoint
 from harness import wait_until
+from launcher_support import find_processes_named
+from simulated_hosts import send_signals
 
 from history.fault_injector import FaultInjector
 from history.record import History
@@ -77,10 +80,26 @@ class CheckpointScenario:
             )
             self.injector.record_event("retry", exit_status=completed.returncode)
 
+    def list_attempts(self, *kinds):
+        return History(self.workspace.directory / "history").select(*kinds)
+
+    def kill_workers_after_checkpoint(self):
+        """Returns once a held unit has started again."""
+
+        def count_held_attempts():
+            return sum(attempt.unit in HELD_UNITS for attempt in self.list_attempts("start", "load"))
+
+        wait_for_checkpoint(self.workspace)
+        attempt_count = count_held_attempts()
+        send_signals(find_processes_named(self.workspace, "client"), signal.SIGKILL)
+        wait_until(lambda: count_held_attempts() > attempt_count, description="an attempt of a held unit")
+
     def run(self):
         injector = self.injector
         injector.job.wait_for_saved_count(1)
         injector.inject_faults(FAULTS | {(self.retry_saved_units, None): 4}, self.duration / 2)
+        # The random faults need not have made any attempt continue a checkpoint.
+        wait_until(lambda: self.list_attempts("load") or self.kill_workers_after_checkpoint())
         # Every running unit leaves a checkpoint of the first revision behind.
         wait_for_checkpoint(self.workspace)
         self.workspace.kill_live_processes()
