@@ -5,7 +5,7 @@ from dataclasses import replace
 
 from .common_figures import Scenario, report_executions, report_reissue_delay, report_resources
 from .execution_trace import compute_busy_seconds
-from .job import Fault, Job, Links, Options, SiteCut, Workload
+from .job import Fault, Job, Links, Options, Site, SiteCut, Workload
 from .metacomm_runner import run_metacomm
 from .record import BenchmarkError, Figure, RunRecord
 
@@ -82,7 +82,7 @@ def run_long_cut(options: Options) -> Iterator[Figure]:
     cut_time, heal_time = (record.find_events(action)[0]["time"] for action in ("cut", "heal"))
     busy_seconds = compute_busy_seconds(record.executions, cut_time, heal_time, "legacy")
     yield Figure(
-        "busy share of the cut site", 100 * busy_seconds / 300 / (heal_time - cut_time), "%", minimum=95
+        "busy share of the cut site", 100 * busy_seconds / 300 / (heal_time - cut_time), "%", minimum=99
     )
     other_rate = record.compute_rate(cut_time, heal_time, ["x86", "arm"])
     yield Figure("rate of the other sites against their limit", 100 * other_rate / 170, "%", minimum=98)
@@ -91,6 +91,32 @@ def run_long_cut(options: Options) -> Iterator[Figure]:
     yield Figure("heal to its next saved result", next(flow_times, float("inf")) - heal_time, "s", maximum=2)
     yield from report_executions(record, 1.01)
     yield from report_resources(record)
+
+
+def run_slow_paths(options: Options) -> Iterator[Figure]:
+    """In turn, for 40 s each: legacy's links at 5% of their rate, a stall of the log, a result of 200 MB."""
+    fault_seconds, rate = 40, 320
+    # A site computes only as far ahead as its path can deliver before the job ends, so the job is long.
+    workload = Workload("mixed", round(rate * 480 * options.scale), 2, 0.2, stall_unit=rate * 80)
+    workload = replace(workload, stall_seconds=fault_seconds, large_unit=rate * 160, large_size=200_000_000)
+    shape: Fault = {"at": "15s", "action": "shape", "site": "legacy", "bandwidth": "1Mbit/s"}
+    # Without workers at the master's site, the large result crosses a link.
+    sites = (Site("x86", 0), Site("legacy", 300, "ppc32"), Site("arm", 340, "aarch64"))
+    faults = (shape | {"duration": f"{fault_seconds}s"},)
+    job = Job(workload, sites, expected_seconds=workload.units / rate, faults=faults, is_traced=True)
+    record = run_metacomm(job, options)
+    executions = {execution.unit_id: execution for execution in reversed(record.executions)}
+    large_execution = executions[workload.large_unit or 0]
+    periods = {
+        "slow link": (record.find_events("shape")[0]["time"], "legacy"),
+        "stalled log": (executions[workload.stall_unit or 0].start_time + 2, "legacy"),
+        "large result": (large_execution.start_time + 2, large_execution.site),
+    }
+    for name, (start_time, site) in periods.items():
+        busy_seconds = compute_busy_seconds(record.executions, start_time, start_time + fault_seconds, site)
+        capacity = fault_seconds * next(entry.worker_count for entry in sites if entry.name == site)
+        yield Figure(f"busy share of the site, {name}", 100 * busy_seconds / capacity, "%", minimum=99)
+    yield from report_executions(record, 1.01)
 
 
 def get_master_restart(record: RunRecord) -> tuple[float, float]:
@@ -121,7 +147,7 @@ def run_master_restart(options: Options) -> Iterator[Figure]:
         "busy share from the kill to 1 s after that result",
         100 * busy_seconds / 640 / duration,
         "%",
-        minimum=95,
+        minimum=99,
     )
     yield from report_executions(record, 1.01)
 
@@ -154,6 +180,7 @@ FAULT_SCENARIOS: dict[str, Scenario] = {
     "worker-freezes": run_worker_freezes,
     "false-deaths": run_false_deaths,
     "long-cut": run_long_cut,
+    "slow-paths": run_slow_paths,
     "master-restart": run_master_restart,
     "expired-allocations": run_expired_allocations,
 }

@@ -63,6 +63,11 @@ class Workload:
     tail_fraction: float = 0
     tail_factor: float = 1
     traces_saves: int | None = None  # None omits the key, which the workloads of earlier releases reject.
+    round_size: int | None = None
+    stall_unit: int | None = None
+    stall_seconds: int | None = None
+    large_unit: int | None = None
+    large_size: int | None = None
 
     def format_specification(self, options: Options, trace_path: Path | None = None) -> str:
         values = vars(self) | {"seed": options.seed, "rainfall_sigma": options.rainfall_sigma}

@@ -164,12 +164,22 @@ def run_tiny_units(options: Options) -> Iterator[Figure]:
 
 
 def run_small_results(options: Options) -> Iterator[Figure]:
-    """The link bytes of 8-byte results, each in a batch of its own."""
+    """The link bytes of 8-byte results, in batches of one or two."""
     for unit_seconds, goal in ((0.1, 30), (0.3, None), (2, None)):
         job = Job(Workload("random", round(640 * 30 / unit_seconds), unit_seconds, 0.2), expected_seconds=30)
         record = run_metacomm(job.scale_length(options.scale), options)
         size = record.inbound_bytes / record.remote_count
         yield Figure(f"IP bytes toward the master, units of {unit_seconds} s", size, "B/result", maximum=goal)
+
+
+def run_short_rounds(options: Options) -> Iterator[Figure]:
+    """100 rounds at one site, each with one unit of 0.3 s for every worker."""
+    round_count, unit_seconds = max(1, round(100 * options.scale)), 0.3
+    for worker_count in (64, 640):
+        workload = Workload("random", round_count * worker_count, unit_seconds, round_size=worker_count)
+        record = run_metacomm(Job(workload, (Site("x86", worker_count),), None), options)
+        share = round_count * unit_seconds / record.makespan
+        yield Figure(f"{SHARE_OF_LIMIT}, {worker_count} workers", 100 * share, "%", minimum=90)
 
 
 def run_flapping_link(options: Options) -> Iterator[Figure]:
@@ -268,6 +278,7 @@ THROUGHPUT_SCENARIOS: dict[str, Scenario] = {
     "link-loss": run_packet_loss,
     "link-flapping": run_flapping_link,
     "small-results": run_small_results,
+    "short-rounds": run_short_rounds,
     "tiny": run_tiny_units,
     "heavy-tail": run_heavy_tail,
     "dispatch": run_dispatch,

@@ -60,6 +60,16 @@ workload* create_workload(const char* specification) {
       work->tail_factor = parse_number(key, value);
     } else if (strcmp(key, "traces_saves") == 0) {
       work->traces_saves = parse_number(key, value) != 0;
+    } else if (strcmp(key, "round_size") == 0) {
+      work->round_size = (uint64_t)parse_number(key, value);
+    } else if (strcmp(key, "stall_unit") == 0) {
+      work->stall_unit = (uint64_t)parse_number(key, value);
+    } else if (strcmp(key, "stall_seconds") == 0) {
+      work->stall_seconds = parse_number(key, value);
+    } else if (strcmp(key, "large_unit") == 0) {
+      work->large_unit = (uint64_t)parse_number(key, value);
+    } else if (strcmp(key, "large_size") == 0) {
+      work->large_size = (uint64_t)parse_number(key, value);
     } else if (strcmp(key, "seed") == 0) {
       seed = (uint64_t)parse_number(key, value);
     } else if (strcmp(key, "rainfall_sigma") == 0) {

@@ -10,6 +10,9 @@
      tail_fraction, tail_factor   that share of the units takes that many times longer
      seed, forcing, rainfall_sigma, trace   as the options of flood_ensemble
      traces_saves    1 makes metacomm's master add a line "saved" to the trace for each durable result
+     round_size      metacomm's master plans the units in rounds of this size
+     stall_unit, stall_seconds   once that unit is saved, the syncs of metacomm's master block for so long
+     large_unit, large_size      that unit's result has so many more incompressible bytes, in metacomm
 
    The environment variable WORKLOAD_SLOWDOWN multiplies the durations in one process. */
 #ifndef WORKLOAD_H
@@ -42,6 +45,8 @@ typedef struct {
   size_t result_size;
   double mean_seconds, sigma, tail_fraction, tail_factor, slowdown;
   int traces_saves;
+  uint64_t round_size, stall_unit, large_unit, large_size;
+  double stall_seconds;
   member_times times; /* Has no rows without `times`. */
   basin_model basin;
   double base_hydrograph[MAXIMUM_DAY_COUNT];
