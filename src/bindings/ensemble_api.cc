@@ -68,7 +68,8 @@ class ValueBuffer {
         storage_(std::calloc(size_ + kAlignment, 1), &std::free),
         packer_(type, mpi::GetDeclaredAbi()),
         unpackers_(type, mpi::GetDeclaredAbi()),
-        is_identity_(packer_.is_identity()) {
+        is_identity_(packer_.is_identity()),
+        packed_size_(is_identity_ ? packed_type()->size() : 0) {
     if (!storage_) throw std::bad_alloc();
     data_ =
         reinterpret_cast<void*>((reinterpret_cast<uintptr_t>(storage_.get()) / kAlignment + 1) * kAlignment);
@@ -79,11 +80,11 @@ class ValueBuffer {
   void Pack(Bytes& output) const {
     if (!is_identity_) return packer_.Pack(data_, 1, output);
     const auto* const bytes = static_cast<const uint8_t*>(data_);
-    output.insert(output.end(), bytes, bytes + packed_type()->size());
+    output.insert(output.end(), bytes, bytes + packed_size_);
   }
   // The value is valid until the next call.
   const void* Unpack(const TypePtr& source_type, ByteView packed) {
-    if (is_identity_ && source_type->id() == packed_type()->id() && packed.size() == source_type->size()) {
+    if (is_identity_ && source_type->id() == packed_type_id_ && packed.size() == packed_size_) {
       std::copy_n(packed.data(), packed.size(), static_cast<uint8_t*>(data_));
       return data_;
     }
@@ -101,6 +102,9 @@ class ValueBuffer {
   Packer packer_;
   UnpackerCache unpackers_;
   bool is_identity_;
+  // Copies, because after a short unit each read of the type is a cache miss.
+  size_t packed_size_;  // Only if is_identity_.
+  uint64_t packed_type_id_ = packed_type()->id();
   Arena arena_;
 };
 
@@ -236,7 +240,8 @@ class EnsembleAdapter {
       try {
         const size_t initial_size = output.size();
         result_.Pack(output);
-        RoundToPrecision(*result_.packed_type(), std::span(output).subspan(initial_size));
+        if (is_result_annotated_)
+          RoundToPrecision(*result_.packed_type(), std::span(output).subspan(initial_size));
       } catch (const Error& error) {
         outcome = {error.code() == ErrorCode::kConversion ? Kind::kRefusal : Kind::kFailure,
                    std::string("result refused: ") + error.what()};
@@ -248,6 +253,7 @@ class EnsembleAdapter {
 
   const mc_ensemble ensemble_;
   ValueBuffer input_, result_;
+  const bool is_result_annotated_ = result_.packed_type()->has_annotations();
   std::optional<ValueBuffer> shared_input_;
   std::atomic<uint64_t> refusal_count_ = 0;
 };

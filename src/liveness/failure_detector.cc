@@ -27,11 +27,11 @@ bool FailureDetector::HandleConnection(ProcessId process, TimePoint now) {
   }
   AddMember(process);
   new_members_.push_back(process);
-  HandleSignOfLife(process, now);
+  RecordActivity(process, now);
   return true;
 }
 
-void FailureDetector::HandleSignOfLife(ProcessId process, TimePoint now) {
+void FailureDetector::RecordActivity(ProcessId process, TimePoint now) {
   const auto member = members_.find(process);
   if (member == members_.end()) return;
   member->second.heard_at = now;

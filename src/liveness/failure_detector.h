@@ -1,7 +1,7 @@
 // One gateway's judgement of which ranks of its site are alive. No I/O.
 //
 // A gateway that has not heard a rank for a while asks the site's other gateways, and counts their answers
-// as signs of life. A rank that none of them has heard for LivenessTiming::rank_timeout is dead. No decision
+// as activity. A rank that none of them has heard for LivenessTiming::rank_timeout is dead. No decision
 // waits for an answer, so a dead or paused gateway delays nothing.
 #pragma once
 
@@ -41,7 +41,7 @@ class FailureDetector {
 
   // Returns false if the process is known to have exited. A process that was declared dead is revived.
   bool HandleConnection(ProcessId process, TimePoint now);
-  void HandleSignOfLife(ProcessId process, TimePoint now);
+  void RecordActivity(ProcessId process, TimePoint now);
   // Monitors a rank that is known to have run, under incarnation 0 until its real one is known.
   void MonitorRank(Rank rank);
   // Returns true if the process has neither exited nor been declared dead before.
@@ -55,13 +55,13 @@ class FailureDetector {
   // For a gateway that has just started.
   LivenessReport GetFullReport() const;
 
-  // Call every tick_interval, after the signs of life up to `now`.
+  // Call every tick_interval, after the activity up to `now`.
   TickOutcome Tick(TimePoint now, Connectivity connectivity);
 
  private:
   struct Member {
     std::optional<TimePoint> heard_at;  // By this gateway.
-    TimePoint evidence_time;            // On clock_: the latest sign of life from any source.
+    TimePoint evidence_time;            // On clock_: the latest activity from any source.
   };
   enum class Ending : uint8_t { kSilent, kExited };
 

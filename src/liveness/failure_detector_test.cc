@@ -39,7 +39,7 @@ class FailureDetectorTest : public testing::Test {
   void Tick(Gateway& gateway, Gateway& peer) {
     if (!gateway.is_running) return;
     if (now_.time_since_epoch() % timing_.client_heartbeat_interval == 0s) {
-      for (const ProcessId process : gateway.heard) gateway.detector->HandleSignOfLife(process, now_);
+      for (const ProcessId process : gateway.heard) gateway.detector->RecordActivity(process, now_);
     }
     const bool has_peer = peer.is_running && are_gateways_connected_;
     const auto outcome = gateway.detector->Tick(now_, has_peer ? Connectivity::kNormal : lone_connectivity_);

@@ -26,7 +26,7 @@ constexpr int kMaxUnansweredHeartbeatCount = 2;
 constexpr double kTunnelBurstCost = 4 << 20;
 constexpr double kTunnelCostPerSecond = 1 << 20;
 // A frame costs its size, within these limits. The upper one keeps a single large shared input from counting.
-constexpr size_t kMinFrameCost = 64 << 10;
+constexpr size_t kMinFrameCost = 16 << 10;
 constexpr size_t kMaxFrameCost = 1 << 20;
 
 SiteClient::AgentDialer MakeAgentDialer(EventLoop& loop, ClientRole role) {
@@ -80,6 +80,9 @@ class SiteClient::Implementation {
     if (!gateway.is_connected) return;
     if (gateway.path == Path::kEndingTunnel)
       return gateway.held_frames.push_back({type, Bytes(header.begin(), header.end()), std::move(payload)});
+    const TimePoint now = scheduler_.GetTime();
+    if (IsIdle(gateway, now)) gateway.heard_time = clock_.GetTime(now);
+    gateway.active_time = now;
     const size_t size = header.size() + payload.size();
     gateway.connection->Send(type, header, std::move(payload));
     RecordTraffic(size);
@@ -119,12 +122,19 @@ class SiteClient::Implementation {
     Duration redial_delay = kMinRedialDelay;
     uint64_t received_size = 0;
     TimePoint heard_time;  // On clock_.
+    // Of the latest Send. It is not on clock_, because the gateway's kAgentIdleDelay must not end first.
+    TimePoint active_time;
   };
 
   struct RetainedExit {
     ExitNotice notice;
     std::optional<TimePoint> expiry;  // On clock_; set by the first acknowledgement.
   };
+
+  bool IsIdle(const Gateway& gateway, TimePoint now) const {
+    return credentials_.identity.role == ClientRole::kAgent &&
+           now - gateway.active_time >= LivenessTiming::kAgentIdleDelay;
+  }
 
   bool AreRegularGatewaysConnected() const {
     return std::ranges::all_of(gateways_ | std::views::take(regular_count_), &Gateway::is_connected);
@@ -233,6 +243,7 @@ class SiteClient::Implementation {
     gateway.redial_delay = kMinRedialDelay;
     gateway.received_size = 0;
     gateway.heard_time = clock_.GetTime();
+    gateway.active_time = scheduler_.GetTime();
     for (const auto& [process, exit] : exits_)
       gateway.connection->Send(FrameType::kExitNotice, {}, Serialize(exit.notice));
     if (callbacks_.on_connected) callbacks_.on_connected(index);
@@ -303,8 +314,10 @@ class SiteClient::Implementation {
       if (std::exchange(gateway.received_size, received_size) != received_size) gateway.heard_time = time;
       // The agent checks the gateway of a tunnel.
       if (gateway.path == Path::kEndingTunnel) gateway.heard_time = time;
+      const Duration timeout =
+          IsIdle(gateway, scheduler_.GetTime()) ? timing_.idle_gateway_timeout : timing_.gateway_timeout;
       // The bytes noticed at heard_time arrived up to one interval earlier.
-      if (time - gateway.heard_time + timing_.gateway_heartbeat_interval / 2 >= timing_.gateway_timeout) {
+      if (time - gateway.heard_time + timing_.gateway_heartbeat_interval / 2 >= timeout) {
         HandleClosed(index, Error(ErrorCode::kSystem, "the gateway is silent"));
       } else if (is_heartbeat_due && gateway.path == Path::kDirect &&
                  gateway.connection->GetQueuedSize() == 0) {

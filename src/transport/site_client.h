@@ -10,6 +10,7 @@ constexpr const char* kAgentSocketVariable = "METACOMM_AGENT_SOCKET";
 // The connections of a rank or agent to every gateway of its site. It dials, redials and sends heartbeats
 // for as long as the loop runs, so nothing may hold the loop's mutex for long. A gateway that is silent for
 // min(1 s, reissue_timeout / 3) is disconnected; time during which this process was paused does not count.
+// An idle agent waits longer, and for that time after its next Send.
 //
 // An ensemble worker's connections are tunnels that its agent opens (host_proxy.h). It dials the gateways
 // itself if the agent is out of reach or silent, or if its traffic is heavy. In that last case no frame is

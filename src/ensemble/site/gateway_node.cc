@@ -12,7 +12,7 @@ constexpr Duration kPortalWait = 300ms;
 // No sibling replaces a dispatcher that is paused for a shorter time.
 constexpr Duration kMinFailoverPause = 500ms;
 constexpr size_t kMaxMirroredInputSize = 64 << 10;
-constexpr Duration kShareInterval = 2ms;
+constexpr Duration kShareInterval = GatewayNode::kTickInterval;
 constexpr Duration kPruneInterval = 250ms;
 // Large inputs are freed after this many new bytes, so that the next ones reuse their buffers.
 constexpr uint64_t kPruneSize = uint64_t{16} << 20;

@@ -32,6 +32,7 @@ class MasterSession {
   // It causes no report of its own.
   void AddIdleTime(Duration time) { idle_time_ += time; }
   SiteReport& pending_report() { return report_; }
+  TimePoint GetHeartbeatTime() const { return report_time_ + timings_.heartbeat_interval; }
   Duration round_trip_time() const { return round_trip_time_; }
 
  private:

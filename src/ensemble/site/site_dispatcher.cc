@@ -13,7 +13,7 @@ constexpr double kMinResultWindowSize = 2 << 20;
 // A report has at most this many unit_times.
 constexpr size_t kMaxUnitTimeCount = 256;
 // Checks for which no worker waits are this much rarer.
-constexpr int kIdleCheckFactor = 25;
+constexpr int kIdleCheckFactor = 50;
 constexpr uint32_t kMaxDetailedWorkerCount = 64;
 // Three default intervals between checkpoints.
 constexpr Duration kCheckpointWarningTime = 6min;
@@ -359,7 +359,8 @@ TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
   const Duration min_interval =
       timings_.GetMinInterval(pool_.workers().size(), state_.leases()[kQueued].ranges().size());
   const Duration interval =
-      std::clamp(kIdleCheckFactor * min_interval, timings_.report_interval, timings_.heartbeat_interval / 2);
+      std::clamp(kIdleCheckFactor * min_interval, timings_.report_interval,
+                 std::max(timings_.heartbeat_interval / 2, session_.GetHeartbeatTime() - check_time_));
   const TimePoint due_time = check_time_ + (is_check_due_ ? min_interval : interval);
   if (now < due_time) return due_time;
   session_.AddIdleTime((load_.worker_count - std::min(load_.running_count, load_.worker_count)) *
@@ -405,10 +406,9 @@ TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
   const bool reports_all = load_.worker_count <= kMaxDetailedWorkerCount ||
                            !directive_.durations.is_measured ||
                            state_.leases()[kQueued].size() < 4 * uint64_t{load_.worker_count};
-  session_.SendReport(load_,
-                      std::max(timings_.report_interval,
-                               reports_all ? 0s : std::min<Duration>(2 * directive_.unit_time, 1min)),
-                      now);
+  const Duration overdue_age =
+      std::clamp<Duration>(2 * directive_.unit_time, timings_.jitter_allowance, 1min);
+  session_.SendReport(load_, reports_all ? timings_.report_interval : overdue_age, now);
   const bool has_urgent_units = !state_.leases()[kRetry].empty() || !state_.leases()[kReissued].empty();
   if (has_urgent_units && now >= resume_time_)
     pool_.ServeRequests([&](Worker& worker) { return AssignNextUnits(worker, now); });

@@ -11,8 +11,9 @@
 namespace metacomm {
 
 [[gnu::hot]] uint64_t PeakMemoryMeter::TakePeakSize(TimePoint now) {
-  constexpr Duration kMinInterval = 50ms;
-  if (now < measurement_time_ + kMinInterval) return peak_size_;
+  constexpr Duration kMinSeparateDuration = 50ms, kSharedInterval = 500ms;
+  const bool is_short = now < std::exchange(call_time_, now) + kMinSeparateDuration;
+  if (is_short && now < measurement_time_ + kSharedInterval) return peak_size_;
   measurement_time_ = now;
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);

@@ -13,7 +13,7 @@ class PeakMemoryMeter {
   uint64_t TakePeakSize(TimePoint now);
 
  private:
-  TimePoint measurement_time_;
+  TimePoint call_time_, measurement_time_;
   uint64_t peak_size_ = 0, resident_size_ = 0, child_peak_size_ = 0;
   int64_t fault_count_ = -1;
 };

@@ -3,14 +3,17 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/checksum.h"
 
 namespace metacomm {
 namespace {
 
-// A worker takes about this much work at a time, and holds back results for no longer.
-constexpr Duration kBatchDuration = 100ms;
+// A worker takes about this much work at a time, and holds back results for no longer. A batch takes the
+// processor time of about 10 units, so it grows to a share of the time since the worker was idle.
+constexpr Duration kMinBatchDuration = 100ms, kMaxBatchDuration = 400ms;
+constexpr int kBusyTimePerBatch = 25;
 // A longer unit is requested only when the worker is idle: the round trip inside a site is under 1% of it.
 constexpr Duration kMaxPrefetchedUnitTime = 100ms;
 constexpr size_t kMaxBatchUnitCount = 16384;
@@ -24,12 +27,20 @@ constexpr size_t kSpooledResultBufferSize = size_t{768} << 10;
 constexpr size_t kMaxLargeResultBufferSize = size_t{32} << 20;
 // A worker remembers this many batches of saved units for a dispatcher whose mirror is old: 12 s or more.
 constexpr size_t kMaxSavedRangeCount = 128;
-
-Duration GetMaxTickInterval(Duration running_time) {
-  return std::clamp<Duration>(running_time / 2, WorkerNode::kTickInterval, 10s);
-}
 // A socket takes this much at once, so it reaches the gateway even if the process exits.
 constexpr size_t kSocketBufferSize = size_t{16} << 10;
+// A gateway that has been restarted or paused may need this long to open its links and find their rates.
+constexpr Duration kGatewayStartupTime = 5s;
+
+// Returns the rank's own gateway, the spares, and then the other gateways.
+std::vector<uint16_t> GetRelayOrder(const SiteDescription& site, Rank rank) {
+  std::vector<uint16_t> order(site.gateways.size());
+  std::iota(order.begin(), order.end(), 0);
+  const auto spares = order.begin() + static_cast<ptrdiff_t>(site.GetRegularGatewayCount());
+  std::rotate(order.begin(), order.begin() + rank % (spares - order.begin()), spares);
+  std::rotate(order.begin() + 1, spares, order.end());
+  return order;
+}
 
 }  // namespace
 
@@ -40,15 +51,16 @@ WorkerNode::WorkerNode(const ProcessContext& context, SharedBytes result_type, W
                        context.host},
       types_{{batch_prototype_.type_id, std::move(result_type)}},
       gateways_(context.job.sites.at(context.site).gateways.size()),
-      preferred_gateway_(context.rank % context.job.sites[context.site].GetRegularGatewayCount()) {}
+      relay_order_(GetRelayOrder(context.job.sites[context.site], context.rank)) {}
 
 void WorkerNode::HandleConnected(uint16_t gateway_index) {
   HandleDisconnected(gateway_index);
-  gateways_.at(gateway_index).is_connected = true;
+  const TimePoint ready_time = has_lost_gateway_ ? environment_.GetTime() + kGatewayStartupTime : TimePoint();
+  gateways_.at(gateway_index) = {.is_connected = true, .ready_time = ready_time};
 }
 
 void WorkerNode::HandleDisconnected(uint16_t gateway_index) {
-  gateways_.at(gateway_index) = {};
+  has_lost_gateway_ |= std::exchange(gateways_.at(gateway_index), {}).is_connected;
   if (relay_ == gateway_index) relay_.reset();
   SelectDispatcher();
   needs_flush_ = true;
@@ -73,21 +85,22 @@ void WorkerNode::SelectDispatcher() {
   environment_.Send(*dispatcher_, attach);
 }
 
-// Workers spread over the gateways by rank. One that had to move returns when it has nothing to send again.
+// Workers spread over the gateways by rank, and a spare takes those of a lost gateway. A worker moves from a
+// connected gateway only when it has nothing to send again.
 void WorkerNode::SelectRelay() {
-  if (relay_ && outbox_.entries().lower_bound(outbox_.next_batch_to_send()) != outbox_.entries().begin())
+  if (relay_ == relay_order_.front() ||
+      (relay_ && outbox_.entries().lower_bound(outbox_.next_batch_to_send()) != outbox_.entries().begin()))
     return;
-  for (size_t offset = 0; offset < gateways_.size(); ++offset) {
-    const uint16_t index = (preferred_gateway_ + offset) % gateways_.size();
-    if (!gateways_[index].is_connected) continue;
-    if (relay_ != index) {
-      relay_ = index;
-      outbox_.Restart();
-      // The previous gateway may not return, so its spool no longer counts.
-      spooled_batches_ = {};
-    }
-    return;
-  }
+  const auto best = std::ranges::find_if(relay_order_, [&](uint16_t index) {
+    const Gateway& gateway = gateways_[index];
+    return gateway.is_connected &&
+           (!relay_ || relay_ == index || environment_.GetTime() >= gateway.ready_time);
+  });
+  if (best == relay_order_.end() || relay_ == *best) return;
+  relay_ = *best;
+  outbox_.Restart();
+  // The previous gateway may not return, so its spool no longer counts.
+  spooled_batches_ = {};
 }
 
 void WorkerNode::HandleMessage(uint16_t gateway_index, Message message) {
@@ -107,6 +120,7 @@ void WorkerNode::HandleMessage(uint16_t gateway_index, Message message) {
                  [&](Assignment& assignment) {
                    if (dispatcher_ != gateway_index) return;
                    is_request_pending_ = false;
+                   if (queued_count_ == 0 && !running_unit_) busy_since_.reset();
                    must_report_ = must_report_ || assignment.is_urgent;
                    if (assignment.earlier_attempt_count > 0 && !assignment.inputs.empty()) {
                      retried_unit_ = assignment.inputs.front().first_unit;
@@ -189,6 +203,7 @@ void WorkerNode::ReleaseSpooledBatches() {
   --queued_count_;
   running_unit_ = unit_id;
   start_time_ = now;
+  if (!busy_since_) busy_since_ = now;
   input_size_ = input.size();
   if (GetRequestCount() > 0) needs_flush_ = true;
   return Unit{unit_id, {input.data(), input.size()}};
@@ -234,7 +249,7 @@ uint64_t WorkerNode::EndExecution() {
   open_sizes_.push_back(result.size());
   open_payload_.insert(open_payload_.end(), result.begin(), result.end());
   if (queued_count_ == 0 || open_payload_.size() >= kTargetBatchSize ||
-      open_sizes_.size() >= batch_unit_count_ || now - open_time_ >= 2 * kBatchDuration) {
+      open_sizes_.size() >= batch_unit_count_ || now - open_time_ >= 2 * GetBatchDuration()) {
     CloseBatch();
   }
 }
@@ -361,21 +376,24 @@ Duration WorkerNode::GetRunningTime() const {
   return running_time_ > 0s ? environment_.GetTime() - start_time_ : 0s;
 }
 
+Duration WorkerNode::GetMaxTickInterval() const {
+  return std::clamp<Duration>(std::max(running_time_, FromSeconds(unit_seconds_)) / 2, kTickInterval, 10s);
+}
+
 [[gnu::hot]] Duration WorkerNode::GetTickInterval() const {
   if (queued_count_ > 0 || stop_tick_count_) return kTickInterval;
   return std::clamp(unit_timeout_.value_or(Duration::max()) - running_time_, kTickInterval,
-                    GetMaxTickInterval(running_time_));
+                    GetMaxTickInterval());
 }
 
 void WorkerNode::Tick(TimePoint now) {
   if (!running_unit_) return;
   // A late tick is a suspension of the process, which does not count toward the attempt.
   constexpr Duration kMaxTickDelay = 750ms;
-  const Duration delay =
-      now - std::max(std::exchange(tick_time_, now), start_time_) - GetMaxTickInterval(running_time_);
+  const Duration delay = now - std::max(std::exchange(tick_time_, now), start_time_) - GetMaxTickInterval();
   if (delay > kMaxTickDelay) start_time_ += delay;
   running_time_ = now - start_time_;
-  if (now - open_time_ >= 2 * kBatchDuration) CloseBatch();
+  if (now - open_time_ >= 2 * GetBatchDuration()) CloseBatch();
   // Nothing but the end of the process can interrupt the program's code.
   if (stop_tick_count_ && ++*stop_tick_count_ > 1) return FailUnit(ReturnReason::kUnstarted, "");
   if (unit_timeout_ && running_time_ > *unit_timeout_) {
@@ -388,10 +406,15 @@ void WorkerNode::Tick(TimePoint now) {
     return BeginDrain();
   }
   // Prefetched units must not wait behind an unusually long one.
-  if (running_time_ > std::max<Duration>(kBatchDuration, FromSeconds(3 * unit_seconds_))) {
+  if (running_time_ > std::max<Duration>(kMinBatchDuration, FromSeconds(3 * unit_seconds_))) {
     is_stalled_ = true;
     ReturnQueuedUnits();
   }
+}
+
+[[gnu::hot]] Duration WorkerNode::GetBatchDuration() const {
+  return std::clamp((start_time_ - busy_since_.value_or(start_time_)) / kBusyTimePerBatch, kMinBatchDuration,
+                    kMaxBatchDuration);
 }
 
 // Returns how many units to request now.
@@ -402,7 +425,7 @@ void WorkerNode::Tick(TimePoint now) {
     return running_unit_ || queued_count_ > 0 ? 0 : 1;
   }
   const size_t size_limit = 2 * kTargetBatchSize / std::max<size_t>({input_size_, result_size_, 1});
-  const auto time_limit = static_cast<size_t>(ToSeconds(kBatchDuration) / unit_seconds_);
+  const auto time_limit = static_cast<size_t>(ToSeconds(GetBatchDuration()) / unit_seconds_);
   return std::max<size_t>(
       1, std::min({size_limit, time_limit, size_t{4} * batch_unit_count_, kMaxBatchUnitCount}));
 }

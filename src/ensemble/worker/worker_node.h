@@ -90,6 +90,7 @@ class WorkerNode {
  private:
   struct Gateway {
     bool is_connected = false;
+    TimePoint ready_time;  // From which it may replace a connected relay.
     GatewayState state;
   };
   struct LargeResult {
@@ -105,6 +106,8 @@ class WorkerNode {
   // Returns the unit that was running.
   uint64_t EndExecution();
   Duration GetRunningTime() const;
+  Duration GetMaxTickInterval() const;
+  Duration GetBatchDuration() const;
   bool IsUnitHung(TimePoint now);
   void CloseBatch();
   void InsertBatch(ResultBatch& batch);
@@ -125,7 +128,8 @@ class WorkerNode {
   ResultBatch batch_prototype_;
   TypeRegistry types_;
   std::vector<Gateway> gateways_;
-  const size_t preferred_gateway_;
+  const std::vector<uint16_t> relay_order_;  // Gateway indices, the most preferred first.
+  bool has_lost_gateway_ = false;
   TimePoint tick_time_;
   std::optional<uint16_t> dispatcher_, relay_;
   uint64_t dispatcher_term_ = 0;
@@ -151,6 +155,7 @@ class WorkerNode {
   std::optional<uint64_t> running_unit_;
   SharedBytes running_payload_;  // Owns the running unit's input.
   TimePoint start_time_;
+  std::optional<TimePoint> busy_since_;
   Duration running_time_{};             // As of the latest tick.
   std::optional<int> stop_tick_count_;  // Since a WorkerStop.
   bool is_stalled_ = false;             // The running unit has taken far longer than expected.

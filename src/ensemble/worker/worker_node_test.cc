@@ -109,6 +109,82 @@ TEST(WorkerNodeTest, DiscountsASuspensionButNotItsOwnTickIntervals) {
   EXPECT_EQ(gateway.execution_time, now - start_time - 1h);
 }
 
+TEST(WorkerNodeTest, BatchesGrowWhileTheWorkerIsBusyAndShrinkAfterItWasIdle) {
+  struct : WorkerEnvironment {
+    void Send(uint16_t /*gateway_index*/, const Message& message) override {
+      if (const auto* progress = std::get_if<WorkerProgress>(&message))
+        requested_count = progress->requested_count;
+    }
+    uint32_t requested_count = 0;
+  } gateway;
+  ProcessContext context;
+  context.job.sites.emplace_back().gateways.resize(1);
+  WorkerNode node(context, SharedBytes::Copy(AsBytes("type")), gateway);
+  node.HandleConnected(0);
+  node.HandleMessage(0, GatewayState{.is_dispatcher = true, .term = 1});
+  node.Flush();
+  TimePoint now(1h);
+  uint64_t next_unit = 0;
+  // Returns the size of the last assignment.
+  const auto run_units = [&](int count, bool has_work) {
+    uint32_t assigned_count = 0;
+    for (Bytes result(8); count > 0; --count) {
+      if (has_work && gateway.requested_count > 0) {
+        assigned_count = std::exchange(gateway.requested_count, 0);
+        node.HandleMessage(0,
+                           Assignment{.inputs = {{.first_unit = next_unit, .unit_count = assigned_count}}});
+        next_unit += assigned_count;
+      }
+      node.StartUnit(now);
+      node.Flush();
+      node.FinishUnit(result, now += 10ms);
+      node.Flush();
+    }
+    return assigned_count;
+  };
+  EXPECT_NEAR(run_units(100, true), 10, 1);
+  EXPECT_NEAR(run_units(2000, true), 40, 1);
+  run_units(100, false);
+  EXPECT_NEAR(run_units(100, true), 10, 1);
+}
+
+TEST(WorkerNodeTest, MovesToASpareAndBackOnlyAfterTheirStartup) {
+  struct : WorkerEnvironment {
+    void Send(uint16_t gateway_index, const Message& message) override {
+      if (std::holds_alternative<CreditRequest>(message)) relay_index = gateway_index;
+    }
+    TimePoint GetTime() const override { return time; }
+    TimePoint time{1h};
+    int relay_index = -1;
+  } site;
+  ProcessContext context;
+  context.job.sites.push_back({.gateways = {{}, {}, {}}, .spare_gateway_count = 1});
+  WorkerNode node(context, SharedBytes::Copy(AsBytes("type")), site);
+  uint64_t batch_count = 0;
+  const auto get_next_relay = [&](Duration delay) {
+    site.time += delay;
+    node.HandleMessage(1, Assignment{.inputs = {{.first_unit = batch_count++, .unit_count = 1}}});
+    node.StartUnit(site.time);
+    Bytes result(8);
+    node.FinishUnit(result, site.time);
+    node.Flush();
+    return site.relay_index;
+  };
+  node.HandleConnected(1);
+  node.HandleMessage(1, GatewayState{.is_dispatcher = true, .term = 1});
+  EXPECT_EQ(get_next_relay(0s), 1);
+  node.HandleConnected(0);
+  EXPECT_EQ(get_next_relay(0s), 0);
+  node.HandleDisconnected(0);
+  EXPECT_EQ(get_next_relay(0s), 1);
+  node.HandleConnected(2);
+  EXPECT_EQ(get_next_relay(1s), 1);
+  EXPECT_EQ(get_next_relay(5s), 2);
+  node.HandleConnected(0);
+  EXPECT_EQ(get_next_relay(1s), 2);
+  EXPECT_EQ(get_next_relay(5s), 0);
+}
+
 TEST(WorkerNodeTest, KeepsSpooledResultsInHalfOfItsBuffer) {
   struct : WorkerEnvironment {
     void Send(uint16_t /*gateway_index*/, const Message& message) override {

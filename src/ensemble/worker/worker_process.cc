@@ -248,7 +248,7 @@ class WorkerProcess : private WorkerEnvironment {
     ExitWithError(verdict.message);
   }
 
-  void ApplyObservation(std::unique_lock<std::mutex>& lock) {
+  [[gnu::hot]] void ApplyObservation(std::unique_lock<std::mutex>& lock) {
     if (observation_.report() == nullptr) return node_.input_reporter().DropAttemptFiles();
     observation_.ReportToNode(node_);
     const AttemptReport& report = *observation_.report();
@@ -361,9 +361,8 @@ class WorkerProcess : private WorkerEnvironment {
       if (has_gained_code && !RequestAdmission(lock, node_.ensemble().hash, code_.fingerprint()))
         outcome = {ExecutionOutcome::Kind::kInterruption, "the job changed while the unit was running"};
       ApplyObservation(lock);
-      const ReturnReason reason = GetReturnReason(outcome.kind);
       const bool is_success = outcome.kind == ExecutionOutcome::Kind::kSuccess;
-      checkpoints_.EndAttempt(lock, !is_success && reason != ReturnReason::kFailure);
+      checkpoints_.EndAttempt(lock, !is_success && GetReturnReason(outcome.kind) != ReturnReason::kFailure);
       is_computing_ = false;
       if (checkpoints_.is_retired()) {
         RetireWorker();
@@ -371,7 +370,7 @@ class WorkerProcess : private WorkerEnvironment {
         if (outcome.result_type) node_.SetResultType(*outcome.result_type);
         node_.FinishUnit(result, now, outcome.peak_memory_size);
       } else {
-        node_.FailUnit(reason, outcome.message.substr(0, kMaxFailureMessageSize));
+        node_.FailUnit(GetReturnReason(outcome.kind), outcome.message.substr(0, kMaxFailureMessageSize));
         // The attempt may have left the program's state half changed. The agent starts another process.
         if (outcome.kind != ExecutionOutcome::Kind::kRefusal && !ensemble_.isolates_units)
           node_.BeginRestart();

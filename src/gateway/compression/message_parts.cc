@@ -13,7 +13,7 @@ constexpr size_t kMinSeparateInputSize = 1024;
 constexpr uint64_t kMaxFileCount = 10'000;
 
 // The files of a table's member have the ids from kFirstFileSeries.
-constexpr uint64_t kOtherSeries = 0, kSharedSeries = 1, kInputSeries = 2, kFirstFileSeries = 3;
+constexpr uint64_t kSharedSeries = 1, kInputSeries = 2, kFirstFileSeries = 3;
 
 // Returns the contents that `input` holds, if it is that of a table's member with files of its own.
 std::vector<MessagePart> ListMemberFiles(const SharedBytes& input) {

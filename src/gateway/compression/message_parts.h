@@ -7,6 +7,8 @@ namespace metacomm {
 
 // A smaller part is sent as it is.
 constexpr size_t kMinCodedPartSize = 256;
+// The series of everything between the large inputs and files, small inputs included.
+constexpr uint64_t kOtherSeries = 0;
 
 struct MessagePart {
   SharedBytes bytes;  // At most kMaxFilePartSize.

@@ -83,6 +83,9 @@ size_t StreamEncoder::SelectLane() const {
 Bytes StreamEncoder::Lane::EncodePart(const WaitingPart& waiting, const StreamTypes& types,
                                       CompressionLevel level) {
   const MessagePart& part = waiting.part;
+  // Context mixing of small inputs takes more processor time than the rest of their path.
+  if (waiting.kind != RecordKind::kResults && part.series_id == kOtherSeries)
+    level = std::min(level, CompressionLevel::kArrayPrediction);
   try {
     types.AddTo(results);
     if (!has_failed)

@@ -168,8 +168,9 @@ void LinkManager::HandleTick() {
     is_idle = false;
     if (now < neighbor.first_dial_time) continue;
     if (neighbor.is_backbone || neighbor.has_carried_data) {
-      // After a failure the first attempts follow each other closely, since a gateway restarts quickly.
-      if (now - neighbor.dialed_at >= kDialInterval || now - neighbor.down_since < 2 * kDialInterval)
+      // A gateway restarts quickly, so the first refused attempts are repeated at once.
+      if (now - neighbor.dialed_at >= kDialInterval ||
+          (now - neighbor.down_since < 2 * kDialInterval && CountUnjoinedAttempts(id) == 0))
         DialStreams(id, now);
     } else if (now - neighbor.dialed_at >= kAttemptTimeout && !std::exchange(has_dialed_off_backbone, true)) {
       // One at a time, so that the handshakes of many sites do not delay the start of the job.
@@ -198,14 +199,16 @@ void LinkManager::ResolveAddress(GatewayId id, TimePoint now) {
       });
 }
 
+size_t LinkManager::CountUnjoinedAttempts(GatewayId id) const {
+  return std::ranges::count_if(
+      attempts_, [&](const auto& entry) { return entry.second.dialed_neighbor == id && !entry.second.join; });
+}
+
 void LinkManager::DialStreams(GatewayId id, TimePoint now) {
   Neighbor& neighbor = neighbors_.at(id);
   size_t dial_count = 1;
   if (neighbor.IsWorking()) {
-    const size_t count =
-        neighbor.next_join.stream_index + std::ranges::count_if(attempts_, [&](const auto& entry) {
-          return entry.second.dialed_neighbor == id && !entry.second.join;
-        });
+    const size_t count = neighbor.next_join.stream_index + CountUnjoinedAttempts(id);
     if (count >= neighbor.GetTargetStreamCount()) return;
     dial_count = neighbor.GetTargetStreamCount() - count;
   } else if (neighbor.attempt_count == 0 && neighbor.is_backbone && !neighbor.is_spare) {

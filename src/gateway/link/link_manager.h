@@ -74,6 +74,7 @@ class LinkManager final : public LinkLayer {
   void RecordData(Neighbor& neighbor);
   void AcceptStreams();
   void ResolveAddress(GatewayId id, TimePoint now);
+  size_t CountUnjoinedAttempts(GatewayId id) const;
   void DialStreams(GatewayId id, TimePoint now);
   void StartAttempt(FileDescriptor socket, std::optional<GatewayId> dialed_neighbor);
   void HandleAttemptFrame(uint64_t attempt_id, LinkFrameType type, const SharedBytes& frame);

@@ -8,6 +8,8 @@ namespace {
 // Covers 1 Gb/s with a round trip of 250 ms.
 constexpr uint32_t kWindowSize = 32 << 20;
 constexpr Duration kBulkAcknowledgementInterval = 50ms;
+// A reply usually carries the acknowledgement within this time. It is below a Channel's probe interval.
+constexpr Duration kControlAcknowledgementDelay = 15ms;
 constexpr size_t kBulkAcknowledgementSize = 256 << 10;
 
 }  // namespace
@@ -32,6 +34,8 @@ void PeerChannels::Send(Service service, TrafficClass traffic_class, ByteView he
 TrafficClass PeerChannels::HandlePacket(const SharedBytes& payload, TimePoint now) {
   ByteReader reader(payload);
   const auto traffic_class = static_cast<TrafficClass>(reader.ReadVarint(kTrafficClassCount - 1));
+  if (traffic_class == TrafficClass::kControl && !GetChannel(traffic_class).HasAcknowledgement())
+    acknowledgement_times_[static_cast<size_t>(traffic_class)] = now + kControlAcknowledgementDelay;
   GetMutableChannel(traffic_class).HandlePacket(payload.Slice(reader.remaining()), now);
   if (traffic_class == TrafficClass::kBulk) unacknowledged_bulk_size_ += payload.size();
   return traffic_class;
@@ -56,10 +60,12 @@ Bytes PeerChannels::PullData(TrafficClass traffic_class, size_t max_size, TimePo
 
 Bytes PeerChannels::PullAcknowledgement(TrafficClass traffic_class, TimePoint now) {
   Channel& channel = GetMutableChannel(traffic_class);
-  if (!channel.HasAcknowledgement()) return {};
-  if (traffic_class == TrafficClass::kBulk) {
-    if (now < bulk_acknowledgement_time_ && unacknowledged_bulk_size_ < kBulkAcknowledgementSize) return {};
-    bulk_acknowledgement_time_ = now + kBulkAcknowledgementInterval;
+  TimePoint& due_time = acknowledgement_times_[static_cast<size_t>(traffic_class)];
+  const bool is_bulk = traffic_class == TrafficClass::kBulk;
+  const bool is_due = now >= due_time || (is_bulk && unacknowledged_bulk_size_ >= kBulkAcknowledgementSize);
+  if (!channel.HasAcknowledgement() || !is_due) return {};
+  if (is_bulk) {
+    due_time = now + kBulkAcknowledgementInterval;
     unacknowledged_bulk_size_ = 0;
   }
   return channel.PullAcknowledgement();
@@ -67,10 +73,10 @@ Bytes PeerChannels::PullAcknowledgement(TrafficClass traffic_class, TimePoint no
 
 TimePoint PeerChannels::GetDeadline(TimePoint now) const {
   TimePoint deadline = TimePoint::max();
-  if (GetChannel(TrafficClass::kBulk).HasAcknowledgement() && bulk_acknowledgement_time_ > now) {
-    deadline = bulk_acknowledgement_time_;
-  }
-  for (const Channel& channel : channels_) {
+  for (size_t index = 0; index < kTrafficClassCount; ++index) {
+    const Channel& channel = channels_[index];
+    if (channel.HasAcknowledgement() && acknowledgement_times_[index] > now)
+      deadline = std::min(deadline, acknowledgement_times_[index]);
     if (channel.GetDeadline() > now) deadline = std::min(deadline, channel.GetDeadline());
   }
   return deadline;

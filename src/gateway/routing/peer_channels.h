@@ -25,7 +25,7 @@ class PeerChannels {
   // Whether the channel has a packet other than an acknowledgement.
   bool HasData(TrafficClass traffic_class, TimePoint now) const;
   Bytes PullData(TrafficClass traffic_class, size_t max_size, TimePoint now);
-  // Returns an empty packet if no acknowledgement is due. Those of bulk data are combined.
+  // Returns an empty packet if no acknowledgement is due. Those of control and bulk data are combined.
   Bytes PullAcknowledgement(TrafficClass traffic_class, TimePoint now);
   // The next time after `now` at which a packet becomes due, or TimePoint::max().
   TimePoint GetDeadline(TimePoint now) const;
@@ -44,7 +44,7 @@ class PeerChannels {
 
   std::vector<Channel> channels_;
   size_t unacknowledged_bulk_size_ = 0;
-  TimePoint bulk_acknowledgement_time_;
+  std::array<TimePoint, kTrafficClassCount> acknowledgement_times_{};  // The earliest for each class.
 };
 
 }  // namespace metacomm

@@ -139,6 +139,7 @@ class RankServer::Implementation {
     uint64_t received_size = connection->GetReceivedSize();
     TimePoint heard_time;  // On clock_.
     TimePoint sent_time;
+    TimePoint active_time = heard_time;  // Of its latest frame other than a heartbeat.
   };
 
   static bool IsEnsembleRole(ClientRole role) {
@@ -228,12 +229,14 @@ class RankServer::Implementation {
   }
 
   void HandleFrame(ClientId id, FrameType type, SharedBytes frame) {
-    const ClientIdentity& identity = clients_.at(id).connection->GetPeer();
     if (type == FrameType::kHeartbeat) return;
+    Client& client = clients_.at(id);
+    const ClientIdentity& identity = client.connection->GetPeer();
+    client.active_time = clock_.GetTime();
     if (type == FrameType::kEnsemble && IsEnsembleRole(identity.role)) {
       if (callbacks_.on_frame) callbacks_.on_frame(id, std::move(frame));
     } else if (type == FrameType::kTunnel && identity.role == ClientRole::kAgent) {
-      clients_.at(id).tunnels->HandleFrame(frame);
+      client.tunnels->HandleFrame(frame);
     } else if (type == FrameType::kTunnelMove && !direct_clients_.contains(id)) {
       EndTunnel(id);
     } else if (type == FrameType::kPacket && identity.role == ClientRole::kMpiRank) {
@@ -383,9 +386,9 @@ class RankServer::Implementation {
     return site_peers_.empty() ? Connectivity::kNormal : Connectivity::kOtherSitesOnly;
   }
 
-  void RecordSignOfLife(const Client& client, TimePoint now) {
+  void RecordActivity(const Client& client, TimePoint now) {
     const auto record = [&](const ClientIdentity& identity) {
-      detector_.HandleSignOfLife({identity.rank, identity.incarnation}, now);
+      detector_.RecordActivity({identity.rank, identity.incarnation}, now);
     };
     if (client.tunnels) {
       client.tunnels->ForEachPeer(record);
@@ -394,7 +397,7 @@ class RankServer::Implementation {
     }
   }
 
-  // Notes signs of life, sends heartbeats, and closes the connections that have been silent for too long.
+  // Notes activity, sends heartbeats, and closes the connections that have been silent for too long.
   void CheckClients(TimePoint now) {
     clock_.Update(now);
     const TimePoint time = clock_.GetTime();
@@ -407,11 +410,16 @@ class RankServer::Implementation {
       if (identity.role == ClientRole::kMpiRank) total_backlog_ += client.connection->GetQueuedSize();
       if (std::exchange(client.received_size, received_size) != received_size) {
         client.heard_time = time;
-        RecordSignOfLife(client, now);
+        RecordActivity(client, now);
       }
+      // The margin covers the age of active_time, which is that of a tick.
+      const bool is_idle = client.tunnels && time - client.active_time >
+                                                 LivenessTiming::kAgentIdleDelay + timing_.gateway_timeout;
+      const Duration interval =
+          is_idle ? timing_.client_heartbeat_interval : timing_.gateway_heartbeat_interval;
       if (time - client.heard_time >= timing_.rank_timeout) {
         silent_clients.push_back(id);
-      } else if (time - client.sent_time + timing_.tick_interval / 2 >= timing_.gateway_heartbeat_interval &&
+      } else if (time - client.sent_time + timing_.tick_interval / 2 >= interval &&
                  client.connection->GetQueuedSize() == 0) {
         Send(id, FrameType::kHeartbeat, {}, {});
       }

@@ -14,7 +14,7 @@ class RankServerTest : public testing::Test {
  protected:
   using Events = std::vector<std::string>;
 
-  RankServerTest() {
+  explicit RankServerTest(Duration reissue_timeout = kReissueTimeout) : job_({"tcp"}, 2, reissue_timeout) {
     for (const size_t index : {0, 1}) StartGateway(index);
     EXPECT_TRUE(RunUntil(
         loop_, [&] { return gateways_[0]->IsReachable({0, 1}) && gateways_[1]->IsReachable({0, 0}); }));
@@ -59,7 +59,7 @@ class RankServerTest : public testing::Test {
   }
 
   static constexpr Duration kReissueTimeout = 1500ms;
-  LocalJob job_{{"tcp"}, 2, kReissueTimeout};
+  LocalJob job_;
   const ProcessContext worker_context_ = job_.MakeRankContext(1);
   const ExitNotice exit_notice_{1, worker_context_.incarnation, 3};
   EventLoop loop_;
@@ -142,6 +142,27 @@ TEST_F(RankServerTest, RefusesAWrongSecretWithAFatalError) {
   EXPECT_TRUE(RunUntil(loop_, [&] { return !message.empty(); }));
   EXPECT_THAT(message, testing::HasSubstr("wrong job secret"));
   EXPECT_THAT(GetEvents(0), ElementsAre());
+}
+
+class IdleAgentTest : public RankServerTest {
+ protected:
+  IdleAgentTest() : RankServerTest(10min) {}
+};
+
+TEST_F(IdleAgentTest, GetsNoFastHeartbeatsAndLeavesASilentGatewayOnceItSends) {
+  const auto agent = Connect(job_.MakeContext(0, 0), ClientRole::kAgent);
+  RunFor(LivenessTiming::kAgentIdleDelay + 2s);
+  uint64_t received_size = 0;
+  ASSERT_TRUE(RunUntil(loop_, [&] {
+    received_size = agent->FindConnection(1)->GetReceivedSize();
+    RunFor(1500ms);
+    return !agent->IsConnected(1) || agent->FindConnection(1)->GetReceivedSize() == received_size;
+  }));
+  ASSERT_TRUE(agent->IsConnected(0) && agent->IsConnected(1));
+  const auto pause = gateways_[0]->Pause();
+  agent->Send(0, FrameType::kExitNotice, Serialize(exit_notice_));
+  EXPECT_TRUE(RunUntil(loop_, [&] { return !agent->IsConnected(0); }));
+  EXPECT_TRUE(agent->IsConnected(1));
 }
 
 // The agent runs on a thread of its own, and the worker on loop_.

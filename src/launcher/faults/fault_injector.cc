@@ -10,6 +10,7 @@
 #include <random>
 #include <set>
 
+#include "base/files/file_system.h"
 #include "base/system/termination_signal.h"
 #include "launcher/config/host.h"
 #include "status/job_status.h"
@@ -58,9 +59,9 @@ class FaultInjector {
   void ApplyDueFaults() {
     RunUndoActions(GetMonotonicTime());
     const Duration elapsed = GetMonotonicTime() - start_time_;
-    const double saved_fraction = ReadSavedFraction();
+    UpdateSavedFraction();
     pending_faults_.remove_if([&](const Fault& fault) {
-      if (fault.time > elapsed || fault.saved_fraction > saved_fraction) return false;
+      if (fault.time > elapsed || fault.saved_fraction > saved_fraction_) return false;
       if (fault.signal != 0) {
         ApplyProcessFault(fault);
       } else {
@@ -76,9 +77,14 @@ class FaultInjector {
   }
 
  private:
-  double ReadSavedFraction() const {
-    const Json status = ReadJsonFile(output_directory_ + "/" + kMasterStatusFile);
-    return status.value("saved_count", 0.0) / std::max(status.value("unit_count", 0.0), 1.0);
+  // Parsing the status of 640 workers takes a tenth of the poll interval.
+  void UpdateSavedFraction() {
+    std::string text = ReadFileIfExists(output_directory_ + "/" + kMasterStatusFile).value_or("");
+    if (text == status_text_) return;
+    status_text_ = std::move(text);
+    const Json status = Json::parse(status_text_, nullptr, /*allow_exceptions=*/false);
+    if (!status.is_object()) return;
+    saved_fraction_ = status.value("saved_count", 0.0) / std::max(status.value("unit_count", 0.0), 1.0);
   }
 
   void RunUndoActions(TimePoint now) {
@@ -185,6 +191,8 @@ class FaultInjector {
   std::set<Process> paused_processes_;
   std::mt19937_64 random_;
   std::ofstream events_;
+  std::string status_text_;
+  double saved_fraction_ = 0;
 };
 
 }  // namespace
