@@ -136,6 +136,36 @@ BUGS = [
         "",
     ),
     (
+        "a retry replaces an outcome that the program has handled",
+        "ensemble/master/experiment_guard.cc",
+        "if (node_ != nullptr && changes_handled_outcomes)",
+        "if (false && changes_handled_outcomes)",
+    ),
+    (
+        "a retry keeps the units that were added in response",
+        "ensemble/master/generations/retry_request.cc",
+        "if (unit_count < state.job.value().unit_count) {",
+        "if (false) {",
+    ),
+    (
+        "restored units are not replayed",
+        "ensemble/master/master_core.cc",
+        "(ensemble_.handle_result || !is_round_open_)",
+        "!is_round_open_",
+    ),
+    (
+        "a new revision accepts results that are on their way",
+        "result_log/state/generation_history.cc",
+        "if (generation == 0) return GetRevision() == 1 ? SelectDiscardedAfter(units, 0) : units;",
+        "if (generation == 0) return SelectDiscardedAfter(units, 0);",
+    ),
+    (
+        "--recompute keeps the outcomes",
+        "ensemble/master/experiment_guard.cc",
+        "if (state.steering.recomputes) {",
+        "if (false) {",
+    ),
+    (
         "no deduplication",
         "result_log/replication/log_master.cc",
         "parsed.units.Subtract(state().saved_units)",

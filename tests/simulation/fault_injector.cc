@@ -2,6 +2,8 @@
 
 #include <csignal>
 
+#include "master_process.h"
+
 namespace metacomm::simulation {
 
 void FaultInjector::ScheduleFaults(Duration duration, Duration mean_interval) {
@@ -25,7 +27,8 @@ void FaultInjector::ScheduleRetries(Duration duration) {
       const RangeSet units(center - std::min(center, radius), std::min(center + radius, unit_count));
       world_.QueueCommand(
           SimulatedLogCluster::kMasterNode,
-          {.kind = SteeringCommand::Kind::kRetry, .retry = RetryRequest{.unit_ranges = units.ranges()}});
+          {.kind = SteeringCommand::Kind::kRetry,
+           .retry = RetryRequest{.unit_ranges = units.ranges(), .may_discard_rounds = events_.Draw(2) == 0}});
     });
   }
 }

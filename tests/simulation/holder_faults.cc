@@ -150,7 +150,10 @@ void HolderFaults::InjectTransientFault() {
   if (kind < 12) return LoseDisk(index);
   if (hosts_[index].down_count > 0 || !hosts_[index].agent->is_alive()) return;
   if (kind == 12) return hosts_[index].agent->KillProcess();
-  if (kind == 13) return hosts_.Launch();
+  if (kind == 13) {
+    if (events_.Draw(2) == 0) hosts_.ChangeProgram();
+    return hosts_.Launch();
+  }
   SubmitCommand(index, kind == 14 ? SteeringCommand{Kind::kCancel} : DrawCommand());
 }
 
@@ -184,7 +187,8 @@ SteeringCommand HolderFaults::DrawCommand() {
   if (kind == 3) return {.kind = Kind::kExclude, .hosts = {fmt::format("unused{}", events_.Draw(100))}};
   const uint64_t first_unit = events_.Draw(world_.workload.unit_count);
   const RangeSet units(first_unit, first_unit + 1 + events_.Draw(1 + world_.workload.unit_count / 8));
-  return {.kind = Kind::kRetry, .retry = RetryRequest{.unit_ranges = units.ranges()}};
+  return {.kind = Kind::kRetry,
+          .retry = RetryRequest{.unit_ranges = units.ranges(), .may_discard_rounds = events_.Draw(2) == 0}};
 }
 
 uint64_t HolderFaults::SubmitCommand(HolderIndex index, const SteeringCommand& command) {
@@ -223,7 +227,7 @@ size_t HolderFaults::FinishJob(Duration work_time) {
     FailHost(failed_index);
     // Every holder that has a link to the master's takes commands, also while a successor is elected.
     if (world_.log_cluster.cuts.empty()) RequireCommand((failed_index + 1) % hosts_.size(), {Kind::kResume});
-    hosts_.is_end_held = false;
+    world_.is_end_held = false;
   } else {
     // The fault strikes around the program's exit.
     const auto has_ended = [this] {
@@ -233,7 +237,7 @@ size_t HolderFaults::FinishJob(Duration work_time) {
     };
     REQUIRE(RunUntil(work_time + kRecoveryTimeout, has_ended), "the job did not end: {}",
             world_.master->DescribeProgress());
-    hosts_.is_end_held = false;
+    world_.is_end_held = false;
     RunFor(events_.DrawDuration(2 * hosts_.timeout));
     FailHost(failed_index);
   }
@@ -245,11 +249,12 @@ size_t HolderFaults::FinishJob(Duration work_time) {
   };
   REQUIRE(RunUntil(work_time + kRecoveryTimeout, has_ended),
           "the job did not end on every host after a fault of holder {}", failed_index);
-  REQUIRE(hosts_.has_program_exited, "the run has ended before the master's program");
+  REQUIRE(hosts_.final_exit_status, "the run has ended before the master's program");
   HolderIndex latest_index = 0;
   for (HolderIndex index = 0; index < hosts_.size(); ++index) {
     const std::optional<JobOutcome>& outcome = hosts_[index].agent->leadership().outcome();
-    REQUIRE(index == failed_index || index == kOriginHolder || outcome.value().exit_status == kExitSuccess,
+    REQUIRE(index == failed_index || index == kOriginHolder ||
+                outcome.value().exit_status == hosts_.final_exit_status,
             "holder {} has the exit status {}", index, outcome->exit_status);
     if (hosts_.GetDirectory(index).ReadCommitPoint() > hosts_.GetDirectory(latest_index).ReadCommitPoint())
       latest_index = index;

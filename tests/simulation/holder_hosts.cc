@@ -1,5 +1,6 @@
 #include "holder_hosts.h"
 
+#include "launcher/agent/restart_policy.h"
 #include "liveness/liveness_timing.h"
 
 namespace metacomm::simulation {
@@ -40,19 +41,18 @@ void HolderAgent::EnterStage(Stage stage, Duration duration) {
   constexpr std::array kNames = {"idle",   "replica",        "loading",
                                  "master", "postprocessing", "committing the end"};
   hosts_.Trace(index_, kNames.at(static_cast<size_t>(stage)));
-  if (stage < Stage::kPostprocessing) commit_count_ = 0;
-  master_ = nullptr;
+  if (stage < Stage::kPostprocessing) master_ = nullptr;
   stage_ = stage;
   stage_end_time_ = now() + duration;
 }
 
 void HolderAgent::HandleTimer() {
-  if (master_ != nullptr) commit_count_ = master_->commit_count;
-  leadership_.SetProcessState(node_.memory, commit_count_, stage_ >= Stage::kPostprocessing);
+  const uint8_t commit_count = master_ != nullptr ? master_->record->GetHeartbeatCount() : 0;
+  leadership_.SetProcessState(node_.memory, commit_count, commit_count != 0 && master_->record->IsFinished());
   if (const std::optional<RunEnd> end = hosts_.GetDirectory(index_).ReadCommittedSteering().end)
     leadership_.SetCommittedEnd(*end);
   leadership_.AdvanceTime(now());
-  if (!HasStopped()) leadership_.outcome() ? EndRun() : RunProcess();
+  if (!HasStopped()) leadership_.outcome() ? EndRun(*leadership_.outcome()) : RunProcess();
   report_time_ = now();
   hosts_.SendReport(leadership_.report());
 }
@@ -76,37 +76,29 @@ void HolderAgent::RunProcess() {
     EnterStage(Stage::kMaster);
     world_.StartMaster(log_node_);
     master_ = world_.master;
-  } else if (stage_ == Stage::kMaster) {
-    RunMaster();
+  } else if (stage_ == Stage::kMaster && !master_->is_alive()) {
+    const bool is_finished = master_->exit_state.is_finished;
+    EnterStage(Stage::kPostprocessing, is_finished ? world_.events.DrawDuration(2 * hosts_.timeout) : 0s);
+    if (!is_finished) HandleProgramExit();
   } else if (stage_ == Stage::kPostprocessing && now() >= stage_end_time_) {
-    hosts_.has_program_exited |= end_.exit_status == kExitSuccess;
-    EnterStage(Stage::kCommittingEnd, hosts_.timeout);
-    if (!node_.is_disk_hung) world_.log_cluster.StartMaster(log_node_);
+    HandleProgramExit();
   } else if (stage_ == Stage::kCommittingEnd) {
     CommitEnd();
   }
 }
 
-void HolderAgent::RunMaster() {
-  using enum MasterProcess::Exit;
-  if (master_->exit == kFenced) return HandleMasterExit(MasterFault::kFenced);
-  if (master_->exit == kDiskError) return HandleMasterExit(MasterFault::kDiskError);
-  end_ = {.epoch = node_.memory.promised_epoch, .session = leadership_.report().session};
-  if (master_->exit == kCancelled) {
-    end_.exit_status = kExitInterrupted;
-    commit_count_ == 0 ? EndRun() : EnterStage(Stage::kPostprocessing);
-  } else if (master_->IsRunning() && !hosts_.is_end_held && !node_.is_disk_hung && master_->HasEnded()) {
-    node_.master->Close();
-    EnterStage(Stage::kPostprocessing, world_.events.DrawDuration(2 * hosts_.timeout));
-  }
-}
-
-void HolderAgent::HandleMasterExit(MasterFault fault) {
-  leadership_.HandleMasterExit(MasterExit::kOrdinary, fault, "has failed");
-  EnterStage(Stage::kIdle);
+void HolderAgent::HandleProgramExit() {
+  master_->record->SetHolderMemory(node_.memory);
+  const auto end = PlanRunEnd(master_->exit_state, *master_->record, leadership_.report().session, "site");
+  if (!end) return HandleMasterExit();
+  end_ = *end;
+  if (master_->exit_state.is_finished) hosts_.final_exit_status = end_.exit_status;
+  EnterStage(Stage::kCommittingEnd, hosts_.timeout);
+  if (!node_.is_disk_hung) world_.log_cluster.StartMaster(log_node_);
 }
 
 void HolderAgent::CommitEnd() {
+  master_->record->CountHeartbeat();
   try {
     if (node_.error) throw Error(*node_.error);
     const bool awaits_origin = leadership_.GetHolders().contains(kOriginHolder);
@@ -114,15 +106,24 @@ void HolderAgent::CommitEnd() {
         node_.master && !node_.is_disk_hung && node_.master->CommitEnd(end_, awaits_origin);
     if (!is_committed && now() < stage_end_time_) return;
   } catch (const Error& error) {
-    if (error.code() == ErrorCode::kFenced) return HandleMasterExit(MasterFault::kFenced);
+    if (error.code() == ErrorCode::kFenced) master_->record->SetMasterFault(MasterFault::kFenced);
   }
-  leadership_.IsMaster() ? EndRun() : EnterStage(Stage::kIdle);
+  HandleMasterExit();
+}
+
+void HolderAgent::HandleMasterExit() {
+  const ProcessState& state = master_->exit_state;
+  const ProcessRecord& record = *master_->record;
+  const bool has_resigned = leadership_.HandleMasterExit(ClassifyMasterExit(state, &record),
+                                                         record.GetMasterFault(), state.failure);
+  if (has_resigned || DecideRestart(state, {}) == RestartDecision::kRestart) return EnterStage(Stage::kIdle);
+  EndRun(GetFinalOutcome(state, "site"));
 }
 
 // The agent passes the outcome on while the job's other processes stop.
-void HolderAgent::EndRun() {
-  leadership_.SetProcessState(node_.memory, commit_count_, false);
-  leadership_.AnnounceStop(JobOutcome{end_.exit_status});
+void HolderAgent::EndRun(const JobOutcome& outcome) {
+  leadership_.SetProcessState(node_.memory, 0, false);
+  leadership_.AnnounceStop(outcome);
   hosts_.Trace(index_, fmt::format("stopping with status {}", leadership_.outcome()->exit_status));
   Post(350ms, [this] { Kill(true); });
 }
@@ -134,6 +135,7 @@ HolderHosts::HolderHosts(World& world)
       hosts_(world.job.replicas.size() + 1) {
   world.log_cluster.replication_options.holder_timeout = timeout;
   world.log_cluster.replication_options.has_takeover = true;
+  world.is_end_held = true;
   GetDirectory(kOriginHolder).CreateLatestMarker();
   RunLog();
 }
@@ -159,13 +161,21 @@ void HolderHosts::Launch() {
   }
 }
 
+void HolderHosts::ChangeProgram() {
+  ++world.program_version;
+  recomputes_ = world.events.Draw(2) == 0;
+}
+
 void HolderHosts::StartAgent(HolderIndex index) {
   Trace(index, fmt::format("agent of session {}", session_));
   GetNode(index).disk.ClearFailures();
   GetDirectory(index).RemoveCommands(
       [](const SteeringCommand& command) { return command.kind == SteeringCommand::Kind::kCancel; });
-  if (index == kOriginHolder && std::exchange(is_launch_pending_, false))
-    world.QueueCommand(GetLogNode(index), {SteeringCommand::Kind::kLaunch});
+  if (index == kOriginHolder && std::exchange(is_launch_pending_, false)) {
+    world.QueueCommand(GetLogNode(index), {.kind = SteeringCommand::Kind::kLaunch,
+                                           .value = world.program_version > 1 ? session_ : 0,
+                                           .recomputes = recomputes_});
+  }
   auto agent = std::make_unique<HolderAgent>(*this, index, session_);
   hosts_[index].agent = agent.get();
   hosts_[index].is_frozen = false;

@@ -1,9 +1,9 @@
-// The hosts of the log's holders, in a job with takeover. Their agents run the production Leadership, and
-// start masters, replicas and the commit of the end as HolderSlot does.
+// The hosts of the log's holders, in a job with takeover. Their agents run the production Leadership and
+// restart policy, and start masters, replicas and the commit of the end as HolderSlot does.
 #pragma once
 
 #include "launcher/takeover/leadership.h"
-#include "world.h"
+#include "master_process.h"
 
 namespace metacomm::simulation {
 
@@ -34,11 +34,11 @@ class HolderAgent : public Process {
 
   void HandleTimer();
   void RunProcess();
-  void RunMaster();
+  void HandleProgramExit();
   void CommitEnd();
-  void EndRun();
+  void EndRun(const JobOutcome& outcome);
   void EnterStage(Stage stage, Duration duration = 0s);
-  void HandleMasterExit(MasterFault fault);
+  void HandleMasterExit();
 
   HolderHosts& hosts_;
   World& world_;
@@ -49,8 +49,7 @@ class HolderAgent : public Process {
   Stage stage_ = Stage::kIdle;
   TimePoint stage_end_time_;
   TimePoint report_time_;
-  MasterProcess* master_ = nullptr;
-  uint8_t commit_count_ = 0;
+  MasterProcess* master_ = nullptr;  // From kMaster on.
   RunEnd end_;
 };
 
@@ -69,6 +68,8 @@ class HolderHosts {
 
   // Replaces the agents of all hosts that are up, as `metacomm run` does.
   void Launch();
+  // The launches from now on have another program, and --accept-changes or --recompute.
+  void ChangeProgram();
   // The host loses power, and stays down until as many calls of RestoreHost.
   void CrashHost(HolderIndex index);
   void RestoreHost(HolderIndex index);
@@ -89,9 +90,8 @@ class HolderHosts {
 
   World& world;
   const Duration timeout;
-  const Duration load_time;         // Of the master's program.
-  bool is_end_held = true;          // No master finishes.
-  bool has_program_exited = false;  // After a complete ensemble.
+  const Duration load_time;              // Of the master's program.
+  std::optional<int> final_exit_status;  // Of the run, once a program has exited after its ensemble.
 
  private:
   void StartAgent(HolderIndex index);
@@ -100,6 +100,7 @@ class HolderHosts {
 
   std::vector<Host> hosts_;
   uint64_t session_ = 0;
+  bool recomputes_ = false;
   bool is_launch_pending_ = false;                   // The origin has not been started in this session.
   std::map<TimePoint, CommitPoint> commit_history_;  // Of the latest master.
 };

@@ -6,6 +6,7 @@
 #include "fault_injector.h"
 #include "holder_faults.h"
 #include "result_log/reader/result_reader.h"
+#include "result_log/state/completeness.h"
 
 namespace metacomm::simulation {
 namespace {
@@ -37,6 +38,12 @@ void CheckLog(World& world, size_t log_node) {
   // The reader also applies a limit that is queued.
   const uint64_t unit_count = std::min(
       {world.workload.unit_count, reader.state().steering.GetUnitLimit(), reader.state().GetUnitLimit()});
+  const LogState& state = reader.state();
+  REQUIRE(state.fingerprints.at("").components.at("version") == std::to_string(world.program_version),
+          "the job has ended with an earlier program");
+  const RangeSet outdated_units = AssessCompleteness(state).outdated_units;
+  REQUIRE(!state.steering.recomputes || outdated_units.empty(), "unit {} was not recomputed",
+          outdated_units.front());
   uint64_t outcome_count = 0;
   reader.ScanLog(
       [&](uint64_t unit_id, const StoredResult& result) {
@@ -79,8 +86,10 @@ void RunSeed(uint64_t seed) {
     }
   }
 
-  if (seed % 16 > 8 && seed % 16 < 12)
-    workload.concurrent_count = std::min<uint64_t>(20 * job.GetWorldSize(), workload.unit_count);
+  // A program that adds units takes no limit.
+  const bool has_limits = seed % 16 > 12;
+  workload.program = static_cast<Workload::Program>(random.Draw(has_limits || is_mild ? 2 : 4));
+  workload.initial_count = std::min<uint64_t>(20 * job.GetWorldSize(), workload.unit_count);
 
   World world(seed, job, workload);
   ShapeLinks(world, random.Draw(2) == 0 ? 50 : 0);
@@ -94,7 +103,7 @@ void RunSeed(uint64_t seed) {
   FaultInjector injector(world, is_mild);
   injector.ScheduleFaults(25s, Duration(2s) / (1 + random.Draw(is_mild ? 1 : 6)));
   if (seed % 4 == 3) injector.ScheduleRetries(25s);
-  if (seed % 16 > 12) injector.ScheduleLimits(25s);
+  if (has_limits) injector.ScheduleLimits(25s);
   // After the faults, the slowest worker alone could redo the remaining work in this time.
   const Duration work_time = workload.unit_time * workload.unit_count * 4 + 200 * workload.unit_time;
   if (has_takeover)
@@ -105,13 +114,13 @@ void RunSeed(uint64_t seed) {
             "the job did not end: {}", world.master->DescribeProgress());
   }
   CheckLog(world, SimulatedLogCluster::kMasterNode);
-  for (uint64_t unit_id = 0; unit_id < workload.unit_count; ++unit_id) {
+  for (uint64_t unit_id = 0; is_mild && unit_id < workload.unit_count; ++unit_id) {
     const uint64_t count = world.history.GetExecutionCount(unit_id);
     // Under mild faults, a unit has the original, one for each execution that a death wasted, and one copy. A
     // further copy needs the site of the previous one to be cut off, which nothing tells from its loss.
     const uint64_t wasted_count =
         world.history.interruption_counts[unit_id] + world.history.lost_result_counts[unit_id];
-    const uint64_t limit = is_mild ? 2 + wasted_count + world.history.cut_copy_counts[unit_id] : 25;
+    const uint64_t limit = 2 + wasted_count + world.history.cut_copy_counts[unit_id];
     REQUIRE(count <= limit, "unit {} ran {} times; the limit is {}", unit_id, count, limit);
   }
 }

@@ -8,6 +8,9 @@
 namespace metacomm::simulation {
 namespace {
 
+// For one set of attempts of a unit, whatever the faults.
+constexpr uint32_t kMaxExecutionCount = 25;
+
 uint64_t Hash(uint64_t seed, uint64_t unit_id, uint64_t purpose) {
   uint8_t bytes[16];
   StoreBigEndian(bytes, unit_id);
@@ -16,6 +19,10 @@ uint64_t Hash(uint64_t seed, uint64_t unit_id, uint64_t purpose) {
 }
 
 }  // namespace
+
+TypePtr Workload::GetValueType() {
+  return Type::MakeVariableArray(Type::MakeScalar(CType::kUnsignedChar, GetNativeAbi()));
+}
 
 Workload::Behaviour Workload::GetBehaviour(uint64_t unit_id) const {
   if (special_unit_period == 0 || Hash(seed, unit_id, 0) % special_unit_period != 0)
@@ -57,6 +64,8 @@ uint64_t History::RecordStart(uint64_t unit_id, TimePoint now) {
   CheckDeadlines(now);
   reissue_deadlines_.erase(unit_id);
   ++execution_counts_.at(unit_id);
+  REQUIRE(++recent_counts_[unit_id] <= kMaxExecutionCount, "unit {} ran more than {} times without a retry",
+          unit_id, kMaxExecutionCount);
   executed_units_.push_back(unit_id);
   return executed_units_.size() - 1;
 }
@@ -82,14 +91,21 @@ void History::RecordFailure(uint64_t unit_id, const std::string& message) {
   reissue_deadlines_.erase(unit_id);
 }
 
-void History::RecordRetry(uint64_t generation, const RangeSet& units) {
-  if (generation <= retry_generation || !first_executions_.contains(generation)) return;
+void History::RecordGenerationStart(uint64_t generation, const RangeSet& units) {
+  generations_[generation] = {executed_units_.size(), units.Intersect({0, workload_.unit_count})};
+  generations_[generation].second.ForEach([&](uint64_t unit_id) { recent_counts_[unit_id] = 0; });
+}
+
+void History::RecordGenerationCommit(uint64_t generation) {
+  if (generation <= retry_generation || !generations_.contains(generation)) return;
   retry_generation = generation;
+  const uint64_t first_execution = generations_[generation].first;
+  const RangeSet& units = generations_[generation].second;
   retried_units.Insert(units);
   acknowledged_units.Erase(units);
   units.ForEach([&](uint64_t unit_id) {
     saved_executions_.erase(unit_id);
-    first_valid_executions_[unit_id] = first_executions_[generation];
+    first_valid_executions_[unit_id] = first_execution;
   });
 }
 

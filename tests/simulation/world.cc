@@ -1,5 +1,6 @@
 #include "world.h"
 
+#include "master_process.h"
 #include "result_log/reader/result_reader.h"
 #include "spool/spool.h"
 
@@ -78,7 +79,10 @@ void World::StartGateway(GatewayId id) {
 }
 
 void World::StartMaster(size_t log_node) {
-  master = AddProcess<MasterProcess>(*this, MakeContext(job.master_site, kMasterRank), log_node);
+  ProcessContext context = MakeContext(job.master_site, kMasterRank);
+  context.data_directory = log_cluster.log_options.directory;
+  context.output_directory = "/nonexistent";
+  master = AddProcess<MasterProcess>(*this, std::move(context), log_node);
 }
 
 uint64_t World::QueueCommand(size_t log_node, SteeringCommand command) {

@@ -3,10 +3,8 @@
 #pragma once
 
 #include "ensemble/ensemble_roles.h"
-#include "ensemble/master/master_node.h"
 #include "ensemble/worker/worker_node.h"
 #include "gateway/server/ensemble_service.h"
-#include "liveness/running_clock.h"
 #include "site_connection.h"
 #include "testing/simulated_log_cluster.h"
 #include "testing/simulated_network.h"
@@ -88,50 +86,7 @@ class WorkerProcess : public RankProcess, private WorkerEnvironment {
   bool is_tick_scheduled_ = false;
 };
 
-class MasterProcess : public RankProcess, private MasterEnvironment {
- public:
-  enum class Exit : uint8_t { kNone, kFenced, kDiskError, kCancelled };
-
-  // `log_node` is its node of World::log_cluster.
-  MasterProcess(World& world, ProcessContext context, size_t log_node);
-  void Kill(bool closes_connections) override;
-  void HandleMessage(uint16_t gateway_index, Message message) override;
-  // Call it after steps of the log.
-  void FollowLog();
-  bool HasEnded() const;
-  std::string DescribeProgress() const;
-
-  Exit exit = Exit::kNone;   // Why it has ended by itself.
-  uint8_t commit_count = 0;  // As in its ProcessRecord.
-
- private:
-  void Send(uint16_t gateway_index, const Message& message) override;
-  void MakeInputs(InputRequest request) override;
-  void HandleSaved(const ResultBatch& batch, const RangeSet& units,
-                   const std::vector<uint64_t>& positions) override;
-  void HandleFailed(const UnitFailure& failure) override;
-  void HandleDisconnected(uint16_t gateway_index) override;
-  void Flush() override;
-  void StartNode(LogMaster& log);
-  void RunLog();
-  void ApplySteering(LogMaster& log);
-  void AddUnits();
-  void RecordCommittedRetries(const LogMaster& log, uint64_t position);
-  // Whether a successor has discarded outcomes that this master still has.
-  bool IsOutdated() const;
-  void ExitWith(Exit reason);
-  void RecordHandled(const RangeSet& units);
-  void RecordCopies(const RangeSet& units, SiteIndex site);
-
-  const size_t log_node_;
-  RunningClock clock_{SchedulerTimings().report_interval, now()};
-  std::optional<MasterNode> node_;
-  std::map<std::pair<uint16_t, uint64_t>, RangeSet> received_units_;  // By gateway and batch id.
-  uint64_t open_unit_count_ = 0;
-  RangeSet handled_units_;
-  std::map<SiteIndex, TimePoint> contact_times_;  // Of each site's latest report.
-  std::map<uint64_t, SiteIndex> copy_sites_;      // By unit: where its latest copy went.
-};
+class MasterProcess;
 
 // What RunGateway assembles, without sockets and threads.
 class GatewayProcess : public Process {
@@ -181,7 +136,9 @@ class World {
   std::vector<AgentProcess*> agents;  // By site.
   MasterProcess* master = nullptr;    // The latest one.
   bool has_takeover = false;
-  bool checks_disks = true;  // False once a fault may have destroyed synced data.
+  bool is_end_held = false;      // No master exits after the ensemble.
+  uint32_t program_version = 1;  // Of the masters that start from now on.
+  bool checks_disks = true;      // False once a fault may have destroyed synced data.
   uint32_t workers_per_host = 2;
   std::vector<std::unique_ptr<Process>> processes;
 

@@ -19,13 +19,15 @@ constexpr const char* kRetryRestartReason = "`metacomm retry` discards outcomes 
 
 ExperimentGuard::ExperimentGuard(const ProcessContext& context, const EnsembleDefinition& ensemble,
                                  const EnsembleDescription& description, ResultLog& log,
-                                 uint64_t acceptance_id, std::filesystem::file_time_type start_time)
+                                 const MasterHost& host, std::filesystem::file_time_type start_time)
     : context_(context),
       ensemble_(ensemble),
       log_(log),
+      scheduler_(host.scheduler),
       description_hash_(description.GetContentHash()),
-      revisions_(context.job, log, acceptance_id, std::bind_front(&ExperimentGuard::BeginGeneration, this)),
-      files_(context, ensemble, log, acceptance_id) {
+      revisions_(context.job, log, log.state().steering.acceptance_id,
+                 std::bind_front(&ExperimentGuard::BeginGeneration, this)),
+      files_(context, ensemble, log, host) {
   ProcessCode code(ensemble);
   code.UpdateFingerprint();
   Fingerprint fingerprint = code.fingerprint();
@@ -122,16 +124,15 @@ void ExperimentGuard::ResolveSavedResults() {
   }
 }
 
-void ExperimentGuard::Start(MasterNode& node, MasterEnvironment& environment, EventScheduler& loop,
-                            TimePoint now) {
-  contexts_.emplace(context_, log_, node, environment, loop, files_.monitor(),
+void ExperimentGuard::Start(MasterNode& node, MasterEnvironment& environment, TimePoint now) {
+  contexts_.emplace(context_, log_, node, environment, scheduler_, files_.monitor(),
                     std::bind_front(&ExperimentGuard::RunWhenDurable, this), now);
   node_ = &node;
   environment_ = &environment;
   if (!files_.removed_path().empty() && !AssessCompleteness(log_.state()).missing_units.empty())
     contexts_->checker().HandleChangedPath(context_.job.master_site,
                                            {"the removed file " + files_.removed_path(), true});
-  files_.WatchArgumentFiles(loop);
+  files_.WatchArgumentFiles(scheduler_);
   if (!ensemble_.make_unit_source) earlier_inputs_ = log_.state().inputs;
   if (files_.monitor().has_side_effects()) node.scheduler().RecordSideEffects();
   // This master records inputs before its audit has ended.

@@ -27,7 +27,7 @@ class ExperimentGuard {
  public:
   // Checks this program against the log, and stores the job. `start_time` precedes the wait for the log.
   ExperimentGuard(const ProcessContext& context, const EnsembleDefinition& ensemble,
-                  const EnsembleDescription& description, ResultLog& log, uint64_t acceptance_id,
+                  const EnsembleDescription& description, ResultLog& log, const MasterHost& host,
                   std::filesystem::file_time_type start_time);
 
   // Applies the log's pending retries. After Start, it may throw RestartRequired instead.
@@ -35,7 +35,7 @@ class ExperimentGuard {
   // Discards the results that this launch must not keep. Call it after the first ApplyRetries.
   void ResolveSavedResults();
   // From now on, the program may have handled outcomes.
-  void Start(MasterNode& node, MasterEnvironment& environment, EventScheduler& loop, TimePoint now);
+  void Start(MasterNode& node, MasterEnvironment& environment, TimePoint now);
   ContextService& contexts() { return contexts_.value(); }
 
   // ---- On the progress thread. ----
@@ -82,6 +82,7 @@ class ExperimentGuard {
   const ProcessContext& context_;
   const EnsembleDefinition& ensemble_;
   ResultLog& log_;
+  EventScheduler& scheduler_;
   const uint64_t description_hash_;  // Without the generation.
   uint64_t input_version_ = ensemble_.input_version;
   RevisionKeeper revisions_;

@@ -18,19 +18,19 @@ constexpr Duration kPollInterval = 200ms;
 }  // namespace
 
 InputFileGuard::InputFileGuard(const ProcessContext& context, const EnsembleDefinition& ensemble,
-                               ResultLog& log, uint64_t acceptance_id)
+                               ResultLog& log, const MasterHost& host)
     : context_(context),
       ensemble_(ensemble),
       log_(log),
-      acceptance_id_(acceptance_id),
-      logged_inputs_(std::in_place, LogDirectory(GetPosixFileSystem(), context.data_directory),
+      host_(host),
+      acceptance_id_(log.state().steering.acceptance_id),
+      logged_inputs_(std::in_place, LogDirectory(host.file_system, context.data_directory),
                      LoggedInputs::Host{context.host, Observer::GetInstance().working_directory(),
                                         GetFileTableDirectory(context.data_directory, true)}),
-      monitor_({acceptance_id, ensemble.allows_file_changes_between_rounds,
-                std::chrono::system_clock::now().time_since_epoch()}),
+      monitor_({acceptance_id_, ensemble.allows_file_changes_between_rounds, host_.get_unix_time()}),
       initial_files_(Observer::GetInstance().TakeLoggedFiles()) {
   const LogState& state = log.state();
-  logged_inputs_->Refresh(state, acceptance_id != 0 ? 1 : 0);
+  logged_inputs_->Refresh(state, acceptance_id_ != 0 ? 1 : 0);
   logged_inputs_->ForEachRecord(std::bind_front(&InputFileMonitor::ApplyRecord, &monitor_));
   monitor_.SetRevision(state.generations.GetRevision());
   if (const std::string& reason = Observer::GetInstance().inactive_reason(); !reason.empty())
@@ -162,7 +162,7 @@ InputFileGuard::Comparison InputFileGuard::AddRecord(LoggedObservation record,
   }
   record.acceptance_id = acceptance_id_;
   record.unit_count = state.job ? state.job->unit_count : 0;
-  record.time = std::chrono::system_clock::now().time_since_epoch();
+  record.time = host_.get_unix_time();
   // A result may have waited in a spool since before the edit.
   for (const ObservedFile& file : record.files) {
     if (const std::optional<std::string> difference = CompareStagedFile(record, file))

@@ -7,6 +7,7 @@
 #include "base/system/task_thread.h"
 #include "ensemble/ensemble.h"
 #include "ensemble/identity/argument_files.h"
+#include "ensemble/master/master_host.h"
 #include "ensemble/observer/input_file_monitor.h"
 #include "result_log/replication/result_log.h"
 
@@ -18,7 +19,7 @@ class InputFileGuard {
 
   // Reads the files that `log` has, and takes those that the program has read so far.
   InputFileGuard(const ProcessContext& context, const EnsembleDefinition& ensemble, ResultLog& log,
-                 uint64_t acceptance_id);
+                 const MasterHost& host);
 
   // Adds the files that the command names to the master's `fingerprint`. If they stand for the inputs of
   // unobserved units, it describes those that differ from the log.
@@ -56,6 +57,7 @@ class InputFileGuard {
   const ProcessContext& context_;
   const EnsembleDefinition& ensemble_;
   ResultLog& log_;
+  const MasterHost& host_;
   const uint64_t acceptance_id_;
   std::optional<LoggedInputs> logged_inputs_;  // Until the first new record.
   InputFileMonitor monitor_;

@@ -1,6 +1,4 @@
-// Runs a MasterNode. The calling thread runs the user's callbacks, and a progress thread does the rest.
-#include <fmt/format.h>
-
+// Runs a MasterCore. The calling thread runs the user's callbacks, and a progress thread does the rest.
 #include <future>
 
 #include "base/files/pinned_directory.h"
@@ -10,142 +8,97 @@
 #include "ensemble/ensemble_roles.h"
 #include "ensemble/identity/process_code.h"
 #include "ensemble/input/shared_file_server.h"
-#include "ensemble/master/contexts/failed_contexts.h"
-#include "ensemble/master/experiment_guard.h"
 #include "ensemble/master/job_reconciliation.h"
-#include "ensemble/master/loss_recovery.h"
-#include "ensemble/master/master_callbacks.h"
+#include "ensemble/master/master_core.h"
 #include "ensemble/master/master_status.h"
-#include "ensemble/master/result_type_selector.h"
-#include "ensemble/master/run_stopped.h"
-#include "ensemble/master/unit_source.h"
 #include "ensemble/observer/observer.h"
-#include "liveness/running_clock.h"
 #include "wire/directory_layout.h"
-#include "wire/process_record.h"
 
 namespace metacomm {
 namespace {
 
 constexpr Duration kStatusInterval = 200ms;
 
-[[noreturn]] void ThrowCancellation() {
-  throw RunStopped(JobState::kCancelled, ErrorCode::kSystem, "the run was cancelled");
-}
+// These outlive the MasterCore. While the progress thread runs, only it uses them, apart from Post and Stop.
+struct MasterResources {
+  EventLoop loop;
+  std::unique_ptr<ResultLog> opened_log;
+};
 
-class MasterProcess : private MasterEnvironment, private MasterCallbacks::Environment {
+Duration GetTimeSinceEpoch() { return std::chrono::system_clock::now().time_since_epoch(); }
+
+class MasterProcess : private MasterResources, private MasterCore {
  public:
   MasterProcess(const ProcessContext& context, const EnsembleDefinition& ensemble)
-      : context_(context), ensemble_(ensemble), status_(context) {}
+      : MasterCore(context, ensemble, {GetPosixFileSystem(), loop, GetTimeSinceEpoch},
+                   ProcessRecord::Attach()),
+        status_(context) {}
 
   uint64_t Run() {
+    std::optional<JobState> final_state;
     try {
-      Start();
+      StartProgressThread();
       RunCallbacks();
-      StopProgressThread();
-      WaitForWriteBack();
-      if (!log_->state().steering.pending_retries.empty())
-        throw RestartRequired("`metacomm retry` was requested as the last unit ended");
-      RefuseDisputedResults(log_->state().contexts);
+      // The loop now runs on this thread, so that its errors propagate.
+      for (std::unique_lock lock(loop.mutex()); !(final_state = CheckEnd());)
+        loop.RunOnce(lock, kStatusInterval);
     } catch (const RestartRequired& restart) {
       StopProgressThread();
-      log_.reset();
+      opened_log.reset();
       RestartProcess(restart.what());
     } catch (const std::exception& exception) {
       StopProgressThread();
-      const auto* stop = dynamic_cast<const RunStopped*>(&exception);
-      const auto* error = dynamic_cast<const Error*>(&exception);
-      const bool is_unopened = !log_ && error != nullptr;
-      if (error != nullptr && error->code() == ErrorCode::kFenced)
-        record_.SetMasterFault(MasterFault::kFenced);
-      // The status file belongs to the master that has the log, or to the one that takes over.
-      if (record_.GetMasterFault() == MasterFault::kFenced && is_unopened) throw;
-      if (record_.GetMasterFault() != MasterFault::kNone && record_.GetMasterIndex()) throw;
-      const bool is_refused = is_unopened && error->code() == ErrorCode::kInvalidArgument;
-      WriteFinalStatus(stop != nullptr ? stop->run_state
-                       : is_refused    ? JobState::kRefused
-                                       : JobState::kError,
-                       exception.what());
+      if (const std::optional<JobState> state = ClassifyFailure(exception))
+        WriteFinalStatus(*state, exception.what());
       throw;
     }
-    const uint64_t failed_count = node_->GetFailedCount();
-    WriteFinalStatus(failed_count == 0 ? JobState::kComplete : JobState::kFailed, "");
+    WriteFinalStatus(*final_state, "");
     record_.SetFinished();
     AnnounceEnd({});
-    return failed_count;
+    client_->Flush();
+    return node_->GetFailedCount();
   }
 
  private:
-  void AnnounceEnd(const EnsembleEnd& end) {
-    for (size_t index = 0; index < client_->GetGatewayCount(); ++index) Send(index, end);
-    client_->Flush();
-  }
-
-  void Start() {
-    const LogDirectory directory(GetPosixFileSystem(), context_.data_directory);
-    const auto on_commit = [this](uint64_t sequence, const CommitPoint& point) {
-      if (node_) record_.CountHeartbeat();
-      if (node_) guard_->HandleCommit(sequence);
-      if (node_) Update([&](TimePoint) { node_->HandleCommit(sequence, point); });
-      if (source_) source_->HandleCommit();
-    };
+  void StartProgressThread() {
     // Before the wait for the replicas, during which the files of the shared input may be edited.
     EnsembleDescription description = DescribeEnsemble(ensemble_);
     const auto start_time = std::filesystem::file_time_type::clock::now();
-    log_ = ResultLog::Open(loop_, context_,
-                           {on_commit, [](const Error& error) { throw error; },
-                            std::bind_front(&MasterProcess::ReportOpeningWait, this)},
-                           directory.ReadRequestedSteering().accepts_loss);
-    const SteeringState& steering = log_->state().steering;
-    guard_.emplace(context_, ensemble_, description, *log_, steering.acceptance_id, start_time);
-    DiscardDependentOutcomes(*log_, directory, steering.accepts_loss,
-                             ensemble_.plan_next_round || !log_->state().dependent_units.empty());
-    guard_->ApplyRetries();
-    guard_->ResolveSavedResults();
-    node_.emplace(context_.job, *log_, std::move(description), static_cast<MasterEnvironment&>(*this),
-                  steering.accepts_loss, GetRunningTime());
-    guard_->Start(*node_, *this, loop_, GetRunningTime());
-    ApplySteering();
-    callbacks_.emplace(ensemble_, GetPosixFileSystem(), context_.data_directory, log_->state(),
-                       guard_->MakeInputAudit(), guard_->accepts_changes(),
-                       static_cast<MasterCallbacks::Environment&>(*this));
-    if (ensemble_.selects_result_type) type_selector_.emplace(log_->state(), context_.data_directory);
+    opened_log = ResultLog::Open(
+        loop, context_,
+        {[this](uint64_t sequence, const CommitPoint& point) { HandleCommit(sequence, point); },
+         [](const Error& error) { throw error; }, std::bind_front(&MasterProcess::ReportOpeningWait, this)},
+        LogDirectory(GetPosixFileSystem(), context_.data_directory).ReadRequestedSteering().accepts_loss);
+    Start(*opened_log, std::move(description), start_time);
     if (ensemble_.make_unit_source) {
       source_ = ensemble_.make_unit_source(
-          {loop_, context_, *log_, *node_, std::bind_front(&MasterProcess::OpenUnitsBelow, this)});
+          {loop, context_, *log_, *node_, [this](uint64_t unit_count) { OpenUnitsBelow(unit_count); }});
     }
     client_.emplace(
-        loop_, context_, ClientRole::kMaster,
-        SiteClient::Callbacks{
-            .on_disconnected =
-                [this](size_t index) { Update([&](TimePoint) { node_->HandleDisconnected(index); }); },
-            .on_frame =
-                [this](size_t index, FrameType type, const SharedBytes& frame) {
-                  if (type != FrameType::kEnsemble) return;
-                  const Message message = DecodeMessage(frame);
-                  if (const auto* request = std::get_if<SharedChunkRequest>(&message))
-                    return SendSharedChunk(index, request->id);
-                  Update([&](TimePoint now) {
-                    if (!guard_->HandleMessage(index, message)) node_->HandleMessage(index, message, now);
-                  });
-                },
-            .on_fatal_error =
-                [](const Error& error) {
-                  throw RunStopped(JobState::kError, ErrorCode::kSystem, error.what());
-                }});
-    loop_.StartPeriodicTimer(MasterNode::kTickInterval,
-                             [this] { Update([&](TimePoint) { clock_.Update(GetMonotonicTime()); }); });
-    loop_.StartPeriodicTimer(kStatusInterval, [this] {
-      Update([&](TimePoint) { ApplySteering(); });
-      ReportStatus();
-    });
-    record_.CountHeartbeat();
+        loop, context_, ClientRole::kMaster,
+        SiteClient::Callbacks{.on_disconnected = [this](size_t index) { HandleDisconnected(index); },
+                              .on_frame = std::bind_front(&MasterProcess::HandleFrame, this),
+                              .on_fatal_error =
+                                  [](const Error& error) {
+                                    throw RunStopped(JobState::kError, ErrorCode::kSystem, error.what());
+                                  }});
+    loop.StartPeriodicTimer(kStatusInterval, [this] { ReportStatus(); });
     progress_thread_ = std::thread([this] {
       try {
-        loop_.Run();
+        loop.Run();
       } catch (const std::exception&) {
-        callbacks_->Abort(std::current_exception());
+        callbacks().Abort(std::current_exception());
       }
+    });
+  }
+
+  void HandleFrame(size_t gateway_index, FrameType type, const SharedBytes& frame) {
+    if (type != FrameType::kEnsemble) return;
+    const Message message = DecodeMessage(frame);
+    const auto* request = std::get_if<SharedChunkRequest>(&message);
+    if (request == nullptr) return HandleMessage(gateway_index, message);
+    shared_files_.ReadChunk(request->id, [this, gateway_index](const SharedChunk& chunk) {
+      loop.Post([this, gateway_index, chunk] { Send(gateway_index, chunk); });
     });
   }
 
@@ -159,98 +112,23 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
 
   void RunCallbacks() {
     try {
-      callbacks_->Run();
+      callbacks().Run();
     } catch (const InputsChanged& change) {
       StopProgressThread();
-      guard_->HandleChangedInputs(change);
+      HandleChangedInputs(change);
     }
+    StopProgressThread();
   }
 
-  TimePoint GetCallbackTime() const override { return GetMonotonicTime(); }
   void HandleInputs(InputRequest request, std::vector<InputBlock> inputs, Duration production_time) override {
     if (auto files = Observer::GetInstance().TakeLoggedFiles(); !files.empty())
-      loop_.Post([this, files = std::move(files)] { guard_->CheckMasterFiles(files); });
-    loop_.Post([this, request = std::move(request), inputs = std::move(inputs), production_time]() mutable {
-      if (guard_->contexts().HandleInputs(request, inputs)) return;
-      guard_->RecordInputs(inputs);
-      guard_->RunWhenDurable([this, request = std::move(request), inputs = std::move(inputs),
-                              production_time]() mutable {
-        Update([&](TimePoint now) { node_->HandleInputs(request, std::move(inputs), production_time, now); });
-      });
-    });
+      loop.Post([this, files = std::move(files)] { guard_->CheckMasterFiles(files); });
+    MasterCore::HandleInputs(std::move(request), std::move(inputs), production_time);
   }
-  void OpenUnits(const AdditionRecord& addition) override {
-    loop_.Post([this, addition] {
-      guard_->RecordAddition(addition);
-      is_round_open_ = true;
-      OpenUnitsBelow(addition.end_unit);
-    });
-  }
+
   void RecordExtendedTable(ExtendedTable table) override {
-    loop_.Post([this, table = std::move(table)] {
-      guard_->RecordExtendedTable(table);
-      shared_files_.AddFiles(table.shared_files);
-    });
-  }
-  void OpenUnitsBelow(uint64_t unit_count) {
-    Update([&](TimePoint) {
-      if (unit_count > open_unit_count_) node_->scheduler().OpenUnits(open_unit_count_ = unit_count);
-    });
-  }
-  void HandleAuditEnd() override {
-    loop_.Post([this] { guard_->RecordAuditEnd(); });
-  }
-
-  // Applies a change to the node on the progress thread, and flushes after the current round of events.
-  template <typename Function>
-  void Update(Function&& change) {
-    if (!std::exchange(is_flush_scheduled_, true)) loop_.Defer([this] { Flush(); });
-    change(GetRunningTime());
-  }
-
-  TimePoint GetRunningTime() const { return clock_.GetTime(GetMonotonicTime()); }
-
-  void Flush() {
-    is_flush_scheduled_ = false;
-    if (log_->state().steering.command_ids.size() != applied_command_count_) ApplySteering();
-    const TimePoint now = GetRunningTime();
-    if (const Duration delay = node_->Flush(now) - now;
-        delay < MasterNode::kTickInterval && !std::exchange(is_plan_timer_running_, true)) {
-      loop_.StartTimer(delay, [this] { Update([&](TimePoint) { is_plan_timer_running_ = false; }); });
-    }
-    if (node_->scheduler().HasStallTimedOut()) {
-      throw RunStopped(JobState::kError, ErrorCode::kSystem,
-                       fmt::format("the job was stalled for stall_timeout ({:g} s): {}",
-                                   ToSeconds(context_.job.stall_timeout),
-                                   node_->scheduler().GetStallCause().value_or("")));
-    }
-    if (!is_verified_ && log_->IsVerified()) {
-      is_verified_ = true;
-      callbacks_->AllowReplay();
-    }
-    if (type_selector_ && is_verified_) type_selector_->CheckResults(*log_, *node_, GetMonotonicTime());
-    if (!is_round_open_ || !is_verified_) return;
-    const bool has_all_outcomes =
-        (!source_ || source_->IsClosed()) && node_->HasAllOutcomes(open_unit_count_);
-    const bool awaits_check =
-        guard_->contexts().checker().Update(open_unit_count_, has_all_outcomes, GetRunningTime());
-    if (has_all_outcomes && !awaits_check) {
-      is_round_open_ = false;
-      callbacks_->SetUnitsEnded(open_unit_count_);
-    }
-  }
-
-  void ApplySteering() {
-    if (log_->IsCancelRequested()) ThrowCancellation();
-    const SteeringState& steering = log_->state().steering;
-    applied_command_count_ = steering.command_ids.size();
-    node_->scheduler().SetControl(steering.is_paused || log_->IsDiskFull(), steering.excluded_hosts);
-    if (is_round_open_) guard_->ApplyRetries();
-    if (node_->ApplyUnitLimit() && callbacks_ && (ensemble_.handle_result || !is_round_open_))
-      throw RestartRequired("`metacomm limit` has restored units");
-    if (callbacks_ && ensemble_.load_extended_table &&
-        steering.appended_row_count > log_->state().job->unit_count)
-      callbacks_->SetRowCount(steering.appended_row_count);
+    loop.Post([this, files = table.shared_files] { shared_files_.AddFiles(files); });
+    MasterCore::RecordExtendedTable(std::move(table));
   }
 
   std::string FormatStatus(JobState run_state, const std::string& message) {
@@ -259,8 +137,8 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
     if (node_) status_.resume_warning = guard_->contexts().checker().GetResumeWarning();
     if (ensemble_.get_conversion_refusal_count)
       status_.conversion_refusal_count = ensemble_.get_conversion_refusal_count();
-    return status_.Format(run_state, message, node_ ? &*node_ : nullptr, log_ ? &log_->state() : nullptr,
-                          GetRunningTime());
+    return status_.Format(run_state, message, node_ ? &*node_ : nullptr,
+                          log_ != nullptr ? &log_->state() : nullptr, GetRunningTime());
   }
 
   // A slow file system must not stall the progress thread.
@@ -273,10 +151,11 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
                                                             : JobState::kStalled;
     file_thread_.Submit([this, contents = FormatStatus(state, wait)] {
       if (HasLostOutputDirectory(context_.output_directory, context_.run.id)) {
-        return loop_.Post([this] {
+        return loop.Post([this] {
           // Manually started processes have no supervisor to stop them. A replica's directory is only a disk.
           if (record_.GetHolderIndex().value_or(0) == 0) {
             AnnounceEnd({.is_aborted = true});
+            client_->Flush();
           } else {
             record_.SetMasterFault(MasterFault::kDiskError);
           }
@@ -284,7 +163,7 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
         });
       }
       status_.Write(contents, false);
-      loop_.Post([this] { is_writing_status_ = false; });
+      loop.Post([this] { is_writing_status_ = false; });
     });
   }
 
@@ -297,59 +176,26 @@ class MasterProcess : private MasterEnvironment, private MasterCallbacks::Enviro
     written.get_future().wait();
   }
 
-  // Runs the loop on this thread, so that its errors propagate.
-  void WaitForWriteBack() {
-    for (std::unique_lock lock(loop_.mutex()); !log_->IsWrittenBack();) loop_.RunOnce(lock, kStatusInterval);
-  }
-
   void StopProgressThread() {
     if (!progress_thread_.joinable()) return;
-    loop_.Stop();
+    loop.Stop();
     progress_thread_.join();
   }
 
   void Send(uint16_t gateway_index, const Message& message) override {
     SendEnsembleMessage(*client_, gateway_index, message);
   }
-  void SendSharedChunk(uint16_t gateway_index, const SharedChunkId& id) {
-    shared_files_.ReadChunk(id, [this, gateway_index](const SharedChunk& chunk) {
-      loop_.Post([this, gateway_index, chunk] { Send(gateway_index, chunk); });
-    });
-  }
-  void MakeInputs(InputRequest request) override { callbacks_->RequestInputs(std::move(request)); }
-  bool ReadsPayloads() const override { return static_cast<bool>(ensemble_.handle_result); }
+
   void HandleSaved(const ResultBatch& batch, const RangeSet& units,
                    const std::vector<uint64_t>& positions) override {
     status_.RecordSave();
-    if (type_selector_) type_selector_->AddResults(batch.type_id, units);
-    callbacks_->AddResults(batch, units, positions, log_->state());
+    MasterCore::HandleSaved(batch, units, positions);
   }
-  void CheckObservation(const ResultBatch& batch) override { guard_->CheckBatchFiles(batch); }
-  void HandleFailed(const UnitFailure& failure) override { callbacks_->AddFailure(failure, log_->state()); }
 
-  const ProcessContext& context_;
-  const EnsembleDefinition& ensemble_;
-  ProcessRecord& record_ = ProcessRecord::Attach();
-
-  // While the progress thread runs, only it uses the members below, apart from the thread-safe calls.
-  EventLoop loop_;
-  RunningClock clock_{SchedulerTimings().report_interval, GetMonotonicTime()};
   MasterStatus status_;
-  std::unique_ptr<ResultLog> log_;
-  std::optional<ExperimentGuard> guard_;
-  std::optional<MasterNode> node_;
-  std::optional<MasterCallbacks> callbacks_;
-  std::optional<ResultTypeSelector> type_selector_;
-  std::unique_ptr<UnitSource> source_;
   std::optional<SiteClient> client_;
-  uint64_t open_unit_count_ = 0;
   TimePoint next_wait_report_time_;
-  size_t applied_command_count_ = 0;
   bool has_waited_ = false;
-  bool is_round_open_ = false;
-  bool is_verified_ = false;
-  bool is_flush_scheduled_ = false;
-  bool is_plan_timer_running_ = false;
   bool is_writing_status_ = false;
   SharedFileServer shared_files_{ensemble_.shared_files};
   TaskThread file_thread_;

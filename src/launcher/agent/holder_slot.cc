@@ -8,21 +8,6 @@
 #include "wire/directory_layout.h"
 
 namespace metacomm {
-namespace {
-
-MasterExit ClassifyMasterExit(const ProcessState& state, const ProcessRecord* record) {
-  using enum MasterExit;
-  if (record == nullptr) return kFailedStart;
-  if (WasKilled(state.exit) || state.is_finished || record->GetExitReason() == ExitReason::kRestart ||
-      state.final_state == JobState::kCancelled) {
-    return kOrdinary;
-  }
-  if (state.final_state == JobState::kError) return kError;
-  if (state.final_state == JobState::kRefused) return kRefusal;
-  return record->GetHeartbeatCount() == 0 ? kFailedStart : kOrdinary;
-}
-
-}  // namespace
 
 HolderSlot::HolderSlot(EventLoop& loop, const NodeAgentOptions& options, const JobDescription& job,
                        const ProcessRange& range, Path log_directory, LogHolder::Callbacks callbacks)
@@ -123,19 +108,13 @@ void HolderSlot::DetachRecord() {
 }
 
 bool HolderSlot::StartCommittingEnd(const ProcessState& state, std::function<void()> on_committed) {
-  if (!holder_ || state.role != ProcessRole::kMaster || !state.final_state || record_ == nullptr ||
-      std::exchange(ended_incarnation_, state.incarnation) == state.incarnation ||
-      ClassifyMasterExit(state, record_) != MasterExit::kOrdinary || record_->GetHeartbeatCount() == 0 ||
-      record_->GetMasterFault() != MasterFault::kNone || DecideRestart(state, {}) != RestartDecision::kEnd ||
-      !holder_->PrepareEnd()) {
+  if (!holder_ || state.role != ProcessRole::kMaster || record_ == nullptr) return false;
+  const std::optional<RunEnd> end = PlanRunEnd(state, *record_, options_.session, options_.plan.site);
+  if (!end || std::exchange(ended_incarnation_, state.incarnation) == state.incarnation ||
+      !holder_->PrepareEnd())
     return false;
-  }
-  const HolderMemory memory = record_->GetHolderMemory();
-  const JobOutcome outcome = GetFinalOutcome(state, options_.plan.site);
   try {
-    end_committer_.emplace(MakeContext(), index_, memory,
-                           RunEnd{memory.promised_epoch, options_.session, outcome.exit_status,
-                                  outcome.message, GetShellStatus(state.exit)},
+    end_committer_.emplace(MakeContext(), index_, record_->GetHolderMemory(), *end,
                            holder_->state().IsReachable(kOriginHolder));
   } catch (const Error&) {
     return false;  // The job's directory is lost.

@@ -90,4 +90,28 @@ JobOutcome GetFinalOutcome(const ProcessState& master, const std::string& site) 
           master.final_message};
 }
 
+MasterExit ClassifyMasterExit(const ProcessState& state, const ProcessRecord* record) {
+  using enum MasterExit;
+  if (record == nullptr) return kFailedStart;
+  if (WasKilled(state.exit) || state.is_finished || record->GetExitReason() == ExitReason::kRestart ||
+      state.final_state == JobState::kCancelled) {
+    return kOrdinary;
+  }
+  if (state.final_state == JobState::kError) return kError;
+  if (state.final_state == JobState::kRefused) return kRefusal;
+  return record->GetHeartbeatCount() == 0 ? kFailedStart : kOrdinary;
+}
+
+std::optional<RunEnd> PlanRunEnd(const ProcessState& master, const ProcessRecord& record, uint64_t session,
+                                 const std::string& site) {
+  if (!master.final_state || ClassifyMasterExit(master, &record) != MasterExit::kOrdinary ||
+      record.GetHeartbeatCount() == 0 || record.GetMasterFault() != MasterFault::kNone ||
+      DecideRestart(master, {}) != RestartDecision::kEnd) {
+    return std::nullopt;
+  }
+  const JobOutcome outcome = GetFinalOutcome(master, site);
+  return RunEnd{record.GetHolderMemory().promised_epoch, session, outcome.exit_status, outcome.message,
+                GetShellStatus(master.exit)};
+}
+
 }  // namespace metacomm

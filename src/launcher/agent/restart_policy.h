@@ -2,6 +2,7 @@
 #pragma once
 
 #include "launcher/agent/process_state.h"
+#include "launcher/takeover/leadership.h"
 
 namespace metacomm {
 
@@ -39,5 +40,10 @@ int GetShellStatus(const ExitCode& exit);
 std::string DescribeProcessFailure(const ProcessState& state, const std::string& site);
 // Returns the outcome of the run whose master has exited with a final_state.
 JobOutcome GetFinalOutcome(const ProcessState& master, const std::string& site);
+// `record` is null if the master could not be started.
+MasterExit ClassifyMasterExit(const ProcessState& state, const ProcessRecord* record);
+// Returns what the agent must commit after this exit of the master, if that ends a run that it has served.
+std::optional<RunEnd> PlanRunEnd(const ProcessState& master, const ProcessRecord& record, uint64_t session,
+                                 const std::string& site);
 
 }  // namespace metacomm

@@ -1,0 +1,172 @@
+#include "ensemble/master/master_core.h"
+
+#include <fmt/format.h>
+
+#include "ensemble/master/contexts/failed_contexts.h"
+#include "ensemble/master/loss_recovery.h"
+
+namespace metacomm {
+namespace {
+
+// A new command is applied at once. This covers a full disk, and retries that have waited for a round.
+constexpr Duration kSteeringInterval = 200ms;
+
+}  // namespace
+
+MasterCore::MasterCore(const ProcessContext& context, const EnsembleDefinition& ensemble, MasterHost host,
+                       ProcessRecord& record)
+    : context_(context), ensemble_(ensemble), record_(record), host_(std::move(host)) {}
+
+void MasterCore::ThrowCancellation() {
+  throw RunStopped(JobState::kCancelled, ErrorCode::kSystem, "the run was cancelled");
+}
+
+void MasterCore::Start(ResultLog& log, EnsembleDescription description,
+                       std::filesystem::file_time_type start_time) {
+  log_ = &log;
+  const SteeringState& steering = log.state().steering;
+  guard_.emplace(context_, ensemble_, description, log, host_, start_time);
+  DiscardDependentOutcomes(log, {host_.file_system, context_.data_directory}, steering.accepts_loss,
+                           ensemble_.plan_next_round || !log.state().dependent_units.empty());
+  guard_->ApplyRetries();
+  guard_->ResolveSavedResults();
+  node_.emplace(context_.job, log, std::move(description), static_cast<MasterEnvironment&>(*this),
+                steering.accepts_loss, GetRunningTime());
+  guard_->Start(*node_, *this, GetRunningTime());
+  ApplySteering();
+  callbacks_.emplace(ensemble_, host_.file_system, context_.data_directory, log.state(),
+                     guard_->MakeInputAudit(), guard_->accepts_changes(),
+                     static_cast<MasterCallbacks::Environment&>(*this));
+  if (ensemble_.selects_result_type) type_selector_.emplace(log.state(), context_.data_directory);
+  scheduler_.StartPeriodicTimer(MasterNode::kTickInterval,
+                                [this] { Update([&](TimePoint) { clock_.Update(scheduler_.GetTime()); }); });
+  scheduler_.StartPeriodicTimer(kSteeringInterval, [this] { Update([&](TimePoint) { ApplySteering(); }); });
+  record_.CountHeartbeat();
+}
+
+void MasterCore::HandleCommit(uint64_t sequence, const CommitPoint& point) {
+  if (!node_) return;
+  record_.CountHeartbeat();
+  guard_->HandleCommit(sequence);
+  Update([&](TimePoint) { node_->HandleCommit(sequence, point); });
+  if (source_) source_->HandleCommit();
+}
+
+void MasterCore::HandleMessage(uint16_t gateway_index, const Message& message) {
+  Update([&](TimePoint now) {
+    if (!guard_->HandleMessage(gateway_index, message)) node_->HandleMessage(gateway_index, message, now);
+  });
+}
+
+void MasterCore::HandleDisconnected(uint16_t gateway_index) {
+  Update([&](TimePoint) { node_->HandleDisconnected(gateway_index); });
+}
+
+void MasterCore::HandleSaved(const ResultBatch& batch, const RangeSet& units,
+                             const std::vector<uint64_t>& positions) {
+  if (type_selector_) type_selector_->AddResults(batch.type_id, units);
+  callbacks_->AddResults(batch, units, positions, log_->state());
+}
+
+void MasterCore::HandleInputs(InputRequest request, std::vector<InputBlock> inputs,
+                              Duration production_time) {
+  scheduler_.Post([this, request = std::move(request), inputs = std::move(inputs),
+                   production_time]() mutable {
+    if (guard_->contexts().HandleInputs(request, inputs)) return;
+    guard_->RecordInputs(inputs);
+    guard_->RunWhenDurable([this, request = std::move(request), inputs = std::move(inputs),
+                            production_time]() mutable {
+      Update([&](TimePoint now) { node_->HandleInputs(request, std::move(inputs), production_time, now); });
+    });
+  });
+}
+
+void MasterCore::OpenUnits(const AdditionRecord& addition) {
+  scheduler_.Post([this, addition] {
+    guard_->RecordAddition(addition);
+    is_round_open_ = true;
+    OpenUnitsBelow(addition.end_unit);
+  });
+}
+
+void MasterCore::RecordExtendedTable(ExtendedTable table) {
+  scheduler_.Post([this, table = std::move(table)] { guard_->RecordExtendedTable(table); });
+}
+
+void MasterCore::OpenUnitsBelow(uint64_t unit_count) {
+  Update([&](TimePoint) {
+    if (unit_count > open_unit_count_) node_->scheduler().OpenUnits(open_unit_count_ = unit_count);
+  });
+}
+
+void MasterCore::HandleAuditEnd() {
+  scheduler_.Post([this] { guard_->RecordAuditEnd(); });
+}
+
+void MasterCore::Flush() {
+  is_flush_scheduled_ = false;
+  if (log_->state().steering.command_ids.size() != applied_command_count_) ApplySteering();
+  const TimePoint now = GetRunningTime();
+  if (const Duration delay = node_->Flush(now) - now;
+      delay < MasterNode::kTickInterval && !std::exchange(is_plan_timer_running_, true)) {
+    scheduler_.StartTimer(delay, [this] { Update([&](TimePoint) { is_plan_timer_running_ = false; }); });
+  }
+  if (node_->scheduler().HasStallTimedOut()) {
+    throw RunStopped(
+        JobState::kError, ErrorCode::kSystem,
+        fmt::format("the job was stalled for stall_timeout ({:g} s): {}",
+                    ToSeconds(context_.job.stall_timeout), node_->scheduler().GetStallCause().value_or("")));
+  }
+  if (!is_verified_ && log_->IsVerified()) {
+    is_verified_ = true;
+    callbacks_->AllowReplay();
+  }
+  if (type_selector_ && is_verified_) type_selector_->CheckResults(*log_, *node_, scheduler_.GetTime());
+  if (!is_round_open_ || !is_verified_) return;
+  const bool has_all_outcomes = (!source_ || source_->IsClosed()) && node_->HasAllOutcomes(open_unit_count_);
+  const bool awaits_check =
+      guard_->contexts().checker().Update(open_unit_count_, has_all_outcomes, GetRunningTime());
+  if (has_all_outcomes && !awaits_check) {
+    is_round_open_ = false;
+    callbacks_->SetUnitsEnded(open_unit_count_);
+  }
+}
+
+void MasterCore::ApplySteering() {
+  if (log_->IsCancelRequested()) ThrowCancellation();
+  const SteeringState& steering = log_->state().steering;
+  applied_command_count_ = steering.command_ids.size();
+  node_->scheduler().SetControl(steering.is_paused || log_->IsDiskFull(), steering.excluded_hosts);
+  if (is_round_open_) guard_->ApplyRetries();
+  if (node_->ApplyUnitLimit() && callbacks_ && (ensemble_.handle_result || !is_round_open_))
+    throw RestartRequired("`metacomm limit` has restored units");
+  if (callbacks_ && ensemble_.load_extended_table &&
+      steering.appended_row_count > log_->state().job->unit_count)
+    callbacks_->SetRowCount(steering.appended_row_count);
+}
+
+std::optional<JobState> MasterCore::CheckEnd() const {
+  if (!log_->IsWrittenBack()) return std::nullopt;
+  if (!log_->state().steering.pending_retries.empty())
+    throw RestartRequired("`metacomm retry` was requested as the last unit ended");
+  RefuseDisputedResults(log_->state().contexts);
+  return node_->GetFailedCount() == 0 ? JobState::kComplete : JobState::kFailed;
+}
+
+void MasterCore::AnnounceEnd(const EnsembleEnd& end) {
+  const SiteDescription& site = context_.job.sites.at(context_.job.master_site);
+  for (size_t index = 0; index < site.gateways.size(); ++index) Send(index, end);
+}
+
+std::optional<JobState> MasterCore::ClassifyFailure(const std::exception& exception) {
+  const auto* error = dynamic_cast<const Error*>(&exception);
+  const bool is_unopened = log_ == nullptr && error != nullptr;
+  if (error != nullptr && error->code() == ErrorCode::kFenced) record_.SetMasterFault(MasterFault::kFenced);
+  // The status file belongs to the master that has the log, or to the one that takes over.
+  if (record_.GetMasterFault() == MasterFault::kFenced && is_unopened) return std::nullopt;
+  if (record_.GetMasterFault() != MasterFault::kNone && record_.GetMasterIndex()) return std::nullopt;
+  if (const auto* stop = dynamic_cast<const RunStopped*>(&exception)) return stop->run_state;
+  return is_unopened && error->code() == ErrorCode::kInvalidArgument ? JobState::kRefused : JobState::kError;
+}
+
+}  // namespace metacomm
