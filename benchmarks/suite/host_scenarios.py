@@ -36,7 +36,7 @@ PEAK_FAULTS: dict[str, Fault] = {
         "site": "legacy",
     },
     "dispatcher killed": {"action": "kill", "index": 1, "role": "gateway", "site": "legacy"},
-    "portal killed": {"action": "kill", "role": "gateway", "site": "x86", "index": 0},
+    "ingress gateway killed": {"action": "kill", "role": "gateway", "site": "x86", "index": 0},
     "master killed": {"action": "kill", "role": "master"},
     "site cut": {"action": "cut", "site": "legacy", "duration": f"{FAULT_SECONDS}s"},
 }

@@ -38,7 +38,6 @@ void Spool::RecoverSegment(uint64_t number) {
   const auto file = file_system_.OpenFile(path, OpenMode::kWrite);
   const uint64_t size = file->GetSize();
   segments_[number].size = size;
-  size_ += size;
   bool has_header = false;
   for (RecordScanner scanner(*file, 0, size); scanner.position() < size;) {
     const uint64_t offset = scanner.position();
@@ -54,7 +53,7 @@ void Spool::RecoverSegment(uint64_t number) {
       has_header = true;
     } else if (record->header.type == RecordType::kSpoolEntry && has_header) {
       // Without the header, the entry could be another run's.
-      recovered_entries_.push_back({AddEntry(number, offset, record->body.size()), record->body.size()});
+      recovered_count_ = AddEntry(number, offset, record->body.size()) + 1;
     }
   }
   file->Sync();
@@ -78,7 +77,6 @@ uint64_t Spool::Append(ByteView bytes) {
   Segment& segment = segments_[*active_segment_];
   const auto write_record = [&](RecordType type, ByteView body) {
     WriteRecord(*segment.unsynced_file, type, body, segment.size, segment.chained_hash);
-    size_ += kRecordHeaderSize + body.size();
   };
   try {
     if (segment.size == 0) {
@@ -145,7 +143,6 @@ void Spool::RemoveSegmentIfUnused(uint64_t number) {
   const auto entry = segments_.find(number);
   if (entry->second.entry_count > 0) return;
   if (number == active_segment_) active_segment_.reset();
-  size_ -= entry->second.size;
   segments_.erase(entry);
   file_system_.RemoveFile(GetSegmentPath(number));
 }

@@ -11,11 +11,6 @@ namespace metacomm {
 // usable.
 class Spool {
  public:
-  struct Entry {
-    uint64_t id = 0;
-    size_t size = 0;
-  };
-
   static constexpr uint64_t kDefaultSegmentSize = uint64_t{16} << 20;
 
   // Creates and locks `directory`, and recovers its entries. Damaged entries are dropped with a logged
@@ -24,8 +19,9 @@ class Spool {
   Spool(FileSystem& file_system, std::string directory, uint64_t run_id,
         uint64_t segment_size = kDefaultSegmentSize);
 
-  // The entries found by the constructor, in append order. They may include released entries.
-  const std::vector<Entry>& recovered_entries() const { return recovered_entries_; }
+  // The constructor found the entries with ids below this, in append order. They may include released
+  // entries.
+  uint64_t recovered_count() const { return recovered_count_; }
 
   // Returns the id of the new entry. Ids ascend.
   uint64_t Append(ByteView bytes);
@@ -35,8 +31,6 @@ class Spool {
   SharedBytes Read(uint64_t id);
   // Deletes the entry's segment if it was the last unreleased one there. Ignores an unknown id.
   void ReleaseEntry(uint64_t id);
-  // The size of the segment files in bytes.
-  uint64_t GetSize() const { return size_; }
 
  private:
   struct Segment {
@@ -64,11 +58,9 @@ class Spool {
   std::unique_ptr<File> lock_;
   std::map<uint64_t, Segment> segments_;
   std::map<uint64_t, Location> locations_;
-  std::vector<Entry> recovered_entries_;
   std::optional<uint64_t> active_segment_;
   uint64_t next_segment_number_ = 0;
-  uint64_t next_id_ = 1;
-  uint64_t size_ = 0;
+  uint64_t next_id_ = 0, recovered_count_ = 0;
   bool is_directory_synced_ = true;
 };
 

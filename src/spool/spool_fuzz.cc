@@ -25,11 +25,11 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   }
   try {
     Spool spool(disk, "spool", 1);
-    for (const Spool::Entry& entry : spool.recovered_entries()) {
-      METACOMM_CHECK(spool.Read(entry.id).size() == entry.size);
-      spool.ReleaseEntry(entry.id);
+    for (uint64_t id = 0; id < spool.recovered_count(); ++id) {
+      spool.Read(id);
+      spool.ReleaseEntry(id);
     }
-    METACOMM_CHECK(spool.GetSize() == 0);
+    METACOMM_CHECK(disk.GetUsedSize() == 0);
   } catch (const Error& error) {
     METACOMM_CHECK(error.code() == ErrorCode::kInvalidArgument);
   }

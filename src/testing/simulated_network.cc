@@ -72,7 +72,6 @@ class SimulatedNetwork::Port final : public LinkLayer {
   void RequestNewSession(GatewayId neighbor) override {
     network_.attempts_.try_emplace(std::minmax(id, neighbor));
   }
-  std::string GetError(SiteIndex /*site*/) const override { return {}; }
 
   bool HasSession(GatewayId neighbor, const std::shared_ptr<Session>& session) const {
     const auto entry = neighbors.find(neighbor);

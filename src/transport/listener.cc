@@ -6,9 +6,6 @@
 #include <algorithm>
 #include <cstring>
 
-#include "transport/socket.h"
-#include "transport/timer.h"
-
 namespace metacomm {
 namespace {
 
@@ -25,78 +22,52 @@ size_t GetMaxPendingCount() {
 
 }  // namespace
 
-class Listener::Implementation {
- public:
-  Implementation(EventLoop& loop, const SocketAddress& address, Credentials credentials,
-                 AcceptHandler on_accepted)
-      : loop_(loop),
-        credentials_(std::move(credentials)),
-        on_accepted_(std::move(on_accepted)),
-        socket_(ListenOn(address)) {
-    loop_.Watch(socket_.get(), EPOLLIN, [this](uint32_t) { AcceptConnections(); });
-  }
-
-  ~Implementation() { loop_.Unwatch(socket_.get()); }
-
-  uint16_t GetPort() const { return GetLocalAddress(socket_.get()).port; }
-
- private:
-  void AcceptConnections() {
-    for (int count = 0; count < kMaxAcceptsPerEvent; ++count) {
-      FileDescriptor socket = AcceptSocket(socket_.get());
-      if (!socket) {
-        if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) SuspendAccepting();
-        return;
-      }
-      // Dropping the oldest keeps idle unauthenticated peers from locking out the job's own processes.
-      if (pending_.size() >= max_pending_count_) pending_.erase(pending_.begin());
-      const uint64_t id = next_id_++;
-      Connection::Handlers handlers;
-      handlers.on_connected = [this, id] {
-        std::unique_ptr<Connection> connection = std::move(pending_.extract(id).mapped());
-        connection->SetHandlers({});
-        on_accepted_(std::move(connection));
-      };
-      handlers.on_closed = [this, id](const Error& error) {
-        if (error.code() == ErrorCode::kProtocol) LogRateLimited(std::string("refused ") + error.what());
-        pending_.erase(id);
-      };
-      pending_[id] = Authenticate(loop_, std::move(socket), credentials_, std::move(handlers));
-    }
-  }
-
-  void SuspendAccepting() {
-    LogRateLimited(std::string("cannot accept a connection: ") + std::strerror(errno) +
-                   (errno == EMFILE ? "; raise the limit on file descriptors (ulimit -Hn)" : ""));
-    loop_.SetEvents(socket_.get(), 0);
-    retry_timer_.Start(kAcceptRetryDelay, [this] { loop_.SetEvents(socket_.get(), EPOLLIN); });
-  }
-
-  void LogRateLimited(const std::string& message) {
-    const TimePoint now = GetMonotonicTime();
-    if (now < next_log_time_) return;
-    next_log_time_ = now + kMinLogInterval;
-    LogMessage(message);
-  }
-
-  EventLoop& loop_;
-  const Credentials credentials_;
-  const AcceptHandler on_accepted_;
-  const FileDescriptor socket_;
-  const size_t max_pending_count_ = GetMaxPendingCount();
-  std::map<uint64_t, std::unique_ptr<Connection>> pending_;
-  uint64_t next_id_ = 0;
-  Timer retry_timer_{loop_};
-  TimePoint next_log_time_ = TimePoint::min();
-};
-
 Listener::Listener(EventLoop& loop, const SocketAddress& address, Credentials credentials,
                    AcceptHandler on_accepted)
-    : implementation_(
-          std::make_unique<Implementation>(loop, address, std::move(credentials), std::move(on_accepted))) {}
+    : loop_(loop),
+      credentials_(std::move(credentials)),
+      on_accepted_(std::move(on_accepted)),
+      socket_(ListenOn(address)),
+      max_pending_count_(GetMaxPendingCount()) {
+  loop_.Watch(socket_.get(), EPOLLIN, [this](uint32_t) { AcceptConnections(); });
+}
 
-Listener::~Listener() = default;
+void Listener::AcceptConnections() {
+  for (int count = 0; count < kMaxAcceptsPerEvent; ++count) {
+    FileDescriptor socket = AcceptSocket(socket_.get());
+    if (!socket) {
+      if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) SuspendAccepting();
+      return;
+    }
+    // Dropping the oldest keeps idle unauthenticated peers from locking out the job's own processes.
+    if (pending_.size() >= max_pending_count_) pending_.erase(pending_.begin());
+    const uint64_t id = next_id_++;
+    Connection::Handlers handlers;
+    handlers.on_connected = [this, id] {
+      std::unique_ptr<Connection> connection = std::move(pending_.extract(id).mapped());
+      connection->SetHandlers({});
+      on_accepted_(std::move(connection));
+    };
+    handlers.on_closed = [this, id](const Error& error) {
+      if (error.code() == ErrorCode::kProtocol) LogRateLimited(std::string("refused ") + error.what());
+      pending_.erase(id);
+    };
+    pending_[id] = Authenticate(loop_, std::move(socket), credentials_, std::move(handlers));
+  }
+}
 
-uint16_t Listener::GetPort() const { return implementation_->GetPort(); }
+void Listener::SuspendAccepting() {
+  LogRateLimited(std::string("cannot accept a connection: ") + std::strerror(errno) +
+                 (errno == EMFILE ? "; raise the limit on file descriptors (ulimit -Hn)" : ""));
+  loop_.SetEvents(socket_.get(), 0);
+  retry_timer_.Start(kAcceptRetryDelay, [this] { loop_.SetEvents(socket_.get(), EPOLLIN); });
+}
+
+void Listener::LogRateLimited(const std::string& message) {
+  const TimePoint now = GetMonotonicTime();
+  if (now < next_log_time_) return;
+  next_log_time_ = now + kMinLogInterval;
+  LogMessage(message);
+}
 
 }  // namespace metacomm

@@ -1,6 +1,8 @@
 #pragma once
 
 #include "transport/connection.h"
+#include "transport/socket.h"
+#include "transport/timer.h"
 
 namespace metacomm {
 
@@ -12,13 +14,24 @@ class Listener {
 
   // Port 0 selects a free port. Throws kSystem, naming the address, if it cannot be bound.
   Listener(EventLoop& loop, const SocketAddress& address, Credentials credentials, AcceptHandler on_accepted);
-  ~Listener();
+  ~Listener() { loop_.Unwatch(socket_.get()); }
 
-  uint16_t GetPort() const;
+  uint16_t GetPort() const { return GetLocalAddress(socket_.get()).port; }
 
  private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  void AcceptConnections();
+  void SuspendAccepting();
+  void LogRateLimited(const std::string& message);
+
+  EventLoop& loop_;
+  const Credentials credentials_;
+  const AcceptHandler on_accepted_;
+  const FileDescriptor socket_;
+  const size_t max_pending_count_;
+  std::map<uint64_t, std::unique_ptr<Connection>> pending_;
+  uint64_t next_id_ = 0;
+  Timer retry_timer_{loop_};
+  TimePoint next_log_time_ = TimePoint::min();
 };
 
 }  // namespace metacomm

@@ -24,6 +24,7 @@ class Timer {
   void Cancel() {
     if (std::exchange(is_pending_, false)) scheduler_.CancelTimer(id_);
   }
+  TimePoint GetDeadline() const { return is_pending_ ? id_.first : TimePoint::max(); }
   bool is_pending() const { return is_pending_; }
 
  private:

@@ -126,8 +126,8 @@ void World::CheckSpooled(GatewayId gateway, ByteView batch) {
   copy.CopyFrom(gateway_disks.at(gateway), true);
   copy.LosePower(true);
   Spool spool(copy, "gateway/spool", job.job_id);
-  for (const Spool::Entry& entry : spool.recovered_entries()) {
-    if (entry.size == batch.size() && std::ranges::equal(spool.Read(entry.id).view(), batch)) return;
+  for (uint64_t id = spool.recovered_count(); id-- > 0;) {
+    if (std::ranges::equal(spool.Read(id).view(), batch)) return;
   }
   throw Violation("a batch was reported as spooled before its sync");
 }

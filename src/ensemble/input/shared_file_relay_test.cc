@@ -10,7 +10,7 @@ namespace metacomm {
 namespace {
 
 constexpr uint64_t kChunkCount = 41, kFileSize = (kChunkCount - 1) * kSharedChunkSize + 5;
-constexpr Peer kPortal = GatewayId{0, 0};
+constexpr Peer kIngress = GatewayId{0, 0};
 
 Bytes MakeChunk(uint64_t index) {
   return Bytes(std::min(kSharedChunkSize, kFileSize - index * kSharedChunkSize), static_cast<uint8_t>(index));
@@ -24,11 +24,11 @@ class SharedFileRelayTest : public testing::Test {
     environment_.messages.clear();
     relay_.emplace("/simulated/shared", environment_);
     relay_->SetFiles({{"ab", kFileSize}});
-    relay_->SetUpstream(kPortal);
+    relay_->SetUpstream(kIngress);
     environment_.FinishTasks();
   }
 
-  // Answers up to `answer_limit` requests as the portal, and checks what workers get.
+  // Answers up to `answer_limit` requests as the ingress gateway, and checks what workers get.
   void ExchangeMessages(size_t answer_limit = SIZE_MAX) {
     for (const size_t initial_count = fetched_count_; fetched_count_ - initial_count < answer_limit;) {
       environment_.FinishTasks();
@@ -38,7 +38,7 @@ class SharedFileRelayTest : public testing::Test {
       environment_.messages.pop_front();
       if (const auto* request = std::get_if<SharedChunkRequest>(&message)) {
         ++fetched_count_;
-        relay_->HandleMessage(kPortal, SharedChunk{request->id, MakeChunk(request->id.index)});
+        relay_->HandleMessage(kIngress, SharedChunk{request->id, MakeChunk(request->id.index)});
       } else {
         const auto& chunk = std::get<SharedChunk>(message);
         EXPECT_TRUE(std::ranges::equal(chunk.tail.view(), MakeChunk(chunk.id.index)));
@@ -83,10 +83,10 @@ TEST_F(SharedFileRelayTest, RestartResumesAndRepairsDamage) {
   EXPECT_EQ(relay_->GetMissingSize(), 0U);
 }
 
-TEST_F(SharedFileRelayTest, RequestsAreRepeatedForARestartedPortal) {
+TEST_F(SharedFileRelayTest, RequestsAreRepeatedForARestartedIngress) {
   RequestFile(1);
   environment_.messages.clear();
-  relay_->HandlePeerReset(kPortal);
+  relay_->HandlePeerReset(kIngress);
   ExchangeMessages();
   EXPECT_EQ(delivered_count_, kChunkCount);
 }

@@ -19,7 +19,7 @@
 
 namespace metacomm {
 
-// ---- The result path. Each hop is a sender and a receiver: worker, gateway, portal, master. ----
+// ---- The result path. Each hop is a sender and a receiver: worker, gateway, ingress, master. ----
 
 // Precedes the first batch of its type on a hop.
 struct TypeDefinition {
@@ -347,7 +347,7 @@ struct SessionId {
   METACOMM_FIELDS(gateway, incarnation, index)
 };
 
-// Carries a message between a dispatcher and the master through a portal, a gateway of the master's site.
+// Carries a message between a dispatcher and the master through an ingress gateway at the master's site.
 struct SiteEnvelope {
   SessionId session;
   bool is_for_master = false;

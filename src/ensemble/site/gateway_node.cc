@@ -7,8 +7,8 @@ namespace {
 
 // How long a starting gateway waits to hear from the others of its site before it may become the dispatcher.
 constexpr Duration kStartupWait = 1s;
-// How long the preferred portal may lag behind another in getting a connection to the master.
-constexpr Duration kPortalWait = 300ms;
+// How long the preferred ingress gateway may lag behind another in getting a connection to the master.
+constexpr Duration kIngressWait = 300ms;
 // No sibling replaces a dispatcher that is paused for a shorter time.
 constexpr Duration kMinFailoverPause = 500ms;
 constexpr size_t kMaxMirroredInputSize = 64 << 10;
@@ -71,13 +71,13 @@ void GatewayNode::AdmitMaster(uint64_t connection, uint64_t epoch, TimePoint now
   FenceMastersBefore(epoch);
   state_.master_connection = connection;
   state_.is_finished = false;
-  SelectPortal(now);
+  SelectIngress(now);
 }
 
 void GatewayNode::HandleClientDisconnected(uint64_t connection, TimePoint now) {
   if (connection == state_.master_connection) {
     state_.master_connection = 0;
-    SelectPortal(now);
+    SelectIngress(now);
   }
   workers_.erase(connection);
   relay_.RemoveSender(connection);
@@ -125,7 +125,7 @@ void GatewayNode::HandleGatewaySession(GatewayId gateway, TimePoint now) {
   gateways_[gateway] = {};
   relay_.RemoveSender(gateway);
   inputs_.HandlePeerReset(gateway);
-  if (portal_ == gateway) SetPortal(std::nullopt, now);
+  if (ingress_ == gateway) SetIngress(std::nullopt, now);
   HandleReachabilityChange(gateway, now);
 }
 
@@ -161,7 +161,7 @@ void GatewayNode::HandleGatewayState(GatewayId gateway, const GatewayState& stat
     if (dispatcher_ && previous && previous->is_dispatcher && !state.is_dispatcher)
       SendMirrorSnapshot(gateway);
   }
-  SelectPortal(now);
+  SelectIngress(now);
 }
 
 void GatewayNode::HandleGatewayMessage(GatewayId gateway, Message message, TimePoint now) {
@@ -189,7 +189,7 @@ void GatewayNode::HandleGatewayMessage(GatewayId gateway, Message message, TimeP
 }
 
 void GatewayNode::SendToMaster(const SessionId& session, const Message& message) {
-  const Peer next_hop = portal_ == id_ ? Peer(state_.master_connection) : Peer(portal_.value());
+  const Peer next_hop = ingress_ == id_ ? Peer(state_.master_connection) : Peer(ingress_.value());
   const bool is_bulk = std::holds_alternative<ContextResult>(message);
   environment_.Send(next_hop, is_bulk ? TrafficClass::kBulk : TrafficClass::kControl,
                     SiteEnvelope{session, true, is_bulk, EncodeMessage(message).Join()});
@@ -197,7 +197,7 @@ void GatewayNode::SendToMaster(const SessionId& session, const Message& message)
 
 // Drops the message if there is no path to the master.
 void GatewayNode::SendOutsideSession(const Message& message) {
-  if (portal_master_connection_ == 0) return;
+  if (ingress_master_connection_ == 0) return;
   SendToMaster({id_, context_.incarnation, kAdmissionSessionIndex}, message);
 }
 
@@ -285,7 +285,7 @@ void GatewayNode::RunElection(TimePoint now) {
   dispatcher_.emplace(context_, state_.term, site_state_, inputs_, send_to_master, now);
   if (has_run_before_ && state_.term == 1) dispatcher_->AwaitWorkerClaims(now);
   if (knows_all && state_.term == 1) dispatcher_->SetFirstAfterRestart();
-  dispatcher_->ResetSession(portal_master_connection_ != 0, now);
+  dispatcher_->ResetSession(ingress_master_connection_ != 0, now);
   for (const Death& death : std::exchange(recent_deaths_, {}))
     dispatcher_->HandleWorkerDeath(death.id, death.notice, now);
 
@@ -357,16 +357,16 @@ uint64_t GatewayNode::GetMasterConnection(GatewayId gateway) {
   return other != gateways_.end() && other->second.state ? other->second.state->master_connection : 0;
 }
 
-// A portal is kept through a cut or a master restart, so that nothing has to cross the link twice. It is
-// replaced only when another one works and it does not.
-void GatewayNode::SelectPortal(TimePoint now) {
+// An ingress gateway is kept through a cut or a master restart, so that nothing has to cross the link twice.
+// It is replaced only when another one works and it does not.
+void GatewayNode::SelectIngress(TimePoint now) {
   const auto is_usable = [&](GatewayId gateway) {
     return GetMasterConnection(gateway) != 0 && (gateway == id_ || environment_.IsReachable(gateway));
   };
   const SiteIndex master_site = context_.job.master_site;
   // Two gateways of the master's site must not pass results to each other in a cycle.
-  if (id_.site == master_site && portal_ && portal_ != id_ && GetMasterConnection(*portal_) == 0)
-    SetPortal(std::nullopt, now);
+  if (id_.site == master_site && ingress_ && ingress_ != id_ && GetMasterConnection(*ingress_) == 0)
+    SetIngress(std::nullopt, now);
   const size_t count = context_.job.sites[master_site].gateways.size();
   const size_t preferred_index = id_.site == master_site
                                      ? id_.index
@@ -376,26 +376,26 @@ void GatewayNode::SelectPortal(TimePoint now) {
     const GatewayId gateway{master_site, static_cast<uint16_t>((preferred_index + offset) % count)};
     if (is_usable(gateway)) candidate = gateway;
   }
-  if (!candidate || (portal_ && is_usable(*portal_) && candidate != id_)) {
-    portal_alternative_since_.reset();
-  } else if (portal_ != candidate) {
-    portal_alternative_since_ = portal_alternative_since_.value_or(now);
-    const bool is_preferred = candidate == id_ || (!portal_ && candidate->index == preferred_index);
-    if (is_preferred || now >= *portal_alternative_since_ + kPortalWait) SetPortal(candidate, now);
+  if (!candidate || (ingress_ && is_usable(*ingress_) && candidate != id_)) {
+    ingress_alternative_since_.reset();
+  } else if (ingress_ != candidate) {
+    ingress_alternative_since_ = ingress_alternative_since_.value_or(now);
+    const bool is_preferred = candidate == id_ || (!ingress_ && candidate->index == preferred_index);
+    if (is_preferred || now >= *ingress_alternative_since_ + kIngressWait) SetIngress(candidate, now);
   }
-  const uint64_t connection = portal_ ? GetMasterConnection(*portal_) : 0;
-  if (connection == portal_master_connection_) return;
-  portal_master_connection_ = connection;
-  if (portal_ == id_) relay_.SetReceiver(connection != 0 ? std::optional<Peer>(connection) : std::nullopt);
+  const uint64_t connection = ingress_ ? GetMasterConnection(*ingress_) : 0;
+  if (connection == ingress_master_connection_) return;
+  ingress_master_connection_ = connection;
+  if (ingress_ == id_) relay_.SetReceiver(connection != 0 ? std::optional<Peer>(connection) : std::nullopt);
   if (dispatcher_) dispatcher_->ResetSession(connection != 0, now);
   admissions_.ResendRequests();
 }
 
-void GatewayNode::SetPortal(std::optional<GatewayId> portal, TimePoint now) {
-  portal_ = portal;
-  portal_master_connection_ = 0;
-  portal_alternative_since_.reset();
-  relay_.SetReceiver(portal && portal != id_ ? std::optional<Peer>(*portal) : std::nullopt);
+void GatewayNode::SetIngress(std::optional<GatewayId> ingress, TimePoint now) {
+  ingress_ = ingress;
+  ingress_master_connection_ = 0;
+  ingress_alternative_since_.reset();
+  relay_.SetReceiver(ingress && ingress != id_ ? std::optional<Peer>(*ingress) : std::nullopt);
   if (dispatcher_) dispatcher_->ResetSession(false, now);
 }
 
@@ -403,8 +403,8 @@ void GatewayNode::Flush(TimePoint now) {
   PublishState();
   // Only the last results of a round are awaited.
   relay_.Flush(!site_state_.leases()[UnitState::kQueued].empty(), now);
-  std::optional<Peer> upstream = portal_;
-  if (portal_ == id_)
+  std::optional<Peer> upstream = ingress_;
+  if (ingress_ == id_)
     upstream = state_.master_connection != 0 ? std::optional<Peer>(state_.master_connection) : std::nullopt;
   inputs_.SetRoute(dispatcher_.has_value(), dispatcher_ ? std::nullopt : FindOtherDispatcher(), upstream);
   inputs_.Flush(now);
@@ -425,12 +425,12 @@ void GatewayNode::HandlePause(Duration duration, TimePoint now) {
   earliest_election_time_ = now + kStartupWait;
   // One of them may have been the dispatcher meanwhile.
   if (dispatcher_ && context_.job.sites[id_.site].gateways.size() > 1 && duration > kMinFailoverPause)
-    dispatcher_->RevalidateLeases(portal_master_connection_ != 0, now);
+    dispatcher_->RevalidateLeases(ingress_master_connection_ != 0, now);
 }
 
 void GatewayNode::Tick(TimePoint now) {
   RunElection(now);
-  SelectPortal(now);
+  SelectIngress(now);
   relay_.Tick(now);
   for (const auto& [gateway, other] : gateways_) {
     // Results that only a lost gateway has are computed again.

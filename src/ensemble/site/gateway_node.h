@@ -41,7 +41,7 @@ class GatewayNode {
     admissions_.RecoverAdmissions(file_system);
   }
   bool has_master() const {
-    return portal_master_connection_ != 0 && (portal_ == id_ || environment_.IsReachable(*portal_));
+    return ingress_master_connection_ != 0 && (ingress_ == id_ || environment_.IsReachable(*ingress_));
   }
   bool is_finished() const { return state_.is_finished; }
   bool is_aborted() const { return state_.is_aborted; }
@@ -66,8 +66,8 @@ class GatewayNode {
   void FenceMastersBefore(uint64_t epoch);
   void AdmitMaster(uint64_t connection, uint64_t epoch, TimePoint now);
   uint64_t GetMasterConnection(GatewayId gateway);
-  void SelectPortal(TimePoint now);
-  void SetPortal(std::optional<GatewayId> portal, TimePoint now);
+  void SelectIngress(TimePoint now);
+  void SetIngress(std::optional<GatewayId> ingress, TimePoint now);
   void SendToMaster(const SessionId& session, const Message& message);
   void SendOutsideSession(const Message& message);
   void RouteEnvelope(const SiteEnvelope& envelope, TimePoint now);
@@ -97,9 +97,9 @@ class GatewayNode {
   GatewayState state_, published_state_;
 
   // The gateway of the master's site through which this one reaches the master; possibly itself.
-  std::optional<GatewayId> portal_;
-  uint64_t portal_master_connection_ = 0;
-  std::optional<TimePoint> portal_alternative_since_;
+  std::optional<GatewayId> ingress_;
+  uint64_t ingress_master_connection_ = 0;
+  std::optional<TimePoint> ingress_alternative_since_;
 
   TimePoint start_time_, share_time_, prune_time_;
   TimePoint earliest_election_time_;

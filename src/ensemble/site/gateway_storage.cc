@@ -56,10 +56,9 @@ void GatewayStorage::WriteState(const PersistentGatewayState& state) {
 }
 
 void GatewayStorage::RecoverBatches(ResultRelay& relay) {
-  for (const Spool::Entry& entry : spool_.recovered_entries()) {
-    if (!TryStorageOperation([&] { entry_ids_[relay.RecoverBatch(spool_.Read(entry.id))] = entry.id; })) {
-      TryStorageOperation([&] { spool_.ReleaseEntry(entry.id); });
-    }
+  for (uint64_t id = 0; id < spool_.recovered_count(); ++id) {
+    if (!TryStorageOperation([&] { entry_ids_[relay.RecoverBatch(spool_.Read(id))] = id; }))
+      TryStorageOperation([&] { spool_.ReleaseEntry(id); });
   }
 }
 

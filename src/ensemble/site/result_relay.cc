@@ -306,12 +306,12 @@ void ResultRelay::GrantCredit() {
 }
 
 bool ResultRelay::IsDelaying(TimePoint now) const {
-  const GatewayId* portal = receiver_ ? std::get_if<GatewayId>(&*receiver_) : nullptr;
+  const GatewayId* ingress = receiver_ ? std::get_if<GatewayId>(&*receiver_) : nullptr;
   // Batches that had to wait for the path leave as soon as it has room.
   const auto next = held_batches_.lower_bound(outbox_.next_batch_to_send());
-  return portal != nullptr && portal->site != site_ && delayed_size_ > 0 && delayed_size_ < kMaxDelayedSize &&
-         next != held_batches_.end() && next->first == first_delayed_batch_id_ &&
-         now - next->second.arrival_time < kMaxResultDelay;
+  return ingress != nullptr && ingress->site != site_ && delayed_size_ > 0 &&
+         delayed_size_ < kMaxDelayedSize && next != held_batches_.end() &&
+         next->first == first_delayed_batch_id_ && now - next->second.arrival_time < kMaxResultDelay;
 }
 
 void ResultRelay::SendBatches() {

@@ -21,7 +21,7 @@ class ResultRelay {
   // Forgets a sender. Its batches are still forwarded.
   void RemoveSender(const Peer& sender);
 
-  // Starts again with `receiver`: the master's connection or a portal.
+  // Starts again with `receiver`: the master's connection or an ingress gateway.
   void SetReceiver(std::optional<Peer> receiver);
   // Handles CreditGrant and BatchAcknowledgement. Returns false for another message.
   bool HandleReceiverMessage(const Peer& receiver, const Message& message);

@@ -7,7 +7,7 @@ namespace {
 
 class ResultRelayTest : public testing::Test, private GatewayEnvironment {
  protected:
-  static constexpr GatewayId kPortal{1, 0};
+  static constexpr GatewayId kIngress{1, 0};
 
   void AddResults(RangeSet units, uint64_t generation = 0, std::optional<Fragment> fragment = {}) {
     const SharedBytes payload = SharedBytes::Copy(Bytes(units.size()));
@@ -18,8 +18,8 @@ class ResultRelayTest : public testing::Test, private GatewayEnvironment {
   // Returns the first unit of each batch that the relay sends once it has a receiver.
   std::vector<uint64_t> ForwardResults() {
     relay_.Tick(TimePoint() + 1h);
-    relay_.SetReceiver(kPortal);
-    relay_.HandleReceiverMessage(kPortal, CreditGrant{1 << 20});
+    relay_.SetReceiver(kIngress);
+    relay_.HandleReceiverMessage(kIngress, CreditGrant{1 << 20});
     for (int count = 0; count < 2; ++count) relay_.Flush(false, {});
     return sent_units_;
   }

@@ -1,14 +1,13 @@
 #include "gateway/link/credentials.h"
 
-#include <fcntl.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
+#include <unistd.h>
 
 #include <cerrno>
-#include <cstdio>
 
 #include "base/error.h"
-#include "base/system/file_descriptor.h"
+#include "base/files/file_system.h"
 #include "base/system/old_kernel.h"
 #include "gateway/link/openssl_support.h"
 
@@ -65,15 +64,11 @@ Certificate IssueCertificate(EVP_PKEY* key, X509* authority, EVP_PKEY* authority
 // Replaces `path` atomically with what `write_pem(BIO*)` writes.
 template <typename Function>
 void WritePemFile(const std::string& path, Function write_pem) {
-  const std::string temporary_path = path + ".tmp";
-  const FileDescriptor file(open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
-  if (!file) ThrowSystemError("cannot create " + temporary_path);
-  const OpenSslPointer<BIO, BIO_free> output(BIO_new_fd(file.get(), BIO_NOCLOSE));
-  CheckSuccess(output != nullptr);
-  if (write_pem(output.get()) != 1 || fsync(file.get()) != 0 ||
-      std::rename(temporary_path.c_str(), path.c_str()) != 0) {
-    ThrowSystemError("cannot write " + path);
-  }
+  const OpenSslPointer<BIO, BIO_free> output(BIO_new(BIO_s_mem()));
+  CheckSuccess(output != nullptr && write_pem(output.get()) == 1);
+  char* text = nullptr;
+  const size_t size = BIO_get_mem_data(output.get(), &text);
+  ReplaceFile(path, {text, size}, {.is_private = true});
 }
 
 }  // namespace

@@ -43,8 +43,6 @@ class LinkLayer {
   virtual void Flush() = 0;
   // The session has stopped answering. It stays in use until a fresh one replaces it.
   virtual void RequestNewSession(GatewayId neighbor) = 0;
-  // The hop and the reason, if no gateway of `site` has a working session. Otherwise empty.
-  virtual std::string GetError(SiteIndex site) const = 0;
 
  protected:
   Handlers handlers_;

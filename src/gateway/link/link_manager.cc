@@ -47,17 +47,14 @@ LinkManager::LinkManager(EventLoop& loop, const ProcessContext& context)
       hello_{kProtocolVersion,    job_.job_id,    {context.site, static_cast<uint16_t>(context.rank)},
              context.incarnation, IsBbrAllowed(), context.run},
       keepalive_interval_(std::clamp<Duration>(job_.reissue_timeout / 6, 500ms, 5s)),
-      tls_context_(context.job_directory),
+      tls_context_(CreateTlsContext(context.job_directory)),
       listener_(ListenOn(GetOwnDescription(context).link_address)) {
   AddNeighbors();
   loop_.Watch(listener_.get(), EPOLLIN, [this](uint32_t) { AcceptStreams(); });
   StartTickTimer(0s);
 }
 
-LinkManager::~LinkManager() {
-  if (tick_timer_) loop_.CancelTimer(*tick_timer_);
-  loop_.Unwatch(listener_.get());
-}
+LinkManager::~LinkManager() { loop_.Unwatch(listener_.get()); }
 
 void LinkManager::AddNeighbors() {
   const GatewayId own_id = hello_.gateway;
@@ -106,41 +103,23 @@ std::string LinkManager::FormatGateway(GatewayId id) const {
 
 void LinkManager::RecordError(GatewayId id, const std::string& reason, bool is_urgent) {
   Neighbor& neighbor = neighbors_.at(id);
-  if (neighbor.is_spare) return;
-  const GatewayId own_id = hello_.gateway;
-  const SocketAddress& address =
-      neighbor.dial_address.value_or(job_.sites[own_id.site].gateways[own_id.index].link_address);
-  neighbor.error =
-      fmt::format("link from {} to {} at {}: {}", FormatGateway(neighbor.dial_address ? own_id : id),
-                  FormatGateway(neighbor.dial_address ? id : own_id), FormatAddress(address), reason);
   const TimePoint now = GetMonotonicTime();
-  if (!is_urgent && now - neighbor.down_since < kOutageLogDelay) return;
+  if (neighbor.is_spare || (!is_urgent && now - neighbor.down_since < kOutageLogDelay)) return;
   std::erase_if(neighbor.log_times,
                 [&](const auto& entry) { return now - entry.second > kRepeatedLogInterval; });
   if (!neighbor.log_times.emplace(reason, now).second) return;
   neighbor.is_outage_logged = true;
-  LogMessage(neighbor.error);
-}
-
-std::string LinkManager::GetError(SiteIndex site) const {
-  std::string error;
-  for (auto entry = neighbors_.lower_bound({site, 0}); entry != neighbors_.end() && entry->first.site == site;
-       ++entry) {
-    const Neighbor& neighbor = entry->second;
-    if (neighbor.IsWorking()) return {};
-    if (error.empty()) error = neighbor.error;
-  }
-  return error;
+  const GatewayId own_id = hello_.gateway;
+  const SocketAddress& address =
+      neighbor.dial_address.value_or(job_.sites[own_id.site].gateways[own_id.index].link_address);
+  LogMessage(fmt::format("link from {} to {} at {}: {}", FormatGateway(neighbor.dial_address ? own_id : id),
+                         FormatGateway(neighbor.dial_address ? id : own_id), FormatAddress(address), reason));
 }
 
 // Has no effect if a tick is due sooner.
 void LinkManager::StartTickTimer(Duration delay) {
-  if (tick_timer_ && tick_timer_->first <= GetMonotonicTime() + delay) return;
-  if (tick_timer_) loop_.CancelTimer(*tick_timer_);
-  tick_timer_ = loop_.StartTimer(delay, [this] {
-    tick_timer_.reset();
-    HandleTick();
-  });
+  if (tick_timer_.GetDeadline() > GetMonotonicTime() + delay)
+    tick_timer_.Start(delay, [this] { HandleTick(); });
 }
 
 void LinkManager::HandleTick() {
@@ -417,7 +396,6 @@ void LinkManager::JoinSession(Attempt attempt, const LinkJoin& join) {
   if (std::exchange(neighbor.is_outage_logged, false)) {
     LogMessage(fmt::format("link between {} and {} is up", FormatGateway(hello_.gateway), FormatGateway(id)));
   }
-  neighbor.error.clear();
   // The limit covers an attempt that waited for a heal.
   const int round_trip_count = attempt.dialed_neighbor ? 3 : 1;
   handlers_.on_session_opened(id, neighbor.incarnation,

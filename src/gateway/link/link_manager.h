@@ -2,6 +2,7 @@
 
 #include "gateway/link/link_session.h"
 #include "transport/socket.h"
+#include "transport/timer.h"
 
 namespace metacomm {
 
@@ -21,7 +22,6 @@ class LinkManager final : public LinkLayer {
   void Send(GatewayId neighbor, Lane lane, LinkFrameType type, ByteView header, ByteView payload) override;
   void Flush() override;
   void RequestNewSession(GatewayId neighbor) override;
-  std::string GetError(SiteIndex site) const override;
 
  private:
   struct Neighbor {
@@ -48,7 +48,6 @@ class LinkManager final : public LinkLayer {
     LinkSession retired_session;
     TimePoint retired_at;
 
-    std::string error;
     std::map<std::string, TimePoint> log_times;
     TimePoint down_since;
     bool is_outage_logged = false;
@@ -100,7 +99,7 @@ class LinkManager final : public LinkLayer {
   std::vector<GatewayId> unflushed_neighbors_;  // Their priority streams have queued frames.
   bool is_accept_suspended_ = false;
   TimePoint refusal_log_time_ = TimePoint::min();
-  std::optional<EventLoop::TimerId> tick_timer_;
+  Timer tick_timer_{loop_};
 };
 
 }  // namespace metacomm

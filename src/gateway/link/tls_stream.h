@@ -1,12 +1,20 @@
 #pragma once
 
+#include <openssl/ssl.h>
+
 #include <utility>
 
 #include "base/system/event_loop.h"
 #include "gateway/link/link_protocol.h"
-#include "gateway/link/tls_context.h"
+#include "gateway/link/openssl_support.h"
 
 namespace metacomm {
+
+using TlsContext = OpenSslPointer<SSL_CTX, SSL_CTX_free>;
+
+// TLS 1.3 in which both sides must present a certificate from the job's authority, and no other is trusted.
+// Reads the files of GenerateCredentials. Throws kInvalidArgument, naming the file.
+TlsContext CreateTlsContext(const std::string& credentials_directory);
 
 // Frames over TLS on a non-blocking socket. A frame is its size (3 bytes), its type (1 byte) and its body.
 // Handlers are called from the loop only, and may destroy the stream or replace the handlers.

@@ -16,7 +16,6 @@ class DiscardingLinks final : public LinkLayer {
   }
   void Flush() override {}
   void RequestNewSession(GatewayId) override {}
-  std::string GetError(SiteIndex) const override { return {}; }
 
   std::vector<Duration> probe_times;
 };

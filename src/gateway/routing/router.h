@@ -32,7 +32,6 @@ struct LinkStatistics {
   uint64_t received_bytes = 0;  // Likewise.
   // Bytes per second that this gateway could send when it last had a backlog; 0 until it has had one.
   double estimated_capacity = 0;
-  std::string error;  // While the direct link is down: the hop and the latest reason. Otherwise empty.
 };
 
 // Used on the thread of `scheduler`; the links may run on another (RouterThread). Handlers are called from
@@ -60,7 +59,7 @@ class Router {
   // `on_rank_packet` receives the packets for the ranks of this site.
   void SetRankPacketHandler(std::function<void(Packet)> on_rank_packet);
 
-  // Sends `packet` towards a rank of any site. Best effort: it is dropped if a queue is full or no route
+  // Sends `packet` towards a rank of another site. Best effort: it is dropped if a queue is full or no route
   // exists.
   void SendPacket(Packet packet);
 

@@ -294,15 +294,7 @@ void RouterCore::SendPacket(Packet packet) {
   if (packet.destination.is_gateway() || packet.payload.size() > kMaxLinkFrameSize - sizeof(PacketHeader))
     return;
   packet.hop_count = 0;
-  if (GetSiteOfEndpoint(job_, packet.destination) == own_id_.site) {
-    local_packets_.push_back(std::move(packet));
-  } else {
-    RoutePacket(std::move(packet), false);
-  }
-}
-
-void RouterCore::DeliverLocalPackets() {
-  for (Packet& packet : std::exchange(local_packets_, {})) handlers_.on_rank_packet(std::move(packet));
+  RoutePacket(std::move(packet), false);
 }
 
 void RouterCore::RoutePacket(Packet packet, bool is_spare) {

@@ -41,7 +41,6 @@ class RouterCore {
                    SharedBytes payload);
   size_t GetQueuedSize(GatewayId peer, TrafficClass traffic_class) const;
   bool IsReachable(GatewayId peer) const { return GetGateway(peer).route.next_hop.has_value(); }
-  // Leaves `error` empty.
   LinkStatistics GetLinkStatistics(SiteIndex site, TimePoint now) const;
 
   // A new session replaces any earlier one with `neighbor`, which must be another gateway of the job.
@@ -137,7 +136,6 @@ class RouterCore {
   void HandlePacket(Packet packet, bool is_spare, TimePoint now);
   void HandleChannelPacket(const Packet& packet, TimePoint now);
   void RoutePacket(Packet packet, bool is_spare);
-  void DeliverLocalPackets();
   void CheckLiveness(TimePoint now);
   void RequestProbing(SiteIndex site, TimePoint now);
   void SetLinkState(Gateway& neighbor, bool is_up, TimePoint now);
@@ -177,7 +175,6 @@ class RouterCore {
   std::vector<SiteSchedule> schedule_;
   TimePoint spare_use_expiry_;  // The latest of any site.
   Handlers handlers_;
-  std::vector<Packet> local_packets_;
   size_t size_since_limit_check_ = 0;
   RunningClock clock_;
   bool have_routes_changed_ = false;  // Since the last announcement.

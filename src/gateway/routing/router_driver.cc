@@ -9,7 +9,6 @@ constexpr Duration kStatisticsInterval = 100ms;
 
 RouterDriver::RouterDriver(EventScheduler& scheduler, const ProcessContext& context, LinkLayer& links)
     : scheduler_(scheduler),
-      links_(links),
       core_(context.job, {context.site, static_cast<uint16_t>(context.rank)}, context.incarnation, links,
             scheduler.GetTime()),
       timer_(scheduler.StartTimer(0s, [this] { ModifyCore(); })),
@@ -54,18 +53,15 @@ void RouterDriver::Transmit() {
   timer_ = scheduler_.StartTimer(delay, [this] { ModifyCore(); });
   if (now < statistics_time_ + kStatisticsInterval) return;
   for (size_t site = 0; site < statistics_.size(); ++site) {
-    // The error of a link that is down changes without any frame.
-    const bool is_direct = statistics_[site].is_up && !statistics_[site].is_detoured;
-    if (!is_direct || core_.HasBeenServed(site, statistics_time_)) UpdateStatistics(site);
+    // The state of a detour changes without any frame from that site.
+    if (statistics_[site].is_detoured || core_.HasBeenServed(site, statistics_time_)) UpdateStatistics(site);
   }
   statistics_time_ = now;
 }
 
 void RouterDriver::UpdateStatistics(SiteIndex site) {
-  LinkStatistics statistics = core_.GetLinkStatistics(site, scheduler_.GetTime());
-  if (!statistics.is_up || statistics.is_detoured) statistics.error = links_.GetError(site);
   const std::lock_guard lock(statistics_mutex_);
-  statistics_[site] = std::move(statistics);
+  statistics_[site] = core_.GetLinkStatistics(site, scheduler_.GetTime());
 }
 
 LinkStatistics RouterDriver::GetLinkStatistics(SiteIndex site) const {

@@ -25,7 +25,6 @@ class RouterDriver {
   void UpdateStatistics(SiteIndex site);
 
   EventScheduler& scheduler_;
-  LinkLayer& links_;
   RouterCore core_;
   EventScheduler::TimerId timer_;
   bool is_modified_ = false;  // A call of Transmit is scheduled.

@@ -1,9 +1,11 @@
 // Routers on real sockets with TLS. Routing and rates over slow links are in router_core_test.cc.
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
 #include <filesystem>
 
+#include "base/files/file_system.h"
 #include "gateway/link/credentials.h"
 #include "gateway/link/tls_stream.h"
 #include "gateway/routing/router_thread.h"
@@ -32,8 +34,13 @@ class RouterTest : public testing::Test {
     directory_ = mkdtemp(pattern.data());
     GenerateCredentials(directory_);
     job_.job_id = 7;
+    dup2(FileDescriptor(creat((directory_ + "/log").c_str(), 0600)).get(), STDERR_FILENO);
   }
-  ~RouterTest() override { std::filesystem::remove_all(directory_); }
+  ~RouterTest() override {
+    dup2(standard_error_.get(), STDERR_FILENO);
+    std::fputs(ReadFile(directory_ + "/log").c_str(), stderr);
+    std::filesystem::remove_all(directory_);
+  }
 
   // Site i has the one rank i + 1.
   void AddSite(const std::string& name, size_t gateway_count) {
@@ -89,9 +96,10 @@ class RouterTest : public testing::Test {
     });
   }
 
-  std::string WaitForLinkError(const Gateway& gateway, SiteIndex site) {
-    RunUntil([&] { return !gateway.router->GetLinkStatistics(site).error.empty(); });
-    return gateway.router->GetLinkStatistics(site).error;
+  // Returns whether a gateway logs a line that matches `pattern`.
+  bool WaitForLogLine(const std::string& pattern) {
+    return RunUntil(
+        [&] { return testing::Value(ReadFile(directory_ + "/log"), testing::ContainsRegex(pattern)); });
   }
 
   FileDescriptor ConnectToFirstGateway() {
@@ -104,7 +112,7 @@ class RouterTest : public testing::Test {
   // closed.
   std::string SendFrames(const std::string& directory,
                          const std::vector<std::pair<LinkFrameType, Bytes>>& frames) {
-    const TlsContext context(directory);
+    const TlsContext context = CreateTlsContext(directory);
     // Only the listener's check of the certificate is under test.
     SSL_CTX_set_verify(context.get(), SSL_VERIFY_NONE, nullptr);
     std::string reason;
@@ -123,6 +131,7 @@ class RouterTest : public testing::Test {
     return directory;
   }
 
+  const FileDescriptor standard_error_{dup(STDERR_FILENO)};
   std::string directory_;
   JobDescription job_;
   EventLoop loop_;
@@ -190,7 +199,7 @@ TEST_F(RouterTest, DeliversRankPacketsAtTheSiteOfTheRank) {
   AddLink(1, 2);
   for (SiteIndex site = 0; site < 3; ++site) StartGateway({site, 0});
   ASSERT_TRUE(RunUntilConnected());
-  for (SiteIndex site = 0; site < 3; ++site) {
+  for (SiteIndex site = 1; site < 3; ++site) {
     gateways_.at({0, 0}).router->SendPacket(
         {Endpoint::OfRank(1), Endpoint::OfRank(site + 1), TrafficClass::kMessage, 0, Bytes{1, 2, 3}});
     const std::vector<Packet>& packets = gateways_.at({site, 0}).packets;
@@ -227,7 +236,7 @@ TEST_F(RouterTest, LateJoinOfADeadGatewayDoesNotDisplaceItsSuccessor) {
   AddSite("b", 1);
   AddLink(1, 0);
   Gateway& listener = StartGateway({0, 0});
-  const TlsContext context(directory_);
+  const TlsContext context = CreateTlsContext(directory_);
   bool has_hello = false, is_closed = false;
   TlsStream stream(loop_, context, ConnectToFirstGateway(), TlsStream::Side::kDialer,
                    {.on_frame = [&](LinkFrameType, const SharedBytes&) { has_hello = true; },
@@ -250,10 +259,8 @@ TEST_F(RouterTest, AddressOfAnotherGatewayOpensNoSession) {
   AddLink(1, 0);
   std::ranges::reverse(job_.links[0].dial_addresses);
   const Gateway& listener = StartGateway({0, 1});
-  const Gateway& dialer = StartGateway({1, 0});
-  EXPECT_TRUE(RunUntil([&] {
-    return dialer.router->GetLinkStatistics(0).error.find("not expected on this link") != std::string::npos;
-  }));
+  StartGateway({1, 0});
+  EXPECT_TRUE(WaitForLogLine("link from .*not expected on this link"));
   EXPECT_TRUE(listener.session_counts.empty());
 }
 
@@ -261,9 +268,9 @@ TEST_F(RouterTest, ClosedPortErrorNamesTheHop) {
   AddSite("a", 1);
   AddSite("b", 1);
   AddLink(0, 1);
-  EXPECT_EQ(WaitForLinkError(StartGateway({0, 0}), 1),
-            "link from gateway 0 of site a to gateway 0 of site b at " +
-                FormatAddress(job_.links[0].dial_addresses[0]) + ": Connection refused");
+  StartGateway({0, 0});
+  EXPECT_TRUE(WaitForLogLine("link from gateway 0 of site a to gateway 0 of site b at " +
+                             FormatAddress(job_.links[0].dial_addresses[0]) + ": Connection refused"));
 }
 
 TEST_F(RouterTest, DialerRefusesCertificateOfAnotherAuthority) {
@@ -271,7 +278,8 @@ TEST_F(RouterTest, DialerRefusesCertificateOfAnotherAuthority) {
   AddSite("b", 1);
   AddLink(0, 1);
   const Gateway& foreign_peer = StartGateway({1, 0}, CreateOtherCredentials());
-  EXPECT_THAT(WaitForLinkError(StartGateway({0, 0}), 1), HasSubstr("credentials are not those of this job"));
+  StartGateway({0, 0});
+  EXPECT_TRUE(WaitForLogLine("link from gateway 0 of site a.*credentials are not those of this job"));
   EXPECT_TRUE(foreign_peer.session_counts.empty());
 }
 
@@ -281,7 +289,8 @@ TEST_F(RouterTest, RefusesAnotherJobWithTheSameCredentials) {
   AddLink(0, 1);
   const Gateway& listener = StartGateway({1, 0});
   job_.job_id = 8;
-  EXPECT_THAT(WaitForLinkError(StartGateway({0, 0}), 1), HasSubstr("another job: job id 7, expected 8"));
+  StartGateway({0, 0});
+  EXPECT_TRUE(WaitForLogLine("link from gateway 0 of site a.*another job: job id 7, expected 8"));
   EXPECT_TRUE(listener.session_counts.empty());
 }
 

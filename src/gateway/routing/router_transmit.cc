@@ -41,7 +41,6 @@ TimePoint RouterCore::Transmit(TimePoint now) {
   ListDueSites(now);
   CheckLiveness(now);
   AnnounceRoutes(now);
-  DeliverLocalPackets();
   ListDueSites(now);
   UpdateBudgets(lateness, now);
   if (std::exchange(are_sources_stale_, false)) ListSources();
