@@ -14,11 +14,13 @@ from pathlib import Path
 
 import psutil
 
-from ..checkpoints.runs import KILL_DELAY_SECONDS, signal_tree
+from ..checkpoints.runs import signal_tree
 from .event_log import append_event
 
 # A dead host is silent for longer than the default reissue_timeout.
 REBOOT_SECONDS = 40
+# From SIGTERM to SIGKILL: the 30 s of Slurm's KillWait, with 15 s for a member of half an hour.
+KILL_DELAY_SECONDS = 0.25
 
 
 def freeze_host(process: subprocess.Popen[bytes]) -> list[int]:

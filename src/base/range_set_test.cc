@@ -45,6 +45,48 @@ TEST(RangeSetTest, MatchesASetOfValuesUnderRandomOperations) {
   }
 }
 
+// Thousands of ranges, so that chunks are split and removed.
+TEST(RangeSetTest, MatchesASetOfValuesWhenFragmented) {
+  std::mt19937_64 random(2);
+  RangeSet sets[2];
+  Values models[2];
+  for (int round = 0; round < 300; ++round) {
+    const size_t index = random() % 2;
+    RangeSet& set = sets[index];
+    Values& model = models[index];
+    const uint64_t max_size = random() % 8 == 0 ? 5000 : 3;
+    for (uint64_t count = random() % (max_size == 3 ? 3000 : 3); count > 0; --count) {
+      const uint64_t begin = random() % 12000, end = begin + 1 + random() % max_size;
+      const bool is_insertion = random() % 2 == 0;
+      is_insertion ? set.Insert(begin, end) : set.Erase(begin, end);
+      model.erase(model.lower_bound(begin), model.lower_bound(end));
+      for (uint64_t value = begin; is_insertion && value < end; ++value) model.insert(value);
+    }
+    ASSERT_EQ(GetValues(set), model);
+    ASSERT_EQ(set.ranges().size(), set.ranges().ToMap().size());
+
+    const RangeSet& other = sets[1 - index];
+    Values common, difference, all = models[1 - index];
+    std::ranges::set_intersection(model, all, std::inserter(common, common.end()));
+    std::ranges::set_difference(model, all, std::inserter(difference, difference.end()));
+    all.insert(model.begin(), model.end());
+    ASSERT_EQ(GetValues(set.Intersect(other)), common);
+    RangeSet changed = set;
+    changed.Erase(other);
+    ASSERT_EQ(GetValues(changed), difference);
+    changed.Insert(other);
+    ASSERT_EQ(GetValues(changed), all);
+
+    changed = set;
+    const uint64_t count = random() % (model.size() + 1);
+    const RangeSet last = changed.TakeLast(count);
+    ASSERT_EQ(GetValues(last), Values(std::prev(model.end(), count), model.end()));
+    ASSERT_EQ(changed, RangeSet(set).TakeFirst(model.size() - count));
+    changed.Erase(changed);
+    ASSERT_TRUE(changed.empty());
+  }
+}
+
 TEST(RangeSetTest, TakesValuesFromEitherEnd) {
   RangeSet set(0, 3);
   set.Insert(10, 13);

@@ -25,10 +25,10 @@ void FaultInjector::ScheduleRetries(Duration duration) {
           open_units.empty() || events_.Draw(4) == 0 ? events_.Draw(unit_count) : open_units.front();
       const uint64_t radius = 1 + events_.Draw(1 + unit_count / 8);
       const RangeSet units(center - std::min(center, radius), std::min(center + radius, unit_count));
-      world_.QueueCommand(
-          SimulatedLogCluster::kMasterNode,
-          {.kind = SteeringCommand::Kind::kRetry,
-           .retry = RetryRequest{.unit_ranges = units.ranges(), .may_discard_rounds = events_.Draw(2) == 0}});
+      world_.QueueCommand(SimulatedLogCluster::kMasterNode,
+                          {.kind = SteeringCommand::Kind::kRetry,
+                           .retry = RetryRequest{.unit_ranges = units.ranges().ToMap(),
+                                                 .may_discard_rounds = events_.Draw(2) == 0}});
     });
   }
 }

@@ -188,7 +188,8 @@ SteeringCommand HolderFaults::DrawCommand() {
   const uint64_t first_unit = events_.Draw(world_.workload.unit_count);
   const RangeSet units(first_unit, first_unit + 1 + events_.Draw(1 + world_.workload.unit_count / 8));
   return {.kind = Kind::kRetry,
-          .retry = RetryRequest{.unit_ranges = units.ranges(), .may_discard_rounds = events_.Draw(2) == 0}};
+          .retry = RetryRequest{.unit_ranges = units.ranges().ToMap(),
+                                .may_discard_rounds = events_.Draw(2) == 0}};
 }
 
 uint64_t HolderFaults::SubmitCommand(HolderIndex index, const SteeringCommand& command) {

@@ -164,7 +164,7 @@ void ConfigureTableRun(const TableArguments& arguments, RunOptions& options) {
   options.prepare = [job, program = options.program, may_append = arguments.may_append,
                      accepts_changes = options.accepts_changes](const Path& directory) {
     const auto retry_rows = [&](const RangeSet& rows) {
-      const RetryRequest retry{.unit_ranges = rows.ranges(),
+      const RetryRequest retry{.unit_ranges = rows.ranges().ToMap(),
                                .site_counts = CountSiteResults(directory, rows)};
       QueueCommand(directory, {.kind = SteeringCommand::Kind::kRetry, .retry = retry});
     };

@@ -84,7 +84,7 @@ int RunRetry(RetryArguments arguments) {
     RangeSet units =
         arguments.unit_list ? ParseUnitList(*arguments.unit_list, results.unit_count()) : state.saved_units;
     if (arguments.site_name) units = units.Intersect(ListSiteResults(results, *arguments.site_name));
-    request.unit_ranges = units.ranges();
+    request.unit_ranges = units.ranges().ToMap();
   }
   if (request.revision > state.generations.GetRevision()) {
     throw Error(ErrorCode::kInvalidArgument, fmt::format("--revision {}: the job's latest revision is {}",

@@ -173,7 +173,7 @@ TEST_P(AdditionTest, EveryMasterReplaysTheOrderAndAddsTheSameUnits) {
     if (fault == 4) {
       const uint64_t unit_id = Draw(GetState().job->unit_count);
       MoveMaster([&] {
-        const RetryRequest request{1, RangeSet::Of(unit_id).ranges(), std::nullopt, true};
+        const RetryRequest request{1, RangeSet::Of(unit_id).ranges().ToMap(), std::nullopt, true};
         DiscardOutcomes(PlanRetry(GetState(), request).generation);
       });
     }

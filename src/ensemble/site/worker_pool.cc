@@ -36,8 +36,16 @@ WorkerPool::Worker* WorkerPool::FindWorker(const ProcessId& id) {
 }
 
 void WorkerPool::RemoveWorker(const ProcessId& id) {
-  if (Worker* worker = FindWorker(id)) SetConnection(*worker, std::nullopt);
+  Worker* worker = FindWorker(id);
+  if (worker == nullptr) return;
+  SetConnection(*worker, std::nullopt);
+  const auto rank = id.rank;
+  const bool has_history =
+      worker->breaker->failure_score > 0 || worker->breaker->threshold != kBreakerThreshold;
   workers_.erase(ProcessId(id));
+  // Each allocation brings new ranks, and a check visits every breaker.
+  const auto other = workers_.lower_bound({rank, 0});
+  if (!has_history && (other == workers_.end() || other->first.rank != rank)) breakers_.erase(rank);
 }
 
 void WorkerPool::RemoveDetachedBefore(TimePoint time) {

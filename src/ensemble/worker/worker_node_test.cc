@@ -37,7 +37,7 @@ TEST(WorkerNodeTest, BatchesAscendingUnitsAcrossGaps) {
   struct : WorkerEnvironment {
     void Send(uint16_t /*gateway_index*/, const Message& message) override {
       if (const auto* results = std::get_if<Results>(&message))
-        batch_ranges.push_back(ParseResultBatch(results->tail).units.ranges());
+        batch_ranges.push_back(ParseResultBatch(results->tail).units.ranges().ToMap());
     }
     std::vector<std::map<uint64_t, uint64_t>> batch_ranges;
   } gateway;

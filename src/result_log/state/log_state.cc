@@ -21,7 +21,7 @@ uint64_t LogState::FindDependentUnit(uint64_t unit_id) const {
 }
 
 uint64_t LogState::GetUnitLimit() const {
-  return withdrawn_units.Contains(INT64_MAX - 1) ? withdrawn_units.ranges().rbegin()->first : INT64_MAX;
+  return withdrawn_units.Contains(INT64_MAX - 1) ? withdrawn_units.ranges().back().first : INT64_MAX;
 }
 
 uint64_t LogState::CountNeededUnits() const {

@@ -116,7 +116,7 @@ void RemoveAddedUnits(const GenerationRecord& generation, LogState& state) {
       (generation.round_count >= job.round_ends.size() && state.dependent_units.empty()))
     return;
   if (generation.round_count < job.round_ends.size()) job.round_ends.resize(generation.round_count);
-  job.unit_count = std::min(job.unit_count, generation.discarded_units.ranges().rbegin()->first);
+  job.unit_count = std::min(job.unit_count, generation.discarded_units.ranges().back().first);
   if (!job.round_ends.empty()) job.unit_count = std::max(job.unit_count, job.round_ends.back());
   state.dependent_units.Erase(job.unit_count, INT64_MAX);
 }
