@@ -6,7 +6,7 @@
 #include "ensemble/master/contexts/context_service.h"
 #include "ensemble/master/generations/input_audit.h"
 #include "ensemble/master/generations/retry_request.h"
-#include "ensemble/master/generations/revision_keeper.h"
+#include "ensemble/master/generations/revision_checker.h"
 #include "ensemble/master/input_file_guard.h"
 #include "ensemble/master/master_node.h"
 #include "ensemble/master/run_stopped.h"
@@ -85,7 +85,7 @@ class ExperimentGuard {
   EventScheduler& scheduler_;
   const uint64_t description_hash_;  // Without the generation.
   uint64_t input_version_ = ensemble_.input_version;
-  RevisionKeeper revisions_;
+  RevisionChecker revisions_;
   InputFileGuard files_;
   MasterNode* node_ = nullptr;
   MasterEnvironment* environment_ = nullptr;

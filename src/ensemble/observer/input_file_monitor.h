@@ -10,7 +10,7 @@ namespace metacomm {
 class InputFileMonitor {
  public:
   struct Options {
-    uint64_t acceptance_id = 0;  // As in RevisionKeeper.
+    uint64_t acceptance_id = 0;  // As in RevisionChecker.
     // Units that are added after a data file was last used may read another version.
     bool allows_changes_between_rounds = false;
     Duration start_time{};  // Of this master, since the Unix epoch.

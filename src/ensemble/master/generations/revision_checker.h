@@ -9,14 +9,14 @@ namespace metacomm {
 
 // Compares the fingerprints of the master and the workers with those in the log, records new ones, and begins
 // revisions (docs/internals/ensemble-protocol.md). No I/O.
-class RevisionKeeper {
+class RevisionChecker {
  public:
   using GenerationFunction = std::function<void(const GenerationRecord&)>;
 
   // `acceptance_id` identifies a start with --accept-changes, and is 0 otherwise. It lets each component
   // differ when it first appears in that start, and not later.
-  RevisionKeeper(const JobDescription& job, ResultLog& log, uint64_t acceptance_id,
-                 GenerationFunction begin_generation);
+  RevisionChecker(const JobDescription& job, ResultLog& log, uint64_t acceptance_id,
+                  GenerationFunction begin_generation);
 
   // Whether this is the first master of a start with --accept-changes.
   bool accepts_master_changes() const { return accepts_master_changes_; }

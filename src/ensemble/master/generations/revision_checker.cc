@@ -1,12 +1,12 @@
-#include "ensemble/master/generations/revision_keeper.h"
+#include "ensemble/master/generations/revision_checker.h"
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
 namespace metacomm {
 
-RevisionKeeper::RevisionKeeper(const JobDescription& job, ResultLog& log, uint64_t acceptance_id,
-                               GenerationFunction begin_generation)
+RevisionChecker::RevisionChecker(const JobDescription& job, ResultLog& log, uint64_t acceptance_id,
+                                 GenerationFunction begin_generation)
     : job_(job), log_(log), acceptance_id_(acceptance_id), begin_generation_(std::move(begin_generation)) {
   if (acceptance_id == 0) return;
   for (const auto& [site, record] : log.state().fingerprints) {
@@ -15,27 +15,27 @@ RevisionKeeper::RevisionKeeper(const JobDescription& job, ResultLog& log, uint64
   accepts_master_changes_ = !used_components_.contains("");
 }
 
-const FingerprintRecord* RevisionKeeper::FindRecord(const std::string& site) const {
+const FingerprintRecord* RevisionChecker::FindRecord(const std::string& site) const {
   const auto& records = log_.state().fingerprints;
   const auto record = records.find(site);
   return record != records.end() && record->second.revision == GetRevision() ? &record->second : nullptr;
 }
 
-void RevisionKeeper::AddComponents(const std::string& site, Fingerprint components) {
+void RevisionChecker::AddComponents(const std::string& site, Fingerprint components) {
   used_components_[site].insert(components.begin(), components.end());
   if (const FingerprintRecord* record = FindRecord(site))
     components.insert(record->components.begin(), record->components.end());
   log_.AppendFingerprint({site, GetRevision(), acceptance_id_, std::move(components)});
 }
 
-std::vector<std::string> RevisionKeeper::ListMasterDifferences(const Fingerprint& fingerprint) const {
+std::vector<std::string> RevisionChecker::ListMasterDifferences(const Fingerprint& fingerprint) const {
   const FingerprintRecord* master = FindRecord("");
   return master != nullptr ? ListDifferences(master->components, fingerprint) : std::vector<std::string>();
 }
 
-void RevisionKeeper::RecordMaster(const Fingerprint& fingerprint) { AddComponents("", fingerprint); }
+void RevisionChecker::RecordMaster(const Fingerprint& fingerprint) { AddComponents("", fingerprint); }
 
-void RevisionKeeper::BeginRevision() {
+void RevisionChecker::BeginRevision() {
   if (std::exchange(has_begun_revision_, true)) return;
   begin_generation_({.revision = GetRevision() + 1});
   LogMessage(fmt::format("continuing as revision {}", GetRevision()));
@@ -44,15 +44,15 @@ void RevisionKeeper::BeginRevision() {
     log_.AppendFingerprint({site, GetRevision(), acceptance_id_, components});
 }
 
-void RevisionKeeper::ForgetSite(const std::string& site) {
+void RevisionChecker::ForgetSite(const std::string& site) {
   used_components_.erase(site);
   log_.AppendFingerprint({.site = site});
 }
 
 // Another site has its own build of the executable, and a login node may have other builds of the libraries
 // than the compute nodes have.
-std::vector<std::string> RevisionKeeper::CompareWithMaster(SiteIndex site,
-                                                           const Fingerprint& fingerprint) const {
+std::vector<std::string> RevisionChecker::CompareWithMaster(SiteIndex site,
+                                                            const Fingerprint& fingerprint) const {
   const FingerprintRecord* master = FindRecord("");
   if (master == nullptr) return {};
   const uint32_t master_word_count = job_.sites[job_.master_site].program_word_count;
@@ -72,7 +72,7 @@ std::vector<std::string> RevisionKeeper::CompareWithMaster(SiteIndex site,
   return ListDifferences(common_components, fingerprint);
 }
 
-AdmissionVerdict RevisionKeeper::CheckWorker(SiteIndex site, const AdmissionRequest& request) {
+AdmissionVerdict RevisionChecker::CheckWorker(SiteIndex site, const AdmissionRequest& request) {
   using Kind = AdmissionVerdict::Kind;
   const std::string& site_name = job_.sites.at(site).name;
   const FingerprintRecord* record = FindRecord(site_name);
