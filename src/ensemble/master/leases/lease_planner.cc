@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <numeric>
+#include <ranges>
 
 namespace metacomm {
 namespace {
@@ -357,9 +358,37 @@ RangeSet LeasePlanner::SelectDueUnits(const Candidate& candidate, const RangeSet
       .Subtract(candidate.excluded_units);
 }
 
+// In a steady state the number of open units is fixed, so each one that waits in a queue leaves a worker
+// idle, although the near site may be forecast to save it sooner. Has no effect unless idle workers can take
+// all.
+void LeasePlanner::ShareAmongIdleWorkers(std::vector<Candidate>& candidates, uint64_t unleased_count) {
+  const auto get_latency = [](const Candidate& candidate) {
+    return std::isfinite(candidate.forecast.GetFirstSaveSeconds())
+               ? candidate.forecast.costs().seconds + ToSeconds(candidate.site->load.round_trip_time)
+               : INFINITY;
+  };
+  const double max_latency =
+      kStragglerRatio * std::ranges::min(candidates | std::views::transform(get_latency));
+  std::vector<uint64_t> counts;
+  for (const Candidate& candidate : candidates) {
+    const SiteRecord& site = *candidate.site;
+    const bool is_usable =
+        site.IsActive() && get_latency(candidate) < max_latency && candidate.excluded_units.empty();
+    const uint64_t idle_count =
+        is_usable ? SubtractOrZero(site.load.usable_count, site.leases.units().size()) : 0;
+    unleased_count -= counts.emplace_back(std::min(idle_count, unleased_count));
+  }
+  for (size_t index = 0; index < candidates.size() && unleased_count == 0; ++index) {
+    Candidate& candidate = candidates[index];
+    candidate.share = candidate.unstarted_count + counts[index];
+    candidate.needed_count = std::max(candidate.needed_count, candidate.share);
+  }
+}
+
 std::vector<LeasePlanner::SitePlan> LeasePlanner::PlanLeases(RangeSet unleased_units,
                                                              const RangeSet& noncopyable_units,
-                                                             Duration autonomy, TimePoint now) {
+                                                             Duration autonomy, TimePoint now,
+                                                             bool is_steady_state) {
   std::vector<Candidate> candidates = ListCandidates(now);
   RangeSet unstarted_units = unleased_units;
   for (const Candidate& candidate : candidates) {
@@ -389,6 +418,7 @@ std::vector<LeasePlanner::SitePlan> LeasePlanner::PlanLeases(RangeSet unleased_u
 
   UpdateOutlook(candidates, unleased_units, unstarted_units, finish_seconds);
   for (Candidate& candidate : candidates) candidate.share = candidate.GetShare(finish_seconds);
+  if (is_steady_state) ShareAmongIdleWorkers(candidates, unleased_units.size());
   const Candidate* short_candidate = nullptr;
   for (Candidate& candidate : candidates) {
     if (candidate.site->IsActive()) ApplyInputLimits(candidate);

@@ -30,9 +30,9 @@ class LeasePlanner {
   void RecordStarts(const RangeSet& units, TimePoint now);
 
   // Returns what to do at each site. A site gets units for up to `autonomy` in advance. `noncopyable_units`
-  // get no copy.
+  // get no copy. `is_steady_state` is whether the program adds a unit for each one that ends.
   std::vector<SitePlan> PlanLeases(RangeSet unleased_units, const RangeSet& noncopyable_units,
-                                   Duration autonomy, TimePoint now);
+                                   Duration autonomy, TimePoint now, bool is_steady_state = false);
   UnitCosts EstimateCosts(SiteIndex site) const;
   // As of the latest plan.
   DurationDirective DescribeDurations(SiteIndex site) const;
@@ -72,6 +72,7 @@ class LeasePlanner {
                      const RangeSet& unstarted_units, double finish_seconds);
 
   RangeSet SelectDueUnits(const Candidate& candidate, const RangeSet& unleased_units);
+  static void ShareAmongIdleWorkers(std::vector<Candidate>& candidates, uint64_t unleased_count);
   void ApplyInputLimits(Candidate& candidate) const;
   void PlanCopies(std::vector<Candidate>& candidates, RangeSet ineligible_units, RangeSet unstarted_units,
                   TimePoint now);

@@ -73,5 +73,35 @@ TEST(LeasePlannerTest, UnitIsAsLateAsItsEarliestCopy) {
   }
 }
 
+// The units of site 0 are due, so its forecast takes any number of further ones.
+TEST(LeasePlannerTest, SteadyStateFillsIdleWorkersUnlessTheirRoundTripIsLong) {
+  for (const Duration round_trip_time : {160ms, 2000ms}) {
+    const SchedulerTimings timings;
+    const TimePoint now = TimePoint() + 1h;
+    std::vector<SiteRecord> sites(2, SiteRecord(timings));
+    for (SiteRecord& site : sites) {
+      site.session = SessionId{};
+      site.contact = SiteContact::kConnected;
+      site.contact_time = now;
+      site.load.worker_count = site.load.usable_count = 100;
+      site.load.input_capacity = 1 << 30;
+    }
+    sites[0].load.idle_count = 2;
+    sites[0].load.running_count = sites[0].load.assigned_count = 98;
+    for (uint64_t unit_id = 0; unit_id < 98; ++unit_id)
+      sites[0].executions[unit_id] = {RangeSet::Of(unit_id), "host", now - 1s};
+    sites[0].leases.SetState({0, 98}, LeaseState::kStarted);
+    sites[1].load.idle_count = 100;
+    sites[1].load.round_trip_time = round_trip_time;
+    DurationPredictor predictor(sites.size());
+    LeasePlanner planner(sites, predictor, timings, false);
+    planner.RecordInputs(1000, 8000, 100us);
+    for (SiteIndex site = 0; site < 2; ++site) planner.RecordExecutions(site, 100, 100s);
+    const auto plans = planner.PlanLeases({98, 108}, {0, 98}, 1h, now, true);
+    EXPECT_EQ(plans[1].leased_units.size(), round_trip_time == 160ms ? 8 : 0);
+    EXPECT_GE(plans[0].leased_units.size(), 2);
+  }
+}
+
 }  // namespace
 }  // namespace metacomm

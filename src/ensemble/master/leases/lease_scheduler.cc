@@ -403,7 +403,8 @@ TimePoint LeaseScheduler::ScheduleUnits(TimePoint now) {
     // While it replays earlier rounds, the sites hold units whose inputs the program cannot make yet.
     RangeSet excluded_units(open_unit_count_, UINT64_MAX);
     excluded_units.Insert(attempts_.deferred_units());
-    const bool copies_late_units = !has_side_effects_ && !AreWorkersReserved();
+    const bool is_steady_state = AreWorkersReserved();
+    const bool copies_late_units = !has_side_effects_ && !is_steady_state;
     for (const SiteRecord& site : sites_) {
       if (!copies_late_units && site.contact == SiteContact::kConnected)
         excluded_units.Insert(site.leases.units());
@@ -411,7 +412,7 @@ TimePoint LeaseScheduler::ScheduleUnits(TimePoint now) {
       excluded_units.Insert(site.leases.units().Subtract(SelectWithoutOutcome(site.leases.units())));
     }
     plans = planner_.PlanLeases(unleased_units_.Subtract(SelectUnrunnableUnits()), excluded_units,
-                                is_starting_ ? Duration::zero() : job_.site_autonomy, now);
+                                is_starting_ ? Duration::zero() : job_.site_autonomy, now, is_steady_state);
   }
   for (size_t index = 0; index < sites_.size(); ++index) {
     SiteRecord& site = sites_[index];
