@@ -81,11 +81,19 @@ RunResults::RunResults(const std::string& output_directory)
   if (job_type->id() == MakeUndeterminedType()->id() && !state().saved_units.empty())
     job_type = ParseType(state().types.at(reader_->ReadResult(state().saved_units.front()).type_id));
   const bool is_table_run = AreTableJobAttributes(job.attributes);
+  const bool is_python_run = job.attributes == python::kJobAttributes;
+  std::map<uint64_t, TypePtr> types;
+  TypePtr annotated_type = job_type;
   for (const auto& [type_id, description] : state().types) {
     const TypePtr type = ParseType(description);
-    if (is_table_run || HaveSameStructure(type, job_type)) layouts_.emplace(type_id, type);
+    if (!is_table_run && !HaveSameStructure(type, job_type)) continue;
+    types.emplace(type_id, type);
+    if (is_python_run) annotated_type = InheritAnnotations(annotated_type, *type);
   }
-  const bool is_self_describing = is_table_run || job.attributes == python::kJobAttributes;
+  // The fields of a Python run have one meaning, although release 0.2.0 stored no units or dimension names.
+  for (const auto& [type_id, type] : types)
+    layouts_.emplace(type_id, is_python_run ? InheritAnnotations(type, *annotated_type) : type);
+  const bool is_self_describing = is_table_run || is_python_run;
   if (is_self_describing) UniteLayouts();
   if (!is_self_describing || layouts_.empty()) layouts_.emplace(job_type->id(), job_type);
   job_layout_ = is_self_describing ? &layouts_.begin()->second : &layouts_.at(job_type->id());

@@ -31,6 +31,23 @@ void WidenVariable(ResultVariable other, ResultVariable& variable) {
 
 }  // namespace
 
+TypePtr InheritAnnotations(const TypePtr& type, const Type& source) {
+  if (source.kind() != Type::Kind::kRecord) return type;
+  const bool is_record = type->kind() == Type::Kind::kRecord;
+  std::vector<Field> fields = is_record ? type->fields() : std::vector<Field>{{"value", type}};
+  for (size_t index = 0; index < fields.size(); ++index) {
+    Field& field = fields[index];
+    for (size_t source_index = 0; source_index < source.fields().size(); ++source_index) {
+      if (source.GetFieldName(source_index) != (is_record ? type->GetFieldName(index) : field.name)) continue;
+      const Field& other = source.fields()[source_index];
+      field.type = InheritAnnotations(field.type, *other.type);
+      if (field.units.empty()) field.units = other.units;
+      if (field.attributes.empty()) field.attributes = other.attributes;
+    }
+  }
+  return Type::MakeRecord(std::move(fields));
+}
+
 std::vector<ResultVariable> UniteVariables(std::span<const ResultLayout> layouts) {
   std::vector<ResultVariable> variables;
   std::vector<size_t> layout_counts;

@@ -11,4 +11,8 @@ namespace metacomm {
 // whose first length differs, is ragged. If other lengths differ too, it has only the ragged dimension.
 std::vector<ResultVariable> UniteVariables(std::span<const ResultLayout> layouts);
 
+// Returns `type`, in which each field without annotations has those of its namesake in `source`. The two have
+// the same structure.
+TypePtr InheritAnnotations(const TypePtr& type, const Type& source);
+
 }  // namespace metacomm
