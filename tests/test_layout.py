@@ -66,5 +66,9 @@ def test_python_package_has_no_import_cycle():
         for node in ast.walk(ast.parse(path.read_text())):
             if isinstance(node, ast.ImportFrom) and node.level > 0:
                 for name in [node.module] if node.module else [alias.name for alias in node.names]:
-                    imports[path].add(path.parents[node.level - 1] / (name.replace(".", "/") + ".py"))
+                    target = path.parents[node.level - 1] / name.replace(".", "/")
+                    imports[path].add(
+                        target / "__init__.py" if target.is_dir() else target.with_suffix(".py")
+                    )
+    assert set().union(*imports.values()) <= imports.keys()
     graphlib.TopologicalSorter(imports).prepare()

@@ -1,7 +1,5 @@
 """Durable ensembles across unlike clusters: `map` and `Pool` compute, and `open` reads any run."""
 
-from __future__ import annotations
-
 import os
 
 from ._checkpoints import load_checkpoint, save_checkpoint

@@ -4,8 +4,6 @@ A tag is a tuple of the name of an adapter and its parameters. It belongs to the
 column share it. Dates and paths become text, which exports show as it is.
 """
 
-from __future__ import annotations
-
 import collections
 import datetime
 import pathlib

@@ -1,15 +1,11 @@
 """The checkpoints of a unit. Outside a worker they do nothing, so a model can also be called directly."""
 
-from __future__ import annotations
-
 import ctypes
 import pickle
 from typing import Any
 
 from ._function import cloudpickle
-from ._library import check_status, library
-
-AcceptFunction = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_size_t)
+from ._library import ComputeFunction, check_status, library
 
 
 def save_checkpoint(value: Any) -> None:
@@ -22,7 +18,7 @@ def save_checkpoint(value: Any) -> None:
 def load_checkpoint() -> Any:
     """Returns the latest value that an earlier attempt of this unit has saved, or None."""
     copies: list[bytes] = []
-    accept = AcceptFunction(
+    accept = ComputeFunction(
         lambda address, size: copies.append(bytes((ctypes.c_char * size).from_address(address)))
     )
     check_status(library.mc_python_load_checkpoint(accept))

@@ -1,7 +1,5 @@
 """The inputs of one call, as packed columns."""
 
-from __future__ import annotations
-
 import dataclasses
 import functools
 import json

@@ -1,27 +1,21 @@
 """The thread of a Pool that passes calls to the library, completes their futures, and runs the job."""
 
-from __future__ import annotations
-
 import collections
-import ctypes
 import enum
 import itertools
-import json
 import math
 import pickle
 import struct
 import threading
 import time
-import weakref
 from typing import Any
 
 from ._columns import Column
 from ._function.packing import PackedFunction
 from ._futures import CompletionQueue, SubmittedFuture
-from ._job import EnclosingJob
-from ._library import Buffer, check_status, library
+from ._library import library
 from ._pickling import PICKLED_SCHEMA, restore_exception
-from ._session import Session, make_failure_error
+from ._session import PackedCall, Session, make_failure_error
 from ._values import BYTES, Decoder, make_decoder, make_encoder, parse_schema
 from .errors import RefusedError, StoppedError, warn_of_results
 
@@ -56,6 +50,15 @@ def make_argument_column(rows: list[bytes]) -> Column:
     return Column("arguments", BYTES, len(rows), b"".join(map(make_encoder(BYTES), rows)))
 
 
+def check_call_size(function: PackedFunction, rows: bytes | Column) -> None:
+    row_size = len(rows) if isinstance(rows, bytes) else len(rows.data) // rows.row_count
+    if row_size + len(function.data) > MAX_CALL_SIZE:
+        raise ValueError(
+            f"the function has {len(function.data)} bytes and its arguments {row_size}; the limit is "
+            f"{MAX_CALL_SIZE} in all, so let the function read its data from a file"
+        )
+
+
 def make_result_decoder(json_schema: Any) -> Decoder:
     if (schema := parse_schema(json_schema)) != PICKLED_SCHEMA:
         return make_decoder(schema)
@@ -68,7 +71,7 @@ class Dispatcher:
     def __init__(self, session: Session) -> None:
         self.session = session
         self.completions = CompletionQueue()
-        self.client = ctypes.c_void_p()
+        self.send_request = session.client.send_request
         # The job's process ends with the thread that has started it.
         self.thread = threading.Thread(target=self.run_thread, name="metacomm.Pool", daemon=True)
         # Other threads write these.
@@ -86,44 +89,29 @@ class Dispatcher:
         self.next_call_id = 1
         self.submitted_count = self.worker_count = self.start_count = 0
         self.recent_count, self.recent_time = 0.0, 0.0
-        self.must_start = (
-            session.is_detached or session.accepts_changes or isinstance(session.job, EnclosingJob)
-        )
+        self.must_start = session.is_detached or session.accepts_changes or session.is_enclosed
         self.may_match = True
         self.has_warned = self.has_failed = self.is_stopped = False
         self.closing_error: Exception | None = None
 
     def add_call(self, future: Any, function: PackedFunction, rows: Any, kind: CallKind) -> None:
         """`rows` is the pickled arguments of a submitted call, and otherwise a Column."""
-        row_size = len(rows) if kind == CallKind.SUBMITTED else len(rows.data) // rows.row_count
-        if row_size + len(function.data) > MAX_CALL_SIZE:
-            raise ValueError(
-                f"the function has {len(function.data)} bytes and its arguments {row_size}; the limit is "
-                f"{MAX_CALL_SIZE} in all, so let the function read its data from a file"
-            )
-        if not self.client:
-            self.start_thread(
-                function, make_argument_column([rows]) if kind == CallKind.SUBMITTED else rows, kind
-            )
+        if not self.thread.ident:
+            self.thread.start()
         self.completions.submitted_count += kind == CallKind.SUBMITTED
         self.new_calls.append((function, kind, future, rows))
         self.wake_thread()
 
-    def start_thread(self, function: PackedFunction, column: Column, kind: CallKind) -> None:
-        session = self.session
-        call = session.describe_call(function, [column])
-        session.store_first_call(call, kind == CallKind.SEQUENTIAL_MAP)
-        directory = bytes(session.output_directory)
-        check_status(
-            library.mc_python_open_pool(directory, session.accepts_changes, ctypes.byref(self.client))
-        )
-        weakref.finalize(self, library.mc_python_close_pool, self.client).atexit = False
-        self.thread.start()
+    def open_pool(self, call: PackedCall, kind: CallKind) -> None:
+        """Precedes add_call. It has no effect after the first call."""
+        if not self.thread.ident:
+            self.session.store_first_call(call, kind == CallKind.SEQUENTIAL_MAP)
+            self.send_request("open_pool", accepts_changes=self.session.accepts_changes)
 
     def wake_thread(self) -> None:
-        if not self.is_woken and self.client:
+        if not self.is_woken and self.thread.ident:
             self.is_woken = True
-            library.mc_python_wake_pool(self.client)
+            library.mc_python_wake_pool(self.session.client.handle)
 
     def handle_cancellation(self, future: SubmittedFuture) -> None:
         self.cancelled_futures.append(future)
@@ -140,12 +128,12 @@ class Dispatcher:
         self.cancels_futures |= cancels_futures
         self.closing = self.closing or closing
         self.wake_thread()
-        if not self.client:
+        if not self.thread.ident:
             self.session.close()
 
     def wait_for_end(self) -> None:
         try:
-            if self.client and threading.current_thread() is not self.thread:
+            if self.thread.ident and threading.current_thread() is not self.thread:
                 self.thread.join()
         except KeyboardInterrupt:
             self.stop_job()
@@ -170,7 +158,7 @@ class Dispatcher:
                 self.exchange_calls(is_closing, is_running)
             except Exception as error:
                 # A job that runs another experiment is not this script's to stop.
-                job.detach() if isinstance(error, RefusedError) else job.stop()
+                job.stop(keeps_job=isinstance(error, RefusedError))
                 self.fail_futures(error)
                 while self.stop_events:
                     self.stop_events.popleft().set()
@@ -189,16 +177,16 @@ class Dispatcher:
         if is_closing and not self.futures and not self.new_calls:
             closing = Closing.FINISH if self.has_failed else self.closing
         must_return = self.new_calls or self.ended_futures or (has_new_calls and self.may_match)
-        request = {
-            "cancelled_ids": self.cancelled_ids,
-            "released_id": released_id,
-            "is_job_running": is_running,
-            "closing": closing,
-            "timeout": 0 if must_return else CLOSING_POLL_SECONDS if closing else POLL_SECONDS,
-        }
-        reply, self.cancelled_ids = (Buffer * 3)(), []
-        check_status(library.mc_python_exchange(self.client, json.dumps(request).encode(), reply))
-        self.handle_reply(reply[0].parse_json(), reply[1].get_view(), reply[2].get_view())
+        cancelled_ids, self.cancelled_ids = self.cancelled_ids, []
+        reply = self.send_request(
+            "exchange",
+            cancelled_ids=cancelled_ids,
+            released_id=released_id,
+            is_job_running=is_running,
+            closing=closing,
+            timeout=0 if must_return else CLOSING_POLL_SECONDS if closing else POLL_SECONDS,
+        )
+        self.handle_reply(*reply)
         if self.futures and not is_running:
             self.is_stopped = False
             self.start_count += 1
@@ -221,7 +209,7 @@ class Dispatcher:
             functions, kinds, _, rows = zip(*group, strict=True)
             column = make_argument_column(list(rows)) if kinds[0] == CallKind.SUBMITTED else rows[0]
             call = self.session.describe_call(functions[0], [column])
-            check_status(library.mc_python_add_call(self.client, ctypes.c_uint64(call_id), kinds[0], *call))
+            self.session.send_call("add_call", call, call_id=call_id, kind=kinds[0])
             # Units run in their order, so a map releases the calls before it.
             while kinds[0] != CallKind.SUBMITTED and next(iter(self.held_futures), call_id) < call_id:
                 self.release_future(next(iter(self.held_futures)))
@@ -249,7 +237,7 @@ class Dispatcher:
             self.release_future(next(iter(self.held_futures)))
         return next(iter(self.held_futures), self.next_call_id)
 
-    def handle_reply(self, reply: dict[str, Any], headers: memoryview, values: memoryview) -> None:
+    def handle_reply(self, reply: dict[str, Any], data: bytearray) -> None:
         self.decoders += map(make_result_decoder, reply["new_schemas"])
         self.worker_count, self.may_match = reply["worker_count"], reply["may_match"]
         for call_id, message in reply["refusals"]:
@@ -258,20 +246,16 @@ class Dispatcher:
         if reply["warnings"] and not self.has_warned:
             self.has_warned = True
             warn_of_results(reply["warnings"])
-        outcomes, offset = [], 0
-        for call_id, row_index, unit_id, position, type_index, size in OUTCOME_HEADER.iter_unpack(headers):
-            outcomes.append(
-                (position, call_id, row_index, unit_id, type_index, values[offset : offset + size])
-            )
-            offset += size
-        outcomes.sort()
-        for outcome in outcomes:
+        outcomes, view, offset = [], memoryview(data), 0
+        while offset < len(data):
+            *header, size = OUTCOME_HEADER.unpack_from(data, offset)
+            offset += OUTCOME_HEADER.size + size
+            outcomes.append((*header, view[offset - size : offset]))
+        for outcome in sorted(outcomes):
             self.handle_outcome(*outcome)
         now = time.monotonic()
-        self.recent_count = self.recent_count * math.exp((self.recent_time - now) / WINDOW_SECONDS) + len(
-            outcomes
-        )
-        self.recent_time = now
+        decay = math.exp((self.recent_time - now) / WINDOW_SECONDS)
+        self.recent_count, self.recent_time = self.recent_count * decay + len(outcomes), now
         if outcomes:
             self.start_count = 0
         self.publish_futures()
@@ -322,7 +306,7 @@ class Dispatcher:
     def fail_futures(self, error: Exception) -> None:
         self.has_failed = True
         self.start_count = 0
-        check_status(library.mc_python_abandon_calls(self.client))
+        self.send_request("abandon_calls")
         for call_id in list(self.futures):
             self.fail_future(call_id, error)
         self.publish_futures()

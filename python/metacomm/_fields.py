@@ -3,8 +3,6 @@
 Labels become field names or coordinates, a mask becomes a missing value, and a time an integer with units.
 """
 
-from __future__ import annotations
-
 import datetime
 import json
 import pathlib
@@ -13,14 +11,7 @@ from typing import Any
 
 from ._adapters import get_type_name, is_plain_array
 from ._labels import convert_labelled_values
-from ._values import (
-    BUILTIN_SCHEMAS,
-    AnnotatedArray,
-    Schema,
-    describe_schema,
-    infer_schema,
-    merge_schemas,
-)
+from ._values import BUILTIN_SCHEMAS, AnnotatedArray, Schema, describe_schema, infer_schema, merge_schemas
 
 TIME_UNITS = {"D": "days", "h": "hours", "m": "minutes", "s": "seconds"} | {
     f"{symbol}s": f"{prefix}seconds" for symbol, prefix in (("m", "milli"), ("u", "micro"), ("n", "nano"))
@@ -41,9 +32,7 @@ def convert_time(value: Any) -> Any:
         return numpy.timedelta64(value, "us")
     if not isinstance(value, datetime.datetime):
         return numpy.datetime64(value, "D")
-    return numpy.datetime64(
-        value.astimezone(datetime.UTC).replace(tzinfo=None) if value.tzinfo else value, "us"
-    )
+    return numpy.datetime64(value.replace(tzinfo=None) - (value.utcoffset() or datetime.timedelta()), "us")
 
 
 def annotate_times(times: Any) -> AnnotatedArray:

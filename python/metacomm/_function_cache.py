@@ -1,7 +1,6 @@
 """Packs a function again only if something that it reaches has changed."""
 
-from __future__ import annotations
-
+import contextlib
 import dataclasses
 import hashlib
 import os
@@ -18,6 +17,8 @@ from ._function.modules import FileCache, ModuleSet
 from ._function.packing import FunctionPacker, PackedFunction
 
 MAX_ENTRY_COUNT = 16
+# A function whose state raises one of these is not cached.
+STATE_ERRORS = (pickle.PicklingError, RecursionError, ValueError)
 
 
 class StatePickler(pickle.Pickler):
@@ -69,7 +70,7 @@ class CacheEntry:
     variable_names: list[str]
     modules: ModuleSet
     used_names: set[str]
-    identified_values: list[Any] = dataclasses.field(default_factory=list)
+    identified_values: list[Any]
     state_digest: bytes = b""
 
     def list_state(self) -> list[Any]:
@@ -109,27 +110,26 @@ class FunctionCache:
                 not entry.state_digest or pickler.compute_digest(entry.list_state()) == entry.state_digest
             ):
                 return entry.packed_function
-        except (pickle.PicklingError, RecursionError, ValueError):
-            return self.make_entry(function, definitions).packed_function
-        return self.add_entry(key, function, definitions).packed_function
-
-    def make_entry(self, function: Callable[..., Any], definitions: tuple[Any, ...]) -> CacheEntry:
+        except STATE_ERRORS:
+            key = None
         packer = FunctionPacker(function, self.file_cache, definitions)
-        references = packer.references
+        packed_function, references = packer.pack(self.job_directory, self.shared_strings), packer.references
         namespaces, names = list(references.namespaces.values()), [name for _, name in references.variables]
-        packed_function = packer.pack(self.job_directory, self.shared_strings)
-        return CacheEntry(packed_function, namespaces, names, packer.modules, references.used_names)
-
-    def add_entry(self, key: bytes, function: Callable[..., Any], definitions: tuple[Any, ...]) -> CacheEntry:
-        entry, pickler = self.make_entry(function, definitions), StatePickler()
-        try:
+        pickler = StatePickler()
+        entry = CacheEntry(
+            packed_function,
+            namespaces,
+            names,
+            packer.modules,
+            references.used_names,
+            pickler.identified_values,
+        )
+        with contextlib.suppress(*STATE_ERRORS):
             pickler.compute_digest((function, definitions))
             if entry.namespaces or entry.modules.sources:
                 entry.state_digest = pickler.compute_digest(entry.list_state())
-        except (pickle.PicklingError, RecursionError, ValueError):
-            return entry
-        entry.identified_values = pickler.identified_values
-        self.entries[key] = entry
+            if key:
+                self.entries[key] = entry
         if len(self.entries) > MAX_ENTRY_COUNT:
             del self.entries[next(iter(self.entries))]
-        return entry
+        return packed_function

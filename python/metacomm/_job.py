@@ -1,7 +1,5 @@
 """The job that computes a Pool's calls: one that this process starts, or the one whose rank 0 it is."""
 
-from __future__ import annotations
-
 import ctypes
 import json
 import os
@@ -13,7 +11,7 @@ import threading
 from pathlib import Path
 from typing import IO
 
-from ._library import COMMAND_PATH, ERROR_UNIT_FAILED, SUCCESS, check_status, library, make_error
+from ._library import COMMAND_PATH, ERROR_UNIT_FAILED, SUCCESS, check_status, library
 from .errors import Error, RefusedError, StoppedError
 
 EXIT_INVALID_USAGE = 2
@@ -98,15 +96,10 @@ class LaunchedJob:
             return None
         return RefusedError(text) if status == EXIT_INVALID_USAGE else StoppedError(text)
 
-    def stop(self) -> None:
+    def stop(self, keeps_job: bool = False) -> None:
+        """With `keeps_job`, ends only the command."""
         if self.process is not None:
-            self.process.send_signal(signal.SIGINT)
-        self.wait_for_end()
-
-    def detach(self) -> None:
-        """Ends only the command, and leaves the job running."""
-        if self.process is not None:
-            self.process.kill()
+            self.process.send_signal(signal.SIGKILL if keeps_job else signal.SIGINT)
         self.wait_for_end()
 
 
@@ -124,18 +117,12 @@ class EnclosingJob:
         self.thread = threading.Thread(target=self.run_master, daemon=True)
         self.error: Error | None = None
 
-    def accepts_changes(self) -> bool:
-        value = ctypes.c_int()
-        check_status(library.mc_python_run_accepts_changes(bytes(self.output_directory), ctypes.byref(value)))
-        return bool(value)
-
     def run_master(self) -> None:
-        status = library.mc_python_run_master(ctypes.c_double(0))
-        if status not in (SUCCESS, ERROR_UNIT_FAILED):
-            self.error = make_error(status, library.mc_get_last_error())
-
-    def is_detached_job_running(self) -> bool:
-        return False
+        try:
+            if (status := library.mc_python_run_master(ctypes.c_double(0))) != ERROR_UNIT_FAILED:
+                check_status(status)
+        except Error as error:
+            self.error = error
 
     def start(self) -> None:
         if self.thread.ident is not None:
@@ -150,8 +137,5 @@ class EnclosingJob:
             self.thread.join()
         return self.error
 
-    def stop(self) -> None:
+    def stop(self, keeps_job: bool = False) -> None:
         """The master ends with this process."""
-
-    def detach(self) -> None:
-        """The master is part of this process."""

@@ -1,7 +1,5 @@
 """Values of pandas and xarray, which pair elements by their labels. An array pairs them by position."""
 
-from __future__ import annotations
-
 import sys
 from typing import Any
 

@@ -1,9 +1,10 @@
-"""The binding of libmetacomm.so (src/bindings/python/python_api.h), and the location of the installation."""
-
-from __future__ import annotations
+"""The binding of libmetacomm.so (src/bindings/python/), and the location of the installation."""
 
 import ctypes
 import json
+import threading
+import weakref
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -15,7 +16,6 @@ COMMAND_PATH = str(PREFIX / "bin" / "metacomm")
 SUCCESS = 0
 ERROR_UNIT_FAILED = 1
 ERROR_INVALID_ARGUMENT = 2
-ERROR_CORRUPTION = 6
 
 
 class Buffer(ctypes.Structure):
@@ -25,29 +25,14 @@ class Buffer(ctypes.Structure):
 
     def get_view(self) -> memoryview:
         """The view is valid as long as the memory that the buffer points to."""
-        return memoryview(
-            (ctypes.c_uint8 * self.length).from_address(self.data) if self.length else b""
-        ).cast("B")
-
-    def parse_json(self) -> Any:
-        return json.loads(bytes(self.get_view()))
+        array = (ctypes.c_uint8 * self.length).from_address(self.data) if self.length else b""
+        return memoryview(array).cast("B")
 
 
-def make_buffers(parts: list[bytes]) -> ctypes.Array[Buffer]:
-    """The result keeps `parts` alive."""
+def make_buffers(parts: Sequence[bytes]) -> ctypes.Array[Buffer]:
+    """The caller keeps `parts` alive."""
     pointers = [ctypes.cast(part, ctypes.c_void_p) for part in parts]  # type: ignore[arg-type]
-    buffers = (Buffer * len(parts))(*map(Buffer, pointers, map(len, parts)))
-    buffers.parts = parts  # type: ignore[attr-defined]
-    return buffers
-
-
-def make_error(status: int, message: bytes) -> Error:
-    return (RefusedError if status == ERROR_INVALID_ARGUMENT else Error)(message.decode(errors="replace"))
-
-
-def check_status(status: int) -> None:
-    if status != SUCCESS:
-        raise make_error(status, library.mc_get_last_error())
+    return (Buffer * len(parts))(*map(Buffer, pointers, map(len, parts)))
 
 
 PrepareFunction = ctypes.CFUNCTYPE(None, ctypes.c_char_p, ctypes.POINTER(Buffer), ctypes.POINTER(Buffer))
@@ -57,3 +42,35 @@ ComputeFunction = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_size_t)
 library = ctypes.CDLL(str(PREFIX / "lib" / "libmetacomm.so"))
 library.mc_get_last_error.restype = ctypes.c_char_p
 library.mc_python_set_result.argtypes = [ctypes.c_size_t, ctypes.c_char_p, ctypes.c_size_t]
+
+
+def check_status(status: int, get_last_error: Any = library.mc_get_last_error) -> None:
+    if status != SUCCESS:
+        message = get_last_error().decode(errors="replace")
+        raise RefusedError(message) if status == ERROR_INVALID_ARGUMENT else Error(message)
+
+
+class Client:
+    """An object of a library that answers requests about an output directory. Thread-safe."""
+
+    functions = library.mc_python_open, library.mc_python_close, library.mc_python_send_request
+    get_last_error = library.mc_get_last_error
+
+    def __init__(self, output_directory: Path) -> None:
+        open_handle, close_handle, self.answer_request = self.functions
+        self.handle = ctypes.c_void_p()
+        self.lock = threading.Lock()
+        check_status(open_handle(bytes(output_directory), ctypes.byref(self.handle)), self.get_last_error)
+        weakref.finalize(self, close_handle, self.handle).atexit = False
+
+    def send_request(
+        self, operation: str, parts: Sequence[bytes] = (), **fields: Any
+    ) -> tuple[Any, bytearray]:
+        """Returns the reply's document and data."""
+        request, reply = json.dumps(fields | {"operation": operation}).encode(), (Buffer * 2)()
+        with self.lock:
+            status = self.answer_request(
+                self.handle, request, make_buffers(parts), ctypes.c_size_t(len(parts)), reply
+            )
+        check_status(status, self.get_last_error)
+        return json.loads(bytes(reply[0].get_view())), bytearray(reply[1].get_view())

@@ -1,7 +1,5 @@
 """The arguments, results and exceptions of a Pool's calls that have no typed form."""
 
-from __future__ import annotations
-
 import base64
 import functools
 import io

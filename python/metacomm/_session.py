@@ -1,24 +1,19 @@
 """What metacomm.map and a Pool have in common: the options, the job, and the first call."""
 
-from __future__ import annotations
-
-import ctypes
-import json
 import math
 import os
 import shutil
 import tempfile
-import weakref
 from collections.abc import Mapping
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple, TypedDict
 
 from . import _worker
 from ._columns import Column
 from ._function.packing import PackedFunction
 from ._function_cache import FunctionCache
 from ._job import EnclosingJob, LaunchedJob
-from ._library import check_status, library, make_buffers
+from ._library import Client
 from ._pickling import remove_exception_line, restore_exception
 from ._values import infer_schema, list_strings, make_encoder, parse_declaration
 from .errors import Error, RefusedError, UnitsFailedError
@@ -44,74 +39,84 @@ def pack_shared_inputs(shared: Mapping[str, Any] | None) -> tuple[Any, bytes]:
     return schema, make_encoder(schema)(shared)
 
 
-class Session:
-    """The arguments are those of Pool."""
+class Options(TypedDict, total=False):
+    """The docstring of Pool describes them."""
 
-    def __init__(
-        self,
-        *,
-        output: str | os.PathLike[str] | None = None,
-        config: str | os.PathLike[str] | None = None,
-        workers: int | None = None,
-        shared: Mapping[str, Any] | None = None,
-        result_type: Any = None,
-        units: Mapping[str, str] | None = None,
-        precision: Mapping[str, float] | None = None,
-        unit_timeout: float | str | None = None,
-        accept_changes: bool = False,
-        recompute: bool = False,
-        progress: bool = True,
-    ) -> None:
+    output: str | os.PathLike[str] | None
+    config: str | os.PathLike[str] | None
+    workers: int | None
+    shared: Mapping[str, Any] | None
+    result_type: Any
+    units: Mapping[str, str] | None
+    precision: Mapping[str, float] | None
+    unit_timeout: float | str | None
+    accept_changes: bool
+    recompute: bool
+    progress: bool
+
+
+class PackedCall(NamedTuple):
+    """The arguments of ParseCall in the library."""
+
+    header: dict[str, Any]
+    parts: list[bytes]
+
+
+def list_run_arguments(options: Options) -> list[str]:
+    """Returns the options of `metacomm run`."""
+    config, workers, timeout = options.get("config"), options.get("workers"), options.get("unit_timeout")
+    if config is not None and workers is not None:
+        raise ValueError("config and workers exclude each other; set the workers of each site in the file")
+    arguments = ["--config", os.path.abspath(config)] if config is not None else []
+    arguments += ["--workers", str(workers)] if workers is not None else []
+    if timeout is not None:
+        arguments += ["--unit-timeout", timeout if isinstance(timeout, str) else f"{timeout:f}s"]
+    if options.get("recompute") or options.get("accept_changes"):
+        arguments.append("--recompute" if options.get("recompute") else "--accept-changes")
+    return arguments
+
+
+class Session:
+    def __init__(self, options: Options) -> None:
+        if unknown_names := options.keys() - Options.__annotations__.keys():
+            raise TypeError(f"got an unexpected keyword argument {min(unknown_names)!r}")
         if _worker.is_worker:
             raise Error('a worker cannot start a job; is the call outside `if __name__ == "__main__":`?')
         if os.environ.get("METACOMM_RANK", "0") != "0":
             _worker.run_worker()
-        if config is not None and workers is not None:
-            raise ValueError(
-                "config and workers exclude each other; set the workers of each site in the file"
-            )
-        for name, step in (precision or {}).items():
+        arguments, precision = list_run_arguments(options), options.get("precision") or {}
+        for name, step in precision.items():
             if not 0 < step < math.inf:
                 raise ValueError(f"precision[{name!r}] is {step}; expected a positive step")
+        result_type, output = options.get("result_type"), options.get("output")
         self.result_options = {
             "schema": None if result_type is None else parse_declaration(result_type),
-            "units": dict(units or {}),
-            "precision": {name: float(step) for name, step in (precision or {}).items()},
+            "units": dict(options.get("units") or {}),
+            "precision": {name: float(step) for name, step in precision.items()},
         }
-        self.shared = shared
-        self.shared_schema, self.shared_inputs = pack_shared_inputs(shared)
-        self.shows_progress = progress
-        self.accepts_changes = accept_changes or recompute
-        self.is_temporary = False
+        self.shared = options.get("shared")
+        self.shared_schema, self.shared_inputs = pack_shared_inputs(self.shared)
+        self.is_enclosed = "METACOMM_RANK" in os.environ
+        self.is_temporary = output is None and not self.is_enclosed
+        self.shows_progress = options.get("progress", True) and not self.is_enclosed
         self.job: EnclosingJob | LaunchedJob
-        if "METACOMM_RANK" in os.environ:
-            if unit_timeout is not None:
+        if self.is_enclosed:
+            if options.get("unit_timeout") is not None:
                 raise ValueError("under `metacomm run`, set unit_timeout in the configuration file")
             self.job = EnclosingJob()
-            self.accepts_changes = self.job.accepts_changes()
-            self.shows_progress = False
         else:
-            options = ["--config", os.path.abspath(config)] if config is not None else []
-            options += ["--workers", str(workers)] if workers is not None else []
-            options += ["--recompute"] if recompute else ["--accept-changes"] if accept_changes else []
-            if unit_timeout is not None:
-                options += [
-                    "--unit-timeout",
-                    unit_timeout if isinstance(unit_timeout, str) else f"{unit_timeout:f}s",
-                ]
-            self.is_temporary = output is None
             directory = tempfile.mkdtemp(prefix="metacomm-") if output is None else os.path.expanduser(output)
-            self.job = LaunchedJob(Path(directory).absolute(), options)
+            self.job = LaunchedJob(Path(directory).absolute(), arguments)
         self.output_directory = self.job.output_directory
-        self.functions = FunctionCache(self.job.working_directory, list_strings(dict(shared or {})))
-        self.client = ctypes.c_void_p()
-        check_status(library.mc_python_open_client(bytes(self.output_directory), ctypes.byref(self.client)))
-        weakref.finalize(self, library.mc_python_close_client, self.client).atexit = False
-        self.is_detached = self.job.is_detached_job_running()
-        if self.is_detached:
-            self.accepts_changes = False
-        else:
-            check_status(library.mc_python_discard_unstarted_call(self.client))
+        self.functions = FunctionCache(self.job.working_directory, list_strings(dict(self.shared or {})))
+        self.client = Client(self.output_directory)
+        self.is_detached = isinstance(self.job, LaunchedJob) and self.job.is_detached_job_running()
+        is_accepted = bool(options.get("accept_changes") or options.get("recompute")) and not self.is_detached
+        self.accepts_changes = (
+            self.client.send_request("run_accepts_changes")[0] if self.is_enclosed else is_accepted
+        )
+        if not self.is_detached:
+            self.client.send_request("discard_unstarted_call")
 
     def check_shared_inputs(self) -> None:
         if pack_shared_inputs(self.shared) != (self.shared_schema, self.shared_inputs):
@@ -122,30 +127,26 @@ class Session:
 
     def describe_call(
         self, function: PackedFunction, columns: list[Column], is_table: bool = False
-    ) -> tuple[Any, ...]:
-        """Returns the library's arguments for a call: its header, its parts and their count."""
+    ) -> PackedCall:
         header = {
             "row_count": columns[0].row_count,
             "is_table": is_table,
             "code_digests": function.digests,
             "options": {
-                "input_schema": ("record", [(column.name, column.schema) for column in columns]),
+                "input_schema": ("record", tuple((column.name, column.schema) for column in columns)),
                 "shared_schema": self.shared_schema,
                 **self.result_options,
             },
         }
-        parts = [function.data, self.shared_inputs, *(column.data for column in columns)]
-        return json.dumps(header).encode(), make_buffers(parts), ctypes.c_size_t(len(parts))
+        return PackedCall(header, [function.data, self.shared_inputs, *(column.data for column in columns)])
 
-    def store_first_call(self, call: tuple[Any, ...], is_sequential: bool) -> bool:
-        """`call` is from describe_call. Returns whether it has replaced the stored one."""
-        is_replaced = ctypes.c_int()
-        check_status(
-            library.mc_python_store_first_call(
-                self.client, *call, is_sequential, self.accepts_changes, ctypes.byref(is_replaced)
-            )
-        )
-        return bool(is_replaced)
+    def send_call(self, operation: str, call: PackedCall, **fields: Any) -> tuple[Any, bytearray]:
+        return self.client.send_request(operation, call.parts, call=call.header, **fields)
+
+    def store_first_call(self, call: PackedCall, is_sequential: bool) -> bool:
+        """Returns whether it has replaced the stored one."""
+        fields = {"is_sequential": is_sequential, "accepts_changes": self.accepts_changes}
+        return self.send_call("store_first_call", call, **fields)[0]
 
     def start_job(self, start_count: int) -> None:
         """Raises the error of the previous job. `start_count` jobs have brought no outcome."""

@@ -2,21 +2,22 @@
 
 from __future__ import annotations
 
-import ctypes
 import os
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from ._columns import pack_table, store_table_index
-from ._job import EnclosingJob, LaunchedJob
-from ._library import ERROR_CORRUPTION, Buffer, check_status, library
+from ._job import LaunchedJob
 from ._progress import ProgressBar
 from ._script_check import ScriptCheck
-from ._session import Session, make_failure_error
+from ._session import Options, Session, make_failure_error
 from .errors import Error
 from .results import Results
+
+if TYPE_CHECKING:
+    from typing_extensions import Unpack
 
 
 def read_file_stamp(path: Path) -> tuple[int, int] | None:
@@ -29,38 +30,34 @@ def read_file_stamp(path: Path) -> tuple[int, int] | None:
 
 def wait_for_rows(session: Session, check: ScriptCheck, row_count: int, must_start: bool) -> None:
     """Returns once each row has an outcome, and the job has ended."""
-    call, checked_count = check.call, 0
+    checked_count = 0
     path = session.output_directory / "calls" / f"{0:016x}.call"
     progress_bar = ProgressBar(row_count) if session.shows_progress else None
-    start_time, start_count, stamp, reply = time.monotonic(), 0, read_file_stamp(path), Buffer()
+    start_time, start_count, stamp = time.monotonic(), 0, read_file_stamp(path)
     if must_start:
         session.start_job(start_count)
     try:
         while True:
             was_running, poll_time = session.job.is_running(), time.monotonic()
-            status = library.mc_python_get_progress(
-                session.client, ctypes.c_uint64(row_count), ctypes.byref(reply)
+            progress, _ = session.client.send_request(
+                "get_progress", row_count=row_count, tolerates_damage=start_count < 2
             )
-            # A master repairs a damaged log from its replicas, or else stops and names the damage.
-            if status != ERROR_CORRUPTION or start_count > 1:
-                check_status(status)
-            progress = {} if status == ERROR_CORRUPTION else reply.parse_json()
             # A master that has taken over on another host replaces the file if its call differs.
             if (current_stamp := read_file_stamp(path)) not in (stamp, None):
                 try:
-                    check_status(library.mc_python_check_first_call(session.client, *call))
+                    session.send_call("check_first_call", check.call)
                 except Error:
-                    session.job.detach()
+                    session.job.stop(keeps_job=True)
                     raise
                 stamp = current_stamp
-            if progress_bar and progress:
+            if progress_bar:
                 progress_bar.update(**progress | {"has_ended": progress["has_ended"] and not was_running})
-            if not was_running and progress.get("has_ended"):
+            if not was_running and progress["has_ended"]:
                 if error := session.job.wait_for_end():
                     raise error
                 return check.check_unit() if progress["saved_count"] else None
             # A job that accepts changes may still replace the saved results.
-            if progress.get("saved_count", 0) > 2 * checked_count and not session.accepts_changes:
+            if progress["saved_count"] > 2 * checked_count and not session.accepts_changes:
                 checked_count = progress["saved_count"]
                 check.check_unit()
             if not was_running:
@@ -74,22 +71,7 @@ def wait_for_rows(session: Session, check: ScriptCheck, row_count: int, must_sta
             progress_bar.close()
 
 
-def map(
-    function: Callable[..., Any],
-    table: Any,
-    *,
-    output: str | os.PathLike[str] | None = None,
-    config: str | os.PathLike[str] | None = None,
-    workers: int | None = None,
-    shared: Mapping[str, Any] | None = None,
-    result_type: Any = None,
-    units: Mapping[str, str] | None = None,
-    precision: Mapping[str, float] | None = None,
-    unit_timeout: float | str | None = None,
-    accept_changes: bool = False,
-    recompute: bool = False,
-    progress: bool = True,
-) -> Results:
+def map(function: Callable[..., Any], table: Any, **options: Unpack[Options]) -> Results:
     """Calls `function(**row)` for each row of `table`, and saves each result durably in `output`.
 
     `table` is a dict of columns, a DataFrame, a structured array or a list of dicts. The function returns a
@@ -101,23 +83,11 @@ def map(
         RefusedError: `output` belongs to another table or function.
         StoppedError: The job was cancelled, or an error stopped it.
     """
-    if output is None and "METACOMM_RANK" not in os.environ:
+    if options.get("output") is None and "METACOMM_RANK" not in os.environ:
         raise TypeError("metacomm.map needs the argument output, the directory for the results")
-    session = Session(
-        output=output,
-        config=config,
-        workers=workers,
-        shared=shared,
-        result_type=result_type,
-        units=units,
-        precision=precision,
-        unit_timeout=unit_timeout,
-        accept_changes=accept_changes,
-        recompute=recompute,
-        progress=progress,
-    )
+    session = Session(options)
     columns = pack_table(table)
-    if repeated_names := {column.name for column in columns} & set(shared or ()):
+    if repeated_names := {column.name for column in columns} & set(session.shared or ()):
         raise ValueError(f"{min(repeated_names)!r} is both a column and a shared input")
     call = session.describe_call(session.functions.pack_function(function), columns, is_table=True)
     is_replaced = session.store_first_call(call, is_sequential=True)
@@ -126,7 +96,7 @@ def map(
         session.job.options += ["--appended-row-count", str(columns[0].row_count)]
     check = ScriptCheck(session, function, call)
     try:
-        must_start = is_replaced or session.accepts_changes or isinstance(session.job, EnclosingJob)
+        must_start = is_replaced or session.accepts_changes or session.is_enclosed
         wait_for_rows(session, check, columns[0].row_count, must_start)
     finally:
         check.close()

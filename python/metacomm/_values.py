@@ -20,8 +20,6 @@ A wrapper has the packed form of its second element, and tells the decoder what 
 NumPy is imported only for values that need it.
 """
 
-from __future__ import annotations
-
 import dataclasses
 import functools
 import json
@@ -126,10 +124,8 @@ def list_number_types(items: list[Any]) -> set[type] | None:
     if item_types == {list}:
         is_rectangular = len(set(map(len, items))) == 1
         return list_number_types([part for item in items for part in item]) if is_rectangular else None
-    is_number = [
-        issubclass(item_type, numbers.Number) or "bool" in item_type.__name__ for item_type in item_types
-    ]
-    return item_types if all(is_number) else None
+    are_numbers = all(issubclass(kind, numbers.Number) or "bool" in kind.__name__ for kind in item_types)
+    return item_types if are_numbers else None
 
 
 def infer_number_list_schema(items: list[Any]) -> Schema | None:
@@ -253,8 +249,7 @@ def parse_declaration(declaration: Any) -> Schema:
     if isinstance(declaration, tuple) and declaration[1] in (None, (None,)):
         return "vector", get_scalar_schema(numpy.dtype(declaration[0]))
     dtype = numpy.dtype(declaration)
-    element = get_scalar_schema(dtype.base)
-    return ("array", element, dtype.shape) if dtype.shape else element
+    return make_array_schema(get_scalar_schema(dtype.base), dtype.shape)
 
 
 def parse_schema(json_value: Any) -> Schema:
@@ -344,10 +339,6 @@ def make_wrapper_encoder(schema: Schema) -> Encoder:
     return (lambda value: encode(value.values)) if schema[0] == "annotated" else encode
 
 
-def add_length(data: bytes, length: int) -> bytes:
-    return VECTOR_LENGTH.pack(length) + data
-
-
 @functools.cache
 def make_encoder(schema: Schema) -> Encoder:
     """The encoder does not check its value against `schema`."""
@@ -360,13 +351,13 @@ def make_encoder(schema: Schema) -> Encoder:
     if schema[0] in WRAPPERS:
         return make_wrapper_encoder(schema)
     if schema == BYTES:
-        return lambda value: add_length(value, len(value))
+        return lambda value: VECTOR_LENGTH.pack(len(value)) + value
     if schema == TEXT:
         encode_bytes = make_encoder(BYTES)
         return lambda value: encode_bytes(value.encode())
     if is_item_list(schema):
         encode_item = make_encoder(schema[1])
-        return lambda value: add_length(b"".join(map(encode_item, value)), len(value))
+        return lambda value: VECTOR_LENGTH.pack(len(value)) + b"".join(map(encode_item, value))
     if schema[0] == "record":
         fields = [(name or index, make_encoder(field)) for index, (name, field) in enumerate(schema[1])]
         return lambda value: b"".join([encode(value[key]) for key, encode in fields])
@@ -374,7 +365,7 @@ def make_encoder(schema: Schema) -> Encoder:
 
     dtype = numpy.dtype(DTYPE_NAMES[schema if isinstance(schema, str) else schema[1]])
     if schema[0] == "vector":
-        return lambda value: add_length(numpy.asarray(value, dtype).tobytes(), len(value))
+        return lambda value: VECTOR_LENGTH.pack(len(value)) + numpy.asarray(value, dtype).tobytes()
     return lambda value: numpy.asarray(value, dtype).tobytes()
 
 
@@ -467,8 +458,7 @@ def make_decoder(schema: Schema, copies_arrays: bool = True) -> Decoder:
     if schema[0] == "record":
         return make_record_decoder(schema, copies_arrays)
     if schema == "double _Complex":
-        decode = make_array_decoder(schema, copies_arrays)
-        return lambda buffer, offset: (complex((result := decode(buffer, offset))[0]), result[1])
+        return lambda buffer, offset: (complex(*struct.unpack_from("=dd", buffer, offset)), offset + 16)
     if schema[0] in WRAPPERS and schema[0] != "fortran":
         return make_wrapper_decoder(schema, copies_arrays)
     if is_item_list(schema):

@@ -1,7 +1,5 @@
 """A worker: calls the user's function for each unit."""
 
-from __future__ import annotations
-
 import ctypes
 import errno
 import json
@@ -14,14 +12,7 @@ from ._fields import choose_stored_schema, prepare_result
 from ._function.unpacking import unpack_function
 from ._library import ComputeFunction, PrepareFunction, check_status, library
 from ._pickling import PICKLED_SCHEMA, format_exception_line, pickle_result, share_script_definitions
-from ._values import (
-    BYTES,
-    Encoder,
-    Schema,
-    make_decoder,
-    make_encoder,
-    parse_schema,
-)
+from ._values import BYTES, Encoder, Schema, make_decoder, make_encoder, parse_schema
 
 # The library keeps 16 KiB of a message, and the end of a traceback matters most.
 MAX_TRACEBACK_LENGTH = 12000
@@ -38,22 +29,28 @@ def report_exception(error: BaseException, is_returned: bool) -> None:
     details = "".join(traceback.format_exception(type(error), error, frames))[-MAX_TRACEBACK_LENGTH:]
     is_host_fault = isinstance(error, OSError) and error.errno in HOST_ERROR_NUMBERS
     exception_line = format_exception_line(error) if is_returned else ""
-    message = f"{summary[:MAX_SUMMARY_LENGTH]}\n{details}{exception_line}".replace("\0", "\\0").encode(
-        errors="backslashreplace"
-    )
-    library.mc_python_set_failure(message, is_host_fault)
+    message = f"{summary[:MAX_SUMMARY_LENGTH]}\n{details}{exception_line}".replace("\0", "\\0")
+    library.mc_python_set_failure(message.encode(errors="backslashreplace"), is_host_fault)
+
+
+def register_result_type(description: bytes) -> int:
+    type_index = ctypes.c_size_t()
+    check_status(library.mc_python_register_result_type(description, ctypes.byref(type_index)))
+    return type_index.value
 
 
 class Call:
-    """The function of one call, with the types of its inputs and results."""
+    """The function of one call, with its types. `identify_type` takes the argument of ParseResultType."""
 
-    def __init__(self, header: dict[str, Any], function: Any, shared_inputs: memoryview) -> None:
+    def __init__(
+        self, header: dict[str, Any], function: Any, shared_inputs: memoryview, identify_type: Any
+    ) -> None:
         self.options = header["options"]
         self.decode_row = make_decoder(parse_schema(self.options["input_schema"]))
         self.is_table = header["is_table"]
         self.shared = make_decoder(parse_schema(self.options["shared_schema"]), False)(shared_inputs, 0)[0]
-        self.result_types: dict[Schema, tuple[int, Encoder]] = {}
-        self.function = function
+        self.result_types: dict[Schema, tuple[Any, Encoder]] = {}
+        self.function, self.identify_type = function, identify_type
 
     def run_function(self, packed_row: bytes) -> Any:
         row = self.decode_row(packed_row, 0)[0]
@@ -64,33 +61,25 @@ class Call:
         arguments, keywords = pickle.loads(row["arguments"])
         return self.function(*arguments, **keywords, **self.shared)
 
-    def pack_result(self, result: Any) -> tuple[int, bytes]:
-        """Returns the index of its type too. A Pool pickles a result that has no typed form."""
+    def pack_result(self, result: Any) -> tuple[Any, bytes]:
+        """Returns the identity of its type too. A Pool pickles a result that has no typed form."""
         is_declared = self.options["schema"] is not None
         try:
             schema, value = prepare_result(result, self.is_table, is_declared)
-            type_index, encode = self.result_types.get(schema) or self.register_result_type(schema)
-            return type_index, encode(value)
+            return self.encode_result(schema, value)
         except (TypeError, OverflowError, UnicodeError, RecursionError):
             if self.is_table or is_declared:
                 raise
-        type_index, encode = self.result_types.get(PICKLED_SCHEMA) or self.register_result_type(
-            PICKLED_SCHEMA
-        )
-        return type_index, encode(pickle_result(result))
+        return self.encode_result(PICKLED_SCHEMA, pickle_result(result))
 
-    def register_result_type(self, schema: Schema) -> tuple[int, Encoder]:
-        declared_schema = choose_stored_schema(parse_schema(self.options["schema"]), schema)
-        self.result_types[schema] = result_type = (
-            self.add_result_type(json.dumps(self.options | {"schema": declared_schema}).encode()),
-            make_encoder(BYTES if schema == PICKLED_SCHEMA else declared_schema),
-        )
-        return result_type
-
-    def add_result_type(self, description: bytes) -> int:
-        type_index = ctypes.c_size_t()
-        check_status(library.mc_python_register_result_type(description, ctypes.byref(type_index)))
-        return type_index.value
+    def encode_result(self, schema: Schema, value: Any) -> tuple[Any, bytes]:
+        if (result_type := self.result_types.get(schema)) is None:
+            stored_schema = choose_stored_schema(parse_schema(self.options["schema"]), schema)
+            result_type = self.result_types[schema] = (
+                self.identify_type(json.dumps(self.options | {"schema": stored_schema}).encode()),
+                make_encoder(BYTES if schema == PICKLED_SCHEMA else stored_schema),
+            )
+        return result_type[0], result_type[1](value)
 
 
 class Worker:
@@ -107,7 +96,7 @@ class Worker:
             if (call := self.call) is None:
                 header, packed_function, shared_inputs = self.call_arguments
                 function = unpack_function(packed_function, header["file_change_count"])
-                call = self.call = Call(header, function, shared_inputs)
+                call = self.call = Call(header, function, shared_inputs, register_result_type)
             result = call.run_function(ctypes.string_at(address, size))
             type_index, packed = call.pack_result(result)
             check_status(library.mc_python_set_result(type_index, packed, len(packed)))
@@ -122,9 +111,6 @@ def run_worker() -> NoReturn:
     sys.stdout.reconfigure(line_buffering=True)  # type: ignore[attr-defined]
     share_script_definitions()
     worker = Worker()
-    check_status(
-        library.mc_python_run_worker(
-            PrepareFunction(worker.prepare_call), ComputeFunction(worker.compute_result)
-        )
-    )
+    callbacks = PrepareFunction(worker.prepare_call), ComputeFunction(worker.compute_result)
+    check_status(library.mc_python_run_worker(*callbacks))
     raise AssertionError("mc_python_run_worker returned")

@@ -1,7 +1,5 @@
 """The exceptions that metacomm raises, besides TypeError and ValueError for invalid arguments."""
 
-from __future__ import annotations
-
 import warnings
 from collections.abc import Iterable
 from typing import Any

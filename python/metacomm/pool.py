@@ -10,18 +10,21 @@ import os
 import sys
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar
 
 from ._columns import Column, pack_column
-from ._dispatcher import CallKind, Closing, Dispatcher, make_argument_column
+from ._dispatcher import CallKind, Closing, Dispatcher, check_call_size, make_argument_column
 from ._futures import MapFuture, SubmittedFuture
 from ._pickling import pickle_arguments
 from ._progress import ProgressBar
 from ._script_check import ScriptCheck
-from ._session import Session
+from ._session import Options, Session
 from .errors import RefusedError
+
+if TYPE_CHECKING:
+    from typing_extensions import Unpack
 
 Result = TypeVar("Result")
 PROGRESS_SECONDS = 0.25
@@ -79,34 +82,8 @@ class Pool(concurrent.futures.Executor):
     Under `metacomm run`, that command's options replace `output`, `config` and `workers`.
     """
 
-    def __init__(
-        self,
-        *,
-        output: str | os.PathLike[str] | None = None,
-        config: str | os.PathLike[str] | None = None,
-        workers: int | None = None,
-        shared: Mapping[str, Any] | None = None,
-        result_type: Any = None,
-        units: Mapping[str, str] | None = None,
-        precision: Mapping[str, float] | None = None,
-        unit_timeout: float | str | None = None,
-        accept_changes: bool = False,
-        recompute: bool = False,
-        progress: bool = True,
-    ) -> None:
-        self._session = Session(
-            output=output,
-            config=config,
-            workers=workers,
-            shared=shared,
-            result_type=result_type,
-            units=units,
-            precision=precision,
-            unit_timeout=unit_timeout,
-            accept_changes=accept_changes,
-            recompute=recompute,
-            progress=progress,
-        )
+    def __init__(self, **options: Unpack[Options]) -> None:
+        self._session = Session(options)
         self._dispatcher = Dispatcher(self._session)
         self._lock = threading.RLock()
         self._checked_functions: set[Any] = set()
@@ -214,11 +191,13 @@ class Pool(concurrent.futures.Executor):
         if self._is_closed:
             raise ClosedPoolError("cannot schedule new futures after shutdown: the pool is closed")
         packed_function = self._session.functions.pack_function(function, definitions)
+        check_call_size(packed_function, rows)
         key = get_function_key(function)
         if key not in self._checked_functions:
-            self._checked_functions.add(key)
             column = make_argument_column([rows]) if kind == CallKind.SUBMITTED else rows
             call = self._session.describe_call(packed_function, [column])
+            self._dispatcher.open_pool(call, kind)
+            self._checked_functions.add(key)
             check = future._script_check = ScriptCheck(self._session, function, call)
 
             def end_check(future: Any) -> None:

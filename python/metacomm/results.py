@@ -26,11 +26,15 @@ if TYPE_CHECKING:
 
 # The most that is read at once where only a part of each unit's array is selected.
 BLOCK_SIZE = 64 << 20
-ARRAY_TYPE_CODES = {"float32": "f", "float64": "d", "bool": "?"} | {
+ARRAY_TYPE_CODES = {"float32": "f", "float64": "d"} | {
     f"{sign}int{bits}": code.upper() if sign else code
     for sign in ("", "u")
     for bits, code in ((8, "b"), (16, "h"), (32, "i"), (64, "q"))
 }
+
+
+def count_block_rows(dtype: Any, shape: tuple[int, ...]) -> int:
+    return max(BLOCK_SIZE // (dtype.itemsize * math.prod(shape[1:]) or 1), 1)
 
 
 class UnitRanges:
@@ -89,12 +93,9 @@ class Field:
         """`object` for text, files, arrays of variable length, and floats that are wider than float64."""
         import numpy
 
-        is_object = self._kind != "number" or self._is_ragged
-        return (
-            numpy.dtype(object)
-            if is_object
-            else self._convert_numbers(numpy.empty(0, self._description["dtype"])).dtype
-        )
+        if self._kind != "number" or self._is_ragged:
+            return numpy.dtype(object)
+        return self._convert_numbers(numpy.empty(0, self._description["dtype"])).dtype
 
     def __len__(self) -> int:
         return self.shape[0]
@@ -166,11 +167,7 @@ class Field:
         return indices.astype("i8") % max(len(self), 1)
 
     def _get_block_length(self) -> int:
-        return (
-            max(BLOCK_SIZE // (self.dtype.itemsize * math.prod(self.shape[1:]) or 1), 1)
-            if self.dtype != object
-            else 256
-        )
+        return 256 if self.dtype == object else count_block_rows(self.dtype, self.shape)
 
     def _read_selection(self, unit_ids: numpy.ndarray, element_keys: tuple[Any, ...]) -> numpy.ndarray:
         import numpy
@@ -239,7 +236,11 @@ class Field:
             values = numpy.frombuffer(parts[0], self._description["dtype"])
             return self._convert_numbers(values).reshape(-1, *self._unit_shape)
         texts = [str(part, "utf-8", "surrogateescape") for part in parts]
-        items: list[Any] = [text if self._kind == "text" else parse_wide_float(text) for text in texts]
+        items = (
+            texts
+            if self._kind == "text"
+            else [decimal.Decimal("nan" if "(" in text else text) for text in texts]
+        )
         if self._is_scalar:
             return items[0]
         import numpy
@@ -250,30 +251,18 @@ class Field:
         """Returns a scalar, or a list of them."""
         if self._is_complex or not (self._is_scalar or self._kind == "bytes"):
             raise ImportError(f"the field {self.name} needs NumPy")
+        results, description = self._results, self._description
         unit_ids = (
-            range(len(self))[key]
-            if isinstance(key, slice)
-            else [self._results._check_unit(operator.index(key))]
+            range(len(self))[key] if isinstance(key, slice) else [results._check_unit(operator.index(key))]
         )
-        saved_ids = sorted(unit_id for unit_id in unit_ids if unit_id in self._results._saved_units)
-        type_code = (
-            ARRAY_TYPE_CODES["bool" if self._description["is_boolean"] else self._description["dtype"]]
-            if self._kind == "number"
-            else None
-        )
+        saved_ids = sorted(unit_id for unit_id in unit_ids if unit_id in results._saved_units)
+        type_code: Any = "?" if description["is_boolean"] else ARRAY_TYPE_CODES.get(description["dtype"])
+        unit_parts = results._reader.read_parts(description["index"], saved_ids)
         values = {
-            unit_id: parts[0].cast(type_code)[0] if type_code else self._decode_parts(parts)  # type: ignore[call-overload]
-            for unit_id, parts in zip(
-                saved_ids,
-                self._results._reader.read_parts(self._description["index"], saved_ids),
-                strict=True,
-            )
+            unit_id: parts[0].cast(type_code)[0] if self._kind == "number" else self._decode_parts(parts)
+            for unit_id, parts in zip(saved_ids, unit_parts, strict=True)
         }
         return list(map(values.get, unit_ids)) if isinstance(key, slice) else values[unit_ids[0]]
-
-
-def parse_wide_float(text: str) -> decimal.Decimal:
-    return decimal.Decimal("nan" if "(" in text else text)
 
 
 class Table(Mapping[str, Any]):
@@ -309,9 +298,8 @@ class Results(Mapping[str, Field]):
         self.failed_count = len(self._failed_units)
         self.table = Table(self._reader, self._description["columns"], self.unit_count)
         self._fields = {field["name"]: Field(self, field) for field in self._description["fields"]}
-        self._completeness = self._reader.send_request("assess_units", has_unit_ids=False)[0]
-        self.is_complete: bool = self._completeness["is_complete"]
-        warn_of_results(self._completeness["result_warnings"])
+        self.is_complete: bool = self._description["is_complete"]
+        warn_of_results(self._description["result_warnings"])
 
     def __getitem__(self, name: str) -> Field:
         if name not in self._fields:
@@ -338,8 +326,8 @@ class Results(Mapping[str, Field]):
         return self._reader.send_request("describe_dataset")[0]
 
     def _warn_of_missing_units(self) -> None:
-        if self._completeness["has_missing_units"]:
-            warn_of_results(self._completeness["warnings"][-1:])
+        if message := self._description["missing_unit_warning"]:
+            warn_of_results([message])
 
     @property
     def saved_units(self) -> numpy.ndarray:
@@ -390,7 +378,7 @@ class Results(Mapping[str, Field]):
             raise ValueError("unit_ids has an id more than once; expected distinct ids")
         reply, data = self._reader.send_request(
             "summarize",
-            ids,
+            [bytes(ids)],
             field=field,
             percentiles=list(map(float, quantiles)),
             thresholds=list(map(float, exceedance)),
@@ -398,10 +386,9 @@ class Results(Mapping[str, Field]):
             by_position=bool(by_position),
             temporary_directory=str(self.output_directory.parent),
         )
-        completeness = self._reader.send_request("assess_units", ids, has_unit_ids=unit_ids is not None)[0]
-        warn_of_results(completeness["warnings"])
+        warn_of_results(reply["warnings"])
         summary, offset = {}, 0
-        for name, dtype, shape in reply:
+        for name, dtype, shape in reply["statistics"]:
             summary[name] = numpy.frombuffer(data, dtype, math.prod(shape), offset).reshape(shape)
             offset += summary[name].nbytes
         return summary

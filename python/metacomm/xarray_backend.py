@@ -12,16 +12,11 @@ import xarray
 from xarray.backends import BackendArray, BackendEntrypoint
 from xarray.core import indexing
 
-from .results import BLOCK_SIZE, Results
+from .results import Results, count_block_rows
 
 # NetCDF's default fill values, with which the export pads integers that have no missing value of their own.
-INTEGER_FILL_VALUES: dict[str, Any] = {
-    "int8": -127,
-    "int16": -32767,
-    "int32": -(2**31) + 1,
-    "int64": -(2**63) + 2,
-}
-INTEGER_FILL_VALUES |= {"uint8": 255, "uint16": 65535, "uint32": 2**32 - 1, "uint64": 2**64 - 2}
+FILL_VALUES: dict[str, Any] = {"int8": -127, "int16": -32767, "int32": -(2**31) + 1, "int64": -(2**63) + 2}
+FILL_VALUES |= {"uint8": 255, "uint16": 65535, "uint32": 2**32 - 1, "uint64": 2**64 - 2, "object": ""}
 
 
 def parse_values(values: Any) -> Any:
@@ -50,9 +45,7 @@ class UnitArray(BackendArray):
         self.unit_ids = unit_ids
         self.shape = shape
         self.dtype = numpy.dtype(variable["dtype"])
-        default_fill_value = (
-            "" if self.dtype == object else INTEGER_FILL_VALUES.get(self.dtype.name, numpy.nan)
-        )
+        default_fill_value = FILL_VALUES.get(self.dtype.name, numpy.nan)
         self.fill_value = parse_attributes(variable["attributes"]).get("_FillValue", default_fill_value)
 
     @property
@@ -73,11 +66,8 @@ class UnitArray(BackendArray):
         if self.dtype != object:
             self.results._reader.read_numbers(self.variable_index, unit_ids, rows)
             return rows
-        for row, parts in zip(
-            rows.reshape(len(rows), math.prod(self.shape[1:])),
-            self.results._reader.read_parts(self.variable_index, unit_ids.tolist()),
-            strict=True,
-        ):
+        unit_parts = self.results._reader.read_parts(self.variable_index, unit_ids.tolist())
+        for row, parts in zip(rows.reshape(len(rows), math.prod(self.shape[1:])), unit_parts, strict=True):
             row[: len(parts)] = [str(part, "utf-8", "surrogateescape") for part in parts]
         return rows
 
@@ -91,7 +81,7 @@ class UnitArray(BackendArray):
                 rows = rows[(slice(None),) * axis + (keys[axis],)]
             return numpy.ascontiguousarray(rows)
 
-        step = max(BLOCK_SIZE // (self.dtype.itemsize * math.prod(self.shape[1:]) or 1), 1)
+        step = count_block_rows(self.dtype, self.shape)
         first_block = select_elements(self.read_rows(unit_ids[:step]))
         values = numpy.empty((len(unit_ids), *first_block.shape[1:]), self.dtype)
         values[:step] = first_block
@@ -145,13 +135,8 @@ class MetacommBackend(BackendEntrypoint):
             decode_timedelta=decode_timedelta,
         )
         # Unlike CF, xarray lets text or unsorted numbers label a dimension.
-        return dataset.swap_dims(
-            {
-                f"{name}_index": name
-                for name, part in dataset.coords.items()
-                if part.dims == (f"{name}_index",)
-            }
-        )
+        labels = [name for name, part in dataset.coords.items() if part.dims == (f"{name}_index",)]
+        return dataset.swap_dims({f"{name}_index": name for name in labels})
 
     def guess_can_open(self, filename_or_obj: Any) -> bool:
         is_path = isinstance(filename_or_obj, (str, os.PathLike))

@@ -25,11 +25,6 @@ std::vector<uint64_t> ListBoundaries(const RangeSet& units) {
 
 void AppendBytes(ByteView bytes, Bytes& output) { output.insert(output.end(), bytes.begin(), bytes.end()); }
 
-template <typename Number>
-ByteView GetBytes(std::span<const Number> values) {
-  return {reinterpret_cast<const uint8_t*>(values.data()), values.size_bytes()};
-}
-
 // Returns the strings of one unit, or one part with its numbers.
 std::vector<ByteView> GetParts(const NetcdfVariable& variable, const BlockRows& rows, const Slab& slab,
                                size_t row) {
@@ -101,20 +96,16 @@ RunReader::Json RunReader::DescribeRun() {
              results_.state().job->attributes == python::kJobAttributes) {
     for (const Field& field : type->fields()) column_names.push_back(field.name);
   }
-  return {{"unit_count", results_.unit_count()},
-          {"saved_units", ListBoundaries(results_.state().saved_units)},
-          {"failed_units", ListBoundaries(results_.state().failed_units)},
-          {"columns", column_names},
-          {"fields", fields}};
-}
-
-RunReader::Json RunReader::AssessUnits(const Json& request, const RangeSet& units) const {
-  const Completeness completeness =
-      AssessCompleteness(results_.state(), request.at("has_unit_ids") ? units : RangeSet(0, INT64_MAX));
-  return {{"is_complete", completeness.HasAllResults() && completeness.outdated_units.empty()},
-          {"result_warnings", completeness.ListResultWarnings()},
-          {"warnings", completeness.ListWarnings()},
-          {"has_missing_units", !completeness.missing_units.empty()}};
+  const Completeness completeness = AssessCompleteness(results_.state());
+  return {
+      {"unit_count", results_.unit_count()},
+      {"is_complete", completeness.HasAllResults() && completeness.outdated_units.empty()},
+      {"result_warnings", completeness.ListResultWarnings()},
+      {"missing_unit_warning", completeness.missing_units.empty() ? "" : completeness.ListWarnings().back()},
+      {"saved_units", ListBoundaries(results_.state().saved_units)},
+      {"failed_units", ListBoundaries(results_.state().failed_units)},
+      {"columns", column_names},
+      {"fields", fields}};
 }
 
 RunReader::Json RunReader::DescribeDataset() {
@@ -207,12 +198,17 @@ RunReader::Reply RunReader::Summarize(const Json& request, const RangeSet& units
   const FieldSummary summary =
       SummarizeField(results_, request.at("has_unit_ids") ? units : results_.state().saved_units,
                      FindNumericVariable(results_, request.at("field")), options);
-  Reply reply{Json::array()};
+  Reply reply;
+  reply.document["warnings"] =
+      AssessCompleteness(results_.state(), request.at("has_unit_ids") ? units : RangeSet(0, INT64_MAX))
+          .ListWarnings();
   const auto add_statistic = [&]<typename Number>(const char* name, const std::vector<Number>& values,
                                                   std::vector<uint64_t> shape = {}) {
     shape.insert(shape.end(), summary.shape.begin(), summary.shape.end());
-    reply.document.push_back(Json::array({name, std::is_integral_v<Number> ? "int64" : "float64", shape}));
-    AppendBytes(GetBytes(std::span(values)), reply.data);
+    reply.document["statistics"].push_back(
+        Json::array({name, std::is_integral_v<Number> ? "int64" : "float64", shape}));
+    AppendBytes({reinterpret_cast<const uint8_t*>(values.data()), values.size() * sizeof(Number)},
+                reply.data);
   };
   const ElementStatistics& statistics = summary.statistics;
   add_statistic("count", statistics.count);

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <nlohmann/json.hpp>
-
+#include "bindings/python/python_api.h"
 #include "export/netcdf/netcdf_variable.h"
 
 namespace metacomm {
@@ -11,17 +10,12 @@ namespace metacomm {
 class RunReader {
  public:
   using Json = nlohmann::json;
-  struct Reply {
-    Json document;
-    Bytes data;
-  };
+  using Reply = python::Reply;
 
   explicit RunReader(const std::string& output_directory);
 
   // The counts, the table's column names, and the fields. A field's `index` names it in further requests.
   Json DescribeRun();
-  // The Completeness of `units` if the request has_unit_ids, and otherwise of all units.
-  Json AssessUnits(const Json& request, const RangeSet& units) const;
   // The NetCDF export's definitions (DatasetRecorder). A variable without `values` has an `index`.
   Json DescribeDataset();
   Json ReadFailures();
@@ -31,7 +25,8 @@ class RunReader {
   Reply ReadParts(size_t index, const RangeSet& units);
   // Stores a row of `row_size` bytes for each unit. Shorter rows keep their remaining bytes.
   void ReadNumbers(size_t index, const RangeSet& units, uint64_t row_size, uint8_t* rows);
-  // The name, dtype and shape of each statistic, whose values follow each other in the data.
+  // The warnings, and the name, dtype and shape of each statistic, whose values follow each other in the
+  // data.
   Reply Summarize(const Json& request, const RangeSet& units);
 
  private:

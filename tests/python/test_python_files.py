@@ -1,5 +1,9 @@
 """A repeated call is refused if a file that it depends on has changed."""
 
+import shutil
+from pathlib import Path
+
+import numpy
 import pytest
 from harness import Job
 from python_scripts import RUN
@@ -149,3 +153,27 @@ def test_reinstalled_package_with_the_same_version_is_refused(workspace, run_scr
     assert run_script(script).stdout == "[2, 4]\n"
     install_package(30)
     assert "package routing" in run_script(script, expected_status=1).stderr
+
+
+@pytest.mark.parametrize("kind", ["link", "copy"])
+def test_numpy_on_the_search_path_needs_no_metadata(workspace, run_script, kind):
+    source, target = Path(numpy.__file__).parent, workspace.directory / "modules/numpy"
+    target.parent.mkdir()
+    if kind == "link":
+        target.symlink_to(source)
+    else:
+        shutil.copytree(source, target, ignore=shutil.ignore_patterns("tests"))
+    workspace.environment["PYTHONPATH"] = str(target.parent)
+    script = "simulate, output = lambda x: numpy.sum(numpy.ones(2, int)) * x, 'output'" + RUN
+    assert run_script(script).stdout == "[2, 4]\n"
+
+
+def test_package_is_installed_if_a_record_of_another_name_lists_it(workspace, run_script):
+    # A module of the user's would be refused for its generator.
+    workspace.write_file(
+        "modules/routing.py",
+        "import random\nsource = random.Random()\ndef route(x):\n    return source and 2 * x\n",
+    )
+    workspace.write_file("modules/lab_models-1.0.dist-info/RECORD", "routing.py,sha256=1,30\n")
+    script = "sys.path.append('modules')\nimport routing\nsimulate, output = routing.route, 'output'" + RUN
+    assert run_script(script).stdout == "[2, 4]\n"

@@ -139,7 +139,8 @@ def test_calls_with_large_inputs_and_results_are_repeated_from_the_log(run_scrip
 def test_map_adds_rows_to_a_finished_and_to_a_running_job(workspace, python, run_script):
     script = """
         def simulate(x):
-            with open("executions", "a") as file:
+            # The script's own process may repeat a unit, to check its result.
+            with open("executions" if "METACOMM_RANK" in os.environ else os.devnull, "a") as file:
                 print(x, file=file)
             while x == 2 and os.path.exists("hold"):
                 time.sleep(0.05)
@@ -153,10 +154,10 @@ def test_map_adds_rows_to_a_finished_and_to_a_running_job(workspace, python, run
     first_process = workspace.start_command(python, "model.py", 4)
     job = Job(workspace, workspace.directory / "output", first_process)
     job.wait_for_status(lambda status: status["unit_count"] == 4 and len(job.find_processes("worker")) == 2)
-    workers = job.find_processes("worker")
+    processes = job.find_processes("worker"), job.find_processes("master")
     second_process = workspace.start_command(python, "model.py", 6)
-    job.wait_for_status(lambda status: status["unit_count"] == 6)
-    assert job.find_processes("worker") == workers
+    job.wait_for_saved_count(5)
+    assert (job.find_processes("worker"), job.find_processes("master")) == processes
     hold_path.unlink()
     for process in (first_process, second_process):
         assert process.wait(60) == 0, process.log_path.read_text()
@@ -205,3 +206,19 @@ def test_run_of_release_0_2_0_resumes(workspace, python, name):
     executions = collections.Counter((workspace.directory / "executions").read_text().split())
     # The check of the new context repeats one saved unit.
     assert executions["13"] > 0 and len(executions.keys() - {"13", "20", "21", "22", "23"}) <= 1
+
+
+def test_job_of_another_release_is_refused_and_goes_on(workspace, python, run_script):
+    script = """
+        with metacomm.Pool(output="output", workers=1) as pool:
+            pool.map(time.sleep, [600])
+    """
+    process = workspace.start_command(python, write_script(workspace, script))
+    job = Job(workspace, workspace.directory / "output", process)
+    job.wait_for_status(lambda status: status["unit_count"] == 1)
+    process.kill()
+    plan_path = job.output_directory / "run/launch_plan"
+    plan_path.write_text("metacomm launch plan 2\n")
+    assert "RefusedError: metacomm: another release" in run_script(script, expected_status=1).stderr
+    assert plan_path.read_text() == "metacomm launch plan 2\n"
+    assert job.get_status()["state"] == "running"

@@ -196,3 +196,38 @@ def test_example_survives_faults_with_the_results_of_a_serial_loop(workspace, ru
             expected = example["simulate"](**row, terrain=example["make_terrain"]())
             numpy.testing.assert_equal({{name: results[name][unit_id] for name in results}}, expected)
     """)
+
+
+# As in a resumed run of release 0.2.0, which stored no annotations.
+def test_plain_results_have_the_dimensions_and_units_of_the_others(run_script):
+    run_script("""
+        import xarray
+
+        def simulate(x):
+            depth = numpy.full((2, 3), float(x))
+            return depth if x == 0 else xarray.DataArray(depth, dims=("row", "column"), attrs={"units": "m"})
+
+        results = metacomm.map(simulate, {"x": [0, 1, 2]}, output="output", workers=2)
+        dataset = results.to_xarray()
+        assert [name for name in dataset.data_vars if name.startswith("value")] == ["value"], dataset
+        assert (dataset.value.dims, dataset.value.units) == (("realization", "row", "column"), "m")
+        assert (results.summarize("value")["mean"] == 1).all()
+    """)
+
+
+def test_calibration_example_finds_the_same_optimum_after_a_kill(workspace, python):
+    command = [
+        python,
+        SOURCE_DIRECTORY / "examples/python_ensemble/flood_calibration.py",
+        "--output",
+        "output",
+    ]
+    command += ["--trials", 24, "--concurrent", 4]
+    command += ["--config", workspace.write_configuration([{"name": "home", "workers": 2}])]
+    process = workspace.start_command(*command)
+    job = Job(workspace, workspace.directory / "output", process)
+    job.wait_for_saved_count(10)
+    process.kill()
+    optima = {workspace.run_command(*command).stdout for _ in range(2)}
+    assert len(optima) == 1 and optima.pop().startswith("rain rate")
+    assert job.get_status()["unit_count"] == 24

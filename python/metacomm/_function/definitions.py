@@ -1,7 +1,5 @@
 """The state of the user's loaded modules, which may differ from what importing their source gives."""
 
-from __future__ import annotations
-
 import enum
 import functools
 import importlib.machinery

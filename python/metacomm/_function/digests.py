@@ -1,7 +1,5 @@
 """Digests of functions and values that are equal in every process, and what those refer to."""
 
-from __future__ import annotations
-
 import dataclasses
 import dis
 import functools

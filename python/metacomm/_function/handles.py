@@ -4,8 +4,6 @@ A worker gets the handles from its own import of the module, checks that they ar
 the other parts.
 """
 
-from __future__ import annotations
-
 import ctypes
 import dataclasses
 import io

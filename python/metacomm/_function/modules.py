@@ -1,7 +1,5 @@
 """The user's own modules. Their source travels with a function, so a run keeps its version of them."""
 
-from __future__ import annotations
-
 import ast
 import dataclasses
 import functools
@@ -19,6 +17,8 @@ from typing import Any
 EXTENSION_SUFFIX = ".so"
 RECORD_PATTERN = re.compile(r"^(\w+)[^,\n]*\.(?:py|so),.*", re.MULTILINE)
 RUNTIME_MODULE_NAMES = ("metacomm", "cloudpickle")
+# Beside NumPy, these count as installed even without metadata.
+ARRAY_PACKAGE_NAMES = ("numpy", "scipy", "pandas", "xarray", "dateutil", "pytz", "tzdata", "six", "packaging")
 # The first call of get_path imports a module, so SourceFinder.find_spec must not be its caller.
 STANDARD_LIBRARY_DIRECTORY = sysconfig.get_path("stdlib")
 # By path: the __spec__ of the module, which a reload replaces, and the contents.
@@ -87,7 +87,14 @@ def find_installed_version(name: str, location: Path) -> str | None:
     """Returns None for a module of the user's, and an empty string if the version is not known."""
     if metadata := sorted(location.parent.glob(f"{name.lower()}-*.dist-info")):
         return metadata[-1].stem
-    return "" if is_system_location(location) else None
+    is_installed = (
+        (name in ARRAY_PACKAGE_NAMES and (location.parent / "numpy").is_dir())
+        or is_system_location(location)
+        or is_system_location(location.resolve())
+        or any(location.parent.glob(f"{name.lower()}-*.egg-info"))
+        or name in read_installation_records(location.parent)
+    )
+    return "" if is_installed else None
 
 
 @functools.cache
@@ -128,11 +135,8 @@ def collect_modules(names: Iterable[str], cache: FileCache) -> ModuleSet:
         if name in visited_names:
             continue
         visited_names.add(name)
-        spec = (
-            getattr(sys.modules[name], "__spec__", None)
-            if name in sys.modules
-            else importlib.util.find_spec(name)
-        )
+        is_loaded = name in sys.modules
+        spec = getattr(sys.modules[name], "__spec__", None) if is_loaded else importlib.util.find_spec(name)
         if spec is None or not (spec.has_location or spec.submodule_search_locations):
             continue
         for location in map(Path, spec.submodule_search_locations or [str(spec.origin)]):

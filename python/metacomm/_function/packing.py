@@ -1,7 +1,5 @@
 """Collects a function with the variables and modules that it reaches."""
 
-from __future__ import annotations
-
 import ast
 import ctypes
 import io
@@ -86,14 +84,8 @@ class FunctionPickler(cloudpickle.CloudPickler):
             return make_cached_function, (value.__wrapped__, value.cache_parameters())
         if (base := self.array_bases.get(id(value))) is not None:
             offset = value.ctypes.data - base.ctypes.data
-            return make_array_view, (
-                base,
-                offset,
-                value.flags.writeable,
-                value.shape,
-                value.dtype,
-                value.strides,
-            )
+            layout = value.shape, value.dtype, value.strides
+            return make_array_view, (base, offset, value.flags.writeable, *layout)
         return super().reducer_override(value)
 
 
@@ -211,31 +203,23 @@ class FunctionPacker:
                 )
         return str(path.resolve()), source
 
-    def starts_programs(self) -> bool:
-        return not CHILD_PROCESS_NAMES.isdisjoint(self.references.used_names | self.references.module_names)
-
-    def collect_strings(self) -> set[str]:
-        """Those that the function reaches."""
-        return self.references.strings | {
-            text
-            for _, source in self.modules.sources.values()
-            for name, text in find_strings(source)
-            if name in self.references.used_names
-        }
-
-    def capture_process_state(self, job_directory: str, strings: set[str]) -> ProcessState:
+    def capture_process_state(self, job_directory: str, shared_strings: Iterable[str]) -> ProcessState:
         """Libraries set environment variables too, so only those that the code may read are taken."""
+        used_names, strings = self.references.used_names, self.references.strings.union(shared_strings)
+        for _, source in self.modules.sources.values():
+            strings.update(text for name, text in find_strings(source) if name in used_names)
+        starts_programs = not CHILD_PROCESS_NAMES.isdisjoint(used_names | self.references.module_names)
         environment = {
             name: value
             for name, value in read_changed_environment().items()
             if name in strings
-            or (self.starts_programs() and not any(part in str(value) for part in LIBRARY_PATH_PARTS))
+            or (starts_programs and not any(part in str(value) for part in LIBRARY_PATH_PARTS))
         }
         for name, value in environment.items():
             self.digests[f"environment variable {name}"] = compute_digest(ascii(value).encode())
         if (directory := os.path.relpath(os.getcwd(), job_directory)) != os.curdir:
             self.digests["working directory"] = compute_digest(os.fsencode(directory))
-        if "argv" in self.references.used_names:
+        if "argv" in used_names:
             self.digests["sys.argv"] = repr(sys.argv[1:])
         search_path = [
             str(Path(entry).resolve()) for entry in sys.path if not entry.startswith(sys.base_prefix)
@@ -244,9 +228,7 @@ class FunctionPacker:
 
     def pack(self, job_directory: str, shared_strings: Iterable[str]) -> PackedFunction:
         """`shared_strings`, those of the shared inputs, may name environment variables too."""
-        process_state = self.capture_process_state(
-            job_directory, self.collect_strings().union(shared_strings)
-        )
+        process_state = self.capture_process_state(job_directory, shared_strings)
         file = io.BytesIO()
         script_variables = {id(value): name for name, value in self.unpicklable_globals.items()}
         array_bases = find_array_views(self.references.arrays.values())

@@ -1,7 +1,5 @@
 """What a worker receives of a function, and how it restores that."""
 
-from __future__ import annotations
-
 import dataclasses
 import functools
 import importlib
@@ -43,11 +41,8 @@ class FunctionPackage:
 
 
 def get_global_generator(module_name: str) -> Any:
-    return (
-        importlib.import_module(module_name).getrandbits.__self__
-        if module_name == "random"
-        else importlib.import_module(module_name).mtrand._rand
-    )
+    module = importlib.import_module(module_name)
+    return module.getrandbits.__self__ if module_name == "random" else module.mtrand._rand
 
 
 def make_array_view(base: Any, offset: int, is_writeable: bool, *layout: Any) -> Any:

@@ -3,31 +3,16 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
 #include <set>
 
-#include "bindings/api_error.h"
 #include "bindings/python/call_comparison.h"
 #include "bindings/python/legacy_call_files.h"
-#include "bindings/python/python_api.h"
-#include "bindings/python/schema.h"
 #include "ensemble/master/requested_steering.h"
 #include "ensemble/master/result_type_selector.h"
 
 namespace metacomm::python {
-namespace {
 
-using Json = nlohmann::json;
-
-}  // namespace
-
-mc_array MakeJsonReply(const Json& json) {
-  thread_local std::string text;
-  text = json.dump(-1, ' ', false, Json::error_handler_t::replace);
-  return MakeArray(AsBytes(text));
-}
-
-bool CallClient::RefreshLog() {
+bool CallClient::RefreshLog(bool tolerates_damage) {
   try {
     if (reader_) {
       reader_->Refresh();
@@ -36,23 +21,15 @@ bool CallClient::RefreshLog() {
     }
   } catch (const Error& error) {
     reader_.reset();
-    if (error.code() != ErrorCode::kNotFound) throw;
+    // A master repairs a damaged log from its replicas, or else stops and names the damage.
+    if (error.code() != ErrorCode::kNotFound && !(tolerates_damage && error.code() == ErrorCode::kCorruption))
+      throw;
   }
   return reader_ && reader_->state().job;
 }
 
-std::vector<RetryRequest> CallClient::ListPendingRetries() const {
-  if (!reader_ || !reader_->state().job) return {};
-  return metacomm::ListPendingRetries(output_directory_, reader_->state());
-}
-
 bool CallClient::HasPendingRetries() {
-  try {
-    RefreshLog();
-  } catch (const Error& error) {
-    if (error.code() != ErrorCode::kCorruption) throw;
-  }
-  return !ListPendingRetries().empty();
+  return RefreshLog(true) && !ListPendingRetries(output_directory_, reader_->state()).empty();
 }
 
 void CallClient::DiscardUnstartedCall() {
@@ -121,84 +98,17 @@ bool CallClient::HaveOneResultType(const RangeSet& units) {
   });
 }
 
-CallClient::Progress CallClient::GetProgress(uint64_t row_count) {
-  if (!RefreshLog()) return {};
+Json CallClient::GetProgress(uint64_t row_count, bool tolerates_damage) {
+  if (!RefreshLog(tolerates_damage)) return {{"saved_count", 0}, {"failed_count", 0}, {"has_ended", false}};
   const LogState& state = reader_->state();
   const RangeSet units = RangeSet(0, row_count).Subtract(state.withdrawn_units);
-  Progress progress{units.Intersect(state.saved_units).size(), units.Intersect(state.failed_units).size()};
+  const uint64_t saved_count = units.Intersect(state.saved_units).size();
+  const uint64_t failed_count = units.Intersect(state.failed_units).size();
   // The master turns results of another type into failures, and may not have done so yet.
-  progress.has_ended = progress.saved_count + progress.failed_count == units.size() &&
-                       ListPendingRetries().empty() &&
-                       (HaveOneSignature(state.types) || HaveOneResultType(units));
-  return progress;
-}
-
-StoredCall ParseCall(const char* header, std::span<const mc_array> parts) {
-  const Json fields = Json::parse(header);
-  const auto get_part = [&](size_t index) { return SharedBytes(nullptr, GetView(parts[index])); };
-  StoredCall call{
-      .is_table = fields.at("is_table"),
-      .row_count = fields.at("row_count"),
-      .code_digests = fields.at("code_digests"),
-      .definition = {get_part(0), SerializeType(*ParseSchema(fields.at("options").at("input_schema"))),
-                     fields.at("options").dump()},
-      .shared_type = SerializeType(*ParseSchema(fields.at("options").at("shared_schema"))),
-      .shared_inputs = get_part(1)};
-  for (size_t index = 2; index < parts.size(); ++index) call.columns.push_back(get_part(index));
-  return call;
+  const bool has_ended = saved_count + failed_count == units.size() &&
+                         ListPendingRetries(output_directory_, state).empty() &&
+                         (HaveOneSignature(state.types) || HaveOneResultType(units));
+  return {{"saved_count", saved_count}, {"failed_count", failed_count}, {"has_ended", has_ended}};
 }
 
 }  // namespace metacomm::python
-
-using namespace metacomm;
-using namespace metacomm::python;
-
-int mc_python_open_client(const char* output_directory, CallClient** client) {
-  return GuardApiCall([&] {
-    *client = new CallClient(output_directory);
-    return MC_SUCCESS;
-  });
-}
-
-void mc_python_close_client(CallClient* client) { delete client; }
-
-int mc_python_discard_unstarted_call(CallClient* client) {
-  return GuardApiCall([&] {
-    client->DiscardUnstartedCall();
-    return MC_SUCCESS;
-  });
-}
-
-int mc_python_store_first_call(CallClient* client, const char* header, const mc_array* parts,
-                               size_t part_count, int is_sequential, int accepts_changes, int* is_replaced) {
-  return GuardApiCall([&] {
-    *is_replaced = client->StoreFirstCall(ParseCall(header, {parts, part_count}), is_sequential != 0,
-                                          accepts_changes != 0);
-    return MC_SUCCESS;
-  });
-}
-
-int mc_python_check_first_call(CallClient* client, const char* header, const mc_array* parts,
-                               size_t part_count) {
-  return GuardApiCall([&] {
-    client->CheckFirstCall(ParseCall(header, {parts, part_count}));
-    return MC_SUCCESS;
-  });
-}
-
-int mc_python_run_accepts_changes(const char* output_directory, int* accepts_changes) {
-  return GuardApiCall([&] {
-    *accepts_changes = ReadRequestedSteering(output_directory).acceptance_id != 0;
-    return MC_SUCCESS;
-  });
-}
-
-int mc_python_get_progress(CallClient* client, uint64_t row_count, mc_array* reply) {
-  return GuardApiCall([&] {
-    const CallClient::Progress progress = client->GetProgress(row_count);
-    *reply = MakeJsonReply({{"saved_count", progress.saved_count},
-                            {"failed_count", progress.failed_count},
-                            {"has_ended", progress.has_ended}});
-    return MC_SUCCESS;
-  });
-}

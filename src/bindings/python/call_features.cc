@@ -11,17 +11,9 @@ namespace {
 // The opcodes of Python's pickletools, by the size of their argument, or of its length.
 constexpr std::string_view kPlainOpcodes =
     "()]}012NQRabelstudo\x81\x85\x86\x87\x88\x89\x8f\x90\x91\x92\x93\x94\x97\x98";
-constexpr std::string_view kOneByteOpcodes =
-                               "Khq\x80\x82\x8a\x8c"
-                               "C",
-                           kTwoByteOpcodes = "M\x83";
+constexpr std::string_view kOneByteOpcodes = "CKhq\x80\x82\x8a\x8c", kTwoByteOpcodes = "M\x83";
 constexpr std::string_view kFourByteOpcodes = "JjrBX\x84\x8b", kEightByteOpcodes = "G\x95\x8d\x8e\x96";
-constexpr std::string_view kCountedOpcodes =
-                               "\x8a\x8b\x8c\x8d\x8e\x96"
-                               "BCX",
-                           kBufferOpcodes =
-                               "\x8e\x96"
-                               "BC";
+constexpr std::string_view kCountedOpcodes = "BCX\x8a\x8b\x8c\x8d\x8e\x96", kBufferOpcodes = "BC\x8e\x96";
 
 std::optional<size_t> GetArgumentSize(char opcode) {
   for (const auto& [opcodes, size] : {std::pair(kPlainOpcodes, 0),
@@ -65,13 +57,12 @@ void AppendPickleFeatures(ByteView pickle, Features& features) {
 }
 
 void AppendCallFeatures(const CallDefinition& first_definition, ByteView input, Features& features) {
-  const auto [definition, row] = Deserialize<PoolInput>({nullptr, TakeBlob(input)});
-  const TypePtr type = ParseType(definition.empty() ? first_definition.input_type
-                                                    : Deserialize<CallDefinition>(definition).input_type);
+  const PoolInput pool_input = ParsePoolInput(input);
+  const TypePtr type = ParseType(pool_input.GetDefinition(first_definition).input_type);
+  ByteView row = pool_input.row;
   if (type->fields().empty() || type->fields().front().name != "arguments")
     return AppendFeatures(*type, row, features);
-  ByteView arguments = row;
-  AppendPickleFeatures(TakeBlob(arguments), features);
+  AppendPickleFeatures(TakeBlob(row), features);
 }
 
 }  // namespace metacomm::python

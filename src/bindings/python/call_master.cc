@@ -4,7 +4,6 @@
 #include "bindings/python/call_features.h"
 #include "bindings/python/call_protocol.h"
 #include "bindings/python/call_server.h"
-#include "bindings/python/python_api.h"
 #include "ensemble/ensemble.h"
 
 namespace metacomm::python {
@@ -87,15 +86,13 @@ class CallMaster {
 };
 
 }  // namespace
-}  // namespace metacomm::python
 
-using namespace metacomm;
-
-int mc_python_run_master(double idle_seconds) {
+// Serves calls until the Pool is closed, or no call has come for `idle_seconds` if that is not 0.
+extern "C" int mc_python_run_master(double idle_seconds) {
   return GuardApiCall([&] {
-    const auto idle_timeout =
-        std::chrono::duration_cast<Duration>(std::chrono::duration<double>(idle_seconds));
-    python::CallMaster master(idle_timeout);
+    CallMaster master(FromSeconds(idle_seconds));
     return RunEnsemble(master.MakeDefinition()) == 0 ? MC_SUCCESS : MC_ERR_UNIT_FAILED;
   });
 }
+
+}  // namespace metacomm::python

@@ -11,6 +11,10 @@ struct PoolInput {
   SharedBytes definition;
   SharedBytes row;
   METACOMM_FIELDS(definition, row)
+
+  CallDefinition GetDefinition(const CallDefinition& first) const {
+    return definition.empty() ? first : Deserialize<CallDefinition>(definition);
+  }
 };
 
 // The type of a serialized value, such as a PoolInput.
@@ -42,6 +46,10 @@ inline ByteView TakeBlob(ByteView& packed) {
   const ByteView blob = reader.ReadRaw(reader.ReadFixed<uint32_t>());
   packed = reader.remaining();
   return blob;
+}
+
+inline PoolInput ParsePoolInput(ByteView packed) {
+  return Deserialize<PoolInput>({nullptr, TakeBlob(packed)});
 }
 
 }  // namespace metacomm::python

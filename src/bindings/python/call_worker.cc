@@ -1,13 +1,13 @@
 // A worker of a Python run: converts inputs to the native format, and results to the declared ABI.
 #include <algorithm>
 #include <deque>
-#include <nlohmann/json.hpp>
 
 #include "bindings/api_error.h"
 #include "bindings/python/call_protocol.h"
 #include "bindings/python/python_api.h"
 #include "bindings/python/schema.h"
 #include "datatype/precision.h"
+#include "ensemble/checkpoint/checkpoint_session.h"
 #include "ensemble/context/value_sample.h"
 #include "ensemble/ensemble.h"
 #include "mpi/datatype/datatype.h"
@@ -15,12 +15,14 @@
 namespace metacomm::python {
 namespace {
 
-using Json = nlohmann::json;
+// Precedes the first unit of each call. `header` is JSON. The buffers stay valid until the next time.
+using PrepareFunction = void (*)(const char* header, const mc_array* function, const mc_array* shared_inputs);
+// Must call mc_python_set_result or mc_python_set_failure.
+using ComputeFunction = void (*)(const void* input, size_t size);
 
 class CallWorker {
  public:
-  CallWorker(mc_python_prepare_function prepare, mc_python_compute_function compute)
-      : prepare_(prepare), compute_(compute) {}
+  CallWorker(PrepareFunction prepare, ComputeFunction compute) : prepare_(prepare), compute_(compute) {}
 
   EnsembleDefinition MakeDefinition() {
     EnsembleDefinition ensemble;
@@ -59,8 +61,7 @@ class CallWorker {
 
   void PrepareCall(ByteView changed_definition, bool is_table) {
     changed_definition_ = SharedBytes::Copy(changed_definition);
-    CallDefinition definition =
-        changed_definition.empty() ? first_definition_ : Deserialize<CallDefinition>(changed_definition_);
+    CallDefinition definition = PoolInput{changed_definition_}.GetDefinition(first_definition_);
     if (definition.function.empty()) definition.function = first_definition_.function;
     input_converter_.emplace(ParseType(definition.input_type), GetNativeAbi());
     const Json header = {{"options", Json::parse(definition.options)},
@@ -72,18 +73,15 @@ class CallWorker {
 
   void ScaleInput(const Type& type, Bytes& packed, double factor) const {
     if (type.kind() == Type::Kind::kRecord) return ScaleFloats(type, packed, factor);
-    ByteView remaining = packed;
-    const auto input = Deserialize<PoolInput>({nullptr, TakeBlob(remaining)});
-    const CallDefinition definition =
-        input.definition.empty() ? first_definition_ : Deserialize<CallDefinition>(input.definition);
+    const PoolInput input = ParsePoolInput(packed);
     // The row ends the input.
-    ScaleFloats(*ParseType(definition.input_type), std::span(packed).last(input.row.size()), factor);
+    const TypePtr row_type = ParseType(input.GetDefinition(first_definition_).input_type);
+    ScaleFloats(*row_type, std::span(packed).last(input.row.size()), factor);
   }
 
   ExecutionOutcome ComputeResult(uint64_t /*unit_id*/, const TypePtr& type, ByteView packed, Bytes& output) {
     const bool is_table = type->kind() == Type::Kind::kRecord;
-    const PoolInput input =
-        is_table ? PoolInput{.row = {nullptr, packed}} : Deserialize<PoolInput>({nullptr, TakeBlob(packed)});
+    const PoolInput input = is_table ? PoolInput{.row = {nullptr, packed}} : ParsePoolInput(packed);
     if (!input_converter_ || !std::ranges::equal(input.definition.view(), changed_definition_.view()))
       PrepareCall(input.definition, is_table);
     const ByteView row = input_converter_->Convert(input.row);
@@ -94,8 +92,8 @@ class CallWorker {
     return {ExecutionOutcome::Kind::kFailure, "the Python worker could not report the outcome"};
   }
 
-  const mc_python_prepare_function prepare_;
-  const mc_python_compute_function compute_;
+  const PrepareFunction prepare_;
+  const ComputeFunction compute_;
   CallDefinition first_definition_;
   SharedBytes shared_inputs_;
   SharedBytes changed_definition_;
@@ -109,12 +107,11 @@ class CallWorker {
 CallWorker* running_worker = nullptr;
 
 }  // namespace
-}  // namespace metacomm::python
 
-using namespace metacomm;
-using namespace metacomm::python;
+extern "C" {
 
-int mc_python_run_worker(mc_python_prepare_function prepare, mc_python_compute_function compute) {
+// Exits the process at the end of the ensemble.
+int mc_python_run_worker(PrepareFunction prepare, ComputeFunction compute) {
   return GuardApiCall([&] {
     running_worker = new CallWorker(prepare, compute);
     RunEnsemble(running_worker->MakeDefinition());
@@ -143,3 +140,24 @@ int mc_python_set_failure(const char* message, int is_host_fault) {
     return MC_SUCCESS;
   });
 }
+
+// Call it if mc_is_checkpoint_due.
+int mc_python_save_checkpoint(const uint8_t* contents, size_t size) {
+  return GuardApiCall([&] {
+    if (CheckpointSession* session = CheckpointSession::Find())
+      session->SaveCheckpoint(SharedBytes::Copy({contents, size}));
+    return MC_SUCCESS;
+  });
+}
+
+// Calls `accept` if the unit has a checkpoint.
+int mc_python_load_checkpoint(ComputeFunction accept) {
+  return GuardApiCall([&] {
+    if (CheckpointSession* session = CheckpointSession::Find())
+      session->LoadCheckpoint([&](const SharedBytes& contents) { accept(contents.data(), contents.size()); });
+    return MC_SUCCESS;
+  });
+}
+}
+
+}  // namespace metacomm::python

@@ -1,16 +1,10 @@
 #include "bindings/python/pool_client.h"
 
-#include "bindings/api_error.h"
-#include "bindings/python/call_client.h"
-#include "bindings/python/call_protocol.h"
-#include "bindings/python/python_api.h"
 #include "result_log/state/completeness.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm::python {
 namespace {
-
-using Json = nlohmann::json;
 
 constexpr Duration kHeartbeatInterval = 1s;
 constexpr Duration kRedialDelay = 200ms;
@@ -28,7 +22,7 @@ PoolClient::PoolClient(const std::string& output_directory, bool accepts_changes
       matcher_(output_directory, ReadFirstCall(output_directory), accepts_changes,
                {std::bind_front(&PoolClient::AddOutcome, this),
                 [this](uint64_t call_id, const std::string& message) {
-                  reply_.refusals.emplace_back(call_id, message);
+                  reply_.document["refusals"].push_back({call_id, message});
                 }}) {}
 
 void PoolClient::AddOutcome(const CallMatcher::Outcome& outcome) {
@@ -41,14 +35,16 @@ void PoolClient::AddOutcome(const CallMatcher::Outcome& outcome) {
       converter =
           converters_.try_emplace(outcome.type_id, converters_.size(), AbiConverter(type, GetNativeAbi()))
               .first;
-      reply_.new_schemas.push_back(FormatSchema(*converter->second.second.type()));
+      reply_.document["new_schemas"].push_back(FormatSchema(*converter->second.second.type()));
     }
     type_index = converter->second.first;
     value = converter->second.second.Convert(value);
   }
-  reply_.outcomes.push_back(
-      {outcome.call_id, outcome.row_index, outcome.unit_id, outcome.position, type_index, value.size()});
-  reply_.values.insert(reply_.values.end(), value.begin(), value.end());
+  const OutcomeHeader header{outcome.position, outcome.call_id, outcome.row_index,
+                             outcome.unit_id,  type_index,      value.size()};
+  for (const ByteView part : {ByteView(reinterpret_cast<const uint8_t*>(&header), sizeof header), value})
+    reply_.data.insert(reply_.data.end(), part.begin(), part.end());
+  reply_units_.Insert(outcome.unit_id);
 }
 
 void PoolClient::ReadLog() {
@@ -122,8 +118,15 @@ void PoolClient::SendRequest(Closing closing) {
   connection_->Flush();
 }
 
-const PoolClient::Reply& PoolClient::Exchange(bool is_job_running, Closing closing, Duration timeout) {
-  reply_ = {};
+Reply PoolClient::Exchange(const Json& request) {
+  for (const uint64_t call_id : request.at("cancelled_ids")) matcher_.CancelCall(call_id);
+  matcher_.ReleaseCalls(request.at("released_id"));
+  const bool is_job_running = request.at("is_job_running");
+  const Closing closing = request.at("closing");
+  Duration timeout = FromSeconds(request.at("timeout"));
+  reply_ = {{{"refusals", Json::array()}, {"new_schemas", Json::array()}, {"warnings", Json::array()}}};
+  reply_units_ = {};
+  Json& document = reply_.document;
   std::unique_lock lock(loop_.mutex());
   if (!is_job_running) Disconnect();
   ReadLog();
@@ -132,67 +135,15 @@ const PoolClient::Reply& PoolClient::Exchange(bool is_job_running, Closing closi
   if (is_job_running && !has_caught_up_) timeout = std::min(timeout, kUnconnectedPollInterval);
   if (has_caught_up_ && matcher_.state().end_position < notice_.commit_position)
     timeout = std::min(timeout, kLaggingPollInterval);
-  loop_.RunOnce(lock, reply_.outcomes.empty() && reply_.refusals.empty() ? timeout : 0s);
+  loop_.RunOnce(lock, reply_.data.empty() && document["refusals"].empty() ? timeout : 0s);
   ReadLog();
   SendRequest(closing);
-  reply_.worker_count = notice_.worker_count;
-  reply_.may_match = !has_caught_up_ || matcher_.HasUnclaimedCalls();
-  RangeSet units;
-  for (const OutcomeHeader& outcome : reply_.outcomes) units.Insert(outcome.unit_id);
-  if (!units.empty()) reply_.warnings = AssessCompleteness(matcher_.state(), units).ListResultWarnings();
-  return reply_;
+  document["worker_count"] = notice_.worker_count;
+  // The log may have a call that the script makes later.
+  document["may_match"] = !has_caught_up_ || matcher_.HasUnclaimedCalls();
+  if (!reply_units_.empty())
+    document["warnings"] = AssessCompleteness(matcher_.state(), reply_units_).ListResultWarnings();
+  return std::move(reply_);
 }
 
 }  // namespace metacomm::python
-
-using namespace metacomm;
-using namespace metacomm::python;
-
-int mc_python_open_pool(const char* output_directory, int accepts_changes, PoolClient** client) {
-  return GuardApiCall([&] {
-    *client = new PoolClient(output_directory, accepts_changes != 0,
-                             CallClient(output_directory).HasPendingRetries());
-    return MC_SUCCESS;
-  });
-}
-
-void mc_python_close_pool(PoolClient* client) { delete client; }
-
-void mc_python_wake_pool(PoolClient* client) { client->Wake(); }
-
-int mc_python_add_call(PoolClient* client, uint64_t call_id, int kind, const char* header,
-                       const mc_array* parts, size_t part_count) {
-  return GuardApiCall([&] {
-    StoredCall call = ParseCall(header, {parts, part_count});
-    call.definition.function = SharedBytes::Copy(call.definition.function);
-    for (SharedBytes& column : call.columns) column = SharedBytes::Copy(column);
-    client->matcher().AddCall(call_id, std::move(call), static_cast<CallMatcher::CallKind>(kind));
-    return MC_SUCCESS;
-  });
-}
-
-int mc_python_exchange(PoolClient* client, const char* request, mc_array* reply) {
-  return GuardApiCall([&] {
-    const Json fields = Json::parse(request);
-    for (const uint64_t call_id : fields.at("cancelled_ids")) client->matcher().CancelCall(call_id);
-    client->matcher().ReleaseCalls(fields.at("released_id"));
-    const PoolClient::Reply& result = client->Exchange(fields.at("is_job_running"), fields.at("closing"),
-                                                       FromSeconds(fields.at("timeout")));
-    reply[0] = MakeJsonReply({{"new_schemas", result.new_schemas},
-                              {"refusals", result.refusals},
-                              {"warnings", result.warnings},
-                              {"may_match", result.may_match},
-                              {"worker_count", result.worker_count}});
-    reply[1] = MakeArray({reinterpret_cast<const uint8_t*>(result.outcomes.data()),
-                          result.outcomes.size() * sizeof(PoolClient::OutcomeHeader)});
-    reply[2] = MakeArray(result.values);
-    return MC_SUCCESS;
-  });
-}
-
-int mc_python_abandon_calls(PoolClient* client) {
-  return GuardApiCall([&] {
-    client->matcher().AbandonCalls();
-    return MC_SUCCESS;
-  });
-}

@@ -1,8 +1,7 @@
 #pragma once
 
-#include <nlohmann/json.hpp>
-
 #include "bindings/python/call_matcher.h"
+#include "bindings/python/python_api.h"
 #include "bindings/python/schema.h"
 #include "transport/connection.h"
 
@@ -12,20 +11,11 @@ namespace metacomm::python {
 // uses it, but any may call Wake.
 class PoolClient {
  public:
-  // The row of Reply::outcomes for one unit. Its value has `size` bytes of Reply::values.
+  // Precedes the `size` bytes of one unit's native value in the data of a reply.
   struct OutcomeHeader {
-    uint64_t call_id, row_index, unit_id, position;
+    uint64_t position, call_id, row_index, unit_id;
     int64_t type_index;  // Among all schemas that have been reported, or -1 for the message of a failure.
     uint64_t size;
-  };
-  struct Reply {
-    std::vector<OutcomeHeader> outcomes;
-    Bytes values;  // Native.
-    std::vector<nlohmann::json> new_schemas;
-    std::vector<std::pair<uint64_t, std::string>> refusals;  // By call id.
-    std::vector<std::string> warnings;                       // About these outcomes.
-    uint64_t worker_count = 0;
-    bool may_match = true;  // The log may have a call that the script makes later.
   };
   enum class Closing : uint8_t {
     kOpen,
@@ -38,9 +28,9 @@ class PoolClient {
   PoolClient(const std::string& output_directory, bool accepts_changes, bool needs_master);
 
   CallMatcher& matcher() { return matcher_; }
-  // Matches and sends calls. Unless that gives outcomes, waits up to `timeout` for an event. The reply is
-  // valid until the next call. Throws kInvalidArgument if the running job has another first call.
-  const Reply& Exchange(bool is_job_running, Closing closing, Duration timeout);
+  // Cancels, releases, matches and sends calls. Unless that gives outcomes, waits up to the request's
+  // `timeout` for an event. Throws kInvalidArgument if the running job has another first call.
+  Reply Exchange(const Json& request);
   void Wake() { loop_.Wake(); }
 
  private:
@@ -55,6 +45,7 @@ class PoolClient {
   bool needs_master_;
   CallMatcher matcher_;
   Reply reply_;
+  RangeSet reply_units_;
   std::map<uint64_t, std::pair<int64_t, AbiConverter>> converters_;  // With their indices, by type id.
 
   EventLoop loop_;

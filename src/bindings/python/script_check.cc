@@ -1,10 +1,7 @@
-// Has the script's own process reproduce a saved result (docs/internals/contexts.md).
-#include <cmath>
-#include <nlohmann/json.hpp>
+#include "bindings/python/script_check.h"
 
-#include "bindings/api_error.h"
-#include "bindings/python/call_client.h"
-#include "bindings/python/python_api.h"
+#include <cmath>
+
 #include "bindings/python/schema.h"
 #include "datatype/precision.h"
 #include "ensemble/master/contexts/context_service.h"
@@ -13,8 +10,6 @@
 
 namespace metacomm::python {
 namespace {
-
-using Json = nlohmann::json;
 
 constexpr Duration kMaxUnitTime = 5s;
 
@@ -26,20 +21,10 @@ bool AreUnitsRepeatable(const std::string& output_directory, const LogState& sta
   return files.GetUnrepeatableReason().empty();
 }
 
-std::optional<ValueSample> ExecuteRow(mc_python_execute_function execute, ByteView row,
-                                      ReproductionStage stage, Duration unit_time) {
-  const mc_array input = MakeArray(row);
-  std::array<mc_array, 2> output{};
-  execute(&input, stage == ReproductionStage::kRepeated ? 1 : 0, ToSeconds(unit_time), output.data());
-  if (output[0].length == 0) return std::nullopt;
-  const TypePtr type = ParseResultType(Json::parse(AsText(GetView(output[0]))));
-  Bytes result(GetView(output[1]).begin(), GetView(output[1]).end());
-  RoundToPrecision(*type, result);
-  return SampleValues(*type, result);
-}
+}  // namespace
 
-Json CheckScript(const std::string& output_directory, const StoredCall& call, uint64_t unit_id,
-                 uint64_t row_index, mc_python_execute_function execute) {
+Reply ScriptCheck::Begin(const std::string& output_directory, const StoredCall& call, uint64_t unit_id,
+                         uint64_t row_index) {
   const double tolerance =
       ParseJobDescription(ReadFile(output_directory + "/" + kJobDirectory + "/" + kJobFile)).result_tolerance;
   ResultReader reader(output_directory);
@@ -47,43 +32,47 @@ Json CheckScript(const std::string& output_directory, const StoredCall& call, ui
   RangeSet units =
       call.is_table ? state.contexts.reference_units().Intersect({0, call.row_count}) : RangeSet::Of(unit_id);
   units = units.Intersect(state.saved_units).Subtract(AssessCompleteness(state, units).outdated_units);
-  Json reply = {{"has_unit", !units.empty()}, {"is_refused", false}, {"description", ""}};
-  if (units.empty() || std::isinf(tolerance) || !AreUnitsRepeatable(output_directory, state)) return reply;
-  std::optional<ContextChecker::Reference> found_reference = ReadReference(reader, units);
-  if (!found_reference) return reply;
-  ContextChecker::Reference& reference = *found_reference;
-  const ResultCost cost = reader.ReadResult(reference.unit_id).cost;
-  if (cost.attempt_count == 0 || cost.duration >= kMaxUnitTime) return reply;
+  if (units.empty() || std::isinf(tolerance) || !AreUnitsRepeatable(output_directory, state))
+    return {{{"has_unit", !units.empty()}}};
+  std::optional<ContextChecker::Reference> reference = ReadReference(reader, units);
+  const ResultCost cost = reference ? reader.ReadResult(reference->unit_id).cost : ResultCost();
+  if (!reference || cost.attempt_count == 0 || cost.duration >= kMaxUnitTime) return {{{"has_unit", true}}};
 
+  unit_id_ = reference->unit_id;
+  unit_time_ = cost.duration;
   const CallRows rows(call);
-  Bytes row;
-  rows.AppendRow(call.is_table ? reference.unit_id : row_index, row);
-  Reproduction reproduction(std::move(reference.sample), tolerance);
-  for (ReproductionStage stage{}; (stage = reproduction.stage()) != ReproductionStage::kEnded;) {
-    Bytes input = row;
-    if (stage == ReproductionStage::kScaled) ScaleFloats(*rows.type(), input, kInputScaleFactor);
-    const bool is_unscalable = stage == ReproductionStage::kScaled && input == row;
-    reproduction.AddExecution(is_unscalable ? std::nullopt
-                                            : ExecuteRow(execute, input, stage, cost.duration));
+  row_.clear();
+  rows.AppendRow(call.is_table ? unit_id_ : row_index, row_);
+  scaled_row_ = row_;
+  ScaleFloats(*rows.type(), scaled_row_, kInputScaleFactor);
+  reproduction_.emplace(std::move(reference->sample), tolerance);
+  return RequestExecution();
+}
+
+Reply ScriptCheck::AddExecution(std::span<const mc_array> output) {
+  std::optional<ValueSample> sample;
+  if (!output.empty()) {
+    const TypePtr type = ParseResultType(Json::parse(AsText(GetView(output[0]))));
+    Bytes result(GetView(output[1]).begin(), GetView(output[1]).end());
+    RoundToPrecision(*type, result);
+    sample = SampleValues(*type, result);
   }
-  reply["unit_id"] = reference.unit_id;
-  reply["is_refused"] = reproduction.outcome().difference > 0;
-  reply["description"] = reproduction.outcome().description;
-  return reply;
+  reproduction_->AddExecution(sample);
+  return RequestExecution();
 }
 
-}  // namespace
+Reply ScriptCheck::RequestExecution() {
+  using enum ReproductionStage;
+  if (reproduction_->stage() == kScaled && scaled_row_ == row_) reproduction_->AddExecution(std::nullopt);
+  if (const ReproductionStage stage = reproduction_->stage(); stage != kEnded) {
+    return {{{"unit_seconds", ToSeconds(unit_time_)}, {"is_repetition", stage == kRepeated}},
+            stage == kScaled ? scaled_row_ : row_};
+  }
+  const Reproduction::Outcome& outcome = reproduction_->outcome();
+  return {{{"has_unit", true},
+           {"unit_id", unit_id_},
+           {"is_refused", outcome.difference > 0},
+           {"changed_numbers", outcome.has_only_other_files ? "" : outcome.description}}};
+}
+
 }  // namespace metacomm::python
-
-using namespace metacomm;
-using namespace metacomm::python;
-
-int mc_python_check_script(const char* output_directory, const char* header, const mc_array* parts,
-                           size_t part_count, uint64_t unit_id, uint64_t row_index,
-                           mc_python_execute_function execute, mc_array* reply) {
-  return GuardApiCall([&] {
-    *reply = MakeJsonReply(
-        CheckScript(output_directory, ParseCall(header, {parts, part_count}), unit_id, row_index, execute));
-    return MC_SUCCESS;
-  });
-}

@@ -71,7 +71,8 @@ void Reproduction::End(double failing_difference) {
   std::vector<std::string> files = ListDifferentFiles(reference_, first_sample_);
   // A standard output that is not the only result is a log.
   if (!MeasureDifferences(reference_, first_sample_).empty()) std::erase(files, kStandardOutputField);
-  if (differences.empty() && !files.empty())
+  outcome_.has_only_other_files = differences.empty() && !files.empty();
+  if (outcome_.has_only_other_files)
     outcome_.description = fmt::format("the bytes of {}", fmt::join(files, ", "));
 }
 

@@ -15,9 +15,10 @@ enum class ReproductionStage : uint8_t { kFirst, kRepeated, kScaled, kEnded };
 class Reproduction {
  public:
   struct Outcome {
-    bool is_compared = false;  // False if the unit has failed.
-    double difference = 0;     // If not 0, the context fails with any tolerance below it.
-    std::string description;   // Of the differences that the unit's sensitivity does not explain.
+    bool is_compared = false;           // False if the unit has failed.
+    double difference = 0;              // If not 0, the context fails with any tolerance below it.
+    std::string description;            // Of the differences that the unit's sensitivity does not explain.
+    bool has_only_other_files = false;  // The description names files, and no number differs.
   };
 
   Reproduction(ValueSample reference, double tolerance)

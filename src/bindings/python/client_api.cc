@@ -1,0 +1,89 @@
+// The functions for the process that makes the calls. python/metacomm/_library.py has the other end.
+#include "bindings/api_error.h"
+#include "bindings/python/call_client.h"
+#include "bindings/python/pool_client.h"
+#include "bindings/python/script_check.h"
+#include "ensemble/master/requested_steering.h"
+
+namespace metacomm::python {
+
+// One thread at a time sends requests.
+struct Client {
+  const std::string output_directory;
+  CallClient calls{output_directory};
+  std::optional<PoolClient> pool;
+  ScriptCheck check;
+};
+
+namespace {
+
+// `parts` has the function, the shared inputs, and then each column. The call refers to their memory.
+StoredCall ParseCall(const Json& fields, std::span<const mc_array> parts) {
+  const auto get_part = [&](size_t index) { return SharedBytes(nullptr, GetView(parts[index])); };
+  const Json& options = fields.at("options");
+  StoredCall call{
+      .is_table = fields.at("is_table"),
+      .row_count = fields.at("row_count"),
+      .code_digests = fields.at("code_digests"),
+      .definition = {get_part(0), SerializeType(*ParseSchema(options.at("input_schema"))), options.dump()},
+      .shared_type = SerializeType(*ParseSchema(options.at("shared_schema"))),
+      .shared_inputs = get_part(1)};
+  for (size_t index = 2; index < parts.size(); ++index) call.columns.push_back(get_part(index));
+  return call;
+}
+
+Reply AnswerRequest(Client& client, const Json& request, std::span<const mc_array> parts) {
+  const std::string operation = request.at("operation");
+  StoredCall call = request.contains("call") ? ParseCall(request.at("call"), parts) : StoredCall();
+  if (operation == "exchange") return client.pool->Exchange(request);
+  if (operation == "get_progress")
+    return {client.calls.GetProgress(request.at("row_count"), request.at("tolerates_damage"))};
+  if (operation == "run_accepts_changes")
+    return {ReadRequestedSteering(client.output_directory).acceptance_id != 0};
+  if (operation == "store_first_call")
+    return {client.calls.StoreFirstCall(call, request.at("is_sequential"), request.at("accepts_changes"))};
+  if (operation == "begin_check")
+    return client.check.Begin(client.output_directory, call, request.at("unit_id"), request.at("row_index"));
+  if (operation == "continue_check") return client.check.AddExecution(parts);
+  if (operation == "add_call") {
+    call.definition.function = SharedBytes::Copy(call.definition.function);
+    for (SharedBytes& column : call.columns) column = SharedBytes::Copy(column);
+    client.pool->matcher().AddCall(request.at("call_id"), std::move(call), request.at("kind"));
+  } else if (operation == "abandon_calls") {
+    client.pool->matcher().AbandonCalls();
+  } else if (operation == "open_pool") {
+    client.pool.emplace(client.output_directory, request.at("accepts_changes"),
+                        client.calls.HasPendingRetries());
+  } else if (operation == "check_first_call") {
+    client.calls.CheckFirstCall(call);
+  } else {
+    METACOMM_CHECK(operation == "discard_unstarted_call");
+    client.calls.DiscardUnstartedCall();
+  }
+  return {};
+}
+
+}  // namespace
+
+extern "C" {
+
+int mc_python_open(const char* output_directory, Client** client) {
+  return GuardApiCall([&] {
+    *client = new Client{output_directory};
+    return MC_SUCCESS;
+  });
+}
+
+void mc_python_close(Client* client) { delete client; }
+
+// Any thread may call it, after the request open_pool.
+void mc_python_wake_pool(Client* client) { client->pool->Wake(); }
+
+int mc_python_send_request(Client* client, const char* request, const mc_array* parts, size_t part_count,
+                           mc_array* reply) {
+  return GuardApiCall(
+      [&] { return SetReply(AnswerRequest(*client, Json::parse(request), {parts, part_count}), reply); });
+}
+}
+
+}  // namespace metacomm::python

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "bindings/python/python_api.h"
+#include "bindings/python/stored_call.h"
+#include "ensemble/context/reproduction.h"
+
+namespace metacomm::python {
+
+// Has the script's own process reproduce a saved result (docs/internals/contexts.md). A reply with
+// `unit_seconds` asks for an execution of the row in its data. Any other one is the verdict.
+class ScriptCheck {
+ public:
+  // Selects the saved unit of the call's row or, for a table, any saved unit.
+  Reply Begin(const std::string& output_directory, const StoredCall& call, uint64_t unit_id,
+              uint64_t row_index);
+  // `output` has the argument of ParseResultType and the result, or nothing if the function has failed.
+  Reply AddExecution(std::span<const mc_array> output);
+
+ private:
+  Reply RequestExecution();
+
+  std::optional<Reproduction> reproduction_;
+  uint64_t unit_id_ = 0;
+  Duration unit_time_{};
+  Bytes row_, scaled_row_;
+};
+
+}  // namespace metacomm::python
