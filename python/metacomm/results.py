@@ -236,11 +236,9 @@ class Field:
             values = numpy.frombuffer(parts[0], self._description["dtype"])
             return self._convert_numbers(values).reshape(-1, *self._unit_shape)
         texts = [str(part, "utf-8", "surrogateescape") for part in parts]
-        items = (
-            texts
-            if self._kind == "text"
-            else [decimal.Decimal("nan" if "(" in text else text) for text in texts]
-        )
+        items: list[Any] = texts
+        if self._kind != "text":
+            items = [decimal.Decimal("nan" if "(" in text else text) for text in texts]
         if self._is_scalar:
             return items[0]
         import numpy

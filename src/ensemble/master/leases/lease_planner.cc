@@ -37,6 +37,9 @@ constexpr double kSlowSiteWorkRatio = 1.7;
 // that.
 constexpr Duration kPrefetchReturnTime = 1500ms;
 
+// In a steady state, a site is preferred to a queue unless a unit takes this many times as long there.
+constexpr double kMaxLatencyRatio = 1.5;
+
 // The resolution of a duration class, and a start.
 constexpr double kDurationTolerance = 1.05;
 constexpr double kMaxFinishSeconds = 1e10;
@@ -359,8 +362,7 @@ RangeSet LeasePlanner::SelectDueUnits(const Candidate& candidate, const RangeSet
 }
 
 // In a steady state the number of open units is fixed, so each one that waits in a queue leaves a worker
-// idle, although the near site may be forecast to save it sooner. Has no effect unless idle workers can take
-// all.
+// idle, although the near site may be forecast to save it sooner. Has no effect if units remain.
 void LeasePlanner::ShareAmongIdleWorkers(std::vector<Candidate>& candidates, uint64_t unleased_count) {
   const auto get_latency = [](const Candidate& candidate) {
     return std::isfinite(candidate.forecast.GetFirstSaveSeconds())
@@ -368,15 +370,24 @@ void LeasePlanner::ShareAmongIdleWorkers(std::vector<Candidate>& candidates, uin
                : INFINITY;
   };
   const double max_latency =
-      kStragglerRatio * std::ranges::min(candidates | std::views::transform(get_latency));
-  std::vector<uint64_t> counts;
-  for (const Candidate& candidate : candidates) {
-    const SiteRecord& site = *candidate.site;
-    const bool is_usable =
-        site.IsActive() && get_latency(candidate) < max_latency && candidate.excluded_units.empty();
-    const uint64_t idle_count =
-        is_usable ? SubtractOrZero(site.load.usable_count, site.leases.units().size()) : 0;
-    unleased_count -= counts.emplace_back(std::min(idle_count, unleased_count));
+      kMaxLatencyRatio * std::ranges::min(candidates | std::views::transform(get_latency));
+  std::vector<uint64_t> counts(candidates.size());
+  // Each worker gets a unit first. Further ones cover the round trips, which all sites lack alike.
+  for (const double round_trip_count : {0.0, 0.5, 1.0, 1.5, 2.0}) {
+    for (size_t index = 0; index < candidates.size(); ++index) {
+      const Candidate& candidate = candidates[index];
+      const SiteRecord& site = *candidate.site;
+      if (!site.IsActive() || get_latency(candidate) >= max_latency || !candidate.excluded_units.empty())
+        continue;
+      const double transit_share =
+          round_trip_count * ToSeconds(site.load.round_trip_time) / candidate.forecast.costs().seconds;
+      const auto capacity =
+          static_cast<uint64_t>(site.load.usable_count * (1 + std::min(transit_share, 1.0)));
+      const uint64_t count =
+          std::min(SubtractOrZero(capacity, site.leases.units().size() + counts[index]), unleased_count);
+      counts[index] += count;
+      unleased_count -= count;
+    }
   }
   for (size_t index = 0; index < candidates.size() && unleased_count == 0; ++index) {
     Candidate& candidate = candidates[index];
