@@ -56,5 +56,11 @@ only its latest round's state, so a difference in an earlier round restarts the 
 
 ## Appending
 
-`--append` replaces the table and restarts only the master, which is the path of a resume. Reloading the table in place would have
-needed a second way to change the job's attributes, shared files and input version.
+`--append` first replaced the table and restarted the master, which is the path of a resume: the sites' sessions began anew, all inputs
+were audited again, and the predictor lost its samples. Now the callback thread loads the table, checks that it extends the old one, and adds
+the units as it does those of `mc_add_units`. The log gets a job record and no addition record, because the attributes have the rows' checksum,
+and because an addition record tells `limit` and the planner that the program adds units. A file that the new rows share is fetched on demand,
+since announcing it would change the description that every worker has prepared for.
+
+The rank's argument identifies the rows, so a rebooted origin was refused with the longer table. Leaving the rows out of it would have let an
+origin with an empty disk rejoin with any table. Instead `--append` writes the new checksum into the launch plan, which the holders mirror.
