@@ -65,6 +65,28 @@ About one seed in 100,000 ended in a segmentation fault that it did not repeat. 
 while the simulated world was destroyed, a gateway's tunnel sent its last frame to a process that was gone. The simulator's
 test now sets that tunable. At 74665af, all 100,224 seeds from 1,000,000 pass.
 
+## The master in the simulator
+
+The simulator first had a master of its own around `MasterNode`, with its own steering, retries and end. It never restarted
+for a retry, never replayed outcomes, and had no revisions.
+
+| Option | Verdict |
+|---|---|
+| Share only the small decisions, as functions | The order of the start and the restarts would stay modelled, and those are where faults hide. |
+| Interfaces for the guard's file checks and contexts | Three more interfaces with one product implementation each. |
+| `MasterCore`, with a `MasterHost` of a file system, a scheduler and a clock | Chosen. The guard needs no seam: a program with a custom fingerprint and no files makes it touch nothing else. |
+
+The callback thread is a step that follows each event. Five more seeded bugs lie in this code: a retry without a restart, a
+retry that keeps dependent units, restored units without a replay, old results in a new revision, and `--recompute` without
+effect. The bound of 25 executions now starts again when a generation gives a unit new attempts, and holds under takeover too.
+
+## A refusal after a takeover
+
+A replica's host can have another version of the program or of an input file. Its refusal counted as a failed start, so
+the holders took turns for ever, in the state `starting`. Ending at the first refusal would stop a job that the next holder
+can run. Ending at a holder's second one took over 30 s, because a failed holder waits that long. So a holder reports that it was
+refused, and the last one that could try ends the run: the case with two such hosts ends after 7 s instead of never.
+
 ## A unit that ran three times
 
 Seeds 5910328 and 6010044 of release 0.2.0 failed with no known cause. In both, the site of the original is cut, and then

@@ -33,6 +33,25 @@ Three smaller choices:
 - **Free ports are held by bound sockets that do not listen.** A listener with `SO_REUSEADDR` can still bind such a port,
   but the kernel gives it to no other job and no outgoing connection while its gateway restarts.
 
+## Fewer processes
+
+A job of four workers on five hosts had 27 processes in release 0.2.0, and 31 once each worker had a tracer.
+
+| Candidate | Saves | Verdict |
+|---|---|---|
+| The relay passes its streams to the agent, and exits | 5 | sshd closes a session's standard input when its command exits. |
+| The command of the ssh session is the agent | 5 | A second connection needs the relay again, so both would remain. |
+| The replica is a thread of its agent | 4 | A thread that hangs on a disk cannot be killed. At a local site, a replica's failure would be that of every process. |
+| Every supervisor is a thread of an agent | 5 | In a job without replicas, nobody would restart the master's agent once the launcher has gone. It would also run under that site's `command_prefix`. |
+| The supervisor of each replica is such a thread | 4 | Chosen. If that agent dies, so does its master, and another holder takes over. |
+
+The thread reaps its own children with `__WNOTHREAD`, which also let `notify` become a plain blocking command on a thread.
+The standby no longer infers from a lock and a timeout that its agent has ended.
+
+Three commands asked a replica's host over ssh, each with its own encoding: for stored runs, for the job directory, and to
+queue commands. They are one query now. The master also told replicas of the end in a frame of its own; their agents now hear
+it from the gateways, as all other agents do.
+
 ## Measurements
 
 `benchmarks/launcher/measure_launch.py`, on 32 cores that other jobs kept at a load average of 60 to 140.

@@ -25,6 +25,11 @@ Spare k starts when fewer than the regular number of earlier gateways have answe
 gateways answer, a client dials a spare every 15 to 30 s instead of five times a second. Work is spread by the number of
 regular gateways: by the number of all five, four fifths of the workers would have chosen gateway 0.
 
+At first `gateway_hosts`, `address` and Slurm turned the spares off, on the guess that other hosts may lack a route to the other
+sites. But such a spare still keeps its site computing into its spool, and costs nothing until it is needed. Only
+`public_addresses` turns them off now, because other sites would dial private names. The nodes of an allocation have no
+fixed addresses, so a Slurm site uses its submit host and `replica_hosts`.
+
 ## Agents
 
 A standby supervisor that has heard no master for 3 s connects to the other holders' agents, which starts them. Several

@@ -30,8 +30,8 @@ void SimulatedLogCluster::StartMaster(size_t index, std::function<void(uint64_t,
   };
   if (!on_commit) on_commit = [](uint64_t, CommitPoint) {};
   RunAction(index, [&] {
-    node.master = std::make_unique<LogMaster>(
-        LogMaster::Environment{node.disk, *node.executor, send, [&node] { node.needs_flush = true; }},
+    node.master = std::make_unique<ResultLog>(
+        ResultLog::Environment{node.disk, *node.executor, send, [&node] { node.needs_flush = true; }},
         MakeOptions(index), options,
         LogCallbacks{on_commit, [&node](const Error& error) { node.error = error; }}, now);
   });

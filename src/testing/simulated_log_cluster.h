@@ -4,8 +4,8 @@
 #include <map>
 #include <set>
 
-#include "result_log/replication/log_master.h"
 #include "result_log/replication/log_replica.h"
+#include "result_log/replication/result_log.h"
 #include "testing/manual_executor.h"
 #include "testing/simulated_file_system.h"
 
@@ -27,7 +27,7 @@ class SimulatedLogCluster {
     SimulatedFileSystem disk;
     HolderMemory memory;  // Of its agent. Clear it to simulate a reboot.
     std::unique_ptr<ManualExecutor> executor;
-    std::unique_ptr<LogMaster> master;
+    std::unique_ptr<ResultLog> master;
     std::unique_ptr<LogReplica> replica;
     std::optional<Error> error;  // Why its latest process failed or could not start.
     bool is_paused = false;      // It takes no steps, and its connections stay open.

@@ -21,7 +21,7 @@ class LogClusterTest : public testing::Test {
   LogClusterTest() { cluster_.log_options.segment_size = SegmentedStorage::kDefaultSegmentSize; }
 
   SimulatedFileSystem& GetDisk(size_t node = kMaster) { return cluster_.GetNode(node).disk; }
-  LogMaster& GetLog(size_t node = kMaster) {
+  ResultLog& GetLog(size_t node = kMaster) {
     if (const auto& error = cluster_.GetNode(node).error) throw Error(*error);
     return *cluster_.GetNode(node).master;
   }

@@ -167,13 +167,13 @@ BUGS = [
     ),
     (
         "no deduplication",
-        "result_log/replication/log_master.cc",
+        "result_log/replication/result_log.cc",
         "parsed.units.Subtract(state().saved_units)",
         "parsed.units",
     ),
     (
         "a late copy replaces a retried result",
-        "result_log/replication/log_master.cc",
+        "result_log/replication/result_log.cc",
         "outcome.new_units.Erase(stale_units);",
         "",
     ),

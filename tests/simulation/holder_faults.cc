@@ -30,7 +30,7 @@ void HolderFaults::ResumeStoppedJob() {
 }
 
 bool HolderFaults::IsHealthy() {
-  const LogMaster* log = hosts_.FindLog();
+  const ResultLog* log = hosts_.FindLog();
   if (log == nullptr || is_resume_scheduled_ || log->state().steering.is_cancelled) return false;
   const HolderSet& holder_set = log->state().holder_set;
   return holder_set.previous_voters.empty() && std::ranges::all_of(holder_set.voters, [&](const auto& voter) {
@@ -51,7 +51,7 @@ void HolderFaults::RequireHealth() {
 
 // The master's holder is the most likely one.
 HolderIndex HolderFaults::DrawHolder() {
-  const LogMaster* log = hosts_.FindLog();
+  const ResultLog* log = hosts_.FindLog();
   return log != nullptr && events_.Draw(3) == 0 ? log->holder_index() : events_.Draw(hosts_.size());
 }
 
@@ -232,7 +232,7 @@ size_t HolderFaults::FinishJob(Duration work_time) {
   } else {
     // The fault strikes around the program's exit.
     const auto has_ended = [this] {
-      const LogMaster* log = hosts_.FindLog();
+      const ResultLog* log = hosts_.FindLog();
       const MasterProcess* master = log != nullptr ? hosts_[log->holder_index()].agent->master() : nullptr;
       return master != nullptr && master->HasEnded();
     };

@@ -218,9 +218,9 @@ void HolderHosts::Trace(HolderIndex index, const std::string& event) {
              memory.synced_position, memory.is_voter ? ", voter" : "", event);
 }
 
-const LogMaster* HolderHosts::FindLog() {
+const ResultLog* HolderHosts::FindLog() {
   for (HolderIndex index = 0; index < size(); ++index) {
-    const LogMaster* log = GetNode(index).master.get();
+    const ResultLog* log = GetNode(index).master.get();
     if (log != nullptr && log->epoch() == world.history.latest_epoch && log->IsReady()) return log;
   }
   return nullptr;
@@ -255,7 +255,7 @@ void HolderHosts::RunLog() {
 // Readers trust a holder that calls itself current.
 void HolderHosts::CheckCurrentCopies() {
   const TimePoint now = world.events.now();
-  if (const LogMaster* log = FindLog()) commit_history_[now] = log->commit_point();
+  if (const ResultLog* log = FindLog()) commit_history_[now] = log->commit_point();
   const auto next = commit_history_.upper_bound(now - timeout - 2s);
   if (next == commit_history_.begin()) return;
   const CommitPoint& point = std::prev(next)->second;

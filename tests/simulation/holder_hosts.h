@@ -78,7 +78,7 @@ class HolderHosts {
   // Shown with --verbose.
   void Trace(HolderIndex index, const std::string& event);
   // Returns the master that serves in the latest epoch, or null.
-  const LogMaster* FindLog();
+  const ResultLog* FindLog();
 
   size_t size() const { return hosts_.size(); }
   Host& operator[](HolderIndex index) { return hosts_[index]; }

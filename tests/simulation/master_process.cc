@@ -284,7 +284,7 @@ void MasterProcess::HandleDisconnected(uint16_t gateway_index) {
 
 std::string MasterProcess::DescribeProgress() const {
   if (!is_serving_) return "the latest master does not serve: " + exit_state.failure;
-  const LogMaster& log = GetLog();
+  const ResultLog& log = GetLog();
   const RangeSet open_units = RangeSet(0, world_.workload.unit_count).Subtract(ended_units_);
   std::string text =
       fmt::format("open units {}, paused {}, verified {}, written back {}", FormatUnitIds(open_units),

@@ -36,7 +36,7 @@ class MasterProcess : public RankProcess {
 
   void HandleDisconnected(uint16_t gateway_index) override;
   void Flush() override;
-  LogMaster& GetLog() const { return *world_.log_cluster.GetNode(log_node_).master; }
+  ResultLog& GetLog() const { return *world_.log_cluster.GetNode(log_node_).master; }
   void DefineProgram();
   uint64_t HandleOutcome(uint64_t unit_id, bool is_saved);
   uint64_t AddUnits(uint64_t count);

@@ -7,6 +7,7 @@
 #include "holder_faults.h"
 #include "result_log/reader/result_reader.h"
 #include "result_log/state/completeness.h"
+#include "testing/log_scan.h"
 
 namespace metacomm::simulation {
 namespace {
@@ -34,7 +35,7 @@ void ShapeLinks(World& world, uint64_t loss_period) {
 
 // Reads every outcome back from a holder's disk.
 void CheckLog(World& world, size_t log_node) {
-  ResultReader reader(world.log_cluster.GetNode(log_node).disk, "log");
+  const ResultReader reader(world.log_cluster.GetNode(log_node).disk, "log");
   // The reader also applies a limit that is queued.
   const uint64_t unit_count = std::min(
       {world.workload.unit_count, reader.state().steering.GetUnitLimit(), reader.state().GetUnitLimit()});
@@ -45,7 +46,8 @@ void CheckLog(World& world, size_t log_node) {
   REQUIRE(!state.steering.recomputes || outdated_units.empty(), "unit {} was not recomputed",
           outdated_units.front());
   uint64_t outcome_count = 0;
-  reader.ScanLog(
+  ScanLog(
+      world.log_cluster.GetNode(log_node).disk,
       [&](uint64_t unit_id, const StoredResult& result) {
         outcome_count += unit_id < unit_count;
         world.history.RecordResult(unit_id, result.bytes);

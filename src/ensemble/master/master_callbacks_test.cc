@@ -98,7 +98,7 @@ class AdditionTest : public LogClusterTest,
   }
 
   void EndUnit(uint64_t unit_id) {
-    LogMaster& log = GetLog(node_);
+    ResultLog& log = GetLog(node_);
     const uint64_t input = program_.inputs.at(unit_id);
     log.AppendInputs({.hashes = {{unit_id, unit_id + 1, HashInput(unit_id, Serialize(input))}}});
     if (Draw(10) == 0) {

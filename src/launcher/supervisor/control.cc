@@ -45,8 +45,7 @@ bool IsRunning(const Path& directory) {
 bool LacksServingMaster(const Path& directory) {
   if (!IsRunning(directory)) return true;
   const JobState state = ReadJobStatus(directory).state;
-  return HasEnded(state) || (state == JobState::kStarting &&
-                             !ReadHolderState(directory).value_or(HolderState()).has_seen_master);
+  return HasEnded(state) || (state == JobState::kStarting && !ReadHolderState(directory).has_seen_master);
 }
 
 }  // namespace
@@ -59,7 +58,7 @@ void CheckOutputDirectory(const Path& path) {
 
 void SubmitCommand(const Path& holder_directory, const SteeringCommand& command) {
   CheckOutputDirectory(holder_directory);
-  const bool is_replica = IsReplicaDirectory(holder_directory);
+  const bool is_replica = ReadHolderState(holder_directory).IsReplica();
   // The next run begins in an output directory, and need not hear this holder.
   const Error refusal(
       ErrorCode::kInvalidArgument,
@@ -120,9 +119,9 @@ bool CancelJob(const Path& output_directory) {
   CheckOutputDirectory(output_directory);
   // A replica that was started manually outlives a cancelled run.
   const auto has_stopped = [&] {
-    const std::optional<HolderState> holder = ReadHolderState(output_directory);
+    const HolderState holder = ReadHolderState(output_directory);
     return !FindLockHolder(output_directory / kSupervisorLock) ||
-           (holder && holder->session == 0 && holder->IsStandby() && holder->outcome);
+           (holder.session == 0 && holder.IsStandby() && holder.outcome);
   };
   if (has_stopped()) {
     if (!FindLivePlan(output_directory) && !JoinLiveRun(output_directory)) return false;
@@ -134,9 +133,9 @@ bool CancelJob(const Path& output_directory) {
   }
   QueueCommand(output_directory, {SteeringCommand::Kind::kCancel});
   const bool is_mpi = ReadRunStatus(output_directory).mode == JobMode::kMpi;
-  WaitUntil(is_mpi                                 ? 0s
-            : IsStandbyDirectory(output_directory) ? kStopTimeout
-                                                   : kMasterCancelTimeout,
+  WaitUntil(is_mpi                                          ? 0s
+            : ReadHolderState(output_directory).IsStandby() ? kStopTimeout
+                                                            : kMasterCancelTimeout,
             has_stopped);
   bool is_interrupted = false;
   const bool is_stopped = WaitUntil(kStopTimeout, [&] {

@@ -45,7 +45,6 @@ class ForegroundRun {
             loop_, [this] { monitor_.InterruptJob(); },
             [this](pid_t pid, ExitCode exit) {
               for (NodeAgent& agent : agents_) agent.HandleChildExit(pid, exit);
-              if (status_writer_) status_writer_->notifier().HandleChildExit(pid, exit);
             }) {
     const bool is_in_output_directory = std::filesystem::exists(job_directory_.parent_path() / kRunDirectory);
     directory_ = !options.directory.empty() ? std::filesystem::absolute(options.directory)
@@ -74,7 +73,7 @@ class ForegroundRun {
     }
     loop_.StartPeriodicTimer(20ms, [this] { SuperviseJob(); });
     loop_.Run();
-    if (status_writer_) status_writer_->notifier().WaitForCommands();
+    if (status_writer_) status_writer_->WaitForNotifications();
     KillChildren();
     agents_.clear();  // They may still be writing files.
     if (status_writer_ && !DescribeDirectoryLoss(status_directory_, *supervisor_lock_)) {
@@ -153,7 +152,6 @@ class ForegroundRun {
   void FollowHolder(const LogHolder& holder) {
     // The agent creates a replica's directory again after its removal.
     const bool is_recreated = !launcher_lock_ && supervisor_lock_ && !supervisor_lock_->IsHeld() &&
-
                               std::filesystem::exists(status_directory_ / kTakeoverFile);
     if (status_directory_.empty() || is_recreated) {
       supervisor_lock_.reset();

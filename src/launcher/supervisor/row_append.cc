@@ -36,7 +36,7 @@ void AppendRows(RunOptions& options, const std::string& file_name, uint64_t row_
   const Path directory = ResolveRunDirectory(options.output_directory);
   const std::optional<LaunchPlan> plan = FindLivePlan(directory);
   if (!plan) return;
-  if (IsStandbyDirectory(directory)) {
+  if (ReadHolderState(directory).IsStandby()) {
     throw Error(ErrorCode::kInvalidArgument, fmt::format("the master of the job in {0} runs on another host, "
                                                          "which `metacomm status {0}` names; add the rows "
                                                          "there, or after the job has ended",

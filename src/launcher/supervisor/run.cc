@@ -141,7 +141,7 @@ class Launcher {
       }
       console_->PrintMessage("reattached to the job that is running in " + directory_.string());
     }
-    is_replica_ = IsReplicaDirectory(directory_);
+    is_replica_ = ReadHolderState(directory_).IsReplica();
     if (!is_replica_ && !FindLockHolder(directory_ / kSupervisorLock))
       supervisor_child_ = StartSupervisor(directory_);
     loop_.StartPeriodicTimer(20ms, [this] { PollJob(); });
@@ -175,7 +175,7 @@ class Launcher {
     if (supervisor_child_ != 0 && forwarded_count_ == interruption_count_) return;
     const std::optional<LockHolder> supervisor = FindLockHolder(directory_ / kSupervisorLock);
     if (supervisor && forwarded_count_ < interruption_count_) {
-      if (forwarded_count_ == 0 && IsStandbyDirectory(directory_)) {
+      if (forwarded_count_ == 0 && ReadHolderState(directory_).IsStandby()) {
         QueueCommand(directory_, {SteeringCommand::Kind::kCancel});
       } else if (!InterruptSupervisor(directory_)) {
         return;

@@ -103,7 +103,7 @@ std::string ExtendRun(LaunchRequest request, LaunchPlan& plan, PortReservation& 
   const RunStatus status = ReadRunStatus(directory);
   if (status.mode != JobMode::kEnsemble)
     RefuseExtension(directory, "it is still starting, or is an MPI program");
-  const HolderState holder = ReadHolderState(directory).value_or(HolderState());
+  const HolderState holder = ReadHolderState(directory);
   if (holder.IsStandby()) {
     // The mirrored status can still be that of the previous master.
     const HolderIndex index = holder.master_index.value_or(kOriginHolder);

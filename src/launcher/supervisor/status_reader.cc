@@ -108,8 +108,7 @@ JobStatus ReadJobStatus(const Path& output_directory, bool includes_processes) {
   AddDiskWarning(output_directory, status);
   status.takeover = ReadTakeoverStatus(output_directory, job, HasEnded(status.state));
   // The master may have been lost before its first status was mirrored.
-  if (status.state == JobState::kStarting &&
-      ReadHolderState(output_directory).value_or(HolderState()).has_seen_master &&
+  if (status.state == JobState::kStarting && ReadHolderState(output_directory).has_seen_master &&
       std::ranges::count(status.takeover.holders, HolderRole::kMaster, &HolderStatus::role) == 0) {
     status.state = JobState::kStalled;
     status.message = status.takeover.reason;

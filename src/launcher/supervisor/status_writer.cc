@@ -1,7 +1,10 @@
 #include "launcher/supervisor/status_writer.h"
 
+#include <fmt/format.h>
+
 #include "ensemble/identity/argument_files.h"
 #include "launcher/config/job_files.h"
+#include "launcher/process/output_pipe.h"
 #include "launcher/supervisor/control.h"
 #include "launcher/supervisor/status_reader.h"
 #include "launcher/takeover/holder_directory.h"
@@ -11,6 +14,8 @@
 
 namespace metacomm {
 namespace {
+
+constexpr Duration kNotifyTimeout = 60s;
 
 // The temporary runs of `preflight` and mpiexec notify nobody.
 CommandLine ReadNotifyCommand(const Path& output_directory) {
@@ -26,7 +31,7 @@ StatusWriter::StatusWriter(Path output_directory)
     : output_directory_(std::move(output_directory)),
       job_(ReadJobDescription(FindJobDirectory(output_directory_))),
       history_(ReadJsonFile(output_directory_ / kStatusHistoryFile)),
-      notifier_(ReadNotifyCommand(output_directory_), output_directory_) {
+      notify_command_(ReadNotifyCommand(output_directory_)) {
   LoadPreviousState();
 }
 
@@ -77,21 +82,43 @@ void StatusWriter::ObserveStatus(const JobMonitor& monitor) {
   if (status.updated_at >= started_at_) RecordHistory(status);
   // The origin may have been lost before its master's first status was mirrored.
   if (notified_.master_host.empty() && status.previous_master_host.empty() &&
-      IsReplicaDirectory(output_directory_)) {
+      ReadHolderState(output_directory_).IsReplica()) {
     status.previous_master_host = ReadMasterCommand(output_directory_).value_or(MasterCommand()).origin_host;
   }
   const NotifiedConditions previous = notified_;
-  for (JobEvent& event : DetectEvents(status, notified_)) notifier_.AddEvent(std::move(event));
+  for (JobEvent& event : DetectEvents(status, notified_)) NotifyOfEvent(std::move(event));
   if (notified_ != previous) written_revision_ = 0;
   observed_status_ = std::move(status);
+}
+
+void StatusWriter::NotifyOfEvent(JobEvent event) {
+  if (notify_command_.empty()) return;
+  event.time = GetUnixTime();
+  event.output_directory = output_directory_;
+  notify_thread_.Submit([this, event] {
+    std::string failure;
+    try {
+      const TimePoint deadline = GetMonotonicTime() + kNotifyTimeout;
+      const CommandResult result = RunCommand(notify_command_, FormatJson(event), kNotifyTimeout);
+      if (result.exit.IsSuccess()) return;
+      failure = fmt::format(
+          "{} {}", notify_command_.front(),
+          GetMonotonicTime() > deadline ? "exceeded its timeout of 60 s" : result.exit.Describe());
+      if (!result.output.empty()) failure += ": " + GetLastLine(result.output);
+    } catch (const Error& error) {
+      failure = error.what();
+    }
+    WriteAll(STDERR_FILENO,
+             fmt::format("metacomm: the notify command for event {} failed: {}\n", event.event, failure));
+  });
 }
 
 void StatusWriter::NotifyOfEnd(const RunStatus& run) {
   const JobStatus status = DeriveStatus(run);
   if (status.state == JobState::kCancelled || run.message == kInterruptionMessage) return;
-  for (JobEvent& event : DetectEvents(status, notified_)) notifier_.AddEvent(std::move(event));
-  notifier_.AddEvent(DescribeEnd(status));
-  notifier_.WaitForCommands();
+  for (JobEvent& event : DetectEvents(status, notified_)) NotifyOfEvent(std::move(event));
+  NotifyOfEvent(DescribeEnd(status));
+  WaitForNotifications();
 }
 
 // No supervisor is active while no master can be elected, so the first holder that still answers reports it.
@@ -99,7 +126,7 @@ void StatusWriter::NotifyOfMissingMaster() {
   const TimePoint now = GetMonotonicTime();
   if (now < next_observation_time_) return;
   next_observation_time_ = now + 1s;
-  const HolderState holder = ReadHolderState(output_directory_).value_or(HolderState());
+  const HolderState holder = ReadHolderState(output_directory_);
   if (holder.has_live_master || holder.outcome) missing_master_count_ = 0;
   if (!missing_master_count_ ||
       ++*missing_master_count_ < StallDetector(job_.reissue_timeout).minimum_timeout() / 1s)
@@ -110,15 +137,13 @@ void StatusWriter::NotifyOfMissingMaster() {
   });
   if (status.state == JobState::kStalled && first != status.takeover.holders.end() &&
       first->index == holder.index) {
-    notifier_.AddEvent({"stalled", status.message});
+    NotifyOfEvent({"stalled", status.message});
     missing_master_count_.reset();
   }
 }
 
 void StatusWriter::UpdateStatus(const JobMonitor& monitor) {
-  if (is_standby_) NotifyOfMissingMaster();
-  notifier_.DeliverEvents();
-  if (is_standby_) return;
+  if (is_standby_) return NotifyOfMissingMaster();
   if (GetMonotonicTime() >= next_observation_time_ && monitor.mode() == ProcessMode::kEnsemble) {
     next_observation_time_ = GetMonotonicTime() + 1s;
     ObserveStatus(monitor);

@@ -1,7 +1,8 @@
 #pragma once
 
+#include "base/system/task_thread.h"
 #include "launcher/supervisor/job_monitor.h"
-#include "launcher/supervisor/notifier.h"
+#include "status/job_events.h"
 #include "status/status_history.h"
 #include "wire/job_description.h"
 
@@ -21,8 +22,8 @@ class StatusWriter {
   void SetStandby(bool is_standby);
   // Listed under "agents" in processes.json.
   void SetAgent(const AgentPlan& agent, pid_t pid);
-  // The owner passes it the exits of children, and waits for its commands before it kills them.
-  Notifier& notifier() { return notifier_; }
+  // The owner calls it before it kills its children.
+  void WaitForNotifications() { notify_thread_.WaitForTasks(); }
   // Returns the job's status about once a second, unless this is a standby.
   std::optional<JobStatus> TakeObservedStatus() { return std::exchange(observed_status_, std::nullopt); }
 
@@ -32,6 +33,8 @@ class StatusWriter {
   RunStatus BuildRunStatus(const JobMonitor& monitor) const;
   JobStatus DeriveStatus(const RunStatus& run) const;
   void ObserveStatus(const JobMonitor& monitor);
+  // Runs the `notify` command, after those of earlier events. A failure is only reported.
+  void NotifyOfEvent(JobEvent event);
   void NotifyOfMissingMaster();
   void NotifyOfEnd(const RunStatus& run);
   void RecordHistory(const JobStatus& status);
@@ -39,7 +42,7 @@ class StatusWriter {
   Path output_directory_;
   JobDescription job_;
   StatusHistory history_;
-  Notifier notifier_;
+  const CommandLine notify_command_;
   NotifiedConditions notified_;
   TimePoint next_observation_time_;
   std::optional<JobStatus> observed_status_;
@@ -50,6 +53,7 @@ class StatusWriter {
   std::optional<int64_t> missing_master_count_ = 0;
   uint64_t written_revision_ = 0;
   TimePoint next_write_time_;
+  TaskThread notify_thread_;
   std::filesystem::file_time_type start_time_ = std::filesystem::file_time_type::clock::now();
 };
 

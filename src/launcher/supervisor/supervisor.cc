@@ -99,7 +99,7 @@ class Supervisor {
     AdoptOrphans();
     SuperviseJob();
     loop_.Run();
-    status_writer_.notifier().WaitForCommands();
+    status_writer_.WaitForNotifications();
     if (is_superseded_) return std::nullopt;
     if (!monitor_.outcome()) return kExitInterrupted;
     if (signals_) KillChildren(role_.IsStandby() ? IsDaemonProcess : nullptr);
@@ -276,7 +276,6 @@ class Supervisor {
   }
 
   void HandleChildExit(pid_t pid, ExitCode exit) {
-    status_writer_.notifier().HandleChildExit(pid, exit);
     const auto link = std::ranges::find(links_, pid, &AgentLink::relay_pid);
     if (link == links_.end()) return;
     link->relay_pid = 0;
@@ -424,7 +423,7 @@ bool InterruptSupervisor(const Path& output_directory) {
   const std::optional<pid_t> pid = holder && holder->is_local ? std::optional(holder->pid) : std::nullopt;
   return pid &&
          (ReadRunStatus(output_directory).supervisor == SupervisorStatus{GetHostName(), *pid} ||
-          IsStandbyDirectory(output_directory)) &&
+          ReadHolderState(output_directory).IsStandby()) &&
          kill(*pid, SIGINT) == 0;
 }
 

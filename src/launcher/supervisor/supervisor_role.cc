@@ -26,7 +26,7 @@ CommandLine MakeLocalRelayCommand(const std::string& name, const Path& directory
 SupervisorRole::SupervisorRole(Path directory, LaunchPlan& plan)
     : directory_(std::move(directory)),
       session_(plan.session),
-      state_(ReadHolderState(directory_).value_or(HolderState{.session = session_})),
+      state_(ReadHolderState(directory_, {.session = session_})),
       master_time_(GetMonotonicTime()),
       has_master_moved_(state_.master_index.value_or(kOriginHolder) != kOriginHolder) {
   if (IsOrigin()) return;
@@ -47,7 +47,7 @@ SupervisorRole::SupervisorRole(Path directory, LaunchPlan& plan)
 void SupervisorRole::RefreshState(TimePoint now, bool is_forced) {
   if (now < next_read_time_ && !is_forced) return;
   next_read_time_ = now + kReadInterval;
-  state_ = ReadHolderState(directory_).value_or(state_);
+  state_ = ReadHolderState(directory_, state_);
   has_master_moved_ |= state_.master_index.value_or(kOriginHolder) != kOriginHolder;
   if (state_.has_live_master) master_time_ = now;
   has_lost_master_ = now - master_time_ > kMasterTimeout;

@@ -68,8 +68,8 @@ std::optional<MasterCommand> ReadMasterCommand(const Path& holder_directory) {
   return ReadSerializedFile<MasterCommand>(holder_directory / kMasterCommandFile);
 }
 
-std::optional<HolderState> ReadHolderState(const Path& holder_directory) {
-  return ReadSerializedFile<HolderState>(holder_directory / kHolderStateFile);
+HolderState ReadHolderState(const Path& holder_directory, const HolderState& fallback) {
+  return ReadSerializedFile<HolderState>(holder_directory / kHolderStateFile).value_or(fallback);
 }
 
 void WriteHolderState(const Path& holder_directory, const HolderState& state) {
@@ -95,7 +95,7 @@ Path ResolveOutputDirectory(const Path& path, bool prefers_latest_log) {
   const std::optional<Candidate> holder = FindHolder(path);
   if (!holder || !IsOutputDirectory(path)) return holder ? holder->directory : path;
   // The holders now stand for another output directory.
-  const std::optional<JobOutcome> outcome = ReadHolderState(path).value_or(HolderState()).outcome;
+  const std::optional<JobOutcome> outcome = ReadHolderState(path).outcome;
   if (outcome && outcome->message == kSupersededMessage) return path;
   const Candidate origin = InspectDirectory(path);
   if (origin.is_live || holder->is_live)

@@ -37,19 +37,15 @@ struct HolderState {
                   has_seen_master)
 
   bool IsReachable(HolderIndex holder) const { return std::ranges::count(reachable_holders, holder) != 0; }
+  bool IsReplica() const { return index != kOriginHolder; }
+  // Whether the master was last known to be another holder's.
   bool IsStandby() const { return master_index.value_or(kOriginHolder) != index; }
 };
 
-// Return nullopt if the file is missing or invalid.
+// Returns nullopt if the file is missing or invalid.
 std::optional<MasterCommand> ReadMasterCommand(const Path& holder_directory);
-std::optional<HolderState> ReadHolderState(const Path& holder_directory);
-// Whether the master was last known to be another holder's.
-inline bool IsStandbyDirectory(const Path& holder_directory) {
-  return ReadHolderState(holder_directory).value_or(HolderState()).IsStandby();
-}
-inline bool IsReplicaDirectory(const Path& holder_directory) {
-  return ReadHolderState(holder_directory).value_or(HolderState()).index != kOriginHolder;
-}
+// Returns `fallback` if the file is missing or invalid, as in an output directory without takeover.
+HolderState ReadHolderState(const Path& holder_directory, const HolderState& fallback = {});
 void WriteHolderState(const Path& holder_directory, const HolderState& state);
 
 // Creates or resets the directory of a replica whose log is in `log_directory`, and returns it.

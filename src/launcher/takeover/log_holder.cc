@@ -54,7 +54,7 @@ LogHolder::LogHolder(EventLoop& loop, LogHolderOptions options, Callbacks callba
   if (const std::optional<RunEnd> end = GetLogDirectory(options_.directory).ReadCommittedSteering().end)
     leadership_.SetCommittedEnd(*end);
   // The previous agent may have heard the outcome, and stopped before its replica heard of the commit.
-  const HolderState previous = ReadHolderState(options_.directory).value_or(HolderState());
+  const HolderState previous = ReadHolderState(options_.directory);
   if (previous.outcome && previous.outcome->exit_status <= kExitFailure) {
     RunEnd end;
     end.session = previous.session;

@@ -11,7 +11,8 @@ namespace metacomm {
 constexpr const char* kHoldersDirectory = "holders";
 
 // Returns the directory from which every reader takes the results of `path`: the one on this host whose log
-// has committed most, among `path` and ListLocalHolders(path). Applies CheckCopyIsCurrent to it.
+// has committed most, among `path` and ListLocalHolders(path). Throws kSystem if that stays behind a serving
+// master, and warns if it may be outdated.
 std::string FindResultDirectory(const std::string& path);
 
 // Returns the directories of the replicas on this host for which `path` stands: the path of their output

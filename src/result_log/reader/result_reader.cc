@@ -9,7 +9,6 @@
 
 #include "result_log/reader/log_snapshot.h"
 #include "result_log/reader/position_reader.h"
-#include "result_log/storage/log_replay.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {
@@ -145,41 +144,6 @@ class ResultReader::Implementation {
     return failure;
   }
 
-  void ScanLog(const ResultVisitor& visit_result, const FailureVisitor& visit_failure) {
-    const LogState& state = snapshot_->state();
-    LogState fragment_state;  // Replays the records that complete or discard large results.
-    std::map<uint64_t, uint64_t> failure_positions;
-    RecordScanner scanner(reader_.segments(), 0, state.end_position);
-    while (const auto record = scanner.ReadRecord()) {
-      IndexBuilder completed_fragments;
-      if (record->header.type == RecordType::kFailure) {
-        const uint64_t unit_id = Deserialize<UnitFailure>(record->body).unit_id;
-        if (state.failed_units.Contains(unit_id)) failure_positions[unit_id] = record->position;
-        fragment_state.partial_results.erase(unit_id);
-      }
-      if (record->header.type != RecordType::kBatch) continue;
-      const ResultBatch batch = ParseResultBatch(record->body);
-      RangeSet discarded_units = state.generations.SelectDiscardedAfter(batch.units, record->position);
-      discarded_units.Insert(state.GetUnitLimit(), INT64_MAX);
-      if (batch.fragment) {
-        if (discarded_units.Contains(batch.units.front())) continue;
-        ApplyRecord(*record, &batch, fragment_state, completed_fragments);
-        VisitCompletedResult(completed_fragments, visit_result);
-        continue;
-      }
-      StoredResult result = DescribeResult(batch);
-      size_t index = 0;
-      batch.ForEachResult([&](uint64_t unit_id, ByteView bytes) {
-        if (batch.cost.duration_codes.size() > 1) result.cost = batch.cost.GetResultCost(index++);
-        if (discarded_units.Contains(unit_id)) return;
-        result.bytes = batch.payload.Slice(bytes);
-        visit_result(unit_id, result);
-      });
-    }
-    if (scanner.position() != state.end_position) snapshot_->ThrowDamageError(scanner.position());
-    for (const auto& [unit_id, position] : failure_positions) visit_failure(ReadFailure(unit_id, position));
-  }
-
  private:
   std::shared_ptr<IndexedBatch> GetBatch(uint64_t position) {
     if (const auto entry = cache_.find(position); entry != cache_.end()) return entry->second;
@@ -196,16 +160,6 @@ class ResultReader::Implementation {
       cache_.erase(cache_order_.front().first);
     }
     return batch;
-  }
-
-  void VisitCompletedResult(IndexBuilder& fragments, const ResultVisitor& visit_result) {
-    LogIndex index;
-    for (const Bytes& block : fragments.TakeBlocks()) index.AddBlock(block);
-    if (index.results().empty()) return;
-    std::vector<uint64_t> positions;
-    for (const LogIndex::Entry& entry : index.results()) positions.push_back(entry.position);
-    const uint64_t unit_id = index.results().front().unit_id;
-    visit_result(unit_id, reader_.ReadFragments(unit_id, positions));
   }
 
   std::shared_ptr<const LogSnapshot> snapshot_;
@@ -252,10 +206,6 @@ UnitFailure ResultReader::ReadFailure(uint64_t unit_id) {
 
 void ResultReader::ScanResults(const RangeSet& units, const ResultVisitor& visit_result) {
   implementation_->ScanResults(units, visit_result);
-}
-
-void ResultReader::ScanLog(const ResultVisitor& visit_result, const FailureVisitor& visit_failure) {
-  implementation_->ScanLog(visit_result, visit_failure);
 }
 
 }  // namespace metacomm

@@ -23,7 +23,6 @@ class ResultReader {
  public:
   // `result` is valid during the call; copying it does not copy the bytes.
   using ResultVisitor = std::function<void(uint64_t unit_id, const StoredResult& result)>;
-  using FailureVisitor = std::function<void(const UnitFailure& failure)>;
 
   // Opens the log in `output_directory`/log. Throws kNotFound if there is none.
   explicit ResultReader(const std::string& output_directory);
@@ -45,9 +44,6 @@ class ResultReader {
   UnitFailure ReadFailure(uint64_t unit_id);
   // Visits the saved results among `units` in ascending unit order, with read-ahead.
   void ScanResults(const RangeSet& units, const ResultVisitor& visit_result);
-
-  // Visits every saved result in log order and then every failure, without loading the index.
-  void ScanLog(const ResultVisitor& visit_result, const FailureVisitor& visit_failure);
 
  private:
   class Implementation;

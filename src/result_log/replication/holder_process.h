@@ -10,7 +10,7 @@ namespace metacomm {
 LogOptions MakeLogOptions(const ProcessContext& context, HolderIndex default_index);
 
 // Leads the log in options.directory, after its master has exited, until `end` is committed; see
-// LogMaster::CommitEnd. Blocks, and returns early once `is_abandoned` returns true.
+// ResultLog::CommitEnd. Blocks, and returns early once `is_abandoned` returns true.
 void CommitRunEnd(const ProcessContext& context, LogOptions options, const RunEnd& end, bool awaits_origin,
                   const std::function<bool()>& is_abandoned);
 

@@ -1,5 +1,6 @@
 #include <random>
 
+#include "testing/log_scan.h"
 #include "testing/test_cluster.h"
 
 namespace metacomm {
@@ -30,7 +31,7 @@ class LogGenerationTest : public LogClusterTest {
     ResultReader reader(GetDisk(), "log");
     reader.ScanResults({0, kUnitCount}, add_result);
     EXPECT_EQ(std::exchange(found, {}), executions);
-    reader.ScanLog(add_result, nullptr);
+    ScanLog(GetDisk(), add_result, nullptr);
     EXPECT_EQ(found, executions);
     for (const auto& [unit_id, execution] : executions)
       EXPECT_EQ(reader.ReadResult(unit_id).incarnation, execution);
@@ -59,9 +60,9 @@ TEST_F(LogGenerationTest, ScanVisitsALargeResultBelowALimit) {
   cluster_.RunUntilIdle();
   LogDirectory(GetDisk(), "log").QueueCommand({.kind = SteeringCommand::Kind::kLimit, .id = 1, .value = 1});
   RangeSet units;
-  ResultReader(GetDisk(), "log")
-      .ScanLog([&](uint64_t unit_id, const StoredResult&) { units.Insert(unit_id); },
-               [](const UnitFailure&) {});
+  ScanLog(
+      GetDisk(), [&](uint64_t unit_id, const StoredResult&) { units.Insert(unit_id); },
+      [](const UnitFailure&) {});
   EXPECT_EQ(units, RangeSet::Of(0));
 }
 

@@ -101,7 +101,7 @@ class Simulation {
     return exists ? index : Cluster::kMasterNode;
   }
 
-  LogMaster* GetReadyMaster(size_t index) {
+  ResultLog* GetReadyMaster(size_t index) {
     const Cluster::Node& node = cluster_.GetNode(index);
     return node.master && !node.is_paused && node.master->IsReady() ? node.master.get() : nullptr;
   }
@@ -141,7 +141,7 @@ class Simulation {
         error->code() != ErrorCode::kFenced) {
       FAIL() << "node " << index << ": " << error->what();
     }
-    LogMaster* master = GetReadyMaster(index);
+    ResultLog* master = GetReadyMaster(index);
     if (master == nullptr || std::exchange(clients_[index].is_checked, true)) return;
     const RangeSet lost_units = clients_[index]
                                     .required_units.Subtract(master->state().saved_units)
@@ -159,7 +159,7 @@ class Simulation {
   }
 
   void AppendRecord(size_t index) {
-    LogMaster* master = GetReadyMaster(index);
+    ResultLog* master = GetReadyMaster(index);
     Client& client = clients_[index];
     AppendTestJob(*master, kUnitCount);
     const uint64_t first_unit = Draw(kUnitCount);
@@ -367,7 +367,7 @@ class Simulation {
       cluster_.RunUntilIdle();
       RunStep(master_index_);
     }
-    LogMaster* master = GetReadyMaster(master_index_);
+    ResultLog* master = GetReadyMaster(master_index_);
     ASSERT_TRUE(master != nullptr && master->IsVerified());
     ASSERT_EQ(master->GetUncommittedSize(), 0U);
     const HolderSet& holder_set = master->state().holder_set;
@@ -383,7 +383,7 @@ class Simulation {
     is_disk_lost_ = is_spare_used_ = false;
   }
 
-  void CheckDisk(size_t index, const LogMaster& master) {
+  void CheckDisk(size_t index, const ResultLog& master) {
     SCOPED_TRACE("node " + std::to_string(index));
     unverified_disks_.erase(index);
     SimulatedFileSystem& disk = cluster_.GetNode(index).disk;

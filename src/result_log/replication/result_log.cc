@@ -1,223 +1,268 @@
-// Drives a LogMaster with an event loop, threads and connections.
 #include "result_log/replication/result_log.h"
 
 #include <fmt/format.h>
 
-#include <thread>
-
-#include "liveness/liveness_timing.h"
-#include "result_log/replication/holder_process.h"
-#include "result_log/replication/log_master.h"
-#include "result_log/storage/thread_executor.h"
-#include "transport/listener.h"
-#include "transport/timer.h"
+#include <algorithm>
+#include <utility>
 
 namespace metacomm {
 namespace {
 
-constexpr Duration kTimerInterval = 50ms;
-constexpr Duration kSilenceTimeout = 10s;
-constexpr Duration kMaxRedialDelay = 500ms;
-// A shorter wait for a holder is not reported.
-constexpr Duration kWaitReportDelay = 2s;
-
-// The members that must exist before LogMaster's constructor runs.
-struct LogResources {
-  explicit LogResources(EventLoop& loop) : executor(loop) {}
-
-  ThreadExecutor executor;
-  std::shared_ptr<bool> is_alive = std::make_shared<bool>(true);
-};
-
-class ThreadedLog : private LogResources, public LogMaster {
- public:
-  ThreadedLog(EventLoop& loop, const ProcessContext& context, LogOptions log_options,
-              const ReplicationOptions& options, LogCallbacks callbacks)
-      : LogResources(loop),
-        LogMaster({GetPosixFileSystem(), executor,
-                   [this](uint64_t index, ByteView header, const SharedBytes& payload) {
-                     links_.at(index).connection->Send(FrameType::kReplication, header, payload);
-                   },
-                   [this, &loop, is_alive = is_alive] {
-                     loop.Defer([this, is_alive] {
-                       if (*is_alive) Flush();
-                     });
-                   }},
-                  std::move(log_options), options, std::move(callbacks), GetMonotonicTime()),
-        loop_(loop),
-        credentials_(MakeCredentials(context, ClientRole::kMaster)) {
-    for (HolderIndex index = 0; index <= options.replica_count; ++index) {
-      if (index == holder_index()) continue;
-      links_[index].address = index == kOriginHolder ? SocketAddress() : GetHolderAddress(context.job, index);
-    }
-    if (holder_index() != kOriginHolder) {
-      listener_.emplace(
-          loop, GetHolderAddress(context.job, holder_index()), credentials_,
-          [this](std::unique_ptr<Connection> connection) { AcceptOrigin(std::move(connection)); });
-    }
-    RunTimer();
-  }
-
-  ~ThreadedLog() override {
-    *is_alive = false;
-
-    Close();
-    for (const auto& [index, link] : links_) {
-      if (link.connection) link.connection->Flush();
-    }
-    executor.Stop();
-  }
-
-  // Omits a wait that has just begun, and adds the state of each connection.
-  std::string DescribeWait() const override {
-    if (IsWaitingForSpace()) return LogMaster::DescribeWait();
-    if (!is_wait_reported_) return "";
-    std::string message = LogMaster::DescribeWait();
-    for (const HolderIndex index : GetAwaitedHolders()) {
-      if (index == kOriginHolder) continue;
-      const Link& link = links_.at(index);
-      message += fmt::format("; {}:{}: {}", link.address.host, link.address.port,
-                             link.connection && link.connection->IsOpen() ? "no answer" : link.last_error);
-    }
-    return message;
-  }
-
- private:
-  struct Link {
-    SocketAddress address;
-    std::unique_ptr<Connection> connection;
-    uint64_t received_size = 0;
-    TimePoint event_time;  // On clock_: of the last dial, close or received byte.
-    Duration redial_delay{};
-    std::string last_error = "no answer";
-  };
-
-  void RunTimer() {
-    timer_.Start(kTimerInterval, [this] { RunTimer(); });
-    clock_.Update(GetMonotonicTime());
-    const TimePoint time = clock_.GetTime();
-    for (auto& [index, link] : links_) {
-      if (!link.connection) {
-        if (index != kOriginHolder && time - link.event_time >= link.redial_delay) DialReplica(index);
-      } else if (link.received_size != link.connection->GetReceivedSize()) {
-        link.received_size = link.connection->GetReceivedSize();
-        link.event_time = time;
-      } else if (time - link.event_time >= kSilenceTimeout) {
-        CloseLink(index, "no answer");
-      }
-    }
-    const bool was_origin_present =
-        std::exchange(is_origin_present_, ProcessRecord::Attach().IsOriginPresent());
-    if (is_origin_present_ && !was_origin_present && links_.contains(kOriginHolder))
-      ExpectHolder(kOriginHolder);
-    HandleTimer(GetMonotonicTime());
-    if (GetAwaitedHolders().empty() && !NeedsRecovery()) wait_start_time_ = time;
-    const bool was_reported = std::exchange(is_wait_reported_, time - wait_start_time_ >= kWaitReportDelay);
-    if (is_wait_reported_ && !was_reported) LogMessage(DescribeWait());
-  }
-
-  Connection::Handlers MakeHandlers(HolderIndex index) {
-    return {.on_connected =
-                [this, index] {
-                  links_.at(index).redial_delay = 0s;
-                  HandleConnect(index);
-                },
-            .on_frame =
-                [this, index](FrameType type, const SharedBytes& frame) {
-                  if (type == FrameType::kReplication) HandleFrame(index, frame);
-                },
-            .on_closed = [this, index](const Error& error) { CloseLink(index, error.what()); }};
-  }
-
-  void DialReplica(HolderIndex index) {
-    Link& link = links_.at(index);
-    link.event_time = clock_.GetTime();
-    link.redial_delay = IsReady() ? std::min(link.redial_delay + kTimerInterval, kMaxRedialDelay) : 0s;
-    link.connection = Dial(loop_, link.address, credentials_.ExpectPeer({ClientRole::kReplica, index - 1}),
-                           MakeHandlers(index));
-  }
-
-  void AcceptOrigin(std::unique_ptr<Connection> connection) {
-    if (connection->GetPeer().role != ClientRole::kReplica) return;
-    CloseLink(kOriginHolder, "replaced");
-    connection->SetHandlers(MakeHandlers(kOriginHolder));
-    links_.at(kOriginHolder).connection = std::move(connection);
-    HandleConnect(kOriginHolder);
-  }
-
-  void CloseLink(HolderIndex index, const std::string& cause) {
-    Link& link = links_.at(index);
-    link.last_error = cause;
-    link.received_size = 0;
-    link.event_time = clock_.GetTime();
-    HandleDisconnect(index);
-    link.connection.reset();
-  }
-
-  EventLoop& loop_;
-  Credentials credentials_;
-  std::map<HolderIndex, Link> links_;
-  std::optional<Listener> listener_;  // For the origin, which has no address.
-  Timer timer_{loop_};
-  RunningClock clock_{4 * kTimerInterval, GetMonotonicTime()};
-  TimePoint wait_start_time_ = clock_.GetTime();
-  bool is_wait_reported_ = false;
-  bool is_origin_present_ = false;
-};
-
-ReplicationOptions MakeReplicationOptions(const ProcessContext& context) {
-  const auto unix_time = std::chrono::system_clock::now().time_since_epoch();
-  return {.replica_count = context.job.replicas.size(),
-          .incarnation = context.incarnation,
-          .minimum_epoch = static_cast<uint64_t>(unix_time / 1ms),
-          .holder_timeout = LivenessTiming(context.job.reissue_timeout).holder_timeout,
-          .has_takeover = true};
+bool HasSameDefinition(const JobRecord& left, const JobRecord& right) {
+  return left.attributes == right.attributes &&
+         std::ranges::equal(left.input_type.view(), right.input_type.view()) &&
+         std::ranges::equal(left.result_type.view(), right.result_type.view());
 }
 
 }  // namespace
 
-void CommitRunEnd(const ProcessContext& context, LogOptions options, const RunEnd& end, bool awaits_origin,
-                  const std::function<bool()>& is_abandoned) {
-  EventLoop loop;
-  std::unique_lock lock(loop.mutex());
-  ThreadedLog log(loop, context, std::move(options), MakeReplicationOptions(context),
-                  {[](uint64_t, CommitPoint) {}, [](const Error& error) { throw error; }});
-  while (!log.CommitEnd(end, awaits_origin) && !is_abandoned()) loop.RunOnce(lock, 5ms);
+ResultLog::ResultLog(Environment environment, LogOptions log_options,
+                     const ReplicationOptions& replication_options, LogCallbacks callbacks, TimePoint now)
+    : request_flush_(std::move(environment.request_flush)),
+      callbacks_(std::move(callbacks)),
+      store_(environment.file_system, environment.executor, std::move(log_options), "master",
+             {[this] { RequestFlush(); }, [this](const Error& error) { SetError(error); }}),
+      replicator_(
+          store_, environment.executor, replication_options, std::move(environment.send),
+          [this] { RequestFlush(); }, now),
+      next_commit_sync_time_(now) {
+  RequestFlush();
 }
 
-std::unique_ptr<ResultLog> ResultLog::Open(EventLoop& loop, const ProcessContext& context,
-                                           LogCallbacks callbacks, bool accept_loss) {
-  struct OpenStatus {
-    bool is_open = false;
-    std::optional<Error> error;
-  };
-  const auto status = std::make_shared<OpenStatus>();
-  callbacks.on_error = [status, on_error = std::move(callbacks.on_error)](const Error& error) {
-    if (error.code() == ErrorCode::kSystem) ProcessRecord::Attach().SetMasterFault(MasterFault::kDiskError);
-    if (status->is_open) return on_error(error);
-    status->error = error;
-  };
-  ReplicationOptions options = MakeReplicationOptions(context);
-  options.accept_loss = accept_loss;
-  options.has_takeover = ProcessRecord::Attach().GetMasterIndex().has_value();
-  for (std::unique_lock lock(loop.mutex());; std::this_thread::sleep_for(1s)) {
-    try {
-      status->error.reset();
-      auto log = std::make_unique<ThreadedLog>(loop, context, MakeLogOptions(context, kOriginHolder), options,
-                                               callbacks);
-      // RunOnce waits after its first deferred callbacks, which may already end the recovery.
-      for (loop.RunDeferred(); !status->error && !log->IsReady(); loop.RunOnce(lock, kTimerInterval)) {
-        if (callbacks.on_wait) callbacks.on_wait(log->DescribeWait(), log->IsCancelRequested());
+void ResultLog::RequestFlush() {
+  if (!std::exchange(is_flush_requested_, true)) request_flush_();
+}
+
+void ResultLog::SetError(const Error& error) {
+  if (!error_) error_ = error;
+  RequestFlush();
+}
+
+void ResultLog::RunGuarded(const std::function<void()>& operation) {
+  if (error_) return;
+  try {
+    operation();
+  } catch (const Error& error) {
+    if (error.code() == ErrorCode::kProtocol) throw;
+    SetError(error);
+  }
+}
+
+void ResultLog::HandleConnect(HolderIndex index) {
+  RunGuarded([&] { replicator_.HandleConnect(index); });
+}
+
+void ResultLog::HandleDisconnect(HolderIndex index) {
+  replicator_.HandleDisconnect(index);
+  RequestFlush();
+}
+
+void ResultLog::HandleFrame(HolderIndex index, const SharedBytes& frame) {
+  RequestFlush();
+  RunGuarded([&] { replicator_.HandleFrame(index, frame); });
+}
+
+void ResultLog::HandleTimer(TimePoint now) {
+  RequestFlush();
+  RunGuarded([&] {
+    replicator_.HandleTimer(now);
+    if (now < next_commit_sync_time_) return;
+    next_commit_sync_time_ = now + 1s;
+    store_.HandleTimer();
+  });
+}
+
+void ResultLog::Flush() {
+  is_flush_requested_ = false;
+  const bool was_ready = IsReady();
+  RunGuarded([&] {
+    store_.Flush();
+    replicator_.Advance();
+    store_.SyncCommitPoint();
+  });
+  if (error_) {
+    if (!std::exchange(is_error_reported_, true)) callbacks_.on_error(*error_);
+    return;
+  }
+  // Readers stop at the commit file's position, so that must be durable before an acknowledgement.
+  const CommitPoint point = store_.synced_commit_point();
+  const bool has_advanced = std::exchange(reported_position_, point.position) != point.position;
+  const bool has_unreported_append = std::exchange(has_unreported_append_, false);
+  if (was_ready && point.position > 0 && (has_advanced || has_unreported_append))
+    callbacks_.on_commit(point.position, point);
+}
+
+bool ResultLog::CommitEnd(RunEnd end, bool awaits_origin) {
+  if (!IsReady()) return false;
+  if (!state().steering.end) {
+    const std::vector<EpochStart>& epochs = state().epochs;
+    if (epochs.size() < 2 || epochs[epochs.size() - 2].epoch != std::exchange(end.epoch, epoch()))
+      throw Error(ErrorCode::kFenced, "another master has taken over the result log");
+    if (awaits_origin && !IsWrittenBack()) return false;
+    store_.Append(RecordType::kSteering,
+                  Serialize(SteeringCommand{.kind = SteeringCommand::Kind::kEnd, .id = epoch(), .end = end}));
+    FinishAppend();
+  }
+  replicator_.PublishSteering();
+  if (!replicator_.committed_steering().end) return false;
+  store_.directory().WriteCommittedSteering(replicator_.committed_steering());
+  return true;
+}
+
+void ResultLog::Close() {
+  if (!IsReady()) return;
+  RunGuarded([&] {
+    store_.Drain();
+    replicator_.Advance();
+    store_.Close();
+  });
+}
+
+uint64_t ResultLog::AppendRecord(RecordType type, const SharedBytes& body) {
+  store_.Append(type, body);
+  return FinishAppend();
+}
+
+uint64_t ResultLog::FinishAppend() {
+  METACOMM_CHECK(IsReady());
+  // An uncommitted sequence is reported when the commit point passes it.
+  if (state().end_position == commit_point().position) has_unreported_append_ = true;
+  RequestFlush();
+  return state().end_position;
+}
+
+ResultLog::AppendOutcome ResultLog::AppendBatch(const SharedBytes& encoded, const ResultBatch& parsed) {
+  const RangeSet stale_units = state().contexts.IsStale(parsed.context_id, parsed.generation)
+                                   ? parsed.units
+                                   : state().generations.SelectStaleUnits(parsed.units, parsed.generation);
+  AppendOutcome outcome{.has_stale_units = !stale_units.empty(), .positions = {state().end_position}};
+  if (parsed.fragment) {
+    const uint64_t unit_id = parsed.units.front();
+    if (state().HasOutcome(unit_id) || outcome.has_stale_units) {
+      outcome.duplicate_count = parsed.fragment->offset == 0 ? 1 : 0;
+    } else if (const PartialResult* partial = FindPartialResult(state(), parsed);
+               partial == nullptr || !partial->positions.contains(parsed.fragment->offset)) {
+      if (partial != nullptr &&
+          uint64_t{partial->positions.size() + 1} * kMaxBatchPayloadSize >= parsed.fragment->result_size) {
+        for (const auto& [offset, position] : partial->positions) outcome.positions.push_back(position);
       }
-      if (status->error) throw Error(*status->error);
-      status->is_open = true;
-      return log;
-    } catch (const Error& error) {
-      if (error.code() != ErrorCode::kDiskFull) throw;
-      LogDirectory(GetPosixFileSystem(), context.data_directory).RemoveReserve();
-      if (callbacks.on_wait) callbacks.on_wait(DescribeFullDisk(context.data_directory), false);
+      store_.Append(RecordType::kBatch, encoded, &parsed);
+      if (state().saved_units.Contains(unit_id)) outcome.new_units = parsed.units;
+    }
+  } else {
+    outcome.new_units = parsed.units.Subtract(state().saved_units);
+    if (!state().failed_units.empty()) outcome.new_units.Erase(state().failed_units);
+    outcome.new_units.Erase(stale_units);
+    outcome.duplicate_count = parsed.units.size() - outcome.new_units.size();
+    if (outcome.duplicate_count == 0) {
+      store_.Append(RecordType::kBatch, encoded, &parsed);
+    } else if (!outcome.new_units.empty()) {
+      const ResultBatch selection = SelectResults(parsed, outcome.new_units);
+      store_.Append(RecordType::kBatch, EncodeResultBatch(selection), &selection);
     }
   }
+  outcome.sequence = FinishAppend();
+  return outcome;
+}
+
+uint64_t ResultLog::AppendType(uint64_t type_id, ByteView description) {
+  if (!state().types.contains(type_id)) {
+    store_.Append(RecordType::kType, Serialize(TypeRecord{type_id, SharedBytes::Copy(description)}));
+  }
+  return FinishAppend();
+}
+
+uint64_t ResultLog::AppendJob(const JobRecord& job) {
+  if (!state().job || !HasSameDefinition(*state().job, job) || state().job->unit_count != job.unit_count ||
+      state().job->round_ends != job.round_ends) {
+    store_.Append(RecordType::kJob, Serialize(job));
+  }
+  return FinishAppend();
+}
+
+uint64_t ResultLog::AppendAddition(const AdditionRecord& record) {
+  return AppendRecord(RecordType::kAddition, Serialize(record));
+}
+
+uint64_t ResultLog::AppendWithdrawal(const WithdrawalRecord& record) {
+  return AppendRecord(RecordType::kWithdrawal, Serialize(record));
+}
+
+uint64_t ResultLog::AppendAttempts(uint64_t unit_id, AttemptCounts counts) {
+  if (!state().HasOutcome(unit_id)) {
+    store_.Append(RecordType::kAttempts, Serialize(AttemptsRecord{unit_id, counts}));
+  }
+  return FinishAppend();
+}
+
+uint64_t ResultLog::AppendFailure(const UnitFailure& failure) {
+  if (!state().HasOutcome(failure.unit_id)) store_.Append(RecordType::kFailure, Serialize(failure));
+  return FinishAppend();
+}
+
+uint64_t ResultLog::AppendGeneration(GenerationRecord record) {
+  constexpr int kGenerationBitsPerEpoch = 16;
+  record.id = std::max(state().generations.GetGeneration() + 1, epoch() << kGenerationBitsPerEpoch);
+  return AppendRecord(RecordType::kGeneration, Serialize(record));
+}
+
+uint64_t ResultLog::AppendFingerprint(const FingerprintRecord& record) {
+  const auto stored = state().fingerprints.find(record.site);
+  if (stored == state().fingerprints.end() || stored->second != record)
+    store_.Append(RecordType::kFingerprint, Serialize(record));
+  return FinishAppend();
+}
+
+uint64_t ResultLog::AppendContext(const ContextRecord& record) {
+  return AppendRecord(RecordType::kContext, Serialize(record));
+}
+
+uint64_t ResultLog::AppendInputs(const InputsRecord& record) {
+  return AppendRecord(RecordType::kInputs, Serialize(record));
+}
+
+uint64_t ResultLog::AppendObservation(const SharedBytes& contents) {
+  return AppendRecord(RecordType::kObservation,
+                      Serialize(ObservationRecord{state().observation_position, contents}));
+}
+
+bool ResultLog::Contains(const CommitPoint& point) const {
+  if (point.position == 0) return true;
+  if (point.position > commit_point().position || !store_.GetHistory().Contains(point)) return false;
+  if (point.position == commit_point().position) return point.chained_hash == commit_point().chained_hash;
+  // The next record repeats the hash. If that header is damaged, the scrubber repairs or reports it.
+  std::array<uint8_t, kRecordHeaderSize> bytes{};
+  store_.directory().OpenSegments().Read(point.position, bytes);
+  const auto header = RecordHeader::Parse(bytes, point.position);
+  return !header || header->previous_hash == kAnyHash || header->previous_hash == point.chained_hash;
+}
+
+bool ResultLog::IsWaitingForSpace() const {
+  return IsDiskFull() || std::ranges::any_of(GetAwaitedHolders(), [this](HolderIndex index) {
+           return replicator_.IsFollowerDiskFull(index);
+         });
+}
+
+std::string ResultLog::DescribeWait() const {
+  if (IsDiskFull()) return DescribeFullDisk(store_.options().directory);
+  std::vector<std::string> names;
+  for (const HolderIndex index : GetAwaitedHolders()) {
+    names.push_back(index == kOriginHolder ? "the host of the output directory"
+                                           : fmt::format("replica {}", index - 1));
+    if (replicator_.IsFollowerDiskFull(index)) return DescribeFullDisk(names.back());
+  }
+  std::string advice = NeedsRecovery()
+                           ? "most copies of the result log are empty, so saved results may be lost; restore "
+                             "them, or run `metacomm recover` and start the job again to go on without them"
+                           : "";
+  if (names.empty()) return advice;
+  return fmt::format("the result log is waiting for {}{}{}{}", fmt::join(names, " and "),
+                     IsReady() ? "" : ", which may have the only copy of saved results",
+                     advice.empty() ? "" : "; ", advice);
+}
+
+std::string DescribeFullDisk(const std::string& owner) {
+  return fmt::format("no space is left on the disk of {}; the job goes on when there is space", owner);
 }
 
 }  // namespace metacomm

@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "base/system/event_loop.h"
-#include "result_log/state/log_state.h"
+#include "result_log/replication/log_replicator.h"
 
 namespace metacomm {
 
@@ -24,6 +24,7 @@ struct LogCallbacks {
 
 // Used on one thread. Disk I/O and replication run in the background. A record is saved when it is synced
 // locally and, if the job has replicas, on a majority of the voters. A full disk delays it.
+// The class has no threads, sockets or clock: Open supplies them, and a simulator has its own.
 class ResultLog {
  public:
   // Locks context.data_directory, recovers it, catches up from the replicas and commits a new epoch.
@@ -37,6 +38,44 @@ class ResultLog {
                                          LogCallbacks callbacks, bool accept_loss = false);
   virtual ~ResultLog() = default;
 
+  // ---- For the code that drives the log. ----
+  struct Environment {
+    FileSystem& file_system;
+    Executor& executor;  // Must run no task or completion of a destroyed ResultLog.
+    SendFunction send;   // The peer is a holder's index.
+    // Asks for one call of Flush, after the current round of events.
+    std::function<void()> request_flush;
+  };
+
+  // Throws if the local disk cannot be opened. Later errors go to callbacks.on_error, also before IsReady.
+  ResultLog(Environment environment, LogOptions log_options, const ReplicationOptions& replication_options,
+            LogCallbacks callbacks, TimePoint now);
+
+  // Events of the connection to each other holder. After kProtocol from HandleFrame, close that connection.
+  void HandleConnect(HolderIndex index);
+  void HandleDisconnect(HolderIndex index);
+  void HandleFrame(HolderIndex index, const SharedBytes& frame);
+  void ExpectHolder(HolderIndex index) { replicator_.ExpectHolder(index); }
+  // Call it about every 100 ms.
+  void HandleTimer(TimePoint now);
+  // Writes and replicates what was appended, and calls the callbacks; no other method calls them.
+  void Flush();
+  // For a master that runs no program: takes a step towards committing `end`, which concludes the master of
+  // end.epoch. Returns true once the followers have been told. Throws kFenced if another master has run
+  // since.
+  bool CommitEnd(RunEnd end, bool awaits_origin);
+  // Blocks to write a final checkpoint.
+  void Close();
+
+  // The Append methods and state() may be used once this is true.
+  bool IsReady() const { return replicator_.IsReady(); }
+  HolderIndex holder_index() const { return store_.options().holder_index; }
+  std::set<HolderIndex> GetAwaitedHolders() const { return replicator_.GetAwaitedHolders(); }
+  bool NeedsRecovery() const { return replicator_.NeedsRecovery(); }
+  // Whether this disk is full, or that of an awaited holder.
+  bool IsWaitingForSpace() const;
+
+  // ---- For the master. ----
   struct AppendOutcome {
     uint64_t sequence = 0;
     RangeSet new_units;            // Completed by this batch; by a fragment if it was the last missing one.
@@ -51,43 +90,66 @@ class ResultLog {
 
   // Discards the results of units that have an outcome, or that no longer accept the batch's generation.
   // The caller has checked the batch's checksum.
-  virtual AppendOutcome AppendBatch(const SharedBytes& encoded, const ResultBatch& parsed) = 0;
+  AppendOutcome AppendBatch(const SharedBytes& encoded, const ResultBatch& parsed);
   // Idempotent.
-  virtual uint64_t AppendType(uint64_t type_id, ByteView description) = 0;
+  uint64_t AppendType(uint64_t type_id, ByteView description);
   // Idempotent; the latest job record applies.
-  virtual uint64_t AppendJob(const JobRecord& job) = 0;
-  virtual uint64_t AppendAddition(const AdditionRecord& record) = 0;
-  virtual uint64_t AppendWithdrawal(const WithdrawalRecord& record) = 0;
+  uint64_t AppendJob(const JobRecord& job);
+  uint64_t AppendAddition(const AdditionRecord& record);
+  uint64_t AppendWithdrawal(const WithdrawalRecord& record);
   // AppendAttempts and AppendFailure have no effect on a unit that has an outcome.
-  virtual uint64_t AppendAttempts(uint64_t unit_id, AttemptCounts counts) = 0;
-  virtual uint64_t AppendFailure(const UnitFailure& failure) = 0;
+  uint64_t AppendAttempts(uint64_t unit_id, AttemptCounts counts);
+  uint64_t AppendFailure(const UnitFailure& failure);
   // Begins a generation. Sets record.id to one that no master has used, even if its record was lost.
-  virtual uint64_t AppendGeneration(GenerationRecord record) = 0;
+  uint64_t AppendGeneration(GenerationRecord record);
   // Idempotent; the latest record of each site applies.
-  virtual uint64_t AppendFingerprint(const FingerprintRecord& record) = 0;
-  virtual uint64_t AppendContext(const ContextRecord& record) = 0;
-  virtual uint64_t AppendInputs(const InputsRecord& record) = 0;
-  virtual uint64_t AppendObservation(const SharedBytes& contents) = 0;
+  uint64_t AppendFingerprint(const FingerprintRecord& record);
+  uint64_t AppendContext(const ContextRecord& record);
+  uint64_t AppendInputs(const InputsRecord& record);
+  uint64_t AppendObservation(const SharedBytes& contents);
 
   // Includes records that are appended but not yet saved. Its end_position is the latest sequence number.
-  virtual const LogState& state() const = 0;
+  const LogState& state() const { return store_.state(); }
   // Returns false if the log lacks something that was acknowledged at `point`.
-  virtual bool Contains(const CommitPoint& point) const = 0;
-  virtual CommitPoint commit_point() const = 0;  // Its position is the highest saved sequence number.
-  virtual uint64_t epoch() const = 0;
+  bool Contains(const CommitPoint& point) const;
+  // Its position is the highest saved sequence number.
+  CommitPoint commit_point() const { return store_.commit_point(); }
+  uint64_t epoch() const { return replicator_.epoch(); }
   // The bytes that the log holds in memory. The caller bounds them by not appending.
-  virtual size_t GetUncommittedSize() const = 0;
+  size_t GetUncommittedSize() const { return state().end_position - commit_point().position; }
   // Open reads only what follows the checkpoint. Earlier records are checked in the background, and damage
   // is repaired from a replica or reported to on_error. Returns true once that has finished. Wait for it
   // before replaying earlier results with a ResultReader and before reporting success.
-  virtual bool IsVerified() const = 0;
+  bool IsVerified() const { return replicator_.IsVerified(); }
   // Names what keeps the log from committing, or returns an empty string.
-  virtual std::string DescribeWait() const = 0;
+  virtual std::string DescribeWait() const;
   // The log appends the commands of every holder's queue by itself; see state().steering.
-  virtual bool IsCancelRequested() const = 0;
-  virtual bool IsDiskFull() const = 0;
+  bool IsCancelRequested() const { return replicator_.IsCancelRequested(); }
+  bool IsDiskFull() const { return store_.is_disk_full(); }
   // Whether the output directory that the user named has every committed record, or its host is away.
-  virtual bool IsWrittenBack() const = 0;
+  bool IsWrittenBack() const { return replicator_.IsCurrentOrSilent(kOriginHolder); }
+
+ private:
+  uint64_t AppendRecord(RecordType type, const SharedBytes& body);
+  uint64_t FinishAppend();
+  void RequestFlush();
+  void SetError(const Error& error);
+  // Runs `operation` unless the log has failed, and records any exception except kProtocol as the failure.
+  void RunGuarded(const std::function<void()>& operation);
+
+  std::function<void()> request_flush_;
+  LogCallbacks callbacks_;
+  LogStore store_;
+  LogReplicator replicator_;
+  TimePoint next_commit_sync_time_;
+  uint64_t reported_position_ = 0;
+  bool has_unreported_append_ = false;
+  bool is_flush_requested_ = false;
+  std::optional<Error> error_;
+  bool is_error_reported_ = false;
 };
+
+// The cause of a wait for space. `owner` is a directory or a holder.
+std::string DescribeFullDisk(const std::string& owner);
 
 }  // namespace metacomm

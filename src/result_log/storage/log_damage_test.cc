@@ -1,6 +1,7 @@
 // One test per kind of corruption, without replicas.
 #include <fmt/format.h>
 
+#include "testing/log_scan.h"
 #include "testing/test_cluster.h"
 
 namespace metacomm {
@@ -103,7 +104,7 @@ TEST_F(LogDamageTest, NamesOffsetAndUnitsOfZeroedBlock) {
   EXPECT_THAT(DescribeDamage(Verify().damaged_ranges.at(0)), names_damage);
   ResultReader reader(GetDisk(), "log");
   EXPECT_THAT([&] { reader.ReadResult(10); }, testing::ThrowsMessage<Error>(names_damage));
-  EXPECT_THAT([&] { reader.ScanLog([](uint64_t, const StoredResult&) {}, nullptr); },
+  EXPECT_THAT([&] { ScanLog(GetDisk(), [](uint64_t, const StoredResult&) {}, nullptr); },
               testing::ThrowsMessage<Error>(names_damage));
   EXPECT_EQ(reader.ReadResult(40).bytes.size(), kResultSize);
   ExpectReportAndRecovery({10, 40});

@@ -53,8 +53,8 @@ TEST_F(LogFormatTest, ResumesVersion1Log) {
 
 TEST_F(LogFormatTest, ReadsVersion1Spool) {
   Spool spool(GetDisk(), "spool", cluster_.log_options.run_id);
-  ASSERT_EQ(spool.recovered_entries().size(), 2U);
-  EXPECT_EQ(AsText(spool.Read(spool.recovered_entries()[1].id)), "second");
+  ASSERT_EQ(spool.recovered_count(), 2U);
+  EXPECT_EQ(AsText(spool.Read(1)), "second");
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include "base/checksum.h"
 #include "result_log/reader/result_reader.h"
 #include "result_log/reader/verification.h"
+#include "testing/log_scan.h"
 #include "testing/simulated_log_cluster.h"
 #include "testing/test_batches.h"
 
@@ -63,7 +64,7 @@ void IgnoreErrors(const std::function<void()>& operation) {
 void ReadLog(SimulatedFileSystem& disk) {
   const auto visit_result = [](uint64_t, const StoredResult& result) { ComputeChecksum(result.bytes); };
   IgnoreErrors([&] { VerifyLog(LogDirectory(disk, "log")); });
-  IgnoreErrors([&] { ResultReader(disk, "log").ScanLog(visit_result, [](const UnitFailure&) {}); });
+  IgnoreErrors([&] { ScanLog(disk, visit_result, [](const UnitFailure&) {}); });
   IgnoreErrors([&] { ResultReader(disk, "log").ScanResults({0, 1000}, visit_result); });
   IgnoreErrors([&] {
     ResultReader reader(disk, "log");
