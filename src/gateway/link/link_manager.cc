@@ -18,6 +18,10 @@ constexpr size_t kMinDataFrameSize = 2000;
 constexpr Duration kDialInterval = 190ms;
 // Three round trips of 1.6 s behind a full queue fit into this.
 constexpr Duration kAttemptTimeout = 8s;
+// A relay accepts every attempt during a cut, and each costs a handshake at the heal. So of the attempts to
+// replace a session, only one in kLongAttemptInterval waits longer than this for its first answer.
+constexpr Duration kShortAttemptTimeout = 1s;
+constexpr uint64_t kLongAttemptInterval = 8;
 constexpr Duration kRetirementDelay = 1s;
 constexpr Duration kResolveInterval = 5s;
 constexpr size_t kMaxAcceptedAttemptCount = 512;
@@ -130,6 +134,11 @@ void LinkManager::HandleTick() {
                 Error(ErrorCode::kSystem,
                       "no answer; the link is cut, the port is blocked or the gateway is paused"));
   }
+  std::erase_if(attempts_, [&](const auto& entry) {
+    const Attempt& attempt = entry.second;
+    return attempt.is_short && !attempt.stream->has_received() &&
+           now - attempt.start_time > kShortAttemptTimeout;
+  });
   bool is_idle = true, has_dialed_off_backbone = false;
   for (auto& [id, neighbor] : neighbors_) {
     if (now - neighbor.retired_at > kRetirementDelay) neighbor.retired_session = {};
@@ -199,10 +208,13 @@ void LinkManager::DialStreams(GatewayId id, TimePoint now) {
   if (neighbor.resolved_addresses.empty()) return;
   try {
     for (; dial_count > 0; --dial_count) {
-      StartAttempt(
-          StartConnect(
-              neighbor.resolved_addresses[neighbor.attempt_count++ % neighbor.resolved_addresses.size()]),
-          id);
+      const uint64_t index = neighbor.attempt_count++;
+      const ResolvedAddress& address =
+          neighbor.resolved_addresses[index % neighbor.resolved_addresses.size()];
+      // The long attempts rotate through the addresses too.
+      const uint64_t round = index / neighbor.resolved_addresses.size();
+      StartAttempt(StartConnect(address), id).is_short =
+          neighbor.is_stale && neighbor.is_backbone && round % kLongAttemptInterval != 0;
     }
   } catch (const Error& error) {
     RecordError(id, error.what(), false);
@@ -227,7 +239,8 @@ void LinkManager::AcceptStreams() {
   }
 }
 
-void LinkManager::StartAttempt(FileDescriptor socket, std::optional<GatewayId> dialed_neighbor) {
+LinkManager::Attempt& LinkManager::StartAttempt(FileDescriptor socket,
+                                                std::optional<GatewayId> dialed_neighbor) {
   LinkHello own_hello = hello_;
   if (!ConfigureLinkSocket(socket.get())) own_hello.has_bbr = false;
   const uint64_t attempt_id = next_attempt_id_++;
@@ -245,7 +258,7 @@ void LinkManager::StartAttempt(FileDescriptor socket, std::optional<GatewayId> d
           .on_established = [this, attempt_id] { SendJoin(attempt_id); }});
   attempt.stream->Send(LinkFrameType::kHello, Serialize(own_hello));
   attempt.has_bbr = own_hello.has_bbr;
-  attempts_.emplace(attempt_id, std::move(attempt));
+  return attempts_.emplace(attempt_id, std::move(attempt)).first->second;
 }
 
 void LinkManager::FailAttempt(uint64_t attempt_id, const Error& error) {

@@ -62,7 +62,8 @@ class LinkManager final : public LinkLayer {
     std::optional<GatewayId> dialed_neighbor;
     std::string remote_host;
     TimePoint start_time;
-    bool has_bbr = false;  // This side can select BBR for the stream.
+    bool is_short = false;  // See kShortAttemptTimeout.
+    bool has_bbr = false;   // This side can select BBR for the stream.
     std::optional<LinkHello> hello;
     std::optional<LinkJoin> join;  // The one that the dialer has sent.
   };
@@ -75,7 +76,7 @@ class LinkManager final : public LinkLayer {
   void ResolveAddress(GatewayId id, TimePoint now);
   size_t CountUnjoinedAttempts(GatewayId id) const;
   void DialStreams(GatewayId id, TimePoint now);
-  void StartAttempt(FileDescriptor socket, std::optional<GatewayId> dialed_neighbor);
+  Attempt& StartAttempt(FileDescriptor socket, std::optional<GatewayId> dialed_neighbor);
   void HandleAttemptFrame(uint64_t attempt_id, LinkFrameType type, const SharedBytes& frame);
   LinkHello ParseHello(const SharedBytes& frame, std::optional<GatewayId> dialed_neighbor) const;
   void SendJoin(uint64_t attempt_id);

@@ -52,6 +52,7 @@ class TlsStream {
   bool TakeHasSent() { return std::exchange(has_sent_, false); }
   bool TakeHasReceived() { return std::exchange(has_received_, false); }
 
+  bool has_received() const { return has_received_; }
   int socket() const { return socket_.get(); }
 
  private:
