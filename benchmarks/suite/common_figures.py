@@ -31,6 +31,8 @@ def report_resources(record: RunRecord) -> Iterator[Figure]:
     for role, limit in (("worker", 8), ("gateway", 512), ("master", round(64 + 16 * unit_count / 1e6))):
         if role in record.usage:
             yield Figure(f"peak memory of a {role}", record.usage[role].peak_megabytes, "MB", maximum=limit)
+    if "worker" in record.usage:
+        yield Figure("private memory of a worker", record.usage["worker"].private_megabytes, "MB")
     for role in ("gateway", "master"):
         if role in record.usage:
             yield Figure(f"{role} CPU per unit", 1e6 * record.usage[role].cpu_seconds / unit_count, "us")

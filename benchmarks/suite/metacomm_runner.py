@@ -132,6 +132,7 @@ class RunMonitor:
             total = record.usage.setdefault(role, ResourceUsage())
             total.cpu_seconds += usage.cpu_seconds
             total.peak_megabytes = max(total.peak_megabytes, usage.peak_megabytes)
+            total.private_megabytes = max(total.private_megabytes, usage.private_megabytes)
         if self._network:
             record.link_bytes = self._network.read_link_bytes()
         for link in read_json(self._output / "testbed/status.json").get("links", []):
@@ -172,9 +173,12 @@ class RunMonitor:
             with contextlib.suppress(OSError, IndexError):
                 directory = Path(f"/proc/{process['pid']}")
                 ticks = (directory / "stat").read_text().rpartition(")")[2].split()[11:13]
-                kilobytes = (directory / "status").read_text().split("VmHWM:")[1].split()[0]
+                status = (directory / "status").read_text()
+                peak_size, file_size = (
+                    int(status.split(key)[1].split()[0]) * 1024 / 1e6 for key in ("VmHWM:", "RssFile:")
+                )
                 self._usage[process["role"], process["incarnation"]] = ResourceUsage(
-                    sum(map(int, ticks)) / CLOCK_TICKS_PER_SECOND, int(kilobytes) * 1024 / 1e6
+                    sum(map(int, ticks)) / CLOCK_TICKS_PER_SECOND, peak_size, peak_size - file_size
                 )
 
 

@@ -25,6 +25,7 @@ class ResourceUsage:
 
     cpu_seconds: float = 0
     peak_megabytes: float = 0  # The resident size of the largest.
+    private_megabytes: float = 0  # The same without the pages of programs and libraries, which are shared.
 
 
 @dataclass
