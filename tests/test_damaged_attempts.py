@@ -121,7 +121,7 @@ def test_python_ignores_a_killed_child(workspace):
 
 def test_member_that_kills_its_helper_is_not_repeated(workspace):
     log = workspace.directory / "attempts"
-    script = f"echo {{x}} >> {log}; sleep 1000 & kill -9 $!; wait"
+    script = f"echo {{x}} >> {log}; for _ in $(seq 1000); do sleep 1000 & kill -9 $!; wait; done"
     configuration = write_strict_configuration(workspace)
     run_table(workspace, format_numbered_table(3), "sh", "-c", script, configuration=configuration)
     assert len(log.read_text().split()) == 3

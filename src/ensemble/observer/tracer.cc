@@ -215,6 +215,7 @@ class Tracer {
     } else if (event == PTRACE_EVENT_EXIT) {
       RecordAbandonedFiles(thread_id);
     } else if (event != 0 && event != kGroupStopEvent) {
+      if (event != PTRACE_EVENT_CLONE) AddChild(thread_id);
       tracee.is_forking = false;
       LoseDescriptors(tracee);
     } else if (signal_number == kSystemCallSignal) {
@@ -228,6 +229,14 @@ class Tracer {
     if (rules_.HasReport() || !fork_failure_.empty()) page_.has_report = true;
     page_.has_fixed_output_path = rules_.has_fixed_output_path();
     ContinueTracee(thread_id, tracee, signal_number);
+  }
+
+  // The parent may send SIGKILL to its child before the child's first stop is reported.
+  void AddChild(pid_t parent_id) {
+    unsigned long child_id = 0;
+    if (ptrace(PTRACE_GETEVENTMSG, parent_id, nullptr, &child_id) == 0 &&
+        std::ranges::count(exited_ids_, static_cast<pid_t>(child_id)) == 0)
+      tracees_.try_emplace(static_cast<pid_t>(child_id));
   }
 
   void HandleFilteredCall(pid_t thread_id, Tracee& tracee) {
