@@ -241,3 +241,12 @@ def test_mpi_program_is_not_traced(workspace):
     """
     workspace.run_command("mpicc.metacomm", workspace.write_file("model.c", source), "-o", "model")
     workspace.run_job("./model", options=["--workers", 1])
+
+
+def test_members_and_their_children_keep_their_affinity(workspace):
+    """The observer restricts a thread to one processor while it wakes it."""
+    script = "grep Cpus_allowed: /proc/self/status; /usr/bin/nproc; taskset -p $$ | cut -d: -f2"
+    script = f"unset OMP_NUM_THREADS; {script}"
+    expected_output = workspace.run_command("sh", "-c", script).stdout
+    job = run_table(workspace, format_numbered_table(200), "sh", "-c", script)
+    assert set(list_column(job, "stdout")) == {expected_output}

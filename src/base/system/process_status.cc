@@ -5,6 +5,8 @@
 
 #include <fstream>
 
+#include "base/text.h"
+
 namespace metacomm {
 namespace {
 
@@ -27,6 +29,15 @@ uint64_t ProcessFile::GetNumber(std::string_view key, int base) const {
   const std::string prefix = fmt::format("{}:", key);
   const size_t offset = text_.starts_with(prefix) ? 0 : text_.find('\n' + prefix);
   return offset == std::string::npos ? 0 : std::strtoull(&text_[text_.find(':', offset) + 1], nullptr, base);
+}
+
+int64_t ReadStatField(pid_t thread_id, size_t number) {
+  std::string text;
+  std::getline(std::ifstream(fmt::format("/proc/{0}/task/{0}/stat", thread_id)), text, '\0');
+  // The command's name, field 2, may have any character.
+  const std::vector<std::string_view> fields =
+      SplitText(std::string_view(text).substr(text.rfind(')') + 1), ' ');
+  return number - 2 < fields.size() ? ParseNumber<int64_t>(fields[number - 2]).value_or(0) : 0;
 }
 
 std::filesystem::path ReadProcessLink(pid_t pid, std::string_view name) {

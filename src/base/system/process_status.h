@@ -21,6 +21,10 @@ class ProcessFile {
   std::string text_;
 };
 
+// Returns the field of the thread's `stat` file that has `number` in proc_pid_stat(5), from 3 on, or 0 if the
+// thread is gone.
+int64_t ReadStatField(pid_t thread_id, size_t number);
+
 // Returns an empty path if the process is gone.
 std::filesystem::path ReadProcessLink(pid_t pid, std::string_view name);
 

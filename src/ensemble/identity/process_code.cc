@@ -5,9 +5,9 @@
 #include <unistd.h>
 
 #include <fstream>
-#include <sstream>
 
 #include "base/clock.h"
+#include "base/system/process_status.h"
 #include "wire/process_record.h"
 
 namespace metacomm {
@@ -75,14 +75,10 @@ bool IsMappedFileDeleted(const fs::path& path) {
 }  // namespace
 
 bool WasWrittenSinceStart(const fs::path& path) {
-  constexpr int kFieldsBeforeStartTime = 19;  // After the command name (proc_pid_stat(5)).
-  std::string line;
-  std::getline(std::ifstream("/proc/self/stat"), line);
-  std::istringstream fields(line.substr(line.rfind(')') + 1));
-  for (int index = 0; index < kFieldsBeforeStartTime; ++index) fields >> line;
-  int64_t start_ticks = 0;
+  constexpr size_t kStartTimeField = 22;
+  const int64_t start_ticks = ReadStatField(getpid(), kStartTimeField);
   struct stat status{};
-  if (!(fields >> start_ticks) || start_ticks == 0 || stat(path.c_str(), &status) != 0) return false;
+  if (start_ticks == 0 || stat(path.c_str(), &status) != 0) return false;
   const Duration process_age =
       ReadClock(CLOCK_BOOTTIME) - Duration(1s) / sysconf(_SC_CLK_TCK) * (start_ticks + 1);
   const Duration file_age = ReadClock(CLOCK_REALTIME) - ConvertTime(status.st_mtim);

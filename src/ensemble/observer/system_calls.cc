@@ -74,6 +74,8 @@ constexpr FilteredCall kFilteredCalls[] = {
     {kPidfdSendSignalCall, kKill, 3, false, {{1, SIGKILL}}},  // Its argument 3 is 0, as for a process group.
     {SYS_prctl, kSetParentDeathSignal, 0, false, {{0, PR_SET_PDEATHSIG}}},
     {SYS_ptrace, kTrace},
+    {SYS_sched_getaffinity, kUseAffinity},
+    {SYS_sched_setaffinity, kUseAffinity},
 #ifdef SYS_renameat
     {SYS_renameat, kRename, 1, true},
 #endif
@@ -87,7 +89,7 @@ constexpr FilteredCall kFilteredCalls[] = {
     {SYS_symlink, kSymbolicLink, 1},
     {SYS_link, kLink},
     {SYS_fork, kFork},
-    {SYS_vfork, kFork},
+    {SYS_vfork, kVfork},
 #endif
 };
 

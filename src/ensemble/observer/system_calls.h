@@ -38,10 +38,12 @@ enum class Operation : uint8_t {
   kLockFile,
   kLockRange,
   kFork,
+  kVfork,
   kClone,
   kKill,
   kSetParentDeathSignal,
   kTrace,
+  kUseAffinity,  // See ProcessorBinding.
 };
 
 struct FilteredCall {

@@ -23,6 +23,7 @@
 #include "base/system/process_status.h"
 #include "ensemble/identity/code_pin.h"
 #include "ensemble/observer/host_files.h"
+#include "ensemble/observer/processor_binding.h"
 #include "ensemble/observer/system_calls.h"
 #include "wire/process_record.h"
 
@@ -59,6 +60,9 @@ struct Tracee {
   std::map<int, FollowedDescriptor> descriptors;
 };
 
+// Whether a stopped thread may be restricted to one processor until the tracer has continued it.
+enum class Binding : uint8_t { kNone, kAllowed, kVfork };
+
 // Under the filter, exec grants no privileges.
 bool IsPrivilegedProgram(const std::string& path) {
   struct stat status{};
@@ -69,6 +73,17 @@ bool IsPrivilegedProgram(const std::string& path) {
 
 std::string ReadDescriptorPath(pid_t thread_id, uint64_t descriptor) {
   return ReadProcessLink(thread_id, fmt::format("fd/{}", static_cast<int>(descriptor)));
+}
+
+bool IsThreadOf(pid_t process_id, pid_t thread_id) {
+  return syscall(SYS_tgkill, process_id, thread_id, 0) == 0;
+}
+
+// At the event of a fork. Returns 0 if the parent is gone.
+pid_t ReadChildId(pid_t parent_id) {
+  unsigned long child_id = 0;
+  ptrace(PTRACE_GETEVENTMSG, parent_id, nullptr, &child_id);
+  return static_cast<pid_t>(child_id);
 }
 
 class Tracer {
@@ -103,8 +118,11 @@ class Tracer {
     int status = 0;
     for (pid_t thread_id = 0; (thread_id = waitpid(-1, &status, __WALL)) > 0;) {
       HandleWaitStatus(thread_id, status);
-      for (; !deferred_statuses_.empty(); deferred_statuses_.pop_front())
-        HandleWaitStatus(deferred_statuses_.front().first, deferred_statuses_.front().second);
+      while (!deferred_statuses_.empty()) {
+        std::tie(thread_id, status) = deferred_statuses_.front();
+        deferred_statuses_.pop_front();
+        HandleWaitStatus(thread_id, status);
+      }
     }
     // Other workers must not take this one's attempt for a running one.
     TakeReport();
@@ -139,6 +157,25 @@ class Tracer {
   static void ContinueTracee(pid_t thread_id, const Tracee& tracee, intptr_t signal_number) {
     const bool is_stepping = tracee.is_forking || tracee.opening_path || !tracee.descriptors.empty();
     ptrace(is_stepping ? PTRACE_SYSCALL : PTRACE_CONT, thread_id, nullptr, signal_number);
+  }
+
+  void ContinueBoundTracee(pid_t thread_id, const Tracee& tracee, Binding binding) {
+    const std::optional<cpu_set_t> affinity = binding_.BindThread(thread_id, binding == Binding::kVfork);
+    ContinueTracee(thread_id, tracee, 0);
+    if (!affinity) return;
+    if (binding == Binding::kVfork) {
+      // The child inherits the restriction, and so starts on this processor. It stays stopped until later.
+      int status = 0;
+      pid_t stopped_id = 0;
+      while ((stopped_id = waitpid(-1, &status, __WALL)) > 0 && stopped_id != thread_id)
+        deferred_statuses_.emplace_back(stopped_id, status);
+      deferred_statuses_.emplace_front(thread_id, status);
+      if (const pid_t child_id = status >> 16 == PTRACE_EVENT_VFORK ? ReadChildId(thread_id) : 0) {
+        sched_setaffinity(child_id, sizeof *affinity, &*affinity);
+        binding_.FollowChild(child_id);
+      }
+    }
+    sched_setaffinity(thread_id, sizeof *affinity, &*affinity);
   }
 
   void ExchangeChunk() {
@@ -206,8 +243,12 @@ class Tracer {
       return ContinueTracee(thread_id, tracee, 0);
     }
     UpdateRunningUnit();
+    // A thread without the filter has only the other stops.
+    const bool is_filtered = event == PTRACE_EVENT_EXEC || event == PTRACE_EVENT_VFORK ||
+                             signal_number == kSystemCallSignal || binding_.IsFollowedChild(thread_id);
+    Binding binding = is_filtered ? Binding::kAllowed : Binding::kNone;
     if (event == kSeccompEvent) {
-      HandleFilteredCall(thread_id, tracee);
+      binding = HandleFilteredCall(thread_id, tracee);
     } else if (event == PTRACE_EVENT_EXEC) {
       if (page_.records_abandoned_files)
         ptrace(PTRACE_SETOPTIONS, thread_id, nullptr, kTraceOptions | PTRACE_O_TRACEEXIT);
@@ -228,26 +269,40 @@ class Tracer {
     if (!page_.is_in_attempt && rules_.CountFiles() > kMaxUnreportedFileCount) rules_.TakeReport();
     if (rules_.HasReport() || !fork_failure_.empty()) page_.has_report = true;
     page_.has_fixed_output_path = rules_.has_fixed_output_path();
-    ContinueTracee(thread_id, tracee, signal_number);
+    if (binding == Binding::kNone || signal_number != 0)
+      return ContinueTracee(thread_id, tracee, signal_number);
+    ContinueBoundTracee(thread_id, tracee, binding);
   }
 
   // The parent may send SIGKILL to its child before the child's first stop is reported.
   void AddChild(pid_t parent_id) {
-    unsigned long child_id = 0;
-    if (ptrace(PTRACE_GETEVENTMSG, parent_id, nullptr, &child_id) == 0 &&
-        std::ranges::count(exited_ids_, static_cast<pid_t>(child_id)) == 0)
-      tracees_.try_emplace(static_cast<pid_t>(child_id));
+    if (const pid_t child_id = ReadChildId(parent_id);
+        child_id != 0 && std::ranges::count(exited_ids_, child_id) == 0)
+      tracees_.try_emplace(child_id);
   }
 
-  void HandleFilteredCall(pid_t thread_id, Tracee& tracee) {
+  Binding HandleFilteredCall(pid_t thread_id, Tracee& tracee) {
     const SystemCallStop stop = ReadSystemCallStop(thread_id);
-    if (stop.phase != SystemCallStop::Phase::kFilter) return;
-    if (stop.architecture != page_.architecture)
-      return StopObserving(thread_id, "is built for another word size");
-    const FilteredCall* call = FindFilteredCall(stop);
-    if (call == nullptr) return;
+    if (stop.phase != SystemCallStop::Phase::kFilter) return Binding::kNone;
+    const bool is_foreign = stop.architecture != page_.architecture;
+    if (is_foreign) StopObserving(thread_id, "is built for another word size");
+    const FilteredCall* call = is_foreign ? nullptr : FindFilteredCall(stop);
+    if (call == nullptr) return Binding::kNone;
+    if (call->operation > Operation::kLink) {
+      HandleProcessCall(thread_id, tracee, stop, *call);
+      return call->operation == Operation::kVfork ? Binding::kVfork : Binding::kNone;
+    }
+    const std::string path = ReadPathArgument(thread_id, stop, *call, 0);
+    if (!path.empty()) HandlePathCall(thread_id, tracee, stop, *call, path);
+    // /proc shows the affinity, and exec changes the id of any thread but a process's first.
+    const bool changes_id = call->operation == Operation::kExecute && !IsThreadOf(thread_id, thread_id);
+    return path.starts_with("/proc/") || changes_id ? Binding::kNone : Binding::kAllowed;
+  }
+
+  void HandleProcessCall(pid_t thread_id, Tracee& tracee, const SystemCallStop& stop,
+                         const FilteredCall& call) {
     const auto& arguments = stop.arguments;
-    switch (call->operation) {
+    switch (call.operation) {
       case Operation::kLockFile:
         return rules_.LockFile(ReadDescriptorPath(thread_id, arguments[0]),
                                (arguments[1] & LOCK_EX) != 0   ? LockType::kExclusive
@@ -266,23 +321,23 @@ class Tracer {
         if ((arguments[0] & CLONE_UNTRACED) != 0) return StopObserving(thread_id, "uses a sanitizer");
         [[fallthrough]];
       case Operation::kFork:
+      case Operation::kVfork:
         // Success causes an event, and failure a stop at the call's exit.
         tracee.is_forking = true;
         return;
       case Operation::kKill:
-        return RecordKill(static_cast<pid_t>(arguments[call->argument_index]));
+        return RecordKill(static_cast<pid_t>(arguments[call.argument_index]));
       case Operation::kSetParentDeathSignal:
         return RecordKill(thread_id);
       case Operation::kTrace:
         return StopObserving(thread_id, "calls ptrace");
       default:
-        return HandlePathCall(thread_id, tracee, stop, *call);
+        return;
     }
   }
 
-  void HandlePathCall(pid_t thread_id, Tracee& tracee, const SystemCallStop& stop, const FilteredCall& call) {
-    const std::string path = ReadPathArgument(thread_id, stop, call, 0);
-    if (path.empty()) return;
+  void HandlePathCall(pid_t thread_id, Tracee& tracee, const SystemCallStop& stop, const FilteredCall& call,
+                      const std::string& path) {
     uint64_t flags = stop.arguments[call.argument_index + 1];
     switch (call.operation) {
       case Operation::kOpenWithStructure:
@@ -393,16 +448,14 @@ class Tracer {
     kill(thread_id, SIGKILL);
   }
 
-  bool IsRankThread(pid_t thread_id) const {
-    return syscall(SYS_tgkill, options_.process_id, thread_id, 0) == 0;
-  }
+  bool IsRankThread(pid_t thread_id) const { return IsThreadOf(options_.process_id, thread_id); }
 
   // The kernel names no sender of SIGKILL. A target that is no tracee is a group, or is in another namespace.
   void RecordKill(pid_t target_id) {
     const bool is_known = tracees_.contains(target_id);
     if (!is_known && std::ranges::count(exited_ids_, target_id) > 0) return;
     for (auto& [thread_id, tracee] : tracees_) {
-      if (!is_known || syscall(SYS_tgkill, target_id, thread_id, 0) == 0) tracee.is_killed_by_job = true;
+      if (!is_known || IsThreadOf(target_id, thread_id)) tracee.is_killed_by_job = true;
     }
     if (is_known) tracees_[target_id].is_killed_by_job = true;
   }
@@ -434,6 +487,7 @@ class Tracer {
   ObserverPage& page_;
   HostFiles files_;
   FileRules rules_;
+  ProcessorBinding binding_;
   std::map<pid_t, Tracee> tracees_;  // By thread id.
   std::deque<pid_t> exited_ids_;
   std::set<FileVersion> abandoned_versions_;

@@ -74,7 +74,6 @@ class Reaper {
     if (!request.input_path.empty() &&
         dup2(open(request.input_path.c_str(), O_RDONLY | O_CLOEXEC), STDIN_FILENO) < 0)
       return;
-    if (chdir(request.working_directory.c_str()) != 0) return;
     sigset_t no_signals;
     sigemptyset(&no_signals);
     sigprocmask(SIG_SETMASK, &no_signals, nullptr);
@@ -82,6 +81,12 @@ class Reaper {
   }
 
   pid_t SpawnCommand(const SpawnRequest& request) {
+    // Most commands find the directory of the previous one, and chdir would stop for the observer.
+    if (std::error_code error; !std::filesystem::equivalent(".", request.working_directory, error) &&
+                               chdir(request.working_directory.c_str()) != 0) {
+      report_.error_number = errno;
+      return -1;
+    }
     std::vector<char*> arguments = ListStringPointers(request.arguments);
     std::vector<char*> environment = ListStringPointers(request.environment);
     const StartedChild child =
