@@ -12,6 +12,8 @@ namespace {
 
 // A unit that fails after each restart from a checkpoint must also end.
 constexpr uint32_t kMaxDiscardedCheckpointCount = 3;
+// The end of a large allocation leaves thousands of retries, and as many workers whose time is too short.
+constexpr uint32_t kMaxTooLongRetryCount = 16;
 
 std::string DescribeDeath(const std::optional<ExitNotice>& notice, Duration reissue_timeout) {
   if (!notice) {
@@ -201,12 +203,16 @@ void SiteDispatcher::ResolveFailures(CircuitBreaker& breaker, FailureKind max_ki
 
 // Returns whether the worker has got a unit, or is restarted for one.
 bool SiteDispatcher::AssignRetry(Worker& worker, TimePoint now) {
+  const double max_seconds = GetAdmittedSeconds(worker, now);
+  uint32_t too_long_count = 0;
   for (const auto& [begin, end] : state_.leases()[kRetry].ranges()) {
     for (uint64_t unit_id = begin; unit_id < end; ++unit_id) {
       const AttemptRecord& record = state_.GetAttempts(unit_id);
-      if (!pool_.IsSuitableFor(worker, record, now) ||
-          PredictSeconds(unit_id) > GetAdmittedSeconds(worker, now))
+      if (!pool_.IsSuitableFor(worker, record, now)) continue;
+      if (PredictSeconds(unit_id) > max_seconds) {
+        if (++too_long_count == kMaxTooLongRetryCount) return false;
         continue;
+      }
       // The last attempt needs another process, unless a health check has shown that bad units are common.
       if (worker.failed_units.Contains(unit_id) && record.failure_count > 0 &&
           record.failure_count + 1 == context_.job.max_attempts && directive_.confirms_failures &&
