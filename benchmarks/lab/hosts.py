@@ -41,8 +41,8 @@ def run_host(
     # The allocations have begun at different times before the job.
     limit_seconds = arguments.time_limit * random.Random(host).uniform(0.3, 1)
     while not is_stopped.is_set():
-        start_time = time.time()
         process = subprocess.Popen([*command, f"--time-limit={limit_seconds:.3f}s", "--", *arguments.program])
+        start_time = time.time()
         append_event(arguments.events, "allocation", host=host, site=arguments.site, limit=limit_seconds)
         end_time = min([start_time + limit_seconds, *death_times])
         with contextlib.suppress(subprocess.TimeoutExpired):

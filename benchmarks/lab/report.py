@@ -166,7 +166,7 @@ def report_faults(run: LabRun) -> Iterator[Figure]:
 
 
 def print_timeline(run: LabRun, step_seconds: float) -> None:
-    """Prints for each step and site the share of the workers' time in complete executions, and the backlog."""
+    """Prints for each step and site the workers' share of time in complete executions, and the backlog."""
     busy_seconds: dict[tuple[int, str], float] = defaultdict(float)
     for item in run.executions:
         start, end = item.start_time - run.launch_time, (item.end_time or 0) - run.launch_time

@@ -18,6 +18,7 @@ from .job import LAB_SITES, Fault, Job, Links, Options, Site, SiteCut, Workload
 from .metacomm_runner import run_metacomm
 from .record import BenchmarkError, Figure, RunRecord
 from .roofline import GOODPUT_FRACTION, compute_ideal_makespan, describe_workload
+from .run_directory import MEMORY_DIRECTORY
 
 THREADS_PER_WORKER = 2
 RESERVED_PID_COUNT = 8000
@@ -48,8 +49,12 @@ def run_lab_ensemble(options: Options) -> Iterator[Figure]:
     job = job.scale_length(options.scale)
     properties = describe_workload(job, options)
     required_size = 1.12 * job.workload.units * properties.result_size
-    if shutil.disk_usage(options.scratch_directory).free < required_size:
-        raise BenchmarkError(f"{options.scratch_directory} needs {required_size / 1e9:.0f} GB; lower --scale")
+    for directory, size in (
+        (options.scratch_directory, required_size),
+        (MEMORY_DIRECTORY, 2 * required_size),
+    ):
+        if shutil.disk_usage(directory).free < size:
+            raise BenchmarkError(f"{directory} needs {size / 1e9:.0f} GB; lower --scale")
 
     record = run_on_hosts(job, options, list_full_run_kills())
     remote_count = record.remote_count

@@ -25,7 +25,7 @@ const std::vector<Regime> kRegimes = {
     {"15-per-worker", 192, 15, 1, 5},  {"slow-site", 192, 15, 1, 5, 2},
     {"rounds", 200, 5, 8, 20},         {"rounds-slow-site", 200, 5, 8, 20, 2},
     {"one-per-worker", 192, 1, 1, 60}, {"allocations", 192, 30, 1, 5, 1, 60},
-    {"lab", 20'480, 98, 1, 15, 1, 370}};
+    {"lab", 20'000, 100, 1, 10}};
 
 // The last column of the CSV file has the seconds, and the others the features.
 std::vector<Member> ReadMembers(const std::string& path) {

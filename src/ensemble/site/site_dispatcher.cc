@@ -15,6 +15,7 @@ constexpr size_t kMaxUnitTimeCount = 256;
 // Checks for which no worker waits are this much rarer.
 constexpr int kIdleCheckFactor = 50;
 constexpr uint32_t kMaxDetailedWorkerCount = 64;
+constexpr size_t kCachedWorkerCount = 2048;
 // Three default intervals between checkpoints.
 constexpr Duration kCheckpointWarningTime = 6min;
 
@@ -355,9 +356,12 @@ TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
   result_path_.RecordProgress(backlog_size, std::exchange(delivered_size_, 0), session_.round_trip_time(),
                               now);
   if (now >= resume_time_) pool_.ServeRequests([&](Worker& worker) { return AssignNextUnits(worker, now); });
-  // A check visits every worker.
+  // A check visits every worker, which takes longer for each once they exceed the processor's cache.
+  const size_t worker_count = pool_.workers().size();
   const Duration min_interval =
-      timings_.GetMinInterval(pool_.workers().size(), state_.leases()[kQueued].ranges().size());
+      timings_.GetMinInterval(worker_count, state_.leases()[kQueued].ranges().size()) +
+      std::min<Duration>(timings_.interval_per_worker * worker_count * (worker_count / kCachedWorkerCount),
+                         timings_.report_interval);
   const Duration interval =
       std::clamp(kIdleCheckFactor * min_interval, timings_.report_interval,
                  std::max(timings_.heartbeat_interval / 2, session_.GetHeartbeatTime() - check_time_));
