@@ -96,10 +96,8 @@ int RunMpiPreflight(RunOptions options, Duration timeout) {
   if (!fits) {
     fmt::print(
         "re-issue: the program does not fit as it stands\n  reason: after its first task, a worker "
-        "contributes to a "
-        "reduction, gather or similar operation. Set stateless_collectives only if those values do not "
-        "depend on "
-        "its tasks, or do not matter, as with timings.\n");
+        "contributes to a reduction, gather or similar operation. Set stateless_collectives only if those "
+        "values do not depend on its tasks, or do not matter, as with timings.\n");
   }
   fmt::print(
       "re-issue: a used and a fresh process give the same answer. This table fits the messages seen:\n\n{}",

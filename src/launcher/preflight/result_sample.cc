@@ -43,17 +43,11 @@ double MeasureRatio(const TypePtr& type, const std::vector<SharedBytes>& results
 // Appends the magnitudes of the finite values that are not zero or missing. Returns the bytes after the
 // field.
 ByteView CollectMagnitudes(const Field& field, ByteView packed, std::vector<double>& magnitudes) {
-  const ScalarFormat native_format = GetScalarFormat(CType::kDouble, Abi());
-  return VisitScalars(
-      *field.type, packed, "", [&](const std::string& path, const Type& type, ByteView bytes) {
-        double value = 0;
-        if (path.empty() && CanHavePrecision(type.format()) &&
-            !std::ranges::equal(bytes, field.missing_value) &&
-            ConvertScalar(type.format(), bytes.data(), native_format, reinterpret_cast<uint8_t*>(&value)) &&
-            std::isnormal(value)) {
-          magnitudes.push_back(std::abs(value));
-        }
-      });
+  return VisitScalars(*field.type, packed, "", [&](const std::string& path, const Type& type, ByteView bytes) {
+    if (!path.empty() || !CanHavePrecision(type.format()) || std::ranges::equal(bytes, field.missing_value)) return;
+    const double value = ReadDouble(type.format(), bytes.data()).value_or(0);
+    if (std::isnormal(value)) magnitudes.push_back(std::abs(value));
+  });
 }
 
 }  // namespace
