@@ -307,6 +307,16 @@ TEST(FailureTest, BadUnitRunsOnceWithASingleAttempt) {
   }
 }
 
+TEST(FailureTest, FailureIsConfirmedBeforeItsWorkerTakesACopy) {
+  JobModel model(MakeShape({{2}}, 12, {1}),
+                 {.job = {.max_attempts = 1}, .get_behaviour = [](const Execution& execution) {
+                    if (execution.unit_id == 0) return Behaviour{.seconds = 100};
+                    return execution.unit_id == 11 ? Behaviour{Ending::kFailure, 1} : Behaviour{};
+                  }});
+  model.RunUntil(15);
+  EXPECT_EQ(model.failures.size(), 1);
+}
+
 TEST(FailureTest, UnitThatCorruptsItsProcessFailsAlone) {
   for (const uint32_t max_attempts : {1, 3}) {
     std::set<std::pair<uint32_t, uint32_t>> corrupt_processes;

@@ -26,6 +26,27 @@ TEST(PredictionTest, LongUnitsAreNotTheTail) {
   }
 }
 
+TEST(PredictionTest, SlowSiteGetsTheShortestUnits) {
+  JobShape shape = MakeSkewedShape(0.7, 15);
+  shape.sites[1].slowdown = 2;
+  JobModel model(shape);
+  EXPECT_GT(MeasureShare(model), 0.9);
+  EXPECT_EQ(CountExecutions(model,
+                            [&](const Execution& execution) {
+                              return execution.site == 1 && execution.time > 20 &&
+                                     shape.units[execution.unit_id].seconds > 20;
+                            }),
+            0);
+}
+
+TEST(PredictionTest, FirstWaveIsNotCopiedBetweenEqualSites) {
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    JobModel model(DrawSkewedShape(seed, DrawMembers(0, 10'000, 1, 0.9), MakeThreeSites(64), 192, 60));
+    EXPECT_GT(MeasureShare(model), 0.99);
+    EXPECT_LT(model.ComputeWorkRatio(), 1.05) << seed;
+  }
+}
+
 TEST(PredictionTest, NoInputIsPreviewedTwice) {
   for (const bool has_features : {true, false}) {
     JobShape shape = MakeSkewedShape(0.95, 15);

@@ -62,7 +62,9 @@ bool SiteDispatcher::AssignNextUnits(Worker& worker, TimePoint now) {
   if (startable_count == 0 && leases[kReissued].empty() && leases[kRetry].empty()) return false;
   if (!pool_.IsAvailable(worker) || pool_.IsOpen(*worker.breaker) || AssignRetry(worker, now)) return true;
   // A copy may take as long as its late original, so the canary confirms the worker's failures first.
-  if (state == kCopy && leases[kReissued].empty() && state_.canary() && !worker.breaker->unconfirmed_failures.empty()) return true;
+  if (state == kCopy && leases[kReissued].empty() && state_.canary() &&
+      !worker.breaker->unconfirmed_failures.empty())
+    return true;
   const double max_seconds = GetAdmittedSeconds(worker, now);
   for (const UnitState source : {kReissued, state}) {
     // Near the end of the queue, no worker takes more than its share.

@@ -43,11 +43,14 @@ double MeasureRatio(const TypePtr& type, const std::vector<SharedBytes>& results
 // Appends the magnitudes of the finite values that are not zero or missing. Returns the bytes after the
 // field.
 ByteView CollectMagnitudes(const Field& field, ByteView packed, std::vector<double>& magnitudes) {
-  return VisitScalars(*field.type, packed, "", [&](const std::string& path, const Type& type, ByteView bytes) {
-    if (!path.empty() || !CanHavePrecision(type.format()) || std::ranges::equal(bytes, field.missing_value)) return;
-    const double value = ReadDouble(type.format(), bytes.data()).value_or(0);
-    if (std::isnormal(value)) magnitudes.push_back(std::abs(value));
-  });
+  return VisitScalars(*field.type, packed, "",
+                      [&](const std::string& path, const Type& type, ByteView bytes) {
+                        if (!path.empty() || !CanHavePrecision(type.format()) ||
+                            std::ranges::equal(bytes, field.missing_value))
+                          return;
+                        const double value = ReadDouble(type.format(), bytes.data()).value_or(0);
+                        if (std::isnormal(value)) magnitudes.push_back(std::abs(value));
+                      });
 }
 
 }  // namespace

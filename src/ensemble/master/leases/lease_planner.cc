@@ -29,8 +29,6 @@ constexpr uint32_t kMaxInputRequestCount = 8;
 constexpr double kLikelyErrorCount = 1.6;
 // A unit is due when this multiple of its likely duration remains.
 constexpr double kDueFactor = 2.5;
-// A site must be this much slower than another, or its time limit shorter, before long units avoid it.
-constexpr double kSiteRatio = 1.2;
 // A slower site gets only the shortest units, up to this multiple of its share of their work.
 constexpr double kSlowSiteWorkRatio = 1.7;
 // Within this time, a worker returns the units that it has prefetched behind a long one, and its site reports

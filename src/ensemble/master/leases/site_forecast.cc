@@ -142,8 +142,8 @@ std::vector<SiteForecast::CopyEstimate> SiteForecast::EstimateCopies(uint64_t to
   const double backlog_seconds = may_recover ? 0 : ToSeconds(site.load.backlog_delay);
   RangeSet backlog = site.leases[LeaseState::kStarted];
   for (const auto& [id, execution] : site.executions) {
-    const double excess_seconds =
-        target.PredictSeconds(execution.units).value_or(target.seconds) - target.seconds;
+    const std::optional<double> copy_seconds = target.PredictSeconds(execution.units);
+    const double excess_seconds = copy_seconds ? kSiteRatio * *copy_seconds - target.seconds : 0;
     copies.push_back(
         {std::max(EstimateRemainingTime(execution, true), backlog_seconds) + sending_seconds - excess_seconds,
          execution.units.Intersect(site.leases.units()), true});

@@ -4,6 +4,10 @@
 
 namespace metacomm {
 
+// The sites' speeds are estimates, so one must be this much slower than another, or its time limit shorter,
+// before long units avoid it or are copied from it.
+constexpr double kSiteRatio = 1.2;
+
 // The expected costs of one unit at one site.
 struct UnitCosts {
   double seconds = 0;
