@@ -347,7 +347,7 @@ TEST(FailureTest, SingleAttemptDoesNotWaitForAWorkerThatHasLeft) {
 TEST(FailureTest, OnlyBadUnitsFailUnderRandomFaults) {
   RangeSet seeds(0, 500);
   // These have found bugs.
-  for (const uint64_t seed : {602, 1708, 8653}) seeds.Insert(seed);
+  for (const uint64_t seed : {602, 1549, 1558, 1708, 8653, 9678}) seeds.Insert(seed);
   seeds.ForEach([](uint64_t seed) {
     EventQueue random(seed);
     std::vector<SiteShape> sites = MakeThreeSites(1 + random.Draw(6));

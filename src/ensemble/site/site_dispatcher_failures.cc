@@ -130,6 +130,7 @@ void SiteDispatcher::RecordFailure(Worker& worker, uint64_t unit_id, ReturnReaso
     RecordFailedCheck(worker, reason, now);
     return state_.SetState(units, state_.attempts().contains(unit_id) ? kRetry : kQueued);
   }
+  const bool has_failed_before = breaker.failure_score > 0;
   breaker.failure_score += reason == ReturnReason::kInterruption ? 1.0 / kLossesPerFailure : 1;
   if (units.empty()) return;
 
@@ -145,9 +146,11 @@ void SiteDispatcher::RecordFailure(Worker& worker, uint64_t unit_id, ReturnReaso
   const bool is_failure = reason == ReturnReason::kFailure ||
                           (reason == ReturnReason::kHostFault && !directive_.confirms_failures);
   const FailureKind kind = is_failure ? FailureKind::kFailure : FailureKind::kLoss;
-  // The failure that leaves one attempt, or takes the only one, needs confirmation.
+  // The failure that leaves one attempt, or takes the only one, needs confirmation. So does the last loss, at
+  // a worker that may be broken.
   if (is_failure ? record.failure_count + 2 == std::max(max_attempts, 2U)
-                 : record.loss_count + 2 == GetMaxLossCount(max_attempts)) {
+                 : record.loss_count + 2 == GetMaxLossCount(max_attempts) ||
+                       (has_failed_before && record.loss_count + 1 == GetMaxLossCount(max_attempts))) {
     breaker.unconfirmed_failures[unit_id] = kind;
     return state_.SetState(units, kUnconfirmed);
   }

@@ -73,9 +73,9 @@ class ReissueTest : public SiteDispatcherTest {
     dispatcher_.HandleWorkerDeath({1, 0}, ExitNotice{.signal = SIGKILL}, now_);
   }
 
-  void LeaseUnit(LeaseKind kind) {
+  void LeaseUnit(LeaseKind kind, uint64_t unit_id = kUnitId) {
     const auto make_input = [](uint64_t /*unit_id*/, Bytes& output) { output.push_back(0); };
-    dispatcher_.HandleMasterMessage(session_, Lease{kind, MakeInputBlocks(RangeSet::Of(kUnitId), make_input)},
+    dispatcher_.HandleMasterMessage(session_, Lease{kind, MakeInputBlocks(RangeSet::Of(unit_id), make_input)},
                                     now_);
   }
   void RequestUnit(Rank rank) {
@@ -145,6 +145,25 @@ TEST_F(ReissueTest, UnitThatIsPreemptedAfterItsCheckpointDoesNotOutlastTheSite) 
   send(progress);
   send(UnitReturn{RangeSet::Of(kUnitId), ReturnReason::kPreemption});
   EXPECT_TRUE(HasState(UnitState::kRetry));
+}
+
+// An outage may have ended while the worker was idle.
+TEST_F(ReissueTest, SuccessAfterAnIdlePeriodConfirmsNoLoss) {
+  const uint32_t loss_count = GetMaxLossCount(context_.job.max_attempts) - 2;
+  state_.ModifyAttempts(kUnitId).loss_count = loss_count;
+  const auto send = [&](const Message& message) {
+    dispatcher_.HandleWorkerMessage(2, {.rank = 2}, message, now_);
+  };
+  RequestUnit(2);
+  send(UnitReturn{RangeSet::Of(kUnitId), ReturnReason::kInterruption});
+  ASSERT_TRUE(HasState(UnitState::kUnconfirmed));
+  send(WorkerProgress{.requested_count = 1});
+  now_ += 4s;
+  LeaseUnit(LeaseKind::kOriginal, kUnitId + 1);
+  dispatcher_.DispatchUnits(now_);
+  send(WorkerProgress{.executed_count = 1});
+  EXPECT_TRUE(HasState(UnitState::kReturning));
+  EXPECT_EQ(state_.GetAttempts(kUnitId).loss_count, loss_count);
 }
 
 TEST_F(ReissueTest, RevalidatedLeasesWaitWhileTheMasterRejectsTheSession) {

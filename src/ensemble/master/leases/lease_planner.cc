@@ -169,8 +169,10 @@ UnitCosts LeasePlanner::EstimateCosts(SiteIndex site) const {
   uint64_t worker_count = 0;
   for (const SiteRecord& record : sites_) worker_count += record.load.worker_count;
   const DurationRegression& regression = predictor_.site_regression();
+  // While only short units have ended, a factor below 1 may be chance.
   const double max_seconds = regression.GetMaxResidual() > 0
-                                 ? regression.PredictSeconds({}) * regression.GetSiteFactor(site) *
+                                 ? regression.PredictSeconds({}) *
+                                       std::max(regression.GetSiteFactor(site), 1.0) *
                                        std::exp(regression.GetMaxResidual())
                                  : 0;
   return {std::max(seconds, 1e-9),
