@@ -81,19 +81,11 @@ RunResults::RunResults(const std::string& output_directory)
   if (job_type->id() == MakeUndeterminedType()->id() && !state().saved_units.empty())
     job_type = ParseType(state().types.at(reader_->ReadResult(state().saved_units.front()).type_id));
   const bool is_table_run = AreTableJobAttributes(job.attributes);
-  const bool is_python_run = job.attributes == python::kJobAttributes;
-  std::map<uint64_t, TypePtr> types;
-  TypePtr annotated_type = job_type;
   for (const auto& [type_id, description] : state().types) {
     const TypePtr type = ParseType(description);
-    if (!is_table_run && !HaveSameStructure(type, job_type)) continue;
-    types.emplace(type_id, type);
-    if (is_python_run) annotated_type = InheritAnnotations(annotated_type, *type);
+    if (is_table_run || HaveSameStructure(type, job_type)) layouts_.emplace(type_id, type);
   }
-  // The fields of a Python run have one meaning, although release 0.2.0 stored no units or dimension names.
-  for (const auto& [type_id, type] : types)
-    layouts_.emplace(type_id, is_python_run ? InheritAnnotations(type, *annotated_type) : type);
-  const bool is_self_describing = is_table_run || is_python_run;
+  const bool is_self_describing = is_table_run || job.attributes == python::kJobAttributes;
   if (is_self_describing) UniteLayouts();
   if (!is_self_describing || layouts_.empty()) layouts_.emplace(job_type->id(), job_type);
   job_layout_ = is_self_describing ? &layouts_.begin()->second : &layouts_.at(job_type->id());
@@ -127,15 +119,25 @@ void RunResults::UniteLayouts() {
   if (std::ranges::all_of(layouts_, is_like_first)) return;
   // The type of a result that was discarded must not shape the export.
   std::set<uint64_t> type_ids;
-  std::vector<ResultLayout> used_layouts;
+  std::vector<uint64_t> ordered_ids;  // By their first results.
   reader_->ScanResults(state().saved_units, [&](uint64_t, const StoredResult& result) {
     if (type_ids.insert(result.type_id).second && layouts_.contains(result.type_id))
-      used_layouts.push_back(layouts_.at(result.type_id));
+      ordered_ids.push_back(result.type_id);
   });
+  std::erase_if(layouts_, [&](const auto& entry) { return !type_ids.contains(entry.first); });
+  // The fields of a Python run have one meaning, although release 0.2.0 stored no units or dimension names.
+  if (state().job->attributes == python::kJobAttributes && !layouts_.empty()) {
+    TypePtr annotated_type = layouts_.begin()->second.type();
+    for (const auto& [type_id, layout] : layouts_)
+      annotated_type = InheritAnnotations(annotated_type, *layout.type());
+    for (auto& [type_id, layout] : layouts_)
+      layout = ResultLayout(InheritAnnotations(layout.type(), *annotated_type));
+  }
+  std::vector<ResultLayout> used_layouts;
+  used_layouts.reserve(ordered_ids.size());
+  for (const uint64_t type_id : ordered_ids) used_layouts.push_back(layouts_.at(type_id));
   const std::vector<ResultVariable> variables = UniteVariables(used_layouts);
-  layouts_.clear();
-  for (const ResultLayout& layout : used_layouts)
-    layouts_.try_emplace(layout.type()->id(), layout, variables);
+  for (auto& [type_id, layout] : layouts_) layout = ResultLayout(layout, variables);
 }
 
 const python::CallRows* RunResults::GetCallRows() const {

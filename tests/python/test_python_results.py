@@ -212,6 +212,15 @@ def test_plain_results_have_the_dimensions_and_units_of_the_others(run_script):
         assert [name for name in dataset.data_vars if name.startswith("value")] == ["value"], dataset
         assert (dataset.value.dims, dataset.value.units) == (("realization", "row", "column"), "m")
         assert (results.summarize("value")["mean"] == 1).all()
+
+        # The plain result lacks the coordinate, and discarded results annotate nothing.
+        def label_rows(x):
+            return simulate(x) if x == 0 else simulate(x).assign_coords(row=[10, 20])
+
+        options = dict(output="output", workers=2, recompute=True)
+        dataset = metacomm.map(label_rows, {"x": [0, 1, 2]}, **options).to_xarray()
+        assert dataset.value.sum(["row", "column"]).values.tolist() == [0, 6, 12]
+        assert metacomm.map(lambda x: numpy.ones((2, 3)), {"x": [0, 1, 2]}, **options)["value"].units == ""
     """)
 
 
