@@ -48,16 +48,17 @@ def compute_link_seconds(run: LabRun, properties: WorkloadProperties, cut_second
     The last figure is that time.
     """
     master_site = run.status["sites"][0]["name"]
-    links = [
-        link
+    # A site's ratio covers the run so far, so its latest counts.
+    ratios = {
+        site["name"]: link["compression_ratio"]
         for event in run.find_events("status")
         for site in event["status"]["sites"][1:]
         for link in site["links"]
-        if link["peer"] == master_site and link["compression_ratio"] and link["sent_bytes_per_second"]
-    ]
-    sent_bytes = sum(link["sent_bytes_per_second"] for link in links)
-    result_bytes = sum(link["sent_bytes_per_second"] * link["compression_ratio"] for link in links)
-    yield Figure("compression ratio on the links", ratio := result_bytes / sent_bytes, "x")
+        if link["peer"] == master_site and link["compression_ratio"]
+    }
+    counts = {site["name"]: site["saved_count"] for site in run.status["sites"][1:]}
+    ratio = sum(counts.values()) / sum(count / ratios[name] for name, count in counts.items())
+    yield Figure("compression ratio on the links", ratio, "x")
     link_rate = Links().bytes_per_second * GOODPUT_FRACTION * ratio / properties.result_size
     unit_count = run.status["unit_count"]
     local_rate = run.worker_counts[master_site] * unit_count / properties.total_seconds

@@ -24,6 +24,8 @@ constexpr uint64_t kReadAheadSize = uint64_t{8} << 20;
 constexpr Duration kSpoolDelay = 2s;
 constexpr Duration kSpoolInterval = 200ms;
 constexpr Duration kStateWriteInterval = 1s;
+// A search for duplicates visits the whole backlog, and then takes about 2% of the time.
+constexpr Duration kDiscardIntervalPerBatch = 20us;
 // A worker needs acknowledgements only to free its buffer, and each one wakes it, so small ones are combined.
 constexpr uint32_t kPromptAcknowledgementSize = uint32_t{128} << 10;
 constexpr Duration kAcknowledgementInterval = 500ms;
@@ -146,9 +148,11 @@ void ResultRelay::RecordFinishedUnits(const RangeSet& units, uint64_t generation
 
 // After a gateway's restart, its spool and its sibling hold the same results, and a copy's result may have
 // been saved.
-void ResultRelay::DiscardDuplicates() {
+void ResultRelay::DiscardDuplicates(TimePoint now) {
+  if (now < next_discard_time_) return;
   const RangeSet finished_units = std::exchange(finished_units_, {});
   const auto& entries = outbox_.entries();
+  next_discard_time_ = now + kDiscardIntervalPerBatch * entries.size();
   auto next = finished_units.empty() ? entries.end() : entries.lower_bound(outbox_.next_batch_to_send());
   while (next != entries.end()) {
     const auto& [batch_id, entry] = *next++;
@@ -355,7 +359,7 @@ void ResultRelay::Tick(TimePoint now) {
   if (now >= next_state_write_ ||
       (oldest != held_batches_.end() && oldest->second.arrival_time < now - kSpoolDelay)) {
     next_state_write_ = now + kStateWriteInterval;
-    DiscardDuplicates();
+    DiscardDuplicates(now);
     SpoolBatchesBefore(now - kSpoolDelay);
   }
 }

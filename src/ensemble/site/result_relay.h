@@ -73,7 +73,7 @@ class ResultRelay {
   Sender& GetSender(const Peer& peer);
   uint64_t InsertBatch(const SharedBytes& encoded, HeldBatch held);
   void RemoveBatch(uint64_t batch_id, bool is_complete);
-  void DiscardDuplicates();
+  void DiscardDuplicates(TimePoint now);
   BatchAcknowledgement* FindAcknowledgement(const HeldBatch& held, uint32_t size);
   RangeSet SelectRetained(const RangeSet& batch_ids) const;
   uint32_t ChooseGatewayCredit() const;
@@ -105,6 +105,7 @@ class ResultRelay {
   TimePoint next_spool_time_;
   uint64_t next_batch_to_read_ = 0;
   RangeSet batches_to_release_;
+  TimePoint next_discard_time_;
   RangeSet finished_units_;  // Since the latest DiscardDuplicates.
   uint64_t finished_generation_ = 0;
 
