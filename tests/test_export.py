@@ -138,7 +138,7 @@ def test_fields_and_raw_text(job):
     ("options", "expected_text"),
     [
         (["--fields", "flwo"], "no field 'flwo'"),
-        (["--units", "5-200"], "below 200"),
+        (["--units", "5-200"], "the run has 200 units"),
         (["--where", "depth>1"], "expected one number"),
         (["--where", "kye>1"], "kye"),
         (["--where", "key"], "not a comparison"),
