@@ -37,7 +37,7 @@ def read_run(directory: Path) -> LabRun:
     launches = [event for event in events if event["kind"] == "launch"]
     worker_counts: Counter[str] = Counter()
     for launch in launches:
-        worker_counts += {launch.get("site", ""): launch["workers"]}
+        worker_counts += Counter({launch.get("site", ""): launch["workers"]})
     status = max(statuses, key=lambda status: status["updated_at"])
     return LabRun(events, read_executions(directory / "traces"), status, launches[0]["time"], worker_counts)
 
