@@ -48,6 +48,26 @@ make the nearest site queue new units. Counting them as busy changed 90.9% to 91
 its window ended at the last start, which a kill in the tail delayed. What remains is mostly the round trip, for which a remote worker
 waits after each call unless more calls than workers are submitted.
 
+## Three sites with one call for each worker
+
+With *N* calls open on *N* workers, each call that is on a link or in a queue is an idle worker. With 470 of 640 workers behind a round trip
+*r* of 160 ms, and a mean call *T*, the limit is 170/640 + 470/640 · *T*/(*T* + *r*): 88.0%, 95.5% and 96.6% for medians of 0.5, 1.5 and 2 s.
+A kill each second costs another 0.2 to 0.7 points. So with calls of 0.5 s, 95% needs more calls than workers.
+
+We had blamed the round trip for all of the gap. Timing each call showed otherwise: at the master's site calls waited 262 ms on average
+before they started, while a remote site was half idle. Saving each unit soonest is the wrong aim here, since a unit in a queue adds
+no throughput. The earlier attempt above changed the forecast, and left that aim.
+
+| Change | Median call, calls open | Before | After |
+|---|---|---|---|
+| Each worker gets a unit before any queue does (no kills, loaded machine, one run each) | 1.5 s, 640 | 89.9% | 94.6% |
+| The same | 0.5 s, 640 | 75.8% | 83.8%; 86.0% on an idle machine |
+| Further units are spread by round trip (kills, idle machine; the counts differ, so this is not the change's gain alone) | 0.5 s; 720 before, 768 after | 87.3% to 91.6% | 95.2%, 96.4% |
+
+Not built: keeping the calls that are predicted to be short at the master's site. With perfect predictions it would halve the remote calls,
+which gives 93% at 0.5 s on paper, and it needs each call's features before its lease. Left: while a script submits its first calls the job
+is not yet in a steady state, so the master's site queues some of them.
+
 ## The input audit
 
 A restarted master checked all inputs of each round before it planned the next: 30 s for 1,500 inputs of 20 ms. It now samples for
