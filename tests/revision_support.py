@@ -64,7 +64,7 @@ class Probe:
 
     def start_held(self, held_unit=HELD_UNIT):
         """Returns a job that has saved the units below held_unit, and waits for `release`."""
-        self.workspace.write_file("hold", str(held_unit))
+        self.workspace.write_file("hold", bytes(held_unit))
         job = self.start()
         job.wait_for_saved_count(held_unit)
         return job

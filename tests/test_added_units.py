@@ -23,7 +23,7 @@ def wait_for_digest(job, expected_status=0):
 
 
 def test_restarted_master_replays_the_order_of_the_log(workspace, run_optimizer):
-    hold_path = workspace.write_file("hold", "100")
+    hold_path = workspace.write_file("hold", bytes(100))
     job = run_optimizer()
     job.wait_for_saved_count(100)
     job.kill_process("master")

@@ -92,7 +92,8 @@ def test_request_that_arrives_after_a_later_one_is_applied_once(workspace, has_f
 
 def test_unknown_unit_or_revision_is_refused(workspace):
     Probe(workspace).run()
-    assert "below 12" in workspace.run_metacomm("retry", "output", "--units", 12, expected_status=2).stderr
+    refusal = workspace.run_metacomm("retry", "output", "--units", 12, expected_status=2)
+    assert "the run has 12 units" in refusal.stderr
     assert (
         "revision is 1"
         in workspace.run_metacomm("retry", "output", "--revision", 2, expected_status=2).stderr

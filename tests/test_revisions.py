@@ -83,7 +83,7 @@ def test_worker_whose_code_cannot_be_pinned_is_turned_away(workspace):
 def test_acceptance_does_not_cover_a_change_during_the_run(workspace, part):
     probe = Probe(workspace, part)
     probe.run_half(2)
-    workspace.write_file("hold", str(HELD_UNIT))
+    workspace.write_file("hold", bytes(HELD_UNIT))
     job = probe.start("--accept-changes")
     job.wait_for_saved_count(HELD_UNIT)
     probe.change(2)
@@ -134,7 +134,7 @@ def test_worker_of_an_earlier_revision_starts_again_from_the_current_files(works
     workspace.start_command(
         "metacomm", "worker", "--job", "job", "--site", "remote", "--", "./remote_model", 12, 1, 1
     )
-    workspace.write_file("hold", str(HELD_UNIT))
+    workspace.write_file("hold", bytes(HELD_UNIT))
     master = ["metacomm", "master", "--job", "job", "--output", "output"]
     job = Job(
         workspace,

@@ -2,11 +2,13 @@
  * A result names everything that it was computed with: ARGUMENT, the macro VERSION, the library's version,
  * and the numbers in the files `shared_input`, `input` (plus the sum of the earlier rounds' `external`) and
  * `external`. With -DHAS_LIBRARY the library is linked, and with -DPLUGIN_PATH each unit loads it. Units from
- * the number in the file `hold` on wait. The master prints the sum of `external` that it has handled. */
+ * the size of the file `hold` on wait; reading it would make it an input. The master prints the sum of
+ * `external` that it has handled. */
 #include <dlfcn.h>
 #include <metacomm.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #ifndef VERSION
@@ -60,7 +62,7 @@ static int compute_result(uint64_t unit_id, const void* input, void* result, voi
                                         *(const long*)mc_get_shared_input(),
                                         *(const long*)input,
                                         read_number("external", 1)};
-  while ((long)unit_id >= read_number("hold", 1000000)) usleep(10000);
+  for (struct stat hold; stat("hold", &hold) == 0 && (long)unit_id >= hold.st_size;) usleep(10000);
   return 0;
 }
 

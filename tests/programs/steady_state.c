@@ -1,10 +1,11 @@
 /* An asynchronous optimizer: each outcome adds a unit, whose input depends on all outcomes so far, in their
- * order. Usage: steady_state UNIT_COUNT. Units from the number in the file `hold` on wait, and those that the
+ * order. Usage: steady_state UNIT_COUNT. Units from the size of the file `hold` on wait, and those that the
  * file `fail` names fail. It prints the digest of the order in which it has handled the outcomes. */
 #include <inttypes.h>
 #include <metacomm.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 enum { INITIAL_COUNT = 8, MAX_COUNT = 100000 };
@@ -30,7 +31,7 @@ static int compute_result(uint64_t unit_id, const void* input, void* result, voi
   (void)context;
   *(uint64_t*)result = *(const uint64_t*)input + 1;
   usleep(unit_id * 7919 % 5000);
-  while (unit_id >= read_number("hold")) usleep(10000);
+  for (struct stat hold; stat("hold", &hold) == 0 && unit_id >= (uint64_t)hold.st_size;) usleep(10000);
   return unit_id == read_number("fail");
 }
 
