@@ -2,7 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "gateway/checkpoint/checkpoint_files.h"
+#include "ensemble/input/checked_record.h"
+#include "gateway/checkpoint/checkpoint_server.h"
 #include "testing/simulated_file_system.h"
 
 namespace metacomm {
@@ -71,24 +72,36 @@ TEST_F(CheckpointIndexTest, AbandonedCheckpointsMakeSpace) {
   EXPECT_THAT(index_.TakeObsoleteFiles(), testing::ElementsAre(2, 3));
 }
 
-TEST(CheckpointFilesTest, RecoversOnlyTheCompleteFilesOfItsRun) {
+TEST(CheckpointServerTest, RecoversOnlyTheCompleteFilesOfItsRun) {
   SimulatedFileSystem file_system;
-  const auto write_file = [&](CheckpointFiles& files, uint64_t unit_id, uint64_t size, bool is_committed) {
-    uint64_t file_id = 0;
-    const std::unique_ptr<File> file = files.CreateFile(file_id);
-    file->Write(CheckpointFiles::kContentOffset, Bytes(size));
-    if (is_committed) files.CommitFile(*file, MakeHeader(unit_id));
+  file_system.CreateDirectories("/gateway/checkpoints");
+  const auto write_file = [&](uint64_t unit_id, uint64_t size, bool is_committed) {
+    const std::string path = "/gateway/checkpoints/" + std::to_string(unit_id);
+    file_system.OpenFile(path, OpenMode::kWrite)->Write(128, Bytes(size));
+    Bytes record = Serialize(MakeHeader(unit_id));
+    record.resize(128 - kRecordHeaderSize);
+    if (is_committed) WriteCheckedRecord(file_system, path, 0, 5, record);
   };
-  CheckpointFiles files(file_system, "/checkpoints", 5);
-  write_file(files, 0, kSize, true);
-  write_file(files, 1, kSize, false);
-  write_file(files, 2, kSize - 1, true);
+  write_file(0, kSize, true);
+  write_file(1, kSize, false);
+  write_file(2, kSize - 1, true);
+  ProcessContext context;
+  context.data_directory = "/gateway";
   for (const uint64_t run_id : {5, 6}) {
-    CheckpointIndex index;
-    CheckpointFiles(file_system, "/checkpoints", run_id).RecoverFiles(index, {});
-    EXPECT_EQ(index.FindEntry(MakeHeader(0).key, {}) != nullptr, run_id == 5);
-    EXPECT_EQ(file_system.ListDirectory("/checkpoints").size(), run_id == 5 ? 1 : 0);
+    context.run.id = run_id;
+    CheckpointServer server(context, file_system);
+    EXPECT_EQ(server.AnswerQuery({.key = MakeHeader(0).key}).header.has_value(), run_id == 5);
+    EXPECT_EQ(file_system.ListDirectory("/gateway/checkpoints").size(), run_id == 5 ? 1 : 0);
   }
+}
+
+TEST(CheckpointServerTest, GrantsNoMoreUploadsThanItCanQueue) {
+  SimulatedFileSystem file_system;
+  CheckpointServer server({}, file_system);
+  size_t grant_count = 0;
+  for (uint64_t unit_id = 0; unit_id < 100; ++unit_id)
+    grant_count += server.AnswerQuery({.key = {unit_id}, .is_upload = true}).upload_reply == kAccepted;
+  EXPECT_EQ(grant_count, CheckpointServer::kMaxTransferCount / 2);
 }
 
 }  // namespace

@@ -5,11 +5,16 @@
 
 #include <algorithm>
 
+#include "base/files/pinned_directory.h"
 #include "base/system/background_thread.h"
+#include "ensemble/input/checked_record.h"
 
 namespace metacomm {
 namespace {
 
+// A file begins with a record of its header, which is written last. After a power loss, the header's checksum
+// of the contents shows a file that is incomplete.
+constexpr uint64_t kContentOffset = 128;
 // Results compete with checkpoints for no longer than this at a time.
 constexpr Duration kTimeSlice = 50ms;
 // Transfers that make progress. One that has not for kSlowTransferTime does not count.
@@ -36,14 +41,12 @@ void SendReply(const FileDescriptor& socket, CheckpointReply reply) {
 }  // namespace
 
 CheckpointServer::CheckpointServer(const ProcessContext& context, FileSystem& file_system)
-    : spool_size_limit_(context.job.spool_size_limit),
-      site_(context.site),
-      files_(file_system, context.data_directory + "/checkpoints", context.run.id) {
-  try {
-    files_.RecoverFiles(index_, GetMonotonicTime());
-  } catch (const Error& error) {
-    LogMessage(std::string("cannot read the stored checkpoints: ") + error.what());
-  }
+    : file_system_(file_system),
+      directory_(context.data_directory + "/checkpoints"),
+      run_id_(context.run.id),
+      spool_size_limit_(context.job.spool_size_limit),
+      site_(context.site) {
+  TryStorageOperation([this] { RecoverFiles(); });
   thread_ = StartBackgroundThread([this] { ServeTransfers(); });
 }
 
@@ -54,6 +57,26 @@ CheckpointServer::~CheckpointServer() {
   }
   work_available_.notify_one();
   thread_.join();
+}
+
+void CheckpointServer::RecoverFiles() {
+  for (const std::string& name : file_system_.ListDirectory(directory_)) {
+    const uint64_t file_id = std::strtoull(name.c_str(), nullptr, 10);
+    next_file_id_ = std::max(next_file_id_, file_id + 1);
+    const auto record =
+        ReadCheckedRecord(file_system_, GetPath(file_id), 0, run_id_, kContentOffset - kRecordHeaderSize);
+    const auto header = record ? Deserialize<CheckpointHeader>(*record) : CheckpointHeader();
+    if (record &&
+        file_system_.OpenFile(GetPath(file_id), OpenMode::kRead)->GetSize() == kContentOffset + header.size) {
+      index_.AddEntry({header, file_id, GetMonotonicTime()});
+    } else {
+      RemoveFile(file_id);
+    }
+  }
+}
+
+void CheckpointServer::RemoveFile(uint64_t file_id) {
+  TryStorageOperation([&] { file_system_.RemoveFile(GetPath(file_id)); });
 }
 
 void CheckpointServer::AddConnection(std::unique_ptr<Connection> connection) {
@@ -133,7 +156,7 @@ void CheckpointServer::RunTimeSlice(TimePoint end_time) {
     std::unique_lock lock(mutex_);
     const std::vector<uint64_t> obsolete_files = index_.TakeObsoleteFiles();
     lock.unlock();
-    for (const uint64_t file_id : obsolete_files) files_.RemoveFile(file_id);
+    for (const uint64_t file_id : obsolete_files) RemoveFile(file_id);
     StartTransfers(now);
     if (running_.empty()) return;
     std::vector<pollfd> events;
@@ -180,7 +203,8 @@ void CheckpointServer::StartTransfers(TimePoint now) {
 CheckpointReply CheckpointServer::StartTransfer(Transfer& transfer, TimePoint now) {
   const CheckpointHeader& header = transfer.request.header;
   const bool is_upload = transfer.request.is_upload;
-  const uint64_t available_size = is_upload ? std::min(files_.GetAvailableSize(), spool_size_limit_) : 0;
+  const uint64_t available_size =
+      is_upload ? GetAvailableSize(ResolvePinnedPath(GetParentDirectory(directory_))) : 0;
   std::unique_lock lock(mutex_);
   if (is_upload) {
     if (transfer.is_cancelled) return CheckpointReply::kObsolete;
@@ -188,6 +212,7 @@ CheckpointReply CheckpointServer::StartTransfer(Transfer& transfer, TimePoint no
         std::min(spool_size_limit_, available_size + index_.stored_size()) / kCheckpointShareDivisor;
     const CheckpointReply reply = index_.ReserveSpace(header, size_limit, now);
     if (reply != CheckpointReply::kAccepted) return reply;
+    transfer.file_id = next_file_id_++;
   } else {
     const CheckpointIndex::Entry* entry = index_.FindEntry(header.key, now);
     if (entry == nullptr || entry->header.checksum != header.checksum) return CheckpointReply::kObsolete;
@@ -197,11 +222,11 @@ CheckpointReply CheckpointServer::StartTransfer(Transfer& transfer, TimePoint no
   transfer.progress_time = now;
   setsockopt(transfer.socket.get(), SOL_SOCKET, is_upload ? SO_RCVBUF : SO_SNDBUF, &kSocketBufferSize,
              sizeof kSocketBufferSize);
-  try {
-    transfer.file = is_upload ? files_.CreateFile(transfer.file_id) : files_.OpenFile(transfer.file_id);
-  } catch (const Error& error) {
-    LogMessage(error.what());
-  }
+  has_directory_ = TryStorageOperation([&] {
+    if (!has_directory_) file_system_.CreateDirectories(directory_);
+    transfer.file = file_system_.OpenFile(GetPath(transfer.file_id),
+                                          is_upload ? OpenMode::kWritePrivate : OpenMode::kRead);
+  });
   if (transfer.file) return CheckpointReply::kAccepted;
   lock.lock();
   if (is_upload) {
@@ -218,7 +243,7 @@ bool CheckpointServer::AdvanceTransfer(Transfer& transfer, bool is_ready, TimePo
   if (!is_ready) return now - transfer.progress_time < kCheckpointStallTimeout;
   buffer_.resize(kCopySize);
   const std::span part = std::span(buffer_).first(std::min<uint64_t>(kCopySize, size - transfer.offset));
-  const uint64_t position = CheckpointFiles::kContentOffset + transfer.offset;
+  const uint64_t position = kContentOffset + transfer.offset;
   try {
     const ssize_t count =
         transfer.request.is_upload
@@ -244,19 +269,16 @@ bool CheckpointServer::AdvanceTransfer(Transfer& transfer, bool is_ready, TimePo
 void CheckpointServer::FinishTransfer(Transfer& transfer) {
   if (!transfer.request.is_upload) return;
   const CheckpointHeader& header = transfer.request.header;
-  bool is_stored = transfer.offset == header.size;
-  try {
-    if (is_stored) files_.CommitFile(*transfer.file, header);
-  } catch (const Error& error) {
-    LogMessage(error.what());
-    is_stored = false;
-  }
+  Bytes record = Serialize(header);
+  record.resize(kContentOffset - kRecordHeaderSize);
+  bool is_stored = transfer.offset == header.size &&
+                   WriteCheckedRecord(file_system_, GetPath(transfer.file_id), 0, run_id_, record);
   std::unique_lock lock(mutex_);
   index_.ReleaseSpace(header);
   is_stored = is_stored && !transfer.is_cancelled;
   if (is_stored) index_.AddEntry({header, transfer.file_id, GetMonotonicTime()});
   lock.unlock();
-  if (!is_stored) return files_.RemoveFile(transfer.file_id);
+  if (!is_stored) return RemoveFile(transfer.file_id);
   const uint8_t confirmation = 1;
   std::ignore = send(transfer.socket.get(), &confirmation, 1, MSG_NOSIGNAL);
 }

@@ -4,7 +4,8 @@
 #include <list>
 #include <thread>
 
-#include "gateway/checkpoint/checkpoint_files.h"
+#include "base/files/file_system.h"
+#include "gateway/checkpoint/checkpoint_index.h"
 #include "transport/connection.h"
 
 namespace metacomm {
@@ -38,6 +39,10 @@ class CheckpointServer {
     bool is_cancelled = false;  // Guarded by mutex_.
   };
 
+  std::string GetPath(uint64_t file_id) const { return directory_ + '/' + std::to_string(file_id); }
+  // Adds the complete files of this run to the index, and removes all others.
+  void RecoverFiles();
+  void RemoveFile(uint64_t file_id);
   CheckpointReply GrantUpload(uint64_t unit_id, TimePoint now);
   void QueueTransfer(FileDescriptor socket, const CheckpointRequest& request);
   // The methods below run on thread_.
@@ -49,11 +54,14 @@ class CheckpointServer {
   bool AdvanceTransfer(Transfer& transfer, bool is_ready, TimePoint now);
   void FinishTransfer(Transfer& transfer);
 
-  const uint64_t spool_size_limit_;
+  FileSystem& file_system_;
+  const std::string directory_;
+  const uint64_t run_id_, spool_size_limit_;
   const SiteIndex site_;
   std::list<std::unique_ptr<Connection>> connections_;  // Until their request arrives.
   std::map<uint64_t, TimePoint> grant_times_;           // By unit, until its upload arrives.
-  CheckpointFiles files_;
+  uint64_t next_file_id_ = 1;
+  bool has_directory_ = false;
   Bytes buffer_;
 
   std::mutex mutex_;  // Guards the members below. Only thread_ removes transfers, or changes running_.

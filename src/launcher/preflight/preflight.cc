@@ -39,17 +39,15 @@ Config ReduceConfig(Config config, SiteIndex trial_site) {
   return config;
 }
 
-// Returns the byte order, and the formats of the C types that differ between ABIs.
-std::set<std::string> ListFormats(const SiteTrial& trial) {
-  std::set<std::string> formats;
-  VisitScalars(*trial.result_type, trial.result, "", [&](const std::string&, const Type& type, ByteView) {
-    const ScalarFormat format = type.format();
-    if (format.size > 1)
-      formats.insert(format.byte_order == ByteOrder::kBig ? "big-endian" : "little-endian");
-    if (GetScalarFormat(type.c_type(), ParseAbi("ppc32")).size != GetScalarFormat(type.c_type(), Abi()).size)
-      formats.insert(fmt::format("{} = {}", GetCTypeName(type.c_type()), GetFormatName(format)));
-  });
-  return formats;
+// Adds the byte order, and the formats of the C types that differ between ABIs.
+void CollectFormats(const Type& type, std::set<std::string>& formats) {
+  for (const Field& field : type.fields()) CollectFormats(*field.type, formats);
+  if (type.element()) CollectFormats(*type.element(), formats);
+  if (type.kind() != Type::Kind::kScalar) return;
+  const ScalarFormat format = type.format();
+  if (format.size > 1) formats.insert(format.byte_order == ByteOrder::kBig ? "big-endian" : "little-endian");
+  if (GetScalarFormat(type.c_type(), ParseAbi("ppc32")).size != GetScalarFormat(type.c_type(), Abi()).size)
+    formats.insert(fmt::format("{} = {}", GetCTypeName(type.c_type()), GetFormatName(format)));
 }
 
 // Names each hop that `status` shows to be down.
@@ -161,7 +159,8 @@ std::string FormatTrial(const Config& config, const SiteTrial& trial) {
     }
   }
   if (!trial.result_type) return text;
-  const std::set<std::string> formats = ListFormats(trial);
+  std::set<std::string> formats;
+  CollectFormats(*trial.result_type, formats);
   text += fmt::format("  one unit: {}, {}\n", FormatDuration(FromSeconds(trial.unit_seconds)),
                       FormatSize(trial.result_size));
   if (const std::optional<double> seconds = trial.status.sites[trial.site].predicted_unit_seconds)

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "codec/result_codec.h"
+#include "datatype/packed_value.h"
 #include "datatype/precision.h"
 #include "datatype/scalar.h"
 #include "wire/result_batch.h"
@@ -40,40 +41,29 @@ double MeasureRatio(const TypePtr& type, const std::vector<SharedBytes>& results
   return size > compressed_size ? size / compressed_size : 1;
 }
 
-// Appends the magnitudes of the finite values that are not zero or missing. Returns the bytes after the
-// field.
-ByteView CollectMagnitudes(const Field& field, ByteView packed, std::vector<double>& magnitudes) {
-  return VisitScalars(*field.type, packed, "",
-                      [&](const std::string& path, const Type& type, ByteView bytes) {
-                        if (!path.empty() || !CanHavePrecision(type.format()) ||
-                            std::ranges::equal(bytes, field.missing_value))
-                          return;
-                        const double value = ReadDouble(type.format(), bytes.data()).value_or(0);
-                        if (std::isnormal(value)) magnitudes.push_back(std::abs(value));
-                      });
-}
-
-}  // namespace
-
-ByteView VisitScalars(const Type& type, ByteView packed, const std::string& path,
-                      const std::function<void(const std::string& path, const Type&, ByteView)>& visit) {
+// Appends the magnitudes of the finite values of `field`, or of its elements of `type`, that are not zero or
+// missing. Returns the bytes after the value.
+ByteView CollectMagnitudes(const Field& field, const Type& type, ByteView packed,
+                           std::vector<double>& magnitudes) {
+  if (type.kind() == Type::Kind::kScalar || type.kind() == Type::Kind::kRecord) {
+    const size_t size = MeasureValue(type, packed);
+    if (type.kind() == Type::Kind::kScalar && CanHavePrecision(type.format()) &&
+        !std::ranges::equal(packed.first(size), field.missing_value)) {
+      const double value = ReadDouble(type.format(), packed.data()).value_or(0);
+      if (std::isnormal(value)) magnitudes.push_back(std::abs(value));
+    }
+    return packed.subspan(size);
+  }
   ByteReader reader(packed);
-  if (type.kind() == Type::Kind::kScalar) {
-    visit(path, type, reader.ReadRaw(type.size()));
-    return reader.remaining();
-  }
-  for (size_t index = 0; index < type.fields().size(); ++index) {
-    const std::string field_path = path + (path.empty() ? "" : ".") + type.GetFieldName(index);
-    packed = VisitScalars(*type.fields()[index].type, packed, field_path, visit);
-  }
-  if (type.kind() == Type::Kind::kRecord) return packed;
   const uint64_t count =
       type.kind() == Type::Kind::kArray ? type.element_count() : reader.ReadFixed<uint32_t>();
   packed = reader.remaining();
   for (uint64_t index = 0; index < count; ++index)
-    packed = VisitScalars(*type.element(), packed, path, visit);
+    packed = CollectMagnitudes(field, *type.element(), packed, magnitudes);
   return packed;
 }
+
+}  // namespace
 
 CompressionEstimate EstimateCompression(const TypePtr& type, const std::vector<SharedBytes>& results) {
   std::vector<Field> fields =
@@ -82,7 +72,7 @@ CompressionEstimate EstimateCompression(const TypePtr& type, const std::vector<S
   std::vector<std::vector<double>> magnitudes(fields.size());
   for (ByteView packed : results) {
     for (size_t index = 0; index < fields.size(); ++index)
-      packed = CollectMagnitudes(fields[index], packed, magnitudes[index]);
+      packed = CollectMagnitudes(fields[index], *fields[index].type, packed, magnitudes[index]);
   }
   CompressionEstimate estimate{.ratio = MeasureRatio(record, results)};
   for (size_t index = 0; index < fields.size(); ++index) {

@@ -1,15 +1,9 @@
 // What the first results of a trial show about their compression.
 #pragma once
 
-#include <functional>
-
 #include "datatype/type.h"
 
 namespace metacomm {
-
-// Calls `visit` for each scalar in order, and returns the bytes that follow the value.
-ByteView VisitScalars(const Type& type, ByteView packed, const std::string& path,
-                      const std::function<void(const std::string& path, const Type&, ByteView)>& visit);
 
 struct CompressionEstimate {
   double ratio = 1;
