@@ -39,9 +39,20 @@ which bounds whichever is the bottleneck.
 | Written by one gateway, whose disk syncs 175 MB/s | 0 | 31 to 37 MB/s |
 | Processor time of the dispatcher's event thread in 100 s | 33 s | 43 s, 44 s |
 
-Throughput is unchanged, but latency is not. The workers' hosts each copy 25 GB per interval, and refused workers try
-again, which costs each event thread 10 s; which of the two delays the results was not separated. Grants from the
-gateway would avoid both, but a program offers its state only when it calls, which may be minutes after a grant.
+Throughput was unchanged, but latency was not. We suspected the gateway's event thread, which the refused workers cost
+10 s. But 1,024 workers on four such hosts, a tenth of that load, had the same delay. The cause was on the workers' hosts:
+each copied and checksummed 25 GB per interval, of which the gateways took a thousandth.
+
+Grants from the gateway had been rejected, because a program may offer its state minutes after a grant. So the worker asks
+instead, in the call that would copy the state, and waits one round trip inside the site. One run each:
+
+| A result's delay: median; 99th percentile; maximum | 1,024 workers | 9,728 workers |
+|---|---|---|
+| Without checkpoints | 18; 35; 43 ms | 19; 57; 150 ms |
+| Every due checkpoint is copied | 20; 399; 714 ms | The table above |
+| Only with an upload slot | 16; 45; 128 ms | 20; 63; 151 ms |
+
+A finished upload is also freed outside the worker's mutex now, in the runs of 1,024 workers too. That was not measured by itself.
 
 The first version kept a refused checkpoint until a newer one replaced it, and so held two copies for a moment. That is
 6.4 GB on a node of 32 workers. A checkpoint is now dropped after waiting for an interval, and none is due before that.
@@ -103,3 +114,17 @@ With the generation and the revision removed from the key, the history checker f
   1,411 where the two settings give 25 and 2,500. A continued result cannot be reproduced, so no context check finds that. A
   checkpoint now has the context of its worker. Paths that contain the Slurm job id are no part of a context, since each
   allocation would otherwise start its members again.
+- Members of 100 s in Slurm allocations of a minute stalled in 2 of 3 runs, as too long for the site, although their checkpoints
+  advanced. A checkpoint restarts an execution's age at the dispatcher, but the worker's report that it drains set the age back to
+  that of the attempt. The scheduling model has no such report.
+
+## Other environment variables
+
+Should a checkpoint be continued when its worker's context differs?
+
+| Option | Outcome |
+|---|---|
+| Always | The wrong 1,411 above. |
+| Within one launch, whose allocations all have the same command | Not built. A `setup` script that is edited meanwhile would mix two settings, with nothing to show it. |
+| Once the new context has passed its check | Not built. The check needs a result that was never continued, which a job of long members lacks. |
+| Never, but a context omits what identifies an allocation | Kept. A cluster that sets another variable at random loses its checkpoints at each renewal; `status` says so. |

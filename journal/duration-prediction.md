@@ -37,7 +37,8 @@ With 100 members on each of 4,000 workers and sigma 1, id order reached 74.5% an
 | A round waits for its preview | ANUGA in rounds | 93.8% | 96.4% |
 | Long units avoid a slow site | ANUGA in rounds, a slow site | 89.0%, and 3.7% repeated | 89.4%, and 3.5% |
 
-The last rule gains almost nothing beside the copies. It stays because units with side effects get no copies.
+The copies from a slow site and the last rule have since been replaced; see [Slower sites](#slower-sites). The gains of the fourth
+decision, when to request and release allocations, are in slurm-allocations.md.
 
 ## What did not work
 
@@ -55,11 +56,56 @@ The last rule gains almost nothing beside the copies. It stays because units wit
 
 Sending the regression to the sites was not tried: a dispatcher would have to parse inputs that may be on its disk.
 
+## Slower sites
+
+With half of the workers half as fast, every tail was a unit at the slow site that took two to four times its prediction. That
+site took long units like any other, unless their *median* prediction exceeded the rest of the round. Now it gets only the
+shortest units, up to a multiple of its share of the work, so the same error costs a fraction of the time.
+
+The first set of Richards' equation had not been kept. A new one, with sigma 0.9 and a longest member of 18.5 means, was used for
+tuning. Means of seeds 0 to 7, with 15 members per worker: the share of the limit, and the repeated work where it is 1% or more.
+
+| Rule | ANUGA | MODFLOW 6 | Richards | Sigma 1, 90% explained | 50% explained |
+|---|---|---|---|---|---|
+| Before | 98.1 | 85.7 | 67.0 | 80.1 | 71.7 |
+| The shortest units, up to 1.1 times the share | 93.5 | 90.5 | 82.2 | 95.0 | 83.9 |
+| 1.5 times | 96.5 | 93.0 | 83.4 | 97.4 | 87.2 |
+| 1.7 times | 97.2 | 93.6 | 83.1 | 98.1 | 89.6 |
+| 2 times | 98.4 | 93.2 | 78.7 | 98.3 | 88.3 |
+| 1.5 times, or any unit of twice the due length | 97.8 | 95.2 | 77.4 | 91.5 | 86.7 |
+| 1.7 times, with early copies by the likely duration | 97.4 | 93.6 | 83.3, 1.0 | 98.1 | 90.0 |
+| The same, and a unit is expected to take four times its age | 96.9, 1.0 | 91.4, 2.7 | 87.0, 2.1 | 97.6, 2.2 | 91.1, 3.1 |
+| 1.7 times, with no early copies at all (chosen) | 97.0 | 93.6 | 83.2 | 98.1 | 89.6 |
+
+The early copies had been worth 25 points. With this placement they gain nothing, and are deleted. The boldest variant repeated
+7% to 14% of the work in rounds. Medians of seeds from 100, before and after; the lake was first run here:
+
+| | ANUGA | MODFLOW 6 | Richards | Lake |
+|---|---|---|---|---|
+| 15 per worker | 98.2, 97.2 | 80.4, 92.2 | 50.7, 86.0 | 93.4, 94.6 |
+| Rounds | 90.5, 91.3 | 72.8, 84.1 | 96.9, 98.6 | 88.4, 90.2 |
+| Work repeated in rounds | 3.4, 0.0 | 1.3, 0.1 | 3.0, 0.2 | 1.6, 0.1 |
+
+## Copies in a first wave
+
+With one member per worker at *equal* sites, the longest members were copied after 20 results, because the sites' factors differed
+by chance. A copy from a really slow site is wasteful too, but there it halves the makespan.
+
+| Rule | Equal sites: mean repeated work of 120 runs; runs above 2% | A slow site, ANUGA: share; repeated work |
+|---|---|---|
+| Before | 2.6% in 20 other runs | 92%; 37% |
+| A copy must be 1.2 times as fast | 1.6%; 30 | 91%; 25% |
+| And no site's longest unit so far is scaled below the job's (chosen) | 0.9%; 10 | 91%; 25% |
+| The margin, and site factors with a prior deviation of 0.25 | 0.7%; 14 | 77%; 10% |
+| Instead of the margin, copy only units that would end 20% after the round | 0.8% in those 20 runs | 74%; 6% |
+
+The last two save work on workers that are idle, and billed, anyway, and cost a fifth of the time.
+
 ## What is left
 
-A slow site still costs much when one unit is as long as the job, or the error is large. Starting long units early splits
-the sets of unit ids into many ranges, so plans and reports become rarer with their number. `preflight` runs one unit per
-site, which is too few to learn from.
+A unit as long as the job that starts at a slow site in the first wave still doubles the makespan. In rounds with a slow site the
+fast sites end with units of medium length, probably because shares count units instead of seconds. `preflight` learns only from the
+first rows, so it extrapolates badly for a sorted table, and it learns nothing from members of minutes.
 
 ## A prefix
 

@@ -297,3 +297,12 @@ would not have. It is now also what the link carries in half the time to the rou
 started 998 and 994 of 1,000 possible units in 20 s of those faults. The price is a backlog in the spools of a site whose
 link is always its limit. On 600 shapes, this and the predictor together left the median at 99.9%, and the 10th
 percentile went from 86.6% to 86.4%.
+
+The two tests that had bounded a backlog by a constant now bound it at every instant, by that constant plus what the link carries in
+half of the time that is really left. The first also keeps its constant alone, with a `site_autonomy` of 8 s.
+
+## The last loss
+
+Of 15,000 seeds of the test with random faults, one failed a good unit: the end of an outage confirmed its last loss but one, and a
+broken worker then killed it. Confirming every last loss costs a unit that is always killed one more canary. It is confirmed only if
+that worker's previous execution has failed too, which costs nothing.
